@@ -1,0 +1,85 @@
+// Package cluster describes which relays, regions and trunks exist. It is plain data, read from
+// the cluster file by package config.
+package cluster
+
+import (
+	"hash/fnv"
+	"slices"
+	"time"
+)
+
+// RelayID is a hash of a relay's name, so it stays the same when the cluster changes.
+type RelayID uint32
+
+// IDOf returns the id of the relay with this name. It is never zero.
+func IDOf(name string) RelayID {
+	hash := fnv.New32a()
+	hash.Write([]byte(name))
+	return RelayID(max(1, hash.Sum32()))
+}
+
+// Relay is one member of the cluster.
+type Relay struct {
+	ID     RelayID
+	Name   string
+	Region int // index in Layout.Regions
+}
+
+// Region is a set of relays that reach each other cheaply.
+type Region struct {
+	Name   string
+	Relays []Relay
+}
+
+// Trunk joins two regions, given by their index in Layout.Regions.
+type Trunk struct {
+	Between [2]int
+	// Delay is the operator's figure for one way, or zero. It only orders regions by nearness,
+	// for session cells and failover lists; routes use measured delay.
+	Delay time.Duration
+}
+
+// Layout is a whole cluster. It is not changed once built.
+type Layout struct {
+	// Epoch rises whenever the operator changes the membership.
+	Epoch   uint32
+	Regions []Region
+	Trunks  []Trunk
+}
+
+// Relays returns every relay, region by region.
+func (l *Layout) Relays() []Relay {
+	var relays []Relay
+	for _, region := range l.Regions {
+		relays = append(relays, region.Relays...)
+	}
+	return relays
+}
+
+// Nearest returns the regions that trunks connect to from, nearest first, starting with from itself.
+func (l *Layout) Nearest(from int) []int {
+	distance := map[int]time.Duration{from: 0}
+	for range l.Regions {
+		for _, trunk := range l.Trunks {
+			for end, near := range trunk.Between {
+				far := trunk.Between[1-end]
+				base, reached := distance[near]
+				via := base + max(trunk.Delay, time.Millisecond)
+				if known, ok := distance[far]; reached && (!ok || via < known) {
+					distance[far] = via
+				}
+			}
+		}
+	}
+	var order []int
+	for region := range l.Regions {
+		if _, ok := distance[region]; ok {
+			order = append(order, region)
+		}
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return int(distance[a] - distance[b]) })
+	return order
+}
+
+// Key is a cluster key. Links, entry tokens and resume tokens each derive their own keys from it.
+type Key [32]byte

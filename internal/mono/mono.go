@@ -1,0 +1,25 @@
+// Package mono is the time that state machines are given. Only drivers call Now.
+package mono
+
+import (
+	"math"
+	"time"
+)
+
+// Time is an instant on a clock that never jumps. Zero means "not set".
+type Time int64
+
+// Never is later than every instant. It is the deadline of a machine with nothing to do.
+const Never Time = math.MaxInt64
+
+// The clock starts an hour in, so that every real instant is long after the zero Time.
+var origin = time.Now().Add(-time.Hour)
+
+// Now reads this process's monotonic clock.
+func Now() Time { return Time(time.Since(origin)) }
+
+// Add returns the instant d after t.
+func (t Time) Add(d time.Duration) Time { return t + Time(d) }
+
+// Sub returns how long after u the instant t is.
+func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }

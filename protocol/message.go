@@ -1,0 +1,115 @@
+// Package protocol defines the JSON messages between a client and its relay. docs/protocol.md
+// describes the exchange.
+package protocol
+
+// Path is where a relay serves the WebSocket.
+const Path = "/v1/signal"
+
+// Type says what a message is.
+type Type string
+
+// What a client sends. Each but Ping has an ID, and gets exactly one Ack or Refused with that ID.
+const (
+	Join      Type = "join"    // Token, Offer; maybe Resume, View, Marks, Publish, LastResort
+	SetView   Type = "view"    // View
+	Publish   Type = "publish" // Publish: all that the session sends from now on
+	TakeFloor Type = "take_floor"
+	Recall    Type = "recall" // the Ack holds the View that a majority has on disk
+	Leave     Type = "leave"  // ends the session for good
+	Ping      Type = "ping"
+)
+
+// What a relay sends.
+const (
+	Hello   Type = "hello"   // first, unasked: Relay, Relays; Reason if a join would be refused
+	Answer  Type = "answer"  // to a Join, before its Ack: SDP, Resume, Publish with ids
+	Ack     Type = "ack"     // ID; for a resuming Join or a Recall, the View that the session held
+	Refused Type = "refused" // ID, Reason, Detail
+	Sources Type = "sources" // Sources that are new or changed, and those Gone; Full replaces all
+	Floor   Type = "floor"   // Source: who speaks now; absent when nobody does
+	Count   Type = "count"   // Count: the meeting's attendees
+	Status  Type = "status"  // Source, Layer being sent (absent for none), Reason (absent when as asked)
+	Move    Type = "move"    // Reason: resume on another relay; this one serves on meanwhile
+	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
+	Pong    Type = "pong"
+)
+
+// Message is one WebSocket text frame, in either direction. Its Type says which fields it uses.
+type Message struct {
+	Type Type   `json:"type"`
+	ID   uint64 `json:"id,omitempty"`
+
+	Token string `json:"token,omitempty"`
+	// Resume names a session and proves that it is the holder's. Each Answer replaces it.
+	Resume  string        `json:"resume,omitempty"`
+	Offer   string        `json:"offer,omitempty"`
+	SDP     string        `json:"sdp,omitempty"`
+	View    *View         `json:"view,omitempty"`
+	Marks   []Mark        `json:"marks,omitempty"`
+	Publish []Publication `json:"publish,omitempty"`
+	// LastResort says that no other relay would take the client, so a stranded one should.
+	LastResort bool `json:"last_resort,omitempty"`
+
+	Relay  *Relay  `json:"relay,omitempty"`
+	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
+
+	Sources []Source   `json:"sources,omitempty"`
+	Gone    []SourceID `json:"gone,omitempty"`
+	Full    bool       `json:"full,omitempty"`
+	Source  SourceID   `json:"source,omitempty"`
+	Layer   *Layer     `json:"layer,omitempty"`
+	Count   int        `json:"count,omitempty"`
+
+	Reason Reason `json:"reason,omitempty"`
+	Detail string `json:"detail,omitempty"` // the reason in words
+}
+
+// View is all that one attendee wants to see. The relay puts each source into one of the
+// receiving video sections of the offer (its slots), and keeps it there while it is wanted.
+type View struct {
+	// Version rises with each view of a session. A lower one never replaces a higher one.
+	Version uint64 `json:"version"`
+	// Stage is served first. With no Source it shows whoever has the floor.
+	Stage *Tile `json:"stage,omitempty"`
+	// Tiles are in order of importance. One that is also on the stage is sent once, as the stage.
+	Tiles []Tile `json:"tiles,omitempty"`
+}
+
+// Tile asks for one source at one layer.
+type Tile struct {
+	Source SourceID `json:"source,omitempty"`
+	Layer  Layer    `json:"layer"`
+}
+
+// Mark is the last packet of one stream that a resuming client has had. Nothing up to it is sent again.
+type Mark struct {
+	Source SourceID `json:"source"`
+	Origin Origin   `json:"origin"`
+	// Intact says that the packet ended a decodable frame, so the stream can go on with no keyframe.
+	Intact bool `json:"intact,omitempty"`
+}
+
+// Publication ties a sending section of the offer to a source. The relay fills in Source and Incarnation.
+type Publication struct {
+	MID         string   `json:"mid"`
+	Kind        Kind     `json:"kind"`
+	Source      SourceID `json:"source,omitempty"`
+	Incarnation uint32   `json:"incarnation,omitempty"`
+}
+
+// Source describes something that can be watched or heard.
+type Source struct {
+	ID          SourceID `json:"id"`
+	Kind        Kind     `json:"kind"`
+	Participant string   `json:"participant"` // the subject of the sender's token
+	Name        string   `json:"name,omitempty"`
+	Codec       string   `json:"codec"`
+	Layers      []Layer  `json:"layers"` // those that are live
+}
+
+// Relay is a place to connect to.
+type Relay struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	URL    string `json:"url"` // of its WebSocket
+}
