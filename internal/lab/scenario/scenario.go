@@ -1,0 +1,158 @@
+// Package scenario reads and checks the files that describe a run of the lab. A Scenario is plain
+// data with every default filled in. A period of zero means never, and shares are from 0 to 1.
+package scenario
+
+import (
+	"time"
+
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+// Scenario is one run of the lab.
+type Scenario struct {
+	Name     string
+	Seed     uint64
+	Duration time.Duration // from when every first join is answered
+
+	Regions      []Region // in the file's order; everything else names a region by its index here
+	LAN          netem.Shape
+	MaxAttendees int // per relay; zero is the product's default
+	Trunks       []Trunk
+	Meetings     []Meeting // one for each copy
+	Events       []Event
+}
+
+// Region is a set of relays, named after it: east-1, east-2 and so on.
+type Region struct {
+	Name   string
+	Relays int
+}
+
+// Trunk joins two regions. Each way is shaped apart.
+type Trunk struct {
+	Between [2]int
+	Shape   netem.Shape
+}
+
+// Meeting is one meeting and its crowd.
+type Meeting struct {
+	Name             string // unique: copies are NAME-1, NAME-2 and so on
+	Attendees        []int  // by region
+	RelaySkew        float64
+	JoinOver         time.Duration
+	AttendeeTurnover float64 // share per minute
+	Senders          []int   // by region
+	SenderTurnover   time.Duration
+	Media            Media
+	Speaker          Speaker
+	Views            []View // their shares add up to 1
+	SenderAccess     netem.Shape
+}
+
+// Media describes what each sender sends.
+type Media struct {
+	Layers         []units.Rate // one to three, lowest first
+	FPS            []int        // one for each layer
+	FrameVariation float64
+	KeyframeRatio  float64
+	KeyframeEvery  time.Duration
+}
+
+// Speaker says how the floor moves.
+type Speaker struct {
+	Every time.Duration
+	Skew  float64
+}
+
+// View describes one group of attendees.
+type View struct {
+	Name             string // for reports; "view-1" and so on unless the file names it
+	Share            float64
+	Follow           bool // mode: follow
+	Gallery          bool // stage: none
+	Stage            protocol.Layer
+	Tiles            int // may be more than there are senders
+	TileLayer        protocol.Layer
+	TileSkew         float64
+	PageEvery        time.Duration
+	Access           netem.Shape
+	KeyframeRequests time.Duration
+}
+
+// EventKind says what an event does.
+type EventKind string
+
+// The kinds of event, by their keys.
+const (
+	Crash     EventKind = "crash"
+	Pause     EventKind = "pause"
+	Isolate   EventKind = "isolate"
+	Partition EventKind = "partition"
+	SetTrunk  EventKind = "trunk"
+	Drain     EventKind = "drain"
+)
+
+// Victims that are resolved when their event fires.
+const (
+	Random         = "random"
+	Busiest        = "busiest"
+	BusiestTransit = "busiest-transit"
+	SpeakerHome    = "speaker-home"
+	LastAck        = "last-ack"
+)
+
+// Disk says what a relay finds in its data directory when it restarts.
+type Disk string
+
+// The states of a disk.
+const (
+	KeptDisk  Disk = "kept"
+	EmptyDisk Disk = "empty"
+	OldDisk   Disk = "old" // as it was some time before the fault
+)
+
+// Event is one fault.
+type Event struct {
+	Kind   EventKind
+	At     time.Duration
+	Within time.Duration
+	// Lasts is the time until the restart, or until the fault is undone. Zero is for good.
+	Lasts time.Duration
+
+	Victim string // of a crash, pause, isolation or drain: a relay's name, or one to resolve
+	Disk   Disk
+
+	Sides  [][]string // of a partition: names of relays, or victims to resolve
+	OneWay bool       // only what a side sends to the sides after it is lost
+
+	Trunk int // index in Scenario.Trunks
+	Set   ShapeChange
+}
+
+// ShapeChange holds the keys of a shape that a file states. The others are nil.
+type ShapeChange struct {
+	Capacity                        *units.Rate
+	Queue, Delay, Jitter            *time.Duration
+	Loss, Burst, Reorder, Duplicate *float64
+}
+
+// Apply returns shape with the stated keys changed.
+func (c ShapeChange) Apply(shape netem.Shape) netem.Shape {
+	override(&shape.Capacity, c.Capacity)
+	override(&shape.Queue, c.Queue)
+	override(&shape.Delay, c.Delay)
+	override(&shape.Jitter, c.Jitter)
+	override(&shape.Loss, c.Loss)
+	override(&shape.Burst, c.Burst)
+	override(&shape.Reorder, c.Reorder)
+	override(&shape.Duplicate, c.Duplicate)
+	return shape
+}
+
+func override[T any](value, stated *T) {
+	if stated != nil {
+		*value = *stated
+	}
+}

@@ -1,0 +1,79 @@
+package scenario
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+)
+
+// Relay is one relay of a scenario.
+type Relay struct {
+	Name   string
+	Region int
+}
+
+// Relays returns every relay, region by region. The lab numbers relays by their place in it.
+func (s *Scenario) Relays() []Relay {
+	var relays []Relay
+	for index, region := range s.Regions {
+		for i := range region.Relays {
+			relays = append(relays, Relay{Name: fmt.Sprintf("%s-%d", region.Name, i+1), Region: index})
+		}
+	}
+	return relays
+}
+
+// TrunkBetween returns the index of the trunk that joins two regions, or -1.
+func (s *Scenario) TrunkBetween(a, b int) int {
+	return slices.IndexFunc(s.Trunks, func(t Trunk) bool { return t.Between == [2]int{a, b} || t.Between == [2]int{b, a} })
+}
+
+// NoPath is the delay between regions that no trunks connect. Sums of it do not overflow.
+const NoPath = time.Duration(math.MaxInt64 / 4)
+
+// LeastDelays returns the least one-way delay over trunks between every two regions, before any event.
+func (s *Scenario) LeastDelays() [][]time.Duration {
+	delays := make([][]time.Duration, len(s.Regions))
+	for from := range delays {
+		delays[from] = slices.Repeat([]time.Duration{NoPath}, len(s.Regions))
+		delays[from][from] = 0
+	}
+	for _, trunk := range s.Trunks {
+		a, b := trunk.Between[0], trunk.Between[1]
+		delays[a][b], delays[b][a] = trunk.Shape.Delay, trunk.Shape.Delay
+	}
+	for via := range delays {
+		for from := range delays {
+			for to := range delays {
+				delays[from][to] = min(delays[from][to], delays[from][via]+delays[via][to])
+			}
+		}
+	}
+	return delays
+}
+
+// ScaleAudience keeps this share of the attendees and changes nothing else. A region that had
+// attendees in a meeting keeps at least one, so the same trunks are used.
+func (s *Scenario) ScaleAudience(share float64) {
+	for i := range s.Meetings {
+		attendees := slices.Clone(s.Meetings[i].Attendees)
+		for region, count := range attendees {
+			if count > 0 {
+				attendees[region] = max(1, int(math.Round(float64(count)*share)))
+			}
+		}
+		s.Meetings[i].Attendees = attendees
+	}
+}
+
+// Headcount returns the attendees and senders of all meetings, not counting turnover.
+func (s *Scenario) Headcount() (attendees, senders int) {
+	for _, meeting := range s.Meetings {
+		for region := range s.Regions {
+			attendees += meeting.Attendees[region]
+			senders += meeting.Senders[region]
+		}
+	}
+	return attendees, senders
+}
