@@ -1,0 +1,81 @@
+package udp
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+// The states of a Waiter.
+const (
+	running int32 = iota
+	sleeping
+	woken
+)
+
+// longestSleep keeps far deadlines within what the system calls take.
+const longestSleep = time.Hour
+
+// Waiter blocks a loop until it has something to do. One goroutine owns it, but any may call Wake.
+type Waiter struct {
+	state  atomic.Int32
+	poller poller
+	ready  []int
+
+	mu     sync.Mutex // keeps a late Wake from writing to a descriptor that has been reused
+	closed bool
+}
+
+// NewWaiter returns a Waiter that watches no socket yet.
+func NewWaiter() (*Waiter, error) {
+	w := new(Waiter)
+	if err := w.poller.open(); err != nil {
+		return nil, fmt.Errorf("create a socket waiter: %w", err)
+	}
+	return w, nil
+}
+
+// Add watches s. Wait reports it by id, which is from 0 to math.MaxInt32.
+func (w *Waiter) Add(s *Socket, id int) error { return w.poller.add(s, id) }
+
+// Remove stops watching s. Call it before closing s.
+func (w *Waiter) Remove(s *Socket) { w.poller.remove(s) }
+
+// Wait blocks until a socket has packets, the deadline comes, or Wake is called; it may also return
+// early. It returns the ids of sockets that have packets, valid until the next Wait.
+func (w *Waiter) Wait(deadline mono.Time) []int {
+	var timeout time.Duration
+	if now := mono.Now(); deadline > now && w.state.CompareAndSwap(running, sleeping) {
+		timeout = min(deadline.Sub(now), longestSleep)
+	}
+	w.ready = w.poller.wait(timeout, w.ready[:0])
+	w.state.Swap(running)
+	return w.ready
+}
+
+// Wake ends the current Wait, or else the next. Queue the work first, and have the loop look at
+// the queue after each Wait. Wake makes a system call only when the loop is asleep.
+func (w *Waiter) Wake() {
+	if w.state.Swap(woken) != sleeping {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.closed {
+		w.poller.wake()
+	}
+}
+
+// Close releases the Waiter, once its loop has stopped. Wake may still be called.
+func (w *Waiter) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.closed {
+		return nil
+	}
+	w.closed = true
+	return w.poller.close()
+}

@@ -1,0 +1,72 @@
+package udp
+
+import (
+	"errors"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	wakeID    = -1
+	maxEvents = 512
+)
+
+type poller struct {
+	epoll, event int
+	noPwait2     bool // before Linux 5.11, or under a seccomp filter of that age
+	events       [maxEvents]unix.EpollEvent
+}
+
+func (p *poller) open() (err error) {
+	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return err
+	}
+	if p.event, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return errors.Join(err, unix.Close(p.epoll))
+	}
+	// Edge-triggered, so that the counter never needs reading.
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeID}
+	if err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, p.event, &event); err != nil {
+		return errors.Join(err, p.close())
+	}
+	return nil
+}
+
+func (p *poller) add(s *Socket, id int) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(id)})
+}
+
+func (p *poller) remove(s *Socket) { _ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, s.fd, nil) }
+
+func (p *poller) wait(timeout time.Duration, ready []int) []int {
+	for _, event := range p.events[:p.fill(unix.NsecToTimespec(int64(timeout)))] {
+		if event.Fd != wakeID {
+			ready = append(ready, int(event.Fd))
+		}
+	}
+	return ready
+}
+
+func (p *poller) fill(timeout unix.Timespec) int {
+	if !p.noPwait2 {
+		n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.epoll),
+			uintptr(unsafe.Pointer(&p.events[0])), maxEvents, uintptr(unsafe.Pointer(&timeout)), 0, 0)
+		if errno != unix.ENOSYS && errno != unix.EPERM {
+			return max(int(n), 0)
+		}
+		p.noPwait2 = true
+	}
+	fds := [1]unix.PollFd{{Fd: int32(p.epoll), Events: unix.POLLIN}}
+	_, _ = unix.Ppoll(fds[:], &timeout, nil)
+	n, _ := unix.EpollWait(p.epoll, p.events[:], 0)
+	return max(n, 0)
+}
+
+func (p *poller) wake() {
+	increment := [8]byte{1}
+	_, _ = unix.Write(p.event, increment[:])
+}
+
+func (p *poller) close() error { return errors.Join(unix.Close(p.event), unix.Close(p.epoll)) }

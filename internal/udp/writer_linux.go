@@ -1,0 +1,93 @@
+package udp
+
+import (
+	"encoding/binary"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// sender holds the kernel's view of a Writer's runs.
+type sender struct {
+	headers   [writerRuns]mmsghdr
+	envelopes [writerRuns]envelope
+}
+
+func (b *sender) send(s *Socket, buffer []byte, runs []run) {
+	for i := range runs {
+		b.prepare(i, s, buffer, &runs[i])
+	}
+	for next := 0; next < len(runs); {
+		sent, errno := b.sendmmsg(s, next, len(runs))
+		if errno == 0 {
+			next += sent
+			continue
+		}
+		switch failed := &runs[next]; {
+		case errno == unix.EAGAIN: // the interface has stalled; waiting for each run would stall the loop
+			for _, r := range runs[next:] {
+				s.unsent.Add(uint64((r.end - r.start + r.segment - 1) / r.segment))
+			}
+			return
+		case failed.end-failed.start == failed.segment:
+			s.unsent.Add(1)
+		case b.sendPlainly(next, s, buffer, *failed) && blamesOffload(errno):
+			s.disableOffload(errno)
+		}
+		next++
+	}
+}
+
+// blamesOffload tells the errors of a device or path that cannot segment from passing ones.
+func blamesOffload(errno unix.Errno) bool {
+	return errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE || errno == unix.EOPNOTSUPP
+}
+
+// sendPlainly sends a run packet by packet through header i, and reports whether all of it left.
+func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r run) bool {
+	all := true
+	for start := r.start; start < r.end; start += r.segment {
+		b.prepare(i, s, buffer, &run{path: r.path, start: start, end: min(start+r.segment, r.end), segment: r.segment})
+		if _, errno := b.sendmmsg(s, i, i+1); errno != 0 {
+			s.unsent.Add(1)
+			all = false
+		}
+	}
+	return all
+}
+
+func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
+	for {
+		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
+			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), 0, 0, 0)
+		if errno != unix.EINTR {
+			return int(n), errno
+		}
+	}
+}
+
+func (b *sender) prepare(i int, s *Socket, buffer []byte, r *run) {
+	header, e := &b.headers[i], &b.envelopes[i]
+	e.iovec.Base = &buffer[r.start]
+	e.iovec.SetLen(r.end - r.start)
+	header.Name, header.Iov, header.Control = &e.name[0], &e.iovec, &e.control[0]
+	header.Namelen = e.putName(r.path.Remote, s.ipv6)
+	header.SetIovlen(1)
+
+	var data []byte
+	length := 0
+	if r.end-r.start > r.segment {
+		data, length = e.putControl(length, unix.SOL_UDP, unix.UDP_SEGMENT, 2)
+		binary.NativeEndian.PutUint16(data, uint16(r.segment))
+	}
+	switch local := r.path.Local; {
+	case !s.wildcard || !local.IsValid():
+	case s.ipv6:
+		data, length = e.putControl(length, unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.SizeofInet6Pktinfo)
+		*(*[16]byte)(data) = local.As16()
+	case local.Is4():
+		data, length = e.putControl(length, unix.IPPROTO_IP, unix.IP_PKTINFO, unix.SizeofInet4Pktinfo)
+		*(*[4]byte)(data[4:]) = local.As4()
+	}
+	header.SetControllen(length)
+}
