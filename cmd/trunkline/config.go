@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"trunkline/internal/config"
+)
+
+type keyCommand struct{}
+
+func (keyCommand) Run(stdout io.Writer) error {
+	_, err := fmt.Fprintln(stdout, config.NewKey())
+	return err
+}
+
+type checkCommand struct {
+	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
+}
+
+func (c *checkCommand) Run(stdout io.Writer) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return exitError{exitBadInput, err}
+	}
+	layout := cluster.Layout
+	report := fmt.Sprintf("epoch %d, at most %d attendees a relay\n", layout.Epoch, cluster.Limits.MaxAttendees)
+	for i, member := range layout.Relays() {
+		relay := cluster.Relays[i]
+		report += fmt.Sprintf("relay %s in %s: link %s, media %s, %s\n",
+			relay.Name, layout.Regions[member.Region].Name, relay.Link.Advertise, relay.Media.Advertise, relay.HTTP.URL)
+	}
+	for _, trunk := range layout.Trunks {
+		report += fmt.Sprintf("trunk between %s and %s: delay %s\n",
+			layout.Regions[trunk.Between[0]].Name, layout.Regions[trunk.Between[1]].Name, trunk.Delay)
+	}
+	if len(layout.Nearest(0)) < len(layout.Regions) {
+		report += "warning: trunks do not connect all regions, so a meeting cannot span them all\n"
+	}
+	_, err = io.WriteString(stdout, report)
+	return err
+}

@@ -1,0 +1,74 @@
+// Command trunkline runs a relay, issues tokens, and tests a cluster in the lab.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands lists the subcommands. Each has its own file and a Run method, which may take the
+// context that SIGINT and SIGTERM cancel, and the io.Writer for its results.
+type commands struct {
+	Token tokenCommand `cmd:"" help:"Print a token that lets one person into one meeting."`
+	Key   keyCommand   `cmd:"" help:"Print a new random cluster key."`
+	Check checkCommand `cmd:"" help:"Check a cluster file."`
+}
+
+// Exit codes.
+const (
+	exitFailed   = 1
+	exitBadInput = 2
+)
+
+// exitError ends the program with a code of its own. With a nil err, nothing is printed.
+type exitError struct {
+	code int
+	err  error
+}
+
+func (e exitError) Error() string {
+	if e.err == nil {
+		return ""
+	}
+	return e.err.Error()
+}
+
+func (e exitError) Unwrap() error { return e.err }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))
+}
+
+// run returns the exit code.
+func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
+	parser := kong.Must(&commands{},
+		kong.Name("trunkline"),
+		kong.Description("Cascaded video relays: one meeting across many servers and regions."),
+		kong.Writers(stdout, stderr),
+		kong.BindTo(ctx, (*context.Context)(nil)),
+		kong.BindTo(stdout, (*io.Writer)(nil)))
+	command, err := parser.Parse(args)
+	if err != nil {
+		_, _ = fmt.Fprintf(stderr, "trunkline: %v (see --help)\n", err)
+		return exitBadInput
+	}
+	if err = command.Run(); err == nil {
+		return 0
+	}
+	if err.Error() != "" {
+		_, _ = fmt.Fprintln(stderr, "trunkline:", err)
+	}
+	if coder, ok := errors.AsType[exitError](err); ok {
+		return coder.code
+	}
+	return exitFailed
+}

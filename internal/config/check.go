@@ -1,0 +1,141 @@
+package config
+
+import (
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/strictyaml"
+	"trunkline/internal/units"
+	"trunkline/internal/wire"
+)
+
+// validName keeps names safe to put in logs, URLs and file names.
+var validName = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._-]{0,62}$`)
+
+// checker builds a Cluster, and remembers what must be unique in it.
+type checker struct {
+	Cluster
+	dir     string
+	regions map[string]int
+	names   map[cluster.RelayID]string
+	claims  map[claim]string // who has each
+}
+
+func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
+	c := checker{
+		Cluster: Cluster{Layout: &cluster.Layout{Epoch: max(f.Epoch, 1)}, Limits: f.Limits},
+		dir:     dir,
+		regions: map[string]int{},
+		names:   map[cluster.RelayID]string{},
+		claims:  map[claim]string{},
+	}
+	if err := c.Limits.fill(root.At("limits")); err != nil {
+		return nil, err
+	}
+	if len(f.Regions) == 0 || len(f.Regions) > wire.MaxRegions {
+		return nil, root.At("regions").Errorf("a cluster has 1 to %d regions, not %d", wire.MaxRegions, len(f.Regions))
+	}
+	for i, region := range f.Regions {
+		if err := c.addRegion(root.At("regions", i), region); err != nil {
+			return nil, err
+		}
+	}
+	for i, trunk := range f.Trunks {
+		if err := c.addTrunk(root.At("trunks", i), trunk); err != nil {
+			return nil, err
+		}
+	}
+	var err error
+	if c.Key, err = f.readKey(root, dir); err != nil {
+		return nil, err
+	}
+	return &c.Cluster, nil
+}
+
+// CheckName says why a region or a relay cannot have this name, if it cannot.
+func CheckName(at strictyaml.Place, name string) error {
+	if !validName.MatchString(name) {
+		return at.Errorf("%q is not a name: use 1 to 63 letters, digits, dots, hyphens or underscores, starting with a letter or digit", name)
+	}
+	return nil
+}
+
+func (c *checker) addRegion(at strictyaml.Place, region Region) error {
+	if err := CheckName(at.At("name"), region.Name); err != nil {
+		return err
+	}
+	if _, ok := c.regions[region.Name]; ok {
+		return at.At("name").Errorf("there is already a region %q", region.Name)
+	}
+	if count := len(region.Relays); count == 0 || count > wire.MaxRelaysPerRegion {
+		return at.At("relays").Errorf("a region has 1 to %d relays, not %d", wire.MaxRelaysPerRegion, count)
+	}
+	index := len(c.Layout.Regions)
+	c.regions[region.Name] = index
+	built := cluster.Region{Name: region.Name}
+	for i, relay := range region.Relays {
+		if err := c.addRelay(at.At("relays", i), relay); err != nil {
+			return err
+		}
+		built.Relays = append(built.Relays, cluster.Relay{ID: cluster.IDOf(relay.Name), Name: relay.Name, Region: index})
+	}
+	c.Layout.Regions = append(c.Layout.Regions, built)
+	return nil
+}
+
+func (c *checker) addRelay(at strictyaml.Place, relay Relay) error {
+	if err := CheckName(at.At("name"), relay.Name); err != nil {
+		return err
+	}
+	id := cluster.IDOf(relay.Name)
+	if other, ok := c.names[id]; other == relay.Name {
+		return at.At("name").Errorf("there is already a relay %q", other)
+	} else if ok {
+		return at.At("name").Errorf("the names %q and %q have the same hash, which relays know each other by: change one", other, relay.Name)
+	}
+	c.names[id] = relay.Name
+	if relay.DataDir == "" {
+		return at.At("data_dir").Errorf("must name a directory")
+	}
+	relay.DataDir = resolve(c.dir, relay.DataDir)
+	if err := relay.fillAddresses(at); err != nil {
+		return err
+	}
+	if err := c.claimAll(at, relay); err != nil {
+		return err
+	}
+	c.Relays = append(c.Relays, relay)
+	return nil
+}
+
+func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
+	built := cluster.Trunk{Delay: trunk.Delay.Std()}
+	for end, name := range trunk.Between {
+		index, ok := c.regions[name]
+		if !ok {
+			return at.At("between", end).Errorf("there is no region %q", name)
+		}
+		built.Between[end] = index
+	}
+	a, b := built.Between[0], built.Between[1]
+	same := func(t cluster.Trunk) bool { return t.Between == [2]int{a, b} || t.Between == [2]int{b, a} }
+	switch {
+	case a == b:
+		return at.At("between").Errorf("a trunk joins two different regions")
+	case slices.ContainsFunc(c.Layout.Trunks, same):
+		return at.At("between").Errorf("there is already a trunk between %s and %s", trunk.Between[0], trunk.Between[1])
+	case trunk.Delay == units.Never:
+		return at.At("delay").Errorf("must be a time, like 30ms")
+	}
+	c.Layout.Trunks = append(c.Layout.Trunks, built)
+	return nil
+}
+
+func resolve(dir, path string) string {
+	if filepath.IsAbs(path) {
+		return filepath.Clean(path)
+	}
+	return filepath.Join(dir, path)
+}

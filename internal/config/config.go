@@ -1,0 +1,134 @@
+// Package config reads, checks and writes the cluster file, which every relay shares.
+package config
+
+import (
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/goccy/go-yaml"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/strictyaml"
+	"trunkline/internal/units"
+)
+
+// File is the cluster file as it is written.
+type File struct {
+	// Exactly one of these three gives the cluster key.
+	Key     string `yaml:"key,omitempty"`
+	KeyFile string `yaml:"key_file,omitempty"`
+	KeyEnv  string `yaml:"key_env,omitempty"`
+
+	Epoch   uint32   `yaml:"epoch,omitempty"`
+	Limits  Limits   `yaml:"limits,omitempty"`
+	Regions []Region `yaml:"regions,required"`
+	Trunks  []Trunk  `yaml:"trunks,omitempty"`
+}
+
+// Region is a set of relays that reach each other cheaply.
+type Region struct {
+	Name   string  `yaml:"name,required"`
+	Relays []Relay `yaml:"relays,required"`
+}
+
+// Relay is one process.
+type Relay struct {
+	Name    string `yaml:"name,required"`
+	DataDir string `yaml:"data_dir,required"`
+	Link    Link   `yaml:"link,required"`
+	Media   Media  `yaml:"media,required"`
+	HTTP    HTTP   `yaml:"http,required"`
+}
+
+// Link is the UDP socket for other relays. Advertise defaults to Listen.
+type Link struct {
+	Listen    Address `yaml:"listen,required"`
+	Advertise Address `yaml:"advertise,omitempty"`
+}
+
+// Media is the UDP socket for clients. Advertise defaults to Listen.
+type Media struct {
+	Listen    Address   `yaml:"listen,required"`
+	Advertise []Address `yaml:"advertise,omitempty,flow"`
+}
+
+// HTTP is the TCP socket for signalling. URL is http or https, and defaults to http://Listen.
+// In a Cluster it never ends with a slash.
+type HTTP struct {
+	Listen Address `yaml:"listen,required"`
+	URL    string  `yaml:"url,omitempty"`
+}
+
+// Trunk joins two regions, by name.
+type Trunk struct {
+	Between [2]string      `yaml:"between,required,flow"`
+	Delay   units.Duration `yaml:"delay,omitempty"`
+}
+
+// Address is an IP address and a port. ":7000" is every address of the host, and reads as [::]:7000.
+type Address struct{ netip.AddrPort }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) error {
+	full := string(text)
+	if strings.HasPrefix(full, ":") {
+		full = "[::]" + full
+	}
+	parsed, err := netip.ParseAddrPort(full)
+	if err != nil {
+		return fmt.Errorf("%q is not an IP address and a port: write it like 192.0.2.1:7000, \"[2001:db8::1]:7000\" or \":7000\"", text)
+	}
+	a.AddrPort = netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port())
+	return nil
+}
+
+// IsZero reports whether a was left out.
+func (a Address) IsZero() bool { return !a.IsValid() }
+
+// Marshal returns f as YAML.
+func (f *File) Marshal() ([]byte, error) {
+	return yaml.MarshalWithOptions(f, yaml.IndentSequence(true))
+}
+
+// Write saves f for its owner alone to read, since it may hold the key.
+func (f *File) Write(path string) error {
+	data, err := f.Marshal()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, data, 0o600)
+}
+
+// Cluster is a cluster file that has been checked, with every default filled in.
+type Cluster struct {
+	Key    cluster.Key
+	Layout *cluster.Layout
+	Limits Limits
+	Relays []Relay // in the order of Layout.Relays
+}
+
+// Relay finds a relay by name.
+func (c *Cluster) Relay(name string) (Relay, error) {
+	names := make([]string, len(c.Relays))
+	for i, relay := range c.Relays {
+		names[i] = relay.Name
+	}
+	if i := slices.Index(names, name); i >= 0 {
+		return c.Relays[i], nil
+	}
+	return Relay{}, fmt.Errorf("the cluster has no relay %q: its relays are %s", name, strings.Join(names, ", "))
+}
+
+// Load reads and checks a cluster file. Relative paths in it start from its directory.
+func Load(path string) (*Cluster, error) {
+	var file File
+	root, err := strictyaml.ReadFile(path, &file)
+	if err != nil {
+		return nil, err
+	}
+	return file.check(root, filepath.Dir(path))
+}

@@ -1,0 +1,36 @@
+package strictyaml
+
+import "github.com/goccy/go-yaml"
+
+// Entry is one key of a Map.
+type Entry[V any] struct {
+	Key   string
+	Value V
+}
+
+// Map is a mapping with keys of the user's choice, in the file's order.
+type Map[V any] []Entry[V]
+
+// Get returns the value of a key.
+func (m Map[V]) Get(key string) (value V, ok bool) {
+	for _, entry := range m {
+		if entry.Key == key {
+			return entry.Value, true
+		}
+	}
+	return value, false
+}
+
+// MarshalYAML writes m as a mapping.
+func (m Map[V]) MarshalYAML() (any, error) {
+	items := make(yaml.MapSlice, len(m))
+	for i, entry := range m {
+		items[i] = yaml.MapItem{Key: entry.Key, Value: entry.Value}
+	}
+	return items, nil
+}
+
+// ordered is how the decoder knows a Map of any type.
+type ordered interface{ isOrdered() }
+
+func (Map[V]) isOrdered() {}

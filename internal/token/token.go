@@ -1,0 +1,139 @@
+// Package token issues and checks entry tokens: JWTs signed with HS256, under a key derived from
+// the cluster key.
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"trunkline/internal/cluster"
+)
+
+const (
+	// keyLabel sets the signing key apart from the cluster key's other uses.
+	keyLabel = "trunkline entry token v1"
+	// maxText bounds, in bytes, the names that relays store and pass on.
+	maxText = 128
+	// maxToken bounds the work done for a stranger, in bytes.
+	maxToken = 4096
+	// clockSkew is how far the issuer's clock may be from a relay's.
+	clockSkew = 5 * time.Second
+)
+
+// Why a token is refused. The errors never quote it.
+var (
+	ErrMalformed = errors.New("the token is malformed")
+	ErrSignature = errors.New("the token was not signed with this cluster's key")
+	ErrExpired   = errors.New("the token has expired")
+	ErrTooEarly  = errors.New("the token is not valid yet")
+)
+
+// Role is what a token's holder may do.
+type Role string
+
+// The roles.
+const (
+	Host     Role = "host"
+	Speaker  Role = "speaker"
+	Audience Role = "audience"
+)
+
+// MaySend reports whether the role may publish media.
+func (r Role) MaySend() bool { return r == Host || r == Speaker }
+
+// Claims is what a token says.
+type Claims struct {
+	Meeting string
+	Subject string // who holds it, in the operator's terms
+	Name    string // shown to others; may be empty
+	Role    Role
+	Expires time.Time
+}
+
+func (c Claims) check() error {
+	for _, text := range []struct {
+		name, value string
+		optional    bool
+	}{{"meeting", c.Meeting, false}, {"subject", c.Subject, false}, {"name", c.Name, true}} {
+		switch {
+		case strings.TrimSpace(text.value) == "" && !text.optional:
+			return fmt.Errorf("the %s is empty", text.name)
+		case len(text.value) > maxText:
+			return fmt.Errorf("the %s is longer than %d bytes", text.name, maxText)
+		case !utf8.ValidString(text.value) || strings.ContainsFunc(text.value, unicode.IsControl):
+			return fmt.Errorf("the %s has a control character, or is not UTF-8", text.name)
+		}
+	}
+	if c.Role != Audience && !c.Role.MaySend() {
+		return errors.New("the role must be host, speaker or audience")
+	}
+	if c.Expires.IsZero() {
+		return errors.New("the expiry is missing")
+	}
+	return nil
+}
+
+type payload struct {
+	Meeting string `json:"meeting"`
+	Name    string `json:"name,omitempty"`
+	Role    Role   `json:"role"`
+	jwt.RegisteredClaims
+}
+
+// SigningKey is the HS256 key. A service that holds it can issue tokens, and nothing else.
+func SigningKey(key cluster.Key) []byte {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write([]byte(keyLabel))
+	return mac.Sum(nil)
+}
+
+// Issue returns a signed token.
+func Issue(key cluster.Key, claims Claims) (string, error) {
+	if err := claims.check(); err != nil {
+		return "", err
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
+		Meeting:          claims.Meeting,
+		Name:             claims.Name,
+		Role:             claims.Role,
+		RegisteredClaims: jwt.RegisteredClaims{Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires)},
+	}).SignedString(SigningKey(key))
+}
+
+// Verify returns what a token says. With ErrExpired the claims are returned too, and are genuine,
+// so that a session which began in time can resume. With any other error they are empty.
+func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
+	if len(token) > maxToken {
+		return Claims{}, ErrMalformed
+	}
+	var read payload
+	_, err := jwt.ParseWithClaims(token, &read, func(*jwt.Token) (any, error) { return SigningKey(key), nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		return Claims{}, ErrSignature
+	} else if err != nil {
+		return Claims{}, ErrMalformed
+	}
+	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role}
+	if read.ExpiresAt != nil {
+		claims.Expires = read.ExpiresAt.Time
+	}
+	if err := claims.check(); err != nil {
+		return Claims{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if read.NotBefore != nil && now.Add(clockSkew).Before(read.NotBefore.Time) {
+		return Claims{}, ErrTooEarly
+	}
+	if now.Add(-clockSkew).After(claims.Expires) {
+		return claims, ErrExpired
+	}
+	return claims, nil
+}
