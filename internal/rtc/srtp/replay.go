@@ -1,0 +1,59 @@
+package srtp
+
+const (
+	windowWords = 16
+	// windowSize covers several seconds of a camera's top layer, so that a late repair gets in.
+	windowSize = (windowWords - 1) * 64
+)
+
+// extend returns the packet index nearest to highest that ends in seq (RFC 3711, section 3.3.1).
+func extend(highest uint64, seq uint16) uint64 {
+	if index := int64(highest) + int64(int16(seq-uint16(highest))); index >= 0 {
+		return uint64(index)
+	}
+	return uint64(seq)
+}
+
+// window remembers which recent indexes of one SSRC have arrived, in a ring of bits (RFC 6479).
+type window struct {
+	highest uint64
+	seen    [windowWords]uint64
+}
+
+// windows keeps its SSRCs apart from their windows, so that a search reads one cache line.
+type windows struct {
+	ssrcs   []uint32
+	windows []window
+}
+
+func (ws *windows) find(ssrc uint32) *window {
+	for i, known := range ws.ssrcs {
+		if known == ssrc {
+			return &ws.windows[i]
+		}
+	}
+	return nil
+}
+
+// admit records an authentic packet. w is what find returned for its SSRC.
+func (ws *windows) admit(w *window, ssrc uint32, index uint64) error {
+	if w == nil {
+		if len(ws.ssrcs) == maxStreams {
+			return ErrInvalid
+		}
+		ws.ssrcs, ws.windows = append(ws.ssrcs, ssrc), append(ws.windows, window{highest: index})
+		w = &ws.windows[len(ws.windows)-1]
+	}
+	if index > w.highest {
+		for step := range min(index/64-w.highest/64, windowWords) {
+			w.seen[(index/64-step)%windowWords] = 0
+		}
+		w.highest = index
+	}
+	word, bit := &w.seen[index/64%windowWords], uint64(1)<<(index%64)
+	if w.highest-index >= windowSize || *word&bit != 0 {
+		return ErrReplayed
+	}
+	*word |= bit
+	return nil
+}
