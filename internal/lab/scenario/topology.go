@@ -18,11 +18,13 @@ func (s *Scenario) Relays() []Relay {
 	var relays []Relay
 	for index, region := range s.Regions {
 		for i := range region.Relays {
-			relays = append(relays, Relay{Name: fmt.Sprintf("%s-%d", region.Name, i+1), Region: index})
+			relays = append(relays, Relay{Name: relayName(region.Name, i+1), Region: index})
 		}
 	}
 	return relays
 }
+
+func relayName(region string, number int) string { return fmt.Sprintf("%s-%d", region, number) }
 
 // TrunkBetween returns the index of the trunk that joins two regions, or -1.
 func (s *Scenario) TrunkBetween(a, b int) int {

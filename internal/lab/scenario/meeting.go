@@ -1,0 +1,193 @@
+package scenario
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/strictyaml"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+// Bounds that catch a slip of the hand before it fills the machine.
+const (
+	maxCopies    = 10_000
+	maxHeadcount = 1_000_000
+	maxFPS       = 240
+	maxLayerRate = 100 * units.Mbps
+	maxSkew      = 100
+	// shareSlack lets three groups of 33% pass for a whole.
+	shareSlack = 0.0101
+)
+
+type meetingKeys struct {
+	Name             string              `yaml:"name,required"`
+	Copies           int                 `yaml:"copies"`
+	Attendees        strictyaml.Map[int] `yaml:"attendees"`
+	RelaySkew        float64             `yaml:"relay_skew"`
+	JoinOver         units.Duration      `yaml:"join_over"`
+	AttendeeTurnover turnover            `yaml:"attendee_turnover"`
+	Senders          strictyaml.Map[int] `yaml:"senders"`
+	SenderTurnover   units.Duration      `yaml:"sender_turnover"`
+	Media            mediaKeys           `yaml:"media"`
+	Speaker          struct {
+		Every units.Duration `yaml:"every"`
+		Skew  float64        `yaml:"skew"`
+	} `yaml:"speaker"`
+	Views        []viewKeys `yaml:"views"`
+	SenderAccess shapeKeys  `yaml:"sender_access"`
+}
+
+// SetDefaults implements strictyaml.Defaulter.
+func (k *meetingKeys) SetDefaults() {
+	k.Copies, k.JoinOver, k.SenderTurnover = 1, units.Duration(10*time.Second), units.Never
+	k.Media = mediaKeys{FrameVariation: 0.3, KeyframeRatio: 6, KeyframeEvery: units.Never}
+	k.Speaker.Every, k.Speaker.Skew = units.Duration(2*time.Second), 1
+}
+
+// turnover is a share per minute, which unlike other shares may pass 100%.
+type turnover float64
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *turnover) UnmarshalText(text []byte) error {
+	var share units.Share
+	err := share.UnmarshalText(text)
+	var percent float64
+	if _, scanErr := fmt.Sscanf(string(text), "%f%%\n", &percent); err != nil && scanErr == nil && percent > 100 && percent <= 100_000 {
+		share, err = units.Share(percent/100), nil
+	}
+	*t = turnover(share)
+	return err
+}
+
+type mediaKeys struct {
+	Layers         []units.Rate   `yaml:"layers"`
+	FPS            []int          `yaml:"fps"`
+	FrameVariation units.Share    `yaml:"frame_variation"`
+	KeyframeRatio  float64        `yaml:"keyframe_ratio"`
+	KeyframeEvery  units.Duration `yaml:"keyframe_every"`
+}
+
+type viewKeys struct {
+	Name             string         `yaml:"name"`
+	Share            units.Share    `yaml:"share"`
+	Mode             string         `yaml:"mode"`
+	Stage            string         `yaml:"stage"`
+	Tiles            int            `yaml:"tiles"`
+	TileLayer        protocol.Layer `yaml:"tile_layer"`
+	TileSkew         float64        `yaml:"tile_skew"`
+	PageEvery        units.Duration `yaml:"page_every"`
+	Access           shapeKeys      `yaml:"access"`
+	KeyframeRequests units.Duration `yaml:"keyframe_requests"`
+}
+
+// SetDefaults implements strictyaml.Defaulter.
+func (k *viewKeys) SetDefaults() {
+	*k = viewKeys{Share: 1, Mode: "explicit", Stage: "high", Tiles: 8, TileSkew: 1, PageEvery: units.Never, KeyframeRequests: units.Never}
+}
+
+func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
+	b.note(config.CheckName(at.At("name"), keys.Name))
+	meeting := Meeting{
+		Attendees:        b.headcounts(at.At("attendees"), keys.Attendees),
+		RelaySkew:        b.skew(at.At("relay_skew"), keys.RelaySkew),
+		JoinOver:         b.finite(at.At("join_over"), keys.JoinOver),
+		AttendeeTurnover: float64(keys.AttendeeTurnover),
+		Senders:          b.headcounts(at.At("senders"), keys.Senders),
+		SenderTurnover:   b.period(at.At("sender_turnover"), keys.SenderTurnover),
+		Media:            b.media(at.At("media"), keys.Media),
+		Speaker:          Speaker{Every: b.period(at.At("speaker", "every"), keys.Speaker.Every), Skew: b.skew(at.At("speaker", "skew"), keys.Speaker.Skew)},
+		Views:            b.views(at.At("views"), keys.Views),
+		SenderAccess:     b.shape(at.At("sender_access"), keys.SenderAccess).Apply(defaultPath),
+	}
+	b.require(slices.Max(meeting.Attendees)+slices.Max(meeting.Senders) > 0, at, "the meeting has neither attendees nor senders")
+	if !b.require(keys.Copies >= 1 && keys.Copies <= maxCopies, at.At("copies"), "must be from 1 to %d", maxCopies) {
+		return
+	}
+	for i := range keys.Copies {
+		if meeting.Name = keys.Name; keys.Copies > 1 {
+			meeting.Name = fmt.Sprintf("%s-%d", keys.Name, i+1)
+		}
+		taken := slices.ContainsFunc(b.Meetings, func(other Meeting) bool { return other.Name == meeting.Name })
+		b.require(!taken, at.At("name"), "there is already a meeting %q", meeting.Name)
+		b.Meetings = append(b.Meetings, meeting)
+	}
+}
+
+func (b *builder) headcounts(at strictyaml.Place, keys strictyaml.Map[int]) []int {
+	counts := make([]int, len(b.Regions))
+	for _, entry := range keys {
+		b.require(entry.Value >= 0 && entry.Value <= maxHeadcount, at.At(entry.Key), "must be from 0 to %d", maxHeadcount)
+		counts[b.region(at.At(entry.Key), entry.Key)] = entry.Value
+	}
+	return counts
+}
+
+func (b *builder) skew(at strictyaml.Place, value float64) float64 {
+	b.require(value >= 0 && value <= maxSkew, at, "is a Zipf exponent, from 0 (even) to %d", maxSkew)
+	return value
+}
+
+func (b *builder) media(at strictyaml.Place, keys mediaKeys) Media {
+	media := Media{
+		Layers: keys.Layers, FPS: keys.FPS, FrameVariation: float64(keys.FrameVariation),
+		KeyframeRatio: keys.KeyframeRatio, KeyframeEvery: b.period(at.At("keyframe_every"), keys.KeyframeEvery),
+	}
+	if !at.At("layers").Present() {
+		media.Layers = []units.Rate{150 * units.Kbps, 500 * units.Kbps, 1500 * units.Kbps}
+	}
+	layers := len(media.Layers)
+	if !b.require(layers >= 1 && layers <= protocol.LayerCount, at.At("layers"), "give 1 to %d rates, lowest first", protocol.LayerCount) {
+		return media
+	}
+	if !at.At("fps").Present() {
+		media.FPS = []int{15, 30, 30}[:layers]
+	}
+	b.require(slices.IsSorted(media.Layers), at.At("layers"), "give the lowest rate first")
+	b.require(len(media.FPS) == layers, at.At("fps"), "give one frame rate for each of the %d layers", layers)
+	for i, rate := range media.Layers {
+		b.require(rate >= units.Kbps && rate <= maxLayerRate, at.At("layers", i), "must be from 1kbps to %v", maxLayerRate)
+	}
+	for i, fps := range media.FPS {
+		b.require(fps >= 1 && fps <= maxFPS, at.At("fps", i), "must be from 1 to %d", maxFPS)
+	}
+	b.require(keys.KeyframeRatio >= 1 && keys.KeyframeRatio <= 1000, at.At("keyframe_ratio"), "is a keyframe's size in mean frames, from 1 to 1000")
+	return media
+}
+
+func (b *builder) views(at strictyaml.Place, groups []viewKeys) []View {
+	if len(groups) == 0 {
+		groups = make([]viewKeys, 1)
+		groups[0].SetDefaults()
+	}
+	var total float64
+	for _, keys := range groups {
+		total += float64(keys.Share)
+	}
+	b.require(math.Abs(total-1) <= shareSlack, at, "the shares add up to %v, not 100%%", units.Share(total))
+	views := make([]View, len(groups))
+	for i, keys := range groups {
+		views[i] = b.view(at.At(i), keys)
+		views[i].Name, views[i].Share = cmp.Or(keys.Name, fmt.Sprintf("view-%d", i+1)), float64(keys.Share)/total
+	}
+	return views
+}
+
+func (b *builder) view(at strictyaml.Place, keys viewKeys) View {
+	view := View{
+		Follow: keys.Mode == "follow", Gallery: keys.Stage == "none",
+		Tiles: keys.Tiles, TileLayer: keys.TileLayer, TileSkew: b.skew(at.At("tile_skew"), keys.TileSkew),
+		PageEvery:        b.period(at.At("page_every"), keys.PageEvery),
+		Access:           b.shape(at.At("access"), keys.Access).Apply(defaultPath),
+		KeyframeRequests: b.period(at.At("keyframe_requests"), keys.KeyframeRequests),
+	}
+	b.require(view.Follow || keys.Mode == "explicit", at.At("mode"), "unknown mode %q: use explicit or follow", keys.Mode)
+	b.require(view.Gallery || view.Stage.UnmarshalText([]byte(keys.Stage)) == nil, at.At("stage"),
+		"unknown layer %q: use low, medium, high or none", keys.Stage)
+	b.require(keys.Tiles >= 0, at.At("tiles"), "must not be negative")
+	return view
+}
