@@ -1,0 +1,175 @@
+package linkaudit
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/mono"
+)
+
+const (
+	// adaptTime is what a trunk's gateways get after its capacity changes.
+	adaptTime = time.Second
+	// More base packets than both of these must overflow in a second to break the promise.
+	overflowShare = 0.02
+	overflowCount = 3
+	// maxStall is the longest gap in a base layer that still counts as flowing. After a shorter
+	// one, a second still has packets that could have been sent on.
+	maxStall = 400 * time.Millisecond
+)
+
+// inflow is how a source last came into a region.
+type inflow struct {
+	way  *way
+	last mono.Time
+}
+
+// stretch is a time with no stall in it.
+type stretch struct{ since, last mono.Time }
+
+func (s *stretch) extend(at mono.Time) {
+	if at.Sub(s.last) > maxStall {
+		s.since = at
+	}
+	s.last = max(s.last, at)
+}
+
+func (s *stretch) covers(from, to mono.Time) bool {
+	return s.since <= from && to.Sub(s.last) <= maxStall
+}
+
+// chain follows whether a base layer can be decoded from what has reached one relay. Packets are
+// numbered from the start of their stream.
+type chain struct {
+	stretch        // in which the chain kept growing
+	next    int64  // the first packet that it lacks since a keyframe; zero before any
+	newest  int64  // that has arrived
+	arrived uint64 // a bit for each packet, counting back from newest
+}
+
+func (s *source) chainAt(relay int) *chain {
+	if s.chains[relay] == nil {
+		s.chains[relay] = &chain{}
+	}
+	return s.chains[relay]
+}
+
+func (c *chain) add(at mono.Time, number int64, startsKeyframe bool) {
+	if number > c.newest {
+		c.arrived, c.newest = c.arrived<<(number-c.newest), number
+	}
+	c.arrived |= 1 << (c.newest - number)
+	was := c.next
+	if startsKeyframe {
+		c.next = max(c.next, number+1)
+	}
+	for c.next > 0 && c.next <= c.newest && c.arrived>>(c.newest-c.next)&1 != 0 {
+		c.next++
+	}
+	if c.next > was {
+		c.extend(at)
+	}
+}
+
+// judgeBaseLast judges the second that ends now, on each way of each trunk. These seconds overlap,
+// so one that breaks the promise is counted only if it shares nothing with the last that did.
+func (a *Auditor) judgeBaseLast() {
+	tally, from := a.promises[audit.BaseLast], a.now.Add(-time.Second)
+	for i := range a.trunks {
+		for end := range a.trunks[i].ways {
+			w := &a.trunks[i].ways[end]
+			second := w.lastSecond()
+			if w.judged = w.violatedAt <= from && second.base+second.higher > 0 && !a.adapting(i, from); !w.judged {
+				continue
+			}
+			if a.slice%slicesPerSecond == 0 {
+				tally.Checked++
+			}
+			if second.higher > 0 && second.baseOverflowed > overflowCount && float64(second.baseOverflowed) > overflowShare*float64(second.base) {
+				w.violatedAt, w.judged = a.now, false
+				tally.Violate("%s: in this second, trunk %s>%s was offered %d packets of higher layers while %d of %d base packets overflowed its queue",
+					a.stamp(from), w.From, w.To, second.higher, second.baseOverflowed, second.base)
+			}
+		}
+	}
+	for _, s := range a.ordered {
+		for relay := range a.relays {
+			if w := a.withholder(s, relay, from); w != nil && w.judged && w.higherMidSecond() {
+				w.violatedAt, w.judged = a.now, false
+				tally.Violate("%s: in this second, trunk %s>%s was offered %d packets of higher layers and nothing of source %d, whose base layer %s could decode and an attendee on %s wanted",
+					a.stamp(from), w.From, w.To, w.lastSecond().higher, s.key.ID, a.relays[w.near].Name, a.relays[relay].Name)
+			}
+		}
+	}
+}
+
+// adapting reports whether a trunk's capacity changed after a second before from.
+func (a *Auditor) adapting(trunk int, from mono.Time) bool {
+	recent := func(t mono.Time) bool { return t != 0 && t <= a.now && t.Add(adaptTime) > from }
+	return slices.ContainsFunc(a.timeline.Events, func(event audit.Event) bool {
+		plan := &a.scenario.Events[event.Index]
+		return plan.Kind == scenario.SetTrunk && plan.Trunk == trunk && plan.Set.Capacity != nil && (recent(event.Start) || recent(event.End))
+	})
+}
+
+// withholder returns the way that has kept a source from a relay's attendees ever since an instant,
+// though its near end could decode the base layer, or nil. It walks from their region towards the
+// sender's, and gives up where their wish could not have passed.
+func (a *Auditor) withholder(s *source, relay int, from mono.Time) *way {
+	home := a.relays[s.home].Region
+	has := func(region int) bool { return region == home || s.regions[region].last >= from }
+	region := a.relays[relay].Region
+	if has(region) || s.sending.last == 0 || !s.wantedSince(relay, from, a.now) {
+		return nil
+	}
+	for range a.scenario.Regions {
+		w := s.regions[region].way
+		if w == nil {
+			w = a.leastDelayWay(home, region)
+		}
+		if w == nil || !a.ways[w.to][w.from].openAllSecond() || a.cutSince(relay, w.far, from) {
+			return nil
+		}
+		if has(w.from) {
+			if a.decodableAt(s, w.near, from) {
+				return w
+			}
+			return nil
+		}
+		if region, relay = w.from, w.near; !w.openAllSecond() {
+			return nil
+		}
+	}
+	return nil
+}
+
+// leastDelayWay returns the last way of the quickest route from one region to another, or nil.
+func (a *Auditor) leastDelayWay(from, to int) *way {
+	for near := range a.ways {
+		if w := a.ways[near][to]; w != nil && a.delays[from][near]+a.scenario.Trunks[w.trunk].Shape.Delay == a.delays[from][to] {
+			return w
+		}
+	}
+	return nil
+}
+
+func (a *Auditor) cutSince(x, y int, from mono.Time) bool {
+	return a.cutAt[[2]int{x, y}] >= from || a.cutAt[[2]int{y, x}] >= from
+}
+
+// decodableAt reports whether a relay has had a source's base layer whole since an instant. One that
+// could have had it from the sender's home in its own region has no excuse for not fetching it.
+func (a *Auditor) decodableAt(s *source, relay int, from mono.Time) bool {
+	if c := s.chains[relay]; c != nil && c.covers(from, a.now) {
+		return true
+	}
+	if !s.sending.covers(from, a.now) {
+		return false
+	}
+	homeIsOut := slices.ContainsFunc(a.timeline.Events, func(e audit.Event) bool {
+		return e.Relay == a.relays[s.home].Name && e.Start <= a.now && (e.End == 0 || e.End > from)
+	})
+	return relay == s.home || a.relays[relay].Region == a.relays[s.home].Region && !homeIsOut && !a.cutSince(relay, s.home, from)
+}

@@ -1,0 +1,102 @@
+package linkaudit
+
+import (
+	"fmt"
+	"slices"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/mono"
+)
+
+// maxCopyShare is the part of a trunk's media bytes that may be copies in the 3 s after an event.
+const maxCopyShare = 0.2
+
+// faultWindow is the time after one start or end of an event.
+type faultWindow struct {
+	from   mono.Time
+	cause  string
+	trunks []faultBytes // nil once it is judged
+}
+
+type faultBytes struct {
+	media, copies int64
+	firstCopy     string
+}
+
+func (a *Auditor) openFaultWindows() {
+	for _, event := range a.timeline.Events {
+		for edge, at := range [...]mono.Time{event.Start, event.End} {
+			if at != 0 && !slices.ContainsFunc(a.windows, func(w *faultWindow) bool { return w.from == at }) {
+				cause := fmt.Sprintf("the %s of events[%d]", [...]string{"start", "end"}[edge], event.Index)
+				a.windows = append(a.windows, &faultWindow{from: at, cause: cause, trunks: make([]faultBytes, len(a.trunks))})
+			}
+		}
+	}
+}
+
+// checkCopy judges a media packet that enters a trunk, given its earlier hops.
+func (a *Auditor) checkCopy(c *Crossing, w *way, p path) {
+	distinct, passed := true, -1
+	for i := range p {
+		if other := a.wayOf(&p[i]); other != nil && other.trunk == w.trunk {
+			if distinct = false; p[i].outcome == Delivered {
+				passed = i
+			}
+		}
+	}
+	if distinct {
+		w.DistinctBytes += int64(c.Bytes)
+	}
+	example := func() string {
+		return fmt.Sprintf("%s: %s entered the trunk again, by %s; an earlier copy got through: %v",
+			a.stamp(c.At), describe(&c.Header), a.pair(c.From, c.To), lineage{a, p, passed})
+	}
+	steady := true
+	for _, window := range a.windows {
+		if window.trunks == nil || c.At < window.from || c.At >= window.from.Add(audit.Settling) {
+			continue
+		}
+		steady = false
+		bytes := &window.trunks[w.trunk]
+		if bytes.media += int64(c.Bytes); passed >= 0 {
+			if bytes.copies += int64(c.Bytes); bytes.firstCopy == "" {
+				bytes.firstCopy = example()
+			}
+		}
+	}
+	switch {
+	case passed < 0:
+	case steady:
+		w.Copies++
+		a.promises[audit.OneCopy].Violate("%v", lazy(example))
+	default:
+		w.Copies++
+		a.figures.CopiesInFaults++
+	}
+}
+
+// lazy is text that costs nothing unless it is printed.
+type lazy func() string
+
+func (l lazy) String() string { return l() }
+
+// closeFaultWindows judges the windows that are over.
+func (a *Auditor) closeFaultWindows(now mono.Time) {
+	for _, window := range a.windows {
+		if window.from.Add(audit.Settling) > now {
+			continue
+		}
+		for index, bytes := range window.trunks {
+			if bytes.copies == 0 {
+				continue
+			}
+			share, w := float64(bytes.copies)/float64(bytes.media), &a.trunks[index].ways[0]
+			a.figures.CopyShareInFaultsMax = max(a.figures.CopyShareInFaultsMax, share)
+			if share > maxCopyShare {
+				a.promises[audit.OneCopy].Violate("%s: in the 3 s after %s, %.0f%% of the media bytes between %s and %s were copies; the first, %s",
+					a.stamp(window.from), window.cause, 100*share, w.From, w.To, bytes.firstCopy)
+			}
+		}
+		window.trunks = nil
+	}
+}

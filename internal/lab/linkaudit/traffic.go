@@ -1,0 +1,193 @@
+package linkaudit
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// A second is judged every fifth of a second, so that a bad one cannot hide across a boundary.
+const (
+	slicesPerSecond = 5
+	sliceLength     = time.Second / slicesPerSecond
+)
+
+// Figures are a report's fields about trunks.
+type Figures struct {
+	Overhead             *float64 `json:"trunk_overhead"`       // nil when no media crossed a trunk
+	UnneededShare        *float64 `json:"trunk_unneeded_share"` // likewise
+	PeakMbps             float64  `json:"trunk_peak_mbps"`      // offered to one way
+	CopiesInFaults       int64    `json:"trunk_copies_in_faults"`
+	CopyShareInFaultsMax float64  `json:"trunk_copy_share_in_faults_max"`
+	ControlKbpsMax       float64  `json:"trunk_control_kbps_max"` // both ways together
+	// UnmatchedPackets are media on any link, also inside regions, that no sender sent.
+	UnmatchedPackets int64          `json:"link_unmatched_packets"`
+	Ways             []WayFigures   `json:"trunks"`
+	Switches         []*SwitchTrace `json:"switches"`
+}
+
+// WayFigures describe one way of a trunk. Bytes are those offered to it.
+type WayFigures struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+
+	Packets    int64 `json:"packets"`
+	Lost       int64 `json:"lost"`
+	Overflowed int64 `json:"overflowed"`
+	Cut        int64 `json:"cut"`
+	Copies     int64 `json:"copies"`
+
+	Bytes         int64                      `json:"bytes"`
+	MediaBytes    [protocol.LayerCount]int64 `json:"media_bytes"`
+	UnneededBytes [protocol.LayerCount]int64 `json:"unneeded_bytes"`
+	DistinctBytes int64                      `json:"distinct_media_bytes"`
+	ParityBytes   int64                      `json:"parity_bytes"`
+	ProbeBytes    int64                      `json:"probe_bytes"`
+	ControlBytes  int64                      `json:"control_bytes"`
+
+	Mbps           float64 `json:"last_second_mbps"`
+	PeakMbps       float64 `json:"peak_mbps"`
+	ControlKbpsMax float64 `json:"control_kbps_max"`
+	// Senders are the relays that have sent media into it, each time another one took over.
+	Senders []string `json:"senders"`
+}
+
+type trunk struct {
+	ways           [2]way
+	controlKbpsMax float64
+}
+
+// way is one direction of a trunk.
+type way struct {
+	WayFigures
+	trunk     int
+	from, to  int                      // regions
+	near, far int                      // the relays between which media last went
+	senders   []int                    // each near, in turn
+	slices    [slicesPerSecond]traffic // the last is still being filled
+
+	judged     bool // for base_last, in the second that ends now
+	violatedAt mono.Time
+}
+
+// traffic is what was offered to a way in some time.
+type traffic struct {
+	bytes, controlBytes                     int64
+	delivered, base, baseOverflowed, higher int64 // packets
+}
+
+// maxSenders bounds the record of who sent into a way.
+const maxSenders = 32
+
+func (w *way) count(c *Crossing) {
+	now, bytes := &w.slices[slicesPerSecond-1], int64(c.Bytes)
+	w.Packets++
+	w.Bytes += bytes
+	now.bytes += bytes
+	*[...]*int64{Delivered: &now.delivered, Lost: &w.Lost, Overflowed: &w.Overflowed, Cut: &w.Cut}[c.Outcome]++
+	switch c.Class {
+	case Control:
+		w.ControlBytes += bytes
+		now.controlBytes += bytes
+	case Probe:
+		w.ProbeBytes += bytes
+	case Media:
+		w.MediaBytes[c.Header.Layer] += bytes
+		w.countMedia(c, now)
+	default:
+		w.ParityBytes += bytes
+	}
+}
+
+func (w *way) countMedia(c *Crossing, now *traffic) {
+	w.near, w.far = int(c.From), int(c.To)
+	if n := len(w.senders); n == 0 || n < maxSenders && w.senders[n-1] != w.near {
+		w.senders = append(w.senders, w.near)
+	}
+	if c.Header.Layer != protocol.Low {
+		now.higher++
+		return
+	}
+	if now.base++; c.Outcome == Overflowed {
+		now.baseOverflowed++
+	}
+}
+
+func (w *way) lastSecond() traffic {
+	var sum traffic
+	for _, slice := range w.slices {
+		sum.bytes += slice.bytes
+		sum.controlBytes += slice.controlBytes
+		sum.base += slice.base
+		sum.baseOverflowed += slice.baseOverflowed
+		sum.higher += slice.higher
+	}
+	return sum
+}
+
+// higherMidSecond reports whether higher layers were offered in the middle of the last second. Every
+// packet is in the middle of one judged second. At an edge, it may only be that all media has just
+// stopped or started.
+func (w *way) higherMidSecond() bool { return w.slices[slicesPerSecond/2].higher > 0 }
+
+// openAllSecond reports whether packets have been getting through all the last second.
+func (w *way) openAllSecond() bool {
+	return !slices.ContainsFunc(w.slices[:], func(slice traffic) bool { return slice.delivered == 0 })
+}
+
+func (t *trunk) endSlice() {
+	var controlKbps float64
+	for i := range t.ways {
+		w := &t.ways[i]
+		second := w.lastSecond()
+		w.Mbps = float64(second.bytes) * 8 / 1e6
+		w.PeakMbps = max(w.PeakMbps, w.Mbps)
+		kbps := float64(second.controlBytes) * 8 / 1e3
+		w.ControlKbpsMax = max(w.ControlKbpsMax, kbps)
+		controlKbps += kbps
+		copy(w.slices[:], w.slices[1:])
+		w.slices[slicesPerSecond-1] = traffic{}
+	}
+	t.controlKbpsMax = max(t.controlKbpsMax, controlKbps)
+}
+
+// Ways returns the figures of each way of each trunk so far.
+func (a *Auditor) Ways() []WayFigures {
+	ways := []WayFigures{}
+	for i := range a.trunks {
+		for end := range a.trunks[i].ways {
+			w := &a.trunks[i].ways[end]
+			figures := w.WayFigures
+			for _, relay := range w.senders {
+				figures.Senders = append(figures.Senders, a.relays[relay].Name)
+			}
+			ways = append(ways, figures)
+		}
+	}
+	return ways
+}
+
+func (a *Auditor) sumUp() *Figures {
+	figures := a.figures
+	for i := range a.trunks {
+		a.trunks[i].endSlice()
+		figures.ControlKbpsMax = max(figures.ControlKbpsMax, a.trunks[i].controlKbpsMax)
+	}
+	figures.Ways, figures.Switches = a.Ways(), a.switches
+	var bytes, distinct, media, unneeded int64
+	for _, w := range figures.Ways {
+		figures.PeakMbps = max(figures.PeakMbps, w.PeakMbps)
+		bytes += w.Bytes
+		distinct += w.DistinctBytes
+		for layer := range w.MediaBytes {
+			media += w.MediaBytes[layer]
+			unneeded += w.UnneededBytes[layer]
+		}
+	}
+	if distinct > 0 {
+		figures.Overhead, figures.UnneededShare = new(float64(bytes)/float64(distinct)), new(float64(unneeded)/float64(media))
+	}
+	return &figures
+}

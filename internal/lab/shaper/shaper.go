@@ -1,0 +1,166 @@
+// Package shaper is the network between a lab's relays. It listens on every relay's advertised
+// address. What relay A sends to B's advertised address passes the link model, and goes on from A's
+// advertised address to B's own, so each relay sees only advertised addresses.
+package shaper
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/udp"
+)
+
+// coresPerLoop keeps the loops to a small part of the machine.
+const coresPerLoop = 4
+
+// Shaper carries the packets between relays. Its methods may be called from any goroutine.
+type Shaper struct {
+	scenario   *scenario.Scenario
+	relays     []scenario.Relay
+	listen     []netip.AddrPort // each relay's own address
+	byAddress  map[netip.AddrPort]int
+	sockets    []*udp.Socket // on each relay's advertised address
+	conditions atomic.Pointer[Conditions]
+	trunkBytes []atomic.Int64 // by relay
+	loops      []*loop
+	stopping   atomic.Bool
+	running    sync.WaitGroup
+}
+
+// Conditions are the state of the network. They are not changed once they are set.
+type Conditions struct {
+	Trunks []netem.Shape // as in Scenario.Trunks
+	// Cut holds the ordered pairs of relays between which nothing passes.
+	Cut map[[2]int]bool
+}
+
+// NormalConditions are those of a scenario with no event in force.
+func NormalConditions(s *scenario.Scenario) *Conditions {
+	conditions := &Conditions{Cut: map[[2]int]bool{}}
+	for _, trunk := range s.Trunks {
+		conditions.Trunks = append(conditions.Trunks, trunk.Shape)
+	}
+	return conditions
+}
+
+// Start opens an advertised address on loopback for each relay, given the address it listens on.
+func Start(s *scenario.Scenario, listen []netip.AddrPort) (*Shaper, error) {
+	shaper := &Shaper{
+		scenario: s, relays: s.Relays(), listen: listen,
+		byAddress: map[netip.AddrPort]int{}, trunkBytes: make([]atomic.Int64, len(listen)),
+	}
+	shaper.Set(NormalConditions(s))
+	if err := shaper.open(); err != nil {
+		return nil, errors.Join(fmt.Errorf("start the shaper: %w", err), shaper.Close())
+	}
+	for _, loop := range shaper.loops {
+		shaper.running.Go(loop.run)
+	}
+	return shaper, nil
+}
+
+// open gives all of a region's sockets to one loop, which so owns every queue into that region.
+func (s *Shaper) open() error {
+	for range min(len(s.scenario.Regions), max(1, runtime.NumCPU()/coresPerLoop)) {
+		loop, err := newLoop(s)
+		if err != nil {
+			return err
+		}
+		s.loops = append(s.loops, loop)
+	}
+	for index, relay := range s.relays {
+		socket, err := udp.Listen(netip.AddrPortFrom(s.listen[index].Addr(), 0), udp.Options{GRO: true, Timestamps: true})
+		if err != nil {
+			return err
+		}
+		s.sockets = append(s.sockets, socket)
+		s.byAddress[s.listen[index]] = index
+		if err := s.loops[relay.Region%len(s.loops)].waiter.Add(socket, index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Advertised is the address at which the others reach a relay.
+func (s *Shaper) Advertised(relay int) netip.AddrPort { return s.sockets[relay].Addr() }
+
+// Set applies to the packets that enter from now on.
+func (s *Shaper) Set(conditions *Conditions) { s.conditions.Store(conditions) }
+
+// TrunkBytes is how much a relay has sent into trunks and been sent through them.
+func (s *Shaper) TrunkBytes(relay int) int64 { return s.trunkBytes[relay].Load() }
+
+// Collect appends what was seen since the last call, in no order: every packet on a trunk, and
+// inside regions the media and whatever ran into a cut.
+func (s *Shaper) Collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
+	for _, loop := range s.loops {
+		crossings = loop.collect(crossings)
+	}
+	return crossings
+}
+
+// Health says how faithfully the shaper did its work.
+type Health struct {
+	Lag     audit.Distribution // how late each packet went on, in ms
+	Dropped uint64             // by the shaper's own sockets
+	NoTrunk int64              // packets sent between regions that no trunk joins
+}
+
+// Health covers the time since Start.
+func (s *Shaper) Health() *Health {
+	health := &Health{}
+	for _, loop := range s.loops {
+		loop.addHealth(health)
+	}
+	for _, socket := range s.sockets {
+		health.Dropped += socket.Drops() + socket.Unsent()
+	}
+	return health
+}
+
+// A run is void beyond these. They are far above the usual lag, and below what would change a
+// relay's estimate of a queue or make it take a peer for dead.
+const (
+	maxUsualLag = 5 * time.Millisecond // at the 99th percentile
+	maxLag      = 150 * time.Millisecond
+)
+
+// Void returns why the run cannot be trusted, or nothing.
+func (h *Health) Void() string {
+	switch p99 := h.Lag.Quantile(0.99); {
+	case h.Dropped > 0:
+		return fmt.Sprintf("the shaper's sockets dropped %d packets", h.Dropped)
+	case p99 != nil && *p99 > audit.Millis(maxUsualLag):
+		return fmt.Sprintf("the shaper lagged: 1%% of packets were over %.1f ms late, and the limit is %v", *p99, maxUsualLag)
+	case h.Lag.Max > audit.Millis(maxLag):
+		return fmt.Sprintf("the shaper lagged: a packet was %.0f ms late, and the limit is %v", h.Lag.Max, maxLag)
+	}
+	return ""
+}
+
+// Close stops the shaper and drops what is on its way.
+func (s *Shaper) Close() error {
+	s.stopping.Store(true)
+	for _, loop := range s.loops {
+		loop.waiter.Wake()
+	}
+	s.running.Wait()
+	var errs []error
+	for _, loop := range s.loops {
+		errs = append(errs, loop.waiter.Close())
+	}
+	for _, socket := range s.sockets {
+		errs = append(errs, socket.Close())
+	}
+	return errors.Join(errs...)
+}
