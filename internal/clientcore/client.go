@@ -1,0 +1,208 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/clientcore/send"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/rtc"
+	"trunkline/protocol"
+)
+
+// identity is the DTLS certificate of every client in the process.
+var identity = sync.OnceValues(rtc.NewIdentity)
+
+// Client is one session.
+type Client struct {
+	home *home // nil while no relay has been chosen
+	// due is when Advance is needed for anything but media.
+	due     mono.Time
+	playout *receive.Playout
+	sender  *send.Sender
+
+	config    Config
+	transport Transport
+	random    *rand.Rand
+	identity  *rtc.Identity
+	relays    relayList
+	search    search
+	lastConn  ConnID
+	roundTrip time.Duration // to the present or last home
+	// candidate picks among a relay's UDP addresses. It moves on when one does not answer.
+	candidate int
+
+	resume       string
+	publications []protocol.Publication
+	wishes       wishes
+	established  bool // it has been in, with media
+	ended        bool
+}
+
+// New returns a client that dials at its first Advance. A view set before that goes with the Join.
+func New(config Config, transport Transport) (*Client, error) {
+	if err := config.check(); err != nil {
+		return nil, err
+	}
+	certificate, err := identity()
+	if err != nil {
+		return nil, err
+	}
+	random := rand.New(rand.NewPCG(config.Seed, 0))
+	c := &Client{
+		config: config, transport: transport, random: random, identity: certificate, resume: config.Resume,
+		playout: receive.NewPlayout(config.Media), relays: newRelayList(config.Relays), due: 1,
+		sender: send.New(config.Tracks, send.Hooks{Keyframe: config.Hooks.Keyframe, NACKed: config.Hooks.NACKed}, random),
+	}
+	c.search.running = true
+	c.wishes.inherited = config.Resume != ""
+	return c, nil
+}
+
+func (c *Config) check() error {
+	switch {
+	case len(c.Relays) == 0:
+		return errors.New("no relay is given")
+	case c.Token == "":
+		return errors.New("no token is given")
+	case c.Slots < 0 || c.Slots > rtc.MaxSlots:
+		return fmt.Errorf("%d slots: use 0 to %d", c.Slots, rtc.MaxSlots)
+	case c.Slots == 0 && len(c.Tracks) == 0:
+		return errors.New("a client needs a slot or a track")
+	}
+	for i, track := range c.Tracks {
+		switch {
+		case !slices.Contains([]protocol.Kind{protocol.Camera, protocol.Screen, protocol.Microphone}, track.Kind):
+			return fmt.Errorf("unknown kind of track %q", track.Kind)
+		case slices.ContainsFunc(c.Tracks[:i], func(other Track) bool { return other.Kind == track.Kind }):
+			return fmt.Errorf("two tracks are a %s", track.Kind)
+		case track.Layers < 1 || track.Layers > protocol.LayerCount:
+			return fmt.Errorf("the %s has %d layers: use 1 to %d", track.Kind, track.Layers, protocol.LayerCount)
+		case (track.Codec == media.Opus) != (track.Kind == protocol.Microphone):
+			return fmt.Errorf("the %s has a codec for another kind of media", track.Kind)
+		}
+	}
+	return nil
+}
+
+// Deadline is when Advance is next needed.
+func (c *Client) Deadline() mono.Time {
+	if h := c.home; h != nil && h.receiver != nil {
+		return min(c.due, h.receiver.Deadline())
+	}
+	return c.due
+}
+
+// Advance does what is due. Deliver what has arrived first.
+func (c *Client) Advance(now mono.Time) {
+	if h := c.home; h != nil && h.receiver != nil {
+		h.receiver.Advance(now)
+		if now < c.due && h.connected {
+			return
+		}
+	}
+	if h := c.home; h != nil {
+		c.advanceHome(h, now)
+	}
+	c.sender.Advance(now)
+	c.advanceWishes(now)
+	c.advanceSearch(now)
+	c.schedule()
+}
+
+func (c *Client) schedule() {
+	if c.ended {
+		return
+	}
+	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline())
+	if c.home != nil {
+		c.due = min(c.due, c.home.deadline())
+	}
+}
+
+// HandleMessage takes one WebSocket message.
+func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.Time) {
+	if h := c.home; h != nil && h.id == conn {
+		h.hear(now)
+		c.handleHomeMessage(h, message, now)
+	} else if !c.handleGreeting(conn, message, now) {
+		return
+	}
+	if c.config.Hooks.Message != nil {
+		c.config.Hooks.Message(message)
+	}
+}
+
+// HandleClosed says that a WebSocket could not be opened, or has ended.
+func (c *Client) HandleClosed(conn ConnID, why error, now mono.Time) {
+	if h := c.home; h != nil && h.id == conn {
+		c.loseHome(fmt.Errorf("the connection closed: %w", why), now)
+	} else {
+		c.failAttempt(conn, why, now)
+	}
+}
+
+// Close hangs up without leaving.
+func (c *Client) Close() { c.end(nil) }
+
+// errClosed is what the Transport is told when the client ends without an error.
+var errClosed = errors.New("the client has closed")
+
+func (c *Client) end(err error) {
+	if c.ended {
+		return
+	}
+	c.ended, c.due = true, mono.Never
+	why := err
+	if why == nil {
+		why = errClosed
+	}
+	c.playout.Mute()
+	c.stopSearch(why)
+	c.hangUpHome(why)
+	ended := c.config.Hooks.Ended
+	if c.config.Hooks = (Hooks{}); ended != nil {
+		ended(err)
+	}
+}
+
+// SetTokenAlone changes Config.TokenAlone.
+func (c *Client) SetTokenAlone(alone bool) { c.config.TokenAlone = alone }
+
+// Resume is what another client needs, as Config.Resume, to continue this session. It is secret,
+// and changes with each connection.
+func (c *Client) Resume() string { return c.resume }
+
+// RequestKeyframes sends a PLI for every slot that has played.
+func (c *Client) RequestKeyframes(mono.Time) {
+	if h := c.home; h != nil && h.connected {
+		h.receiver.RequestKeyframes()
+	}
+}
+
+// Publication has the source id and incarnation of a track; they are zero before the first Answer.
+func (c *Client) Publication(kind protocol.Kind) protocol.Publication {
+	for _, publication := range c.publications {
+		if publication.Kind == kind {
+			return publication
+		}
+	}
+	return protocol.Publication{}
+}
+
+// NextSeq is the RTP sequence number of a layer's next packet. It runs on across connections.
+func (c *Client) NextSeq(kind protocol.Kind, layer protocol.Layer) uint16 {
+	return c.sender.NextSeq(kind, layer)
+}
+
+// WritePacket sends one RTP payload and keeps a copy for repairs. It returns false, and uses no
+// sequence number, while there is no connection or the layer waits for its opening keyframe.
+func (c *Client) WritePacket(kind protocol.Kind, layer protocol.Layer, timestamp uint32, last bool, payload []byte, now mono.Time) bool {
+	return c.sender.Write(kind, layer, timestamp, last, payload, now)
+}

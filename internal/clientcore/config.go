@@ -1,0 +1,114 @@
+// Package clientcore is a whole Trunkline client as a state machine: signalling, failover, ICE,
+// DTLS, SRTP, receiving and sending. A driver owns the sockets and the clock. The public client
+// package is one driver, and the lab's crowd is another.
+//
+// One goroutine at a time may call a Client. Hooks and the Transport are called inside those
+// calls. A hook may call the Client's requests (SetView, TakeFloor, WritePacket and so on), but
+// neither may call a Handle method or Advance. After every call, read Deadline again.
+package clientcore
+
+import (
+	"net/netip"
+
+	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/clientcore/send"
+	"trunkline/protocol"
+)
+
+// ConnID names one attempt to reach one relay: a WebSocket and, later, a UDP socket. A client
+// counts them from 1, and has several while it races attempts. Only one ever has media.
+type ConnID uint32
+
+// Transport is a client's way to the network. No method may block.
+type Transport interface {
+	// Dial opens a WebSocket to relay.URL. What it reads goes to HandleMessage, and its failure
+	// or end to HandleClosed. A relay from Config.Relays is passed as it was given.
+	Dial(conn ConnID, relay protocol.Relay)
+	// SendMessage writes to a WebSocket that has delivered a message. It may keep the message,
+	// which nobody changes afterwards.
+	SendMessage(conn ConnID, message *protocol.Message)
+	// OpenMedia opens a fresh UDP socket that talks to remote. What it reads goes to HandleDatagram.
+	OpenMedia(conn ConnID, remote netip.AddrPort)
+	// SendDatagram writes to the UDP socket. The packet is valid only during the call.
+	SendDatagram(conn ConnID, packet []byte)
+	// Hangup closes both sockets. It is called exactly once for each Dial, also after
+	// HandleClosed, and says why. Whatever is still delivered for conn is ignored.
+	Hangup(conn ConnID, why error)
+	// Wake asks for a call of Advance soon. It alone is called from another goroutine, which runs
+	// for the length of a DTLS handshake.
+	Wake()
+}
+
+// Track is something that a client sends: Kind, Codec and Layers.
+type Track = send.Track
+
+// Config describes a client.
+type Config struct {
+	// Relays are tried in this order for the first join. Only URL is needed.
+	Relays []protocol.Relay
+	Token  string
+	// Resume continues the session of an earlier client.
+	Resume string
+	// Slots is how many sources can be watched at once.
+	Slots int
+	// Tracks has at most one of each kind.
+	Tracks []Track
+	// Seed draws the order of failover, jitter and RTP numbers. Keys do not depend on it.
+	Seed uint64
+	// TokenAlone resumes without restating the view. A view that was not acknowledged is sent
+	// only after the relay has said what the session held. It is read at each resume: see SetTokenAlone.
+	TokenAlone bool
+	// Patient keeps trying while no relay answers the first join. A client that has been in always does.
+	Patient bool
+
+	Hooks Hooks
+	Media receive.Hooks
+}
+
+// Hooks tell of all but received media. Any may be nil.
+type Hooks struct {
+	// Message sees each message of the relay that is, or is becoming, the home, after the client
+	// has acted on it. The Transport sees those of all connections, in both directions.
+	Message func(*protocol.Message)
+	// Joining says that conn won the race and that a Join is about to be sent on it. Media of
+	// earlier connections has all been handed up, and slots count afresh.
+	Joining func(conn ConnID, relay protocol.Relay)
+	// Connected says that media can flow on conn.
+	Connected func(conn ConnID, relay protocol.Relay)
+	// Disconnected says that the connection last named by Joining is over. Unless Ended follows,
+	// the client is looking for another.
+	Disconnected func(conn ConnID, why error)
+	// Reply tells the outcome of a Join (on each connection), SetView, TakeFloor or Recall.
+	Reply func(Reply)
+	// Keyframe says that the next frame of a layer should be a keyframe: because the relay has sent
+	// a request (asked), or because a connection has opened.
+	Keyframe func(kind protocol.Kind, layer protocol.Layer, asked bool)
+	// NACKed sees each NACK packet that a sender gets, and how many RTP packets it names.
+	NACKed func(kind protocol.Kind, layer protocol.Layer, packets int)
+	// Ended is the last call. The error is nil after Leave or Close.
+	Ended func(error)
+}
+
+// Reply is the outcome of a request.
+type Reply struct {
+	Request protocol.Type
+	// Version is that of the view which the request carried, or zero. It settles earlier views too.
+	Version uint64
+	// Held is the view that the session held, for a resuming Join or a Recall.
+	Held *protocol.View
+	// Refusal is nil for an acknowledgement.
+	Refusal *Refusal
+}
+
+// Refusal is a relay's reason for refusing a request or closing a connection.
+type Refusal struct {
+	Reason protocol.Reason
+	Detail string
+}
+
+func (r *Refusal) Error() string {
+	if r.Detail == "" {
+		return "refused: " + string(r.Reason)
+	}
+	return "refused: " + string(r.Reason) + ": " + r.Detail
+}

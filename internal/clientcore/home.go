@@ -1,0 +1,214 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/mono"
+	"trunkline/internal/rtc"
+	"trunkline/internal/udp"
+	"trunkline/protocol"
+)
+
+// A Join has connectTimeout and connectTrips round trips to be answered and to bring up media.
+const (
+	connectTimeout = 4 * time.Second
+	connectTrips   = 8
+)
+
+var errMoved = errors.New("the client has moved to another relay")
+
+// home is the one connection on which a Join has been sent. There is never a second, since each
+// Join fences the one before it.
+type home struct {
+	// Every datagram needs these.
+	id        ConnID
+	connected bool // media can flow
+	link      *rtc.Conn
+	receiver  *receive.Receiver
+	path      udp.Path
+	liveness
+
+	transport Transport
+	relay     protocol.Relay
+	offer     *rtc.Offer // until the Answer
+	session   *rtc.Session
+	sealed    []byte
+	connectBy mono.Time
+	pollAt    mono.Time
+
+	requests    []request // that have no reply yet
+	lastID      uint64
+	viewSent    uint64 // the highest version
+	viewAtJoin  uint64
+	joinSettled bool
+	moveWanted  bool // the relay said Move before the Join had succeeded
+}
+
+func (h *home) answered() bool { return h != nil && h.link != nil }
+
+func (h *home) deadline() mono.Time {
+	if !h.connected {
+		return min(h.liveness.deadline(), h.connectBy, h.pollAt)
+	}
+	return min(h.liveness.deadline(), h.reviewAt)
+}
+
+// join makes conn the home. The old one plays until this moment, and the marks are taken after it.
+func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
+	c.leaveHome(errMoved, now)
+	shape := rtc.Shape{VideoSlots: c.config.Slots}
+	for _, track := range c.config.Tracks {
+		shape.Uplinks = append(shape.Uplinks, rtc.UplinkShape{Codec: track.Codec, Layers: track.Layers})
+	}
+	offer, err := rtc.NewOffer(c.identity, shape)
+	if err != nil {
+		c.end(err)
+	}
+	if c.ended {
+		c.transport.Hangup(conn, errClosed)
+		return
+	}
+	h := &home{
+		id: conn, transport: c.transport, relay: relay, offer: offer, pollAt: mono.Never,
+		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip),
+	}
+	h.hear(now)
+	if c.home = h; c.config.Hooks.Joining != nil {
+		c.config.Hooks.Joining(conn, relay)
+	}
+	if c.home != h {
+		return
+	}
+	join := &protocol.Message{
+		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP,
+		Marks: c.playout.Marks(), LastResort: c.search.lastResort,
+	}
+	for i, track := range c.config.Tracks {
+		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
+	}
+	w := &c.wishes
+	if h.viewAtJoin = w.version(); !w.inherited && (!c.config.TokenAlone || !c.established) {
+		join.View = w.view
+	}
+	h.request(join)
+}
+
+func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.Time) {
+	switch message.Type {
+	case protocol.Answer:
+		c.handleAnswer(h, message, now)
+	case protocol.Ack, protocol.Refused:
+		c.handleReply(h, message, now)
+	case protocol.Floor:
+		c.noteFloor(h, message.Source)
+		return
+	case protocol.Move:
+		if !h.connected || !h.joinSettled {
+			h.moveWanted = true
+		} else if !c.search.running {
+			c.startSearch(h.relay, now)
+			c.advanceSearch(now)
+		}
+	case protocol.Closed:
+		c.refusedByHome(refusalOf(message), now)
+	default:
+		return
+	}
+	c.schedule()
+}
+
+func refusalOf(message *protocol.Message) *Refusal {
+	return &Refusal{Reason: message.Reason, Detail: message.Detail}
+}
+
+// refusedByHome ends the client if every relay would say the same, and else tries another.
+func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
+	switch refusal.Reason {
+	case protocol.Ended:
+		if c.wishes.leaveBy != 0 {
+			c.end(nil)
+		}
+		c.end(fmt.Errorf("the session has ended: %w", refusal))
+	case protocol.Superseded:
+		c.end(fmt.Errorf("the session has resumed elsewhere: %w", refusal))
+	case protocol.BadRequest, protocol.BadToken, protocol.Forbidden:
+		c.end(refusal)
+	default:
+		c.loseHome(refusal, now)
+	}
+}
+
+// settle ends the search once the Join has its reply and media can flow.
+func (c *Client) settle(h *home, now mono.Time) {
+	if c.home != h || !h.connected || !h.joinSettled {
+		return
+	}
+	c.established, c.search = true, search{}
+	if h.moveWanted {
+		c.startSearch(h.relay, now)
+	}
+}
+
+func (c *Client) advanceHome(h *home, now mono.Time) {
+	if !h.connected {
+		c.pollLink(h, now)
+	}
+	if c.home != h {
+		return
+	}
+	switch {
+	case !h.connected && now >= h.connectBy && h.answered():
+		c.candidate++
+		c.loseHome(rtc.ErrTimeout, now)
+	case !h.connected && now >= h.connectBy:
+		c.loseHome(errors.New("the relay did not answer the join"), now)
+	default:
+		if err := h.watch(c.roundTrip, now); err != nil {
+			c.loseHome(err, now)
+		}
+	}
+}
+
+// loseHome drops the home and looks for another at once.
+func (c *Client) loseHome(why error, now mono.Time) {
+	h := c.home
+	if c.leaveHome(why, now); c.ended {
+		return
+	}
+	if h.connected && h.joinSettled {
+		c.startSearch(h.relay, now)
+	} else {
+		c.search.running = true
+		c.search.noteFailure(h.relay, why, now)
+	}
+	c.advanceSearch(now)
+	c.schedule()
+}
+
+// leaveHome hands up what the home's slots still hold, so that the marks cover all that has arrived.
+func (c *Client) leaveHome(why error, now mono.Time) {
+	if h := c.home; h != nil && h.receiver != nil {
+		h.receiver.Flush(now)
+	}
+	c.hangUpHome(why)
+}
+
+func (c *Client) hangUpHome(why error) {
+	h := c.home
+	if h == nil {
+		return
+	}
+	c.home = nil
+	c.sender.Close()
+	if h.link != nil {
+		h.link.Close()
+	}
+	h.transport = nil
+	c.transport.Hangup(h.id, why)
+	if c.config.Hooks.Disconnected != nil {
+		c.config.Hooks.Disconnected(h.id, why)
+	}
+}

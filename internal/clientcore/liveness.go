@@ -1,0 +1,99 @@
+package clientcore
+
+import (
+	"errors"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// pingAfter is the silence after which the home is probed, on both the WebSocket and UDP.
+	pingAfter = 200 * time.Millisecond
+	// The home then has pongPatience and pongTrips round trips: a lost TCP segment takes 200 ms to
+	// repair. Before media is up it gets twice that, since only TCP can answer and a handshake is work.
+	pongPatience = 300 * time.Millisecond
+	pongTrips    = 2
+	// Patience is spent in steps, and a step counts for at most maxStep. So time in which this
+	// process did not run, and could not have heard an answer, is not held against the relay.
+	step    = 50 * time.Millisecond
+	maxStep = 75 * time.Millisecond
+	// checkInterval keeps a NAT's binding open and the round trip measured.
+	checkInterval = 2500 * time.Millisecond
+	// maxUDPSilent is how many of those checks may fail while the WebSocket still works.
+	maxUDPSilent = 3
+	maxRoundTrip = time.Second
+)
+
+var (
+	errSilent    = errors.New("the relay has gone silent")
+	errUDPSilent = errors.New("UDP from the relay has stopped")
+)
+
+// liveness decides when a home has gone silent.
+type liveness struct {
+	heard      mono.Time
+	steppedAt  mono.Time // zero unless a probe waits for its answer
+	patience   time.Duration
+	checkAt    mono.Time // of the last ICE check
+	unanswered int       // ICE checks since the last response
+	reviewAt   mono.Time // of the next periodic check
+	udpHeardAt mono.Time // when UDP was last heard, as of the last periodic check
+	udpSilent  int       // periodic checks since that changed
+}
+
+func (l *liveness) hear(at mono.Time) { l.heard, l.steppedAt = max(l.heard, at), 0 }
+
+func (l *liveness) deadline() mono.Time {
+	if l.steppedAt != 0 {
+		return l.steppedAt.Add(min(step, l.patience))
+	}
+	return l.heard.Add(pingAfter)
+}
+
+// watch probes a quiet home, and returns an error when it is time to leave it.
+func (h *home) watch(roundTrip time.Duration, now mono.Time) error {
+	switch {
+	case h.steppedAt != 0:
+		h.patience -= min(now.Sub(h.steppedAt), maxStep)
+		if h.steppedAt = now; h.patience <= 0 {
+			return errSilent
+		}
+		if now.Sub(h.checkAt) >= roundTrip+2*step {
+			h.check(now)
+		}
+	case now.Sub(h.heard) >= pingAfter:
+		if h.steppedAt, h.patience = now, pongPatience+pongTrips*roundTrip; !h.connected {
+			h.patience *= 2
+		}
+		h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})
+		h.check(now)
+	}
+	if h.connected && now >= h.reviewAt {
+		if heard := h.link.Heard(); heard != h.udpHeardAt {
+			h.udpHeardAt, h.udpSilent = heard, 0
+		} else if h.udpSilent++; h.udpSilent >= maxUDPSilent {
+			return errUDPSilent
+		}
+		h.reviewAt = now.Add(checkInterval)
+		h.check(now)
+	}
+	return nil
+}
+
+func (h *home) check(now mono.Time) {
+	if h.connected && h.checkAt != now {
+		h.checkAt = now
+		h.unanswered++
+		h.link.Check(now)
+	}
+}
+
+// noteCheckResponse measures the round trip, if it is clear which check was answered.
+func (c *Client) noteCheckResponse(h *home, arrived mono.Time) {
+	if sample := min(max(0, arrived.Sub(h.checkAt)), maxRoundTrip); h.unanswered == 1 {
+		c.roundTrip = min(sample, c.roundTrip+(sample-c.roundTrip)/4)
+	}
+	h.unanswered = 0
+}

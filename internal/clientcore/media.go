@@ -1,0 +1,155 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+
+	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/clientcore/send"
+	"trunkline/internal/mono"
+	"trunkline/internal/rtc"
+	"trunkline/internal/udp"
+	"trunkline/protocol"
+)
+
+// HandleDatagram takes one UDP datagram, and decrypts it in place. arrived may be before now.
+func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Time) {
+	h := c.home
+	if !h.answered() || h.id != conn {
+		return
+	}
+	kind, plain := h.link.Receive(arrived, h.path, packet)
+	if !h.connected && h.link.Ready() {
+		c.connect(h, now)
+		if c.schedule(); c.home != h {
+			return
+		}
+	}
+	switch kind {
+	case rtc.RTP:
+		h.hear(arrived)
+		h.receiver.HandleRTP(plain, len(packet), false, arrived, now)
+	case rtc.Replayed:
+		h.receiver.HandleRTP(plain, len(packet), true, arrived, now)
+	case rtc.RTCP:
+		h.hear(arrived)
+		h.receiver.HandleRTCP(plain, arrived)
+		if len(c.config.Tracks) > 0 {
+			c.sender.HandleRTCP(plain, now)
+		}
+	case rtc.Checked:
+		h.hear(arrived)
+		c.noteCheckResponse(h, arrived)
+	case rtc.Ignored, rtc.Control:
+	}
+}
+
+func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) {
+	if h.answered() {
+		return
+	}
+	if answer.Resume != "" {
+		c.resume = answer.Resume
+	}
+	c.publications = answer.Publish
+	session, err := h.offer.Accept(answer.SDP)
+	if err != nil {
+		c.loseHome(err, now)
+		return
+	}
+	pick := c.candidate % len(session.Candidates)
+	session.Candidates = session.Candidates[pick : pick+1]
+	h.offer, h.session, h.path = nil, session, udp.Path{Remote: session.Candidates[0]}
+	c.transport.OpenMedia(h.id, h.path.Remote)
+	h.link = rtc.NewConn(session, rtc.Config{
+		Identity: c.identity,
+		Send:     func(_ udp.Path, packet []byte) { h.sendDatagram(packet) },
+		Wake:     c.transport.Wake,
+	})
+	h.checkAt, h.unanswered = now, 1
+	c.pollLink(h, now)
+	if c.home == h {
+		c.restateAfterAnswer(h)
+	}
+}
+
+func (c *Client) pollLink(h *home, now mono.Time) {
+	if !h.answered() {
+		return
+	}
+	h.pollAt = h.link.Poll(now)
+	if err := h.link.Err(); err != nil {
+		if errors.Is(err, rtc.ErrTimeout) {
+			c.candidate++
+		}
+		c.loseHome(err, now)
+	} else if h.link.Ready() {
+		c.connect(h, now)
+	}
+}
+
+// connect starts media, once DTLS has made the keys.
+func (c *Client) connect(h *home, now mono.Time) {
+	h.connected, h.reviewAt = true, now.Add(checkInterval)
+	h.hear(now)
+	config := receive.Config{SSRC: c.random.Uint32(), RoundTrip: c.roundTrip, Send: h.SendRTCP}
+	for _, section := range h.session.Slots {
+		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC})
+		config.OriginID, config.TransportSeqID = section.Extensions.Origin, section.Extensions.TransportCC
+		for _, agreed := range section.Formats {
+			if format := receive.Format(agreed); !slices.Contains(config.Formats, format) {
+				config.Formats = append(config.Formats, format)
+			}
+		}
+	}
+	h.receiver = receive.NewReceiver(config, c.playout)
+	c.settle(h, now)
+	if c.config.Hooks.Connected != nil {
+		c.config.Hooks.Connected(h.id, h.relay)
+	}
+	if c.home == h && len(c.config.Tracks) > 0 {
+		c.restateFloor(h, now)
+	}
+	if c.home == h && len(c.config.Tracks) > 0 {
+		c.sender.Open(c.uplinks(h.session), h, now)
+	}
+}
+
+func (c *Client) uplinks(session *rtc.Session) []send.Uplink {
+	var uplinks []send.Uplink
+	ssrc := c.random.Uint32() >> 1 // counting on from it keeps them distinct
+	for _, section := range session.Uplinks {
+		format, ids := section.Formats[0], section.Extensions
+		uplink := send.Uplink{
+			MID: section.MID, PayloadType: format.PayloadType, RTX: format.RTX,
+			MIDID: ids.MID, RIDID: ids.RID, RepairedRIDID: ids.RepairedRID, TransportSeqID: ids.TransportCC,
+		}
+		for _, rid := range section.RIDs {
+			uplink.Layers = append(uplink.Layers, send.Encoding{RID: rid, SSRC: ssrc + 1, RTXSSRC: ssrc + 2})
+			ssrc += 2
+		}
+		if len(section.RIDs) == 0 {
+			uplink.Layers = []send.Encoding{{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC}}
+		}
+		uplinks = append(uplinks, uplink)
+	}
+	return uplinks
+}
+
+// SendRTP implements send.Wire.
+func (h *home) SendRTP(header, payload []byte) {
+	h.sealed = h.link.ProtectRTP(h.sealed[:0], header, payload)
+	h.sendDatagram(h.sealed)
+}
+
+// SendRTCP implements send.Wire.
+func (h *home) SendRTCP(packet []byte) {
+	h.sealed = h.link.ProtectRTCP(h.sealed[:0], packet)
+	h.sendDatagram(h.sealed)
+}
+
+func (h *home) sendDatagram(packet []byte) {
+	if h.transport != nil { // a hook may have closed the client in the middle of a call
+		h.transport.SendDatagram(h.id, packet)
+	}
+}

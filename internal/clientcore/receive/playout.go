@@ -1,0 +1,110 @@
+package receive
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// streamMemory is how long a stream that has stopped is remembered. No relay keeps packets nearly so long.
+	streamMemory = 20 * time.Second
+	// markSpan picks the streams that a resume names: those that played this shortly before the last one did.
+	markSpan = 5 * time.Second
+)
+
+// Playout is where each stream stands. Everything that is handed up passes through it, which is
+// what keeps a stream in order across slots and connections.
+type Playout struct {
+	hooks   Hooks
+	frame   Frame
+	streams []*stream
+}
+
+// stream is one layer of one source.
+type stream struct {
+	source protocol.SourceID // zero once it is forgotten
+	last   protocol.Origin
+	at     mono.Time // when last was handed up; zero before the first packet
+	// The frame of last, so far.
+	packets, bytes int32
+	key            bool
+	ended          bool
+	decodable      bool
+}
+
+// NewPlayout returns a Playout that calls hooks.
+func NewPlayout(hooks Hooks) *Playout { return &Playout{hooks: hooks} }
+
+// Mute ends the calls of hooks.
+func (p *Playout) Mute() { p.hooks = Hooks{} }
+
+// Marks lists the last packet of each stream that played lately.
+func (p *Playout) Marks() []protocol.Mark {
+	var newest mono.Time
+	for _, s := range p.streams {
+		newest = max(newest, s.at)
+	}
+	var marks []protocol.Mark
+	for _, s := range p.streams {
+		if s.at != 0 && newest.Sub(s.at) <= markSpan {
+			marks = append(marks, protocol.Mark{Source: s.source, Origin: s.last, Intact: s.decodable && s.ended})
+		}
+	}
+	return marks
+}
+
+func (s *stream) holds(packet *Packet) bool {
+	return s != nil && s.source == packet.Source && s.last.Layer() == packet.Origin.Layer()
+}
+
+// continuedBy reports whether packet is the very next one of s.
+func (s *stream) continuedBy(packet *Packet) bool { return s.at != 0 && packet.Origin.Follows(s.last) }
+
+func (p *Playout) streamOf(packet *Packet) *stream {
+	for _, s := range p.streams {
+		if s.holds(packet) {
+			return s
+		}
+	}
+	p.streams = slices.DeleteFunc(p.streams, func(s *stream) bool {
+		if s.at != 0 && packet.At.Sub(s.at) > streamMemory {
+			s.source = 0
+		}
+		return s.source == 0
+	})
+	s := &stream{source: packet.Source, last: packet.Origin}
+	p.streams = append(p.streams, s)
+	return s
+}
+
+// play hands up a packet of s, and reports false if it was too old for that. adjacent says that
+// the relay sent it right after the stream's last, so that a step in Origin is the sender's padding.
+func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
+	if !packet.Origin.After(s.last) && s.at != 0 && packet.At.Sub(s.at) <= streamMemory {
+		return false
+	}
+	const incarnationShift = 24
+	linked := s.continuedBy(packet) || adjacent && packet.Origin>>incarnationShift == s.last>>incarnationShift
+	// In H.264 a packet in the middle of a frame may look like a start.
+	packet.First = packet.First && (s.ended || !linked)
+	packet.Key = packet.Key && packet.First
+	packet.Decodable = packet.Key || linked && s.decodable && packet.First == s.ended
+	if packet.First {
+		s.packets, s.bytes, s.key = 0, 0, packet.Key
+	}
+	s.packets++
+	s.bytes += int32(len(packet.Payload))
+	s.last, s.at, s.ended, s.decodable = packet.Origin, packet.At, packet.Last, packet.Decodable
+
+	if p.hooks.Packet != nil {
+		p.hooks.Packet(packet)
+	}
+	if packet.Last && packet.Decodable && p.hooks.Frame != nil {
+		p.frame = Frame{Last: packet, Packets: int(s.packets), Bytes: int(s.bytes), Key: s.key}
+		p.hooks.Frame(&p.frame)
+	}
+	return true
+}

@@ -1,0 +1,147 @@
+package receive
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"trunkline/internal/codec"
+	"trunkline/internal/feedback"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// Slot is one receiving section of the answer. RTXSSRC is zero without RTX.
+type Slot struct{ SSRC, RTXSSRC uint32 }
+
+// Format is a negotiated codec. RTX is its payload type for repairs, or zero.
+type Format struct {
+	Codec            media.Codec
+	PayloadType, RTX uint8
+}
+
+// Config is what a connection negotiated for receiving.
+type Config struct {
+	Slots   []Slot
+	Formats []Format
+	// The ids of the header extensions.
+	OriginID, TransportSeqID uint8
+	// SSRC is the client's own, in RTCP.
+	SSRC uint32
+	// RoundTrip is a first guess. Repairs refine it.
+	RoundTrip time.Duration
+	// Send takes plain RTCP, which is valid only during the call.
+	Send func(rtcp []byte)
+}
+
+// Receiver takes one connection's RTP. A packet that is in order costs no copy and no allocation.
+type Receiver struct {
+	config  Config
+	playout *Playout
+	packet  Packet // the one that has just arrived; it is here so that hooks do not make it escape
+	slots   []slot
+
+	arrivals      feedback.Arrivals
+	bytes         int // since feedbackFrom
+	feedbackFrom  mono.Time
+	feedbackEvery time.Duration
+	feedbackDue   mono.Time
+	repairDue     mono.Time
+	roundTrip     time.Duration
+
+	rtcp []byte
+	seqs []uint16
+}
+
+// NewReceiver returns a Receiver that hands up through playout.
+func NewReceiver(config Config, playout *Playout) *Receiver {
+	r := &Receiver{
+		config: config, playout: playout, slots: make([]slot, len(config.Slots)), roundTrip: config.RoundTrip,
+		feedbackEvery: minFeedbackInterval, feedbackDue: mono.Never, repairDue: mono.Never,
+	}
+	for i := range r.slots {
+		r.slots[i].index = i
+	}
+	return r
+}
+
+// Deadline is when Advance is next needed.
+func (r *Receiver) Deadline() mono.Time { return min(r.feedbackDue, r.repairDue) }
+
+// Advance sends the feedback and the retries that are due, and gives up on packets that are too late.
+func (r *Receiver) Advance(now mono.Time) {
+	if now >= r.repairDue {
+		r.repairDue = mono.Never
+		for i := range r.slots {
+			r.repair(&r.slots[i], now)
+		}
+	}
+	if now >= r.feedbackDue {
+		r.sendFeedback(now)
+	}
+}
+
+// HandleRTP takes a decrypted packet that came in a datagram of size bytes. One that SRTP calls
+// replayed may only fill a gap: it can be a plain resend from before SRTP's window.
+func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now mono.Time) {
+	var view rtpView
+	if !view.parse(data, r.config.OriginID, r.config.TransportSeqID) {
+		return
+	}
+	if r.bytes += size; r.feedbackDue == mono.Never {
+		r.feedbackFrom, r.feedbackDue = arrived, arrived.Add(r.feedbackEvery)
+	}
+	if view.hasTransportSeq && !replayed {
+		r.arrivals.Record(view.transportSeq, arrived)
+	}
+	index, repair := r.slotOf(view.ssrc)
+	if index < 0 {
+		return
+	}
+	s, packet := &r.slots[index], &r.packet
+	*packet = Packet{At: arrived, Size: size, Slot: index, Seq: view.seq, Repair: repair}
+	probe := repair && len(view.payload) < 2
+	if repair && !probe {
+		packet.Seq, view.payload = binary.BigEndian.Uint16(view.payload), view.payload[2:]
+	}
+	packet.Padding = probe || !r.describe(packet, &view)
+	if !repair && !replayed {
+		s.reception.Record(view.seq, view.timestamp, codec.ClockRate(packet.Codec), arrived)
+	}
+	if hook := r.playout.hooks.Arrival; hook != nil {
+		hook(packet)
+	}
+	if !probe && (!replayed || int(packet.Seq-s.next) < len(s.window)) {
+		r.accept(s, packet, now)
+	}
+}
+
+func (r *Receiver) slotOf(ssrc uint32) (index int, repair bool) {
+	for i, slot := range r.config.Slots {
+		if ssrc == slot.SSRC || ssrc == slot.RTXSSRC {
+			return i, ssrc != slot.SSRC
+		}
+	}
+	return -1, false
+}
+
+// describe fills in what packet carries, and reports false if that is no media.
+func (r *Receiver) describe(packet *Packet, view *rtpView) bool {
+	origin := protocol.Origin(view.origin)
+	if len(view.payload) == 0 || view.csrc == 0 || !view.hasOrigin || origin.Layer() >= protocol.LayerCount {
+		return false
+	}
+	i := slices.IndexFunc(r.config.Formats, func(format Format) bool {
+		return view.payloadType == format.PayloadType || packet.Repair && view.payloadType == format.RTX
+	})
+	if i < 0 {
+		return false
+	}
+	packet.Codec = r.config.Formats[i].Codec
+	info, _ := codec.Inspect(packet.Codec, view.payload) // a malformed payload starts nothing
+	packet.Payload, packet.Timestamp = view.payload, view.timestamp
+	packet.Source, packet.Origin = protocol.SourceID(view.csrc), origin
+	packet.First, packet.Key, packet.Last = info.MayStart, info.MayStart && info.Key, view.marker || info.Whole
+	return true
+}

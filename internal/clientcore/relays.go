@@ -1,0 +1,73 @@
+package clientcore
+
+import (
+	"math/rand/v2"
+	"slices"
+	"unique"
+
+	"trunkline/protocol"
+)
+
+// relayList is where a client may go, best first. Its entries are interned, since thousands of
+// clients in one process learn the same ones.
+type relayList struct {
+	order   []unique.Handle[protocol.Relay]
+	seeds   []protocol.Relay
+	region  string // of the first relay that said Hello: the client's own
+	learned bool
+}
+
+func newRelayList(seeds []protocol.Relay) relayList {
+	l := relayList{seeds: seeds}
+	l.add(seeds)
+	return l
+}
+
+// learn takes a Hello's relays. They are nearest first as seen from its region, so only those from
+// the client's own region replace the order. Each region is shuffled, to spread a dead relay's clients.
+func (l *relayList) learn(hello *protocol.Message, random *rand.Rand) {
+	if hello.Relay == nil {
+		return
+	}
+	if !l.learned {
+		l.learned, l.region = true, hello.Relay.Region
+	}
+	relays := append([]protocol.Relay{*hello.Relay}, hello.Relays...)
+	if slices.ContainsFunc(hello.Relays, func(r protocol.Relay) bool { return r.URL == hello.Relay.URL }) {
+		relays = relays[1:]
+	}
+	random.Shuffle(len(relays), func(i, j int) { relays[i], relays[j] = relays[j], relays[i] })
+	rank := map[string]int{l.region: 0}
+	for _, relay := range hello.Relays {
+		if _, ranked := rank[relay.Region]; !ranked {
+			rank[relay.Region] = len(rank)
+		}
+	}
+	slices.SortStableFunc(relays, func(a, b protocol.Relay) int { return rank[a.Region] - rank[b.Region] })
+	if hello.Relay.Region == l.region {
+		l.order = l.order[:0]
+	}
+	l.add(relays)
+	l.add(l.seeds)
+}
+
+func (l *relayList) add(relays []protocol.Relay) {
+	for _, relay := range relays {
+		known := slices.ContainsFunc(l.order, func(h unique.Handle[protocol.Relay]) bool { return h.Value().URL == relay.URL })
+		if !known && relay.URL != "" {
+			l.order = append(l.order, unique.Make(relay))
+		}
+	}
+}
+
+// next returns the best relay whose URL is not in tried. The one at lastURL comes after all others.
+func (l *relayList) next(tried []string, lastURL string) (best protocol.Relay, found bool) {
+	for _, handle := range l.order {
+		if relay := handle.Value(); !slices.Contains(tried, relay.URL) {
+			if best, found = relay, true; relay.URL != lastURL {
+				break
+			}
+		}
+	}
+	return best, found
+}

@@ -1,0 +1,227 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// saveRetry is the wait before a view that could not be saved is stated again.
+	saveRetry = time.Second
+	// floorPatience bounds how late a TakeFloor may be sent, so that it does not undo a later one.
+	floorPatience = 1500 * time.Millisecond
+	// leavePatience covers a failover and the relay's own limit on a reply.
+	leavePatience = 4 * time.Second
+)
+
+var errLeaveUnsaved = errors.New("no relay acknowledged the leave, so the session lasts until it expires")
+
+// wishes are the requests that outlive a connection.
+type wishes struct {
+	view *protocol.View // the latest; it is never changed in place
+	// inherited says that an earlier client's versions are not known yet, so no view can be sent.
+	inherited bool
+	restateAt mono.Time
+
+	hasFloor     bool
+	floorAskedAt mono.Time // of a TakeFloor that has no reply
+	recall       bool
+	leaveBy      mono.Time
+}
+
+// request is a message that waits for its reply.
+type request struct {
+	id, version uint64
+	kind        protocol.Type
+}
+
+func (w *wishes) version() uint64 {
+	if w.view == nil {
+		return 0
+	}
+	return w.view.Version
+}
+
+func (w *wishes) deadline() mono.Time {
+	deadline := mono.Never
+	for _, at := range [...]mono.Time{w.restateAt, w.leaveBy} {
+		if at != 0 {
+			deadline = min(deadline, at)
+		}
+	}
+	return deadline
+}
+
+func (h *home) request(message *protocol.Message) {
+	h.lastID++
+	message.ID = h.lastID
+	sent := request{id: message.ID, kind: message.Type}
+	if message.View != nil {
+		sent.version, h.viewSent = message.View.Version, message.View.Version
+	}
+	h.requests = append(h.requests, sent)
+	h.transport.SendMessage(h.id, message)
+}
+
+// SetView states what to watch and returns the version that it gave the view. It keeps the view's slices.
+func (c *Client) SetView(view protocol.View, _ mono.Time) uint64 {
+	view.Version = c.wishes.version() + 1
+	c.wishes.view, c.wishes.restateAt = &view, 0
+	c.sendView()
+	return view.Version
+}
+
+func (c *Client) sendView() {
+	if w := &c.wishes; c.home.answered() && w.view != nil && !w.inherited && w.leaveBy == 0 {
+		c.home.request(&protocol.Message{Type: protocol.SetView, View: w.view})
+	}
+}
+
+// TakeFloor gives the floor to this client.
+func (c *Client) TakeFloor(now mono.Time) {
+	if c.wishes.floorAskedAt = now; c.home.answered() && c.home.connected {
+		c.home.request(&protocol.Message{Type: protocol.TakeFloor})
+	}
+}
+
+// Recall asks for the view that a majority has on disk.
+func (c *Client) Recall(mono.Time) {
+	if c.wishes.recall = true; c.home.answered() {
+		c.home.request(&protocol.Message{Type: protocol.Recall})
+	}
+}
+
+// Leave ends the session for good. Ended tells when that is acknowledged, or that it was not.
+func (c *Client) Leave(now mono.Time) {
+	if c.home == nil && c.resume == "" {
+		c.end(nil)
+	}
+	if c.ended || c.wishes.leaveBy != 0 {
+		return
+	}
+	if c.wishes.leaveBy = now.Add(leavePatience); c.home.answered() {
+		c.home.request(&protocol.Message{Type: protocol.Leave})
+	}
+	c.schedule()
+}
+
+func (c *Client) advanceWishes(now mono.Time) {
+	w := &c.wishes
+	if w.restateAt != 0 && now >= w.restateAt {
+		w.restateAt = 0
+		c.sendView()
+	}
+	if w.leaveBy != 0 && now >= w.leaveBy {
+		c.end(errLeaveUnsaved)
+	}
+}
+
+// restateAfterAnswer sends what was asked for while there was no relay to tell.
+func (c *Client) restateAfterAnswer(h *home) {
+	w := &c.wishes
+	if w.version() > h.viewAtJoin {
+		c.sendView()
+	}
+	if w.recall {
+		h.request(&protocol.Message{Type: protocol.Recall})
+	}
+	if w.leaveBy != 0 {
+		h.request(&protocol.Message{Type: protocol.Leave})
+	}
+}
+
+// restateFloor runs when media is up. By then the new home has said if somebody else speaks.
+func (c *Client) restateFloor(h *home, now mono.Time) {
+	w := &c.wishes
+	if w.floorAskedAt != 0 && now.Sub(w.floorAskedAt) > floorPatience {
+		w.floorAskedAt = 0
+		c.reply(Reply{Request: protocol.TakeFloor, Refusal: &Refusal{protocol.TimedOut, "no relay could be reached in time"}})
+	}
+	if c.home == h && (w.hasFloor || w.floorAskedAt != 0) {
+		h.request(&protocol.Message{Type: protocol.TakeFloor})
+	}
+}
+
+func (c *Client) noteFloor(h *home, speaker protocol.SourceID) {
+	if speaker != 0 || h.connected { // nobody speaking may be due to this client's own move
+		c.wishes.hasFloor = slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker })
+	}
+}
+
+func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) {
+	index := slices.IndexFunc(h.requests, func(r request) bool { return r.id == message.ID })
+	if index < 0 {
+		return
+	}
+	w := &c.wishes
+	reply := Reply{Request: h.requests[index].kind, Version: h.requests[index].version, Held: message.View}
+	h.requests = slices.Delete(h.requests, index, index+1)
+	var reason protocol.Reason
+	if message.Type == protocol.Refused {
+		reply.Refusal, reason = refusalOf(message), message.Reason
+	}
+	switch reply.Request {
+	case protocol.Join:
+		c.handleJoinReply(h, reply, now)
+		return
+	case protocol.Leave:
+		if reply.Refusal == nil || reason == protocol.Ended {
+			c.end(nil)
+		}
+		c.end(errors.Join(errLeaveUnsaved, reply.Refusal))
+		return
+	case protocol.SetView:
+		if reply.Version == w.version() && (reason == protocol.NoQuorum || reason == protocol.RateLimited) {
+			w.restateAt = now.Add(saveRetry)
+		}
+	case protocol.TakeFloor:
+		w.floorAskedAt = 0
+	case protocol.Recall:
+		w.recall = false
+	default:
+	}
+	if c.reply(reply); reason == protocol.Ended {
+		c.refusedByHome(reply.Refusal, now)
+	}
+}
+
+func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
+	// A resume that is only not saved keeps its media, and the view is stated again below.
+	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.established
+	if reply.Refusal != nil && !unsaved {
+		if c.reply(reply); c.home == h {
+			c.refusedByHome(reply.Refusal, now)
+		}
+		return
+	}
+	w := &c.wishes
+	switch held := reply.Held; {
+	case held == nil:
+	case w.view == nil:
+		w.view, h.viewSent = held, held.Version
+	case held.Version > w.view.Version || w.inherited:
+		renumbered := *w.view
+		renumbered.Version = max(held.Version, w.view.Version) + 1
+		w.view = &renumbered
+	case held.Version == w.view.Version:
+		reply.Version, h.viewSent = held.Version, held.Version
+	}
+	w.inherited, h.joinSettled = false, true
+	if h.viewSent < w.version() {
+		c.sendView()
+	} else if unsaved {
+		w.restateAt = now.Add(saveRetry)
+	}
+	c.settle(h, now)
+	c.reply(reply)
+}
+
+func (c *Client) reply(reply Reply) {
+	if c.config.Hooks.Reply != nil {
+		c.config.Hooks.Reply(reply)
+	}
+}

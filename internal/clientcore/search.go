@@ -1,0 +1,209 @@
+package clientcore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// A relay that has not said Hello within stagger and helloTrips round trips gets a rival. A paused
+	// relay's kernel accepts the connection, so only the time tells.
+	stagger    = 60 * time.Millisecond
+	helloTrips = 2 // TCP and the WebSocket upgrade
+	// roundGrace is how long the last attempts of a round get before the round counts as failed.
+	roundGrace = 600 * time.Millisecond
+	// helloTimeout ends an attempt. It covers TLS from the far side of the world, with a loss.
+	helloTimeout = 3 * time.Second
+	// After a failed round the client waits one to two roundPauses, and then leaves retrySpacing
+	// between dials, so that a cluster that is starting again is not flooded.
+	roundPause   = 200 * time.Millisecond
+	retrySpacing = 30 * time.Millisecond
+)
+
+var (
+	errNoHello  = errors.New("the relay did not say hello")
+	errLostRace = errors.New("another relay answered first")
+)
+
+// search looks for a relay, in rounds that try each one once. It stands still while a Join is under
+// way, goes on if that fails, and is cleared when one succeeds. The zero value is idle.
+type search struct {
+	running  bool
+	attempts []attempt
+	nextDial mono.Time
+	tried    []string // URLs, in this round
+	left     string   // the URL of the last home
+	retrying bool     // a round has failed
+	// lastResort marks a round that accepts a stranded relay. It follows one in which all refused.
+	lastResort bool
+	stranded   bool  // a relay of this round was
+	refusal    error // the last of this round, but for stranded relays
+	failure    error // the last of any kind
+}
+
+// attempt is a WebSocket that has not said Hello yet.
+type attempt struct {
+	id     ConnID
+	relay  protocol.Relay
+	dialed mono.Time
+}
+
+func (s *search) deadline() mono.Time {
+	switch {
+	case !s.running:
+		return mono.Never
+	case len(s.attempts) > 0:
+		return min(s.nextDial, s.attempts[0].dialed.Add(helloTimeout))
+	}
+	return s.nextDial
+}
+
+// startSearch looks for another relay than the home, which may still be serving.
+func (c *Client) startSearch(from protocol.Relay, now mono.Time) {
+	c.search = search{running: true, left: from.URL, nextDial: now, attempts: c.search.attempts}
+	c.markBusyRelays()
+}
+
+// markBusyRelays keeps a round from dialling the relays that the client is connected to already.
+func (c *Client) markBusyRelays() {
+	s := &c.search
+	for _, pending := range s.attempts {
+		s.tried = append(s.tried, pending.relay.URL)
+	}
+	if c.home != nil {
+		s.tried = append(s.tried, c.home.relay.URL)
+	}
+}
+
+// stopSearch hangs up on all attempts. Their relays count as untried.
+func (c *Client) stopSearch(why error) {
+	s := &c.search
+	attempts := s.attempts
+	s.running, s.attempts = false, nil
+	for _, pending := range attempts {
+		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return url == pending.relay.URL })
+		c.transport.Hangup(pending.id, why)
+	}
+}
+
+func (c *Client) advanceSearch(now mono.Time) {
+	s := &c.search
+	for len(s.attempts) > 0 && now.Sub(s.attempts[0].dialed) >= helloTimeout {
+		c.dropAttempt(0, errNoHello, now)
+	}
+	for s.running && now >= s.nextDial {
+		relay, found := c.relays.next(s.tried, s.left)
+		if !found {
+			c.endRound(now)
+			continue
+		}
+		c.lastConn++
+		s.tried = append(s.tried, relay.URL)
+		s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now})
+		wait := stagger
+		if _, more := c.relays.next(s.tried, ""); !more {
+			wait = roundGrace
+		}
+		s.nextDial = now.Add(wait + helloTrips*c.roundTrip)
+		if !c.established { // the round trip is unknown, and the first relay named is the one wanted
+			s.nextDial = now.Add(roundGrace)
+		}
+		c.transport.Dial(c.lastConn, relay)
+	}
+}
+
+func (c *Client) endRound(now mono.Time) {
+	s := &c.search
+	lastResort := s.stranded && !s.lastResort && c.home == nil
+	if !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
+		switch {
+		case len(s.attempts) > 0:
+			s.nextDial = now.Add(roundGrace)
+		case s.refusal != nil:
+			c.end(s.refusal)
+		default:
+			c.end(s.failure)
+		}
+		return
+	}
+	*s = search{running: true, attempts: s.attempts, nextDial: now, retrying: true, lastResort: lastResort, failure: s.failure}
+	if !lastResort {
+		s.nextDial = now.Add(roundPause + time.Duration(c.random.Int64N(int64(roundPause))))
+	}
+	c.markBusyRelays()
+}
+
+// noteFailure records why a relay is no use, and brings the next dial forward.
+func (s *search) noteFailure(relay protocol.Relay, why error, now mono.Time) {
+	name := relay.Name
+	if name == "" {
+		name = relay.URL
+	}
+	s.failure = fmt.Errorf("relay %s: %w", name, why)
+	if refusal, ok := errors.AsType[*Refusal](why); ok && refusal.Reason == protocol.Stranded {
+		s.stranded = true
+	} else if ok {
+		s.refusal = s.failure
+	}
+	if s.retrying {
+		now = now.Add(retrySpacing)
+	}
+	s.nextDial = min(s.nextDial, now)
+}
+
+func (s *search) find(conn ConnID) int {
+	return slices.IndexFunc(s.attempts, func(a attempt) bool { return a.id == conn })
+}
+
+func (c *Client) dropAttempt(index int, why error, now mono.Time) {
+	s := &c.search
+	failed, planned := s.attempts[index], s.nextDial
+	s.attempts = slices.Delete(s.attempts, index, index+1)
+	s.noteFailure(failed.relay, why, now)
+	if _, more := c.relays.next(s.tried, ""); !more && len(s.attempts) > 0 {
+		s.nextDial = max(planned, s.attempts[len(s.attempts)-1].dialed.Add(roundGrace)) // the others keep their time
+	}
+	c.transport.Hangup(failed.id, why)
+}
+
+func (c *Client) failAttempt(conn ConnID, why error, now mono.Time) {
+	if index := c.search.find(conn); index >= 0 {
+		c.dropAttempt(index, why, now)
+		c.advanceSearch(now)
+		c.schedule()
+	}
+}
+
+// handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
+func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.Time) bool {
+	s := &c.search
+	index := s.find(conn)
+	if index < 0 {
+		return false
+	}
+	winner := s.attempts[index]
+	if hello.Relay != nil {
+		winner.relay = *hello.Relay
+		s.tried = append(s.tried, winner.relay.URL)
+		c.relays.learn(hello, c.random)
+	}
+	switch {
+	case hello.Reason != "" && (hello.Reason != protocol.Stranded || !s.lastResort):
+		c.failAttempt(conn, refusalOf(hello), now)
+		return false
+	case hello.Type != protocol.Hello:
+		c.failAttempt(conn, errNoHello, now)
+		return false
+	}
+	s.attempts = slices.Delete(s.attempts, index, index+1)
+	c.stopSearch(errLostRace)
+	c.roundTrip = min(now.Sub(winner.dialed)/helloTrips, maxRoundTrip)
+	c.join(conn, winner.relay, now)
+	c.schedule()
+	return true
+}

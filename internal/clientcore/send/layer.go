@@ -1,0 +1,94 @@
+// Package send turns a client's payloads into simulcast RTP, and answers the feedback for it.
+// It does no I/O. A Sender lasts for the whole session, and is opened on each connection.
+package send
+
+import (
+	"encoding/binary"
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+const (
+	// historyLen is a power of two. It is about three seconds of a 1.5 Mbps layer.
+	historyLen = 512
+	// historySpan is how long a packet is worth repairing.
+	historySpan = 1500 * time.Millisecond
+	// resendGap keeps a duplicated NACK from costing two repairs.
+	resendGap = 5 * time.Millisecond
+)
+
+// Uplink is what a connection negotiated for one track.
+type Uplink struct {
+	MID              string
+	PayloadType, RTX uint8 // RTX is zero when repairs go as plain copies
+	// The ids of the header extensions, or zero.
+	MIDID, RIDID, RepairedRIDID, TransportSeqID uint8
+	// Layers are lowest first.
+	Layers []Encoding
+}
+
+// Encoding names one layer on one connection. RID is empty without simulcast.
+type Encoding struct {
+	RID           string
+	SSRC, RTXSSRC uint32
+}
+
+// layer is one RTP stream.
+type layer struct {
+	next, nextRepair uint16
+	open             bool // this connection has had its opening keyframe
+	history          []sentPacket
+
+	// For sender reports.
+	packets, bytes uint32
+	timestamp      uint32
+	timestampAt    mono.Time
+}
+
+type sentPacket struct {
+	payload      []byte
+	at, resentAt mono.Time
+	timestamp    uint32
+	seq          uint16
+	last         bool
+}
+
+// header is the fields of an RTP header that vary within a track.
+type header struct {
+	rid               string
+	ssrc, timestamp   uint32
+	seq, transportSeq uint16
+	payloadType       uint8
+	ridID             uint8
+	marker            bool
+}
+
+// appendHeader names the section and the layer in every packet, so that losing the first ones costs nothing.
+func (u *Uplink) appendHeader(dst []byte, h header) []byte {
+	const versionAndExtension, marker, oneByteExtensions = 0x90, 0x80, 0xbede
+	if h.marker {
+		h.payloadType |= marker
+	}
+	dst = append(dst, versionAndExtension, h.payloadType)
+	dst = binary.BigEndian.AppendUint16(dst, h.seq)
+	dst = binary.BigEndian.AppendUint32(dst, h.timestamp)
+	dst = binary.BigEndian.AppendUint32(dst, h.ssrc)
+	dst = binary.BigEndian.AppendUint32(dst, oneByteExtensions<<16)
+	start := len(dst)
+	dst = appendExtension(dst, u.MIDID, u.MID)
+	dst = appendExtension(dst, h.ridID, h.rid)
+	dst = appendExtension(dst, u.TransportSeqID, []byte{byte(h.transportSeq >> 8), byte(h.transportSeq)})
+	for (len(dst)-start)%4 != 0 {
+		dst = append(dst, 0)
+	}
+	binary.BigEndian.PutUint16(dst[start-2:], uint16((len(dst)-start)/4))
+	return dst
+}
+
+func appendExtension[T string | []byte](dst []byte, id uint8, value T) []byte {
+	if id == 0 || len(value) == 0 {
+		return dst
+	}
+	return append(append(dst, id<<4|byte(len(value)-1)), value...)
+}

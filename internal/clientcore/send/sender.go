@@ -1,0 +1,232 @@
+package send
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"trunkline/internal/codec"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const reportInterval = time.Second
+
+// Track is something that a client sends.
+type Track struct {
+	Kind   protocol.Kind
+	Codec  media.Codec
+	Layers int // 1 to 3
+}
+
+// Hooks tell of feedback. Either may be nil.
+type Hooks struct {
+	Keyframe func(kind protocol.Kind, layer protocol.Layer, asked bool)
+	NACKed   func(kind protocol.Kind, layer protocol.Layer, packets int)
+}
+
+// Wire protects and sends plain packets, which are valid only during the call.
+type Wire interface {
+	SendRTP(header, payload []byte)
+	SendRTCP(packet []byte)
+}
+
+// Sender sends all the tracks of one client.
+type Sender struct {
+	hooks        Hooks
+	tracks       []track
+	wire         Wire // nil between connections
+	transportSeq uint16
+	reportDue    mono.Time
+	header, body []byte
+}
+
+type track struct {
+	Track
+	uplink Uplink
+	layers []layer
+}
+
+// New returns a Sender that is not yet open.
+func New(tracks []Track, hooks Hooks, random *rand.Rand) *Sender {
+	const clearOfWrap = 1 << 15
+	s := &Sender{hooks: hooks, reportDue: mono.Never}
+	for _, described := range tracks {
+		layers := make([]layer, described.Layers)
+		for i := range layers {
+			layers[i].next, layers[i].nextRepair = uint16(random.IntN(clearOfWrap)), uint16(random.IntN(clearOfWrap))
+		}
+		s.tracks = append(s.tracks, track{Track: described, layers: layers})
+	}
+	return s
+}
+
+// Open starts sending on a connection, with an Uplink for each track, and calls for keyframes.
+// What went to an earlier connection is never sent again.
+func (s *Sender) Open(uplinks []Uplink, wire Wire, now mono.Time) {
+	s.wire, s.reportDue = wire, now.Add(reportInterval/2)
+	for i := range s.tracks {
+		t := &s.tracks[i]
+		t.uplink = uplinks[i]
+		for j, old := range t.layers {
+			t.layers[j] = layer{next: old.next, nextRepair: old.nextRepair, history: make([]sentPacket, historyLen)}
+		}
+	}
+	for i := range s.tracks {
+		for j := range uplinks[i].Layers {
+			s.wantKeyframe(&s.tracks[i], j, false)
+		}
+	}
+}
+
+// Close stops sending until the next Open.
+func (s *Sender) Close() { s.wire, s.reportDue = nil, mono.Never }
+
+func (s *Sender) wantKeyframe(t *track, layer int, asked bool) {
+	if s.hooks.Keyframe != nil && s.wire != nil && t.Kind != protocol.Microphone {
+		s.hooks.Keyframe(t.Kind, protocol.Layer(layer), asked)
+	}
+}
+
+func (s *Sender) track(kind protocol.Kind, layer protocol.Layer) *track {
+	for i := range s.tracks {
+		if t := &s.tracks[i]; t.Kind == kind && int(layer) < t.Layers {
+			return t
+		}
+	}
+	return nil
+}
+
+// NextSeq is the sequence number of a layer's next packet.
+func (s *Sender) NextSeq(kind protocol.Kind, layer protocol.Layer) uint16 {
+	if t := s.track(kind, layer); t != nil {
+		return t.layers[layer].next
+	}
+	return 0
+}
+
+// Write sends one payload. It reports false while closed, and until the layer starts a keyframe.
+func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint32, last bool, payload []byte, now mono.Time) bool {
+	t := s.track(kind, layer)
+	if t == nil || s.wire == nil || int(layer) >= len(t.uplink.Layers) {
+		return false
+	}
+	l := &t.layers[layer]
+	if !l.open {
+		if info, _ := codec.Inspect(t.Codec, payload); !info.MayStart || !info.Key {
+			return false
+		}
+		l.open = true
+	}
+	packet := &l.history[l.next%historyLen]
+	*packet = sentPacket{payload: append(packet.payload[:0], payload...), at: now, timestamp: timestamp, seq: l.next, last: last}
+	if l.next++; timestamp != l.timestamp || l.packets == 0 {
+		l.timestamp, l.timestampAt = timestamp, now
+	}
+	l.packets++
+	l.bytes += uint32(len(payload))
+	s.transmit(t, int(layer), packet, false)
+	return true
+}
+
+func (s *Sender) transmit(t *track, layer int, packet *sentPacket, repair bool) {
+	encoding, body := t.uplink.Layers[layer], packet.payload
+	s.transportSeq++
+	h := header{
+		rid: encoding.RID, ridID: t.uplink.RIDID, ssrc: encoding.SSRC, payloadType: t.uplink.PayloadType,
+		timestamp: packet.timestamp, seq: packet.seq, marker: packet.last, transportSeq: s.transportSeq,
+	}
+	if repair && t.uplink.RTX != 0 {
+		l := &t.layers[layer]
+		l.nextRepair++
+		h.ridID, h.ssrc, h.payloadType, h.seq = t.uplink.RepairedRIDID, encoding.RTXSSRC, t.uplink.RTX, l.nextRepair
+		s.body = append(binary.BigEndian.AppendUint16(s.body[:0], packet.seq), body...)
+		body = s.body
+	}
+	s.header = t.uplink.appendHeader(s.header[:0], h)
+	s.wire.SendRTP(s.header, body)
+}
+
+// HandleRTCP takes a decrypted compound packet.
+func (s *Sender) HandleRTCP(data []byte, now mono.Time) {
+	packets, err := rtcp.Unmarshal(data)
+	if err != nil {
+		return
+	}
+	for _, packet := range packets {
+		switch packet := packet.(type) {
+		case *rtcp.TransportLayerNack:
+			s.resend(packet, now)
+		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
+			for _, ssrc := range packet.DestinationSSRC() {
+				if t, layer := s.find(ssrc); t != nil {
+					s.wantKeyframe(t, layer, true)
+				}
+			}
+		}
+	}
+}
+
+func (s *Sender) find(ssrc uint32) (*track, int) {
+	for i := range s.tracks {
+		for layer, encoding := range s.tracks[i].uplink.Layers {
+			if encoding.SSRC == ssrc && s.wire != nil {
+				return &s.tracks[i], layer
+			}
+		}
+	}
+	return nil, 0
+}
+
+func (s *Sender) resend(nack *rtcp.TransportLayerNack, now mono.Time) {
+	t, layer := s.find(nack.MediaSSRC)
+	if t == nil {
+		return
+	}
+	asked := 0
+	for _, pair := range nack.Nacks {
+		for seq := range pair.Range {
+			asked++
+			packet := &t.layers[layer].history[seq%historyLen]
+			if packet.seq == seq && now.Sub(packet.at) <= historySpan && now.Sub(packet.resentAt) >= resendGap {
+				packet.resentAt = now
+				s.transmit(t, layer, packet, true)
+			}
+		}
+	}
+	if s.hooks.NACKed != nil {
+		s.hooks.NACKed(t.Kind, protocol.Layer(layer), asked)
+	}
+}
+
+// Deadline is when Advance is next needed.
+func (s *Sender) Deadline() mono.Time { return s.reportDue }
+
+// Advance sends sender reports. Their clock is the client's own, which RFC 3550 allows: it serves
+// to keep one client's tracks in step.
+func (s *Sender) Advance(now mono.Time) {
+	if now < s.reportDue {
+		return
+	}
+	s.reportDue = now.Add(reportInterval)
+	seconds, rest := time.Duration(now)/time.Second, time.Duration(now)%time.Second
+	ntp := uint64(seconds)<<32 | uint64(rest<<32/time.Second)
+	for _, t := range s.tracks {
+		for i, l := range t.layers {
+			if l.packets == 0 {
+				continue
+			}
+			elapsed := int64(now.Sub(l.timestampAt).Seconds() * float64(codec.ClockRate(t.Codec)))
+			report := rtcp.SenderReport{
+				SSRC: t.uplink.Layers[i].SSRC, NTPTime: ntp, RTPTime: l.timestamp + uint32(elapsed),
+				PacketCount: l.packets, OctetCount: l.bytes,
+			}
+			if data, err := report.Marshal(); err == nil {
+				s.wire.SendRTCP(data)
+			}
+		}
+	}
+}
