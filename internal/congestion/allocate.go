@@ -1,0 +1,199 @@
+package congestion
+
+import (
+	"cmp"
+	"math/bits"
+	"slices"
+
+	"trunkline/internal/media"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+// Budget is how much a link may be given. The gap between its two rates is the hysteresis.
+type Budget struct {
+	Keep  units.Rate // what flows stays while the total is within this
+	Raise units.Rate // a layer starts only if the total is then within this; at most Keep
+}
+
+// Unconstrained is the budget of a link that has shown no limit.
+var Unconstrained = Budget{Keep: units.Unlimited, Raise: units.Unlimited}
+
+// Mode says how the layers of one source share a link.
+type Mode uint8
+
+// The modes.
+const (
+	// Trunk carries every wanted layer of a source together, and always its base layer.
+	Trunk Mode = iota
+	// LastMile carries one layer of a source: the highest wanted, or a lower one in its place.
+	LastMile
+)
+
+// Want is one source that the far end of a link asks for.
+type Want struct {
+	Meeting uint32 // any number that tells meetings apart
+	Rank    int    // within a meeting, lower is served first: the speaker is 0; ties go to what flows, then by place
+	Audio   bool
+	// Rates is each layer's cost on this link, headers and repair included, averaged over a
+	// second or more. Zero means that the source does not send that layer. The lowest with a rate is its base.
+	Rates   [protocol.LayerCount]units.Rate
+	Wanted  media.LayerSet
+	Flowing media.LayerSet // what the link carries now
+	// Granted is Allocate's answer. It may hold a lower layer that stands in for a wanted one.
+	Granted media.LayerSet
+}
+
+// Demand is what an allocation uses and what it lacks. It tells the Estimator when to probe.
+type Demand struct {
+	Used units.Rate // by what was granted
+	Next units.Rate // the least Budget.Raise that would grant more; zero when nothing is lowered
+	Full units.Rate // by all that is wanted
+}
+
+// Allocate sets Granted in each of wants, and does not reorder them. Audio comes first, then every
+// base layer, then higher ones; if any base layer does not fit, no higher layer is granted.
+// Meetings take turns, a layer at a time, and each gives its turns to its sources by rank.
+func Allocate(budget Budget, mode Mode, wants []Want) Demand {
+	var full units.Rate
+	for i := range wants {
+		want := &wants[i]
+		want.Granted = want.upTo(mode, protocol.High)
+		full += want.cost(want.Granted)
+	}
+	if full <= budget.Raise {
+		return Demand{Used: full, Full: full}
+	}
+	a := allocation{budget: budget, mode: mode, wants: wants, Demand: Demand{Full: full}}
+	steps := make([]step, 0, stackSteps)
+	for i := range wants {
+		wants[i].Granted = 0
+		if base := wants[i].upTo(mode, protocol.Low); base != 0 {
+			steps = append(steps, step{want: i, layers: base})
+		}
+	}
+	if !a.take(steps) {
+		return a.Demand
+	}
+	steps = steps[:0]
+	for i := range wants {
+		below := wants[i].Granted
+		for top := protocol.Medium; top <= protocol.High; top++ {
+			if layers := wants[i].upTo(mode, top); layers != below {
+				steps, below = append(steps, step{want: i, layers: layers}), layers
+			}
+		}
+	}
+	a.take(steps)
+	return a.Demand
+}
+
+// upTo is what the link carries of w when top is the highest layer that it may. A layer that
+// is wanted but cannot be had is replaced by the nearest one below it, or else by the base.
+func (w *Want) upTo(mode Mode, top protocol.Layer) media.LayerSet {
+	base := protocol.Low
+	for base < protocol.LayerCount && w.Rates[base] <= 0 {
+		base++
+	}
+	if base == protocol.LayerCount || w.Wanted == 0 {
+		return 0
+	}
+	set, nearest := media.Only(base), base
+	for layer := base; layer < protocol.LayerCount; layer++ {
+		if layer <= top && w.Rates[layer] > 0 {
+			nearest = layer
+		}
+		if w.Wanted.Has(layer) && mode == Trunk {
+			set |= media.Only(nearest)
+		} else if w.Wanted.Has(layer) {
+			set = media.Only(nearest)
+		}
+	}
+	return set
+}
+
+func (w *Want) cost(layers media.LayerSet) (rate units.Rate) {
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if layers.Has(layer) {
+			rate += w.Rates[layer]
+		}
+	}
+	return rate
+}
+
+// height orders sets by their highest layer: 0 for none, 1 for Low, and so on.
+func height(layers media.LayerSet) int { return bits.Len8(uint8(layers)) }
+
+// flows reports whether the link already carries w at least as high as layers.
+func (w *Want) flows(layers media.LayerSet) bool { return height(layers) <= height(w.Flowing) }
+
+// allocation is one run of Allocate on a link that cannot carry everything.
+type allocation struct {
+	Demand
+	budget Budget
+	mode   Mode
+	wants  []Want
+}
+
+// grant replaces what want has by layers, if they fit.
+func (a *allocation) grant(want *Want, layers media.LayerSet) bool {
+	total := a.Used - want.cost(want.Granted) + want.cost(layers)
+	limit := a.budget.Raise
+	if want.flows(layers) {
+		limit = a.budget.Keep
+	}
+	if total > limit && total > a.Used {
+		if a.Next == 0 || total < a.Next {
+			a.Next = total
+		}
+		return false
+	}
+	want.Granted, a.Used = layers, total
+	return true
+}
+
+// stackSteps is how many steps fit without allocating: every last mile's, and most trunks'.
+const stackSteps = 128
+
+// step lifts one source by one layer.
+type step struct {
+	want   int
+	layers media.LayerSet
+	turn   int // how many steps its meeting takes before it
+}
+
+// take tries every step in fair order, and reports whether all fitted. Between equals, what already
+// flows comes first. The order never depends on rates, whose noise would shuffle it.
+func (a *allocation) take(steps []step) bool {
+	slices.SortStableFunc(steps, func(s, t step) int {
+		x, y := &a.wants[s.want], &a.wants[t.want]
+		return cmp.Or(cmp.Compare(x.Meeting, y.Meeting), first(x.Audio, y.Audio), cmp.Compare(x.Rank, y.Rank),
+			cmp.Compare(height(y.Flowing), height(x.Flowing)))
+	})
+	for i := 1; i < len(steps); i++ {
+		if x, y := &a.wants[steps[i-1].want], &a.wants[steps[i].want]; x.Meeting == y.Meeting && x.Audio == y.Audio {
+			steps[i].turn = steps[i-1].turn + 1
+		}
+	}
+	slices.SortStableFunc(steps, func(s, t step) int {
+		x, y := &a.wants[s.want], &a.wants[t.want]
+		return cmp.Or(first(x.Audio, y.Audio), cmp.Compare(s.turn, t.turn), first(x.flows(s.layers), y.flows(t.layers)))
+	})
+	all := true
+	for _, step := range steps {
+		all = a.grant(&a.wants[step.want], step.layers) && all
+	}
+	return all
+}
+
+// first orders true before false.
+func first(x, y bool) int {
+	switch {
+	case x == y:
+		return 0
+	case x:
+		return -1
+	default:
+		return 1
+	}
+}

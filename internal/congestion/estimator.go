@@ -1,0 +1,221 @@
+// Package congestion decides what a trunk or a last mile carries. An [Estimator] finds the link's
+// capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
+//
+// A link is unconstrained until it shows a bottleneck: a queue that stands, or loss together with
+// evenly spaced arrivals. The estimate then falls to the measured rate in one step. It rises only
+// to a rate that a train of padding has proved.
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+const (
+	// keepShare and raiseShare of the capacity are the budget. A layer that fits within 80% of the
+	// link starts even if the estimate is 8% low.
+	keepShare  = 0.95
+	raiseShare = 0.87
+	// minCapacity keeps audio and probes moving, whatever was measured.
+	minCapacity = 40 * units.Kbps
+
+	// A queue beyond longQueue is drained, within about drainTime, until it is below shortQueue.
+	longQueue  = 100 * millisecond
+	shortQueue = 40 * millisecond
+	drainTime  = 1200 * millisecond
+	// minDrainShare of the capacity stays in use while draining.
+	minDrainShare = 0.2
+
+	// lossMemory is the time constant of the smoothed loss; on a thin link it is lossPackets packets.
+	lossMemory  = 2 * time.Second
+	lossPackets = 200
+	// longestBurst is the most that one run of lost packets counts. A longer one is an outage.
+	longestBurst = 32
+)
+
+// Estimator finds a link's capacity from what was sent and what arrived. The zero value is ready,
+// and unconstrained.
+type Estimator struct {
+	history  history
+	report   report
+	baseline baseline
+	updated  mono.Time
+
+	capacity  units.Rate // zero when unconstrained
+	drain     float64    // share of the capacity that is left free to empty a long queue
+	changedAt int64      // the first packet sent under this capacity
+	raisedAt  int64      // the first packet sent since a probe raised it
+	lossAt    int64      // the newest packet reported lost
+	lossRun   int
+
+	loss     float64
+	calmLoss float64 // as it was before the latest sign of congestion
+
+	demand Demand
+	prober prober
+}
+
+// report sums up the feedback since the last Update.
+type report struct {
+	arrived, lost int
+	leastDelay    micros
+}
+
+// Sent records a packet of any kind as it leaves, with its size on the wire. seq rises by one each time.
+func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
+	packet := e.history.add(now, seq, bytes)
+	if e.prober.unsent > 0 {
+		e.prober.sent(packet, e.history.next-1)
+	}
+}
+
+// Arrived records that a packet arrived at a time on the far clock, which has any origin and does not wrap.
+// Within a report, call Arrived and Lost in order of seq. Repeats and unknown packets are ignored.
+func (e *Estimator) Arrived(seq uint16, at time.Duration) {
+	index, ok := e.history.find(seq)
+	if !ok {
+		return
+	}
+	packet := e.history.at(index)
+	if packet.fate == arrived {
+		return
+	}
+	if packet.fate == lost && !packet.probe { // it was only overtaken
+		e.report.lost--
+	}
+	packet.fate, packet.arrival = arrived, microsOf(at)
+	if e.report.arrived == 0 || packet.delay()-e.report.leastDelay < 0 {
+		e.report.leastDelay = packet.delay()
+	}
+	e.report.arrived++
+	e.history.newest = max(e.history.newest, index)
+}
+
+// Lost records that a report named a packet as missing.
+func (e *Estimator) Lost(seq uint16) {
+	index, ok := e.history.find(seq)
+	if !ok {
+		return
+	}
+	packet := e.history.at(index)
+	if packet.fate != unreported {
+		return
+	}
+	if packet.fate = lost; packet.probe {
+		return
+	}
+	if index != e.lossAt+1 {
+		e.lossRun = 0
+	}
+	e.lossAt = index
+	if e.lossRun++; e.lossRun <= longestBurst {
+		e.report.lost++
+	}
+}
+
+// Update draws conclusions, and reports whether the budget changed. Call it after each report.
+func (e *Estimator) Update(now mono.Time) bool {
+	if e.report.arrived == 0 || e.history.newest < e.history.oldest {
+		return false
+	}
+	before, report := e.Budget(), e.report
+	e.report = report.next()
+	e.baseline.add(now, report.leastDelay)
+	queued := report.leastDelay-e.baseline.least >= standingQueue
+	lossy := float64(report.lost) > someLoss*float64(report.arrived)
+	e.smoothLoss(now, report, queued)
+	e.updated = now
+	if e.capacity != 0 {
+		e.readProbe(now)
+	}
+	if queued || lossy {
+		e.judge(now)
+	}
+	if e.drain > 0 && e.queueAhead(now) < shortQueue {
+		e.drain = 0
+	}
+	return e.Budget() != before
+}
+
+// next starts a report. Losses that were taken back beyond this report's own are carried over.
+func (r report) next() report { return report{lost: min(0, r.lost)} }
+
+func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
+	lost := float64(max(0, report.lost))
+	packets := lost + float64(report.arrived)
+	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
+	if !queued {
+		e.loss += weight * (lost/packets - e.loss)
+	}
+	if !queued && lost/packets < heavyLoss {
+		e.calmLoss += weight * (lost/packets - e.calmLoss)
+	}
+}
+
+// judge looks for a bottleneck in the newest window.
+func (e *Estimator) judge(now mono.Time) {
+	start, ok := e.history.windowStart(e.raisedAt)
+	if !ok {
+		return
+	}
+	w := e.history.measure(start, e.baseline.least, e.PacingRate())
+	if w.saturated() {
+		e.lower(now, w.busyRate())
+		queue := e.queueAhead(now)
+		if w.lossShare() >= heavyLoss { // it is full, and can grow no more
+			queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.least)
+		}
+		if queue > longQueue {
+			e.drain = max(e.drain, min(float64(queue)/float64(drainTime), 1-minDrainShare))
+		}
+	} else if w.longerRoute() {
+		e.baseline.reset(now, e.baseline.least+w.queue)
+	} else if capacity, ok := w.overflowed(); ok && start >= e.changedAt && capacity < e.PacingRate() {
+		e.lower(now, capacity)
+	}
+}
+
+// lower takes a measured capacity. It may be above the last one, if that was measured badly.
+func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
+	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
+	e.prober.restart(now)
+}
+
+// queueAhead is how long a packet sent now would wait, if none of those in flight was dropped.
+func (e *Estimator) queueAhead(now mono.Time) micros {
+	h := &e.history
+	newest := h.at(h.newest)
+	emptyAt := newest.arrival - e.baseline.least // on our clock
+	for i := h.newest + 1; i < h.next; i++ {
+		packet := h.at(i)
+		if packet.sent-emptyAt > 0 {
+			emptyAt = packet.sent
+		}
+		emptyAt += microsOf(e.capacity.Time(int(packet.bytes)))
+	}
+	return emptyAt - microsOf(time.Duration(now))
+}
+
+// Budget is the argument for Allocate.
+func (e *Estimator) Budget() Budget {
+	if e.capacity == 0 {
+		return Unconstrained
+	}
+	return Budget{Keep: e.capacity.Times(min(keepShare, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
+}
+
+// SetDemand passes on the result of Allocate.
+func (e *Estimator) SetDemand(demand Demand) { e.demand = demand }
+
+// PacingRate is the rate for the Pacer: the estimated capacity, or units.Unlimited.
+func (e *Estimator) PacingRate() units.Rate {
+	if e.capacity == 0 {
+		return units.Unlimited
+	}
+	return e.capacity
+}
+
+// Loss is the smoothed share of packets lost for other reasons than congestion.
+func (e *Estimator) Loss() float64 { return e.loss }

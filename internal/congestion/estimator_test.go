@@ -1,0 +1,242 @@
+package congestion
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/media"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+var seeds = flag.Uint64("seeds", 2, "how many seeds each emulated link is run with")
+
+// watching is a speaker at the high layer, and others at the low one.
+func watching(others int) []media.LayerSet {
+	return append([]media.LayerSet{media.Only(protocol.High)}, slices.Repeat([]media.LayerSet{media.Only(protocol.Low)}, others)...)
+}
+
+// trunk carries 30 sources in about 20 Mbps.
+func trunk() setup {
+	wanted := watching(29)
+	for i := range 22 {
+		wanted[i] |= media.Only(protocol.Medium)
+	}
+	wanted[1] |= media.Only(protocol.High)
+	return setup{mode: Trunk, wanted: wanted, duration: 12 * time.Second, drift: 200e-6,
+		shape: netem.Shape{Capacity: 400 * units.Mbps, Queue: 50 * ms, Delay: 50 * ms, Jitter: ms, Loss: 0.01}}
+}
+
+func home() setup {
+	return setup{mode: LastMile, wanted: watching(8), duration: 12 * time.Second, drift: -200e-6,
+		shape: netem.Shape{Capacity: 25 * units.Mbps, Queue: 50 * ms, Delay: 12 * ms, Jitter: 2 * ms, Loss: 0.003}}
+}
+
+func phone() setup {
+	return setup{mode: LastMile, wanted: watching(3), duration: 12 * time.Second, drift: 200e-6,
+		shape: netem.Shape{Capacity: 1400 * units.Kbps, Queue: 150 * ms, Delay: 30 * ms, Jitter: 5 * ms, Loss: 0.01}}
+}
+
+// condition changes a setup in one way.
+type condition struct {
+	name  string
+	apply func(*setup)
+}
+
+var noise = []condition{
+	{"plain", func(*setup) {}},
+	{"no jitter", func(s *setup) { s.shape.Jitter = 0 }},
+	{"jitter 10ms", func(s *setup) { s.shape.Jitter = 10 * ms }},
+	{"loss 10%", func(s *setup) { s.shape.Loss = 0.1 }},
+	{"bursts of 8", func(s *setup) { s.shape.Loss, s.shape.Burst = 0.1, 8 }},
+	{"reordering", func(s *setup) { s.shape.Reorder, s.shape.Duplicate = 0.05, 0.05 }},
+	{"pauses", func(s *setup) { s.pauses = time.Second }},
+}
+
+var queues = []condition{
+	{"queue 5ms", func(s *setup) { s.shape.Queue = 5 * ms }},
+	{"queue 20ms", func(s *setup) { s.shape.Queue = 20 * ms }},
+	{"queue 300ms", func(s *setup) { s.shape.Queue = 300 * ms }},
+	{"queue 1s", func(s *setup) { s.shape.Queue = time.Second }},
+}
+
+// figures collects a test's measurements over its seeds, and holds each against its limit.
+type figures struct {
+	t      *testing.T
+	seed   uint64
+	names  []string
+	values map[string][]float64
+}
+
+func (f *figures) atMost(name string, value, limit float64) {
+	if f.values[name] == nil {
+		f.names = append(f.names, name)
+	}
+	f.values[name] = append(f.values[name], value)
+	if value > limit {
+		f.t.Errorf("seed %d: %s is %.3g, above %.3g", f.seed, name, value, limit)
+	}
+}
+
+// each runs check under every condition and seed, and logs the median and the worst of each figure.
+func each(t *testing.T, name string, base setup, conditions []condition, check func(*figures, setup)) {
+	for _, condition := range conditions {
+		t.Run(name+", "+condition.name, func(t *testing.T) {
+			t.Parallel()
+			f := &figures{t: t, values: map[string][]float64{}}
+			for f.seed = range *seeds {
+				s := base
+				condition.apply(&s)
+				check(f, s)
+			}
+			summary := t.Name() + ":"
+			for _, name := range f.names {
+				values := slices.Sorted(slices.Values(f.values[name]))
+				summary += fmt.Sprintf(" %s %.3g/%.3g;", name, values[len(values)/2], values[len(values)-1])
+			}
+			t.Log(summary)
+		})
+	}
+}
+
+func (s *simulation) between(from, to time.Duration) []moment {
+	return s.moments[from/momentLength : to/momentLength]
+}
+
+// until is how many seconds pass until no later moment is bad.
+func until(moments []moment, bad func(moment) bool) float64 {
+	for i, m := range slices.Backward(moments) {
+		if bad(m) {
+			return float64(i+1) * momentLength.Seconds()
+		}
+	}
+	return 0
+}
+
+// overflowEnds is how many seconds pass until no later second has higher layers on offer while
+// more than 2% of base packets, and more than 3, overflow.
+func overflowEnds(moments []moment) float64 {
+	for i := len(moments) - 1; i >= 0; i-- {
+		var second moment
+		for _, m := range moments[i:min(i+10, len(moments))] {
+			second.base += m.base
+			second.baseOverflowed += m.baseOverflowed
+			second.higher = second.higher || m.higher
+		}
+		if second.higher && second.baseOverflowed > max(3, second.base/50) {
+			return float64(i+1) * momentLength.Seconds()
+		}
+	}
+	return 0
+}
+
+func lowered(m moment) bool { return m.used < m.full }
+
+func share(moments []moment, holds func(moment) bool) float64 {
+	return float64(len(moments)-len(slices.DeleteFunc(slices.Clone(moments), holds))) / float64(len(moments))
+}
+
+// checkThin judges the moments from when a link became too thin.
+func checkThin(f *figures, moments []moment, capacity units.Rate) {
+	f.atMost("overflow ends", overflowEnds(moments), 1)
+	f.atMost("queue short", until(moments, func(m moment) bool { return m.queue > 100*ms }), 2)
+	settled := moments[3*time.Second/momentLength:]
+	var padding, switches int
+	for _, m := range settled {
+		padding += m.padding
+		switches += m.switches
+	}
+	length := time.Duration(len(settled)) * momentLength
+	f.atMost("padding", float64(padding)/float64(capacity.Bytes(length)), 0.05)
+	f.atMost("switches/s", float64(switches)/length.Seconds(), 1)
+	f.atMost("needlessly low", until(moments, func(m moment) bool { return m.next != 0 && m.next < capacity.Times(0.8) }), 5)
+}
+
+func TestNoiseLowersNobody(t *testing.T) {
+	conditions := append(slices.Clone(noise),
+		condition{"jitter 30ms", func(s *setup) { s.shape.Jitter = 30 * ms }},
+		condition{"many pauses", func(s *setup) { s.pauses, s.shape.Loss = 200*ms, 0.05 }},
+		condition{"everything", func(s *setup) {
+			s.shape.Loss, s.shape.Burst, s.shape.Jitter, s.shape.Reorder, s.shape.Duplicate = 0.1, 3, 5*ms, 0.05, 0.05
+			s.pauses = time.Second
+		}},
+		condition{"longer route", func(s *setup) {
+			s.changes = []change{{3 * time.Second, s.shape}}
+			s.changes[0].shape.Delay += 100 * ms
+		}},
+		condition{"cut", func(s *setup) {
+			s.changes = []change{{3 * time.Second, s.shape}, {5 * time.Second, s.shape}}
+			s.changes[0].shape.Loss = 1
+		}})
+	check := func(f *figures, s setup) {
+		moments := simulate(s, f.seed).moments
+		f.atMost("lowered", share(moments, lowered), 0)
+		f.atMost("paced", share(moments, func(m moment) bool { return m.paced }), 1)
+	}
+	each(t, "trunk", trunk(), conditions, check)
+	each(t, "home", home(), conditions, check)
+}
+
+func TestSqueezeAndRecovery(t *testing.T) {
+	squeeze := func(capacity units.Rate) func(*figures, setup) {
+		return func(f *figures, s setup) {
+			const from, to = 2 * time.Second, 10 * time.Second
+			s.duration = to + 6*time.Second
+			s.changes = []change{{from, s.shape}, {to, s.shape}}
+			s.changes[0].shape.Capacity = capacity
+			sim := simulate(s, f.seed)
+			checkThin(f, sim.between(from, to), capacity)
+			f.atMost("recovery", until(sim.between(to, s.duration), lowered), 5)
+		}
+	}
+	all := slices.Concat(noise, queues)
+	each(t, "trunk to 6Mbps", trunk(), all, squeeze(6*units.Mbps))
+	each(t, "trunk to 17Mbps", trunk(), all, squeeze(17*units.Mbps))
+	each(t, "trunk below its base layers", trunk(), all, squeeze(units.Mbps))
+	each(t, "home to 2500kbps", home(), all, squeeze(2500*units.Kbps))
+	each(t, "home below its base layers", home(), all, squeeze(400*units.Kbps))
+}
+
+func TestJoiningOnAThinLink(t *testing.T) {
+	each(t, "phone", phone(), slices.Concat(noise, queues), func(f *figures, s setup) {
+		checkThin(f, simulate(s, f.seed).moments, s.shape.Capacity)
+	})
+}
+
+func TestKeyframesArePacedIntoASmallQueue(t *testing.T) {
+	s := home()
+	s.shape.Capacity = 4 * units.Mbps
+	each(t, "4Mbps", s, slices.Concat(noise[:2], queues[:2]), func(f *figures, s setup) {
+		moments := simulate(s, f.seed).moments
+		f.atMost("overflow ends", overflowEnds(moments), 1)
+		f.atMost("lowered until", until(moments, lowered), 5)
+	})
+}
+
+func TestSwingingCapacity(t *testing.T) {
+	each(t, "trunk", trunk(), slices.Concat(noise[:1], noise[6:], queues[:3]), func(f *figures, s setup) {
+		random := rand.New(rand.NewPCG(f.seed, 2))
+		s.duration = 30 * time.Second
+		for at := time.Second; at < s.duration-time.Second; at += time.Duration(10+random.IntN(21)) * momentLength {
+			s.changes = append(s.changes, change{at, s.shape})
+			s.changes[len(s.changes)-1].shape.Capacity = []units.Rate{4, 6, 9, 14, 25, 400}[random.IntN(6)] * units.Mbps
+		}
+		sim := simulate(s, f.seed)
+		var worst, used, usable float64
+		for i, change := range s.changes[:len(s.changes)-1] {
+			moments := sim.between(change.at, s.changes[i+1].at)
+			worst = max(worst, overflowEnds(moments))
+			for _, m := range moments {
+				used += float64(min(m.used, change.shape.Capacity))
+				usable += float64(min(m.full, change.shape.Capacity))
+			}
+		}
+		f.atMost("overflow ends", worst, 1)
+		f.atMost("unused", 1-used/usable, 0.5)
+	})
+}

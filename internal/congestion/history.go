@@ -1,0 +1,143 @@
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+// micros is a time in microseconds. Instants wrap, so only differences between them mean anything.
+type micros int32
+
+const millisecond micros = 1000
+
+func microsOf(d time.Duration) micros { return micros(d / time.Microsecond) }
+
+func (m micros) duration() time.Duration { return time.Duration(m) * time.Microsecond }
+
+type fate uint8
+
+const (
+	unreported fate = iota
+	arrived
+	lost
+)
+
+// record is one packet that was sent.
+type record struct {
+	sent    micros // on our clock
+	arrival micros // on the far clock
+	bytes   uint16
+	fate    fate
+	probe   bool
+}
+
+// delay is the one-way delay, plus the unknown offset between the clocks.
+func (r *record) delay() micros { return r.arrival - r.sent }
+
+const (
+	minHistory = 64
+	// maxHistory keeps 16-bit sequence numbers unambiguous.
+	maxHistory = 1 << 15
+	// historyBehind is how much is kept from before the newest arrival: a window, and some more.
+	historyBehind = 450 * millisecond
+	// historyAge is how long feedback is waited for.
+	historyAge = 3000 * millisecond
+)
+
+// history is a ring of the packets that were sent last. It grows to fit the link's packet rate
+// and round trip, and then stays as it is. Packets are numbered without wrapping.
+type history struct {
+	ring   []record // its length is a power of two
+	oldest int64
+	next   int64
+	newest int64 // that has arrived; below oldest when none has
+}
+
+func (h *history) at(index int64) *record { return &h.ring[int(index)&(len(h.ring)-1)] }
+
+// find returns the number of a packet that is still remembered.
+func (h *history) find(seq uint16) (index int64, ok bool) {
+	index = h.next - 1 - int64(uint16(h.next-1)-seq)
+	return index, index >= h.oldest
+}
+
+func (h *history) add(now mono.Time, seq uint16, bytes int) *record {
+	sent := microsOf(time.Duration(now))
+	if uint16(h.next) != seq || h.ring == nil {
+		h.skipTo(seq, sent)
+	}
+	return h.push(record{sent: sent, bytes: uint16(bytes)})
+}
+
+// skipTo passes over the numbers that were not used. After a long jump it starts afresh.
+func (h *history) skipTo(seq uint16, sent micros) {
+	if h.ring == nil {
+		h.ring, h.newest = make([]record, minHistory), -1
+	}
+	if gap := int64(seq - uint16(h.next)); gap > minHistory {
+		h.next += gap
+		h.oldest = h.next
+	}
+	for uint16(h.next) != seq {
+		h.push(record{sent: sent})
+	}
+}
+
+func (h *history) push(packet record) *record {
+	if h.next-h.oldest == int64(len(h.ring)) {
+		if h.needsOldest(packet.sent) {
+			h.grow()
+		} else {
+			h.oldest++
+		}
+	}
+	slot := h.at(h.next)
+	*slot = packet
+	h.next++
+	return slot
+}
+
+func (h *history) needsOldest(now micros) bool {
+	sent := h.at(h.oldest).sent
+	return (h.newest < h.oldest || h.at(h.newest).sent-sent < historyBehind) &&
+		now-sent < historyAge && len(h.ring) < maxHistory
+}
+
+func (h *history) grow() {
+	old := *h
+	h.ring = make([]record, 2*len(old.ring))
+	for i := h.oldest; i < h.next; i++ {
+		*h.at(i) = *old.at(i)
+	}
+}
+
+// baselineHalf is half of the time over which the least delay is remembered. The whole is longer
+// than any queue is allowed to stand, and so short that clock drift adds up to nothing.
+const baselineHalf = 2 * time.Second
+
+// baseline is the delay of an empty link: the least one seen lately.
+type baseline struct {
+	least  micros // of both halves
+	recent micros // of the newer half
+	turnAt mono.Time
+}
+
+func (b *baseline) reset(now mono.Time, delay micros) {
+	*b = baseline{least: delay, recent: delay, turnAt: now.Add(baselineHalf)}
+}
+
+func (b *baseline) add(now mono.Time, delay micros) {
+	switch {
+	case b.turnAt == 0 || delay-b.least < 0:
+		b.reset(now, delay)
+	case now >= b.turnAt:
+		*b = baseline{least: b.recent, recent: delay, turnAt: now.Add(baselineHalf)}
+	}
+	if delay-b.recent < 0 {
+		b.recent = delay
+	}
+	if b.recent-b.least < 0 {
+		b.least = b.recent
+	}
+}

@@ -1,0 +1,40 @@
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// pacerBurst is how much sending time a Pacer saves up. It covers a driver that wakes late.
+const pacerBurst = 2 * time.Millisecond
+
+// Pacer is a token bucket that may go into debt by one send, so that a packet is never too large
+// for it. The zero value lets everything through.
+type Pacer struct {
+	nanosPerByte float64   // zero when unlimited
+	paidUntil    mono.Time // when all that was spent has been earned
+}
+
+// SetRate sets the rate, which must be positive. units.Unlimited ends pacing.
+func (p *Pacer) SetRate(rate units.Rate) {
+	if rate >= units.Unlimited {
+		*p = Pacer{}
+		return
+	}
+	p.nanosPerByte = 8 * float64(time.Second) / float64(rate)
+}
+
+// Ready reports whether a packet may leave now.
+func (p *Pacer) Ready(now mono.Time) bool { return p.paidUntil <= now }
+
+// Next is the instant from which Ready is true.
+func (p *Pacer) Next() mono.Time { return p.paidUntil }
+
+// Spend records bytes that left, whether or not the Pacer was ready.
+func (p *Pacer) Spend(now mono.Time, bytes int) {
+	if p.nanosPerByte != 0 {
+		p.paidUntil = max(p.paidUntil, now.Add(-pacerBurst)) + mono.Time(float64(bytes)*p.nanosPerByte)
+	}
+}

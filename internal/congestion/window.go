@@ -1,0 +1,110 @@
+package congestion
+
+import (
+	"math"
+
+	"trunkline/internal/units"
+)
+
+const (
+	// windowSpan is the stretch of arrivals that is judged. It is three times the longest pause of a
+	// busy machine, so a window always holds packets that no pause has delayed.
+	windowSpan = 250 * millisecond
+	// windowPackets is how many arrivals a window needs; on a very thin link it is longer.
+	windowPackets = 6
+	// togetherSlack is how far apart two packets of one burst may be sent.
+	togetherSlack = 100
+)
+
+// tally adds up packets and the time that they took.
+type tally struct {
+	count int
+	bytes int
+	time  int64 // in microseconds
+}
+
+func (t *tally) add(bytes uint16, took micros) {
+	t.count++
+	t.bytes += int(bytes)
+	t.time += int64(took)
+}
+
+func (t tally) rate() units.Rate { return rateOf(t.bytes, t.time) }
+
+func rateOf(bytes int, microseconds int64) units.Rate {
+	return units.Rate(int64(bytes) * 8e6 / max(1, microseconds))
+}
+
+// window sums up the arrivals from one packet, not counted, to the newest.
+type window struct {
+	offered   tally  // all packets, over the time of sending
+	delivered tally  // those that arrived, over the time of arriving
+	adjacent  tally  // those that arrived right after the packet before, over the gaps to it
+	train     tally  // those sent with no idle time since the arrival before, over the gaps to it
+	trainSent tally  // the same, over the gaps in sending
+	bunched   int    // of train, those that came in under half of the time that its rate gives them
+	lost      int    // probes apart
+	lossRuns  int    // stretches of lost packets
+	queue     micros // the least that any packet waited
+}
+
+func (w *window) lossShare() float64 { return float64(w.lost) / float64(w.offered.count) }
+
+// windowStart finds the first packet of the newest window, if enough have arrived since from.
+func (h *history) windowStart(from int64) (start int64, ok bool) {
+	end, count := h.at(h.newest).arrival, 0
+	for start = h.newest - 1; start >= max(from, h.oldest); start-- {
+		if packet := h.at(start); packet.fate == arrived {
+			if count++; count >= windowPackets && end-packet.arrival >= windowSpan {
+				return start, true
+			}
+		}
+	}
+	return 0, false
+}
+
+// measure sums up a window. The sender is taken to have been busy while it kept to pacing.
+func (h *history) measure(start int64, base micros, pacing units.Rate) window {
+	w := window{queue: math.MaxInt32}
+	perByte := 8e6 * 1.1 / float64(pacing)
+	together := func(before, packet *record) bool {
+		return packet.sent-before.sent <= togetherSlack+micros(perByte*float64(before.bytes))
+	}
+	before, hole := h.at(start), false
+	for i := start + 1; i <= h.newest; i++ {
+		packet := h.at(i)
+		if packet.fate == unreported { // its report was lost, and the packet probably was not
+			w.delivered.add(packet.bytes, 0)
+		}
+		w.offered.add(packet.bytes, packet.sent-h.at(i-1).sent)
+		if packet.fate == lost && !packet.probe {
+			w.lost++
+			if h.at(i-1).fate != lost {
+				w.lossRuns++
+			}
+		}
+		if packet.fate != arrived {
+			hole = true
+			continue
+		}
+		gap := packet.arrival - before.arrival
+		w.delivered.add(packet.bytes, gap)
+		w.queue = min(w.queue, packet.delay()-base)
+		if !hole {
+			w.adjacent.add(packet.bytes, gap)
+			if together(before, packet) {
+				w.train.add(packet.bytes, gap)
+				w.trainSent.add(packet.bytes, packet.sent-before.sent)
+			}
+		}
+		before, hole = packet, false
+	}
+	for i := start + 1; i <= h.newest; i++ {
+		before, packet := h.at(i-1), h.at(i)
+		if before.fate == arrived && packet.fate == arrived && together(before, packet) &&
+			2*int64(packet.arrival-before.arrival)*int64(w.train.bytes) <= int64(packet.bytes)*w.train.time {
+			w.bunched++
+		}
+	}
+	return w
+}
