@@ -3,6 +3,9 @@
 package scenario
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/lab/netem"
@@ -151,8 +154,24 @@ func (c ShapeChange) Apply(shape netem.Shape) netem.Shape {
 	return shape
 }
 
-func override[T any](value, stated *T) {
-	if stated != nil {
-		*value = *stated
+// String writes the stated keys as a file would.
+func (c ShapeChange) String() string {
+	return strings.Join(slices.Concat(
+		stated("capacity", c.Capacity), stated("queue", c.Queue), stated("delay", c.Delay), stated("jitter", c.Jitter),
+		stated("loss", (*units.Share)(c.Loss)), stated("burst", c.Burst),
+		stated("reorder", (*units.Share)(c.Reorder)), stated("duplicate", (*units.Share)(c.Duplicate)),
+	), ", ")
+}
+
+func stated[T any](key string, value *T) []string {
+	if value == nil {
+		return nil
+	}
+	return []string{fmt.Sprint(key, " ", *value)}
+}
+
+func override[T any](value, with *T) {
+	if with != nil {
+		*value = *with
 	}
 }

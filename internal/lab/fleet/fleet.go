@@ -1,0 +1,215 @@
+// Package fleet runs a scenario's relays as real processes on loopback, stops and restarts them,
+// and measures them through the operating system. None of them outlives the process that runs it.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/units"
+)
+
+const (
+	// readyTimeout is generous: hundreds of relays may start at once on a few cores.
+	readyTimeout = time.Minute
+	readyPoll    = 25 * time.Millisecond
+	// attendeesPerThread is well within what one core serves.
+	attendeesPerThread = 600
+)
+
+// Options say how to run the relays.
+type Options struct {
+	Binary  string // takes `relay --config FILE --name NAME`; the default is this program
+	Keep    string // a directory for logs and data, left in place; the default is a temporary one
+	Threads int    // each relay's GOMAXPROCS; the default follows from its share of the crowd
+}
+
+// Fleet is the relays of one run, in the order of Scenario.Relays.
+type Fleet struct {
+	Relays []*Relay
+
+	scenario *scenario.Scenario
+	options  Options
+	dir      string
+	guard    *guard
+	ports    []*ports
+}
+
+// New reserves ports and a directory. Close releases them.
+func New(s *scenario.Scenario, options Options) (*Fleet, error) {
+	f := &Fleet{scenario: s, options: options}
+	if err := f.prepare(); err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	return f, nil
+}
+
+func (f *Fleet) prepare() (err error) {
+	relays := f.scenario.Relays()
+	if f.options.Binary == "" {
+		if f.options.Binary, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if f.options.Threads == 0 {
+		attendees, _ := f.scenario.Headcount()
+		f.options.Threads = max(2, min(runtime.NumCPU()/len(relays), 2+attendees/len(relays)/attendeesPerThread))
+	}
+	var temporary string
+	if f.options.Keep == "" {
+		temporary, err = os.MkdirTemp("", "trunkline-lab-")
+		f.dir = temporary
+	} else {
+		f.dir, err = emptyDirectory(f.options.Keep)
+	}
+	if err != nil {
+		return err
+	}
+	if f.guard, err = startGuard(temporary); err != nil {
+		return err
+	}
+	for _, relay := range relays {
+		reserved, err := reservePorts()
+		if err != nil {
+			return err
+		}
+		f.ports = append(f.ports, reserved)
+		f.Relays = append(f.Relays, &Relay{Name: relay.Name, fleet: f})
+	}
+	return nil
+}
+
+// emptyDirectory refuses one that holds anything: relays would start from an earlier run's disks.
+func emptyDirectory(path string) (string, error) {
+	if err := os.MkdirAll(path, 0o750); err != nil {
+		return "", err
+	}
+	if entries, err := os.ReadDir(path); err != nil {
+		return "", err
+	} else if len(entries) > 0 {
+		return "", fmt.Errorf("the directory %s is not empty", path)
+	}
+	return filepath.Abs(path)
+}
+
+// LinkAddresses are where the relays listen for each other.
+func (f *Fleet) LinkAddresses() []netip.AddrPort {
+	addresses := make([]netip.AddrPort, len(f.ports))
+	for i, reserved := range f.ports {
+		addresses[i] = reserved.link
+	}
+	return addresses
+}
+
+// ClusterFile is the path of the file that the relays share.
+func (f *Fleet) ClusterFile() string { return filepath.Join(f.dir, "cluster.yaml") }
+
+// Start writes the cluster file, starts every relay, and waits until all are ready.
+func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.AddrPort) (*config.Cluster, error) {
+	if err := f.describe(advertised).Write(f.ClusterFile()); err != nil {
+		return nil, err
+	}
+	cluster, err := config.Load(f.ClusterFile())
+	if err != nil {
+		return nil, err
+	}
+	for _, relay := range f.Relays {
+		if err := relay.Start(); err != nil {
+			return nil, err
+		}
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("waited %v", readyTimeout))
+	defer cancel()
+	for i, relay := range f.Relays {
+		for !ready(ctx, cluster.Relays[i].HTTP.URL) {
+			if failures := f.Failures(); len(failures) > 0 {
+				return nil, errors.New(failures[0])
+			}
+			select {
+			case <-ctx.Done():
+				return nil, fmt.Errorf("relay %s is not ready: %w", relay.Name, context.Cause(ctx))
+			case <-time.After(readyPoll):
+			}
+		}
+	}
+	return cluster, nil
+}
+
+func (f *Fleet) describe(advertised func(relay int) netip.AddrPort) *config.File {
+	s := f.scenario
+	file := &config.File{Key: config.NewKey(), Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
+	for _, region := range s.Regions {
+		file.Regions = append(file.Regions, config.Region{Name: region.Name})
+	}
+	for i, relay := range s.Relays() {
+		clients := config.Address{AddrPort: f.ports[i].clients}
+		region := &file.Regions[relay.Region]
+		region.Relays = append(region.Relays, config.Relay{
+			Name: relay.Name, DataDir: f.Relays[i].dataDir(),
+			Link:  config.Link{Listen: config.Address{AddrPort: f.ports[i].link}, Advertise: config.Address{AddrPort: advertised(i)}},
+			Media: config.Media{Listen: clients}, HTTP: config.HTTP{Listen: clients},
+		})
+	}
+	for _, trunk := range s.Trunks {
+		between := [2]string{s.Regions[trunk.Between[0]].Name, s.Regions[trunk.Between[1]].Name}
+		file.Trunks = append(file.Trunks, config.Trunk{Between: between, Delay: units.Duration(trunk.Shape.Delay)})
+	}
+	return file
+}
+
+// direct goes through no proxy, and leaves no connection open.
+var direct = &http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 2 * time.Second}
+
+func ready(ctx context.Context, url string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/readyz", nil)
+	if err != nil {
+		return false
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return false
+	}
+	_ = response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// Failures describes each relay process that ended without being told to.
+func (f *Fleet) Failures() []string {
+	var failures []string
+	for _, relay := range f.Relays {
+		relay.mutex.Lock()
+		failures = append(failures, relay.failures...)
+		relay.mutex.Unlock()
+	}
+	return failures
+}
+
+// Close kills every relay, and removes the directory unless it is to be kept.
+func (f *Fleet) Close() error {
+	var killing sync.WaitGroup
+	for _, relay := range f.Relays {
+		killing.Go(relay.Kill)
+	}
+	killing.Wait()
+	var errs []error
+	for _, reserved := range f.ports {
+		errs = append(errs, reserved.lock.Close())
+	}
+	if f.options.Keep == "" {
+		errs = append(errs, os.RemoveAll(f.dir))
+	}
+	if f.guard != nil {
+		f.guard.stop()
+	}
+	return errors.Join(errs...)
+}

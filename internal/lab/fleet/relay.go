@@ -1,0 +1,178 @@
+package fleet
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// State is what a relay's process is doing.
+type State string
+
+// The states.
+const (
+	Down     State = "down"
+	Running  State = "running"
+	Paused   State = "paused"
+	Draining State = "draining"
+)
+
+// Relay is one relay over all of its lives. Its methods may be called from any goroutine, and
+// those that signal it do nothing while it is down.
+type Relay struct {
+	Name  string
+	fleet *Fleet
+
+	mutex    sync.Mutex
+	life     *life // nil while it is down
+	past     Usage // of the lives that have ended; its PeakRSS is of all
+	failures []string
+}
+
+// life is one process.
+type life struct {
+	process *os.Process
+	cpu     time.Duration // when it was last read
+	pauses  int
+	told    bool // to end
+	ended   chan struct{}
+}
+
+func (r *Relay) dataDir() string { return filepath.Join(r.fleet.dir, "data", r.Name) }
+
+func (r *Relay) logPath() string { return filepath.Join(r.fleet.dir, r.Name+".log") }
+
+// Start starts a process, unless there is one.
+func (r *Relay) Start() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.life != nil {
+		return nil
+	}
+	if err := os.MkdirAll(r.dataDir(), 0o750); err != nil {
+		return err
+	}
+	log, err := os.OpenFile(r.logPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = log.Close() }()
+	command := exec.Command(r.fleet.options.Binary, "relay", "--config", r.fleet.ClusterFile(), "--name", r.Name)
+	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.fleet.options.Threads))
+	command.Stdout, command.Stderr = log, log
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: r.fleet.guard.group()}
+	if err := command.Start(); err != nil {
+		return fmt.Errorf("start relay %s: %w", r.Name, err)
+	}
+	r.fleet.resetPriority()
+	r.life = &life{process: command.Process, ended: make(chan struct{})}
+	go r.await(command, r.life)
+	return nil
+}
+
+func (r *Relay) await(command *exec.Cmd, life *life) {
+	_ = command.Wait() // ProcessState tells how it ended
+	state := command.ProcessState
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.past.CPU += state.UserTime() + state.SystemTime()
+	if !life.told || state.ExitCode() > 0 {
+		r.failures = append(r.failures, fmt.Sprintf("relay %s failed (%v): %s", r.Name, state, r.lastWords()))
+	}
+	r.life = nil
+	close(life.ended)
+}
+
+// lastWords returns the start of a crash's report, or else the end of the log.
+func (r *Relay) lastWords() string {
+	const most = 1500
+	log, err := os.ReadFile(r.logPath())
+	if err != nil {
+		return err.Error()
+	}
+	if crash := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); crash >= 0 {
+		return string(log[crash:min(len(log), crash+most)])
+	}
+	log = bytes.TrimSpace(log)
+	return string(log[max(bytes.LastIndexByte(log, '\n')+1, len(log)-most):])
+}
+
+// State returns what the relay is doing.
+func (r *Relay) State() State {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	switch {
+	case r.life == nil:
+		return Down
+	case r.life.pauses > 0:
+		return Paused
+	case r.life.told:
+		return Draining
+	}
+	return Running
+}
+
+// Kill sends SIGKILL, and waits until the process is gone.
+func (r *Relay) Kill() { <-r.end(syscall.SIGKILL) }
+
+// Drain sends SIGTERM. The channel closes when the process is gone.
+func (r *Relay) Drain() <-chan struct{} { return r.end(syscall.SIGTERM) }
+
+func (r *Relay) end(signal syscall.Signal) <-chan struct{} {
+	r.Usage() // the last chance to see its peak
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.life == nil {
+		ended := make(chan struct{})
+		close(ended)
+		return ended
+	}
+	r.life.told = true
+	_ = r.life.process.Signal(signal) // fails only if it has just ended
+	return r.life.ended
+}
+
+// Pause sends SIGSTOP. The process goes on when every pause has been resumed.
+func (r *Relay) Pause() (resume func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	life := r.life
+	if life == nil {
+		return func() {}
+	}
+	life.pauses++
+	_ = life.process.Signal(syscall.SIGSTOP)
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if life.pauses--; life.pauses == 0 {
+			_ = life.process.Signal(syscall.SIGCONT)
+		}
+	}
+}
+
+// Usage is what the operating system has counted for a process.
+type Usage struct {
+	CPU     time.Duration // user and system
+	PeakRSS int64         // bytes
+}
+
+// Usage covers all of the relay's lives. Call it now and then: the peak of a process that ends by
+// itself is known only from the last call.
+func (r *Relay) Usage() Usage {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.life != nil {
+		if now, err := UsageOf(r.life.process.Pid); err == nil {
+			r.life.cpu, r.past.PeakRSS = now.CPU, max(r.past.PeakRSS, now.PeakRSS)
+		}
+		return Usage{CPU: r.past.CPU + r.life.cpu, PeakRSS: r.past.PeakRSS}
+	}
+	return r.past
+}
