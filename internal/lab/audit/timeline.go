@@ -20,7 +20,8 @@ const (
 type Event struct {
 	Index int // in Scenario.Events, which has its details
 	Kind  scenario.EventKind
-	Relay string // the victim of a crash, pause, isolation or drain
+	Relay string     // the victim of a crash, pause, isolation or drain
+	Sides [][]string // of a partition: names of relays, with victims resolved
 	Start mono.Time
 	End   mono.Time // the restart, or the end of the fault; zero while it lasts
 }

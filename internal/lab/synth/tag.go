@@ -1,0 +1,93 @@
+// Package synth makes the lab's media: VP8 packets that a relay takes for a camera's and a browser
+// decodes, and that tell a receiver exactly what they are.
+//
+//	payload  VP8 descriptor | body | checksum of the body:32
+//	body     a small VP8 frame (first packet only) | random filler | tag
+//	tag      sender:32 source:32 seq:32 frame:32 captured:64 index:16 count:16 body length:16 key:1 layer:7
+//
+// The checksum leaves out the descriptor, because a relay rewrites its picture id.
+package synth
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	tagSize      = 31
+	checksumSize = 4
+	keyFlag      = 0x80
+)
+
+// ErrDamaged is the error for a payload that is not as a sender made it.
+var ErrDamaged = errors.New("synthetic payload is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// Tag says what a packet is.
+type Tag struct {
+	Sender   int // the lab's number for the sender
+	Source   protocol.SourceID
+	Layer    protocol.Layer
+	Seq      uint32 // counts the layer's packets from 1, over all of the sender's connections
+	Frame    uint32
+	Captured mono.Time
+	Index    int // of this packet in its frame
+	Count    int // of packets in the frame
+	Key      bool
+}
+
+// Last reports whether the packet ends its frame.
+func (t *Tag) Last() bool { return t.Index == t.Count-1 }
+
+// seal writes the tag and the checksum over the end of a payload.
+func (t *Tag) seal(payload []byte) {
+	body := payload[descriptorSize : len(payload)-checksumSize]
+	tag := body[len(body)-tagSize:]
+	binary.BigEndian.PutUint32(tag, uint32(t.Sender))
+	binary.BigEndian.PutUint32(tag[4:], uint32(t.Source))
+	binary.BigEndian.PutUint32(tag[8:], t.Seq)
+	binary.BigEndian.PutUint32(tag[12:], t.Frame)
+	binary.BigEndian.PutUint64(tag[16:], uint64(t.Captured))
+	binary.BigEndian.PutUint16(tag[24:], uint16(t.Index))
+	binary.BigEndian.PutUint16(tag[26:], uint16(t.Count))
+	binary.BigEndian.PutUint16(tag[28:], uint16(len(body)))
+	tag[30] = byte(t.Layer)
+	if t.Key {
+		tag[30] |= keyFlag
+	}
+	binary.BigEndian.PutUint32(payload[len(payload)-checksumSize:], crc32.Checksum(body, castagnoli))
+}
+
+// Read checks an RTP payload and fills t from it.
+func (t *Tag) Read(payload []byte) error {
+	end := len(payload) - checksumSize
+	if end <= tagSize {
+		return ErrDamaged
+	}
+	tag := payload[end-tagSize : end]
+	start := end - int(binary.BigEndian.Uint16(tag[28:]))
+	if start < 1 || start > end-tagSize || start != descriptorLength(payload) ||
+		crc32.Checksum(payload[start:end], castagnoli) != binary.BigEndian.Uint32(payload[end:]) {
+		return ErrDamaged
+	}
+	*t = Tag{
+		Sender:   int(binary.BigEndian.Uint32(tag)),
+		Source:   protocol.SourceID(binary.BigEndian.Uint32(tag[4:])),
+		Seq:      binary.BigEndian.Uint32(tag[8:]),
+		Frame:    binary.BigEndian.Uint32(tag[12:]),
+		Captured: mono.Time(binary.BigEndian.Uint64(tag[16:])),
+		Index:    int(binary.BigEndian.Uint16(tag[24:])),
+		Count:    int(binary.BigEndian.Uint16(tag[26:])),
+		Layer:    protocol.Layer(tag[30] &^ keyFlag),
+		Key:      tag[30]&keyFlag != 0,
+	}
+	if t.Layer >= protocol.LayerCount || (payload[0]&startOfPartition != 0) != (t.Index == 0) {
+		return ErrDamaged
+	}
+	return nil
+}

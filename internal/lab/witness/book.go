@@ -1,0 +1,138 @@
+package witness
+
+import (
+	"fmt"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// The limits that the promises and figures are defined by.
+const (
+	deadline    = 3 * time.Second        // to resume, to answer a request, or to say why not
+	freeze      = 200 * time.Millisecond // a longer gap between decodable frames
+	steadyPlay  = 500 * time.Millisecond // without a freeze, for a switch to be served
+	keyframeGap = time.Second
+)
+
+// Nowhere is the relay of a client that has none.
+const Nowhere = -1
+
+// Book is shared by the checkers of one goroutine, and gathers their records. Each checker must be
+// given its observations in the order of their instants.
+type Book struct {
+	cast     *cast.Cast
+	timeline audit.Timeline
+	unquiet  Spans // the time that is not calm
+	records  *Records
+	tracks   map[[2]int]*track
+	order    *audit.Tally // counted for every packet, so looked up once
+}
+
+// track is a Track that is being written.
+type track struct {
+	Track
+	askers [protocol.LayerCount]int
+}
+
+// NewBook returns an empty book.
+func NewBook(c *cast.Cast) *Book {
+	records := NewRecords(c)
+	return &Book{cast: c, records: records, tracks: map[[2]int]*track{}, order: records.Promises[audit.OrderedOnce]}
+}
+
+// SetTimeline tells the book what has happened so far.
+func (b *Book) SetTimeline(timeline audit.Timeline) {
+	b.timeline, b.unquiet = timeline, nil
+	for _, event := range timeline.Events {
+		b.unquiet = append(b.unquiet, Span{event.Start, event.Start.Add(audit.Settling)})
+		switch trunk := event.Kind == scenario.SetTrunk; {
+		case trunk && event.End == 0:
+			b.unquiet = append(b.unquiet, Span{event.Start, mono.Never})
+		case trunk:
+			b.unquiet = append(b.unquiet, Span{event.Start, event.End.Add(audit.TrunkSettling)})
+		case event.End != 0:
+			b.unquiet = append(b.unquiet, Span{event.End, event.End.Add(audit.Settling)})
+		}
+	}
+	b.unquiet = union(b.unquiet)
+}
+
+// Counts returns the totals so far.
+func (b *Book) Counts() Counts { return b.records.Counts }
+
+// Violations is how many are certain so far.
+func (b *Book) Violations() int64 { return b.records.Promises.Violations() }
+
+// Close returns the records. Close every checker first.
+func (b *Book) Close() *Records {
+	for _, track := range b.tracks {
+		b.records.Tracks = append(b.records.Tracks, track.Track)
+	}
+	b.records.Tracks = mergeTracks(b.records.Tracks)
+	return b.records
+}
+
+func (b *Book) check(promise string) { b.records.Promises[promise].Checked++ }
+
+// violate counts a violation, in an example that starts with when, who and where.
+func (b *Book) violate(promise string, at mono.Time, client string, relay int, format string, args ...any) {
+	where := "no relay"
+	if relay != Nowhere {
+		where = b.cast.Relays[relay].Name
+	}
+	b.records.Promises[promise].Violate("%s %s on %s: %s", b.timeline.Stamp(at), client, where, fmt.Sprintf(format, args...))
+}
+
+// describe names a sender for an example.
+func (b *Book) describe(sender int) string {
+	person := &b.cast.Senders[sender]
+	return fmt.Sprintf("%s (%s)", person.Name, b.cast.Scenario.Regions[person.Region].Name)
+}
+
+// calmTime returns how much of the time from one instant to another is calm.
+func (b *Book) calmTime(from, to mono.Time) time.Duration { return b.unquiet.outside(from, to) }
+
+func (b *Book) calm(from, to mono.Time) bool { return b.calmTime(from, to) == max(0, to.Sub(from)) }
+
+// instant converts an offset into the run. Before the run starts, everything is yet to come.
+func (b *Book) instant(offset time.Duration) mono.Time {
+	if b.timeline.Start == 0 {
+		return mono.Never
+	}
+	return b.timeline.Start.Add(offset)
+}
+
+// ending is when a sender's camera goes off.
+func (b *Book) ending(sender int) mono.Time {
+	if leaves := b.cast.Senders[sender].Leaves; leaves != 0 {
+		return b.instant(leaves)
+	}
+	return mono.Never
+}
+
+func (b *Book) track(relay, sender int) *track {
+	key := [2]int{relay, sender}
+	if b.tracks[key] == nil {
+		b.tracks[key] = &track{Track: Track{Relay: relay, Sender: sender}}
+	}
+	return b.tracks[key]
+}
+
+func (t *track) ask(layer protocol.Layer, at mono.Time) {
+	if t.askers[layer]++; t.askers[layer] == 1 {
+		t.Asked[layer] = append(t.Asked[layer], Span{at, at})
+	}
+	open := &t.Asked[layer][len(t.Asked[layer])-1]
+	open.From = min(open.From, at)
+}
+
+func (t *track) release(layer protocol.Layer, at mono.Time) {
+	t.askers[layer]--
+	open := &t.Asked[layer][len(t.Asked[layer])-1]
+	open.To = max(open.To, at)
+}

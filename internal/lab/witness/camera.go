@@ -1,0 +1,115 @@
+package witness
+
+import (
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// Camera checks the feedback that reaches one sender, and records what it sends.
+type Camera struct {
+	book   *Book
+	sender *cast.Sender
+	relay  int
+
+	requests [protocol.LayerCount]lastSecond
+	nacks    lastSecond
+	streams  [protocol.LayerCount]SentStream
+	turn     int // index of its last in Records.Turns, or -1
+}
+
+// lastSecond holds the instants of the last second.
+type lastSecond []mono.Time
+
+func (l *lastSecond) add(at mono.Time) int {
+	for len(*l) > 0 && at.Sub((*l)[0]) >= time.Second {
+		*l = (*l)[1:]
+	}
+	*l = append(*l, at)
+	return len(*l)
+}
+
+// NewCamera starts on a sender.
+func NewCamera(book *Book, sender *cast.Sender) *Camera {
+	return &Camera{book: book, sender: sender, relay: Nowhere, turn: -1}
+}
+
+// Home says which relay the sender now sends to.
+func (c *Camera) Home(at mono.Time, relay int) {
+	c.relay = relay
+	c.book.records.Homes = append(c.book.records.Homes, Home{Sender: c.sender.Number, Relay: relay, From: at})
+}
+
+// TookFloor records the sender's part in a switch of its meeting.
+func (c *Camera) TookFloor(at mono.Time, index int) {
+	c.turn = len(c.book.records.Turns)
+	c.book.records.Turns = append(c.book.records.Turns, Turn{
+		Meeting: c.sender.Meeting, Switch: index, Sender: c.sender.Number, Relay: c.relay, At: at,
+	})
+}
+
+// KeyframeRequest records a PLI or FIR that reached the sender from a relay.
+func (c *Camera) KeyframeRequest(at mono.Time, relay int, layer protocol.Layer) {
+	c.book.check(audit.KeyframeRate)
+	var figures GateFigures
+	if earlier := c.requests[layer]; len(earlier) > 0 {
+		figures.MinGap = max(1, at.Sub(earlier[len(earlier)-1]))
+		if figures.MinGap < keyframeGap {
+			c.book.violate(audit.KeyframeRate, at, c.sender.Name, relay, "a keyframe request for %s came %v after the last", layer, figures.MinGap)
+		}
+	}
+	figures.RequestsPerSecond = c.requests[layer].add(at)
+	c.book.records.Gate.merge(figures)
+	if c.turn >= 0 {
+		turn := &c.book.records.Turns[c.turn]
+		turn.mark(&turn.Requested[layer], at)
+	}
+}
+
+// NACK records that the sender was asked for one packet again.
+func (c *Camera) NACK(at mono.Time) {
+	c.book.records.Gate.merge(GateFigures{NACKsPerSecond: c.nacks.add(at)})
+}
+
+// Sent records a frame. Its Seq is the RTP sequence number of its first packet, which is extended here.
+func (c *Camera) Sent(source protocol.SourceID, incarnation uint32, layer protocol.Layer, frame SentFrame) {
+	stream := &c.streams[layer]
+	key := media.KeyOf(c.book.cast.Meetings[c.sender.Meeting].Name, source)
+	if stream.Source != key || stream.Incarnation != incarnation || len(stream.Frames) == 0 {
+		c.flush(stream)
+		*stream = SentStream{Sender: c.sender.Number, Source: key, Incarnation: incarnation, Layer: layer}
+		frame.Seq += media.FirstCycle
+	} else {
+		last := stream.Frames[len(stream.Frames)-1].Seq
+		frame.Seq = last + media.Seq(uint16(frame.Seq-last))
+	}
+	stream.Frames = append(stream.Frames, frame)
+	if frame.Key && c.turn >= 0 {
+		turn := &c.book.records.Turns[c.turn]
+		turn.mark(&turn.Keyframe[layer], frame.Captured)
+	}
+}
+
+// Close ends the sender's records.
+func (c *Camera) Close() {
+	for layer := range c.streams {
+		c.flush(&c.streams[layer])
+	}
+}
+
+func (c *Camera) flush(stream *SentStream) {
+	if len(stream.Frames) > 0 {
+		c.book.records.Streams = append(c.book.records.Streams, *stream)
+		stream.Frames = nil
+	}
+}
+
+func (t *Turn) mark(instant *mono.Time, at mono.Time) {
+	if *instant == 0 && at >= t.At && at.Sub(t.At) <= deadline {
+		*instant = at
+	}
+}

@@ -1,0 +1,140 @@
+package witness
+
+import (
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/mono"
+)
+
+// Figures are the client-side fields of a report. Times are in milliseconds.
+type Figures struct {
+	Attendees int64 `json:"attendees"`
+	Senders   int64 `json:"senders"`
+	Refused   int64 `json:"refused"`
+	Experience
+
+	DeliveredPackets int64   `json:"delivered_packets"`
+	DeliveredGbps    float64 `json:"delivered_gbps"`
+	ClientOverhead   float64 `json:"client_overhead"`
+	// UnaskedPackets reached attendees in explicit mode that had not asked for their source.
+	UnaskedPackets int64 `json:"unasked_packets"`
+
+	KeyframeMinGap     *float64 `json:"keyframe_min_gap_ms"`
+	KeyframesPerSecond int      `json:"keyframes_per_s_max"`
+	NACKsPerSecond     int      `json:"sender_nacks_per_s_max"`
+
+	Views []ViewFigures `json:"views"`
+	// Stages say where the samples of switch_excess_ms waited, and SlowStages where their slowest 1% did.
+	Stages     Stages         `json:"switch_stages_ms"`
+	SlowStages Stages         `json:"switch_slowest_stages_ms"`
+	Switches   []SwitchDetail `json:"switches"`
+}
+
+// ViewFigures are the figures of one view group.
+type ViewFigures struct {
+	Name string `json:"name"`
+	// Roomy says whether its last mile has 1.25 times the rate that it asks for.
+	Roomy bool `json:"roomy"`
+	Experience
+}
+
+// Experience is how some attendees fared. Those without a roomy last mile are in the "other" fields.
+type Experience struct {
+	SwitchExcess    audit.Summary `json:"switch_excess_ms"`
+	SwitchWait      audit.Summary `json:"switch_wait_ms"`
+	SwitchFloor     audit.Summary `json:"switch_floor_ms"`
+	SwitchOtherWait audit.Summary `json:"switch_other_wait_ms"`
+	SwitchMisses    int64         `json:"switch_misses"`
+
+	FrozenShare      audit.Summary `json:"frozen_share"`
+	FrozenOtherShare audit.Summary `json:"frozen_other_share"`
+	StageDelay       audit.Summary `json:"stage_delay_excess_ms"`
+	TileDelay        audit.Summary `json:"tile_delay_excess_ms"`
+	StageOtherDelay  audit.Summary `json:"stage_other_delay_excess_ms"`
+	TileOtherDelay   audit.Summary `json:"tile_other_delay_excess_ms"`
+	SqueezeRecover   audit.Summary `json:"squeeze_recover_ms"`
+
+	Join            audit.Summary `json:"join_ms"`
+	JoinExcess      audit.Summary `json:"join_excess_ms"`
+	Ack             audit.Summary `json:"ack_ms"`
+	AckExcess       audit.Summary `json:"ack_excess_ms"`
+	ResumeSurviving audit.Summary `json:"resume_surviving_ms"`
+	ResumeDisplaced audit.Summary `json:"resume_displaced_ms"`
+
+	// These shares are nil when there was no such time. BaseServedOtherShare is the time at any
+	// layer, for the other attendees whose last mile has room for their base layers.
+	AskedLayerShare      *float64 `json:"asked_layer_share"`
+	AskedLayerOtherShare *float64 `json:"asked_layer_other_share"`
+	BaseServedOtherShare *float64 `json:"base_served_other_share"`
+}
+
+// switchGroup holds the switch samples of some attendees.
+type switchGroup struct{ excess, wait, floor, other audit.Distribution }
+
+func (j *judge) figures(end mono.Time) Figures {
+	counts, gate := j.records.Counts, j.records.Gate
+	f := Figures{
+		Attendees: counts.Attendees, Senders: counts.Senders, Refused: counts.Refused,
+		DeliveredPackets: counts.Packets, UnaskedPackets: counts.UnaskedPackets,
+		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond,
+	}
+	if j.timeline.Start != 0 && end > j.timeline.Start {
+		f.DeliveredGbps = float64(counts.Bytes) * 8 / 1e9 / end.Sub(j.timeline.Start).Seconds()
+	}
+	if counts.AllBytes > 0 {
+		f.ClientOverhead = float64(counts.OfferedBytes) / float64(counts.AllBytes)
+	}
+	if gate.MinGap != 0 {
+		f.KeyframeMinGap = new(audit.Millis(gate.MinGap))
+	}
+	switches := j.switches(&f, end)
+	var all []int
+	for index, group := range j.cast.Groups {
+		all = append(all, index)
+		f.Views = append(f.Views, ViewFigures{Name: group.Name, Roomy: group.Roomy, Experience: j.experience(switches, index)})
+	}
+	f.Experience = j.experience(switches, all...)
+	return f
+}
+
+func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
+	var all, roomy, other, fits Group
+	var s switchGroup
+	for _, index := range groups {
+		group := &j.records.Groups[index]
+		all.merge(group)
+		switch {
+		case j.cast.Groups[index].Roomy:
+			roomy.merge(group)
+		case j.cast.Groups[index].CarriesBase:
+			fits.merge(group)
+			fallthrough
+		default:
+			other.merge(group)
+		}
+		s.excess.Merge(&switches[index].excess)
+		s.wait.Merge(&switches[index].wait)
+		s.floor.Merge(&switches[index].floor)
+		s.other.Merge(&switches[index].other)
+	}
+	return Experience{
+		SwitchExcess: s.excess.Summary(), SwitchWait: s.wait.Summary(), SwitchFloor: s.floor.Summary(),
+		SwitchOtherWait: s.other.Summary(), SwitchMisses: s.excess.Misses,
+		FrozenShare: roomy.Frozen.Summary(), FrozenOtherShare: other.Frozen.Summary(),
+		StageDelay: roomy.StageDelay.Summary(), TileDelay: roomy.TileDelay.Summary(),
+		StageOtherDelay: other.StageDelay.Summary(), TileOtherDelay: other.TileDelay.Summary(),
+		SqueezeRecover: roomy.Recovery.Summary(),
+		Join:           all.Join.Summary(), JoinExcess: all.JoinExcess.Summary(),
+		Ack: all.Ack.Summary(), AckExcess: all.AckExcess.Summary(),
+		ResumeSurviving: all.Surviving.Summary(), ResumeDisplaced: all.Displaced.Summary(),
+		AskedLayerShare:      share(roomy.AsAsked, roomy.Subscribed),
+		AskedLayerOtherShare: share(other.AsAsked, other.Subscribed),
+		BaseServedOtherShare: share(fits.Playing, fits.Subscribed),
+	}
+}
+
+func share(part, whole float64) *float64 {
+	if whole == 0 {
+		return nil
+	}
+	return new(min(1, part/whole))
+}

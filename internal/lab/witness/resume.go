@@ -1,0 +1,124 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/mono"
+)
+
+// drainWatch is how long a slot is watched after a drain even if it plays: the relay serves on for
+// a while, so the freeze may come later.
+const drainWatch = 2 * time.Second
+
+// probe waits for one slot to play after one event.
+type probe struct {
+	LateSlot
+	slot      int
+	start     mono.Time
+	settles   mono.Time // frames before this do not end the probe
+	lastFrame mono.Time
+	froze     bool
+}
+
+// interrupts reports whether an event is a crash, pause, cut or drain.
+func interrupts(event *scenario.Event) bool {
+	return event.Kind != scenario.SetTrunk || event.Set.Loss != nil && *event.Set.Loss >= 1
+}
+
+// EventStarted makes every slot due to play again, if the event is one that may interrupt it.
+func (v *Viewer) EventStarted(event audit.Event) {
+	if !interrupts(&v.book.cast.Scenario.Events[event.Index]) {
+		return
+	}
+	for slot, want := range v.wants {
+		if want.Sender == cast.Nobody {
+			continue
+		}
+		p := probe{slot: slot, start: event.Start, lastFrame: event.Start, LateSlot: LateSlot{
+			Attendee: v.attendee.Number, Relay: v.relay, Event: event.Index,
+			Displaced: v.relay == Nowhere || v.book.cast.Relays[v.relay].Name == event.Relay,
+		}}
+		if s := v.source(want.Sender); s.playing(event.Start) {
+			p.lastFrame = s.lastFrame
+		}
+		if event.Kind == scenario.Drain {
+			p.settles = event.Start.Add(drainWatch)
+		}
+		v.probes = append(v.probes, p)
+	}
+	v.reviseProbes(event.Start)
+}
+
+// reviseProbes notes what each waiting slot shows, and what the attendee has been told of it.
+func (v *Viewer) reviseProbes(now mono.Time) {
+	for i := range v.probes {
+		p := &v.probes[i]
+		sender := v.wants[p.slot].Sender
+		if sender == cast.Nobody || now.Sub(p.start) > deadline {
+			continue
+		}
+		if len(p.Shown) == 0 || p.Shown[len(p.Shown)-1].Sender != sender {
+			p.Shown = append(p.Shown, Shown{Sender: sender})
+		}
+		if notice := v.source(sender).notice; notice != "" {
+			p.Shown[len(p.Shown)-1].Notice = notice
+		}
+	}
+}
+
+// resolveProbes is told of a decodable frame.
+func (v *Viewer) resolveProbes(s *source, at, captured mono.Time) {
+	for i := len(v.probes) - 1; i >= 0; i-- {
+		p := &v.probes[i]
+		if v.wants[p.slot].Sender != s.sender {
+			continue
+		}
+		if at.Sub(p.lastFrame) > freeze {
+			p.froze, p.Resumed = true, 0
+		}
+		p.lastFrame = at
+		if p.Resumed == 0 && captured > p.start {
+			p.Resumed = at
+		}
+		if p.Resumed != 0 && at >= p.settles {
+			v.recordProbe(p)
+			v.probes = slices.Delete(v.probes, i, i+1)
+		}
+	}
+}
+
+func (v *Viewer) recordProbe(p *probe) {
+	v.book.check(audit.Resume3s)
+	took := p.Resumed.Sub(p.start)
+	switch {
+	case p.Resumed == 0 || took > deadline:
+		v.book.records.LateSlots = append(v.book.records.LateSlots, p.LateSlot)
+	case p.froze:
+		v.group.resumes(p.Displaced).AddDuration(took)
+	}
+}
+
+// closeProbes gives up on the slots that have had their time, and on a squeeze recovery.
+func (v *Viewer) closeProbes(at mono.Time) {
+	for i := range v.probes {
+		if p := &v.probes[i]; at.Sub(p.start) > deadline {
+			p.Resumed = 0
+			v.recordProbe(p)
+		}
+	}
+	v.probes = nil
+	if v.squeezed != 0 && at.Sub(v.squeezed) > audit.TrunkSettling {
+		v.group.Recovery.Miss()
+	}
+}
+
+func (g *Group) resumes(displaced bool) *audit.Distribution {
+	if displaced {
+		return &g.Displaced
+	}
+	return &g.Surviving
+}

@@ -1,0 +1,75 @@
+package witness
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+// Span is the time from one instant up to another.
+type Span struct{ From, To mono.Time }
+
+// Spans are in order and apart, once they are in Records.
+type Spans []Span
+
+// Covers reports whether one of the spans holds all of the time from one instant to another.
+func (s Spans) Covers(from, to mono.Time) bool {
+	i, _ := slices.BinarySearchFunc(s, to, func(span Span, t mono.Time) int { return cmp.Compare(span.To, t) })
+	return i < len(s) && s[i].From <= from
+}
+
+// touch records an instant, joining it to the last span unless a freeze lies between them.
+func (s *Spans) touch(at mono.Time) {
+	if last := len(*s) - 1; last >= 0 && at.Sub((*s)[last].To) <= freeze {
+		(*s)[last].To = max((*s)[last].To, at)
+		return
+	}
+	*s = append(*s, Span{at, at})
+}
+
+// outside returns how much of the time from one instant to another lies in none of the spans.
+func (s Spans) outside(from, to mono.Time) time.Duration {
+	rest := max(0, to.Sub(from))
+	for _, span := range s {
+		rest -= max(0, min(to, span.To).Sub(max(from, span.From)))
+	}
+	return rest
+}
+
+// union puts spans in order and joins those that overlap.
+func union(spans Spans) Spans {
+	slices.SortFunc(spans, func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	joined := spans[:0]
+	for _, span := range spans {
+		if last := len(joined) - 1; last >= 0 && span.From <= joined[last].To {
+			joined[last].To = max(joined[last].To, span.To)
+		} else {
+			joined = append(joined, span)
+		}
+	}
+	return joined
+}
+
+func compareTracks(a, b Track) int {
+	return cmp.Or(cmp.Compare(a.Relay, b.Relay), cmp.Compare(a.Sender, b.Sender))
+}
+
+// mergeTracks leaves one track for each relay and sender, in that order.
+func mergeTracks(tracks []Track) []Track {
+	slices.SortFunc(tracks, compareTracks)
+	var merged []Track
+	for _, track := range tracks {
+		if len(merged) == 0 || compareTracks(merged[len(merged)-1], track) != 0 {
+			merged = append(merged, Track{Relay: track.Relay, Sender: track.Sender})
+		}
+		into := &merged[len(merged)-1]
+		into.Played = union(append(into.Played, track.Played...))
+		for layer := range track.Asked {
+			into.Asked[layer] = union(append(into.Asked[layer], track.Asked[layer]...))
+			into.StoodIn[layer] = union(append(into.StoodIn[layer], track.StoodIn[layer]...))
+		}
+	}
+	return merged
+}

@@ -1,0 +1,182 @@
+package witness
+
+import (
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/synth"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// settleIn is the start of a subscription that the asked-layer share leaves out.
+const settleIn = time.Second
+
+// subscription is an attendee watching a source. Its frames run on when the layer asked for changes.
+type subscription struct {
+	layer protocol.Layer
+	stage bool
+	began mono.Time // the source was asked for
+	since mono.Time // this layer was asked for
+	track *track    // nil while the attendee has no relay
+
+	firstFrame, lastFrame mono.Time
+	lastLayer             protocol.Layer
+	lastPacket            mono.Time
+	asAsked               mono.Time // when it last was not lowered
+	unexplained           bool      // it has been reported
+}
+
+func (v *Viewer) subscribe(s *source, layer protocol.Layer, stage bool, at mono.Time) {
+	switch {
+	case !s.watching:
+		s.watching, s.subscription = true, subscription{began: at, lastPacket: at}
+		v.watched = append(v.watched, s)
+	case layer == s.layer:
+		s.stage = stage
+		return
+	default:
+		v.endLayer(s, at)
+		v.withdraw(s, at)
+	}
+	v.book.check(audit.ExplicitRefusal)
+	s.layer, s.stage, s.since, s.asAsked = layer, stage, at, at
+	if stage && v.attendee.View.Follow {
+		at = v.switches.tookFloor(s.sender, max(v.admitted, at.Add(-deadline)), at)
+	}
+	v.ask(s, at)
+}
+
+func (v *Viewer) unsubscribe(s *source, at mono.Time) {
+	v.withdraw(s, at)
+	end := min(at, v.book.ending(s.sender))
+	if s.stage && v.attendee.View.Follow {
+		// The relay rightly stops at the switch, which the attendee hears of later.
+		end = v.switches.lostFloor(s.sender, s.since, end)
+	}
+	v.endLayer(s, end)
+	v.subscribed += v.book.calmTime(s.began, end)
+	v.endGap(s, end)
+	s.watching, s.dropped, s.notice = false, at, ""
+}
+
+func (v *Viewer) ask(s *source, at mono.Time) {
+	if v.relay != Nowhere {
+		s.track = v.book.track(v.relay, s.sender)
+		s.track.ask(s.layer, at)
+	}
+}
+
+func (v *Viewer) withdraw(s *source, at mono.Time) {
+	if s.track != nil {
+		s.track.release(s.layer, at)
+		s.track = nil
+	}
+}
+
+// play records a decodable frame of a watched source.
+func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
+	v.creditPlay(s, at)
+	v.endGap(s, at)
+	if s.firstFrame == 0 {
+		s.firstFrame = at
+	}
+	s.lastFrame, s.lastLayer = at, tag.Layer
+	if tag.Layer >= s.layer {
+		s.asAsked = at
+	}
+	if s.track != nil {
+		s.track.Played.touch(at)
+		if tag.Layer != s.layer {
+			s.track.StoodIn[tag.Layer].touch(at)
+		}
+	}
+	if v.book.calm(tag.Captured, at) {
+		delay := &v.group.TileDelay
+		if s.stage {
+			delay = &v.group.StageDelay
+		}
+		delay.AddDuration(at.Sub(tag.Captured) - s.floor)
+	}
+}
+
+// creditPlay counts the time since the last frame as played, unless it was a freeze.
+func (v *Viewer) creditPlay(s *source, until mono.Time) {
+	if !s.playing(until) {
+		return
+	}
+	played := v.book.calmTime(max(s.lastFrame, s.since.Add(settleIn)), until).Seconds()
+	v.group.Playing += played
+	if s.lastLayer == s.layer {
+		v.group.AsAsked += played
+	}
+}
+
+func (v *Viewer) endGap(s *source, at mono.Time) {
+	if s.lastFrame != 0 && !s.playing(at) {
+		v.frozen += v.book.calmTime(s.lastFrame, at)
+	}
+}
+
+func (v *Viewer) endLayer(s *source, at mono.Time) {
+	v.creditPlay(s, at)
+	v.group.Subscribed += v.book.calmTime(s.since.Add(settleIn), at).Seconds()
+}
+
+func (s *source) playing(now mono.Time) bool {
+	return s.lastFrame != 0 && now.Sub(s.lastFrame) <= freeze
+}
+
+// checkExplained wants a notice for a subscription that has been silent or lowered for 3 s. A
+// change of layer takes a while too, so being lowered has the same limit.
+func (v *Viewer) checkExplained(s *source, now mono.Time) {
+	silent := now.Sub(s.lastPacket) > deadline
+	lowered := s.playing(now) && s.lastLayer < s.layer && now.Sub(s.asAsked) > deadline
+	if !silent && !lowered {
+		s.unexplained = s.unexplained && now.Sub(s.asAsked) > deadline
+		return
+	}
+	since := s.asAsked
+	if silent {
+		since = s.lastPacket
+	}
+	if s.unexplained || s.notice != "" || s.noticed >= since || v.relay == Nowhere {
+		return
+	}
+	s.unexplained = true
+	if silent {
+		v.violate(audit.ExplicitRefusal, now, "no media of %s %s for 3 s, and no notice", v.book.describe(s.sender), s.layer)
+	} else {
+		v.violate(audit.ExplicitRefusal, now, "%s has played at %s instead of %s for 3 s, with no notice", v.book.describe(s.sender), s.lastLayer, s.layer)
+	}
+}
+
+// EventEnded starts the squeeze recovery, if the event held down a trunk's capacity and the
+// attendee is behind it: it lacks a layer that it has asked for long enough, or been told about.
+func (v *Viewer) EventEnded(event audit.Event) {
+	if event.Kind != scenario.SetTrunk || v.book.cast.Scenario.Events[event.Index].Set.Capacity == nil ||
+		!v.book.cast.Groups[v.attendee.Group].Roomy || v.squeezed != 0 {
+		return
+	}
+	for _, s := range v.watched {
+		lowered := s.playing(event.End) && s.lastLayer < s.layer && event.End.Sub(s.asAsked) > settleIn
+		if lowered || s.notice == protocol.TrunkCongested {
+			v.squeezed = event.End
+		}
+	}
+}
+
+// checkRecovered ends a squeeze recovery when every slot has its layer at once.
+func (v *Viewer) checkRecovered(now mono.Time) {
+	if v.squeezed == 0 {
+		return
+	}
+	for _, s := range v.watched {
+		if !s.playing(now) || s.lastLayer < s.layer {
+			return
+		}
+	}
+	v.group.Recovery.AddDuration(now.Sub(v.squeezed))
+	v.squeezed = 0
+}

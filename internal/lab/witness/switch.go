@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"time"
+
+	"trunkline/internal/lab/synth"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// switchWatch takes one attendee's sample of each switch.
+type switchWatch struct {
+	next    int       // index of the switch to come
+	at      mono.Time // of the present one; zero before the first
+	speaker int
+	layer   protocol.Layer
+
+	sampling     bool
+	sample       SwitchSample
+	asked, every run // at the layer asked for, and at any
+}
+
+// run looks for the first frame that has no freeze in the 500 ms after it.
+type run struct {
+	first, last mono.Time
+	held        bool
+}
+
+func (r *run) frame(at mono.Time) {
+	if r.held {
+		return
+	}
+	if r.first == 0 || at.Sub(r.last) > freeze {
+		r.first = at
+	}
+	r.last, r.held = at, at.Sub(r.first) >= steadyPlay
+}
+
+// wait is the run's offset from a switch. One that the next switch cuts short counts if it was playing.
+func (r *run) wait(from, end mono.Time) time.Duration {
+	if r.held || r.first != 0 && end.Sub(r.last) <= freeze {
+		return r.first.Sub(from)
+	}
+	return Never
+}
+
+// advance moves on to the last switch up to now.
+func (w *switchWatch) advance(v *Viewer, now mono.Time) {
+	for w.next < len(v.meeting.Switches) {
+		coming := v.meeting.Switches[w.next]
+		at := v.book.instant(coming.At)
+		if at > now {
+			return
+		}
+		w.finish(v, at, true)
+		*w = switchWatch{
+			next: w.next + 1, at: at, speaker: coming.Sender, layer: v.meeting.Layer(v.attendee.View.Stage),
+			sampling: !v.attendee.View.Gallery && v.admitted != 0 && v.admitted <= at,
+			sample: SwitchSample{
+				Attendee: int32(v.attendee.Number), Switch: int32(w.next),
+				Notice: Never, FirstPacket: Never, FirstFrame: Never,
+			},
+		}
+	}
+}
+
+// finish records the present sample. One that is cut short by leaving counts only if it was served.
+func (w *switchWatch) finish(v *Viewer, end mono.Time, whole bool) {
+	if w.sampling && (whole || w.asked.held) {
+		w.sample.Relay = int32(v.relay)
+		w.sample.Wait, w.sample.AnyWait = w.asked.wait(w.at, end), w.every.wait(w.at, end)
+		if w.sample.Lowered != "" {
+			w.sample.Wait = Never
+		}
+		v.book.records.Samples = append(v.book.records.Samples, w.sample)
+	}
+	w.sampling = false
+}
+
+// HeardFloor records the relay saying who speaks.
+func (v *Viewer) HeardFloor(at mono.Time, sender int) {
+	w := &v.switches
+	w.advance(v, at)
+	if sender == w.speaker {
+		w.mark(&w.sample.Notice, at)
+	}
+}
+
+func (w *switchWatch) packet(v *Viewer, at mono.Time, tag *synth.Tag) {
+	w.advance(v, at)
+	if tag.Sender == w.speaker && tag.Layer == w.layer {
+		w.mark(&w.sample.FirstPacket, at)
+	}
+}
+
+func (w *switchWatch) frame(v *Viewer, at mono.Time, tag *synth.Tag) {
+	if !w.sampling || tag.Sender != w.speaker || tag.Captured < w.at {
+		return
+	}
+	w.every.frame(at)
+	// In explicit mode, what a relay sends before it is asked does not serve the switch.
+	s := v.source(tag.Sender)
+	if tag.Layer == w.layer && (v.attendee.View.Follow || s.watching && s.layer == w.layer) {
+		w.mark(&w.sample.FirstFrame, at)
+		w.asked.frame(at)
+	}
+}
+
+func (w *switchWatch) lowered(sender int, reason protocol.Reason) {
+	if w.sampling && sender == w.speaker && w.sample.Lowered == "" {
+		w.sample.Lowered = reason
+	}
+}
+
+func (w *switchWatch) mark(offset *time.Duration, at mono.Time) {
+	if w.sampling && *offset == Never {
+		*offset = at.Sub(w.at)
+	}
+}
+
+// tookFloor is when a sender that the attendee has just heard of took the floor, within two limits.
+func (w *switchWatch) tookFloor(sender int, earliest, latest mono.Time) mono.Time {
+	if w.at == 0 || sender != w.speaker {
+		return latest
+	}
+	return min(latest, max(earliest, w.at))
+}
+
+// lostFloor is when a sender on the stage stopped being the speaker, if that is within two limits.
+func (w *switchWatch) lostFloor(sender int, earliest, latest mono.Time) mono.Time {
+	if sender == w.speaker || w.at < earliest {
+		return latest
+	}
+	return min(latest, w.at)
+}

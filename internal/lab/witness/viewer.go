@@ -1,0 +1,273 @@
+package witness
+
+import (
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/synth"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// Gone is the notice that a source has left the meeting's list.
+const Gone protocol.Reason = "gone"
+
+// unaskedGrace is how long after a change of view media for the old view may still arrive.
+const unaskedGrace = deadline
+
+// Want is what one slot of an attendee shows.
+type Want struct {
+	Sender int // cast.Nobody for an empty slot
+	Layer  protocol.Layer
+}
+
+// Viewer checks the media of one attendee.
+type Viewer struct {
+	book     *Book
+	attendee *cast.Attendee
+	meeting  *cast.Meeting
+	group    *Group
+
+	relay   int
+	sources []*source // by sender, from the meeting's first; made when first needed
+	wants   []Want    // by slot; the stage, if there is one, is first
+	watched []*source // those in wants, each once
+	tag     synth.Tag
+
+	knocked, admitted mono.Time // zero once the join is measured
+	roundTrip         time.Duration
+
+	subscribed, frozen time.Duration // calm time
+	switches           switchWatch
+	probes             []probe
+	squeezed           mono.Time // when capacity came back, until it has recovered
+}
+
+// source is what an attendee has had of one sender.
+type source struct {
+	sender int
+	id     protocol.SourceID
+	floor  time.Duration
+	chains [protocol.LayerCount]chain
+
+	notice   protocol.Reason // that stands now
+	noticed  mono.Time       // when a notice last stood
+	gone     bool
+	dropped  mono.Time // when it was last unsubscribed
+	watching bool
+	subscription
+}
+
+// chain follows one layer's packets.
+type chain struct {
+	seq    uint32
+	origin protocol.Origin // of the packet with that seq
+	intact bool            // all came since a keyframe began
+}
+
+// NewViewer starts on an attendee whose first connection attempt is at an instant.
+func NewViewer(book *Book, attendee *cast.Attendee, at mono.Time) *Viewer {
+	meeting := &book.cast.Meetings[attendee.Meeting]
+	return &Viewer{
+		book: book, attendee: attendee, meeting: meeting, group: &book.records.Groups[attendee.Group],
+		relay: Nowhere, sources: make([]*source, meeting.SenderCount), knocked: at,
+	}
+}
+
+// Admitted says that the first join was answered, on a connection with this least round trip.
+func (v *Viewer) Admitted(at mono.Time, roundTrip time.Duration) {
+	v.admitted, v.roundTrip = at, roundTrip
+}
+
+// Home says which relay the attendee now gets its media from, or Nowhere.
+func (v *Viewer) Home(at mono.Time, relay int) {
+	if relay == v.relay {
+		return
+	}
+	v.Tick(at)
+	v.relay = relay
+	for _, s := range v.watched {
+		v.withdraw(s, at)
+		v.ask(s, at)
+		if relay != Nowhere {
+			s.lastPacket, s.asAsked = at, at // a new relay has its own 3 s to explain itself
+		}
+	}
+}
+
+// Want says what the slots show from now on.
+func (v *Viewer) Want(at mono.Time, wants []Want) {
+	v.Tick(at)
+	v.wants = append(v.wants[:0], wants...)
+	kept := v.watched[:0]
+	for _, s := range v.watched {
+		if _, wanted := v.slotOf(s.sender); wanted {
+			kept = append(kept, s)
+		} else {
+			v.unsubscribe(s, at)
+		}
+	}
+	v.watched = kept
+	for slot, want := range wants {
+		if first, _ := v.slotOf(want.Sender); want.Sender != cast.Nobody && first == slot {
+			v.subscribe(v.source(want.Sender), want.Layer, slot == 0 && !v.attendee.View.Gallery, at)
+		}
+	}
+	v.reviseProbes(at)
+}
+
+// Notice records what the relay said of a source: a reason, or none when all is as asked.
+func (v *Viewer) Notice(at mono.Time, sender int, reason protocol.Reason) {
+	v.Tick(at)
+	s := v.source(sender)
+	if s.notice != "" || reason != "" {
+		s.noticed = at
+	}
+	s.notice = reason
+	if reason != "" {
+		v.switches.lowered(sender, reason)
+		v.reviseProbes(at)
+	}
+}
+
+// Listed records that the relay lists a source as present, or says that it has gone.
+func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present bool) {
+	s := v.source(sender)
+	s.id = id
+	switch {
+	case !present:
+		v.Notice(at, sender, Gone)
+		if at >= v.book.ending(sender) {
+			v.book.check(audit.AcksSurvive)
+			s.gone = true
+		}
+	case s.gone && at.Sub(v.book.ending(sender)) > deadline:
+		v.violate(audit.AcksSurvive, at, "%s had ended, and is listed again", v.book.describe(sender))
+		s.gone = false
+	case s.notice == Gone:
+		v.Notice(at, sender, "")
+	}
+}
+
+// HandUp records a packet that the client gave to its application.
+func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Origin, payload []byte) {
+	v.book.order.Checked++
+	tag := &v.tag
+	if err := tag.Read(payload); err != nil || !v.inMeeting(tag.Sender) {
+		v.violate(audit.OrderedOnce, at, "handed up a damaged or foreign packet as source %d %s", id, origin.Layer())
+		return
+	}
+	s := v.source(tag.Sender)
+	c := &s.chains[tag.Layer]
+	switch {
+	case tag.Source != id || tag.Layer != origin.Layer():
+		v.violate(audit.OrderedOnce, at, "handed up %s %s, source %d, as source %d %s",
+			v.book.describe(s.sender), tag.Layer, tag.Source, id, origin.Layer())
+		return
+	case tag.Seq <= c.seq:
+		v.violate(audit.OrderedOnce, at, "handed up packet %d of %s %s after packet %d", tag.Seq, v.book.describe(s.sender), tag.Layer, c.seq)
+		return
+	}
+	c.intact = tag.Key && tag.Index == 0 || c.intact && tag.Seq == c.seq+1
+	c.seq, c.origin = tag.Seq, origin
+	s.id, s.lastPacket = id, at
+	v.count(s, at, len(payload))
+	v.switches.packet(v, at, tag)
+	if c.intact && tag.Last() {
+		v.switches.frame(v, at, tag)
+		if s.watching {
+			v.resolveProbes(s, at, tag.Captured)
+			v.play(s, at, tag)
+			v.checkJoined(at)
+		}
+	}
+}
+
+func (v *Viewer) count(s *source, at mono.Time, bytes int) {
+	counts := &v.book.records.Counts
+	counts.AllBytes += int64(bytes)
+	if start := v.book.timeline.Start; start != 0 && at >= start {
+		counts.Packets++
+		counts.Bytes += int64(bytes)
+	}
+	if !s.watching && !v.attendee.View.Follow && at.Sub(s.dropped) > unaskedGrace {
+		counts.UnaskedPackets++
+	}
+}
+
+// Tick says that everything up to an instant has been observed.
+func (v *Viewer) Tick(now mono.Time) {
+	v.switches.advance(v, now)
+	for _, s := range v.watched {
+		v.checkExplained(s, now)
+	}
+	v.checkJoined(now)
+	v.checkRecovered(now)
+}
+
+// Close ends the attendee's records, when it leaves or the run ends.
+func (v *Viewer) Close(at mono.Time) {
+	v.Tick(at)
+	v.switches.finish(v, at, at >= v.book.instant(v.book.cast.Scenario.Duration))
+	v.closeProbes(at)
+	for _, s := range v.watched {
+		v.unsubscribe(s, at)
+	}
+	v.watched = nil
+	if v.subscribed > 0 {
+		v.group.Frozen.Add(float64(v.frozen) / float64(v.subscribed))
+	}
+	if v.knocked != 0 && v.admitted != 0 && len(v.wants) > 0 && at.Sub(v.knocked) > deadline {
+		v.group.Join.Miss()
+		v.group.JoinExcess.Miss()
+	}
+}
+
+// joinRoundTrips are what a join cannot do without: TCP, WebSocket, the offer, ICE, and two for DTLS.
+const joinRoundTrips = 6
+
+// checkJoined ends the join once every slot that is served has played.
+func (v *Viewer) checkJoined(now mono.Time) {
+	if v.knocked == 0 || v.admitted == 0 {
+		return
+	}
+	var last mono.Time
+	for _, s := range v.watched {
+		if s.firstFrame == 0 && s.notice == "" {
+			return
+		}
+		last = max(last, s.firstFrame)
+	}
+	if last != 0 && last <= now {
+		took := last.Sub(v.knocked)
+		v.group.Join.AddDuration(took)
+		v.group.JoinExcess.AddDuration(took - joinRoundTrips*v.roundTrip)
+		v.knocked = 0
+	}
+}
+
+func (v *Viewer) slotOf(sender int) (int, bool) {
+	for slot, want := range v.wants {
+		if want.Sender == sender {
+			return slot, true
+		}
+	}
+	return 0, false
+}
+
+func (v *Viewer) inMeeting(sender int) bool {
+	return sender >= v.meeting.FirstSender && sender < v.meeting.FirstSender+v.meeting.SenderCount
+}
+
+func (v *Viewer) source(sender int) *source {
+	s := &v.sources[sender-v.meeting.FirstSender]
+	if *s == nil {
+		*s = &source{sender: sender, floor: v.book.cast.Floor(sender, v.attendee)}
+	}
+	return *s
+}
+
+func (v *Viewer) violate(promise string, at mono.Time, format string, args ...any) {
+	v.book.violate(promise, at, v.attendee.Name, v.relay, format, args...)
+}
