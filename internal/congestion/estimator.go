@@ -18,15 +18,18 @@ const (
 	// link starts even if the estimate is 8% low.
 	keepShare  = 0.95
 	raiseShare = 0.87
+	// leastFall keeps the noise of measuring from wearing the estimate down.
+	leastFall = 0.97
 	// minCapacity keeps audio and probes moving, whatever was measured.
 	minCapacity = 40 * units.Kbps
 
-	// A queue beyond longQueue is drained, within about drainTime, until it is below shortQueue.
-	longQueue  = 100 * millisecond
-	shortQueue = 40 * millisecond
+	// A standing queue is emptied within about drainTime, by leaving a share of the link free.
 	drainTime  = 1200 * millisecond
-	// minDrainShare of the capacity stays in use while draining.
-	minDrainShare = 0.2
+	minDrain   = 1 - keepShare
+	maxDrain   = 0.8
+	emptyQueue = 15 * millisecond
+	// maxPacingDrain is the most by which the pacer slows down for it.
+	maxPacingDrain = 0.1
 
 	// lossMemory is the time constant of the smoothed loss; on a thin link it is lossPackets packets.
 	lossMemory  = 2 * time.Second
@@ -53,14 +56,15 @@ type Estimator struct {
 	loss     float64
 	calmLoss float64 // as it was before the latest sign of congestion
 
-	demand Demand
-	prober prober
+	tailDrop tailDropTest
+	demand   Demand
+	prober   prober
 }
 
 // report sums up the feedback since the last Update.
 type report struct {
 	arrived, lost int
-	leastDelay    micros
+	fastest       sample
 }
 
 // Sent records a packet of any kind as it leaves, with its size on the wire. seq rises by one each time.
@@ -79,18 +83,17 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 		return
 	}
 	packet := e.history.at(index)
-	if packet.fate == arrived {
+	if packet.fate == arrived || packet.fate == overtaken {
 		return
 	}
-	if packet.fate == lost && !packet.probe { // it was only overtaken
+	if packet.fate == lost && !packet.probe {
 		e.report.lost--
 	}
-	packet.fate, packet.arrival = arrived, microsOf(at)
-	if e.report.arrived == 0 || packet.delay()-e.report.leastDelay < 0 {
-		e.report.leastDelay = packet.delay()
+	e.history.arrive(index, microsOf(at))
+	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
+		e.report.fastest = sample{packet.delay(), packet.bytes}
 	}
 	e.report.arrived++
-	e.history.newest = max(e.history.newest, index)
 }
 
 // Lost records that a report named a packet as missing.
@@ -122,8 +125,8 @@ func (e *Estimator) Update(now mono.Time) bool {
 	}
 	before, report := e.Budget(), e.report
 	e.report = report.next()
-	e.baseline.add(now, report.leastDelay)
-	queued := report.leastDelay-e.baseline.least >= standingQueue
+	e.baseline.add(now, report.fastest)
+	queued := report.fastest.delay-e.baseline.delay >= standingQueue
 	lossy := float64(report.lost) > someLoss*float64(report.arrived)
 	e.smoothLoss(now, report, queued)
 	e.updated = now
@@ -133,7 +136,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	if queued || lossy {
 		e.judge(now)
 	}
-	if e.drain > 0 && e.queueAhead(now) < shortQueue {
+	if e.drain > 0 && e.queueAhead(now) < emptyQueue {
 		e.drain = 0
 	}
 	return e.Budget() != before
@@ -160,26 +163,34 @@ func (e *Estimator) judge(now mono.Time) {
 	if !ok {
 		return
 	}
-	w := e.history.measure(start, e.baseline.least, e.PacingRate())
+	w := e.history.measure(start, e.baseline.delay, e.PacingRate())
+	if w.delivered.count < windowPackets || w.delivered.time < int64(windowSpan/2) {
+		return // too many of its reports were lost
+	}
 	if w.saturated() {
 		e.lower(now, w.busyRate())
 		queue := e.queueAhead(now)
 		if w.lossShare() >= heavyLoss { // it is full, and can grow no more
-			queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.least)
+			queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.delay)
 		}
-		if queue > longQueue {
-			e.drain = max(e.drain, min(float64(queue)/float64(drainTime), 1-minDrainShare))
-		}
+		e.drain = min(max(e.drain, minDrain, float64(queue)/float64(drainTime)), maxDrain)
+		e.prober.restart(now.Add(min(queue, drainTime).duration()))
 	} else if w.longerRoute() {
-		e.baseline.reset(now, e.baseline.least+w.queue)
-	} else if capacity, ok := w.overflowed(); ok && start >= e.changedAt && capacity < e.PacingRate() {
-		e.lower(now, capacity)
+		e.baseline.reset(now, sample{e.baseline.delay + w.queue, e.baseline.bytes})
+	} else {
+		tailDrop := e.tailDrop.weigh(&e.history, start, now)
+		// A window from both sides of a change holds old losses and a new, lower rate.
+		mixed := start < e.changedAt && e.changedAt <= e.history.newest && w.lossShare() < heavyLoss
+		if capacity, ok := w.overflowed(e.calmLoss, tailDrop); ok && !mixed && capacity < e.PacingRate().Times(leastFall) {
+			e.lower(now, capacity)
+		}
 	}
 }
 
 // lower takes a measured capacity. It may be above the last one, if that was measured badly.
 func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
+	e.tailDrop.spend()
 	e.prober.restart(now)
 }
 
@@ -187,7 +198,7 @@ func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 func (e *Estimator) queueAhead(now mono.Time) micros {
 	h := &e.history
 	newest := h.at(h.newest)
-	emptyAt := newest.arrival - e.baseline.least // on our clock
+	emptyAt := newest.arrival - e.baseline.delay // on our clock
 	for i := h.newest + 1; i < h.next; i++ {
 		packet := h.at(i)
 		if packet.sent-emptyAt > 0 {
@@ -214,7 +225,7 @@ func (e *Estimator) PacingRate() units.Rate {
 	if e.capacity == 0 {
 		return units.Unlimited
 	}
-	return e.capacity
+	return e.capacity.Times(1 - min(e.drain, maxPacingDrain))
 }
 
 // Loss is the smoothed share of packets lost for other reasons than congestion.

@@ -20,6 +20,7 @@ type fate uint8
 const (
 	unreported fate = iota
 	arrived
+	overtaken // it arrived, but out of order, so its time says nothing about the queue
 	lost
 )
 
@@ -98,6 +99,25 @@ func (h *history) push(packet record) *record {
 	return slot
 }
 
+// arrive records a first arrival.
+func (h *history) arrive(index int64, at micros) {
+	packet := h.at(index)
+	packet.fate, packet.arrival = arrived, at
+	if index < h.newest {
+		packet.fate = overtaken
+		return
+	}
+	for i := h.newest; i >= h.oldest; i-- {
+		if earlier := h.at(i); earlier.fate == arrived {
+			if earlier.arrival-at <= 0 {
+				break
+			}
+			earlier.fate = overtaken
+		}
+	}
+	h.newest = index
+}
+
 func (h *history) needsOldest(now micros) bool {
 	sent := h.at(h.oldest).sent
 	return (h.newest < h.oldest || h.at(h.newest).sent-sent < historyBehind) &&
@@ -109,35 +129,5 @@ func (h *history) grow() {
 	h.ring = make([]record, 2*len(old.ring))
 	for i := h.oldest; i < h.next; i++ {
 		*h.at(i) = *old.at(i)
-	}
-}
-
-// baselineHalf is half of the time over which the least delay is remembered. The whole is longer
-// than any queue is allowed to stand, and so short that clock drift adds up to nothing.
-const baselineHalf = 2 * time.Second
-
-// baseline is the delay of an empty link: the least one seen lately.
-type baseline struct {
-	least  micros // of both halves
-	recent micros // of the newer half
-	turnAt mono.Time
-}
-
-func (b *baseline) reset(now mono.Time, delay micros) {
-	*b = baseline{least: delay, recent: delay, turnAt: now.Add(baselineHalf)}
-}
-
-func (b *baseline) add(now mono.Time, delay micros) {
-	switch {
-	case b.turnAt == 0 || delay-b.least < 0:
-		b.reset(now, delay)
-	case now >= b.turnAt:
-		*b = baseline{least: b.recent, recent: delay, turnAt: now.Add(baselineHalf)}
-	}
-	if delay-b.recent < 0 {
-		b.recent = delay
-	}
-	if b.recent-b.least < 0 {
-		b.least = b.recent
 	}
 }

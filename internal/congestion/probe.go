@@ -30,6 +30,11 @@ const (
 	// A train that proves this much more than the estimate is followed by another at once.
 	goodNews = 1.2
 
+	// A queue that cuts a train off within shallowQueue holds too little of it to measure. The next
+	// train is twice as long, and spread out at spreadFactor times the estimate.
+	shallowQueue = 15 * millisecond
+	spreadFactor = 1.5
+
 	// A link is unconstrained again when it has proved releaseFactor times all that is wanted of it,
 	// and at least releaseRate.
 	releaseFactor = 8
@@ -38,45 +43,47 @@ const (
 
 // prober sends trains of padding, one at a time, on a link that is constrained.
 type prober struct {
-	lastAt      mono.Time // when the last train left
-	soonAt      mono.Time // when the next one leaves ahead of its turn, or zero
-	unsent      int
-	first, last int64 // packets of the train that is on its way; last is zero without one
+	startAt     mono.Time     // of the latest train
+	soonAt      mono.Time     // when the next one starts ahead of its turn, or zero
+	spreadNext  bool          // the next one is spread out
+	gap         time.Duration // between the latest one's packets
+	bytes       int           // in each of them
+	packets     int
+	handed      int   // of them, given to the caller
+	unsent      int   // of those, not yet seen by Sent
+	first, last int64 // their numbers; last is zero when no result is awaited
+	handedAt    micros
 }
 
 func (p *prober) restart(now mono.Time) { *p = prober{soonAt: now.Add(firstProbeGap)} }
 
 func (p *prober) sent(packet *record, index int64) {
+	if packet.sent-p.handedAt > millisecond { // the caller has cut the train short
+		p.unsent = 0
+		return
+	}
 	if p.last == 0 {
 		p.first = index
-	} else if microsOf(time.Duration(p.lastAt))-packet.sent < -millisecond {
-		p.unsent = 0 // the caller has cut the train short
-		return
 	}
 	packet.probe, p.last = true, index
 	p.unsent--
 }
 
-// train is the shape of the next one.
-func (e *Estimator) train() (packets, bytes int) {
-	total := e.capacity.Bytes(trainTime)
-	bytes = min(max(total/trainPackets, minProbeBytes), maxProbeBytes)
-	return min(max(total/bytes, minTrainPackets), maxTrainPackets), bytes
-}
-
 // NextProbe is when to call Probe next, or mono.Never.
 func (e *Estimator) NextProbe() mono.Time {
-	switch {
-	case e.capacity == 0 || e.drain > 0 || e.demand.Full == 0:
+	p := &e.prober
+	switch cost := p.packets * p.bytes; {
+	case e.capacity == 0 || e.demand.Full == 0:
 		return mono.Never
-	case e.prober.soonAt != 0:
-		return e.prober.soonAt
+	case p.handed < p.packets:
+		return p.startAt.Add(time.Duration(p.handed) * p.gap)
+	case p.soonAt != 0:
+		return p.soonAt
+	case e.demand.Next == 0:
+		return p.startAt.Add(min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap))
+	default:
+		return p.startAt.Add(min(max(e.capacity.Times(probeShare).Time(cost), firstProbeGap), maxProbeGap))
 	}
-	packets, bytes := e.train()
-	if e.demand.Next == 0 {
-		return e.prober.lastAt.Add(min(max(e.demand.Used.Times(idleProbeShare), 1).Time(packets*bytes), maxIdleProbeGap))
-	}
-	return e.prober.lastAt.Add(min(max(e.capacity.Times(probeShare).Time(packets*bytes), firstProbeGap), maxProbeGap))
 }
 
 // Probe returns how many packets of padding to send now, and the size of each. They must be the next
@@ -86,49 +93,41 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	if now < e.NextProbe() {
 		return 0, 0
 	}
-	packets, bytes = e.train()
-	e.prober = prober{lastAt: now, unsent: packets}
-	return packets, bytes
+	p := &e.prober
+	if p.handed == p.packets {
+		p.start(now, e.capacity, e.baseline.sample)
+	}
+	due := p.packets
+	if p.gap > 0 {
+		due = min(due, int(now.Sub(p.startAt)/p.gap)+1)
+	}
+	p.unsent, p.handed, p.handedAt = due-p.handed, due, microsOf(time.Duration(now))
+	return p.unsent, p.bytes
 }
 
-// readProbe raises the estimate to what the last train has proved, once it has been reported.
+func (p *prober) start(now mono.Time, capacity units.Rate, empty sample) {
+	total, spread := capacity.Bytes(trainTime)+int(empty.bytes), p.spreadNext
+	*p = prober{startAt: now, bytes: min(max(total/trainPackets, minProbeBytes), maxProbeBytes)}
+	if spread {
+		total, p.gap = 2*total, max(1, capacity.Times(spreadFactor).Time(p.bytes))
+	}
+	p.packets = min(max(total/p.bytes, minTrainPackets), maxTrainPackets)
+}
+
+// readProbe raises the estimate to what the latest train has proved, once it has been reported.
 func (e *Estimator) readProbe(now mono.Time) {
 	p := &e.prober
-	if p.last == 0 || p.unsent > 0 || e.history.newest < p.last {
+	if p.last == 0 || p.handed < p.packets || p.unsent > 0 || e.history.newest < p.last {
 		return
 	}
-	proved, share := e.history.proved(p.first, p.last, e.baseline.least)
+	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0)
 	p.last = 0
-	if proved <= e.capacity {
-		return
-	}
-	if proved > e.capacity.Times(goodNews) {
+	p.spreadNext = p.gap == 0 && train.cutOff && train.took < shallowQueue && e.demand.Next != 0
+	if train.proved > e.capacity.Times(goodNews) {
 		p.soonAt, e.raisedAt = now, p.first
 	}
-	e.capacity = proved
-	if proved >= max(releaseFactor*e.demand.Full, releaseRate) && share > 1-heavyLoss {
-		e.capacity = 0
+	e.capacity = max(e.capacity, train.proved)
+	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
+		e.capacity, e.drain = 0, 0
 	}
-}
-
-// proved is the least capacity that can have carried a train, and the share of it that arrived.
-// The time counts from when its first packet would have arrived over an empty link, not from when it
-// did. So jitter, pauses and queues, which can squeeze a train together, only ever lower the result.
-func (h *history) proved(first, last int64, base micros) (rate units.Rate, share float64) {
-	const resolution = 250 // of arrival times
-	if first < h.oldest {
-		return 0, 0
-	}
-	start, count, bytes := h.at(first).sent+base, 0, 0
-	latest := micros(0)
-	for i := first; i <= last; i++ {
-		if packet := h.at(i); packet.fate == arrived {
-			latest = max(latest, packet.arrival-start)
-			if count++; count > 1 {
-				bytes += int(packet.bytes)
-				rate = max(rate, rateOf(bytes, int64(latest+resolution)))
-			}
-		}
-	}
-	return rate, float64(count) / float64(last-first+1)
 }

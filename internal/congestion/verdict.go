@@ -33,14 +33,18 @@ func (w *window) trainsPass(rate units.Rate) bool {
 // evenlySpaced reports whether bursts came out as a bottleneck leaves them. Jitter and pauses
 // stretch bursts too, but then most of their packets arrive in bunches.
 func (w *window) evenlySpaced(pairs int) bool {
-	return w.train.count >= pairs && 5*w.bunched <= w.train.count &&
-		w.train.rate() < w.trainSent.rate().Times(0.95)
+	return w.train.count >= pairs && 5*w.bunched <= w.train.count && w.stretched()
 }
 
+// stretched reports whether bursts arrived more slowly than they were sent.
+func (w *window) stretched() bool { return w.train.rate() < w.trainSent.rate().Times(0.97) }
+
 // saturated reports whether a queue stood all through the window, in front of a link that was busy.
-// Behind a route that has merely become longer, bursts still arrive as bursts.
+// Behind a route that has merely become longer, packets still arrive spaced as they were sent.
 func (w *window) saturated() bool {
-	return w.queue >= standingQueue && !w.trainsPass(w.busyRate().Times(1.2))
+	ownTime := micros(w.delivered.time / int64(w.delivered.count)) // a packet's delay includes it
+	return w.queue >= standingQueue+ownTime && !w.trainsPass(w.busyRate().Times(1.2)) &&
+		(w.train.count < fewPairs || w.stretched())
 }
 
 // longerRoute reports whether every packet was late on a link that was mostly idle.
@@ -48,16 +52,34 @@ func (w *window) longerRoute() bool {
 	return w.queue >= standingQueue && w.train.count >= manyPairs && w.trainsPass(2*w.delivered.rate())
 }
 
+// trainRate is the rate at which bursts crossed the link. Where there are enough gaps, the longest
+// is left out: it may be a pause.
+func (w *window) trainRate() units.Rate {
+	if w.train.count < manyPairs/2 {
+		return w.train.rate()
+	}
+	return rateOf(w.train.bytes-w.train.bytes/w.train.count, w.train.time-int64(w.longest))
+}
+
+// pacedTooFast reports whether a steady stream lost packets that left no gaps behind them, as
+// packets lost at random do.
+func (w *window) pacedTooFast() bool {
+	const steadyGap = 3 * millisecond // with more jitter than this, the gaps say nothing
+	return w.paced && w.train.count >= 5*manyPairs && w.longest <= steadyGap && w.lossShare() >= 2*someLoss &&
+		w.train.rate() < w.delivered.rate().Times(1+w.lossShare()/3)
+}
+
 // overflowed gives the capacity of a link whose queue is too shallow to stand, or too shallow for
-// bursts. Loss alone is never enough: the spacing of what arrived must show a bottleneck.
-func (w *window) overflowed() (capacity units.Rate, ok bool) {
-	offered, loss := w.offered.rate(), w.lossShare()
+// bursts. Loss alone is never enough: the timing of what arrived must show a bottleneck.
+func (w *window) overflowed(usualLoss float64, tailDrop bool) (capacity units.Rate, ok bool) {
+	loss := w.lossShare()
 	switch {
 	case w.lost < 4 || loss < someLoss:
 		return 0, false
-	case w.evenlySpaced(manyPairs), loss >= heavyLoss && w.lossRuns >= 4 && w.evenlySpaced(fewPairs):
-		return max(w.train.rate(), w.delivered.rate()), true
-	case loss >= heavyLoss && w.lossRuns >= 8 && !w.trainsPass(offered):
+	case tailDrop && w.train.count >= fewPairs, w.evenlySpaced(manyPairs), w.pacedTooFast(),
+		loss >= heavyLoss && w.lossRuns >= 4 && w.evenlySpaced(fewPairs):
+		return max(w.trainRate(), w.delivered.rate()), true
+	case loss >= heavyLoss+usualLoss && w.lossRuns >= 8 && (w.train.count < manyPairs/2 || w.trainRate() < w.offered.rate()):
 		return w.delivered.rate(), true
 	default:
 		return 0, false

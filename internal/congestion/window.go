@@ -42,9 +42,11 @@ type window struct {
 	adjacent  tally  // those that arrived right after the packet before, over the gaps to it
 	train     tally  // those sent with no idle time since the arrival before, over the gaps to it
 	trainSent tally  // the same, over the gaps in sending
+	longest   micros // of train's gaps
 	bunched   int    // of train, those that came in under half of the time that its rate gives them
 	lost      int    // probes apart
 	lossRuns  int    // stretches of lost packets
+	paced     bool
 	queue     micros // the least that any packet waited
 }
 
@@ -65,39 +67,44 @@ func (h *history) windowStart(from int64) (start int64, ok bool) {
 
 // measure sums up a window. The sender is taken to have been busy while it kept to pacing.
 func (h *history) measure(start int64, base micros, pacing units.Rate) window {
-	w := window{queue: math.MaxInt32}
+	w := window{queue: math.MaxInt32, paced: pacing < units.Unlimited}
 	perByte := 8e6 * 1.1 / float64(pacing)
 	together := func(before, packet *record) bool {
 		return packet.sent-before.sent <= togetherSlack+micros(perByte*float64(before.bytes))
 	}
-	before, hole := h.at(start), false
+	before, unknown, untimed := start, false, 0 // the last arrival, and what lies between it and packet i
 	for i := start + 1; i <= h.newest; i++ {
-		packet := h.at(i)
-		if packet.fate == unreported { // its report was lost, and the packet probably was not
-			w.delivered.add(packet.bytes, 0)
-		}
-		w.offered.add(packet.bytes, packet.sent-h.at(i-1).sent)
-		if packet.fate == lost && !packet.probe {
-			w.lost++
-			if h.at(i-1).fate != lost {
-				w.lossRuns++
+		previous, packet := h.at(i-1), h.at(i)
+		w.offered.add(packet.bytes, packet.sent-previous.sent)
+		switch packet.fate {
+		case unreported:
+			unknown = unknown || packet.bytes > 0
+		case overtaken:
+			untimed += int(packet.bytes)
+		case lost:
+			if !packet.probe {
+				w.lost++
+				if previous.fate != lost {
+					w.lossRuns++
+				}
 			}
-		}
-		if packet.fate != arrived {
-			hole = true
-			continue
-		}
-		gap := packet.arrival - before.arrival
-		w.delivered.add(packet.bytes, gap)
-		w.queue = min(w.queue, packet.delay()-base)
-		if !hole {
-			w.adjacent.add(packet.bytes, gap)
-			if together(before, packet) {
+		case arrived:
+			gap := packet.arrival - h.at(before).arrival
+			w.queue = min(w.queue, packet.delay()-base)
+			if !unknown {
+				w.delivered.add(packet.bytes, gap)
+				w.delivered.bytes += untimed
+			}
+			if before == i-1 {
+				w.adjacent.add(packet.bytes, gap)
+			}
+			if before == i-1 && together(previous, packet) {
 				w.train.add(packet.bytes, gap)
-				w.trainSent.add(packet.bytes, packet.sent-before.sent)
+				w.trainSent.add(packet.bytes, packet.sent-previous.sent)
+				w.longest = max(w.longest, gap)
 			}
+			before, unknown, untimed = i, false, 0
 		}
-		before, hole = packet, false
 	}
 	for i := start + 1; i <= h.newest; i++ {
 		before, packet := h.at(i-1), h.at(i)

@@ -1,0 +1,54 @@
+package congestion
+
+import "trunkline/internal/units"
+
+const (
+	// arrivalResolution is that of WebRTC's transport-wide feedback.
+	arrivalResolution = 250
+	// leadIn is how many packets before a train may be counted with it, since it may have waited for them.
+	leadIn = 8
+	// shortHole is the longest run of losses in a burst that is taken to have used the link. A full
+	// queue drops only a burst's tail.
+	shortHole = 2
+)
+
+type trainResult struct {
+	proved units.Rate // the least capacity that can have carried it
+	took   micros
+	cutOff bool // its tail was lost
+}
+
+// train measures one. Its time counts from when a packet would have arrived over an empty link, not
+// from when its first one did. So jitter, pauses and queues, which can squeeze a train together,
+// only ever lower the result.
+func (h *history) train(first, last int64, empty sample, burst bool) trainResult {
+	if first < h.oldest {
+		return trainResult{}
+	}
+	end := last
+	for end >= first && h.at(end).fate != arrived {
+		end--
+	}
+	if end < first {
+		return trainResult{}
+	}
+	took := func(from int64) micros { return h.at(end).arrival - h.at(from).sent - empty.delay + arrivalResolution }
+	result := trainResult{took: took(first), cutOff: 4*(last-end) > last-first}
+	bytes := -int(empty.bytes) // their time is part of the empty link's delay
+	var hole tally
+	for i := end; i >= max(first-leadIn, h.oldest); i-- {
+		packet := h.at(i)
+		if packet.fate != arrived && packet.fate != overtaken {
+			hole.add(packet.bytes, 0)
+			continue
+		}
+		if burst && i >= first && hole.count <= shortHole {
+			bytes += hole.bytes
+		}
+		bytes, hole = bytes+int(packet.bytes), tally{}
+		if i <= first+(end-first)/4 {
+			result.proved = max(result.proved, rateOf(bytes, int64(took(i))))
+		}
+	}
+	return result
+}
