@@ -151,6 +151,9 @@ func (c *Client) HandleClosed(conn ConnID, why error, now mono.Time) {
 // Close hangs up without leaving.
 func (c *Client) Close() { c.end(nil) }
 
+// Ended reports whether the client is over.
+func (c *Client) Ended() bool { return c.ended }
+
 // errClosed is what the Transport is told when the client ends without an error.
 var errClosed = errors.New("the client has closed")
 

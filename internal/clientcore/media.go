@@ -107,7 +107,7 @@ func (c *Client) connect(h *home, now mono.Time) {
 	if c.config.Hooks.Connected != nil {
 		c.config.Hooks.Connected(h.id, h.relay)
 	}
-	if c.home == h && len(c.config.Tracks) > 0 {
+	if c.home == h {
 		c.restateFloor(h, now)
 	}
 	if c.home == h && len(c.config.Tracks) > 0 {

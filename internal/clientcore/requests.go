@@ -84,8 +84,17 @@ func (c *Client) sendView() {
 // TakeFloor gives the floor to this client.
 func (c *Client) TakeFloor(now mono.Time) {
 	if c.wishes.floorAskedAt = now; c.home.answered() && c.home.connected {
-		c.home.request(&protocol.Message{Type: protocol.TakeFloor})
+		c.sendTakeFloor()
 	}
+}
+
+// sendTakeFloor names a source only when there is no camera, which is the relay's default.
+func (c *Client) sendTakeFloor() {
+	message := &protocol.Message{Type: protocol.TakeFloor}
+	if c.Publication(protocol.Camera).Source == 0 {
+		message.Source = c.Publication(protocol.Screen).Source
+	}
+	c.home.request(message)
 }
 
 // Recall asks for the view that a majority has on disk.
@@ -142,7 +151,7 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 		c.reply(Reply{Request: protocol.TakeFloor, Refusal: &Refusal{protocol.TimedOut, "no relay could be reached in time"}})
 	}
 	if c.home == h && (w.hasFloor || w.floorAskedAt != 0) {
-		h.request(&protocol.Message{Type: protocol.TakeFloor})
+		c.sendTakeFloor()
 	}
 }
 

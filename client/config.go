@@ -1,0 +1,126 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/media"
+	"trunkline/protocol"
+)
+
+// DefaultSlots is room for a stage and eight tiles.
+const DefaultSlots = 9
+
+// Config describes a client. Relays and Token are required.
+//
+// The callbacks run one at a time and in order, on a goroutine of their own, and may call any
+// method of the Client. They start before Join returns. Any may be nil.
+type Config struct {
+	// Relays are the addresses to try first, such as "https://relay.example.com". One is enough: it
+	// tells the client of the others.
+	Relays []string
+	// Token names the meeting and the role. `trunkline token` makes one.
+	Token string
+	// Resume continues the session of an earlier client: see Client.ResumeToken.
+	Resume string
+	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
+	HTTPClient *http.Client
+
+	// View is what to watch from the start. Its Version is ignored.
+	View *protocol.View
+	// Slots is how many sources can be watched at once. Zero means DefaultSlots.
+	Slots int
+	// OnFrame gets each frame that can be decoded, at most once and in order for each source and
+	// layer. If it falls more than some seconds behind, streams skip to their next keyframe.
+	OnFrame func(Frame)
+	// OnPacket gets each stream's RTP payloads at most once and in order, decodable or not.
+	OnPacket func(Packet)
+	// OnNotice gets the relay's messages of type Sources, Floor, Count and Status.
+	OnNotice func(protocol.Message)
+	// OnConnection tells that media is up on a relay or, with an error, that the relay was lost and
+	// the client is looking for another.
+	OnConnection func(relay protocol.Relay, lost error)
+
+	// Tracks are what the client sends: at most one camera and one screen.
+	Tracks []Track
+	// OnKeyframeRequest says that a layer's next frame should be a keyframe. It is also called for
+	// every layer when a connection opens.
+	OnKeyframeRequest func(kind protocol.Kind, layer protocol.Layer)
+}
+
+// Codec is a video format.
+type Codec string
+
+// The codecs.
+const (
+	VP8  Codec = "VP8"
+	H264 Codec = "H264" // frames are in Annex B form
+)
+
+// Track is something to send. Its zero value is a VP8 camera with three layers.
+type Track struct {
+	Kind   protocol.Kind
+	Codec  Codec
+	Layers int // 1 to 3, from protocol.Low up
+}
+
+func (t Track) resolve() (clientcore.Track, error) {
+	track := clientcore.Track{Kind: t.Kind, Codec: media.VP8, Layers: t.Layers}
+	switch t.Kind {
+	case "":
+		track.Kind = protocol.Camera
+	case protocol.Camera, protocol.Screen:
+	default:
+		return track, fmt.Errorf("a track of kind %q cannot be sent: use camera or screen", t.Kind)
+	}
+	switch t.Codec {
+	case "", VP8:
+	case H264:
+		track.Codec = media.H264
+	default:
+		return track, fmt.Errorf("unknown codec %q: use VP8 or H264", t.Codec)
+	}
+	if track.Layers == 0 {
+		track.Layers = protocol.LayerCount
+	}
+	return track, nil
+}
+
+// resolve fills in the defaults. The core checks the rest.
+func (c *Config) resolve() (clientcore.Config, error) {
+	core := clientcore.Config{Token: c.Token, Resume: c.Resume, Slots: c.Slots, Seed: rand.Uint64()}
+	if core.Slots == 0 {
+		core.Slots = DefaultSlots
+	}
+	for _, address := range c.Relays {
+		signalURL, err := signalURL(address)
+		if err != nil {
+			return core, err
+		}
+		core.Relays = append(core.Relays, protocol.Relay{URL: signalURL})
+	}
+	for _, described := range c.Tracks {
+		track, err := described.resolve()
+		if err != nil {
+			return core, err
+		}
+		core.Tracks = append(core.Tracks, track)
+	}
+	return core, nil
+}
+
+// signalURL turns a relay's address into that of its WebSocket.
+func signalURL(address string) (string, error) {
+	schemes := map[string]string{"http": "ws", "https": "wss", "ws": "ws", "wss": "wss"}
+	parsed, err := url.Parse(address)
+	if err != nil || schemes[parsed.Scheme] == "" || parsed.Host == "" {
+		return "", fmt.Errorf("relay address %q is not an http, https, ws or wss URL", address)
+	}
+	parsed.Scheme = schemes[parsed.Scheme]
+	parsed.Path = strings.TrimSuffix(strings.TrimSuffix(parsed.Path, "/"), protocol.Path) + protocol.Path
+	return parsed.String(), nil
+}

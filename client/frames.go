@@ -1,0 +1,112 @@
+package client
+
+import (
+	"slices"
+
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+
+	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/codec"
+	"trunkline/internal/media"
+	"trunkline/protocol"
+)
+
+// Frame is one encoded picture. Each layer of a source needs a decoder of its own, or a new start
+// at its keyframe.
+type Frame struct {
+	Source protocol.SourceID
+	Layer  protocol.Layer
+	Codec  Codec
+	Key    bool
+	// Timestamp counts 90,000 a second. It takes a new base when the client changes relay.
+	Timestamp uint32
+	Data      []byte // the receiver's to keep
+}
+
+// Packet is one RTP payload.
+type Packet struct {
+	Source protocol.SourceID
+	// Origin has the layer, and the packet's place in it.
+	Origin    protocol.Origin
+	Codec     Codec
+	Timestamp uint32
+	Marker    bool
+	Payload   []byte // the receiver's to keep
+}
+
+// assembler copies what the core hands up, and joins payloads into frames.
+type assembler struct {
+	config           *Config
+	callbacks        *callbackQueue
+	requestKeyframes func()
+	partial          map[int]*partialFrame // by slot
+	// skipping has the streams that lost a frame to a slow application, and whether a keyframe was asked for.
+	skipping map[protocol.Tile]bool
+}
+
+type partialFrame struct {
+	depacketizer rtp.Depacketizer
+	data         []byte
+	failed       bool
+}
+
+func newAssembler(config *Config, callbacks *callbackQueue, requestKeyframes func()) *assembler {
+	return &assembler{
+		config: config, callbacks: callbacks, requestKeyframes: requestKeyframes,
+		partial: map[int]*partialFrame{}, skipping: map[protocol.Tile]bool{},
+	}
+}
+
+func (a *assembler) hooks() receive.Hooks { return receive.Hooks{Packet: a.onPacket, Frame: a.onFrame} }
+
+func (a *assembler) onPacket(p *receive.Packet) {
+	if a.config.OnPacket != nil {
+		packet := Packet{
+			Source: p.Source, Origin: p.Origin, Codec: Codec(codec.Name(p.Codec)),
+			Timestamp: p.Timestamp, Marker: p.Last, Payload: slices.Clone(p.Payload),
+		}
+		a.callbacks.push(len(packet.Payload), func() { a.config.OnPacket(packet) })
+	}
+	if a.config.OnFrame == nil || !p.Decodable {
+		return
+	}
+	if p.First {
+		a.partial[p.Slot] = &partialFrame{depacketizer: &codecs.VP8Packet{}}
+		if p.Codec == media.H264 {
+			a.partial[p.Slot].depacketizer = &codecs.H264Packet{}
+		}
+	}
+	if frame := a.partial[p.Slot]; frame != nil && !frame.failed {
+		piece, err := frame.depacketizer.Unmarshal(p.Payload)
+		frame.data = append(frame.data, piece...)
+		frame.failed = err != nil || len(frame.data) > maxQueuedMedia
+	}
+}
+
+func (a *assembler) onFrame(whole *receive.Frame) {
+	if a.config.OnFrame == nil {
+		return
+	}
+	last := whole.Last
+	stream, assembled := protocol.Tile{Source: last.Source, Layer: last.Origin.Layer()}, a.partial[last.Slot]
+	delete(a.partial, last.Slot)
+	if asked, skipping := a.skipping[stream]; skipping && !whole.Key {
+		if !asked && a.callbacks.hasRoom() {
+			a.skipping[stream] = true
+			a.requestKeyframes()
+		}
+		return
+	}
+	a.skipping[stream] = false
+	if assembled == nil || assembled.failed {
+		return
+	}
+	frame := Frame{
+		Source: stream.Source, Layer: stream.Layer, Codec: Codec(codec.Name(last.Codec)),
+		Key: whole.Key, Timestamp: last.Timestamp, Data: assembled.data,
+	}
+	if a.callbacks.push(len(frame.Data), func() { a.config.OnFrame(frame) }) {
+		delete(a.skipping, stream)
+	}
+}

@@ -1,0 +1,79 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/pion/rtp"
+	"github.com/pion/rtp/codecs"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// maxPayload keeps a packet within 1,200 bytes, with its header and extensions.
+const maxPayload = 1172
+
+// packetizer cuts one layer's frames into RTP payloads.
+type packetizer struct {
+	payloader     rtp.Payloader
+	timestampBase uint32
+}
+
+func newPacketizers(tracks []clientcore.Track) map[protocol.Kind][]packetizer {
+	all := map[protocol.Kind][]packetizer{}
+	for _, track := range tracks {
+		base := rand.Uint32()
+		for range min(track.Layers, protocol.LayerCount) {
+			layer := packetizer{payloader: &codecs.VP8Payloader{EnablePictureID: true}, timestampBase: base}
+			if track.Codec == media.H264 {
+				layer.payloader = &codecs.H264Payloader{}
+			}
+			all[track.Kind] = append(all[track.Kind], layer)
+		}
+	}
+	return all
+}
+
+// WriteFrame sends one encoded frame of one layer. captured counts from any start that the track's
+// layers share. Frames are dropped without an error while the client changes relay, and until each
+// layer's next keyframe after that: answer Config.OnKeyframeRequest.
+func (c *Client) WriteFrame(kind protocol.Kind, layer protocol.Layer, captured time.Duration, frame []byte) error {
+	if int(layer) >= len(c.senders[kind]) {
+		return fmt.Errorf("this client has no %s track with a %s layer", kind, layer)
+	}
+	if len(frame) == 0 {
+		return errors.New("the frame is empty")
+	}
+	sent := make(chan struct{})
+	c.driver.post(func(now mono.Time) {
+		defer close(sent)
+		const ticksPer100Microseconds = 9
+		p := c.senders[kind][layer]
+		timestamp := p.timestampBase + uint32(captured.Microseconds()*ticksPer100Microseconds/100)
+		payloads := p.payloader.Payload(evenPayloadSize(len(frame)), frame)
+		for i, payload := range payloads {
+			c.core.WritePacket(kind, layer, timestamp, i == len(payloads)-1, payload, now)
+		}
+	})
+	select {
+	case <-sent:
+		return nil
+	case <-c.Done():
+		return c.Err()
+	}
+}
+
+// evenPayloadSize cuts a frame into packets of about one size, which relays send more cheaply.
+func evenPayloadSize(frameBytes int) uint16 {
+	const descriptor = 4 // VP8's; H.264's is shorter
+	packets := (frameBytes-1)/(maxPayload-descriptor) + 1
+	if packets == 1 {
+		return maxPayload
+	}
+	return uint16((frameBytes-1)/packets + 1 + descriptor)
+}

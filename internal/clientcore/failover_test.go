@@ -1,0 +1,175 @@
+package clientcore
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"trunkline/internal/rtc"
+	"trunkline/protocol"
+)
+
+const (
+	twoRegions = "east-1 east-2 east-3 west-1"
+	// soon is time enough to dial, join and shake hands.
+	soon = 100 * time.Millisecond
+)
+
+func TestCrashMovesAtOnceWithinTheRegion(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.crash("east-1")
+		w.wantHome(soon, "east")
+		if joins := w.take(protocol.Join); len(joins) != 2 || joins[1].Resume != "of east-1" || w.home == "east-1" {
+			t.Fatalf("at %s after joins %v", w.home, joins)
+		}
+		w.crash("east-2")
+		w.crash("east-3")
+		w.wantHome(2*soon, "west-1")
+		w.relay("east-2").down = false
+		w.crash("west-1")
+		w.wantHome(2*soon, "east-2")
+	})
+}
+
+func TestFailoverSpreadsEvenly(t *testing.T) {
+	hello := &protocol.Message{Relay: &protocol.Relay{Region: "east", URL: "1"}}
+	for _, url := range []string{"2", "3", "4"} {
+		hello.Relays = append(hello.Relays, protocol.Relay{Region: "east", URL: url})
+	}
+	hello.Relays = append(hello.Relays, protocol.Relay{Region: "west", URL: "5"})
+	picks := map[string]int{}
+	for seed := range uint64(900) {
+		var list relayList
+		list.learn(hello, rand.New(rand.NewPCG(seed, 0)))
+		relay, _ := list.next(nil, "1")
+		picks[relay.URL]++
+	}
+	if len(picks) != 3 || min(picks["2"], picks["3"], picks["4"]) < 250 {
+		t.Errorf("first choices: %v", picks)
+	}
+}
+
+func TestPausedRelaysCostLittle(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		for _, name := range []string{"east-1", "east-2", "east-3"} {
+			w.relay(name).paused = true
+		}
+		w.wantHome(400*time.Millisecond, "east-1")
+		w.wantHome(400*time.Millisecond, "west-1")
+	})
+}
+
+func TestNoFalseAlarms(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		home := w.relay("east-1")
+		home.noUDP, home.stall = true, 200*time.Millisecond
+		w.run(3 * time.Second)
+		for awake := range 30 { // the client's process stops at every point of a probe
+			w.run(time.Duration(awake) * 15 * time.Millisecond)
+			w.asleep, home.noUDP = true, awake%2 == 0
+			w.run(time.Second)
+			w.asleep = false
+		}
+		if w.wantHome(time.Second, "east-1"); len(w.dials) != 1 {
+			t.Errorf("dialled %v", w.dials)
+		}
+	})
+}
+
+func TestLosingOnlyUDPMoves(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-1").noUDP = true
+		w.wantHome(11*time.Second, "east-2")
+	})
+}
+
+func TestMoveWaitsForCleanHello(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").greeting = protocol.Stranded
+		w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded})
+		w.wantHome(2*time.Second, "east-1")
+		w.relay("east-2").greeting = ""
+		if w.wantHome(2*roundPause+soon, "east-2"); len(w.take(protocol.Join)) != 2 {
+			t.Error("joined more than twice")
+		}
+	})
+}
+
+func TestLastResortOnlyWhenAllRefuse(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").greeting, w.relay("east-3").greeting = protocol.Stranded, protocol.Full
+		w.crash("east-1")
+		w.wantHome(2*soon, "west-1")
+		w.crash("west-1")
+		w.wantHome(4*soon, "east-2")
+		if joins := w.take(protocol.Join); len(joins) != 3 || joins[1].LastResort || !joins[2].LastResort {
+			t.Errorf("joins: %v", joins)
+		}
+	})
+}
+
+func TestKeepsTryingWhileTheClusterIsDown(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		for _, relay := range w.relays {
+			w.crash(relay.Name)
+		}
+		if w.run(20 * time.Second); len(w.dials) > 20*15 {
+			t.Errorf("%d dials in 20 s", len(w.dials))
+		}
+		w.relay("west-1").down = false
+		w.wantHome(time.Second, "west-1")
+	})
+}
+
+func TestFirstJoin(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.relay("east-1").greeting = protocol.Full
+		w.relay("east-2").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.Full}
+		w.relay("east-3").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.NoQuorum}
+		w.wantHome(3*soon, "west-1")
+	})
+	simulate(t, "east-1 east-2", Config{Patient: true}, func(w *world) {
+		w.crash("east-1")
+		w.run(time.Second)
+		w.relay("east-1").down, w.relay("east-1").greeting, w.relay("east-2").greeting = false, protocol.Full, protocol.Full
+		w.wantRefused(time.Second, protocol.Full)
+	})
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.relay("east-1").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.BadToken}
+		w.wantRefused(soon, protocol.BadToken)
+	})
+	simulate(t, "east-1", Config{}, func(w *world) {
+		w.crash("east-1")
+		if w.run(soon); !errors.Is(w.err, errReset) {
+			t.Errorf("ended with %v", w.err)
+		}
+	})
+	simulate(t, "east-1", Config{}, func(w *world) {
+		w.relay("east-1").noUDP = true
+		if w.run(connectTimeout + time.Second); !errors.Is(w.err, rtc.ErrTimeout) {
+			t.Errorf("ended with %v", w.err)
+		}
+	})
+}
+
+func TestEndedAndSupersededAreFinal(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.tellHome(protocol.Message{Type: protocol.Closed, Reason: protocol.Superseded})
+		w.wantRefused(soon, protocol.Superseded)
+	})
+	simulate(t, "east-1 east-2", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.Ended}
+		w.crash("east-1")
+		w.wantRefused(soon, protocol.Ended)
+	})
+}
