@@ -1,0 +1,230 @@
+// Package backbone drives a relay's cascade: one goroutine, with the link socket and the clock.
+package backbone
+
+import (
+	crand "crypto/rand"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"trunkline/internal/cascade"
+	"trunkline/internal/cluster"
+	"trunkline/internal/feed"
+	"trunkline/internal/mesh"
+	"trunkline/internal/mono"
+	"trunkline/internal/udp"
+)
+
+const (
+	readBatch = 32
+	// maxReads bounds one turn of the loop, so that a flood cannot hold up the heartbeats.
+	maxReads = 16
+	// drainLimit is how long Drain waits for others to take the trunks.
+	drainLimit = 2 * time.Second
+)
+
+// Config is what a Backbone needs. Its callbacks run on the backbone's goroutine, and must not block.
+type Config struct {
+	Layout *cluster.Layout
+	Self   cluster.RelayID
+	// Keys are all accepted. The first opens links.
+	Keys   []cluster.Key
+	Listen netip.AddrPort
+	// Addresses are the relays' advertised link addresses.
+	Addresses map[cluster.RelayID]netip.AddrPort
+	// OnDatagram must not keep the payload.
+	OnDatagram func(from cluster.RelayID, payload []byte)
+	// OnStranded tells when the relay's clients would be better off elsewhere, and when no longer.
+	OnStranded func(bool)
+	Log        *slog.Logger
+}
+
+// Backbone is a running cascade. Its methods may be called from any goroutine.
+type Backbone struct {
+	config Config
+	socket *udp.Socket
+	waiter *udp.Waiter
+	writer *udp.Writer
+
+	mutex sync.Mutex // guards inbox
+	inbox []input
+
+	// Only the loop uses these.
+	node     *cascade.Node
+	taps     []*Tap
+	stranded bool
+	draining bool
+	closing  bool
+
+	ready, drained, done chan struct{}
+}
+
+// input is a tap's request, or else a function for the loop to call.
+type input struct {
+	tap     *Tap
+	request feed.Request
+	call    func(now mono.Time)
+}
+
+// Tap is one shard's connection to the cascade.
+type Tap struct {
+	backbone *Backbone
+	number   cascade.Tap
+	deliver  func([]feed.Event)
+	events   []feed.Event
+}
+
+// Start opens the link socket, and starts to look for the other relays.
+func Start(config Config) (*Backbone, error) {
+	socket, err := udp.Listen(config.Listen, udp.Options{Timestamps: true, GRO: true, Log: config.Log})
+	if err != nil {
+		return nil, fmt.Errorf("link address: %w", err)
+	}
+	waiter, err := udp.NewWaiter()
+	if err == nil {
+		err = waiter.Add(socket, 0)
+	}
+	if err != nil {
+		_ = socket.Close()
+		return nil, fmt.Errorf("link address: %w", err)
+	}
+	b := &Backbone{
+		config: config, socket: socket, waiter: waiter, writer: udp.NewWriter(),
+		ready: make(chan struct{}), drained: make(chan struct{}), done: make(chan struct{}),
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // it never fails
+	now := mono.Now()
+	b.node = cascade.New(now, mesh.Config{
+		Layout: config.Layout, Self: config.Self, Keys: config.Keys, Random: rand.NewChaCha8(seed),
+		WallOffset: time.Duration(time.Now().UnixNano() - int64(now)),
+		Transmit:   b.transmit, Datagram: config.OnDatagram, Log: config.Log,
+	}, b.emit)
+	go b.run()
+	return b, nil
+}
+
+// Tap adds a tap. deliver runs on the backbone's goroutine; it must not block, or keep the slice.
+func (b *Backbone) Tap(deliver func([]feed.Event)) *Tap {
+	tap := &Tap{backbone: b, deliver: deliver}
+	b.call(func(mono.Time) { tap.number, b.taps = cascade.Tap(len(b.taps)), append(b.taps, tap) })
+	return tap
+}
+
+// Send passes requests to the cascade, in order. It never blocks.
+func (t *Tap) Send(requests ...feed.Request) {
+	b := t.backbone
+	b.mutex.Lock()
+	for _, request := range requests {
+		b.inbox = append(b.inbox, input{tap: t, request: request})
+	}
+	b.mutex.Unlock()
+	b.waiter.Wake()
+}
+
+// SendDatagram sends a copy of a payload of up to 1,200 bytes to any relay, with no promise that it arrives.
+func (b *Backbone) SendDatagram(to cluster.RelayID, payload []byte) {
+	payload = slices.Clone(payload)
+	b.call(func(now mono.Time) { b.node.Mesh.SendDatagram(now, to, payload) })
+}
+
+// Ready is closed when the relay has found its place in the cluster, or has had the time to.
+func (b *Backbone) Ready() <-chan struct{} { return b.ready }
+
+// Drain hands this relay's trunks to others, and returns when they have them or cannot take them.
+func (b *Backbone) Drain() {
+	b.call(func(mono.Time) {
+		b.draining = true
+		b.node.Mesh.Drain()
+	})
+	select {
+	case <-b.drained:
+	case <-time.After(drainLimit):
+	}
+}
+
+// Close ends every link and stops the loop.
+func (b *Backbone) Close() {
+	b.call(func(mono.Time) { b.closing = true })
+	<-b.done
+}
+
+func (b *Backbone) call(function func(now mono.Time)) {
+	b.mutex.Lock()
+	b.inbox = append(b.inbox, input{call: function})
+	b.mutex.Unlock()
+	b.waiter.Wake()
+}
+
+func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
+	b.writer.Send(b.socket, udp.Path{Remote: b.config.Addresses[to]}, packet)
+}
+
+func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
+	b.taps[tap].events = append(b.taps[tap].events, event)
+}
+
+func (b *Backbone) run() {
+	reader := udp.NewReader(readBatch)
+	var inputs []input
+	for readable, deadline := true, mono.Time(0); !b.closing; readable = len(b.waiter.Wait(deadline)) > 0 {
+		for reads := 0; readable && reads < maxReads; reads, readable = reads+1, reader.More() {
+			packets := reader.Read(b.socket)
+			now := mono.Now()
+			for _, packet := range packets {
+				b.node.Mesh.Receive(now, packet.At, packet.Data)
+			}
+		}
+		b.mutex.Lock()
+		inputs, b.inbox = b.inbox, inputs[:0]
+		b.mutex.Unlock()
+		now := mono.Now()
+		for _, in := range inputs {
+			if in.call != nil {
+				in.call(now)
+			} else {
+				b.node.Request(now, in.tap.number, in.request)
+			}
+		}
+		clear(inputs)
+		deadline = b.node.Advance(now)
+		b.writer.Flush()
+		b.report(now)
+	}
+	b.node.Mesh.Close(mono.Now())
+	b.writer.Flush()
+	_ = b.waiter.Close()
+	_ = b.socket.Close()
+	close(b.done)
+}
+
+// report tells the rest of the relay what one turn of the loop has brought.
+func (b *Backbone) report(now mono.Time) {
+	for _, tap := range b.taps {
+		if len(tap.events) > 0 {
+			tap.deliver(tap.events)
+			clear(tap.events)
+			tap.events = tap.events[:0]
+		}
+	}
+	if stranded := b.node.Mesh.Stranded(now); stranded != b.stranded {
+		b.stranded = stranded
+		b.config.OnStranded(stranded)
+	}
+	closeIf(b.ready, b.node.Mesh.Joined(now))
+	closeIf(b.drained, b.draining && b.node.Mesh.Drained())
+}
+
+func closeIf(signal chan struct{}, condition bool) {
+	select {
+	case <-signal:
+	default:
+		if condition {
+			close(signal)
+		}
+	}
+}

@@ -1,0 +1,293 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/link"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/pack"
+	"trunkline/protocol"
+)
+
+const (
+	// wantLinger keeps a layer flowing after the last tap drops it, in case it is wanted again at once.
+	wantLinger = 200 * time.Millisecond
+	// floorLinger keeps the last speaker flowing until the next one's keyframe has arrived.
+	floorLinger = 300 * time.Millisecond
+)
+
+// demand is what one side of a link wants of a source. Any layer implies the base layer.
+type demand struct {
+	layers media.LayerSet
+	floor  media.LayerSet // also wanted while the source has the floor
+}
+
+func (d demand) plus(other demand) demand {
+	return demand{d.layers | other.layers, d.floor | other.floor}
+}
+
+// named is the layers that somebody watches.
+func (d demand) named(hasFloor bool) media.LayerSet {
+	if hasFloor {
+		return d.layers | d.floor
+	}
+	return d.layers
+}
+
+// carried is the layers that are to flow.
+func (d demand) carried(hasFloor bool) media.LayerSet {
+	layers := d.named(hasFloor)
+	if layers != 0 {
+		layers |= media.Only(protocol.Low)
+	}
+	return layers
+}
+
+// source is this relay's place in one source's tree.
+type source struct {
+	key     media.SourceKey
+	meeting string // empty until a tap or an entry names it
+	entry   *entry // nil while demand has come ahead of it
+
+	wants    []want
+	linger   [protocol.LayerCount]mono.Time
+	branches []*branch
+	parent   *neighbour
+	asked    demand         // of the parent
+	withheld media.LayerSet // by a trunk on the way here
+
+	incarnation uint32
+	streams     [protocol.LayerCount]stream
+	early       []earlyPacket
+	floorUntil  mono.Time
+	announced   feed.SourceChanged // to the taps; zero for nothing
+}
+
+type want struct {
+	tap    Tap
+	layers media.LayerSet
+}
+
+// branch is a neighbour that wants a source from this relay.
+type branch struct {
+	peer *neighbour
+	demand
+	allowed  media.LayerSet // by the link's capacity
+	flowing  media.LayerSet // at the last allocation
+	withheld media.LayerSet // as it was last told
+	briefed  bool           // it has been told that
+	marks    [protocol.LayerCount]mark
+}
+
+func (n *Node) source(key media.SourceKey) *source {
+	s := n.sources.Get(key)
+	if s == nil {
+		s = &source{key: key}
+		n.sources.Set(key, s)
+	}
+	return s
+}
+
+func (n *Node) touch(s *source) { n.staleSources.Set(s.key, s) }
+
+func (s *source) hasFloor() bool { return s.entry != nil && s.entry.meeting.floor == s.key.ID }
+
+func (s *source) branch(peer *neighbour) *branch {
+	for _, b := range s.branches {
+		if b.peer == peer {
+			return b
+		}
+	}
+	return nil
+}
+
+func (s *source) prune(peer *neighbour) {
+	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool { return b.peer == peer })
+}
+
+// forget ends what a dead link stood for. What was sent on it inside the region may not have arrived.
+func (s *source) forget(peer *neighbour) {
+	s.prune(peer)
+	if s.parent == peer {
+		s.parent, s.asked = nil, demand{}
+	}
+	for layer := range s.streams {
+		for cache, seq := &s.streams[layer].cache, s.streams[layer].cache.First(); !peer.OnTrunk() && seq < cache.End(); seq++ {
+			cache.At(seq).sent.remove(peer)
+		}
+	}
+}
+
+// local is the demand of the taps.
+func (s *source) local() (local demand) {
+	for _, w := range s.wants {
+		local.layers |= w.layers
+	}
+	if s.entry != nil && s.entry.Kind != media.Microphone {
+		local.floor = s.entry.meeting.floorLayers()
+	}
+	return local
+}
+
+// combined is the demand of all that lies behind this relay. A parent's own demand is stale, and counts for nothing.
+func (s *source) combined() demand {
+	all := s.local()
+	for layer, until := range s.linger {
+		if until != 0 {
+			all.layers |= media.Only(protocol.Layer(layer))
+		}
+	}
+	for _, b := range s.branches {
+		if b.peer != s.parent {
+			all = all.plus(b.demand)
+		}
+	}
+	return all
+}
+
+func (n *Node) want(now mono.Time, tap Tap, request feed.Want) {
+	s := n.source(media.KeyOf(request.Meeting, request.Source))
+	if s.meeting == "" {
+		s.meeting = request.Meeting
+	}
+	if s.meeting == request.Meeting {
+		n.setWant(now, s, tap, request.Layers&media.AllLayers)
+	}
+}
+
+func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet) {
+	before := s.local().layers
+	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.tap == tap })
+	if layers != 0 {
+		s.wants = append(s.wants, want{tap, layers})
+	}
+	for layer, dropped := protocol.Low, before&^s.local().layers; layer < protocol.LayerCount; layer++ {
+		if dropped.Has(layer) {
+			s.linger[layer] = now.Add(wantLinger)
+		}
+	}
+	n.touch(s)
+}
+
+func (s *source) message(kind byte) pack.Writer {
+	return pack.Writer{kind}.Uint16(s.key.Meeting).Uint32(uint32(s.key.ID))
+}
+
+func readKey(r *pack.Reader) media.SourceKey {
+	return media.SourceKey{Meeting: r.Uint16(), ID: protocol.SourceID(r.Uint32())}
+}
+
+func readLayers(r *pack.Reader) media.LayerSet { return media.LayerSet(r.Byte()) & media.AllLayers }
+
+func (n *Node) receiveDemand(from *neighbour, r *pack.Reader) {
+	key, wanted := readKey(r), demand{readLayers(r), readLayers(r)}
+	if !r.OK() {
+		return
+	}
+	s := n.source(key)
+	n.touch(s)
+	from.reallocate = from.reallocate || !from.roomy
+	switch b := s.branch(from); {
+	case wanted == demand{}:
+		s.prune(from)
+	case b != nil:
+		b.demand = wanted
+	case from.roomy:
+		s.branches = append(s.branches, &branch{peer: from, demand: wanted, allowed: media.AllLayers})
+	default:
+		s.branches = append(s.branches, &branch{peer: from, demand: wanted})
+	}
+}
+
+// reconcile brings a source's parent, its branches and the taps up to date with each other.
+func (n *Node) reconcile(now mono.Time, s *source) {
+	var parent *neighbour
+	if s.entry != nil && s.entry.state == live {
+		parent = n.neighbour(n.Mesh.NextHop(s.entry.home))
+	}
+	if parent != s.parent {
+		s.ask(demand{})
+		s.parent, s.withheld = parent, 0
+		for layer := range s.streams {
+			s.streams[layer].reask(now)
+		}
+	}
+	before := s.asked.carried(s.hasFloor())
+	s.ask(s.combined())
+	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
+		if started.Has(layer) {
+			s.streams[layer].resume(now)
+		}
+		n.serveNeeds(now, s, layer)
+	}
+	s.shareWithheld()
+	n.announce(s)
+	if s.entry == nil && len(s.branches) == 0 && s.combined() == (demand{}) {
+		n.sources.Delete(s.key)
+	}
+}
+
+func (s *source) ask(wanted demand) {
+	if s.parent != nil && wanted != s.asked {
+		grows := wanted.plus(s.asked) != s.asked
+		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(grows))
+		s.asked = wanted
+	}
+}
+
+// relist acts on a changed entry.
+func (n *Node) relist(now mono.Time, s *source) {
+	n.touch(s)
+	if s.incarnation != s.entry.Incarnation {
+		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
+		for _, b := range s.branches {
+			b.marks = [protocol.LayerCount]mark{}
+		}
+	}
+	n.announce(s)
+	early := s.early
+	s.early = nil
+	for i := range early {
+		n.receive(now, s, early[i].from, &early[i].header, early[i].payload)
+	}
+}
+
+// announce tells the taps how a source stands, if that has changed.
+func (n *Node) announce(s *source) {
+	e := s.entry
+	if e == nil {
+		return
+	}
+	var fresh feed.SourceChanged
+	if e.state != ended {
+		fresh = feed.SourceChanged{Source: e.Source, Withheld: s.withheld, Unreachable: e.state == lost || !n.Mesh.Reachable(e.home)}
+	}
+	if fresh == s.announced {
+		return
+	}
+	if s.announced = fresh; e.state == ended {
+		n.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID})
+	} else {
+		n.tell(e.meeting, fresh)
+	}
+}
+
+func (n *Node) tendSource(now mono.Time, s *source) {
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if until := s.linger[layer]; until != 0 && now >= until {
+			s.linger[layer] = 0
+			n.touch(s)
+		}
+		st := &s.streams[layer]
+		st.expire(now)
+		if st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {
+			n.needKeyframe(now, s, layer, 0)
+		}
+	}
+	if len(s.early) > 0 && now.Sub(s.early[0].at) > earlySpan {
+		s.early = nil
+	}
+}

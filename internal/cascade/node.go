@@ -1,0 +1,217 @@
+// Package cascade moves media between relays, as a state machine on top of package mesh. It keeps
+// the directory of sources, sends each source's combined demand towards its home, forwards packets
+// down the tree that this makes, and serves keyframes from its caches. Its taps, the shards of the
+// edge, talk to it in the terms of package feed.
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mesh"
+	"trunkline/internal/mono"
+	"trunkline/internal/ordered"
+	"trunkline/internal/pack"
+)
+
+// tick paces expiry and the other periodic work.
+const tick = 100 * time.Millisecond
+
+// The first byte of a message says what it is.
+const (
+	kindInterest = mesh.FirstUpperKind + iota
+	kindEntry
+	kindDemand
+	kindWithheld
+	kindNeed
+)
+
+// Tap numbers a shard of the edge.
+type Tap int
+
+// Node is one relay's part of the cascade. After any input, to it or to its Mesh, call Advance.
+type Node struct {
+	// Mesh takes the packets from the link socket.
+	Mesh *mesh.Mesh
+	emit func(Tap, feed.Event)
+
+	neighbours []*neighbour
+	meetings   ordered.Map[string, *meeting]
+	sources    ordered.Map[media.SourceKey, *source]
+
+	// What Advance has to look at.
+	staleMeetings ordered.Map[string, *meeting]
+	staleEntries  ordered.Map[*entry, struct{}]
+	staleSources  ordered.Map[media.SourceKey, *source]
+
+	nextTick mono.Time
+	packets  media.Slab[media.Packet]
+	pointers media.Slab[*media.Packet]
+	frames   media.Slab[media.Frame]
+	wants    []congestion.Want
+	granted  []grant
+}
+
+// neighbour is a link that may carry media.
+type neighbour struct {
+	*mesh.Peer
+	bit        peerSet
+	roomy      bool // all that is asked for may cross
+	reallocate bool
+}
+
+// peerSet is a set of the relays of this region, and of its trunks.
+type peerSet struct {
+	local  uint64
+	trunks uint32
+}
+
+func (s peerSet) has(n *neighbour) bool {
+	return s.local&n.bit.local != 0 || s.trunks&n.bit.trunks != 0
+}
+
+func (s *peerSet) add(n *neighbour) { s.local, s.trunks = s.local|n.bit.local, s.trunks|n.bit.trunks }
+
+func (s *peerSet) remove(n *neighbour) {
+	s.local, s.trunks = s.local&^n.bit.local, s.trunks&^n.bit.trunks
+}
+
+// New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
+func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
+	n := &Node{emit: emit}
+	n.Mesh = mesh.New(now, config, (*upper)(n))
+	return n
+}
+
+// Request takes what a tap sends.
+func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
+	switch r := request.(type) {
+	case *media.Packet:
+		n.ingest(now, r)
+	case feed.Watch:
+		n.watch(now, tap, r)
+	case feed.Want:
+		n.want(now, tap, r)
+	case feed.WantKeyframe:
+		n.wantKeyframe(now, r)
+	case feed.Publish:
+		n.publish(now, tap, r.Source)
+	case feed.Unpublish:
+		n.unpublish(now, r)
+	case feed.TakeFloor:
+		n.takeFloor(now, r.Source)
+	}
+}
+
+// Advance acts on the inputs so far and on the time. It returns when it must next be called.
+func (n *Node) Advance(now mono.Time) mono.Time {
+	n.Mesh.Settle(now)
+	if now >= n.nextTick {
+		n.nextTick = now - now%mono.Time(tick) + mono.Time(tick)
+		n.tick(now)
+	}
+	for _, m := range n.staleMeetings.Drain() {
+		n.shareInterest(now, m)
+	}
+	for e := range n.staleEntries.Drain() {
+		n.shareEntry(now, e)
+	}
+	for _, to := range n.neighbours {
+		if to.OnTrunk() && (to.reallocate || to.Link.BudgetChanged()) {
+			n.allocate(to)
+		}
+	}
+	for _, s := range n.staleSources.Drain() {
+		n.reconcile(now, s)
+	}
+	return min(n.nextTick, n.Mesh.Flush(now))
+}
+
+func (n *Node) tick(now mono.Time) {
+	for _, m := range n.meetings.All() {
+		n.tendMeeting(now, m)
+	}
+	for _, s := range n.sources.All() {
+		n.tendSource(now, s)
+	}
+	for _, to := range n.neighbours {
+		to.reallocate = true
+	}
+}
+
+// Census counts what a node holds. All but Neighbours return to zero when its meetings are over.
+type Census struct{ Neighbours, Meetings, Sources, Branches, Packets int }
+
+// Census counts what n holds.
+func (n *Node) Census() Census {
+	census := Census{Neighbours: len(n.neighbours), Meetings: n.meetings.Len(), Sources: n.sources.Len()}
+	for _, s := range n.sources.All() {
+		census.Branches += len(s.branches)
+		for layer := range s.streams {
+			census.Packets += s.streams[layer].cache.Len()
+		}
+	}
+	return census
+}
+
+func (n *Node) neighbour(peer *mesh.Peer) *neighbour {
+	for _, candidate := range n.neighbours {
+		if candidate.Peer == peer {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// upper is a Node as its mesh sees it.
+type upper Node
+
+func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
+	up := &neighbour{Peer: peer, roomy: true}
+	if peer.OnTrunk() {
+		up.bit.trunks = 1 << peer.Region
+	} else {
+		up.bit.local = 1 << peer.Place
+	}
+	u.neighbours = append(u.neighbours, up)
+}
+
+func (u *upper) PeerDown(_ mono.Time, peer *mesh.Peer) {
+	down := (*Node)(u).neighbour(peer)
+	u.neighbours = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == down })
+	for _, m := range u.meetings.All() {
+		m.forget(down)
+	}
+	for _, s := range u.sources.All() {
+		s.forget(down)
+	}
+}
+
+func (u *upper) RoutesChanged(mono.Time) {
+	for name, m := range u.meetings.All() {
+		u.staleMeetings.Set(name, m)
+	}
+	for key, s := range u.sources.All() {
+		u.staleSources.Set(key, s)
+	}
+}
+
+func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
+	n, r := (*Node)(u), pack.NewReader(message)
+	from := n.neighbour(peer)
+	switch r.Byte() {
+	case kindInterest:
+		n.receiveInterest(from, &r)
+	case kindEntry:
+		n.receiveEntry(now, from, &r)
+	case kindDemand:
+		n.receiveDemand(from, &r)
+	case kindWithheld:
+		n.receiveWithheld(from, &r)
+	case kindNeed:
+		n.receiveNeed(from, &r)
+	}
+}

@@ -1,0 +1,134 @@
+package link
+
+import (
+	"time"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/mono"
+	"trunkline/internal/pack"
+	"trunkline/internal/units"
+	"trunkline/internal/window"
+	"trunkline/internal/wire"
+)
+
+const (
+	arrivalUnit = 50 * time.Microsecond
+	// reorderSlack is how long a packet may be overtaken before it is reported lost.
+	reorderSlack = 12 * time.Millisecond
+	// maxArrivalBytes leaves half of a control packet for its other sections.
+	maxArrivalBytes = maxBody / 2
+	// earlyReport is the number of packets that are reported without waiting for a heartbeat.
+	earlyReport = 400
+	// headerShare is what link, UDP and IP headers add to a typical payload.
+	headerShare = 0.08
+	// spareRoom holds a new speaker's layers.
+	spareRoom = 3 * units.Mbps
+)
+
+// arrivals holds, by packet counter, the arrival times that the peer has not been told yet.
+type arrivals struct {
+	times    window.Window[mono.Time]
+	reported int64
+}
+
+func (a *arrivals) record(counter int64, at mono.Time) {
+	if counter < a.reported {
+		return
+	}
+	if counter-a.reported > replayWindow {
+		a.reported = counter - replayWindow
+		a.times.DropBefore(a.reported)
+	}
+	a.times.Cover(a.reported)
+	*a.times.Cover(counter) = at
+}
+
+// report appends the first counter and then, for each packet, 1 if it was lost or else twice the
+// time since the one before; then -1.
+func (a *arrivals) report(now mono.Time, w pack.Writer) pack.Writer {
+	// A gap is held back while the packet that overtook it is fresh.
+	end, overtaken := a.times.End(), false
+	for counter := end - 1; counter >= a.times.First(); counter-- {
+		if at := *a.times.At(counter); at != 0 {
+			if overtaken = now.Sub(at) < reorderSlack; !overtaken {
+				break
+			}
+		} else if overtaken {
+			end = counter
+		}
+	}
+	if end <= a.times.First() {
+		return w
+	}
+	limit := len(w) + maxArrivalBytes
+	w = w.Uint16(uint16(a.reported))
+	for previous := int64(0); a.reported < end && len(w) < limit; a.reported++ {
+		at := int64(*a.times.At(a.reported)) / int64(arrivalUnit)
+		if at == 0 {
+			w = w.Int(1)
+			continue
+		}
+		w, previous = w.Int(2*(at-previous)), at
+	}
+	a.times.DropBefore(a.reported)
+	return w.Int(-1)
+}
+
+func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
+	var at int64
+	for counter := r.Uint16(); l.trunk; counter++ {
+		step := r.Int()
+		if step == -1 || !r.OK() {
+			l.budgetNew = l.estimator.Update(now) || l.budgetNew
+			l.pacer.SetRate(l.estimator.PacingRate())
+			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
+			return
+		}
+		l.guard.observe(step == 1)
+		if step == 1 {
+			l.estimator.Lost(counter)
+			continue
+		}
+		at += step / 2
+		l.estimator.Arrived(counter, time.Duration(at)*arrivalUnit)
+	}
+}
+
+// BudgetChanged reports whether a trunk's estimate has moved since the last Allocate.
+func (l *Link) BudgetChanged() bool { return l.budgetNew }
+
+// Allocate decides which of wants a trunk carries. Their rates are of payload; it adds the link's own costs.
+// It reports whether the trunk has so much room to spare that a new stream may start unasked.
+func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
+	cost := 1 + headerShare + l.guard.strength()*leanShare
+	for i := range wants {
+		for layer, rate := range wants[i].Rates {
+			wants[i].Rates[layer] = rate.Times(cost)
+		}
+	}
+	budget := l.estimator.Budget()
+	demand := congestion.Allocate(budget, congestion.Trunk, wants)
+	l.estimator.SetDemand(demand)
+	l.budgetNew = false
+	l.guard.lean = budget.Keep < demand.Full.Times(1+fullShare)
+	l.wakeAt(l.estimator.NextProbe())
+	return budget.Raise > demand.Full.Times(1+fullShare)+spareRoom
+}
+
+// Capacity is what a trunk's link may be given, which is units.Unlimited until it has shown a limit.
+func (l *Link) Capacity() units.Rate { return l.estimator.Budget().Keep }
+
+// Loss is the share of a trunk's packets that it loses at random.
+func (l *Link) Loss() float64 { return l.estimator.Loss() }
+
+var padding [maxBody]byte
+
+func (l *Link) flushProbe(now mono.Time) {
+	if now >= l.estimator.NextProbe() {
+		packets, size := l.estimator.Probe(now)
+		for range packets {
+			l.transmit(now, l.begin(wire.Probe), padding[:min(maxBody, max(0, size-ipOverhead-wire.PrefixSize-wire.TagSize))])
+		}
+	}
+	l.wakeAt(l.estimator.NextProbe())
+}

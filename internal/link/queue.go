@@ -1,0 +1,115 @@
+package link
+
+import (
+	"time"
+
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/parity"
+	"trunkline/internal/window"
+	"trunkline/internal/wire"
+	"trunkline/protocol"
+)
+
+// class is a packet's priority; the lowest goes first.
+type class uint8
+
+const (
+	classAudio class = iota
+	classBase
+	classSpeaker
+	classOther
+	classCount
+)
+
+// A packet that has waited this long is no use to anybody.
+const maxQueueWait = 700 * time.Millisecond
+
+func classOf(header *wire.MediaHeader) class {
+	switch {
+	case header.Kind == media.Microphone:
+		return classAudio
+	case header.Layer == protocol.Low:
+		return classBase
+	case header.Floor:
+		return classSpeaker
+	}
+	return classOther
+}
+
+// queued is a media packet, or else a row of parity over repair.
+type queued struct {
+	header  wire.MediaHeader
+	payload []byte
+	repair  run
+	at      mono.Time
+}
+
+// run is a range of link seqs.
+type run struct{ first, end int64 }
+
+// queue holds what the pacer has not let out, so that the relay and not the trunk picks what waits.
+type queue [classCount]window.Window[queued]
+
+func (q *queue) push(c class, item queued) { *q[c].Cover(q[c].End()) = item }
+
+func (q *queue) pop() (item queued, ok bool) {
+	for c := range q {
+		if line := &q[c]; line.Len() > 0 {
+			item = *line.At(line.First())
+			line.DropBefore(line.First() + 1)
+			return item, true
+		}
+	}
+	return item, false
+}
+
+// SendMedia queues a packet. The payload must not change afterwards.
+func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
+	l.queue.push(classOf(header), queued{header: *header, payload: payload, at: now})
+	l.wakeAt(l.pacer.Next())
+}
+
+func (l *Link) queueDue() mono.Time {
+	for c := range l.queue {
+		if l.queue[c].Len() > 0 {
+			return l.pacer.Next()
+		}
+	}
+	return mono.Never
+}
+
+func (l *Link) flushMedia(now mono.Time) {
+	for l.pacer.Ready(now) {
+		if l.guard.wantsRow(now) {
+			l.sendParity(now, l.sent.recent(now), true)
+			continue
+		}
+		item, ok := l.queue.pop()
+		if !ok {
+			break
+		}
+		l.header = item.header
+		switch waited := now.Sub(item.at); {
+		case waited > maxQueueWait:
+		case item.repair != run{}:
+			l.sendParity(now, item.repair, false)
+		case waited == 0 || l.handler.Carries(&l.header):
+			l.sendMedia(now, &l.header, item.payload)
+		}
+	}
+	l.wakeAt(max(l.pacer.Next(), min(l.queueDue(), l.guard.due())))
+}
+
+func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
+	seq := l.sent.End()
+	packet := header.Append(append(l.begin(wire.Media), byte(seq>>8), byte(seq)))
+	*l.sent.Cover(seq) = sentPacket{
+		Symbol: parity.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
+		at:     now,
+	}
+	size := l.transmit(now, packet, payload)
+	if l.trunk {
+		l.guard.protect(now, header, size)
+	}
+}

@@ -1,0 +1,214 @@
+package mesh
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/link"
+	"trunkline/internal/mono"
+	"trunkline/internal/pack"
+)
+
+// Link state has two levels. Every relay floods a status through its region, and each relay that
+// is chosen for a trunk floods an advert through the cluster. A record replaces its origin's last
+// one and never expires: it counts only while other records bear it out.
+const (
+	statusRefresh = 2 * time.Second
+	advertRefresh = 10 * time.Second
+)
+
+type recordKey struct {
+	kind   byte
+	origin *Relay
+}
+
+type record struct {
+	version uint64
+	body    []byte
+	changed uint64    // the version that first had this body
+	via     *Peer     // which has sent it to all that it hears
+	at      mono.Time // of origination, on this relay's own
+	status  status
+	advert  advert
+}
+
+// status is whom a relay hears.
+type status struct {
+	hears     places
+	draining  bool
+	crossings []crossing
+	doubted   bool // its origin may have restarted since
+}
+
+// crossing is a live link across a trunk.
+type crossing struct {
+	far               *Relay
+	farPart           places
+	farDraining       bool
+	offered, accepted bool // by the near end, and by the far one
+}
+
+// advert is the trunks that its origin is chosen for. It names the parts at both ends and not the
+// pair, so that a change of gateway changes no route.
+type advert struct {
+	part places
+	ends []trunkEnd
+}
+
+type trunkEnd struct {
+	far     *Relay
+	farPart places
+	delay   time.Duration
+}
+
+// statusOf returns what a relay of this region reports.
+func (m *Mesh) statusOf(relay *Relay) status {
+	if relay == m.self {
+		return m.ownStatus()
+	}
+	record := m.records.Get(recordKey{kindStatus, relay})
+	switch {
+	case record == nil:
+		return status{}
+	case record.status.doubted:
+		return status{hears: record.status.hears}
+	}
+	return record.status
+}
+
+// doubt sets a relay's crossings aside until it reports again.
+func (m *Mesh) doubt(relay *Relay) {
+	if record := m.records.Get(recordKey{kindStatus, relay}); record != nil {
+		record.status.doubted = true
+	}
+}
+
+func (m *Mesh) ownStatus() status {
+	own := status{draining: m.draining}
+	for _, peer := range m.peers {
+		if peer.greeted {
+			own.crossings = append(own.crossings, crossing{peer.Relay, peer.theirs.part, peer.theirs.draining, peer.mine.offer, peer.theirs.offer})
+		} else if peer.carrying {
+			own.hears |= peer.only()
+		}
+	}
+	return own
+}
+
+// originate publishes this relay's status and advert, if they have changed or are due.
+func (m *Mesh) originate(now mono.Time) {
+	own := m.ownStatus()
+	w := m.roster.write(nil, m.self.Region, own.hears).Bool(own.draining).Uint(uint64(len(own.crossings)))
+	for _, c := range own.crossings {
+		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
+	}
+	m.publish(now, kindStatus, w, statusRefresh)
+
+	var ends pack.Writer
+	for _, t := range m.trunks {
+		if t.chosen == nil {
+			continue
+		}
+		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
+			ends = m.writeFar(ends, t.chosen.Relay, t.chosen.theirs.part).Uint(uint64(delay / time.Microsecond))
+		}
+	}
+	if len(ends) > 0 {
+		m.publish(now, kindAdvert, append(m.roster.write(nil, m.self.Region, m.part), ends...), advertRefresh)
+	} else if m.records.Get(recordKey{kindAdvert, m.self}) != nil {
+		m.publish(now, kindAdvert, pack.Writer{0}, advertRefresh)
+	}
+}
+
+func (m *Mesh) writeFar(w pack.Writer, far *Relay, part places) pack.Writer {
+	return m.roster.write(w.Uint32(uint32(far.ID)), far.Region, part)
+}
+
+// readFar returns a nil relay if it is not known.
+func (m *Mesh) readFar(r *pack.Reader) (*Relay, places) {
+	far, region := m.Relay(cluster.RelayID(r.Uint32())), -1
+	if far != nil {
+		region = far.Region
+	}
+	return far, m.roster.read(r, region)
+}
+
+func (m *Mesh) publish(now mono.Time, kind byte, body []byte, refresh time.Duration) {
+	key := recordKey{kind, m.self}
+	var last uint64
+	if old := m.records.Get(key); old != nil {
+		if bytes.Equal(old.body, body) && now.Sub(old.at) < refresh {
+			return
+		}
+		last = old.version
+	}
+	m.store(now, key, &record{version: m.Version(now, last), body: body, at: now})
+}
+
+func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, r *pack.Reader) {
+	key, version := recordKey{kind, m.Relay(cluster.RelayID(r.Uint32()))}, r.Uint()
+	if !r.OK() || key.origin == nil || kind == kindStatus && key.origin.Region != m.self.Region {
+		return
+	}
+	from.told[key] = max(from.told[key], version)
+	// A record of this relay's own, from before a restart, is kept with no time, so it is outbid at once.
+	switch old := m.records.Get(key); {
+	case old == nil || version > old.version:
+		m.store(now, key, &record{version: version, body: slices.Clone(r.Rest()), via: from})
+		m.changed = m.changed || key.origin == m.self
+	case version == old.version && old.status.doubted && from.Relay == key.origin:
+		old.status.doubted, m.changed = false, true
+	}
+}
+
+func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
+	r := pack.NewReader(fresh.body)
+	region := key.origin.Region
+	if key.kind == kindStatus {
+		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
+		for range r.Count() {
+			far, part := m.readFar(&r)
+			if c := (crossing{far, part, r.Bool(), r.Bool(), r.Bool()}); far != nil {
+				fresh.status.crossings = append(fresh.status.crossings, c)
+			}
+		}
+	} else {
+		for fresh.advert.part = m.roster.read(&r, region); len(r.Rest()) > 0; {
+			far, part := m.readFar(&r)
+			if end := (trunkEnd{far, part, time.Duration(uint32(r.Uint())) * time.Microsecond}); far != nil {
+				fresh.advert.ends = append(fresh.advert.ends, end)
+			}
+		}
+	}
+	if !r.OK() {
+		return
+	}
+	if old := m.records.Get(key); old == nil || old.status.doubted || !bytes.Equal(old.body, fresh.body) {
+		fresh.changed, m.changed = fresh.version, true
+		if key.kind == kindAdvert {
+			m.routes.reconsider(now)
+		}
+	} else {
+		fresh.changed = old.changed
+	}
+	m.records.Set(key, fresh)
+}
+
+// spread sends each neighbour the records that it lacks and will not get from another.
+func (m *Mesh) spread() {
+	for key, record := range m.records.All() {
+		for _, peer := range m.peers {
+			if !peer.carrying || peer.trunk != nil && key.kind == kindStatus || peer.told[key] >= record.version {
+				continue
+			}
+			if via := record.via; via != nil && via.carrying && m.Hears(via.Relay, peer.Relay) {
+				continue
+			}
+			message := pack.Writer{key.kind}.Uint32(uint32(key.origin.ID)).Uint(record.version)
+			peer.Link.SendMessage(append(message, record.body...), link.Urgency(peer.told[key] < record.changed))
+			peer.told[key] = record.version
+		}
+	}
+}

@@ -1,0 +1,234 @@
+package mesh
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"trunkline/internal/link"
+	"trunkline/internal/mono"
+	"trunkline/internal/pack"
+)
+
+// One pair of relays runs each trunk.
+//
+// A few relays on each side keep idle links across it, and tell their region about them. From
+// those reports every relay picks the best pair by the same rule, and the one that finds itself
+// in it offers to its peer. A link is active when both ends have offered.
+//
+// A relay offers only while no other of its part does, and takes an offer back only by closing the
+// link. So a second link needs both ends of the first to have closed it, or to be cut off from
+// their regions. No term is stored, and an empty disk changes nothing.
+const (
+	// standbys is how many relays on each side keep links, and how many links each keeps.
+	standbys = 2
+	// spareLife lets both ends say whether they want a new link before it is closed as spare.
+	spareLife = time.Second
+)
+
+// greeting is what the ends of a link across a trunk tell each other.
+type greeting struct {
+	part     places
+	draining bool
+	keep     bool // the link is one of its standbys
+	offer    bool
+}
+
+type trunk struct {
+	far      int      // the other region
+	leads    bool     // this side's offers settle a disagreement
+	ranked   []*Relay // the far relays, best first
+	rank     map[*Relay]uint64
+	pairs    []pair
+	gateway  *Relay    // this side's end of the active link
+	lastUsed mono.Time // the latest that an earlier link may have sent media
+	chosen   *Peer     // this relay's link, if it is in the best pair
+	dialled  int
+	cost     cost
+}
+
+// pair is a live link across a trunk, at any relay of this part.
+type pair struct {
+	near *Relay
+	crossing
+	draining bool
+}
+
+func (m *Mesh) newTrunk(now mono.Time, far int) *trunk {
+	near, regions := m.self.Region, m.config.Layout.Regions
+	t := &trunk{far: far, leads: regions[near].Name < regions[far].Name, rank: map[*Relay]uint64{}, lastUsed: now}
+	// A rendezvous hash spreads a region's trunks over its relays.
+	for _, ends := range [][2]int{{near, far}, {far, near}} {
+		for _, relay := range m.roster.regions[ends[0]] {
+			hash := sha256.Sum256(pack.Writer(nil).Text(relay.Name).Text(regions[ends[1]].Name))
+			t.rank[relay] = binary.BigEndian.Uint64(hash[:])
+		}
+	}
+	t.ranked = slices.SortedFunc(slices.Values(m.roster.regions[far]), func(a, b *Relay) int { return cmp.Compare(t.rank[a], t.rank[b]) })
+	return t
+}
+
+func (m *Mesh) trunkTo(region int) *trunk {
+	for _, t := range m.trunks {
+		if t.far == region {
+			return t
+		}
+	}
+	return nil
+}
+
+func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, r *pack.Reader) {
+	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
+	if r.OK() {
+		peer.theirs, peer.greeted, m.changed = theirs, true, true
+		m.activate(now, peer)
+	}
+}
+
+func (m *Mesh) activate(now mono.Time, peer *Peer) {
+	if peer.mine.offer && peer.theirs.offer && !peer.carrying {
+		m.carry(now, peer)
+	}
+}
+
+// elect makes and withdraws this relay's offer on one trunk.
+func (m *Mesh) elect(now mono.Time, t *trunk) {
+	m.gatherPairs(now, t)
+	best := t.best()
+	t.chosen = nil
+	if best != nil && best.near == m.self {
+		t.chosen = m.peerOf(best.far)
+	}
+	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
+	kept := m.standbyLinks(t)
+	for _, peer := range slices.Clone(m.peers) {
+		if peer.trunk != t {
+			continue
+		}
+		if peer.mine.offer && peer != t.chosen {
+			m.hangUp(now, peer)
+			continue
+		}
+		mine := greeting{part: m.part, draining: m.draining, offer: peer == t.chosen && (vacant || peer.mine.offer)}
+		mine.keep = peer == t.chosen || slices.Contains(kept, peer)
+		if mine != peer.mine {
+			peer.mine, m.changed = mine, true
+			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
+			peer.Link.SendMessage(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), link.Urgent)
+			m.activate(now, peer)
+		}
+	}
+}
+
+// gatherPairs reads the part's reports, and notes when a gateway stops.
+func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
+	wasUp, previous := len(t.pairs) > 0, t.gateway
+	t.pairs, t.gateway = t.pairs[:0], nil
+	for near := range m.roster.each(m.self.Region, m.part) {
+		status := m.statusOf(near)
+		for _, c := range status.crossings {
+			if c.far.Region != t.far {
+				continue
+			}
+			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
+			if c.offered && c.accepted && t.gateway != m.self {
+				t.gateway = near
+			}
+		}
+	}
+	switch {
+	case previous == nil || previous == m.self || previous == t.gateway:
+	case m.part.has(previous):
+		t.lastUsed = now
+	default: // it has been silent for a lease
+		t.lastUsed = max(t.lastUsed, now.Add(-link.Lease))
+	}
+	if wasUp && len(t.pairs) == 0 {
+		t.cost.wentDown(now)
+	}
+}
+
+// best is the pair that should run the trunk, or nil. Both sides reach the same answer.
+func (t *trunk) best() *pair {
+	var best *pair
+	for i := range t.pairs {
+		p := &t.pairs[i]
+		outnumbered := slices.ContainsFunc(t.pairs, func(q pair) bool {
+			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.farPart.beats(p.farPart)
+		})
+		if !outnumbered && (best == nil || slices.Compare(t.merit(p), t.merit(best)) < 0) {
+			best = p
+		}
+	}
+	return best
+}
+
+// merit sorts the better pair first: one that stays, the incumbent, the leading side's offer, then by rank.
+func (t *trunk) merit(p *pair) []uint64 {
+	unless := func(good bool) uint64 {
+		if good {
+			return 0
+		}
+		return 1
+	}
+	leader, follower, proposed := p.near, p.far, p.offered
+	if !t.leads {
+		leader, follower, proposed = p.far, p.near, p.accepted
+	}
+	return []uint64{unless(!p.draining), unless(p.offered && p.accepted), unless(proposed), t.rank[leader], t.rank[follower]}
+}
+
+// isCandidate reports whether this relay is among the best of its part that can reach the far side.
+func (m *Mesh) isCandidate(t *trunk) bool {
+	var better places
+	for _, p := range t.pairs {
+		if !p.draining && (m.draining || t.rank[p.near] < t.rank[m.self]) {
+			better |= p.near.only()
+		}
+	}
+	return m.warm && better.count() < standbys
+}
+
+// standbyLinks returns this relay's best links across a trunk, if it should keep any.
+func (m *Mesh) standbyLinks(t *trunk) (kept []*Peer) {
+	if !m.isCandidate(t) {
+		return nil
+	}
+	for _, relay := range t.ranked {
+		if peer := m.peerOf(relay); peer != nil && !peer.theirs.draining && len(kept) < standbys {
+			kept = append(kept, peer)
+		}
+	}
+	return kept
+}
+
+// tendStandbys closes spare links, and dials one far relay that would make a better standby.
+func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
+	for _, peer := range slices.Clone(m.peers) {
+		if peer.trunk == t && !peer.mine.keep && !peer.theirs.keep && now.Sub(peer.since) > spareLife {
+			m.hangUp(now, peer)
+		}
+	}
+	if !m.isCandidate(t) {
+		return
+	}
+	kept := m.standbyLinks(t)
+	var wanted []*Relay
+	for _, relay := range t.ranked {
+		if len(kept) == standbys && relay == kept[standbys-1].Relay {
+			break
+		}
+		alive := len(kept) == 0 || kept[0].theirs.part.has(relay)
+		if alive && m.peerOf(relay) == nil {
+			wanted = append(wanted, relay)
+		}
+	}
+	if len(wanted) == 0 {
+		t.dialled = 0
+		return
+	}
+	m.open(wanted[t.dialled%len(wanted)])
+	t.dialled++
+}

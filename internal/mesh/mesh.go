@@ -1,0 +1,208 @@
+// Package mesh is one relay's view of the cluster, as a state machine. It keeps links to the rest of
+// its region, elects one gateway pair for each trunk, shares link state, and answers one question
+// for the layer above: which link leads towards a given relay. It knows nothing of meetings.
+package mesh
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/link"
+	"trunkline/internal/mono"
+	"trunkline/internal/ordered"
+	"trunkline/internal/wire"
+)
+
+const (
+	// tick paces dialling and the other periodic work.
+	tick = 100 * time.Millisecond
+	// warmUp keeps a relay that has just started, or woken, off the trunks until it has met its
+	// region. Otherwise it would look like a part that has split off.
+	warmUp = 300 * time.Millisecond
+)
+
+// Config is what a Mesh needs.
+type Config struct {
+	Layout *cluster.Layout
+	Self   cluster.RelayID
+	// Keys are all accepted. The first opens links.
+	Keys []cluster.Key
+	// Random must be unpredictable, except in a simulation.
+	Random *rand.ChaCha8
+	// WallOffset, added to a mono.Time, gives Unix time. It only seeds versions, so it may be wrong.
+	WallOffset time.Duration
+	// Transmit sends a packet, and must not keep it.
+	Transmit func(to cluster.RelayID, packet []byte)
+	// Datagram delivers what another relay gave to SendDatagram. It must not keep the payload.
+	Datagram func(from cluster.RelayID, payload []byte)
+	Log      *slog.Logger
+}
+
+// Upper is the layer above. It sees only the links that may carry media: those inside the region,
+// and the one active link of each trunk.
+type Upper interface {
+	PeerUp(now mono.Time, peer *Peer)
+	PeerDown(now mono.Time, peer *Peer)
+	// RoutesChanged says that NextHop, Reachable or Hears may have new answers.
+	RoutesChanged(now mono.Time)
+	// Message delivers a message whose first byte is FirstUpperKind or more.
+	Message(now mono.Time, from *Peer, message []byte)
+	Media(now mono.Time, from *Peer, header *wire.MediaHeader, payload []byte)
+	// Carries is link.Handler's method of that name.
+	Carries(to *Peer, header *wire.MediaHeader) bool
+}
+
+// Mesh is the state machine. After any input, call Settle and then Flush.
+type Mesh struct {
+	config  Config
+	upper   Upper
+	roster  roster
+	self    *Relay
+	scratch link.Scratch
+
+	peers    []*Peer
+	byLinkID map[uint16]*Peer
+	halves   map[cluster.RelayID]link.Half // ready for the next handshake
+
+	records ordered.Map[recordKey, *record]
+	part    places // the relays of this region that can be reached inside it, this one included
+	trunks  []*trunk
+	routes  routes
+
+	draining   bool
+	awake      mono.Time // since when this relay has been running without a pause
+	warm       bool
+	lastSettle mono.Time
+	nextTick   mono.Time
+	changed    bool      // links or records, since the last Settle
+	connected  []int     // the regions that trunks join to this one, itself included
+	whole      bool      // every relay of those can be reached
+	minority   mono.Time // since when too few can, or zero
+	warned     mono.Time
+}
+
+// New returns the mesh of a relay that has just started.
+func New(now mono.Time, config Config, upper Upper) *Mesh {
+	m := &Mesh{
+		config: config, upper: upper, roster: newRoster(config.Layout),
+		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]link.Half{},
+		awake: now, lastSettle: now, changed: true,
+	}
+	m.self = m.roster.byID[config.Self]
+	m.part = m.self.only()
+	m.connected = config.Layout.Nearest(m.self.Region)
+	m.routes.due = mono.Never
+	for _, t := range config.Layout.Trunks {
+		if end := slices.Index(t.Between[:], m.self.Region); end >= 0 {
+			m.trunks = append(m.trunks, m.newTrunk(now, t.Between[1-end]))
+		}
+	}
+	return m
+}
+
+// Self is this relay.
+func (m *Mesh) Self() *Relay { return m.self }
+
+// Relay returns a relay of the cluster, or nil.
+func (m *Mesh) Relay(id cluster.RelayID) *Relay { return m.roster.byID[id] }
+
+// Version returns a version above last. One from after a restart is above those from before, if the clock is right.
+func (m *Mesh) Version(now mono.Time, last uint64) uint64 {
+	return max(last+1, uint64(max(0, now.Add(m.config.WallOffset)))/uint64(time.Millisecond))
+}
+
+// Receive takes a packet from the link socket, and may change it. arrived is when the system got it.
+func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
+	prefix, err := wire.ParsePrefix(packet)
+	switch {
+	case err != nil:
+		m.warn(now, err)
+	case prefix.Type == wire.Hello:
+		m.receiveHello(now, packet)
+	default:
+		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
+			peer.Link.Receive(now, arrived, prefix, packet)
+		}
+	}
+}
+
+// warn logs a stray packet, rarely enough that a flood of them costs nothing.
+func (m *Mesh) warn(now mono.Time, err error) {
+	if now.Sub(m.warned) > 10*time.Second {
+		m.warned = now
+		m.config.Log.Warn("ignoring a packet on the link port", "cause", err)
+	}
+}
+
+// Settle ends dead links, and brings gateways and routes up to date.
+func (m *Mesh) Settle(now mono.Time) {
+	if now.Sub(m.lastSettle) > link.Lease {
+		m.awake, m.warm, m.minority = now, false, 0
+	}
+	m.lastSettle = now
+	for i := len(m.peers) - 1; i >= 0; i-- {
+		if peer := m.peers[i]; !peer.Link.Alive(now) {
+			m.remove(now, peer)
+		}
+	}
+	ticked := now >= m.nextTick
+	if ticked {
+		m.nextTick = now - now%mono.Time(tick) + mono.Time(tick)
+		m.reconsider(now)
+		m.dial(now)
+	}
+	rerouted := false
+	for m.changed {
+		m.changed, rerouted = false, true
+		m.reconsider(now)
+	}
+	if now >= m.routes.due {
+		m.findPaths()
+		rerouted = true
+	}
+	if rerouted {
+		m.findHops()
+		m.judgeStanding(now)
+		m.upper.RoutesChanged(now)
+	}
+	if rerouted || ticked {
+		m.spread()
+	}
+}
+
+func (m *Mesh) reconsider(now mono.Time) {
+	m.findPart(now)
+	m.warm = m.warm || m.part == m.roster.whole(m.self.Region) || now.Sub(m.awake) >= warmUp
+	for _, t := range m.trunks {
+		m.elect(now, t)
+	}
+	m.originate(now)
+}
+
+// Flush sends what is due, and returns when Settle must next be called.
+func (m *Mesh) Flush(now mono.Time) mono.Time {
+	deadline := min(m.nextTick, m.routes.due)
+	for _, peer := range m.peers {
+		peer.Link.Flush(now)
+		deadline = min(deadline, peer.Link.Deadline())
+	}
+	return deadline
+}
+
+// Drain makes this relay give its trunks to others, where there are any.
+func (m *Mesh) Drain() { m.draining, m.changed = true, true }
+
+// Drained reports whether no trunk is left that another relay could take over.
+func (m *Mesh) Drained() bool {
+	return !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == m.self && m.part.count() > 1 })
+}
+
+// Close ends every link, so that the neighbours need not wait out their leases.
+func (m *Mesh) Close(now mono.Time) {
+	for len(m.peers) > 0 {
+		m.hangUp(now, m.peers[0])
+	}
+}
