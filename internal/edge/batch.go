@@ -1,0 +1,94 @@
+package edge
+
+import "trunkline/internal/mono"
+
+const (
+	// Padding may add one byte in paddingShare, and save up mostPadCredit bytes.
+	paddingShare  = 25
+	mostPadCredit = 2000
+	// sendWorth is the most padding that is spent to save one send.
+	sendWorth = 300
+)
+
+// batch is the packets of one visit to one client. It orders and pads them into runs of one size,
+// because the kernel sends such a run for little more than the cost of one packet.
+type batch struct {
+	packets []queued
+	lanes   []lane
+}
+
+type queued struct {
+	record
+	size int
+}
+
+// lane is packets of one slot that have not left yet. They keep their order.
+type lane struct {
+	slot       *slot
+	start, end int
+}
+
+func (b *batch) add(s *slot, r *record, size int) {
+	if len(b.lanes) == 0 || b.lanes[len(b.lanes)-1].slot != s {
+		b.lanes = append(b.lanes, lane{slot: s, start: len(b.packets)})
+	}
+	b.packets = append(b.packets, queued{*r, size})
+	b.lanes[len(b.lanes)-1].end = len(b.packets)
+}
+
+// send empties the batch. Each run has the size of the largest packet that is next in its lane, takes
+// all that is cheap to pad to that size, and ends with one shorter packet, which needs no padding.
+func (b *batch) send(now mono.Time, c *Client) {
+	for top := b.largest(); top != nil; top = b.largest() {
+		size := b.packets[top.start].size
+		for _, next := range b.packets[top.start:top.end] {
+			if next.size == size+1 { // an encoder's equal parts differ by a byte
+				size = next.size
+				break
+			}
+		}
+		for i := range b.lanes {
+			b.fill(now, c, &b.lanes[i], size)
+		}
+		if closer := b.largest(); closer != nil && b.packets[closer.start].size < size {
+			b.emit(now, c, closer, 0)
+		}
+	}
+	clear(b.packets)
+	clear(b.lanes)
+	b.packets, b.lanes = b.packets[:0], b.lanes[:0]
+}
+
+func (b *batch) largest() *lane {
+	var top *lane
+	size := 0
+	for i := range b.lanes {
+		if l := &b.lanes[i]; l.start < l.end && b.packets[l.start].size > size {
+			top, size = l, b.packets[l.start].size
+		}
+	}
+	return top
+}
+
+// fill sends those of a lane's next packets that have the size, or are worth padding to it.
+func (b *batch) fill(now mono.Time, c *Client, l *lane, size int) {
+	for l.start < l.end {
+		padding := size - b.packets[l.start].size
+		if padding < 0 || padding > maxPadding {
+			return
+		}
+		// A lane's packets are mostly alike, so padding this one means padding those after it.
+		if cost := padding * (l.end - l.start); padding > 1 && (cost > sendWorth || cost > c.padCredit || c.mile.limited) {
+			return
+		}
+		b.emit(now, c, l, padding)
+	}
+}
+
+func (b *batch) emit(now mono.Time, c *Client, l *lane, padding int) {
+	next := &b.packets[l.start]
+	l.start++
+	next.padding = uint8(padding)
+	c.padCredit = min(c.padCredit+next.size/paddingShare-padding, mostPadCredit)
+	c.send(now, l.slot, &next.record, 0)
+}

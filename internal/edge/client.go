@@ -1,0 +1,127 @@
+package edge
+
+import (
+	"slices"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// MaxSlots is the most sources that one client is sent.
+const MaxSlots = 128
+
+// Client is one connection: a viewer, a sender, or both. Only its Shard's goroutine may use it.
+type Client struct {
+	shard *Shard
+	link  Link // nil until Connect
+	place int32
+
+	// What every send reads.
+	showing   []*slot // the slots that have a source, the most important first
+	history   history
+	mile      lastMile
+	wire      wireFormat
+	reviewAt  mono.Time
+	reportAt  mono.Time
+	padCredit int
+	// scout waits for the new speaker's keyframe on behalf of a follower, whose stage stays meanwhile.
+	scout slot
+
+	slots       []slot
+	view        protocol.View
+	followed    protocol.SourceID // who is on a follower's stage
+	unslotted   []protocol.SourceID
+	floorLayers media.LayerSet
+	tracking    bool // its explicit stage has been keeping up with the floor
+	progress    map[protocol.SourceID]*progress
+	// movedAt is set for a client that resumed without saying what it has had.
+	movedAt mono.Time
+
+	meeting *meeting
+	sender  *sender
+	notify  func(*Notice)
+	resumed bool
+	gone    bool
+}
+
+// Attach admits a client, and tells it of the meeting. Media starts after Connect.
+func (s *Shard) Attach(now mono.Time, session Session) *Client {
+	c := &Client{
+		shard: s, notify: session.Notify, resumed: session.Resumed,
+		wire: newWireFormat(session.Down), progress: map[protocol.SourceID]*progress{},
+		slots: make([]slot, min(len(session.Slots), MaxSlots)),
+	}
+	c.mile.budget = congestion.Unconstrained
+	for i := range c.slots {
+		c.slots[i] = newSlot(c, uint8(i), session.Slots[i])
+	}
+	c.scout = newSlot(c, 0, SlotTrack{})
+	if session.Resumed && len(session.Marks) == 0 {
+		c.movedAt = now
+	}
+	for _, mark := range session.Marks {
+		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {
+			c.progressOf(mark.Source)[layer] = position{origin: mark.Origin, intact: mark.Intact, at: now}
+		}
+	}
+	if len(session.Tracks) > 0 {
+		c.sender = newSender(&session)
+		s.senders = append(s.senders, c)
+	}
+	if last := len(s.vacant) - 1; last >= 0 {
+		c.place, s.vacant = s.vacant[last], s.vacant[:last]
+		s.clients[c.place] = c
+	} else {
+		c.place = int32(len(s.clients))
+		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
+	}
+	s.meeting(session.Meeting).admit(c)
+	return c
+}
+
+// Connect starts the client's media.
+func (c *Client) Connect(now mono.Time, link Link) {
+	if c.gone {
+		return
+	}
+	c.link, c.wire.overhead = link, link.Overhead()
+	for _, s := range c.showing {
+		s.seatedAt, s.changedAt = now, now
+	}
+	c.reviewSoon(now)
+}
+
+// Detach ends the client. ended says that its sources will not resume elsewhere.
+func (c *Client) Detach(ended bool) {
+	if c.gone {
+		return
+	}
+	s := c.shard
+	if c.sender != nil {
+		for _, t := range c.sender.tracks {
+			c.unpublish(t, ended)
+		}
+		s.senders = slices.DeleteFunc(s.senders, func(other *Client) bool { return other == c })
+	}
+	for _, slot := range c.showing {
+		slot.vacate()
+	}
+	c.scout.vacate()
+	c.wantOfFloor(0)
+	c.meeting.dismiss(c)
+	s.clients[c.place], s.wakes[c.place], s.vacant = nil, mono.Never, append(s.vacant, c.place)
+	*c = Client{shard: s, gone: true}
+}
+
+func (c *Client) wake(at mono.Time) {
+	wake := &c.shard.wakes[c.place]
+	*wake = min(*wake, at)
+}
+
+// reviewSoon has the next Poll choose the client's layers again.
+func (c *Client) reviewSoon(now mono.Time) {
+	c.reviewAt = now
+	c.wake(now)
+}

@@ -1,0 +1,131 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// liveWithin is how new a cache's last frame must be for a replay to lead to a live picture.
+	liveWithin = 300 * time.Millisecond
+	// quietReplay is the oldest keyframe to which a tile that is already playing is switched.
+	// It can wait for a fresh one, and then its picture does not jump back.
+	quietReplay = 250 * time.Millisecond
+	// leastKeyframeWait is a modest guess at the time that a fresh keyframe takes once it is asked for.
+	leastKeyframeWait = 100 * time.Millisecond
+	// skipAhead is how many frames a slot must be behind a keyframe to leave them out.
+	skipAhead = 4
+	// positionSpan is how long a position is remembered: far longer than any cache keeps a packet,
+	// and far shorter than an Origin takes to wrap.
+	positionSpan = 10 * time.Second
+)
+
+// progress is how far a client has got in each layer of a source, in whatever slot and on whatever relay.
+type progress [protocol.LayerCount]position
+
+type position struct {
+	origin protocol.Origin
+	intact bool // the client can decode the next frame
+	at     mono.Time
+}
+
+func (p *position) known(now mono.Time) bool { return p.at != 0 && now.Sub(p.at) < positionSpan }
+
+func originOf(packet *media.Packet) protocol.Origin {
+	return protocol.NewOrigin(packet.Layer, packet.Incarnation, uint32(packet.Seq))
+}
+
+func (c *Client) progressOf(id protocol.SourceID) *progress {
+	p := c.progress[id]
+	if p == nil {
+		p = new(progress)
+		c.progress[id] = p
+	}
+	return p
+}
+
+// forgetProgress drops what is remembered of sources that the client has long stopped watching.
+func (c *Client) forgetProgress(now mono.Time) {
+	for id, p := range c.progress {
+		if !p[protocol.Low].known(now) && !p[protocol.Medium].known(now) && !p[protocol.High].known(now) &&
+			c.slotOf(id) == nil && p != c.scout.progress {
+			delete(c.progress, id)
+		}
+	}
+}
+
+// after returns the frame to send after the one that ends at last, or nil if the cache has lost it.
+func (st *stream) after(last media.Seq) *media.Frame {
+	var key *media.Frame
+	behind := 0
+	for i := len(st.recent) - 1; i >= 0 && st.recent[i].FirstSeq() > last; i-- {
+		frame := st.recent[i]
+		if key != nil {
+			if behind++; behind >= skipAhead {
+				break
+			}
+		} else if frame.Key() {
+			key = frame
+		}
+		if frame.Previous == last {
+			return frame
+		}
+	}
+	return key
+}
+
+// entry returns the cached frame at which the slot should start a layer, or nil if it must wait.
+// That is the newest keyframe, or the frame after an intact mark, and never one that the client has had.
+func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
+	recent, had := s.source.streams[layer].recent, &s.progress[layer]
+	if len(recent) == 0 || now.Sub(recent[len(recent)-1].Ready) > liveWithin {
+		return nil
+	}
+	hasHad, backlog := had.known(now), 0
+	for i := len(recent) - 1; i >= 0; i-- {
+		frame := recent[i]
+		first := frame.Packets[0]
+		switch {
+		case hasHad && !originOf(first).After(had.origin):
+			return nil
+		case frame.Key():
+			if s.client.mayHaveHad(frame) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact) {
+				return nil
+			}
+			return frame
+		case hasHad && had.intact && protocol.NewOrigin(layer, first.Incarnation, uint32(frame.Previous)) == had.origin:
+			return frame
+		}
+		backlog += frame.Bytes
+	}
+	return nil
+}
+
+// mayHaveHad reports whether a client that resumed with no marks may have had a keyframe from its
+// old relay. One that opens a stream here may be from another relay's cache, and so older than it looks.
+func (c *Client) mayHaveHad(key *media.Frame) bool {
+	if c.movedAt == 0 {
+		return false
+	}
+	return key.Ready <= c.movedAt || key.Previous == 0 && key.Ready.Sub(c.movedAt) < feed.CacheSpan
+}
+
+// worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,
+// lead to a live picture sooner than a fresh keyframe would.
+func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int) bool {
+	key, newest := frames[0], frames[len(frames)-1]
+	span := time.Duration(int32(newest.Packets[0].Timestamp-key.Packets[0].Timestamp)) * time.Second / videoClockRate
+	age := max(now.Sub(key.Ready), span+now.Sub(newest.Ready))
+	switch {
+	case len(frames) == 1:
+		return true
+	case s.playing != noLayer && !s.stage && age > quietReplay:
+		return false
+	default:
+		return s.client.mile.spare().Time(backlog) < max(feed.KeyframeInterval-age, leastKeyframeWait)
+	}
+}

@@ -1,0 +1,76 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+const (
+	// A last mile that has shown no limit is still paced, at this rate or at several times what it
+	// carries, so that a replay does not overflow a home's queue. A usual keyframe leaves at once.
+	openRate   = 20 * units.Mbps
+	openFactor = 4
+	openBurst  = 25 * time.Millisecond
+	// paceStep is the least time between two sends to a client that is being paced.
+	paceStep = 4 * time.Millisecond
+	// networkHeaders is what IPv4 and UDP add to a packet.
+	networkHeaders = 28
+	// Resends may use this share of what the last mile carries, and at least leastRepairRate.
+	repairShare     = 0.4
+	leastRepairRate = 200 * units.Kbps
+	repairBurst     = 500 * time.Millisecond
+)
+
+// lastMile is the path to one viewer.
+type lastMile struct {
+	pacer congestion.Pacer
+	// burst is how far the pacer may run into debt.
+	burst   time.Duration
+	limited bool
+
+	budget  congestion.Budget
+	used    units.Rate
+	pace    units.Rate
+	repairs allowance // of bytes resent
+	lookups allowance // of packets asked for
+	reports allowance // of RTCP packets
+	clock   remoteClock
+
+	estimator congestion.Estimator
+}
+
+func (m *lastMile) allocate(wants []congestion.Want) {
+	m.budget = m.estimator.Budget()
+	demand := congestion.Allocate(m.budget, congestion.LastMile, wants)
+	m.estimator.SetDemand(demand)
+	m.used = demand.Used
+	m.setPace()
+}
+
+func (m *lastMile) setPace() {
+	open := max(openRate, openFactor*m.used)
+	m.pace, m.burst = m.estimator.PacingRate(), 0
+	if m.limited = m.pace < open; !m.limited {
+		m.pace, m.burst = open, openBurst
+	}
+	m.pacer.SetRate(m.pace)
+}
+
+// clear reports whether a packet may leave now.
+func (m *lastMile) clear(now mono.Time) bool { return m.pacer.Ready(now.Add(m.burst)) }
+
+// nextClear is when to go on after clear has said no.
+func (m *lastMile) nextClear(now mono.Time) mono.Time {
+	return max(m.pacer.Next().Add(-m.burst), now.Add(paceStep))
+}
+
+// spare is the rate at which a replay catches up.
+func (m *lastMile) spare() units.Rate { return max(m.pace-m.used, m.pace/10, units.Kbps) }
+
+// mayRepair spends the allowance for resending so many bytes, if there is any.
+func (m *lastMile) mayRepair(now mono.Time, bytes int) bool {
+	return m.repairs.take(now, max(m.used.Times(repairShare), leastRepairRate).Time(bytes), repairBurst)
+}

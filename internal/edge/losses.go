@@ -1,0 +1,93 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+const (
+	// maxMissing bounds the packets awaited on one layer. Past it a keyframe is cheaper than repair.
+	maxMissing = 256
+	// A missing packet is asked for this often, and awaited this long.
+	nackTries    = 6
+	missingSpan  = time.Second
+	leastRetry   = 25 * time.Millisecond
+	firstUplink  = 60 * time.Millisecond // the round trip that is assumed until one is measured
+	restartAfter = 32                    // packets in a row far behind the newest: the sender has jumped
+)
+
+// losses extends the sequence numbers of one layer from a sender, and knows which are missing.
+type losses struct {
+	highest   media.Seq
+	missing   []missing // in order
+	roundTrip time.Duration
+	behind    int
+}
+
+type missing struct {
+	seq          media.Seq
+	tries        int
+	since, askAt mono.Time
+}
+
+// arrive returns a packet's extended number, or false for one that has come before or comes too late.
+func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, bool) {
+	if l.highest == 0 {
+		if resent {
+			return 0, false
+		}
+		l.highest, l.roundTrip = media.FirstCycle+media.Seq(number)-1, firstUplink
+	}
+	ahead := int(int16(number - uint16(l.highest)))
+	if ahead < -4*maxMissing && !resent {
+		if l.behind++; l.behind >= restartAfter {
+			ahead += 1 << 16
+		}
+	}
+	seq := media.Seq(int(l.highest) + ahead)
+	if ahead <= 0 {
+		return seq, l.found(now, seq)
+	}
+	if len(l.missing)+ahead > maxMissing {
+		l.missing = l.missing[:0]
+	}
+	for gap := l.highest + 1; gap < seq && ahead <= maxMissing; gap++ {
+		l.missing = append(l.missing, missing{seq: gap, since: now, askAt: now})
+	}
+	l.highest, l.behind = seq, 0
+	return seq, true
+}
+
+func (l *losses) found(now mono.Time, seq media.Seq) bool {
+	i := slices.IndexFunc(l.missing, func(m missing) bool { return m.seq == seq })
+	if i < 0 {
+		return false
+	}
+	// The time since the first NACK errs on the long side, which costs no needless NACK.
+	if m := l.missing[i]; m.tries > 0 {
+		l.roundTrip += (min(now.Sub(m.since), 2*l.roundTrip+leastRetry) - l.roundTrip) / 4
+	}
+	l.missing = slices.Delete(l.missing, i, i+1)
+	return true
+}
+
+// due appends the numbers to ask for now, and returns when to call again.
+func (l *losses) due(now mono.Time, numbers []uint16) ([]uint16, mono.Time) {
+	l.missing = slices.DeleteFunc(l.missing, func(m missing) bool { return now.Sub(m.since) > missingSpan })
+	next := mono.Never
+	for i := range l.missing {
+		m := &l.missing[i]
+		if m.askAt <= now {
+			numbers = append(numbers, uint16(m.seq))
+			m.askAt = now.Add(max(leastRetry, l.roundTrip*3/2))
+			if m.tries++; m.tries == nackTries {
+				m.askAt = mono.Never
+			}
+		}
+		next = min(next, m.askAt)
+	}
+	return numbers, next
+}

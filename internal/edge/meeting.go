@@ -1,0 +1,183 @@
+package edge
+
+import (
+	"slices"
+
+	"trunkline/internal/codec"
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// meeting is what a shard knows of a meeting in which it has clients.
+type meeting struct {
+	shard   *Shard
+	name    string
+	clients []*Client
+	// sources holds those in the directory, and those that somebody asks for though they are not.
+	sources map[protocol.SourceID]*source
+	listed  []*source // those in the directory, in the order that they came
+
+	floor, lastFloor protocol.SourceID
+	floorWants       layerCounts
+	watch            feed.Watch // as last told
+	changed          bool
+
+	// What a newcomer is told. directory is nil when it needs encoding again.
+	directory, floorNotice, countNotice *Notice
+}
+
+// layerCounts is how many want each layer.
+type layerCounts [protocol.LayerCount]int
+
+func (counts *layerCounts) move(from, to media.LayerSet) {
+	for layer := range counts {
+		counts[layer] += int(to>>layer&1) - int(from>>layer&1)
+	}
+}
+
+func (counts *layerCounts) union() (layers media.LayerSet) {
+	for layer, count := range counts {
+		if count > 0 {
+			layers |= 1 << layer
+		}
+	}
+	return layers
+}
+
+func (s *Shard) meeting(name string) *meeting {
+	m := s.meetings[name]
+	if m == nil {
+		m = &meeting{shard: s, name: name, sources: map[protocol.SourceID]*source{}}
+		s.meetings[name] = m
+	}
+	return m
+}
+
+func (m *meeting) admit(c *Client) {
+	c.meeting = m
+	m.clients = append(m.clients, c)
+	m.tellWatch() // at once, since a Publish must follow its Watch
+	if m.directory == nil {
+		message := protocol.Message{Type: protocol.Sources, Full: true}
+		for _, src := range m.listed {
+			message.Sources = append(message.Sources, src.describe())
+		}
+		m.directory = newNotice(message)
+	}
+	for _, notice := range []*Notice{m.directory, m.floorNotice, m.countNotice} {
+		if notice != nil {
+			c.notify(notice)
+		}
+	}
+}
+
+func (m *meeting) dismiss(c *Client) {
+	m.clients = slices.DeleteFunc(m.clients, func(other *Client) bool { return other == c })
+	if len(m.clients) > 0 {
+		m.markChanged()
+		return
+	}
+	m.tellWatch()
+	for _, src := range m.sources {
+		delete(m.shard.sources, src.key)
+	}
+	delete(m.shard.meetings, m.name)
+}
+
+func (m *meeting) markChanged() {
+	if !m.changed {
+		m.changed = true
+		m.shard.changedMeetings = append(m.shard.changedMeetings, m)
+	}
+}
+
+func (m *meeting) tellWatch() {
+	m.changed = false
+	if watch := (feed.Watch{Meeting: m.name, Clients: len(m.clients), FloorLayers: m.floorWants.union()}); watch != m.watch {
+		m.watch = watch
+		m.shard.request(watch)
+	}
+}
+
+func (m *meeting) broadcast(message protocol.Message) *Notice {
+	notice := newNotice(message)
+	for _, c := range m.clients {
+		c.notify(notice)
+	}
+	return notice
+}
+
+func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID) {
+	if id == m.floor {
+		return
+	}
+	m.floorNotice = m.broadcast(protocol.Message{Type: protocol.Floor, Source: id})
+	m.floor, m.lastFloor = id, m.floor
+	for _, c := range m.clients {
+		c.floorChanged(now)
+	}
+}
+
+func (m *meeting) changeCount(count int) {
+	if m.countNotice == nil || m.countNotice.Count != count {
+		m.countNotice = m.broadcast(protocol.Message{Type: protocol.Count, Count: count})
+	}
+}
+
+// source returns a source, whether or not the directory has it.
+func (m *meeting) source(id protocol.SourceID) *source {
+	src := m.sources[id]
+	if src == nil {
+		src = &source{meeting: m, key: media.KeyOf(m.name, id)}
+		m.sources[id] = src
+	}
+	return src
+}
+
+func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
+	src := m.source(event.ID)
+	before, wasListed := src.SourceChanged, src.listed
+	src.SourceChanged, src.listed = event, true
+	if !wasListed {
+		m.listed = append(m.listed, src)
+		m.shard.sources[src.key] = src
+	}
+	if !wasListed || liveLayers(before.Rates) != liveLayers(event.Rates) || before.Name != event.Name || before.Codec != event.Codec {
+		m.directory = nil
+		m.broadcast(protocol.Message{Type: protocol.Sources, Sources: []protocol.Source{src.describe()}})
+	}
+	// A mere change of rates waits for each viewer's next review.
+	if !wasListed || before.Incarnation != event.Incarnation {
+		src.restart(now)
+	} else if liveLayers(before.Rates) != liveLayers(event.Rates) || before.Withheld != event.Withheld || before.Unreachable != event.Unreachable {
+		src.reviewViewers(now)
+	}
+}
+
+func (m *meeting) removeSource(now mono.Time, id protocol.SourceID) {
+	src := m.sources[id]
+	if src == nil || !src.listed {
+		return
+	}
+	src.listed, m.directory = false, nil
+	m.listed = slices.DeleteFunc(m.listed, func(other *source) bool { return other == src })
+	delete(m.shard.sources, src.key)
+	m.broadcast(protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{id}})
+	src.restart(now)
+	src.markChanged()
+}
+
+func (src *source) describe() protocol.Source {
+	described := protocol.Source{
+		ID: src.key.ID, Kind: kindNames[src.Kind], Participant: src.Participant, Name: src.Name,
+		Codec: codec.Name(src.Codec), Layers: []protocol.Layer{},
+	}
+	for layer, rate := range src.Rates {
+		if rate > 0 {
+			described.Layers = append(described.Layers, protocol.Layer(layer))
+		}
+	}
+	return described
+}

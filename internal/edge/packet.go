@@ -1,0 +1,124 @@
+package edge
+
+import (
+	"encoding/binary"
+
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+const (
+	// maxDatagram is the UDP payload that fits a 1,280-byte IPv6 path.
+	maxDatagram = 1232
+	maxPadding  = 255
+
+	fixedHeader      = 16 // with one CSRC
+	rtpVersion       = 0x80
+	rtpPadding       = 0x20
+	rtpExtension     = 0x10
+	rtpMarker        = 0x80
+	oneByteExtension = 0xbede
+	codecCount       = int(media.Opus) + 1
+)
+
+var zeros [maxPadding]byte
+
+// wireFormat is how one client's packets are written.
+type wireFormat struct {
+	formats             [codecCount]Format
+	carried             [codecCount]bool
+	transportCC, origin uint8
+	headerLen           int // of a packet of media
+	overhead            int // of SRTP
+}
+
+func newWireFormat(down Formats) wireFormat {
+	w := wireFormat{transportCC: down.TransportCC, origin: down.Origin, headerLen: fixedHeader}
+	for _, format := range down.Codecs {
+		if format.Codec < media.Opus && !w.carried[format.Codec] {
+			w.formats[format.Codec], w.carried[format.Codec] = format, true
+		}
+	}
+	if w.origin != 0 {
+		w.headerLen += 12
+	} else if w.transportCC != 0 {
+		w.headerLen += 8
+	}
+	return w
+}
+
+func (w *wireFormat) carries(format media.Codec) bool {
+	return int(format) < codecCount && w.carried[format]
+}
+
+// size is the length of a record's packet of media on the wire, before any padding.
+func (w *wireFormat) size(r *record) int {
+	return w.headerLen + len(r.packet.Payload) + r.descriptor.Growth() + w.overhead
+}
+
+// send numbers a new packet, remembers it and sends it. original is the number that a resend repeats.
+func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
+	r.at, r.slot = now, s.number
+	if r.flags&onRTX != 0 {
+		r.seq = s.rtxSeq
+		s.rtxSeq++
+	} else {
+		r.seq = s.seq
+		s.seq++
+		s.packets++
+	}
+	number := c.history.add(r)
+	bytes := c.write(s, r, number, original)
+	if c.wire.transportCC != 0 {
+		c.mile.estimator.Sent(now, number, bytes)
+	}
+	return bytes
+}
+
+// write builds a record's packet, hands it to the link, and returns its size on the network.
+func (c *Client) write(s *slot, r *record, number, original uint16) int {
+	w, format := &c.wire, c.wire.formats[r.packet.Codec]
+	hasMedia := r.flags&empty == 0
+	packet := c.link.Buffer()[:fixedHeader]
+	packet[0], packet[1] = rtpVersion|1, format.PayloadType
+	ssrc := s.SSRC
+	if r.flags&onRTX != 0 {
+		packet[1], ssrc = format.RTX, s.RTX
+	}
+	if hasMedia && r.packet.Last {
+		packet[1] |= rtpMarker
+	}
+	binary.BigEndian.PutUint16(packet[2:], r.seq)
+	binary.BigEndian.PutUint32(packet[4:], r.timestamp)
+	binary.BigEndian.PutUint32(packet[8:], ssrc)
+	binary.BigEndian.PutUint32(packet[12:], uint32(r.packet.Source.ID))
+
+	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC != 0 {
+		packet[0] |= rtpExtension
+		packet = append(packet, oneByteExtension>>8, oneByteExtension&0xff, 0, 0)
+		if w.transportCC != 0 {
+			packet = append(packet, w.transportCC<<4|1, byte(number>>8), byte(number))
+		}
+		if withOrigin {
+			packet = binary.BigEndian.AppendUint32(append(packet, w.origin<<4|3), uint32(originOf(r.packet)))
+		}
+		for len(packet)%4 != 0 {
+			packet = append(packet, 0)
+		}
+		packet[fixedHeader+3] = byte((len(packet)-fixedHeader)/4 - 1)
+	}
+	headerLen := len(packet)
+
+	if hasMedia {
+		if r.flags&onRTX != 0 {
+			packet = binary.BigEndian.AppendUint16(packet, original)
+		}
+		packet = r.descriptor.Rewrite(packet, r.packet.Payload, r.pictureID, r.tl0)
+	}
+	if r.padding > 0 {
+		packet[0] |= rtpPadding
+		packet = append(append(packet, zeros[:r.padding-1]...), r.padding)
+	}
+	c.link.SendRTP(packet, headerLen)
+	return len(packet) + w.overhead + networkHeaders
+}

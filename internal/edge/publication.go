@@ -1,0 +1,148 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+// A layer has stopped when it has been silent this long while the others sent this many frames.
+// Counting frames keeps a still screen, whose layers all rest together, from looking stopped.
+const (
+	stoppedAfter  = 700 * time.Millisecond
+	stoppedFrames = 10
+)
+
+// usualRates stand in for the half second before a layer's rate has been measured.
+var usualRates = [protocol.LayerCount]units.Rate{150 * units.Kbps, 500 * units.Kbps, 1500 * units.Kbps}
+
+var (
+	kindsByName = map[protocol.Kind]media.Kind{
+		protocol.Camera: media.Camera, protocol.Screen: media.Screen, protocol.Microphone: media.Microphone,
+	}
+	kindNames = map[media.Kind]protocol.Kind{
+		media.Camera: protocol.Camera, media.Screen: protocol.Screen, media.Microphone: protocol.Microphone,
+	}
+)
+
+// track is one sending section, and the source that it is published as, if any.
+type track struct {
+	mid    string
+	layers []uplink
+
+	source     feed.Source // its ID is zero while the track is not published
+	key        media.SourceKey
+	announced  bool
+	wantsFloor bool // asked for before the source was announced
+	frames     int  // on all layers
+}
+
+// Publish states all that the client sends, with Source and Incarnation filled in.
+func (c *Client) Publish(publications []protocol.Publication) {
+	if c.sender == nil || c.gone {
+		return
+	}
+	for _, t := range c.sender.tracks {
+		var p protocol.Publication
+		if i := slices.IndexFunc(publications, func(p protocol.Publication) bool { return p.MID == t.mid }); i >= 0 {
+			p = publications[i]
+		}
+		if p.Source == t.source.ID && p.Incarnation == t.source.Incarnation {
+			continue
+		}
+		c.unpublish(t, p.Source != t.source.ID)
+		if p.Source == 0 {
+			continue
+		}
+		t.key = media.KeyOf(c.meeting.name, p.Source)
+		t.source = feed.Source{
+			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
+			Participant: c.sender.participant, Name: c.sender.name,
+		}
+		c.shard.publishers[incarnationKey{t.key, p.Incarnation}] = c
+	}
+}
+
+func (c *Client) unpublish(t *track, ended bool) {
+	if t.source.ID == 0 {
+		return
+	}
+	if t.announced || ended {
+		c.shard.request(feed.Unpublish{Source: t.key, Incarnation: t.source.Incarnation, Ended: ended})
+	}
+	if key := (incarnationKey{t.key, t.source.Incarnation}); c.shard.publishers[key] == c {
+		delete(c.shard.publishers, key)
+	}
+	*t = track{mid: t.mid, layers: t.layers}
+	for i := range t.layers {
+		t.layers[i].restart()
+	}
+}
+
+// TakeFloor gives the floor to one of the client's sources; zero means its camera.
+func (c *Client) TakeFloor(id protocol.SourceID) {
+	if c.sender == nil {
+		return
+	}
+	for _, t := range c.sender.tracks {
+		if t.source.ID == 0 || t.source.ID != id && (id != 0 || t.source.Kind != media.Camera) {
+			continue
+		}
+		if t.wantsFloor = !t.announced; t.announced {
+			c.shard.request(feed.TakeFloor{Source: t.key})
+		}
+	}
+}
+
+// announce publishes a track on its first packet. Every negotiated layer counts as live at first,
+// so that viewers do not settle on whichever happened to arrive first.
+func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
+	t.announced, t.source.Codec = true, format
+	for i := range t.layers {
+		t.source.Rates[i] = usualRates[i]
+		t.layers[i].heardAt = now
+		if c.resumed {
+			t.layers[i].gate.shut(now)
+		}
+	}
+	c.shard.request(feed.Publish{Source: t.source})
+	if t.wantsFloor {
+		c.TakeFloor(t.source.ID)
+	}
+}
+
+// measure publishes a track again if a layer has stopped or its rate has moved by a tenth.
+func (c *Client) measure(now mono.Time, t *track) {
+	if !t.announced {
+		return
+	}
+	rates := t.source.Rates
+	for i := range t.layers {
+		u := &t.layers[i]
+		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames {
+			rates[i], u.meter = 0, meter{}
+		} else if u.meter.ends != 0 {
+			if rate, ok := u.meter.rate(now); ok && max(rate-rates[i], rates[i]-rate) > rates[i]/10 {
+				rates[i] = rate
+			}
+		}
+	}
+	if rates != t.source.Rates {
+		t.source.Rates = rates
+		c.shard.request(feed.Publish{Source: t.source})
+	}
+}
+
+func (c *Client) keyframeWanted(now mono.Time, event feed.KeyframeWanted) {
+	for _, t := range c.sender.tracks {
+		if t.key == event.Source && int(event.Layer) < len(t.layers) {
+			t.layers[event.Layer].gate.want(now, event.After)
+			c.wakeSender(now)
+		}
+	}
+}

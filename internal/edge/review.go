@@ -1,0 +1,124 @@
+package edge
+
+import (
+	"math/bits"
+	"time"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+const (
+	// reviewInterval is how often a viewer's layers are chosen when nothing prompts it. A review may
+	// run reviewSlack late, so that it rides on a send that happens anyway.
+	reviewInterval = 250 * time.Millisecond
+	reviewSlack    = 70 * time.Millisecond
+	// standInAfter is how long a slot goes with no frame before the base layer will do.
+	standInAfter = 700 * time.Millisecond
+	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
+	headerShare = 1.08
+)
+
+func highest(layers media.LayerSet) protocol.Layer {
+	return protocol.Layer(bits.Len8(uint8(layers)) - 1) // noLayer for none
+}
+
+func upTo(layer protocol.Layer) media.LayerSet { return media.Only(layer)<<1 - 1 }
+
+// nearest is the live layer that is closest to the one asked for, from below if it can be.
+func (s *slot) nearest() protocol.Layer {
+	live := liveLayers(s.source.Rates)
+	if below := live & upTo(s.asked); below != 0 {
+		return highest(below)
+	}
+	return highest(live & -live)
+}
+
+// offered returns the layers, up to the nearest, that reach this relay and that the client can decode.
+func (s *slot) offered() media.LayerSet {
+	src, nearest := s.source, s.nearest()
+	if !src.listed || nearest == noLayer || !s.client.wire.carries(src.Codec) {
+		return 0
+	}
+	return liveLayers(src.Rates) & upTo(nearest) &^ src.Withheld
+}
+
+func (s *slot) cost(layer protocol.Layer) units.Rate {
+	if layer == noLayer {
+		return 0
+	}
+	return s.source.Rates[layer].Times(headerShare)
+}
+
+// review chooses each slot's layer, states the demand for it, and tells the client what is amiss.
+func (c *Client) review(now mono.Time) {
+	c.reviewAt = now.Add(reviewInterval)
+	c.allocate(now)
+	var floorLayers media.LayerSet
+	if stage := c.view.Stage; stage != nil && (c.tracking || c.follows()) {
+		floorLayers = media.Only(min(stage.Layer, protocol.High))
+	}
+	for _, s := range c.showing {
+		lowered := s.target != highest(s.offered())
+		if s.stage && lowered && floorLayers != 0 {
+			floorLayers = only(s.target)
+		}
+		s.standIn = s.target != noLayer && s.target != protocol.Low && s.offered().Has(protocol.Low) &&
+			now.Sub(max(s.frameAt, s.changedAt)) > standInAfter
+		s.source.dropStale(now)
+		s.want(s.demand(lowered))
+		s.report(now)
+	}
+	c.wantOfFloor(floorLayers)
+	c.history.expire(now)
+}
+
+// demand returns the layers that the slot needs the relay to have.
+func (s *slot) demand(lowered bool) media.LayerSet {
+	if !s.source.listed {
+		return media.Only(s.asked)
+	}
+	layers := only(s.target) | only(s.playing)
+	if nearest := s.nearest(); !lowered && nearest != noLayer && s.client.wire.carries(s.source.Codec) {
+		// A layer that a trunk withholds comes back only while it is wanted.
+		layers |= media.Only(nearest) | s.source.Withheld&upTo(nearest)
+	}
+	return layers
+}
+
+// allocate sets each slot's target to the best layer that its source offers and the last mile carries.
+func (c *Client) allocate(now mono.Time) {
+	wants := c.shard.wants[:0]
+	for rank, s := range c.showing {
+		offered := s.offered()
+		want := congestion.Want{Rank: rank, Wanted: only(highest(offered)), Flowing: only(s.target)}
+		if !s.stage {
+			want.Rank++
+		}
+		for layer := range protocol.Layer(protocol.LayerCount) {
+			if offered.Has(layer) {
+				want.Rates[layer] = s.cost(layer)
+			}
+		}
+		wants = append(wants, want)
+	}
+	c.shard.wants = wants
+	c.mile.allocate(wants)
+
+	var total units.Rate
+	for i, s := range c.showing {
+		if target := highest(wants[i].Granted); target != s.target {
+			s.target, s.changedAt = target, now
+		}
+		total += max(s.cost(s.target), s.cost(s.playing))
+	}
+	// An old layer plays on until the new one can be decoded, unless there is no room for it.
+	for _, s := range c.showing {
+		if s.playing != noLayer && (s.target == noLayer || s.playing > s.target && total > c.mile.budget.Keep) {
+			s.stop()
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package edge
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"trunkline/internal/codec"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+const (
+	videoClockRate = 90000
+	// leastFrameStep keeps replayed frames a millisecond apart.
+	leastFrameStep = videoClockRate / 1000
+	// mostLead is how far timestamps may run ahead of the slot's clock before they are pulled back.
+	mostLead = 40 * leastFrameStep
+)
+
+// rewriter keeps a slot's counters running on, whatever source and layer it carries.
+type rewriter struct {
+	SlotTrack
+	seq, rtxSeq uint16 // of the next packets
+
+	timestamp, timestampShift uint32 // of the present frame, and from its source's
+	clockOrigin               uint32
+	pictureID                 uint16
+	tl0, tl0Shift             uint8
+	begun                     bool
+
+	packets, octets uint32 // for sender reports
+	// tail is the last packet of media, until a packet of padding has followed it.
+	tail *media.Packet
+}
+
+// newRewriter starts sequence numbers well before their wrap, where SRTP could misjudge a first loss.
+func newRewriter(track SlotTrack, random *rand.Rand) rewriter {
+	return rewriter{
+		SlotTrack: track, clockOrigin: random.Uint32(), pictureID: uint16(random.Uint32()),
+		seq: uint16(random.IntN(1 << 15)), rtxSeq: uint16(random.IntN(1 << 15)),
+	}
+}
+
+// clock is the slot's timestamp for now.
+func (r *rewriter) clock(now mono.Time) uint32 {
+	return r.clockOrigin + uint32(time.Duration(now).Microseconds()*(videoClockRate/1000)/1000)
+}
+
+// nextFrame sets the counters for the frame that starts with first.
+//
+// Timestamps keep the source's spacing, but never get far ahead of the slot's clock. So a replay is
+// squeezed into the moment at which it is sent, and a browser shows its last frame at once.
+func (r *rewriter) nextFrame(now mono.Time, first *media.Packet, switched bool) {
+	timestamp, clock := first.Timestamp+r.timestampShift, r.clock(now)
+	lead, step := int32(timestamp-clock), int32(timestamp-r.timestamp)
+	if switched || lead > mostLead || step <= 0 {
+		if behind := clock - r.timestamp; r.begun && behind+videoClockRate < videoClockRate+leastFrameStep {
+			clock = r.timestamp + leastFrameStep
+		}
+		timestamp, r.timestampShift = clock, clock-first.Timestamp
+	}
+	r.timestamp, r.begun = timestamp, true
+	r.pictureID++
+	if tl0, ok := descriptorOf(first).TL0(first.Payload); ok {
+		if switched {
+			r.tl0Shift = r.tl0 + 1 - tl0
+		}
+		r.tl0 = tl0 + r.tl0Shift
+	}
+}
+
+// descriptorOf returns the zero descriptor, which rewrites nothing, for all but VP8.
+func descriptorOf(packet *media.Packet) (descriptor codec.VP8) {
+	if packet.Codec == media.VP8 {
+		descriptor, _ = codec.ParseVP8(packet.Payload)
+	}
+	return descriptor
+}

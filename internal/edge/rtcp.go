@@ -1,0 +1,104 @@
+package edge
+
+import (
+	"encoding/binary"
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+// RTCP packet types and feedback formats (RFC 3550, RFC 4585, RFC 5104).
+const (
+	typeSenderReport    = 200
+	typeTransport       = 205
+	typePayloadSpecific = 206
+
+	formatNACK          = 1
+	formatTransportWide = 15
+	formatPLI           = 1
+	formatFIR           = 4
+
+	feedbackHeader  = 12
+	senderReportLen = 28
+)
+
+const (
+	// A client may send 1,000 datagrams of RTCP a second.
+	reportCost  = time.Millisecond
+	reportBurst = time.Second
+
+	senderReportInterval = time.Second
+	// ntpEra is the seconds from 1900 to 1970.
+	ntpEra = 2208988800
+)
+
+// ReceiveRTCP takes an authentic compound packet in the clear.
+func (c *Client) ReceiveRTCP(now mono.Time, compound []byte) {
+	if c.link == nil || !c.mile.reports.take(now, reportCost, reportBurst) {
+		return
+	}
+	for len(compound) >= 4 {
+		length := 4 + 4*int(binary.BigEndian.Uint16(compound[2:]))
+		if length > len(compound) {
+			return
+		}
+		if length >= feedbackHeader {
+			c.receiveReport(now, compound[:length])
+		}
+		compound = compound[length:]
+	}
+}
+
+func (c *Client) receiveReport(now mono.Time, packet []byte) {
+	kind, format, body := packet[1], packet[0]&0x1f, packet[feedbackHeader:]
+	about := binary.BigEndian.Uint32(packet[8:])
+	switch {
+	case kind == typeTransport && format == formatTransportWide:
+		c.receiveArrivals(now, body)
+	case kind == typeTransport && format == formatNACK:
+		for s := c.slotBySSRC(about); s != nil && len(body) >= 4; body = body[4:] {
+			seq := binary.BigEndian.Uint16(body)
+			for lost := uint32(binary.BigEndian.Uint16(body[2:]))<<1 | 1; lost != 0; lost, seq = lost>>1, seq+1 {
+				if lost&1 != 0 {
+					c.resend(now, s, seq)
+				}
+			}
+		}
+	case kind == typePayloadSpecific && format == formatPLI:
+		if s := c.slotBySSRC(about); s != nil {
+			c.requestKeyframe(now, s)
+		}
+	case kind == typePayloadSpecific && format == formatFIR:
+		for ; len(body) >= 8; body = body[8:] {
+			if s := c.slotBySSRC(binary.BigEndian.Uint32(body)); s != nil {
+				c.requestKeyframe(now, s)
+			}
+		}
+	case kind == typeSenderReport && len(packet) >= senderReportLen && c.sender != nil:
+		c.sender.noteSenderReport(now, binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint64(packet[8:]))
+	}
+}
+
+// sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
+func (c *Client) sendReports(now mono.Time) {
+	c.reportAt = now.Add(senderReportInterval)
+	date := c.shard.epoch.Add(time.Duration(now))
+	ntp := uint64(date.Unix()+ntpEra)<<32 | uint64(date.Nanosecond())<<32/uint64(time.Second)
+	reports := c.link.Buffer()
+	for _, s := range c.showing {
+		if !s.begun {
+			continue
+		}
+		if len(reports)+2*senderReportLen > maxDatagram {
+			c.link.SendRTCP(reports)
+			reports = c.link.Buffer()
+		}
+		reports = append(reports, rtpVersion, typeSenderReport, 0, senderReportLen/4-1)
+		for _, word := range [...]uint32{s.SSRC, uint32(ntp >> 32), uint32(ntp), s.clock(now), s.packets, s.octets} {
+			reports = binary.BigEndian.AppendUint32(reports, word)
+		}
+	}
+	if len(reports) > 0 {
+		c.link.SendRTCP(reports)
+	}
+}

@@ -1,0 +1,103 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// A client's own keyframe requests are granted keyAskBurst at once for each slot, and then one every
+// keyAskInterval. Those who wait with it get the same keyframes, so only a lone asker is held back.
+const (
+	keyAskInterval = 8 * time.Second
+	keyAskBurst    = 3
+)
+
+// serve sends a viewer all that is ready for it, and returns when to do so again if no frame comes first.
+func (c *Client) serve(now mono.Time) mono.Time {
+	if c.scout.source != nil {
+		c.checkScout(now)
+	}
+	if now >= c.reviewAt {
+		c.review(now)
+	}
+	if c.link == nil {
+		c.askKeyframes(now)
+		return c.reviewAt
+	}
+	cutShort := c.sendFrames(now)
+	if now >= c.reviewAt {
+		c.review(now)
+	}
+	c.askKeyframes(now)
+	c.sendPadding(now)
+	if now >= c.reportAt {
+		c.sendReports(now)
+	}
+	next := min(c.reviewAt.Add(reviewSlack), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
+	if cutShort {
+		next = min(next, c.mile.nextClear(now))
+	}
+	return next
+}
+
+// sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
+// On a limited last mile base layers go first; on any other the stage does.
+func (c *Client) sendFrames(now mono.Time) (cutShort bool) {
+	b := &c.shard.batch
+	if c.mile.limited {
+		for _, s := range c.showing {
+			if !cutShort && (s.playing == protocol.Low || s.target == protocol.Low) {
+				cutShort = c.gather(now, s, b)
+			}
+		}
+	}
+	for _, s := range c.showing {
+		if !cutShort {
+			cutShort = c.gather(now, s, b)
+		}
+	}
+	b.send(now, c)
+	return cutShort
+}
+
+// gather adds a slot's packets to the batch, and reports whether the pacer stopped it.
+func (c *Client) gather(now mono.Time, s *slot, b *batch) bool {
+	for s.ready(now) {
+		for packets := s.frame.Packets; s.sent < len(packets); s.sent++ {
+			if !c.mile.clear(now) {
+				return true
+			}
+			packet := packets[s.sent]
+			r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
+			size := c.wire.size(&r)
+			b.add(s, &r, size)
+			c.mile.pacer.Spend(now, size+networkHeaders)
+			s.tail = packet
+		}
+		s.octets += uint32(s.frame.Bytes)
+		s.frame = nil
+	}
+	return false
+}
+
+// askKeyframes asks on behalf of each slot that has found nothing in the cache to start from.
+func (c *Client) askKeyframes(now mono.Time) {
+	for _, s := range c.showing {
+		switch {
+		case s.target == noLayer:
+		case s.target != s.playing:
+			if s.entry(now, s.target) == nil {
+				s.source.askKeyframe(now, s.target)
+			}
+			if s.standIn && s.playing != protocol.Low {
+				s.source.askKeyframe(now, protocol.Low)
+			}
+		case s.keyWanted:
+			if s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, keyAskBurst*keyAskInterval); s.keyGranted {
+				s.source.askKeyframe(now, s.target)
+			}
+		}
+	}
+}

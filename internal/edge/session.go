@@ -1,0 +1,91 @@
+package edge
+
+import (
+	"encoding/json"
+
+	"trunkline/internal/media"
+	"trunkline/protocol"
+)
+
+// Session is what a client and the relay have agreed, before any media flows.
+type Session struct {
+	Meeting     string
+	Participant string
+	Name        string
+	// Resumed says that the client may have had media from another relay. With no Marks, each
+	// stream then starts at a keyframe from after the move.
+	Resumed bool
+	Marks   []protocol.Mark
+
+	// Slots are where the client receives, in the formats of Down. At most MaxSlots are used.
+	Slots []SlotTrack
+	Down  Formats
+	// Tracks are where the client sends, in the formats of Up.
+	Tracks []SendTrack
+	Up     Formats
+
+	// Notify is given each message for the client, on the shard's goroutine. It must not block.
+	Notify func(*Notice)
+}
+
+// SlotTrack is a video section on which the client receives.
+type SlotTrack struct {
+	SSRC uint32
+	RTX  uint32 // the SSRC of resends, or zero
+}
+
+// SendTrack is a section on which the client sends.
+type SendTrack struct {
+	MID string
+	// Layers are lowest first. Each is known by its RID or else by its SSRC. A lone layer with
+	// neither takes the first SSRC that comes with this MID.
+	Layers []SendLayer
+}
+
+// SendLayer names one layer of a SendTrack.
+type SendLayer struct {
+	RID       string
+	SSRC, RTX uint32
+}
+
+// Formats are the payload types and header extensions of one direction.
+type Formats struct {
+	Codecs []Format // in order of preference
+	Extensions
+}
+
+// Format ties a codec to its payload types.
+type Format struct {
+	Codec       media.Codec
+	PayloadType uint8
+	RTX         uint8 // the payload type of resends, or zero
+}
+
+// Extensions are the ids of the RTP header extensions, from 1 to 14, or zero where not negotiated.
+type Extensions struct {
+	MID, RID, RepairedRID, TransportCC, Origin uint8
+}
+
+// Link takes a client's packets in the clear, protects them and sends them in order.
+// Neighbours of one size, and one shorter packet after them, may leave as one segmented send.
+type Link interface {
+	// Buffer returns an empty slice in which to build the next packet.
+	Buffer() []byte
+	// SendRTP is given an SSRC and sequence number again only with the very same bytes.
+	SendRTP(packet []byte, headerLen int)
+	SendRTCP(packet []byte)
+	// Overhead is how many bytes protection adds to an RTP packet.
+	Overhead() int
+}
+
+// Notice is a message for one client or many. It is shared, and never changes.
+type Notice struct {
+	protocol.Message
+	// JSON is the Message, encoded once for all who get it.
+	JSON []byte
+}
+
+func newNotice(message protocol.Message) *Notice {
+	encoded, _ := json.Marshal(message) // a Message holds nothing that can fail to encode
+	return &Notice{Message: message, JSON: encoded}
+}

@@ -1,0 +1,167 @@
+// Package edge is a relay's side of its clients' media: it takes senders' packets in, and fans
+// frames out to viewers' slots.
+//
+// A Shard is a state machine for many clients. It has no clock, socket or lock: one goroutine gives
+// it events and the time, and calls Poll by the deadline that Poll returned. It meets the cascade
+// only through package feed. docs/edge.md describes the policies.
+package edge
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+// DefaultTileHold is just over one frame at 30 a second, so that tiles leave with the stage.
+const DefaultTileHold = 34 * time.Millisecond
+
+// pollBatch is how many viewers one Poll serves. Between batches the driver reads its clock and its
+// socket, so that a long fan-out neither skews send times nor keeps a sender waiting.
+const pollBatch = 24
+
+// Config describes a Shard.
+type Config struct {
+	// Request takes each request for the cascade, in order. It must not call the Shard.
+	Request func(feed.Request)
+	Random  *rand.Rand
+	// TileHold is how long a tile may wait to share a send. Zero means DefaultTileHold.
+	TileHold time.Duration
+	// Epoch is the date at mono.Time zero, for sender reports.
+	Epoch time.Time
+}
+
+// Shard holds clients and the meetings that they are in.
+type Shard struct {
+	request  func(feed.Request)
+	random   *rand.Rand
+	tileHold time.Duration
+	epoch    time.Time
+
+	meetings   map[string]*meeting
+	sources    map[media.SourceKey]*source
+	publishers map[incarnationKey]*Client
+
+	// clients and wakes are indexed by a client's place. A frame marks its viewers in wakes alone,
+	// which is dense, and Poll scans it: there is no timer for each client.
+	clients []*Client
+	wakes   []mono.Time
+	vacant  []int32
+	cursor  int
+
+	senders    []*Client
+	senderWake mono.Time
+
+	// Those whose demand may have changed since the cascade was told.
+	changedMeetings []*meeting
+	changedSources  []*source
+
+	arena   media.Arena
+	inbound rtp.Packet
+	batch   batch
+	wants   []congestion.Want
+	picks   []pick
+}
+
+type incarnationKey struct {
+	source      media.SourceKey
+	incarnation uint32
+}
+
+// NewShard returns a Shard with no clients.
+func NewShard(config Config) *Shard {
+	if config.TileHold == 0 {
+		config.TileHold = DefaultTileHold
+	}
+	return &Shard{
+		request: config.Request, random: config.Random, tileHold: config.TileHold, epoch: config.Epoch,
+		meetings:   map[string]*meeting{},
+		sources:    map[media.SourceKey]*source{},
+		publishers: map[incarnationKey]*Client{},
+		senderWake: mono.Never,
+	}
+}
+
+// Handle takes an event from the cascade. Call Poll after a run of them.
+func (s *Shard) Handle(now mono.Time, event feed.Event) {
+	switch e := event.(type) {
+	case *feed.Frames:
+		if src := s.sources[e.Source]; src != nil {
+			src.takeFrames(now, e)
+		}
+	case feed.KeyframeWanted:
+		if c := s.publishers[incarnationKey{e.Source, e.Incarnation}]; c != nil {
+			c.keyframeWanted(now, e)
+		}
+	case feed.FloorChanged:
+		if m := s.meetings[e.Meeting]; m != nil {
+			m.changeFloor(now, e.Source)
+		}
+	case feed.SourceChanged:
+		if m := s.meetings[e.Meeting]; m != nil {
+			m.changeSource(now, e)
+		}
+	case feed.SourceGone:
+		if m := s.meetings[e.Meeting]; m != nil {
+			m.removeSource(now, e.ID)
+		}
+	case feed.CountChanged:
+		if m := s.meetings[e.Meeting]; m != nil {
+			m.changeCount(e.Count)
+		}
+	}
+}
+
+// Poll sends what is due, and returns when to call it again, which may be now. Call it after any
+// other call. What it gave to the Links must have left before the next Poll's time is read.
+func (s *Shard) Poll(now mono.Time) mono.Time {
+	if now >= s.senderWake {
+		s.senderWake = mono.Never
+		for _, c := range s.senders {
+			if now >= c.sender.wakeAt && c.link != nil {
+				c.sender.wakeAt = c.serveSender(now)
+			}
+			s.senderWake = min(s.senderWake, c.sender.wakeAt)
+		}
+	}
+	next := s.serveViewers(now)
+	s.tellDemand()
+	return min(next, s.senderWake)
+}
+
+// serveViewers goes on from where the last batch ended, so that nobody is served twice before another.
+func (s *Shard) serveViewers(now mono.Time) mono.Time {
+	next, served := mono.Never, 0
+	for range s.wakes {
+		if s.cursor++; s.cursor >= len(s.wakes) {
+			s.cursor = 0
+		}
+		wake := &s.wakes[s.cursor]
+		if *wake <= now {
+			*wake = s.clients[s.cursor].serve(now)
+			if served++; served == pollBatch {
+				return now
+			}
+		}
+		next = min(next, *wake)
+	}
+	return next
+}
+
+// tellDemand sends the cascade the union of what the clients want, where that has changed.
+func (s *Shard) tellDemand() {
+	for _, m := range s.changedMeetings {
+		m.tellWatch()
+	}
+	for _, src := range s.changedSources {
+		src.tellWant()
+	}
+	s.changedMeetings = slices.Delete(s.changedMeetings, 0, len(s.changedMeetings))
+	s.changedSources = slices.Delete(s.changedSources, 0, len(s.changedSources))
+}

@@ -1,0 +1,150 @@
+package edge
+
+import (
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// noLayer stands where a slot has no layer.
+const noLayer protocol.Layer = 0xff
+
+// slot is one outgoing RTP stream. It holds no queue: it is a place in its source's cache, from
+// which it takes the next frame whenever its client is served.
+type slot struct {
+	source *source
+	frame  *media.Frame // the one being sent, if pacing has cut it short
+	sent   int          // of frame's packets
+	last   media.Seq    // the end of the last frame that was begun
+
+	playing protocol.Layer // whose chain the client is following
+	target  protocol.Layer // what it should be playing
+	reveal  bool           // its last packet may be lost, so send one that shows the gap
+	number  uint8
+	rewriter
+	progress *progress
+	frameAt  mono.Time // when it last began a frame
+
+	client    *Client
+	seat      int // in source.seats
+	asked     protocol.Layer
+	stage     bool
+	standIn   bool           // target is slow to come, so the base layer will do meanwhile
+	wanted    media.LayerSet // its part of the source's demand
+	seatedAt  mono.Time      // when it got its source
+	changedAt mono.Time      // when its source or target last changed
+	told      status
+
+	// A client's own requests for keyframes.
+	keyWanted  bool
+	keyGranted bool
+	keyAt      mono.Time // when it was last sent one
+	keyAsks    allowance
+}
+
+func newSlot(c *Client, number uint8, track SlotTrack) slot {
+	return slot{client: c, number: number, playing: noLayer, target: noLayer, rewriter: newRewriter(track, c.shard.random)}
+}
+
+func only(layer protocol.Layer) media.LayerSet {
+	if layer == noLayer {
+		return 0
+	}
+	return media.Only(layer)
+}
+
+// take gives a vacant slot a source. It plays nothing until a review has chosen its layer.
+func (s *slot) take(now mono.Time, src *source) {
+	s.source, s.seat = src, len(src.seats)
+	src.seats = append(src.seats, seat{slot: s, place: s.client.place})
+	s.progress = s.client.progressOf(src.key.ID)
+	s.seatedAt, s.changedAt, s.frameAt, s.told = now, now, 0, status{}
+}
+
+func (s *slot) vacate() {
+	src := s.source
+	if src == nil {
+		return
+	}
+	s.stop()
+	s.target, s.standIn = noLayer, false
+	s.want(0)
+	last := len(src.seats) - 1
+	src.seats[s.seat] = src.seats[last]
+	src.seats[s.seat].slot.seat = s.seat
+	src.seats[last] = seat{}
+	src.seats = src.seats[:last]
+	src.markChanged()
+	s.source, s.progress, s.tail = nil, nil, nil
+}
+
+// stop gives up the chain that is playing. Only a keyframe starts the slot again.
+func (s *slot) stop() {
+	s.playing, s.frame, s.keyWanted = noLayer, nil, false
+}
+
+// want sets the layers that the slot needs the relay to have, and which of their frames wake it.
+func (s *slot) want(layers media.LayerSet) {
+	if layers != s.wanted {
+		s.source.wants.move(s.wanted, layers)
+		s.source.markChanged()
+		s.wanted = layers
+	}
+	seat := &s.source.seats[s.seat]
+	seat.held = only(s.playing) | only(s.target)
+	if s.standIn {
+		seat.held |= media.Only(protocol.Low)
+	}
+	seat.atOnce = 0
+	if s.stage {
+		seat.atOnce = seat.held
+	}
+}
+
+// ready reports whether the slot has a packet to send, and begins its next frame if need be.
+func (s *slot) ready(now mono.Time) bool {
+	if s.frame != nil {
+		return true
+	}
+	if s.target != s.playing && s.target != noLayer {
+		if s.start(now, s.target) || s.standIn && s.playing != protocol.Low && s.start(now, protocol.Low) {
+			return true
+		}
+	}
+	if s.playing == noLayer {
+		return false
+	}
+	st := &s.source.streams[s.playing]
+	if st.newest <= s.last {
+		return false
+	}
+	frame := st.after(s.last)
+	if frame == nil { // it has fallen so far behind that the cache has moved on
+		s.stop()
+		s.client.reviewSoon(now)
+		return false
+	}
+	s.begin(now, frame, false)
+	return true
+}
+
+// start switches to a layer if the client can decode it from a frame in the cache.
+func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
+	frame := s.entry(now, layer)
+	if frame == nil {
+		return false
+	}
+	s.playing = layer
+	s.begin(now, frame, true)
+	s.client.reviewAt = now // to let go of the old layer, and to say that all is well again
+	return true
+}
+
+func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
+	s.frame, s.sent, s.last, s.frameAt = frame, 0, frame.LastSeq(), now
+	s.progress[s.playing] = position{origin: originOf(frame.Packets[len(frame.Packets)-1]), at: now}
+	if frame.Key() {
+		s.keyWanted, s.keyAt = false, now
+	}
+	s.nextFrame(now, frame.Packets[0], switched)
+}

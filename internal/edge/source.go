@@ -1,0 +1,128 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+// askAgain is how often the cascade is reminded of a keyframe that somebody still waits for.
+const askAgain = 300 * time.Millisecond
+
+// source is a directory entry, the relay's frames of it, and the slots that show it.
+type source struct {
+	streams [protocol.LayerCount]stream
+	feed.SourceChanged
+	listed bool // false while the directory does not have it
+
+	meeting *meeting
+	key     media.SourceKey
+	seats   []seat
+	wants   layerCounts
+	told    media.LayerSet
+	changed bool
+}
+
+// stream is the relay's cache of one layer.
+type stream struct {
+	recent  []*media.Frame
+	newest  media.Seq // the last of recent
+	askedAt mono.Time // for a keyframe that has not come
+}
+
+// seat is all that a frame needs to know of a slot in order to wake its client.
+type seat struct {
+	slot   *slot
+	place  int32
+	atOnce media.LayerSet // layers whose frames do not wait
+	held   media.LayerSet // layers whose frames wait for company
+}
+
+func liveLayers(rates [protocol.LayerCount]units.Rate) (live media.LayerSet) {
+	for layer, rate := range rates {
+		if rate > 0 {
+			live |= 1 << layer
+		}
+	}
+	return live
+}
+
+func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
+	if event.Incarnation != src.Incarnation || event.Layer >= protocol.LayerCount || len(event.Recent) == 0 {
+		return
+	}
+	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]
+	st.recent, st.newest = event.Recent, frame.LastSeq()
+	if frame.Key() {
+		st.askedAt = 0
+	}
+	shard, layer := src.meeting.shard, media.Only(event.Layer)
+	wakes, later := shard.wakes, now.Add(shard.tileHold)
+	for _, seat := range src.seats {
+		if seat.atOnce&layer != 0 {
+			wakes[seat.place] = now
+		} else if seat.held&layer != 0 {
+			wakes[seat.place] = min(wakes[seat.place], later)
+		}
+	}
+}
+
+// restart forgets the frames of an incarnation that has ended.
+func (src *source) restart(now mono.Time) {
+	src.streams = [protocol.LayerCount]stream{}
+	for _, seat := range src.seats {
+		seat.slot.stop()
+		seat.slot.changedAt = now
+	}
+	src.reviewViewers(now)
+}
+
+func (src *source) reviewViewers(now mono.Time) {
+	for _, seat := range src.seats {
+		seat.slot.client.reviewSoon(now)
+	}
+}
+
+// dropStale lets go of a cache that no frame has renewed, since it would pin its packets for ever.
+func (src *source) dropStale(now mono.Time) {
+	for i := range src.streams {
+		if st := &src.streams[i]; len(st.recent) > 0 && now.Sub(st.recent[len(st.recent)-1].Ready) > feed.CacheSpan {
+			st.recent = nil
+		}
+	}
+}
+
+// askKeyframe asks for a keyframe beyond all that the relay has, once for everybody who waits.
+func (src *source) askKeyframe(now mono.Time, layer protocol.Layer) {
+	st := &src.streams[layer]
+	if !src.listed || now.Sub(st.askedAt) < askAgain {
+		return
+	}
+	st.askedAt = now
+	src.tellWant() // the cascade heeds the request only for a wanted layer
+	src.meeting.shard.request(feed.WantKeyframe{Source: src.key, Incarnation: src.Incarnation, Layer: layer, After: st.newest})
+}
+
+func (src *source) markChanged() {
+	if !src.changed {
+		src.changed = true
+		shard := src.meeting.shard
+		shard.changedSources = append(shard.changedSources, src)
+	}
+}
+
+func (src *source) tellWant() {
+	src.changed = false
+	m := src.meeting
+	if layers := src.wants.union(); layers != src.told && len(m.clients) > 0 {
+		src.told = layers
+		m.shard.request(feed.Want{Meeting: m.name, Source: src.key.ID, Layers: layers})
+	}
+	if !src.listed && len(src.seats) == 0 && m.sources[src.key.ID] == src {
+		delete(m.sources, src.key.ID)
+	}
+}

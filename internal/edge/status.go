@@ -1,0 +1,77 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// unknownAfter lets a source's directory entry arrive before the client is told that there is none.
+	unknownAfter = 500 * time.Millisecond
+	// stalledAfter is longer than any wait at the keyframe gate, and leaves the notice time to
+	// reach the client within three seconds.
+	stalledAfter = 1800 * time.Millisecond
+)
+
+// retell matches no status, so that the next one is sent even if it is the same as the last.
+const retell protocol.Layer = 0xfe
+
+// status is what a client is told of one subscription. The zero value says that it is as asked.
+type status struct {
+	layer  protocol.Layer
+	reason protocol.Reason
+}
+
+// report tells the client if its subscription is not as asked, or is so again.
+func (s *slot) report(now mono.Time) {
+	current := s.status(now)
+	if current == s.told {
+		return
+	}
+	if current.reason != "" {
+		s.told = current
+		s.client.tell(s.source.key.ID, current)
+	} else if s.playing == s.asked && now.Sub(s.frameAt) < stalledAfter {
+		s.told = current
+		s.client.tell(s.source.key.ID, status{layer: s.asked})
+	}
+}
+
+func (s *slot) status(now mono.Time) status {
+	src, nearest := s.source, s.nearest()
+	waited := now.Sub(s.changedAt)
+	switch {
+	case !src.listed && waited < unknownAfter && src.ID == 0:
+		return s.told
+	case !src.listed:
+		return status{noLayer, protocol.SourceUnknown}
+	case !s.client.wire.carries(src.Codec):
+		return status{noLayer, protocol.CodecUnsupported}
+	case src.Unreachable:
+		return status{noLayer, protocol.SourceUnreachable}
+	case nearest == noLayer:
+		return status{noLayer, protocol.SourceStalled}
+	case s.target != noLayer && s.client.link != nil && now.Sub(max(s.frameAt, s.seatedAt)) > stalledAfter:
+		return status{noLayer, protocol.SourceStalled}
+	case s.target != highest(s.offered()):
+		return status{s.target, protocol.LastMileCongested}
+	case s.target != nearest:
+		return status{s.target, protocol.TrunkCongested}
+	case s.target != s.asked:
+		return status{s.target, protocol.LayerNotSent}
+	case s.playing < s.target && waited > stalledAfter:
+		return status{s.playing, protocol.SourceStalled}
+	default:
+		return status{}
+	}
+}
+
+func (c *Client) tell(id protocol.SourceID, st status) {
+	message := protocol.Message{Type: protocol.Status, Source: id, Reason: st.reason}
+	if st.layer != noLayer {
+		message.Layer = &st.layer
+	}
+	c.notify(newNotice(message))
+}

@@ -1,0 +1,171 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// scoutFor is how long a follower's stage stays with the old speaker while the new one cannot be decoded.
+const scoutFor = 1500 * time.Millisecond
+
+// pick is one source of a view.
+type pick struct {
+	protocol.Tile
+	stage bool
+	slot  *slot
+}
+
+// SetView replaces the view, unless its version is lower than the present one. It keeps the view.
+func (c *Client) SetView(now mono.Time, view protocol.View) {
+	if c.gone || view.Version < c.view.Version {
+		return
+	}
+	if !c.follows() {
+		c.followed = c.meeting.floor
+	}
+	c.view = view
+	if stage := view.Stage; stage != nil {
+		c.tracking = stage.Source == c.meeting.floor || c.tracking && stage.Source == c.meeting.lastFloor
+	}
+	if !c.follows() {
+		c.scout.vacate()
+	}
+	c.assign(now)
+}
+
+func (c *Client) follows() bool { return c.view.Stage != nil && c.view.Stage.Source == 0 }
+
+func (c *Client) floorChanged(now mono.Time) {
+	m := c.meeting
+	if !c.follows() {
+		c.tracking = c.view.Stage != nil && (c.view.Stage.Source == m.floor || c.tracking && c.view.Stage.Source == m.lastFloor)
+		return
+	}
+	c.scout.vacate()
+	stage := c.slotOf(c.followed)
+	if m.floor == 0 || m.floor == c.followed || stage == nil || stage.playing == noLayer || stage.target == noLayer {
+		c.follow(now)
+		return
+	}
+	c.scout.take(now, m.source(m.floor))
+	c.scout.stage, c.scout.target = true, stage.target
+	if src := c.scout.source; !src.listed || src.Unreachable || !(liveLayers(src.Rates) &^ src.Withheld).Has(stage.target) {
+		c.follow(now) // there is nothing to wait for, and something to explain
+		return
+	}
+	c.scout.want(media.Only(stage.target))
+	c.wake(now)
+}
+
+// checkScout moves a follower's stage once the new speaker can be decoded.
+func (c *Client) checkScout(now mono.Time) {
+	scout := &c.scout
+	if scout.entry(now, scout.target) != nil || now.Sub(scout.changedAt) > scoutFor || !scout.source.listed {
+		c.follow(now)
+	} else {
+		scout.source.askKeyframe(now, scout.target)
+	}
+}
+
+func (c *Client) follow(now mono.Time) {
+	c.scout.vacate()
+	c.followed = c.meeting.floor
+	c.assign(now)
+}
+
+func (c *Client) slotOf(id protocol.SourceID) *slot {
+	for _, s := range c.showing {
+		if s.source.key.ID == id {
+			return s
+		}
+	}
+	return nil
+}
+
+// listPicks returns the view's sources, each once, the most important first.
+func (c *Client) listPicks() []pick {
+	picks := c.shard.picks[:0]
+	add := func(tile protocol.Tile, stage bool) {
+		if tile.Source != 0 && !slices.ContainsFunc(picks, func(p pick) bool { return p.Source == tile.Source }) {
+			tile.Layer = min(tile.Layer, protocol.High)
+			picks = append(picks, pick{Tile: tile, stage: stage})
+		}
+	}
+	if c.follows() {
+		add(protocol.Tile{Source: c.followed, Layer: c.view.Stage.Layer}, true)
+	} else if c.view.Stage != nil {
+		add(*c.view.Stage, true)
+	}
+	for _, tile := range c.view.Tiles {
+		add(tile, false)
+	}
+	c.shard.picks = picks
+	return picks
+}
+
+// assign puts the view's sources into slots. A source that stays in the view stays in its slot.
+func (c *Client) assign(now mono.Time) {
+	all := c.listPicks()
+	defer clear(all)
+	picks, surplus := all[:min(len(all), len(c.slots))], all[min(len(all), len(c.slots)):]
+	var stageSlot *slot
+	for _, s := range c.showing {
+		if i := slices.IndexFunc(picks, func(p pick) bool { return p.Source == s.source.key.ID }); i >= 0 {
+			picks[i].slot = s
+			continue
+		}
+		if s.vacate(); s.stage {
+			stageSlot = s
+		}
+	}
+	c.showing = c.showing[:0]
+	vacant := 0
+	for _, p := range picks {
+		s := p.slot
+		if s == nil {
+			// The stage keeps its slot where it can, so that a browser keeps its large decoder.
+			if s = stageSlot; s == nil || !p.stage {
+				for c.slots[vacant].source != nil {
+					vacant++
+				}
+				s = &c.slots[vacant]
+			}
+			s.take(now, c.meeting.source(p.Source))
+			if slices.Contains(c.unslotted, p.Source) {
+				s.told = status{layer: noLayer, reason: protocol.NoSlot}
+			}
+		} else if p.Layer != s.asked && s.told.reason != "" {
+			s.told.layer = retell
+		}
+		s.asked, s.stage = p.Layer, p.stage
+		c.showing = append(c.showing, s)
+	}
+	c.refuseSurplus(surplus)
+	c.forgetProgress(now)
+	c.reviewSoon(now)
+}
+
+func (c *Client) refuseSurplus(surplus []pick) {
+	for _, p := range surplus {
+		if !slices.Contains(c.unslotted, p.Source) {
+			c.tell(p.Source, status{layer: noLayer, reason: protocol.NoSlot})
+		}
+	}
+	c.unslotted = c.unslotted[:0]
+	for _, p := range surplus {
+		c.unslotted = append(c.unslotted, p.Source)
+	}
+}
+
+// wantOfFloor sets the layers that the client will need of the next speaker.
+func (c *Client) wantOfFloor(layers media.LayerSet) {
+	if layers != c.floorLayers {
+		c.meeting.floorWants.move(c.floorLayers, layers)
+		c.meeting.markChanged()
+		c.floorLayers = layers
+	}
+}

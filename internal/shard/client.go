@@ -1,0 +1,166 @@
+package shard
+
+import (
+	"time"
+
+	"trunkline/internal/edge"
+	"trunkline/internal/mono"
+	"trunkline/internal/rtc"
+	"trunkline/internal/udp"
+	"trunkline/protocol"
+)
+
+// silentFor is how long a connected client may send nothing. Browsers check their path every few seconds.
+const silentFor = 15 * time.Second
+
+// Attachment is a negotiated client. Its functions are called on a shard's goroutine, and must not block.
+type Attachment struct {
+	Meeting     string
+	Participant string
+	Name        string
+	// Resumed says that the client may have had media from another relay, up to its Marks if it has any.
+	Resumed bool
+	Marks   []protocol.Mark
+	Peer    *rtc.Session
+
+	// Notify is given each message for the client.
+	Notify func(*edge.Notice)
+	// Connected, if set, is called once SRTP is keyed.
+	Connected func()
+	// Lost, if set, is called at most once, when the handshake fails or the path has been silent for
+	// too long. The caller then calls Detach.
+	Lost func(reason protocol.Reason, detail string)
+}
+
+// Client is an attached client. Its methods never block, and take effect in the order of the calls.
+type Client struct {
+	loop  *loop
+	ufrag string
+
+	// The loop's goroutine owns the rest.
+	conn      *rtc.Conn // nil once detached
+	edge      *edge.Client
+	connected bool
+	onConnect func()
+	onLost    func(protocol.Reason, string)
+
+	paths []udp.Path // that lead here; the port owns this
+}
+
+// Attach admits a client, and tells it the meeting's sources, floor and count. Call it before the
+// client is sent its answer.
+func (p *Pool) Attach(a Attachment) *Client {
+	l := p.place()
+	c := &Client{loop: l, ufrag: a.Peer.Local.Ufrag, onConnect: a.Connected, onLost: a.Lost}
+	session := sessionOf(a)
+	l.post(func(now mono.Time) {
+		c.edge = l.shard.Attach(now, session)
+		c.conn = rtc.NewConn(a.Peer, rtc.Config{
+			Identity: p.config.Identity,
+			Send:     func(path udp.Path, packet []byte) { l.writer.Send(p.socket, path, packet) },
+			Wake:     func() { l.post(c.poll) },
+		})
+		l.attached[c] = struct{}{}
+		c.poll(now)
+	})
+	p.first.post(func(mono.Time) { p.first.port.add(c) })
+	return c
+}
+
+// SetView replaces the view, unless its version is lower than the present one. Do not change it afterwards.
+func (c *Client) SetView(view protocol.View) {
+	c.loop.post(func(now mono.Time) { c.edge.SetView(now, view) })
+}
+
+// Publish states all that the client sends, with Source and Incarnation filled in. Do not change it afterwards.
+func (c *Client) Publish(publications []protocol.Publication) {
+	c.loop.post(func(mono.Time) { c.edge.Publish(publications) })
+}
+
+// TakeFloor gives the floor to one of the client's sources; zero means its camera.
+func (c *Client) TakeFloor(id protocol.SourceID) {
+	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id) })
+}
+
+// Detach ends the client. ended says that its sources will not resume elsewhere.
+func (c *Client) Detach(ended bool) {
+	c.loop.post(func(mono.Time) { c.detach(ended) })
+}
+
+func (c *Client) detach(ended bool) {
+	if c.conn == nil {
+		return
+	}
+	c.edge.Detach(ended)
+	c.conn.Close()
+	c.conn = nil
+	delete(c.loop.attached, c)
+	c.loop.clients.Add(-1)
+	first := c.loop.pool.first
+	first.post(func(mono.Time) { first.port.remove(c) })
+}
+
+// poll moves the handshake on, and notices how it ends.
+func (c *Client) poll(now mono.Time) {
+	if c.conn == nil {
+		return
+	}
+	c.conn.Poll(now)
+	switch {
+	case c.conn.Err() != nil:
+		c.lose(c.conn.Err().Error())
+	case !c.connected && c.conn.Ready():
+		c.connected = true
+		c.edge.Connect(now, &link{conn: c.conn, writer: c.loop.writer, socket: c.loop.pool.socket})
+		if c.onConnect != nil {
+			c.onConnect()
+		}
+	case c.connected && now.Sub(c.conn.Heard()) > silentFor:
+		c.lose("no packet came on the media connection for " + silentFor.String())
+	}
+}
+
+func (c *Client) lose(detail string) {
+	if onLost := c.onLost; onLost != nil {
+		c.onLost = nil
+		onLost(protocol.TimedOut, detail)
+	}
+}
+
+func (c *Client) receive(packet udp.Packet) {
+	if c.conn == nil {
+		return
+	}
+	kind, plain := c.conn.Receive(packet.At, packet.Path, packet.Data)
+	if !c.connected {
+		c.poll(packet.At)
+	}
+	switch kind {
+	case rtc.RTP:
+		c.edge.ReceiveRTP(packet.At, plain)
+	case rtc.RTCP:
+		c.edge.ReceiveRTCP(c.loop.now, plain)
+	case rtc.Checked:
+		c.loop.pool.first.bind(c, packet.Path)
+	case rtc.Ignored, rtc.Control, rtc.Replayed:
+	}
+}
+
+// link protects a client's packets where they were built, in its shard's send queue.
+type link struct {
+	conn   *rtc.Conn
+	writer *udp.Writer
+	socket *udp.Socket
+}
+
+func (k *link) Buffer() []byte { return k.writer.Buffer() }
+
+func (k *link) Overhead() int { return k.conn.Overhead() }
+
+func (k *link) SendRTP(packet []byte, headerLen int) {
+	k.writer.Send(k.socket, k.conn.Path(), k.conn.ProtectRTP(packet[:0], packet[:headerLen], packet[headerLen:]))
+}
+
+func (k *link) SendRTCP(packet []byte) {
+	k.writer.Send(k.socket, k.conn.Path(), k.conn.ProtectRTCP(packet[:0], packet))
+}

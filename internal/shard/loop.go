@@ -1,0 +1,143 @@
+package shard
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/edge"
+	"trunkline/internal/feed"
+	"trunkline/internal/mono"
+	"trunkline/internal/udp"
+)
+
+// sweepInterval is how often a loop looks for connections that have timed out, and measures its load.
+const sweepInterval = 250 * time.Millisecond
+
+// loop is the goroutine of one shard.
+type loop struct {
+	pool    *Pool
+	waiter  *udp.Waiter
+	mail    mailbox
+	clients atomic.Int32
+	meter   loadMeter
+
+	// The loop's goroutine owns the rest.
+	now      mono.Time
+	shard    *edge.Shard
+	tap      Tap
+	writer   *udp.Writer
+	port     *port // nil but in the first loop
+	attached map[*Client]struct{}
+	requests []feed.Request
+	taken    mail
+	stopped  bool
+}
+
+func newLoop(pool *Pool, reads bool) (*loop, error) {
+	waiter, err := udp.NewWaiter()
+	if err != nil {
+		return nil, err
+	}
+	l := &loop{pool: pool, waiter: waiter, writer: udp.NewWriter(), attached: map[*Client]struct{}{}}
+	if reads {
+		if l.port, err = newPort(l); err != nil {
+			_ = waiter.Close()
+			return nil, err
+		}
+	}
+	l.shard = edge.NewShard(edge.Config{
+		Request:  func(request feed.Request) { l.requests = append(l.requests, request) },
+		Random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		TileHold: pool.config.TileHold,
+		Epoch:    time.Now().Add(-time.Duration(mono.Now())),
+	})
+	l.tap = pool.config.Tap(func(events []feed.Event) {
+		l.mail.addEvents(events)
+		l.waiter.Wake()
+	})
+	return l, nil
+}
+
+// post has the loop make a call. Calls are made in order.
+func (l *loop) post(call func(now mono.Time)) {
+	l.mail.addCall(call)
+	l.waiter.Wake()
+}
+
+func (l *loop) stop(mono.Time) { l.stopped = true }
+
+func (l *loop) run() {
+	var sweepAt mono.Time
+	for !l.stopped {
+		l.now = mono.Now()
+		l.takeMail()
+		next := mono.Never
+		if l.port != nil {
+			next = l.port.read(l.now)
+		}
+		l.tellCascade()
+		if l.now >= sweepAt {
+			sweepAt = l.now.Add(sweepInterval)
+			l.meter.measure(l.now)
+			for c := range l.attached {
+				c.poll(l.now)
+			}
+		}
+		next = min(next, l.shard.Poll(mono.Now()), sweepAt)
+		l.tellCascade()
+		l.writer.Flush()
+		if idleFrom := mono.Now(); next > idleFrom {
+			l.waiter.Wait(next)
+			l.meter.idle += mono.Now().Sub(idleFrom)
+		}
+	}
+	for c := range l.attached {
+		c.detach(false)
+	}
+	l.tellCascade()
+	l.mail.close()
+	_ = l.waiter.Close()
+}
+
+func (l *loop) takeMail() {
+	l.mail.swap(&l.taken)
+	for _, event := range l.taken.events {
+		l.shard.Handle(l.now, event)
+	}
+	for _, call := range l.taken.calls {
+		call(l.now)
+	}
+	for _, packet := range l.taken.packets {
+		packet.client.receive(packet.Packet)
+	}
+	l.taken.reset()
+}
+
+func (l *loop) tellCascade() {
+	if len(l.requests) > 0 {
+		l.tap.Send(l.requests...)
+		clear(l.requests)
+		l.requests = l.requests[:0]
+	}
+}
+
+// loadMeter is the share of the last second or so in which a loop was not waiting.
+type loadMeter struct {
+	share atomic.Uint64 // the bits of a float64
+
+	since mono.Time
+	idle  time.Duration
+}
+
+func (m *loadMeter) load() float64 { return math.Float64frombits(m.share.Load()) }
+
+func (m *loadMeter) measure(now mono.Time) {
+	const weight = 0.25
+	if m.since != 0 {
+		busy := 1 - min(m.idle.Seconds()/now.Sub(m.since).Seconds(), 1)
+		m.share.Store(math.Float64bits(m.load() + weight*(busy-m.load())))
+	}
+	m.since, m.idle = now, 0
+}
