@@ -25,7 +25,7 @@ type Figures struct {
 	// UnmatchedPackets are media on any link, also inside regions, that no sender sent.
 	UnmatchedPackets int64          `json:"link_unmatched_packets"`
 	Ways             []WayFigures   `json:"trunks"`
-	Switches         []*SwitchTrace `json:"switches"`
+	Switches         []*SwitchTrace `json:"switch_keyframes"`
 }
 
 // WayFigures describe one way of a trunk. Bytes are those offered to it.
@@ -50,8 +50,9 @@ type WayFigures struct {
 	Mbps           float64 `json:"last_second_mbps"`
 	PeakMbps       float64 `json:"peak_mbps"`
 	ControlKbpsMax float64 `json:"control_kbps_max"`
-	// Senders are the relays that have sent media into it, each time another one took over.
-	Senders []string `json:"senders"`
+	// Sender is the relay that last sent media into it, and Handovers how often that changed.
+	Sender    string `json:"sender"`
+	Handovers int64  `json:"handovers"`
 }
 
 type trunk struct {
@@ -63,9 +64,9 @@ type trunk struct {
 type way struct {
 	WayFigures
 	trunk     int
-	from, to  int                      // regions
-	near, far int                      // the relays between which media last went
-	senders   []int                    // each near, in turn
+	from, to  int // regions
+	near, far int // the relays between which media last went
+	hadMedia  bool
 	slices    [slicesPerSecond]traffic // the last is still being filled
 
 	judged     bool // for base_last, in the second that ends now
@@ -77,9 +78,6 @@ type traffic struct {
 	bytes, controlBytes                     int64
 	delivered, base, baseOverflowed, higher int64 // packets
 }
-
-// maxSenders bounds the record of who sent into a way.
-const maxSenders = 32
 
 func (w *way) count(c *Crossing) {
 	now, bytes := &w.slices[slicesPerSecond-1], int64(c.Bytes)
@@ -102,10 +100,10 @@ func (w *way) count(c *Crossing) {
 }
 
 func (w *way) countMedia(c *Crossing, now *traffic) {
-	w.near, w.far = int(c.From), int(c.To)
-	if n := len(w.senders); n == 0 || n < maxSenders && w.senders[n-1] != w.near {
-		w.senders = append(w.senders, w.near)
+	if w.hadMedia && w.near != int(c.From) {
+		w.Handovers++
 	}
+	w.near, w.far, w.hadMedia = int(c.From), int(c.To), true
 	if c.Header.Layer != protocol.Low {
 		now.higher++
 		return
@@ -160,8 +158,8 @@ func (a *Auditor) Ways() []WayFigures {
 		for end := range a.trunks[i].ways {
 			w := &a.trunks[i].ways[end]
 			figures := w.WayFigures
-			for _, relay := range w.senders {
-				figures.Senders = append(figures.Senders, a.relays[relay].Name)
+			if w.hadMedia {
+				figures.Sender = a.relays[w.near].Name
 			}
 			ways = append(ways, figures)
 		}

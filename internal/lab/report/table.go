@@ -1,0 +1,116 @@
+package report
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"trunkline/internal/lab/audit"
+)
+
+// examplesShown is how many examples of a broken promise the table prints. The JSON has more.
+const examplesShown = 4
+
+// table collects lines, and aligns the tab-separated cells of neighbouring ones.
+type table struct{ *tabwriter.Writer }
+
+func (t table) line(format string, args ...any) { _, _ = fmt.Fprintf(t, format+"\n", args...) }
+
+// Table returns the report for a person to read.
+func (r *Report) Table() string {
+	var text strings.Builder
+	t := table{tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)}
+	t.line("%s, seed %d: %d relays, %d attendees, %d senders, %.0f s", r.Scenario, r.Seed, r.Relays, r.Attendees, r.Senders, r.Seconds)
+	r.writePromises(t)
+	r.writeDistributions(t)
+	r.writeFigures(t)
+	t.line("")
+	if objections := r.Objections(); len(objections) > 0 {
+		t.line("The speed and cost figures do not count: %s.", strings.Join(objections, "; "))
+	}
+	switch r.ExitCode() {
+	case ExitVoid:
+		t.line("VOID: %s", r.InvalidReason)
+	case ExitBroken:
+		t.line("BROKEN: not every promise held.")
+	default:
+		t.line("PASSED: no promise broke.")
+	}
+	_ = t.Flush() // a strings.Builder never fails
+	return text.String()
+}
+
+func (r *Report) writePromises(t table) {
+	t.line("\nPromise\tChecked\tViolations\tVerdict")
+	for _, name := range audit.PromiseNames {
+		tally, verdict := r.Promises[name], "held"
+		if tally.Violations > 0 {
+			verdict = "BROKEN"
+		} else if tally.Checked == 0 {
+			verdict = "not exercised"
+		}
+		t.line("%s\t%d\t%d\t%s", name, tally.Checked, tally.Violations, verdict)
+	}
+	for _, name := range audit.PromiseNames {
+		examples := r.Promises[name].Examples
+		for i, example := range examples[:min(len(examples), examplesShown)] {
+			if i == 0 {
+				t.line("\n%s:", name)
+			}
+			t.line("  %s", example)
+		}
+	}
+}
+
+func (r *Report) writeDistributions(t table) {
+	t.line("\nDistribution\tp50\tp99\tp99.9\tMax\tSamples")
+	for _, row := range []struct {
+		name string
+		audit.Summary
+		digits int
+	}{
+		{"Switch excess, ms", r.SwitchExcess, 1},
+		{"  wait", r.SwitchWait, 1},
+		{"  floor", r.SwitchFloor, 1},
+		{"  wait, other samples", r.SwitchOtherWait, 1},
+		{"Stage delay excess, ms", r.StageDelay, 1},
+		{"Tile delay excess, ms", r.TileDelay, 1},
+		{"Frozen share", r.FrozenShare, 4},
+		{"  thin last miles", r.FrozenOtherShare, 4},
+		{"Join, ms", r.Join, 1},
+		{"  excess", r.JoinExcess, 1},
+		{"Acknowledgement, ms", r.Ack, 1},
+		{"  excess", r.AckExcess, 1},
+		{"Resume on surviving relays, ms", r.ResumeSurviving, 1},
+		{"Resume when displaced, ms", r.ResumeDisplaced, 1},
+		{"Squeeze recovery, ms", r.SqueezeRecover, 1},
+		{"The shaper's own lag, ms", r.ShaperLag, 2},
+	} {
+		absent := "miss"
+		if row.Count == 0 {
+			absent = "-"
+		}
+		cell := func(value *float64) string { return number(value, row.digits, absent) }
+		t.line("%s\t%s\t%s\t%s\t%s\t%d", row.name, cell(row.P50), cell(row.P99), cell(row.P999), cell(row.Max), row.Count)
+	}
+}
+
+func (r *Report) writeFigures(t table) {
+	t.line("\nAttendees\t%.2f Gbps delivered, overhead %.3f, asked-layer share %s, %d switches missed, %d joins refused",
+		r.DeliveredGbps, r.ClientOverhead, number(r.AskedLayerShare, 4, "-"), r.SwitchMisses, r.Refused)
+	t.line("Senders\tkeyframe requests at least %s ms apart, at most %d NACKs a second", number(r.KeyframeMinGap, 0, "-"), r.NACKsPerSecond)
+	if len(r.Ways) > 0 {
+		t.line("Trunks\toverhead %s, unneeded share %s, peak %.1f Mbps, control up to %.0f kbps, %d copies in faults",
+			number(r.Overhead, 3, "-"), number(r.UnneededShare, 3, "-"), r.PeakMbps, r.ControlKbpsMax, r.CopiesInFaults)
+	}
+	t.line("Relays\t%.2f cores, %.0f attendees a core, at most %.0f MB each", r.RelayCPUCores, r.AttendeesPerCore, r.RelayRSSMBMax)
+	t.line("Lab\t%.2f cores, of which %.2f for links", r.LabCPUCores, r.ShaperCPUCores)
+}
+
+func number(value *float64, digits int, absent string) string {
+	if value == nil {
+		return absent
+	}
+	return strconv.FormatFloat(*value, 'f', digits, 64)
+}
