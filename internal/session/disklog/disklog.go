@@ -1,0 +1,128 @@
+// Package disklog keeps a list of checksummed frames in one file, and tells a write that was torn by
+// a crash from damage to what had been synced. It does not know what the frames mean.
+package disklog
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// FileName is the log's name in its directory.
+const FileName = "sessions.log"
+
+var errNotStarted = errors.New("the session log must be replaced before it is added to")
+
+// Log is an open log. It is for one goroutine at a time.
+type Log struct {
+	dir  *os.File // locked, to keep other processes out
+	path string
+	file *os.File // nil until Replace, and after any failure
+	size int64
+}
+
+// Open locks the directory, creating it if need be, and reads the log in it.
+func Open(dir string) (*Log, Contents, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
+	}
+	handle, err := os.Open(dir)
+	if err != nil {
+		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
+	}
+	log := &Log{dir: handle, path: filepath.Join(dir, FileName)}
+	if err := unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return nil, Contents{}, errors.Join(fmt.Errorf("data directory %s is in use by another relay", dir), log.Close())
+	} else if err != nil {
+		return nil, Contents{}, errors.Join(fmt.Errorf("locking data directory %s: %w", dir, err), log.Close())
+	}
+	contents, err := read(log.path)
+	if err != nil {
+		return nil, Contents{}, errors.Join(fmt.Errorf("session log %s: %w", log.path, err), log.Close())
+	}
+	return log, contents, nil
+}
+
+func read(path string) (Contents, error) {
+	file, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return Contents{}, nil
+	} else if err != nil {
+		return Contents{}, err
+	}
+	data, err := io.ReadAll(file)
+	id := identity(file)
+	if err := errors.Join(err, file.Close()); err != nil {
+		return Contents{}, err
+	}
+	return parse(data, id)
+}
+
+// Replace makes data the only frame. A crash leaves either the old log or the new one.
+func (l *Log) Replace(data []byte) error {
+	l.abandon()
+	draft := l.path + ".new"
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	l.file, l.size = file, 0
+	if err = l.commit(appendFrame(header(identity(file)), data)); err == nil {
+		err = os.Rename(draft, l.path)
+	}
+	if err == nil {
+		err = l.dir.Sync()
+	}
+	if err != nil {
+		l.abandon()
+		_ = os.Remove(draft) // only to free its space
+	}
+	return err
+}
+
+// Append adds a frame and syncs it. It needs a Replace first, and another after any failure:
+// once a sync has failed, a later one proves nothing about the same file.
+func (l *Log) Append(data []byte) error {
+	if l.file == nil {
+		return errNotStarted
+	}
+	err := l.commit(appendFrame(make([]byte, 0, len(data)+8), data))
+	if err != nil {
+		l.abandon()
+	}
+	return err
+}
+
+func (l *Log) commit(b []byte) error {
+	if err := l.write(b); err != nil {
+		return err
+	}
+	if err := syncData(l.file); err != nil {
+		return fmt.Errorf("sync %s: %w", l.path, err)
+	}
+	return l.write(seal(l.size))
+}
+
+func (l *Log) write(b []byte) error {
+	written, err := l.file.WriteAt(b, l.size)
+	l.size += int64(written)
+	return err
+}
+
+func (l *Log) abandon() {
+	if l.file != nil {
+		_ = l.file.Close() // all that matters in it has been synced
+		l.file = nil
+	}
+}
+
+// Close releases the directory.
+func (l *Log) Close() error {
+	l.abandon()
+	return l.dir.Close()
+}

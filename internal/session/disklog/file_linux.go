@@ -1,0 +1,18 @@
+package disklog
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// identity differs between a file and any copy of it: it mixes the inode with its time of birth.
+func identity(file *os.File) uint64 {
+	var stat unix.Statx_t
+	if unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &stat) != nil {
+		return 0
+	}
+	return stat.Ino<<32 ^ uint64(stat.Btime.Sec*1e9) ^ uint64(stat.Btime.Nsec)
+}
+
+func syncData(file *os.File) error { return unix.Fdatasync(int(file.Fd())) }

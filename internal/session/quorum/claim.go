@@ -1,0 +1,91 @@
+package quorum
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+// guessAfter is how long a resume waits for a majority before it offers the best that it has found.
+const guessAfter = 200 * time.Millisecond
+
+// claim is the first phase: a majority promises the holder's epoch and tells what it holds.
+type claim struct {
+	began       mono.Time
+	outbidUntil mono.Time // a rival with the same counter is outbid only while the client is waiting
+	best        entry
+	age         age // the highest among those who answered
+	offered     entry
+}
+
+func (n *Node) outbid(rival epoch) epoch {
+	return epoch{counter: rival.counter, bid: (rival.bid>>32+1)<<32 | uint64(n.config.Random.Uint32())}
+}
+
+func (n *Node) startClaim(now mono.Time, h *Holder) {
+	h.claim, h.round = &claim{began: now}, round{}
+	n.ask(now, h)
+}
+
+// offer gives the best value so far to a holder that has none of its own.
+func (h *Holder) offer() {
+	c := h.claim
+	if h.born == 0 && h.saved == nil && c.best.liveAt(c.age) && c.best.newerThan(&c.offered) {
+		c.offered = c.best
+		h.events.Found(c.best.value)
+	}
+}
+
+// adopt ends a claim. What was found is written back under the new epoch before it is reported, so
+// that no later holder finds less. If nothing was found, a tombstone is, for the same reason.
+func (n *Node) adopt(now mono.Time, h *Holder) {
+	h.offer()
+	found, live := h.claim.best.value, h.claim.best.liveAt(h.claim.age)
+	switch {
+	case !live:
+		h.entry.ended, h.entry.value = true, Value{}
+	case !h.entry.ended && (h.entry.version == 0 || h.entry.value.Rank < found.Rank):
+		h.entry.value = found
+	}
+	h.entry.version++
+	h.claim, h.round = nil, round{}
+	n.ask(now, h)
+	for i := range h.operations {
+		op := &h.operations[i]
+		op.since = h.round.since
+		switch {
+		case op.verb == end || op.err != nil:
+		case !live:
+			op.err = ErrEnded
+		case op.written && op.value.Rank >= found.Rank:
+		case op.verb == write:
+			op.value, op.err = found, ErrOutranked
+		default:
+			op.value = found
+		}
+	}
+}
+
+func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
+	h := n.holders.get(m.key)
+	if h == nil || m.epoch.compare(h.entry.epoch) <= 0 {
+		return
+	}
+	member := slices.Index(h.cell.Members(), p.id)
+	switch {
+	case member < 0:
+	case m.epoch.counter > h.entry.epoch.counter:
+		n.close(h, ErrSuperseded)
+	case h.claim != nil && now < h.claim.outbidUntil:
+		h.entry.epoch, h.round = n.outbid(m.epoch), round{}
+		n.ask(now, h)
+	default:
+		// The rival may be an attempt that its client gave up, and that reached only a minority.
+		h.round.rivals |= 1 << member
+		if int(h.cell.size)-bits.OnesCount8(h.round.rivals) < h.cell.majority() {
+			n.close(h, ErrSuperseded)
+		}
+	}
+}

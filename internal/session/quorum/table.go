@@ -1,0 +1,68 @@
+package quorum
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+)
+
+// table is a map that iterates in key order, and gives its memory back when it empties.
+type table[T any] struct {
+	buckets [256][]slot[T] // by the key's first byte, each sorted
+	size    int
+}
+
+type slot[T any] struct {
+	key  Key
+	item *T
+}
+
+func (t *table[T]) search(key Key) (int, bool) {
+	return slices.BinarySearchFunc(t.buckets[key[0]], key, func(s slot[T], key Key) int {
+		return bytes.Compare(s.key[:], key[:])
+	})
+}
+
+func (t *table[T]) get(key Key) *T {
+	if i, found := t.search(key); found {
+		return t.buckets[key[0]][i].item
+	}
+	return nil
+}
+
+// insert adds a key that is not in the table.
+func (t *table[T]) insert(key Key, item *T) {
+	i, _ := t.search(key)
+	t.buckets[key[0]] = slices.Insert(t.buckets[key[0]], i, slot[T]{key, item})
+	t.size++
+}
+
+func (t *table[T]) remove(key Key) {
+	i, found := t.search(key)
+	if !found {
+		return
+	}
+	bucket := slices.Delete(t.buckets[key[0]], i, i+1)
+	if len(bucket) <= cap(bucket)/4 {
+		bucket = append([]slot[T](nil), bucket...)
+	}
+	t.buckets[key[0]] = bucket
+	t.size--
+}
+
+// from yields the items at or after start. The table must not change meanwhile.
+func (t *table[T]) from(start Key) iter.Seq[*T] {
+	return func(yield func(*T) bool) {
+		skip, _ := t.search(start)
+		for _, bucket := range t.buckets[start[0]:] {
+			for _, s := range bucket[skip:] {
+				if !yield(s.item) {
+					return
+				}
+			}
+			skip = 0
+		}
+	}
+}
+
+func (t *table[T]) all() iter.Seq[*T] { return t.from(Key{}) }

@@ -1,0 +1,170 @@
+package session
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/mono"
+	"trunkline/internal/session/disklog"
+	"trunkline/internal/session/quorum"
+)
+
+// maxBacklog is the queue length beyond which datagrams are dropped. Their senders repeat them.
+const maxBacklog = 8192
+
+// Config is what a Store needs.
+type Config struct {
+	Layout *cluster.Layout
+	Self   cluster.RelayID
+	Keys   []cluster.Key // the first signs resume tokens, and any verifies them
+	Dir    string        // this relay's data directory
+	// Send offers a datagram to another relay. It must not block, and may keep payload.
+	Send   func(to cluster.RelayID, payload []byte)
+	Logger *slog.Logger // nil for the default
+}
+
+// Store is one relay's share of the cluster's sessions. One goroutine runs the protocol, and
+// another waits for the disk.
+type Store struct {
+	keys   tokenKeys
+	cell   quorum.Cell
+	logger *slog.Logger
+	node   *quorum.Node
+	log    *disklog.Log
+
+	mu    sync.Mutex
+	queue []func(mono.Time) // what is to be done on the protocol's goroutine
+
+	wake, ready, stop chan struct{}
+	commits           chan quorum.Commit
+	running           sync.WaitGroup
+	close             func() error
+}
+
+// Open reads the relay's log and starts serving.
+func Open(config Config) (*Store, error) {
+	if len(config.Keys) == 0 {
+		return nil, errors.New("sessions need a cluster key")
+	}
+	log, contents, err := disklog.Open(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{
+		keys:    deriveTokenKeys(config.Keys),
+		cell:    quorum.CellOf(config.Layout, config.Self),
+		logger:  cmp.Or(config.Logger, slog.Default()),
+		log:     log,
+		wake:    make(chan struct{}, 1),
+		ready:   make(chan struct{}),
+		stop:    make(chan struct{}),
+		commits: make(chan quorum.Commit, 1),
+	}
+	if contents.Corrupt {
+		s.logger.Warn("the session log is damaged, so it is discarded", "dir", config.Dir)
+	} else if contents.Copied && len(s.cell.Members()) == 1 {
+		s.logger.Warn("the session log is a copy and no other relay can bring it up to date, so it is discarded", "dir", config.Dir)
+		contents.Frames = nil
+	}
+	s.node, err = quorum.New(mono.Now(), quorum.Config{
+		Layout: config.Layout,
+		Self:   config.Self,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Send:   config.Send,
+		Save:   func(commit quorum.Commit) { s.commits <- commit },
+	}, contents.Frames)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), log.Close())
+	}
+	s.close = sync.OnceValue(func() error {
+		close(s.stop)
+		s.running.Wait()
+		return log.Close()
+	})
+	s.running.Go(s.run)
+	s.running.Go(s.save)
+	return s, nil
+}
+
+// Ready is closed once enough relays have been heard for a new session to be saved.
+func (s *Store) Ready() <-chan struct{} { return s.ready }
+
+// HandleDatagram takes what another relay's store has sent. It does not keep payload.
+func (s *Store) HandleDatagram(from cluster.RelayID, payload []byte) {
+	packet := bytes.Clone(payload)
+	s.enqueue(true, func(now mono.Time) {
+		if err := s.node.Receive(now, from, packet); err != nil {
+			s.logger.Debug("bad session datagram", "from", from, "error", err)
+		}
+	})
+}
+
+// Close stops the store. What it has acknowledged is on disk already, and no callback runs after it.
+func (s *Store) Close() error { return s.close() }
+
+func (s *Store) do(task func(mono.Time)) { s.enqueue(false, task) }
+
+func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
+	s.mu.Lock()
+	if !droppable || len(s.queue) < maxBacklog {
+		s.queue = append(s.queue, task)
+	}
+	s.mu.Unlock()
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (s *Store) run() {
+	defer close(s.commits)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	var tasks []func(mono.Time)
+	for ready := false; ; {
+		select {
+		case <-s.stop:
+			return
+		case <-s.wake:
+		case <-timer.C:
+		}
+		s.mu.Lock()
+		tasks, s.queue = s.queue, tasks[:0]
+		s.mu.Unlock()
+		now := mono.Now()
+		for _, task := range tasks {
+			task(now)
+		}
+		clear(tasks)
+		timer.Reset(s.node.Poll(mono.Now()).Sub(mono.Now()))
+		if !ready && s.node.Ready() {
+			ready = true
+			close(s.ready)
+		}
+	}
+}
+
+func (s *Store) save() {
+	failing := false
+	for commit := range s.commits {
+		write := s.log.Append
+		if commit.Snapshot {
+			write = s.log.Replace
+		}
+		err := write(commit.Data)
+		if err != nil && !failing {
+			s.logger.Error("sessions cannot be saved on this relay", "error", err)
+		} else if err == nil && failing {
+			s.logger.Info("sessions are being saved on this relay again")
+		}
+		failing = err != nil
+		s.do(func(now mono.Time) { s.node.Saved(now, err) })
+	}
+}
