@@ -205,7 +205,9 @@ func (c *Client) NextSeq(kind protocol.Kind, layer protocol.Layer) uint16 {
 }
 
 // WritePacket sends one RTP payload and keeps a copy for repairs. It returns false, and uses no
-// sequence number, while there is no connection or the layer waits for its opening keyframe.
+// sequence number, while there is no connection or no room on the uplink, and after either until a keyframe.
 func (c *Client) WritePacket(kind protocol.Kind, layer protocol.Layer, timestamp uint32, last bool, payload []byte, now mono.Time) bool {
-	return c.sender.Write(kind, layer, timestamp, last, payload, now)
+	taken := c.sender.Write(kind, layer, timestamp, last, payload, now)
+	c.due = min(c.due, c.sender.Deadline())
+	return taken
 }

@@ -81,7 +81,7 @@ type Hooks struct {
 	// Reply tells the outcome of a Join (on each connection), SetView, TakeFloor or Recall.
 	Reply func(Reply)
 	// Keyframe says that the next frame of a layer should be a keyframe: because the relay has sent
-	// a request (asked), or because a connection has opened.
+	// a request (asked), or because the layer starts, on a new connection or after congestion.
 	Keyframe func(kind protocol.Kind, layer protocol.Layer, asked bool)
 	// NACKed sees each NACK packet that a sender gets, and how many RTP packets it names.
 	NACKed func(kind protocol.Kind, layer protocol.Layer, packets int)

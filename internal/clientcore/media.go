@@ -36,6 +36,7 @@ func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Ti
 		h.receiver.HandleRTCP(plain, arrived)
 		if len(c.config.Tracks) > 0 {
 			c.sender.HandleRTCP(plain, now)
+			c.due = min(c.due, c.sender.Deadline())
 		}
 	case rtc.Checked:
 		h.hear(arrived)

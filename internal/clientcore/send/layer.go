@@ -21,7 +21,7 @@ const (
 // Uplink is what a connection negotiated for one track.
 type Uplink struct {
 	MID              string
-	PayloadType, RTX uint8 // RTX is zero when repairs go as plain copies
+	PayloadType, RTX uint8 // with no RTX there are no repairs and no congestion control
 	// The ids of the header extensions, or zero.
 	MIDID, RIDID, RepairedRIDID, TransportSeqID uint8
 	// Layers are lowest first.
@@ -37,8 +37,11 @@ type Encoding struct {
 // layer is one RTP stream.
 type layer struct {
 	next, nextRepair uint16
-	open             bool // this connection has had its opening keyframe
+	unsent           uint16 // the oldest packet that waits for the pacer, or next
+	open             bool   // it has had a keyframe since the connection opened, or since it was shed
+	shed             bool   // the uplink has no room for it
 	history          []sentPacket
+	offered          meter
 
 	// For sender reports.
 	packets, bytes uint32
@@ -48,10 +51,27 @@ type layer struct {
 
 type sentPacket struct {
 	payload      []byte
-	at, resentAt mono.Time
+	at, resentAt mono.Time // at is zero for one that was dropped unsent
 	timestamp    uint32
 	seq          uint16
 	last         bool
+}
+
+// restart drops what waits, and sends nothing more until a keyframe.
+func (l *layer) restart() {
+	for ; l.unsent != l.next; l.unsent++ {
+		l.history[l.unsent%historyLen].at = 0
+	}
+	l.open = false
+}
+
+// sent returns a packet that has left and is still worth repairing, or nil.
+func (l *layer) sent(seq uint16, now mono.Time) *sentPacket {
+	packet := &l.history[seq%historyLen]
+	if packet.seq != seq || now.Sub(packet.at) > historySpan || int16(seq-l.unsent) >= 0 {
+		return nil
+	}
+	return packet
 }
 
 // header is the fields of an RTP header that vary within a track.
@@ -62,15 +82,20 @@ type header struct {
 	payloadType       uint8
 	ridID             uint8
 	marker            bool
+	padded            bool
 }
 
 // appendHeader names the section and the layer in every packet, so that losing the first ones costs nothing.
 func (u *Uplink) appendHeader(dst []byte, h header) []byte {
-	const versionAndExtension, marker, oneByteExtensions = 0x90, 0x80, 0xbede
+	const versionAndExtension, padded, marker, oneByteExtensions = 0x90, 0x20, 0x80, 0xbede
+	flags := byte(versionAndExtension)
+	if h.padded {
+		flags |= padded
+	}
 	if h.marker {
 		h.payloadType |= marker
 	}
-	dst = append(dst, versionAndExtension, h.payloadType)
+	dst = append(dst, flags, h.payloadType)
 	dst = binary.BigEndian.AppendUint16(dst, h.seq)
 	dst = binary.BigEndian.AppendUint32(dst, h.timestamp)
 	dst = binary.BigEndian.AppendUint32(dst, h.ssrc)

@@ -42,6 +42,7 @@ type Sender struct {
 	transportSeq uint16
 	reportDue    mono.Time
 	header, body []byte
+	control      *control // of the last Open
 }
 
 type track struct {
@@ -53,7 +54,7 @@ type track struct {
 // New returns a Sender that is not yet open.
 func New(tracks []Track, hooks Hooks, random *rand.Rand) *Sender {
 	const clearOfWrap = 1 << 15
-	s := &Sender{hooks: hooks, reportDue: mono.Never}
+	s := &Sender{hooks: hooks}
 	for _, described := range tracks {
 		layers := make([]layer, described.Layers)
 		for i := range layers {
@@ -67,12 +68,12 @@ func New(tracks []Track, hooks Hooks, random *rand.Rand) *Sender {
 // Open starts sending on a connection, with an Uplink for each track, and calls for keyframes.
 // What went to an earlier connection is never sent again.
 func (s *Sender) Open(uplinks []Uplink, wire Wire, now mono.Time) {
-	s.wire, s.reportDue = wire, now.Add(reportInterval/2)
+	s.wire, s.reportDue, s.control = wire, now.Add(reportInterval/2), newControl(uplinks, now)
 	for i := range s.tracks {
 		t := &s.tracks[i]
 		t.uplink = uplinks[i]
 		for j, old := range t.layers {
-			t.layers[j] = layer{next: old.next, nextRepair: old.nextRepair, history: make([]sentPacket, historyLen)}
+			t.layers[j] = layer{next: old.next, unsent: old.next, nextRepair: old.nextRepair, history: make([]sentPacket, historyLen)}
 		}
 	}
 	for i := range s.tracks {
@@ -83,7 +84,7 @@ func (s *Sender) Open(uplinks []Uplink, wire Wire, now mono.Time) {
 }
 
 // Close stops sending until the next Open.
-func (s *Sender) Close() { s.wire, s.reportDue = nil, mono.Never }
+func (s *Sender) Close() { s.wire = nil }
 
 func (s *Sender) wantKeyframe(t *track, layer int, asked bool) {
 	if s.hooks.Keyframe != nil && s.wire != nil && t.Kind != protocol.Microphone {
@@ -108,13 +109,22 @@ func (s *Sender) NextSeq(kind protocol.Kind, layer protocol.Layer) uint16 {
 	return 0
 }
 
-// Write sends one payload. It reports false while closed, and until the layer starts a keyframe.
+// Write sends or queues one payload. It reports false while closed, while the layer is shed, and
+// after either until the layer starts a keyframe.
 func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint32, last bool, payload []byte, now mono.Time) bool {
 	t := s.track(kind, layer)
 	if t == nil || s.wire == nil || int(layer) >= len(t.uplink.Layers) {
 		return false
 	}
 	l := &t.layers[layer]
+	l.offered.bytes += len(payload) + packetOverhead
+	if l.backlogged(now) {
+		l.restart()
+		s.wantKeyframe(t, int(layer), false)
+	}
+	if l.shed || s.wire == nil {
+		return false
+	}
 	if !l.open {
 		if info, _ := codec.Inspect(t.Codec, payload); !info.MayStart || !info.Key {
 			return false
@@ -128,25 +138,41 @@ func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint3
 	}
 	l.packets++
 	l.bytes += uint32(len(payload))
-	s.transmit(t, int(layer), packet, false)
+	s.pump(now)
 	return true
 }
 
-func (s *Sender) transmit(t *track, layer int, packet *sentPacket, repair bool) {
-	encoding, body := t.uplink.Layers[layer], packet.payload
-	s.transportSeq++
-	h := header{
+// transmit sends a packet for the first time.
+func (s *Sender) transmit(t *track, layer int, packet *sentPacket, now mono.Time) {
+	encoding := t.uplink.Layers[layer]
+	s.emit(t, header{
 		rid: encoding.RID, ridID: t.uplink.RIDID, ssrc: encoding.SSRC, payloadType: t.uplink.PayloadType,
-		timestamp: packet.timestamp, seq: packet.seq, marker: packet.last, transportSeq: s.transportSeq,
+		timestamp: packet.timestamp, seq: packet.seq, marker: packet.last,
+	}, packet.payload, now)
+}
+
+// retransmit sends a packet as RTX, with up to 255 bytes of padding. One with no payload is padding alone.
+func (s *Sender) retransmit(t *track, layer int, packet *sentPacket, padding int, now mono.Time) {
+	if s.body = s.body[:0]; len(packet.payload) > 0 {
+		s.body = append(binary.BigEndian.AppendUint16(s.body, packet.seq), packet.payload...)
 	}
-	if repair && t.uplink.RTX != 0 {
-		l := &t.layers[layer]
-		l.nextRepair++
-		h.ridID, h.ssrc, h.payloadType, h.seq = t.uplink.RepairedRIDID, encoding.RTXSSRC, t.uplink.RTX, l.nextRepair
-		s.body = append(binary.BigEndian.AppendUint16(s.body[:0], packet.seq), body...)
-		body = s.body
+	if padding > 0 {
+		s.body = append(append(s.body, make([]byte, padding-1)...), byte(padding))
 	}
+	encoding := t.uplink.Layers[layer]
+	t.layers[layer].nextRepair++
+	s.emit(t, header{
+		rid: encoding.RID, ridID: t.uplink.RepairedRIDID, ssrc: encoding.RTXSSRC, payloadType: t.uplink.RTX,
+		timestamp: packet.timestamp, seq: t.layers[layer].nextRepair, marker: packet.last, padded: padding > 0,
+	}, s.body, now)
+}
+
+func (s *Sender) emit(t *track, h header, body []byte, now mono.Time) {
+	s.transportSeq++
+	h.transportSeq = s.transportSeq
 	s.header = t.uplink.appendHeader(s.header[:0], h)
+	s.control.estimator.Sent(now, s.transportSeq, len(body)+packetOverhead)
+	s.control.pacer.Spend(now, len(body)+packetOverhead)
 	s.wire.SendRTP(s.header, body)
 }
 
@@ -158,6 +184,8 @@ func (s *Sender) HandleRTCP(data []byte, now mono.Time) {
 	}
 	for _, packet := range packets {
 		switch packet := packet.(type) {
+		case *rtcp.TransportLayerCC:
+			s.handleArrivals(packet, now)
 		case *rtcp.TransportLayerNack:
 			s.resend(packet, now)
 		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
@@ -190,10 +218,10 @@ func (s *Sender) resend(nack *rtcp.TransportLayerNack, now mono.Time) {
 	for _, pair := range nack.Nacks {
 		for seq := range pair.Range {
 			asked++
-			packet := &t.layers[layer].history[seq%historyLen]
-			if packet.seq == seq && now.Sub(packet.at) <= historySpan && now.Sub(packet.resentAt) >= resendGap {
+			l := &t.layers[layer]
+			if packet := l.sent(seq, now); packet != nil && !l.shed && now.Sub(packet.resentAt) >= resendGap && t.uplink.RTX != 0 {
 				packet.resentAt = now
-				s.transmit(t, layer, packet, true)
+				s.retransmit(t, layer, packet, 0, now)
 			}
 		}
 	}
@@ -203,14 +231,26 @@ func (s *Sender) resend(nack *rtcp.TransportLayerNack, now mono.Time) {
 }
 
 // Deadline is when Advance is next needed.
-func (s *Sender) Deadline() mono.Time { return s.reportDue }
-
-// Advance sends sender reports. Their clock is the client's own, which RFC 3550 allows: it serves
-// to keep one client's tracks in step.
-func (s *Sender) Advance(now mono.Time) {
-	if now < s.reportDue {
-		return
+func (s *Sender) Deadline() mono.Time {
+	if s.wire == nil {
+		return mono.Never
 	}
+	return min(s.reportDue, s.control.deadline())
+}
+
+// Advance does what is due.
+func (s *Sender) Advance(now mono.Time) {
+	if s.wire != nil && now >= s.control.deadline() {
+		s.advanceControl(now)
+	}
+	if s.wire != nil && now >= s.reportDue {
+		s.report(now)
+	}
+}
+
+// report sends sender reports. Their clock is the client's own, which RFC 3550 allows: it serves
+// to keep one client's tracks in step.
+func (s *Sender) report(now mono.Time) {
 	s.reportDue = now.Add(reportInterval)
 	seconds, rest := time.Duration(now)/time.Second, time.Duration(now)%time.Second
 	ntp := uint64(seconds)<<32 | uint64(rest<<32/time.Second)

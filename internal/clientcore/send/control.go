@@ -1,0 +1,192 @@
+package send
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pion/rtcp"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+const (
+	// packetOverhead is IPv4, UDP, the RTP header with its extensions, and the SRTP tag.
+	packetOverhead = 20 + 8 + 24 + 16
+	// A layer's rate is measured every meterStep, and averaged over about meterSteps of them.
+	meterStep  = 250 * time.Millisecond
+	meterSteps = 8
+	// maxBacklog is the wait for the pacer after which a layer starts afresh from a keyframe.
+	maxBacklog = time.Second
+	// A probe is a copy of one of a layer's last probeChoice packets, as in libwebrtc, because RTP
+	// padding alone is at most maxPadding bytes.
+	probeChoice = 16
+	maxPadding  = 255
+)
+
+// control fits the layers into one connection's uplink. Until that shows a limit, every packet
+// leaves as it is written.
+type control struct {
+	estimator congestion.Estimator
+	pacer     congestion.Pacer
+	enabled   bool
+	waiting   bool // packets wait for the pacer
+	meteredAt mono.Time
+	wants     []congestion.Want
+
+	reference int64 // of the latest feedback, extended past its wrap
+}
+
+func newControl(uplinks []Uplink, now mono.Time) *control {
+	unfit := func(u Uplink) bool { return u.RTX == 0 || u.TransportSeqID == 0 }
+	return &control{enabled: !slices.ContainsFunc(uplinks, unfit), meteredAt: now, wants: make([]congestion.Want, len(uplinks))}
+}
+
+func (c *control) deadline() mono.Time {
+	deadline := min(c.meteredAt.Add(meterStep), c.estimator.NextProbe())
+	if c.waiting {
+		return min(deadline, c.pacer.Next())
+	}
+	return deadline
+}
+
+// meter measures what the application offers on a layer, whether or not it is sent.
+type meter struct {
+	bytes, steps int
+	rate         units.Rate
+}
+
+func (m *meter) step(elapsed time.Duration) {
+	m.steps = min(m.steps+1, meterSteps)
+	m.rate += (units.RateOf(m.bytes, elapsed) - m.rate) / units.Rate(m.steps)
+	m.bytes = 0
+}
+
+func (l *layer) backlogged(now mono.Time) bool {
+	waiting := l.next - l.unsent
+	return waiting >= historyLen || waiting > 0 && now.Sub(l.history[l.unsent%historyLen].at) > maxBacklog
+}
+
+func (s *Sender) advanceControl(now mono.Time) {
+	c := s.control
+	if packets, bytes := c.estimator.Probe(now); packets > 0 {
+		s.probe(packets, bytes-packetOverhead, now)
+	}
+	s.pump(now)
+	if elapsed := now.Sub(c.meteredAt); elapsed >= meterStep {
+		c.meteredAt = now
+		for _, t := range s.tracks {
+			for i := range t.layers {
+				t.layers[i].offered.step(elapsed)
+			}
+		}
+		s.allocate()
+	}
+}
+
+// pump sends what the pacer allows, lower layers first.
+func (s *Sender) pump(now mono.Time) {
+	s.control.waiting = false
+	for index := range protocol.LayerCount {
+		for i := range s.tracks {
+			t := &s.tracks[i]
+			if index >= len(t.layers) {
+				continue
+			}
+			for l := &t.layers[index]; l.unsent != l.next; l.unsent++ {
+				if s.control.waiting = !s.control.pacer.Ready(now); s.control.waiting {
+					return
+				}
+				s.transmit(t, index, &l.history[l.unsent%historyLen], now)
+			}
+		}
+	}
+}
+
+// allocate sheds the layers that do not fit, and calls for a keyframe of each that fits again.
+func (s *Sender) allocate() {
+	c := s.control
+	for i, t := range s.tracks {
+		want := congestion.Want{Rank: i, Audio: t.Kind == protocol.Microphone, Wanted: media.AllLayers}
+		for index, l := range t.layers {
+			if want.Rates[index] = max(1, l.offered.rate); !l.shed {
+				want.Flowing |= media.Only(protocol.Layer(index))
+			}
+		}
+		c.wants[i] = want
+	}
+	c.estimator.SetDemand(congestion.Allocate(c.estimator.Budget(), congestion.Trunk, c.wants))
+	for i := range s.tracks {
+		t := &s.tracks[i]
+		for index := range t.layers {
+			l := &t.layers[index]
+			if shed := !c.wants[i].Granted.Has(protocol.Layer(index)); shed == l.shed {
+				continue
+			}
+			if l.shed = !l.shed; l.shed {
+				l.restart()
+			} else {
+				s.wantKeyframe(t, index, false)
+			}
+		}
+	}
+}
+
+// probe sends a train of packets whose bodies have about size bytes.
+func (s *Sender) probe(packets, size int, now mono.Time) {
+	const originalSeq = 2
+	t, from, best := &s.tracks[0], 0, &sentPacket{}
+	for index := range t.uplink.Layers {
+		l := &t.layers[index]
+		for back := range uint16(probeChoice) {
+			packet := l.sent(l.unsent-1-back, now)
+			if packet != nil && len(packet.payload) > len(best.payload) && len(packet.payload)+originalSeq <= size {
+				from, best = index, packet
+			}
+		}
+	}
+	for range packets {
+		s.retransmit(t, from, best, min(size-len(best.payload)-originalSeq, maxPadding), now)
+	}
+}
+
+// handleArrivals takes transport-wide feedback.
+func (s *Sender) handleArrivals(report *rtcp.TransportLayerCC, now mono.Time) {
+	const referenceUnit, unusedBits = 64 * time.Millisecond, 32 - 24
+	c := s.control
+	if s.wire == nil || !c.enabled {
+		return
+	}
+	c.reference += int64(int32(report.ReferenceTime-uint32(c.reference)) << unusedBits >> unusedBits)
+	at, deltas := time.Duration(c.reference)*referenceUnit, report.RecvDeltas
+	for i, symbol := range statusSymbols(report) {
+		seq := report.BaseSequenceNumber + uint16(i)
+		if symbol == rtcp.TypeTCCPacketNotReceived {
+			c.estimator.Lost(seq)
+		} else if symbol != rtcp.TypeTCCPacketReceivedWithoutDelta && len(deltas) > 0 {
+			at, deltas = at+time.Duration(deltas[0].Delta)*time.Microsecond, deltas[1:]
+			c.estimator.Arrived(seq, at)
+		}
+	}
+	changed := c.estimator.Update(now)
+	if c.pacer.SetRate(c.estimator.PacingRate()); changed {
+		s.allocate()
+	}
+}
+
+// statusSymbols has one symbol for each packet that a report covers.
+func statusSymbols(report *rtcp.TransportLayerCC) []uint16 {
+	var symbols []uint16
+	for _, chunk := range report.PacketChunks {
+		switch chunk := chunk.(type) {
+		case *rtcp.RunLengthChunk:
+			symbols = append(symbols, slices.Repeat([]uint16{chunk.PacketStatusSymbol}, int(chunk.RunLength))...)
+		case *rtcp.StatusVectorChunk:
+			symbols = append(symbols, chunk.SymbolList...)
+		}
+	}
+	return symbols[:min(len(symbols), int(report.PacketStatusCount))]
+}
