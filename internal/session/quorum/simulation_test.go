@@ -311,8 +311,13 @@ func TestSimulationReplays(t *testing.T) {
 
 func TestSimulationCatchesSabotage(t *testing.T) {
 	for name, sabotage := range map[string]func(*Node){
-		"no quorum":         func(n *Node) { n.votesNeeded = func(*Cell) int { return 1 } },
-		"no recovery merge": func(n *Node) { n.sourcesNeeded = func(*Cell) int { return 0 } },
+		"no quorum":               func(n *Node) { n.votesNeeded = func(*Cell) int { return 1 } },
+		"counts before its merge": func(n *Node) { n.sourcesNeeded = func(*Cell) int { return 0 } },
+		"no recovery merge": func(n *Node) {
+			for _, p := range n.peers {
+				p.merge = &merge{}
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
