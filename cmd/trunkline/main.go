@@ -16,6 +16,7 @@ import (
 // commands lists the subcommands. Each has its own file and a Run method, which may take the
 // context that SIGINT and SIGTERM cancel, and the io.Writer for its results.
 type commands struct {
+	Relay relayCommand `cmd:"" help:"Run one relay of a cluster. SIGTERM drains it."`
 	Token tokenCommand `cmd:"" help:"Print a token that lets one person into one meeting."`
 	Key   keyCommand   `cmd:"" help:"Print a new random cluster key."`
 	Check checkCommand `cmd:"" help:"Check a cluster file."`

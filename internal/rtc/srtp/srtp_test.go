@@ -161,28 +161,42 @@ func FuzzUnprotect(f *testing.F) {
 
 // BenchmarkProtect turns to another connection for each packet, with 10 SSRCs on each.
 func BenchmarkProtect(b *testing.B) {
-	const connections, ssrcs = 12000, 10
+	const ssrcs = 10
 	plain, buffer := rtpPacket(1, 0, 1026), make([]byte, 0, 1500)
-	next := func(i int) int {
-		binary.BigEndian.PutUint16(plain[2:], uint16(i/connections/ssrcs))
-		plain[11] = byte(i / connections % ssrcs)
-		return i * 7919 % connections
+	var header rtp.Header
+	makers := map[string]func(Profile) func(){
+		"ours": func(profile Profile) func() {
+			c := must(NewContext(profile, keying(profile), true))
+			return func() { c.ProtectRTP(buffer, plain[:headerSize], plain[headerSize:]) }
+		},
+		"pion": func(profile Profile) func() {
+			c := reference(profile)
+			return func() { must(c.EncryptRTP(buffer, plain, &header)) }
+		},
 	}
 	for _, profile := range profiles {
-		ours, theirs := make([]*Context, connections), make([]*pion.Context, connections)
-		for i := range ours {
-			ours[i], theirs[i] = must(NewContext(profile, keying(profile), true)), reference(profile)
+		for _, connections := range []int{250, 12000} {
+			for _, name := range []string{"ours", "pion"} {
+				b.Run(fmt.Sprint(pion.ProtectionProfile(profile), "/", connections, "/", name), func(b *testing.B) {
+					protectors := make([]func(), connections)
+					for i := range protectors {
+						protectors[i] = makers[name](profile)
+					}
+					i := 0
+					next := func() {
+						binary.BigEndian.PutUint16(plain[2:], uint16(i/connections/ssrcs))
+						plain[11] = byte(i / connections % ssrcs)
+						protectors[i*7919%connections]()
+						i++
+					}
+					for i < connections*ssrcs {
+						next()
+					}
+					for b.Loop() {
+						next()
+					}
+				})
+			}
 		}
-		b.Run(fmt.Sprint(pion.ProtectionProfile(profile), "/ours"), func(b *testing.B) {
-			for i := 0; b.Loop(); i++ {
-				ours[next(i)].ProtectRTP(buffer, plain[:headerSize], plain[headerSize:])
-			}
-		})
-		b.Run(fmt.Sprint(pion.ProtectionProfile(profile), "/pion"), func(b *testing.B) {
-			var header rtp.Header
-			for i := 0; b.Loop(); i++ {
-				must(theirs[next(i)].EncryptRTP(buffer, plain, &header))
-			}
-		})
 	}
 }

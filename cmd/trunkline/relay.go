@@ -1,0 +1,37 @@
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+
+	"trunkline/internal/config"
+	"trunkline/internal/relay"
+)
+
+type relayCommand struct {
+	Config    string     `required:"" placeholder:"FILE" help:"The cluster file."`
+	Name      string     `required:"" help:"Which of the file's relays this is."`
+	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn, error."`
+	LogFormat string     `default:"text" enum:"text,json" help:"One of ${enum}."`
+}
+
+func (c *relayCommand) Run(ctx context.Context) error {
+	cluster, err := config.Load(c.Config)
+	if err == nil {
+		_, err = cluster.Relay(c.Name)
+	}
+	if err != nil {
+		return exitError{exitBadInput, err}
+	}
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
+	if c.LogFormat == "json" {
+		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	running, err := relay.Start(cluster, c.Name, slog.New(handler))
+	if err != nil {
+		return err
+	}
+	return running.Run(ctx)
+}

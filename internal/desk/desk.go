@@ -1,0 +1,259 @@
+// Package desk is the WebSocket side of a relay. It admits clients, hands their media to the
+// shards, and acknowledges their requests once the session store has saved them.
+// docs/protocol.md describes the exchange.
+//
+// A connection has one goroutine, which reads. Another runs only while there is something to write.
+package desk
+
+import (
+	"bufio"
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+
+	"github.com/coder/websocket"
+
+	"trunkline/internal/config"
+	"trunkline/internal/rtc"
+	"trunkline/internal/session"
+	"trunkline/internal/shard"
+	"trunkline/protocol"
+)
+
+// maxLoad is the share of a shard's time beyond which new sessions are refused. What is left is for
+// keyframes, and for clients that come from a failed relay.
+const maxLoad = 0.9
+
+// Config describes a Desk.
+type Config struct {
+	Cluster *config.Cluster
+	Name    string // of this relay
+	// Candidates are the addresses at which clients reach the shards.
+	Candidates []netip.AddrPort
+	Identity   *rtc.Identity
+	Sessions   *session.Store
+	Shards     *shard.Pool
+	Log        *slog.Logger
+}
+
+// Desk serves protocol.Path. Any goroutine may call its methods.
+type Desk struct {
+	Config
+	hello   protocol.Message
+	readers sync.WaitGroup
+
+	mu       sync.Mutex
+	conns    map[*conn]*ticket
+	halfOpen int
+	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
+	watchers, senders          int
+	stranded, draining, closed bool
+	empty                      chan struct{} // closed when a draining desk has no client left
+}
+
+// ticket is what a connection has been counted as.
+type ticket struct {
+	halfOpen bool
+	count    *int // watchers or senders, once it has joined
+}
+
+// refusal is why a request or a connection is not served.
+type refusal struct {
+	reason protocol.Reason
+	detail string
+}
+
+var (
+	refusedDraining = &refusal{protocol.Draining, "this relay is shutting down"}
+	refusedStranded = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster"}
+	refusedFull     = &refusal{protocol.Full, "this relay has as many clients as it may"}
+)
+
+// New returns an open Desk.
+func New(config Config) *Desk {
+	return &Desk{
+		Config: config,
+		hello:  greeting(config.Cluster, config.Name),
+		conns:  make(map[*conn]*ticket),
+		empty:  make(chan struct{}),
+	}
+}
+
+// ServeHTTP takes over a WebSocket and returns, which frees the HTTP server's state for it.
+func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// Any origin may connect: entry depends on a token in a message, never on a cookie.
+	hijacked := &hijackRecorder{ResponseWriter: w}
+	socket, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	if err != nil {
+		return
+	}
+	c := newConn(d, socket, hijacked.tcp)
+	hello := d.hello
+	warning, counted := d.enter(c)
+	if warning != nil {
+		hello.Reason, hello.Detail = warning.reason, warning.detail
+	}
+	c.outbox.send(&hello)
+	if !counted {
+		c.close(warning)
+		return
+	}
+	go func() {
+		defer d.readers.Done()
+		c.serve()
+	}()
+}
+
+// hijackRecorder keeps the connection that the WebSocket library takes over.
+type hijackRecorder struct {
+	http.ResponseWriter
+	tcp net.Conn
+}
+
+func (h *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
+	h.tcp, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	return h.tcp, buffers, err
+}
+
+// enter counts a new connection if there is room, and says why a join would be refused.
+func (d *Desk) enter(c *conn) (warning *refusal, counted bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case d.closed:
+		return refusedDraining, false
+	case d.halfOpen >= d.Cluster.Limits.MaxHandshakes:
+		return &refusal{protocol.Overloaded, "too many clients are connecting at once"}, false
+	}
+	d.conns[c] = &ticket{halfOpen: true}
+	d.halfOpen++
+	d.readers.Add(1)
+	return d.obstacle(&d.watchers, false), true
+}
+
+func (d *Desk) obstacle(count *int, lastResort bool) *refusal {
+	switch {
+	case d.draining:
+		return refusedDraining
+	case d.stranded && !lastResort:
+		return refusedStranded
+	case *count >= d.Cluster.Limits.MaxAttendees:
+		return refusedFull
+	}
+	return nil
+}
+
+// admit counts a join at the moment that it is accepted.
+func (d *Desk) admit(c *conn, join *protocol.Message, watches bool) *refusal {
+	if join.Resume == "" && d.Shards.Load() > maxLoad {
+		return &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	count := &d.senders
+	if watches {
+		count = &d.watchers
+	}
+	if why := d.obstacle(count, join.LastResort); why != nil {
+		return why
+	}
+	*count++
+	d.conns[c].count = count
+	return nil
+}
+
+// connected notes that a connection's media handshake is over.
+func (d *Desk) connected(c *conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if t := d.conns[c]; t != nil && t.halfOpen {
+		t.halfOpen = false
+		d.halfOpen--
+	}
+}
+
+// release gives back all that a connection was counted as.
+func (d *Desk) release(c *conn) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	t := d.conns[c]
+	if t == nil {
+		return
+	}
+	delete(d.conns, c)
+	if t.halfOpen {
+		d.halfOpen--
+	}
+	if t.count != nil {
+		*t.count--
+		d.noteIfEmpty()
+	}
+}
+
+func (d *Desk) noteIfEmpty() {
+	if d.draining && d.watchers+d.senders == 0 {
+		close(d.empty) // happens once, since a draining desk admits nobody
+	}
+}
+
+// Obstacle says why a new attendee would be refused now, or is empty.
+func (d *Desk) Obstacle() protocol.Reason {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if why := d.obstacle(&d.watchers, false); why != nil {
+		return why.reason
+	}
+	return ""
+}
+
+// SetStranded tells whether the relay is cut off. While it is, clients are sent elsewhere. It does not block.
+func (d *Desk) SetStranded(stranded bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if stranded && !d.stranded {
+		d.moveAll(refusedStranded)
+	}
+	d.stranded = stranded
+}
+
+func (d *Desk) moveAll(why *refusal) {
+	move := encode(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail})
+	for c, t := range d.conns {
+		if t.count != nil {
+			c.outbox.push(move)
+		}
+	}
+}
+
+// Drain refuses joins from now on and asks every client to move. It returns when they have gone or ctx ends.
+func (d *Desk) Drain(ctx context.Context) {
+	d.mu.Lock()
+	if !d.draining {
+		d.draining = true
+		d.moveAll(refusedDraining)
+		d.noteIfEmpty()
+	}
+	d.mu.Unlock()
+	select {
+	case <-d.empty:
+	case <-ctx.Done():
+	}
+}
+
+// Close ends every connection, and waits for their goroutines. Sessions stay resumable.
+func (d *Desk) Close() {
+	d.mu.Lock()
+	d.closed = true
+	conns := make([]*conn, 0, len(d.conns))
+	for c := range d.conns {
+		conns = append(conns, c)
+	}
+	d.mu.Unlock()
+	for _, c := range conns {
+		c.close(refusedDraining)
+	}
+	d.readers.Wait()
+}

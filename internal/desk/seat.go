@@ -1,0 +1,166 @@
+package desk
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"trunkline/internal/rtc"
+	"trunkline/internal/session"
+	"trunkline/internal/shard"
+	"trunkline/protocol"
+)
+
+// replyTimeout bounds a request that waits for a resume and then for a write, each of which the
+// store bounds alone. Every request must be answered within 3 s.
+const replyTimeout = 2600 * time.Millisecond
+
+// seat is a connection's session. Its conn's mutex guards it.
+type seat struct {
+	conn    *conn
+	session *session.Session
+	media   *shard.Client
+	maySend bool
+	uplinks []rtc.Section
+
+	// state is what the client has asked for, saved or not. Its publications have no ids.
+	state session.State
+	// whole says that state was restated or has taken in what the session held, so saving it loses nothing.
+	whole bool
+	// published says that this connection has stated its publications.
+	published bool
+	resuming  bool
+	leaving   bool
+	// waiting are the acknowledgements that depend on a resume.
+	waiting []*protocol.Message
+	joinAck *protocol.Message
+}
+
+// begin applies what a join states.
+func (s *seat) begin(join *protocol.Message) {
+	if join.View != nil {
+		s.show(*join.View)
+	}
+	if len(join.Publish) > 0 {
+		s.publish(join.Publish)
+	}
+	s.whole = join.Resume == "" || (join.View != nil && (s.published || len(s.uplinks) == 0))
+	s.resuming, s.joinAck = join.Resume != "", &protocol.Message{Type: protocol.Ack, ID: join.ID}
+	s.save(s.joinAck)
+}
+
+func (s *seat) show(view protocol.View) {
+	s.state.View = view
+	s.media.SetView(view)
+}
+
+func (s *seat) publish(publications []protocol.Publication) {
+	s.published, s.state.Publications = true, nil
+	for _, p := range publications {
+		s.state.Publications = append(s.state.Publications, protocol.Publication{MID: p.MID, Kind: p.Kind})
+	}
+	s.media.Publish(s.identify(publications))
+}
+
+// save sends ack once the present state is on a majority's disks, or else a refusal.
+func (s *seat) save(ack *protocol.Message) {
+	switch {
+	case s.resuming:
+		s.waiting = append(s.waiting, ack)
+		time.AfterFunc(replyTimeout, func() { s.settle([]*protocol.Message{ack}, session.ErrNoQuorum) })
+	case s.whole:
+		s.session.Write(s.state, func(err error) { s.conn.reply(ack, err) })
+	default:
+		s.conn.reply(ack, session.ErrNoQuorum)
+	}
+}
+
+// found starts media from the newest state in reach, which a majority may not have confirmed yet.
+func (s *seat) found(held session.State) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.adopt(held)
+}
+
+func (s *seat) adopt(held session.State) {
+	s.whole = true
+	if s.conn.closed || s.leaving {
+		return
+	}
+	if replaces(&held.View, &s.state.View) && !sameView(&held.View, &s.state.View) {
+		s.show(held.View)
+	}
+	if !s.published && len(held.Publications) > 0 && s.checkPublications(held.Publications) == nil {
+		s.publish(held.Publications)
+		s.published = false // a newer state may yet be found
+	}
+}
+
+// resumed is the outcome of a resume. The requests that waited for it need a write only if they
+// changed something.
+func (s *seat) resumed(held session.State, err error) {
+	if errors.Is(err, session.ErrEnded) || errors.Is(err, session.ErrSuperseded) {
+		s.fenced(err)
+	}
+	s.conn.mu.Lock()
+	s.resuming = false
+	acks, saving := slices.Clone(s.waiting), false
+	if err == nil && !s.conn.closed {
+		s.adopt(held)
+		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
+		saving = !s.leaving && (!sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications))
+	}
+	if saving {
+		s.session.Write(s.state, func(err error) { s.settle(acks, err) })
+	}
+	s.conn.mu.Unlock()
+	if !saving {
+		s.settle(acks, err)
+	}
+}
+
+// settle replies to those of acks that are still waiting.
+func (s *seat) settle(acks []*protocol.Message, err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	for _, ack := range acks {
+		if i := slices.Index(s.waiting, ack); i >= 0 {
+			s.waiting = slices.Delete(s.waiting, i, i+1)
+			s.conn.reply(ack, err)
+		}
+	}
+}
+
+// fenced ends a connection whose session has ended, or has resumed elsewhere.
+func (s *seat) fenced(err error) {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if !s.leaving {
+		s.conn.closeLocked(storeRefusal(err))
+	}
+}
+
+// vacate lets go of media and of the session, when the connection closes.
+func (s *seat) vacate(why *refusal) {
+	if why != nil {
+		for _, ack := range s.waiting {
+			s.conn.refuse(ack.ID, why)
+		}
+	}
+	s.waiting = nil
+	if !s.leaving {
+		s.media.Detach(why != nil && why.reason == protocol.Ended)
+	}
+	s.session.Detach()
+}
+
+// reply sends ack, or a refusal in its place if the store gave an error. It needs no lock.
+func (c *conn) reply(ack *protocol.Message, err error) {
+	if err != nil {
+		c.refuse(ack.ID, storeRefusal(err))
+		return
+	}
+	c.outbox.send(ack)
+}
+
+func storeRefusal(err error) *refusal { return &refusal{session.Reason(err), err.Error()} }

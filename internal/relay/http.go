@@ -1,0 +1,61 @@
+package relay
+
+import (
+	"fmt"
+	"log/slog"
+	"net/http"
+	"time"
+
+	"trunkline/protocol"
+)
+
+const (
+	// httpTimeout ends connections that neither send a request nor become a WebSocket.
+	httpTimeout    = 10 * time.Second
+	maxHeaderBytes = 32 << 10
+)
+
+func (r *Relay) newServer() *http.Server {
+	mux := http.NewServeMux()
+	mux.Handle("GET "+protocol.Path, r.desk)
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if why := r.unready(); why != "" {
+			http.Error(w, why, http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ready")
+	})
+	return &http.Server{
+		Handler:           mux,
+		ReadHeaderTimeout: httpTimeout,
+		IdleTimeout:       httpTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelWarn),
+	}
+}
+
+// Ready reports whether the relay can take a join and save it.
+func (r *Relay) Ready() bool { return r.unready() == "" }
+
+// unready is empty for a relay that is ready. A full one is: it must stay reachable for its clients.
+func (r *Relay) unready() string {
+	switch reason := r.desk.Obstacle(); {
+	case reason == protocol.Draining || reason == protocol.Stranded:
+		return string(reason)
+	case !isClosed(r.backbone.Load().Ready()):
+		return "connecting to other relays"
+	case !isClosed(r.sessions.Ready()):
+		return "recovering sessions"
+	}
+	return ""
+}
+
+func isClosed(c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}

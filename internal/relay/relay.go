@@ -1,0 +1,168 @@
+// Package relay assembles one relay: its backbone, session store, shards and desk.
+package relay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/backbone"
+	"trunkline/internal/cluster"
+	"trunkline/internal/config"
+	"trunkline/internal/desk"
+	"trunkline/internal/feed"
+	"trunkline/internal/rtc"
+	"trunkline/internal/session"
+	"trunkline/internal/shard"
+)
+
+// DrainTimeout is how long a draining relay serves clients that have not moved. A client needs
+// about a second, and process managers wait ten or more before they kill.
+const DrainTimeout = 4 * time.Second
+
+// Relay is a running relay.
+type Relay struct {
+	log      *slog.Logger
+	backbone atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
+	sessions *session.Store
+	shards   *shard.Pool
+	server   *http.Server
+	served   chan error
+	close    func() error
+
+	mu       sync.Mutex // the backbone reports on stranding before there is a desk to tell
+	desk     *desk.Desk
+	stranded bool
+}
+
+// Start opens the sockets and data directory of the named relay, and serves until Close.
+func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
+	self, err := c.Relay(name)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", self.HTTP.Listen.String())
+	if err != nil {
+		return nil, err
+	}
+	r := &Relay{log: log.With("relay", name), served: make(chan error, 1)}
+	r.close = sync.OnceValue(r.stop)
+	if err := r.assemble(c, self); err != nil {
+		return nil, errors.Join(err, listener.Close(), r.Close())
+	}
+	r.server = r.newServer()
+	go func() { r.served <- r.server.Serve(listener) }()
+	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen)
+	return r, nil
+}
+
+func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
+	identity, err := rtc.NewIdentity()
+	if err != nil {
+		return err
+	}
+	r.sessions, err = session.Open(session.Config{
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: []cluster.Key{c.Key}, Dir: self.DataDir, Logger: r.log,
+		Send: func(to cluster.RelayID, payload []byte) {
+			if b := r.backbone.Load(); b != nil {
+				b.SendDatagram(to, payload)
+			}
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("open the session store: %w", err)
+	}
+
+	peers := make(map[cluster.RelayID]netip.AddrPort)
+	for _, peer := range c.Relays {
+		peers[cluster.IDOf(peer.Name)] = peer.Link.Advertise.AddrPort
+	}
+	b, err := backbone.Start(backbone.Config{
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: []cluster.Key{c.Key}, Listen: self.Link.Listen.AddrPort, Addresses: peers,
+		OnDatagram: r.sessions.HandleDatagram, OnStranded: r.setStranded, Log: r.log,
+	})
+	if err != nil {
+		return fmt.Errorf("start the backbone: %w", err)
+	}
+	r.backbone.Store(b)
+
+	r.shards, err = shard.Start(shard.Config{
+		Listen: self.Media.Listen.AddrPort, Identity: identity, Log: r.log,
+		Tap: func(deliver func([]feed.Event)) shard.Tap { return b.Tap(deliver) },
+	})
+	if err != nil {
+		return fmt.Errorf("open the media port: %w", err)
+	}
+
+	var candidates []netip.AddrPort
+	for _, address := range self.Media.Advertise {
+		candidates = append(candidates, address.AddrPort)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.desk = desk.New(desk.Config{
+		Cluster: c, Name: self.Name, Candidates: candidates, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
+	})
+	r.desk.SetStranded(r.stranded)
+	return nil
+}
+
+func (r *Relay) setStranded(stranded bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.stranded = stranded
+	if r.desk != nil {
+		r.desk.SetStranded(stranded)
+	}
+}
+
+// Run serves until ctx ends, then drains and closes the relay.
+func (r *Relay) Run(ctx context.Context) error {
+	select {
+	case err := <-r.served:
+		return errors.Join(fmt.Errorf("serve HTTP: %w", err), r.Close())
+	case <-ctx.Done():
+		r.Drain()
+		return r.Close()
+	}
+}
+
+// Drain refuses joins, asks clients to move, and hands the relay's trunks over. It returns when
+// that is done, and waits for clients no longer than DrainTimeout.
+func (r *Relay) Drain() {
+	r.log.Info("draining")
+	ctx, cancel := context.WithTimeout(context.Background(), DrainTimeout)
+	defer cancel()
+	var both sync.WaitGroup
+	both.Go(func() { r.desk.Drain(ctx) })
+	both.Go(r.backbone.Load().Drain)
+	both.Wait()
+}
+
+// Close stops the relay without draining. It may be called again.
+func (r *Relay) Close() error { return r.close() }
+
+// stop closes the parts that were started, each before those that it uses.
+func (r *Relay) stop() (err error) {
+	if r.server != nil {
+		err = r.server.Close()
+		r.desk.Close()
+	}
+	if r.shards != nil {
+		r.shards.Close()
+	}
+	if r.sessions != nil {
+		err = errors.Join(err, r.sessions.Close())
+	}
+	if b := r.backbone.Load(); b != nil {
+		b.Close()
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+// Package relaytest runs a cluster of real relays inside a test, on loopback.
+package relaytest
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/relay"
+	"trunkline/internal/token"
+	"trunkline/protocol"
+)
+
+// Patience is how long a test waits for something that should take a moment.
+const Patience = 30 * time.Second
+
+// Meeting is the meeting that Token opens.
+const Meeting = "all-hands"
+
+// Region has relays named Name-1, Name-2 and so on.
+type Region struct {
+	Name   string
+	Relays int
+}
+
+// Cluster is a set of running relays, which stop when the test ends.
+type Cluster struct {
+	Config *config.Cluster
+	Relays map[string]*relay.Relay
+	t      testing.TB
+}
+
+// Start returns when every relay is ready. Trunks join the regions in a chain.
+func Start(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
+	t.Helper()
+	dir := t.TempDir()
+	file := config.File{Key: config.NewKey(), Limits: limits}
+	taken := make(map[uint16]bool)
+	for i, region := range regions {
+		described := config.Region{Name: region.Name}
+		for n := range region.Relays {
+			name := fmt.Sprintf("%s-%d", region.Name, n+1)
+			described.Relays = append(described.Relays, config.Relay{
+				Name: name, DataDir: filepath.Join(dir, name),
+				Link:  config.Link{Listen: freeAddress(t, taken)},
+				Media: config.Media{Listen: freeAddress(t, taken)},
+				HTTP:  config.HTTP{Listen: freeAddress(t, taken)},
+			})
+		}
+		file.Regions = append(file.Regions, described)
+		if i > 0 {
+			file.Trunks = append(file.Trunks, config.Trunk{Between: [2]string{regions[i-1].Name, region.Name}})
+		}
+	}
+	path := filepath.Join(dir, "cluster.yaml")
+	c := &Cluster{Relays: make(map[string]*relay.Relay), t: t}
+	c.must(file.Write(path))
+	var err error
+	c.Config, err = config.Load(path)
+	c.must(err)
+	for _, member := range c.Config.Relays {
+		c.Restart(member.Name)
+	}
+	for name, running := range c.Relays {
+		Await(t, name+" to be ready", running.Ready)
+	}
+	return c
+}
+
+// freeAddress picks below the ephemeral ports, so that no client takes the port before its relay does.
+func freeAddress(t testing.TB, taken map[uint16]bool) config.Address {
+	const lowest, count, attempts = 10000, 10000, 100
+	for range attempts {
+		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(lowest+rand.IntN(count)))
+		tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
+		if err != nil {
+			continue
+		}
+		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
+		if err == nil {
+			err = udp.Close()
+		}
+		if errors.Join(err, tcp.Close()) == nil && !taken[addr.Port()] {
+			taken[addr.Port()] = true
+			return config.Address{AddrPort: addr}
+		}
+	}
+	t.Fatal("no free port on loopback")
+	return config.Address{}
+}
+
+func (c *Cluster) must(err error) {
+	c.t.Helper()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+}
+
+// Restart closes a relay if it runs, and starts it on the same disk. It does not wait until it is ready.
+func (c *Cluster) Restart(name string) {
+	c.t.Helper()
+	if old := c.Relays[name]; old != nil {
+		c.must(old.Close())
+	}
+	running, err := relay.Start(c.Config, name, slog.New(slog.NewTextHandler(c.t.Output(), nil)))
+	c.must(err)
+	c.t.Cleanup(func() { c.must(running.Close()) })
+	c.Relays[name] = running
+}
+
+// HTTP is a relay's base URL.
+func (c *Cluster) HTTP(name string) string {
+	c.t.Helper()
+	member, err := c.Config.Relay(name)
+	c.must(err)
+	return member.HTTP.URL
+}
+
+// URL is a relay's WebSocket.
+func (c *Cluster) URL(name string) string { return "ws" + c.HTTP(name)[len("http"):] + protocol.Path }
+
+// Token lets subject into Meeting for an hour.
+func (c *Cluster) Token(subject string, role token.Role) string {
+	c.t.Helper()
+	signed, err := token.Issue(c.Config.Key, token.Claims{Meeting: Meeting, Subject: subject, Role: role, Expires: time.Now().Add(time.Hour)})
+	c.must(err)
+	return signed
+}
+
+// Await polls until done is true, and fails the test after Patience.
+func Await(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(Patience); !done(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}

@@ -1,0 +1,85 @@
+package relaytest
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/coder/websocket"
+	"github.com/coder/websocket/wsjson"
+
+	"trunkline/protocol"
+)
+
+// Signal is a bare WebSocket to a relay. One goroutine uses it.
+type Signal struct {
+	Socket *websocket.Conn
+	Hello  protocol.Message
+
+	t       testing.TB
+	lastID  uint64
+	skipped []protocol.Message
+}
+
+// Dial connects to a relay and reads its hello.
+func (c *Cluster) Dial(name string) *Signal {
+	c.t.Helper()
+	socket, _, err := websocket.Dial(c.t.Context(), c.URL(name), nil) //nolint:bodyclose // the library closes it
+	c.must(err)
+	c.t.Cleanup(func() { _ = socket.CloseNow() })
+	socket.SetReadLimit(-1)
+	s := &Signal{Socket: socket, t: c.t}
+	s.Hello = s.Expect(protocol.Hello)
+	return s
+}
+
+// Ask sends a request, and returns its ack or refusal.
+func (s *Signal) Ask(request protocol.Message) protocol.Message {
+	s.t.Helper()
+	s.lastID++
+	request.ID = s.lastID
+	if err := wsjson.Write(s.t.Context(), s.Socket, request); err != nil {
+		s.t.Fatal(err)
+	}
+	return s.Next("the reply to "+string(request.Type), func(m protocol.Message) bool {
+		return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused)
+	})
+}
+
+// Must sends a request, and fails the test unless it is acknowledged.
+func (s *Signal) Must(request protocol.Message) protocol.Message {
+	s.t.Helper()
+	reply := s.Ask(request)
+	if reply.Type != protocol.Ack {
+		s.t.Fatalf("%s was refused: %s: %s", request.Type, reply.Reason, reply.Detail)
+	}
+	return reply
+}
+
+// Expect returns the earliest message of a type that has not been returned yet.
+func (s *Signal) Expect(kind protocol.Type) protocol.Message {
+	s.t.Helper()
+	return s.Next(string(kind), func(m protocol.Message) bool { return m.Type == kind })
+}
+
+// Next returns the earliest matching message that has not been returned yet.
+func (s *Signal) Next(what string, matches func(protocol.Message) bool) protocol.Message {
+	s.t.Helper()
+	if i := slices.IndexFunc(s.skipped, matches); i >= 0 {
+		found := s.skipped[i]
+		s.skipped = slices.Delete(s.skipped, i, i+1)
+		return found
+	}
+	ctx, cancel := context.WithTimeout(s.t.Context(), Patience)
+	defer cancel()
+	for {
+		var m protocol.Message
+		if err := wsjson.Read(ctx, s.Socket, &m); err != nil {
+			s.t.Fatalf("waiting for %s: %v; other messages: %+v", what, err, s.skipped)
+		}
+		if matches(m) {
+			return m
+		}
+		s.skipped = append(s.skipped, m)
+	}
+}
