@@ -6,7 +6,9 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -29,20 +31,29 @@ type Book struct {
 	timeline audit.Timeline
 	unquiet  Spans // the time that is not calm
 	records  *Records
-	tracks   map[[2]int]*track
+	facts    linkaudit.Facts // not yet taken
+	tracks   map[trackKey]*track
 	order    *audit.Tally // counted for every packet, so looked up once
 }
 
-// track is a Track that is being written.
+// track is a Track that is being written, with how many of the relay's attendees need each layer.
 type track struct {
 	Track
-	askers [protocol.LayerCount]int
+	source  media.SourceKey
+	askers  [protocol.LayerCount]int
+	changed [protocol.LayerCount]mono.Time
+}
+
+type trackKey struct {
+	relay  int
+	source protocol.SourceID
+	sender int
 }
 
 // NewBook returns an empty book.
 func NewBook(c *cast.Cast) *Book {
 	records := NewRecords(c)
-	return &Book{cast: c, records: records, tracks: map[[2]int]*track{}, order: records.Promises[audit.OrderedOnce]}
+	return &Book{cast: c, records: records, tracks: map[trackKey]*track{}, order: records.Promises[audit.OrderedOnce]}
 }
 
 // SetTimeline tells the book what has happened so far.
@@ -67,6 +78,13 @@ func (b *Book) Counts() Counts { return b.records.Counts }
 
 // Violations is how many are certain so far.
 func (b *Book) Violations() int64 { return b.records.Promises.Violations() }
+
+// TakeFacts returns what the audit of the links has not been told yet.
+func (b *Book) TakeFacts() linkaudit.Facts {
+	facts := b.facts
+	b.facts = linkaudit.Facts{}
+	return facts
+}
 
 // Close returns the records. Close every checker first.
 func (b *Book) Close() *Records {
@@ -115,24 +133,26 @@ func (b *Book) ending(sender int) mono.Time {
 	return mono.Never
 }
 
-func (b *Book) track(relay, sender int) *track {
-	key := [2]int{relay, sender}
+func (b *Book) sourceKey(sender int, id protocol.SourceID) media.SourceKey {
+	return media.KeyOf(b.cast.Meetings[b.cast.Senders[sender].Meeting].Name, id)
+}
+
+func (b *Book) track(relay int, s *source) *track {
+	key := trackKey{relay, s.id, s.sender}
 	if b.tracks[key] == nil {
-		b.tracks[key] = &track{Track: Track{Relay: relay, Sender: sender}}
+		b.tracks[key] = &track{Track: Track{Relay: relay, Sender: s.sender}, source: b.sourceKey(s.sender, s.id)}
 	}
 	return b.tracks[key]
 }
 
-func (t *track) ask(layer protocol.Layer, at mono.Time) {
-	if t.askers[layer]++; t.askers[layer] == 1 {
-		t.Asked[layer] = append(t.Asked[layer], Span{at, at})
+// need counts one attendee more or less that needs a layer. Only the first and the last are facts.
+func (b *Book) need(t *track, layer protocol.Layer, at mono.Time, change int) {
+	t.askers[layer] += change
+	if change < 0 {
+		at = max(at, t.changed[layer]) // attendees are observed in turn, so their instants interleave
 	}
-	open := &t.Asked[layer][len(t.Asked[layer])-1]
-	open.From = min(open.From, at)
-}
-
-func (t *track) release(layer protocol.Layer, at mono.Time) {
-	t.askers[layer]--
-	open := &t.Asked[layer][len(t.Asked[layer])-1]
-	open.To = max(open.To, at)
+	t.changed[layer] = max(t.changed[layer], at)
+	if t.askers[layer] == max(0, change) {
+		b.facts.Asks = append(b.facts.Asks, linkaudit.Ask{At: at, Source: t.source, Relay: t.Relay, Layer: layer, Change: change})
+	}
 }

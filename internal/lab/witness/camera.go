@@ -5,7 +5,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
-	"trunkline/internal/media"
+	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -18,7 +18,6 @@ type Camera struct {
 
 	requests [protocol.LayerCount]lastSecond
 	nacks    lastSecond
-	streams  [protocol.LayerCount]SentStream
 	turn     int // index of its last in Records.Turns, or -1
 }
 
@@ -45,7 +44,12 @@ func (c *Camera) Home(at mono.Time, relay int) {
 }
 
 // TookFloor records the sender's part in a switch of its meeting.
-func (c *Camera) TookFloor(at mono.Time, index int) {
+func (c *Camera) TookFloor(at mono.Time, index int, id protocol.SourceID) {
+	if c.relay != Nowhere {
+		c.book.facts.Switches = append(c.book.facts.Switches, linkaudit.Switch{
+			At: at, Meeting: c.book.cast.Meetings[c.sender.Meeting].Name, Source: c.book.sourceKey(c.sender.Number, id), Relay: c.relay,
+		})
+	}
 	c.turn = len(c.book.records.Turns)
 	c.book.records.Turns = append(c.book.records.Turns, Turn{
 		Meeting: c.sender.Meeting, Switch: index, Sender: c.sender.Number, Relay: c.relay, At: at,
@@ -75,36 +79,13 @@ func (c *Camera) NACK(at mono.Time) {
 	c.book.records.Gate.merge(GateFigures{NACKsPerSecond: c.nacks.add(at)})
 }
 
-// Sent records a frame. Its Seq is the RTP sequence number of its first packet, which is extended here.
-func (c *Camera) Sent(source protocol.SourceID, incarnation uint32, layer protocol.Layer, frame SentFrame) {
-	stream := &c.streams[layer]
-	key := media.KeyOf(c.book.cast.Meetings[c.sender.Meeting].Name, source)
-	if stream.Source != key || stream.Incarnation != incarnation || len(stream.Frames) == 0 {
-		c.flush(stream)
-		*stream = SentStream{Sender: c.sender.Number, Source: key, Incarnation: incarnation, Layer: layer}
-		frame.Seq += media.FirstCycle
-	} else {
-		last := stream.Frames[len(stream.Frames)-1].Seq
-		frame.Seq = last + media.Seq(uint16(frame.Seq-last))
-	}
-	stream.Frames = append(stream.Frames, frame)
+// Sent records a frame, and fills in its Source and Relay.
+func (c *Camera) Sent(id protocol.SourceID, frame linkaudit.SentFrame) {
+	frame.Source, frame.Relay = c.book.sourceKey(c.sender.Number, id), c.relay
+	c.book.facts.Frames = append(c.book.facts.Frames, frame)
 	if frame.Key && c.turn >= 0 {
 		turn := &c.book.records.Turns[c.turn]
-		turn.mark(&turn.Keyframe[layer], frame.Captured)
-	}
-}
-
-// Close ends the sender's records.
-func (c *Camera) Close() {
-	for layer := range c.streams {
-		c.flush(&c.streams[layer])
-	}
-}
-
-func (c *Camera) flush(stream *SentStream) {
-	if len(stream.Frames) > 0 {
-		c.book.records.Streams = append(c.book.records.Streams, *stream)
-		stream.Frames = nil
+		turn.mark(&turn.Keyframe[frame.Layer], frame.At)
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
-	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -22,7 +21,6 @@ type Records struct {
 	Gate     GateFigures
 
 	Tracks  []Track
-	Streams []SentStream
 	Homes   []Home
 	Turns   []Turn
 	Samples []SwitchSample
@@ -58,30 +56,10 @@ type GateFigures struct {
 	NACKsPerSecond    int           // packets asked of one sender, in the worst second
 }
 
-// Track is what the attendees of one relay asked for and got of one sender.
+// Track is when some attendee of one relay was playing one sender.
 type Track struct {
 	Relay, Sender int
-	Asked         [protocol.LayerCount]Spans // somebody asked for this layer
-	StoodIn       [protocol.LayerCount]Spans // somebody played this layer in place of another
-	Played        Spans                      // somebody played some layer
-}
-
-// SentStream is what a sender sent of one layer on one connection.
-type SentStream struct {
-	Sender      int
-	Source      media.SourceKey
-	Incarnation uint32
-	Layer       protocol.Layer
-	Frames      []SentFrame // in order
-}
-
-// SentFrame is one frame as it left its sender.
-type SentFrame struct {
-	Seq       media.Seq // of its first packet, as on links
-	Packets   int
-	Timestamp uint32 // RTP
-	Key       bool
-	Captured  mono.Time
+	Played        Spans
 }
 
 // Home says that a sender was on a relay from an instant until its next Home.
@@ -156,7 +134,6 @@ func (r *Records) Merge(other *Records) {
 	r.Counts.merge(other.Counts)
 	r.Gate.merge(other.Gate)
 	r.Tracks = mergeTracks(append(r.Tracks, other.Tracks...))
-	r.Streams = append(r.Streams, other.Streams...)
 	r.Homes = append(r.Homes, other.Homes...)
 	r.Turns = append(r.Turns, other.Turns...)
 	r.Samples = append(r.Samples, other.Samples...)

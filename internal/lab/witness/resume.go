@@ -14,6 +14,10 @@ import (
 // a while, so the freeze may come later.
 const drainWatch = 2 * time.Second
 
+// strikeTime is how long after its stated instant a fault has surely struck. A frame captured
+// sooner may have slipped through ahead of it, and proves nothing.
+const strikeTime = 20 * time.Millisecond
+
 // probe waits for one slot to play after one event.
 type probe struct {
 	LateSlot
@@ -81,7 +85,7 @@ func (v *Viewer) resolveProbes(s *source, at, captured mono.Time) {
 			p.froze, p.Resumed = true, 0
 		}
 		p.lastFrame = at
-		if p.Resumed == 0 && captured > p.start {
+		if p.Resumed == 0 && captured > p.start.Add(strikeTime) {
 			p.Resumed = at
 		}
 		if p.Resumed != 0 && at >= p.settles {

@@ -66,10 +66,6 @@ func mergeTracks(tracks []Track) []Track {
 		}
 		into := &merged[len(merged)-1]
 		into.Played = union(append(into.Played, track.Played...))
-		for layer := range track.Asked {
-			into.Asked[layer] = union(append(into.Asked[layer], track.Asked[layer]...))
-			into.StoodIn[layer] = union(append(into.StoodIn[layer], track.StoodIn[layer]...))
-		}
 	}
 	return merged
 }

@@ -22,7 +22,7 @@ type subscription struct {
 	track *track    // nil while the attendee has no relay
 
 	firstFrame, lastFrame mono.Time
-	lastLayer             protocol.Layer
+	lastLayer, standIn    protocol.Layer
 	lastPacket            mono.Time
 	asAsked               mono.Time // when it last was not lowered
 	unexplained           bool      // it has been reported
@@ -63,15 +63,29 @@ func (v *Viewer) unsubscribe(s *source, at mono.Time) {
 
 func (v *Viewer) ask(s *source, at mono.Time) {
 	if v.relay != Nowhere {
-		s.track = v.book.track(v.relay, s.sender)
-		s.track.ask(s.layer, at)
+		s.track = v.book.track(v.relay, s)
+		v.book.need(s.track, s.layer, at, +1)
 	}
 }
 
 func (v *Viewer) withdraw(s *source, at mono.Time) {
 	if s.track != nil {
-		s.track.release(s.layer, at)
+		v.book.need(s.track, s.layer, at, -1)
+		v.standIn(s, protocol.Low, at)
 		s.track = nil
+	}
+}
+
+// standIn says which layer plays in place of a shed one. Low means none, since it is always needed.
+func (v *Viewer) standIn(s *source, layer protocol.Layer, at mono.Time) {
+	if layer == s.standIn {
+		return
+	}
+	if s.standIn != protocol.Low {
+		v.book.need(s.track, s.standIn, at, -1)
+	}
+	if s.standIn = layer; layer != protocol.Low {
+		v.book.need(s.track, layer, at, +1)
 	}
 }
 
@@ -88,8 +102,10 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 	}
 	if s.track != nil {
 		s.track.Played.touch(at)
-		if tag.Layer != s.layer {
-			s.track.StoodIn[tag.Layer].touch(at)
+		if tag.Layer < s.layer && s.notice != "" {
+			v.standIn(s, tag.Layer, at)
+		} else {
+			v.standIn(s, protocol.Low, at)
 		}
 	}
 	if v.book.calm(tag.Captured, at) {

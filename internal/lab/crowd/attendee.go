@@ -1,0 +1,176 @@
+package crowd
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+	"trunkline/internal/token"
+	"trunkline/protocol"
+)
+
+// nobodySpeaks is the notice that a stage which follows the floor has nobody to show.
+const nobodySpeaks protocol.Reason = "nobody_speaks"
+
+// attendee watches a meeting. It knows of senders and switches only what its relay tells it.
+type attendee struct {
+	member
+	script *cast.Attendee
+	viewer *witness.Viewer
+	choice choice
+	picks  *rand.Rand
+
+	stated                     *protocol.View // to this session; nil before the first
+	reviewAt, pageAt, pesterAt mono.Time
+	admitted                   bool
+}
+
+func newAttendee(l *loop, script *cast.Attendee) {
+	a := &attendee{script: script, choice: newChoice(l.cast, script), reviewAt: mono.Never, pageAt: mono.Never, pesterAt: mono.Never}
+	a.random, a.bare, a.lag = l.cast.Random(cast.ForAttendee, script.Number), script.Bare, &l.strain.Lag
+	a.picks = rand.New(rand.NewPCG(a.random.Uint64(), a.random.Uint64()))
+	a.session = witness.NewAttendeeSession(l.book, script)
+	a.enrol(l, &script.Person, a, script.View.Access)
+	if access := script.View.Access; access.Loss == 0 && access.Capacity == 0 {
+		a.sweep = relaxedSweep // it has no losses to answer
+	}
+}
+
+func (a *attendee) enter(config *clientcore.Config) token.Role {
+	if view := a.script.View; a.viewer == nil {
+		a.viewer = witness.NewViewer(a.loop.book, a.script, a.clock)
+		a.choice.page(a.picks)
+		if view.PageEvery > 0 {
+			a.pageAt = a.clock.Add(cast.Within(a.picks, view.PageEvery))
+		}
+		if view.KeyframeRequests > 0 {
+			a.pesterAt = a.clock.Add(cast.Within(a.picks, view.KeyframeRequests))
+		}
+	}
+	a.stated = nil
+	config.Slots = max(1, a.choice.slots())
+	config.Media = receive.Hooks{Packet: a.handUp, Arrival: a.arrival, NACK: a.nacked}
+	return token.Audience
+}
+
+func (a *attendee) joining(c *call) {
+	c.witness = witness.NewLastMile(a.viewer, c.Relay)
+	a.viewer.Home(a.clock, c.Relay)
+}
+
+func (a *attendee) connected(c *call) {
+	if !a.admitted {
+		a.admitted = true
+		a.viewer.Admitted(a.clock, c.RoundTrip)
+	}
+}
+
+func (a *attendee) disconnected() { a.viewer.Home(a.clock, witness.Nowhere) }
+
+func (a *attendee) handUp(packet *receive.Packet) {
+	if a.phase == present {
+		a.viewer.HandUp(a.clock, packet.Source, packet.Origin, packet.Payload)
+	}
+}
+
+// arrival sees the original sequence number of a repair, which only decrypting reveals.
+func (a *attendee) arrival(packet *receive.Packet) {
+	if packet.Repair && !packet.Padding && a.home != nil && a.home.witness != nil {
+		a.home.witness.Resent(a.clock, a.home.layout.slots[packet.Slot], packet.Seq)
+	}
+}
+
+func (a *attendee) nacked(slot int, seq uint16) {
+	if a.home != nil && a.home.witness != nil {
+		a.home.witness.NACKed(a.home.layout.slots[slot], seq)
+	}
+}
+
+func (a *attendee) hear(message *protocol.Message) {
+	switch message.Type {
+	case protocol.Sources:
+		a.hearSources(message)
+	case protocol.Floor:
+		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
+			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
+		}
+		if message.Source != 0 || a.script.View.Follow {
+			a.choice.floor = message.Source
+		}
+	case protocol.Status:
+		if sender := a.choice.sender(message.Source); sender != cast.Nobody {
+			a.viewer.Notice(a.clock, sender, message.Reason)
+		}
+		return
+	default:
+		return
+	}
+	a.reviewAt = min(a.reviewAt, a.clock)
+}
+
+func (a *attendee) hearSources(message *protocol.Message) {
+	for _, source := range message.Sources {
+		if sender, known := a.loop.senders[source.Participant]; known && a.choice.list(sender, source.ID) {
+			a.viewer.Listed(a.clock, sender, source.ID, true)
+		}
+	}
+	for place := range a.choice.listings {
+		listing := &a.choice.listings[place]
+		stated := slices.ContainsFunc(message.Sources, func(source protocol.Source) bool { return source.ID == listing.id })
+		if listing.present && !stated && (message.Full || slices.Contains(message.Gone, listing.id)) {
+			listing.present = false
+			a.viewer.Listed(a.clock, a.choice.meeting.FirstSender+place, listing.id, false)
+		}
+	}
+}
+
+func (a *attendee) cue() mono.Time { return min(a.reviewAt, a.pageAt, a.pesterAt) }
+
+func (a *attendee) act() {
+	switch view := a.script.View; {
+	case a.pesterAt <= a.clock:
+		if a.pesterAt = a.pesterAt.Add(view.KeyframeRequests); a.client != nil {
+			a.client.RequestKeyframes(a.clock)
+		}
+	case a.pageAt <= a.clock:
+		a.pageAt = a.pageAt.Add(view.PageEvery)
+		a.choice.page(a.picks)
+		a.review()
+	default:
+		a.reviewAt = mono.Never
+		a.review()
+	}
+}
+
+// review states the view again if what the attendee knows has changed it.
+func (a *attendee) review() {
+	a.viewer.HeardFloor(a.clock, a.choice.speaker())
+	wants, view := a.choice.decide()
+	a.viewer.Want(a.clock, wants)
+	if a.client != nil && (a.stated == nil || !sameView(a.stated, &view)) {
+		a.stated = &view
+		a.client.SetView(view, a.clock)
+	}
+}
+
+func (a *attendee) signalled(bytes int)          { a.viewer.Signalled(bytes) }
+func (a *attendee) tick()                        { a.viewer.Tick(a.clock) }
+func (a *attendee) afterStart(event audit.Event) { a.viewer.EventStarted(event) }
+func (a *attendee) afterEnd(event audit.Event)   { a.viewer.EventEnded(event) }
+
+func (a *attendee) retire() {
+	a.viewer.Close(a.clock)
+	if a.home != nil {
+		a.home.witness = nil
+	}
+}
+
+func (a *attendee) count(status *Status, relay int) {
+	status.Attendees++
+	status.AttendeesAt[relay]++
+}

@@ -1,0 +1,113 @@
+package crowd
+
+import (
+	"math/rand/v2"
+	"slices"
+
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/witness"
+	"trunkline/protocol"
+)
+
+// choice decides what an attendee watches, from what it has heard and the seats that it has picked.
+type choice struct {
+	meeting  *cast.Meeting
+	senders  []cast.Sender // the meeting's
+	view     *scenario.View
+	listings []listing // as senders
+	floor    protocol.SourceID
+	seats    []int // all of them, in the order picked
+}
+
+type listing struct {
+	id      protocol.SourceID
+	present bool
+}
+
+func newChoice(c *cast.Cast, attendee *cast.Attendee) choice {
+	meeting := &c.Meetings[attendee.Meeting]
+	return choice{
+		meeting: meeting, senders: c.Senders[meeting.FirstSender:][:meeting.SenderCount],
+		view: attendee.View, listings: make([]listing, meeting.SenderCount),
+	}
+}
+
+func (c *choice) page(random *rand.Rand) {
+	c.seats = cast.Ranking(random, c.meeting.Seats, c.view.TileSkew)
+}
+
+func (c *choice) slots() int {
+	if c.view.Gallery {
+		return c.meeting.Tiles(c.view)
+	}
+	return c.meeting.Tiles(c.view) + 1
+}
+
+// list notes a sender's source, and reports whether the sender is of this meeting.
+func (c *choice) list(sender int, id protocol.SourceID) bool {
+	place := sender - c.meeting.FirstSender
+	if place < 0 || place >= len(c.listings) {
+		return false
+	}
+	c.listings[place] = listing{id, true}
+	return true
+}
+
+// sender returns whose a source is or was.
+func (c *choice) sender(id protocol.SourceID) int {
+	if place := slices.IndexFunc(c.listings, func(l listing) bool { return l.id == id }); place >= 0 && id != 0 {
+		return c.meeting.FirstSender + place
+	}
+	return cast.Nobody
+}
+
+func (c *choice) listing(sender int) listing { return c.listings[sender-c.meeting.FirstSender] }
+
+func (c *choice) speaker() int {
+	if sender := c.sender(c.floor); sender != cast.Nobody && c.listing(sender).present {
+		return sender
+	}
+	return cast.Nobody
+}
+
+// seated returns the newest listed sender in a seat.
+func (c *choice) seated(seat int) int {
+	for place := len(c.senders) - 1; place >= 0; place-- {
+		if c.senders[place].Seat == seat && c.listings[place].present {
+			return c.senders[place].Number
+		}
+	}
+	return cast.Nobody
+}
+
+// decide returns what each slot shows, and the view that asks for it. In explicit mode the next
+// pick takes the speaker's tile. In follow mode the view does not depend on who speaks.
+func (c *choice) decide() ([]witness.Want, protocol.View) {
+	wants, view := make([]witness.Want, 0, c.slots()), protocol.View{}
+	speaker, explicit := c.speaker(), !c.view.Gallery && !c.view.Follow
+	if !c.view.Gallery {
+		layer := c.meeting.Layer(c.view.Stage)
+		wants = append(wants, witness.Want{Sender: speaker, Layer: layer})
+		if c.view.Follow {
+			view.Stage = &protocol.Tile{Layer: layer}
+		} else if speaker != cast.Nobody {
+			view.Stage = &protocol.Tile{Source: c.floor, Layer: layer}
+		}
+	}
+	tiles, layer := c.meeting.Tiles(c.view), c.meeting.Layer(c.view.TileLayer)
+	for _, seat := range c.seats[:tiles] {
+		sender := c.seated(seat)
+		if explicit && sender == speaker && speaker != cast.Nobody {
+			sender = c.seated(c.seats[tiles])
+		}
+		if wants = append(wants, witness.Want{Sender: sender, Layer: layer}); sender != cast.Nobody {
+			view.Tiles = append(view.Tiles, protocol.Tile{Source: c.listing(sender).id, Layer: layer})
+		}
+	}
+	return wants, view
+}
+
+func sameView(a, b *protocol.View) bool {
+	return (a.Stage == nil) == (b.Stage == nil) && (a.Stage == nil || *a.Stage == *b.Stage) && slices.Equal(a.Tiles, b.Tiles)
+}

@@ -1,0 +1,83 @@
+package crowd
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"strings"
+
+	"trunkline/internal/lab/witness"
+	"trunkline/protocol"
+)
+
+// The readable part of an SRTP packet (RFC 3550, RFC 8285).
+const (
+	rtpHeaderSize    = 12
+	rtpVersion2      = 0x80
+	rtpHasExtension  = 0x10
+	oneByteExtension = 0xBEDE
+	firstRTCPType    = 192
+	lastRTCPType     = 223
+)
+
+// layout is what an answer says about the packets that will follow it. The lab reads their headers
+// by itself, so that it also sees those that the last mile drops.
+type layout struct {
+	slots    []uint32 // SSRCs, in order
+	repairs  []uint32
+	originID byte
+}
+
+func readLayout(answer string) layout {
+	var l layout
+	number := func(text string) uint32 {
+		value, _ := strconv.ParseUint(text, 10, 32) // the client refuses a malformed answer
+		return uint32(value)
+	}
+	for section := range strings.SplitSeq(answer, "\nm=") {
+		var ssrcs []uint32
+		for line := range strings.Lines(section) {
+			name, value, _ := strings.Cut(line, ":")
+			switch fields := strings.Fields(value); {
+			case name == "a=ssrc" && len(fields) > 0:
+				ssrcs = append(ssrcs, number(fields[0]))
+			case name == "a=ssrc-group" && len(fields) == 3 && fields[0] == "FID":
+				l.repairs = append(l.repairs, number(fields[2]))
+			case name == "a=extmap" && len(fields) > 1 && fields[1] == protocol.OriginExtension:
+				id, _, _ := strings.Cut(fields[0], "/")
+				l.originID = byte(number(id))
+			}
+		}
+		if i := slices.IndexFunc(ssrcs, func(ssrc uint32) bool { return !slices.Contains(l.repairs, ssrc) }); i >= 0 {
+			l.slots = append(l.slots, ssrcs[i])
+		}
+	}
+	return l
+}
+
+// describe fills in what a datagram's header says, if it is RTP.
+func (l *layout) describe(offer *witness.Offer, packet []byte) {
+	if len(packet) < rtpHeaderSize || packet[0]&0xc0 != rtpVersion2 || packet[1] >= firstRTCPType && packet[1] <= lastRTCPType {
+		return
+	}
+	offer.RTP, offer.Seq, offer.SSRC = true, binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
+	offer.Repair = slices.Contains(l.repairs, offer.SSRC)
+	start := rtpHeaderSize + 4*int(packet[0]&0xf)
+	if start == rtpHeaderSize || packet[0]&rtpHasExtension == 0 || len(packet) < start+4 ||
+		binary.BigEndian.Uint16(packet[start:]) != oneByteExtension {
+		return
+	}
+	end := min(len(packet), start+4+4*int(binary.BigEndian.Uint16(packet[start+2:])))
+	for at := start + 4; at < end; {
+		id, size := packet[at]>>4, int(packet[at]&0xf)+1
+		switch {
+		case id == 0: // padding
+			size = 0
+		case id == l.originID && size == 4 && at+size < end:
+			offer.Source = protocol.SourceID(binary.BigEndian.Uint32(packet[rtpHeaderSize:]))
+			offer.Origin = protocol.Origin(binary.BigEndian.Uint32(packet[at+1:]))
+			return
+		}
+		at += 1 + size
+	}
+}

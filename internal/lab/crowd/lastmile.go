@@ -1,0 +1,100 @@
+package crowd
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// stall is what a loss costs signalling: TCP's least retransmission timeout.
+	stall = 200 * time.Millisecond
+	// maxStalls in a row stand for a line that is dead.
+	maxStalls = 300
+)
+
+// parcelKind says what crosses a last mile.
+type parcelKind uint8
+
+const (
+	datagram parcelKind = iota
+	text
+	opening // the WebSocket's request, going up
+	closing
+)
+
+// parcel is something on its way over a last mile.
+type parcel struct {
+	at      mono.Time // when it arrives
+	kind    parcelKind
+	call    *call
+	data    []byte // of a datagram
+	message *protocol.Message
+	why     error // of a closing that comes down
+}
+
+// lane is one way of a last mile. Nothing sleeps in it: parcels wait in order for their instant.
+type lane struct {
+	link    *netem.Link
+	shape   netem.Shape
+	random  *rand.Rand // for signalling
+	parcels []parcel
+	first   int // those before it have arrived
+}
+
+func newLane(shape netem.Shape, random *rand.Rand) lane {
+	return lane{
+		shape: shape, link: netem.NewLink(shape, random.Uint64(), 0),
+		random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+	}
+}
+
+// signal returns when signalling that enters at an instant arrives: after all that went before it
+// on its connection, which last holds.
+func (l *lane) signal(at mono.Time, detour time.Duration, last *mono.Time) mono.Time {
+	at = at.Add(l.shape.Delay + detour + cast.Within(l.random, l.shape.Jitter))
+	for stalls := 0; stalls < maxStalls && l.random.Float64() < l.shape.Loss; stalls++ {
+		at = at.Add(stall)
+	}
+	*last = max(*last, at)
+	return *last
+}
+
+func (l *lane) put(p parcel) {
+	if l.first > len(l.parcels)/2 {
+		l.parcels, l.first = slices.Delete(l.parcels, 0, l.first), 0
+	}
+	place := len(l.parcels)
+	for place > l.first && l.parcels[place-1].at > p.at {
+		place--
+	}
+	l.parcels = slices.Insert(l.parcels, place, p)
+}
+
+// next is when the first parcel arrives.
+func (l *lane) next() mono.Time {
+	if l.first == len(l.parcels) {
+		return mono.Never
+	}
+	return l.parcels[l.first].at
+}
+
+// nextSignal is when the first parcel that is not a datagram arrives.
+func (l *lane) nextSignal() mono.Time {
+	for i := l.first; i < len(l.parcels); i++ {
+		if l.parcels[i].kind != datagram {
+			return l.parcels[i].at
+		}
+	}
+	return mono.Never
+}
+
+func (l *lane) take() parcel {
+	l.first++
+	return l.parcels[l.first-1]
+}

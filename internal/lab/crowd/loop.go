@@ -1,0 +1,193 @@
+package crowd
+
+import (
+	"cmp"
+	"container/heap"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+	"trunkline/internal/udp"
+)
+
+const (
+	// A loop wakes only at multiples of its grain, so that one waking serves several clients.
+	attendeeGrain = mono.Time(time.Millisecond)
+	senderGrain   = mono.Time(time.Millisecond / 4)
+	readBatch     = 32
+)
+
+// loop drives some clients from one goroutine. It does not wait on their UDP sockets: it visits each
+// in turn, and plays what has arrived into the client at the instants that the kernel stamped it with.
+type loop struct {
+	*venue
+	grain    mono.Time
+	book     *witness.Book
+	timeline audit.Timeline
+	members  []*member
+	agenda   agenda // the members again, soonest first
+	stopped  bool
+
+	reader *udp.Reader
+	writer *udp.Writer
+	waiter *udp.Waiter
+	spare  [][]byte // buffers for datagrams on a last mile
+
+	strain  Strain
+	lastAck []int64
+	trouble string
+
+	mutex sync.Mutex // guards inbox
+	inbox []func()
+}
+
+func newLoop(venue *venue, grain mono.Time) (*loop, error) {
+	waiter, err := udp.NewWaiter()
+	return &loop{
+		venue: venue, grain: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
+		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter,
+	}, err
+}
+
+// post has the loop run work. Any goroutine may call it.
+func (l *loop) post(work func()) {
+	l.mutex.Lock()
+	l.inbox = append(l.inbox, work)
+	l.mutex.Unlock()
+	l.waiter.Wake()
+}
+
+func (l *loop) run() {
+	var work []func()
+	for {
+		l.mutex.Lock()
+		work, l.inbox = l.inbox, work[:0]
+		l.mutex.Unlock()
+		for _, do := range work {
+			do()
+		}
+		clear(work)
+
+		now, due := audit.Now(), l.due()
+		switch {
+		case due <= now:
+			l.agenda[0].visit(now)
+		case due == mono.Never:
+			l.waiter.Wait(mono.Never)
+		default:
+			l.waiter.Wait(due + l.grain - due%l.grain - audit.FromMono(0))
+		}
+	}
+}
+
+func (l *loop) due() mono.Time {
+	if l.stopped || len(l.agenda) == 0 {
+		return mono.Never
+	}
+	return l.agenda[0].due
+}
+
+// doneUntil is an instant up to which every member has been played.
+func (l *loop) doneUntil() mono.Time { return min(audit.Now(), l.due()).Add(-relaxedSweep) }
+
+func (l *loop) setTimeline(timeline audit.Timeline) {
+	known := l.timeline.Events
+	l.timeline = timeline
+	l.book.SetTimeline(timeline)
+	for i, event := range timeline.Events {
+		for _, m := range l.members {
+			if i >= len(known) {
+				m.eventStarted(event)
+			}
+			if event.End != 0 && (i >= len(known) || known[i].End == 0) {
+				m.eventEnded(event)
+			}
+		}
+	}
+	for _, m := range l.members {
+		m.reschedule()
+	}
+}
+
+// stop plays every member up to now, and closes its records.
+func (l *loop) stop(timeline audit.Timeline) {
+	if l.stopped {
+		return
+	}
+	l.book.SetTimeline(timeline)
+	now := audit.Now()
+	for _, m := range l.members {
+		m.play(now)
+		m.retire()
+		for _, c := range m.calls {
+			l.countDrops(c)
+		}
+	}
+	l.stopped = true
+}
+
+func (l *loop) status() Status {
+	status, counts := newStatus(l.cast), l.book.Counts()
+	status.Refused, status.Bytes, status.Violations = counts.Refused, counts.AllBytes, l.book.Violations()
+	status.Trouble, status.LastAck = cmp.Or(l.strain.Failure, l.trouble), slices.Clone(l.lastAck)
+	for _, m := range l.members {
+		if m.person.Founder && !m.answered {
+			status.Unanswered++
+		}
+		if m.phase == present && m.home != nil && m.home.connected {
+			m.role.count(&status, m.home.Relay)
+		}
+	}
+	return status
+}
+
+// fail voids the run, because the system has refused the crowd something.
+func (l *loop) fail(who string, err error) {
+	l.strain.Failure = cmp.Or(l.strain.Failure, fmt.Sprintf("the lab could not run %s: %v", who, err))
+}
+
+func (l *loop) countDrops(c *call) {
+	if c.socket != nil {
+		l.strain.Drops += c.socket.Drops() + c.socket.Unsent()
+	}
+}
+
+// hold copies a datagram into a buffer, which goes back to spare when it has been used.
+func (l *loop) hold(datagram []byte) []byte {
+	last := len(l.spare) - 1
+	if last < 0 {
+		return append(make([]byte, 0, udp.MaxPacket), datagram...)
+	}
+	buffer := l.spare[last]
+	l.spare = l.spare[:last]
+	return append(buffer[:0], datagram...)
+}
+
+// agenda is a heap of members by when they are due.
+type agenda []*member
+
+var _ heap.Interface = (*agenda)(nil)
+
+func (a *agenda) Len() int           { return len(*a) }
+func (a *agenda) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
+
+func (a *agenda) Swap(i, j int) {
+	(*a)[i], (*a)[j] = (*a)[j], (*a)[i]
+	(*a)[i].place, (*a)[j].place = i, j
+}
+
+func (a *agenda) Push(x any) {
+	if m, ok := x.(*member); ok {
+		m.place, *a = len(*a), append(*a, m)
+	}
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}

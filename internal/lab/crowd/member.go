@@ -1,0 +1,268 @@
+package crowd
+
+import (
+	"container/heap"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+	"trunkline/internal/token"
+	"trunkline/protocol"
+)
+
+const (
+	// After a crash and after a restart, every session is checked within checkSpread from checkAfter on.
+	checkAfter  = time.Second
+	checkSpread = 1500 * time.Millisecond
+	// rejoinPause is how long a client whose session has been refused waits to start a new one.
+	rejoinPause = 100 * time.Millisecond
+)
+
+// phase is how far a member is through its script.
+type phase uint8
+
+const (
+	expected phase = iota
+	present
+	leaving
+	gone // it only comes back to try its ended session
+)
+
+// role is what makes a member an attendee or a sender. It is used while the member is present.
+type role interface {
+	// enter is called as each session starts, to fill in the client's configuration.
+	enter(*clientcore.Config) token.Role
+	// joining, connected and disconnected follow the member's home.
+	joining(*call)
+	connected(*call)
+	disconnected()
+	hear(*protocol.Message)
+	signalled(bytes int)
+	// cue is when act is next needed, and tick follows each visit.
+	cue() mono.Time
+	act()
+	tick()
+	afterStart(audit.Event)
+	afterEnd(audit.Event)
+	count(status *Status, relay int)
+	retire()
+}
+
+// member is one person: a client, its last mile and its script. Its loop owns it.
+type member struct {
+	// clock is the member's own time, which follows the machine's a little behind.
+	clock    mono.Time
+	cue      mono.Time          // when its script next acts
+	client   *clientcore.Client // nil between sessions
+	home     *call
+	down, up lane
+	calls    []*call
+
+	loop  *loop
+	place int // in its agenda
+	lag   *audit.Distribution
+	sweep time.Duration
+	// swept is when it last played, and woken when its handshake asked it to again.
+	swept, woken, playAt, due mono.Time
+
+	person   *cast.Person
+	role     role
+	random   *rand.Rand
+	session  *witness.Session
+	bare     bool
+	phase    phase
+	answered bool // its first join has been
+	resume   string
+
+	rejoinAt, checkAt mono.Time
+	checkDoor         int // where it tries its ended session
+}
+
+func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Shape) {
+	m.loop, m.person, m.role = l, person, role
+	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
+	m.sweep = min(relaxedSweep, max(eagerSweep, access.Delay))
+	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
+	l.members = append(l.members, m)
+	heap.Push(&l.agenda, m)
+}
+
+// instant converts an offset into the run, which is yet to come until the run has started.
+func (m *member) instant(offset time.Duration) mono.Time {
+	if m.loop.timeline.Start == 0 {
+		return mono.Never
+	}
+	return m.loop.timeline.Start.Add(offset)
+}
+
+func (m *member) leavesAt() mono.Time {
+	if m.person.Leaves == 0 {
+		return mono.Never
+	}
+	return m.instant(m.person.Leaves)
+}
+
+func (m *member) nextCue() mono.Time {
+	switch {
+	case m.phase == present:
+		return min(m.leavesAt(), m.rejoinAt, m.checkAt, m.role.cue())
+	case m.phase != expected:
+		return m.checkAt
+	case !m.person.Founder:
+		return m.instant(m.person.Joins)
+	case m.loop.timeline.Launch == 0:
+		return mono.Never
+	}
+	return m.loop.timeline.Launch.Add(m.person.Joins)
+}
+
+// act does the next thing in the member's script.
+func (m *member) act() {
+	switch {
+	case m.phase == expected:
+		m.phase = present
+		m.join()
+	case m.checkAt <= m.clock:
+		m.checkAt = mono.Never
+		m.checkSession()
+	case m.leavesAt() <= m.clock:
+		m.retire()
+		if m.phase = gone; m.client != nil {
+			m.phase = leaving
+			m.client.Leave(m.clock)
+		}
+	case m.rejoinAt <= m.clock:
+		m.rejoinAt = mono.Never
+		m.join()
+	default:
+		m.role.act()
+	}
+}
+
+// retire closes the records of the member's media.
+func (m *member) retire() {
+	if m.phase == present {
+		m.role.retire()
+		m.phase = gone
+	}
+}
+
+func (m *member) join() {
+	config := clientcore.Config{Patient: true, TokenAlone: m.bare, Hooks: clientcore.Hooks{Message: m.hear}}
+	grant := m.role.enter(&config)
+	m.start(config, m.person.Relay, grant)
+}
+
+func (m *member) start(config clientcore.Config, door int, grant token.Role) {
+	config.Relays, config.Seed = m.loop.doors(door), m.random.Uint64()
+	hooks := &config.Hooks
+	hooks.Joining, hooks.Connected, hooks.Disconnected = m.joining, m.connected, m.disconnected
+	hooks.Reply, hooks.Ended = m.replied, m.ended
+	var err error
+	if config.Token, err = m.loop.token(m.person, grant); err == nil {
+		m.client, err = clientcore.New(config, transport{m})
+	}
+	if err != nil {
+		m.loop.fail(m.person.Name, err)
+		m.answered = true
+	}
+}
+
+// checkSession asks what a live session holds, or tries to resume one that has ended.
+func (m *member) checkSession() {
+	switch {
+	case m.phase == present && m.client != nil:
+		m.client.Recall(m.clock)
+	case m.phase == gone && m.client == nil && m.session.Left():
+		m.start(clientcore.Config{Resume: m.resume, Slots: 1}, m.checkDoor, token.Audience)
+	}
+}
+
+func (m *member) eventStarted(event audit.Event) {
+	if m.phase == present {
+		m.role.afterStart(event)
+	}
+	// The resume of one that is displaced checks its session already.
+	if m.home == nil || m.loop.cast.Relays[m.home.Relay].Name != event.Relay {
+		m.planCheck(event, event.Start, m.person.Relay)
+	}
+}
+
+func (m *member) eventEnded(event audit.Event) {
+	if m.phase == present {
+		m.role.afterEnd(event)
+	}
+	m.planCheck(event, event.End, slices.IndexFunc(m.loop.cast.Relays, func(r scenario.Relay) bool { return r.Name == event.Relay }))
+}
+
+func (m *member) planCheck(event audit.Event, from mono.Time, door int) {
+	if event.Kind == scenario.Crash && m.phase != expected {
+		m.checkAt, m.checkDoor = min(m.checkAt, from.Add(checkAfter+cast.Within(m.random, checkSpread))), door
+	}
+}
+
+func (m *member) hear(message *protocol.Message) {
+	if m.phase == present {
+		m.role.hear(message)
+	}
+}
+
+func (m *member) joining(id clientcore.ConnID, _ protocol.Relay) {
+	if m.home = (transport{m}).find(id); m.phase == present {
+		m.role.joining(m.home)
+	}
+}
+
+func (m *member) connected(clientcore.ConnID, protocol.Relay) {
+	if m.home.connected = true; m.phase == present {
+		m.role.connected(m.home)
+		m.cue = m.nextCue()
+	}
+}
+
+func (m *member) disconnected(clientcore.ConnID, error) {
+	if m.home = nil; m.phase == present {
+		m.role.disconnected()
+	}
+}
+
+func (m *member) replied(reply clientcore.Reply) {
+	change := reply.Request == protocol.Join || reply.Request == protocol.SetView
+	if reply.Refusal != nil || !change || m.home == nil {
+		return
+	}
+	m.loop.lastAck[m.home.Relay] = max(m.loop.lastAck[m.home.Relay], int64(m.clock))
+	if m.phase == gone {
+		m.client.Close() // the witness has seen an ended session come back
+	} else if !m.answered {
+		m.answered = true
+		m.session.FirstAnswer(true)
+	}
+}
+
+func (m *member) ended(why error) {
+	if m.phase == leaving {
+		m.resume = m.client.Resume()
+	}
+	m.client, m.home = nil, nil
+	switch {
+	case !m.answered:
+		if m.answered = true; why != nil {
+			m.session.FirstAnswer(false)
+		}
+		m.retire()
+		m.phase = gone
+	case m.phase == present:
+		m.rejoinAt = m.clock.Add(rejoinPause)
+	default:
+		m.phase = gone
+	}
+	m.cue = m.nextCue()
+}

@@ -1,0 +1,159 @@
+package crowd
+
+import (
+	"time"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/synth"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/token"
+	"trunkline/protocol"
+)
+
+// videoClock is the rate of RTP timestamps, per second.
+const videoClock = 90000
+
+// sender is a camera. It watches nothing, and takes the floor when the script says.
+type sender struct {
+	member
+	script     *cast.Sender
+	meeting    *cast.Meeting
+	camera     *witness.Camera
+	layers     []layer
+	firstFrame time.Duration // after it joins
+	epoch      mono.Time     // of its RTP timestamps
+
+	next     int // its meeting's next switch
+	speaking bool
+	claimed  bool // this session has taken the floor, which its client keeps across relays
+}
+
+type layer struct {
+	*synth.Encoder
+	frameAt   mono.Time
+	timestamp uint32 // at the epoch
+}
+
+func newSender(l *loop, script *cast.Sender) {
+	s := &sender{script: script, meeting: &l.cast.Meetings[script.Meeting], camera: witness.NewCamera(l.book, script)}
+	s.random, s.lag = l.cast.Random(cast.ForSender, script.Number), &l.strain.SenderLag
+	s.session = witness.NewSenderSession(l.book, &script.Person)
+	for index := range s.meeting.Media.Layers {
+		encoder := synth.NewEncoder(s.meeting.Media, script.Number, protocol.Layer(index), s.random)
+		s.layers = append(s.layers, layer{Encoder: encoder, timestamp: s.random.Uint32()})
+	}
+	s.firstFrame = cast.Within(s.random, s.layers[0].Interval())
+	s.speaking = s.meeting.Opening == script.Number || s.meeting.Seats == 1
+	s.enrol(l, &script.Person, s, s.meeting.SenderAccess)
+}
+
+func (s *sender) enter(config *clientcore.Config) token.Role {
+	if s.epoch == 0 {
+		s.epoch = s.clock
+		for i := range s.layers {
+			s.layers[i].frameAt = s.clock.Add(s.firstFrame)
+		}
+		for s.switchAt() < s.clock {
+			s.next++
+		}
+	}
+	s.claimed = false
+	config.Tracks = []clientcore.Track{{Kind: protocol.Camera, Codec: media.VP8, Layers: len(s.layers)}}
+	config.Hooks.Keyframe, config.Hooks.NACKed = s.keyframe, s.nacked
+	return token.Speaker
+}
+
+func (s *sender) connected(c *call) {
+	s.camera.Home(s.clock, c.Relay)
+	if s.speaking && !s.claimed {
+		s.claimed = true
+		s.client.TakeFloor(s.clock)
+	}
+}
+
+func (s *sender) keyframe(_ protocol.Kind, layer protocol.Layer, asked bool) {
+	if s.layers[layer].RequestKeyframe(); asked {
+		s.camera.KeyframeRequest(s.clock, s.home.Relay, layer)
+	}
+}
+
+func (s *sender) nacked(_ protocol.Kind, _ protocol.Layer, packets int) {
+	for range packets {
+		s.camera.NACK(s.clock)
+	}
+}
+
+func (s *sender) switchAt() mono.Time {
+	if s.next == len(s.meeting.Switches) {
+		return mono.Never
+	}
+	return s.instant(s.meeting.Switches[s.next].At)
+}
+
+func (s *sender) cue() mono.Time {
+	at := s.switchAt()
+	for i := range s.layers {
+		at = min(at, s.layers[i].frameAt)
+	}
+	return at
+}
+
+func (s *sender) act() {
+	if s.switchAt() <= s.clock {
+		if s.speaking = s.meeting.Switches[s.next].Sender == s.script.Number; s.speaking && s.client != nil {
+			s.claimed = true
+			s.camera.TookFloor(s.clock, s.next, s.client.Publication(protocol.Camera).Source)
+			s.client.TakeFloor(s.clock)
+		}
+		s.next++
+	}
+	for i := range s.layers {
+		if l := &s.layers[i]; l.frameAt <= s.clock {
+			l.frameAt = l.frameAt.Add(l.Interval())
+			if s.home != nil && s.home.connected {
+				s.capture(l, protocol.Layer(i))
+			}
+		}
+	}
+}
+
+func (s *sender) capture(l *layer, layer protocol.Layer) {
+	id := s.client.Publication(protocol.Camera).Source
+	frame := l.Encode(id, s.clock)
+	sent := linkaudit.SentFrame{
+		At: s.clock, Layer: layer, Key: frame.Key, FirstSeq: s.client.NextSeq(protocol.Camera, layer),
+		Timestamp: l.timestamp + uint32(s.clock.Sub(s.epoch).Microseconds()*videoClock/1e6),
+	}
+	for index, payload := range frame.Payloads {
+		if s.client.WritePacket(protocol.Camera, layer, sent.Timestamp, index == len(frame.Payloads)-1, payload, s.clock) {
+			sent.Packets++
+		}
+	}
+	if sent.Packets > 0 {
+		s.camera.Sent(id, sent)
+	}
+}
+
+func (s *sender) count(status *Status, relay int) {
+	if status.Senders++; s.speaking {
+		status.Audience[relay]++ // so that a meeting with no attendees still has a speaker's home
+		for _, attendees := range s.meeting.Attendees {
+			status.Audience[relay] += int64(attendees)
+		}
+	}
+}
+
+// A sender has no use for these.
+func (*sender) joining(*call)          {}
+func (*sender) disconnected()          {}
+func (*sender) hear(*protocol.Message) {}
+func (*sender) signalled(int)          {}
+func (*sender) tick()                  {}
+func (*sender) afterStart(audit.Event) {}
+func (*sender) afterEnd(audit.Event)   {}
+func (*sender) retire()                {}

@@ -1,0 +1,127 @@
+package crowd
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+)
+
+// Status is the crowd at one moment. Its slices are by relay, in the order of Scenario.Relays.
+type Status struct {
+	Unanswered         int // first joins
+	Attendees, Senders int // whose media is connected
+	Refused            int64
+	Bytes              int64  // of media handed up so far
+	Violations         int64  // that are certain so far; Finish decides more
+	Trouble            string // why some client last lost a connection
+
+	AttendeesAt []int64
+	Audience    []int64 // attendees of the meetings whose speaker is on the relay
+	LastAck     []int64 // the instant at which it last acknowledged a change
+}
+
+func newStatus(c *cast.Cast) Status {
+	relays := len(c.Relays)
+	return Status{AttendeesAt: make([]int64, relays), Audience: make([]int64, relays), LastAck: make([]int64, relays)}
+}
+
+// Rank gives each relay's claim to be the victim busiest, speaker-home or last-ack.
+func (s Status) Rank(victim string) []int64 {
+	switch victim {
+	case scenario.SpeakerHome:
+		return s.Audience
+	case scenario.LastAck:
+		return s.LastAck
+	}
+	return s.AttendeesAt
+}
+
+func (s *Status) merge(other Status) {
+	s.Unanswered += other.Unanswered
+	s.Attendees += other.Attendees
+	s.Senders += other.Senders
+	s.Refused += other.Refused
+	s.Bytes += other.Bytes
+	s.Violations += other.Violations
+	s.Trouble = cmp.Or(s.Trouble, other.Trouble)
+	for relay := range other.AttendeesAt {
+		s.AttendeesAt[relay] += other.AttendeesAt[relay]
+		s.Audience[relay] += other.Audience[relay]
+		s.LastAck[relay] = max(s.LastAck[relay], other.LastAck[relay])
+	}
+}
+
+// News is a worker's facts for the audit of the links, complete up to an instant.
+type News struct {
+	Facts linkaudit.Facts
+	Until mono.Time
+}
+
+func (n *News) merge(other News) {
+	n.Facts.Frames = append(n.Facts.Frames, other.Facts.Frames...)
+	n.Facts.Asks = append(n.Facts.Asks, other.Facts.Asks...)
+	n.Facts.Switches = append(n.Facts.Switches, other.Facts.Switches...)
+	n.Until = min(n.Until, other.Until)
+}
+
+// Outcome is all that a worker has to tell at the end.
+type Outcome struct {
+	Records *witness.Records
+	Strain  Strain
+}
+
+func (o *Outcome) merge(other Outcome) {
+	o.Records.Merge(other.Records)
+	o.Strain.Lag.Merge(&other.Strain.Lag)
+	o.Strain.SenderLag.Merge(&other.Strain.SenderLag)
+	o.Strain.Drops += other.Strain.Drops
+	o.Strain.Failure = cmp.Or(o.Strain.Failure, other.Strain.Failure)
+}
+
+// Arrival times come from the kernel, so a late crowd still measures truly. But its frames, requests
+// and feedback then leave late, which the relays would be blamed for. A run is void beyond these.
+const (
+	// lagLimit holds for 99% of what the crowd does. It is under one frame at 30 frames a second.
+	lagLimit = 25 * time.Millisecond
+	// stallLimit holds for all of it. A sender that is later makes a freeze by itself.
+	stallLimit = 200 * time.Millisecond
+)
+
+// Strain is how well the crowd itself kept up.
+type Strain struct {
+	Lag, SenderLag audit.Distribution // how long after it was due an attendee, or a sender, was served
+	Drops          uint64             // by the clients' sockets
+	Failure        string             // the first thing that the system refused the crowd
+}
+
+// Health is Strain as a report shows it.
+type Health struct {
+	Lag       audit.Summary `json:"lag_ms"`
+	SenderLag audit.Summary `json:"sender_lag_ms"`
+	Drops     uint64        `json:"socket_drops"`
+	// Void says why the run is void, if the crowd makes it so.
+	Void string `json:"-"`
+}
+
+func (s *Strain) health() Health {
+	h := Health{Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), Drops: s.Drops}
+	if s.Drops > 0 {
+		h.Void = fmt.Sprintf("the clients' sockets dropped %d packets", s.Drops)
+	}
+	h.Void = cmp.Or(s.Failure, h.Void, lagged("senders", h.SenderLag), lagged("attendees", h.Lag))
+	return h
+}
+
+func lagged(who string, lag audit.Summary) string {
+	if lag.Count == 0 || *lag.P99 <= audit.Millis(lagLimit) && *lag.Max <= audit.Millis(stallLimit) {
+		return ""
+	}
+	return fmt.Sprintf("the lab's %s ran late: %.0f ms at p99 and %.0f ms at worst, where %v and %v are allowed", who, *lag.P99, *lag.Max, lagLimit, stallLimit)
+}

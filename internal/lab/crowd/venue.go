@@ -1,0 +1,55 @@
+package crowd
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/token"
+	"trunkline/protocol"
+)
+
+// tokenMargin is how long beyond the scenario's duration a token lasts.
+const tokenMargin = 24 * time.Hour
+
+// venue is what all the clients of a worker know. It never changes.
+type venue struct {
+	Config
+	cast    *cast.Cast
+	relays  map[string]int // by URL
+	senders map[string]int // by name
+}
+
+func newVenue(config Config, c *cast.Cast) *venue {
+	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}}
+	for relay, url := range config.URLs {
+		v.relays[url] = relay
+	}
+	for _, sender := range c.Senders {
+		v.senders[sender.Name] = sender.Number
+	}
+	return v
+}
+
+// doors returns the relays that a client is given: one to knock at, the rest of that region, and
+// one of each other region. It learns the others from the first that answers.
+func (v *venue) doors(first int) []protocol.Relay {
+	doors := []protocol.Relay{{URL: v.URLs[first]}}
+	regions := []int{v.cast.Relays[first].Region}
+	for _, near := range []bool{true, false} {
+		for step := 1; step < len(v.URLs); step++ {
+			relay := (first + step) % len(v.URLs)
+			if region := v.cast.Relays[relay].Region; near && region == regions[0] || !near && !slices.Contains(regions, region) {
+				doors, regions = append(doors, protocol.Relay{URL: v.URLs[relay]}), append(regions, region)
+			}
+		}
+	}
+	return doors
+}
+
+func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
+	return token.Issue(v.Key, token.Claims{
+		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,
+		Expires: time.Now().Add(v.Scenario.Duration + tokenMargin),
+	})
+}

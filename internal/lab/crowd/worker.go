@@ -1,0 +1,152 @@
+package crowd
+
+import (
+	"fmt"
+	"io"
+	"net/rpc"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+)
+
+const (
+	workerVariable = "TRUNKLINE_CROWD_WORKER"
+	// loopAttendees keep one loop under half busy, so that a burst of work does not make it late.
+	loopAttendees = 500
+	// spareThreads read WebSockets and make handshakes beside the loops.
+	spareThreads = 3
+	// gcPercent trades memory for fewer collections, which steal time from the loops.
+	gcPercent = 300
+)
+
+// RunIfWorker returns at once, unless Start made this process. Then it serves its parent over
+// standard input and output, and exits when the parent closes them or dies.
+func RunIfWorker() {
+	if os.Getenv(workerVariable) == "" {
+		return
+	}
+	debug.SetGCPercent(gcPercent)
+	server := rpc.NewServer()
+	if err := server.RegisterName("Worker", new(worker)); err != nil {
+		fmt.Fprintln(os.Stderr, "crowd worker:", err)
+		os.Exit(1)
+	}
+	server.ServeConn(pipe{os.Stdin, os.Stdout})
+	os.Exit(0)
+}
+
+type pipe struct {
+	io.Reader
+	io.WriteCloser
+}
+
+// Share is one worker's part of a crowd. The first worker has the senders, and shares the
+// attendees only if it is alone.
+type Share struct {
+	Config
+	Index, Count int
+}
+
+// worker is the calls that a worker process answers.
+type worker struct {
+	cast  *cast.Cast
+	loops []*loop
+}
+
+// Assign creates the clients of a share.
+func (w *worker) Assign(share Share, _ *bool) error {
+	w.cast = cast.New(share.Scenario)
+	venue := newVenue(share.Config, w.cast)
+	var attendees []*cast.Attendee
+	for i := range w.cast.Attendees {
+		if share.Count == 1 || i%(share.Count-1) == share.Index-1 {
+			attendees = append(attendees, &w.cast.Attendees[i])
+		}
+	}
+	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
+	for loops, first := min(runtime.NumCPU(), ceil(len(attendees), loopAttendees+loopAttendees/4)), 0; first < loops; first++ {
+		l, err := w.addLoop(venue, attendeeGrain)
+		if err != nil {
+			return err
+		}
+		for i := first; i < len(attendees); i += loops {
+			newAttendee(l, attendees[i])
+		}
+	}
+	if share.Index == 0 {
+		l, err := w.addLoop(venue, senderGrain)
+		if err != nil {
+			return err
+		}
+		for i := range w.cast.Senders {
+			newSender(l, &w.cast.Senders[i])
+		}
+	}
+	runtime.GOMAXPROCS(len(w.loops) + spareThreads)
+	for _, l := range w.loops {
+		go l.run()
+	}
+	return nil
+}
+
+func (w *worker) addLoop(venue *venue, grain mono.Time) (*loop, error) {
+	l, err := newLoop(venue, grain)
+	if err == nil {
+		w.loops = append(w.loops, l)
+	}
+	return l, err
+}
+
+// each runs work on every loop's own goroutine, one at a time, and waits for all.
+func (w *worker) each(work func(*loop)) {
+	var done sync.WaitGroup
+	var turn sync.Mutex
+	for _, l := range w.loops {
+		done.Add(1)
+		l.post(func() {
+			defer done.Done()
+			turn.Lock()
+			defer turn.Unlock()
+			work(l)
+		})
+	}
+	done.Wait()
+}
+
+// SetTimeline passes on what has happened.
+func (w *worker) SetTimeline(timeline audit.Timeline, _ *bool) error {
+	for _, l := range w.loops {
+		l.post(func() { l.setTimeline(timeline) })
+	}
+	return nil
+}
+
+// Status answers Crowd.Status.
+func (w *worker) Status(_ bool, status *Status) error {
+	*status = newStatus(w.cast)
+	w.each(func(l *loop) { status.merge(l.status()) })
+	return nil
+}
+
+// News answers Crowd.Facts.
+func (w *worker) News(_ bool, news *News) error {
+	news.Until = mono.Never
+	w.each(func(l *loop) { news.merge(News{Facts: l.book.TakeFacts(), Until: l.doneUntil()}) })
+	return nil
+}
+
+// Finish stops the clients where they are. Their connections last until the process ends.
+func (w *worker) Finish(timeline audit.Timeline, outcome *Outcome) error {
+	for _, l := range w.loops {
+		l.post(func() { l.stop(timeline) })
+	}
+	outcome.Records = witness.NewRecords(w.cast)
+	w.each(func(l *loop) { outcome.merge(Outcome{Records: l.book.Close(), Strain: l.strain}) })
+	return nil
+}
