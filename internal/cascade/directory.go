@@ -194,7 +194,7 @@ func (e *entry) marshal(now mono.Time) pack.Writer {
 	return w
 }
 
-func (n *Node) receiveEntry(now mono.Time, from *neighbour, r *pack.Reader) {
+func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 	name := r.Text()
 	fresh := entry{home: n.Mesh.Relay(cluster.RelayID(r.Uint32())), version: r.Uint(), expires: now.Add(time.Duration(r.Byte()) * tick)}
 	fresh.state, fresh.key.presence = state(r.Byte()), r.Bool()

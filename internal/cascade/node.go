@@ -206,7 +206,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 	case kindInterest:
 		n.receiveInterest(from, &r)
 	case kindEntry:
-		n.receiveEntry(now, from, &r)
+		n.receiveEntry(now, &r)
 	case kindDemand:
 		n.receiveDemand(from, &r)
 	case kindWithheld:
