@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"trunkline/internal/lab/crowd"
 )
 
 // commands lists the subcommands. Each has its own file and a Run method, which may take the
@@ -20,6 +22,8 @@ type commands struct {
 	Token tokenCommand `cmd:"" help:"Print a token that lets one person into one meeting."`
 	Key   keyCommand   `cmd:"" help:"Print a new random cluster key."`
 	Check checkCommand `cmd:"" help:"Check a cluster file."`
+	Lab   labCommand   `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
+	Demo  demoCommand  `cmd:"" help:"Run a small cluster and crowd on this machine, with a live page."`
 }
 
 // Exit codes.
@@ -44,6 +48,7 @@ func (e exitError) Error() string {
 func (e exitError) Unwrap() error { return e.err }
 
 func main() {
+	crowd.RunIfWorker()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	os.Exit(run(ctx, os.Args[1:], os.Stdout, os.Stderr))

@@ -18,9 +18,10 @@ type Status struct {
 	Unanswered         int // first joins
 	Attendees, Senders int // whose media is connected
 	Refused            int64
-	Bytes              int64  // of media handed up so far
-	Violations         int64  // that are certain so far; Finish decides more
-	Trouble            string // why some client last lost a connection
+	Bytes              int64          // of media handed up so far
+	Violations         int64          // that are certain so far; Finish decides more
+	Promises           audit.Promises // as far as they are certain
+	Trouble            string         // why some client last lost a connection
 
 	AttendeesAt []int64
 	Audience    []int64 // attendees of the meetings whose speaker is on the relay
@@ -29,7 +30,7 @@ type Status struct {
 
 func newStatus(c *cast.Cast) Status {
 	relays := len(c.Relays)
-	return Status{AttendeesAt: make([]int64, relays), Audience: make([]int64, relays), LastAck: make([]int64, relays)}
+	return Status{Promises: audit.NewPromises(), AttendeesAt: make([]int64, relays), Audience: make([]int64, relays), LastAck: make([]int64, relays)}
 }
 
 // Rank gives each relay's claim to be the victim busiest, speaker-home or last-ack.
@@ -50,6 +51,7 @@ func (s *Status) merge(other Status) {
 	s.Refused += other.Refused
 	s.Bytes += other.Bytes
 	s.Violations += other.Violations
+	s.Promises.Merge(other.Promises)
 	s.Trouble = cmp.Or(s.Trouble, other.Trouble)
 	for relay := range other.AttendeesAt {
 		s.AttendeesAt[relay] += other.AttendeesAt[relay]

@@ -9,9 +9,12 @@ const head = 15
 var usualNiceness = ownNiceness()
 
 // PreferCaller lets this process run ahead of the relays, so that a shaper in it keeps time on a
-// busy machine. It needs the privilege to raise a priority, and reports whether it had it.
-// Processes that are started afterwards inherit the priority, except for relays.
-func (f *Fleet) PreferCaller() bool { return setOwnNiceness(usualNiceness-head) == nil }
+// busy machine. Processes that are started meanwhile inherit the priority, except for relays.
+// Without the privilege to raise a priority, it does nothing.
+func (f *Fleet) PreferCaller() (undo func()) {
+	_ = setOwnNiceness(usualNiceness - head)
+	return func() { _ = setOwnNiceness(usualNiceness) }
+}
 
 // resetPriority takes back what a new relay has inherited from PreferCaller.
 func (f *Fleet) resetPriority() {

@@ -7,14 +7,14 @@ import (
 	"os"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/linkaudit"
-	"trunkline/internal/lab/witness"
 )
 
 // The figures of both halves of the audit, named so that a Report can embed them.
 type (
 	// Clients are the figures seen by attendees and senders.
-	Clients = witness.Figures
+	Clients = crowd.Result
 	// Links are the figures seen between relays.
 	Links = linkaudit.Figures
 )

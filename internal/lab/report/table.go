@@ -86,6 +86,8 @@ func (r *Report) writeDistributions(t table) {
 		{"Resume when displaced, ms", r.ResumeDisplaced, 1},
 		{"Squeeze recovery, ms", r.SqueezeRecover, 1},
 		{"The shaper's own lag, ms", r.ShaperLag, 2},
+		{"The senders' own lag, ms", r.Lab.SenderLag, 2},
+		{"The attendees' own lag, ms", r.Lab.Lag, 2},
 	} {
 		absent := "miss"
 		if row.Count == 0 {

@@ -171,3 +171,9 @@ func (l *loop) addHealth(health *Health) {
 	health.Lag.Merge(&l.lag)
 	health.NoTrunk += l.noTrunk
 }
+
+func (l *loop) reset() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.collected, l.lag, l.noTrunk = nil, audit.Distribution{}, 0
+}

@@ -24,16 +24,17 @@ const coresPerLoop = 4
 
 // Shaper carries the packets between relays. Its methods may be called from any goroutine.
 type Shaper struct {
-	scenario   *scenario.Scenario
-	relays     []scenario.Relay
-	listen     []netip.AddrPort // each relay's own address
-	byAddress  map[netip.AddrPort]int
-	sockets    []*udp.Socket // on each relay's advertised address
-	conditions atomic.Pointer[Conditions]
-	trunkBytes []atomic.Int64 // by relay
-	loops      []*loop
-	stopping   atomic.Bool
-	running    sync.WaitGroup
+	scenario      *scenario.Scenario
+	relays        []scenario.Relay
+	listen        []netip.AddrPort // each relay's own address
+	byAddress     map[netip.AddrPort]int
+	sockets       []*udp.Socket // on each relay's advertised address
+	conditions    atomic.Pointer[Conditions]
+	trunkBytes    []atomic.Int64 // by relay
+	loops         []*loop
+	forgivenDrops atomic.Uint64 // those before Reset
+	stopping      atomic.Bool
+	running       sync.WaitGroup
 }
 
 // Conditions are the state of the network. They are not changed once they are set.
@@ -116,14 +117,26 @@ type Health struct {
 	NoTrunk int64              // packets sent between regions that no trunk joins
 }
 
-// Health covers the time since Start.
+// Reset forgets what has been seen and counted so far.
+func (s *Shaper) Reset() {
+	for _, loop := range s.loops {
+		loop.reset()
+	}
+	s.forgivenDrops.Store(s.drops())
+}
+
+func (s *Shaper) drops() (drops uint64) {
+	for _, socket := range s.sockets {
+		drops += socket.Drops() + socket.Unsent()
+	}
+	return drops
+}
+
+// Health covers the time since Start or Reset.
 func (s *Shaper) Health() *Health {
-	health := &Health{}
+	health := &Health{Dropped: s.drops() - s.forgivenDrops.Load()}
 	for _, loop := range s.loops {
 		loop.addHealth(health)
-	}
-	for _, socket := range s.sockets {
-		health.Dropped += socket.Drops() + socket.Unsent()
 	}
 	return health
 }

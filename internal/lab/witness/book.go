@@ -79,6 +79,9 @@ func (b *Book) Counts() Counts { return b.records.Counts }
 // Violations is how many are certain so far.
 func (b *Book) Violations() int64 { return b.records.Promises.Violations() }
 
+// Promises returns the tallies so far. They stay the book's own.
+func (b *Book) Promises() audit.Promises { return b.records.Promises }
+
 // TakeFacts returns what the audit of the links has not been told yet.
 func (b *Book) TakeFacts() linkaudit.Facts {
 	facts := b.facts

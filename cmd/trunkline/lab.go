@@ -1,0 +1,116 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"trunkline/internal/lab/fleet"
+	"trunkline/internal/lab/report"
+	"trunkline/internal/lab/runner"
+	"trunkline/internal/lab/scenario"
+)
+
+const (
+	// progressEvery is how often a run prints a line.
+	progressEvery = 5 * time.Second
+	// maxAudience catches a percentage given as a share.
+	maxAudience = 10
+)
+
+type labCommand struct {
+	Run   labRunCommand   `cmd:"" help:"Run a scenario on real relay processes, and audit it. Exits 1 if a promise broke, and 2 if the run is void."`
+	Check labCheckCommand `cmd:"" help:"Check a scenario file."`
+}
+
+type scenarioFlags struct {
+	Scenario string  `arg:"" help:"The scenario file."`
+	Seed     *uint64 `placeholder:"N" help:"Use this seed instead of the scenario's."`
+	Audience float64 `default:"1" placeholder:"SHARE" help:"Run this share of the attendees, such as 0.1."`
+}
+
+func (f *scenarioFlags) load() (*scenario.Scenario, error) {
+	if ok := f.Audience > 0 && f.Audience <= maxAudience; !ok {
+		return nil, fmt.Errorf("--audience is a share above 0 and at most %d: a tenth is 0.1", maxAudience)
+	}
+	s, err := scenario.Load(f.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	if f.Seed != nil {
+		s.Seed = *f.Seed
+	}
+	s.ScaleAudience(f.Audience)
+	return s, nil
+}
+
+func describeScenario(s *scenario.Scenario) string {
+	attendees, senders := s.Headcount()
+	return fmt.Sprintf("%s: regions %d, relays %d, trunks %d, meetings %d, attendees %d, senders %d, events %d, duration %v",
+		s.Name, len(s.Regions), len(s.Relays()), len(s.Trunks), len(s.Meetings), attendees, senders, len(s.Events), s.Duration)
+}
+
+type labCheckCommand struct{ scenarioFlags }
+
+func (c *labCheckCommand) Run(stdout io.Writer) error {
+	s, err := c.load()
+	if err != nil {
+		return exitError{report.ExitVoid, err}
+	}
+	_, err = fmt.Fprintln(stdout, describeScenario(s))
+	return err
+}
+
+type labRunCommand struct {
+	scenarioFlags
+	Report       string `placeholder:"FILE" help:"Also write the report here, as JSON."`
+	Keep         string `placeholder:"DIR" help:"Keep the cluster file and the relays' logs and data in this new or empty directory."`
+	RelayBinary  string `placeholder:"FILE" help:"Run the relays from another build of trunkline."`
+	RelayThreads uint8  `placeholder:"N" help:"Each relay's GOMAXPROCS. The default follows from its share of the crowd."`
+	NoGRO        bool   `name:"no-gro" help:"Have clients receive each packet by itself, which costs the relays more."`
+}
+
+func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {
+	s, err := c.load()
+	if err == nil && c.Report != "" {
+		// This finds a bad path before the run, and leaves no older report to be taken for this one.
+		err = os.WriteFile(c.Report, nil, 0o600)
+	}
+	if err != nil {
+		return exitError{report.ExitVoid, err}
+	}
+	options := runner.Options{Fleet: fleet.Options{Binary: c.RelayBinary, Keep: c.Keep, Threads: int(c.RelayThreads)}, NoGRO: c.NoGRO}
+	return runScenario(ctx, s, options, c.Report, stdout)
+}
+
+// runScenario shows progress on standard error, and ends with the table and the run's exit code.
+func runScenario(ctx context.Context, s *scenario.Scenario, options runner.Options, reportPath string, stdout io.Writer) error {
+	fmt.Fprintln(os.Stderr, describeScenario(s))
+	options.OnEvent = func(event report.Event) { fmt.Fprintf(os.Stderr, "event   %5.1fs  %s\n", event.Seconds, event.What) }
+	if options.OnStatus == nil {
+		var printed time.Time
+		options.OnStatus = func(status *runner.Status) {
+			if time.Since(printed).Round(time.Second) >= progressEvery {
+				printed = time.Now()
+				fmt.Fprintln(os.Stderr, status)
+			}
+		}
+	}
+	result, err := runner.Run(ctx, s, options)
+	if result != nil {
+		_, printErr := fmt.Fprint(stdout, "\n", result.Table())
+		if err = errors.Join(err, printErr); reportPath != "" {
+			err = errors.Join(err, result.WriteJSON(reportPath))
+		}
+	}
+	switch {
+	case err != nil:
+		return exitError{report.ExitVoid, err}
+	case result.ExitCode() != 0:
+		return exitError{code: result.ExitCode()}
+	}
+	return nil
+}
