@@ -15,6 +15,7 @@ import (
 	"os"
 	"reflect"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/goccy/go-yaml"
 	"github.com/goccy/go-yaml/parser"
@@ -116,6 +117,10 @@ func Decode(name string, data []byte, target any) (Place, error) {
 		return root, root.Errorf("%v", err)
 	}
 	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
+	if before, _, bad := bytes.Cut(text, []byte(string(utf8.RuneError))); bad {
+		root.line += bytes.Count(before, []byte("\n"))
+		return root, root.Errorf("the file is not UTF-8: save it again with that encoding")
+	}
 	file, err := parser.ParseBytes(text, 0)
 	if err != nil {
 		var syntax yaml.Error
