@@ -20,10 +20,11 @@ var errNotStarted = errors.New("the session log must be replaced before it is ad
 
 // Log is an open log. It is for one goroutine at a time.
 type Log struct {
-	dir  *os.File // locked, to keep other processes out
-	path string
-	file *os.File // nil until Replace, and after any failure
-	size int64
+	dir   *os.File // locked, to keep other processes out
+	path  string
+	file  *os.File // nil until Replace, and after any failure
+	size  int64
+	frame []byte // reused by Append
 }
 
 // Open locks the directory, creating it if need be, and reads the log in it.
@@ -71,7 +72,7 @@ func (l *Log) Replace(data []byte) error {
 	if err != nil {
 		return err
 	}
-	l.file, l.size = file, 0
+	l.file, l.size, l.frame = file, 0, nil
 	if err = l.commit(appendFrame(header(identity(file)), data)); err == nil {
 		err = os.Rename(draft, l.path)
 	}
@@ -91,7 +92,8 @@ func (l *Log) Append(data []byte) error {
 	if l.file == nil {
 		return errNotStarted
 	}
-	err := l.commit(appendFrame(make([]byte, 0, len(data)+8), data))
+	l.frame = appendFrame(l.frame[:0], data)
+	err := l.commit(l.frame)
 	if err != nil {
 		l.abandon()
 	}

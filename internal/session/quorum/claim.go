@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"bytes"
 	"math/bits"
 	"slices"
 	"time"
@@ -20,6 +21,9 @@ type claim struct {
 	offered     entry
 }
 
+// value copies the best value, which a better one would overwrite.
+func (c *claim) value() Value { return Value{c.best.value.Rank, bytes.Clone(c.best.value.Data)} }
+
 func (n *Node) outbid(rival epoch) epoch {
 	return epoch{counter: rival.counter, bid: (rival.bid>>32+1)<<32 | uint64(n.config.Random.Uint32())}
 }
@@ -32,9 +36,9 @@ func (n *Node) startClaim(now mono.Time, h *Holder) {
 // offer gives the best value so far to a holder that has none of its own.
 func (h *Holder) offer() {
 	c := h.claim
-	if h.born == 0 && h.saved == nil && c.best.liveAt(c.age) && c.best.newerThan(&c.offered) {
+	if h.born == 0 && !h.established && c.best.liveAt(c.age) && c.best.newerThan(&c.offered) {
 		c.offered = c.best
-		h.events.Found(c.best.value)
+		h.events.Found(c.value())
 	}
 }
 

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"time"
@@ -14,11 +15,9 @@ const (
 	commitInterval = 5 * time.Millisecond
 	// brokenInterval is how often a disk that has failed is tried again.
 	brokenInterval = 500 * time.Millisecond
-	// maxHeld bounds the answers that wait for a hung disk. Their requests will be repeated.
-	maxHeld = 1 << 14
+	// maxHeld bounds the answers to one peer that wait for a hung disk. Their requests will be repeated.
+	maxHeld = 4096
 
-	// recordOverhead is about what a record takes beside its value.
-	recordOverhead = 64
 	// A log in use is compacted at busyGrowth times the size of its records, and an idle one at twice.
 	busyGrowth = 16
 	// compactSlack keeps a small log from being compacted at every sweep.
@@ -37,16 +36,9 @@ type disk struct {
 	started, saved uint64
 	saving         bool
 	notBefore      mono.Time
-	held           []heldAnswer
 
 	appendable, compact, tick bool // the log can be added to; a snapshot is due; a commit is due
 	size, sizeAtSweep         int
-}
-
-type heldAnswer struct {
-	to     *peer
-	commit uint64
-	data   []byte
 }
 
 // covering returns the commit after which all that is now in memory is on disk.
@@ -61,11 +53,10 @@ func (d *disk) clean() bool { return d.saved >= d.covering() }
 
 // whenSaved sends an answer once all that it may reflect is on disk.
 func (d *disk) whenSaved(to *peer, answer *message) {
-	switch {
-	case d.clean():
+	if d.clean() {
 		to.outbox.add(answer)
-	case len(d.held) < maxHeld:
-		d.held = append(d.held, heldAnswer{to, d.covering(), answer.append(make([]byte, 0, 32))})
+	} else if held := &to.held[d.covering()%2]; len(held.ends) < maxHeld {
+		held.add(answer)
 	}
 }
 
@@ -94,16 +85,25 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	if commit.Snapshot {
 		replicas, d.size = slices.Collect(n.replica.all()), 0
 	}
-	commit.Data = make(pack.Writer, 0, 2*recordOverhead*(len(replicas)+1)).Uint(uint64(n.age(now)))
+	commit.Data = make(pack.Writer, 0, sizeOf(replicas)).Uint(uint64(n.age(now)))
 	for _, rep := range replicas {
 		commit.Data, rep.dirty = rep.append(commit.Data), false
 	}
 	d.size += len(commit.Data)
 	d.started++
-	d.dirty, d.saving, d.appendable, d.compact, d.tick = nil, true, true, false, false
+	clear(d.dirty)
+	d.dirty, d.saving, d.appendable, d.compact, d.tick = d.dirty[:0], true, true, false, false
 	d.notBefore = now.Add(commitInterval)
 	n.config.Save(commit)
 	return mono.Never
+}
+
+func sizeOf(replicas []*replica) int {
+	size := binary.MaxVarintLen64
+	for _, rep := range replicas {
+		size += rep.size()
+	}
+	return size
 }
 
 // Saved reports how the commit that was started last has gone. After a failure nothing is
@@ -112,16 +112,16 @@ func (n *Node) Saved(now mono.Time, err error) {
 	d := &n.disk
 	d.saving = false
 	if err != nil {
-		d.appendable, d.held, d.notBefore = false, nil, now.Add(brokenInterval)
-		return
+		d.appendable, d.notBefore = false, now.Add(brokenInterval)
+	} else {
+		d.saved = d.started
 	}
-	d.saved = d.started
-	for len(d.held) > 0 && d.held[0].commit <= d.saved {
-		d.held[0].to.outbox.addEncoded(d.held[0].data)
-		d.held = d.held[1:]
-	}
-	if len(d.held) == 0 {
-		d.held = nil
+	for _, p := range n.peers {
+		if held := &p.held[d.started%2]; err != nil {
+			held.reset()
+		} else {
+			p.outbox.take(held)
+		}
 	}
 }
 

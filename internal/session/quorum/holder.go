@@ -3,6 +3,7 @@ package quorum
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trunkline/internal/mono"
@@ -51,10 +52,10 @@ type Holder struct {
 	round      round
 	operations []operation
 	confirmed  mono.Time // a majority still accepted the epoch after this
-	saved      *Value    // the last one acknowledged
+	saved      Value     // the last one acknowledged, if established
 
-	active, detached, leaving bool
-	closed                    error
+	active, established, detached, leaving bool
+	closed                                 error
 }
 
 type verb uint8
@@ -168,11 +169,7 @@ func (n *Node) submit(now mono.Time, h *Holder, op operation) {
 // finish answers the oldest operation.
 func (h *Holder) finish(value Value, err error) {
 	done := h.operations[0].done
-	if h.operations[0] = (operation{}); len(h.operations) == 1 {
-		h.operations = nil
-	} else {
-		h.operations = h.operations[1:]
-	}
+	h.operations = slices.Delete(h.operations, 0, 1)
 	if err != nil {
 		value = Value{}
 	}

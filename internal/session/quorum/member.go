@@ -95,7 +95,7 @@ func (n *Node) forget(now mono.Time) {
 		if rep.keep < clock {
 			gone = append(gone, rep.key)
 		} else {
-			size += recordOverhead + len(rep.entry.value.Data)
+			size += rep.size()
 		}
 	}
 	for _, key := range gone {

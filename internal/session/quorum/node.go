@@ -58,6 +58,7 @@ type Node struct {
 
 	peers    []*peer // in order of first contact
 	peerByID map[cluster.RelayID]*peer
+	loopback outbox // the messages from this relay to itself that are being handled
 
 	holders table[Holder]
 	active  []*Holder // those that are waiting for their cell
@@ -164,6 +165,9 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		n.nextSweep = now.Add(sweepInterval)
 		n.renew(now)
 		n.forget(now)
+		for _, p := range n.peers {
+			p.trim()
+		}
 	}
 	if now >= n.nextDrive {
 		n.lastDrive, n.nextDrive = now, mono.Never
@@ -181,16 +185,15 @@ func (n *Node) driveBy(then mono.Time) {
 func (n *Node) flush(now mono.Time) {
 	for self := n.peer(now, n.config.Self); len(self.outbox.ends) > 0; {
 		h := n.headerFor(now, self)
-		for _, body := range self.outbox.take() {
-			_ = n.deliver(now, self, &h, body) // what was just encoded parses
-		}
+		n.loopback, self.outbox = self.outbox, n.loopback
+		_ = n.deliver(now, self, &h, n.loopback.data) // what was just encoded parses
+		n.loopback.reset()
 	}
 	for _, p := range n.peers {
-		for _, body := range p.outbox.take() {
-			for _, packet := range packets(n.headerFor(now, p), body, n.config.Random.Uint32()) {
-				n.config.Send(p.id, packet)
-			}
+		for body := range p.outbox.bodies {
+			n.sendBody(p, n.headerFor(now, p), body)
 		}
+		p.outbox.reset()
 	}
 }
 

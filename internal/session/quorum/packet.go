@@ -68,34 +68,39 @@ func (o *outbox) add(m *message) {
 	o.ends = append(o.ends, len(o.data))
 }
 
-func (o *outbox) addEncoded(data []byte) {
-	o.data = append(o.data, data...)
-	o.ends = append(o.ends, len(o.data))
+// take moves all of other's messages here.
+func (o *outbox) take(other *outbox) {
+	for _, end := range other.ends {
+		o.ends = append(o.ends, len(o.data)+end)
+	}
+	o.data = append(o.data, other.data...)
+	other.reset()
 }
 
-// take empties the outbox into bodies of at most maxBody, but for single messages that are larger.
-func (o *outbox) take() (bodies [][]byte) {
+func (o *outbox) reset() { o.data, o.ends = o.data[:0], o.ends[:0] }
+
+// bodies yields runs of messages of at most maxBody, but for single messages that are larger.
+func (o *outbox) bodies(yield func([]byte) bool) {
 	start := 0
 	for i, end := range o.ends {
 		if i+1 == len(o.ends) || o.ends[i+1]-start > maxBody {
-			bodies = append(bodies, o.data[start:end])
+			if !yield(o.data[start:end]) {
+				return
+			}
 			start = end
 		}
 	}
-	*o = outbox{}
-	return bodies
 }
 
-// packets puts one body into as many packets as it needs.
-func packets(h header, body []byte, split uint32) (out [][]byte) {
+// sendBody puts one body into as many packets as it needs.
+func (n *Node) sendBody(to *peer, h header, body []byte) {
 	if len(body) > maxBody {
-		h.pieces, h.split = uint8((len(body)+maxBody-1)/maxBody), split
+		h.pieces, h.split = uint8((len(body)+maxBody-1)/maxBody), n.config.Random.Uint32()
 	}
 	for part := range slices.Chunk(body, maxBody) {
-		out = append(out, append(h.append(make([]byte, 0, maxHeader+len(part))), part...))
+		n.config.Send(to.id, h.append(make([]byte, 0, maxHeader+len(part))).Fixed(part))
 		h.piece++
 	}
-	return out
 }
 
 // assembler puts one peer's split messages together again.

@@ -42,10 +42,20 @@ type peer struct {
 	allowance      int
 
 	outbox    outbox
+	held      [2]outbox // answers that wait for a commit, by whether its number is even or odd
 	assembler assembler
 }
 
 func (p *peer) ageAt(now mono.Time) age { return ageOf(now.Sub(p.ageZero)) }
+
+// trim frees the buffers that are idle, which a burst may have made large.
+func (p *peer) trim() {
+	for _, box := range []*outbox{&p.outbox, &p.held[0], &p.held[1]} {
+		if len(box.ends) == 0 {
+			*box = outbox{}
+		}
+	}
+}
 
 // measure smooths round trips as in RFC 6298.
 func (p *peer) measure(rtt time.Duration) {

@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"bytes"
 	"cmp"
 	"math"
 	"time"
@@ -63,12 +62,16 @@ func (e *entry) newerThan(other *entry) bool {
 	return cmp.Or(e.epoch.compare(other.epoch), cmp.Compare(e.version, other.version)) > 0
 }
 
-// absorb keeps the newer write and the longer lease. It copies what it takes.
+// absorb keeps the newer write and the longer lease. It copies a value over e's own bytes.
 func (e *entry) absorb(other *entry) {
 	expires := max(e.expires, other.expires)
 	if other.newerThan(e) {
+		data := e.value.Data[:0]
+		if cap(data) > 2*len(other.value.Data) {
+			data = nil
+		}
 		*e = *other
-		e.value.Data = bytes.Clone(other.value.Data)
+		e.value.Data = append(data, other.value.Data...)
 	}
 	e.expires = expires
 }
@@ -97,6 +100,9 @@ type record struct {
 	keep     age   // when the record may be forgotten
 	entry    entry
 }
+
+// size is a little over what a record usually takes when encoded.
+func (rec *record) size() int { return 80 + len(rec.entry.value.Data) }
 
 func (rec *record) append(w pack.Writer) pack.Writer {
 	w = rec.cell.Append(w.Fixed(rec.key[:]))

@@ -113,16 +113,14 @@ func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
 		if due := op.began.Add(aloneAfter); now < due {
 			return due
 		}
-		value := h.saved
-		if h.claim != nil && h.claim.best.liveAt(h.claim.age) {
-			value = &h.claim.best.value
-		} else if h.claim != nil {
+		value, known := h.saved, h.established
+		if h.claim != nil {
+			value, known = h.claim.value(), h.claim.best.liveAt(h.claim.age)
+		}
+		if !known || h.entry.ended || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
 			break
 		}
-		if value == nil || h.entry.ended || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
-			break
-		}
-		h.finish(*value, nil)
+		h.finish(value, nil)
 	}
 	return mono.Never
 }
@@ -205,9 +203,8 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 		return
 	}
 	for len(h.operations) > 0 && h.operations[0].since <= reached {
-		op := h.operations[0]
-		h.saved = &op.value
-		h.finish(op.value, op.err)
+		h.saved, h.established = h.operations[0].value, true
+		h.finish(h.saved, h.operations[0].err)
 	}
 	if reached < h.round.since {
 		return
