@@ -1,0 +1,135 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+// switching returns an attendee that has heard of a switch at 1 s and asked for the new speaker.
+// The next switch is at 3 s.
+func switching(r *rig) *Viewer {
+	r.cast.Meetings[0].Switches = []cast.Switch{{At: time.Second, Sender: 0}, {At: 3 * time.Second, Sender: 2}}
+	v := r.watch(Want{2, protocol.High})
+	v.HeardFloor(at(1040*ms), 0)
+	v.Want(at(1040*ms), []Want{stage})
+	return v
+}
+
+func TestSwitchWait(t *testing.T) {
+	const miss, end = -1, 3 * time.Second
+	for name, test := range map[string]struct {
+		play func(*rig, *Viewer)
+		wait float64
+	}{
+		"served": {func(r *rig, v *Viewer) { r.play(v, 1100*ms, end, stage) }, 100},
+		"a frame from before the switch": {func(r *rig, v *Viewer) {
+			handUp(v, 1050*ms, r.frame(stage, 990*ms, true)...)
+			r.play(v, 1100*ms, end, stage)
+		}, 100},
+		"a keyframe with a hole": {func(r *rig, v *Viewer) {
+			packets := r.frame(stage, 1010*ms, true)
+			handUp(v, 1050*ms, append(packets[:1], packets[2:]...)...)
+			handUp(v, 1100*ms, r.frame(stage, 1060*ms, false)...)
+			r.play(v, 1150*ms, end, stage)
+		}, 150},
+		"a lower layer first": {func(r *rig, v *Viewer) {
+			r.play(v, 1050*ms, 1300*ms, Want{0, protocol.Low})
+			r.play(v, 1300*ms, end, stage)
+		}, 300},
+		"a freeze within 500 ms": {func(r *rig, v *Viewer) {
+			r.play(v, 1100*ms, 1600*ms, stage)
+			r.play(v, 1800*ms, end, stage)
+		}, 800},
+		"a freeze after 500 ms": {func(r *rig, v *Viewer) {
+			r.play(v, 1100*ms, 1650*ms, stage)
+			r.play(v, 2000*ms, end, stage)
+		}, 100},
+		"not before the next": {func(r *rig, v *Viewer) { r.play(v, 3050*ms, 3100*ms, stage) }, miss},
+		"lowered": {func(r *rig, v *Viewer) {
+			v.Notice(at(1050*ms), 0, protocol.TrunkCongested)
+			r.play(v, 1100*ms, end, stage)
+		}, miss},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			test.play(r, switching(r))
+			f := r.finish(3100 * ms)
+			if f.SwitchExcess.Count != 1 || (f.SwitchMisses == 1) != (test.wait == miss) {
+				t.Fatalf("got %d samples and %d misses", f.SwitchExcess.Count, f.SwitchMisses)
+			}
+			if test.wait != miss {
+				r.near("the wait", f.SwitchWait.P99, test.wait)
+				r.near("the excess", f.SwitchExcess.P99, test.wait-30)
+				s := f.SlowStages
+				r.near("the sum of the stages", new(s.Request+s.Capture+s.Transit+s.Assembly+s.Freeze), test.wait-30)
+				r.near("the notice", f.Switches[0].Regions[0].Notice.Max, 40)
+			}
+		})
+	}
+}
+
+func TestOtherSwitchesAreReportedApart(t *testing.T) {
+	for name, edit := range map[string]func(*scenario.Scenario){
+		"a thin last mile": func(s *scenario.Scenario) { s.Meetings[0].Views[0].Access.Capacity = 2 * units.Mbps },
+		"a fault":          events(scenario.Event{Kind: scenario.Crash, At: 2900 * ms, Victim: "east-2"}),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, edit)
+			r.play(switching(r), 1200*ms, 2900*ms, Want{0, protocol.Low})
+			for index := range r.cast.Scenario.Events {
+				r.strike(index)
+			}
+			f := r.finish(3100 * ms)
+			if f.SwitchExcess.Count != 0 {
+				t.Errorf("%d samples count for the excess", f.SwitchExcess.Count)
+			}
+			r.near("the other wait", f.SwitchOtherWait.Max, 200)
+		})
+	}
+}
+
+func TestSharesOfCalmTime(t *testing.T) {
+	r := newRig(t, events(scenario.Event{Kind: scenario.Crash, At: 10 * time.Second, Victim: "east-2"}))
+	v := r.watch(stage)
+	r.play(v, 100*ms, 2050*ms, stage)
+	r.play(v, 3000*ms, 5000*ms, stage) // after a freeze of 1 s
+	r.play(v, 5000*ms, 7000*ms, Want{0, protocol.Medium})
+	r.play(v, 7000*ms, 10050*ms, stage)
+	r.strike(0)
+	r.play(v, 12*time.Second, 13*time.Second, stage) // this freeze is not in calm time
+	f := r.finish(13 * time.Second)
+	r.near("the frozen share", f.FrozenShare.Max, 1.0/10)
+	r.near("the asked-layer share", f.AskedLayerShare, 6.0/9)
+	r.near("the delay over the floor", f.StageDelay.Max, 0)
+	r.near("the join", f.Join.Max, 200)
+	r.near("the resume", f.ResumeSurviving.Max, 2000)
+}
+
+func TestSqueezeRecovery(t *testing.T) {
+	r := newRig(t, events(scenario.Event{
+		Kind: scenario.SetTrunk, At: time.Second, Lasts: 3 * time.Second, Set: scenario.ShapeChange{Capacity: new(units.Mbps)},
+	}))
+	v, lowered := r.watch(stage, tile), Want{0, protocol.Low}
+	r.play(v, 0, 4*time.Second, lowered, tile)
+	v.EventEnded(r.strike(0))
+	r.play(v, 4*time.Second, 5500*ms, lowered, tile)
+	r.play(v, 5500*ms, 6*time.Second, stage, tile)
+	r.near("the recovery", r.finish(6*time.Second).SqueezeRecover.Max, 1500)
+}
+
+func TestOnlyTheFirstAndLastAskerAreFacts(t *testing.T) {
+	r := newRig(t, nil)
+	first, second := r.watch(stage), r.watch(stage)
+	first.Home(at(time.Second), Nowhere)
+	second.Close(at(2 * time.Second))
+	asks := r.book.TakeFacts().Asks
+	if len(asks) != 2 || asks[0].Change != 1 || asks[0].At != at(0) || asks[1].Change != -1 || asks[1].At != at(2*time.Second) ||
+		asks[0].Relay != west1 || asks[0].Source.ID != idOf(0) || asks[0].Layer != protocol.High {
+		t.Errorf("got %+v", asks)
+	}
+}

@@ -1,0 +1,126 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/netem"
+	"trunkline/protocol"
+)
+
+func TestHandUpsAreIntactOnceAndInOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		plant func(p []packet) []packet
+		words []string
+	}{
+		"in order":  {func(p []packet) []packet { return p }, nil},
+		"a gap":     {func(p []packet) []packet { return []packet{p[0], p[2]} }, nil},
+		"twice":     {func(p []packet) []packet { return []packet{p[0], p[0]} }, []string{"1.000s attendee-0 on west-1", "sender-0 (east) high"}},
+		"reordered": {func(p []packet) []packet { return []packet{p[1], p[0]} }, []string{"packet 1 of", "after packet 2"}},
+		"damaged":   {func(p []packet) []packet { p[0].payload[200]++; return p }, []string{"damaged"}},
+		"misnamed":  {func(p []packet) []packet { p[0].id++; return p }, []string{"as source 101"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			handUp(r.watch(stage), time.Second, test.plant(r.frame(stage, 0, true))...)
+			r.expect(audit.OrderedOnce, test.words...)
+		})
+	}
+}
+
+func offer(offset time.Duration, stream Want, seq uint16, origin uint32) *Offer {
+	return &Offer{
+		At: at(offset), RTP: true, SSRC: uint32(stream.Sender), Seq: seq,
+		Source: idOf(stream.Sender), Origin: protocol.NewOrigin(stream.Layer, 1, origin),
+	}
+}
+
+func TestFirstTransmissionsAreInOrder(t *testing.T) {
+	for name, test := range map[string]struct {
+		plant func(*LastMile)
+		words []string
+	}{
+		"the next, past a wrap": {func(m *LastMile) { m.Offered(offer(0, stage, 0, 1001)) }, nil},
+		"a resend asked for":    {func(m *LastMile) { m.NACKed(0, 65534); m.Offered(offer(0, stage, 65534, 999)) }, nil},
+		"a repair asked for":    {func(m *LastMile) { m.NACKed(0, 65534); m.Resent(at(0), 0, 65534) }, nil},
+		"a resend unasked":      {func(m *LastMile) { m.Offered(offer(0, stage, 65535, 1000)) }, []string{"without having asked"}},
+		"a repair unasked":      {func(m *LastMile) { m.NACKed(0, 7); m.Resent(at(0), 0, 65534) }, []string{"without having asked"}},
+		"old, renumbered":       {func(m *LastMile) { m.Offered(offer(0, stage, 0, 1000)) }, []string{"sender-0 (east) high", "as new"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m := NewLastMile(r.watch(stage), west1)
+			m.Offered(offer(0, stage, 65535, 1000))
+			test.plant(m)
+			r.expect(audit.OrderedOnce, test.words...)
+		})
+	}
+}
+
+func TestANewRelayMayNotRepeatWhatWasHandedUp(t *testing.T) {
+	r := newRig(t, nil)
+	v := r.watch(stage)
+	handUp(v, 0, r.frame(stage, 0, true)...)
+	NewLastMile(v, west2).Offered(offer(time.Second, stage, 5, r.seqs[stage]))
+	r.expect(audit.OrderedOnce, "on west-2", "as new")
+}
+
+func TestBaseLastOnALastMile(t *testing.T) {
+	const trouble = 3 * time.Second // the second from here on
+	for name, test := range map[string]struct {
+		overflows                    int
+		noHigher, withheld, upstream bool
+		words                        []string
+	}{
+		"all is sent":                 {},
+		"three overflow":              {overflows: 3},
+		"four overflow":               {overflows: 4, words: []string{"3.000s attendee-0 on west-1", "4 of 20 base packets"}},
+		"overflow with base alone":    {overflows: 10, noHigher: true},
+		"withheld":                    {withheld: true, words: []string{"nothing of sender-1"}},
+		"withheld with base alone":    {withheld: true, noHigher: true},
+		"never reached its own relay": {withheld: true, upstream: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m, neighbour := NewLastMile(r.watch(stage, tile), west1), r.watch(Want{-1, 0}, tile)
+			for i := range 100 {
+				now := time.Duration(i) * frameTime
+				troubled := now >= trouble && now < trouble+time.Second
+				if !troubled || !test.noHigher {
+					m.Offered(offer(now, stage, uint16(i), uint32(i)))
+				}
+				base := offer(now, tile, uint16(i), uint32(i))
+				if troubled && now < trouble+time.Duration(test.overflows)*frameTime {
+					base.Outcome = netem.Overflowed
+				}
+				if !troubled || !test.withheld {
+					m.Offered(base)
+				}
+				if !troubled || !test.upstream {
+					handUp(neighbour, now, r.frame(tile, now, true)...)
+				}
+			}
+			r.finish(5 * time.Second)
+			r.expect(audit.BaseLast, test.words...)
+		})
+	}
+}
+
+func TestKeyframeRate(t *testing.T) {
+	r := newRig(t, nil)
+	camera := NewCamera(r.book, &r.cast.Senders[0])
+	camera.KeyframeRequest(at(0), east1, protocol.High)
+	camera.KeyframeRequest(at(10*ms), east1, protocol.Low)
+	camera.KeyframeRequest(at(1000*ms), east1, protocol.High)
+	r.expect(audit.KeyframeRate)
+
+	camera.Home(at(1500*ms), east2)
+	camera.KeyframeRequest(at(1999*ms), east2, protocol.High)
+	r.expect(audit.KeyframeRate, "sender-0 on east-2", "high", "999ms")
+	figures := r.finish(2 * time.Second)
+	r.near("the least gap", figures.KeyframeMinGap, 999)
+	if figures.KeyframesPerSecond != 2 {
+		t.Errorf("keyframes_per_s_max = %d, want 2", figures.KeyframesPerSecond)
+	}
+}

@@ -1,0 +1,131 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+const fault = 2 * time.Second
+
+func crash(relay string, lasts time.Duration) scenario.Event {
+	return scenario.Event{Kind: scenario.Crash, At: fault, Victim: relay, Lasts: lasts}
+}
+
+func TestResume(t *testing.T) {
+	const never = time.Hour
+	cut := scenario.Event{Kind: scenario.SetTrunk, At: fault, Set: scenario.ShapeChange{Loss: new(1.0)}}
+	squeeze := scenario.Event{Kind: scenario.SetTrunk, At: fault, Set: scenario.ShapeChange{Capacity: new(200 * units.Kbps)}}
+	split := func(sides ...[]string) scenario.Event {
+		return scenario.Event{Kind: scenario.Partition, At: fault, Sides: sides}
+	}
+	const back = 5 * time.Second
+	all := events(crash("east-1", back), crash("east-2", back), crash("west-1", back), crash("west-2", back))
+	late := []string{"2.000s attendee-0 on west-1", "sender-0 (east)"}
+	for name, test := range map[string]struct {
+		edit    func(*scenario.Scenario)
+		resumes time.Duration
+		notice  protocol.Reason
+		words   []string
+	}{
+		"in time":                     {events(crash("east-1", 0)), 2950 * ms, "", nil},
+		"late":                        {events(crash("east-1", 0)), 3050 * ms, "", append(late, "only after 3.05s")},
+		"never":                       {events(crash("west-1", 0)), never, "", append(late, "never played")},
+		"a notice with a path left":   {events(crash("east-1", 0)), never, protocol.SourceUnreachable, late},
+		"falsely said to have ended":  {events(crash("east-1", 0)), never, Gone, late},
+		"a notice, while isolated":    {events(scenario.Event{Kind: scenario.Isolate, At: fault, Victim: "west-1"}), never, protocol.SourceUnreachable, late},
+		"a notice with a way round":   {events(split([]string{"east-1"}, []string{"west-1"})), never, protocol.SourceUnreachable, late},
+		"a notice of false crowding":  {events(crash("east-1", 0)), never, protocol.LastMileCongested, late},
+		"a cut with a notice":         {events(cut), never, protocol.SourceUnreachable, nil},
+		"a cut with no notice":        {events(cut), never, "", append(late, "no notice")},
+		"a partition with a notice":   {events(split([]string{"east-1", "east-2"}, []string{"west-1", "west-2"})), never, protocol.SourceUnreachable, nil},
+		"no capacity, with a notice":  {events(crash("east-1", 0), squeeze), never, protocol.TrunkCongested, nil},
+		"from when a relay is back":   {all, back + 2950*ms, "", nil},
+		"late after a relay was back": {all, back + 3050*ms, "", late},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, test.edit)
+			v := r.watch(stage)
+			r.play(v, 0, fault, stage)
+			r.strike(0)
+			r.viewers = nil // one event's probe is enough
+			for index := 1; index < len(r.cast.Scenario.Events); index++ {
+				r.strike(index)
+			}
+			r.viewers = []*Viewer{v}
+			handUp(v, fault+10*ms, r.frame(stage, fault-ms, false)...) // was on its way
+			v.Notice(at(fault+time.Second), stage.Sender, test.notice)
+			r.play(v, fault+test.resumes, 15*time.Second, stage)
+			r.finish(15 * time.Second)
+			r.expect(audit.Resume3s, test.words...)
+		})
+	}
+}
+
+func TestResumeIsExcusedByTheEndOfItsSource(t *testing.T) {
+	r := newRig(t, events(crash("east-1", 0)))
+	r.cast.Senders[0].Leaves = fault + time.Second
+	v := r.watch(stage)
+	r.strike(0)
+	v.Listed(at(fault+1100*ms), 0, idOf(0), false)
+	r.finish(10 * time.Second)
+	r.expect(audit.Resume3s)
+}
+
+func TestResumeIsPerSlotAndNeedsADecodableFrame(t *testing.T) {
+	r := newRig(t, events(crash("west-1", 0)))
+	v, next := r.watch(stage, tile), Want{2, protocol.High}
+	r.play(v, 0, fault, stage, tile)
+	r.strike(0)
+	r.frame(tile, fault, false) // lost, which breaks the chain
+	v.Want(at(fault+500*ms), []Want{next, tile})
+	for now := fault + time.Second; now < 10*time.Second; now += frameTime {
+		handUp(v, now, r.frame(next, now, false)...)
+		handUp(v, now, r.frame(tile, now, false)...)
+	}
+	figures := r.finish(10 * time.Second)
+	r.expect(audit.Resume3s, "sender-1", "never played")
+	r.near("the stage's resume", figures.ResumeDisplaced.P50, 1000)
+}
+
+func TestAFreezeLateInADrainCounts(t *testing.T) {
+	r := newRig(t, events(scenario.Event{Kind: scenario.Drain, At: fault, Victim: "east-1"}))
+	v := r.watch(stage)
+	r.play(v, 0, fault, stage)
+	r.strike(0)
+	r.play(v, fault, fault+time.Second, stage)
+	r.play(v, fault+4*time.Second, 10*time.Second, stage)
+	r.finish(10 * time.Second)
+	r.expect(audit.Resume3s, "drain east-1", "only after 4s")
+}
+
+func TestSubscriptionsAreExplained(t *testing.T) {
+	lowered := Want{stage.Sender, protocol.Low}
+	for name, test := range map[string]struct {
+		plays  []Want
+		notice protocol.Reason
+		words  []string
+	}{
+		"as asked":          {[]Want{stage}, "", nil},
+		"lowered, and told": {[]Want{lowered}, protocol.TrunkCongested, nil},
+		"lowered":           {[]Want{lowered}, "", []string{"attendee-0 on west-1", "low instead of high"}},
+		"silent, and told":  {nil, protocol.SourceStalled, nil},
+		"silent":            {nil, "", []string{"no media of sender-0"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			v := r.watch(stage)
+			v.Notice(at(100*ms), stage.Sender, protocol.TrunkCongested) // an old notice excuses nothing
+			v.Notice(at(200*ms), stage.Sender, "")
+			r.play(v, 200*ms, time.Second, stage)
+			r.play(v, time.Second, 2*time.Second, test.plays...)
+			v.Notice(at(2*time.Second), stage.Sender, test.notice)
+			r.play(v, 2*time.Second, 10*time.Second, test.plays...)
+			r.expect(audit.ExplicitRefusal, test.words...)
+		})
+	}
+}
