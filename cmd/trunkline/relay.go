@@ -2,7 +2,11 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // registers on the default mux, which only --pprof serves
 	"os"
 
 	"trunkline/internal/config"
@@ -14,6 +18,7 @@ type relayCommand struct {
 	Name      string     `required:"" help:"Which of the file's relays this is."`
 	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn, error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"One of ${enum}."`
+	Pprof     string     `placeholder:"ADDR" env:"TRUNKLINE_PPROF" help:"Serve Go's profiles at http://ADDR/debug/pprof/, with no authentication."`
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {
@@ -28,6 +33,14 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if c.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	if c.Pprof != "" {
+		listener, err := net.Listen("tcp", c.Pprof)
+		if err != nil {
+			return fmt.Errorf("--pprof: %w", err)
+		}
+		defer listener.Close()
+		go func() { _ = http.Serve(listener, nil) }()
 	}
 	running, err := relay.Start(cluster, c.Name, slog.New(handler))
 	if err != nil {

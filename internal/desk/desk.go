@@ -23,7 +23,7 @@ import (
 	"trunkline/protocol"
 )
 
-// maxLoad is the share of a shard's time beyond which new sessions are refused. What is left is for
+// maxLoad is the shards' load beyond which new sessions are refused. What is left is for
 // keyframes, and for clients that come from a failed relay.
 const maxLoad = 0.9
 

@@ -38,9 +38,9 @@ func attendee(c *relaytest.Cluster, resume string) protocol.Message {
 	return protocol.Message{Type: protocol.Join, Token: c.Token("ada", token.Audience), Offer: watching, Resume: resume}
 }
 
-// attend joins and returns the connection and its resume token.
-func attend(c *relaytest.Cluster, relay string) (*relaytest.Signal, string) {
-	s := c.Dial(relay)
+// attend joins at east-1, and returns the connection and its resume token.
+func attend(c *relaytest.Cluster) (*relaytest.Signal, string) {
+	s := c.Dial("east-1")
 	s.Must(attendee(c, ""))
 	return s, s.Expect(protocol.Answer).Resume
 }
@@ -69,7 +69,7 @@ func wantView(t *testing.T, m protocol.Message, version uint64) {
 
 func TestAcknowledgedViewSurvivesItsRelay(t *testing.T) {
 	c := start(t, 3, config.Limits{})
-	first, resume := attend(c, "east-1")
+	first, resume := attend(c)
 	first.Must(setView(7))
 	first.Must(setView(7))
 	wantReason(t, first.Ask(setView(6)), protocol.Superseded)
@@ -83,7 +83,7 @@ func TestAcknowledgedViewSurvivesItsRelay(t *testing.T) {
 
 func TestResumeKeepsTheLaterViewAndFencesTheOldHome(t *testing.T) {
 	c := start(t, 3, config.Limits{})
-	old, resume := attend(c, "east-1")
+	old, resume := attend(c)
 	old.Must(setView(5))
 	for _, step := range []struct {
 		relay                 string
@@ -100,7 +100,7 @@ func TestResumeKeepsTheLaterViewAndFencesTheOldHome(t *testing.T) {
 
 func TestLeftSessionStaysEnded(t *testing.T) {
 	c := start(t, 3, config.Limits{})
-	s, resume := attend(c, "east-1")
+	s, resume := attend(c)
 	s.Must(protocol.Message{Type: protocol.Leave})
 	again := c.Dial("east-2")
 	wantReason(t, again.Ask(attendee(c, resume)), protocol.Ended)
@@ -127,7 +127,7 @@ func TestSourceKeepsItsIDAndRaisesItsIncarnation(t *testing.T) {
 
 func TestWithoutAMajorityRequestsAreRefusedAndTheConnectionStays(t *testing.T) {
 	c := start(t, 3, config.Limits{})
-	s, _ := attend(c, "east-1")
+	s, _ := attend(c)
 	_, _ = c.Relays["east-2"].Close(), c.Relays["east-3"].Close()
 	wantReason(t, s.Ask(setView(1)), protocol.NoQuorum)
 	c.Restart("east-2")
@@ -138,7 +138,7 @@ func TestWithoutAMajorityRequestsAreRefusedAndTheConnectionStays(t *testing.T) {
 
 func TestExpiredTokenOnlyResumesItsHoldersSession(t *testing.T) {
 	c := start(t, 1, config.Limits{})
-	_, resume := attend(c, "east-1")
+	_, resume := attend(c)
 	expired := func(role token.Role, resume string) protocol.Message {
 		join := attendee(c, resume)
 		join.Token = must(token.Issue(c.Config.Key, token.Claims{
@@ -154,7 +154,7 @@ func TestExpiredTokenOnlyResumesItsHoldersSession(t *testing.T) {
 
 func TestBadJoinsAreRefusedWithTheirCause(t *testing.T) {
 	c := start(t, 1, config.Limits{MaxSlots: 2})
-	_, resume := attend(c, "east-1")
+	_, resume := attend(c)
 	speaker := c.Token("grace", token.Speaker)
 	otherMeeting := must(token.Issue(c.Config.Key, token.Claims{Meeting: "board", Subject: "ada", Role: token.Audience, Expires: time.Now().Add(time.Hour)}))
 	threeSlots := must(rtc.NewOffer(identity, rtc.Shape{VideoSlots: 3})).SDP
@@ -181,7 +181,7 @@ func TestBadJoinsAreRefusedWithTheirCause(t *testing.T) {
 func TestDrainMovesClientsAndRefusesJoins(t *testing.T) {
 	c := start(t, 3, config.Limits{})
 	wantStatus(t, c.HTTP("east-1")+"/readyz", http.StatusOK)
-	s, resume := attend(c, "east-1")
+	s, resume := attend(c)
 	drained := make(chan struct{})
 	go func() {
 		defer close(drained)
@@ -211,7 +211,7 @@ func wantStatus(t *testing.T, url string, want int) {
 
 func TestStrandedRelayTakesOnlyALastResort(t *testing.T) {
 	c := start(t, 3, config.Limits{})
-	s, _ := attend(c, "east-1")
+	s, _ := attend(c)
 	_, _ = c.Relays["east-2"].Close(), c.Relays["east-3"].Close()
 	wantReason(t, s.Expect(protocol.Move), protocol.Stranded)
 	late, join := c.Dial("east-1"), attendee(c, "")

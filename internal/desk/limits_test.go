@@ -21,7 +21,7 @@ func write(t *testing.T, s *relaytest.Signal, text string) {
 
 func TestFullRelayRefusesAttendeesUntilOneGoes(t *testing.T) {
 	c := start(t, 1, config.Limits{MaxAttendees: 1})
-	first, _ := attend(c, "east-1")
+	first, _ := attend(c)
 	second := c.Dial("east-1")
 	wantReason(t, second.Hello, protocol.Full)
 	wantReason(t, second.Ask(attendee(c, "")), protocol.Full)
@@ -33,7 +33,7 @@ func TestFullRelayRefusesAttendeesUntilOneGoes(t *testing.T) {
 func TestHalfOpenConnectionsAreBounded(t *testing.T) {
 	c := start(t, 1, config.Limits{MaxHandshakes: 2})
 	idle := c.Dial("east-1")
-	joined, _ := attend(c, "east-1")
+	joined, _ := attend(c)
 	wantReason(t, c.Dial("east-1").Expect(protocol.Closed), protocol.Overloaded)
 	joined.Must(setView(1))
 	_ = idle.Socket.CloseNow()
@@ -42,7 +42,7 @@ func TestHalfOpenConnectionsAreBounded(t *testing.T) {
 
 func TestBadMessages(t *testing.T) {
 	c := start(t, 1, config.Limits{})
-	s, _ := attend(c, "east-1")
+	s, _ := attend(c)
 	for _, text := range []string{
 		`{"type":"view","view":{"stage":{"layer":"huge"}},"id":90}`,
 		`{"type":"view","id":91}`,
@@ -67,8 +67,8 @@ func TestBadMessages(t *testing.T) {
 
 func TestFloodIsRefusedThenClosed(t *testing.T) {
 	c := start(t, 1, config.Limits{MaxMessagesPerSecond: 5})
-	calm, _ := attend(c, "east-1")
-	flood, _ := attend(c, "east-1")
+	calm, _ := attend(c)
+	flood, _ := attend(c)
 	for range 100 {
 		_ = flood.Socket.Write(t.Context(), websocket.MessageText, []byte(`{"type":"recall","id":9}`))
 	}
@@ -79,7 +79,7 @@ func TestFloodIsRefusedThenClosed(t *testing.T) {
 
 func TestStalledReaderIsCutOffAlone(t *testing.T) {
 	c := start(t, 1, config.Limits{MaxMessagesPerSecond: 1 << 20})
-	calm, _ := attend(c, "east-1")
+	calm, _ := attend(c)
 	stalled := c.Dial("east-1")
 	// Each refusal quotes the type. They fill the kernel's buffers, and then the relay's queue.
 	request := []byte(`{"id":1,"type":"` + strings.Repeat("x", 200) + `"}`)

@@ -55,11 +55,11 @@ func (h *handshake) run(session *Session, identity *Identity) {
 	var keys *srtp.Context
 	conn, err := h.open(session, identity)
 	if err == nil {
-		// It stays open until stop, to repeat its last flight if the peer asks.
-		defer context.AfterFunc(h.ctx, func() { _ = conn.Close() })
 		if err = conn.HandshakeContext(h.ctx); err == nil {
 			keys, err = exportKeys(conn, session.DTLSClient)
 		}
+		// It stays open until stop, to repeat its last flight if the peer asks.
+		context.AfterFunc(h.ctx, func() { _ = conn.Close() })
 	}
 	if err != nil {
 		err = fmt.Errorf("DTLS handshake: %w", err)

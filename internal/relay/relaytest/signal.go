@@ -24,7 +24,7 @@ type Signal struct {
 // Dial connects to a relay and reads its hello.
 func (c *Cluster) Dial(name string) *Signal {
 	c.t.Helper()
-	socket, _, err := websocket.Dial(c.t.Context(), c.URL(name), nil) //nolint:bodyclose // the library closes it
+	socket, _, err := websocket.Dial(c.t.Context(), c.URL(name), nil)
 	c.must(err)
 	c.t.Cleanup(func() { _ = socket.CloseNow() })
 	socket.SetReadLimit(-1)
