@@ -34,6 +34,12 @@ func (b *baseline) reset(now mono.Time, least sample) {
 	*b = baseline{sample: least, recent: least, turnAt: now.Add(baselineHalf)}
 }
 
+// renew keeps the baseline until a queue has gone, and then replaces it with one from after now.
+// A link that has become slower takes longer over a packet even when it is empty.
+func (b *baseline) renew(now mono.Time, queue micros, latest sample) {
+	b.recent, b.turnAt = latest, now.Add(queue.duration()+baselineHalf/2)
+}
+
 func (b *baseline) add(now mono.Time, next sample) {
 	if b.turnAt == 0 {
 		b.reset(now, next)

@@ -45,6 +45,9 @@ type Estimator struct {
 	report   report
 	baseline baseline
 	updated  mono.Time
+	// watchUntil saves judging a link that has shown neither loss nor delay lately.
+	watchUntil mono.Time
+	lostLately float64 // packets, in about a window
 
 	capacity  units.Rate // zero when unconstrained
 	drain     float64    // share of the capacity that is left free to empty a long queue
@@ -127,13 +130,17 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.report = report.next()
 	e.baseline.add(now, report.fastest)
 	queued := report.fastest.delay-e.baseline.delay >= standingQueue
-	lossy := float64(report.lost) > someLoss*float64(report.arrived)
+	fade := max(0, 1-float64(now.Sub(e.updated))/float64(2*windowSpan.duration()))
+	e.lostLately = fade*e.lostLately + float64(max(0, report.lost))
+	if queued || e.lostLately >= fewLosses-1 && float64(report.lost) > someLoss*float64(report.arrived) {
+		e.watchUntil = now.Add(windowSpan.duration())
+	}
 	e.smoothLoss(now, report, queued)
 	e.updated = now
 	if e.capacity != 0 {
 		e.readProbe(now)
 	}
-	if queued || lossy {
+	if now < e.watchUntil || e.capacity != 0 {
 		e.judge(now)
 	}
 	if e.drain > 0 && e.queueAhead(now) < emptyQueue {
@@ -155,58 +162,6 @@ func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
 	if !queued && lost/packets < heavyLoss {
 		e.calmLoss += weight * (lost/packets - e.calmLoss)
 	}
-}
-
-// judge looks for a bottleneck in the newest window.
-func (e *Estimator) judge(now mono.Time) {
-	start, ok := e.history.windowStart(e.raisedAt)
-	if !ok {
-		return
-	}
-	w := e.history.measure(start, e.baseline.delay, e.PacingRate())
-	if w.delivered.count < windowPackets || w.delivered.time < int64(windowSpan/2) {
-		return // too many of its reports were lost
-	}
-	if w.saturated() {
-		e.lower(now, w.busyRate())
-		queue := e.queueAhead(now)
-		if w.lossShare() >= heavyLoss { // it is full, and can grow no more
-			queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.delay)
-		}
-		e.drain = min(max(e.drain, minDrain, float64(queue)/float64(drainTime)), maxDrain)
-		e.prober.restart(now.Add(min(queue, drainTime).duration()))
-	} else if w.longerRoute() {
-		e.baseline.reset(now, sample{e.baseline.delay + w.queue, e.baseline.bytes})
-	} else {
-		tailDrop := e.tailDrop.weigh(&e.history, start, now)
-		// A window from both sides of a change holds old losses and a new, lower rate.
-		mixed := start < e.changedAt && e.changedAt <= e.history.newest && w.lossShare() < heavyLoss
-		if capacity, ok := w.overflowed(e.calmLoss, tailDrop); ok && !mixed && capacity < e.PacingRate().Times(leastFall) {
-			e.lower(now, capacity)
-		}
-	}
-}
-
-// lower takes a measured capacity. It may be above the last one, if that was measured badly.
-func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
-	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
-	e.tailDrop.spend()
-	e.prober.restart(now)
-}
-
-// queueAhead is how long a packet sent now would wait, if none of those in flight was dropped.
-func (e *Estimator) queueAhead(now mono.Time) micros {
-	h := &e.history
-	newest := h.at(h.newest)
-	emptyAt := newest.arrival - e.baseline.delay // on our clock
-	for i := h.newest + 1; i < h.next; i++ {
-		packet := h.at(i)
-		if packet.sent-emptyAt > 0 {
-			emptyAt = packet.sent
-		}
-		emptyAt += microsOf(e.capacity.Time(int(packet.bytes)))
-	}
-	return emptyAt - microsOf(time.Duration(now))
 }
 
 // Budget is the argument for Allocate.

@@ -3,6 +3,7 @@ package congestion
 import (
 	"flag"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/media"
+	"trunkline/internal/mono"
 	"trunkline/internal/units"
 	"trunkline/protocol"
 )
@@ -239,4 +241,102 @@ func TestSwingingCapacity(t *testing.T) {
 		f.atMost("overflow ends", worst, 1)
 		f.atMost("unused", 1-used/usable, 0.5)
 	})
+}
+
+func TestLossIsMeasured(t *testing.T) {
+	for _, loss := range []float64{0, 0.01, 0.1} {
+		s := trunk()
+		s.shape.Loss, s.shape.Reorder = loss, 0.05
+		if got := simulate(s, 1).estimator.Loss(); math.Abs(got-loss) > 0.002+loss/5 {
+			t.Errorf("a loss of %v is measured as %v", loss, got)
+		}
+	}
+}
+
+func TestALinkThatRecoversIsUnconstrainedAgain(t *testing.T) {
+	s := home()
+	s.shape.Capacity, s.shape.Jitter = 0, 0
+	s.changes = []change{{time.Second, phone().shape}, {4 * time.Second, s.shape}}
+	sim := simulate(s, 1)
+	if !sim.moments[30].paced || sim.estimator.Budget() != Unconstrained || sim.estimator.NextProbe() != mono.Never {
+		t.Errorf("paced while thin: %v; budget at the end: %v", sim.moments[30].paced, sim.estimator.Budget())
+	}
+}
+
+// Feedback comes from clients, who may say anything.
+func FuzzFeedback(f *testing.F) {
+	random := rand.NewChaCha8([32]byte{})
+	for range 20 {
+		script := make([]byte, 30000)
+		_, _ = random.Read(script)
+		f.Add(script)
+	}
+	f.Fuzz(func(t *testing.T, script []byte) {
+		var e Estimator
+		now, seq, far := simZero, uint16(0), time.Duration(0)
+		e.SetDemand(Demand{Used: units.Mbps, Next: 2 * units.Mbps, Full: 3 * units.Mbps})
+		for ; len(script) >= 2; script = script[2:] {
+			switch op, n := script[0], script[1]; {
+			case op < 100:
+				seq++
+				e.Sent(now, seq, 5*int(n))
+			case op < 170:
+				far += time.Duration(n) * 100 * time.Microsecond
+				e.Arrived(seq-uint16(n%8), far)
+			case op < 200:
+				e.Lost(seq - uint16(n%8))
+			case op < 230:
+				now = now.Add(time.Duration(n) * 100 * time.Microsecond)
+				e.Probe(now)
+			case op < 254:
+				e.Update(now)
+			case op == 254:
+				far += time.Duration(int8(n)) * 17 * time.Second
+			default:
+				seq += uint16(n) << (n % 8)
+			}
+			if b := e.Budget(); b.Raise <= 0 || b.Raise > b.Keep || e.PacingRate() <= 0 || !(e.Loss() >= 0 && e.Loss() <= 1) {
+				t.Fatalf("budget %v, pacing %v, loss %v", b, e.PacingRate(), e.Loss())
+			}
+		}
+	})
+}
+
+// steadyReports returns a function that sends and reports 32 packets of a 3 Mbps flow.
+func steadyReports() func() {
+	var e Estimator
+	now, seq := simZero, uint16(0)
+	return func() {
+		for i := range uint16(32) {
+			e.Sent(now.Add(time.Duration(i)*3*ms), seq+i, 1100)
+		}
+		for i := range uint16(32) {
+			if (seq+i)%256 == 5 {
+				e.Lost(seq + i)
+			} else {
+				e.Arrived(seq+i, time.Duration(now)+time.Duration(i)*3*ms)
+			}
+		}
+		now, seq = now.Add(96*ms), seq+32
+		e.Update(now)
+	}
+}
+
+func TestSteadyFeedbackDoesNotAllocate(t *testing.T) {
+	report := steadyReports()
+	if count := testing.AllocsPerRun(1, func() {
+		for range 100 {
+			report()
+		}
+	}); count != 0 {
+		t.Errorf("%v allocations", count)
+	}
+}
+
+func BenchmarkPacket(b *testing.B) {
+	report := steadyReports()
+	for b.Loop() {
+		report()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/32, "ns/packet")
 }

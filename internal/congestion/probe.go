@@ -17,6 +17,8 @@ const (
 	maxTrainPackets = 128
 	minProbeBytes   = 250
 	maxProbeBytes   = 1200
+	// sizeSlack is by how many bytes the caller may fall short.
+	sizeSlack = minProbeBytes / 2
 
 	// probeShare of the link is spent on trains while a layer is lowered, and idleProbeShare of the
 	// traffic while none is.
@@ -24,16 +26,18 @@ const (
 	idleProbeShare = 0.01
 	// The time between trains stays within these, whatever it costs.
 	maxProbeGap     = 1500 * time.Millisecond
+	maxSpreadGap    = 2 * time.Second
 	maxIdleProbeGap = 10 * time.Second
 	// firstProbeGap lets the queue empty after the estimate has fallen.
 	firstProbeGap = 500 * time.Millisecond
 	// A train that proves this much more than the estimate is followed by another at once.
 	goodNews = 1.2
 
-	// A queue that cuts a train off within shallowQueue holds too little of it to measure. The next
-	// train is twice as long, and spread out at spreadFactor times the estimate.
+	// A queue that cuts a train off within shallowQueue holds too little of it to measure. Trains are
+	// then twice as long, and spread out at spreadFactor times the estimate, until one passes freely.
 	shallowQueue = 15 * millisecond
-	spreadFactor = 1.5
+	spreadFactor = 2
+	passedFreely = 1.4
 
 	// A link is unconstrained again when it has proved releaseFactor times all that is wanted of it,
 	// and at least releaseRate.
@@ -45,12 +49,13 @@ const (
 type prober struct {
 	startAt     mono.Time     // of the latest train
 	soonAt      mono.Time     // when the next one starts ahead of its turn, or zero
+	waited      bool          // the next one has been put off
 	spreadNext  bool          // the next one is spread out
 	gap         time.Duration // between the latest one's packets
 	bytes       int           // in each of them
 	packets     int
 	handed      int   // of them, given to the caller
-	unsent      int   // of those, not yet seen by Sent
+	unsent      int   // bytes of those, not yet seen by Sent
 	first, last int64 // their numbers; last is zero when no result is awaited
 	handedAt    micros
 }
@@ -66,7 +71,7 @@ func (p *prober) sent(packet *record, index int64) {
 		p.first = index
 	}
 	packet.probe, p.last = true, index
-	p.unsent--
+	p.unsent -= int(packet.bytes)
 }
 
 // NextProbe is when to call Probe next, or mono.Never.
@@ -81,35 +86,42 @@ func (e *Estimator) NextProbe() mono.Time {
 		return p.soonAt
 	case e.demand.Next == 0:
 		return p.startAt.Add(min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap))
+	case p.gap > 0:
+		return p.startAt.Add(min(e.capacity.Times(probeShare).Time(cost), maxSpreadGap))
 	default:
 		return p.startAt.Add(min(max(e.capacity.Times(probeShare).Time(cost), firstProbeGap), maxProbeGap))
 	}
 }
 
 // Probe returns how many packets of padding to send now, and the size of each. They must be the next
-// packets given to Sent, back to back, and be spent on the Pacer. A train proves the most when it
-// waits for the Pacer to be ready.
+// packets given to Sent, back to back, and be spent on the Pacer. The same bytes in smaller packets will do.
 func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	if now < e.NextProbe() {
 		return 0, 0
 	}
 	p := &e.prober
 	if p.handed == p.packets {
+		// A train that starts behind other packets overflows sooner, so it waits once for them.
+		if wait := min(e.queueAhead(now).duration(), trainTime); wait > time.Millisecond && !p.waited {
+			p.soonAt, p.waited = now.Add(wait), true
+			return 0, 0
+		}
 		p.start(now, e.capacity, e.baseline.sample)
 	}
 	due := p.packets
 	if p.gap > 0 {
 		due = min(due, int(now.Sub(p.startAt)/p.gap)+1)
 	}
-	p.unsent, p.handed, p.handedAt = due-p.handed, due, microsOf(time.Duration(now))
-	return p.unsent, p.bytes
+	packets, p.handed, p.handedAt = due-p.handed, due, microsOf(time.Duration(now))
+	p.unsent = packets*p.bytes - sizeSlack
+	return packets, p.bytes
 }
 
 func (p *prober) start(now mono.Time, capacity units.Rate, empty sample) {
 	total, spread := capacity.Bytes(trainTime)+int(empty.bytes), p.spreadNext
 	*p = prober{startAt: now, bytes: min(max(total/trainPackets, minProbeBytes), maxProbeBytes)}
 	if spread {
-		total, p.gap = 2*total, max(1, capacity.Times(spreadFactor).Time(p.bytes))
+		total, p.gap = total+capacity.Bytes(trainTime), max(1, capacity.Times(spreadFactor).Time(p.bytes))
 	}
 	p.packets = min(max(total/p.bytes, minTrainPackets), maxTrainPackets)
 }
@@ -122,7 +134,12 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0)
 	p.last = 0
-	p.spreadNext = p.gap == 0 && train.cutOff && train.took < shallowQueue && e.demand.Next != 0
+	if p.gap > 0 {
+		p.spreadNext = train.waited < shallowQueue && train.proved < e.capacity.Times(passedFreely)
+	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
+		p.spreadNext = true
+		return
+	}
 	if train.proved > e.capacity.Times(goodNews) {
 		p.soonAt, e.raisedAt = now, p.first
 	}

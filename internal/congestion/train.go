@@ -14,8 +14,8 @@ const (
 
 type trainResult struct {
 	proved units.Rate // the least capacity that can have carried it
-	took   micros
-	cutOff bool // its tail was lost
+	waited micros     // its last packet to arrive, in the queue
+	cutOff bool       // its tail was lost
 }
 
 // train measures one. Its time counts from when a packet would have arrived over an empty link, not
@@ -33,7 +33,7 @@ func (h *history) train(first, last int64, empty sample, burst bool) trainResult
 		return trainResult{}
 	}
 	took := func(from int64) micros { return h.at(end).arrival - h.at(from).sent - empty.delay + arrivalResolution }
-	result := trainResult{took: took(first), cutOff: 4*(last-end) > last-first}
+	result := trainResult{waited: took(end), cutOff: 4*(last-end) > last-first}
 	bytes := -int(empty.bytes) // their time is part of the empty link's delay
 	var hole tally
 	for i := end; i >= max(first-leadIn, h.oldest); i-- {

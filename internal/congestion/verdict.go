@@ -1,28 +1,37 @@
 package congestion
 
-import "trunkline/internal/units"
+import (
+	"math"
+
+	"trunkline/internal/units"
+)
 
 const (
 	// standingQueue is the wait that every packet of a window must have had. Jitter and pauses delay
 	// many packets, but not all of them.
 	standingQueue = 20 * millisecond
+	// shortestPause is the gap within a burst from which a process is taken to have been paused.
+	shortestPause = 8 * millisecond
 	// heavyLoss is well above any random loss that a usable link has.
 	heavyLoss = 0.22
-	// someLoss is the loss from which a window is worth measuring.
-	someLoss = 0.02
+	// someLoss is the share, and fewLosses the count, from which a window is worth measuring.
+	someLoss  = 0.02
+	fewLosses = 4
+	// shallowMargin covers the error of a train rate, which a shallow queue would not absorb.
+	shallowMargin = 0.96
 	// fewPairs is how many pairs of packets give a rough train rate, and manyPairs a sure one.
 	fewPairs  = 4
 	manyPairs = 20
 )
 
 // busyRate is the rate of a link that was never idle. Packets lost at random have used the link,
-// which the gaps between neighbours show; they are too few to trust when most were lost.
+// which the gaps between neighbours show.
 func (w *window) busyRate() units.Rate {
 	rate := w.delivered.rate()
-	if w.adjacent.count < manyPairs || w.lossShare() > heavyLoss {
+	if w.adjacent.count < fewPairs {
 		return rate
 	}
-	return min(max(rate, w.adjacent.rate()), rate.Times(1/(1-w.lossShare())))
+	return min(max(rate, w.adjacent.rate()), rate.Times(1/(1-min(w.lossShare(), w.usualLoss+someLoss))))
 }
 
 // trainsPass reports whether bursts crossed the link at more than rate.
@@ -33,7 +42,12 @@ func (w *window) trainsPass(rate units.Rate) bool {
 // evenlySpaced reports whether bursts came out as a bottleneck leaves them. Jitter and pauses
 // stretch bursts too, but then most of their packets arrive in bunches.
 func (w *window) evenlySpaced(pairs int) bool {
-	return w.train.count >= pairs && 5*w.bunched <= w.train.count && w.stretched()
+	if w.train.count < pairs || int64(w.longest-shortestPause)*int64(w.train.count) > 3*w.train.time {
+		return false
+	}
+	count := float64(w.train.count)
+	belowChance := count/2 - 2*math.Sqrt(count) // by four standard deviations
+	return float64(w.bunched) <= min(max(0.2*count, belowChance), 0.3*count) && w.stretched()
 }
 
 // stretched reports whether bursts arrived more slowly than they were sent.
@@ -65,23 +79,34 @@ func (w *window) trainRate() units.Rate {
 // packets lost at random do.
 func (w *window) pacedTooFast() bool {
 	const steadyGap = 3 * millisecond // with more jitter than this, the gaps say nothing
-	return w.paced && w.train.count >= 5*manyPairs && w.longest <= steadyGap && w.lossShare() >= 2*someLoss &&
+	return w.paced() && w.train.count >= 5*manyPairs && w.longest <= steadyGap && w.lossShare() >= 2*someLoss &&
 		w.train.rate() < w.delivered.rate().Times(1+w.lossShare()/3)
 }
 
 // overflowed gives the capacity of a link whose queue is too shallow to stand, or too shallow for
 // bursts. Loss alone is never enough: the timing of what arrived must show a bottleneck.
-func (w *window) overflowed(usualLoss float64, tailDrop bool) (capacity units.Rate, ok bool) {
-	loss := w.lossShare()
-	switch {
-	case w.lost < 4 || loss < someLoss:
-		return 0, false
-	case tailDrop && w.train.count >= fewPairs, w.evenlySpaced(manyPairs), w.pacedTooFast(),
-		loss >= heavyLoss && w.lossRuns >= 4 && w.evenlySpaced(fewPairs):
-		return max(w.trainRate(), w.delivered.rate()), true
-	case loss >= heavyLoss+usualLoss && w.lossRuns >= 8 && (w.train.count < manyPairs/2 || w.trainRate() < w.offered.rate()):
-		return w.delivered.rate(), true
-	default:
-		return 0, false
+func (w *window) overflowed(tailDrop bool) (capacity units.Rate, ok bool) {
+	loss, rate := w.lossShare(), w.trainRate()
+	capacity = max(rate.Times(shallowMargin), w.delivered.rate())
+	if w.lost < fewLosses || loss < someLoss {
+		// An estimate that is far too high is put right before a keyframe finds out.
+		return capacity, w.paced() && w.evenlySpaced(2*manyPairs) && rate < w.pacing.Times(0.88)
 	}
+	heavy := loss >= heavyLoss && w.lossRuns >= 4
+	switch {
+	case tailDrop && w.train.count >= fewPairs, w.pacedTooFast(), heavy && w.evenlySpaced(fewPairs):
+		return capacity, true
+	case w.evenlySpaced(manyPairs), w.cheapToPace():
+		return capacity, rate < w.pacing.Times(shallowMargin)
+	default:
+		return w.delivered.rate(), loss >= heavyLoss+w.usualLoss && w.lossRuns >= 8 &&
+			(w.train.count < manyPairs/2 || rate < w.offered.rate())
+	}
+}
+
+// cheapToPace reports whether bursts show a likely bottleneck that all of the traffic fits.
+// Pacing to it lowers nobody, so less evidence will do.
+func (w *window) cheapToPace() bool {
+	return w.train.count >= manyPairs && 10*w.bunched <= 3*w.train.count && w.stretched() &&
+		w.trainRate().Times(shallowMargin*raiseShare) > w.used
 }

@@ -35,8 +35,19 @@ func rateOf(bytes int, microseconds int64) units.Rate {
 	return units.Rate(int64(bytes) * 8e6 / max(1, microseconds))
 }
 
+// situation is what was known of a link before a window.
+type situation struct {
+	emptyDelay micros
+	pacing     units.Rate
+	used       units.Rate
+	usualLoss  float64 // the share that is lost at random
+}
+
+func (s *situation) paced() bool { return s.pacing < units.Unlimited }
+
 // window sums up the arrivals from one packet, not counted, to the newest.
 type window struct {
+	situation
 	offered   tally  // all packets, over the time of sending
 	delivered tally  // those that arrived, over the time of arriving
 	adjacent  tally  // those that arrived right after the packet before, over the gaps to it
@@ -46,7 +57,6 @@ type window struct {
 	bunched   int    // of train, those that came in under half of the time that its rate gives them
 	lost      int    // probes apart
 	lossRuns  int    // stretches of lost packets
-	paced     bool
 	queue     micros // the least that any packet waited
 }
 
@@ -66,9 +76,9 @@ func (h *history) windowStart(from int64) (start int64, ok bool) {
 }
 
 // measure sums up a window. The sender is taken to have been busy while it kept to pacing.
-func (h *history) measure(start int64, base micros, pacing units.Rate) window {
-	w := window{queue: math.MaxInt32, paced: pacing < units.Unlimited}
-	perByte := 8e6 * 1.1 / float64(pacing)
+func (h *history) measure(start int64, known situation) window {
+	w := window{queue: math.MaxInt32, situation: known}
+	perByte := 8e6 * 1.1 / float64(known.pacing)
 	together := func(before, packet *record) bool {
 		return packet.sent-before.sent <= togetherSlack+micros(perByte*float64(before.bytes))
 	}
@@ -90,7 +100,7 @@ func (h *history) measure(start int64, base micros, pacing units.Rate) window {
 			}
 		case arrived:
 			gap := packet.arrival - h.at(before).arrival
-			w.queue = min(w.queue, packet.delay()-base)
+			w.queue = min(w.queue, packet.delay()-known.emptyDelay)
 			if !unknown {
 				w.delivered.add(packet.bytes, gap)
 				w.delivered.bytes += untimed

@@ -1,0 +1,71 @@
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// judge looks for a bottleneck in the newest window.
+func (e *Estimator) judge(now mono.Time) {
+	start, ok := e.history.windowStart(e.raisedAt)
+	if !ok {
+		return
+	}
+	w := e.history.measure(start, situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss})
+	if w.delivered.count < windowPackets || w.delivered.time < int64(windowSpan/2) {
+		return // too many of its reports were lost
+	}
+	switch {
+	case w.saturated():
+		e.onStandingQueue(now, &w)
+	case w.longerRoute():
+		e.baseline.reset(now, sample{e.baseline.delay + w.queue, e.baseline.bytes})
+	default:
+		tailDrop := e.tailDrop.weigh(&e.history, start, now)
+		// A window from both sides of a change holds old losses and a new, lower rate.
+		mixed := start < e.changedAt && e.changedAt <= e.history.newest && w.lossShare() < heavyLoss
+		if capacity, ok := w.overflowed(tailDrop); ok && !mixed && capacity < w.pacing.Times(leastFall) {
+			e.lower(now, capacity)
+			e.prober.spreadNext = w.queue < shallowQueue
+		}
+	}
+}
+
+func (e *Estimator) onStandingQueue(now mono.Time, w *window) {
+	e.lower(now, w.busyRate())
+	queue := e.queueAhead(now)
+	if w.lossShare() >= heavyLoss { // it is full, and can grow no more
+		queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.delay)
+	}
+	e.drain = min(max(e.drain, minDrain, float64(queue)/float64(drainTime)), maxDrain)
+	e.prober.restart(now.Add(min(queue, drainTime).duration()))
+}
+
+// lower takes a measured capacity. It may be above the last one, if that was measured badly.
+func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
+	newest := e.history.at(e.history.newest)
+	e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
+	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
+	e.tailDrop.spend()
+	e.prober.restart(now)
+}
+
+// queueAhead is how long a packet sent now would wait, if none of those in flight was dropped.
+func (e *Estimator) queueAhead(now mono.Time) micros {
+	h := &e.history
+	if h.newest < h.oldest {
+		return 0
+	}
+	newest := h.at(h.newest)
+	emptyAt := newest.arrival - e.baseline.delay // on our clock
+	for i := h.newest + 1; i < h.next; i++ {
+		packet := h.at(i)
+		if packet.sent-emptyAt > 0 {
+			emptyAt = packet.sent
+		}
+		emptyAt += microsOf(e.capacity.Time(int(packet.bytes)))
+	}
+	return emptyAt - microsOf(time.Duration(now))
+}

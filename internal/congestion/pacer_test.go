@@ -1,0 +1,30 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/units"
+)
+
+func TestPacerKeepsItsRateAndSavesLittle(t *testing.T) {
+	var pacer Pacer
+	pacer.SetRate(8 * units.Mbps)
+	sent := 0
+	for now := simZero; now < simZero.Add(time.Second); now = pacer.Next() {
+		for burst := 0; pacer.Ready(now); burst++ {
+			if burst == 3 {
+				t.Fatal("more than 2 ms and one packet left at once")
+			}
+			pacer.Spend(now, 1000)
+			sent++
+		}
+	}
+	if sent < 1000 || sent > 1003 {
+		t.Errorf("%d packets in a second, want 1,000", sent)
+	}
+	pacer.SetRate(units.Unlimited)
+	if pacer.Spend(simZero, 1e6); !pacer.Ready(simZero) {
+		t.Error("an unlimited pacer holds a packet")
+	}
+}
