@@ -116,7 +116,7 @@ func TestAfterAFailureOnlyReplaceSucceeds(t *testing.T) {
 	must(t, err)
 	must(t, log.Replace(frames[0]))
 	must(t, log.file.Close())
-	if log.Append(frames[1]) == nil || log.Append(frames[1]) == nil {
+	if log.Append(frames[1]) == nil || log.Append(frames[2]) == nil {
 		t.Error("a frame was acknowledged on a failed file")
 	}
 	must(t, log.Replace(frames[2]))

@@ -39,14 +39,13 @@ func (c *client) begin(start func(n *Node, now mono.Time, done Done)) *outcome {
 	return o
 }
 
-func (o *outcome) wait() *outcome {
+func (o *outcome) wait() {
 	o.w.t.Helper()
 	for deadline := o.w.now + answerLimit; !o.answered; o.w.run(time.Millisecond) {
 		if o.w.now > deadline {
 			o.w.t.Fatal("no answer in time")
 		}
 	}
-	return o
 }
 
 func (o *outcome) gives(data string) {

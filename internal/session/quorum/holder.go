@@ -190,10 +190,10 @@ func (n *Node) close(h *Holder, why error) {
 	}
 }
 
-// renew extends the leases that are due.
-func (n *Node) renew(now mono.Time) {
+// renew extends the leases that were granted at least this long ago.
+func (n *Node) renew(now mono.Time, ago time.Duration) {
 	for h := range n.holders.all() {
-		if !h.active && now.Sub(h.confirmed) >= renewAfter {
+		if !h.active && now.Sub(h.confirmed) >= ago {
 			n.ask(now, h)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/cluster"
+	"trunkline/internal/mono"
 )
 
 func TestCellsStayInTheRegionOrBorrowFromTheNearest(t *testing.T) {
@@ -187,4 +188,15 @@ func TestAHomeThatSleptThroughTheEndRevivesNothing(t *testing.T) {
 		t.Errorf("the sleeper was told %v", sleeper.fenced)
 	}
 	moved.readOn(w.relays[2]).fails(ErrEnded)
+}
+
+func TestAWriteWithASpentLeaseIsRepeatedBeforeItCounts(t *testing.T) {
+	w := runningWorld(t, 3, 1)
+	c, resume := w.join(w.relays[0], "old").resumeOn(w.relays[3])
+	resume.gives("old")
+	for _, r := range w.relays[:3] {
+		r.node.ageZero -= mono.Time(time.Hour)
+	}
+	c.write(0, "new").gives("new")
+	c.readOn(w.relays[1]).gives("new")
 }

@@ -35,8 +35,8 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		return
 	}
 	if m.kind == kindAccept && m.entry.expires < clock+ageOf(Lease/2) {
-		// It was held up for so long that its record may have ended and been forgotten since, or
-		// its sender does not know our age yet. The answer's header tells it.
+		// Such a lease would not last. The request was held up, or its sender does not know our age
+		// yet; the answer's header tells it.
 		p.outbox.add(&message{kind: kindAccepted, key: m.key, ticket: m.ticket})
 		return
 	}

@@ -135,8 +135,10 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 		p.boot, p.bootSeen = h.boot, n.newTicket(now)
 	}
 	p.ageZero, p.unanswered = now.Add(-h.age.duration()), 0
-	if p.merge != nil {
-		n.ageZero = min(n.ageZero, p.ageZero)
+	if leap := n.ageZero.Sub(p.ageZero); p.merge != nil && leap > 0 {
+		if n.ageZero = p.ageZero; leap > renewAfter {
+			n.renew(now, 0) // the leases granted before the leap may have run out with it
+		}
 	}
 	for r := pack.NewReader(body); r.More(); {
 		m := readMessage(&r)
@@ -163,7 +165,7 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 func (n *Node) Poll(now mono.Time) mono.Time {
 	if now >= n.nextSweep {
 		n.nextSweep = now.Add(sweepInterval)
-		n.renew(now)
+		n.renew(now, renewAfter)
 		n.forget(now)
 		for _, p := range n.peers {
 			p.trim()

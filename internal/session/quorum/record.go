@@ -71,7 +71,8 @@ func (e *entry) absorb(other *entry) {
 			data = nil
 		}
 		*e = *other
-		e.value.Data = append(data, other.value.Data...)
+		data = append(data, other.value.Data...)
+		e.value.Data = data
 	}
 	e.expires = expires
 }

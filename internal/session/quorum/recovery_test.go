@@ -3,6 +3,9 @@ package quorum
 import (
 	"testing"
 	"time"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/mono"
 )
 
 func TestALostDisksCopiesAreRestoredBeforeTheNextCrash(t *testing.T) {
@@ -150,4 +153,50 @@ func TestTenThousandRecordsAreRecoveredInFewRoundTrips(t *testing.T) {
 	if _, stored := w.relays[1].node.Size(); stored != records || !w.relays[1].node.Recovered() {
 		t.Errorf("%d records were recovered", stored)
 	}
+}
+
+func TestARecordIsNotNewToAMemberThatRestartedUnnoticed(t *testing.T) {
+	w := runningWorld(t, 3)
+	home, second, third := w.relays[0], w.relays[1], w.relays[2]
+	old := w.join(home, "old")
+	w.isolate(home)
+	old.readOn(third).gives("old")
+	w.crash(third)
+	w.restart(second, nil)
+	w.isolate()
+	old.write(0, "stale").fails(ErrNoQuorum)
+}
+
+func TestAWriteHeldUpUntilItsRecordIsForgottenRevivesNothing(t *testing.T) {
+	w := runningWorld(t, 3)
+	home := w.relays[0]
+	var sent [][]byte
+	send := home.node.config.Send
+	home.node.config.Send = func(to cluster.RelayID, packet []byte) {
+		sent = append(sent, packet)
+		send(to, packet)
+	}
+	c := w.join(home, "view")
+	heldUp := sent
+	c.end().gives("")
+	w.run(Retention + 2*sweepInterval)
+	for _, r := range w.relays[1:] {
+		for _, packet := range heldUp {
+			w.on(r, r.node, func(now mono.Time) { _ = r.node.Receive(now, home.ID, packet) })
+		}
+	}
+	c.readOn(w.relays[1]).fails(ErrEnded)
+}
+
+func TestHeldRecordsSurviveMeetingAMuchOlderMember(t *testing.T) {
+	w := runningWorld(t, 3)
+	elder := w.relays[2]
+	w.isolate(elder)
+	elder.node.ageZero -= mono.Time(time.Hour)
+	c := w.join(w.relays[0], "view")
+	w.run(time.Second)
+	w.isolate()
+	w.join(elder, "other")
+	w.run(100 * time.Millisecond)
+	c.readOn(w.relays[1]).gives("view")
 }

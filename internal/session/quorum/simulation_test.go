@@ -247,7 +247,7 @@ func (s *simulation) resumeAll(good func(*call) bool) error {
 	s.run(answerLimit)
 	for _, c := range calls {
 		if !good(c) {
-			return fmt.Errorf("in the calm at %v, a resume got value %d and error %v", c.beganAt, c.value, c.err)
+			return errors.Join(fmt.Errorf("in the calm at %v, a resume went wrong with value %d", c.beganAt, c.value), c.err)
 		}
 	}
 	return nil
