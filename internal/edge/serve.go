@@ -69,6 +69,9 @@ func (c *Client) gather(now mono.Time, s *slot, b *batch) bool {
 			if !c.mile.clear(now) {
 				return true
 			}
+			if s.sent == 0 {
+				s.commit(now)
+			}
 			packet := packets[s.sent]
 			r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
 			size := c.wire.size(&r)

@@ -17,10 +17,11 @@ type slot struct {
 	sent   int          // of frame's packets
 	last   media.Seq    // the end of the last frame that was begun
 
-	playing protocol.Layer // whose chain the client is following
-	target  protocol.Layer // what it should be playing
-	reveal  bool           // its last packet may be lost, so send one that shows the gap
-	number  uint8
+	playing  protocol.Layer // whose chain the client is following
+	target   protocol.Layer // what it should be playing
+	reveal   bool           // its last packet may be lost, so send one that shows the gap
+	switched bool           // frame does not follow the one before it
+	number   uint8
 	rewriter
 	progress *progress
 	frameAt  mono.Time // when it last began a frame
@@ -124,7 +125,7 @@ func (s *slot) ready(now mono.Time) bool {
 		s.client.reviewSoon(now)
 		return false
 	}
-	s.begin(now, frame, false)
+	s.begin(now, frame, frame.Previous != s.last)
 	return true
 }
 
@@ -141,10 +142,15 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 }
 
 func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
-	s.frame, s.sent, s.last, s.frameAt = frame, 0, frame.LastSeq(), now
-	s.progress[s.playing] = position{origin: originOf(frame.Packets[len(frame.Packets)-1]), at: now}
-	if frame.Key() {
+	s.frame, s.sent, s.last, s.frameAt, s.switched = frame, 0, frame.LastSeq(), now, switched
+}
+
+// commit is called as a frame's first packet leaves. Until then the frame can be dropped without a trace.
+func (s *slot) commit(now mono.Time) {
+	packets := s.frame.Packets
+	s.progress[s.playing] = position{origin: originOf(packets[len(packets)-1]), at: now}
+	if packets[0].Key {
 		s.keyWanted, s.keyAt = false, now
 	}
-	s.nextFrame(now, frame.Packets[0], switched)
+	s.nextFrame(now, packets[0], s.switched)
 }

@@ -1,0 +1,133 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/feedback"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+func TestLossIsRepairedAndLowersNobody(t *testing.T) {
+	for name, strip := range map[string]func(*Session){
+		"RTX":             func(*Session) {},
+		"no RTX":          func(s *Session) { s.Slots[0].RTX, s.Slots[1].RTX = 0, 0 },
+		"no transport-cc": func(s *Session) { s.Down.TransportCC = 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.addCameras(2)
+			session := viewerSession(2)
+			strip(&session)
+			v := w.addViewer(session, netem.Shape{Capacity: 25 * units.Mbps, Queue: 50 * ms, Delay: 12 * ms, Loss: 0.02})
+			v.watch(1, 2)
+			w.run(time.Second)
+			start := w.now
+			w.run(10 * time.Second)
+			if frames := len(v.frames(1, start)); frames < 298 || v.resent == 0 || len(v.statuses(1)) > 0 || v.longestGap(2, start) > 200*ms {
+				t.Errorf("%d of 300 frames, %d resends, a gap of %v, notices %v", frames, v.resent, v.longestGap(2, start), v.statuses(1))
+			}
+		})
+	}
+}
+
+func TestLostEndOfAStillPictureIsRepaired(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(time.Second)
+	v.path.SetShape(netem.Shape{Loss: 1})
+	w.run(34 * ms)
+	v.path.SetShape(netem.Shape{})
+	for layer := range w.cameras[0].layers {
+		w.cameras[0].layers[layer].off = true
+	}
+	w.run(700 * ms)
+	if sent := int(w.cameras[0].layers[protocol.High].frame); len(v.played) != sent || v.resent == 0 {
+		t.Errorf("played %d of %d frames after %d resends", len(v.played), sent, v.resent)
+	}
+}
+
+func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(4)
+	phone := netem.Shape{Capacity: 1400 * units.Kbps, Queue: 150 * ms, Delay: 30 * ms, Jitter: 5 * ms, Loss: 0.01}
+	w.run(1500 * ms)
+	v := w.addViewer(viewerSession(4), phone)
+	v.watch(1, 2, 3, 4)
+	w.run(time.Second)
+	overflowed := v.overflowed
+	w.run(2 * time.Second)
+	start, notices := w.now, len(v.notices)
+	w.run(15 * time.Second)
+	v.expect(1, protocol.Medium, protocol.LastMileCongested)
+	if v.overflowed > overflowed+3 || len(v.notices) != notices {
+		t.Errorf("%d packets overflowed after the first second; later notices: %v", v.overflowed-overflowed, v.notices[notices:])
+	}
+	for id := range protocol.SourceID(4) {
+		if gap := v.longestGap(id+1, start); gap > 400*ms {
+			t.Errorf("source %d froze for %v", id+1, gap)
+		}
+	}
+
+	phone.Capacity = 300 * units.Kbps
+	v.path.SetShape(phone)
+	w.run(6 * time.Second)
+	v.expect(1, protocol.Low, protocol.LastMileCongested)
+	v.expect(4, noLayer, protocol.LastMileCongested)
+
+	phone.Capacity = 5 * units.Mbps
+	v.path.SetShape(phone)
+	w.run(5 * time.Second)
+	v.expect(1, protocol.High, "")
+	v.expect(4, protocol.Low, "")
+}
+
+func TestFloodsHurtOnlyTheirClient(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	good, bad := w.addViewer(viewerSession(1), netem.Shape{}), w.addViewer(viewerSession(1), netem.Shape{})
+	good.watch(1)
+	bad.watch(1)
+	w.run(100 * ms)
+	start := w.now
+	for range 1000 {
+		var all []uint16
+		for back := uint16(100); back > 0; back-- {
+			all = append(all, bad.slots[0].seq-back)
+		}
+		bad.sendRTCP(feedback.AppendPLI(feedback.AppendNACK(nil, 1, firstSlotSSRC, all), 1, firstSlotSSRC))
+		w.run(20 * ms)
+	}
+	if asked := len(w.cameras[0].layers[protocol.High].asked); asked < 3 || asked > 6 {
+		t.Errorf("the sender was asked for %d keyframes in 20 s", asked)
+	}
+	if bad.wireBytes > good.wireBytes*3/2 || good.longestGap(1, start) > 40*ms {
+		t.Errorf("the flood drew %d bytes against %d, and froze the other for %v", bad.wireBytes, good.wireBytes, good.longestGap(1, start))
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	var arrivals feedback.Arrivals
+	arrivals.Record(0, 1e9)
+	arrivals.Record(9, 2e9)
+	f.Add(arrivals.Append(nil, 1, firstSlotSSRC))
+	f.Add(feedback.AppendPLI(feedback.AppendNACK(nil, 1, firstSlotSSRC, []uint16{1, 2}), 1, firstSlotSSRC))
+	f.Add([]byte{0x80, testPayload, 0, 1, 0, 0, 0, 0, 0, 0, 0, 100, 0x10, 0, 0})
+	f.Fuzz(func(t *testing.T, packet []byte) {
+		w := newWorld(t)
+		w.addCameras(2)
+		good, bad := w.addViewer(viewerSession(1), netem.Shape{}), w.addViewer(viewerSession(1), netem.Shape{})
+		good.watch(1)
+		bad.watch(1)
+		w.run(100 * ms)
+		bad.sendRTCP(packet)
+		w.cameras[1].client.ReceiveRTCP(w.now, packet)
+		w.run(100 * ms)
+		good.expect(1, protocol.High, "")
+		w.cameras[1].client.ReceiveRTP(w.now, packet)
+	})
+}

@@ -1,0 +1,320 @@
+package edge
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	room        = "room"
+	testPayload = 96
+	testRTX     = 97
+	tagLen      = 16
+)
+
+var testFormats = Formats{
+	Codecs:     []Format{{Codec: media.VP8, PayloadType: testPayload, RTX: testRTX}},
+	Extensions: Extensions{MID: 1, RID: 2, RepairedRID: 3, TransportCC: 4, Origin: 5},
+}
+
+// world runs one Shard on virtual time, with the least cascade that will do: one that loses nothing.
+type world struct {
+	testing.TB
+	now      mono.Time
+	wakeAt   mono.Time
+	random   *rand.Rand
+	shard    *Shard
+	cameras  []*camera
+	viewers  []*viewer
+	requests []feed.Request // not yet handled
+
+	watch     feed.Watch
+	wanted    map[protocol.SourceID]media.LayerSet
+	directory map[protocol.SourceID]feed.SourceChanged
+	streams   map[streamID]*assembly
+	keyAsks   int
+	overhear  func(*feed.Frames)
+}
+
+type streamID struct {
+	source protocol.SourceID
+	layer  protocol.Layer
+}
+
+type assembly struct {
+	incarnation uint32
+	waiting     map[media.Seq]*media.Packet
+	next, last  media.Seq
+	frame       media.Frame
+	recent      []*media.Frame
+}
+
+func newWorld(tb testing.TB) *world {
+	w := &world{
+		TB: tb, now: mono.Time(time.Hour), random: rand.New(rand.NewPCG(1, 2)),
+		wanted:    map[protocol.SourceID]media.LayerSet{},
+		directory: map[protocol.SourceID]feed.SourceChanged{},
+		streams:   map[streamID]*assembly{},
+	}
+	w.shard = NewShard(Config{Random: w.random, Request: func(r feed.Request) { w.requests = append(w.requests, r) }})
+	return w
+}
+
+// run polls the shard only when it has had input or has asked to be, so a missed deadline shows.
+func (w *world) run(d time.Duration) {
+	w.wakeAt = w.now
+	for end := w.now.Add(d); w.now < end; w.now = w.now.Add(time.Millisecond) {
+		for _, c := range w.cameras {
+			c.step()
+		}
+		w.settle()
+		for _, v := range w.viewers {
+			v.step()
+		}
+		w.settle()
+	}
+}
+
+func (w *world) settle() {
+	for polls := 0; w.wakeAt <= w.now || len(w.requests) > 0; polls++ {
+		if polls > 1000 {
+			w.Fatal("the shard never rests")
+		}
+		requests := w.requests
+		w.requests = nil
+		for _, request := range requests {
+			w.handle(request)
+		}
+		w.wakeAt = w.shard.Poll(w.now)
+	}
+}
+
+func (w *world) handle(request feed.Request) {
+	switch r := request.(type) {
+	case feed.Watch:
+		w.watch = r
+	case feed.Want:
+		w.wanted[r.Source] = r.Layers
+	case feed.WantKeyframe:
+		w.keyAsks++
+		w.shard.Handle(w.now, feed.KeyframeWanted(r))
+	case feed.Publish:
+		w.change(r.ID, func(entry *feed.SourceChanged) { entry.Source = r.Source })
+	case feed.Unpublish:
+		if r.Ended {
+			delete(w.directory, r.Source.ID)
+			w.shard.Handle(w.now, feed.SourceGone{Meeting: room, ID: r.Source.ID})
+		}
+	case feed.TakeFloor:
+		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: r.Source.ID})
+	case *media.Packet:
+		w.assemble(r)
+	}
+}
+
+func (w *world) change(id protocol.SourceID, edit func(*feed.SourceChanged)) {
+	entry := w.directory[id]
+	edit(&entry)
+	w.directory[id] = entry
+	w.shard.Handle(w.now, entry)
+}
+
+func (w *world) assemble(packet *media.Packet) {
+	id := streamID{packet.Source.ID, packet.Layer}
+	a := w.streams[id]
+	if a == nil || a.incarnation != packet.Incarnation {
+		a = &assembly{incarnation: packet.Incarnation, next: packet.Seq, waiting: map[media.Seq]*media.Packet{}}
+		w.streams[id] = a
+	}
+	if packet.Seq < a.next || a.waiting[packet.Seq] != nil {
+		w.Errorf("packet %d of %v was handed to the cascade twice", packet.Seq, id)
+	}
+	for a.waiting[packet.Seq] = packet; a.waiting[a.next] != nil; a.next++ {
+		p := a.waiting[a.next]
+		delete(a.waiting, a.next)
+		if len(p.Payload) == 0 {
+			continue
+		}
+		if p.First != (len(a.frame.Packets) == 0) {
+			w.Fatalf("packet %d of %v has First wrong", p.Seq, id)
+		}
+		a.frame.Packets, a.frame.Bytes = append(a.frame.Packets, p), a.frame.Bytes+len(p.Payload)
+		if !p.Last {
+			continue
+		}
+		frame := a.frame
+		frame.Ready, frame.Previous, a.last, a.frame = w.now, a.last, p.Seq, media.Frame{}
+		for a.recent = append(a.recent, &frame); w.now.Sub(a.recent[0].Ready) > feed.CacheSpan; {
+			a.recent = a.recent[1:]
+		}
+		if entry := w.directory[id.source]; !entry.Withheld.Has(id.layer) && !entry.Unreachable {
+			event := &feed.Frames{Source: p.Source, Incarnation: p.Incarnation, Layer: p.Layer, Recent: a.recent}
+			if w.shard.Handle(w.now, event); w.overhear != nil {
+				w.overhear(event)
+			}
+		}
+	}
+}
+
+// clearLink is a Link with no encryption.
+type clearLink struct {
+	buffer    [2048]byte
+	rtp, rtcp func([]byte)
+}
+
+func (l *clearLink) Buffer() []byte               { return l.buffer[:0] }
+func (l *clearLink) SendRTP(packet []byte, _ int) { l.rtp(packet) }
+func (l *clearLink) SendRTCP(packet []byte)       { l.rtcp(packet) }
+func (l *clearLink) Overhead() int                { return tagLen }
+
+// camera is a sender of three VP8 layers, whose counters all start just before their wraps.
+type camera struct {
+	*world
+	client      *Client
+	id          protocol.SourceID
+	layers      [protocol.LayerCount]encoder
+	transportCC uint16
+	loss        float64
+	deaf        bool // to keyframe requests
+	resends     []rtp.Packet
+	notices     []protocol.Message
+	feedback    int
+	reports     int
+	nacked      int
+}
+
+type encoder struct {
+	interval  time.Duration
+	meanBytes int
+	off, key  bool
+	nextAt    mono.Time
+	seq       uint16
+	frame     uint32
+	sent      map[uint16]rtp.Packet
+	asked     []mono.Time
+}
+
+// A payload is a six-byte descriptor, the VP8 frame tag, the frame's number, and its capture time.
+const frameAt, capturedAt = 7, 11
+
+func (w *world) addCamera(id protocol.SourceID, incarnation uint32) *camera {
+	c := &camera{world: w, id: id}
+	for layer, fps := range []int{15, 30, 30} {
+		c.layers[layer] = encoder{
+			interval: time.Second / time.Duration(fps), meanBytes: usualRates[layer].Bytes(time.Second) / fps, key: true,
+			nextAt: w.now.Add(time.Duration(w.random.IntN(30)) * time.Millisecond), seq: 65500, sent: map[uint16]rtp.Packet{},
+		}
+	}
+	c.client = w.shard.Attach(w.now, Session{
+		Meeting: room, Resumed: incarnation > 1, Up: testFormats,
+		Tracks: []SendTrack{{MID: "0", Layers: []SendLayer{{RID: "0"}, {RID: "1"}, {RID: "2"}}}},
+		Notify: func(n *Notice) { c.notices = append(c.notices, n.Message) },
+	})
+	c.client.Connect(w.now, &clearLink{rtcp: c.receive})
+	c.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: id, Incarnation: incarnation}})
+	w.cameras = append(w.cameras, c)
+	return c
+}
+
+func (w *world) addCameras(n int) {
+	for id := range protocol.SourceID(n) {
+		w.addCamera(id+1, 1)
+	}
+}
+
+func (c *camera) step() {
+	for _, packet := range c.resends {
+		c.send(packet, testFormats.RepairedRID)
+	}
+	c.resends = nil
+	for layer := range c.layers {
+		if e := &c.layers[layer]; c.now >= e.nextAt {
+			if e.nextAt = e.nextAt.Add(e.interval); !e.off {
+				c.encode(e, layer)
+			}
+		}
+	}
+}
+
+func (c *camera) encode(e *encoder, layer int) {
+	size, tag := e.meanBytes*(70+c.random.IntN(60))/100, byte(1)
+	if e.key {
+		size, tag, e.key = 6*e.meanBytes, 0, false
+	}
+	e.frame++
+	count := (size + 1187) / 1188
+	for i := range count {
+		payload := make([]byte, (size+i)/count)
+		picture := e.frame + 32760
+		copy(payload, []byte{0x80, 0xe0, byte(picture>>8) | 0x80, byte(picture), byte(picture + uint32(c.id)*50), 0, tag})
+		if i == 0 {
+			payload[0] |= 0x10
+		}
+		binary.BigEndian.PutUint32(payload[frameAt:], e.frame)
+		binary.BigEndian.PutUint64(payload[capturedAt:], uint64(c.now))
+		packet := rtp.Packet{Payload: payload, Header: rtp.Header{
+			Version: 2, PayloadType: testPayload, SequenceNumber: e.seq, SSRC: uint32(100 + layer), Marker: i == count-1,
+			Timestamp: e.frame*uint32(e.interval*videoClockRate/time.Second) - 50000*uint32(c.id),
+		}}
+		e.sent[e.seq] = packet
+		e.seq++
+		c.send(packet, testFormats.RID)
+	}
+}
+
+func (c *camera) send(packet rtp.Packet, ridExtension uint8) {
+	c.transportCC++
+	_ = packet.SetExtension(testFormats.MID, []byte("0"))
+	_ = packet.SetExtension(ridExtension, []byte{'0' + byte(packet.SSRC%100)})
+	_ = packet.SetExtension(testFormats.TransportCC, binary.BigEndian.AppendUint16(nil, c.transportCC))
+	encoded, err := packet.Marshal()
+	if err != nil {
+		c.Fatal(err)
+	}
+	if c.random.Float64() >= c.loss {
+		c.client.ReceiveRTP(c.now, encoded)
+		c.wakeAt = c.now
+	}
+}
+
+func (c *camera) receive(compound []byte) {
+	packets, err := rtcp.Unmarshal(slices.Clone(compound))
+	if err != nil {
+		c.Fatal(err)
+	}
+	for _, packet := range packets {
+		switch p := packet.(type) {
+		case *rtcp.PictureLossIndication:
+			e := &c.layers[p.MediaSSRC%100]
+			if n := len(e.asked); n > 0 && c.now.Sub(e.asked[n-1]) < feed.KeyframeInterval {
+				c.Errorf("keyframe requests came %v apart", c.now.Sub(e.asked[n-1]))
+			}
+			e.asked, e.key = append(e.asked, c.now), !c.deaf
+		case *rtcp.TransportLayerNack:
+			for _, pair := range p.Nacks {
+				for _, seq := range pair.PacketList() {
+					again := c.layers[p.MediaSSRC%100].sent[seq]
+					again.SSRC, again.PayloadType = p.MediaSSRC+100, testRTX
+					again.Payload = append(binary.BigEndian.AppendUint16(nil, seq), again.Payload...)
+					c.resends = append(c.resends, again, again)
+					c.nacked++
+				}
+			}
+		case *rtcp.TransportLayerCC:
+			c.feedback++
+		case *rtcp.ReceiverReport:
+			c.reports++
+		}
+	}
+}
