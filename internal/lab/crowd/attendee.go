@@ -36,9 +36,6 @@ func newAttendee(l *loop, script *cast.Attendee) {
 	a.picks = rand.New(rand.NewPCG(a.random.Uint64(), a.random.Uint64()))
 	a.session = witness.NewAttendeeSession(l.book, script)
 	a.enrol(l, &script.Person, a, script.View.Access)
-	if access := script.View.Access; access.Loss == 0 && access.Capacity == 0 {
-		a.sweep = relaxedSweep // it has no losses to answer
-	}
 }
 
 func (a *attendee) enter(config *clientcore.Config) token.Role {

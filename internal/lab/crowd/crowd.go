@@ -31,7 +31,7 @@ const (
 	workerLimit     = 3000
 	// joinPatience is how long after the last of them is due the first joins may take.
 	joinPatience = 30 * time.Second
-	joinPoll     = 20 * time.Millisecond
+	joinPoll     = 100 * time.Millisecond
 )
 
 // Config describes a crowd.

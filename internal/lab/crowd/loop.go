@@ -132,7 +132,7 @@ func (l *loop) stop(timeline audit.Timeline) {
 
 func (l *loop) status() Status {
 	status, counts := newStatus(l.cast), l.book.Counts()
-	status.Refused, status.Bytes, status.Violations = counts.Refused, counts.AllBytes, l.book.Violations()
+	status.Refused, status.Bytes = counts.Refused, counts.AllBytes
 	status.Promises.Merge(l.book.Promises())
 	status.Trouble, status.LastAck = cmp.Or(l.strain.Failure, l.trouble), slices.Clone(l.lastAck)
 	for _, m := range l.members {

@@ -68,18 +68,18 @@ type member struct {
 	loop  *loop
 	place int // in its agenda
 	lag   *audit.Distribution
-	sweep time.Duration
 	// swept is when it last played, and woken when its handshake asked it to again.
 	swept, woken, playAt, due mono.Time
+	alertUntil                mono.Time
 
-	person   *cast.Person
-	role     role
-	random   *rand.Rand
-	session  *witness.Session
-	bare     bool
-	phase    phase
-	answered bool // its first join has been
-	resume   string
+	person      *cast.Person
+	role        role
+	random      *rand.Rand
+	session     *witness.Session
+	sends, bare bool
+	phase       phase
+	answered    bool // its first join has been
+	resume      string
 
 	rejoinAt, checkAt mono.Time
 	checkDoor         int // where it tries its ended session
@@ -88,7 +88,6 @@ type member struct {
 func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Shape) {
 	m.loop, m.person, m.role = l, person, role
 	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
-	m.sweep = min(relaxedSweep, max(eagerSweep, access.Delay))
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
 	l.members = append(l.members, m)
 	heap.Push(&l.agenda, m)

@@ -14,9 +14,23 @@ import (
 // How often a member's socket is read. Reading late shifts no measurement, only the member's
 // answers; and an answer that has a last mile to cross is not late until it would have arrived.
 const (
-	relaxedSweep = 25 * time.Millisecond // only feedback waits, which states the true arrival times
+	relaxedSweep = 50 * time.Millisecond // only feedback waits, which states the true arrival times
+	shapedSweep  = 30 * time.Millisecond // the most, on a line that loses or queues packets
 	eagerSweep   = 2 * time.Millisecond
+	// alertFor is how long after a loss a member is swept twice as often, to ask for it on time.
+	alertFor = 150 * time.Millisecond
 )
+
+// sweepInterval is the time from a connected member's last sweep to its next.
+func (m *member) sweepInterval() time.Duration {
+	switch shape := m.down.shape; {
+	case m.sends || m.swept < m.alertUntil:
+		return min(shapedSweep, max(eagerSweep, shape.Delay))
+	case shape.Loss > 0 || shape.Capacity > 0:
+		return min(shapedSweep, max(eagerSweep, 2*shape.Delay))
+	}
+	return relaxedSweep
+}
 
 // visit serves a member that is due.
 func (m *member) visit(now mono.Time) {
@@ -61,6 +75,7 @@ func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
 	}
 	switch arrives := fate.At.Add(c.detour); {
 	case fate.Outcome != netem.Delivered:
+		m.alertUntil = at.Add(alertFor)
 	case arrives > now || fate.Twice || m.down.shape.Reorder > 0:
 		m.putDatagram(&m.down, c, fate, packet)
 	default: // nothing can pass it, so it needs no copy
@@ -130,7 +145,7 @@ func (m *member) reschedule() {
 	m.playAt = min(m.cue, m.woken, m.down.nextSignal())
 	switch {
 	case m.home != nil && m.home.connected:
-		m.playAt = min(m.playAt, m.swept.Add(m.sweep))
+		m.playAt = min(m.playAt, m.swept.Add(m.sweepInterval()))
 	case m.home != nil:
 		m.playAt = min(m.playAt, m.swept.Add(eagerSweep), m.clientDeadline())
 	default:

@@ -41,7 +41,7 @@ type layer struct {
 
 func newSender(l *loop, script *cast.Sender) {
 	s := &sender{script: script, meeting: &l.cast.Meetings[script.Meeting], camera: witness.NewCamera(l.book, script)}
-	s.random, s.lag = l.cast.Random(cast.ForSender, script.Number), &l.strain.SenderLag
+	s.sends, s.random, s.lag = true, l.cast.Random(cast.ForSender, script.Number), &l.strain.SenderLag
 	s.session = witness.NewSenderSession(l.book, &script.Person)
 	for index := range s.meeting.Media.Layers {
 		encoder := synth.NewEncoder(s.meeting.Media, script.Number, protocol.Layer(index), s.random)

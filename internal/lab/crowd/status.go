@@ -19,7 +19,6 @@ type Status struct {
 	Attendees, Senders int // whose media is connected
 	Refused            int64
 	Bytes              int64          // of media handed up so far
-	Violations         int64          // that are certain so far; Finish decides more
 	Promises           audit.Promises // as far as they are certain
 	Trouble            string         // why some client last lost a connection
 
@@ -50,7 +49,6 @@ func (s *Status) merge(other Status) {
 	s.Senders += other.Senders
 	s.Refused += other.Refused
 	s.Bytes += other.Bytes
-	s.Violations += other.Violations
 	s.Promises.Merge(other.Promises)
 	s.Trouble = cmp.Or(s.Trouble, other.Trouble)
 	for relay := range other.AttendeesAt {

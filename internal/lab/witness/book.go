@@ -76,9 +76,6 @@ func (b *Book) SetTimeline(timeline audit.Timeline) {
 // Counts returns the totals so far.
 func (b *Book) Counts() Counts { return b.records.Counts }
 
-// Violations is how many are certain so far.
-func (b *Book) Violations() int64 { return b.records.Promises.Violations() }
-
 // Promises returns the tallies so far. They stay the book's own.
 func (b *Book) Promises() audit.Promises { return b.records.Promises }
 

@@ -49,9 +49,13 @@ type Experience struct {
 	FrozenOtherShare audit.Summary `json:"frozen_other_share"`
 	StageDelay       audit.Summary `json:"stage_delay_excess_ms"`
 	TileDelay        audit.Summary `json:"tile_delay_excess_ms"`
-	StageOtherDelay  audit.Summary `json:"stage_other_delay_excess_ms"`
-	TileOtherDelay   audit.Summary `json:"tile_other_delay_excess_ms"`
-	SqueezeRecover   audit.Summary `json:"squeeze_recover_ms"`
+	// The live delays leave out keyframes and each subscription's first second, and so all replays.
+	StageLiveDelay audit.Summary `json:"stage_live_delay_excess_ms"`
+	TileLiveDelay  audit.Summary `json:"tile_live_delay_excess_ms"`
+
+	StageOtherDelay audit.Summary `json:"stage_other_delay_excess_ms"`
+	TileOtherDelay  audit.Summary `json:"tile_other_delay_excess_ms"`
+	SqueezeRecover  audit.Summary `json:"squeeze_recover_ms"`
 
 	Join            audit.Summary `json:"join_ms"`
 	JoinExcess      audit.Summary `json:"join_excess_ms"`
@@ -121,6 +125,7 @@ func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
 		SwitchOtherWait: s.other.Summary(), SwitchMisses: s.excess.Misses,
 		FrozenShare: roomy.Frozen.Summary(), FrozenOtherShare: other.Frozen.Summary(),
 		StageDelay: roomy.StageDelay.Summary(), TileDelay: roomy.TileDelay.Summary(),
+		StageLiveDelay: roomy.StageLiveDelay.Summary(), TileLiveDelay: roomy.TileLiveDelay.Summary(),
 		StageOtherDelay: other.StageDelay.Summary(), TileOtherDelay: other.TileDelay.Summary(),
 		SqueezeRecover: roomy.Recovery.Summary(),
 		Join:           all.Join.Summary(), JoinExcess: all.JoinExcess.Summary(),

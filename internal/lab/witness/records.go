@@ -43,6 +43,7 @@ type Counts struct {
 // Group holds the samples of one view group.
 type Group struct {
 	Frozen, StageDelay, TileDelay    audit.Distribution
+	StageLiveDelay, TileLiveDelay    audit.Distribution
 	Join, JoinExcess, Ack, AckExcess audit.Distribution
 	Surviving, Displaced, Recovery   audit.Distribution
 	// Subscribed is calm time past each subscription's first second. AsAsked and Playing are parts of it.
@@ -156,7 +157,7 @@ func (c *Counts) merge(other Counts) {
 func (g *Group) distributions() []*audit.Distribution {
 	return []*audit.Distribution{
 		&g.Frozen, &g.StageDelay, &g.TileDelay, &g.Join, &g.JoinExcess, &g.Ack, &g.AckExcess,
-		&g.Surviving, &g.Displaced, &g.Recovery,
+		&g.Surviving, &g.Displaced, &g.Recovery, &g.StageLiveDelay, &g.TileLiveDelay,
 	}
 }
 

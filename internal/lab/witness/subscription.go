@@ -109,11 +109,14 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 		}
 	}
 	if v.book.calm(tag.Captured, at) {
-		delay := &v.group.TileDelay
+		all, live := &v.group.TileDelay, &v.group.TileLiveDelay
 		if s.stage {
-			delay = &v.group.StageDelay
+			all, live = &v.group.StageDelay, &v.group.StageLiveDelay
 		}
-		delay.AddDuration(at.Sub(tag.Captured) - s.floor)
+		excess := audit.Millis(at.Sub(tag.Captured) - s.floor)
+		if all.Add(excess); !tag.Key && tag.Captured.Sub(max(s.since, v.admitted)) >= settleIn {
+			live.Add(excess)
+		}
 	}
 }
 
