@@ -21,10 +21,8 @@ const (
 	meterSteps = 8
 	// maxBacklog is the wait for the pacer after which a layer starts afresh from a keyframe.
 	maxBacklog = time.Second
-	// A probe is a copy of one of a layer's last probeChoice packets, as in libwebrtc, because RTP
-	// padding alone is at most maxPadding bytes.
-	probeChoice = 16
-	maxPadding  = 255
+	// maxPadding is all the RTP padding that a packet can hold.
+	maxPadding = 255
 )
 
 // control fits the layers into one connection's uplink. Until that shows a limit, every packet
@@ -72,8 +70,10 @@ func (l *layer) backlogged(now mono.Time) bool {
 
 func (s *Sender) advanceControl(now mono.Time) {
 	c := s.control
-	if packets, bytes := c.estimator.Probe(now); packets > 0 {
-		s.probe(packets, bytes-packetOverhead, now)
+	packets, bytes := c.estimator.Probe(now)
+	for left := packets * bytes; left > 0; left -= maxPadding + packetOverhead {
+		s.body = append(append(s.body[:0], make([]byte, maxPadding-1)...), maxPadding)
+		s.emitRTX(&s.tracks[0], 0, header{padded: true}, now)
 	}
 	s.pump(now)
 	if elapsed := now.Sub(c.meteredAt); elapsed >= meterStep {
@@ -132,24 +132,6 @@ func (s *Sender) allocate() {
 				s.wantKeyframe(t, index, false)
 			}
 		}
-	}
-}
-
-// probe sends a train of packets whose bodies have about size bytes.
-func (s *Sender) probe(packets, size int, now mono.Time) {
-	const originalSeq = 2
-	t, from, best := &s.tracks[0], 0, &sentPacket{}
-	for index := range t.uplink.Layers {
-		l := &t.layers[index]
-		for back := range uint16(probeChoice) {
-			packet := l.sent(l.unsent-1-back, now)
-			if packet != nil && len(packet.payload) > len(best.payload) && len(packet.payload)+originalSeq <= size {
-				from, best = index, packet
-			}
-		}
-	}
-	for range packets {
-		s.retransmit(t, from, best, min(size-len(best.payload)-originalSeq, maxPadding), now)
 	}
 }
 

@@ -151,20 +151,12 @@ func (s *Sender) transmit(t *track, layer int, packet *sentPacket, now mono.Time
 	}, packet.payload, now)
 }
 
-// retransmit sends a packet as RTX, with up to 255 bytes of padding. One with no payload is padding alone.
-func (s *Sender) retransmit(t *track, layer int, packet *sentPacket, padding int, now mono.Time) {
-	if s.body = s.body[:0]; len(packet.payload) > 0 {
-		s.body = append(binary.BigEndian.AppendUint16(s.body, packet.seq), packet.payload...)
-	}
-	if padding > 0 {
-		s.body = append(append(s.body, make([]byte, padding-1)...), byte(padding))
-	}
-	encoding := t.uplink.Layers[layer]
-	t.layers[layer].nextRepair++
-	s.emit(t, header{
-		rid: encoding.RID, ridID: t.uplink.RepairedRIDID, ssrc: encoding.RTXSSRC, payloadType: t.uplink.RTX,
-		timestamp: packet.timestamp, seq: t.layers[layer].nextRepair, marker: packet.last, padded: padding > 0,
-	}, s.body, now)
+// emitRTX sends s.body on a layer's stream for repairs and probes.
+func (s *Sender) emitRTX(t *track, layer int, h header, now mono.Time) {
+	encoding, l := t.uplink.Layers[layer], &t.layers[layer]
+	l.nextRepair++
+	h.rid, h.ridID, h.ssrc, h.payloadType, h.seq = encoding.RID, t.uplink.RepairedRIDID, encoding.RTXSSRC, t.uplink.RTX, l.nextRepair
+	s.emit(t, h, s.body, now)
 }
 
 func (s *Sender) emit(t *track, h header, body []byte, now mono.Time) {
@@ -221,7 +213,8 @@ func (s *Sender) resend(nack *rtcp.TransportLayerNack, now mono.Time) {
 			l := &t.layers[layer]
 			if packet := l.sent(seq, now); packet != nil && !l.shed && now.Sub(packet.resentAt) >= resendGap && t.uplink.RTX != 0 {
 				packet.resentAt = now
-				s.retransmit(t, layer, packet, 0, now)
+				s.body = append(binary.BigEndian.AppendUint16(s.body[:0], seq), packet.payload...)
+				s.emitRTX(t, layer, header{timestamp: packet.timestamp, marker: packet.last}, now)
 			}
 		}
 	}
