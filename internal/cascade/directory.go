@@ -51,6 +51,7 @@ type entry struct {
 	home    *mesh.Relay
 	version uint64
 	expires mono.Time
+	born    mono.Time // no packet of this incarnation can have come here sooner
 
 	told    peerSet // who has this version
 	current peerSet // who has this listing, in any version
@@ -102,7 +103,8 @@ func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) 
 		last = old.version
 	}
 	return n.update(now, &entry{
-		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: n.Mesh.Version(now, last), expires: now.Add(entryLife),
+		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: n.Mesh.Version(now, last),
+		expires: now.Add(entryLife), born: now,
 	})
 }
 
@@ -124,6 +126,9 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		return nil
 	} else if order == 0 {
 		return e
+	}
+	if e.home == nil || e.Incarnation != fresh.Incarnation {
+		e.born = fresh.born
 	}
 	changed := e.listing != fresh.listing || e.home != fresh.home
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
@@ -187,7 +192,7 @@ func (e *entry) marshal(now mono.Time) pack.Writer {
 		return w.Uint(uint64(e.clients))
 	}
 	w = w.Uint32(uint32(e.ID)).Uint(uint64(e.Incarnation)).Byte(byte(e.Kind)).Byte(byte(e.Codec)).
-		Text(e.Participant).Text(e.Name).Uint(e.floorAt)
+		Text(e.Participant).Text(e.Name).Uint(e.floorAt).Uint(uint64(min(now.Sub(e.born), entryLife) / time.Millisecond))
 	for _, rate := range e.Rates {
 		w = w.Uint(uint64(rate))
 	}
@@ -205,7 +210,7 @@ func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 			Meeting: name, ID: protocol.SourceID(r.Uint32()), Incarnation: uint32(r.Uint()),
 			Kind: media.Kind(r.Byte()), Codec: media.Codec(r.Byte()), Participant: r.Text(), Name: r.Text(),
 		}
-		fresh.floorAt = r.Uint()
+		fresh.floorAt, fresh.born = r.Uint(), now.Add(-time.Duration(uint16(r.Uint()))*time.Millisecond)
 		for layer := range fresh.Rates {
 			fresh.Rates[layer] = units.Rate(uint32(r.Uint()))
 		}

@@ -69,7 +69,7 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 			continue
 		}
 		if c.trail.Replay {
-			if m.from != 0 && c.Seq >= m.from && b.peer.mayReplay(now, c) {
+			if m.from != 0 && c.Seq >= m.from && s.mayReplay(now, b.peer, c) {
 				n.send(now, b.peer, c, c.trail)
 			}
 			continue

@@ -141,8 +141,8 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	covered := st.cache.Len() > 0 && st.cache.First() <= int64(m.from)
 	first := st.at(m.from)
 	switch {
-	case covered && m.from > st.newest && !b.peer.young(now):
-	case m.from > st.forgot && b.peer.mayReplay(now, first) && (covered || s.entry.home != n.Mesh.Self()):
+	case covered && m.from > st.newest && !s.mayHaveCrossed(now, b.peer):
+	case m.from > st.forgot && s.mayReplay(now, b.peer, first) && (covered || s.entry.home != n.Mesh.Self()):
 		n.replay(now, s, layer, b)
 		if !covered {
 			st.askRest(m.had)
@@ -160,7 +160,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 	if key != nil && key.Seq > max(m.keyframeAfter, m.had) {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
 		onItsWay := key.sent.has(b.peer) && now.Sub(max(key.at, m.replayedAt)) < b.peer.Link.RTT()+askAgain
-		if onItsWay || !key.sent.has(b.peer) && b.peer.mayReplay(now, key) {
+		if onItsWay || !key.sent.has(b.peer) && s.mayReplay(now, b.peer, key) {
 			m.needsKeyframe, m.from = false, key.Seq
 			if !onItsWay {
 				m.replayedAt = now
@@ -179,7 +179,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st := &s.streams[layer]
 	for seq := max(b.marks[layer].from, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
-		if c := st.at(seq); c != nil && b.peer.mayReplay(now, c) {
+		if c := st.at(seq); c != nil && s.mayReplay(now, b.peer, c) {
 			trail := c.trail
 			trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
 			n.send(now, b.peer, c, trail)
@@ -187,14 +187,14 @@ func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch)
 	}
 }
 
-// young reports whether some cache may still hold what an earlier link on this trunk carried.
-func (p *neighbour) young(now mono.Time) bool {
-	return p.OnTrunk() && now.Sub(p.FreshFrom) < resumeSpan
+// mayHaveCrossed reports whether some cache may hold packets of s that an earlier link on a trunk carried.
+func (s *source) mayHaveCrossed(now mono.Time, to *neighbour) bool {
+	return to.OnTrunk() && now.Sub(to.FreshFrom) < resumeSpan && s.entry.born <= to.FreshFrom
 }
 
 // mayReplay reports whether a packet, or with nil any that is yet to be replayed to this relay, is sure not to be a copy.
-func (p *neighbour) mayReplay(now mono.Time, c *cached) bool {
-	return !p.young(now) || c != nil && !c.trail.Replay && c.at > p.FreshFrom
+func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
+	return !s.mayHaveCrossed(now, to) || c != nil && !c.trail.Replay && c.at > to.FreshFrom
 }
 
 func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
