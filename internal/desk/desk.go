@@ -6,10 +6,8 @@
 package desk
 
 import (
-	"bufio"
 	"context"
 	"log/slog"
-	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -85,7 +83,7 @@ func New(config Config) *Desk {
 // ServeHTTP takes over a WebSocket and returns, which frees the HTTP server's state for it.
 func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// Any origin may connect: entry depends on a token in a message, never on a cookie.
-	hijacked := &hijackRecorder{ResponseWriter: w}
+	hijacked := &hijacker{ResponseWriter: w}
 	socket, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
 	if err != nil {
 		return
@@ -105,17 +103,6 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		defer d.readers.Done()
 		c.serve()
 	}()
-}
-
-// hijackRecorder keeps the connection that the WebSocket library takes over.
-type hijackRecorder struct {
-	http.ResponseWriter
-	tcp net.Conn
-}
-
-func (h *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
-	h.tcp, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
-	return h.tcp, buffers, err
 }
 
 // enter counts a new connection if there is room, and says why a join would be refused.
