@@ -120,6 +120,7 @@ func TestRefusals(t *testing.T) {
 	wantRefusal(t, c.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{}}}), protocol.BadRequest)
 	_, err = client.Join(t.Context(), client.Config{Relays: relays, Token: audience})
 	wantRefusal(t, err, protocol.Full)
+	join(t, client.Config{Relays: relays, Token: cluster.Token("speaker", token.Speaker), Tracks: []client.Track{{}}, SendOnly: true})
 	if err := c.WriteFrame(protocol.Camera, protocol.Low, 0, []byte{0}); err == nil {
 		t.Error("a frame was taken for a track that does not exist")
 	}

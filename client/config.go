@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -34,6 +35,8 @@ type Config struct {
 	View *protocol.View
 	// Slots is how many sources can be watched at once. Zero means DefaultSlots.
 	Slots int
+	// SendOnly takes no slots, and so no place among a relay's attendees.
+	SendOnly bool
 	// OnFrame gets each frame that can be decoded, at most once and in order for each source and
 	// layer. If it falls more than some seconds behind, streams skip to their next keyframe.
 	OnFrame func(Frame)
@@ -93,7 +96,10 @@ func (t Track) resolve() (clientcore.Track, error) {
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
 	core := clientcore.Config{Token: c.Token, Resume: c.Resume, Slots: c.Slots, Seed: rand.Uint64()}
-	if core.Slots == 0 {
+	if c.SendOnly && (c.Slots != 0 || c.View != nil) {
+		return core, errors.New("a client that only sends has no slots and no view")
+	}
+	if core.Slots == 0 && !c.SendOnly {
 		core.Slots = DefaultSlots
 	}
 	for _, address := range c.Relays {

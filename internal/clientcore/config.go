@@ -12,6 +12,7 @@ import (
 
 	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/clientcore/send"
+	"trunkline/internal/rtc"
 	"trunkline/protocol"
 )
 
@@ -60,6 +61,8 @@ type Config struct {
 	TokenAlone bool
 	// Patient keeps trying while no relay answers the first join. A client that has been in always does.
 	Patient bool
+	// NewLink stands in for rtc.NewConn, whose handshake needs goroutines and the real clock. Nil means that one.
+	NewLink func(*rtc.Session, rtc.Config) Link
 
 	Hooks Hooks
 	Media receive.Hooks

@@ -26,7 +26,7 @@ type home struct {
 	// Every datagram needs these.
 	id        ConnID
 	connected bool // media can flow
-	link      *rtc.Conn
+	link      Link
 	receiver  *receive.Receiver
 	path      udp.Path
 	liveness

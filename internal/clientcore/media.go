@@ -62,7 +62,7 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 	session.Candidates = session.Candidates[pick : pick+1]
 	h.offer, h.session, h.path = nil, session, udp.Path{Remote: session.Candidates[0]}
 	c.transport.OpenMedia(h.id, h.path.Remote)
-	h.link = rtc.NewConn(session, rtc.Config{
+	h.link = c.config.newLink(session, rtc.Config{
 		Identity: c.identity,
 		Send:     func(_ udp.Path, packet []byte) { h.sendDatagram(packet) },
 		Wake:     c.transport.Wake,

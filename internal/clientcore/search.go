@@ -192,8 +192,10 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.tried = append(s.tried, winner.relay.URL)
 		c.relays.learn(hello, c.random)
 	}
+	// A relay that is full of attendees counts those who only send apart.
+	waived := hello.Reason == protocol.Stranded && s.lastResort || hello.Reason == protocol.Full && c.config.Slots == 0
 	switch {
-	case hello.Reason != "" && (hello.Reason != protocol.Stranded || !s.lastResort):
+	case hello.Reason != "" && !waived:
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
 	case hello.Type != protocol.Hello:
