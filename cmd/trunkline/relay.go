@@ -8,10 +8,15 @@ import (
 	"net/http"
 	_ "net/http/pprof" // registers on the default mux, which only --pprof serves
 	"os"
+	"runtime/debug"
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay"
 )
+
+// relayGCPercent keeps a relay's heap nearer its live size than Go's default does. The heap is mostly
+// packet bytes, which cost the collector little. GOGC overrides it.
+const relayGCPercent = 50
 
 type relayCommand struct {
 	Config    string     `required:"" placeholder:"FILE" help:"The cluster file."`
@@ -33,6 +38,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
 	if c.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(relayGCPercent)
 	}
 	if c.Pprof != "" {
 		listener, err := net.Listen("tcp", c.Pprof)
