@@ -1,0 +1,50 @@
+# Sessions: a quorum with no leader, on disks that may be old
+
+**Problem.** An acknowledged change must survive any one crash, a displaced attendee has 3 s to play again, and a
+relay may come back with an empty or old disk without knowing it. An election would spend much of those 3 s.
+
+**Chosen.** Each session is a Paxos register. Its home is the only writer, so a change is one round trip and one
+grouped sync; a resume is two. The epoch is the resume token's counter and a tie-break, so a relay that wakes up
+with a stale join cannot fence the present home, and the counter is known before any quorum answers.
+
+## Options, by argument rather than measurement
+
+| Question | Options | Choice and reason |
+|---|---|---|
+| Cell size | 3; 5; up to 5 | Up to 5. A restarted member of 3 needs both others, so one dead relay and one restart stop the cell. 4 and 5 go on. |
+| That stopped cell of 3 | refuse all; trust the disk; trust per key | Per key: a process has forgotten nothing about a key that is younger than itself. New joins work, older sessions are refused. |
+| A cluster of 2 | refuse everything after a crash; one answers reads | One answers reads. Both disks have every acknowledged write. Reads are then not linearizable, only never older than the last acknowledgement. |
+| Lease time | wall clock; each relay's uptime; a shared age | A shared age: monotonic running time, saved with each commit, raised to any fellow member's. A wall clock that jumps ends or revives sessions, and uptime gives an old disk fresh leases. |
+| An answer from before a restart | vectors of boot ids; time since the last recovery served | The time. Random boot ids have no order, and comparing them costs a round trip at first contact. It assumes that monotonic clocks run within a factor of two of each other. |
+| Damage in the middle of a log | skip the frame; discard the log | Discard. The frame may have held a tombstone, and the cell restores the rest. |
+
+## Evidence
+
+20,000 seeds of the simulation (8.3 million calls, half of them refused or unanswered under its faults) passed.
+Each guard was then removed in turn:
+
+| Removed | Noticed by |
+|---|---|
+| The majority | Porcupine, seed 0 |
+| The recovery merge | Porcupine, seed 0 |
+| Only the wait for that merge | Porcupine, seed 54 |
+| Sync before answering; the promise; the shared age | the simulation's first 36 seeds |
+| Discounting answers from before a restart; reading again after a lapsed lease | scripted tests only |
+| Checking that a key is younger than the process; refusing a spent lease | nothing, until tests were written for them |
+
+So the random faults are too coarse for the narrow races, and the scripted tests are not redundant.
+
+## Cost
+
+`BenchmarkSwitch`: 48 stores in one process on one ext4 disk, 12,000 changes within 30 ms, on a 32-core machine
+that was running other work. In simulation a relay sends 177 packets and syncs 8 times for such a burst.
+
+| Version | CPU per change | Allocated per burst | p50 | p99 |
+|---|---|---|---|---|
+| First | 50 to 52 µs | 102 MB | 18 ms | 71 to 84 ms |
+| First, on tmpfs | 43 µs | | 14 ms | 63 ms |
+| Buffers reused | 34 to 36 µs | 38 MB | 7 ms | 37 to 65 ms |
+
+The wrong guess was that the shared disk made the tail. tmpfs hardly helped; allocation did. Sending to a bare
+majority first would save two fifths of the writes, but waits for the slowest of three instead of the third of five,
+and was not built.
