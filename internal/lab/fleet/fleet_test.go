@@ -1,0 +1,131 @@
+package fleet
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/lab/scenario"
+)
+
+// TestMain lets this program stand in for a relay, and for a lab that is killed.
+func TestMain(m *testing.M) {
+	switch {
+	case len(os.Args) == 6 && os.Args[1] == "relay":
+		standInForRelay(os.Args[3], os.Args[5])
+	case len(os.Args) == 2 && os.Args[1] == "lab":
+		standInForLab()
+	default:
+		m.Run()
+	}
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// standInForRelay adds a mark to its disk for each life, and answers every request.
+func standInForRelay(file, name string) {
+	if name == "doomed-1" {
+		panic("as planned")
+	}
+	relay := must(must(config.Load(file)).Relay(name))
+	must(must(os.OpenFile(filepath.Join(relay.DataDir, "lives"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)).WriteString("x"))
+	server := http.Server{Addr: relay.HTTP.Listen.String(), Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), ReadHeaderTimeout: time.Second}
+	panic(server.ListenAndServe())
+}
+
+func standInForLab() {
+	f, err := start(context.Background(), "east")
+	must(f, err).Relays[0].Pause()
+	fmt.Println(f.dir, f.ports[0].clients, f.ports[1].clients)
+	time.Sleep(time.Minute)
+}
+
+func start(ctx context.Context, region string) (*Fleet, error) {
+	f := must(New(&scenario.Scenario{Regions: []scenario.Region{{Name: region, Relays: 2}}}, Options{}))
+	_, err := f.Start(ctx, func(relay int) netip.AddrPort { return f.LinkAddresses()[relay] })
+	return f, err
+}
+
+func eventually(t *testing.T, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !holds(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+func TestRestartsFindTheirDiskAndAddUpTheirUsage(t *testing.T) {
+	f, err := start(t.Context(), "east")
+	defer func() { _ = f.Close() }()
+	if err != nil {
+		t.Fatal(err)
+	}
+	relay := f.Relays[0]
+	if err := relay.CopyDisk("first"); err != nil {
+		t.Fatal(err)
+	}
+	keep, restore := func() error { return nil }, func() error { return relay.RestoreDisk("first") }
+	for _, step := range []struct {
+		disk  func() error
+		lives string
+	}{{keep, "xx"}, {keep, "xxx"}, {restore, "xx"}, {relay.EmptyDisk, "x"}} {
+		before := relay.Usage()
+		relay.Pause()
+		relay.Kill()
+		must(0, step.disk())
+		must(0, relay.Start())
+		eventually(t, "the relay is back on its port", func() bool { return ready(t.Context(), "http://"+f.ports[0].clients.String()) })
+		lives, after := string(must(os.ReadFile(filepath.Join(relay.dataDir(), "lives")))), relay.Usage()
+		if lives != step.lives || after.CPU <= before.CPU || before.PeakRSS < 1<<20 || relay.State() != Running {
+			t.Errorf("disk %q, want %q; usage %+v, then %+v; %s", lives, step.lives, before, after, relay.State())
+		}
+	}
+	if failures := f.Failures(); len(failures) > 0 {
+		t.Error(failures)
+	}
+}
+
+func TestARelayThatDiesIsReportedWithItsLastWords(t *testing.T) {
+	f, err := start(t.Context(), "doomed")
+	defer func() { _ = f.Close() }()
+	if err == nil || !strings.Contains(err.Error(), "doomed-1 failed") || !strings.Contains(err.Error(), "as planned") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestNothingOutlivesAKilledLab(t *testing.T) {
+	lab := exec.CommandContext(t.Context(), must(os.Executable()), "lab")
+	output := must(lab.StdoutPipe())
+	must(0, lab.Start())
+	left := strings.Fields(must(bufio.NewReader(output).ReadString('\n')))
+	_ = lab.Process.Kill()
+	_ = lab.Wait()
+	for _, address := range left[1:] { // the system accepts connections even for a paused relay
+		eventually(t, "the relay at "+address+" is gone", func() bool {
+			connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", address)
+			if err == nil {
+				_ = connection.Close()
+			}
+			return err != nil
+		})
+	}
+	if _, err := os.Stat(left[0]); err == nil {
+		t.Errorf("%s is still there", left[0])
+	}
+}
