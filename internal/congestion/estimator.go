@@ -1,8 +1,8 @@
 // Package congestion decides what a trunk or a last mile carries. An [Estimator] finds the link's
 // capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
 //
-// A link is unconstrained until it shows a bottleneck: a queue that stands, or loss together with
-// evenly spaced arrivals. The estimate then falls to the measured rate in one step. It rises only
+// A link is unconstrained until it shows a bottleneck: a queue that stands or grows steadily, or
+// loss whose timing is that of a full queue. The estimate then falls to the measured rate in one step. It rises only
 // to a rate that a train of padding has proved.
 package congestion
 

@@ -9,17 +9,24 @@ import (
 
 // judge looks for a bottleneck in the newest window.
 func (e *Estimator) judge(now mono.Time) {
+	known := situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss}
+	if start, ok := e.history.surgeStart(e.raisedAt); ok {
+		if w := e.history.measure(start, known); w.delivered.count >= surgePackets && w.busyRate() < known.pacing/2 {
+			e.onStandingQueue(now, w.busyRate(), false)
+			return
+		}
+	}
 	start, ok := e.history.windowStart(e.raisedAt)
 	if !ok {
 		return
 	}
-	w := e.history.measure(start, situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss})
+	w := e.history.measure(start, known)
 	if w.delivered.count < windowPackets || w.delivered.time < int64(windowSpan/2) {
 		return // too many of its reports were lost
 	}
 	switch {
 	case w.saturated():
-		e.onStandingQueue(now, &w)
+		e.onStandingQueue(now, w.busyRate(), w.lossShare() < heavyLoss)
 	case w.longerRoute():
 		e.baseline.reset(now, sample{e.baseline.delay + w.queue, e.baseline.bytes})
 	default:
@@ -33,10 +40,12 @@ func (e *Estimator) judge(now mono.Time) {
 	}
 }
 
-func (e *Estimator) onStandingQueue(now mono.Time, w *window) {
-	e.lower(now, w.busyRate())
+// onStandingQueue lowers the estimate, and starts to drain the queue. Only if the queue has room are
+// the packets in flight taken to have joined it.
+func (e *Estimator) onStandingQueue(now mono.Time, capacity units.Rate, hasRoom bool) {
+	e.lower(now, capacity)
 	queue := e.queueAhead(now)
-	if w.lossShare() >= heavyLoss { // it is full, and can grow no more
+	if !hasRoom {
 		queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.delay)
 	}
 	e.drain = min(max(e.drain, minDrain, float64(queue)/float64(drainTime)), maxDrain)

@@ -64,10 +64,15 @@ func (w *window) lossShare() float64 { return float64(w.lost) / float64(w.offere
 
 // windowStart finds the first packet of the newest window, if enough have arrived since from.
 func (h *history) windowStart(from int64) (start int64, ok bool) {
+	return h.stretchStart(from, windowSpan, windowPackets)
+}
+
+// stretchStart goes back from the newest arrival by at least so much time and so many arrivals.
+func (h *history) stretchStart(from int64, span micros, packets int) (start int64, ok bool) {
 	end, count := h.at(h.newest).arrival, 0
 	for start = h.newest - 1; start >= max(from, h.oldest); start-- {
 		if packet := h.at(start); packet.fate == arrived {
-			if count++; count >= windowPackets && end-packet.arrival >= windowSpan {
+			if count++; count >= packets && end-packet.arrival >= span {
 				return start, true
 			}
 		}
