@@ -52,7 +52,7 @@ type Client struct {
 func (p *Pool) Attach(a Attachment) *Client {
 	l := p.place()
 	c := &Client{loop: l, ufrag: a.Peer.Local.Ufrag, onConnect: a.Connected, onLost: a.Lost}
-	session := sessionOf(a)
+	session := SessionOf(a)
 	l.post(func(now mono.Time) {
 		c.edge = l.shard.Attach(now, session)
 		c.conn = rtc.NewConn(a.Peer, rtc.Config{

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	readBatch = 64
+	readBatch = 32
 	// readRounds bounds one visit to the socket, so that a flood cannot keep the shard from sending.
 	readRounds = 8
 	// mostPaths is how many addresses lead to one client. A new one replaces the oldest.
@@ -29,12 +29,21 @@ type port struct {
 	reader  *udp.Reader
 	byUfrag map[string]*Client
 	byPath  map[udp.Path]*Client
-	handed  []*loop // those with packets from the present batch
+	// unproven are the latest checks. A handshake may follow its check before the client's shard has
+	// verified that and bound the path. The connection itself ignores a path that has not passed.
+	unproven [readBatch]claim
+	checks   int
+	handed   []*loop // those with packets from the present batch
 
 	watched bool // whether a packet wakes the loop
 	readAt  mono.Time
 	packets int // in the present span
 	spanEnd mono.Time
+}
+
+type claim struct {
+	path   udp.Path
+	client *Client
 }
 
 func newPort(l *loop) (*port, error) {
@@ -51,10 +60,14 @@ func (p *port) remove(c *Client) {
 	for _, path := range c.paths {
 		p.unbind(c, path)
 	}
+	for i := range p.unproven {
+		if p.unproven[i].client == c {
+			p.unproven[i] = claim{}
+		}
+	}
 }
 
-// bind has the first loop lead a path to a client that has proved to be at it. That takes effect
-// before the client can answer the check's response, because a loop takes its mail before it reads.
+// bind has the first loop lead a path to a client that has proved to be at it.
 func (l *loop) bind(c *Client, path udp.Path) {
 	if c.loop == l {
 		l.port.bind(c, path)
@@ -141,15 +154,25 @@ func (p *port) dispatch(packets []udp.Packet) {
 }
 
 // clientOf finds the client of an ICE check by its user name, and of all else by its path.
-// A client that is not known yet may be in the mail, which came after the loop last took it.
 func (p *port) clientOf(packet udp.Packet) *Client {
-	find := func() *Client { return p.byPath[packet.Path] }
 	if ufrag, ok := rtc.Ufrag(packet.Data); ok {
-		find = func() *Client { return p.byUfrag[ufrag] }
-	}
-	if c := find(); c != nil {
+		if p.byUfrag[ufrag] == nil {
+			p.loop.takeMail() // it may have been attached since the loop last looked
+		}
+		c := p.byUfrag[ufrag]
+		if c != nil {
+			p.unproven[p.checks%len(p.unproven)] = claim{packet.Path, c}
+			p.checks++
+		}
 		return c
 	}
-	p.loop.takeMail()
-	return find()
+	if c := p.byPath[packet.Path]; c != nil {
+		return c
+	}
+	for _, claim := range &p.unproven {
+		if claim.path == packet.Path {
+			return claim.client
+		}
+	}
+	return nil
 }

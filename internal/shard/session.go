@@ -7,8 +7,8 @@ import (
 	"trunkline/internal/rtc"
 )
 
-// sessionOf restates what was negotiated in the edge's terms. Audio slots are left idle.
-func sessionOf(a Attachment) edge.Session {
+// SessionOf restates what was negotiated in the edge's terms. Audio slots are left idle.
+func SessionOf(a Attachment) edge.Session {
 	session := edge.Session{
 		Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Resumed: a.Resumed, Marks: a.Marks, Notify: a.Notify,
 	}
