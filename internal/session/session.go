@@ -60,7 +60,7 @@ type Events struct {
 func (e Events) forQuorum() quorum.Events {
 	return quorum.Events{
 		Found: func(value quorum.Value) {
-			if state, err := stateOf(value); err == nil && e.Found != nil {
+			if state, err := StateOf(value); err == nil && e.Found != nil {
 				e.Found(state)
 			}
 		},
@@ -83,7 +83,7 @@ type Session struct {
 func (s *Store) Create(meeting string, events Events) *Session {
 	session := &Session{store: s, claims: claims{counter: 1, cell: s.cell, meeting: meeting}}
 	_, _ = rand.Read(session.claims.id[:]) // it cannot fail
-	first := (&State{Meeting: meeting}).value()
+	first := (&State{Meeting: meeting}).Value()
 	s.do(func(now mono.Time) {
 		session.holder = s.node.Create(now, session.claims.id, first, events.forQuorum())
 	})
@@ -117,7 +117,7 @@ func (s *Session) Incarnation() uint32 { return s.claims.counter }
 // Write saves the session's whole state. One whose view has a lower version than the saved one is
 // refused with ErrSuperseded, and the session goes on.
 func (s *Session) Write(state State, done func(error)) {
-	value := state.value()
+	value := state.Value()
 	s.store.do(func(now mono.Time) { s.store.node.Write(now, s.holder, value, withoutState(done)) })
 }
 
@@ -141,7 +141,7 @@ func withState(done func(State, error)) quorum.Done {
 		case err != nil:
 			done(State{}, err)
 		default:
-			done(stateOf(value))
+			done(StateOf(value))
 		}
 	}
 }

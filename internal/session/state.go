@@ -16,8 +16,8 @@ type State struct {
 	Publications []protocol.Publication
 }
 
-// value ranks a state by its view's version, so an old view never replaces a newer one.
-func (s *State) value() quorum.Value {
+// Value ranks a state by its view's version, so an old view never replaces a newer one.
+func (s *State) Value() quorum.Value {
 	w := make(pack.Writer, 0, 16+len(s.Meeting)+5*len(s.View.Tiles)).Text(s.Meeting).Bool(s.View.Stage != nil)
 	if s.View.Stage != nil {
 		w = appendTile(w, *s.View.Stage)
@@ -33,8 +33,8 @@ func (s *State) value() quorum.Value {
 	return quorum.Value{Rank: s.View.Version, Data: w}
 }
 
-// stateOf ignores trailing bytes, so that a later version can add fields.
-func stateOf(value quorum.Value) (State, error) {
+// StateOf ignores trailing bytes, so that a later version can add fields.
+func StateOf(value quorum.Value) (State, error) {
 	r := pack.NewReader(value.Data)
 	s := State{Meeting: r.Text(), View: protocol.View{Version: value.Rank}}
 	if r.Bool() {

@@ -51,13 +51,13 @@ func FuzzToken(f *testing.F) {
 }
 
 func FuzzState(f *testing.F) {
-	f.Add(new(stateWith(1, 3)).value().Data)
+	f.Add(new(stateWith(1, 3)).Value().Data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		state, err := stateOf(quorum.Value{Rank: 1, Data: data})
+		state, err := StateOf(quorum.Value{Rank: 1, Data: data})
 		if err != nil {
 			return
 		}
-		if again, err := stateOf(state.value()); err != nil || !reflect.DeepEqual(again, state) {
+		if again, err := StateOf(state.Value()); err != nil || !reflect.DeepEqual(again, state) {
 			t.Errorf("%v came back as %v, %v", state, again, err)
 		}
 	})

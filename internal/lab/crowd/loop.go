@@ -31,6 +31,7 @@ type loop struct {
 	members  []*member
 	agenda   agenda // the members again, soonest first
 	stopped  bool
+	virtual  *Virtual // nil on real sockets
 
 	reader *udp.Reader
 	writer *udp.Writer

@@ -166,7 +166,7 @@ func (m *member) start(config clientcore.Config, door int, grant token.Role) {
 	hooks.Reply, hooks.Ended = m.replied, m.ended
 	var err error
 	if config.Token, err = m.loop.token(m.person, grant); err == nil {
-		m.client, err = clientcore.New(config, transport{m})
+		m.client, err = m.newClient(config)
 	}
 	if err != nil {
 		m.loop.fail(m.person.Name, err)

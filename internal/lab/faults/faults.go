@@ -5,7 +5,6 @@ package faults
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"strconv"
 	"sync"
@@ -51,26 +50,16 @@ type Stage struct {
 // director runs the events of one run, each on its own goroutine.
 type director struct {
 	Stage
-	names []scenario.Relay
 
 	mutex    sync.Mutex // guards what follows
 	timeline audit.Timeline
-	inForce  []*fault // in the order that they started
-}
-
-// fault is an event with its victims resolved.
-type fault struct {
-	*scenario.Event
-	index  int
-	victim int
-	sides  [][]int
-	record audit.Event
+	inForce  []*Fault // in the order that they started
 }
 
 // Run carries out the events, counting from timeline.Start. It returns when all are over, or when
 // ctx ends, which leaves those in force as they are.
 func Run(ctx context.Context, stage Stage, timeline audit.Timeline) error {
-	d := &director{Stage: stage, names: stage.Scenario.Relays(), timeline: timeline}
+	d := &director{Stage: stage, timeline: timeline}
 	group, ctx := errgroup.WithContext(ctx)
 	for index := range stage.Scenario.Events {
 		group.Go(func() error {
@@ -84,30 +73,28 @@ func Run(ctx context.Context, stage Stage, timeline audit.Timeline) error {
 }
 
 func (d *director) play(ctx context.Context, index int, start mono.Time) error {
-	f := &fault{Event: &d.Scenario.Events[index], index: index}
-	random := rand.New(rand.NewPCG(d.Scenario.Seed, uint64(index)))
-	at := f.At + time.Duration(random.Float64()*float64(f.Within))
+	f := Plan(d.Scenario, index)
 	if f.Disk == scenario.OldDisk && f.Lasts > 0 {
-		if !sleepUntil(ctx, start.Add(at/2)) {
+		if !sleepUntil(ctx, start.Add(f.Due/2)) {
 			return nil
 		}
 		if err := d.copyDisks(f); err != nil {
 			return err
 		}
 	}
-	if !sleepUntil(ctx, start.Add(at)) {
+	if !sleepUntil(ctx, start.Add(f.Due)) {
 		return nil
 	}
-	d.resolve(f, random)
+	f.Resolve(Census{Rank: d.Rank, Running: func(relay int) bool { return d.Relays[relay].State() == fleet.Running }})
 	d.begin(f)
-	over := func() bool { return f.Lasts > 0 && sleepUntil(ctx, f.record.Start.Add(f.Lasts)) }
+	over := func() bool { return f.Lasts > 0 && sleepUntil(ctx, f.Record.Start.Add(f.Lasts)) }
 	switch f.Kind {
 	case scenario.Crash, scenario.Drain:
 		if d.stop(ctx, f); over() {
 			return d.restart(f)
 		}
 	case scenario.Pause:
-		if resume := d.Relays[f.victim].Pause(); over() {
+		if resume := d.Relays[f.Relay].Pause(); over() {
 			d.end(f)
 			resume()
 		}
@@ -120,11 +107,11 @@ func (d *director) play(ctx context.Context, index int, start mono.Time) error {
 }
 
 // copyDisks copies the disk of every relay that the event may hit.
-func (d *director) copyDisks(f *fault) error {
-	named := d.named(f.Victim)
+func (d *director) copyDisks(f *Fault) error {
+	named := f.named(f.Victim)
 	for i, relay := range d.Relays {
 		if named < 0 || named == i {
-			if err := relay.CopyDisk(strconv.Itoa(f.index)); err != nil {
+			if err := relay.CopyDisk(strconv.Itoa(f.Record.Index)); err != nil {
 				return err
 			}
 		}
@@ -132,8 +119,8 @@ func (d *director) copyDisks(f *fault) error {
 	return nil
 }
 
-func (d *director) stop(ctx context.Context, f *fault) {
-	relay := d.Relays[f.victim]
+func (d *director) stop(ctx context.Context, f *Fault) {
+	relay := d.Relays[f.Relay]
 	if f.Kind == scenario.Drain {
 		select {
 		case <-relay.Drain():
@@ -146,14 +133,14 @@ func (d *director) stop(ctx context.Context, f *fault) {
 	relay.Kill()
 }
 
-func (d *director) restart(f *fault) (err error) {
-	relay := d.Relays[f.victim]
+func (d *director) restart(f *Fault) (err error) {
+	relay := d.Relays[f.Relay]
 	switch {
 	case relay.State() != fleet.Down: // another event has restarted it
 	case f.Disk == scenario.EmptyDisk:
 		err = relay.EmptyDisk()
 	case f.Disk == scenario.OldDisk:
-		err = relay.RestoreDisk(strconv.Itoa(f.index))
+		err = relay.RestoreDisk(strconv.Itoa(f.Record.Index))
 	}
 	if err != nil {
 		return err
@@ -162,59 +149,26 @@ func (d *director) restart(f *fault) (err error) {
 	return relay.Start()
 }
 
-func (d *director) begin(f *fault) {
+func (d *director) begin(f *Fault) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	f.record = audit.Event{Index: f.index, Kind: f.Kind, Start: audit.Now()}
-	if f.Victim != "" {
-		f.record.Relay = d.names[f.victim].Name
-	}
+	f.Record.Start = audit.Now()
 	d.inForce = append(d.inForce, f)
 	d.apply(f)
 }
 
-func (d *director) end(f *fault) {
+func (d *director) end(f *Fault) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	f.record.End = audit.Now()
-	d.inForce = slices.DeleteFunc(d.inForce, func(other *fault) bool { return other == f })
+	f.Record.End = audit.Now()
+	d.inForce = slices.DeleteFunc(d.inForce, func(other *Fault) bool { return other == f })
 	d.apply(f)
 }
 
-func (d *director) apply(changed *fault) {
-	d.timeline = d.timeline.With(changed.record)
-	d.Announce(d.timeline, d.describe(changed))
-	d.Shape(d.conditions())
-}
-
-// conditions lays the faults in force over the normal network, the latest on top.
-func (d *director) conditions() *shaper.Conditions {
-	conditions := shaper.NormalConditions(d.Scenario)
-	cut := func(from, to []int, bothWays bool) {
-		for _, a := range from {
-			for _, b := range to {
-				if conditions.Cut[[2]int{a, b}] = true; bothWays {
-					conditions.Cut[[2]int{b, a}] = true
-				}
-			}
-		}
-	}
-	for _, f := range d.inForce {
-		switch f.Kind {
-		case scenario.SetTrunk:
-			conditions.Trunks[f.Trunk] = f.Set.Apply(conditions.Trunks[f.Trunk])
-		case scenario.Isolate:
-			for other := range d.Relays {
-				cut([]int{f.victim}, []int{other}, true)
-			}
-		case scenario.Partition:
-			for i, side := range f.sides {
-				cut(side, slices.Concat(f.sides[i+1:]...), !f.OneWay)
-			}
-		default:
-		}
-	}
-	return conditions
+func (d *director) apply(changed *Fault) {
+	d.timeline = d.timeline.With(changed.Record)
+	d.Announce(d.timeline, changed.String())
+	d.Shape(Conditions(d.Scenario, d.inForce))
 }
 
 // sleepUntil reports false if ctx ended first.

@@ -1,0 +1,177 @@
+package crowd
+
+import (
+	"container/heap"
+	"net/netip"
+	"slices"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+	"trunkline/internal/rtc"
+	"trunkline/protocol"
+)
+
+// World is the relays of a simulation, as a Virtual crowd reaches them.
+type World interface {
+	// Accept takes a WebSocket that has reached a relay, and returns the relay's end of it.
+	Accept(relay int, client Line) Line
+	// NewLink is clientcore.Config's field of that name.
+	NewLink(*rtc.Session, rtc.Config) clientcore.Link
+}
+
+// Line is one end of a WebSocket and the media path that goes with it.
+type Line interface {
+	// Message may keep its argument, which nobody changes afterwards.
+	Message(now mono.Time, message *protocol.Message)
+	// Datagram must not keep its argument.
+	Datagram(now mono.Time, packet []byte)
+	Close(now mono.Time, why error)
+}
+
+// Virtual is a whole crowd with no socket, clock or goroutine. Its clients, last miles and checks
+// are those of a real run.
+type Virtual struct {
+	loop  *loop
+	world World
+	lines map[*call]Line
+}
+
+// NewVirtual returns a crowd that waits for a timeline.
+func NewVirtual(config Config, world World) *Virtual {
+	c := cast.New(config.Scenario)
+	v := &Virtual{world: world, lines: map[*call]Line{}}
+	v.loop = &loop{venue: newVenue(config, c), book: witness.NewBook(c), lastAck: make([]int64, len(c.Relays)), virtual: v}
+	for i := range c.Senders {
+		newSender(v.loop, &c.Senders[i])
+	}
+	for i := range c.Attendees {
+		newAttendee(v.loop, &c.Attendees[i])
+	}
+	return v
+}
+
+// SetTimeline tells the crowd what has happened.
+func (v *Virtual) SetTimeline(timeline audit.Timeline) {
+	v.loop.setTimeline(timeline)
+	for _, m := range v.loop.members {
+		v.plan(m)
+	}
+}
+
+// Status is the crowd as it is now.
+func (v *Virtual) Status() Status { return v.loop.status() }
+
+// Facts returns what the audit of the links has not been told yet.
+func (v *Virtual) Facts() linkaudit.Facts { return v.loop.book.TakeFacts() }
+
+// Deadline is when Step is next needed.
+func (v *Virtual) Deadline() mono.Time { return v.loop.agenda[0].due }
+
+// Step serves the member that is due first.
+func (v *Virtual) Step(now mono.Time) {
+	m := v.loop.agenda[0]
+	if m.runUntil(now); now.Sub(m.swept) >= relaxedSweep {
+		m.play(now)
+	}
+	for m.up.next() <= now {
+		v.emit(now, m, m.up.take())
+	}
+	v.plan(m)
+}
+
+func (v *Virtual) plan(m *member) {
+	m.cue = m.nextCue()
+	if m.due = min(m.cue, m.down.next(), m.up.next(), m.clientDeadline()); m.phase == present {
+		m.due = min(m.due, m.swept.Add(relaxedSweep))
+	}
+	heap.Fix(&v.loop.agenda, m.place)
+}
+
+func (v *Virtual) emit(now mono.Time, m *member, p parcel) {
+	switch line := v.lines[p.call]; {
+	case p.kind == opening:
+		v.lines[p.call] = v.world.Accept(p.call.Relay, clientEnd{m, p.call})
+	case line == nil:
+	case p.kind == text:
+		line.Message(now, p.message)
+	case p.kind == datagram:
+		line.Datagram(now, p.data)
+		v.loop.spare = append(v.loop.spare, p.data)
+	default:
+		line.Close(now, nil)
+		delete(v.lines, p.call)
+		m.calls = slices.DeleteFunc(m.calls, func(c *call) bool { return c == p.call })
+	}
+}
+
+// Finish judges the run. Then every other client leaves, and the rest hang up without a word.
+func (v *Virtual) Finish(now mono.Time) (witness.Figures, audit.Promises) {
+	l := v.loop
+	for _, m := range l.members {
+		m.play(now)
+		m.retire()
+	}
+	records, promises := l.book.Close(), audit.NewPromises()
+	figures := witness.Judge(l.cast, l.timeline, now, records)
+	promises.Merge(records.Promises)
+	for i, m := range l.members {
+		switch m.phase, m.checkAt = gone, mono.Never; {
+		case m.client == nil:
+		case i%2 == 0:
+			m.client.Leave(now)
+		default:
+			m.client.Close()
+		}
+		v.plan(m)
+	}
+	return figures, promises
+}
+
+// clientEnd puts what a relay sends on a member's last mile.
+type clientEnd struct {
+	m *member
+	c *call
+}
+
+func (e clientEnd) Message(now mono.Time, message *protocol.Message) {
+	e.descend(now, parcel{kind: text, message: message})
+}
+
+func (e clientEnd) Close(now mono.Time, why error) { e.descend(now, parcel{kind: closing, why: why}) }
+
+func (e clientEnd) descend(now mono.Time, p parcel) {
+	p.at, p.call = e.m.down.signal(now, e.c.detour, &e.c.lastDown), e.c
+	e.m.down.put(p)
+	e.m.loop.virtual.plan(e.m)
+}
+
+func (e clientEnd) Datagram(now mono.Time, packet []byte) {
+	if !e.c.hungUp {
+		e.m.offer(e.c, now, packet, now)
+		e.m.loop.virtual.plan(e.m)
+	}
+}
+
+func (m *member) newClient(config clientcore.Config) (*clientcore.Client, error) {
+	if v := m.loop.virtual; v != nil {
+		config.NewLink = v.world.NewLink
+		return clientcore.New(config, virtualTransport{transport{m}})
+	}
+	return clientcore.New(config, transport{m})
+}
+
+// virtualTransport is a transport with no UDP socket.
+type virtualTransport struct{ transport }
+
+func (virtualTransport) OpenMedia(clientcore.ConnID, netip.AddrPort) {}
+
+func (t virtualTransport) SendDatagram(id clientcore.ConnID, packet []byte) {
+	if fate := t.up.link.Send(t.clock, len(packet)); fate.Outcome == netem.Delivered {
+		t.putDatagram(&t.up, t.find(id), fate, packet)
+	}
+}

@@ -1,0 +1,156 @@
+package faults
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/shaper"
+)
+
+// Fault is an event with its instant and its victims resolved. It does no I/O, so a simulation can use it too.
+type Fault struct {
+	*scenario.Event
+	Due    time.Duration // from the run's start
+	Relay  int           // the victim, once it has begun
+	Record audit.Event
+
+	scenario *scenario.Scenario
+	names    []scenario.Relay
+	random   *rand.Rand
+	sides    [][]int
+}
+
+// Census is what victims are chosen by.
+type Census struct {
+	// Rank gives each relay's claim to be a victim such as busiest. The highest that runs is chosen.
+	Rank    func(victim string) []int64
+	Running func(relay int) bool
+}
+
+// Plan draws the instant of one of a scenario's events.
+func Plan(s *scenario.Scenario, index int) *Fault {
+	f := &Fault{Event: &s.Events[index], scenario: s, names: s.Relays(), random: rand.New(rand.NewPCG(s.Seed, uint64(index)))}
+	f.Due, f.Record = f.At+time.Duration(f.random.Float64()*float64(f.Within)), audit.Event{Index: index, Kind: f.Kind}
+	return f
+}
+
+// named returns the relay with this name, or -1.
+func (f *Fault) named(name string) int {
+	return slices.IndexFunc(f.names, func(r scenario.Relay) bool { return r.Name == name })
+}
+
+// Resolve picks the victims. In a partition, a relay that is picked leaves the side that it
+// was named on, so [[busiest], [east, west]] sets one relay apart from the rest.
+func (f *Fault) Resolve(census Census) {
+	if f.Victim != "" {
+		f.Relay = f.pick(f.Victim, nil, census)
+		f.Record.Relay = f.names[f.Relay].Name
+	}
+	f.sides = make([][]int, len(f.Sides))
+	var placed []int
+	for _, byName := range []bool{false, true} {
+		for i, side := range f.Sides {
+			for _, name := range side {
+				if byName != (f.named(name) >= 0) {
+					continue
+				}
+				if relay := f.pick(name, placed, census); !slices.Contains(placed, relay) {
+					placed, f.sides[i] = append(placed, relay), append(f.sides[i], relay)
+				}
+			}
+		}
+	}
+	for _, side := range f.sides {
+		var names []string
+		for _, relay := range side {
+			names = append(names, f.names[relay].Name)
+		}
+		f.Record.Sides = append(f.Record.Sides, names)
+	}
+}
+
+// pick finds a relay by its name or its rank. It prefers those that are running and not yet taken,
+// and draws among equals.
+func (f *Fault) pick(victim string, taken []int, census Census) int {
+	if relay := f.named(victim); relay >= 0 {
+		return relay
+	}
+	ranks := make([]int64, len(f.names))
+	if victim != scenario.Random {
+		ranks = census.Rank(victim)
+	}
+	order, best := f.random.Perm(len(f.names)), -1
+	for _, relay := range order {
+		if census.Running(relay) && !slices.Contains(taken, relay) && (best < 0 || ranks[relay] > ranks[best]) {
+			best = relay
+		}
+	}
+	if best < 0 {
+		return order[0]
+	}
+	return best
+}
+
+// String says in words what has just started or ended.
+func (f *Fault) String() string {
+	var what string
+	switch f.Kind {
+	case scenario.Partition:
+		var sides []string
+		for _, side := range f.Record.Sides {
+			sides = append(sides, strings.Join(side, " "))
+		}
+		if what = "partition " + strings.Join(sides, " | "); f.OneWay {
+			what = "one-way " + what
+		}
+	case scenario.SetTrunk:
+		between, regions := f.scenario.Trunks[f.Trunk].Between, f.scenario.Regions
+		what = fmt.Sprintf("trunk between %s and %s: %v", regions[between[0]].Name, regions[between[1]].Name, f.Set)
+	default:
+		if what = fmt.Sprintf("%s %s", f.Kind, f.Record.Relay); f.Victim != f.Record.Relay {
+			what += " (" + f.Victim + ")"
+		}
+	}
+	switch {
+	case f.Record.End == 0:
+		return what
+	case f.Kind == scenario.Crash || f.Kind == scenario.Drain:
+		return fmt.Sprintf("restart %s, disk %s", f.Record.Relay, f.Disk)
+	}
+	return "end of " + what
+}
+
+// Conditions lays the faults in force over the normal network, the latest on top.
+func Conditions(s *scenario.Scenario, inForce []*Fault) *shaper.Conditions {
+	conditions := shaper.NormalConditions(s)
+	cut := func(from, to []int, bothWays bool) {
+		for _, a := range from {
+			for _, b := range to {
+				if conditions.Cut[[2]int{a, b}] = true; bothWays {
+					conditions.Cut[[2]int{b, a}] = true
+				}
+			}
+		}
+	}
+	for _, f := range inForce {
+		switch f.Kind {
+		case scenario.SetTrunk:
+			conditions.Trunks[f.Trunk] = f.Set.Apply(conditions.Trunks[f.Trunk])
+		case scenario.Isolate:
+			for other := range f.names {
+				cut([]int{f.Relay}, []int{other}, true)
+			}
+		case scenario.Partition:
+			for i, side := range f.sides {
+				cut(side, slices.Concat(f.sides[i+1:]...), !f.OneWay)
+			}
+		default:
+		}
+	}
+	return conditions
+}

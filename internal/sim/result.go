@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/witness"
+)
+
+// What a simulation checks besides the lab's promises.
+const (
+	// OneLink: a trunk never has two links that carry media, unless the network keeps them apart.
+	OneLink = "one_link"
+	// NothingLeft: when everybody has left, no relay holds a meeting, source, branch, packet or session.
+	NothingLeft = "nothing_left"
+	// KeepsRunning: the cluster comes up, and no relay panics or spins.
+	KeepsRunning = "keeps_running"
+)
+
+// PromiseNames lists all that is checked.
+var PromiseNames = append(slices.Clone(audit.PromiseNames), OneLink, NothingLeft, KeepsRunning)
+
+// Result is what a run showed.
+type Result struct {
+	Promises audit.Promises
+	Clients  witness.Figures
+	Links    linkaudit.Figures
+	// ColdStart is the time from the first relay's start until all are ready.
+	ColdStart time.Duration
+	// Control is the bytes that are not media, parity or probes, with UDP and IP headers: until all
+	// relays are ready, and over the scenario's duration.
+	ColdControl, Control Traffic
+	Steps                int64
+	// Trace is a hash of every packet between relays and its instant, and of the size and instant of
+	// every packet to a client.
+	Trace uint64
+}
+
+// Traffic is a count of bytes.
+type Traffic struct{ Local, Trunks int64 }
+
+func newPromises() audit.Promises {
+	promises := audit.Promises{}
+	for _, name := range PromiseNames {
+		promises[name] = &audit.Tally{}
+	}
+	return promises
+}
+
+// Failure describes the first few violations of each promise that broke. It is empty if none did.
+func (r *Result) Failure() string {
+	const examples = 3
+	var text strings.Builder
+	for _, name := range PromiseNames {
+		tally := r.Promises[name]
+		for _, example := range tally.Examples[:min(examples, len(tally.Examples))] {
+			fmt.Fprintf(&text, "%s (%d in all): %s\n", name, tally.Violations, example)
+		}
+	}
+	return text.String()
+}
+
+// trace is one step of FNV-1a, over a word.
+func (r *Result) trace(word uint64) { r.Trace = (r.Trace ^ word) * 1099511628211 }
