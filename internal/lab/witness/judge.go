@@ -133,8 +133,13 @@ func (j *judge) beyondPromise(at mono.Time) bool {
 func (j *judge) starved(s Starved) {
 	until := s.From.Add(time.Second)
 	if track := j.records.Track(s.Relay, s.Sender); track != nil && track.Played.Covers(s.From, until) {
+		had := "none of it"
+		if s.HadAt != 0 {
+			had = fmt.Sprintf("%s until %s", s.Had, j.timeline.Stamp(s.HadAt))
+		}
 		j.violate(audit.BaseLast, s.From, j.cast.Attendees[s.Attendee].Name, s.Relay,
-			"for a second it was offered higher layers and nothing of %s, which others on its relay were playing", j.describe(s.Sender))
+			"for a second it was offered higher layers and nothing of %s, which others on its relay were playing; it asked for %s at %s, and had %s and %s",
+			j.describe(s.Sender), s.Asked, j.timeline.Stamp(s.AskedAt), had, cmp.Or(string(s.Notice), "no notice"))
 	}
 }
 

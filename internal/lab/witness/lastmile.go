@@ -64,7 +64,7 @@ func NewLastMile(viewer *Viewer, relay int) *LastMile {
 	for _, s := range viewer.sources {
 		for layer := range protocol.LayerCount {
 			if s != nil && s.chains[layer].seq != 0 {
-				order := m.source(s.id)
+				order := m.source(s.chains[layer].id)
 				order.seen[layer], order.last[layer] = true, s.chains[layer].origin
 			}
 		}
@@ -164,8 +164,11 @@ func (m *LastMile) endSecond() {
 				m.higher, m.overflowed, m.base)
 		}
 		for _, s := range v.watched {
-			if m.second.Sub(s.began) > keyframeWait && m.source(s.id).offered < m.second {
-				v.book.records.Starved = append(v.book.records.Starved, Starved{v.attendee.Number, m.relay, s.sender, m.second})
+			if offered := m.source(s.id).offered; m.second.Sub(max(s.began, s.listed)) > keyframeWait && offered < m.second {
+				v.book.records.Starved = append(v.book.records.Starved, Starved{
+					Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, From: m.second,
+					Asked: s.layer, AskedAt: s.since, Had: s.lastLayer, HadAt: offered, Notice: s.notice,
+				})
 			}
 		}
 	}

@@ -124,3 +124,16 @@ func TestKeyframeRate(t *testing.T) {
 		t.Errorf("keyframes_per_s_max = %d, want 2", figures.KeyframesPerSecond)
 	}
 }
+
+func TestASendersNewSessionIsANewStream(t *testing.T) {
+	r := newRig(t, nil)
+	v := r.watch(stage)
+	handUp(v, 0, r.frame(stage, 0, true)...)
+	v.Listed(at(time.Second), stage.Sender, 999, true)
+	m, fresh := NewLastMile(v, west2), offer(time.Second, stage, 5, 1)
+	fresh.Source = 999
+	m.Offered(fresh)
+	r.expect(audit.OrderedOnce)
+	m.Offered(offer(time.Second, stage, 6, 1))
+	r.expect(audit.OrderedOnce, "as new")
+}

@@ -119,6 +119,10 @@ type LostSession struct {
 type Starved struct {
 	Attendee, Relay, Sender int
 	From                    mono.Time
+	// For the example: the layer asked for, the one last played, and when. HadAt is zero for never.
+	Asked, Had     protocol.Layer
+	AskedAt, HadAt mono.Time
+	Notice         protocol.Reason
 }
 
 // NewRecords returns empty records for a cast.

@@ -22,6 +22,7 @@ type Session struct {
 	views   map[uint64]protocol.View // as sent, by version, from the last acknowledged on
 	acked   uint64                   // the highest version acknowledged
 	joined  bool                     // a join has been acknowledged
+	leaving bool                     // a leave has been sent, and so may have been saved
 	left    bool                     // a leave has been acknowledged
 }
 
@@ -63,8 +64,9 @@ func (s *Session) Sent(at mono.Time, call *Call, message *protocol.Message) {
 	}
 	r := request{call: call, id: message.ID, kind: message.Type, at: at, acked: s.acked, resumes: message.Resume != ""}
 	if message.Type == protocol.Join && !r.resumes {
-		s.acked, s.joined = 0, false // a new session owes nothing
+		s.acked, s.joined, s.leaving = 0, false, false // a new session owes nothing
 	}
+	s.leaving = s.leaving || message.Type == protocol.Leave
 	if view := message.View; view != nil {
 		r.version = view.Version
 		s.views[view.Version] = cloneView(view)
@@ -135,7 +137,8 @@ func (s *Session) refused(at mono.Time, r request, reason protocol.Reason) {
 		s.violate(audit.ExplicitRefusal, at, r, "%s was refused with no reason", r.kind)
 	case r.resumes && s.left && forgotten:
 		s.book.check(audit.AcksSurvive)
-	case forgotten && s.joined && !s.left && r.kind != protocol.Leave:
+	case s.leaving && reason == protocol.Ended:
+	case forgotten && s.joined && !s.left:
 		s.book.check(audit.AcksSurvive)
 		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{s.person.Name, r.call.Relay, at, reason})
 	}

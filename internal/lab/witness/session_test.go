@@ -113,3 +113,16 @@ func TestRequestsAreAnswered(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyItsOwnLeaveEndsASession(t *testing.T) {
+	for reason, words := range map[protocol.Reason][]string{protocol.Ended: nil, protocol.BadToken: {"refused as bad_token"}} {
+		r := newRig(t, nil)
+		s, first, second := joined(r), &Call{Relay: west2}, &Call{Relay: east1}
+		exchange(s, 3*time.Second, first, resume, protocol.Message{Type: protocol.Ack, View: view(2)})
+		s.Sent(at(4*time.Second), first, &protocol.Message{Type: protocol.Leave, ID: 1})
+		s.Hangup(at(4500*ms), first)
+		exchange(s, 5*time.Second, second, resume, protocol.Message{Type: protocol.Refused, Reason: reason})
+		r.finish(10 * time.Second)
+		r.expect(audit.AcksSurvive, words...)
+	}
+}

@@ -54,6 +54,7 @@ type source struct {
 	notice   protocol.Reason // that stands now
 	noticed  mono.Time       // when a notice last stood
 	gone     bool
+	listed   mono.Time // when it changed its id while it was watched
 	dropped  mono.Time // when it was last unsubscribed
 	watching bool
 	subscription
@@ -62,8 +63,9 @@ type source struct {
 // chain follows one layer's packets.
 type chain struct {
 	seq    uint32
-	origin protocol.Origin // of the packet with that seq
-	intact bool            // all came since a keyframe began
+	id     protocol.SourceID // of the packet with that seq; a sender's new session is a new source
+	origin protocol.Origin
+	intact bool // all came since a keyframe began
 }
 
 // NewViewer starts on an attendee whose first connection attempt is at an instant.
@@ -134,6 +136,11 @@ func (v *Viewer) Notice(at mono.Time, sender int, reason protocol.Reason) {
 // Listed records that the relay lists a source as present, or says that it has gone.
 func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present bool) {
 	s := v.source(sender)
+	if s.id != id && s.watching {
+		v.withdraw(s, at)
+		s.id, s.listed = id, at
+		v.ask(s, at)
+	}
 	s.id = id
 	switch {
 	case !present:
@@ -170,8 +177,8 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 		return
 	}
 	c.intact = tag.Key && tag.Index == 0 || c.intact && tag.Seq == c.seq+1
-	c.seq, c.origin = tag.Seq, origin
-	s.id, s.lastPacket = id, at
+	c.seq, c.id, c.origin = tag.Seq, id, origin
+	s.lastPacket = at
 	v.count(s, at, len(payload))
 	v.switches.packet(v, at, tag)
 	if c.intact && tag.Last() {
