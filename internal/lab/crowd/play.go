@@ -67,7 +67,7 @@ func (m *member) play(now mono.Time) {
 
 // offer puts a datagram from the relay on the last mile.
 func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
-	fate := m.down.link.Send(at, len(packet))
+	fate := m.down.send(at, packet)
 	if c.witness != nil && !c.hungUp {
 		offer := witness.Offer{At: at, Bytes: len(packet), Outcome: fate.Outcome}
 		c.layout.describe(&offer, packet)

@@ -97,7 +97,7 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 
 func (t transport) SendDatagram(id clientcore.ConnID, packet []byte) {
 	c := t.find(id)
-	fate := t.up.link.Send(t.clock, len(packet))
+	fate := t.up.send(t.clock, packet)
 	if fate.Outcome == netem.Delivered && c.socket != nil {
 		t.putDatagram(&t.up, c, fate, packet)
 	}
