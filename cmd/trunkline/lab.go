@@ -76,14 +76,22 @@ type labRunCommand struct {
 func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {
 	s, err := c.load()
 	if err == nil && c.Report != "" {
-		// This finds a bad path before the run, and leaves no older report to be taken for this one.
-		err = os.WriteFile(c.Report, nil, 0o600)
+		err = truncate(c.Report)
 	}
 	if err != nil {
 		return exitError{report.ExitVoid, err}
 	}
 	options := runner.Options{Fleet: fleet.Options{Binary: c.RelayBinary, Keep: c.Keep, Threads: int(c.RelayThreads)}, NoGRO: c.NoGRO}
 	return runScenario(ctx, s, options, c.Report, stdout)
+}
+
+// truncate finds a bad path before the run, and leaves no older report to be taken for this one.
+func truncate(path string) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // runScenario shows progress on standard error, and ends with the table and the run's exit code.

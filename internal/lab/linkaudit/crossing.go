@@ -1,6 +1,7 @@
 package linkaudit
 
 import (
+	"trunkline/internal/lab/netem"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/internal/wire"
@@ -37,14 +38,14 @@ type Crossing struct {
 	Arrives  mono.Time    // when it left the path, or would have
 	Header   media.Header // of Media; the trail is left out, since no check may trust it
 	From, To uint16       // places in Scenario.Relays
-	Bytes    uint16       // of UDP payload
+	Bytes    uint16       // with its IP and UDP headers
 	Class    Class
 	Outcome  Outcome
 }
 
 // Read fills in what the packet's readable bytes tell.
 func (c *Crossing) Read(packet []byte) {
-	c.Bytes, c.Class = uint16(len(packet)), Control
+	c.Bytes, c.Class = uint16(len(packet)+netem.HeaderBytes), Control
 	prefix, err := wire.ParsePrefix(packet)
 	if err != nil {
 		return

@@ -13,6 +13,9 @@ import (
 // ReorderHold is how much longer a reordered packet takes, so that others pass it.
 const ReorderHold = 10 * time.Millisecond
 
+// HeaderBytes of IPv4 and UDP go with each packet, and use capacity as on a real path.
+const HeaderBytes = 28
+
 // Shape is what a path does to packets. The zero Shape passes them all at once.
 type Shape struct {
 	Capacity  units.Rate    // zero: no limit
@@ -72,8 +75,8 @@ func (l *Link) Shape() Shape { return l.shape }
 // SetShape applies to the packets that enter from now on.
 func (l *Link) SetShape(shape Shape) { l.shape = shape }
 
-// Send decides the fate of a packet that enters at now. A packet that is lost has used its
-// share of the capacity; one that overflows has not.
+// Send decides the fate of a packet with so many bytes of UDP payload that enters at now. A packet
+// that is lost has used its share of the capacity; one that overflows has not.
 func (l *Link) Send(now mono.Time, bytes int) Fate {
 	var fate Fate
 	sent := now
@@ -83,7 +86,7 @@ func (l *Link) Send(now mono.Time, bytes int) Fate {
 			fate.Outcome = Overflowed
 			return fate
 		}
-		sent = now.Add(fate.Queued + l.shape.Capacity.Time(bytes))
+		sent = now.Add(fate.Queued + l.shape.Capacity.Time(bytes+HeaderBytes))
 		l.busyUntil = sent
 	}
 	if l.losing = l.chance(l.lossChance()); l.losing {

@@ -14,7 +14,7 @@ const ms = time.Millisecond
 func sendEvery(link *Link, gap time.Duration, count int) []Fate {
 	fates := make([]Fate, count)
 	for i := range fates {
-		fates[i] = link.Send(mono.Time(i)*mono.Time(gap), 1000)
+		fates[i] = link.Send(mono.Time(i)*mono.Time(gap), 1000-HeaderBytes)
 	}
 	return fates
 }

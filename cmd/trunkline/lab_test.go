@@ -1,0 +1,40 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+const smokeScenario = "../../scenarios/smoke.yaml"
+
+func TestLabCheckScalesTheAudience(t *testing.T) {
+	if code, out, errs := runLine(t, "lab check --audience 0.5 "+smokeScenario); code != 0 || !strings.Contains(out, "attendees 15, senders 4") {
+		t.Errorf("exit %d: %s%s", code, out, errs)
+	}
+}
+
+func TestLabRefusesBadInputBeforeItStarts(t *testing.T) {
+	dir := t.TempDir()
+	bad := filepath.Join(dir, "bad.yaml")
+	if err := os.WriteFile(bad, []byte("regions: {east: 1}\nmeetings:\n  - {name: m, senders: {west: 1}}\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	run := "lab run " + smokeScenario
+	for line, cause := range map[string]string{
+		"lab check " + bad:                          "bad.yaml:3",
+		"lab run " + bad:                            `no region "west"`,
+		run + " --audience 50":                      "a tenth is 0.1",
+		run + " --audience NaN":                     "a tenth is 0.1",
+		run + " --report " + dir + "/no/report":     "no such file",
+		run + " --keep " + dir:                      "is not empty",
+		run + " --relay-binary " + dir + "/missing": "start relay east-1",
+		"demo --for 0s":                             "above zero",
+		"demo --listen 127.0.0.1":                   "--listen",
+	} {
+		if code, _, errs := runLine(t, line); code != exitBadInput || !strings.Contains(errs, cause) {
+			t.Errorf("%s: exit %d, %q; want %q", line, code, errs, cause)
+		}
+	}
+}
