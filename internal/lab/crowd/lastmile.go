@@ -16,8 +16,6 @@ const (
 	stall = 200 * time.Millisecond
 	// maxStalls in a row stand for a line that is dead.
 	maxStalls = 300
-	// headers are IPv4's and UDP's, which use a line's capacity too.
-	headers = 28
 )
 
 // parcelKind says what crosses a last mile.
@@ -58,7 +56,7 @@ func newLane(shape netem.Shape, random *rand.Rand) lane {
 
 // send decides the fate of a datagram that enters at an instant.
 func (l *lane) send(at mono.Time, packet []byte) netem.Fate {
-	return l.link.Send(at, len(packet)+headers)
+	return l.link.Send(at, len(packet))
 }
 
 // signal returns when signalling that enters at an instant arrives: after all that went before it

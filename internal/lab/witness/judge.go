@@ -20,9 +20,10 @@ type judge struct {
 	served   map[path]bool
 }
 
+// path is a sender and an attendee's relay at an instant, each before and after any move.
 type path struct {
-	at                    mono.Time
-	sender, relay, region int
+	at       mono.Time
+	from, to [2]int
 }
 
 // Judge decides the suspicions in the merged records of all clients, adds the violations among them
@@ -100,8 +101,9 @@ func (j *judge) excused(late *LateSlot, shown Shown, start mono.Time) bool {
 	case shown.Notice == protocol.LastMileCongested && !j.cast.Groups[attendee.Group].CarriesBase:
 		return true
 	}
+	from := [2]int{j.records.HomeOf(shown.Sender, start), j.records.HomeOf(shown.Sender, until)}
 	return slices.ContainsFunc(j.changes(start, until), func(at mono.Time) bool {
-		return !j.serves(path{at, shown.Sender, late.Relay, attendee.Region})
+		return !j.serves(path{at, from, [2]int{late.Relay, late.Moved}})
 	})
 }
 
@@ -109,8 +111,7 @@ func (j *judge) serves(p path) bool {
 	served, known := j.served[p]
 	if !known {
 		n := j.network(p.at)
-		senders := n.homes(j.records.HomeOf(p.sender, p.at), j.cast.Senders[p.sender].Region)
-		served = n.serves(senders, n.homes(p.relay, p.region))
+		served = n.serves(n.homes(p.from[0], p.from[1]), n.homes(p.to[0], p.to[1]))
 		j.served[p] = served
 	}
 	return served

@@ -107,21 +107,23 @@ func (n *network) anyUp() bool { return slices.Contains(n.down, false) }
 // whole reports whether at most one relay is out, and all the others are connected.
 func (n *network) whole() bool { return slices.Max(n.size) >= len(n.size)-1 }
 
-// homes returns the relays on which a client that was on this one can be expected to end up. It
+// homes returns the relays on which a client that was on one relay can be expected to end up. It
 // stays, unless its relay is out or its region has a larger part; then it may be on any of the
-// best-connected relays of its region, or of the cluster if its region has none.
-func (n *network) homes(relay, region int) []int {
-	if relay != Nowhere {
-		region = n.cast.Relays[relay].Region
+// best-connected relays of its region. If that has none left, it cannot know which region is best
+// off, so the relay that it really moved to is judged in the same way.
+func (n *network) homes(was, moved int) []int {
+	for _, relay := range []int{was, moved} {
+		if relay == Nowhere {
+			continue
+		}
+		best := n.largest(func(r int) bool { return n.cast.Relays[r].Region == n.cast.Relays[relay].Region && !n.cutOff[r] })
+		if slices.Contains(best, relay) {
+			return []int{relay}
+		} else if len(best) > 0 {
+			return best
+		}
 	}
-	best := n.largest(func(r int) bool { return n.cast.Relays[r].Region == region && !n.cutOff[r] })
-	if len(best) == 0 {
-		best = n.largest(func(int) bool { return true })
-	}
-	if slices.Contains(best, relay) {
-		return []int{relay}
-	}
-	return best
+	return n.largest(func(int) bool { return true })
 }
 
 func (n *network) largest(among func(relay int) bool) []int {

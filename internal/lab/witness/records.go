@@ -95,6 +95,7 @@ type SwitchSample struct {
 // LateSlot is a slot that did not play within 3 s of an event.
 type LateSlot struct {
 	Attendee, Relay int
+	Moved           int // its last relay in those 3 s
 	Event           int // index in Scenario.Events
 	Displaced       bool
 	Shown           []Shown   // its sources in those 3 s

@@ -43,7 +43,7 @@ func (v *Viewer) EventStarted(event audit.Event) {
 			continue
 		}
 		p := probe{slot: slot, start: event.Start, lastFrame: event.Start, LateSlot: LateSlot{
-			Attendee: v.attendee.Number, Relay: v.relay, Event: event.Index,
+			Attendee: v.attendee.Number, Relay: v.relay, Moved: v.relay, Event: event.Index,
 			Displaced: v.relay == Nowhere || v.book.cast.Relays[v.relay].Name == event.Relay,
 		}}
 		if s := v.source(want.Sender); s.playing(event.Start) {
@@ -62,7 +62,13 @@ func (v *Viewer) reviseProbes(now mono.Time) {
 	for i := range v.probes {
 		p := &v.probes[i]
 		sender := v.wants[p.slot].Sender
-		if sender == cast.Nobody || now.Sub(p.start) > deadline {
+		if now.Sub(p.start) > deadline {
+			continue
+		}
+		if v.relay != Nowhere {
+			p.Moved = v.relay
+		}
+		if sender == cast.Nobody {
 			continue
 		}
 		if len(p.Shown) == 0 || p.Shown[len(p.Shown)-1].Sender != sender {

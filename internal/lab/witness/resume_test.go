@@ -129,3 +129,21 @@ func TestSubscriptionsAreExplained(t *testing.T) {
 		})
 	}
 }
+
+func TestAClientWhoseRegionIsLostIsJudgedWhereItLands(t *testing.T) {
+	const north1 = 4
+	for lands, words := range map[int][]string{north1: nil, east2: {"never played"}, west1: {"never played"}} {
+		r := newRig(t, func(s *scenario.Scenario) {
+			s.Regions = append(s.Regions, scenario.Region{Name: "north", Relays: 1})
+			s.Trunks = append(s.Trunks, scenario.Trunk{Between: [2]int{1, 2}})
+			s.Events = []scenario.Event{crash("west-2", 0), {Kind: scenario.Isolate, At: fault, Victim: "west-1"}}
+		})
+		r.strike(0)
+		v := r.watch(stage)
+		r.strike(1)
+		v.Home(at(fault+500*ms), lands)
+		v.Notice(at(fault+time.Second), stage.Sender, protocol.SourceUnreachable)
+		r.finish(10 * time.Second)
+		r.expect(audit.Resume3s, words...)
+	}
+}

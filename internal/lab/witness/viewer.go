@@ -89,6 +89,7 @@ func (v *Viewer) Home(at mono.Time, relay int) {
 	}
 	v.Tick(at)
 	v.relay = relay
+	v.reviseProbes(at)
 	for _, s := range v.watched {
 		v.withdraw(s, at)
 		v.ask(s, at)
