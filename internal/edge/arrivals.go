@@ -70,11 +70,12 @@ func (c *Client) receiveArrivals(now mono.Time, report []byte) {
 		symbols := min(chunk.len(), count)
 		for i := range symbols {
 			symbol := chunk.symbol(i)
-			if symbol == smallDelta && len(deltas) >= 1 {
+			switch {
+			case symbol == smallDelta && len(deltas) >= 1:
 				at, deltas = at+time.Duration(deltas[0])*arrivalTick, deltas[1:]
-			} else if symbol == largeDelta && len(deltas) >= 2 {
+			case symbol == largeDelta && len(deltas) >= 2:
 				at, deltas = at+time.Duration(int16(binary.BigEndian.Uint16(deltas)))*arrivalTick, deltas[2:]
-			} else if symbol != notReceived {
+			case symbol != notReceived:
 				return
 			}
 			c.noteArrival(now, number, symbol != notReceived, at)

@@ -123,7 +123,7 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 	switch {
 	case len(frames) == 1:
 		return true
-	case s.playing != noLayer && !s.stage && age > quietReplay:
+	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && !s.stage && age > quietReplay:
 		return false
 	default:
 		return s.client.mile.spare().Time(backlog) < max(feed.KeyframeInterval-age, leastKeyframeWait)

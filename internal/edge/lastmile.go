@@ -14,7 +14,8 @@ const (
 	openRate   = 20 * units.Mbps
 	openFactor = 4
 	openBurst  = 25 * time.Millisecond
-	// paceStep is the least time between two sends to a client that is being paced.
+	// paceStep is the least time between two sends to a client that is being paced, and so also
+	// how much sending time each may use.
 	paceStep = 4 * time.Millisecond
 	// networkHeaders is what IPv4 and UDP add to a packet.
 	networkHeaders = 28
@@ -52,7 +53,7 @@ func (m *lastMile) allocate(wants []congestion.Want) {
 
 func (m *lastMile) setPace() {
 	open := max(openRate, openFactor*m.used)
-	m.pace, m.burst = m.estimator.PacingRate(), 0
+	m.pace, m.burst = m.estimator.PacingRate(), paceStep
 	if m.limited = m.pace < open; !m.limited {
 		m.pace, m.burst = open, openBurst
 	}

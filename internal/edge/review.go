@@ -16,8 +16,10 @@ const (
 	// run reviewSlack late, so that it rides on a send that happens anyway.
 	reviewInterval = 250 * time.Millisecond
 	reviewSlack    = 70 * time.Millisecond
-	// standInAfter is how long a slot goes with no frame before the base layer will do.
-	standInAfter = 700 * time.Millisecond
+	// The base layer will do once a slot has had nothing to play for blankFor, which is a keyframe's
+	// round trip across the world, or the layer that it plays has paused for pausedFor.
+	blankFor  = 350 * time.Millisecond
+	pausedFor = 600 * time.Millisecond
 	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
 	headerShare = 1.08
 )
@@ -66,14 +68,28 @@ func (c *Client) review(now mono.Time) {
 		if s.stage && lowered && floorLayers != 0 {
 			floorLayers = only(s.target)
 		}
-		s.standIn = s.target != noLayer && s.target != protocol.Low && s.offered().Has(protocol.Low) &&
-			now.Sub(max(s.frameAt, s.changedAt)) > standInAfter
+		due := s.standInAt()
+		if s.standIn = now >= due; !s.standIn {
+			c.reviewAt = min(c.reviewAt, due)
+		}
 		s.source.dropStale(now)
 		s.want(s.demand(lowered))
 		s.report(now)
 	}
 	c.wantOfFloor(floorLayers)
 	c.history.expire(now)
+}
+
+// standInAt is when the base layer will do in place of a target that brings no frames.
+func (s *slot) standInAt() mono.Time {
+	switch {
+	case s.target == noLayer || s.target == protocol.Low || !s.offered().Has(protocol.Low):
+		return mono.Never
+	case s.playing == noLayer:
+		return max(s.frameAt, s.seatedAt).Add(blankFor)
+	default:
+		return s.frameAt.Add(pausedFor)
+	}
 }
 
 // demand returns the layers that the slot needs the relay to have.
@@ -115,9 +131,10 @@ func (c *Client) allocate(now mono.Time) {
 		}
 		total += max(s.cost(s.target), s.cost(s.playing))
 	}
-	// An old layer plays on until the new one can be decoded, unless there is no room for it.
+	// An old layer plays on until the new one can be decoded, unless it no longer comes or has no room.
 	for _, s := range c.showing {
-		if s.playing != noLayer && (s.target == noLayer || s.playing > s.target && total > c.mile.budget.Keep) {
+		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) ||
+			s.playing > s.target && total > c.mile.budget.Keep) {
 			s.stop()
 		}
 	}

@@ -61,13 +61,24 @@ func (c *Client) floorChanged(now mono.Time) {
 	c.wake(now)
 }
 
-// checkScout moves a follower's stage once the new speaker can be decoded.
+// checkScout moves a follower's stage once the new speaker can be decoded, if only at the base layer.
 func (c *Client) checkScout(now mono.Time) {
 	scout := &c.scout
-	if scout.entry(now, scout.target) != nil || now.Sub(scout.changedAt) > scoutFor || !scout.source.listed {
-		c.follow(now)
-	} else {
-		scout.source.askKeyframe(now, scout.target)
+	since, src := scout.seatedAt, scout.source
+	if !scout.standIn && now.Sub(since) >= blankFor {
+		scout.standIn = true
+		scout.want(scout.wanted)
+	}
+	if scout.entry(now, scout.target) == nil && (!scout.standIn || scout.entry(now, protocol.Low) == nil) &&
+		now.Sub(since) < scoutFor && src.listed {
+		if src.askKeyframe(now, scout.target); scout.standIn {
+			src.askKeyframe(now, protocol.Low)
+		}
+		return
+	}
+	c.follow(now)
+	if stage := c.slotOf(c.followed); stage != nil {
+		stage.seatedAt = min(stage.seatedAt, since) // it has done its waiting
 	}
 }
 

@@ -218,6 +218,18 @@ func TestEveryShortfallHasItsReason(t *testing.T) {
 	}
 }
 
+func TestTileFallsBackFromTheCacheWhenItsLayerIsWithheld(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.client.SetView(w.now, protocol.View{Tiles: []protocol.Tile{{Source: 1, Layer: protocol.Medium}}})
+	w.run(500 * ms)
+	w.cameras[0].deaf = true
+	w.change(1, func(e *feed.SourceChanged) { e.Withheld = media.Only(protocol.Medium) })
+	w.run(10 * ms)
+	v.expect(1, protocol.Low, protocol.TrunkCongested)
+}
+
 func TestBaseLayerStandsInForOneThatDoesNotStart(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)
