@@ -61,6 +61,7 @@ type Estimator struct {
 
 	tailDrop tailDropTest
 	demand   Demand
+	survey   survey
 	prober   prober
 }
 
@@ -137,10 +138,8 @@ func (e *Estimator) Update(now mono.Time) bool {
 	}
 	e.smoothLoss(now, report, queued)
 	e.updated = now
-	if e.capacity != 0 {
-		e.readProbe(now)
-	}
-	if now < e.watchUntil || e.capacity != 0 {
+	e.readProbe(now)
+	if now < e.watchUntil || e.capacity != 0 || e.survey.wary {
 		e.judge(now)
 	}
 	if e.drain > 0 && e.queueAhead(now) < emptyQueue {

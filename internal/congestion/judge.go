@@ -9,7 +9,7 @@ import (
 
 // judge looks for a bottleneck in the newest window.
 func (e *Estimator) judge(now mono.Time) {
-	known := situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss}
+	known := situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss, e.survey.wary}
 	if start, ok := e.history.surgeStart(e.raisedAt); ok {
 		if w := e.history.measure(start, known); w.delivered.count >= surgePackets && w.busyRate() < known.pacing/2 {
 			e.onStandingQueue(now, w.busyRate(), false)
@@ -58,6 +58,7 @@ func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
 	e.tailDrop.spend()
+	e.survey.next = 0
 	e.prober.restart(now)
 }
 

@@ -136,6 +136,9 @@ func simulate(s setup, seed uint64) *simulation {
 		sim.nextFrame = append(sim.nextFrame, phases)
 		sim.wants = append(sim.wants, Want{Rank: rank, Wanted: wanted})
 	}
+	if s.mode == Trunk {
+		sim.estimator.Survey()
+	}
 	sim.run()
 	return sim
 }
@@ -239,7 +242,7 @@ func (s *simulation) send(leaves mono.Time) {
 func (s *simulation) transmit(leaves mono.Time, bytes int) (overflowed bool) {
 	s.estimator.Sent(s.now, uint16(s.seq), bytes)
 	s.pacer.Spend(s.now, bytes)
-	fate := s.forward.Send(leaves, bytes)
+	fate := s.forward.Send(leaves, bytes-netem.HeaderBytes)
 	if m := s.moment(); m.media+m.padding == 0 || fate.Queued < m.queue {
 		m.queue = fate.Queued
 	}

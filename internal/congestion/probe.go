@@ -78,6 +78,8 @@ func (p *prober) sent(packet *record, index int64) {
 func (e *Estimator) NextProbe() mono.Time {
 	p := &e.prober
 	switch cost := p.packets * p.bytes; {
+	case e.surveyDue():
+		return e.updated
 	case e.capacity == 0 || e.demand.Full == 0:
 		return mono.Never
 	case p.handed < p.packets:
@@ -100,7 +102,9 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 		return 0, 0
 	}
 	p := &e.prober
-	if p.handed == p.packets {
+	if e.surveyDue() {
+		e.startSurveyTrain(now)
+	} else if p.handed == p.packets {
 		// A train that starts behind other packets overflows sooner, so it waits once for them.
 		if wait := min(e.queueAhead(now).duration(), trainTime); wait > time.Millisecond && !p.waited {
 			p.soonAt, p.waited = now.Add(wait), true
@@ -134,6 +138,10 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0)
 	p.last = 0
+	if e.capacity == 0 {
+		e.readSurveyTrain(now, train.proved)
+		return
+	}
 	if p.gap > 0 {
 		p.spreadNext = train.waited < shallowQueue && train.proved < e.capacity.Times(passedFreely)
 	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {

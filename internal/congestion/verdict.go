@@ -89,7 +89,10 @@ func (w *window) overflowed(tailDrop bool) (capacity units.Rate, ok bool) {
 	loss, rate := w.lossShare(), w.trainRate()
 	capacity = max(rate.Times(shallowMargin), w.delivered.rate())
 	if w.lost < fewLosses || loss < someLoss {
-		// An estimate that is far too high is put right before a keyframe finds out.
+		// A thin link, or an estimate that is far too high, is found before a keyframe overflows it.
+		if w.wary && rate < min(releaseRate, w.pacing/2) {
+			return capacity, w.evenlySpaced(waryPairs)
+		}
 		return capacity, w.paced() && w.evenlySpaced(2*manyPairs) && rate < w.pacing.Times(0.88)
 	}
 	heavy := loss >= heavyLoss && w.lossRuns >= 4

@@ -41,6 +41,7 @@ type situation struct {
 	pacing     units.Rate
 	used       units.Rate
 	usualLoss  float64 // the share that is lost at random
+	wary       bool
 }
 
 func (s *situation) paced() bool { return s.pacing < units.Unlimited }

@@ -106,6 +106,7 @@ func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
 			wants[i].Rates[layer] = rate.Times(cost)
 		}
 	}
+	l.estimator.Survey()
 	budget := l.estimator.Budget()
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(demand)

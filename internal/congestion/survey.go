@@ -1,0 +1,47 @@
+package congestion
+
+import (
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// A survey is a short train and then, unless that proved releaseRate, one three times as long.
+// A bottleneck gives both the same rate. Jitter or a pause gives the longer one a higher rate.
+const (
+	surveyPackets   = 24
+	surveyAgreement = 1.3
+	// waryPairs is how many pairs of media packets show a wary Estimator a bottleneck.
+	waryPairs = 14
+)
+
+type survey struct {
+	wary  bool
+	next  int        // packets in the next train; zero when none is due
+	first units.Rate // that the short train proved
+}
+
+// Survey makes e look for a thin link before traffic overflows it: now with two trains of padding, and from
+// then on in the spacing of ordinary frames. It suits a link that many people depend on. Only the first call counts.
+func (e *Estimator) Survey() {
+	if !e.survey.wary {
+		e.survey = survey{wary: true, next: surveyPackets}
+	}
+}
+
+// surveyDue waits for a first report, which gives the empty link's delay.
+func (e *Estimator) surveyDue() bool { return e.capacity == 0 && e.survey.next > 0 && e.updated != 0 }
+
+func (e *Estimator) startSurveyTrain(now mono.Time) {
+	e.prober = prober{startAt: now, bytes: maxProbeBytes, packets: e.survey.next}
+	e.survey.next = 0
+}
+
+func (e *Estimator) readSurveyTrain(now mono.Time, proved units.Rate) {
+	switch first := e.survey.first; {
+	case proved <= 0 || proved >= releaseRate:
+	case first == 0:
+		e.survey.first, e.survey.next = proved, 3*surveyPackets
+	case max(first, proved) < min(first, proved).Times(surveyAgreement):
+		e.lower(now, max(first, proved))
+	}
+}
