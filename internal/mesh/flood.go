@@ -108,7 +108,7 @@ func (m *Mesh) originate(now mono.Time) {
 
 	var ends pack.Writer
 	for _, t := range m.trunks {
-		if t.chosen == nil {
+		if t.chosen == nil || t.chosen.theirs.spurns {
 			continue
 		}
 		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {

@@ -34,6 +34,7 @@ type greeting struct {
 	draining bool
 	keep     bool // the link is one of its standbys
 	offer    bool
+	spurns   bool // the trunk is for another part of the other end's region
 }
 
 type trunk struct {
@@ -80,7 +81,7 @@ func (m *Mesh) trunkTo(region int) *trunk {
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, r *pack.Reader) {
-	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
+	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool(), spurns: r.Bool()}
 	if r.OK() {
 		peer.theirs, peer.greeted, m.changed = theirs, true, true
 		m.activate(now, peer)
@@ -113,10 +114,11 @@ func (m *Mesh) elect(now mono.Time, t *trunk) {
 		}
 		mine := greeting{part: m.part, draining: m.draining, offer: peer == t.chosen && (vacant || peer.mine.offer)}
 		mine.keep = peer == t.chosen || slices.Contains(kept, peer)
+		mine.spurns = best != nil && peer.greeted && !best.farPart.has(peer.Relay) && !peer.theirs.part.has(best.far)
 		if mine != peer.mine {
 			peer.mine, m.changed = mine, true
 			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
-			peer.Link.SendMessage(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), link.Urgent)
+			peer.Link.SendMessage(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer).Bool(mine.spurns), link.Urgent)
 			m.activate(now, peer)
 		}
 	}
