@@ -145,7 +145,7 @@ func (m *Mesh) Settle(now mono.Time) {
 	m.lastSettle = now
 	for i := len(m.peers) - 1; i >= 0; i-- {
 		if peer := m.peers[i]; !peer.Link.Alive(now) {
-			m.remove(now, peer)
+			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
 		}
 	}
 	ticked := now >= m.nextTick
