@@ -44,7 +44,8 @@ type home struct {
 	viewSent    uint64 // the highest version
 	viewAtJoin  uint64
 	joinSettled bool
-	moveWanted  bool // the relay said Move before the Join had succeeded
+	settled     bool // the search that found it is over
+	moveWanted  bool // the relay said Move before that
 }
 
 func (h *home) answered() bool { return h != nil && h.link != nil }
@@ -106,8 +107,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.noteFloor(h, message.Source)
 		return
 	case protocol.Move:
-		if !h.connected || !h.joinSettled {
+		if !h.settled {
 			h.moveWanted = true
+			c.settle(h, now)
 		} else if !c.search.running {
 			c.startSearch(h.relay, now)
 			c.advanceSearch(now)
@@ -141,12 +143,13 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 	}
 }
 
-// settle ends the search once the Join has its reply and media can flow.
+// settle ends the search once the Join has its reply and media can flow. A resume that is told to
+// move does not wait for its reply, which a stranded relay gives only when it has timed out.
 func (c *Client) settle(h *home, now mono.Time) {
-	if c.home != h || !h.connected || !h.joinSettled {
+	if c.home != h || h.settled || !h.connected || !h.joinSettled && (!h.moveWanted || !c.established) {
 		return
 	}
-	c.established, c.search = true, search{}
+	h.settled, c.established, c.search = true, true, search{}
 	if h.moveWanted {
 		c.startSearch(h.relay, now)
 	}
@@ -178,7 +181,7 @@ func (c *Client) loseHome(why error, now mono.Time) {
 	if c.leaveHome(why, now); c.ended {
 		return
 	}
-	if h.connected && h.joinSettled {
+	if h.settled {
 		c.startSearch(h.relay, now)
 	} else {
 		c.search.running = true
