@@ -98,6 +98,9 @@ func (n *network) send(from, to *host, data []byte) {
 		}
 	}
 	crossing.Read(data)
+	if h := &crossing.Header; n.Log != nil && h.First && h.Key {
+		n.logf("%s>%s keyframe %d.%d %v #%d", from.Name, to.Name, h.Source.ID, h.Incarnation, h.Layer, h.Seq)
+	}
 	n.watch.see(&crossing, way.trunk)
 }
 

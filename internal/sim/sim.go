@@ -35,7 +35,7 @@ const (
 
 // Options say how to run a scenario.
 type Options struct {
-	// Log, if set, gets the relays' logs, the faults and the clients' signalling.
+	// Log, if set, gets the faults, the relays' logs, the keyframes on links and the clients' signalling.
 	Log io.Writer
 }
 

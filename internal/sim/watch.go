@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/netem"
 	"trunkline/internal/mono"
 )
 
@@ -13,8 +14,6 @@ const (
 	auditEvery = 200 * time.Millisecond
 	// healing is how long two links of a trunk have to learn of each other, once the network lets them.
 	healing = time.Second
-	// ipOverhead is what IPv4 and UDP add to a packet.
-	ipOverhead = 28
 )
 
 // watch sees every packet between relays. It reads only what is in the clear.
@@ -76,7 +75,7 @@ func (w *watch) finish() {
 // see takes a packet that enters a trunk, or with -1 a path inside a region.
 func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 	if c.Class == linkaudit.Control {
-		w.countControl(int64(c.Bytes)+ipOverhead, trunk >= 0)
+		w.countControl(int64(c.Bytes)+netem.HeaderBytes, trunk >= 0)
 	}
 	if w.auditor == nil {
 		return
