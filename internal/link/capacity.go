@@ -76,15 +76,16 @@ func (a *arrivals) report(now mono.Time, w pack.Writer) pack.Writer {
 
 func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 	var at int64
-	for counter := r.Uint16(); l.trunk; counter++ {
+	first := r.Uint16()
+	for counter := first; l.trunk; counter++ {
 		step := r.Int()
 		if step == -1 || !r.OK() {
 			l.budgetNew = l.estimator.Update(now) || l.budgetNew
+			l.guard.observe(int(counter-first), l.estimator.Loss())
 			l.pacer.SetRate(l.estimator.PacingRate())
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
 		}
-		l.guard.observe(step == 1)
 		if step == 1 {
 			l.estimator.Lost(counter)
 			continue

@@ -42,7 +42,7 @@ type guard struct {
 	lean bool
 
 	loss          float64
-	seen, lost    int
+	seen, blocks  int
 	allowance     float64
 	keyframeStamp uint32 // the RTP timestamp of the speaker's last keyframe
 
@@ -53,18 +53,14 @@ type guard struct {
 }
 
 // newGuard assumes some loss, until the trunk has shown itself clean.
-func newGuard() guard { return guard{loss: 2 * fullLoss, allowance: maxAllowance / 2} }
+func newGuard() guard { return guard{loss: fullLoss, blocks: 1, allowance: maxAllowance / 2} }
 
-func (g *guard) observe(lost bool) {
-	g.seen++
-	if lost {
-		g.lost++
-	}
-	if g.seen == lossBlock {
-		// A block of overflow says little about the random loss, so its weight is capped.
-		sample := min(float64(g.lost)/lossBlock, 2*g.loss+0.04)
-		g.loss += (sample - g.loss) / lossBlocks
-		g.seen, g.lost = 0, 0
+// observe takes the estimator's figure for the random loss, after a report on so many packets. That
+// figure has a short memory, and bursts on a thin trunk are many seconds apart.
+func (g *guard) observe(packets int, loss float64) {
+	for g.seen += packets; g.seen >= lossBlock; g.seen -= lossBlock {
+		g.blocks = min(g.blocks+1, lossBlocks)
+		g.loss += (loss - g.loss) / float64(g.blocks)
 	}
 }
 

@@ -22,8 +22,13 @@ const (
 	classCount
 )
 
-// A packet that has waited this long is no use to anybody.
-const maxQueueWait = 700 * time.Millisecond
+const (
+	// A packet that has waited this long is no use to anybody.
+	maxQueueWait = 700 * time.Millisecond
+	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
+	// all else that it does with a packet.
+	tileBeat = mono.Time(10 * time.Millisecond)
+)
 
 func classOf(header *wire.MediaHeader) class {
 	switch {
@@ -67,7 +72,11 @@ func (q *queue) pop() (item queued, ok bool) {
 // SendMedia queues a packet. The payload must not change afterwards.
 func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
 	l.queue.push(classOf(header), queued{header: *header, payload: payload, at: now})
-	l.wakeAt(l.pacer.Next())
+	if l.trunk || header.Floor || header.Replay || header.Layer == protocol.High || header.Kind != media.Camera {
+		l.wakeAt(l.pacer.Next())
+	} else {
+		l.wakeAt(now - now%tileBeat + tileBeat)
+	}
 }
 
 func (l *Link) queueDue() mono.Time {
