@@ -17,9 +17,11 @@ const (
 	reviewInterval = 250 * time.Millisecond
 	reviewSlack    = 70 * time.Millisecond
 	// The base layer will do once a slot has had nothing to play for blankFor, which is a keyframe's
-	// round trip across the world, or the layer that it plays has paused for pausedFor.
-	blankFor  = 350 * time.Millisecond
-	pausedFor = 600 * time.Millisecond
+	// round trip across the world, or the layer that it plays has paused for pausedFor while
+	// baseFrames frames of the base layer came.
+	blankFor   = 350 * time.Millisecond
+	pausedFor  = 500 * time.Millisecond
+	baseFrames = 3
 	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
 	headerShare = 1.08
 )
@@ -87,9 +89,12 @@ func (s *slot) standInAt() mono.Time {
 		return mono.Never
 	case s.playing == noLayer:
 		return max(s.frameAt, s.seatedAt).Add(blankFor)
-	default:
-		return s.frameAt.Add(pausedFor)
 	}
+	// A still picture pauses on every layer, and is no reason to change.
+	if base := s.source.streams[protocol.Low].recent; len(base) < baseFrames || base[len(base)-baseFrames].Ready <= s.frameAt {
+		return mono.Never
+	}
+	return s.frameAt.Add(pausedFor)
 }
 
 // demand returns the layers that the slot needs the relay to have.

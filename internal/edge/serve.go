@@ -88,14 +88,14 @@ func (c *Client) gather(now mono.Time, s *slot, b *batch) bool {
 // askKeyframes asks on behalf of each slot that has found nothing in the cache to start from.
 func (c *Client) askKeyframes(now mono.Time) {
 	for _, s := range c.showing {
+		if s.standIn && s.playing != protocol.Low && s.entry(now, protocol.Low) == nil {
+			s.source.askKeyframe(now, protocol.Low)
+		}
 		switch {
 		case s.target == noLayer:
 		case s.target != s.playing:
 			if s.entry(now, s.target) == nil {
 				s.source.askKeyframe(now, s.target)
-			}
-			if s.standIn && s.playing != protocol.Low {
-				s.source.askKeyframe(now, protocol.Low)
 			}
 		case s.keyWanted:
 			if s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, keyAskBurst*keyAskInterval); s.keyGranted {

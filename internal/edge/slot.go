@@ -107,19 +107,19 @@ func (s *slot) ready(now mono.Time) bool {
 	if s.frame != nil {
 		return true
 	}
-	if s.target != s.playing && s.target != noLayer {
-		if s.start(now, s.target) || s.standIn && s.playing != protocol.Low && s.start(now, protocol.Low) {
-			return true
-		}
+	if s.target != s.playing && s.target != noLayer && s.start(now, s.target) || s.playOn(now) {
+		s.standIn = false
+		return true
 	}
-	if s.playing == noLayer {
+	return s.standIn && s.playing != protocol.Low && s.start(now, protocol.Low)
+}
+
+// playOn begins the next frame of the layer that is playing, if it has come.
+func (s *slot) playOn(now mono.Time) bool {
+	if s.playing == noLayer || s.source.streams[s.playing].newest <= s.last {
 		return false
 	}
-	st := &s.source.streams[s.playing]
-	if st.newest <= s.last {
-		return false
-	}
-	frame := st.after(s.last)
+	frame := s.source.streams[s.playing].after(s.last)
 	if frame == nil { // it has fallen so far behind that the cache has moved on
 		s.stop()
 		s.client.reviewSoon(now)

@@ -230,6 +230,33 @@ func TestTileFallsBackFromTheCacheWhenItsLayerIsWithheld(t *testing.T) {
 	v.expect(1, protocol.Low, protocol.TrunkCongested)
 }
 
+func TestPausedLayerGivesWayButAStillPictureDoesNot(t *testing.T) {
+	w := newWorld(t)
+	camera := w.addCamera(1, 1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(time.Second)
+	usual := camera.layers
+	for layer := range camera.layers {
+		camera.layers[layer].interval = 1500 * ms
+	}
+	asks := w.keyAsks
+	w.run(5 * time.Second)
+	if w.keyAsks != asks || slices.ContainsFunc(v.played, func(p played) bool { return p.layer != protocol.High }) {
+		t.Fatalf("a still picture cost %d keyframe requests, or its layer", w.keyAsks-asks)
+	}
+	for layer := range camera.layers {
+		camera.layers[layer].interval, camera.layers[layer].nextAt = usual[layer].interval, w.now
+	}
+	w.run(time.Second)
+	w.stuck = media.Only(protocol.High)
+	start := w.now
+	w.run(2 * time.Second)
+	if gap := v.longestGap(1, start); gap > 750*ms {
+		t.Errorf("nothing played for %v", gap)
+	}
+}
+
 func TestBaseLayerStandsInForOneThatDoesNotStart(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)

@@ -44,6 +44,7 @@ type world struct {
 	directory map[protocol.SourceID]feed.SourceChanged
 	streams   map[streamID]*assembly
 	keyAsks   int
+	stuck     media.LayerSet // do not reach the shard, though the directory says that they do
 	overhear  func(*feed.Frames)
 }
 
@@ -158,7 +159,7 @@ func (w *world) assemble(packet *media.Packet) {
 		for a.recent = append(a.recent, &frame); w.now.Sub(a.recent[0].Ready) > feed.CacheSpan; {
 			a.recent = a.recent[1:]
 		}
-		if entry := w.directory[id.source]; !entry.Withheld.Has(id.layer) && !entry.Unreachable {
+		if entry := w.directory[id.source]; !(entry.Withheld | w.stuck).Has(id.layer) && !entry.Unreachable {
 			event := &feed.Frames{Source: p.Source, Incarnation: p.Incarnation, Layer: p.Layer, Recent: a.recent}
 			if w.shard.Handle(w.now, event); w.overhear != nil {
 				w.overhear(event)
