@@ -3,6 +3,7 @@ package crowd
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/clientcore/receive"
@@ -17,6 +18,9 @@ import (
 // nobodySpeaks is the notice that a stage which follows the floor has nobody to show.
 const nobodySpeaks protocol.Reason = "nobody_speaks"
 
+// switchPatience is longer than a notice takes round the world.
+const switchPatience = 300 * time.Millisecond
+
 // attendee watches a meeting. It knows of senders and switches only what its relay tells it.
 type attendee struct {
 	member
@@ -28,6 +32,7 @@ type attendee struct {
 	stated                     *protocol.View // to this session; nil before the first
 	reviewAt, pageAt, pesterAt mono.Time
 	admitted                   bool
+	next                       int // the switch that it has yet to hear of, which only times its sweeps
 }
 
 func newAttendee(l *loop, script *cast.Attendee) {
@@ -156,9 +161,20 @@ func (a *attendee) review() {
 }
 
 func (a *attendee) signalled(bytes int)          { a.viewer.Signalled(bytes) }
-func (a *attendee) tick()                        { a.viewer.Tick(a.clock) }
 func (a *attendee) afterStart(event audit.Event) { a.viewer.EventStarted(event) }
 func (a *attendee) afterEnd(event audit.Event)   { a.viewer.EventEnded(event) }
+
+func (a *attendee) tick() {
+	a.viewer.Tick(a.clock)
+	a.switchDue = false
+	for switches := a.choice.meeting.Switches; a.next < len(switches) && !a.script.View.Follow && !a.script.View.Gallery; a.next++ {
+		since := a.clock.Sub(a.instant(switches[a.next].At))
+		if since < 0 || since < switchPatience && a.choice.speaker() != switches[a.next].Sender {
+			a.switchDue = since > -relaxedSweep-switchSweep
+			return
+		}
+	}
+}
 
 func (a *attendee) retire() {
 	a.viewer.Close(a.clock)

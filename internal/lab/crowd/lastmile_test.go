@@ -50,6 +50,7 @@ func TestLagAndDropsVoidARun(t *testing.T) {
 		"":                   func(s *Strain) { s.Lag.AddDuration(stallLimit / 2) },
 		"dropped 3":          func(s *Strain) { s.Drops = 3 },
 		"attendees ran late": func(s *Strain) { s.Lag.AddN(30, 20) },
+		"requests ran late":  func(s *Strain) { s.RequestLag.AddDuration(2 * lagLimit) },
 		"senders ran late":   func(s *Strain) { s.SenderLag.AddDuration(2 * stallLimit) },
 	} {
 		var strain Strain

@@ -71,6 +71,7 @@ type member struct {
 	// swept is when it last played, and woken when its handshake asked it to again.
 	swept, woken, playAt, due mono.Time
 	alertUntil                mono.Time
+	switchDue                 bool // it is about to hear of a switch, and must answer
 
 	person      *cast.Person
 	role        role

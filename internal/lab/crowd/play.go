@@ -16,7 +16,9 @@ import (
 const (
 	relaxedSweep = 50 * time.Millisecond // only feedback waits, which states the true arrival times
 	shapedSweep  = 30 * time.Millisecond // the most, on a line that loses or queues packets
-	eagerSweep   = 2 * time.Millisecond
+	// switchSweep keeps the backlog short around a switch, so that reading it does not hold up the new view.
+	switchSweep = 10 * time.Millisecond
+	eagerSweep  = 2 * time.Millisecond
 	// alertFor is how long after a loss a member is swept twice as often, to ask for it on time.
 	alertFor = 150 * time.Millisecond
 )
@@ -28,6 +30,8 @@ func (m *member) sweepInterval() time.Duration {
 		return min(shapedSweep, max(eagerSweep, shape.Delay))
 	case shape.Loss > 0 || shape.Capacity > 0:
 		return min(shapedSweep, max(eagerSweep, 2*shape.Delay))
+	case m.switchDue:
+		return switchSweep
 	}
 	return relaxedSweep
 }
@@ -47,6 +51,7 @@ func (m *member) visit(now mono.Time) {
 
 // play moves the member's clock up to now, through all that has happened to it since it last ran.
 func (m *member) play(now mono.Time) {
+	m.swept = now
 	if c := m.home; c != nil && c.socket != nil {
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
 			for _, packet := range m.loop.reader.Read(c.socket) {
@@ -58,7 +63,7 @@ func (m *member) play(now mono.Time) {
 	if m.clock = max(m.clock, now); m.woken != mono.Never && m.client != nil {
 		m.client.Advance(m.clock)
 	}
-	m.woken, m.swept = mono.Never, now
+	m.woken = mono.Never
 	m.session.Tick(m.clock)
 	if m.phase == present {
 		m.role.tick()

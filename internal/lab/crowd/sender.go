@@ -107,7 +107,8 @@ func (s *sender) act() {
 	if s.switchAt() <= s.clock {
 		if s.speaking = s.meeting.Switches[s.next].Sender == s.script.Number; s.speaking && s.client != nil {
 			s.claimed = true
-			s.camera.TookFloor(s.clock, s.next, s.client.Publication(protocol.Camera).Source)
+			// Being late matters only once the request would have crossed the last mile.
+			s.camera.TookFloor(max(s.clock, s.swept.Add(-s.up.shape.Delay)), s.next, s.client.Publication(protocol.Camera).Source)
 			s.client.TakeFloor(s.clock)
 		}
 		s.next++

@@ -81,6 +81,7 @@ func (o *Outcome) merge(other Outcome) {
 	o.Records.Merge(other.Records)
 	o.Strain.Lag.Merge(&other.Strain.Lag)
 	o.Strain.SenderLag.Merge(&other.Strain.SenderLag)
+	o.Strain.RequestLag.Merge(&other.Strain.RequestLag)
 	o.Strain.Drops += other.Strain.Drops
 	o.Strain.Failure = cmp.Or(o.Strain.Failure, other.Strain.Failure)
 }
@@ -97,25 +98,27 @@ const (
 // Strain is how well the crowd itself kept up.
 type Strain struct {
 	Lag, SenderLag audit.Distribution // how long after it was due an attendee, or a sender, was served
+	RequestLag     audit.Distribution // the same for requests alone, which come in bursts and count in the switch wait
 	Drops          uint64             // by the clients' sockets
 	Failure        string             // the first thing that the system refused the crowd
 }
 
 // Health is Strain as a report shows it.
 type Health struct {
-	Lag       audit.Summary `json:"lag_ms"`
-	SenderLag audit.Summary `json:"sender_lag_ms"`
-	Drops     uint64        `json:"socket_drops"`
+	Lag        audit.Summary `json:"lag_ms"`
+	SenderLag  audit.Summary `json:"sender_lag_ms"`
+	RequestLag audit.Summary `json:"request_lag_ms"`
+	Drops      uint64        `json:"socket_drops"`
 	// Void says why the run is void, if the crowd makes it so.
 	Void string `json:"-"`
 }
 
 func (s *Strain) health() Health {
-	h := Health{Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), Drops: s.Drops}
+	h := Health{Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), RequestLag: s.RequestLag.Summary(), Drops: s.Drops}
 	if s.Drops > 0 {
 		h.Void = fmt.Sprintf("the clients' sockets dropped %d packets", s.Drops)
 	}
-	h.Void = cmp.Or(s.Failure, h.Void, lagged("senders", h.SenderLag), lagged("attendees", h.Lag))
+	h.Void = cmp.Or(s.Failure, h.Void, lagged("senders", h.SenderLag), lagged("attendees", h.Lag), lagged("requests", h.RequestLag))
 	return h
 }
 

@@ -24,8 +24,8 @@ import (
 )
 
 const (
-	// socketBuffer holds over a second of what an attendee gets.
-	socketBuffer = 2 << 20
+	// socketBuffer holds about a second of what an attendee gets. All share the kernel's limit for UDP.
+	socketBuffer = 1 << 20
 	messageLimit = 4 << 20
 )
 
@@ -144,6 +144,9 @@ func (m *member) emit(p parcel) {
 		// A write that fails ends the reading too, which tells the client.
 		if encoded, err := json.Marshal(p.message); err == nil && c.webSocket != nil {
 			_ = c.webSocket.Write(context.Background(), websocket.MessageText, encoded)
+			if p.message.Type != protocol.Ping {
+				m.loop.strain.RequestLag.AddDuration(audit.Now().Sub(p.at))
+			}
 		}
 	case closing:
 		if c.cancel != nil {

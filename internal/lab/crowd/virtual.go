@@ -171,7 +171,7 @@ type virtualTransport struct{ transport }
 func (virtualTransport) OpenMedia(clientcore.ConnID, netip.AddrPort) {}
 
 func (t virtualTransport) SendDatagram(id clientcore.ConnID, packet []byte) {
-	if fate := t.up.link.Send(t.clock, len(packet)); fate.Outcome == netem.Delivered {
+	if fate := t.up.send(t.clock, packet); fate.Outcome == netem.Delivered {
 		t.putDatagram(&t.up, t.find(id), fate, packet)
 	}
 }

@@ -17,8 +17,9 @@ import (
 
 const (
 	workerVariable = "TRUNKLINE_CROWD_WORKER"
-	// loopAttendees keep one loop under half busy, so that a burst of work does not make it late.
-	loopAttendees = 500
+	// A loop answers a switch for its attendees one by one, so each loopAttendees get their own,
+	// until the loops would take up three quarters of the cores.
+	loopAttendees = 125
 	// spareThreads read WebSockets and make handshakes beside the loops.
 	spareThreads = 3
 	// gcPercent trades memory for fewer collections, which steal time from the loops.
@@ -70,7 +71,8 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		}
 	}
 	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
-	for loops, first := min(runtime.NumCPU(), ceil(len(attendees), loopAttendees+loopAttendees/4)), 0; first < loops; first++ {
+	loops := min(ceil(len(attendees), loopAttendees), ceil(max(1, runtime.NumCPU()*3/4), max(1, share.Count-1)))
+	for first := range loops {
 		l, err := w.addLoop(venue, attendeeGrain)
 		if err != nil {
 			return err
