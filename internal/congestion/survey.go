@@ -5,7 +5,7 @@ import (
 	"trunkline/internal/units"
 )
 
-// A survey is a short train and then, unless that proved releaseRate, one three times as long.
+// A survey is a short train and then, unless that proved releaseRate or came evenly spaced, one three times as long.
 // A bottleneck gives both the same rate. Jitter or a pause gives the longer one a higher rate.
 const (
 	surveyPackets   = 24
@@ -37,7 +37,10 @@ func (e *Estimator) startSurveyTrain(now mono.Time) {
 }
 
 func (e *Estimator) readSurveyTrain(now mono.Time, proved units.Rate) {
+	w := e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
 	switch first := e.survey.first; {
+	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate:
+		e.lower(now, w.trainRate().Times(shallowMargin))
 	case proved <= 0 || proved >= releaseRate:
 	case first == 0:
 		e.survey.first, e.survey.next = proved, 3*surveyPackets

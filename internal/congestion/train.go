@@ -42,7 +42,7 @@ func (h *history) train(first, last int64, empty sample, burst bool) trainResult
 			hole.add(packet.bytes, 0)
 			continue
 		}
-		if burst && i >= first && hole.count <= shortHole {
+		if burst && end == last && packet.sent == h.at(end).sent && hole.count <= shortHole {
 			bytes += hole.bytes
 		}
 		bytes, hole = bytes+int(packet.bytes), tally{}
