@@ -48,3 +48,9 @@ that was running other work. In simulation a relay sends 177 packets and syncs 8
 The wrong guess was that the shared disk made the tail. tmpfs hardly helped; allocation did. Sending to a bare
 majority first would save two fifths of the writes, but waits for the slowest of three instead of the third of five,
 and was not built.
+
+Preallocating the log was dropped after a probe beside a 48-relay run: a 3 kB append and sync took 1.0 ms at p50 and
+5.8 ms at p99, and an overwrite 0.8 and 5.3 ms.
+
+On real processes, the acknowledgement's excess at p99 was 22 to 24 ms with 20 attendees on one or two relays, and 172 ms with
+cells that borrow across trunks of 60 and 160 ms round trip. The 48-relay runs were void, on a saturated machine.
