@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/rtc"
 	"trunkline/protocol"
 )
@@ -156,6 +157,16 @@ func TestFirstJoin(t *testing.T) {
 		w.relay("east-1").noUDP = true
 		if w.run(connectTimeout + time.Second); !errors.Is(w.err, rtc.ErrTimeout) {
 			t.Errorf("ended with %v", w.err)
+		}
+	})
+}
+
+func TestMediaAheadOfTheKeysIsKept(t *testing.T) {
+	arrivals := 0
+	simulate(t, "east-1", Config{Media: receive.Hooks{Arrival: func(*receive.Packet) { arrivals++ }}}, func(w *world) {
+		w.relay("east-1").opening = []byte{0: 0x80, 1: 96, 11: 0}
+		if w.wantHome(soon, "east-1"); arrivals != 1 {
+			t.Errorf("%d packets arrived, want 1", arrivals)
 		}
 	})
 }

@@ -36,6 +36,7 @@ type home struct {
 	offer     *rtc.Offer // until the Answer
 	session   *rtc.Session
 	sealed    []byte
+	early     []earlyDatagram
 	connectBy mono.Time
 	pollAt    mono.Time
 

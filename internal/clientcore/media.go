@@ -12,10 +12,29 @@ import (
 	"trunkline/protocol"
 )
 
+// maxEarly is room for the opening keyframes of a stage and a gallery.
+const maxEarly = 256
+
+// earlyDatagram is SRTP that came right behind the relay's last DTLS flight, while the handshake's
+// goroutine was still making the keys.
+type earlyDatagram struct {
+	packet  []byte
+	arrived mono.Time
+}
+
 // HandleDatagram takes one UDP datagram, and decrypts it in place. arrived may be before now.
 func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Time) {
 	h := c.home
 	if !h.answered() || h.id != conn {
+		return
+	}
+	const rtpVersion = 2
+	if !h.connected && len(packet) > 0 && packet[0]>>6 == rtpVersion {
+		if len(h.early) < maxEarly {
+			h.early = append(h.early, earlyDatagram{slices.Clone(packet), arrived})
+		}
+		c.pollLink(h, now)
+		c.schedule()
 		return
 	}
 	kind, plain := h.link.Receive(arrived, h.path, packet)
@@ -114,6 +133,10 @@ func (c *Client) connect(h *home, now mono.Time) {
 	if c.home == h && len(c.config.Tracks) > 0 {
 		c.sender.Open(c.uplinks(h.session), h, now)
 	}
+	for _, early := range h.early {
+		c.HandleDatagram(h.id, early.packet, early.arrived, now)
+	}
+	h.early = nil
 }
 
 func (c *Client) uplinks(session *rtc.Session) []send.Uplink {

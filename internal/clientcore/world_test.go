@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"encoding/binary"
 	"errors"
 	"net/netip"
 	"slices"
@@ -56,12 +57,14 @@ type fakeRelay struct {
 	down, paused, noUDP bool
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
+	opening             []byte // an RTP header, sent as soon as the relay has its keys
 	refuse              map[protocol.Type]protocol.Reason
 }
 
 type fakeConn struct {
-	relay *fakeRelay
-	link  *rtc.Conn
+	relay  *fakeRelay
+	link   *rtc.Conn
+	opened bool
 }
 
 // simulate runs a test in a world whose relays are named REGION-N. The client knocks at the first.
@@ -102,9 +105,9 @@ func (w *world) run(d time.Duration) {
 			continue
 		}
 		synctest.Wait() // for DTLS
-		for _, conn := range w.conns {
+		for id, conn := range w.conns {
 			if conn.link != nil {
-				conn.link.Poll(w.now)
+				w.poll(id, conn)
 			}
 		}
 		// Timers go first, which is the worst order after a sleep.
@@ -117,6 +120,13 @@ func (w *world) run(d time.Duration) {
 			w.events = slices.Delete(w.events, i, i+1)
 			run()
 		}
+	}
+}
+
+func (w *world) poll(id ConnID, conn *fakeConn) {
+	if conn.link.Poll(w.now); conn.link.Ready() && !conn.opened && conn.relay.opening != nil {
+		conn.opened = true // it overtakes the last DTLS flight
+		w.client.HandleDatagram(id, conn.link.ProtectRTP(nil, conn.relay.opening, nil), w.now, w.now)
 	}
 }
 
@@ -217,6 +227,9 @@ func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 	session, answer, err := rtc.Answer(certificate, join.Offer, []netip.AddrPort{relayUDP.Remote})
 	if err != nil {
 		w.t.Fatal(err)
+	}
+	if conn.relay.opening != nil {
+		binary.BigEndian.PutUint32(conn.relay.opening[8:], session.Slots[0].SSRC)
 	}
 	conn.link = rtc.NewConn(session, rtc.Config{Identity: certificate, Wake: func() {}, Send: func(_ udp.Path, packet []byte) {
 		packet = slices.Clone(packet)
