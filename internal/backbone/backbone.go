@@ -84,7 +84,7 @@ func Start(config Config) (*Backbone, error) {
 	if err != nil {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
-	waiter, err := udp.NewWaiter()
+	waiter, err := udp.NewParkedWaiter()
 	if err == nil {
 		err = waiter.Add(socket, 0)
 	}

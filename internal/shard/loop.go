@@ -36,7 +36,7 @@ type loop struct {
 }
 
 func newLoop(pool *Pool, reads bool) (*loop, error) {
-	waiter, err := udp.NewWaiter()
+	waiter, err := udp.NewParkedWaiter()
 	if err != nil {
 		return nil, err
 	}

@@ -27,7 +27,12 @@ func listen(t testing.TB, addr string, options Options) *Socket {
 
 func watch(t testing.TB, sockets ...*Socket) *Waiter {
 	t.Helper()
-	w, err := NewWaiter()
+	return watchWith(t, NewWaiter, sockets...)
+}
+
+func watchWith(t testing.TB, open func() (*Waiter, error), sockets ...*Socket) *Waiter {
+	t.Helper()
+	w, err := open()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -110,9 +115,12 @@ func TestOneWriterServesManySocketsAndSkipsBadPaths(t *testing.T) {
 	}
 }
 
-func TestWaiter(t *testing.T) {
+func TestWaiter(t *testing.T)       { testWaiter(t, NewWaiter) }
+func TestParkedWaiter(t *testing.T) { testWaiter(t, NewParkedWaiter) }
+
+func testWaiter(t *testing.T, open func() (*Waiter, error)) {
 	idle, busy := listen(t, "127.0.0.1:0", Options{}), listen(t, "127.0.0.1:0", Options{})
-	waiter := watch(t, idle, busy)
+	waiter := watchWith(t, open, idle, busy)
 	if ready := waiter.Wait(mono.Now().Add(200 * time.Microsecond)); len(ready) != 0 {
 		t.Errorf("ready with no packets: %v", ready)
 	}

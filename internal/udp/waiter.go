@@ -38,6 +38,21 @@ func NewWaiter() (*Waiter, error) {
 	return w, nil
 }
 
+// NewParkedWaiter returns a Waiter for a loop that often sleeps briefly, in a process with other work.
+// It gives its thread back to Go's scheduler while it waits. A loop that waits in the kernel instead
+// keeps the runtime's monitor thread polling, at about a tenth of a core for each process.
+func NewParkedWaiter() (*Waiter, error) {
+	w, err := NewWaiter()
+	if err != nil {
+		return nil, err
+	}
+	if err := w.poller.park(); err != nil {
+		_ = w.Close()
+		return nil, fmt.Errorf("create a socket waiter: %w", err)
+	}
+	return w, nil
+}
+
 // Add watches s. Wait reports it by id, which is from 0 to math.MaxInt32.
 func (w *Waiter) Add(s *Socket, id int) error { return w.poller.add(s, id) }
 

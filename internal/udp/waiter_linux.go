@@ -15,7 +15,8 @@ const (
 
 type poller struct {
 	epoll, event int
-	noPwait2     bool // before Linux 5.11, or under a seccomp filter of that age
+	parking      *parking // nil when it waits in the kernel
+	noPwait2     bool     // before Linux 5.11, or under a seccomp filter of that age
 	events       [maxEvents]unix.EpollEvent
 }
 
@@ -50,6 +51,9 @@ func (p *poller) wait(timeout time.Duration, ready []int) []int {
 }
 
 func (p *poller) fill(timeout unix.Timespec) int {
+	if p.parking != nil {
+		return p.parking.fill(timeout)
+	}
 	if !p.noPwait2 {
 		n, _, errno := unix.Syscall6(unix.SYS_EPOLL_PWAIT2, uintptr(p.epoll),
 			uintptr(unsafe.Pointer(&p.events[0])), maxEvents, uintptr(unsafe.Pointer(&timeout)), 0, 0)
@@ -66,7 +70,9 @@ func (p *poller) fill(timeout unix.Timespec) int {
 
 func (p *poller) wake() {
 	increment := [8]byte{1}
-	_, _ = unix.Write(p.event, increment[:])
+	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.event), uintptr(unsafe.Pointer(&increment)), uintptr(len(increment)))
 }
 
-func (p *poller) close() error { return errors.Join(unix.Close(p.event), unix.Close(p.epoll)) }
+func (p *poller) close() error {
+	return errors.Join(p.parking.close(), unix.Close(p.event), unix.Close(p.epoll))
+}

@@ -57,6 +57,12 @@ func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r run) bool {
 }
 
 func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
+	// The runtime need hear of the call only if it has to wait. Telling it wakes its monitor thread.
+	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
+		uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
+	if errno != unix.EAGAIN && errno != unix.EINTR {
+		return int(n), errno
+	}
 	for {
 		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
 			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), 0, 0, 0)
