@@ -131,7 +131,7 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 			st.previous = 0
 		}
 		frame := &n.frames.Take(1, 32)[0]
-		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
+		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous, Replayed: st.at(start).trail.Replay}
 		for seq := start; seq < end; seq++ {
 			if packet := st.at(seq).Packet; !isPadding(packet) {
 				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)

@@ -17,6 +17,8 @@ const (
 	quietReplay = 250 * time.Millisecond
 	// leastKeyframeWait is a modest guess at the time that a fresh keyframe takes once it is asked for.
 	leastKeyframeWait = 100 * time.Millisecond
+	// replayAge bounds how old a frame from another relay's cache can be.
+	replayAge = 3 * feed.CacheSpan
 	// skipAhead is how many frames a slot must be behind a keyframe to leave them out.
 	skipAhead = 4
 	// positionSpan is how long a position is remembered: far longer than any cache keeps a packet,
@@ -106,12 +108,12 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 }
 
 // mayHaveHad reports whether a client that resumed with no marks may have had a keyframe from its
-// old relay. One that opens a stream here may be from another relay's cache, and so older than it looks.
+// old relay. A replayed one may have aged in a cache at each hop.
 func (c *Client) mayHaveHad(key *media.Frame) bool {
 	if c.movedAt == 0 {
 		return false
 	}
-	return key.Ready <= c.movedAt || key.Previous == 0 && key.Ready.Sub(c.movedAt) < feed.CacheSpan
+	return key.Ready <= c.movedAt || key.Replayed && key.Ready.Sub(c.movedAt) < replayAge
 }
 
 // worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,

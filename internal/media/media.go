@@ -94,6 +94,8 @@ type Frame struct {
 	// Previous is the last Seq of the frame before it, if that reached this relay; else zero,
 	// which only a keyframe can have.
 	Previous Seq
+	// Replayed says that it came from another relay's cache, and so is older than Ready tells.
+	Replayed bool
 }
 
 // Key reports whether f is a keyframe.
