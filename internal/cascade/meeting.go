@@ -35,6 +35,8 @@ type meeting struct {
 
 type regionSet uint32
 
+const allRegions regionSet = 1<<wire.MaxRegions - 1
+
 type watch struct {
 	tap Tap
 	feed.Watch
@@ -114,6 +116,9 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	case i >= 0:
 		m.watches[i].Watch = request
 	case request.Clients > 0:
+		if len(m.watches) == 0 {
+			n.dropDoubtful(now, m)
+		}
 		n.greet(now, tap, m)
 		m.watches = append(m.watches, watch{tap, request})
 		n.staleMeetings.Set(m.name, m)
@@ -123,6 +128,16 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 			if e.source != nil {
 				n.touch(e.source)
 			}
+		}
+	}
+}
+
+// dropDoubtful forgets the sources that have left this region for one that this relay did not
+// follow, since they may have ended there.
+func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
+	for _, e := range m.entries.All() {
+		if m.regions != allRegions && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
+			n.dropEntry(now, e)
 		}
 	}
 }
@@ -197,7 +212,7 @@ func (n *Node) shareInterest(now mono.Time, m *meeting) {
 // wantedBesides is the interest of the taps and of all neighbours but one.
 func (m *meeting) wantedBesides(peer *neighbour) (regions regionSet) {
 	if len(m.watches) > 0 {
-		return 1<<wire.MaxRegions - 1
+		return allRegions
 	}
 	for _, i := range m.interests {
 		if i.peer != peer {
