@@ -47,6 +47,8 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 	if view := a.script.View; a.viewer == nil {
 		a.viewer = witness.NewViewer(a.loop.book, a.script, a.clock)
 		a.choice.page(a.picks)
+		vacant, _ := a.choice.decide()
+		a.viewer.Want(a.clock, vacant)
 		if view.PageEvery > 0 {
 			a.pageAt = a.clock.Add(cast.Within(a.picks, view.PageEvery))
 		}

@@ -133,3 +133,9 @@ func TestOnlyTheFirstAndLastAskerAreFacts(t *testing.T) {
 		t.Errorf("got %+v", asks)
 	}
 }
+
+func TestASenderLeftOffTheListLowersTheAskedLayerShare(t *testing.T) {
+	r := newRig(t, nil)
+	r.play(r.watch(stage, Want{Sender: cast.Nobody}), 0, 5*time.Second, stage)
+	r.near("the asked-layer share", r.finish(5*time.Second).AskedLayerShare, 0.5)
+}

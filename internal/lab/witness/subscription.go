@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/mono"
@@ -141,6 +142,24 @@ func (v *Viewer) endGap(s *source, at mono.Time) {
 func (v *Viewer) endLayer(s *source, at mono.Time) {
 	v.creditPlay(s, at)
 	v.group.Subscribed += v.book.calmTime(s.since.Add(settleIn), at).Seconds()
+}
+
+// trackVacancies counts the time for which a slot had nobody to ask for as not at its layer. The
+// cast has a sender for every slot, so a relay gains nothing by leaving one off its list.
+func (v *Viewer) trackVacancies(at mono.Time, wants []Want) {
+	if v.vacant == nil {
+		v.vacant = make([]mono.Time, len(wants))
+	}
+	for slot, want := range wants {
+		switch since := v.vacant[slot]; {
+		case want.Sender == cast.Nobody && since == 0:
+			v.vacant[slot] = at
+		case want.Sender != cast.Nobody && since != 0:
+			if v.vacant[slot] = 0; v.admitted != 0 && v.meeting.Seats > 0 {
+				v.group.Subscribed += v.book.calmTime(max(since, v.admitted).Add(settleIn), at).Seconds()
+			}
+		}
+	}
 }
 
 func (s *source) playing(now mono.Time) bool {

@@ -30,9 +30,10 @@ type Viewer struct {
 	group    *Group
 
 	relay   int
-	sources []*source // by sender, from the meeting's first; made when first needed
-	wants   []Want    // by slot; the stage, if there is one, is first
-	watched []*source // those in wants, each once
+	sources []*source   // by sender, from the meeting's first; made when first needed
+	wants   []Want      // by slot; the stage, if there is one, is first
+	watched []*source   // those in wants, each once
+	vacant  []mono.Time // by slot: since when it has been empty, or zero
 	tag     synth.Tag
 
 	knocked, admitted mono.Time // zero once the join is measured
@@ -102,6 +103,7 @@ func (v *Viewer) Home(at mono.Time, relay int) {
 // Want says what the slots show from now on.
 func (v *Viewer) Want(at mono.Time, wants []Want) {
 	v.Tick(at)
+	v.trackVacancies(at, wants)
 	v.wants = append(v.wants[:0], wants...)
 	kept := v.watched[:0]
 	for _, s := range v.watched {
@@ -219,6 +221,7 @@ func (v *Viewer) Close(at mono.Time) {
 	v.Tick(at)
 	v.switches.finish(v, at, at >= v.book.instant(v.book.cast.Scenario.Duration))
 	v.closeProbes(at)
+	v.trackVacancies(at, make([]Want, len(v.wants)))
 	for _, s := range v.watched {
 		v.unsubscribe(s, at)
 	}
@@ -226,7 +229,7 @@ func (v *Viewer) Close(at mono.Time) {
 	if v.subscribed > 0 {
 		v.group.Frozen.Add(float64(v.frozen) / float64(v.subscribed))
 	}
-	if v.knocked != 0 && v.admitted != 0 && len(v.wants) > 0 && at.Sub(v.knocked) > deadline {
+	if v.knocked != 0 && v.admitted != 0 && len(v.wants) > 0 && v.meeting.Seats > 0 && at.Sub(v.knocked) > deadline {
 		v.group.Join.Miss()
 		v.group.JoinExcess.Miss()
 	}
