@@ -11,7 +11,7 @@ import (
 func (e *Estimator) judge(now mono.Time) {
 	known := situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss, e.survey.wary}
 	if start, ok := e.history.surgeStart(e.raisedAt); ok {
-		if w := e.history.measure(start, known); w.delivered.count >= surgePackets && w.busyRate() < known.pacing/2 {
+		if w := e.history.measure(start, known); w.busyRate() < known.pacing/2 {
 			e.onStandingQueue(now, w.busyRate(), false)
 			return
 		}
@@ -21,9 +21,6 @@ func (e *Estimator) judge(now mono.Time) {
 		return
 	}
 	w := e.history.measure(start, known)
-	if w.delivered.count < windowPackets || w.delivered.time < int64(windowSpan/2) {
-		return // too many of its reports were lost
-	}
 	switch {
 	case w.saturated():
 		e.onStandingQueue(now, w.busyRate(), w.lossShare() < heavyLoss)

@@ -14,6 +14,8 @@ const (
 	shortestPause = 8 * millisecond
 	// heavyLoss is well above any random loss that a usable link has.
 	heavyLoss = 0.22
+	// nearlyAll is a loss that leaves too few arrivals to part it into many runs.
+	nearlyAll = 0.7
 	// someLoss is the share, and fewLosses the count, from which a window is worth measuring.
 	someLoss  = 0.02
 	fewLosses = 4
@@ -102,7 +104,7 @@ func (w *window) overflowed(tailDrop bool) (capacity units.Rate, ok bool) {
 	case w.evenlySpaced(manyPairs), w.cheapToPace():
 		return capacity, rate < w.pacing.Times(shallowMargin)
 	default:
-		return w.delivered.rate(), loss >= heavyLoss+w.usualLoss && w.lossRuns >= 8 &&
+		return w.delivered.rate(), loss >= heavyLoss+w.usualLoss && (w.lossRuns >= 8 || loss >= nearlyAll && w.lossRuns >= 4) &&
 			(w.train.count < manyPairs/2 || rate < w.offered.rate())
 	}
 }

@@ -49,33 +49,47 @@ func (s *situation) paced() bool { return s.pacing < units.Unlimited }
 // window sums up the arrivals from one packet, not counted, to the newest.
 type window struct {
 	situation
-	offered   tally  // all packets, over the time of sending
-	delivered tally  // those that arrived, over the time of arriving
-	adjacent  tally  // those that arrived right after the packet before, over the gaps to it
-	train     tally  // those sent with no idle time since the arrival before, over the gaps to it
-	trainSent tally  // the same, over the gaps in sending
-	longest   micros // of train's gaps
-	bunched   int    // of train, those that came in under half of the time that its rate gives them
-	lost      int    // probes apart
-	lossRuns  int    // stretches of lost packets
-	queue     micros // the least that any packet waited
+	offered    tally  // all packets, over the time of sending
+	delivered  tally  // those that arrived, over the time of arriving
+	adjacent   tally  // those that arrived right after the packet before, over the gaps to it
+	train      tally  // those sent with no idle time since the arrival before, over the gaps to it
+	trainSent  tally  // the same, over the gaps in sending
+	longest    micros // of train's gaps
+	bunched    int    // of train, those that came in under half of the time that its rate gives them
+	lost       int    // probes apart
+	unreported int
+	lossRuns   int    // stretches of lost packets
+	queue      micros // the least that any packet waited
 }
 
-func (w *window) lossShare() float64 { return float64(w.lost) / float64(w.offered.count) }
+func (w *window) lossShare() float64 { return float64(w.lost) / float64(w.offered.count-w.unreported) }
 
 // windowStart finds the first packet of the newest window, if enough have arrived since from.
 func (h *history) windowStart(from int64) (start int64, ok bool) {
-	return h.stretchStart(from, windowSpan, windowPackets)
+	if start, ok = h.stretchStart(from, windowSpan, windowPackets); ok {
+		return start, true
+	}
+	// Where most reports are lost, half a window spread over all that is remembered has to do.
+	start, ok = h.stretchStart(from, windowSpan/2, windowPackets)
+	return start, ok && h.at(h.newest).arrival-h.at(start).arrival >= windowSpan
 }
 
 // stretchStart goes back from the newest arrival by at least so much time and so many arrivals.
+// Gaps whose reports were lost do not count.
 func (h *history) stretchStart(from int64, span micros, packets int) (start int64, ok bool) {
-	end, count := h.at(h.newest).arrival, 0
+	after, count, known, unknown := h.at(h.newest).arrival, 0, micros(0), false
 	for start = h.newest - 1; start >= max(from, h.oldest); start-- {
-		if packet := h.at(start); packet.fate == arrived {
-			if count++; count >= packets && end-packet.arrival >= span {
+		switch packet := h.at(start); {
+		case packet.fate == unreported && packet.bytes > 0:
+			unknown = true
+		case packet.fate == arrived:
+			if !unknown {
+				count, known = count+1, known+(after-packet.arrival)
+			}
+			if count >= packets && known >= span {
 				return start, true
 			}
+			after, unknown = packet.arrival, false
 		}
 	}
 	return 0, false
@@ -94,6 +108,7 @@ func (h *history) measure(start int64, known situation) window {
 		w.offered.add(packet.bytes, packet.sent-previous.sent)
 		switch packet.fate {
 		case unreported:
+			w.unreported++
 			unknown = unknown || packet.bytes > 0
 		case overtaken:
 			untimed += int(packet.bytes)
