@@ -47,7 +47,8 @@ type crossing struct {
 	far               *Relay
 	farPart           places
 	farDraining       bool
-	offered, accepted bool // by the near end, and by the far one
+	offered, accepted bool   // by the near end, and by the far one
+	favoured          places // see greeting.favours
 }
 
 // advert is the trunks that its origin is chosen for. It names the parts at both ends and not the
@@ -89,7 +90,7 @@ func (m *Mesh) ownStatus() status {
 	own := status{draining: m.draining}
 	for _, peer := range m.peers {
 		if peer.greeted {
-			own.crossings = append(own.crossings, crossing{peer.Relay, peer.theirs.part, peer.theirs.draining, peer.mine.offer, peer.theirs.offer})
+			own.crossings = append(own.crossings, crossing{peer.Relay, peer.theirs.part, peer.theirs.draining, peer.mine.offer, peer.theirs.offer, peer.theirs.favours})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}
@@ -103,12 +104,13 @@ func (m *Mesh) originate(now mono.Time) {
 	w := m.roster.write(nil, m.self.Region, own.hears).Bool(own.draining).Uint(uint64(len(own.crossings)))
 	for _, c := range own.crossings {
 		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
+		w = m.roster.write(w, m.self.Region, c.favoured)
 	}
 	m.publish(now, kindStatus, w, statusRefresh)
 
 	var ends pack.Writer
 	for _, t := range m.trunks {
-		if t.chosen == nil || t.chosen.theirs.spurns {
+		if t.chosen == nil {
 			continue
 		}
 		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
@@ -170,7 +172,7 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
 		for range r.Count() {
 			far, part := m.readFar(&r)
-			if c := (crossing{far, part, r.Bool(), r.Bool(), r.Bool()}); far != nil {
+			if c := (crossing{far, part, r.Bool(), r.Bool(), r.Bool(), m.roster.read(&r, region)}); far != nil {
 				fresh.status.crossings = append(fresh.status.crossings, c)
 			}
 		}

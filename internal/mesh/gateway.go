@@ -34,7 +34,7 @@ type greeting struct {
 	draining bool
 	keep     bool // the link is one of its standbys
 	offer    bool
-	spurns   bool // the trunk is for another part of the other end's region
+	favours  places // of the other end's region, if the trunk is for another part than that end's
 }
 
 type trunk struct {
@@ -81,7 +81,8 @@ func (m *Mesh) trunkTo(region int) *trunk {
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, r *pack.Reader) {
-	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool(), spurns: r.Bool()}
+	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
+	theirs.favours = m.roster.read(r, m.self.Region)
 	if r.OK() {
 		peer.theirs, peer.greeted, m.changed = theirs, true, true
 		m.activate(now, peer)
@@ -95,11 +96,10 @@ func (m *Mesh) activate(now mono.Time, peer *Peer) {
 }
 
 // elect makes and withdraws this relay's offer on one trunk.
-func (m *Mesh) elect(now mono.Time, t *trunk) {
-	m.gatherPairs(now, t)
+func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	best := t.best()
 	t.chosen = nil
-	if best != nil && best.near == m.self {
+	if best != nil && best.near == m.self && !outranked {
 		t.chosen = m.peerOf(best.far)
 	}
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
@@ -114,14 +114,25 @@ func (m *Mesh) elect(now mono.Time, t *trunk) {
 		}
 		mine := greeting{part: m.part, draining: m.draining, offer: peer == t.chosen && (vacant || peer.mine.offer)}
 		mine.keep = peer == t.chosen || slices.Contains(kept, peer)
-		mine.spurns = best != nil && peer.greeted && !best.farPart.has(peer.Relay) && !peer.theirs.part.has(best.far)
+		if best != nil && peer.greeted && !best.farPart.has(peer.Relay) && !peer.theirs.part.has(best.far) {
+			mine.favours = best.farPart
+		}
 		if mine != peer.mine {
 			peer.mine, m.changed = mine, true
 			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
-			peer.Link.SendMessage(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer).Bool(mine.spurns), link.Urgent)
+			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.favours)
+			peer.Link.SendMessage(w, link.Urgent)
 			m.activate(now, peer)
 		}
 	}
+}
+
+// outranked reports whether the far side of some trunk favours another part of this region. Then
+// this part gives up all trunks, so that its clients move there: the two cannot exchange media.
+func (m *Mesh) outranked() bool {
+	return slices.ContainsFunc(m.trunks, func(t *trunk) bool {
+		return slices.ContainsFunc(t.pairs, func(p pair) bool { return p.favoured&m.part == 0 && p.favoured.beats(m.part) })
+	})
 }
 
 // gatherPairs reads the part's reports, and notes when a gateway stops.

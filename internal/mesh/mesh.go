@@ -177,7 +177,11 @@ func (m *Mesh) reconsider(now mono.Time) {
 	m.findPart(now)
 	m.warm = m.warm || m.part == m.roster.whole(m.self.Region) || now.Sub(m.awake) >= warmUp
 	for _, t := range m.trunks {
-		m.elect(now, t)
+		m.gatherPairs(now, t)
+	}
+	outranked := m.outranked()
+	for _, t := range m.trunks {
+		m.elect(now, t, outranked)
 	}
 	m.originate(now)
 }
