@@ -17,6 +17,8 @@ const (
 	wantLinger = 200 * time.Millisecond
 	// floorLinger keeps the last speaker flowing until the next one's keyframe has arrived.
 	floorLinger = 300 * time.Millisecond
+	// turnSlack is added to a trunk's round trip, for the time until a withdrawn demand has taken effect.
+	turnSlack = 30 * time.Millisecond
 )
 
 // demand is what one side of a link wants of a source. Any layer implies the base layer.
@@ -56,8 +58,12 @@ type source struct {
 	linger   [protocol.LayerCount]mono.Time
 	branches []*branch
 	parent   *neighbour
-	asked    demand         // of the parent
-	withheld media.LayerSet // by a trunk on the way here
+	asked    demand // of the parent
+	// former is the last parent, until all that it sent across its trunk has arrived. If the tree
+	// turned round sooner, the same packet could cross both ways at once.
+	former      *neighbour
+	formerUntil mono.Time
+	withheld    media.LayerSet // by a trunk on the way here
 
 	incarnation uint32
 	streams     [protocol.LayerCount]stream
@@ -94,6 +100,9 @@ func (n *Node) source(key media.SourceKey) *source {
 func (n *Node) touch(s *source) { n.staleSources.Set(s.key, s) }
 
 func (s *source) hasFloor() bool { return s.entry != nil && s.entry.meeting.floor == s.key.ID }
+
+// feeds reports whether media may be coming from a neighbour, which so is sent none.
+func (s *source) feeds(peer *neighbour) bool { return peer == s.parent || peer == s.former }
 
 func (s *source) branch(peer *neighbour) *branch {
 	for _, b := range s.branches {
@@ -209,6 +218,9 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 		parent = n.neighbour(n.Mesh.NextHop(s.entry.home))
 	}
 	if parent != s.parent {
+		if s.parent != nil && s.parent.OnTrunk() && s.asked != (demand{}) {
+			s.former, s.formerUntil = s.parent, now.Add(s.parent.Link.RTT()+turnSlack)
+		}
 		s.ask(demand{})
 		s.parent, s.withheld = parent, 0
 		for layer := range s.streams {
@@ -232,8 +244,8 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 
 func (s *source) ask(wanted demand) {
 	if s.parent != nil && wanted != s.asked {
-		grows := wanted.plus(s.asked) != s.asked
-		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(grows))
+		urgent := wanted.plus(s.asked) != s.asked || s.parent == s.former
+		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(urgent))
 		s.asked = wanted
 	}
 }
@@ -286,6 +298,10 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 		if st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {
 			n.needKeyframe(now, s, layer, 0)
 		}
+	}
+	if s.former != nil && now >= s.formerUntil {
+		s.former = nil
+		n.touch(s)
 	}
 	if len(s.early) > 0 && now.Sub(s.early[0].at) > earlySpan {
 		s.early = nil

@@ -61,6 +61,9 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 	st := &s.streams[arrival.Layer]
 	c := st.add(arrival)
 	if c == nil {
+		if first := st.at(arrival.Seq); first != nil {
+			first.from.merge(arrival.from)
+		}
 		return
 	}
 	for _, b := range s.branches {
@@ -88,7 +91,7 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 }
 
 func (s *source) serves(b *branch, packet *media.Packet, hasFloor bool) bool {
-	return (b.carried(hasFloor) & b.allowed).Has(packet.Layer) && b.peer != s.parent
+	return (b.carried(hasFloor) & b.allowed).Has(packet.Layer) && !s.feeds(b.peer)
 }
 
 // send holds the guards that keep the promises while routes are wrong: a packet crosses a link

@@ -116,7 +116,7 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	}
 	for _, b := range s.branches {
 		m := &b.marks[layer]
-		if b.peer == s.parent {
+		if s.feeds(b.peer) {
 			continue // one of the two has an old route: the need stands until that is settled
 		}
 		if !(b.carried(s.hasFloor()) & b.allowed).Has(layer) {

@@ -73,7 +73,11 @@ func (s peerSet) has(n *neighbour) bool {
 	return s.local&n.bit.local != 0 || s.trunks&n.bit.trunks != 0
 }
 
-func (s *peerSet) add(n *neighbour) { s.local, s.trunks = s.local|n.bit.local, s.trunks|n.bit.trunks }
+func (s *peerSet) add(n *neighbour) { s.merge(n.bit) }
+
+func (s *peerSet) merge(other peerSet) {
+	s.local, s.trunks = s.local|other.local, s.trunks|other.trunks
+}
 
 func (s *peerSet) remove(n *neighbour) {
 	s.local, s.trunks = s.local&^n.bit.local, s.trunks&^n.bit.trunks
