@@ -219,6 +219,7 @@ func (a *Auditor) addFrame(sent SentFrame) {
 	if sent.Relay != s.home {
 		s.home, s.sending = sent.Relay, stretch{}
 	}
+	s.regions[a.relays[sent.Relay].Region].last = sent.At
 	if sent.Layer == protocol.Low {
 		s.sending.extend(sent.At)
 	}

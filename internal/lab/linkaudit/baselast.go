@@ -20,7 +20,8 @@ const (
 	maxStall = 400 * time.Millisecond
 )
 
-// inflow is how a source last came into a region.
+// inflow is the trunk by which a source last came into a region, and when it last came, by a
+// trunk or from its sender.
 type inflow struct {
 	way  *way
 	last mono.Time

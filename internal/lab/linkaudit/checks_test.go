@@ -147,6 +147,14 @@ func TestBaseLast(t *testing.T) {
 				s.ask(when, 2, c1, protocol.Medium, -1)
 			}
 		})},
+		{"its sender has just moved away from the attendee", "", squeeze(func(s *story, when time.Duration, h media.Header) {
+			if when < 2*time.Second {
+				s.facts.Frames[len(s.facts.Frames)-1].Relay = c1
+				s.route(when, h, c1, b1)
+			} else if stopsAtB(s, when, h); when > 2500*ms {
+				s.route(when+20*ms, h, b1, c1)
+			}
+		})},
 		{"it goes another way", "", squeeze(func(s *story, when time.Duration, h media.Header) { s.route(when, h, a1, c1) })},
 		{"the attendee's relay is cut off", "", squeeze(func(s *story, when time.Duration, h media.Header) {
 			if s.other(when, Control, b2, b1, Cut); h.Key {
