@@ -56,6 +56,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 			a.pesterAt = a.clock.Add(cast.Within(a.picks, view.KeyframeRequests))
 		}
 	}
+	a.viewer.NewSession()
 	a.stated = nil
 	config.Slots = max(1, a.choice.slots())
 	config.Media = receive.Hooks{Packet: a.handUp, Arrival: a.arrival, NACK: a.nacked}

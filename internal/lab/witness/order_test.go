@@ -137,3 +137,14 @@ func TestASendersNewSessionIsANewStream(t *testing.T) {
 	m.Offered(offer(time.Second, stage, 6, 1))
 	r.expect(audit.OrderedOnce, "as new")
 }
+
+func TestAnAttendeesNewSessionStartsAfresh(t *testing.T) {
+	r := newRig(t, nil)
+	v, packets := r.watch(stage), r.frame(stage, 0, true)
+	handUp(v, 0, packets...)
+	v.NewSession()
+	handUp(v, time.Second, packets...)
+	r.expect(audit.OrderedOnce)
+	handUp(v, time.Second, packets[0])
+	r.expect(audit.OrderedOnce, "packet 1 of")
+}

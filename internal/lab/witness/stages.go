@@ -101,7 +101,7 @@ func (j *judge) switches(f *Figures, end mono.Time) []switchGroup {
 				until = min(end, j.instant(meeting.Switches[index+1].At))
 			}
 			key := [2]int{number, index}
-			detail := j.detail(change.Sender, at, turns[key])
+			detail := j.detail(change.Sender, at, until, turns[key])
 			detail.Meeting, detail.Calm = meeting.Name, j.timeline.Calm(at, until)
 			counted = append(counted, j.oneSwitch(&detail, change.Sender, bySwitch[key], groups)...)
 			f.Switches = append(f.Switches, detail)
@@ -113,9 +113,9 @@ func (j *judge) switches(f *Figures, end mono.Time) []switchGroup {
 	return groups
 }
 
-func (j *judge) detail(sender int, at mono.Time, turn Turn) SwitchDetail {
+func (j *judge) detail(sender int, at, until mono.Time, turn Turn) SwitchDetail {
 	offset := func(instant mono.Time) *float64 {
-		if instant == 0 {
+		if instant == 0 || instant >= until {
 			return nil
 		}
 		return new(audit.Millis(instant.Sub(at)))

@@ -83,6 +83,16 @@ func (v *Viewer) Admitted(at mono.Time, roundTrip time.Duration) {
 	v.admitted, v.roundTrip = at, roundTrip
 }
 
+// NewSession says that a new client has taken over, because the last one's session was refused.
+// It has had nothing, so it may get any packet and needs keyframes.
+func (v *Viewer) NewSession() {
+	for _, s := range v.sources {
+		if s != nil {
+			clear(s.chains[:])
+		}
+	}
+}
+
 // Home says which relay the attendee now gets its media from, or Nowhere.
 func (v *Viewer) Home(at mono.Time, relay int) {
 	if relay == v.relay {
