@@ -12,6 +12,17 @@ import (
 // guessAfter is how long a resume waits for a majority before it offers the best that it has found.
 const guessAfter = 200 * time.Millisecond
 
+// blindTimeout is the Timeout of a resume that has found nothing. Its client has no media until it is
+// refused and restates its view, and must play again within three seconds.
+const blindTimeout = time.Second
+
+func (h *Holder) patience() time.Duration {
+	if c := h.claim; c != nil && h.born == 0 && !h.established && !c.best.liveAt(c.age) {
+		return blindTimeout
+	}
+	return Timeout
+}
+
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
 	began       mono.Time
