@@ -7,7 +7,7 @@ const (
 	paddingShare  = 25
 	mostPadCredit = 2000
 	// sendWorth is the most padding that is spent to save one send.
-	sendWorth = 300
+	sendWorth = 600
 )
 
 // batch is the packets of one visit to one client. It orders and pads them into runs of one size,

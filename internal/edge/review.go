@@ -74,7 +74,6 @@ func (c *Client) review(now mono.Time) {
 		if s.standIn = now >= due; !s.standIn {
 			c.reviewAt = min(c.reviewAt, due)
 		}
-		s.source.dropStale(now)
 		s.want(s.demand(lowered))
 		s.report(now)
 	}

@@ -47,6 +47,7 @@ type Shard struct {
 	meetings   map[string]*meeting
 	sources    map[media.SourceKey]*source
 	publishers map[incarnationKey]*Client
+	sweepAt    mono.Time // for caches that have gone stale
 
 	// clients and wakes are indexed by a client's place. A frame marks its viewers in wakes alone,
 	// which is dense, and Poll scans it: there is no timer for each client.
@@ -121,6 +122,12 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 // Poll sends what is due, and returns when to call it again, which may be now. Call it after any
 // other call. What it gave to the Links must have left before the next Poll's time is read.
 func (s *Shard) Poll(now mono.Time) mono.Time {
+	if now >= s.sweepAt {
+		s.sweepAt = now.Add(feed.CacheSpan)
+		for _, src := range s.sources {
+			src.dropStale(now)
+		}
+	}
 	if now >= s.senderWake {
 		s.senderWake = mono.Never
 		for _, c := range s.senders {

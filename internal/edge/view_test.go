@@ -257,6 +257,17 @@ func TestPausedLayerGivesWayButAStillPictureDoesNot(t *testing.T) {
 	}
 }
 
+func TestCacheOfAStreamThatStopsIsLetGo(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.run(time.Second)
+	w.stuck = media.Only(protocol.High)
+	w.run(3 * time.Second)
+	if streams := w.shard.meetings[room].sources[1].streams; streams[protocol.High].recent != nil || streams[protocol.Low].recent == nil {
+		t.Error("the shard should hold the frames of the live layer only")
+	}
+}
+
 func TestBaseLayerStandsInForOneThatDoesNotStart(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)
