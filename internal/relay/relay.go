@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone"
+	"trunkline/internal/cascade"
 	"trunkline/internal/cluster"
 	"trunkline/internal/config"
 	"trunkline/internal/desk"
@@ -145,6 +146,9 @@ func (r *Relay) Drain() {
 	both.Go(r.backbone.Load().Drain)
 	both.Wait()
 }
+
+// Census counts the meetings, sources, demand and packets that the relay holds.
+func (r *Relay) Census() cascade.Census { return r.backbone.Load().Census() }
 
 // Close stops the relay without draining. It may be called again.
 func (r *Relay) Close() error { return r.close() }

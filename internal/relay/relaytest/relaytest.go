@@ -35,10 +35,19 @@ type Cluster struct {
 	Config *config.Cluster
 	Relays map[string]*relay.Relay
 	t      testing.TB
+	path   string // of the cluster file
 }
 
 // Start returns when every relay is ready. Trunks join the regions in a chain.
 func Start(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
+	t.Helper()
+	c := Describe(t, limits, regions...)
+	c.StartAll()
+	return c
+}
+
+// Describe writes a cluster file, and starts nothing.
+func Describe(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
 	file := config.File{Key: config.NewKey(), Limits: limits}
@@ -60,18 +69,23 @@ func Start(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
 		}
 	}
 	path := filepath.Join(dir, "cluster.yaml")
-	c := &Cluster{Relays: make(map[string]*relay.Relay), t: t}
+	c := &Cluster{Relays: make(map[string]*relay.Relay), t: t, path: path}
 	c.must(file.Write(path))
 	var err error
 	c.Config, err = config.Load(path)
 	c.must(err)
+	return c
+}
+
+// StartAll starts the relays of Config in this process, and returns when all are ready.
+func (c *Cluster) StartAll() {
+	c.t.Helper()
 	for _, member := range c.Config.Relays {
 		c.Restart(member.Name)
 	}
 	for name, running := range c.Relays {
-		Await(t, name+" to be ready", running.Ready)
+		Await(c.t, name+" to be ready", running.Ready)
 	}
-	return c
 }
 
 // freeAddress picks below the ephemeral ports, so that no client takes the port before its relay does.
@@ -129,7 +143,13 @@ func (c *Cluster) URL(name string) string { return "ws" + c.HTTP(name)[len("http
 // Token lets subject into Meeting for an hour.
 func (c *Cluster) Token(subject string, role token.Role) string {
 	c.t.Helper()
-	signed, err := token.Issue(c.Config.Key, token.Claims{Meeting: Meeting, Subject: subject, Role: role, Expires: time.Now().Add(time.Hour)})
+	return c.TokenFor(Meeting, subject, role)
+}
+
+// TokenFor lets subject into any meeting for an hour.
+func (c *Cluster) TokenFor(meeting, subject string, role token.Role) string {
+	c.t.Helper()
+	signed, err := token.Issue(c.Config.Key, token.Claims{Meeting: meeting, Subject: subject, Role: role, Expires: time.Now().Add(time.Hour)})
 	c.must(err)
 	return signed
 }
