@@ -88,6 +88,7 @@ func (r *Report) writeDistributions(t table) {
 		{"The shaper's own lag, ms", r.ShaperLag, 2},
 		{"The senders' own lag, ms", r.Lab.SenderLag, 2},
 		{"The attendees' own lag, ms", r.Lab.Lag, 2},
+		{"  their requests", r.Lab.RequestLag, 2},
 	} {
 		absent := "miss"
 		if row.Count == 0 {

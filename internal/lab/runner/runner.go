@@ -78,7 +78,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 		return nil, err
 	}
 	defer r.crowd.Close()
-	defer r.fleet.PreferCaller()()
+	defer fleet.PreferCaller()()
 	return r.observe(ctx)
 }
 

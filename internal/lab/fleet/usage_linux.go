@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"os"
-	"strconv"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -28,27 +27,4 @@ func UsageOf(pid int) (Usage, error) {
 		return Usage{}, err
 	}
 	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: kilobytes << 10}, nil
-}
-
-func ownNiceness() int {
-	const bias = 20 // the system call returns this minus the niceness
-	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	if err != nil {
-		return 0
-	}
-	return bias - priority
-}
-
-// setOwnNiceness sets it for each thread, since Linux keeps it apart for each. New ones inherit it.
-func setOwnNiceness(niceness int) error {
-	threads, err := os.ReadDir("/proc/self/task")
-	if err != nil {
-		return err
-	}
-	for _, thread := range threads {
-		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.Setpriority(unix.PRIO_PROCESS, id, niceness) // it may have ended
-		}
-	}
-	return unix.Setpriority(unix.PRIO_PROCESS, os.Getpid(), niceness)
 }

@@ -5,8 +5,6 @@ import (
 	"os/exec"
 	"strconv"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 // UsageOf reads the usage of a running process. Its PeakRSS is only the present size.
@@ -22,10 +20,3 @@ func UsageOf(pid int) (Usage, error) {
 	}
 	return Usage{CPU: time.Duration((minutes*60 + seconds) * float64(time.Second)), PeakRSS: kilobytes << 10}, nil
 }
-
-func ownNiceness() int {
-	niceness, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
-	return niceness
-}
-
-func setOwnNiceness(niceness int) error { return unix.Setpriority(unix.PRIO_PROCESS, 0, niceness) }

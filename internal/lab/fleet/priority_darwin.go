@@ -1,0 +1,8 @@
+package fleet
+
+import "os/exec"
+
+// PreferCaller does nothing on this system.
+func PreferCaller() (undo func()) { return func() {} }
+
+func startAsUsual(command *exec.Cmd) error { return command.Start() }
