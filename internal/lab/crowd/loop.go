@@ -47,7 +47,7 @@ type loop struct {
 }
 
 func newLoop(venue *venue, grain mono.Time) (*loop, error) {
-	waiter, err := udp.NewWaiter()
+	waiter, err := udp.NewParkedWaiter()
 	return &loop{
 		venue: venue, grain: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
 		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter,

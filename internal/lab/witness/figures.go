@@ -125,7 +125,7 @@ func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
 		SwitchOtherWait: s.other.Summary(), SwitchMisses: s.excess.Misses,
 		FrozenShare: roomy.Frozen.Summary(), FrozenOtherShare: other.Frozen.Summary(),
 		StageDelay: roomy.StageDelay.Summary(), TileDelay: roomy.TileDelay.Summary(),
-		StageLiveDelay: roomy.StageLiveDelay.Summary(), TileLiveDelay: roomy.TileLiveDelay.Summary(),
+		StageLiveDelay: roomy.StageDelay.Live.Summary(), TileLiveDelay: roomy.TileDelay.Live.Summary(),
 		StageOtherDelay: other.StageDelay.Summary(), TileOtherDelay: other.TileDelay.Summary(),
 		SqueezeRecover: roomy.Recovery.Summary(),
 		Join:           all.Join.Summary(), JoinExcess: all.JoinExcess.Summary(),

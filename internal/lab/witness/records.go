@@ -42,12 +42,23 @@ type Counts struct {
 
 // Group holds the samples of one view group.
 type Group struct {
-	Frozen, StageDelay, TileDelay    audit.Distribution
-	StageLiveDelay, TileLiveDelay    audit.Distribution
+	StageDelay, TileDelay            Delays
+	Frozen                           audit.Distribution
 	Join, JoinExcess, Ack, AckExcess audit.Distribution
 	Surviving, Displaced, Recovery   audit.Distribution
 	// Subscribed is calm time past each subscription's first second. AsAsked and Playing are parts of it.
 	Subscribed, AsAsked, Playing float64 // seconds
+}
+
+// Delays has each frame in one of two parts. Rest is keyframes and each subscription's first second.
+type Delays struct{ Live, Rest audit.Distribution }
+
+// Summary is over all frames.
+func (d *Delays) Summary() audit.Summary {
+	var all audit.Distribution
+	all.Merge(&d.Live)
+	all.Merge(&d.Rest)
+	return all.Summary()
 }
 
 // GateFigures describe the feedback that reached senders.
@@ -161,8 +172,8 @@ func (c *Counts) merge(other Counts) {
 
 func (g *Group) distributions() []*audit.Distribution {
 	return []*audit.Distribution{
-		&g.Frozen, &g.StageDelay, &g.TileDelay, &g.Join, &g.JoinExcess, &g.Ack, &g.AckExcess,
-		&g.Surviving, &g.Displaced, &g.Recovery, &g.StageLiveDelay, &g.TileLiveDelay,
+		&g.Frozen, &g.StageDelay.Rest, &g.TileDelay.Rest, &g.Join, &g.JoinExcess, &g.Ack, &g.AckExcess,
+		&g.Surviving, &g.Displaced, &g.Recovery, &g.StageDelay.Live, &g.TileDelay.Live,
 	}
 }
 

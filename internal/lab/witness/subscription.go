@@ -110,14 +110,15 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 		}
 	}
 	if v.book.calm(tag.Captured, at) {
-		all, live := &v.group.TileDelay, &v.group.TileLiveDelay
+		delays := &v.group.TileDelay
 		if s.stage {
-			all, live = &v.group.StageDelay, &v.group.StageLiveDelay
+			delays = &v.group.StageDelay
 		}
-		excess := audit.Millis(at.Sub(tag.Captured) - s.floor)
-		if all.Add(excess); !tag.Key && tag.Captured.Sub(max(s.since, v.admitted)) >= settleIn {
-			live.Add(excess)
+		delay := &delays.Rest
+		if !tag.Key && tag.Captured.Sub(max(s.since, v.admitted)) >= settleIn {
+			delay = &delays.Live
 		}
+		delay.AddDuration(at.Sub(tag.Captured) - s.floor)
 	}
 }
 
