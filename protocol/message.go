@@ -60,6 +60,19 @@ type Message struct {
 	Layer   *Layer     `json:"layer,omitempty"`
 	Count   int        `json:"count,omitempty"`
 
+	Participant string `json:"participant,omitempty"` // the subject of a token
+	Role        Role   `json:"role,omitempty"`
+	Kind        Kind   `json:"kind,omitempty"`
+	Muted       []Kind `json:"muted,omitempty"`
+	// Standby lets the audience state publications in a Join. They start when a host brings it on stage.
+	Standby bool   `json:"standby,omitempty"`
+	Raised  bool   `json:"raised,omitempty"` // also in a Join, since a hand drops with its connection
+	Hands   []Hand `json:"hands,omitempty"`
+
+	// HasICEServers, in a Hello, says that GetICEServers would return some.
+	HasICEServers bool        `json:"has_ice_servers,omitempty"`
+	ICEServers    []ICEServer `json:"ice_servers,omitempty"`
+
 	Reason Reason `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"` // the reason in words
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/golang-jwt/jwt/v5"
 
 	"trunkline/internal/cluster"
+	"trunkline/protocol"
 )
 
 const (
@@ -37,17 +38,14 @@ var (
 )
 
 // Role is what a token's holder may do.
-type Role string
+type Role = protocol.Role
 
 // The roles.
 const (
-	Host     Role = "host"
-	Speaker  Role = "speaker"
-	Audience Role = "audience"
+	Host     = protocol.Host
+	Speaker  = protocol.Speaker
+	Audience = protocol.Audience
 )
-
-// MaySend reports whether the role may publish media.
-func (r Role) MaySend() bool { return r == Host || r == Speaker }
 
 // Claims is what a token says.
 type Claims struct {
@@ -56,6 +54,9 @@ type Claims struct {
 	Name    string // shown to others; may be empty
 	Role    Role
 	Expires time.Time
+	// Issued tells the tokens of a meeting that was ended from those of the next under its name.
+	// Issue takes zero to mean now, and Verify gives zero for a token that does not say.
+	Issued time.Time
 }
 
 func (c Claims) check() error {
@@ -100,11 +101,16 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 	if err := claims.check(); err != nil {
 		return "", err
 	}
+	if claims.Issued.IsZero() {
+		claims.Issued = time.Now()
+	}
 	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
-		Meeting:          claims.Meeting,
-		Name:             claims.Name,
-		Role:             claims.Role,
-		RegisteredClaims: jwt.RegisteredClaims{Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires)},
+		Meeting: claims.Meeting,
+		Name:    claims.Name,
+		Role:    claims.Role,
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
+		},
 	}).SignedString(SigningKey(key))
 }
 
@@ -125,6 +131,9 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role}
 	if read.ExpiresAt != nil {
 		claims.Expires = read.ExpiresAt.Time
+	}
+	if read.IssuedAt != nil {
+		claims.Issued = read.IssuedAt.Time
 	}
 	if err := claims.check(); err != nil {
 		return Claims{}, fmt.Errorf("%w: %w", ErrMalformed, err)

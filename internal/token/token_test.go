@@ -15,7 +15,7 @@ import (
 var (
 	key    = cluster.Key{1}
 	now    = time.Unix(1_800_000_000, 0)
-	claims = Claims{Meeting: "all-hands", Subject: "u1", Name: "<b>Zoë</b>", Role: Speaker, Expires: now.Add(time.Hour)}
+	claims = Claims{Meeting: "all-hands", Subject: "u1", Name: "<b>Zoë</b>", Role: Speaker, Expires: now.Add(time.Hour), Issued: now}
 )
 
 func TestATokenOpensOnlyItsClusterUntilItExpires(t *testing.T) {

@@ -1,0 +1,59 @@
+package protocol
+
+// Role is what a participant may do.
+type Role string
+
+// The roles.
+const (
+	Host     Role = "host"
+	Speaker  Role = "speaker"
+	Audience Role = "audience"
+)
+
+// MaySend reports whether the role may publish media.
+func (r Role) MaySend() bool { return r == Host || r == Speaker }
+
+// What any client may send.
+const (
+	SetHand       Type = "hand"        // Raised
+	Renew         Type = "renew"       // Token; the Ack has Resume
+	GetICEServers Type = "ice_servers" // Token, maybe Resume; it may come before the Join. The Ack has ICEServers
+)
+
+// What only a host may send. The Ack says that it holds on every relay, and across a crash.
+const (
+	SetRole    Type = "set_role" // Participant, Role: Speaker or Audience
+	Mute       Type = "mute"     // Participant, maybe Kind (a Microphone by default)
+	Unmute     Type = "unmute"   // the same; it lets the participant send again
+	Remove     Type = "remove"   // Participant
+	Readmit    Type = "readmit"  // Participant
+	EndMeeting Type = "end_meeting"
+)
+
+// What a relay sends about roles.
+const (
+	// Standing has the client's own Participant, Role, and the kinds that are Muted. It follows each
+	// Answer, and each change.
+	Standing Type = "standing"
+	// Hands goes to hosts: the Hands that have been raised longest, and the Count of all.
+	Hands Type = "hands"
+)
+
+// Reasons for Refused and Closed. Every relay says the same.
+const (
+	Removed      Reason = "removed"
+	MeetingEnded Reason = "meeting_ended"
+)
+
+// Hand is somebody who asks to speak.
+type Hand struct {
+	Participant string `json:"participant"`
+	Name        string `json:"name,omitempty"`
+}
+
+// ICEServer is one of the operator's STUN or TURN servers, in the form that RTCPeerConnection takes.
+type ICEServer struct {
+	URLs       []string `json:"urls"`
+	Username   string   `json:"username,omitempty"`
+	Credential string   `json:"credential,omitempty"`
+}
