@@ -174,7 +174,7 @@ func (n *Node) neighbour(peer *mesh.Peer) *neighbour {
 type upper Node
 
 func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
-	up := &neighbour{Peer: peer, roomy: true}
+	up := &neighbour{Peer: peer, roomy: true, reallocate: true}
 	if peer.OnTrunk() {
 		up.bit.trunks = 1 << peer.Region
 	} else {

@@ -174,8 +174,11 @@ func (e *Estimator) Budget() Budget {
 // SetDemand passes on the result of Allocate.
 func (e *Estimator) SetDemand(demand Demand) { e.demand = demand }
 
-// PacingRate is the rate for the Pacer: the estimated capacity, or units.Unlimited.
+// PacingRate is the rate for the Pacer: the estimated capacity, units.Unlimited, or a low one during a survey.
 func (e *Estimator) PacingRate() units.Rate {
+	if e.survey.holding {
+		return holdRate
+	}
 	if e.capacity == 0 {
 		return units.Unlimited
 	}

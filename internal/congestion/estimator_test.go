@@ -243,6 +243,18 @@ func TestSwingingCapacity(t *testing.T) {
 	})
 }
 
+func TestATrunkIsMeasuredBeforeItsFirstLoad(t *testing.T) {
+	for _, capacity := range []units.Rate{2 * units.Mbps, 20 * units.Mbps, 400 * units.Mbps} {
+		s := trunk()
+		s.wanted, s.duration, s.shape.Capacity = watching(0), time.Second, capacity
+		s.wanted[0] = media.Only(protocol.Low)
+		got := simulate(s, 1).estimator.PacingRate()
+		if thin := capacity < releaseRate; thin && (got < capacity.Times(0.8) || got > capacity.Times(1.05)) || !thin && got != units.Unlimited {
+			t.Errorf("a trunk of %v is paced at %v", capacity, got)
+		}
+	}
+}
+
 func TestLossIsMeasured(t *testing.T) {
 	for _, loss := range []float64{0, 0.01, 0.1} {
 		s := trunk()

@@ -55,7 +55,7 @@ func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
 	e.tailDrop.spend()
-	e.survey.next = 0
+	e.survey.next, e.survey.holding = 0, false
 	e.prober.restart(now)
 }
 

@@ -10,21 +10,25 @@ import (
 const (
 	surveyPackets   = 24
 	surveyAgreement = 1.3
+	// holdRate paces a link for the round trip that a train takes, so that the replays
+	// which open a link do not flood a thin one.
+	holdRate = 1000 * units.Kbps
 	// waryPairs is how many pairs of media packets show a wary Estimator a bottleneck.
 	waryPairs = 14
 )
 
 type survey struct {
-	wary  bool
-	next  int        // packets in the next train; zero when none is due
-	first units.Rate // that the short train proved
+	wary    bool
+	holding bool       // it is not over yet
+	next    int        // packets in the next train; zero when none is due
+	first   units.Rate // that the short train proved
 }
 
 // Survey makes e look for a thin link before traffic overflows it: now with two trains of padding, and from
 // then on in the spacing of ordinary frames. It suits a link that many people depend on. Only the first call counts.
 func (e *Estimator) Survey() {
 	if !e.survey.wary {
-		e.survey = survey{wary: true, next: surveyPackets}
+		e.survey = survey{wary: true, holding: e.capacity == 0, next: surveyPackets}
 	}
 }
 
@@ -47,4 +51,5 @@ func (e *Estimator) readSurveyTrain(now mono.Time, proved units.Rate) {
 	case max(first, proved) < min(first, proved).Times(surveyAgreement):
 		e.lower(now, max(first, proved))
 	}
+	e.survey.holding = e.survey.next > 0
 }

@@ -59,7 +59,12 @@ func (w *window) stretched() bool { return w.train.rate() < w.trainSent.rate().T
 // Behind a route that has merely become longer, packets still arrive spaced as they were sent.
 func (w *window) saturated() bool {
 	ownTime := micros(w.delivered.time / int64(w.delivered.count)) // a packet's delay includes it
-	return w.queue >= standingQueue+ownTime && !w.trainsPass(w.busyRate().Times(1.2)) &&
+	least := standingQueue + ownTime
+	// Heavy jitter that keeps the order delays all of a dense stream, and leaves it in bunches.
+	if 4*w.bunched > 3*w.train.count && w.lossShare() < w.usualLoss+2*someLoss {
+		least += standingQueue
+	}
+	return w.queue >= least && !w.trainsPass(w.busyRate().Times(1.2)) &&
 		(w.train.count < fewPairs || w.stretched())
 }
 

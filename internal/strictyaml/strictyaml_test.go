@@ -77,7 +77,7 @@ func TestMistakesNameTheirLineAndCause(t *testing.T) {
 	}
 	for text, want := range map[string]string{
 		"":                                 "1: the file is empty",
-		"name: a\ntitle: b":                 `2: unknown key "title"`,
+		"name: a\ntitle: b":                `2: unknown key "title"`,
 		"name: a\n\nname: b":               `3: mapping key "name" already defined`,
 		"counts:\n  a: 1\n  'a': 2":        `3: mapping key "a" already defined`,
 		"name: a\nusual:\n  rate: 400":     `3: usual.rate: "400" is not a rate`,
