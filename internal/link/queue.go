@@ -117,6 +117,7 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 		Symbol: parity.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
 		at:     now,
 	}
+	l.sent.owed = max(0, l.sent.owed-1)
 	size := l.transmit(now, packet, payload)
 	if l.trunk {
 		l.guard.protect(now, header, size)

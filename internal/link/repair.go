@@ -27,6 +27,9 @@ const (
 	maxLossRuns = maxBody / 4 / 3
 	// repairRun keeps the rows of one answer short enough to solve cheaply.
 	repairRun = 32
+	// Each media packet earns one row of repair, and at most maxRepairCredit rows are saved up. So
+	// repair at most doubles a link's load, however much is lost.
+	maxRepairCredit = 256
 	// recentSpan is how far back the rows reach that are sent ahead of any loss.
 	recentSpan = 150 * time.Millisecond
 )
@@ -39,7 +42,8 @@ type sentPacket struct {
 // history is the media that was sent, by link seq.
 type history struct {
 	window.Window[sentPacket]
-	row uint8
+	row  uint8
+	owed int // rows of repair that later media has yet to earn
 }
 
 // expire keeps the newest of the old packets, so that a lone packet has a neighbour to be combined with.
@@ -195,6 +199,10 @@ func (l *Link) queueRepair(now mono.Time, part, lost run, priority class) {
 	if l.trunk && !l.guard.lean && l.guard.strength() > 0 {
 		rows++ // a second round trip would be a freeze
 	}
+	if l.sent.owed+rows > maxRepairCredit {
+		return
+	}
+	l.sent.owed += rows
 	for range rows {
 		l.queue.push(priority, queued{repair: part, at: now})
 	}
