@@ -10,7 +10,7 @@ links (4.4 million in a 65 s run), and the second view is in other processes.
 |---|---|---|
 | Keep every crossing, and judge at the end | By arithmetic, 56 bytes each: 0.55 GB for the all-hands' media alone, and no bound for a soak | Not built |
 | Judge in the shaper's loops | Cannot know yet whether a header is real or who asks; takes time from forwarding | Not built |
-| Judge 400 ms behind, after the clients' facts for that instant have come | 9% of the lab process's CPU in a profile at full size; that process stayed under 440 MB | Chosen |
+| Judge 400 ms behind, after the clients' facts for that instant have come | 9% of the lab process's CPU in a profile at full size; that process held 240 to 440 MB in three readings | Chosen |
 
 Running behind made the checks simpler too. Each is a plain function of one ordered stream, with the timeline
 already known, so the simulator feeds the same code.
