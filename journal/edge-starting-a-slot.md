@@ -18,3 +18,8 @@ Real runs with a squeezed trunk and the simulator broke `base_last` in three way
   had been shed still counted as playing, and waited over a second with a usable keyframe in the cache.
 - A slot that was on its target layer never looked at the base layer when that target paused. It now does, but
   only while base frames keep coming, or a still screen would lose its layer.
+
+**A late start hides a thin link.** A resume with no marks may wait a second for its stage's keyframe. Until then
+a phone's link looks fine, and it is found only by overflowing base packets. So for 600 ms padding makes up the
+view's rate. On virtual time, 32 packets overflowed after the first second without that, and none with it. The one
+pair of real runs was void (the machine was overloaded) and settled nothing.

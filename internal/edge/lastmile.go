@@ -29,8 +29,9 @@ const (
 type lastMile struct {
 	pacer congestion.Pacer
 	// burst is how far the pacer may run into debt.
-	burst   time.Duration
-	limited bool
+	burst     time.Duration
+	limited   bool
+	rehearsal rehearsal
 
 	budget  congestion.Budget
 	used    units.Rate

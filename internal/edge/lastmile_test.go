@@ -86,6 +86,23 @@ func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
 	v.expect(4, protocol.Low, "")
 }
 
+func TestThinLinkIsFoundBeforeALateStageStarts(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(4)
+	w.run(2 * time.Second)
+	w.cameras[0].deaf = true
+	v := w.addViewer(viewerSession(4), netem.Shape{Capacity: 1400 * units.Kbps, Queue: 150 * ms, Delay: 30 * ms})
+	v.watch(1, 2, 3, 4)
+	w.run(time.Second)
+	overflowed := v.overflowed
+	w.cameras[0].deaf = false
+	w.run(3 * time.Second)
+	v.expect(1, protocol.Medium, protocol.LastMileCongested)
+	if v.overflowed != overflowed {
+		t.Errorf("%d packets overflowed after the first second", v.overflowed-overflowed)
+	}
+}
+
 func TestFloodsHurtOnlyTheirClient(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)

@@ -69,6 +69,7 @@ func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
 	}
 	number := c.history.add(r)
 	bytes := c.write(s, r, number, original)
+	c.mile.rehearsal.owed -= bytes
 	if c.wire.transportCC != 0 {
 		c.mile.estimator.Sent(now, number, bytes)
 	}

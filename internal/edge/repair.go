@@ -14,9 +14,6 @@ const (
 	mostResends = 8
 	// keyInFlight is how long after a keyframe a request for one is taken to have crossed it.
 	keyInFlight = 150 * time.Millisecond
-	// quietAfter is how long a slot is silent before its last packet is followed by one that would
-	// reveal its loss. It is longer than the gap between frames of any camera.
-	quietAfter = 200 * time.Millisecond
 	// rtxPrefix is the original sequence number that opens a resend's payload.
 	rtxPrefix = 2
 )
@@ -45,7 +42,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	}
 	r.flags += oneResend
 	var bytes int
-	if c.hasRTX(s, r.packet) && r.flags&empty == 0 && size+rtxPrefix <= maxDatagram {
+	if c.hasRTX(s, r.packet.Codec) && r.flags&empty == 0 && size+rtxPrefix <= maxDatagram {
 		again := *r
 		again.flags, again.padding = onRTX, 0
 		bytes = c.send(now, s, &again, seq)
@@ -61,8 +58,8 @@ func (s *slot) hasShed(packet *media.Packet) bool {
 	return s.source == nil || s.target == noLayer || packet.Layer > s.target && packet.Layer != s.playing
 }
 
-func (c *Client) hasRTX(s *slot, packet *media.Packet) bool {
-	return s.RTX != 0 && c.wire.formats[packet.Codec].RTX != 0
+func (c *Client) hasRTX(s *slot, format media.Codec) bool {
+	return s.RTX != 0 && c.wire.formats[format].RTX != 0
 }
 
 // requestKeyframe answers a PLI or FIR. The slot plays on, in case the client can still use it.
@@ -78,42 +75,5 @@ func (c *Client) noteLoss(now mono.Time, r *record) {
 	if s := &c.slots[r.slot]; r.flags&(onRTX|empty) == 0 && r.seq+1 == s.seq {
 		s.reveal = true
 		c.wake(now)
-	}
-}
-
-// sendPadding reveals losses at the ends of slots, and sends the probes that the estimator asks for.
-func (c *Client) sendPadding(now mono.Time) {
-	for _, s := range c.showing {
-		if s.tail != nil && s.frame == nil && (s.reveal && s.frameAt != now || now.Sub(s.frameAt) > quietAfter) {
-			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
-			s.tail = nil
-		}
-		s.reveal = false
-	}
-	if c.mile.estimator.NextProbe() <= now {
-		c.probe(now)
-	}
-}
-
-// probe sends padding on a slot's RTX stream, or else between two frames of its own.
-func (c *Client) probe(now mono.Time) {
-	for _, s := range c.showing {
-		if !s.source.listed || !c.wire.carries(s.source.Codec) {
-			continue
-		}
-		label := c.shard.arena.Packet(media.Header{Source: s.source.key, Codec: s.source.Codec}, nil)
-		padding := record{packet: label, timestamp: s.timestamp, padding: maxPadding, flags: empty}
-		if c.hasRTX(s, label) {
-			padding.flags |= onRTX
-		} else if s.frame != nil {
-			continue
-		}
-		packets, size := c.mile.estimator.Probe(now)
-		for left := packets * size; left > 0; {
-			bytes := c.send(now, s, &padding, 0)
-			c.mile.pacer.Spend(now, bytes)
-			left -= bytes
-		}
-		return
 	}
 }

@@ -31,11 +31,10 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		c.review(now)
 	}
 	c.askKeyframes(now)
-	c.sendPadding(now)
+	next := min(c.sendPadding(now), c.reviewAt.Add(reviewSlack))
 	if now >= c.reportAt {
 		c.sendReports(now)
 	}
-	next := min(c.reviewAt.Add(reviewSlack), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
 	if cutShort {
 		next = min(next, c.mile.nextClear(now))
 	}

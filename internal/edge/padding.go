@@ -1,0 +1,92 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+const (
+	// quietAfter is how long a slot is silent before its last packet is followed by one that would
+	// reveal its loss. It is longer than the gap between frames of any camera.
+	quietAfter = 200 * time.Millisecond
+	// A new last mile is loaded with its view's full rate for rehearsalSpan, which is long enough
+	// for a bottleneck to show.
+	rehearsalSpan = 600 * time.Millisecond
+	rehearsalStep = 10 * time.Millisecond
+)
+
+// rehearsal makes up in padding what a new connection's slots cannot send yet for want of keyframes.
+// Otherwise a thin link would be found only when the higher layers start, by overflowing base packets.
+type rehearsal struct {
+	ends, at mono.Time
+	owed     int // bytes; below zero after a replay
+}
+
+// sendPadding sends the packets that carry no media, and returns when more are due.
+func (c *Client) sendPadding(now mono.Time) mono.Time {
+	for _, s := range c.showing {
+		if s.tail != nil && s.frame == nil && (s.reveal && s.frameAt != now || now.Sub(s.frameAt) > quietAfter) {
+			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
+			s.tail = nil
+		}
+		s.reveal = false
+	}
+	if c.mile.estimator.NextProbe() <= now {
+		if s := c.paddingSlot(); s != nil {
+			packets, size := c.mile.estimator.Probe(now)
+			c.pad(now, s, packets*size)
+		}
+	}
+	return min(c.rehearse(now), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
+}
+
+func (c *Client) rehearse(now mono.Time) mono.Time {
+	r := &c.mile.rehearsal
+	if r.ends == 0 && c.mile.used > 0 && c.wire.transportCC != 0 {
+		r.ends, r.at = now.Add(rehearsalSpan), now
+	}
+	if now >= r.ends || c.mile.limited {
+		return mono.Never
+	}
+	r.owed += c.mile.used.Bytes(now.Sub(r.at))
+	r.at = now
+	// Slots that play send their own share, a frame at a time.
+	for _, waiting := range c.showing {
+		if waiting.playing != waiting.target {
+			if s := c.paddingSlot(); s != nil && s.RTX != 0 {
+				c.pad(now, s, min(r.owed, c.mile.used.Bytes(2*rehearsalStep)))
+			}
+			return now.Add(rehearsalStep)
+		}
+	}
+	return mono.Never
+}
+
+// paddingSlot returns a slot that has an RTX stream, or else is between two frames; or nil.
+func (c *Client) paddingSlot() *slot {
+	for _, s := range c.showing {
+		if s.source.listed && c.wire.carries(s.source.Codec) && (c.hasRTX(s, s.source.Codec) || s.frame == nil) {
+			return s
+		}
+	}
+	return nil
+}
+
+// pad sends so many bytes of padding, back to back.
+func (c *Client) pad(now mono.Time, s *slot, bytes int) {
+	if bytes <= 0 {
+		return
+	}
+	label := c.shard.arena.Packet(media.Header{Source: s.source.key, Codec: s.source.Codec}, nil)
+	padding := record{packet: label, timestamp: s.timestamp, padding: maxPadding, flags: empty}
+	if c.hasRTX(s, label.Codec) {
+		padding.flags |= onRTX
+	}
+	for bytes > 0 {
+		sent := c.send(now, s, &padding, 0)
+		c.mile.pacer.Spend(now, sent)
+		bytes -= sent
+	}
+}
