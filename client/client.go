@@ -41,6 +41,11 @@ type state struct {
 	sources map[protocol.SourceID]protocol.Source
 	floor   protocol.SourceID
 	err     error // why the core ended; nil for Close, and for a Leave that was acknowledged
+
+	role      protocol.Role
+	muted     []protocol.Kind
+	hands     []protocol.Hand
+	handCount int
 }
 
 // waiter is a call that waits for the reply to its request.
@@ -110,10 +115,18 @@ func (c *Client) TakeFloor(ctx context.Context) error {
 func (c *Client) await(ctx context.Context, request protocol.Type, ask func(mono.Time) (version uint64)) error {
 	result := make(chan error, 1)
 	c.driver.post(func(now mono.Time) { c.waiters = append(c.waiters, waiter{request, ask(now), result}) })
+	return c.outcome(ctx, result)
+}
+
+// outcome prefers a reply to the end of the client that may follow it.
+func (c *Client) outcome(ctx context.Context, result <-chan error) error {
 	select {
 	case err := <-result:
 		return err
 	case <-c.Done():
+		if len(result) > 0 {
+			return <-result
+		}
 		return c.Err()
 	case <-ctx.Done():
 		return context.Cause(ctx)

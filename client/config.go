@@ -42,7 +42,7 @@ type Config struct {
 	OnFrame func(Frame)
 	// OnPacket gets each stream's RTP payloads at most once and in order, decodable or not.
 	OnPacket func(Packet)
-	// OnNotice gets the relay's messages of type Sources, Floor, Count and Status.
+	// OnNotice gets the relay's messages of type Sources, Floor, Count, Status, Standing and Hands.
 	OnNotice func(protocol.Message)
 	// OnConnection tells that media is up on a relay or, with an error, that the relay was lost and
 	// the client is looking for another.
@@ -50,6 +50,8 @@ type Config struct {
 
 	// Tracks are what the client sends: at most one camera and one screen.
 	Tracks []Track
+	// Standby lets the audience join with Tracks. Others get them once a host brings it on stage.
+	Standby bool
 	// OnKeyframeRequest says that a layer's next frame should be a keyframe. It is also called for
 	// every layer when a connection opens.
 	OnKeyframeRequest func(kind protocol.Kind, layer protocol.Layer)
@@ -95,7 +97,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Token: c.Token, Resume: c.Resume, Slots: c.Slots, Seed: rand.Uint64()}
+	core := clientcore.Config{Token: c.Token, Resume: c.Resume, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil) {
 		return core, errors.New("a client that only sends has no slots and no view")
 	}

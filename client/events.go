@@ -85,6 +85,10 @@ func (c *Client) onMessage(message *protocol.Message) {
 		}
 	case protocol.Floor:
 		c.state.floor = message.Source
+	case protocol.Standing:
+		c.state.role, c.state.muted = message.Role, message.Muted
+	case protocol.Hands:
+		c.state.hands, c.state.handCount = message.Hands, message.Count
 	case protocol.Count, protocol.Status:
 	default:
 		return

@@ -54,6 +54,8 @@ type Config struct {
 	Slots int
 	// Tracks has at most one of each kind.
 	Tracks []Track
+	// Standby lets the audience join with Tracks.
+	Standby bool
 	// Seed draws the order of failover, jitter and RTP numbers. Keys do not depend on it.
 	Seed uint64
 	// TokenAlone resumes without restating the view. A view that was not acknowledged is sent

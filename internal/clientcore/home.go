@@ -86,7 +86,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
 	}
 	join := &protocol.Message{
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP,
-		Marks: c.playout.Marks(), LastResort: c.search.lastResort,
+		Marks: c.playout.Marks(), LastResort: c.search.lastResort, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
 	for i, track := range c.config.Tracks {
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
@@ -106,6 +106,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.handleReply(h, message, now)
 	case protocol.Floor:
 		c.noteFloor(h, message.Source)
+		return
+	case protocol.Standing:
+		c.noteStanding(message.Role)
 		return
 	case protocol.Move:
 		if !h.settled {
@@ -137,7 +140,7 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 		c.end(fmt.Errorf("the session has ended: %w", refusal))
 	case protocol.Superseded:
 		c.end(fmt.Errorf("the session has resumed elsewhere: %w", refusal))
-	case protocol.BadRequest, protocol.BadToken, protocol.Forbidden:
+	case protocol.BadRequest, protocol.BadToken, protocol.Forbidden, protocol.Removed, protocol.MeetingEnded:
 		c.end(refusal)
 	default:
 		c.loseHome(refusal, now)

@@ -31,12 +31,17 @@ type wishes struct {
 	floorAskedAt mono.Time // of a TakeFloor that has no reply
 	recall       bool
 	leaveBy      mono.Time
+
+	orders     []*order // that have no reply
+	handRaised bool
+	role       protocol.Role // as last told
 }
 
 // request is a message that waits for its reply.
 type request struct {
 	id, version uint64
 	kind        protocol.Type
+	order       *order
 }
 
 func (w *wishes) version() uint64 {
@@ -138,6 +143,9 @@ func (c *Client) restateAfterAnswer(h *home) {
 	if w.recall {
 		h.request(&protocol.Message{Type: protocol.Recall})
 	}
+	for _, o := range w.orders {
+		h.sendOrder(o)
+	}
 	if w.leaveBy != 0 {
 		h.request(&protocol.Message{Type: protocol.Leave})
 	}
@@ -166,12 +174,16 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	if index < 0 {
 		return
 	}
-	w := &c.wishes
+	w, order := &c.wishes, h.requests[index].order
 	reply := Reply{Request: h.requests[index].kind, Version: h.requests[index].version, Held: message.View}
 	h.requests = slices.Delete(h.requests, index, index+1)
 	var reason protocol.Reason
 	if message.Type == protocol.Refused {
 		reply.Refusal, reason = refusalOf(message), message.Reason
+	}
+	if order != nil {
+		c.finishOrder(order, message, reply.Refusal)
+		return
 	}
 	switch reply.Request {
 	case protocol.Join:

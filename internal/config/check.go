@@ -47,6 +47,11 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	for i, server := range f.ICEServers {
+		if err := c.addICEServer(root.At("ice_servers", i), server); err != nil {
+			return nil, err
+		}
+	}
 	var err error
 	if c.Key, err = f.readKey(root, dir); err != nil {
 		return nil, err

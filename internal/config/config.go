@@ -27,6 +27,8 @@ type File struct {
 	Limits  Limits   `yaml:"limits,omitempty"`
 	Regions []Region `yaml:"regions,required"`
 	Trunks  []Trunk  `yaml:"trunks,omitempty"`
+
+	ICEServers []ICEServer `yaml:"ice_servers,omitempty"`
 }
 
 // Region is a set of relays that reach each other cheaply.
@@ -109,6 +111,8 @@ type Cluster struct {
 	Layout *cluster.Layout
 	Limits Limits
 	Relays []Relay // in the order of Layout.Relays
+
+	ICEServers ICEServers
 }
 
 // Relay finds a relay by name.

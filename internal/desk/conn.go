@@ -96,7 +96,7 @@ func (c *conn) read(reader io.Reader) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
-	case c.closed:
+	case c.closed && message.Type != protocol.Ping: // a host may be waiting for a last reply
 	case c.excess > c.limiter.Burst():
 		c.closeLocked(why)
 	case message.Type == protocol.Ping:
@@ -135,6 +135,8 @@ func (c *conn) handle(m *protocol.Message) *refusal {
 		return c.join(m)
 	case m.Type == protocol.Join:
 		return badRequest("this connection has already joined")
+	case m.Type == protocol.GetICEServers:
+		return c.tellICEServers(m)
 	case c.seat == nil:
 		return badRequest("the first request must be a join, not %q", m.Type)
 	}
@@ -166,6 +168,12 @@ func (c *conn) closeLocked(why *refusal) {
 		c.seat.vacate(why)
 	}
 	c.desk.release(c)
+	if c.seat == nil || c.seat.rulings == 0 {
+		c.hangUp(why)
+	}
+}
+
+func (c *conn) hangUp(why *refusal) {
 	if why != nil {
 		c.desk.Log.Debug("closing a client's connection", "reason", why.reason, "detail", why.detail)
 		c.outbox.send(&protocol.Message{Type: protocol.Closed, Reason: why.reason, Detail: why.detail})

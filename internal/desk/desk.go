@@ -15,9 +15,11 @@ import (
 	"github.com/coder/websocket"
 
 	"trunkline/internal/config"
+	"trunkline/internal/moderation"
 	"trunkline/internal/rtc"
 	"trunkline/internal/session"
 	"trunkline/internal/shard"
+	"trunkline/internal/token"
 	"trunkline/protocol"
 )
 
@@ -34,6 +36,7 @@ type Config struct {
 	Identity   *rtc.Identity
 	Sessions   *session.Store
 	Shards     *shard.Pool
+	Moderation *moderation.Store
 	Log        *slog.Logger
 }
 
@@ -44,18 +47,22 @@ type Desk struct {
 	readers sync.WaitGroup
 
 	mu       sync.Mutex
-	conns    map[*conn]*ticket
+	conns    map[visitor]*ticket
+	hosts    map[*conn]string // those who are told of hands, and their meetings
 	halfOpen int
 	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
 	watchers, senders          int
 	stranded, draining, closed bool
 	empty                      chan struct{} // closed when a draining desk has no client left
+	done                       chan struct{} // closed by Close
 }
 
 // ticket is what a connection has been counted as.
 type ticket struct {
 	halfOpen bool
 	count    *int // watchers or senders, once it has joined
+
+	meeting, participant string
 }
 
 // refusal is why a request or a connection is not served.
@@ -75,8 +82,10 @@ func New(config Config) *Desk {
 	return &Desk{
 		Config: config,
 		hello:  greeting(config.Cluster, config.Name),
-		conns:  make(map[*conn]*ticket),
+		conns:  make(map[visitor]*ticket),
+		hosts:  make(map[*conn]string),
 		empty:  make(chan struct{}),
+		done:   make(chan struct{}),
 	}
 }
 
@@ -101,12 +110,21 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	go func() {
 		defer d.readers.Done()
+		d.awaitRulings()
 		c.serve()
 	}()
 }
 
+// awaitRulings holds clients back in a relay's first moments, while it may not know who is removed.
+func (d *Desk) awaitRulings() {
+	select {
+	case <-d.Moderation.Current():
+	case <-d.done:
+	}
+}
+
 // enter counts a new connection if there is room, and says why a join would be refused.
-func (d *Desk) enter(c *conn) (warning *refusal, counted bool) {
+func (d *Desk) enter(c visitor) (warning *refusal, counted bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	switch {
@@ -134,7 +152,7 @@ func (d *Desk) obstacle(count *int, lastResort bool) *refusal {
 }
 
 // admit counts a join at the moment that it is accepted.
-func (d *Desk) admit(c *conn, join *protocol.Message, watches bool) *refusal {
+func (d *Desk) admit(c visitor, claims token.Claims, join *protocol.Message, watches bool) *refusal {
 	if join.Resume == "" && d.Shards.Load() > maxLoad {
 		return &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
 	}
@@ -148,12 +166,13 @@ func (d *Desk) admit(c *conn, join *protocol.Message, watches bool) *refusal {
 		return why
 	}
 	*count++
-	d.conns[c].count = count
+	t := d.conns[c]
+	t.count, t.meeting, t.participant = count, claims.Meeting, claims.Subject
 	return nil
 }
 
 // connected notes that a connection's media handshake is over.
-func (d *Desk) connected(c *conn) {
+func (d *Desk) connected(c visitor) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if t := d.conns[c]; t != nil && t.halfOpen {
@@ -163,7 +182,7 @@ func (d *Desk) connected(c *conn) {
 }
 
 // release gives back all that a connection was counted as.
-func (d *Desk) release(c *conn) {
+func (d *Desk) release(c visitor) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t := d.conns[c]
@@ -208,8 +227,8 @@ func (d *Desk) SetStranded(stranded bool) {
 
 func (d *Desk) moveAll(why *refusal) {
 	move := encode(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail})
-	for c, t := range d.conns {
-		if t.count != nil {
+	for v, t := range d.conns {
+		if c, signalled := v.(*conn); signalled && t.count != nil {
 			c.outbox.push(move)
 		}
 	}
@@ -233,8 +252,11 @@ func (d *Desk) Drain(ctx context.Context) {
 // Close ends every connection, and waits for their goroutines. Sessions stay resumable.
 func (d *Desk) Close() {
 	d.mu.Lock()
-	d.closed = true
-	conns := make([]*conn, 0, len(d.conns))
+	if !d.closed {
+		d.closed = true
+		close(d.done)
+	}
+	conns := make([]visitor, 0, len(d.conns))
 	for c := range d.conns {
 		conns = append(conns, c)
 	}

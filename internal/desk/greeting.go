@@ -29,7 +29,7 @@ func greeting(c *config.Cluster, name string) protocol.Message {
 	self := all[slices.IndexFunc(all, named)]
 	place := slices.IndexFunc(c.Layout.Regions[self.Region].Relays, named)
 
-	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self))}
+	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), HasICEServers: len(c.ICEServers) > 0}
 	regions := c.Layout.Nearest(self.Region)
 	for _, region := range regions[:min(len(regions), 1+farRegions)] {
 		members := c.Layout.Regions[region].Relays

@@ -19,15 +19,19 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	if why != nil {
 		return why
 	}
+	standing := d.Moderation.Standing(claims)
+	if why := barred(standing); why != nil {
+		return why
+	}
 	agreed, answer, err := rtc.Answer(d.Identity, m.Offer, d.Candidates)
 	if err != nil {
 		return badRequest("%v", err)
 	}
-	s := &seat{conn: c, maySend: claims.Role.MaySend(), uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting}}
+	s := &seat{conn: c, claims: claims, standing: standing, standby: m.Standby, uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting}}
 	if why := s.checkJoin(m, agreed); why != nil {
 		return why
 	}
-	if why := d.admit(c, m, len(agreed.Slots) > 0); why != nil {
+	if why := d.admit(c, claims, m, len(agreed.Slots) > 0); why != nil {
 		return why
 	}
 
@@ -59,13 +63,17 @@ func (c *conn) join(m *protocol.Message) *refusal {
 		Connected: func() { d.connected(c) },
 		Lost:      func(reason protocol.Reason, detail string) { go c.close(&refusal{reason, detail}) },
 	})
-	s.begin(m)
+	s.setHand(m.Raised)
+	s.review(true) // which also finds a ruling that came before admit made this connection known
+	if !c.closed {
+		s.begin(m)
+	}
 	return nil
 }
 
 // authenticate checks a join's entry token, and returns the store's part of its resume token.
 func (d *Desk) authenticate(m *protocol.Message, now time.Time) (token.Claims, string, *refusal) {
-	claims, err := token.Verify(d.Cluster.Key, m.Token, now)
+	claims, err := d.verify(m.Token, now)
 	storeToken, sameHolder := d.openResume(m.Resume, claims)
 	if errors.Is(err, token.ErrExpired) && sameHolder {
 		err = nil // a session that began in time may fail over

@@ -37,6 +37,13 @@ func (s *seat) handle(m *protocol.Message) *refusal {
 		})
 	case protocol.Leave:
 		s.leave(m.ID)
+	case protocol.SetHand:
+		s.setHand(m.Raised)
+		s.conn.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+	case protocol.Renew:
+		return s.renew(m)
+	case protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting:
+		return s.rule(m)
 	default:
 		return badRequest("unknown request type %q", m.Type)
 	}
@@ -61,7 +68,7 @@ func (s *seat) setView(m *protocol.Message) *refusal {
 }
 
 func (s *seat) takeFloor(m *protocol.Message) *refusal {
-	if !s.maySend {
+	if !s.standing.Role.MaySend() {
 		return &refusal{protocol.Forbidden, "this token's role may not take the floor"}
 	}
 	wanted := func(p protocol.Publication) bool {
@@ -105,7 +112,8 @@ func sameView(a, b *protocol.View) bool {
 }
 
 func (s *seat) checkPublications(publications []protocol.Publication) *refusal {
-	if len(publications) > 0 && !s.maySend {
+	// Whoever was sent back may still state them, so that a failover does not shut them out.
+	if len(publications) > 0 && !s.standing.Role.MaySend() && !s.standing.SentBack && !s.standby {
 		return &refusal{protocol.Forbidden, "this token's role may not send media"}
 	}
 	for i, p := range publications {

@@ -5,9 +5,11 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/moderation"
 	"trunkline/internal/rtc"
 	"trunkline/internal/session"
 	"trunkline/internal/shard"
+	"trunkline/internal/token"
 	"trunkline/protocol"
 )
 
@@ -20,8 +22,15 @@ type seat struct {
 	conn    *conn
 	session *session.Session
 	media   *shard.Client
-	maySend bool
 	uplinks []rtc.Section
+
+	claims               token.Claims
+	standing             moderation.Standing
+	standby              bool   // it may state publications while in the audience
+	lowerHand, hideHands func() // nil unless its hand is raised, or it is told of hands
+	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
+	rulings  int
+	farewell *refusal
 
 	// state is what the client has asked for, saved or not. Its publications have no ids.
 	state session.State
@@ -59,7 +68,7 @@ func (s *seat) publish(publications []protocol.Publication) {
 	for _, p := range publications {
 		s.state.Publications = append(s.state.Publications, protocol.Publication{MID: p.MID, Kind: p.Kind})
 	}
-	s.media.Publish(s.identify(publications))
+	s.media.Publish(allowed(s.standing, s.identify(publications)))
 }
 
 // save sends ack once the present state is on a majority's disks, or else a refusal.
@@ -147,9 +156,11 @@ func (s *seat) vacate(why *refusal) {
 			s.conn.refuse(ack.ID, why)
 		}
 	}
-	s.waiting = nil
+	s.waiting, s.farewell = nil, why
+	s.setHand(false)
+	s.watchHands(false)
 	if !s.leaving {
-		s.media.Detach(why != nil && why.reason == protocol.Ended)
+		s.media.Detach(s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
 	}
 	s.session.Detach()
 }

@@ -61,7 +61,7 @@ type uplink struct {
 
 func (u *uplink) restart() {
 	u.gate.restart()
-	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate}
+	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate, losses: losses{before: max(u.losses.before, u.losses.highest)}}
 }
 
 func newSender(session *Session) *sender {

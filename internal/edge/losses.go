@@ -25,6 +25,8 @@ type losses struct {
 	missing   []missing // in order
 	roundTrip time.Duration
 	behind    int
+	// before is the highest number of an earlier publication, which relays may still remember.
+	before media.Seq
 }
 
 type missing struct {
@@ -40,6 +42,9 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 			return 0, false
 		}
 		l.highest, l.roundTrip = media.FirstCycle+media.Seq(number)-1, firstUplink
+		if l.before != 0 {
+			l.highest = l.before + media.Seq(number-1-uint16(l.before))
+		}
 	}
 	ahead := int(int16(number - uint16(l.highest)))
 	if ahead < -4*maxMissing && !resent {

@@ -47,6 +47,8 @@ func (r *Relay) unready() string {
 		return "connecting to other relays"
 	case !isClosed(r.sessions.Ready()):
 		return "recovering sessions"
+	case !isClosed(r.moderation.Current()):
+		return "fetching hosts' rulings"
 	}
 	return ""
 }

@@ -19,6 +19,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/desk"
 	"trunkline/internal/feed"
+	"trunkline/internal/moderation"
 	"trunkline/internal/rtc"
 	"trunkline/internal/session"
 	"trunkline/internal/shard"
@@ -30,13 +31,14 @@ const DrainTimeout = 4 * time.Second
 
 // Relay is a running relay.
 type Relay struct {
-	log      *slog.Logger
-	backbone atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
-	sessions *session.Store
-	shards   *shard.Pool
-	server   *http.Server
-	served   chan error
-	close    func() error
+	log        *slog.Logger
+	backbone   atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
+	sessions   *session.Store
+	moderation *moderation.Store
+	shards     *shard.Pool
+	server     *http.Server
+	served     chan error
+	close      func() error
 
 	mu       sync.Mutex // the backbone reports on stranding before there is a desk to tell
 	desk     *desk.Desk
@@ -71,14 +73,17 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 	r.sessions, err = session.Open(session.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: []cluster.Key{c.Key}, Dir: self.DataDir, Logger: r.log,
-		Send: func(to cluster.RelayID, payload []byte) {
-			if b := r.backbone.Load(); b != nil {
-				b.SendDatagram(to, payload)
-			}
-		},
+		Send: r.sender(sessionChannel),
 	})
 	if err != nil {
 		return fmt.Errorf("open the session store: %w", err)
+	}
+	r.moderation, err = moderation.Open(moderation.Config{
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
+		SendRulings: r.sender(rulingChannel), SendHands: r.sender(handChannel),
+	})
+	if err != nil {
+		return fmt.Errorf("open the hosts' rulings: %w", err)
 	}
 
 	peers := make(map[cluster.RelayID]netip.AddrPort)
@@ -87,7 +92,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 	b, err := backbone.Start(backbone.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: []cluster.Key{c.Key}, Listen: self.Link.Listen.AddrPort, Addresses: peers,
-		OnDatagram: r.sessions.HandleDatagram, OnStranded: r.setStranded, Log: r.log,
+		OnDatagram: r.receive, OnStranded: r.setStranded, Log: r.log,
 	})
 	if err != nil {
 		return fmt.Errorf("start the backbone: %w", err)
@@ -110,8 +115,10 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	defer r.mu.Unlock()
 	r.desk = desk.New(desk.Config{
 		Cluster: c, Name: self.Name, Candidates: candidates, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
+		Moderation: r.moderation,
 	})
 	r.desk.SetStranded(r.stranded)
+	r.moderation.SetWatcher(r.desk)
 	return nil
 }
 
@@ -150,6 +157,9 @@ func (r *Relay) Drain() {
 // Census counts the meetings, sources, demand and packets that the relay holds.
 func (r *Relay) Census() cascade.Census { return r.backbone.Load().Census() }
 
+// Moderation removes participants and ends meetings, for the whole cluster.
+func (r *Relay) Moderation() *moderation.Store { return r.moderation }
+
 // Close stops the relay without draining. It may be called again.
 func (r *Relay) Close() error { return r.close() }
 
@@ -161,6 +171,9 @@ func (r *Relay) stop() (err error) {
 	}
 	if r.shards != nil {
 		r.shards.Close()
+	}
+	if r.moderation != nil {
+		err = errors.Join(err, r.moderation.Close())
 	}
 	if r.sessions != nil {
 		err = errors.Join(err, r.sessions.Close())

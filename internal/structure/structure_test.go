@@ -22,6 +22,7 @@ const (
 var sansIO = []string{
 	"internal/cascade", "internal/codec", "internal/congestion", "internal/edge", "internal/lab/netem",
 	"internal/link", "internal/mesh", "internal/parity", "internal/session/quorum", "internal/wire",
+	"internal/moderation/hands", "internal/moderation/ledger",
 }
 
 // clockPackage defines the Time that they are given, and the Now that only drivers call.

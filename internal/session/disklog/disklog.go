@@ -27,8 +27,12 @@ type Log struct {
 	frame []byte // reused by Append
 }
 
-// Open locks the directory, creating it if need be, and reads the log in it.
-func Open(dir string) (*Log, Contents, error) {
+// Open reads the log of sessions in a directory.
+func Open(dir string) (*Log, Contents, error) { return OpenFile(filepath.Join(dir, FileName)) }
+
+// OpenFile locks a log's directory, creating it if need be, and reads the log.
+func OpenFile(path string) (*Log, Contents, error) {
+	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
 	}
@@ -36,7 +40,7 @@ func Open(dir string) (*Log, Contents, error) {
 	if err != nil {
 		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
 	}
-	log := &Log{dir: handle, path: filepath.Join(dir, FileName)}
+	log := &Log{dir: handle, path: path}
 	if err := unix.Flock(int(handle.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
 		return nil, Contents{}, errors.Join(fmt.Errorf("data directory %s is in use by another relay", dir), log.Close())
 	} else if err != nil {
@@ -44,7 +48,7 @@ func Open(dir string) (*Log, Contents, error) {
 	}
 	contents, err := read(log.path)
 	if err != nil {
-		return nil, Contents{}, errors.Join(fmt.Errorf("session log %s: %w", log.path, err), log.Close())
+		return nil, Contents{}, errors.Join(fmt.Errorf("log %s: %w", log.path, err), log.Close())
 	}
 	return log, contents, nil
 }

@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"slices"
+
+	"trunkline/internal/clientcore"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// Role is what the client may do now. A host can change it.
+func (c *Client) Role() protocol.Role { return c.snapshot().role }
+
+// Muted reports whether a host keeps a kind of this client's media from the others.
+func (c *Client) Muted(kind protocol.Kind) bool { return slices.Contains(c.snapshot().muted, kind) }
+
+// Hands gives a host the hands that have been raised longest, and the count of all.
+func (c *Client) Hands() (listed []protocol.Hand, count int) {
+	known := c.snapshot()
+	return slices.Clone(known.hands), known.handCount
+}
+
+// SetHand raises or lowers the client's hand. Being brought on stage lowers it too.
+func (c *Client) SetHand(ctx context.Context, raised bool) error {
+	return c.order(ctx, protocol.Message{Type: protocol.SetHand, Raised: raised})
+}
+
+// Renew replaces the client's token with another for the same meeting and participant.
+func (c *Client) Renew(ctx context.Context, token string) error {
+	return c.order(ctx, protocol.Message{Type: protocol.Renew, Token: token})
+}
+
+// The rest are for hosts. Each returns once it holds on every relay in reach and across a crash.
+
+// SetRole brings a participant on stage, with protocol.Speaker, or sends them back, with protocol.Audience.
+func (c *Client) SetRole(ctx context.Context, participant string, role protocol.Role) error {
+	return c.order(ctx, protocol.Message{Type: protocol.SetRole, Participant: participant, Role: role})
+}
+
+// Mute stops one kind of a participant's media at their relay.
+func (c *Client) Mute(ctx context.Context, participant string, kind protocol.Kind) error {
+	return c.order(ctx, protocol.Message{Type: protocol.Mute, Participant: participant, Kind: kind})
+}
+
+// Unmute undoes Mute.
+func (c *Client) Unmute(ctx context.Context, participant string, kind protocol.Kind) error {
+	return c.order(ctx, protocol.Message{Type: protocol.Unmute, Participant: participant, Kind: kind})
+}
+
+// Remove puts a participant out of the meeting, and keeps them out whatever token they have.
+func (c *Client) Remove(ctx context.Context, participant string) error {
+	return c.order(ctx, protocol.Message{Type: protocol.Remove, Participant: participant})
+}
+
+// Readmit undoes Remove.
+func (c *Client) Readmit(ctx context.Context, participant string) error {
+	return c.order(ctx, protocol.Message{Type: protocol.Readmit, Participant: participant})
+}
+
+// EndMeeting closes every client, this one too, and voids the tokens issued for the meeting so far.
+func (c *Client) EndMeeting(ctx context.Context) error {
+	return c.order(ctx, protocol.Message{Type: protocol.EndMeeting})
+}
+
+func (c *Client) order(ctx context.Context, message protocol.Message) error {
+	result := make(chan error, 1)
+	c.driver.post(func(mono.Time) {
+		c.core.Order(message, func(refusal *clientcore.Refusal) {
+			if refusal != nil {
+				result <- publicError(refusal)
+				return
+			}
+			c.mu.Lock()
+			c.state.resume = c.core.Resume()
+			c.mu.Unlock()
+			result <- nil
+		})
+	})
+	return c.outcome(ctx, result)
+}

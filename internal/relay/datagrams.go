@@ -1,0 +1,36 @@
+package relay
+
+import "trunkline/internal/cluster"
+
+// channel is the first byte of a datagram between relays. It says which part the rest is for.
+type channel byte
+
+const (
+	sessionChannel channel = iota
+	rulingChannel
+	handChannel
+)
+
+// sender returns a function that offers a datagram to a channel of another relay. It does not block.
+func (r *Relay) sender(on channel) func(to cluster.RelayID, payload []byte) {
+	return func(to cluster.RelayID, payload []byte) {
+		if b := r.backbone.Load(); b != nil {
+			b.SendDatagram(to, append([]byte{byte(on)}, payload...))
+		}
+	}
+}
+
+// receive runs on the backbone's goroutine.
+func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
+	if len(datagram) == 0 {
+		return
+	}
+	switch payload := datagram[1:]; channel(datagram[0]) {
+	case sessionChannel:
+		r.sessions.HandleDatagram(from, payload)
+	case rulingChannel:
+		r.moderation.HandleRulings(from, payload)
+	case handChannel:
+		r.moderation.HandleHands(from, payload)
+	}
+}
