@@ -14,6 +14,8 @@ import (
 const (
 	// maxCached is the most sequence numbers that one stream's cache spans.
 	maxCached = 8192
+	// maxHeld bounds a replayed packet's age. It can wait in a cache at each hop.
+	maxHeld = 3 * feed.CacheSpan
 	// repairWait is how long a missing packet holds a stream up before a keyframe is asked for as
 	// well. It covers two tries on a long trunk.
 	repairWait = 400 * time.Millisecond
@@ -131,7 +133,10 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 			st.previous = 0
 		}
 		frame := &n.frames.Take(1, 32)[0]
-		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous, Replayed: st.at(start).trail.Replay}
+		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
+		if st.at(start).trail.Replay {
+			frame.Held = min(maxHeld, now.Sub(s.entry.born))
+		}
 		for seq := start; seq < end; seq++ {
 			if packet := st.at(seq).Packet; !isPadding(packet) {
 				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)

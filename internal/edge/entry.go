@@ -17,8 +17,6 @@ const (
 	quietReplay = 250 * time.Millisecond
 	// leastKeyframeWait is a modest guess at the time that a fresh keyframe takes once it is asked for.
 	leastKeyframeWait = 100 * time.Millisecond
-	// replayAge bounds how old a frame from another relay's cache can be.
-	replayAge = 3 * feed.CacheSpan
 	// skipAhead is how many frames a slot must be behind a keyframe to leave them out.
 	skipAhead = 4
 	// positionSpan is how long a position is remembered: far longer than any cache keeps a packet,
@@ -108,12 +106,9 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 }
 
 // mayHaveHad reports whether a client that resumed with no marks may have had a keyframe from its
-// old relay. A replayed one may have aged in a cache at each hop.
+// old relay.
 func (c *Client) mayHaveHad(key *media.Frame) bool {
-	if c.movedAt == 0 {
-		return false
-	}
-	return key.Ready <= c.movedAt || key.Replayed && key.Ready.Sub(c.movedAt) < replayAge
+	return c.movedAt != 0 && key.Ready.Add(-key.Held) <= c.movedAt
 }
 
 // worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,

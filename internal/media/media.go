@@ -3,6 +3,8 @@
 package media
 
 import (
+	"time"
+
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -94,8 +96,8 @@ type Frame struct {
 	// Previous is the last Seq of the frame before it, if that reached this relay; else zero,
 	// which only a keyframe can have.
 	Previous Seq
-	// Replayed says that it came from another relay's cache, and so is older than Ready tells.
-	Replayed bool
+	// Held is the longest that it can have waited in other relays' caches. It is zero for a live frame.
+	Held time.Duration
 }
 
 // Key reports whether f is a keyframe.
