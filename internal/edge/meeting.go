@@ -66,6 +66,9 @@ func (m *meeting) admit(c *Client) {
 		}
 		m.directory = newNotice(message)
 	}
+	if m.floorNotice == nil && c.resumed { // or it would go on believing its last relay
+		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})
+	}
 	for _, notice := range []*Notice{m.directory, m.floorNotice, m.countNotice} {
 		if notice != nil {
 			c.notify(notice)
