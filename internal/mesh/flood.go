@@ -30,6 +30,7 @@ type record struct {
 	changed uint64    // the version that first had this body
 	via     *Peer     // which has sent it to all that it hears
 	at      mono.Time // of origination, on this relay's own
+	spread  bool      // it has been sent to all who lacked it, as the links stood then
 	status  status
 	advert  advert
 }
@@ -199,8 +200,13 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 }
 
 // spread sends each neighbour the records that it lacks and will not get from another.
-func (m *Mesh) spread() {
+// Unless links or statuses have changed, only new records can be lacking.
+func (m *Mesh) spread(changed bool) {
 	for key, record := range m.records.All() {
+		if record.spread && !changed {
+			continue
+		}
+		record.spread = true
 		for _, peer := range m.peers {
 			if !peer.carrying || peer.trunk != nil && key.kind == kindStatus || peer.told[key] >= record.version {
 				continue

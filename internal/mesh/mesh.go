@@ -169,7 +169,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.upper.RoutesChanged(now)
 	}
 	if rerouted || ticked {
-		m.spread()
+		m.spread(rerouted)
 	}
 }
 
