@@ -124,11 +124,20 @@ func TestScenario(t *testing.T) {
 	if *file == "" {
 		t.Skip("no -scenario is given")
 	}
-	s, err := scenario.Load(*file)
+	runFile(t, *file)
+}
+
+func runFile(t *testing.T, path string) {
+	t.Helper()
+	s, err := scenario.Load(path)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if failure := run(s).Failure(); failure != "" {
+	result := run(s)
+	if failure := result.Failure(); failure != "" {
 		t.Error(failure)
+	}
+	if copies := result.Links.CopiesInFaults; copies > 0 {
+		t.Errorf("copies (%d in all) entered trunks while trees were rebuilt", copies)
 	}
 }
