@@ -33,7 +33,9 @@ type world struct {
 	trunks map[[2]int]*netem.Link
 	// crossed counts the media that each trunk has carried, in either direction.
 	crossed map[crossing]int
-	sender  map[[2]int]*relay // of the last media on each way of each trunk
+	// misled says that a relay has been lied to, so that media need not be right.
+	misled bool
+	sender map[[2]int]*relay // of the last media on each way of each trunk
 }
 
 type crossing struct {
@@ -104,7 +106,7 @@ func newWorld(t *testing.T, sizes []int, trunks ...string) *world {
 	w.run(2 * time.Second)
 	t.Cleanup(func() {
 		for packet, times := range w.crossed {
-			if times > 1 {
+			if times > 1 && !w.misled {
 				t.Fatalf("%+v crossed %d times", packet, times)
 			}
 		}
@@ -124,6 +126,7 @@ func (w *world) start(member cluster.Relay) {
 	r.Node = cascade.New(w.now, mesh.Config{
 		Layout: &w.layout, Self: member.ID, Keys: []cluster.Key{{1}}, Log: slog.New(slog.DiscardHandler),
 		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.steps.count)}), Transmit: r.transmit,
+		Datagram: func(cluster.RelayID, []byte) {},
 	}, r.hear)
 	w.relays[member.Name] = r
 	r.advance()
@@ -157,6 +160,9 @@ func (r *relay) advance() {
 
 func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	w, to := r.world, r.Mesh.Relay(id)
+	if len(packet) > wire.MaxDatagram {
+		w.t.Fatalf("%s sent %d bytes", r.Name, len(packet))
+	}
 	fate := netem.Fate{At: w.now.Add(100 * time.Microsecond)}
 	if way := [2]int{r.Region, to.Region}; way[0] != way[1] {
 		fate = w.trunks[way].Send(w.now, len(packet))
@@ -191,7 +197,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.key[e.Layer] = true
 	case *feed.Frames:
 		frame, before := e.Recent[len(e.Recent)-1], r.frames[e.Layer]
-		if e.Source.ID == 1 {
+		if e.Source.ID == 1 && !r.world.misled {
 			if !frame.Key() && (len(before) == 0 || frame.Previous != before[len(before)-1].LastSeq()) {
 				r.world.t.Errorf("%s got a frame whose chain is broken", r.Name)
 			}

@@ -119,6 +119,9 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 			if s.entry != nil {
 				return nil // two meetings' sources share a key, and the first keeps it
 			}
+			if s.meeting != m.name {
+				s.wants = nil // of another meeting with the same key, which could never take them back
+			}
 			e.source, s.entry, s.meeting = s, e, m.name
 		}
 		m.entries.Set(e.key, e)

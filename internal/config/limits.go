@@ -9,6 +9,8 @@ type Limits struct {
 	MaxMessageBytes      int `yaml:"max_message_bytes,omitempty"`       // of one signalling message
 	MaxMessagesPerSecond int `yaml:"max_messages_per_second,omitempty"` // from one client
 	MaxHandshakes        int `yaml:"max_handshakes,omitempty"`          // connections that are still being set up
+	MaxJoinsPerSecond    int `yaml:"max_joins_per_second,omitempty"`    // new sessions on one relay
+	MaxSources           int `yaml:"max_sources,omitempty"`             // of one meeting
 }
 
 // fill sets the defaults, which are well above real use.
@@ -23,6 +25,8 @@ func (l *Limits) fill(at strictyaml.Place) error {
 		{"max_message_bytes", &l.MaxMessageBytes, 256 << 10},
 		{"max_messages_per_second", &l.MaxMessagesPerSecond, 50},
 		{"max_handshakes", &l.MaxHandshakes, 4096},
+		{"max_joins_per_second", &l.MaxJoinsPerSecond, 1000},
+		{"max_sources", &l.MaxSources, 1000},
 	} {
 		if *limit.value < 0 {
 			return at.At(limit.key).Errorf("must not be negative; 0 is the default, %d", limit.fallback)

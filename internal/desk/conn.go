@@ -2,6 +2,7 @@ package desk
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -86,12 +87,7 @@ func (c *conn) read(reader io.Reader) {
 		return
 	}
 	message, why := decode(buffer.Bytes())
-	if c.limiter.Allow() {
-		c.excess = max(0, c.excess-1)
-	} else {
-		c.excess++
-		why = &refusal{protocol.RateLimited, fmt.Sprintf("more than %v messages a second", c.limiter.Limit())}
-	}
+	why = cmp.Or(c.meter(), why)
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

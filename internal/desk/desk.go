@@ -6,13 +6,16 @@
 package desk
 
 import (
+	"container/list"
 	"context"
 	"log/slog"
 	"net/http"
 	"net/netip"
 	"sync"
+	"time"
 
 	"github.com/coder/websocket"
+	"golang.org/x/time/rate"
 
 	"trunkline/internal/config"
 	"trunkline/internal/moderation"
@@ -45,11 +48,15 @@ type Desk struct {
 	Config
 	hello   protocol.Message
 	readers sync.WaitGroup
+	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
+	joins *rate.Limiter
 
 	mu       sync.Mutex
 	conns    map[visitor]*ticket
 	hosts    map[*conn]string // those who are told of hands, and their meetings
 	halfOpen int
+	// strangers have not joined yet, oldest first.
+	strangers list.List
 	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
 	watchers, senders          int
 	stranded, draining, closed bool
@@ -60,6 +67,7 @@ type Desk struct {
 // ticket is what a connection has been counted as.
 type ticket struct {
 	halfOpen bool
+	stranger *list.Element
 	count    *int // watchers or senders, once it has joined
 
 	meeting, participant string
@@ -82,6 +90,7 @@ func New(config Config) *Desk {
 	return &Desk{
 		Config: config,
 		hello:  greeting(config.Cluster, config.Name),
+		joins:  rate.NewLimiter(rate.Limit(config.Cluster.Limits.MaxJoinsPerSecond), joinBurst*config.Cluster.Limits.MaxJoinsPerSecond),
 		conns:  make(map[visitor]*ticket),
 		hosts:  make(map[*conn]string),
 		empty:  make(chan struct{}),
@@ -92,12 +101,17 @@ func New(config Config) *Desk {
 // ServeHTTP takes over a WebSocket and returns, which frees the HTTP server's state for it.
 func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// Any origin may connect: entry depends on a token in a message, never on a cookie.
-	hijacked := &hijacker{ResponseWriter: w}
-	socket, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{InsecureSkipVerify: true})
+	var c *conn
+	hijacked := &hijacker{ResponseWriter: w, bytes: newByteLimiter(d.Cluster.Limits)}
+	socket, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{
+		InsecureSkipVerify: true,
+		OnPingReceived:     func(context.Context, []byte) bool { return c.meterControl() },
+		OnPongReceived:     func(context.Context, []byte) { c.meterControl() },
+	})
 	if err != nil {
 		return
 	}
-	c := newConn(d, socket, hijacked.tcp)
+	c = newConn(d, socket, hijacked.tcp)
 	hello := d.hello
 	warning, counted := d.enter(c)
 	if warning != nil {
@@ -130,10 +144,10 @@ func (d *Desk) enter(c visitor) (warning *refusal, counted bool) {
 	switch {
 	case d.closed:
 		return refusedDraining, false
-	case d.halfOpen >= d.Cluster.Limits.MaxHandshakes:
+	case d.halfOpen >= d.Cluster.Limits.MaxHandshakes && !d.evictStranger():
 		return &refusal{protocol.Overloaded, "too many clients are connecting at once"}, false
 	}
-	d.conns[c] = &ticket{halfOpen: true}
+	d.conns[c] = &ticket{halfOpen: true, stranger: d.strangers.PushBack(stranger{c, time.Now()})}
 	d.halfOpen++
 	d.readers.Add(1)
 	return d.obstacle(&d.watchers, false), true
@@ -165,7 +179,11 @@ func (d *Desk) admit(c visitor, claims token.Claims, join *protocol.Message, wat
 	if why := d.obstacle(count, join.LastResort); why != nil {
 		return why
 	}
+	if join.Resume == "" && !d.joins.Allow() {
+		return &refusal{protocol.Overloaded, "too many sessions are beginning at once"}
+	}
 	*count++
+	d.strangers.Remove(d.conns[c].stranger)
 	t := d.conns[c]
 	t.count, t.meeting, t.participant = count, claims.Meeting, claims.Subject
 	return nil
@@ -190,6 +208,7 @@ func (d *Desk) release(c visitor) {
 		return
 	}
 	delete(d.conns, c)
+	d.strangers.Remove(t.stranger)
 	if t.halfOpen {
 		d.halfOpen--
 	}

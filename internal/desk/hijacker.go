@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"net"
 	"net/http"
+
+	"golang.org/x/time/rate"
 )
 
 // bufferSize holds a view or a notice. Longer messages, which are rare, pass the buffers by.
@@ -13,11 +15,13 @@ const bufferSize = 768
 // and keeps the connection so that a stuck read or write can be failed.
 type hijacker struct {
 	http.ResponseWriter
-	tcp net.Conn
+	tcp   net.Conn
+	bytes *rate.Limiter // for reading
 }
 
 func (h *hijacker) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
 	h.tcp, buffers, err = http.NewResponseController(h.ResponseWriter).Hijack()
+	h.tcp = throttled{h.tcp, h.bytes}
 	if err == nil && buffers.Reader.Buffered()+buffers.Writer.Buffered() == 0 {
 		buffers = bufio.NewReadWriter(bufio.NewReaderSize(h.tcp, bufferSize), bufio.NewWriterSize(h.tcp, bufferSize))
 	}

@@ -50,7 +50,7 @@ func (o *outbox) push(text []byte) {
 		o.abort()
 	default:
 		o.queue = append(o.queue, text)
-		o.bytes += len(text)
+		o.bytes += min(len(text), maxQueuedBytes/4) // a large meeting's directory alone is no backlog
 		o.startWriting()
 	}
 }

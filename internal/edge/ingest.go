@@ -176,7 +176,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		return
 	}
 	if !t.announced {
-		if payload == nil {
+		if payload == nil || !c.findsRoom(now, t) {
 			return
 		}
 		c.announce(now, t, format)

@@ -83,7 +83,7 @@ func (m *meeting) dismiss(c *Client) {
 		return
 	}
 	m.tellWatch()
-	for _, src := range m.sources {
+	for _, src := range m.listed { // the key of one that is only asked for may be another meeting's
 		delete(m.shard.sources, src.key)
 	}
 	delete(m.shard.meetings, m.name)

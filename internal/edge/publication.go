@@ -38,6 +38,7 @@ type track struct {
 	source     feed.Source // its ID is zero while the track is not published
 	key        media.SourceKey
 	announced  bool
+	refusals   allowance
 	wantsFloor bool // asked for before the source was announced
 	frames     int  // on all layers
 }
@@ -97,6 +98,19 @@ func (c *Client) TakeFloor(id protocol.SourceID) {
 			c.shard.request(feed.TakeFloor{Source: t.key})
 		}
 	}
+}
+
+// findsRoom reports whether a track may be announced. One that may not is told so, and tries again
+// with each packet. A source that is resuming has kept its place.
+func (c *Client) findsRoom(now mono.Time, t *track) bool {
+	m := c.meeting
+	if src := m.sources[t.source.ID]; len(m.listed) < c.shard.maxSources || src != nil && src.listed {
+		return true
+	}
+	if t.refusals.take(now, overRateNotice, overRateNotice) {
+		c.tell(t.source.ID, status{layer: noLayer, reason: protocol.Full})
+	}
+	return false
 }
 
 // announce publishes a track on its first packet. Every negotiated layer counts as live at first,

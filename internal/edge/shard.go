@@ -7,6 +7,8 @@
 package edge
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -33,16 +35,19 @@ type Config struct {
 	Random  *rand.Rand
 	// TileHold is how long a tile may wait to share a send. Zero means DefaultTileHold.
 	TileHold time.Duration
+	// MaxSources is how many sources a meeting may list before new ones are refused. Zero means any number.
+	MaxSources int
 	// Epoch is the date at mono.Time zero, for sender reports.
 	Epoch time.Time
 }
 
 // Shard holds clients and the meetings that they are in.
 type Shard struct {
-	request  func(feed.Request)
-	random   *rand.Rand
-	tileHold time.Duration
-	epoch    time.Time
+	request    func(feed.Request)
+	random     *rand.Rand
+	tileHold   time.Duration
+	epoch      time.Time
+	maxSources int
 
 	meetings   map[string]*meeting
 	sources    map[media.SourceKey]*source
@@ -82,6 +87,7 @@ func NewShard(config Config) *Shard {
 	}
 	return &Shard{
 		request: config.Request, random: config.Random, tileHold: config.TileHold, epoch: config.Epoch,
+		maxSources: cmp.Or(config.MaxSources, math.MaxInt),
 		meetings:   map[string]*meeting{},
 		sources:    map[media.SourceKey]*source{},
 		publishers: map[incarnationKey]*Client{},

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net"
-	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -212,7 +211,7 @@ func (o *turnover) beginJoin(ctx context.Context, socket *websocket.Conn, signed
 	if err != nil {
 		return err
 	}
-	deaf, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	deaf, err := listenUDP()
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 const (
 	// httpTimeout ends connections that neither send a request nor become a WebSocket.
 	httpTimeout    = 10 * time.Second
+	writeTimeout   = time.Minute
 	maxHeaderBytes = 32 << 10
 )
 
@@ -29,6 +30,9 @@ func (r *Relay) newServer() *http.Server {
 	return &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: httpTimeout,
+		ReadTimeout:       httpTimeout,
+		WriteTimeout:      writeTimeout,
+		ConnState:         newLobby(r.desk.Cluster.Limits.MaxHandshakes).track,
 		IdleTimeout:       httpTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelWarn),

@@ -100,7 +100,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	r.backbone.Store(b)
 
 	r.shards, err = shard.Start(shard.Config{
-		Listen: self.Media.Listen.AddrPort, Identity: identity, Log: r.log,
+		Listen: self.Media.Listen.AddrPort, Identity: identity, Log: r.log, MaxSources: c.Limits.MaxSources,
 		Tap: func(deliver func([]feed.Event)) shard.Tap { return b.Tap(deliver) },
 	})
 	if err != nil {

@@ -51,6 +51,7 @@ type Conn struct {
 	handshake *handshake
 	checked   []udp.Path // oldest first
 	checks    checker
+	seen      seenChecks
 	deadline  mono.Time // for connecting
 	err       error
 }

@@ -73,6 +73,10 @@ func (c *Conn) answerCheck(path udp.Path, m *stun.Message) bool {
 	if string(local) != c.session.Local.Ufrag || string(remote) != c.session.Remote.Ufrag || integrity.Check(m) != nil {
 		return false
 	}
+	if c.Ready() && path != c.path && c.seen.has(m.TransactionID) {
+		return false
+	}
+	c.seen.add(m.TransactionID)
 	if len(c.checked) == 0 || nominates(m) {
 		c.path = path
 	}

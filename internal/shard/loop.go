@@ -48,10 +48,11 @@ func newLoop(pool *Pool, reads bool) (*loop, error) {
 		}
 	}
 	l.shard = edge.NewShard(edge.Config{
-		Request:  func(request feed.Request) { l.requests = append(l.requests, request) },
-		Random:   rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		TileHold: pool.config.TileHold,
-		Epoch:    time.Now().Add(-time.Duration(mono.Now())),
+		Request:    func(request feed.Request) { l.requests = append(l.requests, request) },
+		Random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		MaxSources: pool.config.MaxSources,
+		TileHold:   pool.config.TileHold,
+		Epoch:      time.Now().Add(-time.Duration(mono.Now())),
 	})
 	l.tap = pool.config.Tap(func(events []feed.Event) {
 		l.mail.addEvents(events)
@@ -80,7 +81,7 @@ func (l *loop) run() {
 		l.tellCascade()
 		if l.now >= sweepAt {
 			sweepAt = l.now.Add(sweepInterval)
-			l.meter.measure(l.now)
+			l.meter.measure(l.now, len(l.attached))
 			for c := range l.attached {
 				c.poll(l.now)
 			}
@@ -125,7 +126,8 @@ func (l *loop) tellCascade() {
 
 // loadMeter is the share of the last second or so in which a loop was not waiting.
 type loadMeter struct {
-	share atomic.Uint64 // the bits of a float64
+	// These are the bits of a float64. clients is their mean number over the same time.
+	share, clients atomic.Uint64
 
 	since mono.Time
 	idle  time.Duration
@@ -133,11 +135,13 @@ type loadMeter struct {
 
 func (m *loadMeter) load() float64 { return math.Float64frombits(m.share.Load()) }
 
-func (m *loadMeter) measure(now mono.Time) {
+func (m *loadMeter) measure(now mono.Time, clients int) {
 	const weight = 0.25
 	if m.since != 0 {
 		busy := 1 - min(m.idle.Seconds()/now.Sub(m.since).Seconds(), 1)
 		m.share.Store(math.Float64bits(m.load() + weight*(busy-m.load())))
+		mean := math.Float64frombits(m.clients.Load())
+		m.clients.Store(math.Float64bits(mean + weight*(float64(clients)-mean)))
 	}
 	m.since, m.idle = now, 0
 }

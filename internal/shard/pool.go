@@ -8,7 +8,9 @@ package shard
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"net/netip"
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,6 +27,13 @@ const (
 	fullLoad    = 0.5
 )
 
+const (
+	// quotaShare is the shards' part of a CPU quota. The backbone, signalling and the collector need the rest.
+	quotaShare = 0.75
+	// mostGrowth bounds how far Load runs ahead of what was measured, which in a rush is largely handshakes.
+	mostGrowth = 1.5
+)
+
 // Tap is one shard's way into the cascade. Send must not block, nor keep the slice.
 type Tap interface{ Send(...feed.Request) }
 
@@ -38,12 +47,15 @@ type Config struct {
 	Shards int
 	// TileHold is how long a tile may wait to share a send. Zero means edge.DefaultTileHold.
 	TileHold time.Duration
-	Log      *slog.Logger
+	// MaxSources is edge.Config's.
+	MaxSources int
+	Log        *slog.Logger
 }
 
 // Pool is a relay's media port and the shards behind it. Any goroutine may call its methods.
 type Pool struct {
 	config  Config
+	cores   float64 // that the shards may use
 	socket  *udp.Socket
 	first   *loop
 	running sync.WaitGroup
@@ -61,7 +73,7 @@ func Start(config Config) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pool{config: config, socket: socket}
+	p := &Pool{config: config, socket: socket, cores: min(float64(config.Shards), quotaShare*cpuQuota(os.DirFS("/")))}
 	if p.first, err = p.startLoop(); err != nil {
 		_ = socket.Close()
 		return nil, err
@@ -82,16 +94,18 @@ func (p *Pool) startLoop() (*loop, error) {
 // Addr is the address that the port is bound to.
 func (p *Pool) Addr() netip.AddrPort { return p.socket.Addr() }
 
-// Load is how busy the shards are, from 0 to 1: the share of their time that they would be working
-// if there were as many as there may be.
+// Load is how busy the shards are, as a share of the cores that they may use. It counts clients from
+// the moment that they are attached, at what the others have cost.
 func (p *Pool) Load() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var total float64
+	var busy, measured, attached float64
 	for _, l := range p.loops {
-		total += l.meter.load()
+		busy += l.meter.load()
+		measured += math.Float64frombits(l.meter.clients.Load())
+		attached += float64(l.clients.Load())
 	}
-	return total / float64(p.config.Shards)
+	return busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
 }
 
 // place picks the shard for a new client, and counts the client at once.
