@@ -193,8 +193,9 @@ func (s *source) mayHaveCrossed(now mono.Time, to *neighbour) bool {
 }
 
 // mayReplay reports whether a packet, or with nil any that is yet to be replayed to this relay, is sure not to be a copy.
+// A gateway that died may have carried on for up to a heartbeat after it was last heard.
 func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
-	return !s.mayHaveCrossed(now, to) || c != nil && !c.trail.Replay && c.at > to.FreshFrom
+	return !s.mayHaveCrossed(now, to) || c != nil && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
 }
 
 func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {

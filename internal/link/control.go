@@ -25,7 +25,8 @@ const (
 const (
 	// A trunk's heartbeats also carry the feedback for its estimate.
 	trunkHeartbeat = 50 * time.Millisecond
-	localHeartbeat = 100 * time.Millisecond
+	// LocalHeartbeat is the longest silence of a healthy link inside a region.
+	LocalHeartbeat = 100 * time.Millisecond
 	// After suspectAfter of silence a link pings every pingEvery, so that a few lost heartbeats do not end it.
 	suspectAfter = 170 * time.Millisecond
 	pingEvery    = 25 * time.Millisecond
@@ -112,7 +113,7 @@ func (l *Link) sendControl(now mono.Time) {
 	l.transmit(now, l.begin(wire.Control), w)
 
 	// All of a relay's links beat together, so that it wakes once for them.
-	beat := mono.Time(localHeartbeat)
+	beat := mono.Time(LocalHeartbeat)
 	if l.trunk {
 		beat = mono.Time(trunkHeartbeat)
 	}

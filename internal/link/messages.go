@@ -102,7 +102,7 @@ func (o *outbox) acknowledge(now mono.Time, received int64, rtt time.Duration) b
 
 func resendAfter(rtt time.Duration) time.Duration {
 	if rtt == 0 {
-		return localHeartbeat
+		return LocalHeartbeat
 	}
 	return rtt + resendSlack
 }
