@@ -22,8 +22,10 @@ const (
 )
 
 type labCommand struct {
-	Run   labRunCommand   `cmd:"" help:"Run a scenario on real relay processes, and audit it. Exits 1 if a promise broke, and 2 if the run is void."`
-	Check labCheckCommand `cmd:"" help:"Check a scenario file."`
+	Run    labRunCommand    `cmd:"" help:"Run a scenario on real relay processes, and audit it. Exits 1 if a promise broke, and 2 if the run is void."`
+	Check  labCheckCommand  `cmd:"" help:"Check a scenario file."`
+	Matrix labMatrixCommand `cmd:"" help:"Run scenarios one after another, and print a line for each. Exits 1 if a promise broke, or else 2 if a run is void."`
+	Invent labInventCommand `cmd:"" help:"Print a random scenario with faults."`
 }
 
 type scenarioFlags struct {

@@ -1,0 +1,21 @@
+# A region in the middle of the trees is lost, and comes back.
+duration: 20s
+regions: {east: 3, west: 3, south: 3}
+trunk_defaults: {capacity: 100Mbps, jitter: 1ms, loss: 1%}
+trunks:
+  - {between: [east, west], delay: 30ms}
+  - {between: [west, south], delay: 20ms}
+  - {between: [east, south], delay: 70ms}
+meetings:
+  - name: main
+    attendees: {east: 45, west: 45, south: 30}
+    senders: {east: 3, west: 2, south: 1}
+    join_over: 3s
+    attendee_turnover: 20%
+    views:
+      - {share: 60%, mode: explicit, stage: high, tiles: 3}
+      - {share: 40%, mode: follow, stage: high, tiles: 3, access: {capacity: 25Mbps, delay: 12ms, jitter: 2ms, loss: 0.3%}}
+events:
+  - {at: 4s, crash: west-1, restart_after: 8s}
+  - {at: 4s, crash: west-2, restart_after: 8s}
+  - {at: 4s, crash: west-3, restart_after: 8s}

@@ -1,0 +1,22 @@
+# Five regions in a line.
+duration: 36s
+regions: {a: 3, b: 2, c: 2, d: 2, e: 3}
+trunk_defaults: {jitter: 1ms, loss: 1%}
+trunks:
+  - {between: [a, b]}
+  - {between: [b, c]}
+  - {between: [c, d]}
+  - {between: [d, e]}
+meetings:
+  - name: main
+    attendees: {a: 30, b: 15, c: 15, d: 15, e: 30}
+    senders: {a: 3, c: 1, e: 2}
+    join_over: 3s
+    views:
+      - {share: 60%, mode: explicit, stage: high, tiles: 3}
+      - {share: 40%, mode: follow, stage: high, tiles: 3, access: {capacity: 25Mbps, delay: 12ms, jitter: 2ms, loss: 0.3%}}
+events:
+  - {at: 3s, within: 1s, crash: busiest-transit, restart_after: 3s}
+  - {at: 11s, within: 1s, pause: speaker-home, for: 3s}
+  - {at: 19s, within: 1s, isolate: busiest, for: 3s}
+  - {at: 27s, within: 1s, drain: busiest-transit, restart_after: 2s}

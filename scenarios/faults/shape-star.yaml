@@ -1,0 +1,22 @@
+# Four regions round a hub.
+duration: 36s
+regions: {h: 3, a: 2, b: 2, c: 2, d: 2}
+trunk_defaults: {jitter: 1ms, loss: 1%}
+trunks:
+  - {between: [h, a]}
+  - {between: [h, b]}
+  - {between: [h, c]}
+  - {between: [h, d]}
+meetings:
+  - name: main
+    attendees: {h: 20, a: 20, b: 20, c: 20, d: 20}
+    senders: {a: 2, b: 2, c: 1, h: 1}
+    join_over: 3s
+    views:
+      - {share: 60%, mode: explicit, stage: high, tiles: 3}
+      - {share: 40%, mode: follow, stage: high, tiles: 3, access: {capacity: 25Mbps, delay: 12ms, jitter: 2ms, loss: 0.3%}}
+events:
+  - {at: 3s, within: 1s, crash: busiest-transit, restart_after: 3s}
+  - {at: 11s, within: 1s, pause: speaker-home, for: 3s}
+  - {at: 19s, within: 1s, isolate: busiest, for: 3s}
+  - {at: 27s, within: 1s, drain: busiest-transit, restart_after: 2s}
