@@ -18,8 +18,8 @@ import (
 // nobodySpeaks is the notice that a stage which follows the floor has nobody to show.
 const nobodySpeaks protocol.Reason = "nobody_speaks"
 
-// switchPatience is longer than a notice takes round the world.
-const switchPatience = 300 * time.Millisecond
+// drainSpread keeps the sweeps before a switch from being a burst of their own.
+const drainSpread = 50 * time.Millisecond
 
 // attendee watches a meeting. It knows of senders and switches only what its relay tells it.
 type attendee struct {
@@ -32,7 +32,7 @@ type attendee struct {
 	stated                     *protocol.View // to this session; nil before the first
 	reviewAt, pageAt, pesterAt mono.Time
 	admitted                   bool
-	next                       int // the switch that it has yet to hear of, which only times its sweeps
+	next                       int // the first switch that it has planned no sweep for
 }
 
 func newAttendee(l *loop, script *cast.Attendee) {
@@ -40,6 +40,7 @@ func newAttendee(l *loop, script *cast.Attendee) {
 	a.random, a.bare, a.lag = l.cast.Random(cast.ForAttendee, script.Number), script.Bare, &l.strain.Lag
 	a.picks = rand.New(rand.NewPCG(a.random.Uint64(), a.random.Uint64()))
 	a.session = witness.NewAttendeeSession(l.book, script)
+	a.thin = !l.cast.Groups[script.Group].Roomy
 	a.enrol(l, &script.Person, a, script.View.Access)
 }
 
@@ -65,6 +66,9 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 
 func (a *attendee) joining(c *call) {
 	c.witness = witness.NewLastMile(a.viewer, c.Relay)
+	if a.bare && a.admitted {
+		a.viewer.Unheard()
+	}
 	a.viewer.Home(a.clock, c.Relay)
 }
 
@@ -91,6 +95,7 @@ func (a *attendee) arrival(packet *receive.Packet) {
 }
 
 func (a *attendee) nacked(slot int, seq uint16) {
+	a.nacking = true
 	if a.home != nil && a.home.witness != nil {
 		a.home.witness.NACKed(a.home.layout.slots[slot], seq)
 	}
@@ -107,6 +112,9 @@ func (a *attendee) hear(message *protocol.Message) {
 		if message.Source != 0 || a.script.View.Follow {
 			a.choice.floor = message.Source
 		}
+	case protocol.Ack:
+		a.viewer.Heard(a.clock)
+		return
 	case protocol.Status:
 		if sender := a.choice.sender(message.Source); sender != cast.Nobody {
 			a.viewer.Notice(a.clock, sender, message.Reason)
@@ -167,15 +175,17 @@ func (a *attendee) signalled(bytes int)          { a.viewer.Signalled(bytes) }
 func (a *attendee) afterStart(event audit.Event) { a.viewer.EventStarted(event) }
 func (a *attendee) afterEnd(event audit.Event)   { a.viewer.EventEnded(event) }
 
+// tick plans a sweep for just before the next switch can be heard of, so that no backlog of media
+// holds up the new view. The script decides nothing else about an attendee's part in a switch.
 func (a *attendee) tick() {
 	a.viewer.Tick(a.clock)
-	a.switchDue = false
-	for switches := a.choice.meeting.Switches; a.next < len(switches) && !a.script.View.Follow && !a.script.View.Gallery; a.next++ {
-		since := a.clock.Sub(a.instant(switches[a.next].At))
-		if since < 0 || since < switchPatience && a.choice.speaker() != switches[a.next].Sender {
-			a.switchDue = since > -relaxedSweep-switchSweep
-			return
-		}
+	if view := a.script.View; view.Follow || view.Gallery || a.loop.timeline.Start == 0 {
+		return
+	}
+	for switches := a.choice.meeting.Switches; a.drainAt <= a.clock && a.next < len(switches); a.next++ {
+		coming := switches[a.next]
+		a.drainAt = a.instant(coming.At + a.loop.cast.Floor(coming.Sender, a.script) - eagerSweep - a.stagger%drainSpread)
+		a.drainAt -= a.drainAt.Add(a.loop.offbeat) % mono.Time(beat)
 	}
 }
 

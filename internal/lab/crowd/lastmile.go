@@ -16,6 +16,8 @@ const (
 	stall = 200 * time.Millisecond
 	// maxStalls in a row stand for a line that is dead.
 	maxStalls = 300
+	// foresight is how many packets ahead a lane looks for its next loss.
+	foresight = 4096
 )
 
 // parcelKind says what crosses a last mile.
@@ -32,6 +34,7 @@ const (
 type parcel struct {
 	at      mono.Time // when it arrives
 	kind    parcelKind
+	urgent  bool // a datagram that must not wait for the next sweep
 	call    *call
 	data    []byte // of a datagram
 	message *protocol.Message
@@ -40,11 +43,12 @@ type parcel struct {
 
 // lane is one way of a last mile. Nothing sleeps in it: parcels wait in order for their instant.
 type lane struct {
-	link    *netem.Link
-	shape   netem.Shape
-	random  *rand.Rand // for signalling
-	parcels []parcel
-	first   int // those before it have arrived
+	link      *netem.Link
+	shape     netem.Shape
+	random    *rand.Rand // for signalling
+	untilLoss int        // packets that will pass first, at least
+	parcels   []parcel
+	first     int // those before it have arrived
 }
 
 func newLane(shape netem.Shape, random *rand.Rand) lane {
@@ -56,7 +60,21 @@ func newLane(shape netem.Shape, random *rand.Rand) lane {
 
 // send decides the fate of a datagram that enters at an instant.
 func (l *lane) send(at mono.Time, packet []byte) netem.Fate {
-	return l.link.Send(at, len(packet))
+	fate := l.link.Send(at, len(packet))
+	if l.untilLoss--; l.untilLoss < 0 && l.shape.Loss > 0 {
+		l.foresee()
+	}
+	return fate
+}
+
+// foresee counts the packets before the next random loss, on a copy of the link.
+func (l *lane) foresee() {
+	future, unlimited := *l.link, l.shape
+	unlimited.Capacity = 0
+	future.SetShape(unlimited)
+	for l.untilLoss = 0; l.untilLoss < foresight && future.Send(0, 0).Outcome == netem.Delivered; {
+		l.untilLoss++
+	}
 }
 
 // signal returns when signalling that enters at an instant arrives: after all that went before it
@@ -89,10 +107,10 @@ func (l *lane) next() mono.Time {
 	return l.parcels[l.first].at
 }
 
-// nextSignal is when the first parcel that is not a datagram arrives.
-func (l *lane) nextSignal() mono.Time {
+// nextUrgent is when the first signalling or urgent datagram arrives.
+func (l *lane) nextUrgent() mono.Time {
 	for i := l.first; i < len(l.parcels); i++ {
-		if l.parcels[i].kind != datagram {
+		if l.parcels[i].kind != datagram || l.parcels[i].urgent {
 			return l.parcels[i].at
 		}
 	}

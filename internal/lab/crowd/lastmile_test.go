@@ -97,3 +97,14 @@ func FuzzHeader(f *testing.F) {
 		}
 	})
 }
+
+func TestALaneForeseesEachLoss(t *testing.T) {
+	l := newLane(netem.Shape{Delay: time.Millisecond, Jitter: time.Millisecond, Loss: 0.02, Burst: 2, Reorder: 0.1}, rand.New(rand.NewPCG(1, 2)))
+	l.foresee()
+	for i := range 10000 {
+		foreseen := l.untilLoss == 0
+		if lost := l.send(mono.Time(i), nil).Outcome == netem.Lost; lost != foreseen {
+			t.Fatalf("packet %d: lost is %t, foreseen is %t", i, lost, foreseen)
+		}
+	}
+}

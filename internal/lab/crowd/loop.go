@@ -2,7 +2,6 @@ package crowd
 
 import (
 	"cmp"
-	"container/heap"
 	"fmt"
 	"slices"
 	"sync"
@@ -26,6 +25,7 @@ const (
 type loop struct {
 	*venue
 	grain    mono.Time
+	offbeat  time.Duration // keeps the loops from all waking together
 	book     *witness.Book
 	timeline audit.Timeline
 	members  []*member
@@ -76,11 +76,11 @@ func (l *loop) run() {
 		now, due := audit.Now(), l.due()
 		switch {
 		case due <= now:
-			l.agenda[0].visit(now)
+			l.agenda[0].member.visit(now)
 		case due == mono.Never:
 			l.waiter.Wait(mono.Never)
 		default:
-			l.waiter.Wait(due + l.grain - due%l.grain - audit.FromMono(0))
+			l.waiter.Wait(due + (l.grain-due%l.grain)%l.grain - audit.FromMono(0))
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (l *loop) due() mono.Time {
 }
 
 // doneUntil is an instant up to which every member has been played.
-func (l *loop) doneUntil() mono.Time { return min(audit.Now(), l.due()).Add(-relaxedSweep) }
+func (l *loop) doneUntil() mono.Time { return min(audit.Now(), l.due()).Add(-2 * relaxedSweep) }
 
 func (l *loop) setTimeline(timeline audit.Timeline) {
 	known := l.timeline.Events
@@ -167,29 +167,4 @@ func (l *loop) hold(datagram []byte) []byte {
 	buffer := l.spare[last]
 	l.spare = l.spare[:last]
 	return append(buffer[:0], datagram...)
-}
-
-// agenda is a heap of members by when they are due.
-type agenda []*member
-
-var _ heap.Interface = (*agenda)(nil)
-
-func (a *agenda) Len() int           { return len(*a) }
-func (a *agenda) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
-
-func (a *agenda) Swap(i, j int) {
-	(*a)[i], (*a)[j] = (*a)[j], (*a)[i]
-	(*a)[i].place, (*a)[j].place = i, j
-}
-
-func (a *agenda) Push(x any) {
-	if m, ok := x.(*member); ok {
-		m.place, *a = len(*a), append(*a, m)
-	}
-}
-
-func (a *agenda) Pop() any {
-	last := (*a)[len(*a)-1]
-	*a = (*a)[:len(*a)-1]
-	return last
 }

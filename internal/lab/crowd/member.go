@@ -1,7 +1,6 @@
 package crowd
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -70,8 +69,11 @@ type member struct {
 	lag   *audit.Distribution
 	// swept is when it last played, and woken when its handshake asked it to again.
 	swept, woken, playAt, due mono.Time
-	alertUntil                mono.Time
-	switchDue                 bool // it is about to hear of a switch, and must answer
+	alertUntil, drainAt       mono.Time
+	stagger                   time.Duration // of its sweeps
+	quiet                     bool          // its last sweep found nothing
+	thin                      bool          // its last mile is often full
+	nacking                   bool          // its next datagram asks for a repair
 
 	person      *cast.Person
 	role        role
@@ -90,8 +92,9 @@ func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Sha
 	m.loop, m.person, m.role = l, person, role
 	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
+	m.stagger = cast.Within(m.random, 2*relaxedSweep).Truncate(beat) + l.offbeat
 	l.members = append(l.members, m)
-	heap.Push(&l.agenda, m)
+	l.agenda.add(m)
 }
 
 // instant converts an offset into the run, which is yet to come until the run has started.

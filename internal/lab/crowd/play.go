@@ -1,40 +1,12 @@
 package crowd
 
 import (
-	"container/heap"
-	"time"
-
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
-
-// How often a member's socket is read. Reading late shifts no measurement, only the member's
-// answers; and an answer that has a last mile to cross is not late until it would have arrived.
-const (
-	relaxedSweep = 50 * time.Millisecond // only feedback waits, which states the true arrival times
-	shapedSweep  = 30 * time.Millisecond // the most, on a line that loses or queues packets
-	// switchSweep keeps the backlog short around a switch, so that reading it does not hold up the new view.
-	switchSweep = 10 * time.Millisecond
-	eagerSweep  = 2 * time.Millisecond
-	// alertFor is how long after a loss a member is swept twice as often, to ask for it on time.
-	alertFor = 150 * time.Millisecond
-)
-
-// sweepInterval is the time from a connected member's last sweep to its next.
-func (m *member) sweepInterval() time.Duration {
-	switch shape := m.down.shape; {
-	case m.sends || m.swept < m.alertUntil:
-		return min(shapedSweep, max(eagerSweep, shape.Delay))
-	case shape.Loss > 0 || shape.Capacity > 0:
-		return min(shapedSweep, max(eagerSweep, 2*shape.Delay))
-	case m.switchDue:
-		return switchSweep
-	}
-	return relaxedSweep
-}
 
 // visit serves a member that is due.
 func (m *member) visit(now mono.Time) {
@@ -51,10 +23,11 @@ func (m *member) visit(now mono.Time) {
 
 // play moves the member's clock up to now, through all that has happened to it since it last ran.
 func (m *member) play(now mono.Time) {
-	m.swept = now
+	m.swept, m.quiet = now, true
 	if c := m.home; c != nil && c.socket != nil {
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
 			for _, packet := range m.loop.reader.Read(c.socket) {
+				m.quiet = false
 				m.offer(c, audit.FromMono(packet.At), packet.Data, now)
 			}
 		}
@@ -78,9 +51,11 @@ func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
 		c.layout.describe(&offer, packet)
 		c.witness.Offered(&offer)
 	}
+	if fate.Outcome != netem.Delivered || fate.Queued > longQueue {
+		m.alertUntil = at.Add(alertFor)
+	}
 	switch arrives := fate.At.Add(c.detour); {
 	case fate.Outcome != netem.Delivered:
-		m.alertUntil = at.Add(alertFor)
 	case arrives > now || fate.Twice || m.down.shape.Reorder > 0:
 		m.putDatagram(&m.down, c, fate, packet)
 	default: // nothing can pass it, so it needs no copy
@@ -142,21 +117,4 @@ func (m *member) clientDeadline() mono.Time {
 		return mono.Never
 	}
 	return m.client.Deadline()
-}
-
-// reschedule works out when the member is next due.
-func (m *member) reschedule() {
-	m.cue = m.nextCue()
-	m.playAt = min(m.cue, m.woken, m.down.nextSignal())
-	switch {
-	case m.home != nil && m.home.connected:
-		m.playAt = min(m.playAt, m.swept.Add(m.sweepInterval()))
-	case m.home != nil:
-		m.playAt = min(m.playAt, m.swept.Add(eagerSweep), m.clientDeadline())
-	default:
-		m.playAt = min(m.playAt, m.clientDeadline())
-	}
-	// What is in the member's past already is due at once, and not late.
-	m.due = max(m.swept, min(m.playAt, m.up.next()))
-	heap.Fix(&m.loop.agenda, m.place)
 }

@@ -40,6 +40,7 @@ type call struct {
 
 	hungUp, connected bool
 	lastUp, lastDown  mono.Time // when its latest signalling arrives
+	sentAt            mono.Time // of its last datagram
 	cancel            context.CancelFunc
 	webSocket         *websocket.Conn
 
@@ -97,14 +98,17 @@ func (t transport) OpenMedia(id clientcore.ConnID, remote netip.AddrPort) {
 
 func (t transport) SendDatagram(id clientcore.ConnID, packet []byte) {
 	c := t.find(id)
+	c.sentAt = t.clock
 	fate := t.up.send(t.clock, packet)
 	if fate.Outcome == netem.Delivered && c.socket != nil {
 		t.putDatagram(&t.up, c, fate, packet)
 	}
+	t.nacking = false
 }
 
 func (m *member) putDatagram(l *lane, c *call, fate netem.Fate, packet []byte) {
-	l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet)})
+	urgent := l == &m.up && (m.sends || m.thin || m.nacking || !c.connected)
+	l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet), urgent: urgent})
 	if fate.Twice {
 		l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet)})
 	}

@@ -1,7 +1,6 @@
 package crowd
 
 import (
-	"container/heap"
 	"net/netip"
 	"slices"
 
@@ -74,7 +73,7 @@ func (v *Virtual) Deadline() mono.Time { return v.loop.agenda[0].due }
 
 // Step serves the member that is due first.
 func (v *Virtual) Step(now mono.Time) {
-	m := v.loop.agenda[0]
+	m := v.loop.agenda[0].member
 	if m.runUntil(now); now.Sub(m.swept) >= relaxedSweep {
 		m.play(now)
 	}
@@ -89,7 +88,7 @@ func (v *Virtual) plan(m *member) {
 	if m.due = min(m.cue, m.down.next(), m.up.next(), m.clientDeadline()); m.phase == present {
 		m.due = min(m.due, m.swept.Add(relaxedSweep))
 	}
-	heap.Fix(&v.loop.agenda, m.place)
+	v.loop.agenda.move(m)
 }
 
 func (v *Virtual) emit(now mono.Time, m *member, p parcel) {

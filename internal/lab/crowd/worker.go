@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"time"
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
@@ -24,6 +25,8 @@ const (
 	spareThreads = 3
 	// gcPercent trades memory for fewer collections, which steal time from the loops.
 	gcPercent = 300
+	// attendeeHeap is about what an attendee adds to the heap, garbage included.
+	attendeeHeap = 256 << 10
 )
 
 // RunIfWorker returns at once, unless Start made this process. Then it serves its parent over
@@ -70,6 +73,9 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			attendees = append(attendees, &w.cast.Attendees[i])
 		}
 	}
+	if len(attendees) > crowded {
+		preferHugePages(len(attendees) * attendeeHeap)
+	}
 	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
 	loops := min(ceil(len(attendees), loopAttendees), ceil(max(1, runtime.NumCPU()*3/4), max(1, share.Count-1)))
 	for first := range loops {
@@ -77,6 +83,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		if err != nil {
 			return err
 		}
+		l.offbeat = time.Duration(attendeeGrain) * time.Duration(share.Index*loops+first) % beat
 		for i := first; i < len(attendees); i += loops {
 			newAttendee(l, attendees[i])
 		}

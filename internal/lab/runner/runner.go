@@ -74,11 +74,11 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 	} else if err != nil {
 		return nil, err
 	}
+	defer fleet.PreferCaller()() // the crowd's workers inherit it
 	if r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: options.NoGRO}); err != nil {
 		return nil, err
 	}
 	defer r.crowd.Close()
-	defer fleet.PreferCaller()()
 	return r.observe(ctx)
 }
 

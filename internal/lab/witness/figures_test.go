@@ -139,3 +139,14 @@ func TestASenderLeftOffTheListLowersTheAskedLayerShare(t *testing.T) {
 	r.play(r.watch(stage, Want{Sender: cast.Nobody}), 0, 5*time.Second, stage)
 	r.near("the asked-layer share", r.finish(5*time.Second).AskedLayerShare, 0.5)
 }
+
+func TestATokenAloneAsksNothingUntilItsRelayKnowsTheView(t *testing.T) {
+	r := newRig(t, nil)
+	v := r.watch(stage)
+	v.Unheard()
+	v.Home(at(time.Second), west2)
+	handUp(v, 2*time.Second, r.frame(stage, 0, true)...)
+	if asks := r.book.TakeFacts().Asks; len(asks) != 3 || asks[1].Change != -1 || asks[2].Relay != west2 || asks[2].At != at(2*time.Second) {
+		t.Errorf("got %+v", asks)
+	}
+}

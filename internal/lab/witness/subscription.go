@@ -63,7 +63,7 @@ func (v *Viewer) unsubscribe(s *source, at mono.Time) {
 }
 
 func (v *Viewer) ask(s *source, at mono.Time) {
-	if v.relay != Nowhere {
+	if v.relay != Nowhere && !v.unheard {
 		s.track = v.book.track(v.relay, s)
 		v.book.need(s.track, s.layer, at, +1)
 	}

@@ -30,6 +30,7 @@ type Viewer struct {
 	group    *Group
 
 	relay   int
+	unheard bool        // its relay may not know its view yet
 	sources []*source   // by sender, from the meeting's first; made when first needed
 	wants   []Want      // by slot; the stage, if there is one, is first
 	watched []*source   // those in wants, each once
@@ -110,6 +111,22 @@ func (v *Viewer) Home(at mono.Time, relay int) {
 	}
 }
 
+// Unheard says that the attendee has not stated its view to the relay that it is about to have as
+// its Home. It then asks nothing of that relay until Heard, or until media comes.
+func (v *Viewer) Unheard() { v.unheard = true }
+
+// Heard says that the relay has shown that it knows the view.
+func (v *Viewer) Heard(at mono.Time) {
+	if !v.unheard {
+		return
+	}
+	v.unheard = false
+	for _, s := range v.watched {
+		v.withdraw(s, at)
+		v.ask(s, at)
+	}
+}
+
 // Want says what the slots show from now on.
 func (v *Viewer) Want(at mono.Time, wants []Want) {
 	v.Tick(at)
@@ -173,6 +190,7 @@ func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present 
 // HandUp records a packet that the client gave to its application.
 func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Origin, payload []byte) {
 	v.book.order.Checked++
+	v.Heard(at)
 	tag := &v.tag
 	if err := tag.Read(payload); err != nil || !v.inMeeting(tag.Sender) {
 		v.violate(audit.OrderedOnce, at, "handed up a damaged or foreign packet as source %d %s", id, origin.Layer())

@@ -1,0 +1,3 @@
+package crowd
+
+func preferHugePages(int) {}
