@@ -28,7 +28,7 @@ import (
 
 // maxLoad is the shards' load beyond which new sessions are refused. What is left is for
 // keyframes, and for clients that come from a failed relay.
-const maxLoad = 0.9
+const maxLoad = 0.8
 
 // Config describes a Desk.
 type Config struct {

@@ -17,6 +17,9 @@ const (
 	leastRetry   = 25 * time.Millisecond
 	firstUplink  = 60 * time.Millisecond // the round trip that is assumed until one is measured
 	restartAfter = 32                    // packets in a row far behind the newest: the sender has jumped
+	// A layer's numbers may jump ten times a second. Each jump empties a cache on every relay.
+	jumpCost  = 100 * time.Millisecond
+	jumpBurst = time.Second
 )
 
 // losses extends the sequence numbers of one layer from a sender, and knows which are missing.
@@ -25,6 +28,7 @@ type losses struct {
 	missing   []missing // in order
 	roundTrip time.Duration
 	behind    int
+	jumps     allowance
 	// before is the highest number of an earlier publication, which relays may still remember.
 	before media.Seq
 }
@@ -55,6 +59,9 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 	seq := media.Seq(int(l.highest) + ahead)
 	if ahead <= 0 {
 		return seq, l.found(now, seq)
+	}
+	if ahead > maxMissing && !l.jumps.take(now, jumpCost, jumpBurst) {
+		return 0, false
 	}
 	if len(l.missing)+ahead > maxMissing {
 		l.missing = l.missing[:0]

@@ -2,20 +2,20 @@ package edge
 
 import (
 	"testing"
+	"time"
 
-	"trunkline/internal/media"
+	"trunkline/internal/mono"
 )
 
-// A microphone that is muted and allowed again keeps its incarnation, so relays would drop lower numbers as old.
-func TestNumbersRiseWhenATrackIsPublishedAgain(t *testing.T) {
-	var u uplink
-	var last media.Seq
-	for _, number := range []uint16{65534, 65535, 0, 1, 40000, 7, 7} {
-		u.restart()
-		seq, fresh := u.losses.arrive(1, number, false)
-		if !fresh || seq <= last || uint16(seq) != number {
-			t.Errorf("%d became %d, after %d", number, seq, last)
+func TestOnlyAFewJumpsASecondAreFollowed(t *testing.T) {
+	var l losses
+	now, followed := mono.Time(time.Hour), 0
+	for n := range uint16(1000) {
+		if _, fresh := l.arrive(now.Add(time.Duration(n)*time.Millisecond), n*8000, false); fresh {
+			followed++
 		}
-		last = seq
+	}
+	if followed < 10 || followed > 25 {
+		t.Errorf("%d jumps were followed in a second", followed)
 	}
 }

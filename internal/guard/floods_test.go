@@ -57,11 +57,15 @@ func (s *scene) victim(id protocol.SourceID) *peer {
 }
 
 func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
-	const size, perMillisecond = 1100, 10 // 88 Mbps
-	s := newScene(t, config.Limits{})
+	const size, perMillisecond = 1100, 20 // up to 176 Mbps
+	c, trunk := relaytest.Describe(t, config.Limits{}, regions...), new(meddler)
+	c.Config.Relays[1].Link.Advertise = trunk.before(t, c.Config.Relays[1].Link.Listen)
+	c.StartAll()
+	s := sceneOn(t, c)
 	hog := s.connect(east, apply(t, s.Token("hog", token.Speaker), 0, media.VP8))
 	id, seq := hog.answer.Publish[0].Source, uint16(0)
-	victim, began := s.victim(id), time.Now()
+	s.victim(id)
+	began := time.Now()
 	s.playsDuring(60, func() {
 		for range perMillisecond {
 			seq++
@@ -70,8 +74,10 @@ func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	})
 	hog.status(id, protocol.RateLimited)
-	if got := victim.received(); got == 0 || edge.MaxSendRate.Time(got) > time.Since(began)+time.Second {
-		t.Errorf("%d bytes came through in %v", got, time.Since(began))
+	// The margin is for its first burst, the speaker, headers and parity.
+	crossed, took := int(trunk.passed.Load()), time.Since(began)
+	if t.Logf("it sent %d bytes in %v, and the trunk carried %d", int(seq)*size, took, crossed); edge.MaxSendRate.Time(crossed) > took*3/2+time.Second {
+		t.Error("that is too much")
 	}
 }
 

@@ -23,6 +23,7 @@ import (
 type meddler struct {
 	armed     atomic.Bool
 	strangers []*net.UDPConn
+	passed    atomic.Int64 // bytes
 	leaked    atomic.Int64 // packets that a relay has sent to them
 }
 
@@ -62,6 +63,7 @@ func (m *meddler) way(socket *net.UDPConn, to netip.AddrPort) func([]byte) {
 	random := rand.New(rand.NewPCG(1, 1))
 	send := func(from *net.UDPConn, packet []byte) { _, _ = from.WriteToUDPAddrPort(packet, to) }
 	return func(packet []byte) {
+		m.passed.Add(int64(len(packet)))
 		if old = append(old, slices.Clone(packet)); !m.armed.Load() {
 			send(socket, packet)
 			return

@@ -51,6 +51,7 @@ func (h *history) expire(now mono.Time) {
 	for next := h.First() + 1; next < h.End() && now.Sub(h.At(next).at) > repairSpan; next++ {
 		h.DropBefore(next)
 	}
+	h.Shrink()
 }
 
 func (h *history) recent(now mono.Time) run {

@@ -94,6 +94,7 @@ func (d *Decoder) Expire(now mono.Time, span time.Duration) {
 	for next := d.slots.First() + 1; next < d.End() && now.Sub(d.slots.At(next).since) > span; next++ {
 		d.slots.DropBefore(next)
 	}
+	d.slots.Shrink()
 	d.equations = slices.DeleteFunc(d.equations, func(e *equation) bool { return e.first < d.slots.First() })
 }
 

@@ -1,6 +1,8 @@
 // Package window holds one value for each number of a sliding range.
 package window
 
+const leastSize = 16
+
 // Window is a ring that grows as needed. The zero value is empty.
 type Window[T any] struct {
 	slots      []T // its length is a power of two
@@ -32,18 +34,29 @@ func (w *Window[T]) Cover(n int64) *T {
 	}
 	first, end := min(w.first, n), max(w.end, n+1)
 	if int(end-first) > len(w.slots) {
-		size := max(16, len(w.slots))
-		for size < int(end-first) {
-			size *= 2
-		}
-		slots := make([]T, size)
-		for i := w.first; i < w.end; i++ {
-			slots[i&int64(size-1)] = *w.At(i)
-		}
-		w.slots = slots
+		w.resize(int(end - first))
 	}
 	w.first, w.end = first, end
 	return w.At(n)
+}
+
+// Shrink gives back the memory of a ring that has fallen nearly empty.
+func (w *Window[T]) Shrink() {
+	if len(w.slots) > leastSize*max(w.Len(), leastSize) {
+		w.resize(w.Len())
+	}
+}
+
+func (w *Window[T]) resize(room int) {
+	size := leastSize
+	for size < room {
+		size *= 2
+	}
+	slots := make([]T, size)
+	for i := w.first; i < w.end; i++ {
+		slots[i&int64(size-1)] = *w.At(i)
+	}
+	w.slots = slots
 }
 
 // DropBefore forgets the numbers below n.

@@ -38,3 +38,14 @@ func TestNearestCrossesTheWrap(t *testing.T) {
 		}
 	}
 }
+
+func TestShrinkKeepsTheValues(t *testing.T) {
+	var w Window[int64]
+	for n := range int64(5000) {
+		*w.Cover(n) = n
+	}
+	w.DropBefore(4997)
+	if w.Shrink(); len(w.slots) != leastSize || w.Len() != 3 || *w.At(4997) != 4997 || *w.At(4999) != 4999 {
+		t.Errorf("got %+v", w)
+	}
+}
