@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"trunkline/internal/lab/audit"
@@ -54,7 +55,12 @@ func (j *judge) lateSlot(late *LateSlot, end mono.Time) {
 		resumes.AddDuration(late.Resumed.Sub(start))
 		return
 	}
-	if end.Sub(start) <= deadline || slices.ContainsFunc(late.Shown, func(shown Shown) bool { return j.excused(late, shown, start) }) {
+	if end.Sub(start) <= deadline {
+		return
+	}
+	states := late.during(start, start.Add(deadline))
+	relays := [2]int{late.Relay, states[len(states)-1].Relay}
+	if slices.ContainsFunc(states, func(shown Shown) bool { return j.excused(attendee, relays, shown, start) }) {
 		return
 	}
 	outcome := "never played again"
@@ -64,11 +70,14 @@ func (j *judge) lateSlot(late *LateSlot, end mono.Time) {
 		resumes.AddDuration(late.Resumed.Sub(start))
 		outcome = fmt.Sprintf("played again only after %v", late.Resumed.Sub(start).Round(time.Millisecond))
 	}
-	var sources string
-	for _, shown := range late.Shown {
-		sources += fmt.Sprintf("; it showed %s with %s", j.describe(shown.Sender), cmp.Or(string(shown.Notice), "no notice"))
+	var sources []string
+	for _, shown := range states {
+		if shown.Sender != cast.Nobody {
+			sources = append(sources, fmt.Sprintf("%s with %s", j.describe(shown.Sender), cmp.Or(string(shown.Notice), "no notice")))
+		}
 	}
-	j.violate(audit.Resume3s, event.Start, attendee.Name, late.Relay, "after %s %s a slot %s%s", event.Kind, event.Relay, outcome, sources)
+	j.violate(audit.Resume3s, event.Start, attendee.Name, late.Relay, "after %s %s a slot %s; it showed %s",
+		event.Kind, event.Relay, outcome, strings.Join(slices.Compact(sources), ", then "))
 }
 
 // inReach returns the first instant from a fault on at which some relay is up to stay for 3 s.
@@ -90,8 +99,7 @@ func (j *judge) inReach(start mono.Time) mono.Time {
 }
 
 // excused reports whether a notice came, and there was a true cause for one.
-func (j *judge) excused(late *LateSlot, shown Shown, start mono.Time) bool {
-	attendee := &j.cast.Attendees[late.Attendee]
+func (j *judge) excused(attendee *cast.Attendee, relays [2]int, shown Shown, start mono.Time) bool {
 	until := start.Add(deadline)
 	switch {
 	case shown.Notice == "":
@@ -103,7 +111,7 @@ func (j *judge) excused(late *LateSlot, shown Shown, start mono.Time) bool {
 	}
 	from := [2]int{j.records.HomeOf(shown.Sender, start), j.records.HomeOf(shown.Sender, until)}
 	return slices.ContainsFunc(j.changes(start, until), func(at mono.Time) bool {
-		return !j.serves(path{at, from, [2]int{late.Relay, late.Moved}})
+		return !j.serves(path{at, from, relays})
 	})
 }
 

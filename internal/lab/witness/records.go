@@ -106,17 +106,30 @@ type SwitchSample struct {
 // LateSlot is a slot that did not play within 3 s of an event.
 type LateSlot struct {
 	Attendee, Relay int
-	Moved           int // its last relay in those 3 s
 	Event           int // index in Scenario.Events
 	Displaced       bool
-	Shown           []Shown   // its sources in those 3 s
+	History         []Shown   // from the event until it played
 	Resumed         mono.Time // zero if it never did
 }
 
-// Shown is a source that a slot showed, and the last notice that the attendee had of it.
+// Shown is the state of a slot from an instant until its next one.
 type Shown struct {
-	Sender int
-	Notice protocol.Reason
+	From   mono.Time
+	Sender int             // or cast.Nobody
+	Relay  int             // the attendee's last
+	Notice protocol.Reason // that stood for the sender
+}
+
+// during returns the states that the slot had from one instant to another. There is at least one.
+func (l *LateSlot) during(from, to mono.Time) []Shown {
+	history := l.History
+	for len(history) > 1 && history[len(history)-1].From > to {
+		history = history[:len(history)-1]
+	}
+	for len(history) > 1 && history[1].From < from {
+		history = history[1:]
+	}
+	return history
 }
 
 // LostSession is a live session that a relay said it did not know.

@@ -43,7 +43,7 @@ func (v *Viewer) EventStarted(event audit.Event) {
 			continue
 		}
 		p := probe{slot: slot, start: event.Start, lastFrame: event.Start, LateSlot: LateSlot{
-			Attendee: v.attendee.Number, Relay: v.relay, Moved: v.relay, Event: event.Index,
+			Attendee: v.attendee.Number, Relay: v.relay, Event: event.Index,
 			Displaced: v.relay == Nowhere || v.book.cast.Relays[v.relay].Name == event.Relay,
 		}}
 		if s := v.source(want.Sender); s.playing(event.Start) {
@@ -61,21 +61,20 @@ func (v *Viewer) EventStarted(event audit.Event) {
 func (v *Viewer) reviseProbes(now mono.Time) {
 	for i := range v.probes {
 		p := &v.probes[i]
-		sender := v.wants[p.slot].Sender
-		if now.Sub(p.start) > deadline {
-			continue
+		var last Shown
+		state := Shown{Sender: v.wants[p.slot].Sender, Relay: v.relay}
+		if len(p.History) > 0 {
+			last = p.History[len(p.History)-1]
+			if state.From = last.From; state.Relay == Nowhere {
+				state.Relay = last.Relay
+			}
 		}
-		if v.relay != Nowhere {
-			p.Moved = v.relay
+		if state.Sender != cast.Nobody {
+			state.Notice = v.source(state.Sender).notice
 		}
-		if sender == cast.Nobody {
-			continue
-		}
-		if len(p.Shown) == 0 || p.Shown[len(p.Shown)-1].Sender != sender {
-			p.Shown = append(p.Shown, Shown{Sender: sender})
-		}
-		if notice := v.source(sender).notice; notice != "" {
-			p.Shown[len(p.Shown)-1].Notice = notice
+		if len(p.History) == 0 || state != last {
+			state.From = now
+			p.History = append(p.History, state)
 		}
 	}
 }

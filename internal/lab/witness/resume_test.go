@@ -147,3 +147,19 @@ func TestAClientWhoseRegionIsLostIsJudgedWhereItLands(t *testing.T) {
 		r.expect(audit.Resume3s, words...)
 	}
 }
+
+func TestANoticeMustComeInTheThreeSecondsAfterARelayIsBack(t *testing.T) {
+	const back = 5 * time.Second
+	for noticed, words := range map[time.Duration][]string{back + time.Second: nil, back + 3100*ms: {"no notice"}} {
+		r := newRig(t, events(crash("east-1", back), crash("east-2", back), crash("west-1", back), crash("west-2", back)))
+		r.cast.Senders[0].Leaves = fault + time.Second
+		for index := range 3 {
+			r.strike(index)
+		}
+		v := r.watch(stage)
+		r.strike(3)
+		v.Listed(at(fault+noticed), 0, idOf(0), false)
+		r.finish(15 * time.Second)
+		r.expect(audit.Resume3s, words...)
+	}
+}

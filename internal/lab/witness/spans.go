@@ -20,13 +20,13 @@ func (s Spans) Covers(from, to mono.Time) bool {
 	return i < len(s) && s[i].From <= from
 }
 
-// touch records an instant, joining it to the last span unless a freeze lies between them.
-func (s *Spans) touch(at mono.Time) {
-	if last := len(*s) - 1; last >= 0 && at.Sub((*s)[last].To) <= freeze {
-		(*s)[last].To = max((*s)[last].To, at)
+// add joins a span to the last one if they overlap, which keeps the list short until its union.
+func (s *Spans) add(span Span) {
+	if last := len(*s) - 1; last >= 0 && span.From <= (*s)[last].To && span.To >= (*s)[last].From {
+		(*s)[last] = Span{min(span.From, (*s)[last].From), max(span.To, (*s)[last].To)}
 		return
 	}
-	*s = append(*s, Span{at, at})
+	*s = append(*s, span)
 }
 
 // outside returns how much of the time from one instant to another lies in none of the spans.

@@ -24,6 +24,7 @@ type subscription struct {
 
 	firstFrame, lastFrame mono.Time
 	lastLayer, standIn    protocol.Layer
+	playedFrom            mono.Time // without a freeze, on this track
 	lastPacket            mono.Time
 	asAsked               mono.Time // when it last was not lowered
 	unexplained           bool      // it has been reported
@@ -73,7 +74,16 @@ func (v *Viewer) withdraw(s *source, at mono.Time) {
 	if s.track != nil {
 		v.book.need(s.track, s.layer, at, -1)
 		v.standIn(s, protocol.Low, at)
+		s.endStretch()
 		s.track = nil
+	}
+}
+
+// endStretch tells the track how long the source has played, which saves telling it of each frame.
+func (s *source) endStretch() {
+	if s.playedFrom != 0 {
+		s.track.Played.add(Span{s.playedFrom, s.lastFrame})
+		s.playedFrom = 0
 	}
 }
 
@@ -102,7 +112,9 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 		s.asAsked = at
 	}
 	if s.track != nil {
-		s.track.Played.touch(at)
+		if s.playedFrom == 0 {
+			s.playedFrom = at
+		}
 		if tag.Layer < s.layer && s.notice != "" {
 			v.standIn(s, tag.Layer, at)
 		} else {
@@ -137,6 +149,7 @@ func (v *Viewer) creditPlay(s *source, until mono.Time) {
 func (v *Viewer) endGap(s *source, at mono.Time) {
 	if s.lastFrame != 0 && !s.playing(at) {
 		v.frozen += v.book.calmTime(s.lastFrame, at)
+		s.endStretch()
 	}
 }
 

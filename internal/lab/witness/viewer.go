@@ -159,8 +159,8 @@ func (v *Viewer) Notice(at mono.Time, sender int, reason protocol.Reason) {
 	s.notice = reason
 	if reason != "" {
 		v.switches.lowered(sender, reason)
-		v.reviseProbes(at)
 	}
+	v.reviseProbes(at)
 }
 
 // Listed records that the relay lists a source as present, or says that it has gone.
