@@ -34,6 +34,7 @@ func (e *Estimator) judge(now mono.Time) {
 			e.lower(now, capacity)
 			e.prober.spreadNext = w.queue < shallowQueue
 		}
+		e.suspect(now, &w)
 	}
 }
 

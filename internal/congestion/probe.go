@@ -139,7 +139,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0)
 	p.last = 0
 	if e.capacity == 0 {
-		e.readSurveyTrain(now, train.proved)
+		e.readSurveyTrain(now, train)
 		return
 	}
 	if p.gap > 0 {

@@ -1,6 +1,8 @@
 package congestion
 
 import (
+	"time"
+
 	"trunkline/internal/mono"
 	"trunkline/internal/units"
 )
@@ -15,6 +17,10 @@ const (
 	holdRate = 1000 * units.Kbps
 	// waryPairs is how many pairs of media packets show a wary Estimator a bottleneck.
 	waryPairs = 14
+	// Light traffic cannot measure a link that has become thin, but its keyframes overflow it. So a
+	// window that loses suspectLoss brings a new survey, at most every resurveyGap.
+	suspectLoss = 0.15
+	resurveyGap = 3 * time.Second
 )
 
 type survey struct {
@@ -32,6 +38,13 @@ func (e *Estimator) Survey() {
 	}
 }
 
+func (e *Estimator) suspect(now mono.Time, w *window) {
+	if e.survey.wary && e.capacity == 0 && w.lost >= fewLosses && w.lossShare() >= suspectLoss+w.usualLoss &&
+		w.offered.rate() < releaseRate && now.Sub(e.prober.startAt) >= resurveyGap {
+		e.survey.first, e.survey.next = 0, surveyPackets
+	}
+}
+
 // surveyDue waits for a first report, which gives the empty link's delay.
 func (e *Estimator) surveyDue() bool { return e.capacity == 0 && e.survey.next > 0 && e.updated != 0 }
 
@@ -40,11 +53,15 @@ func (e *Estimator) startSurveyTrain(now mono.Time) {
 	e.survey.next = 0
 }
 
-func (e *Estimator) readSurveyTrain(now mono.Time, proved units.Rate) {
+func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	w := e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
-	switch first := e.survey.first; {
+	switch first, proved := e.survey.first, train.proved; {
 	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate:
 		e.lower(now, w.trainRate().Times(shallowMargin))
+	case train.cutOff && proved < releaseRate:
+		// A queue too shallow to measure behind. Spread trains find the rest.
+		e.lower(now, max(proved, holdRate))
+		e.prober.spreadNext, e.prober.soonAt = true, now
 	case proved <= 0 || proved >= releaseRate:
 	case first == 0:
 		e.survey.first, e.survey.next = proved, 3*surveyPackets

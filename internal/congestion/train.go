@@ -30,7 +30,7 @@ func (h *history) train(first, last int64, empty sample, burst bool) trainResult
 		end--
 	}
 	if end < first {
-		return trainResult{}
+		return trainResult{cutOff: true}
 	}
 	took := func(from int64) micros { return h.at(end).arrival - h.at(from).sent - empty.delay + arrivalResolution }
 	result := trainResult{waited: took(end), cutOff: 4*(last-end) > last-first}
