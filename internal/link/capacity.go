@@ -109,7 +109,7 @@ func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
 	}
 	l.estimator.Survey()
 	l.pacer.SetRate(l.estimator.PacingRate())
-	budget := l.estimator.Budget()
+	budget := l.strain.apply(l.estimator.Budget())
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(demand)
 	l.budgetNew = false

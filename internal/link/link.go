@@ -72,6 +72,7 @@ type Link struct {
 	estimator *congestion.Estimator // on trunks
 	pacer     congestion.Pacer
 	budgetNew bool
+	strain    strain
 }
 
 // New starts a link. A trunk's link controls congestion and sends parity ahead of loss.

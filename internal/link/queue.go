@@ -99,6 +99,9 @@ func (l *Link) flushMedia(now mono.Time) {
 			break
 		}
 		l.header = item.header
+		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
+			l.budgetNew = true
+		}
 		switch waited := now.Sub(item.at); {
 		case waited > maxQueueWait:
 		case item.repair != run{}:
