@@ -26,6 +26,8 @@ const (
 	standbys = 2
 	// spareLife lets both ends say whether they want a new link before it is closed as spare.
 	spareLife = time.Second
+	// outrankedSpan covers a new handshake, since taking an offer back closes the link that brought the news.
+	outrankedSpan = 700 * time.Millisecond
 )
 
 // greeting is what the ends of a link across a trunk tell each other.
@@ -98,9 +100,12 @@ func (m *Mesh) activate(now mono.Time, peer *Peer) {
 // elect makes and withdraws this relay's offer on one trunk.
 func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	best := t.best()
-	t.chosen = nil
-	if best != nil && best.near == m.self && !outranked {
-		t.chosen = m.peerOf(best.far)
+	var preferred *Peer
+	if best != nil && best.near == m.self {
+		preferred = m.peerOf(best.far)
+	}
+	if t.chosen = preferred; outranked {
+		t.chosen = nil
 	}
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
 	kept := m.standbyLinks(t)
@@ -113,7 +118,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 			continue
 		}
 		mine := greeting{part: m.part, draining: m.draining, offer: peer == t.chosen && (vacant || peer.mine.offer)}
-		mine.keep = peer == t.chosen || slices.Contains(kept, peer)
+		mine.keep = peer == preferred || slices.Contains(kept, peer)
 		if best != nil && peer.greeted && !best.farPart.has(peer.Relay) && !peer.theirs.part.has(best.far) {
 			mine.favours = best.farPart
 		}
@@ -129,10 +134,15 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 
 // outranked reports whether the far side of some trunk favours another part of this region. Then
 // this part gives up all trunks, so that its clients move there: the two cannot exchange media.
-func (m *Mesh) outranked() bool {
-	return slices.ContainsFunc(m.trunks, func(t *trunk) bool {
-		return slices.ContainsFunc(t.pairs, func(p pair) bool { return p.favoured&m.part == 0 && p.favoured.beats(m.part) })
-	})
+func (m *Mesh) outranked(now mono.Time) bool {
+	for _, t := range m.trunks {
+		for _, p := range t.pairs {
+			if p.favoured&m.part == 0 && p.favoured.beats(m.part) {
+				m.outrankedUntil = now.Add(outrankedSpan)
+			}
+		}
+	}
+	return now < m.outrankedUntil
 }
 
 // gatherPairs reads the part's reports, and notes when a gateway stops.
@@ -236,6 +246,14 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 		alive := len(kept) == 0 || kept[0].theirs.part.has(relay)
 		if alive && m.peerOf(relay) == nil {
 			wanted = append(wanted, relay)
+		}
+	}
+	// Half of the far region or less may be the lesser part of a split, and then the rest has the say.
+	if best := t.best(); best != nil && 2*best.farPart.count() <= len(t.ranked) {
+		for _, relay := range t.ranked {
+			if !best.farPart.has(relay) && m.peerOf(relay) == nil && !slices.Contains(wanted, relay) {
+				wanted = append(wanted, relay)
+			}
 		}
 	}
 	if len(wanted) == 0 {

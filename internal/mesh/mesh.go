@@ -82,6 +82,8 @@ type Mesh struct {
 	whole      bool      // every relay of those can be reached
 	minority   mono.Time // since when too few can, or zero
 	warned     mono.Time
+
+	outrankedUntil mono.Time // it lapses when the part changes
 }
 
 // New returns the mesh of a relay that has just started.
@@ -179,7 +181,7 @@ func (m *Mesh) reconsider(now mono.Time) {
 	for _, t := range m.trunks {
 		m.gatherPairs(now, t)
 	}
-	outranked := m.outranked()
+	outranked := m.outranked(now)
 	for _, t := range m.trunks {
 		m.elect(now, t, outranked)
 	}

@@ -108,7 +108,7 @@ func (m *Mesh) findPart(now mono.Time) {
 			t.lastUsed = now
 		}
 	}
-	m.part, m.changed = part, true
+	m.part, m.changed, m.outrankedUntil = part, true, 0
 	m.routes.reconsider(now)
 }
 

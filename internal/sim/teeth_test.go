@@ -37,7 +37,7 @@ var mutants = []struct {
 	}},
 	{"all sides favour one part of a split region", "split", sim.OneLink, []edit{
 		{"mesh/gateway.go", " && q.farPart.beats(p.farPart)", " && false"},
-		{"mesh/gateway.go", " && !outranked", ""},
+		{"mesh/gateway.go", "preferred; outranked {", "preferred; false {"},
 	}},
 	{"a write needs a majority", "last-ack", audit.AcksSurvive, []edit{
 		{"session/quorum/cell.go", "return int(c.size)/2 + 1", "return 1"},
