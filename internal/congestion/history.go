@@ -38,6 +38,8 @@ func (r *record) delay() micros { return r.arrival - r.sent }
 
 const (
 	minHistory = 64
+	// Packets are forgotten so many at a time, which saves waiting for memory at each one.
+	forgetBlock = 16
 	// maxHistory keeps 16-bit sequence numbers unambiguous.
 	maxHistory = 1 << 15
 	// historyBehind is how much is kept from before the newest arrival: a window, and some more.
@@ -87,10 +89,10 @@ func (h *history) skipTo(seq uint16, sent micros) {
 
 func (h *history) push(packet record) *record {
 	if h.next-h.oldest == int64(len(h.ring)) {
-		if h.needsOldest(packet.sent) {
+		if h.needs(h.oldest+forgetBlock-1, packet.sent) {
 			h.grow()
 		} else {
-			h.oldest++
+			h.oldest += forgetBlock
 		}
 	}
 	slot := h.at(h.next)
@@ -118,8 +120,8 @@ func (h *history) arrive(index int64, at micros) {
 	h.newest = index
 }
 
-func (h *history) needsOldest(now micros) bool {
-	sent := h.at(h.oldest).sent
+func (h *history) needs(index int64, now micros) bool {
+	sent := h.at(index).sent
 	return (h.newest < h.oldest || h.at(h.newest).sent-sent < historyBehind) &&
 		now-sent < historyAge && len(h.ring) < maxHistory
 }

@@ -4,7 +4,7 @@ import "trunkline/internal/mono"
 
 const (
 	// Padding may add one byte in paddingShare, and save up mostPadCredit bytes.
-	paddingShare  = 25
+	paddingShare  = 16
 	mostPadCredit = 2000
 	// sendWorth is the most padding that is spent to save one send.
 	sendWorth = 600

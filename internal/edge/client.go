@@ -25,6 +25,7 @@ type Client struct {
 	wire      wireFormat
 	reviewAt  mono.Time
 	reportAt  mono.Time
+	tilesAt   mono.Time // when all its tiles were last sent
 	padCredit int
 	// scout waits for the new speaker's keyframe on behalf of a follower, whose stage stays meanwhile.
 	scout slot

@@ -10,7 +10,7 @@ import (
 
 const (
 	// historySpan is how long a packet can be asked for again.
-	historySpan = time.Second
+	historySpan = 900 * time.Millisecond
 	// A history doubles between these sizes until it holds historySpan.
 	leastHistory = 64
 	mostHistory  = 8192
@@ -51,7 +51,7 @@ func (h *history) add(r *record) uint16 {
 	if h.ring == nil {
 		h.ring = make([]record, leastHistory)
 	}
-	if old := h.at(h.next); old.packet != nil && r.at.Sub(old.at) < historySpan && len(h.ring) < mostHistory {
+	if h.next%leastHistory == 0 && h.needs(h.next, r.at) && len(h.ring) < mostHistory {
 		grown := history{ring: make([]record, 2*len(h.ring))}
 		for back := 1; back <= len(h.ring); back++ {
 			*grown.at(h.next - uint16(back)) = *h.at(h.next - uint16(back))
@@ -61,6 +61,13 @@ func (h *history) add(r *record) uint16 {
 	*h.at(h.next) = *r
 	h.next++
 	return h.next - 1
+}
+
+// needs reports whether the next leastHistory records would overwrite one that is still of use.
+// Looking once for them all saves waiting for memory at each packet.
+func (h *history) needs(next uint16, now mono.Time) bool {
+	old := h.at(next + leastHistory - 1)
+	return old.packet != nil && now.Sub(old.at) < historySpan
 }
 
 func (h *history) at(number uint16) *record { return &h.ring[int(number)&(len(h.ring)-1)] }

@@ -25,8 +25,8 @@ type rehearsal struct {
 }
 
 // sendPadding sends the packets that carry no media, and returns when more are due.
-func (c *Client) sendPadding(now mono.Time) mono.Time {
-	for _, s := range c.showing {
+func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
+	for _, s := range slots {
 		if s.tail != nil && s.frame == nil && (s.reveal && s.frameAt != now || now.Sub(s.frameAt) > quietAfter) {
 			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
 			s.tail = nil

@@ -19,19 +19,30 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	if c.scout.source != nil {
 		c.checkScout(now)
 	}
-	if now >= c.reviewAt {
+	reviewed := now >= c.reviewAt
+	if reviewed {
 		c.review(now)
 	}
 	if c.link == nil {
-		c.askKeyframes(now)
+		c.askKeyframes(now, c.showing)
 		return c.reviewAt
 	}
-	cutShort := c.sendFrames(now)
+	due := c.dueSlots(now)
+	cutShort := c.sendFrames(now, due)
 	if now >= c.reviewAt {
 		c.review(now)
 	}
-	c.askKeyframes(now)
-	next := min(c.sendPadding(now), c.reviewAt.Add(reviewSlack))
+	if reviewed {
+		c.askKeyframes(now, c.showing)
+	} else {
+		c.askKeyframes(now, due)
+	}
+	next := min(c.sendPadding(now, due), c.reviewAt.Add(reviewSlack))
+	if len(due) < len(c.showing) {
+		next = min(next, c.tilesAt.Add(c.shard.cadence.hold))
+	} else if !cutShort {
+		c.tilesAt = now
+	}
 	if now >= c.reportAt {
 		c.sendReports(now)
 	}
@@ -43,16 +54,16 @@ func (c *Client) serve(now mono.Time) mono.Time {
 
 // sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
 // On a limited last mile base layers go first; on any other the stage does.
-func (c *Client) sendFrames(now mono.Time) (cutShort bool) {
+func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b := &c.shard.batch
 	if c.mile.limited {
-		for _, s := range c.showing {
+		for _, s := range slots {
 			if !cutShort && (s.playing == protocol.Low || s.target == protocol.Low) {
 				cutShort = c.gather(now, s, b)
 			}
 		}
 	}
-	for _, s := range c.showing {
+	for _, s := range slots {
 		if !cutShort {
 			cutShort = c.gather(now, s, b)
 		}
@@ -85,8 +96,8 @@ func (c *Client) gather(now mono.Time, s *slot, b *batch) bool {
 }
 
 // askKeyframes asks on behalf of each slot that has found nothing in the cache to start from.
-func (c *Client) askKeyframes(now mono.Time) {
-	for _, s := range c.showing {
+func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
+	for _, s := range slots {
 		if s.standIn && s.playing != protocol.Low && s.entry(now, protocol.Low) == nil {
 			s.source.askKeyframe(now, protocol.Low)
 		}

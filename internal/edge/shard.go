@@ -21,9 +21,6 @@ import (
 	"trunkline/internal/mono"
 )
 
-// DefaultTileHold is just over one frame at 30 a second, so that tiles leave with the stage.
-const DefaultTileHold = 34 * time.Millisecond
-
 // pollBatch is how many viewers one Poll serves. Between batches the driver reads its clock and its
 // socket, so that a long fan-out neither skews send times nor keeps a sender waiting.
 const pollBatch = 24
@@ -45,7 +42,7 @@ type Config struct {
 type Shard struct {
 	request    func(feed.Request)
 	random     *rand.Rand
-	tileHold   time.Duration
+	cadence    cadence
 	epoch      time.Time
 	maxSources int
 
@@ -86,7 +83,7 @@ func NewShard(config Config) *Shard {
 		config.TileHold = DefaultTileHold
 	}
 	return &Shard{
-		request: config.Request, random: config.Random, tileHold: config.TileHold, epoch: config.Epoch,
+		request: config.Request, random: config.Random, cadence: cadence{usual: config.TileHold, hold: config.TileHold}, epoch: config.Epoch,
 		maxSources: cmp.Or(config.MaxSources, math.MaxInt),
 		meetings:   map[string]*meeting{},
 		sources:    map[media.SourceKey]*source{},

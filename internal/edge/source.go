@@ -61,7 +61,7 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		st.askedAt = 0
 	}
 	shard, layer := src.meeting.shard, media.Only(event.Layer)
-	wakes, later := shard.wakes, now.Add(shard.tileHold)
+	wakes, later := shard.wakes, frame.Ready.Add(shard.cadence.hold)
 	for _, seat := range src.seats {
 		if seat.atOnce&layer != 0 {
 			wakes[seat.place] = now

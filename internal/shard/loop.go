@@ -3,17 +3,23 @@ package shard
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"trunkline/internal/edge"
 	"trunkline/internal/feed"
+	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/internal/udp"
+	"trunkline/protocol"
 )
 
 // sweepInterval is how often a loop looks for connections that have timed out, and measures its load.
 const sweepInterval = 250 * time.Millisecond
+
+// tileSlack is how long frames that are not urgent may wait for a wake that comes anyway.
+const tileSlack = 5 * time.Millisecond
 
 // loop is the goroutine of one shard.
 type loop struct {
@@ -22,6 +28,7 @@ type loop struct {
 	mail    mailbox
 	clients atomic.Int32
 	meter   loadMeter
+	wakesAt atomic.Int64 // the deadline of the wait that it is in, or mono.Never
 
 	// The loop's goroutine owns the rest.
 	now      mono.Time
@@ -32,6 +39,7 @@ type loop struct {
 	attached map[*Client]struct{}
 	requests []feed.Request
 	taken    mail
+	pressure pressure
 	stopped  bool
 }
 
@@ -56,9 +64,17 @@ func newLoop(pool *Pool, reads bool) (*loop, error) {
 	})
 	l.tap = pool.config.Tap(func(events []feed.Event) {
 		l.mail.addEvents(events)
-		l.waiter.Wake()
+		if mono.Time(l.wakesAt.Load()).Sub(mono.Now()) > tileSlack || slices.ContainsFunc(events, isUrgent) {
+			l.waiter.Wake()
+		}
 	})
 	return l, nil
+}
+
+// isUrgent is false for a camera's lower layers, which mostly go into tiles.
+func isUrgent(event feed.Event) bool {
+	frames, ok := event.(*feed.Frames)
+	return !ok || frames.Layer == protocol.High || frames.Recent[0].Packets[0].Kind != media.Camera
 }
 
 // post has the loop make a call. Calls are made in order.
@@ -82,6 +98,7 @@ func (l *loop) run() {
 		if l.now >= sweepAt {
 			sweepAt = l.now.Add(sweepInterval)
 			l.meter.measure(l.now, len(l.attached))
+			l.shard.SetPressed(l.pressure.pressed(l.now, l.meter.load()))
 			for c := range l.attached {
 				c.poll(l.now)
 			}
@@ -90,8 +107,13 @@ func (l *loop) run() {
 		l.tellCascade()
 		l.writer.Flush()
 		if idleFrom := mono.Now(); next > idleFrom {
+			l.wakesAt.Store(int64(next))
 			l.waiter.Wait(next)
-			l.meter.idle += mono.Now().Sub(idleFrom)
+			woke := mono.Now()
+			l.wakesAt.Store(int64(mono.Never))
+			if l.meter.idle += woke.Sub(idleFrom); woke >= next {
+				l.pressure.woke(woke.Sub(next))
+			}
 		}
 	}
 	for c := range l.attached {

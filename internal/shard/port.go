@@ -20,7 +20,7 @@ const (
 	// So above busyReads wakes in a busySpan the port is read every readInterval instead.
 	busyReads    = 100
 	busySpan     = 100 * time.Millisecond
-	readInterval = 2 * time.Millisecond
+	readInterval = 4 * time.Millisecond
 )
 
 // port reads the socket and finds each packet's client. The first loop's goroutine owns it.

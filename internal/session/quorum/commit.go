@@ -12,7 +12,7 @@ import (
 
 const (
 	// commitInterval gathers a burst of writes into few fsyncs. The first goes at once.
-	commitInterval = 5 * time.Millisecond
+	commitInterval = 8 * time.Millisecond
 	// brokenInterval is how often a disk that has failed is tried again.
 	brokenInterval = 500 * time.Millisecond
 	// maxHeld bounds the answers to one peer that wait for a hung disk. Their requests will be repeated.

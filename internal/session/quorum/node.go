@@ -31,7 +31,7 @@ const (
 	// sweepInterval groups renewals and expiries, so that they share packets and commits.
 	sweepInterval = 5 * time.Second
 	// sendInterval gathers a burst of writes into full packets. The first goes at once.
-	sendInterval = 2 * time.Millisecond
+	sendInterval = 8 * time.Millisecond
 )
 
 // Config connects a Node to the world. Its functions are called only from Poll, must not call the
