@@ -94,6 +94,9 @@ func (n *Node) openFloor(s *source) {
 func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
 	s := n.sources.Get(readKey(r))
 	incarnation, layer, rest, after := uint32(r.Uint()), protocol.Layer(r.Byte()), r.Bool(), media.Seq(r.Uint32())
+	if r.OK() && s != nil && s.entry == nil && s.incarnation == 0 {
+		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry, and waits for it
+	}
 	if !r.OK() || s == nil || s.incarnation != incarnation || layer >= protocol.LayerCount {
 		return
 	}
