@@ -15,6 +15,7 @@ import (
 	"trunkline/internal/media"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/token"
+	"trunkline/internal/wire"
 	"trunkline/protocol"
 )
 
@@ -24,6 +25,7 @@ type meddler struct {
 	armed     atomic.Bool
 	strangers []*net.UDPConn
 	passed    atomic.Int64 // bytes
+	oversize  atomic.Int64 // packets
 	leaked    atomic.Int64 // packets that a relay has sent to them
 }
 
@@ -63,7 +65,9 @@ func (m *meddler) way(socket *net.UDPConn, to netip.AddrPort) func([]byte) {
 	random := rand.New(rand.NewPCG(1, 1))
 	send := func(from *net.UDPConn, packet []byte) { _, _ = from.WriteToUDPAddrPort(packet, to) }
 	return func(packet []byte) {
-		m.passed.Add(int64(len(packet)))
+		if m.passed.Add(int64(len(packet))); len(packet) > wire.MaxDatagram {
+			m.oversize.Add(1)
+		}
 		if old = append(old, slices.Clone(packet)); !m.armed.Load() {
 			send(socket, packet)
 			return
@@ -85,7 +89,9 @@ func (m *meddler) way(socket *net.UDPConn, to netip.AddrPort) func([]byte) {
 	}
 }
 
-func TestChangedAndReplayedPacketsChangeNothing(t *testing.T) {
+// meddledScene has a meddler in front of every UDP port.
+func meddledScene(t *testing.T) (*scene, *meddler) {
+	t.Helper()
 	c, m := relaytest.Describe(t, config.Limits{}, regions...), newMeddler(t)
 	for i := range c.Config.Relays {
 		relay := &c.Config.Relays[i]
@@ -93,7 +99,11 @@ func TestChangedAndReplayedPacketsChangeNothing(t *testing.T) {
 		relay.Media.Advertise = []config.Address{m.before(t, relay.Media.Listen)}
 	}
 	c.StartAll()
-	s := sceneOn(t, c)
+	return sceneOn(t, c), m
+}
+
+func TestChangedAndReplayedPacketsChangeNothing(t *testing.T) {
+	s, m := meddledScene(t)
 	asked := s.speaker.Keyframes.Load()
 	m.armed.Store(true)
 	s.playsDuring(90, func() { time.Sleep(time.Millisecond) })

@@ -83,6 +83,7 @@ func RunIfChild() {
 	if os.Getenv(childVariable) == "" {
 		return
 	}
+	runtime.MemProfileRate = 16 << 10 // fine enough to place a small leak
 	if err := runChild(os.Args[1], os.Args[2], os.Args[3]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
