@@ -13,7 +13,7 @@ const (
 	// While only routine feedback waits, which states the true arrival times, sweeps are relaxed.
 	// In a loop of more than crowded members, those on plain lines are twice as far apart.
 	relaxedSweep = 50 * time.Millisecond
-	crowded      = 250
+	crowded      = 150
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
 	eagerSweep    = 2 * time.Millisecond

@@ -19,8 +19,8 @@ import (
 const (
 	workerVariable = "TRUNKLINE_CROWD_WORKER"
 	// A loop answers a switch for its attendees one by one, so each loopAttendees get their own,
-	// until the loops would take up three quarters of the cores.
-	loopAttendees = 125
+	// up to three loops for two cores. A crowd that fits one worker can afford twice as many.
+	loopAttendees = 250
 	// spareThreads read WebSockets and make handshakes beside the loops.
 	spareThreads = 3
 	// gcPercent trades memory for fewer collections, which steal time from the loops.
@@ -73,11 +73,15 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			attendees = append(attendees, &w.cast.Attendees[i])
 		}
 	}
-	if len(attendees) > crowded {
+	if len(attendees) > loopAttendees {
 		preferHugePages(len(attendees) * attendeeHeap)
 	}
 	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
-	loops := min(ceil(len(attendees), loopAttendees), ceil(max(1, runtime.NumCPU()*3/4), max(1, share.Count-1)))
+	loops := ceil(len(attendees), loopAttendees)
+	if share.Count == 1 {
+		loops = ceil(len(attendees), loopAttendees/2)
+	}
+	loops = min(loops, ceil(runtime.NumCPU()*3/2, max(1, share.Count-1)))
 	for first := range loops {
 		l, err := w.addLoop(venue, attendeeGrain)
 		if err != nil {
