@@ -155,3 +155,16 @@ func TestNothingIsLeftAfterAMeeting(t *testing.T) {
 		}
 	}
 }
+
+func TestASourceThatEndsBeforeItSendsAtANewHomeIsGone(t *testing.T) {
+	w := newWorld(t, []int{2, 2}, "ab")
+	w.relays["a0"].publish(1, 1)
+	w.watchEverywhere()
+	w.relays["b0"].send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 1), Incarnation: 2, Ended: true})
+	w.run(300 * time.Millisecond)
+	for _, name := range []string{"a1", "b1"} {
+		if _, listed := w.relays[name].sources[1]; listed {
+			t.Errorf("%s still lists it", name)
+		}
+	}
+}

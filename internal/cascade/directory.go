@@ -93,6 +93,10 @@ func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
 			last.state = ended
 		}
 		n.originate(now, e.meeting, e.key, last)
+	} else if request.Ended && (e == nil || e.Incarnation < request.Incarnation) {
+		// It has ended before it sent anything here. The entry from its last home must end too.
+		last := feed.Source{Meeting: request.Meeting, ID: request.Source.ID, Incarnation: request.Incarnation}
+		n.originate(now, n.meeting(request.Meeting), entryKey{id: uint32(last.ID)}, listing{Source: last, state: ended})
 	}
 }
 

@@ -74,7 +74,7 @@ func (c *Client) unpublish(t *track, ended bool) {
 		return
 	}
 	if t.announced || ended {
-		c.shard.request(feed.Unpublish{Source: t.key, Incarnation: t.source.Incarnation, Ended: ended})
+		c.shard.request(feed.Unpublish{Meeting: t.source.Meeting, Source: t.key, Incarnation: t.source.Incarnation, Ended: ended})
 	}
 	if key := (incarnationKey{t.key, t.source.Incarnation}); c.shard.publishers[key] == c {
 		delete(c.shard.publishers, key)

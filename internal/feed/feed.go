@@ -77,6 +77,7 @@ type Publish struct{ Source }
 
 // Unpublish withdraws an incarnation. It never affects a later one.
 type Unpublish struct {
+	Meeting     string
 	Source      media.SourceKey
 	Incarnation uint32
 	// Ended is false when the connection was lost, and the sender may yet resume elsewhere.
