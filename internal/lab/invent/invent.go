@@ -105,9 +105,10 @@ func (a *author) writeTrunks(shared bool) {
 		join(region, [...]int{chain: region - 1, ring: region - 1, star: 0, web: a.IntN(region)}[shape])
 	}
 	for range count {
-		if shape == ring {
+		switch shape {
+		case ring:
 			join(0, count-1)
-		} else if shape == web {
+		case web:
 			join(a.IntN(count), a.IntN(count))
 		}
 	}
