@@ -34,7 +34,11 @@ func (r *Relay) fillAddresses(at strictyaml.Place) error {
 		r.Media.Advertise = []Address{r.Media.Listen}
 	}
 	if r.HTTP.URL == "" {
-		r.HTTP.URL = (&url.URL{Scheme: "http", Host: r.HTTP.Listen.String()}).String()
+		scheme := "http"
+		if r.HTTP.TLS.On() {
+			scheme = "https"
+		}
+		r.HTTP.URL = (&url.URL{Scheme: scheme, Host: r.HTTP.Listen.String()}).String()
 	}
 	r.HTTP.URL = strings.TrimRight(r.HTTP.URL, "/")
 	if !validURL(r.HTTP.URL) {
@@ -92,6 +96,9 @@ func (c *checker) claimAll(at strictyaml.Place, relay Relay) error {
 	listen("link", "UDP", relay.Link.Listen)
 	listen("media", "UDP", relay.Media.Listen)
 	listen("http", "TCP", relay.HTTP.Listen)
+	if tcp := relay.Media.TCP; !tcp.Off && tcp.Listen != relay.HTTP.Listen {
+		listen("media", "TCP", tcp.Listen)
+	}
 	take(at.At("data_dir"), "data", claim{host, "the directory " + relay.DataDir})
 	take(at.At("link", "advertise"), "link", claim{what: "UDP address " + relay.Link.Advertise.String()})
 	for i, address := range relay.Media.Advertise {

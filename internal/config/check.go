@@ -108,6 +108,12 @@ func (c *checker) addRelay(at strictyaml.Place, relay Relay) error {
 	if err := relay.fillAddresses(at); err != nil {
 		return err
 	}
+	if err := relay.HTTP.checkTLS(at.At("http"), c.dir); err != nil {
+		return err
+	}
+	if err := relay.fillTCP(at.At("media", "tcp")); err != nil {
+		return err
+	}
 	if err := c.claimAll(at, relay); err != nil {
 		return err
 	}

@@ -56,13 +56,15 @@ type Link struct {
 type Media struct {
 	Listen    Address   `yaml:"listen,required"`
 	Advertise []Address `yaml:"advertise,omitempty,flow"`
+	TCP       MediaTCP  `yaml:"tcp,omitempty"`
 }
 
-// HTTP is the TCP socket for signalling. URL is http or https, and defaults to http://Listen.
+// HTTP is the TCP socket for signalling. URL is http or https, and defaults to Listen.
 // In a Cluster it never ends with a slash.
 type HTTP struct {
 	Listen Address `yaml:"listen,required"`
 	URL    string  `yaml:"url,omitempty"`
+	TLS    TLS     `yaml:"tls,omitempty"`
 }
 
 // Trunk joins two regions, by name.

@@ -51,8 +51,8 @@ func TestLoad(t *testing.T) {
 		t.Errorf("%+v, %+v", got.Layout, got.Limits)
 	}
 	for name, want := range map[string]string{
-		"east-1": "{east-1 testdata/data/east-1 {192.0.2.1:7000 192.0.2.1:7000} {192.0.2.1:7001 [192.0.2.1:7001]} {192.0.2.1:8080 http://192.0.2.1:8080}}",
-		"west-1": "{west-1 /var/lib/trunkline {[::]:7000 192.0.2.2:7000} {[::]:7001 [198.51.100.2:7001 [2001:db8::2]:7001]} {127.0.0.1:8080 https://west-1.example.com}}",
+		"east-1": "{east-1 testdata/data/east-1 {192.0.2.1:7000 192.0.2.1:7000} {192.0.2.1:7001 [192.0.2.1:7001] {false 192.0.2.1:8080 [192.0.2.1:8080]}} {192.0.2.1:8080 http://192.0.2.1:8080 {  { false }}}}",
+		"west-1": "{west-1 /var/lib/trunkline {[::]:7000 192.0.2.2:7000} {[::]:7001 [198.51.100.2:7001 [2001:db8::2]:7001] {false 127.0.0.1:8080 []}} {127.0.0.1:8080 https://west-1.example.com {  { false }}}}",
 	} {
 		if relay, err := got.Relay(name); err != nil || fmt.Sprint(relay) != want {
 			t.Errorf("%v, %v", relay, err)

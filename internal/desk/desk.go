@@ -35,12 +35,12 @@ type Config struct {
 	Cluster *config.Cluster
 	Name    string // of this relay
 	// Candidates are the addresses at which clients reach the shards.
-	Candidates []netip.AddrPort
-	Identity   *rtc.Identity
-	Sessions   *session.Store
-	Shards     *shard.Pool
-	Moderation *moderation.Store
-	Log        *slog.Logger
+	Candidates, TCPCandidates []netip.AddrPort
+	Identity                  *rtc.Identity
+	Sessions                  *session.Store
+	Shards                    *shard.Pool
+	Moderation                *moderation.Store
+	Log                       *slog.Logger
 }
 
 // Desk serves protocol.Path. Any goroutine may call its methods.
@@ -96,6 +96,16 @@ func New(config Config) *Desk {
 		empty:  make(chan struct{}),
 		done:   make(chan struct{}),
 	}
+}
+
+// URL is the one by which clients reach this relay.
+func (d *Desk) URL() string {
+	self, _ := d.Cluster.Relay(d.Name)
+	return self.HTTP.URL
+}
+
+func (d *Desk) answerer() rtc.Answerer {
+	return rtc.Answerer{Identity: d.Identity, UDP: d.Candidates, TCP: d.TCPCandidates}
 }
 
 // ServeHTTP takes over a WebSocket and returns, which frees the HTTP server's state for it.

@@ -23,7 +23,7 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	if why := barred(standing); why != nil {
 		return why
 	}
-	agreed, answer, err := rtc.Answer(d.Identity, m.Offer, d.Candidates)
+	agreed, answer, err := d.answerer().Answer(m.Offer)
 	if err != nil {
 		return badRequest("%v", err)
 	}

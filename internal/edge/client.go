@@ -14,9 +14,10 @@ const MaxSlots = 128
 
 // Client is one connection: a viewer, a sender, or both. Only its Shard's goroutine may use it.
 type Client struct {
-	shard *Shard
-	link  Link // nil until Connect
-	place int32
+	shard   *Shard
+	link    Link // nil until Connect
+	place   int32
+	clogged bool
 
 	// What every send reads.
 	showing   []*slot // the slots that have a source, the most important first

@@ -29,7 +29,7 @@ func (c *Client) slotBySSRC(ssrc uint32) *slot {
 
 // resend answers a NACK for one packet.
 func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
-	if !c.mile.lookups.take(now, lookupCost, lookupBurst) {
+	if c.clogged || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
 		return
 	}
 	r, number := c.history.find(s.number, seq)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/mono"
@@ -22,6 +23,9 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	reviewed := now >= c.reviewAt
 	if reviewed {
 		c.review(now)
+	}
+	if c.clogged && !slices.ContainsFunc(c.showing, (*slot).midFrame) {
+		return c.reviewAt // and it asks for no keyframe, which would burden all other viewers
 	}
 	if c.link == nil {
 		c.askKeyframes(now, c.showing)
@@ -74,7 +78,7 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 
 // gather adds a slot's packets to the batch, and reports whether the pacer stopped it.
 func (c *Client) gather(now mono.Time, s *slot, b *batch) bool {
-	for s.ready(now) {
+	for (!c.clogged || s.midFrame()) && s.ready(now) {
 		for packets := s.frame.Packets; s.sent < len(packets); s.sent++ {
 			if !c.mile.clear(now) {
 				return true

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"trunkline/internal/whip"
 	"trunkline/protocol"
 )
 
@@ -19,6 +20,7 @@ const (
 func (r *Relay) newServer() *http.Server {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+protocol.Path, r.desk)
+	whip.Register(mux, r.desk, r.desk.Cluster.Limits.MaxMessageBytes)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if why := r.unready(); why != "" {

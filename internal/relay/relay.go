@@ -37,6 +37,7 @@ type Relay struct {
 	moderation *moderation.Store
 	shards     *shard.Pool
 	server     *http.Server
+	mediaTCP   net.Listener // nil unless ICE-TCP has a port of its own
 	served     chan error
 	close      func() error
 
@@ -60,8 +61,12 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	if err := r.assemble(c, self); err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
+	doors, err := r.openDoors(self, listener)
+	if err != nil {
+		return nil, errors.Join(err, listener.Close(), r.Close())
+	}
 	r.server = r.newServer()
-	go func() { r.served <- r.server.Serve(listener) }()
+	go func() { r.served <- r.server.Serve(doors) }()
 	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen)
 	return r, nil
 }
@@ -107,15 +112,11 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		return fmt.Errorf("open the media port: %w", err)
 	}
 
-	var candidates []netip.AddrPort
-	for _, address := range self.Media.Advertise {
-		candidates = append(candidates, address.AddrPort)
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.desk = desk.New(desk.Config{
-		Cluster: c, Name: self.Name, Candidates: candidates, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
-		Moderation: r.moderation,
+		Cluster: c, Name: self.Name, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
+		Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	})
 	r.desk.SetStranded(r.stranded)
 	r.moderation.SetWatcher(r.desk)
@@ -168,6 +169,9 @@ func (r *Relay) stop() (err error) {
 	if r.server != nil {
 		err = r.server.Close()
 		r.desk.Close()
+	}
+	if r.mediaTCP != nil {
+		err = errors.Join(err, r.mediaTCP.Close())
 	}
 	if r.shards != nil {
 		r.shards.Close()

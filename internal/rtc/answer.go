@@ -6,13 +6,39 @@ import (
 	"net/netip"
 )
 
-// Answer is the relay's side of the exchange. The offer's recvonly sections become slots, and those
-// on which the client sends become uplinks. Sections with no codec that we carry are rejected.
+// Use says which protocol an offer came by.
+type Use uint8
+
+// The uses. WHIP only sends and WHEP only receives, each at most one video and one audio section.
+const (
+	Signalled Use = iota
+	WHIP
+	WHEP
+)
+
+// Answerer is the relay's side of the exchange.
+type Answerer struct {
+	Identity *Identity
+	UDP, TCP []netip.AddrPort // the relay's candidates
+	Use      Use
+}
+
+// Answer is that of a relay with UDP alone, to a signalled client.
 func Answer(identity *Identity, offer string, candidates []netip.AddrPort) (*Session, string, error) {
+	return Answerer{Identity: identity, UDP: candidates}.Answer(offer)
+}
+
+// Answer makes slots of the offer's recvonly sections, and uplinks of those on which the client sends.
+// Sections with no codec that we carry are rejected.
+func (a Answerer) Answer(offer string) (*Session, string, error) {
+	identity, candidates := a.Identity, a.UDP
 	if len(candidates) == 0 {
 		return nil, "", errors.New("the relay has no media address")
 	}
 	d, err := readDescription(offer)
+	if err == nil && a.Use != Signalled {
+		err = d.restrict(a.Use)
+	}
 	if err != nil {
 		return nil, "", fmt.Errorf("offer: %w", err)
 	}
@@ -45,8 +71,33 @@ func Answer(identity *Identity, offer string, candidates []netip.AddrPort) (*Ses
 		return nil, "", fmt.Errorf("offer: more than %d receiving or %d sending sections", MaxSlots, MaxUplinks)
 	}
 	d.credentials, d.fingerprint, d.candidates, d.setup = session.Local, identity.fingerprint, candidates, "passive"
+	d.tcpCandidates, d.use = a.TCP, a.Use
 	if session.DTLSClient {
 		d.setup = "active"
 	}
 	return session, d.write(), nil
+}
+
+// restrict holds an offer to one direction and one stream. A WHIP sender is refused whole rather than
+// in part, so that it does not believe that it is seen (RFC 9725).
+func (d *description) restrict(use Use) error {
+	way := sendOnly
+	if use == WHEP {
+		way = recvOnly
+	}
+	taken := map[bool]bool{}
+	for i := range d.sections {
+		switch section := &d.sections[i]; {
+		case section.rejected && use == WHIP:
+			return fmt.Errorf("section %q has no VP8, H.264 (packetization-mode=1) or Opus", section.MID)
+		case section.rejected:
+		case section.direction != way && section.direction != sendRecv:
+			return fmt.Errorf("section %q is %s, and must be %s", section.MID, section.direction, way)
+		case taken[section.Audio]:
+			return errors.New("more than one video or one audio section")
+		default:
+			section.direction, taken[section.Audio] = way, true
+		}
+	}
+	return nil
 }

@@ -33,6 +33,10 @@ type description struct {
 	setup       string
 	candidates  []netip.AddrPort
 	sections    []mediaSection
+
+	// Only an answer that is being written has these.
+	tcpCandidates []netip.AddrPort
+	use           Use
 }
 
 // mediaSection is a Section and what else its lines say.

@@ -33,6 +33,9 @@ func (d *description) write() string {
 	}
 	transport := fmt.Sprintf("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\na=setup:%s\r\na=rtcp-mux\r\na=rtcp-rsize",
 		d.credentials.Ufrag, d.credentials.Password, d.fingerprint, d.setup)
+	if d.use != Signalled {
+		transport += "\r\na=rtcp-mux-only"
+	}
 	for i := range d.sections {
 		section := &d.sections[i]
 		w.mediaLine(section)
@@ -44,7 +47,7 @@ func (d *description) write() string {
 			d.writeCandidates(&w)
 		}
 		w.formats(section)
-		w.streams(section, d.credentials.Ufrag)
+		w.streams(section, d.credentials.Ufrag, d.use)
 	}
 	return w.String()
 }
@@ -53,6 +56,10 @@ func (d *description) writeCandidates(w *sdpWriter) {
 	const hostPriority = 126<<24 | 65535<<8 | 255
 	for i, addr := range d.candidates {
 		w.line("a=candidate:%d 1 udp %d %s %d typ host", i+1, hostPriority-i<<8, addr.Addr(), addr.Port())
+	}
+	const tcpPriority = 90<<24 | (4<<13|8191)<<8 | 255 // below UDP, with RFC 6544's preference for passive
+	for i, addr := range d.tcpCandidates {
+		w.line("a=candidate:%d 1 tcp %d %s %d typ host tcptype passive", len(d.candidates)+i+1, tcpPriority-i<<8, addr.Addr(), addr.Port())
 	}
 	w.line("a=end-of-candidates")
 }
@@ -95,7 +102,7 @@ func (w *sdpWriter) formats(s *mediaSection) {
 }
 
 // streams names the section's layers, and its SSRCs if this end sends on it.
-func (w *sdpWriter) streams(s *mediaSection, cname string) {
+func (w *sdpWriter) streams(s *mediaSection, cname string, use Use) {
 	if len(s.RIDs) > 0 {
 		way := strings.TrimSuffix(s.direction, "only")
 		for _, rid := range s.RIDs {
@@ -107,7 +114,12 @@ func (w *sdpWriter) streams(s *mediaSection, cname string) {
 		return
 	}
 	// Each section is a stream of its own, so that a browser does not hold one back to match another.
-	w.line("a=msid:stream-%s track-%[1]s", s.MID)
+	// A WHEP player expects one stream with both tracks.
+	stream := s.MID
+	if use == WHEP {
+		stream = "stage"
+	}
+	w.line("a=msid:stream-%s track-%s", stream, s.MID)
 	if s.RTXSSRC != 0 {
 		w.line("a=ssrc-group:FID %d %d", s.SSRC, s.RTXSSRC)
 	}

@@ -43,6 +43,8 @@ type Client struct {
 	connected bool
 	onConnect func()
 	onLost    func(protocol.Reason, string)
+	link      link
+	streams   []*stream
 
 	paths []udp.Path // that lead here; the port owns this
 }
@@ -57,9 +59,10 @@ func (p *Pool) Attach(a Attachment) *Client {
 		c.edge = l.shard.Attach(now, session)
 		c.conn = rtc.NewConn(a.Peer, rtc.Config{
 			Identity: p.config.Identity,
-			Send:     func(path udp.Path, packet []byte) { l.writer.Send(p.socket, path, packet) },
+			Send:     c.sendControl,
 			Wake:     func() { l.post(c.poll) },
 		})
+		c.link = link{conn: c.conn, writer: l.writer, socket: p.socket, edge: c.edge}
 		l.attached[c] = struct{}{}
 		c.poll(now)
 	})
@@ -93,7 +96,10 @@ func (c *Client) detach(ended bool) {
 	}
 	c.edge.Detach(ended)
 	c.conn.Close()
-	c.conn = nil
+	c.conn, c.link = nil, link{}
+	for _, s := range c.streams {
+		s.Close()
+	}
 	delete(c.loop.attached, c)
 	c.loop.clients.Add(-1)
 	first := c.loop.pool.first
@@ -111,7 +117,7 @@ func (c *Client) poll(now mono.Time) {
 		c.lose(c.conn.Err().Error())
 	case !c.connected && c.conn.Ready():
 		c.connected = true
-		c.edge.Connect(now, &link{conn: c.conn, writer: c.loop.writer, socket: c.loop.pool.socket})
+		c.edge.Connect(now, &c.link)
 		if c.onConnect != nil {
 			c.onConnect()
 		}
@@ -132,6 +138,9 @@ func (c *Client) receive(packet udp.Packet) {
 		return
 	}
 	kind, plain := c.conn.Receive(packet.At, packet.Path, packet.Data)
+	if len(c.streams) > 0 || c.link.overTCP {
+		c.choosePath(packet.At)
+	}
 	if !c.connected {
 		c.poll(packet.At)
 	}
@@ -141,7 +150,11 @@ func (c *Client) receive(packet udp.Packet) {
 	case rtc.RTCP:
 		c.edge.ReceiveRTCP(c.loop.now, plain)
 	case rtc.Checked:
-		c.loop.pool.first.bind(c, packet.Path)
+		if s := c.streamOn(packet.Path); s != nil {
+			s.proven = true
+		} else {
+			c.loop.pool.first.bind(c, packet.Path)
+		}
 	case rtc.Ignored, rtc.Control, rtc.Replayed:
 	}
 }
@@ -151,6 +164,18 @@ type link struct {
 	conn   *rtc.Conn
 	writer *udp.Writer
 	socket *udp.Socket
+
+	overTCP bool
+	stream  *stream // nil if that has closed
+	edge    *edge.Client
+}
+
+func (k *link) send(packet []byte) {
+	if !k.overTCP {
+		k.writer.Send(k.socket, k.conn.Path(), packet)
+	} else if k.stream != nil && k.stream.Send(packet) {
+		k.edge.Clog()
+	}
 }
 
 func (k *link) Buffer() []byte { return k.writer.Buffer() }
@@ -158,9 +183,9 @@ func (k *link) Buffer() []byte { return k.writer.Buffer() }
 func (k *link) Overhead() int { return k.conn.Overhead() }
 
 func (k *link) SendRTP(packet []byte, headerLen int) {
-	k.writer.Send(k.socket, k.conn.Path(), k.conn.ProtectRTP(packet[:0], packet[:headerLen], packet[headerLen:]))
+	k.send(k.conn.ProtectRTP(packet[:0], packet[:headerLen], packet[headerLen:]))
 }
 
 func (k *link) SendRTCP(packet []byte) {
-	k.writer.Send(k.socket, k.conn.Path(), k.conn.ProtectRTCP(packet[:0], packet))
+	k.send(k.conn.ProtectRTCP(packet[:0], packet))
 }

@@ -1,0 +1,85 @@
+// Package certs gives a relay its TLS certificate, from files or by ACME.
+package certs
+
+import (
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"golang.org/x/crypto/acme"
+	"golang.org/x/crypto/acme/autocert"
+
+	"trunkline/internal/config"
+)
+
+// rereadAfter is how old a reading of the files may be when a client connects.
+const rereadAfter = time.Second
+
+// Config returns what a relay with TLS serves. It offers HTTP/1.1 alone, which a WebSocket needs.
+func Config(relay config.Relay, log *slog.Logger) (*tls.Config, error) {
+	wanted, served := relay.HTTP.TLS, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	if wanted.CertFile == "" {
+		manager := &autocert.Manager{
+			Prompt: autocert.AcceptTOS, Email: wanted.ACME.Email, Client: &acme.Client{DirectoryURL: wanted.ACME.Directory},
+			HostPolicy: autocert.HostWhitelist(relay.HTTP.Host()), Cache: autocert.DirCache(filepath.Join(relay.DataDir, "acme")),
+		}
+		served.GetCertificate, served.NextProtos = manager.GetCertificate, append(served.NextProtos, acme.ALPNProto)
+		return served, nil
+	}
+	f := &files{certPath: wanted.CertFile, keyPath: wanted.KeyFile, log: log}
+	if _, err := f.read(); err != nil {
+		return nil, fmt.Errorf("TLS certificate: %w", err)
+	}
+	served.GetCertificate = f.get
+	return served, nil
+}
+
+// files serves the last pair that was good, so a renewal may replace one file before the other.
+type files struct {
+	certPath, keyPath string
+	log               *slog.Logger
+
+	mu          sync.Mutex
+	certificate *tls.Certificate
+	cert, key   []byte // as last read, good or not
+	readAt      time.Time
+}
+
+func (f *files) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.readAt) < rereadAfter {
+		return f.certificate, nil
+	}
+	if changed, err := f.read(); err != nil {
+		f.log.Warn("the TLS files have changed and cannot be used, so the old certificate stays", "error", err)
+	} else if changed {
+		f.log.Info("serving a new TLS certificate", "expires", f.certificate.Leaf.NotAfter)
+	}
+	return f.certificate, nil
+}
+
+// read fails only once for each state of the files.
+func (f *files) read() (changed bool, err error) {
+	cert, certErr := os.ReadFile(f.certPath)
+	key, keyErr := os.ReadFile(f.keyPath)
+	if f.readAt = time.Now(); f.certificate != nil && bytes.Equal(cert, f.cert) && bytes.Equal(key, f.key) {
+		return false, nil
+	}
+	f.cert, f.key = cert, key
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return true, err
+	}
+	pair, err := tls.X509KeyPair(cert, key)
+	if err != nil {
+		return true, fmt.Errorf("%s and %s: %w", f.certPath, f.keyPath, err)
+	}
+	f.certificate = &pair
+	return true, nil
+}

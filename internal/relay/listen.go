@@ -1,0 +1,53 @@
+package relay
+
+import (
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/netip"
+
+	"trunkline/internal/certs"
+	"trunkline/internal/config"
+	"trunkline/internal/icetcp"
+)
+
+// openDoors puts ICE-TCP and TLS, as far as they are wanted, in front of the HTTP server's listener.
+func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listener, error) {
+	var secure *tls.Config
+	if self.HTTP.TLS.On() {
+		var err error
+		if secure, err = certs.Config(self, r.log); err != nil {
+			return nil, err
+		}
+	}
+	maxSilent := r.desk.Cluster.Limits.MaxHandshakes
+	switch tcp := self.Media.TCP; {
+	case len(tcp.Advertise) == 0:
+	case tcp.Listen == self.HTTP.Listen:
+		listener = icetcp.Share(listener, maxSilent, r.shards.ServeStream)
+	default:
+		own, err := net.Listen("tcp", tcp.Listen.String())
+		if err != nil {
+			return nil, fmt.Errorf("media.tcp: %w", err)
+		}
+		r.mediaTCP = icetcp.Share(own, maxSilent, r.shards.ServeStream)
+		go turnAway(r.mediaTCP)
+	}
+	if secure != nil {
+		listener = tls.NewListener(listener, secure)
+	}
+	return listener, nil
+}
+
+func turnAway(listener net.Listener) {
+	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+		_ = conn.Close()
+	}
+}
+
+func addrPorts(addresses []config.Address) (plain []netip.AddrPort) {
+	for _, address := range addresses {
+		plain = append(plain, address.AddrPort)
+	}
+	return plain
+}
