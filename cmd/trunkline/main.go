@@ -18,12 +18,13 @@ import (
 // commands lists the subcommands. Each has its own file and a Run method, which may take the
 // context that SIGINT and SIGTERM cancel, and the io.Writer for its results.
 type commands struct {
-	Relay relayCommand `cmd:"" help:"Run one relay of a cluster. SIGTERM drains it."`
-	Token tokenCommand `cmd:"" help:"Print a token that lets one person into one meeting."`
-	Key   keyCommand   `cmd:"" help:"Print a new random cluster key."`
-	Check checkCommand `cmd:"" help:"Check a cluster file."`
-	Lab   labCommand   `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
-	Demo  demoCommand  `cmd:"" help:"Run a small cluster and crowd on this machine, with a live page."`
+	Relay  relayCommand  `cmd:"" help:"Run one relay of a cluster. SIGTERM drains it."`
+	Token  tokenCommand  `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
+	Status statusCommand `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
+	Key    keyCommand    `cmd:"" help:"Print a new random cluster key."`
+	Check  checkCommand  `cmd:"" help:"Check a cluster file."`
+	Lab    labCommand    `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
+	Demo   demoCommand   `cmd:"" help:"Run a small cluster and crowd on this machine, with a live page."`
 }
 
 // Exit codes.

@@ -2,15 +2,12 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
-	"net"
-	"net/http"
-	_ "net/http/pprof" // registers on the default mux, which only --pprof serves
 	"os"
 	"runtime/debug"
 
 	"trunkline/internal/config"
+	"trunkline/internal/logs"
 	"trunkline/internal/relay"
 )
 
@@ -23,7 +20,6 @@ type relayCommand struct {
 	Name      string     `required:"" help:"Which of the file's relays this is."`
 	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn, error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"One of ${enum}."`
-	Pprof     string     `placeholder:"ADDR" env:"TRUNKLINE_PPROF" help:"Serve Go's profiles at http://ADDR/debug/pprof/, with no authentication."`
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {
@@ -42,15 +38,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(relayGCPercent)
 	}
-	if c.Pprof != "" {
-		listener, err := net.Listen("tcp", c.Pprof)
-		if err != nil {
-			return fmt.Errorf("--pprof: %w", err)
-		}
-		defer listener.Close()
-		go func() { _ = http.Serve(listener, nil) }()
-	}
-	running, err := relay.Start(cluster, c.Name, slog.New(handler))
+	running, err := relay.Start(cluster, c.Name, slog.New(logs.Limit(handler)))
 	if err != nil {
 		return err
 	}

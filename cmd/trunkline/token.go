@@ -6,6 +6,7 @@ import (
 	"io"
 	"time"
 
+	"trunkline/internal/cluster"
 	"trunkline/internal/config"
 	"trunkline/internal/token"
 	"trunkline/internal/units"
@@ -13,27 +14,50 @@ import (
 
 type tokenCommand struct {
 	Config   string         `required:"" placeholder:"FILE" help:"The cluster file."`
-	Meeting  string         `required:"" help:"The meeting that the token opens."`
-	Subject  string         `required:"" help:"Who holds it, such as a user id."`
-	Name     string         `help:"The name that others see."`
+	Meeting  string         `xor:"meeting" help:"The meeting that the token opens."`
+	Subject  string         `xor:"subject" help:"Who holds it, such as a user id."`
+	Name     string         `xor:"name" help:"The name that others see."`
 	Role     token.Role     `default:"audience" enum:"host,speaker,audience" help:"One of ${enum}. A host or a speaker may send."`
-	ValidFor units.Duration `default:"12h" help:"How long it can be used to join."`
+	Admin    bool           `xor:"meeting,subject,name" help:"Make a token for the API, the console, metrics and profiles instead."`
+	ReadOnly bool           `help:"With --admin: allow no changes and no profiles."`
+	ValidFor units.Duration `default:"12h" help:"How long it can be used."`
 }
 
 func (c *tokenCommand) Run(stdout io.Writer) error {
-	if c.ValidFor == 0 || c.ValidFor == units.Never {
-		return exitError{exitBadInput, errors.New("--valid-for must be a time above zero, like 12h")}
+	if err := c.check(); err != nil {
+		return exitError{exitBadInput, err}
 	}
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
-	signed, err := token.Issue(cluster.Key, token.Claims{
-		Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: c.Role, Expires: time.Now().Add(c.ValidFor.Std()),
-	})
+	signed, err := c.issue(cluster.Key)
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
 	_, err = fmt.Fprintln(stdout, signed)
 	return err
+}
+
+func (c *tokenCommand) check() error {
+	switch {
+	case c.ValidFor == 0 || c.ValidFor == units.Never:
+		return errors.New("--valid-for must be a time above zero, like 12h")
+	case !c.Admin && c.ReadOnly:
+		return errors.New("--read-only goes with --admin")
+	case !c.Admin && (c.Meeting == "" || c.Subject == ""):
+		return errors.New("give --meeting and --subject, or --admin")
+	}
+	return nil
+}
+
+func (c *tokenCommand) issue(key cluster.Key) (string, error) {
+	switch expires := time.Now().Add(c.ValidFor.Std()); {
+	case c.ReadOnly:
+		return token.IssueAdmin(key, token.Read, expires)
+	case c.Admin:
+		return token.IssueAdmin(key, token.Admin, expires)
+	default:
+		return token.Issue(key, token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: c.Role, Expires: expires})
+	}
 }

@@ -147,18 +147,6 @@ func (b *Backbone) Drain() {
 	}
 }
 
-// Census counts what the cascade holds. It is zero once the backbone is closed.
-func (b *Backbone) Census() cascade.Census {
-	counted := make(chan cascade.Census, 1)
-	b.call(func(mono.Time) { counted <- b.node.Census() })
-	select {
-	case census := <-counted:
-		return census
-	case <-b.done:
-		return cascade.Census{}
-	}
-}
-
 // Close ends every link and stops the loop.
 func (b *Backbone) Close() {
 	b.call(func(mono.Time) { b.closing = true })

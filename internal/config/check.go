@@ -52,6 +52,9 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	if err := c.setWebhook(root.At("webhook"), f.Webhook); err != nil {
+		return nil, err
+	}
 	var err error
 	if c.Key, err = f.readKey(root, dir); err != nil {
 		return nil, err

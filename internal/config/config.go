@@ -29,6 +29,7 @@ type File struct {
 	Trunks  []Trunk  `yaml:"trunks,omitempty"`
 
 	ICEServers []ICEServer `yaml:"ice_servers,omitempty"`
+	Webhook    *Webhook    `yaml:"webhook,omitempty"`
 }
 
 // Region is a set of relays that reach each other cheaply.
@@ -115,6 +116,7 @@ type Cluster struct {
 	Relays []Relay // in the order of Layout.Relays
 
 	ICEServers ICEServers
+	Webhook    *WebhookTarget // nil unless the file names one
 }
 
 // Relay finds a relay by name.

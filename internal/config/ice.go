@@ -5,7 +5,6 @@ import (
 	"crypto/sha1"
 	"encoding/base64"
 	"fmt"
-	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -77,16 +76,9 @@ func (c *checker) addICEServer(at strictyaml.Place, server ICEServer) error {
 	if strings.ContainsFunc(server.Username+server.Credential, unicode.IsControl) {
 		return at.Errorf("the username or credential has a control character")
 	}
-	secret := os.Getenv(server.SecretEnv)
-	if server.SecretFile != "" {
-		text, err := os.ReadFile(resolve(c.dir, server.SecretFile))
-		if err != nil {
-			return at.At("secret_file").Errorf("%v", err)
-		}
-		secret = strings.TrimSpace(string(text))
-	}
-	if secret == "" && server.SecretFile+server.SecretEnv != "" {
-		return at.Errorf("the secret in %s is empty or not set", server.SecretFile+server.SecretEnv)
+	secret, err := c.readSecret(at, server.SecretFile, server.SecretEnv)
+	if err != nil {
+		return err
 	}
 	c.ICEServers = append(c.ICEServers, iceServer{protocol.ICEServer{URLs: server.URLs, Username: server.Username, Credential: server.Credential}, secret})
 	return nil

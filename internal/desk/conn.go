@@ -145,6 +145,7 @@ func badRequest(format string, args ...any) *refusal {
 }
 
 func (c *conn) refuse(id uint64, why *refusal) {
+	c.desk.refusals.add(why.reason)
 	c.outbox.send(&protocol.Message{Type: protocol.Refused, ID: id, Reason: why.reason, Detail: why.detail})
 }
 

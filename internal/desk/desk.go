@@ -49,7 +49,8 @@ type Desk struct {
 	hello   protocol.Message
 	readers sync.WaitGroup
 	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
-	joins *rate.Limiter
+	joins    *rate.Limiter
+	refusals refusalCounts
 
 	mu       sync.Mutex
 	conns    map[visitor]*ticket

@@ -10,11 +10,13 @@ import (
 	"trunkline/protocol"
 )
 
-// visitor is a client of either kind: a conn or a Guest. Neither method may be called under Desk.mu.
+// visitor is a client of either kind: a conn or a Guest. No method may be called under Desk.mu.
 type visitor interface {
 	// review applies the rulings about its holder.
 	review()
 	close(why *refusal)
+	// seated is zero unless it has joined and is open.
+	seated() Seated
 }
 
 var barredDetails = map[protocol.Reason]string{

@@ -174,7 +174,7 @@ func (m *meeting) removeSource(now mono.Time, id protocol.SourceID) {
 
 func (src *source) describe() protocol.Source {
 	described := protocol.Source{
-		ID: src.key.ID, Kind: kindNames[src.Kind], Participant: src.Participant, Name: src.Name,
+		ID: src.key.ID, Kind: src.Kind.Name(), Participant: src.Participant, Name: src.Name,
 		Codec: codec.Name(src.Codec), Layers: []protocol.Layer{},
 	}
 	for layer, rate := range src.Rates {

@@ -21,14 +21,9 @@ const (
 // usualRates stand in for the half second before a layer's rate has been measured.
 var usualRates = [protocol.LayerCount]units.Rate{150 * units.Kbps, 500 * units.Kbps, 1500 * units.Kbps}
 
-var (
-	kindsByName = map[protocol.Kind]media.Kind{
-		protocol.Camera: media.Camera, protocol.Screen: media.Screen, protocol.Microphone: media.Microphone,
-	}
-	kindNames = map[media.Kind]protocol.Kind{
-		media.Camera: protocol.Camera, media.Screen: protocol.Screen, media.Microphone: protocol.Microphone,
-	}
-)
+var kindsByName = map[protocol.Kind]media.Kind{
+	protocol.Camera: media.Camera, protocol.Screen: media.Screen, protocol.Microphone: media.Microphone,
+}
 
 // track is one sending section, and the source that it is published as, if any.
 type track struct {

@@ -30,6 +30,18 @@ const (
 	Microphone
 )
 
+// Name is the kind as clients know it.
+func (k Kind) Name() protocol.Kind {
+	switch k {
+	case Screen:
+		return protocol.Screen
+	case Microphone:
+		return protocol.Microphone
+	default:
+		return protocol.Camera
+	}
+}
+
 // Codec is a payload format.
 type Codec uint8
 

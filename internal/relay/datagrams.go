@@ -9,6 +9,8 @@ const (
 	sessionChannel channel = iota
 	rulingChannel
 	handChannel
+	adminChannel
+	webhookChannel
 )
 
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
@@ -32,5 +34,13 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		r.moderation.HandleRulings(from, payload)
 	case handChannel:
 		r.moderation.HandleHands(from, payload)
+	case adminChannel:
+		if service := r.admin.Load(); service != nil {
+			service.HandleDatagram(from, payload)
+		}
+	case webhookChannel:
+		if reporter := r.webhooks.Load(); reporter != nil {
+			reporter.HandleDatagram(from, payload)
+		}
 	}
 }

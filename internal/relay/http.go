@@ -2,10 +2,11 @@ package relay
 
 import (
 	"fmt"
-	"log/slog"
+	"log"
 	"net/http"
 	"time"
 
+	"trunkline/internal/logs"
 	"trunkline/internal/whip"
 	"trunkline/protocol"
 )
@@ -29,6 +30,7 @@ func (r *Relay) newServer() *http.Server {
 		}
 		_, _ = fmt.Fprintln(w, "ready")
 	})
+	r.admin.Load().Register(mux)
 	return &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: httpTimeout,
@@ -37,7 +39,7 @@ func (r *Relay) newServer() *http.Server {
 		ConnState:         newLobby(r.desk.Cluster.Limits.MaxHandshakes).track,
 		IdleTimeout:       httpTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
-		ErrorLog:          slog.NewLogLogger(r.log.Handler(), slog.LevelWarn),
+		ErrorLog:          log.New(logs.Writer{Log: r.log, Message: "HTTP error"}, "", 0),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"trunkline/internal/admin"
 	"trunkline/internal/backbone"
 	"trunkline/internal/cascade"
 	"trunkline/internal/cluster"
@@ -23,6 +24,7 @@ import (
 	"trunkline/internal/rtc"
 	"trunkline/internal/session"
 	"trunkline/internal/shard"
+	"trunkline/internal/webhook"
 )
 
 // DrainTimeout is how long a draining relay serves clients that have not moved. A client needs
@@ -35,6 +37,8 @@ type Relay struct {
 	backbone   atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
 	sessions   *session.Store
 	moderation *moderation.Store
+	admin      atomic.Pointer[admin.Service]
+	webhooks   atomic.Pointer[webhook.Reporter] // nil unless configured
 	shards     *shard.Pool
 	server     *http.Server
 	mediaTCP   net.Listener // nil unless ICE-TCP has a port of its own
@@ -65,6 +69,7 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
+	r.startAdmin(c, name)
 	r.server = r.newServer()
 	go func() { r.served <- r.server.Serve(doors) }()
 	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen)
@@ -166,6 +171,9 @@ func (r *Relay) Close() error { return r.close() }
 
 // stop closes the parts that were started, each before those that it uses.
 func (r *Relay) stop() (err error) {
+	if reporter := r.webhooks.Load(); reporter != nil {
+		reporter.Close()
+	}
 	if r.server != nil {
 		err = r.server.Close()
 		r.desk.Close()

@@ -64,13 +64,11 @@ func (c Claims) check() error {
 		name, value string
 		optional    bool
 	}{{"meeting", c.Meeting, false}, {"subject", c.Subject, false}, {"name", c.Name, true}} {
-		switch {
-		case strings.TrimSpace(text.value) == "" && !text.optional:
+		if strings.TrimSpace(text.value) == "" && !text.optional {
 			return fmt.Errorf("the %s is empty", text.name)
-		case len(text.value) > maxText:
-			return fmt.Errorf("the %s is longer than %d bytes", text.name, maxText)
-		case !utf8.ValidString(text.value) || strings.ContainsFunc(text.value, unicode.IsControl):
-			return fmt.Errorf("the %s has a control character, or is not UTF-8", text.name)
+		}
+		if err := CheckText(text.name, text.value); err != nil {
+			return err
 		}
 	}
 	if c.Role != Audience && !c.Role.MaySend() {
@@ -78,6 +76,17 @@ func (c Claims) check() error {
 	}
 	if c.Expires.IsZero() {
 		return errors.New("the expiry is missing")
+	}
+	return nil
+}
+
+// CheckText says why no token can hold a text, if none can. what names it in the error.
+func CheckText(what, text string) error {
+	switch {
+	case len(text) > maxText:
+		return fmt.Errorf("the %s is longer than %d bytes", what, maxText)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl):
+		return fmt.Errorf("the %s has a control character, or is not UTF-8", what)
 	}
 	return nil
 }
@@ -90,9 +99,11 @@ type payload struct {
 }
 
 // SigningKey is the HS256 key. A service that holds it can issue tokens, and nothing else.
-func SigningKey(key cluster.Key) []byte {
+func SigningKey(key cluster.Key) []byte { return derive(key, keyLabel) }
+
+func derive(key cluster.Key, label string) []byte {
 	mac := hmac.New(sha256.New, key[:])
-	mac.Write([]byte(keyLabel))
+	mac.Write([]byte(label))
 	return mac.Sum(nil)
 }
 

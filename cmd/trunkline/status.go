@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"trunkline/internal/admin"
+	"trunkline/internal/config"
+	"trunkline/internal/token"
+)
+
+// statusPatience is how long one relay gets before the next is asked.
+const statusPatience = 4 * time.Second
+
+type statusCommand struct {
+	Config string `placeholder:"FILE" help:"The cluster file. Its relays are asked in turn until one answers."`
+	URL    string `help:"Ask only the relay at this URL."`
+	Token  string `env:"TRUNKLINE_ADMIN_TOKEN" help:"An admin token, if there is no cluster file here."`
+	JSON   bool   `help:"Print the API's reply instead of tables."`
+}
+
+func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
+	urls, bearer, err := c.access()
+	if err != nil {
+		return exitError{exitBadInput, err}
+	}
+	status, err := firstStatus(ctx, urls, bearer)
+	if err != nil {
+		return err
+	}
+	if c.JSON {
+		encoder := json.NewEncoder(stdout)
+		encoder.SetIndent("", "  ")
+		err = encoder.Encode(status)
+	} else {
+		_, err = io.WriteString(stdout, status.Table())
+	}
+	if err == nil && len(status.Troubles()) > 0 {
+		return exitError{code: exitFailed}
+	}
+	return err
+}
+
+func (c *statusCommand) access() (urls []string, bearer string, err error) {
+	if c.URL != "" {
+		urls = []string{strings.TrimSuffix(c.URL, "/")}
+	}
+	if c.Config == "" {
+		if c.URL == "" || c.Token == "" {
+			err = errors.New("give --config, or --url and a token in TRUNKLINE_ADMIN_TOKEN")
+		}
+		return urls, c.Token, err
+	}
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return nil, "", err
+	}
+	if urls == nil {
+		for _, relay := range cluster.Relays {
+			urls = append(urls, relay.HTTP.URL)
+		}
+	}
+	// It outlasts every try, and a clock that is a few minutes off.
+	bearer, err = token.IssueAdmin(cluster.Key, token.Read, time.Now().Add(10*time.Minute+time.Duration(len(urls))*statusPatience))
+	return urls, bearer, err
+}
+
+func firstStatus(ctx context.Context, urls []string, bearer string) (*admin.Status, error) {
+	const failuresShown = 3
+	var failures []error
+	for _, url := range urls {
+		status, err := fetchStatus(ctx, url, bearer)
+		if err == nil {
+			return status, nil
+		}
+		failures = append(failures, err)
+	}
+	return nil, fmt.Errorf("no relay answered, of %d asked:\n%w", len(urls), errors.Join(failures[:min(len(failures), failuresShown)]...))
+}
+
+func fetchStatus(ctx context.Context, url, bearer string) (*admin.Status, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+admin.Prefix+"/status", nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+bearer)
+	response, err := (&http.Client{Timeout: statusPatience}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		var problem admin.Problem
+		_ = json.NewDecoder(response.Body).Decode(&problem) // a proxy's page has none
+		return nil, fmt.Errorf("%s: %s: %q", url, response.Status, problem.Message)
+	}
+	status := new(admin.Status)
+	if err := json.NewDecoder(response.Body).Decode(status); err != nil || status.AnsweredBy == "" {
+		return nil, fmt.Errorf("%s: the reply is not a relay's", url)
+	}
+	return status, nil
+}

@@ -1,0 +1,272 @@
+openapi: 3.0.3
+info:
+  title: Trunkline admin API
+  version: "1"
+  description: >-
+    Any relay answers for the whole cluster. A reply leaves out what is on the relays that it lists
+    as unreached. Names in a path are percent-encoded.
+  license: {name: Apache-2.0}
+servers: [{url: /api/v1}]
+security: [{adminToken: []}]
+
+paths:
+  /status:
+    get:
+      operationId: getStatus
+      summary: Relays, trunks and meetings in one reply
+      responses:
+        "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /relays:
+    get:
+      operationId: listRelays
+      summary: Every relay of the cluster file, and its health
+      responses:
+        "200": {description: The relays, content: {application/json: {schema: {$ref: "#/components/schemas/Relays"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /trunks:
+    get:
+      operationId: listTrunks
+      summary: Every trunk of the cluster file, with its load, loss and shed layers
+      responses:
+        "200": {description: The trunks, content: {application/json: {schema: {$ref: "#/components/schemas/Trunks"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings:
+    get:
+      operationId: listMeetings
+      summary: The meetings that have a client or a source
+      responses:
+        "200": {description: The meetings, content: {application/json: {schema: {$ref: "#/components/schemas/Meetings"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: getMeeting
+      summary: A meeting's sources, and the tree that each flows along
+      responses:
+        "200": {description: The meeting, content: {application/json: {schema: {$ref: "#/components/schemas/Meeting"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: endMeeting
+      summary: End a meeting, and void the tokens issued for it so far
+      responses:
+        "204": {description: It is saved}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/attendees:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: listAttendees
+      summary: A page of a meeting's connections, in the byte order of their participants
+      parameters:
+        - {name: limit, in: query, description: How many participants, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: after, in: query, description: The "next" of the page before, schema: {type: string}}
+        - {name: prefix, in: query, description: Only participants that start with this, schema: {type: string}}
+      responses:
+        "200": {description: The page, content: {application/json: {schema: {$ref: "#/components/schemas/Page"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/attendees/{participant}:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/participant"}]
+    get:
+      operationId: getAttendee
+      summary: What a participant is sent, by which path, and why it is not as asked
+      responses:
+        "200": {description: The participant, content: {application/json: {schema: {$ref: "#/components/schemas/Participant"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: removeAttendee
+      summary: Put a participant out of a meeting, and keep them out
+      responses:
+        "204": {description: It is saved}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/attendees/{participant}/readmit:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/participant"}]
+    post:
+      operationId: readmitAttendee
+      summary: Undo a removal
+      responses:
+        "204": {description: It is saved}
+        default: {$ref: "#/components/responses/Problem"}
+
+components:
+  securitySchemes:
+    adminToken: {type: http, scheme: bearer, bearerFormat: JWT, description: From `trunkline token --admin`}
+  parameters:
+    meeting: {name: meeting, in: path, required: true, schema: {type: string, maxLength: 128}}
+    participant: {name: participant, in: path, required: true, description: A token's subject, schema: {type: string, maxLength: 128}}
+  responses:
+    Problem:
+      description: >-
+        400 for bad input, 401 without a valid token, 403 for a change with a read-only one, 404 for
+        what was not found, 503 for a change that no majority saved in time.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
+  schemas:
+    Problem:
+      type: object
+      required: [error]
+      properties:
+        error: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+    Unreached: {type: array, items: {type: string}, description: Relays that have no path or did not answer in time}
+    Status:
+      type: object
+      required: [answered_by, unreached, relays, trunks, meetings]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+        trunks: {type: array, items: {$ref: "#/components/schemas/Trunk"}}
+        meetings: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+    Relays:
+      type: object
+      required: [answered_by, unreached, relays]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        relays: {type: array, items: {$ref: "#/components/schemas/Relay"}}
+    Trunks:
+      type: object
+      required: [answered_by, unreached, trunks]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        trunks: {type: array, items: {$ref: "#/components/schemas/Trunk"}}
+    Meetings:
+      type: object
+      required: [answered_by, unreached, meetings]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        meetings: {type: array, items: {$ref: "#/components/schemas/Summary"}}
+    Meeting:
+      type: object
+      required: [answered_by, unreached, name, clients, relays, sources, hops]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        name: {type: string}
+        clients: {type: integer}
+        relays: {type: object, additionalProperties: {type: integer}, description: The number of clients on each}
+        sources: {type: array, items: {$ref: "#/components/schemas/Source"}}
+        hops: {type: array, items: {$ref: "#/components/schemas/Hop"}}
+    Page:
+      type: object
+      required: [answered_by, unreached, attendees]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        attendees: {type: array, items: {$ref: "#/components/schemas/Attendee"}}
+        next: {type: string, description: Absent on the last page}
+    Participant:
+      type: object
+      required: [answered_by, unreached, connections]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        connections: {type: array, items: {$ref: "#/components/schemas/Connection"}}
+    Relay:
+      type: object
+      required: [name, region, url]
+      properties:
+        name: {type: string}
+        region: {type: string}
+        url: {type: string}
+        health: {$ref: "#/components/schemas/Health"}
+    Health:
+      type: object
+      description: Absent for a relay that was not reached
+      required: [ready, version, epoch, uptime_s, attendees, senders, connecting, load]
+      properties:
+        ready: {type: boolean}
+        trouble: {type: string, description: Why it is not ready}
+        version: {type: string}
+        epoch: {type: integer, description: Of its cluster file}
+        uptime_s: {type: integer}
+        attendees: {type: integer, description: Clients that receive}
+        senders: {type: integer, description: Clients that only send}
+        connecting: {type: integer, description: Connections with no media yet}
+        load: {type: number, description: The busy share of the cores that forward media}
+    Trunk:
+      type: object
+      required: [between, ways]
+      properties:
+        between: {type: array, items: {type: string}, minItems: 2, maxItems: 2}
+        ways: {type: array, items: {$ref: "#/components/schemas/Way"}, description: One for each gateway that answered}
+    Way:
+      type: object
+      required: [from, to, gateway, far_gateway, rate_bps, loss, rtt_ms, carried, shed]
+      properties:
+        from: {type: string}
+        to: {type: string}
+        gateway: {type: string}
+        far_gateway: {type: string}
+        rate_bps: {type: integer, format: int64, description: All that was sent in the last 450 ms}
+        capacity_bps: {type: integer, format: int64, description: Absent until the trunk has shown a limit}
+        loss: {type: number, description: From 0 to 1}
+        rtt_ms: {type: number}
+        carried: {$ref: "#/components/schemas/PerLayer"}
+        shed: {$ref: "#/components/schemas/PerLayer"}
+    PerLayer:
+      type: object
+      description: Numbers of streams
+      required: [low, medium, high]
+      properties: {low: {type: integer}, medium: {type: integer}, high: {type: integer}}
+    Summary:
+      type: object
+      required: [name, clients, sources, relays]
+      properties: {name: {type: string}, clients: {type: integer}, sources: {type: integer}, relays: {type: integer}}
+    Layer: {type: string, enum: [low, medium, high]}
+    Role: {type: string, enum: [host, speaker, audience]}
+    Source:
+      type: object
+      required: [id, incarnation, kind, participant, home, layers, has_floor, lost]
+      properties:
+        id: {type: integer, format: int64}
+        incarnation: {type: integer, format: int64, description: Rises when its sender reconnects}
+        kind: {type: string, enum: [camera, screen, microphone]}
+        participant: {type: string}
+        name: {type: string}
+        home: {type: string, description: The relay that its sender is on}
+        layers: {type: array, items: {$ref: "#/components/schemas/Layer"}}
+        has_floor: {type: boolean}
+        lost: {type: boolean, description: Its sender is gone and may yet resume}
+    Hop:
+      type: object
+      required: [source, from, to, trunk, layers, withheld]
+      properties:
+        source: {type: integer, format: int64}
+        from: {type: string}
+        to: {type: string}
+        trunk: {type: boolean}
+        layers: {type: array, items: {$ref: "#/components/schemas/Layer"}}
+        withheld: {type: array, items: {$ref: "#/components/schemas/Layer"}, description: Shed here or further up}
+    Attendee:
+      type: object
+      required: [participant, role, relay]
+      properties:
+        participant: {type: string}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        relay: {type: string}
+    Connection:
+      type: object
+      required: [participant, role, relay, connected, rate_bps, loss, slots]
+      properties:
+        participant: {type: string}
+        name: {type: string}
+        role: {$ref: "#/components/schemas/Role"}
+        relay: {type: string}
+        connected: {type: boolean, description: Its media handshake is over}
+        rate_bps: {type: integer, format: int64, description: What its layers need}
+        capacity_bps: {type: integer, format: int64, description: Absent until its last mile has shown a limit}
+        loss: {type: number, description: On its last mile and from 0 to 1}
+        slots: {type: array, items: {$ref: "#/components/schemas/Slot"}}
+    Slot:
+      type: object
+      required: [source, stage, asked, path]
+      properties:
+        source: {type: integer, format: int64}
+        stage: {type: boolean}
+        asked: {$ref: "#/components/schemas/Layer"}
+        playing: {$ref: "#/components/schemas/Layer"}
+        reason: {type: string, description: Why it is not as asked. The client is told the same}
+        path: {type: array, items: {$ref: "#/components/schemas/Hop"}, description: From the source's home}

@@ -1,0 +1,65 @@
+package config
+
+import (
+	"encoding/base64"
+	"net/url"
+	"os"
+	"strings"
+
+	"trunkline/internal/strictyaml"
+)
+
+// leastSecret is the Standard Webhooks specification's, in bytes.
+const leastSecret = 24
+
+// Webhook is where events go. Exactly one of SecretFile and SecretEnv gives the secret that signs them.
+type Webhook struct {
+	URL        string `yaml:"url,required"`
+	SecretFile string `yaml:"secret_file,omitempty"`
+	SecretEnv  string `yaml:"secret_env,omitempty"`
+}
+
+// WebhookTarget is a Webhook that has been checked, with its secret read.
+type WebhookTarget struct {
+	URL    string
+	Secret []byte
+}
+
+// setWebhook's errors quote neither the secret nor the URL, which may hold one.
+func (c *checker) setWebhook(at strictyaml.Place, hook *Webhook) error {
+	if hook == nil {
+		return nil
+	}
+	if parsed, err := url.Parse(hook.URL); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Hostname() == "" {
+		return at.At("url").Errorf("must be like https://app.example.com/hooks/trunkline")
+	}
+	if (hook.SecretFile == "") == (hook.SecretEnv == "") {
+		return at.Errorf("give secret_file or secret_env: exactly one of these")
+	}
+	text, err := c.readSecret(at, hook.SecretFile, hook.SecretEnv)
+	if err != nil {
+		return err
+	}
+	secret, err := base64.StdEncoding.DecodeString(strings.TrimPrefix(text, "whsec_"))
+	if err != nil || len(secret) < leastSecret {
+		return at.Errorf("the secret must be %d or more random bytes in base64 (`openssl rand -base64 32` makes one)", leastSecret)
+	}
+	c.Webhook = &WebhookTarget{URL: hook.URL, Secret: secret}
+	return nil
+}
+
+// readSecret returns the text in a file or an environment variable, or nothing if neither is named.
+func (c *checker) readSecret(at strictyaml.Place, file, variable string) (string, error) {
+	secret := os.Getenv(variable)
+	if file != "" {
+		text, err := os.ReadFile(resolve(c.dir, file))
+		if err != nil {
+			return "", at.At("secret_file").Errorf("%v", err)
+		}
+		secret = strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
+	}
+	if secret == "" && file+variable != "" {
+		return "", at.Errorf("the secret in %s is empty or not set", file+variable)
+	}
+	return secret, nil
+}

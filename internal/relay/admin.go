@@ -1,0 +1,24 @@
+package relay
+
+import (
+	"trunkline/internal/admin"
+	"trunkline/internal/cluster"
+	"trunkline/internal/config"
+	"trunkline/internal/webhook"
+)
+
+// startAdmin comes last, since it reads all the other parts. Until then other relays' questions are ignored.
+func (r *Relay) startAdmin(c *config.Cluster, name string) {
+	b := r.backbone.Load()
+	service := admin.New(admin.Config{
+		Cluster: c, Name: name, Backbone: b, Shards: r.shards, Desk: r.desk, Moderation: r.moderation,
+		Unready: r.unready, Send: r.sender(adminChannel), Log: r.log,
+	})
+	r.admin.Store(service)
+	if c.Webhook != nil {
+		r.webhooks.Store(webhook.Start(webhook.Config{
+			Target: *c.Webhook, Layout: c.Layout, Self: cluster.IDOf(name),
+			Reachable: b.Reachable, Meetings: service.Meetings, Send: r.sender(webhookChannel), Log: r.log,
+		}))
+	}
+}
