@@ -134,8 +134,10 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 		}
 		frame := &n.frames.Take(1, 32)[0]
 		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
+		// Frames are assembled only while a tap watches, so the first ones may have lain here for long.
+		frame.Held = now.Sub(st.at(start).at)
 		if st.at(start).trail.Replay {
-			frame.Held = min(maxHeld, now.Sub(s.entry.born))
+			frame.Held = max(frame.Held, min(maxHeld, now.Sub(s.entry.born)))
 		}
 		for seq := start; seq < end; seq++ {
 			if packet := st.at(seq).Packet; !isPadding(packet) {

@@ -62,6 +62,7 @@ type Estimator struct {
 	tailDrop tailDropTest
 	demand   Demand
 	survey   survey
+	sounding sounding
 	prober   prober
 }
 
@@ -74,6 +75,9 @@ type report struct {
 // Sent records a packet of any kind as it leaves, with its size on the wire. seq rises by one each time.
 func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	packet := e.history.add(now, seq, bytes)
+	if bytes >= largePacket {
+		e.sounding.largeAt = now
+	}
 	if e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)
 	}
@@ -94,6 +98,9 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 		e.report.lost--
 	}
 	e.history.arrive(index, microsOf(at))
+	if e.survey.wary {
+		e.sound(packet)
+	}
 	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
 		e.report.fastest = sample{packet.delay(), packet.bytes}
 	}
@@ -141,6 +148,9 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.readProbe(now)
 	if now < e.watchUntil || e.capacity != 0 || e.survey.wary {
 		e.judge(now)
+	}
+	if e.survey.wary {
+		e.suspect(now)
 	}
 	if e.drain > 0 && e.queueAhead(now) < emptyQueue {
 		e.drain = 0

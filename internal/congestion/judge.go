@@ -16,6 +16,10 @@ func (e *Estimator) judge(now mono.Time) {
 			return
 		}
 	}
+	if rate, ok := e.history.collapse(max(e.raisedAt, e.changedAt)); ok && rate < known.pacing/2 {
+		e.lower(now, rate)
+		return
+	}
 	start, ok := e.history.windowStart(e.raisedAt)
 	if !ok {
 		return
@@ -34,7 +38,6 @@ func (e *Estimator) judge(now mono.Time) {
 			e.lower(now, capacity)
 			e.prober.spreadNext = w.queue < shallowQueue
 		}
-		e.suspect(now, &w)
 	}
 }
 

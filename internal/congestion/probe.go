@@ -49,6 +49,7 @@ const (
 type prober struct {
 	startAt     mono.Time     // of the latest train
 	soonAt      mono.Time     // when the next one starts ahead of its turn, or zero
+	surveys     bool          // the latest one is part of a survey
 	waited      bool          // the next one has been put off
 	spreadNext  bool          // the next one is spread out
 	gap         time.Duration // between the latest one's packets
@@ -75,7 +76,9 @@ func (p *prober) sent(packet *record, index int64) {
 }
 
 // NextProbe is when to call Probe next, or mono.Never.
-func (e *Estimator) NextProbe() mono.Time {
+func (e *Estimator) NextProbe() mono.Time { return min(e.nextTrain(), e.nextSounding()) }
+
+func (e *Estimator) nextTrain() mono.Time {
 	p := &e.prober
 	switch cost := p.packets * p.bytes; {
 	case e.surveyDue():
@@ -100,6 +103,10 @@ func (e *Estimator) NextProbe() mono.Time {
 func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	if now < e.NextProbe() {
 		return 0, 0
+	}
+	if now < e.nextTrain() {
+		e.sounding.largeAt = now
+		return 1, maxProbeBytes
 	}
 	p := &e.prober
 	if e.surveyDue() {
@@ -138,7 +145,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0)
 	p.last = 0
-	if e.capacity == 0 {
+	if p.surveys {
 		e.readSurveyTrain(now, train)
 		return
 	}

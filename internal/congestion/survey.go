@@ -12,15 +12,13 @@ import (
 const (
 	surveyPackets   = 24
 	surveyAgreement = 1.3
+	// surveyRetries is how often a train is sent again when its report was lost.
+	surveyRetries = 2
 	// holdRate paces a link for the round trip that a train takes, so that the replays
 	// which open a link do not flood a thin one.
 	holdRate = 1000 * units.Kbps
 	// waryPairs is how many pairs of media packets show a wary Estimator a bottleneck.
 	waryPairs = 14
-	// Light traffic cannot measure a link that has become thin, but its keyframes overflow it. So a
-	// window that loses suspectLoss brings a new survey, at most every resurveyGap.
-	suspectLoss = 0.15
-	resurveyGap = 3 * time.Second
 )
 
 type survey struct {
@@ -28,41 +26,50 @@ type survey struct {
 	holding bool       // it is not over yet
 	next    int        // packets in the next train; zero when none is due
 	first   units.Rate // that the short train proved
+	retries int
+	// guess is the rate that a later train checks, from a large packet that took so long.
+	guess units.Rate
+	took  micros
 }
 
 // Survey makes e look for a thin link before traffic overflows it: now with two trains of padding, and from
 // then on in the spacing of ordinary frames. It suits a link that many people depend on. Only the first call counts.
 func (e *Estimator) Survey() {
 	if !e.survey.wary {
-		e.survey = survey{wary: true, holding: e.capacity == 0, next: surveyPackets}
-	}
-}
-
-func (e *Estimator) suspect(now mono.Time, w *window) {
-	if e.survey.wary && e.capacity == 0 && w.lost >= fewLosses && w.lossShare() >= suspectLoss+w.usualLoss &&
-		w.offered.rate() < releaseRate && now.Sub(e.prober.startAt) >= resurveyGap {
-		e.survey.first, e.survey.next = 0, surveyPackets
+		if e.survey = (survey{wary: true, holding: e.capacity == 0}); e.survey.holding {
+			e.survey.next = surveyPackets
+		}
+		e.sounding.restart(microsOf(time.Duration(e.updated)))
 	}
 }
 
 // surveyDue waits for a first report, which gives the empty link's delay.
-func (e *Estimator) surveyDue() bool { return e.capacity == 0 && e.survey.next > 0 && e.updated != 0 }
+func (e *Estimator) surveyDue() bool { return e.survey.next > 0 && e.updated != 0 }
 
 func (e *Estimator) startSurveyTrain(now mono.Time) {
-	e.prober = prober{startAt: now, bytes: maxProbeBytes, packets: e.survey.next}
+	e.prober = prober{startAt: now, bytes: maxProbeBytes, packets: e.survey.next, surveys: true}
+	if e.survey.guess != 0 {
+		e.prober.bytes = checkBytes(e.survey.guess)
+	}
 	e.survey.next = 0
 }
 
 func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	w := e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
 	switch first, proved := e.survey.first, train.proved; {
+	case e.survey.guess != 0:
+		e.readCheck(now, train, &w)
+		return
 	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate:
 		e.lower(now, w.trainRate().Times(shallowMargin))
-	case train.cutOff && proved < releaseRate:
-		// A queue too shallow to measure behind. Spread trains find the rest.
-		e.lower(now, max(proved, holdRate))
-		e.prober.spreadNext, e.prober.soonAt = true, now
-	case proved <= 0 || proved >= releaseRate:
+	case proved >= releaseRate:
+	case train.dropped && proved > 0:
+		e.lower(now, proved)
+		e.prober.spreadNext = train.waited < shallowQueue
+	case proved <= 0 || train.cutOff:
+		if e.survey.retries++; e.survey.retries <= surveyRetries {
+			e.survey.next = e.prober.packets
+		}
 	case first == 0:
 		e.survey.first, e.survey.next = proved, 3*surveyPackets
 	case max(first, proved) < min(first, proved).Times(surveyAgreement):

@@ -23,16 +23,20 @@ const (
 	headerShare = 0.08
 	// spareRoom holds a new speaker's layers.
 	spareRoom = 3 * units.Mbps
+	// A report of heavyLosses or more, and a quarter of its packets, may itself be lost to a full queue.
+	// The next reportRepeats say its last repeatedArrivals again.
+	heavyLosses, reportRepeats, repeatedArrivals = 4, 3, 64
 )
 
 // arrivals holds, by packet counter, the arrival times that the peer has not been told yet.
 type arrivals struct {
 	times    window.Window[mono.Time]
 	reported int64
+	repeats  int // reports still to begin where the last one did
 }
 
 func (a *arrivals) record(counter int64, at mono.Time) {
-	if counter < a.reported {
+	if counter < a.times.First() && counter < a.reported {
 		return
 	}
 	if counter-a.reported > replayWindow {
@@ -60,17 +64,25 @@ func (a *arrivals) report(now mono.Time, w pack.Writer) pack.Writer {
 	if end <= a.times.First() {
 		return w
 	}
-	limit := len(w) + maxArrivalBytes
-	w = w.Uint16(uint16(a.reported))
-	for previous := int64(0); a.reported < end && len(w) < limit; a.reported++ {
-		at := int64(*a.times.At(a.reported)) / int64(arrivalUnit)
+	limit, counter, lost := len(w)+maxArrivalBytes, a.times.First(), int64(0)
+	w = w.Uint16(uint16(counter))
+	for previous := int64(0); counter < end && len(w) < limit; counter++ {
+		at := int64(*a.times.At(counter)) / int64(arrivalUnit)
 		if at == 0 {
-			w = w.Int(1)
+			if w = w.Int(1); counter >= a.reported {
+				lost++
+			}
 			continue
 		}
 		w, previous = w.Int(2*(at-previous)), at
 	}
-	a.times.DropBefore(a.reported)
+	if a.repeats--; lost >= heavyLosses && 4*lost >= counter-a.reported {
+		a.repeats = reportRepeats
+	}
+	if a.reported = max(a.reported, counter); a.repeats > 0 {
+		counter -= repeatedArrivals
+	}
+	a.times.DropBefore(counter)
 	return w.Int(-1)
 }
 

@@ -1,0 +1,120 @@
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// A link that has become thin under a light load shows no queue and no loss, and the next rise in
+// load would overflow it. But it takes longer over a large packet than over a small one. Once every
+// large packet has been slow for a while, a train of padding settles the matter.
+const (
+	largePacket = 600
+	smallPacket = 200
+	// slowFor is how long no large packet may have been quick.
+	slowFor = 200 * millisecond
+	// A large packet is slow when it takes leastSlowness more than the estimate explains, within slowMargin.
+	leastSlowness = 1500
+	slowMargin    = 1.3
+	// Each false alarm is put down to jitter, up to mostJitter, of which jitterFade is forgotten with each large packet.
+	mostJitter = 20 * millisecond
+	jitterFade = 0.0005
+	// soundEvery is how often a link that carries no large packet is sent one of padding.
+	soundEvery = 400 * time.Millisecond
+	// checkTime is how long the train takes if the link is as thin as it seems.
+	checkTime = 60 * time.Millisecond
+	// checkGap keeps a link whose delays are wild from being checked all the time.
+	checkGap = time.Second
+)
+
+type sounding struct {
+	largeAt   mono.Time // when a large packet was last sent
+	checkedAt mono.Time
+	jitter    float64 // in microseconds
+
+	// Since the last large packet that was quick:
+	quickAt, slowAt micros // when it, and the latest slow one, were sent
+	large           sample // the least waits, beyond the baseline
+	small           micros
+}
+
+func (s *sounding) restart(sent micros) {
+	s.quickAt, s.slowAt, s.large.delay, s.small = sent, sent, math.MaxInt32, math.MaxInt32
+}
+
+// usualTime is the most that a link of the estimated capacity adds to a packet's delay.
+func (e *Estimator) usualTime(bytes uint16) micros {
+	usual := leastSlowness + micros(e.sounding.jitter)
+	if e.capacity != 0 {
+		usual += microsOf(e.capacity.Times(1 / slowMargin).Time(int(bytes)))
+	}
+	return usual
+}
+
+// sound takes a packet that has arrived.
+func (e *Estimator) sound(packet *record) {
+	s, waited := &e.sounding, packet.delay()-e.baseline.delay
+	switch {
+	case packet.bytes <= smallPacket:
+		s.small = min(s.small, max(0, waited))
+	case packet.bytes < largePacket:
+	case e.updated == 0 || waited < e.usualTime(packet.bytes):
+		s.jitter *= 1 - jitterFade
+		s.restart(packet.sent)
+	default:
+		if s.slowAt = packet.sent; waited < s.large.delay {
+			s.large = sample{waited, packet.bytes}
+		}
+	}
+}
+
+// suspect orders a train if large packets have been slow for long enough.
+func (e *Estimator) suspect(now mono.Time) {
+	s := &e.sounding
+	if s.slowAt-s.quickAt < slowFor || s.small == math.MaxInt32 {
+		return
+	}
+	took, bytes := s.large.delay-s.small, s.large.bytes
+	s.restart(s.slowAt)
+	if took >= e.usualTime(bytes) && !e.survey.holding && now.Sub(s.checkedAt) >= checkGap {
+		s.checkedAt, e.survey.guess, e.survey.took = now, rateOf(int(bytes), int64(took)), took
+		e.survey.next = trainPackets
+	}
+}
+
+// checkBytes is the size of each packet in a train that checks a guess.
+func checkBytes(guess units.Rate) int {
+	return min(max(guess.Bytes(checkTime)/trainPackets, minProbeBytes), maxProbeBytes)
+}
+
+// readCheck lowers the estimate if a train has borne the guess out.
+func (e *Estimator) readCheck(now mono.Time, train trainResult, w *window) {
+	guess, rate := e.survey.guess, train.proved
+	even := w.evenlySpaced(fewPairs)
+	if even {
+		rate = max(rate, w.trainRate().Times(shallowMargin))
+	}
+	switch {
+	case rate == 0:
+	case (even && rate < 2*guess || train.dropped) && rate < e.PacingRate().Times(leastFall):
+		e.lower(now, rate)
+		e.prober.spreadNext = train.dropped && train.waited < shallowQueue
+	case e.capacity == 0:
+		e.sounding.jitter = float64(min(e.survey.took, mostJitter))
+	}
+}
+
+// nextSounding is when a large packet of padding is due, or mono.Never.
+func (e *Estimator) nextSounding() mono.Time {
+	if !e.survey.wary || e.survey.holding {
+		return mono.Never
+	}
+	// On a link that is known to be thin, they take no more of it than trains do.
+	if e.capacity != 0 {
+		return e.sounding.largeAt.Add(max(soundEvery, e.capacity.Times(probeShare).Time(maxProbeBytes)))
+	}
+	return e.sounding.largeAt.Add(soundEvery)
+}
