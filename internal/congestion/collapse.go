@@ -10,16 +10,17 @@ const (
 	collapseSpan = 150 * millisecond
 )
 
-// collapse finds a link so overloaded that too little arrives, or is reported, to fill a window.
+// collapse finds a link so overloaded both ways that too few reports arrive to fill a window.
 // Its rate is the share that arrived of what was sent.
 func (h *history) collapse(from int64) (rate units.Rate, ok bool) {
 	// Beyond so many arrivals, a window does better.
 	const enoughArrivals = 8 * collapseRuns
-	var sent, missing, came, arrivals, runs int
+	var sent, missing, came, arrivals, runs, unknown int
 	for i := h.newest; i > max(from, h.oldest) && arrivals < enoughArrivals; i-- {
 		packet := h.at(i)
 		switch sent += int(packet.bytes); {
 		case packet.fate == unreported:
+			unknown++
 		case packet.fate != lost:
 			came, arrivals = came+int(packet.bytes), arrivals+1
 		case !packet.probe:
@@ -27,7 +28,7 @@ func (h *history) collapse(from int64) (rate units.Rate, ok bool) {
 				continue
 			}
 			span, loss := h.at(h.newest).sent-packet.sent, float64(missing)/float64(missing+came)
-			if runs++; runs >= collapseRuns && span >= collapseSpan && loss >= collapseLoss {
+			if runs++; runs >= collapseRuns && span >= collapseSpan && loss >= collapseLoss && unknown >= arrivals {
 				return rateOf(sent, int64(span)).Times(1 - loss), true
 			}
 		}

@@ -63,6 +63,7 @@ type Estimator struct {
 	demand   Demand
 	survey   survey
 	sounding sounding
+	bursts   bursts
 	prober   prober
 }
 
@@ -100,6 +101,8 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	e.history.arrive(index, microsOf(at))
 	if e.survey.wary {
 		e.sound(packet)
+	} else if e.updated != 0 {
+		e.bursts.add(packet, e.baseline.sample)
 	}
 	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
 		e.report.fastest = sample{packet.delay(), packet.bytes}

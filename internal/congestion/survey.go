@@ -36,9 +36,8 @@ type survey struct {
 // then on in the spacing of ordinary frames. It suits a link that many people depend on. Only the first call counts.
 func (e *Estimator) Survey() {
 	if !e.survey.wary {
-		if e.survey = (survey{wary: true, holding: e.capacity == 0}); e.survey.holding {
-			e.survey.next = surveyPackets
-		}
+		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
+		e.survey, e.capacity, e.drain = survey{wary: true, holding: true, next: surveyPackets}, 0, 0
 		e.sounding.restart(microsOf(time.Duration(e.updated)))
 	}
 }
@@ -65,7 +64,7 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	case proved >= releaseRate:
 	case train.dropped && proved > 0:
 		e.lower(now, proved)
-		e.prober.spreadNext = train.waited < shallowQueue
+		e.prober.spreadNext, e.prober.soonAt = train.waited < shallowQueue, now
 	case proved <= 0 || train.cutOff:
 		if e.survey.retries++; e.survey.retries <= surveyRetries {
 			e.survey.next = e.prober.packets

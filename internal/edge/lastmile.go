@@ -14,9 +14,21 @@ const (
 	openRate   = 20 * units.Mbps
 	openFactor = 4
 	openBurst  = 25 * time.Millisecond
+	// One on which no burst has crossed at slowRate is paced at the best rate that one has, and at least
+	// at slowFactor times what it carries. Keyframes that come together would overflow it otherwise.
+	slowRate   = 15 * units.Mbps
+	slowFactor = 2
+	slowBurst  = 10 * time.Millisecond
+	// A client that reports nothing for muteAfter may lack its keys, because media has crowded out
+	// the end of the handshake. It gets muteRate for muteSpan.
+	muteAfter = 800 * time.Millisecond
+	muteSpan  = 3 * time.Second
+	muteRate  = 700 * units.Kbps
 	// paceStep is the least time between two sends to a client that is being paced, and so also
 	// how much sending time each may use.
 	paceStep = 4 * time.Millisecond
+	// faintLoss is the least loss that is worth a packet of padding after each base frame.
+	faintLoss = 0.001
 	// networkHeaders is what IPv4 and UDP add to a packet.
 	networkHeaders = 28
 	// Resends may use this share of what the last mile carries, and at least leastRepairRate.
@@ -44,8 +56,11 @@ type lastMile struct {
 	estimator congestion.Estimator
 }
 
-func (m *lastMile) allocate(wants []congestion.Want) {
+func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	m.budget = m.estimator.Budget()
+	if mute := now.Sub(m.rehearsal.ends) + rehearsalSpan - muteAfter; m.rehearsal.ends != 0 && !m.estimator.Heard() && mute > 0 && mute < muteSpan {
+		m.budget = congestion.Budget{Keep: muteRate, Raise: muteRate}
+	}
 	demand := congestion.Allocate(m.budget, congestion.LastMile, wants)
 	m.estimator.SetDemand(demand)
 	m.used = demand.Used
@@ -53,10 +68,13 @@ func (m *lastMile) allocate(wants []congestion.Want) {
 }
 
 func (m *lastMile) setPace() {
-	open := max(openRate, openFactor*m.used)
+	open, burst := max(openRate, openFactor*m.used), openBurst
+	if proved := m.estimator.BurstRate(); proved != 0 && proved < slowRate {
+		open, burst = max(proved, slowFactor*m.used), slowBurst
+	}
 	m.pace, m.burst = m.estimator.PacingRate(), paceStep
-	if m.limited = m.pace < open; !m.limited {
-		m.pace, m.burst = open, openBurst
+	if m.limited = m.pace < max(open, openRate); !m.limited {
+		m.pace, m.burst = open, burst
 	}
 	m.pacer.SetRate(m.pace)
 }
@@ -68,6 +86,9 @@ func (m *lastMile) clear(now mono.Time) bool { return m.pacer.Ready(now.Add(m.bu
 func (m *lastMile) nextClear(now mono.Time) mono.Time {
 	return max(m.pacer.Next().Add(-m.burst), now.Add(paceStep))
 }
+
+// lossy reports whether the last mile is thin and loses packets at random.
+func (m *lastMile) lossy() bool { return m.limited && m.estimator.Loss() >= faintLoss }
 
 // spare is the rate at which a replay catches up.
 func (m *lastMile) spare() units.Rate { return max(m.pace-m.used, m.pace/10, units.Kbps) }

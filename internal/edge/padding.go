@@ -3,8 +3,10 @@ package edge
 import (
 	"time"
 
+	"trunkline/internal/congestion"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -21,13 +23,16 @@ const (
 // Otherwise a thin link would be found only when the higher layers start, by overflowing base packets.
 type rehearsal struct {
 	ends, at mono.Time
-	owed     int // bytes; below zero after a replay
+	owed     int  // bytes; below zero after a replay
+	timed    bool // a burst has been sent, if one was needed
 }
 
 // sendPadding sends the packets that carry no media, and returns when more are due.
 func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
 	for _, s := range slots {
-		if s.tail != nil && s.frame == nil && (s.reveal && s.frameAt != now || now.Sub(s.frameAt) > quietAfter) {
+		// A base frame whose end is lost would wait for the next frame to show the gap, and then a round trip.
+		atOnce := s.playing == protocol.Low && c.mile.lossy()
+		if s.tail != nil && s.frame == nil && (atOnce || s.reveal && s.frameAt != now || now.Sub(s.frameAt) > quietAfter) {
 			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
 			s.tail = nil
 		}
@@ -46,6 +51,13 @@ func (c *Client) rehearse(now mono.Time) mono.Time {
 	r := &c.mile.rehearsal
 	if r.ends == 0 && c.mile.used > 0 && c.wire.transportCC != 0 {
 		r.ends, r.at = now.Add(rehearsalSpan), now
+	}
+	if r.ends != 0 && now >= r.ends && !r.timed {
+		// If no keyframe has come yet, a burst of padding shows how the first ones must be paced.
+		if s := c.paddingSlot(); s != nil && s.RTX != 0 && !c.mile.limited && c.mile.estimator.Heard() && c.mile.estimator.BurstRate() == 0 {
+			c.pad(now, s, congestion.ProofBytes*3/2)
+		}
+		r.timed = true
 	}
 	if now >= r.ends || c.mile.limited {
 		return mono.Never

@@ -126,7 +126,7 @@ func (c *Client) allocate(now mono.Time) {
 		wants = append(wants, want)
 	}
 	c.shard.wants = wants
-	c.mile.allocate(wants)
+	c.mile.allocate(now, wants)
 
 	var total units.Rate
 	for i, s := range c.showing {

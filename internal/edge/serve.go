@@ -57,12 +57,18 @@ func (c *Client) serve(now mono.Time) mono.Time {
 }
 
 // sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
-// On a limited last mile base layers go first; on any other the stage does.
+// On a limited last mile the base layers that are playing go first, then the slots that are starting
+// a layer, whose picture stands still meanwhile. On any other the stage goes first.
 func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b := &c.shard.batch
 	if c.mile.limited {
 		for _, s := range slots {
-			if !cutShort && (s.playing == protocol.Low || s.target == protocol.Low) {
+			if !cutShort && s.playing == protocol.Low && s.target == protocol.Low && !s.opening() {
+				cutShort = c.gather(now, s, b)
+			}
+		}
+		for _, s := range slots {
+			if !cutShort && (s.playing != s.target || s.opening()) {
 				cutShort = c.gather(now, s, b)
 			}
 		}

@@ -114,6 +114,9 @@ func (s *slot) ready(now mono.Time) bool {
 	return s.standIn && s.playing != protocol.Low && s.start(now, protocol.Low)
 }
 
+// opening reports whether the slot is in the middle of the first frame of a layer.
+func (s *slot) opening() bool { return s.frame != nil && s.switched }
+
 // playOn begins the next frame of the layer that is playing, if it has come.
 func (s *slot) playOn(now mono.Time) bool {
 	if s.playing == noLayer || s.source.streams[s.playing].newest <= s.last {
