@@ -15,15 +15,21 @@ const pacerBurst = 2 * time.Millisecond
 type Pacer struct {
 	nanosPerByte float64   // zero when unlimited
 	paidUntil    mono.Time // when all that was spent has been earned
+	spentAt      mono.Time
 }
 
-// SetRate sets the rate, which must be positive. units.Unlimited ends pacing.
+// SetRate sets the rate, which must be positive. A higher one also pays off the debt sooner.
+// units.Unlimited ends pacing.
 func (p *Pacer) SetRate(rate units.Rate) {
 	if rate >= units.Unlimited {
 		*p = Pacer{}
 		return
 	}
-	p.nanosPerByte = 8 * float64(time.Second) / float64(rate)
+	nanosPerByte := 8 * float64(time.Second) / float64(rate)
+	if nanosPerByte < p.nanosPerByte && p.paidUntil > p.spentAt {
+		p.paidUntil = p.spentAt + mono.Time(float64(p.paidUntil-p.spentAt)*nanosPerByte/p.nanosPerByte)
+	}
+	p.nanosPerByte = nanosPerByte
 }
 
 // Ready reports whether a packet may leave now.
@@ -35,6 +41,7 @@ func (p *Pacer) Next() mono.Time { return p.paidUntil }
 // Spend records bytes that left, whether or not the Pacer was ready.
 func (p *Pacer) Spend(now mono.Time, bytes int) {
 	if p.nanosPerByte != 0 {
+		p.spentAt = now
 		p.paidUntil = max(p.paidUntil, now.Add(-pacerBurst)) + mono.Time(float64(bytes)*p.nanosPerByte)
 	}
 }
