@@ -93,15 +93,22 @@ func checkBytes(guess units.Rate) int {
 // readCheck lowers the estimate if a train has borne the guess out.
 func (e *Estimator) readCheck(now mono.Time, train trainResult, w *window) {
 	guess, rate := e.survey.guess, train.proved
-	even := w.evenlySpaced(fewPairs)
-	if even {
+	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.
+	slow := train.waited >= 2*e.survey.took+emptyQueue && w.train.count >= fewPairs-1 && w.trainRate() < 3*guess
+	switch {
+	case w.evenlySpaced(fewPairs) && slow:
 		rate = max(rate, w.trainRate().Times(shallowMargin))
+	case rate == 0 && e.history.at(e.prober.first).fate == lost:
+		rate, slow = guess, true
 	}
 	switch {
-	case rate == 0:
-	case (even && rate < 2*guess || train.dropped) && rate < e.PacingRate().Times(leastFall):
-		e.lower(now, rate)
-		e.prober.spreadNext = train.dropped && train.waited < shallowQueue
+	case rate != 0 && (slow || train.dropped):
+		if rate < e.PacingRate().Times(leastFall) {
+			e.lower(now, rate)
+			e.prober.spreadNext = train.dropped && train.waited < shallowQueue
+		}
+	case rate < guess: // it showed nothing either way
+		e.sounding.checkedAt = now.Add(-checkGap / 2)
 	case e.capacity == 0:
 		e.sounding.jitter = float64(min(e.survey.took, mostJitter))
 	}

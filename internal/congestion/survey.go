@@ -59,7 +59,7 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	case e.survey.guess != 0:
 		e.readCheck(now, train, &w)
 		return
-	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate:
+	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate && (!train.dropped || w.trainRate() < proved.Times(goodNews)):
 		e.lower(now, w.trainRate().Times(shallowMargin))
 	case proved >= releaseRate:
 	case train.dropped && proved > 0:

@@ -16,7 +16,7 @@ type trainResult struct {
 	proved  units.Rate // the least capacity that can have carried it
 	waited  micros     // its last packet to arrive, in the queue
 	cutOff  bool       // its tail was lost, or the report of it
-	dropped bool       // a third of it or more was reported lost, all at its tail
+	dropped bool       // its tail was reported lost
 }
 
 // train measures one. Its time counts from when a packet would have arrived over an empty link, not
@@ -35,7 +35,7 @@ func (h *history) train(first, last int64, empty sample, burst bool) trainResult
 	}
 	took := func(from int64) micros { return h.at(end).arrival - h.at(from).sent - empty.delay + arrivalResolution }
 	result := trainResult{waited: took(end), cutOff: 4*(last-end) > last-first}
-	result.dropped = 3*(last-end) > last-first && h.at(end+1).fate == lost && h.at(last).fate == lost
+	result.dropped = result.cutOff && h.at(end+1).fate == lost && h.at(last).fate == lost
 	bytes := -int(empty.bytes) // their time is part of the empty link's delay
 	var hole tally
 	for i := end; i >= max(first-leadIn, h.oldest); i-- {
