@@ -35,16 +35,16 @@ func TestViewsAcrossRegions(t *testing.T) {
 	cluster := twoRegions(t)
 	ana, bo := newSpeaker(t, cluster, "east-1"), newSpeaker(t, cluster, "west-2")
 	v := newViewer(t, cluster, "west-1", follow)
-	for _, s := range []*speaker{ana, bo, ana} {
+	for _, s := range []*relaytest.Speaker{ana, bo, ana} {
 		must(t, s.TakeFloor(t.Context()))
-		v.sees(t, s, protocol.High)
+		v.Sees(t, s, protocol.High)
 	}
 	for _, layer := range []protocol.Layer{protocol.Medium, protocol.Low, protocol.High} {
-		must(t, v.SetView(t.Context(), protocol.View{Stage: &protocol.Tile{Source: ana.id, Layer: layer}, Tiles: []protocol.Tile{{Source: bo.id}}}))
-		v.sees(t, ana, layer)
-		v.sees(t, bo, protocol.Low)
+		must(t, v.SetView(t.Context(), protocol.View{Stage: &protocol.Tile{Source: ana.ID, Layer: layer}, Tiles: []protocol.Tile{{Source: bo.ID}}}))
+		v.Sees(t, ana, layer)
+		v.Sees(t, bo, protocol.Low)
 	}
-	if sources := v.Sources(); len(sources) != 2 || v.Floor() != ana.id {
+	if sources := v.Sources(); len(sources) != 2 || v.Floor() != ana.ID {
 		t.Errorf("the floor is %d among %v", v.Floor(), sources)
 	}
 	must(t, bo.Leave(t.Context()))
@@ -58,18 +58,18 @@ func TestFailover(t *testing.T) {
 				cluster := twoRegions(t)
 				s, v := newSpeaker(t, cluster, "east-1"), newViewer(t, cluster, "west-1", follow)
 				must(t, s.TakeFloor(t.Context()))
-				v.sees(t, s, protocol.High)
+				v.Sees(t, s, protocol.High)
 				if fault == "drain" {
 					cluster.Relays[victim].Drain()
 				}
 				must(t, cluster.Relays[victim].Close())
-				v.sees(t, s, protocol.High)
+				v.Sees(t, s, protocol.High)
 				relaytest.Await(t, "a move", func() bool { return s.Relay().Name != victim && v.Relay().Name != victim })
-				if s.Relay().Region != "east" || v.Relay().Region != "west" || s.Source(protocol.Camera) != s.id {
+				if s.Relay().Region != "east" || v.Relay().Region != "west" || s.Source(protocol.Camera) != s.ID {
 					t.Errorf("the speaker is on %s and the viewer on %s", s.Relay().Name, v.Relay().Name)
 				}
-				must(t, v.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.id}}}))
-				v.sees(t, s, protocol.Low)
+				must(t, v.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.ID}}}))
+				v.Sees(t, s, protocol.Low)
 			})
 		}
 	}
@@ -79,15 +79,15 @@ func TestResumeInAnotherClient(t *testing.T) {
 	cluster := twoRegions(t)
 	s, first := newSpeaker(t, cluster, "east-1"), newViewer(t, cluster, "west-1", client.Config{})
 	for range 3 {
-		must(t, first.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.id, Layer: protocol.Medium}}}))
+		must(t, first.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.ID, Layer: protocol.Medium}}}))
 	}
 	second := newViewer(t, cluster, "west-2", client.Config{Resume: first.ResumeToken()})
-	second.sees(t, s, protocol.Medium)
+	second.Sees(t, s, protocol.Medium)
 	relaytest.Await(t, "the first client to end", func() bool { return first.Err() != nil })
 	wantRefusal(t, first.Err(), protocol.Superseded)
 
-	must(t, second.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.id}}}))
-	second.sees(t, s, protocol.Low)
+	must(t, second.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.ID}}}))
+	second.Sees(t, s, protocol.Low)
 	must(t, second.Leave(t.Context()))
 	_, err := client.Join(t.Context(), client.Config{
 		Relays: []string{cluster.URL("west-3")}, Token: cluster.Token("viewer", token.Audience), Resume: second.ResumeToken(),
@@ -102,9 +102,9 @@ func TestOnlyRelayRestarts(t *testing.T) {
 	cluster := oneRelay(t, config.Limits{})
 	s, v := newSpeaker(t, cluster, "east-1"), newViewer(t, cluster, "east-1", follow)
 	must(t, s.TakeFloor(t.Context()))
-	v.sees(t, s, protocol.High)
+	v.Sees(t, s, protocol.High)
 	cluster.Restart("east-1")
-	v.sees(t, s, protocol.High)
+	v.Sees(t, s, protocol.High)
 }
 
 func TestRefusals(t *testing.T) {

@@ -1,20 +1,28 @@
 package guard
 
 import (
+	"bytes"
+	"encoding/binary"
 	"math/rand/v2"
+	"net"
 	"testing"
 	"time"
 
 	"github.com/pion/rtp"
+	"github.com/pion/stun/v4"
 
 	"trunkline/client"
 	"trunkline/internal/codec"
 	"trunkline/internal/config"
 	"trunkline/internal/edge"
 	"trunkline/internal/feedback"
+	"trunkline/internal/icetcp"
 	"trunkline/internal/media"
+	"trunkline/internal/mono"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/rtc"
 	"trunkline/internal/token"
+	"trunkline/internal/udp"
 	"trunkline/protocol"
 )
 
@@ -79,6 +87,36 @@ func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
 	if t.Logf("it sent %d bytes in %v, and the trunk carried %d", int(seq)*size, took, crossed); edge.MaxSendRate.Time(crossed) > took*3/2+time.Second {
 		t.Error("that is too much")
 	}
+}
+
+func TestAFloodOverTCPIsReadSlowly(t *testing.T) {
+	const size, packets = 100, 16000 // two seconds' worth, of which one is its burst
+	s := newScene(t, config.Limits{})
+	p := s.connect(east, s.attendee())
+	tcp, err := net.Dial("tcp", s.Config.Relays[0].HTTP.Listen.String())
+	must(t, err)
+	defer tcp.Close()
+	must(t, tcp.SetDeadline(time.Now().Add(relaytest.Patience)))
+	stream, began := icetcp.NewStream(tcp, nil), time.Now()
+	send := func(_ udp.Path, packet []byte) {
+		_, _ = tcp.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(packet))), packet...))
+	}
+	checker := rtc.NewConn(p.agreed, rtc.Config{Send: send})
+	checker.Check(mono.Now())
+	for range packets {
+		send(udp.Path{}, bytes.Repeat([]byte{0x80}, size))
+	}
+	checker.Check(mono.Now())
+	for answers := 0; answers < 2*len(p.agreed.Candidates); {
+		packet, err := stream.Read()
+		if must(t, err); stun.IsMessage(packet) {
+			answers++
+		}
+	}
+	if took := time.Since(began); took < 900*time.Millisecond {
+		t.Errorf("%d packets were taken in %v", packets, took)
+	}
+	s.plays()
 }
 
 // mangler makes authentic packets of which any part may be wrong.

@@ -113,6 +113,7 @@ func TestChangedAndReplayedPacketsChangeNothing(t *testing.T) {
 }
 
 func TestAnotherClustersRelayAndTokensGetNowhere(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, config.Limits{})
 	other := relaytest.Describe(t, config.Limits{}, regions...)
 	other.Config.Relays[1].Link.Advertise = s.Config.Relays[1].Link.Listen
@@ -139,6 +140,7 @@ func twin() string {
 }
 
 func TestATokenOpensOnlyItsOwnMeeting(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, config.Limits{})
 	for _, meeting := range []string{"another", twin()} {
 		signed := s.TokenFor(meeting, "speaker", token.Host)
@@ -161,6 +163,7 @@ func TestATokenOpensOnlyItsOwnMeeting(t *testing.T) {
 }
 
 func TestATokenOpensOnlyItsOwnRole(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, config.Limits{})
 	audience := s.Token("attendee", token.Audience)
 	if _, err := s.join(east, audience, client.Config{Tracks: []client.Track{{}}}); !refusedFor(err, protocol.Forbidden) {

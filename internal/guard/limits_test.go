@@ -24,6 +24,7 @@ func (s *scene) write(to *relaytest.Signal, text string) error {
 }
 
 func TestBeyondEachLimitComesARefusalAndOthersPlayOn(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		limits config.Limits
 		exceed func(*scene) protocol.Message
@@ -96,6 +97,7 @@ func pingTooOften(s *scene) protocol.Message {
 }
 
 func TestLongMessagesAreReadNoFasterThanTheByteRate(t *testing.T) {
+	t.Parallel()
 	const size, count = 64 << 10, 6
 	s := newScene(t, config.Limits{MaxMessageBytes: size})
 	signal, began := s.Dial(east), time.Now()
@@ -110,6 +112,7 @@ func TestLongMessagesAreReadNoFasterThanTheByteRate(t *testing.T) {
 }
 
 func TestStrangersWhoSitStillKeepNobodyOut(t *testing.T) {
+	t.Parallel()
 	const handshakes, lobby = 4, 64
 	s := newScene(t, config.Limits{MaxHandshakes: handshakes})
 	var silent []net.Conn
@@ -168,6 +171,7 @@ func TestAGhostIsDroppedFromTheCountAndItsSourceFromTheDirectory(t *testing.T) {
 }
 
 func TestASourceBeyondTheMeetingsLimitIsToldAndWaitsForRoom(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, config.Limits{MaxSources: 2})
 	second, err := relaytest.Speak(t.Context(), client.Config{Relays: []string{s.HTTP(east)}, Token: s.Token("second", token.Speaker)})
 	must(t, err)
@@ -207,6 +211,7 @@ func TestAStalledReaderIsCutOffWhileOthersPlay(t *testing.T) {
 }
 
 func TestASlowLeaveIsNoFailover(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, config.Limits{})
 	must(t, s.Relays[west].Close()) // which leaves no majority
 	v := s.viewers[0]

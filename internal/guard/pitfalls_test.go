@@ -24,6 +24,7 @@ import (
 )
 
 func TestAMeetingPlaysOverIPv6(t *testing.T) {
+	t.Parallel()
 	probe, err := net.ListenPacket("udp6", "[::1]:0")
 	if err != nil {
 		t.Skip(err)
@@ -42,6 +43,7 @@ func TestAMeetingPlaysOverIPv6(t *testing.T) {
 }
 
 func TestFullPacketsFitA1280BytePathEverywhere(t *testing.T) {
+	t.Parallel()
 	const fullPayload = 1200 - 12
 	s, m := meddledScene(t)
 	sender := s.connect(east, apply(t, s.Token("sender", token.Speaker), 0, media.VP8))
@@ -57,6 +59,7 @@ func TestFullPacketsFitA1280BytePathEverywhere(t *testing.T) {
 }
 
 func TestASendersPaddingIsNotLoss(t *testing.T) {
+	t.Parallel()
 	s := newScene(t, config.Limits{})
 	sender := s.connect(east, apply(t, s.Token("sender", token.Speaker), 0, media.VP8))
 	var deltas atomic.Int32
@@ -83,6 +86,7 @@ func TestASendersPaddingIsNotLoss(t *testing.T) {
 }
 
 func TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory(t *testing.T) {
+	t.Parallel()
 	const arrivals = 20
 	s := newScene(t, config.Limits{})
 	a := s.attendee()
@@ -113,6 +117,7 @@ func TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory(t *testing
 }
 
 func TestNoSecretIsLogged(t *testing.T) {
+	t.Parallel()
 	c := relaytest.Describe(t, config.Limits{}, regions[0])
 	log, err := os.Create(filepath.Join(t.TempDir(), "log"))
 	must(t, err)

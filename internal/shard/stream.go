@@ -4,11 +4,17 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"trunkline/internal/icetcp"
 	"trunkline/internal/mono"
 	"trunkline/internal/rtc"
 	"trunkline/internal/udp"
 )
+
+// streamPackets is how many a second are read from a stream. It is more than a sender may send, and
+// keeps a flood from filling the mailbox that its shard's clients share.
+const streamPackets = 8000
 
 // stream is a client's ICE-TCP connection.
 type stream struct {
@@ -41,7 +47,7 @@ func (p *Pool) ServeStream(tcp *icetcp.Stream) {
 	}
 	s.SetReadDeadline(time.Time{})
 	go s.Write(func() { c.loop.post(c.choosePath) })
-	for {
+	for pace := rate.NewLimiter(streamPackets, streamPackets); ; time.Sleep(pace.Reserve().Delay()) {
 		if packet, err = s.Read(); err != nil {
 			return
 		}
