@@ -47,6 +47,11 @@ A relay that is cut off admits by what it knows. Refusing would turn every parti
 to keep one person from the senders on the same side of the cut. A relay that has just started is the one case where
 waiting is cheap and ignorance is likely, so it holds joins until it has caught up, or has heard nothing for a second.
 
+That costs time when a whole cluster starts at once, since relays then wait for their trunks. With all six relays of
+smoke.yaml killed and started 2 s later, media was back 2.86 s after the crash at the median and 3.00 s at worst, against
+2.45 and 2.79 s without the wait (one run each, on a shared machine). Answering joins at once and holding only their
+media would win some of that back, and has not been tried.
+
 ## Ending a meeting whose name comes back
 
 "all-hands" is held again next month, so an ending cannot bar the name. It bars the tokens issued up to then, which is
