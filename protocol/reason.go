@@ -27,6 +27,7 @@ const (
 	SourceUnknown     Reason = "source_unknown" // it has ended, or never was
 	SourceUnreachable Reason = "source_unreachable"
 	SourceStalled     Reason = "source_stalled" // no media is arriving
+	SourceStill       Reason = "source_still"   // a screen sends nothing new, and its last picture stands
 	NoSlot            Reason = "no_slot"
 	CodecUnsupported  Reason = "codec_unsupported"
 )

@@ -3,6 +3,7 @@ package edge
 import (
 	"time"
 
+	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -42,6 +43,8 @@ func (s *slot) report(now mono.Time) {
 func (s *slot) status(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
 	waited := now.Sub(s.changedAt)
+	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.frameAt, s.seatedAt)) > stalledAfter
+	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
 	case !src.listed && waited < unknownAfter && src.ID == 0:
 		return s.told
@@ -53,7 +56,7 @@ func (s *slot) status(now mono.Time) status {
 		return status{noLayer, protocol.SourceUnreachable}
 	case nearest == noLayer:
 		return status{noLayer, protocol.SourceStalled}
-	case s.target != noLayer && s.client.link != nil && now.Sub(max(s.frameAt, s.seatedAt)) > stalledAfter:
+	case silent && !still:
 		return status{noLayer, protocol.SourceStalled}
 	case s.target != highest(s.offered()):
 		return status{s.target, protocol.LastMileCongested}
@@ -63,6 +66,8 @@ func (s *slot) status(now mono.Time) status {
 		return status{s.target, protocol.LayerNotSent}
 	case s.playing < s.target && waited > stalledAfter:
 		return status{s.playing, protocol.SourceStalled}
+	case still:
+		return status{s.playing, protocol.SourceStill}
 	default:
 		return status{}
 	}

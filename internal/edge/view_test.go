@@ -268,6 +268,23 @@ func TestCacheOfAStreamThatStopsIsLetGo(t *testing.T) {
 	}
 }
 
+func TestAStillScreenKeepsItsPicture(t *testing.T) {
+	w := newWorld(t)
+	screen := w.addCamera(1, 1)
+	screen.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 1, Incarnation: 2}})
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	for _, reason := range []protocol.Reason{"", protocol.SourceStill, ""} {
+		for layer := range screen.layers {
+			screen.layers[layer].off = reason != ""
+		}
+		w.run(5 * time.Second)
+		if s := v.client.slotOf(1); s.playing != protocol.High || s.told.reason != reason {
+			t.Errorf("it plays %v and was told %q, not %q", s.playing, s.told.reason, reason)
+		}
+	}
+}
+
 func TestBaseLayerStandsInForOneThatDoesNotStart(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)
