@@ -17,7 +17,7 @@ import (
 const longestDemo = 8 * time.Hour
 
 type demoCommand struct {
-	Listen string        `default:"127.0.0.1:8080" placeholder:"ADDR" help:"The address of the live page (default ${default})."`
+	Listen string        `default:"127.0.0.1:8080" placeholder:"ADDR" help:"The address of the meeting and the live page (default ${default})."`
 	For    time.Duration `default:"1h" placeholder:"TIME" help:"Stop after this long, such as 20s (default ${default})."`
 }
 
@@ -38,6 +38,8 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	defer func() { _ = server.Close() }()
 
-	_, err = fmt.Fprintf(stdout, "Watch it live at http://%s%s\nCtrl-C stops it and prints the audit.\n", listener.Addr(), demo.StatusPath)
-	return errors.Join(err, runScenario(ctx, s, runner.Options{OpenEnded: true, OnStatus: site.Show}, "", stdout))
+	_, err = fmt.Fprintf(stdout, "Meet at http://%s/ (open it in two tabs)\nWatch the cluster at http://%[1]s%s\nCtrl-C stops it and prints the audit.\n",
+		listener.Addr(), demo.StatusPath)
+	options := runner.Options{OpenEnded: true, GuestMeeting: demo.GuestMeeting, OnReady: site.Open, OnStatus: site.Show}
+	return errors.Join(err, runScenario(ctx, s, options, "", stdout))
 }

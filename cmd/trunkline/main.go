@@ -24,7 +24,7 @@ type commands struct {
 	Key    keyCommand    `cmd:"" help:"Print a new random cluster key."`
 	Check  checkCommand  `cmd:"" help:"Check a cluster file."`
 	Lab    labCommand    `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
-	Demo   demoCommand   `cmd:"" help:"Run a small cluster and crowd on this machine, with a live page."`
+	Demo   demoCommand   `cmd:"" help:"Run a small cluster and crowd on this machine, with a meeting to join and a live page."`
 }
 
 // Exit codes.

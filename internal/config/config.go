@@ -140,3 +140,12 @@ func Load(path string) (*Cluster, error) {
 	}
 	return file.check(root, filepath.Dir(path))
 }
+
+// URLs are where clients reach the relays, in the order of Relays.
+func (c *Cluster) URLs() []string {
+	urls := make([]string, len(c.Relays))
+	for i, relay := range c.Relays {
+		urls[i] = relay.HTTP.URL
+	}
+	return urls
+}

@@ -5,13 +5,12 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
 
+	labbrowser "trunkline/internal/lab/browser"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/token"
 	"trunkline/protocol"
@@ -72,28 +71,13 @@ func call[T any](browser context.Context, t *testing.T, format string, args ...a
 
 // openChromium shows testdata/peer.html in a browser that has a fake camera and resolves no names.
 func openChromium(t *testing.T) context.Context {
-	var path string
-	for _, name := range []string{"chromium", "chromium-browser", "google-chrome"} {
-		if found, err := exec.LookPath(name); err == nil && path == "" {
-			path = found
-		}
+	path, err := labbrowser.FindChromium()
+	if err != nil {
+		t.Skip("skipped:", err)
 	}
-	if path == "" {
-		t.Skip("skipped: no Chromium on the PATH")
-	}
-	options := []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(path),
-		chromedp.WSURLReadTimeout(2 * relaytest.Patience),
-		chromedp.Flag("no-sandbox", os.Geteuid() == 0),
-		chromedp.Flag("use-fake-device-for-media-stream", "fps=30"),
-		chromedp.Flag("disable-features", "WebRtcHideLocalIpsWithMdns,MediaRouter"),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
-	}
-	for _, flag := range []string{
-		"headless", "disable-gpu", "disable-quic", "disable-dev-shm-usage", "no-first-run", "disable-background-networking",
-		"disable-component-update", "disable-sync", "use-fake-ui-for-media-stream", "allow-loopback-in-peer-connection",
-	} {
-		options = append(options, chromedp.Flag(flag, true))
+	options := []chromedp.ExecAllocatorOption{chromedp.ExecPath(path), chromedp.WSURLReadTimeout(2 * relaytest.Patience)}
+	for name, value := range labbrowser.ChromiumFlags() {
+		options = append(options, chromedp.Flag(name, value))
 	}
 	allocator, release := chromedp.NewExecAllocator(context.Background(), options...)
 	t.Cleanup(release)

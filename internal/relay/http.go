@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/logs"
 	"trunkline/internal/whip"
 	"trunkline/protocol"
+	"trunkline/web"
 )
 
 const (
@@ -20,6 +21,7 @@ const (
 
 func (r *Relay) newServer() *http.Server {
 	mux := http.NewServeMux()
+	web.Site{Relays: r.desk.Cluster.URLs()}.Register(mux)
 	mux.Handle("GET "+protocol.Path, r.desk)
 	whip.Register(mux, r.desk, r.desk.Cluster.Limits.MaxMessageBytes)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })

@@ -1,4 +1,5 @@
-// Package demo is a small run of the lab with a live page.
+// Package demo is a small run of the lab with a live page, and a meeting on the same relays that
+// anybody who reaches the site may enter.
 package demo
 
 import (
@@ -48,14 +49,22 @@ func Scenario(duration time.Duration) (*scenario.Scenario, error) {
 // Site is the demo's web site.
 type Site struct {
 	*http.ServeMux
-	status atomic.Pointer[runner.Status]
+	status  atomic.Pointer[runner.Status]
+	opened  chan struct{}
+	meeting http.Handler
 }
 
 // NewSite returns a site that shows a run which has yet to start.
 func NewSite() *Site {
-	site := &Site{ServeMux: http.NewServeMux()}
+	site := &Site{ServeMux: http.NewServeMux(), opened: make(chan struct{})}
 	site.Show(&runner.Status{Phase: runner.Starting})
-	site.Handle("GET /{$}", http.RedirectHandler(StatusPath, http.StatusFound))
+	site.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
+		select { // a link that is opened at once waits for the relays
+		case <-site.opened:
+			site.meeting.ServeHTTP(w, r)
+		case <-r.Context().Done():
+		}
+	})
 	site.Handle("GET "+StatusPath, http.FileServerFS(pages))
 	site.HandleFunc("GET "+StatusPath+"now.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")

@@ -21,7 +21,7 @@ func TestCrashesFitTheDuration(t *testing.T) {
 func TestSiteServesThePageAndTheLatestStatus(t *testing.T) {
 	site := NewSite()
 	site.Show(&runner.Status{Attendees: 41})
-	for path, want := range map[string]string{"/": StatusPath, StatusPath: "status.js", StatusPath + "status.js": "now.json", StatusPath + "now.json": `"attendees":41`} {
+	for path, want := range map[string]string{StatusPath: "status.js", StatusPath + "status.js": "now.json", StatusPath + "now.json": `"attendees":41`} {
 		response := httptest.NewRecorder()
 		site.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
 		if !strings.Contains(response.Body.String(), want) {

@@ -29,6 +29,7 @@ type Auditor struct {
 	memory   time.Duration
 	timeline audit.Timeline
 	promises audit.Promises
+	guests   map[uint16]bool // by SourceKey.Meeting
 
 	now       mono.Time // all before this is judged
 	sliceEnds mono.Time
@@ -89,6 +90,12 @@ func longestHold(s *scenario.Scenario) time.Duration {
 	return pause + access + trunks
 }
 
+// AllowGuests names a meeting of real people beside the scenario's. Nothing records what they send,
+// so their media counts as traffic and is not judged.
+func (a *Auditor) AllowGuests(meeting string) {
+	a.guests = map[uint16]bool{media.KeyOf(meeting, 0).Meeting: true}
+}
+
 // SetTimeline tells what events have happened. It must be ahead of the crossings.
 func (a *Auditor) SetTimeline(timeline audit.Timeline) {
 	a.timeline = timeline
@@ -127,6 +134,12 @@ func (a *Auditor) Observe(c *Crossing) {
 }
 
 func (a *Auditor) observeMedia(c *Crossing, w *way) {
+	if a.guests[c.Header.Source.Meeting] {
+		if w != nil {
+			w.DistinctBytes += int64(c.Bytes)
+		}
+		return
+	}
 	var f *frame
 	var place int
 	if s := a.sources[c.Header.Source]; s != nil {

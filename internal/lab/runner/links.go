@@ -35,6 +35,9 @@ type linkProgress struct {
 
 func newLinkWatch(r *run, launch mono.Time) *linkWatch {
 	w := &linkWatch{run: r, auditor: linkaudit.New(r.scenario, launch)}
+	if r.GuestMeeting != "" {
+		w.auditor.AllowGuests(r.GuestMeeting)
+	}
 	w.publish()
 	return w
 }

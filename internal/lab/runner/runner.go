@@ -36,8 +36,11 @@ type Options struct {
 	NoGRO bool // for the clients' sockets
 	// OpenEnded makes cancelling the context a normal end, as long as the run has started.
 	OpenEnded bool
-	OnStatus  func(*Status)      // twice a second
-	OnEvent   func(report.Event) // at each start and end of a fault
+	// GuestMeeting is one in which real people may send media. The audit leaves it out.
+	GuestMeeting string
+	OnReady      func(*config.Cluster) // when the relays take joins
+	OnStatus     func(*Status)         // twice a second
+	OnEvent      func(report.Event)    // at each start and end of a fault
 }
 
 // run is one run, from when its relays are ready.
@@ -73,6 +76,9 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 		return nil, ErrInterrupted
 	} else if err != nil {
 		return nil, err
+	}
+	if r.OnReady != nil {
+		r.OnReady(cluster)
 	}
 	defer fleet.PreferCaller()() // the crowd's workers inherit it
 	if r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: options.NoGRO}); err != nil {

@@ -1,0 +1,3 @@
+// Package browsertest holds the tests of the JavaScript client and the meeting page. They drive
+// headless Chromium, or with -firefox Firefox, against relays that run as processes.
+package browsertest

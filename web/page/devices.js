@@ -1,0 +1,112 @@
+import { Emitter } from "../src/async.js";
+import { dress, element, setChildren } from "./dom.js";
+import { deviceWords } from "./words.js";
+
+/** @import { Kind } from "../src/index.js" */
+
+const choices = /** @type {const} */ ([
+  { name: "camera", type: "videoinput", label: "Camera" },
+  { name: "microphone", type: "audioinput", label: "Microphone" },
+  { name: "output", type: "audiooutput", label: "Speakers" },
+]);
+
+/**
+ * The person's own camera, microphone and screen. One that is off is released, so its light goes out.
+ * @extends {Emitter<{track: Kind, output: string, problem: string}>}
+ */
+export class Devices extends Emitter {
+  /** @type {Map<Kind, MediaStreamTrack>} */
+  tracks = new Map();
+  /** Device ids. */
+  chosen = { camera: "", microphone: "", output: "" };
+  /** The latest request for each kind. An earlier one that is granted late is dropped. @type {Map<Kind, object>} */
+  #requests = new Map();
+
+  /**
+   * @param {Kind} kind
+   * @param {boolean} on
+   */
+  async set(kind, on) {
+    const request = {};
+    this.#requests.set(kind, request);
+    this.tracks.get(kind)?.stop(); // a phone opens one camera at a time
+    let track;
+    try {
+      track = on ? (await this.#open(kind)).getTracks()[0] : undefined;
+    } catch (error) {
+      const cancelled = kind === "screen" && error instanceof Error && error.name === "NotAllowedError";
+      if (!cancelled) this.emit("problem", deviceWords(kind === "screen" ? "screen sharing" : kind, error));
+    }
+    if (this.#requests.get(kind) !== request) return track?.stop();
+    if (track) {
+      track.onended = () => this.set(kind, false);
+      this.tracks.set(kind, track);
+    } else {
+      this.tracks.delete(kind);
+    }
+    this.emit("track", kind);
+  }
+
+  /** @param {Kind} kind */
+  toggle(kind) {
+    return this.set(kind, !this.tracks.has(kind));
+  }
+
+  stop() {
+    for (const kind of this.#requests.keys()) void this.set(kind, false);
+  }
+
+  /**
+   * Keeps a button for a camera or a microphone up to date.
+   * @param {HTMLElement} button
+   * @param {"camera" | "microphone"} kind
+   */
+  bindButton(button, kind) {
+    const [turnOff, turnOn] = kind === "camera" ? ["Turn camera off", "Turn camera on"] : ["Mute", "Unmute"];
+    const draw = () => (this.tracks.has(kind) ? dress(button, kind, turnOff) : dress(button, `${kind}-off`, turnOn, "off"));
+    button.onclick = () => this.toggle(kind);
+    this.on("track", draw);
+    draw();
+  }
+
+  /**
+   * Keeps a list of each type of device up to date. A browser names them only once one is allowed.
+   * @param {HTMLElement} parent
+   */
+  bindChoices(parent) {
+    const fields = choices.map(({ name, type, label }) => {
+      const select = element("select", { name, onchange: () => this.#choose(name, select.value) });
+      return { name, type, select, field: element("label", {}, label, select) };
+    });
+    const draw = async () => {
+      const all = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
+      for (const { name, type, select } of fields) {
+        const current = (name !== "output" && this.tracks.get(name)?.getSettings().deviceId) || this.chosen[name];
+        const found = all.filter(({ kind, deviceId }) => kind === type && deviceId);
+        select.replaceChildren(...found.map(({ label, deviceId }, index) => new Option(label || `Device ${index + 1}`, deviceId, false, deviceId === current)));
+      }
+      setChildren(parent, fields.filter(({ select }) => select.length > 0).map(({ field }) => field));
+    };
+    navigator.mediaDevices?.addEventListener("devicechange", draw);
+    this.on("track", draw);
+    this.on("output", draw);
+    void draw();
+  }
+
+  /**
+   * @param {"camera" | "microphone" | "output"} name
+   * @param {string} deviceId
+   */
+  #choose(name, deviceId) {
+    this.chosen[name] = deviceId;
+    if (name === "output") this.emit("output", deviceId);
+    else if (this.tracks.has(name)) void this.set(name, true);
+  }
+
+  /** @param {Kind} kind */
+  #open(kind) {
+    if (kind === "screen") return navigator.mediaDevices.getDisplayMedia({ video: { width: { max: 1920 }, height: { max: 1200 }, frameRate: { max: 15 } } });
+    const deviceId = this.chosen[kind] ? { exact: this.chosen[kind] } : undefined;
+    return navigator.mediaDevices.getUserMedia(kind === "camera" ? { video: { deviceId, width: 1280, height: 720, frameRate: 30 } } : { audio: { deviceId } });
+  }
+}

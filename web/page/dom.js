@@ -1,0 +1,98 @@
+// Text only ever enters the page as text nodes and attribute values.
+
+const slash = "M3 3l18 18";
+const microphone = "M12 3a3 3 0 0 0-3 3v5a3 3 0 0 0 6 0V6a3 3 0 0 0-3-3zM5.5 11a6.5 6.5 0 0 0 13 0M12 17.5V21";
+const camera = "M5 6h8a2 2 0 0 1 2 2v8a2 2 0 0 1-2 2H5a2 2 0 0 1-2-2V8a2 2 0 0 1 2-2zM15 10.5l6-3v9l-6-3";
+
+/** Strokes on a square of 24. */
+const icons = {
+  microphone,
+  "microphone-off": microphone + slash,
+  camera,
+  "camera-off": camera + slash,
+  screen: "M4 4h16a1 1 0 0 1 1 1v11a1 1 0 0 1-1 1H4a1 1 0 0 1-1-1V5a1 1 0 0 1 1-1zM8 21h8M12 14V8M9 10.5l3-3 3 3",
+  hand: "M8 13V6a1.5 1.5 0 0 1 3 0v5M11 11V4a1.5 1.5 0 0 1 3 0v7M14 11V5.5a1.5 1.5 0 0 1 3 0V12M17 12V9a1.5 1.5 0 0 1 3 0v6a6.5 6.5 0 0 1-12 3.5L4.5 13c-.8-1.5 1-2.8 2.2-1.5L8 13",
+  people: "M9 4.5a3.5 3.5 0 1 0 .01 0M2.5 20c0-7 13-7 13 0M16 5c3.5 1 3.5 5.5 0 6.5M18 15c2.5.8 3.5 2.5 3.5 5",
+  gallery: "M4 4h7v7H4zM14 4h7v7h-7zM4 14h7v7H4zM14 14h7v7h-7z",
+  speaker: "M3 5h12v14H3zM18 5h3v3h-3zM18 10.5h3v3h-3zM18 16h3v3h-3z",
+  settings: "M4 7h8M17 7h3M4 17h3M12 17h8M14.5 4.5a2.5 2.5 0 1 0 .01 0M9.5 14.5a2.5 2.5 0 1 0 .01 0",
+  leave: "M2.5 13c5.5-5 13.5-5 19 0l-2 3-4-1.5v-2.7c-2.3-.7-4.7-.7-7 0v2.7l-4 1.5z",
+  pin: "M8 3h8M9.5 3v6L6 14h12l-3.5-5V3M12 14v7",
+  previous: "M15 5l-7 7 7 7",
+  next: "M9 5l7 7-7 7",
+};
+
+/** @typedef {keyof typeof icons} Icon */
+
+/**
+ * @template {HTMLElement} [T=HTMLElement]
+ * @param {string} id
+ * @param {new () => T} [type]
+ * @returns {T}
+ */
+export function byId(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof (type ?? HTMLElement))) throw new Error(`the page has no such element: ${id}`);
+  return /** @type {T} */ (found);
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {Partial<HTMLElementTagNameMap[Tag]>} [properties]
+ * @param {...(Node | string)} children
+ */
+export function element(tag, properties, ...children) {
+  const made = document.createElement(tag);
+  Object.assign(made, properties).append(...children);
+  return made;
+}
+
+/** @param {Icon} name */
+export function icon(name) {
+  const namespace = "http://www.w3.org/2000/svg";
+  const svg = document.createElementNS(namespace, "svg");
+  svg.setAttribute("viewBox", "0 0 24 24");
+  svg.setAttribute("class", "icon");
+  svg.ariaHidden = "true";
+  svg.appendChild(document.createElementNS(namespace, "path")).setAttribute("d", icons[name]);
+  return svg;
+}
+
+/**
+ * Gives a button its picture, and a name that says what pressing it does.
+ * @param {HTMLElement} button
+ * @param {Icon} name
+ * @param {string} label
+ * @param {"on" | "off" | ""} [look]
+ */
+export function dress(button, name, label, look = "") {
+  if (button.dataset.icon !== name) button.replaceChildren(icon(name));
+  button.dataset.icon = name;
+  button.title = button.ariaLabel = label;
+  for (const style of ["on", "off"]) button.classList.toggle(style, look === style);
+}
+
+/**
+ * Leaves unchanged text alone, so that a screen reader does not repeat it.
+ * @param {HTMLElement} node
+ * @param {string} text
+ */
+export function setText(node, text) {
+  if (node.textContent !== text) node.textContent = text;
+}
+
+/**
+ * Moves as few children as it can, since a moved one loses the focus.
+ * @param {HTMLElement} parent
+ * @param {HTMLElement[]} children
+ */
+export function setChildren(parent, children) {
+  for (const child of [...parent.children]) if (!children.some((kept) => kept === child)) child.remove();
+  children.forEach((child, index) => parent.children[index] === child || parent.insertBefore(child, parent.children[index] ?? null));
+}
+
+/** @param {"lobby" | "room" | "farewell"} id */
+export function showScreen(id) {
+  for (const screen of ["lobby", "room", "farewell"]) byId(screen).hidden = screen !== id;
+}

@@ -1,0 +1,128 @@
+import { byId, dress, setChildren, setText } from "./dom.js";
+import { keyOf, pageSize, seatsOf, stageOf, tileWidth } from "./seats.js";
+import { Tile } from "./tile.js";
+
+/** @import { Meeting } from "../src/index.js" */
+/** @import { Seat } from "./seats.js" */
+
+/** The most tiles on a page. With the stage, they fill the library's ten slots. */
+const mostTiles = 9;
+/** The narrowest tile whose name can be read, in CSS pixels. */
+const narrowest = 150;
+
+/** The stage and the pages of tiles. Only what is on the page is asked of the relay. */
+export class Gallery {
+  /** Whether all tiles are alike, with no stage. */
+  even = false;
+  /** @type {Seat[]} */
+  seats = [];
+  #meeting;
+  #onchange;
+  #stage;
+  /** @type {Map<string, Tile>} */
+  #tiles = new Map();
+  #page = 0;
+  #pinned = "";
+  #speaker = "";
+
+  /**
+   * @param {Meeting} meeting
+   * @param {() => void} onchange Asks for a call of `draw`.
+   */
+  constructor(meeting, onchange) {
+    this.#meeting = meeting;
+    this.#onchange = onchange;
+    this.#stage = new Tile(meeting, this.#togglePin);
+    byId("stage").replaceChildren(this.#stage.root);
+    dress(byId("previous"), "previous", "Previous page");
+    dress(byId("next"), "next", "Next page");
+    byId("previous").onclick = () => this.turn(-1);
+    byId("next").onclick = () => this.turn(1);
+  }
+
+  /** @param {number} by */
+  turn(by) {
+    this.#page += by;
+    this.#onchange();
+  }
+
+  toggleLayout() {
+    this.even = !this.even;
+    this.#page = 0;
+    this.#pinned = "";
+    this.#onchange();
+  }
+
+  draw() {
+    const { floor } = this.#meeting;
+    if (floor && floor.kind !== "screen" && !this.#meeting.owns(floor)) this.#speaker = keyOf(floor);
+    const seats = (this.seats = this.#listSeats());
+    const staged = !this.even || seats.length === 0;
+    const onStage = staged ? stageOf(seats, this.#pinned, this.#speaker) : undefined;
+    // A stage that changes with each speaker leaves the tiles alone, unless that would only show someone twice.
+    const crowded = seats.length > 2 && !onStage?.screen && onStage?.key !== this.#pinned;
+    const beside = seats.filter((seat) => crowded || seat !== onStage);
+    byId("stage").hidden = !staged;
+    byId("gallery").hidden = beside.length === 0;
+    this.#drawStage(onStage);
+    this.#drawPage(beside);
+  }
+
+  /** @param {string[]} participants */
+  markSpeaking(participants) {
+    for (const { root, seat } of [this.#stage, ...this.#tiles.values()]) {
+      root.classList.toggle("speaking", Boolean(seat && !seat.screen && !seat.own && participants.includes(seat.participant)));
+    }
+  }
+
+  close() {
+    for (const tile of [this.#stage, ...this.#tiles.values()]) tile.close();
+  }
+
+  #togglePin = (/** @type {string} */ key) => {
+    this.#pinned = this.#pinned === key ? "" : key;
+    this.even = false;
+    this.#onchange();
+    if (document.activeElement === document.body) this.#stage.root.querySelector("button")?.focus();
+  };
+
+  #listSeats() {
+    const meeting = this.#meeting;
+    const { me } = meeting;
+    const seats = seatsOf([...meeting.sources.values()].filter((source) => !meeting.owns(source)));
+    if (!me || meeting.role === "audience") return seats;
+    const { participant, name } = me;
+    return [{ key: "own", participant, name: name || participant, own: true, track: meeting.published("camera"), muted: !meeting.published("microphone") }, ...seats];
+  }
+
+  /** @param {Seat | undefined} seat */
+  #drawStage(seat) {
+    const meeting = this.#meeting;
+    const pinned = seat?.key === this.#pinned;
+    const source = seat?.video?.id;
+    // Following the floor saves a round trip at each switch. The last speaker stays until the next one plays.
+    const follows = source && source === meeting.floor?.id && !pinned;
+    const showing = follows && !meeting.status(source) ? meeting.showing(this.#stage.canvas) : 0;
+    const shown = this.seats.find(({ video }) => video?.id === showing) ?? seat;
+    this.#stage.draw(shown, follows ? {} : source ? { source, stage: true } : undefined, pinned);
+  }
+
+  /** @param {Seat[]} seats */
+  #drawPage(seats) {
+    const parent = byId("tiles");
+    const box = { width: parent.clientWidth, height: parent.clientHeight };
+    const size = pageSize(mostTiles, Math.min(narrowest, box.width), box);
+    const pages = Math.max(1, Math.ceil(seats.length / size));
+    this.#page = (this.#page + pages) % pages;
+    byId("pager").classList.toggle("idle", pages === 1);
+    setText(byId("page"), `${this.#page + 1} of ${pages}`);
+    parent.style.setProperty("--tile-width", `${tileWidth(Math.min(size, seats.length), box)}px`);
+
+    const before = this.#tiles;
+    const page = seats.slice(this.#page * size, (this.#page + 1) * size);
+    this.#tiles = new Map(page.map(({ key }) => [key, before.get(key) ?? new Tile(this.#meeting, this.#togglePin)]));
+    for (const [key, tile] of before) if (!this.#tiles.has(key)) tile.close();
+    setChildren(parent, [...this.#tiles.values()].map(({ root }) => root));
+    for (const seat of page) this.#tiles.get(seat.key)?.draw(seat, seat.video && { source: seat.video.id }, seat.key === this.#pinned);
+  }
+}

@@ -1,0 +1,85 @@
+// Who is in the room, and where each goes. Nothing here touches the page.
+
+/** @import { Source } from "../src/index.js" */
+
+/**
+ * A person, or a shared screen.
+ * @typedef {object} Seat
+ * @property {string} key Stays the same while the person is in the meeting.
+ * @property {string} participant
+ * @property {string} name
+ * @property {boolean} [screen]
+ * @property {Source} [video]
+ * @property {Source} [microphone]
+ * @property {boolean} [own]
+ * @property {MediaStreamTrack} [track] The person's own picture, which needs no relay.
+ * @property {boolean} muted
+ */
+
+/** @param {Source} source */
+export const keyOf = ({ kind, participant }) => `${kind === "screen" ? "screen" : "person"}:${participant}`;
+
+/**
+ * One seat for each person and each screen, in the order that they came. Of someone who has joined
+ * twice, the newer sources count.
+ * @param {Source[]} sources
+ * @returns {Seat[]}
+ */
+export function seatsOf(sources) {
+  /** @type {Map<string, Seat>} */
+  const seats = new Map();
+  for (const source of sources) {
+    const { kind, participant } = source;
+    const screen = kind === "screen";
+    const seat = seats.get(keyOf(source)) ?? { key: keyOf(source), participant, name: source.name || participant, screen, muted: !screen };
+    seats.set(seat.key, kind === "microphone" ? { ...seat, microphone: source, muted: false } : { ...seat, video: source });
+  }
+  return [...seats.values()];
+}
+
+/**
+ * The stage has the pinned seat, or else the newest screen, or else the last other person who had the floor.
+ * @param {Seat[]} seats
+ * @param {string} pinned
+ * @param {string} speaker
+ */
+export function stageOf(seats, pinned, speaker) {
+  const others = seats.filter((seat) => !seat.own);
+  return (
+    seats.find(({ key }) => key === pinned) ??
+    others.findLast(({ screen }) => screen) ??
+    others.find(({ key }) => key === speaker) ??
+    others.find(({ video }) => video) ??
+    others[0] ??
+    seats[0]
+  );
+}
+
+/** The space between tiles, in CSS pixels, as in room.css. */
+const gap = 8;
+
+/**
+ * The width of the largest 16:9 tiles of which so many fit a box.
+ * @param {number} count
+ * @param {{width: number, height: number}} box
+ */
+export function tileWidth(count, { width, height }) {
+  let best = 0;
+  for (let columns = 1; columns <= count; columns++) {
+    const rows = Math.ceil(count / columns);
+    best = Math.max(best, Math.min((width + gap) / columns - gap, (((height + gap) / rows - gap) * 16) / 9));
+  }
+  return Math.floor(best);
+}
+
+/**
+ * How many tiles make a page, if none is to be narrower than `narrowest`.
+ * @param {number} most
+ * @param {number} narrowest
+ * @param {{width: number, height: number}} box
+ */
+export function pageSize(most, narrowest, box) {
+  let count = most;
+  while (count > 1 && tileWidth(count, box) < narrowest) count--;
+  return count;
+}

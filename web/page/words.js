@@ -1,0 +1,72 @@
+// The protocol's reasons, for people.
+
+import { MeetingError } from "../src/index.js";
+
+/** @import { Source, Status } from "../src/index.js" */
+
+/** For each reason: the words when a lower layer is sent, and when none is. @type {Record<string, [string, string]>} */
+const statuses = {
+  last_mile_congested: ["Lower quality: your connection is slow", "Video paused: your connection is too slow"],
+  trunk_congested: ["Lower quality: the link between regions is busy", "Video paused: the link between regions is full"],
+  layer_not_sent: ["Lower quality: this is the best that they send", "They are sending no video"],
+  source_stalled: ["Waiting for a sharper picture", "Waiting for their video"],
+  source_unreachable: ["", "Their connection is interrupted"],
+  source_unknown: ["", "Their video has ended"],
+  no_slot: ["", "Too many pictures at once"],
+};
+
+/**
+ * @param {Status | undefined} status
+ * @param {Source} source
+ */
+export function statusWords(status, source) {
+  if (!status) return "";
+  if (status.reason === "codec_unsupported") return `Your browser cannot play their video (${source.codec})`;
+  return statuses[status.reason]?.[status.layer ? 0 : 1] || "Their video is not available";
+}
+
+const busy = "The meeting's servers are busy. Try again in a moment.";
+
+/** @type {Record<string, string>} */
+const failures = {
+  bad_token: "This invitation is not valid, or has expired. Ask for a new link.",
+  forbidden: "A host has not allowed that.",
+  removed: "A host has removed you from this meeting.",
+  meeting_ended: "A host has ended this meeting.",
+  superseded: "You have joined this meeting somewhere else.",
+  unreachable: "The meeting's servers cannot be reached. Check your connection.",
+  media_blocked: "Your network lets no sound or video through. Try another network, or ask its administrator.",
+  disconnected: "That did not work, because you are reconnecting. Try again.",
+  full: "The meeting's servers are full. Try again in a moment.",
+  overloaded: busy,
+  draining: busy,
+  stranded: busy,
+  no_quorum: busy,
+  timed_out: busy,
+};
+
+/** @param {unknown} error */
+export function failureWords(error) {
+  if (error instanceof MeetingError) return failures[error.reason] ?? `That did not work (${error.message}).`;
+  return `That did not work (${error instanceof Error ? error.message : error}).`;
+}
+
+/**
+ * @param {string} device
+ * @param {unknown} error
+ */
+export function deviceWords(device, error) {
+  if (!isSecureContext) return `Your ${device} works only on a page with an https address.`;
+  switch (error instanceof Error ? error.name : "") {
+    case "NotAllowedError":
+      return `Your browser has blocked the ${device}. Allow it in the site's settings.`;
+    case "NotFoundError":
+    case "OverconstrainedError":
+      return `No ${device} was found.`;
+    default:
+      return `Your ${device} did not start. Another program may be using it.`;
+  }
+}
+
+/** @param {number} count */
+export const peopleWords = (count) => (count === 0 ? "" : count === 1 ? "1 person" : `${count.toLocaleString("en")} people`);

@@ -1,0 +1,85 @@
+/** @import { Hand, Kind, Message, Role, Source, Status } from "./protocol.js" */
+
+/** A relay that is new to a meeting learns its sources within this many milliseconds. */
+const settleTime = 2000;
+
+/** What the relays have said of a meeting. It outlasts a change of relay. */
+export class Directory {
+  /** @type {Map<number, Source>} */
+  sources = new Map();
+  /** @type {Map<number, Status>} */
+  statuses = new Map();
+  floor = 0;
+  floorPinned = false;
+  count = 0;
+  /** This client's own. @type {{role?: Role, muted: Kind[]}} */
+  standing = { muted: [] };
+  /** @type {{listed: Hand[], count: number}} */
+  hands = { listed: [], count: 0 };
+
+  #onchange;
+  /** Sources that only the last relay has named. They stay a moment, so that tiles do not blink. @type {Set<number>} */
+  #doubted = new Set();
+  #timer = 0;
+
+  /** @param {() => void} onchange */
+  constructor(onchange) {
+    this.#onchange = onchange;
+  }
+
+  /** @param {Message} message */
+  apply(message) {
+    const { source = 0, reason, layer } = message;
+    switch (message.type) {
+      case "answer":
+        this.statuses.clear();
+        this.hands = { listed: [], count: 0 };
+        break;
+      case "sources":
+        this.#list(message);
+        break;
+      case "floor":
+        this.floor = source;
+        this.floorPinned = message.pinned ?? false;
+        break;
+      case "standing":
+        this.standing = { role: message.role, muted: message.muted ?? [] };
+        break;
+      case "hands":
+        this.hands = { listed: message.hands ?? [], count: message.count ?? 0 };
+        break;
+      case "count":
+        this.count = message.count ?? 0;
+        break;
+      case "status":
+        if (reason && reason !== "source_still") this.statuses.set(source, { reason, layer });
+        else this.statuses.delete(source);
+        break;
+      default:
+        return;
+    }
+    this.#onchange();
+  }
+
+  /** A status lapses when its source leaves the view. @param {(source: number) => boolean} watched */
+  keepStatuses(watched) {
+    for (const source of this.statuses.keys()) if (!watched(source)) this.statuses.delete(source);
+  }
+
+  /** @param {Message} message */
+  #list({ sources = [], gone = [], full }) {
+    if (full) {
+      this.#doubted = new Set(this.sources.keys());
+      clearTimeout(this.#timer);
+      this.#timer = setTimeout(() => this.#doubted.size > 0 && this.apply({ type: "sources", gone: [...this.#doubted] }), settleTime);
+    }
+    for (const source of sources) {
+      this.sources.set(source.id, source);
+      this.#doubted.delete(source.id);
+    }
+    for (const id of gone) {
+      this.sources.delete(id);
+      this.#doubted.delete(id);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+// What a browser sends, and which of it a picture of some size needs.
+
+/** @import { Kind, Layer } from "./protocol.js" */
+
+/** The widest picture, in device pixels, for which a camera's low and medium layers will do: a quarter above their own. */
+const widestLow = 400;
+const widestMedium = 800;
+/** Beyond two device pixels to a CSS pixel, nobody sees the difference in video. */
+const densest = 2;
+
+/** Each layer is half as wide as the next. The rids are among those that a relay ranks by name. */
+const layers = {
+  camera: [
+    { rid: "l", maxBitrate: 150_000, maxFramerate: 15 },
+    { rid: "m", maxBitrate: 500_000, maxFramerate: 30 },
+    { rid: "h", maxBitrate: 1_500_000, maxFramerate: 30 },
+  ],
+  screen: [
+    { rid: "l", maxBitrate: 250_000, maxFramerate: 5 },
+    { rid: "m", maxBitrate: 2_000_000, maxFramerate: 15 },
+  ],
+};
+
+/** Chromium encodes two layers only from this many pixels, and three only from four times as many. */
+const pixelsForTwo = 480 * 270;
+
+/**
+ * The simulcast layers of a track, lowest first. A small picture has fewer that are active, so that
+ * its top layer is still at full size.
+ * @param {"camera" | "screen"} kind
+ * @param {{width?: number, height?: number}} size
+ * @returns {RTCRtpEncodingParameters[]}
+ */
+export function encodingsFor(kind, { width = 1280, height = 720 }) {
+  const pixels = width * height;
+  const top = Math.min(layers[kind].length - 1, pixels >= 4 * pixelsForTwo ? 2 : pixels >= pixelsForTwo ? 1 : 0);
+  return layers[kind].map((layer, index) => ({ ...layer, active: index <= top, scaleResolutionDownBy: 2 ** Math.max(0, top - index) }));
+}
+
+/**
+ * The least layer that fills a box of this size, in CSS pixels.
+ * @param {Kind} kind
+ * @param {{width: number, height: number}} box
+ * @param {number} density
+ * @returns {Layer}
+ */
+export function layerFor(kind, { width, height }, density) {
+  const pixels = Math.min(width, (height * 16) / 9) * Math.min(density, densest);
+  if (pixels <= widestLow) return "low";
+  return pixels <= widestMedium || kind === "screen" ? "medium" : "high";
+}
+
+/**
+ * Those of a browser's video formats that a relay carries, with one codec first. Leaving the rest
+ * out keeps an offer with many slots small.
+ * @param {RTCRtpCapabilities | null} capabilities
+ * @param {string} first
+ */
+export function videoFormats(capabilities, first) {
+  const named = (/** @type {RTCRtpCodec} */ format, /** @type {string} */ name) => format.mimeType.toLowerCase() === `video/${name.toLowerCase()}`;
+  // Every H.264 decoder takes the baseline profiles, whose profile-level-id starts with 42.
+  const baseline = ({ sdpFmtpLine = "" }) => sdpFmtpLine.includes("packetization-mode=1") && sdpFmtpLine.includes("profile-level-id=42");
+  return (capabilities?.codecs ?? [])
+    .filter((format) => named(format, "VP8") || named(format, "rtx") || (named(format, "H264") && baseline(format)))
+    .sort((a, b) => Number(named(b, first)) - Number(named(a, first)));
+}

@@ -1,0 +1,127 @@
+import { Deferred } from "./async.js";
+import { checkEvery, Liveness } from "./liveness.js";
+import { MeetingError, reasonOf } from "./protocol.js";
+
+/** @import { Message } from "./protocol.js" */
+/** @import { Door } from "./relays.js" */
+/** @import { Transport } from "./transport.js" */
+
+/** How long a join has to be answered and to bring up media, in milliseconds. ICE may have to fall back to TCP. */
+const connectTimeout = 6000;
+/** A relay that is busy with handshakes answers slowly, so until media is up its round trip counts as at least this. */
+const joiningRoundTrip = 400;
+
+/** The one relay that a client has joined, or is joining. */
+export class Home {
+  /** Why it has ended. @type {MeetingError | undefined} */
+  cause;
+  /** It serves on, but the client should go elsewhere. */
+  leaving = false;
+  /** It does not answer. That may pass. */
+  silent = false;
+  connected = false;
+  /** Once it has answered the join, it takes requests. */
+  answered = false;
+
+  #onchange;
+  #liveness = new Liveness();
+  #timer = setInterval(() => this.#check(), checkEvery);
+  #frameAt = 0;
+  /** @type {Deferred<Message>} */
+  #answer = new Deferred();
+
+  /**
+   * @param {Door} door
+   * @param {Transport} transport
+   * @param {(message: Message) => void} onmessage
+   * @param {() => void} onchange Called when `cause`, `leaving` or `silent` changes.
+   */
+  constructor(door, transport, onmessage, onchange) {
+    this.door = door;
+    this.transport = transport;
+    this.#onchange = onchange;
+    void door.line.ping();
+    void door.line.closed.promise.then((cause) => this.close(cause));
+    door.line.onmessage = (message) => {
+      if (message.type === "move") this.leave();
+      if (message.type === "answer") {
+        this.answered = true;
+        this.#answer.resolve(message);
+      }
+      onmessage(message);
+    };
+  }
+
+  get healthy() {
+    return !this.cause && !this.leaving && !this.silent;
+  }
+
+  /**
+   * Resolves when media can flow and the join has its reply, with whether the session was saved.
+   * @param {{token: string, resume: string}} credentials
+   * @param {() => Record<string, unknown>} wishes Called once the offer is made, for the join's other fields.
+   */
+  async join(credentials, wishes) {
+    const { line } = this.door;
+    const reply = this.#ask(credentials, wishes).then(
+      () => true,
+      (error) => (reasonOf(error) === "no_quorum" && this.answered ? false : Promise.reject(error)),
+    );
+    const media = this.#answer.promise.then(({ sdp }) => this.transport.accept(sdp)).then(() => this.transport.connected.promise);
+    const timer = setTimeout(() => this.close(this.answered ? blocked() : new MeetingError("timed_out", "the join was not answered")), connectTimeout);
+    try {
+      const [saved] = await Promise.race([Promise.all([reply, media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
+      this.connected = true;
+      return saved;
+    } finally {
+      clearTimeout(timer);
+    }
+  }
+
+  /** Counts a frame as a sign of life. */
+  noteFrame() {
+    this.#frameAt = performance.now();
+  }
+
+  leave() {
+    this.leaving = true;
+    this.#onchange();
+  }
+
+  close(cause = new MeetingError("disconnected")) {
+    if (this.cause) return;
+    this.cause = cause;
+    clearInterval(this.#timer);
+    this.door.line.close(cause);
+    this.transport.close();
+    this.#onchange();
+  }
+
+  /**
+   * @param {{token: string, resume: string}} credentials
+   * @param {() => Record<string, unknown>} wishes
+   */
+  async #ask(credentials, wishes) {
+    const { line, lastResort } = this.door;
+    const hello = await line.hello.promise;
+    const servers = hello.has_ice_servers ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
+    const offer = await this.transport.offer(servers?.ice_servers);
+    return line.request({ type: "join", ...credentials, offer, last_resort: lastResort, ...wishes() });
+  }
+
+  #check() {
+    const { line } = this.door;
+    if (this.connected && this.transport.broken) return this.close(blocked());
+    const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
+    const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
+    const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt), roundTrip);
+    if (verdict === "ping") void line.ping();
+    if (verdict === "silent" && !this.connected) return this.close(new MeetingError("unreachable", "the relay has gone silent"));
+    if (this.silent !== (verdict === "silent")) {
+      this.silent = !this.silent;
+      this.#onchange();
+    }
+  }
+}
+
+const blocked = () => new MeetingError("media_blocked", "the relay answers, but no media gets through");

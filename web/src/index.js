@@ -1,0 +1,16 @@
+export { Meeting } from "./meeting.js";
+export { MeetingError } from "./protocol.js";
+export { readToken } from "./tokens.js";
+
+/** @typedef {import("./meeting.js").Options} Options */
+/** @typedef {import("./meeting.js").State} State */
+/** @typedef {import("./pictures.js").Wish} Wish */
+/** @typedef {import("./protocol.js").Hand} Hand */
+/** @typedef {import("./protocol.js").Kind} Kind */
+/** @typedef {import("./protocol.js").Layer} Layer */
+/** @typedef {import("./protocol.js").Relay} Relay */
+/** @typedef {import("./protocol.js").Role} Role */
+/** @typedef {import("./protocol.js").Source} Source */
+/** @typedef {import("./protocol.js").Status} Status */
+/** @typedef {import("./slot.js").Frame} Frame */
+/** @typedef {import("./tokens.js").Claims} Claims */

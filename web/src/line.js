@@ -1,0 +1,97 @@
+import { Deferred } from "./async.js";
+import { MeetingError, refusalOf } from "./protocol.js";
+
+/** @import { Message } from "./protocol.js" */
+
+/** Covers TLS from the far side of the world, with a loss. */
+const helloTimeout = 3000;
+
+/** One WebSocket to one relay. It matches replies to requests. */
+export class Line {
+  /** @type {Deferred<Message>} */
+  hello = new Deferred();
+  /** Resolves with the cause. @type {Deferred<MeetingError>} */
+  closed = new Deferred();
+  /** Gets every message but the hello and replies. @type {(message: Message) => void} */
+  onmessage = () => {};
+  heardAt = performance.now();
+  /** In milliseconds. It falls at once and rises slowly, since a busy page inflates samples. */
+  roundTrip = Infinity;
+
+  #socket;
+  #timer = setTimeout(() => this.close(new MeetingError("unreachable", "the relay did not say hello")), helloTimeout);
+  #lastId = 0;
+  /** @type {Map<number, Deferred<Message>>} */
+  #waiting = new Map();
+  /** @type {MeetingError | undefined} */
+  #cause;
+
+  /** @param {string} url */
+  constructor(url) {
+    this.url = url;
+    this.#socket = new WebSocket(url);
+    this.#socket.onmessage = (event) => this.#receive(JSON.parse(event.data));
+    this.#socket.onclose = () => this.close(new MeetingError("unreachable", `no connection to ${new URL(url).host}`));
+  }
+
+  /**
+   * Resolves with the acknowledgement, and rejects with a refusal or the end of the line.
+   * @param {{type: string} & Record<string, unknown>} request
+   */
+  request(request) {
+    /** @type {Deferred<Message>} */
+    const reply = new Deferred();
+    if (this.#cause) {
+      reply.reject(this.#cause);
+    } else {
+      this.#waiting.set(++this.#lastId, reply);
+      this.#socket.send(JSON.stringify({ ...request, id: this.#lastId }));
+    }
+    return reply.promise;
+  }
+
+  /** Measures the round trip, and returns it. It is infinite on a line that has ended. */
+  async ping() {
+    const sentAt = performance.now();
+    try {
+      await this.request({ type: "ping" });
+    } catch {
+      return Infinity;
+    }
+    const sample = performance.now() - sentAt;
+    this.roundTrip = Math.min(sample, 0.75 * this.roundTrip + 0.25 * sample);
+    return sample;
+  }
+
+  close(cause = new MeetingError("disconnected")) {
+    if (this.#cause) return;
+    this.#cause = cause;
+    clearTimeout(this.#timer);
+    this.#socket.onmessage = this.#socket.onclose = null;
+    this.#socket.close();
+    for (const waiter of [this.hello, ...this.#waiting.values()]) waiter.reject(cause);
+    this.closed.resolve(cause);
+  }
+
+  /** @param {Message} message */
+  #receive(message) {
+    this.heardAt = performance.now();
+    const id = message.id ?? 0;
+    switch (message.type) {
+      case "hello":
+        clearTimeout(this.#timer);
+        return this.hello.resolve(message);
+      case "closed":
+        return this.close(refusalOf(message));
+      case "ack":
+      case "pong":
+        this.#waiting.get(id)?.resolve(message);
+        return void this.#waiting.delete(id);
+      case "refused":
+        this.#waiting.get(id)?.reject(refusalOf(message));
+        return void this.#waiting.delete(id);
+      default:
+        this.onmessage(message);
+    }
+  }
+}

@@ -1,0 +1,264 @@
+import { Emitter } from "./async.js";
+import { Directory } from "./directory.js";
+import { HostControls } from "./host.js";
+import { Pictures } from "./pictures.js";
+import { MeetingError } from "./protocol.js";
+import { Relays } from "./relays.js";
+import { Session } from "./session.js";
+import { readToken, Tokens } from "./tokens.js";
+import { kinds } from "./transport.js";
+import { Voices } from "./voices.js";
+
+/** @import { Wish } from "./pictures.js" */
+/** @import { Kind, Message, Relay, Source, Status } from "./protocol.js" */
+/** @import { Frame } from "./slot.js" */
+
+/**
+ * @typedef {object} Options
+ * @property {string[]} relays Addresses such as `https://east.example.com`. One is enough: it names the others.
+ * @property {string | (() => string | Promise<string>)} token A function is called again before its token expires.
+ * @property {number} [slots] How many pictures can be shown at once. The default is 10.
+ * @property {number} [voices] How many people can be heard at once. The default is 3.
+ * @property {"VP8" | "H264"} [codec] What to send video in, if this browser can. The default is VP8.
+ */
+
+/** @typedef {"new" | "joining" | "connected" | "reconnecting" | "ended"} State */
+
+/**
+ * @typedef {object} Events
+ * @property {void} change Something that the meeting's properties or methods tell has changed.
+ * @property {Frame} frame A picture has been drawn.
+ * @property {unknown} ended The meeting is over for this client. The value is why, usually a `MeetingError`.
+ */
+
+/**
+ * One person's place in a meeting. It changes relay by itself when one fails.
+ * @extends {Emitter<Events>}
+ */
+export class Meeting extends Emitter {
+  #directory = new Directory(() => this.#changeSoon());
+  #pictures = new Pictures(this.#directory, () => this.#changeSoon());
+  #voices = new Voices();
+  /** @type {Map<Kind, MediaStreamTrack>} */
+  #tracks = new Map();
+  #tokens;
+  #session;
+  #started = false;
+  #ended = false;
+  #changing = false;
+  /** What only a host may do. */
+  host = new HostControls((request) => this.#session.request(request), this.#directory);
+
+  /** @param {Options} options */
+  constructor({ relays, token, slots = 10, voices = 3, codec = "VP8" }) {
+    super();
+    this.#tokens = new Tokens(token);
+    this.#session = new Session(new Relays(relays), this.#tokens, {
+      shape: () => ({ slots, voices, codec, sends: this.role !== "audience" }),
+      tracks: this.#tracks,
+      onmessage: (message) => this.#receive(message),
+      onframe: (frame) => {
+        this.#pictures.draw(frame);
+        this.emit("frame", frame);
+      },
+      onhome: (home) => this.#voices.play(home.transport.voices),
+      onchange: () => this.#changeSoon(),
+    });
+  }
+
+  /** @returns {State} */
+  get state() {
+    const { home, established } = this.#session;
+    if (this.#ended) return "ended";
+    if (!established) return this.#started ? "joining" : "new";
+    return home?.connected && !home.cause && !home.silent ? "connected" : "reconnecting";
+  }
+
+  /** Who this client is, once it has a token. */
+  get me() {
+    return this.#tokens.current ? readToken(this.#tokens.current) : undefined;
+  }
+
+  /** The token's role, unless a host has changed it. */
+  get role() {
+    return this.#directory.standing.role ?? this.me?.role;
+  }
+
+  /**
+   * Whether this client may send a kind. When a host forbids it, its track is dropped, so that
+   * nothing is sent again until the next `publish`.
+   * @param {Kind} kind
+   */
+  mayPublish(kind) {
+    return this.role !== "audience" && !this.#directory.standing.muted.includes(kind);
+  }
+
+  get handRaised() {
+    return this.#session.raised;
+  }
+
+  /** @returns {Relay | undefined} */
+  get relay() {
+    return this.#session.home?.door.relay;
+  }
+
+  /** Every camera, screen and microphone, this client's too, by id. @returns {ReadonlyMap<number, Source>} */
+  get sources() {
+    return this.#directory.sources;
+  }
+
+  /** The source that has the floor. */
+  get floor() {
+    return this.sources.get(this.#directory.floor);
+  }
+
+  /** Whether a host has fixed the floor, so that it does not follow who speaks. */
+  get floorPinned() {
+    return this.#directory.floorPinned;
+  }
+
+  /** How many people are in the meeting, on all relays. */
+  get count() {
+    return this.#directory.count;
+  }
+
+  /** Resolves when media can flow, and rejects with why no relay would have this client. */
+  join() {
+    if (!this.#started) {
+      this.#started = true;
+      this.#changeSoon();
+      void this.#session.run().then((cause) => this.#end(cause));
+    }
+    return this.#session.joined.promise;
+  }
+
+  /** Ends this client's session for good. Its tracks are the caller's to stop. */
+  async leave() {
+    const left = new MeetingError("left");
+    await this.#session.leave(left);
+    this.#end(left);
+  }
+
+  /**
+   * Draws a source on a canvas, or whoever has the floor. Give the canvas its size in CSS.
+   * When the link is too thin for all, the stage comes first and then those that were shown first.
+   * @param {HTMLCanvasElement} canvas
+   * @param {Wish} [wish]
+   */
+  show(canvas, wish = {}) {
+    if (!this.#pictures.show(canvas, wish)) return;
+    for (const { frame } of this.#session.home?.transport.slots ?? []) if (frame) this.#pictures.draw(frame);
+  }
+
+  /** @param {HTMLCanvasElement} canvas */
+  hide(canvas) {
+    this.#pictures.hide(canvas);
+  }
+
+  /** The id of the source whose picture a canvas holds, or zero. @param {HTMLCanvasElement} canvas */
+  showing(canvas) {
+    return this.#pictures.showing(canvas);
+  }
+
+  /**
+   * Why a source is not sent as asked, if it is not.
+   * @param {number} source
+   * @returns {Status | undefined}
+   */
+  status(source) {
+    return this.#directory.statuses.get(source);
+  }
+
+  /** The microphones that are heard just now. Ask a few times a second: no event tells. */
+  speaking() {
+    return this.#voices.speaking().flatMap((id) => this.sources.get(id) ?? []);
+  }
+
+  /**
+   * Sends a track, in place of any other of its kind, or with null stops sending. It may come before the join.
+   * @param {Kind} kind
+   * @param {MediaStreamTrack | null} track
+   */
+  async publish(kind, track) {
+    if (!kinds.includes(kind)) throw new TypeError(`unknown kind "${kind}": use camera, screen or microphone`);
+    if (track && (track.kind === "audio") !== (kind === "microphone")) throw new TypeError(`a ${kind} cannot send ${track.kind}`);
+    if (track && !this.mayPublish(kind)) throw new MeetingError("forbidden", `this client may not send a ${kind}`);
+    if (track) {
+      if (kind === "screen") track.contentHint ||= "detail";
+      track.addEventListener("ended", () => this.#tracks.get(kind) === track && this.publish(kind, null));
+      this.#tracks.set(kind, track);
+    } else {
+      this.#tracks.delete(kind);
+    }
+    this.#changeSoon();
+    await this.#session.setTracks();
+  }
+
+  /** The track that is being sent. @param {Kind} kind */
+  published(kind) {
+    return this.#tracks.get(kind);
+  }
+
+  /** Whether a source is this client's own. @param {Source} source */
+  owns({ id, kind, participant }) {
+    const own = this.#session.sourceIds.get(kind);
+    return own ? own === id : this.#tracks.has(kind) && participant === this.me?.participant;
+  }
+
+  /** Makes this client's camera the speaker. */
+  async takeFloor() {
+    await this.#session.request({ type: "take_floor" });
+  }
+
+  /** Asks the hosts to be brought on stage, or stops asking. @param {boolean} raised */
+  async raiseHand(raised) {
+    await this.#session.request({ type: "hand", raised });
+    this.#session.raised = raised;
+    this.#changeSoon();
+  }
+
+  /** Plays the meeting's sound on another device. @param {string} deviceId */
+  setAudioOutput(deviceId) {
+    return this.#voices.setOutput(deviceId);
+  }
+
+  /** The browser's statistics of the present connection. */
+  async stats() {
+    const { home } = this.#session;
+    return home && !home.cause ? home.transport.stats() : undefined;
+  }
+
+  /** @param {Message} message */
+  #receive(message) {
+    const before = this.role;
+    this.#directory.apply(message);
+    if (message.type !== "standing") return;
+    if (before === "audience" && this.role !== before) this.#session.raised = false;
+    for (const kind of this.#tracks.keys()) if (!this.mayPublish(kind)) void this.publish(kind, null);
+  }
+
+  /** Gathers the changes of one task into one view and one event. */
+  #changeSoon() {
+    if (this.#changing || this.#ended) return;
+    this.#changing = true;
+    queueMicrotask(() => {
+      this.#changing = false;
+      this.emit("change", undefined);
+      const view = this.#pictures.view();
+      const watched = [view.stage && (view.stage.source ?? this.#directory.floor), ...view.tiles.map((tile) => tile.source)];
+      const own = [...this.#session.sourceIds.values()];
+      this.#directory.keepStatuses((source) => watched.includes(source) || own.includes(source));
+      this.#session.setView(view);
+    });
+  }
+
+  /** @param {unknown} cause */
+  #end(cause) {
+    if (this.#ended) return;
+    this.#changeSoon();
+    this.#ended = true;
+    this.#pictures.close();
+    this.#voices.play([]);
+    this.emit("ended", cause);
+  }
+}

@@ -1,0 +1,77 @@
+// The shapes of docs/protocol.md.
+
+/** @typedef {"low" | "medium" | "high"} Layer */
+/** @typedef {"camera" | "screen" | "microphone"} Kind */
+/** @typedef {"host" | "speaker" | "audience"} Role */
+/** @typedef {{name: string, region: string, url: string}} Relay */
+/** @typedef {{source?: number, layer: Layer}} Tile */
+/** @typedef {{stage?: Tile, tiles: Tile[]}} View */
+/** @typedef {{mid: string, kind: Kind, source?: number}} Publication */
+/** @typedef {{participant: string, name?: string}} Hand */
+
+/**
+ * Something that can be watched or heard.
+ * @typedef {object} Source
+ * @property {number} id
+ * @property {Kind} kind
+ * @property {string} participant The subject of its sender's token.
+ * @property {string} [name] Untrusted text.
+ * @property {string} codec
+ * @property {Layer[]} layers Those that are live.
+ */
+
+/**
+ * Why a source is not sent as asked.
+ * @typedef {object} Status
+ * @property {string} reason
+ * @property {Layer} [layer] What is sent instead, if anything.
+ */
+
+/**
+ * A message from a relay. Its type says which fields it has.
+ * @typedef {object} Message
+ * @property {string} type
+ * @property {number} [id]
+ * @property {string} [reason]
+ * @property {string} [detail]
+ * @property {Relay} [relay]
+ * @property {Relay[]} [relays]
+ * @property {string} [sdp]
+ * @property {string} [resume]
+ * @property {Publication[]} [publish]
+ * @property {Source[]} [sources]
+ * @property {number[]} [gone]
+ * @property {boolean} [full]
+ * @property {number} [source]
+ * @property {Layer} [layer]
+ * @property {number} [count]
+ * @property {boolean} [pinned]
+ * @property {Role} [role]
+ * @property {Kind[]} [muted]
+ * @property {Hand[]} [hands]
+ * @property {boolean} [has_ice_servers]
+ * @property {RTCIceServer[]} [ice_servers]
+ */
+
+/** Where a relay serves the WebSocket. */
+export const signalPath = "/v1/signal";
+
+/** Why a request failed or a meeting ended. */
+export class MeetingError extends Error {
+  /**
+   * @param {string} reason One of the protocol's reasons, or `unreachable`, `media_blocked`, `disconnected` or `left`.
+   * @param {string} [detail]
+   */
+  constructor(reason, detail) {
+    super(detail ? `${reason}: ${detail}` : reason);
+    this.name = "MeetingError";
+    this.reason = reason;
+    this.detail = detail ?? "";
+  }
+}
+
+/** @param {Message} message */
+export const refusalOf = (message) => new MeetingError(message.reason ?? "bad_request", message.detail);
+
+/** @param {unknown} error */
+export const reasonOf = (error) => (error instanceof MeetingError ? error.reason : "");

@@ -1,0 +1,124 @@
+import { Deferred } from "./async.js";
+import { encodingsFor, videoFormats } from "./encodings.js";
+import { VideoSlot } from "./slot.js";
+
+/** @import { Kind, Publication } from "./protocol.js" */
+/** @import { Frame } from "./slot.js" */
+
+/**
+ * @typedef {object} Shape
+ * @property {number} slots
+ * @property {number} voices
+ * @property {boolean} sends
+ * @property {string} codec
+ */
+
+/** @type {Kind[]} */
+export const kinds = ["camera", "screen", "microphone"];
+
+/**
+ * The WebRTC connection to one relay. A relay never renegotiates, so it has every section that it
+ * may need from the start, and tracks come and go within them.
+ */
+export class Transport {
+  /** @type {Deferred<void>} */
+  connected = new Deferred();
+  /** @type {VideoSlot[]} */
+  slots = [];
+  /** @type {RTCRtpReceiver[]} */
+  voices = [];
+
+  #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
+  /** @type {Map<Kind, RTCRtpTransceiver>} */
+  #uplinks = new Map();
+  /** Changes of tracks, one after another. @type {Promise<unknown>} */
+  #changes = Promise.resolve();
+
+  /**
+   * @param {Shape} shape
+   * @param {(frame: Frame) => void} onframe
+   */
+  constructor({ slots, voices, sends, codec }, onframe) {
+    const connection = this.#connection;
+    const decodable = videoFormats(RTCRtpReceiver.getCapabilities("video"), "VP8");
+    for (let i = 0; i < slots; i++) {
+      const transceiver = connection.addTransceiver("video", { direction: "recvonly" });
+      transceiver.setCodecPreferences(decodable);
+      this.slots.push(new VideoSlot(transceiver.receiver, onframe));
+    }
+    for (let i = 0; i < voices; i++) this.voices.push(connection.addTransceiver("audio", { direction: "recvonly" }).receiver);
+    for (const kind of sends ? kinds : []) {
+      if (kind === "microphone") {
+        this.#uplinks.set(kind, connection.addTransceiver("audio", { direction: "sendonly" }));
+      } else {
+        const transceiver = connection.addTransceiver("video", { direction: "sendonly", sendEncodings: encodingsFor(kind, {}) });
+        transceiver.setCodecPreferences(videoFormats(RTCRtpSender.getCapabilities("video"), codec));
+        this.#uplinks.set(kind, transceiver);
+      }
+    }
+    connection.onconnectionstatechange = () => connection.connectionState === "connected" && this.connected.resolve();
+  }
+
+  get sends() {
+    return this.#uplinks.size > 0;
+  }
+
+  /** Says that the relay's addresses have stopped answering. */
+  get broken() {
+    return ["disconnected", "failed"].includes(this.#connection.connectionState);
+  }
+
+  /** @param {RTCIceServer[]} [iceServers] */
+  async offer(iceServers) {
+    if (iceServers) this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
+    await this.#connection.setLocalDescription();
+    return this.#connection.localDescription?.sdp;
+  }
+
+  /** @param {string | undefined} sdp */
+  accept(sdp) {
+    return this.#connection.setRemoteDescription({ type: "answer", sdp });
+  }
+
+  /**
+   * @param {Map<Kind, MediaStreamTrack>} tracks
+   * @returns {Publication[]}
+   */
+  publications(tracks) {
+    return [...this.#uplinks].filter(([kind]) => tracks.has(kind)).map(([kind, { mid }]) => ({ kind, mid: mid ?? "" }));
+  }
+
+  /**
+   * Sends these tracks and no others.
+   * @param {Map<Kind, MediaStreamTrack>} tracks
+   */
+  send(tracks) {
+    const change = () => Promise.all([...this.#uplinks].map(([kind, { sender }]) => sendTrack(sender, kind, tracks.get(kind) ?? null)));
+    return (this.#changes = this.#changes.then(change, change));
+  }
+
+  stats() {
+    return this.#connection.getStats();
+  }
+
+  close() {
+    for (const slot of this.slots) slot.close();
+    this.#connection.close();
+  }
+}
+
+/**
+ * @param {RTCRtpSender} sender
+ * @param {Kind} kind
+ * @param {MediaStreamTrack | null} track
+ */
+async function sendTrack(sender, kind, track) {
+  if (sender.track === track) return;
+  if (track && kind !== "microphone") {
+    const parameters = sender.getParameters();
+    const wanted = encodingsFor(kind, track.getSettings());
+    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index]));
+    await sender.setParameters(parameters);
+  }
+  await sender.replaceTrack(track);
+}

@@ -1,0 +1,44 @@
+/** A voice is heard above this level, from 0 to 1 (about -40 dB), and for this many milliseconds after. */
+const audible = 0.01;
+const lingers = 400;
+
+/** Plays the voices that the relay picks. */
+export class Voices {
+  /** @type {RTCRtpReceiver[]} */
+  #receivers = [];
+  /** @type {HTMLAudioElement[]} */
+  #players = [];
+  #output = "";
+
+  /** @param {RTCRtpReceiver[]} receivers Replace those that it played before. */
+  play(receivers) {
+    this.#receivers = receivers;
+    for (const player of this.#players) player.srcObject = null;
+    this.#players = receivers.map(({ track }) => Object.assign(new Audio(), { srcObject: new MediaStream([track]) }));
+    if (this.#output) this.setOutput(this.#output).catch(() => {}); // an unplugged device leaves the default
+    this.#start();
+  }
+
+  /** @param {string} deviceId */
+  async setOutput(deviceId) {
+    this.#output = deviceId;
+    await Promise.all(this.#players.map((player) => player.setSinkId(deviceId)));
+  }
+
+  /** The sources that are heard just now. */
+  speaking() {
+    const now = performance.timeOrigin + performance.now();
+    return this.#receivers.flatMap((receiver) => {
+      const [packet] = receiver.getSynchronizationSources();
+      const [voice] = receiver.getContributingSources();
+      return packet && voice && now - packet.timestamp < lingers && (packet.audioLevel ?? 0) > audible ? [voice.source] : [];
+    });
+  }
+
+  /** A browser may refuse sound until the page is clicked. */
+  #start = () => {
+    for (const player of this.#players) {
+      player.play().catch((error) => error.name === "NotAllowedError" && addEventListener("click", this.#start, { once: true }));
+    }
+  };
+}

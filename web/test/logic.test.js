@@ -1,0 +1,99 @@
+// The parts of the library and the page that need no browser. The rest is in internal/browsertest.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { pageSize, seatsOf, stageOf, tileWidth } from "../page/seats.js";
+import { statusWords } from "../page/words.js";
+import { Directory } from "../src/directory.js";
+import { encodingsFor, layerFor } from "../src/encodings.js";
+import { Liveness } from "../src/liveness.js";
+import { Relays, signalURL } from "../src/relays.js";
+import { sourceOfFrame } from "../src/slot.js";
+import { readToken } from "../src/tokens.js";
+
+test("a frame is given only to the source that it is surely from, across the wrap too", () => {
+  const entries = [{ source: 2, rtpTimestamp: 3000 }, { source: 1, rtpTimestamp: 2 ** 32 - 3000 }];
+  assert.equal(sourceOfFrame(entries, 0), 2);
+  assert.equal(sourceOfFrame(entries, 3000), 2);
+  assert.equal(sourceOfFrame(entries, 2 ** 32 - 3000), undefined);
+  assert.equal(sourceOfFrame(entries, 6000), undefined);
+});
+
+test("a relay is pinged only when it is quiet, and is silent only when the ping goes unanswered", () => {
+  const liveness = new Liveness();
+  const verdicts = (times, heardAt) => times.map((now) => liveness.check(now, heardAt, 50));
+  assert.deepEqual(verdicts([100, 200, 500, 550, 600], 0), ["alive", "ping", "waiting", "waiting", "silent"]);
+  assert.deepEqual(verdicts([650, 850], 640), ["alive", "ping"]);
+  // The page stands still for five seconds, and only then reads the answer.
+  assert.deepEqual([...verdicts([5850], 640), ...verdicts([5900], 5851)], ["waiting", "alive"]);
+});
+
+test("a box gets the least layer that fills it", () => {
+  const layer = (kind, width, height, density) => layerFor(kind, { width, height }, density);
+  assert.deepEqual([layer("camera", 320, 180, 1), layer("camera", 320, 180, 2), layer("camera", 1280, 720, 1)], ["low", "medium", "high"]);
+  assert.equal(layer("camera", 1280, 180, 1), "low");
+  assert.equal(layer("screen", 1280, 720, 1), "medium");
+});
+
+test("a camera's top layer is at its full size", () => {
+  const scales = (width, height) => encodingsFor("camera", { width, height }).flatMap((layer) => (layer.active ? [layer.scaleResolutionDownBy] : []));
+  assert.deepEqual([scales(1280, 720), scales(640, 480), scales(320, 240)], [[4, 2, 1], [2, 1], [1]]);
+});
+
+test("relays are tried by nearness, at random within a region, and one that has failed last", () => {
+  const relay = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
+  const firsts = new Set();
+  for (let i = 0; i < 100; i++) {
+    const relays = new Relays(["http://east-1"]);
+    relays.learn({ relay: relay("east-1"), relays: ["east-2", "east-3", "west-1", "asia-1"].map(relay) });
+    relays.shun({ line: relay("east-1"), relay: relay("east-1") });
+    const [first, , ...rest] = relays.order().map((url) => new URL(url).host);
+    assert.deepEqual(rest, ["west-1", "asia-1", "east-1"]);
+    firsts.add(first);
+  }
+  assert.deepEqual([...firsts].sort(), ["east-2", "east-3"]);
+});
+
+test("bad addresses and tokens are named as such", () => {
+  assert.equal(signalURL("https://a.example"), "wss://a.example/v1/signal");
+  assert.throws(() => signalURL("a.example"), /starts with https/);
+  assert.throws(() => new Relays([]), /at least one/);
+  for (const token of ["", "a.b.c", `a.${btoa("null")}.c`, `a.${btoa('{"meeting":1}')}.c`]) assert.throws(() => readToken(token), { reason: "bad_token" });
+  const payload = String.fromCharCode(...new TextEncoder().encode(JSON.stringify({ meeting: "m", sub: "s", name: "Zoë 李", role: "host", exp: 1 })));
+  assert.equal(readToken(`a.${btoa(payload)}.c`).name, "Zoë 李");
+});
+
+test("sources outlast a change of relay, but not for good", async () => {
+  let changed = () => {};
+  const directory = new Directory(() => changed());
+  directory.apply({ type: "sources", sources: [{ id: 1 }, { id: 2 }] });
+  directory.apply({ type: "sources", full: true });
+  directory.apply({ type: "sources", sources: [{ id: 2 }] });
+  assert.deepEqual([...directory.sources.keys()], [1, 2]);
+  await new Promise((resolve) => (changed = resolve));
+  assert.deepEqual([...directory.sources.keys()], [2]);
+});
+
+test("the stage has the pin, then a screen, then the speaker", () => {
+  const source = (participant, kind) => ({ participant, kind });
+  const people = seatsOf([source("a", "camera"), source("b", "microphone"), source("b", "camera")]);
+  const all = [...people, ...seatsOf([source("a", "screen")])];
+  assert.deepEqual(people.map(({ muted }) => muted), [true, false]);
+  assert.equal(stageOf(people, "", "person:b").key, "person:b");
+  assert.equal(stageOf(all, "", "person:b").key, "screen:a");
+  assert.equal(stageOf(all, "person:a", "person:b").key, "person:a");
+});
+
+test("a page has as many tiles as can be read", () => {
+  assert.equal(tileWidth(4, { width: 648, height: 368 }), 320);
+  assert.equal(pageSize(9, 150, { width: 324, height: 190 }), 4);
+  assert.equal(pageSize(9, 150, { width: 1280, height: 720 }), 9);
+});
+
+test("the words tell a lowered picture from a missing one, and cover reasons yet to come", () => {
+  assert.match(statusWords({ reason: "last_mile_congested", layer: "low" }, {}), /^Lower quality: your connection/);
+  assert.match(statusWords({ reason: "trunk_congested" }, {}), /^Video paused: the link between regions/);
+  assert.match(statusWords({ reason: "codec_unsupported" }, { codec: "H264" }), /H264/);
+  assert.notEqual(statusWords({ reason: "new" }, {}), "");
+});

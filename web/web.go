@@ -1,0 +1,97 @@
+// Package web serves the meeting page and the client library under it, as they are written.
+package web
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"embed"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+)
+
+// maxOriginBytes keeps the policy within what proxies allow for all of a response's headers.
+const maxOriginBytes = 3000
+
+//go:embed page src
+var files embed.FS
+
+// Site says where the page runs.
+type Site struct {
+	// Relays are the http or https URLs of the cluster's relays. The page may connect to no others.
+	Relays []string `json:"-"`
+	// Demo has the page ask its server for a token. No relay sets it.
+	Demo *Demo `json:"demo,omitempty"`
+}
+
+// Demo is what the demo offers in its lobby.
+type Demo struct {
+	Rooms  []Room `json:"rooms"`
+	Status string `json:"status"` // the path of its live page
+}
+
+// Room is a meeting that anybody may enter.
+type Room struct {
+	Name      string `json:"name"`
+	Title     string `json:"title"`
+	WatchOnly bool   `json:"watch_only,omitempty"`
+}
+
+// Register adds the page at /, and its files under /page/ and /src/.
+func (s Site) Register(mux *http.ServeMux) {
+	policy := s.policy()
+	serve := func(pattern, name string, content []byte) {
+		tag := fmt.Sprintf(`"%.12x"`, sha256.Sum256(content))
+		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
+			header := w.Header()
+			header.Set("Content-Security-Policy", policy)
+			header.Set("X-Content-Type-Options", "nosniff")
+			header.Set("Referrer-Policy", "no-referrer")
+			header.Set("Cache-Control", "no-cache") // with the tag, so that a new release never runs beside old files
+			header.Set("ETag", tag)
+			http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
+		})
+	}
+	// None of these can fail: the files are in the binary, and a Site is plain data.
+	description, _ := json.Marshal(s)
+	serve("/site.json", "site.json", description)
+	names, _ := fs.Glob(files, "*/*")
+	for _, name := range names {
+		content, _ := files.ReadFile(name)
+		if name == "page/index.html" {
+			serve("/{$}", name, content)
+		} else {
+			serve("/"+name, name, content)
+		}
+	}
+}
+
+func (s Site) policy() string {
+	return "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self' " + s.socketSources() +
+		"; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
+}
+
+// socketSources names the relays' WebSockets, or only their schemes where the list would be too long
+// or has an IPv6 address, which a policy cannot express.
+func (s Site) socketSources() string {
+	var origins, schemes []string
+	for _, relay := range s.Relays {
+		if parsed, err := url.Parse(relay); err == nil {
+			scheme := "ws" + strings.TrimPrefix(parsed.Scheme, "http") + ":"
+			origins, schemes = append(origins, scheme+"//"+parsed.Host), append(schemes, scheme)
+		}
+	}
+	list := func(sources []string) string {
+		slices.Sort(sources)
+		return strings.Join(slices.Compact(sources), " ")
+	}
+	if exact := list(origins); len(exact) <= maxOriginBytes && !strings.ContainsAny(exact, "[_;,'") {
+		return exact
+	}
+	return list(schemes)
+}
