@@ -72,6 +72,7 @@ type labRunCommand struct {
 	Keep         string `placeholder:"DIR" help:"Keep the cluster file and the relays' logs and data in this new or empty directory."`
 	RelayBinary  string `placeholder:"FILE" help:"Run the relays from another build of trunkline."`
 	RelayThreads uint8  `placeholder:"N" help:"Each relay's GOMAXPROCS. The default follows from its share of the crowd."`
+	Browsers     uint8  `placeholder:"N" help:"Have this many headless Chromiums watch the first meeting too, and report their figures."`
 	NoGRO        bool   `name:"no-gro" help:"Have clients receive each packet by itself, which costs the relays more."`
 }
 
@@ -83,7 +84,7 @@ func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if err != nil {
 		return exitError{report.ExitVoid, err}
 	}
-	options := runner.Options{Fleet: fleet.Options{Binary: c.RelayBinary, Keep: c.Keep, Threads: int(c.RelayThreads)}, NoGRO: c.NoGRO}
+	options := runner.Options{Fleet: fleet.Options{Binary: c.RelayBinary, Keep: c.Keep, Threads: int(c.RelayThreads)}, NoGRO: c.NoGRO, Browsers: int(c.Browsers)}
 	return runScenario(ctx, s, options, c.Report, stdout)
 }
 

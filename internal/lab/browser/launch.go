@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"syscall"
 )
 
 // ErrNoChromium says that there is none to run.
@@ -37,4 +38,38 @@ func ChromiumFlags() map[string]any {
 		flags[name] = true
 	}
 	return flags
+}
+
+// launch shows a page in a Chromium of its own. stop ends it, and so does this process's death: it
+// watches the pipe that a debugger would speak on.
+func launch(program, url string) (stop func(), err error) {
+	profile, err := os.MkdirTemp("", "trunkline-browser-")
+	if err != nil {
+		return nil, err
+	}
+	args := []string{"--user-data-dir=" + profile, "--remote-debugging-pipe"}
+	for name, value := range ChromiumFlags() {
+		if text, ok := value.(string); ok {
+			args = append(args, "--"+name+"="+text)
+		} else if value == true {
+			args = append(args, "--"+name)
+		}
+	}
+	commands, lifeline, err := os.Pipe()
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(profile))
+	}
+	defer func() { _ = commands.Close() }()
+	command := exec.Command(program, append(args, url)...)
+	command.ExtraFiles = []*os.File{commands, os.Stderr} // it replies to nothing
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := command.Start(); err != nil {
+		return nil, errors.Join(err, lifeline.Close(), os.RemoveAll(profile))
+	}
+	return func() {
+		_ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL)
+		_ = command.Wait()
+		_ = lifeline.Close()
+		_ = os.RemoveAll(profile)
+	}, nil
 }

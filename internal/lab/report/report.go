@@ -7,6 +7,7 @@ import (
 	"os"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/browser"
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/linkaudit"
 )
@@ -39,6 +40,8 @@ type Report struct {
 	ShaperLag        audit.Summary `json:"shaper_lag_ms"`
 	NoTrunkPackets   int64         `json:"no_trunk_packets"` // sent between regions that no trunk joins
 	RelayDetail      []Relay       `json:"relay_detail"`
+
+	Browsers *browser.Figures `json:"browsers,omitempty"`
 
 	Clients
 	Links

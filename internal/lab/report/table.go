@@ -63,13 +63,36 @@ func (r *Report) writePromises(t table) {
 	}
 }
 
+// distribution is one row of the table.
+type distribution struct {
+	name string
+	audit.Summary
+	digits int
+}
+
+func (r *Report) browserRows() []distribution {
+	if r.Browsers == nil {
+		return nil
+	}
+	arrived, shown := &r.Browsers.Arrived, &r.Browsers.Shown
+	return []distribution{
+		{"Browsers: switch excess, ms", arrived.SwitchExcess, 1},
+		{"    until shown", shown.SwitchExcess, 1},
+		{"  wait", arrived.SwitchWait, 1},
+		{"    until shown", shown.SwitchWait, 1},
+		{"  frozen share", arrived.FrozenShare, 4},
+		{"    as shown", shown.FrozenShare, 4},
+		{"  resume on surviving relays, ms", arrived.ResumeSurviving, 1},
+		{"    until shown", shown.ResumeSurviving, 1},
+		{"  resume when displaced, ms", arrived.ResumeDisplaced, 1},
+		{"    until shown", shown.ResumeDisplaced, 1},
+		{"  jitter buffer and decoding, ms", r.Browsers.Playout, 1},
+	}
+}
+
 func (r *Report) writeDistributions(t table) {
 	t.line("\nDistribution\tp50\tp99\tp99.9\tMax\tSamples")
-	for _, row := range []struct {
-		name string
-		audit.Summary
-		digits int
-	}{
+	for _, row := range append([]distribution{
 		{"Switch excess, ms", r.SwitchExcess, 1},
 		{"  wait", r.SwitchWait, 1},
 		{"  floor", r.SwitchFloor, 1},
@@ -89,7 +112,7 @@ func (r *Report) writeDistributions(t table) {
 		{"The senders' own lag, ms", r.Lab.SenderLag, 2},
 		{"The attendees' own lag, ms", r.Lab.Lag, 2},
 		{"  their requests", r.Lab.RequestLag, 2},
-	} {
+	}, r.browserRows()...) {
 		absent := "miss"
 		if row.Count == 0 {
 			absent = "-"

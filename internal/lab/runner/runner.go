@@ -13,6 +13,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/browser"
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/faults"
 	"trunkline/internal/lab/fleet"
@@ -33,7 +34,9 @@ var ErrInterrupted = errors.New("the run was interrupted")
 // Options say how to run a scenario. The callbacks may be nil, and must not block.
 type Options struct {
 	Fleet fleet.Options
-	NoGRO bool // for the clients' sockets
+	// Browsers is how many real ones watch beside the crowd.
+	Browsers int
+	NoGRO    bool // for the clients' sockets
 	// OpenEnded makes cancelling the context a normal end, as long as the run has started.
 	OpenEnded bool
 	// GuestMeeting is one in which real people may send media. The audit leaves it out.
@@ -50,6 +53,7 @@ type run struct {
 	fleet    *fleet.Fleet
 	shaper   *shaper.Shaper
 	crowd    *crowd.Crowd
+	browsers *browser.Party // nil without any
 	links    *linkWatch
 
 	mutex    sync.Mutex // guards what follows
@@ -76,6 +80,12 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 		return nil, ErrInterrupted
 	} else if err != nil {
 		return nil, err
+	}
+	if r.Browsers > 0 {
+		if r.browsers, err = browser.Start(ctx, s, cluster, r.Browsers); err != nil {
+			return nil, err
+		}
+		defer r.browsers.Close()
 	}
 	if r.OnReady != nil {
 		r.OnReady(cluster)
@@ -233,6 +243,9 @@ func (r *run) report(first, last *sample, health *shaper.Health) (*report.Report
 	}
 	if result.RelayCPUCores > 0 {
 		result.AttendeesPerCore = float64(result.Attendees) / result.RelayCPUCores
+	}
+	if r.browsers != nil && timeline.Start != 0 {
+		result.Browsers = r.browsers.Finish(timeline, last.at)
 	}
 	result.Void(health.Void())
 	result.Void(clients.Lab.Void)

@@ -75,6 +75,18 @@ func (t *Tag) Read(payload []byte) error {
 		crc32.Checksum(payload[start:end], castagnoli) != binary.BigEndian.Uint32(payload[end:]) {
 		return ErrDamaged
 	}
+	if err := t.ReadEnd(payload); err != nil || (payload[0]&startOfPartition != 0) != (t.Index == 0) {
+		return ErrDamaged
+	}
+	return nil
+}
+
+// ReadEnd fills t from the last bytes of a payload or of a whole frame, with no checksum.
+func (t *Tag) ReadEnd(end []byte) error {
+	if len(end) < tagSize+checksumSize {
+		return ErrDamaged
+	}
+	tag := end[len(end)-tagSize-checksumSize:]
 	*t = Tag{
 		Sender:   int(binary.BigEndian.Uint32(tag)),
 		Source:   protocol.SourceID(binary.BigEndian.Uint32(tag[4:])),
@@ -86,7 +98,7 @@ func (t *Tag) Read(payload []byte) error {
 		Layer:    protocol.Layer(tag[30] &^ keyFlag),
 		Key:      tag[30]&keyFlag != 0,
 	}
-	if t.Layer >= protocol.LayerCount || (payload[0]&startOfPartition != 0) != (t.Index == 0) {
+	if t.Layer >= protocol.LayerCount {
 		return ErrDamaged
 	}
 	return nil

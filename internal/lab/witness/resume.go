@@ -28,6 +28,26 @@ type probe struct {
 	froze     bool
 }
 
+func newProbe(event audit.Event) probe {
+	p := probe{start: event.Start, lastFrame: event.Start}
+	if event.Kind == scenario.Drain {
+		p.settles = event.Start.Add(drainWatch)
+	}
+	return p
+}
+
+// frame is told of one of the slot's, and reports whether the wait is over.
+func (p *probe) frame(at, captured mono.Time) bool {
+	if at.Sub(p.lastFrame) > freeze {
+		p.froze, p.Resumed = true, 0
+	}
+	p.lastFrame = at
+	if p.Resumed == 0 && captured > p.start.Add(strikeTime) {
+		p.Resumed = at
+	}
+	return p.Resumed != 0 && at >= p.settles
+}
+
 // interrupts reports whether an event is a crash, pause, cut or drain.
 func interrupts(event *scenario.Event) bool {
 	return event.Kind != scenario.SetTrunk || event.Set.Loss != nil && *event.Set.Loss >= 1
@@ -42,15 +62,13 @@ func (v *Viewer) EventStarted(event audit.Event) {
 		if want.Sender == cast.Nobody {
 			continue
 		}
-		p := probe{slot: slot, start: event.Start, lastFrame: event.Start, LateSlot: LateSlot{
+		p := newProbe(event)
+		p.slot, p.LateSlot = slot, LateSlot{
 			Attendee: v.attendee.Number, Relay: v.relay, Event: event.Index,
 			Displaced: v.relay == Nowhere || v.book.cast.Relays[v.relay].Name == event.Relay,
-		}}
+		}
 		if s := v.source(want.Sender); s.playing(event.Start) {
 			p.lastFrame = s.lastFrame
-		}
-		if event.Kind == scenario.Drain {
-			p.settles = event.Start.Add(drainWatch)
 		}
 		v.probes = append(v.probes, p)
 	}
@@ -83,17 +101,7 @@ func (v *Viewer) reviseProbes(now mono.Time) {
 func (v *Viewer) resolveProbes(s *source, at, captured mono.Time) {
 	for i := len(v.probes) - 1; i >= 0; i-- {
 		p := &v.probes[i]
-		if v.wants[p.slot].Sender != s.sender {
-			continue
-		}
-		if at.Sub(p.lastFrame) > freeze {
-			p.froze, p.Resumed = true, 0
-		}
-		p.lastFrame = at
-		if p.Resumed == 0 && captured > p.start.Add(strikeTime) {
-			p.Resumed = at
-		}
-		if p.Resumed != 0 && at >= p.settles {
+		if v.wants[p.slot].Sender == s.sender && p.frame(at, captured) {
 			v.recordProbe(p)
 			v.probes = slices.Delete(v.probes, i, i+1)
 		}
