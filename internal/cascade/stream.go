@@ -139,6 +139,8 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 		if st.at(start).trail.Replay {
 			frame.Held = max(frame.Held, min(maxHeld, now.Sub(s.entry.born)))
 		}
+		// A client can outrun a frame. Half as much again covers jitter, and is less than a round trip.
+		frame.Held += n.Mesh.Delay(s.entry.home) * 3 / 2
 		for seq := start; seq < end; seq++ {
 			if packet := st.at(seq).Packet; !isPadding(packet) {
 				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)

@@ -108,7 +108,7 @@ type Frame struct {
 	// Previous is the last Seq of the frame before it, if that reached this relay; else zero,
 	// which only a keyframe can have.
 	Previous Seq
-	// Held is the longest that it can have waited in other relays' caches. It is zero for a live frame.
+	// Held is how long before Ready another relay can have had it, because of caches and the way here.
 	Held time.Duration
 }
 

@@ -30,8 +30,9 @@ type routes struct {
 
 // path leads to one part of another region. A region's nearest part is first.
 type path struct {
-	part places
-	exit int // the far region of the first trunk
+	part  places
+	exit  int // the far region of the first trunk
+	delay time.Duration
 }
 
 func (r *routes) reconsider(now mono.Time) { r.due = min(r.due, now.Add(pathDelay)) }
@@ -65,6 +66,14 @@ func (m *Mesh) Reachable(relay *Relay) bool {
 		return m.part.has(relay)
 	}
 	return m.pathTo(relay) != nil
+}
+
+// Delay is about how long a packet from a relay takes, or zero inside the region and with no path.
+func (m *Mesh) Delay(from *Relay) time.Duration {
+	if path := m.pathTo(from); path != nil {
+		return path.delay % (flapCost / 2) // each end of a flapping trunk adds that
+	}
+	return 0
 }
 
 // Hears reports whether a and b are other relays of this region, and a says that it has a link to b.
@@ -178,7 +187,7 @@ func (m *Mesh) findPaths() {
 		}
 		from.done = true
 		if from.exit >= 0 {
-			m.routes.paths[from.Region] = append(m.routes.paths[from.Region], path{from.part, from.exit})
+			m.routes.paths[from.Region] = append(m.routes.paths[from.Region], path{from.part, from.exit, from.delay})
 		}
 		for _, to := range stops {
 			from.relax(to)
