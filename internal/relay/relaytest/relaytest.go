@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -51,16 +52,15 @@ func Describe(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
 	t.Helper()
 	dir := t.TempDir()
 	file := config.File{Key: config.NewKey(), Limits: limits}
-	taken := make(map[uint16]bool)
 	for i, region := range regions {
 		described := config.Region{Name: region.Name}
 		for n := range region.Relays {
 			name := fmt.Sprintf("%s-%d", region.Name, n+1)
 			described.Relays = append(described.Relays, config.Relay{
 				Name: name, DataDir: filepath.Join(dir, name),
-				Link:  config.Link{Listen: freeAddress(t, taken)},
-				Media: config.Media{Listen: freeAddress(t, taken)},
-				HTTP:  config.HTTP{Listen: freeAddress(t, taken)},
+				Link:  config.Link{Listen: freeAddress(t)},
+				Media: config.Media{Listen: freeAddress(t)},
+				HTTP:  config.HTTP{Listen: freeAddress(t)},
 			})
 		}
 		file.Regions = append(file.Regions, described)
@@ -88,11 +88,17 @@ func (c *Cluster) StartAll() {
 	}
 }
 
+// taken has the ports of all clusters in this process, since a port is free while its relay is stopped.
+var taken sync.Map
+
 // freeAddress picks below the ephemeral ports, so that no client takes the port before its relay does.
-func freeAddress(t testing.TB, taken map[uint16]bool) config.Address {
+func freeAddress(t testing.TB) config.Address {
 	const lowest, count, attempts = 10000, 10000, 100
 	for range attempts {
 		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(lowest+rand.IntN(count)))
+		if _, used := taken.LoadOrStore(addr.Port(), true); used {
+			continue
+		}
 		tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
 		if err != nil {
 			continue
@@ -101,8 +107,7 @@ func freeAddress(t testing.TB, taken map[uint16]bool) config.Address {
 		if err == nil {
 			err = udp.Close()
 		}
-		if errors.Join(err, tcp.Close()) == nil && !taken[addr.Port()] {
-			taken[addr.Port()] = true
+		if errors.Join(err, tcp.Close()) == nil {
 			return config.Address{AddrPort: addr}
 		}
 	}
