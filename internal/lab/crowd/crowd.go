@@ -18,6 +18,7 @@ import (
 	"trunkline/internal/cluster"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
@@ -73,8 +74,13 @@ func Start(config Config) (*Crowd, error) {
 	if attendees > workerAttendees {
 		count += max(min(ceil(attendees, workerAttendees), runtime.NumCPU()/2), ceil(attendees, workerLimit))
 	}
-	for range count {
-		worker, err := startProcess()
+	for index := range count {
+		// The senders must keep time. Attendees that ran ahead of the relays would only starve them.
+		start := fleet.StartAsUsual
+		if index == 0 {
+			start = (*exec.Cmd).Start
+		}
+		worker, err := startProcess(start)
 		if err != nil {
 			c.Close()
 			return nil, fmt.Errorf("start a crowd worker: %w", err)
@@ -91,7 +97,7 @@ func Start(config Config) (*Crowd, error) {
 
 func ceil(n, size int) int { return (n + size - 1) / size }
 
-func startProcess() (process, error) {
+func startProcess(start func(*exec.Cmd) error) (process, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return process{}, err
@@ -107,7 +113,7 @@ func startProcess() (process, error) {
 	if err != nil {
 		return process{}, err
 	}
-	if err := command.Start(); err != nil {
+	if err := start(command); err != nil {
 		return process{}, err
 	}
 	return process{command, rpc.NewClient(pipe{output, input})}, nil

@@ -2,6 +2,7 @@ package crowd
 
 import (
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -118,7 +119,7 @@ func TestJoinsBeyondTheLimitAreRefused(t *testing.T) {
 }
 
 func TestAWorkerEndsWithItsInput(t *testing.T) {
-	worker, err := startProcess()
+	worker, err := startProcess((*exec.Cmd).Start)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -5,4 +5,4 @@ import "os/exec"
 // PreferCaller does nothing on this system.
 func PreferCaller() (undo func()) { return func() {} }
 
-func startAsUsual(command *exec.Cmd) error { return command.Start() }
+func StartAsUsual(command *exec.Cmd) error { return command.Start() }

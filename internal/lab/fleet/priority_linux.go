@@ -46,8 +46,8 @@ func scheduleAll(how unix.SchedAttr) {
 	}
 }
 
-// startAsUsual starts a process that inherits nothing from PreferCaller.
-func startAsUsual(command *exec.Cmd) error {
+// StartAsUsual starts a process that inherits nothing from PreferCaller.
+func StartAsUsual(command *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if own, err := unix.SchedGetAttr(0, 0); err == nil && usual != nil {

@@ -90,7 +90,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 	if r.OnReady != nil {
 		r.OnReady(cluster)
 	}
-	defer fleet.PreferCaller()() // the crowd's workers inherit it
+	defer fleet.PreferCaller()() // the senders' worker inherits it
 	if r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: options.NoGRO}); err != nil {
 		return nil, err
 	}
