@@ -41,11 +41,12 @@ type Client struct {
 	// movedAt is set for a client that resumed without saying what it has had.
 	movedAt mono.Time
 
-	meeting *meeting
-	sender  *sender
-	notify  func(*Notice)
-	resumed bool
-	gone    bool
+	meeting  *meeting
+	sender   *sender
+	notify   func(*Notice)
+	resumed  bool
+	listOwed bool // it has not had the full list of sources yet
+	gone     bool
 }
 
 // Attach admits a client, and tells it of the meeting. Media starts after Connect.
@@ -79,7 +80,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		c.place = int32(len(s.clients))
 		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
 	}
-	s.meeting(session.Meeting).admit(c)
+	s.meeting(session.Meeting).admit(now, c)
 	return c
 }
 

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"trunkline/internal/codec"
 	"trunkline/internal/feed"
@@ -9,6 +10,9 @@ import (
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
+
+// gatherFor is how long the sources of far regions, and those that are moving too, take to be listed.
+const gatherFor = time.Second
 
 // meeting is what a shard knows of a meeting in which it has clients.
 type meeting struct {
@@ -18,6 +22,7 @@ type meeting struct {
 	// sources holds those in the directory, and those that somebody asks for though they are not.
 	sources map[protocol.SourceID]*source
 	listed  []*source // those in the directory, in the order that they came
+	wholeAt mono.Time // when listed has had the time to fill
 
 	floor, lastFloor protocol.SourceID
 	floorWants       layerCounts
@@ -55,25 +60,39 @@ func (s *Shard) meeting(name string) *meeting {
 	return m
 }
 
-func (m *meeting) admit(c *Client) {
+// admit tells a client of the meeting. One that resumes keeps its old list until this shard's can
+// be whole: an empty one would make it drop its view.
+func (m *meeting) admit(now mono.Time, c *Client) {
+	if len(m.clients) == 0 {
+		m.wholeAt = now.Add(gatherFor)
+	}
 	c.meeting = m
 	m.clients = append(m.clients, c)
 	m.tellWatch() // at once, since a Publish must follow its Watch
-	if m.directory == nil {
-		message := protocol.Message{Type: protocol.Sources, Full: true}
-		for _, src := range m.listed {
-			message.Sources = append(message.Sources, src.describe())
-		}
-		m.directory = newNotice(message)
-	}
+	c.listOwed = c.resumed && now < m.wholeAt
 	if m.floorNotice == nil && c.resumed { // or it would go on believing its last relay
 		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})
 	}
-	for _, notice := range []*Notice{m.directory, m.floorNotice, m.countNotice} {
+	for _, notice := range []*Notice{m.list(!c.listOwed), m.floorNotice, m.countNotice} {
 		if notice != nil {
 			c.notify(notice)
 		}
 	}
+}
+
+func (m *meeting) list(full bool) *Notice {
+	if full && m.directory != nil {
+		return m.directory
+	}
+	message := protocol.Message{Type: protocol.Sources, Full: full}
+	for _, src := range m.listed {
+		message.Sources = append(message.Sources, src.describe())
+	}
+	notice := newNotice(message)
+	if full {
+		m.directory = notice
+	}
+	return notice
 }
 
 func (m *meeting) dismiss(c *Client) {
