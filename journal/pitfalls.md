@@ -37,7 +37,7 @@ backs most rows of the first table. A star marks a test that this review had to 
 | Lost requests stay pending | `edge/gate.go` `tries`; `edge/source.go` `askKeyframe` | `edge` `TestGate`, `TestNewcomerStartsFromTheCacheOrAsksOnce` |
 | NACK storms | `edge/repair.go` `resend`; `edge/losses.go`; `link/repair.go`. None of them logs. | `edge` `TestFloodsHurtOnlyTheirClient`, `TestLossySender`; `guard`, as for keyframes |
 | Repair across hops | `link/repair.go`; `cascade/stream.go` `add`, `assemble` | `link` `TestEveryPacketArrivesOnceAndNoneIsSentTwice`; `cascade` `TestOneSourceReachesEveryRelayOverLossyTrunks` |
-| Bandwidth recovery | `congestion/allocate.go`, `congestion/probe.go`; `edge/repair.go` `probe` | `congestion` `TestSqueezeAndRecovery`; `edge` `TestThinLinkKeepsBaseLayersAndRecovers`; `cascade` `TestASqueezeShedsTheHighLayerAndSaysSo` |
+| Bandwidth recovery | `congestion/allocate.go`, `congestion/probe.go`; `edge/padding.go` | `congestion` `TestSqueezeAndRecovery`; `edge` `TestThinLinkKeepsBaseLayersAndRecovers`; `cascade` `TestASqueezeShedsTheHighLayerAndSaysSo` |
 
 ## Media
 

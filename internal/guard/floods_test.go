@@ -77,7 +77,7 @@ func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
 	s.playsDuring(60, func() {
 		for range perMillisecond {
 			seq++
-			hog.sendRTP(rtp.Header{SequenceNumber: seq, Timestamp: uint32(seq), Marker: true}, vp8(true, size))
+			hog.sendRTP(rtp.Header{SequenceNumber: seq, Timestamp: uint32(seq), Marker: true}, vp8(size))
 		}
 		time.Sleep(time.Millisecond)
 	})

@@ -154,7 +154,7 @@ func TestAGhostIsDroppedFromTheCountAndItsSourceFromTheDirectory(t *testing.T) {
 	s := newScene(t, config.Limits{})
 	ghost := s.connect(west, apply(t, s.Token("ghost", token.Speaker), 0, media.VP8))
 	watcher := s.connect(east, s.attendee())
-	ghost.sendRTP(rtp.Header{Marker: true}, vp8(true, 100))
+	ghost.sendRTP(rtp.Header{Marker: true}, vp8(100))
 	count := func(n int) {
 		watcher.Next("a count", func(m protocol.Message) bool { return m.Type == protocol.Count && m.Count == n })
 	}

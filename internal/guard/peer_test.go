@@ -167,12 +167,10 @@ func (p *peer) sendRTP(header rtp.Header, payload []byte) {
 	p.locked(func() { p.send(p.conn.Path(), p.conn.ProtectRTP(nil, head, payload)) })
 }
 
-// vp8 is the payload of a whole keyframe, or with first false of a frame's later packet.
-func vp8(first bool, size int) []byte {
+// vp8 is the payload of a whole keyframe.
+func vp8(size int) []byte {
 	payload := make([]byte, size)
-	if first {
-		payload[0] = 0x10
-	}
+	payload[0] = 0x10
 	return payload
 }
 
@@ -189,7 +187,7 @@ func (p *peer) keyframes() func() {
 	return func() {
 		header.SequenceNumber++
 		header.Timestamp += 3000
-		p.sendRTP(header, vp8(true, 100))
+		p.sendRTP(header, vp8(100))
 		time.Sleep(33 * time.Millisecond)
 	}
 }

@@ -50,7 +50,7 @@ func TestFullPacketsFitA1280BytePathEverywhere(t *testing.T) {
 	watcher, header := s.victim(sender.answer.Publish[0].Source), rtp.Header{Marker: true}
 	relaytest.Await(t, "full packets", func() bool {
 		header.SequenceNumber, header.Timestamp = header.SequenceNumber+1, header.Timestamp+900
-		sender.sendRTP(header, vp8(true, fullPayload))
+		sender.sendRTP(header, vp8(fullPayload))
 		return watcher.received() > 20*fullPayload
 	})
 	if got := m.oversize.Load(); got > 0 {
@@ -75,7 +75,7 @@ func TestASendersPaddingIsNotLoss(t *testing.T) {
 	var frame uint16
 	relaytest.Await(t, "a chain of frames with padding between them", func() bool {
 		frame++
-		payload := vp8(true, 100)
+		payload := vp8(100)
 		if frame%50 != 1 {
 			payload[1] = 1
 		}

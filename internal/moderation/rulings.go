@@ -76,9 +76,13 @@ func (s *Store) Submit(meeting string, request *protocol.Message, done func(erro
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	s.do(func(now mono.Time) {
-		s.ledger.Rule(now, question, yes, func(err error) { s.calls = append(s.calls, func() { done(err) }) })
+		if !s.ledger.HasRoom(question) {
+			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
+			return
+		}
+		s.ledger.Rule(now, question, yes, func(refused error) { s.calls = append(s.calls, func() { done(refused) }) })
 	})
-	return nil
+	return err
 }
 
 func interpret(meeting string, request *protocol.Message) (q ledger.Question, yes bool, err error) {

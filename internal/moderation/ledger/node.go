@@ -61,7 +61,7 @@ type Node struct {
 
 // New starts a node from the Data of the commits on its disk, oldest first.
 func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
-	n := &Node{config: config, book: book{byQuestion: map[Question]*line{}}, cell: quorum.CellOf(config.Layout, config.Self)}
+	n := &Node{config: config, book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}, cell: quorum.CellOf(config.Layout, config.Self)}
 	all := config.Layout.Relays()
 	self := slices.IndexFunc(all, func(relay cluster.Relay) bool { return relay.ID == config.Self })
 	if self < 0 {

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/pprof"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -51,7 +52,7 @@ func (c *Cluster) Spawn(name string, wrapper ...string) *Process {
 	c.t.Helper()
 	self, err := os.Executable()
 	c.must(err)
-	line := append(wrapper[:len(wrapper):len(wrapper)], self, c.path, name, c.t.ArtifactDir())
+	line := slices.Concat(wrapper, []string{self, c.path, name, c.t.ArtifactDir()})
 	command := exec.Command(line[0], line[1:]...)
 	command.Env, command.Stderr = append(os.Environ(), childVariable+"=1", "GOMAXPROCS=1"), c.t.Output()
 	asks, err := command.StdinPipe()

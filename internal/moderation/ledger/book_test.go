@@ -1,0 +1,23 @@
+package ledger
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestAFullMeetingTakesOnlyChangesAndItsEnd(t *testing.T) {
+	n := &Node{book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}}
+	about := func(who int) Question { return Question{Meeting: "m", Participant: fmt.Sprint(who), Topic: Removed} }
+	for who := range MaxPerMeeting {
+		if !n.HasRoom(about(who)) {
+			t.Fatalf("no room after %d", who)
+		}
+		n.book.add(Ruling{Question: about(who), At: Date(who + 1)})
+	}
+	if n.HasRoom(about(-1)) || !n.HasRoom(about(7)) || !n.HasRoom(Question{Meeting: "m"}) || !n.HasRoom(Question{Meeting: "other", Topic: Removed}) {
+		t.Error("the wrong rulings have room")
+	}
+	if n.book.forgetBefore(MaxPerMeeting + 1); !n.HasRoom(about(-1)) || len(n.book.perMeeting) > 0 {
+		t.Errorf("forgotten rulings still count: %v", n.book.perMeeting)
+	}
+}
