@@ -136,7 +136,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 // follow, since they may have ended there.
 func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 	for _, e := range m.entries.All() {
-		if m.regions != allRegions && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
+		if m.regions != allRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
 			n.dropEntry(now, e)
 		}
 	}

@@ -49,7 +49,8 @@ type crossing struct {
 	farPart           places
 	farDraining       bool
 	offered, accepted bool   // by the near end, and by the far one
-	favoured          places // see greeting.favours
+	others            places // see greeting
+	spurned           bool
 }
 
 // advert is the trunks that its origin is chosen for. It names the parts at both ends and not the
@@ -91,7 +92,7 @@ func (m *Mesh) ownStatus() status {
 	own := status{draining: m.draining}
 	for _, peer := range m.peers {
 		if peer.greeted {
-			own.crossings = append(own.crossings, crossing{peer.Relay, peer.theirs.part, peer.theirs.draining, peer.mine.offer, peer.theirs.offer, peer.theirs.favours})
+			own.crossings = append(own.crossings, crossing{peer.Relay, peer.theirs.part, peer.theirs.draining, peer.mine.offer, peer.theirs.offer, peer.theirs.others, peer.theirs.spurns})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}
@@ -105,7 +106,7 @@ func (m *Mesh) originate(now mono.Time) {
 	w := m.roster.write(nil, m.self.Region, own.hears).Bool(own.draining).Uint(uint64(len(own.crossings)))
 	for _, c := range own.crossings {
 		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
-		w = m.roster.write(w, m.self.Region, c.favoured)
+		w = m.roster.write(w, m.self.Region, c.others).Bool(c.spurned)
 	}
 	m.publish(now, kindStatus, w, statusRefresh)
 
@@ -173,7 +174,7 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
 		for range r.Count() {
 			far, part := m.readFar(&r)
-			if c := (crossing{far, part, r.Bool(), r.Bool(), r.Bool(), m.roster.read(&r, region)}); far != nil {
+			if c := (crossing{far, part, r.Bool(), r.Bool(), r.Bool(), m.roster.read(&r, region), r.Bool()}); far != nil {
 				fresh.status.crossings = append(fresh.status.crossings, c)
 			}
 		}

@@ -36,7 +36,9 @@ type greeting struct {
 	draining bool
 	keep     bool // the link is one of its standbys
 	offer    bool
-	favours  places // of the other end's region, if the trunk is for another part than that end's
+	// others are the other parts of the other end's region that this side has links with.
+	others places
+	spurns bool // the trunk is for one of those
 }
 
 type trunk struct {
@@ -84,7 +86,7 @@ func (m *Mesh) trunkTo(region int) *trunk {
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, r *pack.Reader) {
 	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
-	theirs.favours = m.roster.read(r, m.self.Region)
+	theirs.others, theirs.spurns = m.roster.read(r, m.self.Region), r.Bool()
 	if r.OK() {
 		peer.theirs, peer.greeted, m.changed = theirs, true, true
 		m.activate(now, peer)
@@ -119,13 +121,15 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		}
 		mine := greeting{part: m.part, draining: m.draining, offer: peer == t.chosen && (vacant || peer.mine.offer)}
 		mine.keep = peer == preferred || slices.Contains(kept, peer)
-		if best != nil && peer.greeted && !best.farPart.has(peer.Relay) && !peer.theirs.part.has(best.far) {
-			mine.favours = best.farPart
+		for _, p := range t.pairs {
+			if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
+				mine.others, mine.spurns = mine.others|p.farPart, mine.spurns || best != nil && p.far == best.far
+			}
 		}
 		if mine != peer.mine {
 			peer.mine, m.changed = mine, true
 			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
-			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.favours)
+			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.others).Bool(mine.spurns)
 			peer.Link.SendMessage(w, link.Urgent)
 			m.activate(now, peer)
 		}
@@ -137,12 +141,26 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 func (m *Mesh) outranked(now mono.Time) bool {
 	for _, t := range m.trunks {
 		for _, p := range t.pairs {
-			if p.favoured&m.part == 0 && p.favoured.beats(m.part) {
+			if p.spurned && p.others&m.part == 0 && p.others.beats(m.part) {
 				m.outrankedUntil = now.Add(outrankedSpan)
 			}
 		}
 	}
 	return now < m.outrankedUntil
+}
+
+// gathered is the relays of this region whose clients can be on this part: its own, and those of
+// the lesser parts that a far side has links with.
+func (m *Mesh) gathered(now mono.Time) places {
+	all := m.part
+	for _, t := range m.trunks {
+		for _, p := range t.pairs {
+			if now >= m.outrankedUntil {
+				all |= p.others
+			}
+		}
+	}
+	return all
 }
 
 // gatherPairs reads the part's reports, and notes when a gateway stops.

@@ -249,8 +249,8 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	}
 	m.whole = reached == all
 	majority := 2*reached > all || 2*reached == all && m.Reachable(lowest)
-	switch {
-	case majority || m.part.count() > 1 && m.part == m.roster.whole(m.self.Region):
+	switch gathered := m.gathered(now); {
+	case majority || gathered.count() > 1 && gathered == m.roster.whole(m.self.Region):
 		m.minority = 0
 	case m.minority == 0:
 		m.minority = now
