@@ -1,4 +1,4 @@
-// Package client joins Trunkline meetings, to watch and to send video. When its relay fails, a
+// Package client joins Trunkline meetings, to watch, to listen and to send. When its relay fails, a
 // client resumes on another by itself, and no packet or frame is handed up twice or out of order.
 package client
 

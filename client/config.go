@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -42,13 +43,18 @@ type Config struct {
 	OnFrame func(Frame)
 	// OnPacket gets each stream's RTP payloads at most once and in order, decodable or not.
 	OnPacket func(Packet)
+	// OnSound gets the loudest voices but the participant's own, each at most once and in order.
+	// Without it the client is sent no sound.
+	OnSound func(Sound)
+	// Voices is how many can be heard at once, up to protocol.MaxVoices. Zero means DefaultVoices.
+	Voices int
 	// OnNotice gets the relay's messages of type Sources, Floor, Count, Status, Standing and Hands.
 	OnNotice func(protocol.Message)
 	// OnConnection tells that media is up on a relay or, with an error, that the relay was lost and
 	// the client is looking for another.
 	OnConnection func(relay protocol.Relay, lost error)
 
-	// Tracks are what the client sends: at most one camera and one screen.
+	// Tracks are what the client sends: at most one camera, one screen and one microphone.
 	Tracks []Track
 	// Standby lets the audience join with Tracks. Others get them once a host brings it on stage.
 	Standby bool
@@ -57,16 +63,18 @@ type Config struct {
 	OnKeyframeRequest func(kind protocol.Kind, layer protocol.Layer)
 }
 
-// Codec is a video format.
+// Codec is a media format.
 type Codec string
 
 // The codecs.
 const (
 	VP8  Codec = "VP8"
 	H264 Codec = "H264" // frames are in Annex B form
+	Opus Codec = "opus"
 )
 
-// Track is something to send. Its zero value is a VP8 camera with three layers.
+// Track is something to send. Its zero value is a VP8 camera with three layers. A microphone is
+// Opus with one.
 type Track struct {
 	Kind   protocol.Kind
 	Codec  Codec
@@ -79,8 +87,13 @@ func (t Track) resolve() (clientcore.Track, error) {
 	case "":
 		track.Kind = protocol.Camera
 	case protocol.Camera, protocol.Screen:
+	case protocol.Microphone:
+		if track.Codec, track.Layers = media.Opus, cmp.Or(t.Layers, 1); t.Codec != "" && t.Codec != Opus {
+			return track, fmt.Errorf("a microphone cannot be %s: use Opus", t.Codec)
+		}
+		return track, nil
 	default:
-		return track, fmt.Errorf("a track of kind %q cannot be sent: use camera or screen", t.Kind)
+		return track, fmt.Errorf("a track of kind %q cannot be sent: use camera, screen or microphone", t.Kind)
 	}
 	switch t.Codec {
 	case "", VP8:
@@ -98,11 +111,14 @@ func (t Track) resolve() (clientcore.Track, error) {
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
 	core := clientcore.Config{Token: c.Token, Resume: c.Resume, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
-	if c.SendOnly && (c.Slots != 0 || c.View != nil) {
-		return core, errors.New("a client that only sends has no slots and no view")
+	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
+		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}
 	if core.Slots == 0 && !c.SendOnly {
 		core.Slots = DefaultSlots
+	}
+	if c.OnSound != nil {
+		core.Voices = cmp.Or(c.Voices, DefaultVoices)
 	}
 	for _, address := range c.Relays {
 		signalURL, err := signalURL(address)

@@ -58,7 +58,9 @@ func newAssembler(config *Config, callbacks *callbackQueue, requestKeyframes fun
 	}
 }
 
-func (a *assembler) hooks() receive.Hooks { return receive.Hooks{Packet: a.onPacket, Frame: a.onFrame} }
+func (a *assembler) hooks() receive.Hooks {
+	return receive.Hooks{Packet: a.onPacket, Frame: a.onFrame, Sound: a.onSound}
+}
 
 func (a *assembler) onPacket(p *receive.Packet) {
 	if a.config.OnPacket != nil {

@@ -46,12 +46,13 @@ func (c *Client) WriteFrame(kind protocol.Kind, layer protocol.Layer, captured t
 	if int(layer) >= len(c.senders[kind]) {
 		return fmt.Errorf("this client has no %s track with a %s layer", kind, layer)
 	}
+	if kind == protocol.Microphone {
+		return errors.New("send a microphone's packets with WriteSound")
+	}
 	if len(frame) == 0 {
 		return errors.New("the frame is empty")
 	}
-	sent := make(chan struct{})
-	c.driver.post(func(now mono.Time) {
-		defer close(sent)
+	return c.write(func(now mono.Time) {
 		const ticksPer100Microseconds = 9
 		p := c.senders[kind][layer]
 		timestamp := p.timestampBase + uint32(captured.Microseconds()*ticksPer100Microseconds/100)
@@ -59,6 +60,15 @@ func (c *Client) WriteFrame(kind protocol.Kind, layer protocol.Layer, captured t
 		for i, payload := range payloads {
 			c.core.WritePacket(kind, layer, timestamp, i == len(payloads)-1, payload, now)
 		}
+	})
+}
+
+// write runs send on the driver's goroutine, and waits until it has let go of the caller's bytes.
+func (c *Client) write(send func(mono.Time)) error {
+	sent := make(chan struct{})
+	c.driver.post(func(now mono.Time) {
+		defer close(sent)
+		send(now)
 	})
 	select {
 	case <-sent:

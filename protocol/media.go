@@ -16,6 +16,9 @@ const (
 	Microphone Kind = "microphone"
 )
 
+// MaxVoices is the most audio slots of one client that a relay fills.
+const MaxVoices = 8
+
 // Layer is one quality of a source. In JSON it is "low", "medium" or "high".
 type Layer uint8
 

@@ -26,7 +26,7 @@ const (
 	Ack     Type = "ack"     // ID; for a resuming Join or a Recall, the View that the session held
 	Refused Type = "refused" // ID, Reason, Detail
 	Sources Type = "sources" // Sources that are new or changed, and those Gone; Full replaces all
-	Floor   Type = "floor"   // Source: who speaks now; absent when nobody does
+	Floor   Type = "floor"   // Source: who speaks now, absent when nobody does; Pinned if a host has put it there
 	Count   Type = "count"   // Count: the meeting's attendees
 	Status  Type = "status"  // Source, Layer being sent (absent for none), Reason (absent when as asked)
 	Move    Type = "move"    // Reason: resume on another relay; this one serves on meanwhile
@@ -59,6 +59,7 @@ type Message struct {
 	Source  SourceID   `json:"source,omitempty"`
 	Layer   *Layer     `json:"layer,omitempty"`
 	Count   int        `json:"count,omitempty"`
+	Pinned  bool       `json:"pinned,omitempty"`
 
 	Participant string `json:"participant,omitempty"` // the subject of a token
 	Role        Role   `json:"role,omitempty"`

@@ -30,6 +30,12 @@ const (
 	EndMeeting Type = "end_meeting"
 )
 
+// What only a host may send about the floor. The Floor message tells the outcome.
+const (
+	PinFloor   Type = "pin_floor" // Source: a camera or a screen, which keeps the floor whoever speaks
+	UnpinFloor Type = "unpin_floor"
+)
+
 // What a relay sends about roles.
 const (
 	// Standing has the client's own Participant, Role, and the kinds that are Muted. It follows each

@@ -295,9 +295,12 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 		}
 		st := &s.streams[layer]
 		st.expire(now)
-		if st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {
+		if !s.isMicrophone() && st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {
 			n.needKeyframe(now, s, layer, 0)
 		}
+	}
+	if s.isMicrophone() && len(s.entry.meeting.watches) > 0 {
+		n.assembleSound(now, s)
 	}
 	if s.former != nil && now >= s.formerUntil {
 		s.former = nil

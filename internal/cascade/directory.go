@@ -42,6 +42,7 @@ type listing struct {
 	state   state
 	floorAt uint64 // the version of its newest claim to the floor
 	clients int
+	pin     pin
 }
 
 type entry struct {
@@ -93,6 +94,9 @@ func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
 			last.state = ended
 		}
 		n.originate(now, e.meeting, e.key, last)
+		if request.Ended && e.meeting.pin.source == e.ID {
+			n.pinFloor(now, feed.PinFloor{Meeting: e.meeting.name})
+		}
 	} else if request.Ended && (e == nil || e.Incarnation < request.Incarnation) {
 		// It has ended before it sent anything here. The entry from its last home must end too.
 		last := feed.Source{Meeting: request.Meeting, ID: request.Source.ID, Incarnation: request.Incarnation}
@@ -196,12 +200,18 @@ func (e *entry) marshal(now mono.Time) pack.Writer {
 	w := pack.Writer{kindEntry}.Text(e.meeting.name).Uint32(uint32(e.home.ID)).Uint(e.version).
 		Byte(byte(max(0, e.expires.Sub(now)) / tick)).Byte(byte(e.state)).Bool(e.key.presence)
 	if e.key.presence {
-		return w.Uint(uint64(e.clients))
+		if w = w.Uint(uint64(e.clients)); e.pin.at != 0 {
+			w = w.Uint(e.pin.at).Uint32(uint32(e.pin.source))
+		}
+		return w
 	}
 	w = w.Uint32(uint32(e.ID)).Uint(uint64(e.Incarnation)).Byte(byte(e.Kind)).Byte(byte(e.Codec)).
 		Text(e.Participant).Text(e.Name).Uint(e.floorAt).Uint(uint64(min(now.Sub(e.born), entryLife) / time.Millisecond))
 	for _, rate := range e.Rates {
 		w = w.Uint(uint64(rate))
+	}
+	if e.Kind == media.Microphone {
+		w = appendVoice(w, &e.Voice)
 	}
 	return w
 }
@@ -211,7 +221,9 @@ func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 	fresh := entry{home: n.Mesh.Relay(cluster.RelayID(r.Uint32())), version: r.Uint(), expires: now.Add(time.Duration(r.Byte()) * tick)}
 	fresh.state, fresh.key.presence = state(r.Byte()), r.Bool()
 	if fresh.key.presence {
-		fresh.clients = int(uint32(r.Uint()))
+		if fresh.clients = int(uint32(r.Uint())); len(r.Rest()) > 0 {
+			fresh.pin = pin{r.Uint(), protocol.SourceID(r.Uint32())}
+		}
 	} else {
 		fresh.Source = feed.Source{
 			Meeting: name, ID: protocol.SourceID(r.Uint32()), Incarnation: uint32(r.Uint()),
@@ -221,6 +233,9 @@ func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 		for layer := range fresh.Rates {
 			fresh.Rates[layer] = units.Rate(uint32(r.Uint()))
 		}
+		if fresh.Kind == media.Microphone {
+			fresh.Voice = readVoice(r)
+		}
 	}
 	// An entry of this relay's own can only be from before it restarted.
 	if !r.OK() || fresh.home == nil || fresh.home == n.Mesh.Self() || !n.keeps(n.meetings.Get(name), fresh.home.Region) {
@@ -228,4 +243,5 @@ func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 	}
 	fresh.meeting, fresh.key.id = n.meeting(name), cmp.Or(uint32(fresh.ID), uint32(fresh.home.ID))
 	n.update(now, &fresh)
+	n.adoptPin(now, fresh.meeting, fresh.pin)
 }

@@ -114,7 +114,7 @@ func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
 
 // serveNeeds answers the branches from the cache, and passes on what is left.
 func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
-	if s.entry == nil {
+	if s.entry == nil || s.isMicrophone() { // sound is never replayed
 		return
 	}
 	for _, b := range s.branches {

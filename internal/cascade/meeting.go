@@ -29,6 +29,7 @@ type meeting struct {
 
 	floor   protocol.SourceID
 	floorAt uint64 // the newest claim; a source that had the floor before never gets it back unasked
+	pin     pin
 	count   int
 	countAt mono.Time
 }
@@ -157,7 +158,7 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 		}
 	}
 	if m.floor != 0 {
-		n.emit(tap, feed.FloorChanged{Meeting: m.name, Source: m.floor})
+		n.emit(tap, m.floorEvent())
 	}
 	if m.count != 0 {
 		n.emit(tap, feed.CountChanged{Meeting: m.name, Count: m.count})
@@ -228,6 +229,7 @@ func (n *Node) keeps(m *meeting, region int) bool {
 }
 
 func (n *Node) tendMeeting(now mono.Time, m *meeting) {
+	n.holdPin(now, m)
 	if now.Sub(m.countAt) >= countEvery {
 		m.countAt = now
 		n.count(now, m)
@@ -247,8 +249,8 @@ func (n *Node) count(now mono.Time, m *meeting) {
 	if own := m.entries.Get(key); own != nil {
 		reported = own.listing
 	}
-	if clients := m.clients(); clients != reported.clients {
-		reported.clients, reported.state = clients, live
+	if clients := m.clients(); clients != reported.clients || clients > 0 && m.pin != reported.pin {
+		reported.clients, reported.state, reported.pin = clients, live, m.pin
 		if clients == 0 {
 			reported.state = ended
 		}
@@ -267,7 +269,7 @@ func (n *Node) count(now mono.Time, m *meeting) {
 }
 
 func (n *Node) takeFloor(now mono.Time, key media.SourceKey) {
-	if e := n.ownEntry(key); e != nil && e.state == live {
+	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
 		claim := e.listing
 		claim.floorAt = n.Mesh.Version(now, e.meeting.floorAt)
 		n.originate(now, e.meeting, e.key, claim)
@@ -290,7 +292,7 @@ func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
 		old.floorUntil = now.Add(floorLinger)
 	}
 	m.floor = floor
-	n.tell(m, feed.FloorChanged{Meeting: m.name, Source: floor})
+	n.tell(m, m.floorEvent())
 	for _, to := range n.neighbours {
 		to.reallocate = to.reallocate || !to.roomy
 	}

@@ -107,6 +107,8 @@ func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
 		n.unpublish(now, r)
 	case feed.TakeFloor:
 		n.takeFloor(now, r.Source)
+	case feed.PinFloor:
+		n.pinFloor(now, r)
 	}
 }
 

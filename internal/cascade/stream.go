@@ -119,6 +119,10 @@ func (s *source) frames(layer protocol.Layer) *feed.Frames {
 // assemble hands the taps every frame that has become whole, in order. It waits for a missing
 // packet until a later keyframe is whole, and then goes on from there.
 func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
+	if s.isMicrophone() {
+		n.assembleSound(now, s)
+		return
+	}
 	st := &s.streams[layer]
 	for {
 		for c := st.at(st.next); c != nil && isPadding(c.Packet); c = st.at(st.next) {

@@ -73,7 +73,9 @@ func (c *Config) check() error {
 		return errors.New("no token is given")
 	case c.Slots < 0 || c.Slots > rtc.MaxSlots:
 		return fmt.Errorf("%d slots: use 0 to %d", c.Slots, rtc.MaxSlots)
-	case c.Slots == 0 && len(c.Tracks) == 0:
+	case c.Voices < 0 || c.Voices > protocol.MaxVoices:
+		return fmt.Errorf("%d voices: use 0 to %d", c.Voices, protocol.MaxVoices)
+	case c.Slots+c.Voices == 0 && len(c.Tracks) == 0:
 		return errors.New("a client needs a slot or a track")
 	}
 	for i, track := range c.Tracks {
@@ -84,6 +86,8 @@ func (c *Config) check() error {
 			return fmt.Errorf("two tracks are a %s", track.Kind)
 		case track.Layers < 1 || track.Layers > protocol.LayerCount:
 			return fmt.Errorf("the %s has %d layers: use 1 to %d", track.Kind, track.Layers, protocol.LayerCount)
+		case track.Kind == protocol.Microphone && track.Layers != 1:
+			return errors.New("a microphone has one layer")
 		case (track.Codec == media.Opus) != (track.Kind == protocol.Microphone):
 			return fmt.Errorf("the %s has a codec for another kind of media", track.Kind)
 		}
@@ -210,4 +214,9 @@ func (c *Client) WritePacket(kind protocol.Kind, layer protocol.Layer, timestamp
 	taken := c.sender.Write(kind, layer, timestamp, last, payload, now)
 	c.due = min(c.due, c.sender.Deadline())
 	return taken
+}
+
+// WriteSound sends one packet of the microphone. It returns false, and uses no sequence number, while there is no connection.
+func (c *Client) WriteSound(timestamp uint32, level media.Level, opus []byte, now mono.Time) bool {
+	return c.sender.WriteSound(timestamp, level, opus, now)
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Resume string
 	// Slots is how many sources can be watched at once.
 	Slots int
+	// Voices is how many can be heard at once.
+	Voices int
 	// Tracks has at most one of each kind.
 	Tracks []Track
 	// Standby lets the audience join with Tracks.

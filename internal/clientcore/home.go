@@ -61,7 +61,7 @@ func (h *home) deadline() mono.Time {
 // join makes conn the home. The old one plays until this moment, and the marks are taken after it.
 func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
 	c.leaveHome(errMoved, now)
-	shape := rtc.Shape{VideoSlots: c.config.Slots}
+	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
 		shape.Uplinks = append(shape.Uplinks, rtc.UplinkShape{Codec: track.Codec, Layers: track.Layers})
 	}

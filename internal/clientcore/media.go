@@ -114,7 +114,8 @@ func (c *Client) connect(h *home, now mono.Time) {
 	h.hear(now)
 	config := receive.Config{SSRC: c.random.Uint32(), RoundTrip: c.roundTrip, Send: h.SendRTCP}
 	for _, section := range h.session.Slots {
-		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC})
+		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC, Audio: section.Audio})
+		config.LevelID = max(config.LevelID, section.Extensions.AudioLevel)
 		config.OriginID, config.TransportSeqID = section.Extensions.Origin, section.Extensions.TransportCC
 		for _, agreed := range section.Formats {
 			if format := receive.Format(agreed); !slices.Contains(config.Formats, format) {
@@ -146,7 +147,7 @@ func (c *Client) uplinks(session *rtc.Session) []send.Uplink {
 		format, ids := section.Formats[0], section.Extensions
 		uplink := send.Uplink{
 			MID: section.MID, PayloadType: format.PayloadType, RTX: format.RTX,
-			MIDID: ids.MID, RIDID: ids.RID, RepairedRIDID: ids.RepairedRID, TransportSeqID: ids.TransportCC,
+			MIDID: ids.MID, RIDID: ids.RID, RepairedRIDID: ids.RepairedRID, TransportSeqID: ids.TransportCC, LevelID: ids.AudioLevel,
 		}
 		for _, rid := range section.RIDs {
 			uplink.Layers = append(uplink.Layers, send.Encoding{RID: rid, SSRC: ssrc + 1, RTXSSRC: ssrc + 2})

@@ -30,6 +30,8 @@ func (s *seat) handle(m *protocol.Message) *refusal {
 		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)})
 	case protocol.TakeFloor:
 		return s.takeFloor(m)
+	case protocol.PinFloor, protocol.UnpinFloor:
+		return s.pinFloor(m)
 	case protocol.Recall:
 		id := m.ID
 		s.session.Recall(func(held session.State, err error) {

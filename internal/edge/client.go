@@ -43,6 +43,7 @@ type Client struct {
 
 	meeting  *meeting
 	sender   *sender
+	hearing  *hearing // nil without audio slots
 	notify   func(*Notice)
 	resumed  bool
 	listOwed bool // it has not had the full list of sources yet
@@ -81,6 +82,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
 	}
 	s.meeting(session.Meeting).admit(now, c)
+	c.listen(now, &session)
 	return c
 }
 
@@ -113,6 +115,7 @@ func (c *Client) Detach(ended bool) {
 	}
 	c.scout.vacate()
 	c.wantOfFloor(0)
+	c.stopListening()
 	c.meeting.dismiss(c)
 	s.clients[c.place], s.wakes[c.place], s.vacant = nil, mono.Never, append(s.vacant, c.place)
 	*c = Client{shard: s, gone: true}

@@ -47,6 +47,7 @@ type uplink struct {
 	layer protocol.Layer
 	gate  gate
 
+	clock      senderClock
 	reception  feedback.Reception
 	losses     losses
 	meter      meter
@@ -196,12 +197,17 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		Source: t.key, Incarnation: t.source.Incarnation, Seq: seq, Timestamp: packet.Timestamp,
 		Layer: u.layer, Kind: t.source.Kind, Codec: format,
 	}
+	if !resent {
+		u.reception.Record(number, packet.Timestamp, codec.ClockRate(format), now)
+	}
+	if t.microphone != nil {
+		header.Layer = protocol.Low
+		c.ingestSound(now, t, header, packet, payload)
+		return
+	}
 	if payload != nil {
 		header.Last = packet.Marker || info.Whole
 		c.noteMedia(now, t, u, &header, info, len(payload))
-	}
-	if !resent {
-		u.reception.Record(number, packet.Timestamp, codec.ClockRate(format), now)
 	}
 	c.shard.request(c.shard.arena.Packet(header, payload))
 }

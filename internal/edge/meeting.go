@@ -19,12 +19,16 @@ type meeting struct {
 	shard   *Shard
 	name    string
 	clients []*Client
+	// listeners are the clients that have audio slots.
+	listeners []*Client
 	// sources holds those in the directory, and those that somebody asks for though they are not.
 	sources map[protocol.SourceID]*source
 	listed  []*source // those in the directory, in the order that they came
 	wholeAt mono.Time // when listed has had the time to fill
 
 	floor, lastFloor protocol.SourceID
+	floorSince       mono.Time
+	pinned           bool
 	floorWants       layerCounts
 	watch            feed.Watch // as last told
 	changed          bool
@@ -131,12 +135,14 @@ func (m *meeting) broadcast(message protocol.Message) *Notice {
 	return notice
 }
 
-func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID) {
+func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID, pinned bool) {
+	if id != m.floor || pinned != m.pinned {
+		m.floorNotice, m.pinned = m.broadcast(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned}), pinned
+	}
 	if id == m.floor {
 		return
 	}
-	m.floorNotice = m.broadcast(protocol.Message{Type: protocol.Floor, Source: id})
-	m.floor, m.lastFloor = id, m.floor
+	m.floor, m.lastFloor, m.floorSince = id, m.floor, now
 	for _, c := range m.clients {
 		c.floorChanged(now)
 	}
@@ -165,6 +171,7 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 	if !wasListed {
 		m.listed = append(m.listed, src)
 		m.shard.sources[src.key] = src
+		src.wantVoice()
 	}
 	if !wasListed || liveLayers(before.Rates) != liveLayers(event.Rates) || before.Name != event.Name || before.Codec != event.Codec {
 		m.directory = nil
@@ -188,6 +195,7 @@ func (m *meeting) removeSource(now mono.Time, id protocol.SourceID) {
 	delete(m.shard.sources, src.key)
 	m.broadcast(protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{id}})
 	src.restart(now)
+	src.wantVoice()
 	src.markChanged()
 }
 

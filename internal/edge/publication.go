@@ -34,8 +34,9 @@ type track struct {
 	key        media.SourceKey
 	announced  bool
 	refusals   allowance
-	wantsFloor bool // asked for before the source was announced
-	frames     int  // on all layers
+	wantsFloor bool        // asked for before the source was announced
+	frames     int         // on all layers
+	microphone *microphone // once one is announced
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
@@ -118,6 +119,9 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 		if c.resumed {
 			t.layers[i].gate.shut(now)
 		}
+	}
+	if t.source.Kind == media.Microphone {
+		t.microphone, t.source.Rates = new(microphone), [protocol.LayerCount]units.Rate{restingRate}
 	}
 	c.shard.request(feed.Publish{Source: t.source})
 	if t.wantsFloor {

@@ -129,6 +129,9 @@ func (c *Client) allocate(now mono.Time) {
 		}
 		wants = append(wants, want)
 	}
+	if c.hearing != nil {
+		wants = c.hearing.reserve(wants)
+	}
 	c.shard.wants = wants
 	c.mile.allocate(now, wants)
 

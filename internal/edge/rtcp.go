@@ -75,7 +75,7 @@ func (c *Client) receiveReport(now mono.Time, packet []byte) {
 			}
 		}
 	case kind == typeSenderReport && len(packet) >= senderReportLen && c.sender != nil:
-		c.sender.noteSenderReport(now, binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint64(packet[8:]))
+		c.sender.noteSenderReport(now, binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint64(packet[8:]), binary.BigEndian.Uint32(packet[16:]))
 	}
 }
 
@@ -93,12 +93,12 @@ func (c *Client) sendReports(now mono.Time) {
 			c.link.SendRTCP(reports)
 			reports = c.link.Buffer()
 		}
-		reports = append(reports, rtpVersion, typeSenderReport, 0, senderReportLen/4-1)
-		for _, word := range [...]uint32{s.SSRC, uint32(ntp >> 32), uint32(ntp), s.clock(now), s.packets, s.octets} {
-			reports = binary.BigEndian.AppendUint32(reports, word)
-		}
+		reports = appendSenderReport(reports, s.SSRC, ntp, s.clock(now), s.packets, s.octets)
 	}
 	if len(reports) > 0 {
 		c.link.SendRTCP(reports)
+	}
+	if c.hearing != nil {
+		c.reportSound(now, ntp)
 	}
 }

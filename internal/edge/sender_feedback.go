@@ -27,6 +27,10 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 	s := c.sender
 	next := mono.Never
 	for _, t := range s.tracks {
+		if t.microphone != nil { // sound is not asked for again
+			next = min(next, c.tendMicrophone(now, t))
+			continue
+		}
 		for i := range t.layers {
 			if u := &t.layers[i]; u.losses.highest != 0 {
 				next = min(next, c.requestRepairs(now, u))
@@ -77,11 +81,12 @@ func (c *Client) reportReception(now mono.Time) {
 	}
 }
 
-func (s *sender) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64) {
+func (s *sender) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64, timestamp uint32) {
 	for _, t := range s.tracks {
 		for i := range t.layers {
 			if u := &t.layers[i]; u.SSRC == ssrc {
 				u.reception.SenderReport(ntp, now)
+				u.clock = senderClock{ntp, timestamp}
 			}
 		}
 	}

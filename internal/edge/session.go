@@ -20,6 +20,9 @@ type Session struct {
 	// Slots are where the client receives, in the formats of Down. At most MaxSlots are used.
 	Slots []SlotTrack
 	Down  Formats
+	// Voices are the SSRCs of the audio slots, in the format of Sound. At most protocol.MaxVoices are used.
+	Voices []uint32
+	Sound  Formats
 	// Tracks are where the client sends, in the formats of Up.
 	Tracks []SendTrack
 	Up     Formats
@@ -63,7 +66,7 @@ type Format struct {
 
 // Extensions are the ids of the RTP header extensions, from 1 to 14, or zero where not negotiated.
 type Extensions struct {
-	MID, RID, RepairedRID, TransportCC, Origin uint8
+	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin uint8
 }
 
 // Link takes a client's packets in the clear, protects them and sends them in order.

@@ -67,6 +67,7 @@ type Shard struct {
 
 	arena   media.Arena
 	inbound rtp.Packet
+	sound   []byte
 	batch   batch
 	wants   []congestion.Want
 	picks   []pick
@@ -105,7 +106,7 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		}
 	case feed.FloorChanged:
 		if m := s.meetings[e.Meeting]; m != nil {
-			m.changeFloor(now, e.Source)
+			m.changeFloor(now, e.Source, e.Pinned)
 		}
 	case feed.SourceChanged:
 		if m := s.meetings[e.Meeting]; m != nil {

@@ -25,6 +25,7 @@ type source struct {
 	wants   layerCounts
 	told    media.LayerSet
 	changed bool
+	voice   voice
 }
 
 // stream is the relay's cache of one layer.
@@ -53,6 +54,10 @@ func liveLayers(rates [protocol.LayerCount]units.Rate) (live media.LayerSet) {
 
 func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 	if event.Incarnation != src.Incarnation || event.Layer >= protocol.LayerCount || len(event.Recent) == 0 {
+		return
+	}
+	if src.Kind == media.Microphone {
+		src.takeSound(now, event.Recent[0].Packets[0])
 		return
 	}
 	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]

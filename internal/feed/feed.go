@@ -19,7 +19,7 @@ const KeyframeInterval = 1080 * time.Millisecond
 // either the cache has a keyframe or the sender can be asked for one.
 const CacheSpan = 1300 * time.Millisecond
 
-// Request is what a shard sends: Watch, Want, WantKeyframe, Publish, Unpublish, TakeFloor,
+// Request is what a shard sends: Watch, Want, WantKeyframe, Publish, Unpublish, TakeFloor, PinFloor,
 // or a *media.Packet of a published source, in any order and as soon as it arrives.
 type Request any
 
@@ -69,6 +69,8 @@ type Source struct {
 	Name        string
 	// Rates is each layer's mean payload rate, or zero for a layer that is not live.
 	Rates [protocol.LayerCount]units.Rate
+	// Voice is set for a microphone.
+	Voice Voice
 }
 
 // Publish announces a source of a watched meeting, when its first media arrives, and again when a
@@ -106,6 +108,7 @@ type SourceGone struct {
 type FloorChanged struct {
 	Meeting string
 	Source  protocol.SourceID
+	Pinned  bool
 }
 
 // CountChanged tells how many clients a meeting has on all relays, at most every second or two.
@@ -132,5 +135,6 @@ type Frames struct {
 	Layer       protocol.Layer
 	// Recent is the relay's cache of the stream, oldest first: the frames of the last CacheSpan.
 	// Each is a keyframe or follows the one before it; the first may be neither.
+	// A microphone has no cache: Recent is one frame of one packet, which holds a media.Sound.
 	Recent []*media.Frame
 }

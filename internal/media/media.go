@@ -90,7 +90,7 @@ type Header struct {
 	Codec       Codec
 	First       bool // starts a frame
 	Last        bool // ends a frame
-	Key         bool // with First: the frame needs no earlier one; set on all audio
+	Key         bool // with First: the frame needs no earlier one; on audio, the one before it will not come
 }
 
 // Packet is one RTP payload. One with no payload and neither First nor Last is the sender's

@@ -85,6 +85,12 @@ func (c *Client) TakeFloor(id protocol.SourceID) {
 	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id) })
 }
 
+// PinFloor keeps the floor with a camera or a screen, or with zero frees it. done is told, on the
+// shard's goroutine, whether the meeting has that source.
+func (c *Client) PinFloor(id protocol.SourceID, done func(found bool)) {
+	c.loop.post(func(mono.Time) { done(c.edge.PinFloor(id)) })
+}
+
 // Detach ends the client. ended says that its sources will not resume elsewhere.
 func (c *Client) Detach(ended bool) {
 	c.loop.post(func(mono.Time) { c.detach(ended) })

@@ -7,13 +7,16 @@ import (
 	"trunkline/internal/rtc"
 )
 
-// SessionOf restates what was negotiated in the edge's terms. Audio slots are left idle.
+// SessionOf restates what was negotiated in the edge's terms.
 func SessionOf(a Attachment) edge.Session {
 	session := edge.Session{
 		Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Resumed: a.Resumed, Marks: a.Marks, Notify: a.Notify,
 	}
 	for _, section := range a.Peer.Slots {
 		if section.Audio {
+			if session.Voices = append(session.Voices, section.SSRC); len(session.Voices) == 1 {
+				addFormats(&session.Sound, section)
+			}
 			continue
 		}
 		if len(session.Slots) == 0 {
@@ -46,6 +49,7 @@ func addFormats(formats *edge.Formats, section rtc.Section) {
 		RID:         cmp.Or(have.RID, more.RID),
 		RepairedRID: cmp.Or(have.RepairedRID, more.RepairedRID),
 		TransportCC: cmp.Or(have.TransportCC, more.TransportCC),
+		AudioLevel:  cmp.Or(have.AudioLevel, more.AudioLevel),
 		Origin:      cmp.Or(have.Origin, more.Origin),
 	}
 }

@@ -22,11 +22,12 @@ type Packet struct {
 	Slot      int
 	Seq       uint16 // in the slot; for a repair, that of the original
 	Codec     media.Codec
-	First     bool // starts a frame
-	Last      bool // ends a frame
-	Key       bool // with First: the frame needs no earlier one
-	Repair    bool // came as RTX
-	Padding   bool // holds no media; only At, Size, Slot, Seq and Repair are set
+	Level     media.Level // of sound
+	First     bool        // starts a frame
+	Last      bool        // ends a frame
+	Key       bool        // with First: the frame needs no earlier one
+	Repair    bool        // came as RTX
+	Padding   bool        // holds no media; only At, Size, Slot, Seq and Repair are set
 	// Decodable is set when it is handed up: nothing is missing between a keyframe and this packet.
 	Decodable bool
 }
@@ -49,6 +50,9 @@ type Hooks struct {
 	Frame func(*Frame)
 	// Arrival sees every decrypted RTP packet before reordering and dedupe: repairs and padding too.
 	Arrival func(*Packet)
+	// Sound hands up each voice's packets at most once and in order, and SoundArrival sees them before
+	// dedupe. The hooks above see only video.
+	Sound, SoundArrival func(*Packet)
 	// NACK sees each request for a slot's packet, retries included.
 	NACK func(slot int, seq uint16)
 	// PLI sees each keyframe request that is sent.

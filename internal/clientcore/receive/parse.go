@@ -9,6 +9,7 @@ type rtpView struct {
 	timestamp, ssrc, csrc, origin uint32
 	seq, transportSeq             uint16
 	payloadType                   uint8
+	levelID, level                uint8 // of the audio level extension; set the id before parse
 	marker                        bool
 	hasOrigin, hasTransportSeq    bool
 }
@@ -73,6 +74,8 @@ func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) 
 			v.origin, v.hasOrigin = binary.BigEndian.Uint32(block), true
 		case id == transportSeqID && size == 2:
 			v.transportSeq, v.hasTransportSeq = binary.BigEndian.Uint16(block), true
+		case id == v.levelID:
+			v.level = block[0]
 		}
 		block = block[size:]
 	}

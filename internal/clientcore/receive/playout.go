@@ -60,6 +60,11 @@ func (s *stream) holds(packet *Packet) bool {
 	return s != nil && s.source == packet.Source && s.last.Layer() == packet.Origin.Layer()
 }
 
+// had reports whether s has handed up packet, or a later one.
+func (s *stream) had(packet *Packet) bool {
+	return !packet.Origin.After(s.last) && s.at != 0 && packet.At.Sub(s.at) <= streamMemory
+}
+
 // continuedBy reports whether packet is the very next one of s.
 func (s *stream) continuedBy(packet *Packet) bool { return s.at != 0 && packet.Origin.Follows(s.last) }
 
@@ -83,7 +88,7 @@ func (p *Playout) streamOf(packet *Packet) *stream {
 // play hands up a packet of s, and reports false if it was too old for that. adjacent says that
 // the relay sent it right after the stream's last, so that a step in Origin is the sender's padding.
 func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
-	if !packet.Origin.After(s.last) && s.at != 0 && packet.At.Sub(s.at) <= streamMemory {
+	if s.had(packet) {
 		return false
 	}
 	const incarnationShift = 24

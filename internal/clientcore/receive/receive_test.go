@@ -54,7 +54,7 @@ func newRig(t testing.TB) *rig {
 func (r *rig) connect() {
 	r.seq, r.sent = r.seq+65530, map[uint16]*rtp.Packet{}
 	r.receiver = NewReceiver(Config{
-		Slots: []Slot{{slotSSRC, rtxSSRC}}, Formats: []Format{{media.VP8, vp8Type, rtxType}},
+		Slots: []Slot{{SSRC: slotSSRC, RTXSSRC: rtxSSRC}}, Formats: []Format{{media.VP8, vp8Type, rtxType}},
 		OriginID: originID, TransportSeqID: twccID, RoundTrip: testRoundTrip,
 		Send: func(data []byte) {
 			packets, err := rtcp.Unmarshal(data)

@@ -13,7 +13,10 @@ import (
 )
 
 // Slot is one receiving section of the answer. RTXSSRC is zero without RTX.
-type Slot struct{ SSRC, RTXSSRC uint32 }
+type Slot struct {
+	SSRC, RTXSSRC uint32
+	Audio         bool
+}
 
 // Format is a negotiated codec. RTX is its payload type for repairs, or zero.
 type Format struct {
@@ -26,7 +29,7 @@ type Config struct {
 	Slots   []Slot
 	Formats []Format
 	// The ids of the header extensions.
-	OriginID, TransportSeqID uint8
+	OriginID, TransportSeqID, LevelID uint8
 	// SSRC is the client's own, in RTCP.
 	SSRC uint32
 	// RoundTrip is a first guess. Repairs refine it.
@@ -85,7 +88,7 @@ func (r *Receiver) Advance(now mono.Time) {
 // HandleRTP takes a decrypted packet that came in a datagram of size bytes. One that SRTP calls
 // replayed may only fill a gap: it can be a plain resend from before SRTP's window.
 func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now mono.Time) {
-	var view rtpView
+	view := rtpView{levelID: r.config.LevelID}
 	if !view.parse(data, r.config.OriginID, r.config.TransportSeqID) {
 		return
 	}
@@ -101,6 +104,12 @@ func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now 
 	}
 	s, packet := &r.slots[index], &r.packet
 	*packet = Packet{At: arrived, Size: size, Slot: index, Seq: view.seq, Repair: repair}
+	if r.config.Slots[index].Audio {
+		if !replayed {
+			r.hear(s, packet, &view, arrived)
+		}
+		return
+	}
 	probe := repair && len(view.payload) < 2
 	if repair && !probe {
 		packet.Seq, view.payload = binary.BigEndian.Uint16(view.payload), view.payload[2:]

@@ -31,6 +31,7 @@ type control struct {
 	estimator congestion.Estimator
 	pacer     congestion.Pacer
 	enabled   bool
+	prober    int  // the track whose repair stream carries probes
 	waiting   bool // packets wait for the pacer
 	meteredAt mono.Time
 	wants     []congestion.Want
@@ -39,8 +40,9 @@ type control struct {
 }
 
 func newControl(uplinks []Uplink, now mono.Time) *control {
-	unfit := func(u Uplink) bool { return u.RTX == 0 || u.TransportSeqID == 0 }
-	return &control{enabled: !slices.ContainsFunc(uplinks, unfit), meteredAt: now, wants: make([]congestion.Want, len(uplinks))}
+	unfit := func(u Uplink) bool { return u.RTX == 0 && u.LevelID == 0 || u.TransportSeqID == 0 }
+	prober := slices.IndexFunc(uplinks, func(u Uplink) bool { return u.RTX != 0 })
+	return &control{enabled: prober >= 0 && !slices.ContainsFunc(uplinks, unfit), prober: prober, meteredAt: now, wants: make([]congestion.Want, len(uplinks))}
 }
 
 func (c *control) deadline() mono.Time {
@@ -71,9 +73,9 @@ func (l *layer) backlogged(now mono.Time) bool {
 func (s *Sender) advanceControl(now mono.Time) {
 	c := s.control
 	packets, bytes := c.estimator.Probe(now)
-	for left := packets * bytes; left > 0; left -= maxPadding + packetOverhead {
+	for left := packets * bytes; left > 0 && c.enabled; left -= maxPadding + packetOverhead {
 		s.body = append(append(s.body[:0], make([]byte, maxPadding-1)...), maxPadding)
-		s.emitRTX(&s.tracks[0], 0, header{padded: true}, now)
+		s.emitRTX(&s.tracks[c.prober], 0, header{padded: true}, now)
 	}
 	s.pump(now)
 	if elapsed := now.Sub(c.meteredAt); elapsed >= meterStep {

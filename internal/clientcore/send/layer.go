@@ -23,7 +23,7 @@ type Uplink struct {
 	MID              string
 	PayloadType, RTX uint8 // with no RTX there are no repairs and no congestion control
 	// The ids of the header extensions, or zero.
-	MIDID, RIDID, RepairedRIDID, TransportSeqID uint8
+	MIDID, RIDID, RepairedRIDID, TransportSeqID, LevelID uint8
 	// Layers are lowest first.
 	Layers []Encoding
 }
@@ -80,7 +80,7 @@ type header struct {
 	ssrc, timestamp   uint32
 	seq, transportSeq uint16
 	payloadType       uint8
-	ridID             uint8
+	ridID, level      uint8
 	marker            bool
 	padded            bool
 }
@@ -104,6 +104,7 @@ func (u *Uplink) appendHeader(dst []byte, h header) []byte {
 	dst = appendExtension(dst, u.MIDID, u.MID)
 	dst = appendExtension(dst, h.ridID, h.rid)
 	dst = appendExtension(dst, u.TransportSeqID, []byte{byte(h.transportSeq >> 8), byte(h.transportSeq)})
+	dst = appendExtension(dst, u.LevelID, []byte{h.level})
 	for (len(dst)-start)%4 != 0 {
 		dst = append(dst, 0)
 	}

@@ -142,6 +142,20 @@ func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint3
 	return true
 }
 
+// WriteSound sends a microphone's packet at once: it is never paced, shed or repaired. It reports false while closed.
+func (s *Sender) WriteSound(timestamp uint32, level media.Level, opus []byte, now mono.Time) bool {
+	t := s.track(protocol.Microphone, protocol.Low)
+	if t == nil || s.wire == nil {
+		return false
+	}
+	l := &t.layers[protocol.Low]
+	s.emit(t, header{ssrc: t.uplink.Layers[0].SSRC, payloadType: t.uplink.PayloadType, timestamp: timestamp, seq: l.next, level: uint8(level)}, opus, now)
+	l.next++
+	l.unsent, l.timestamp, l.timestampAt = l.next, timestamp, now
+	l.packets, l.bytes, l.offered.bytes = l.packets+1, l.bytes+uint32(len(opus)), l.offered.bytes+len(opus)+packetOverhead
+	return true
+}
+
 // transmit sends a packet for the first time.
 func (s *Sender) transmit(t *track, layer int, packet *sentPacket, now mono.Time) {
 	encoding := t.uplink.Layers[layer]

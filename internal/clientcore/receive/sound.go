@@ -1,0 +1,28 @@
+package receive
+
+import (
+	"trunkline/internal/codec"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+// hear hands up an audio slot's packet at once. A missing one is neither asked for nor awaited: the
+// application's jitter buffer conceals it.
+func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Time) {
+	if !r.describe(packet, view) || packet.Codec != media.Opus {
+		return
+	}
+	s.reception.Record(view.seq, view.timestamp, codec.ClockRate(media.Opus), arrived)
+	packet.Level, packet.Decodable = media.Level(view.level)&media.Silence, true
+	p := r.playout
+	if p.hooks.SoundArrival != nil {
+		p.hooks.SoundArrival(packet)
+	}
+	voice := p.streamOf(packet)
+	if voice.had(packet) {
+		return
+	}
+	if voice.last, voice.at = packet.Origin, arrived; p.hooks.Sound != nil {
+		p.hooks.Sound(packet)
+	}
+}

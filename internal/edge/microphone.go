@@ -1,0 +1,140 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+	"trunkline/protocol"
+)
+
+const (
+	audioClockRate = 48000
+
+	// A packet is sound when it is overNoise above its room. Whatever the room, all up to alwaysSound
+	// is, so that music is not taken for noise, and nothing beyond neverSound is.
+	overNoise   = 9
+	alwaysSound = 40
+	neverSound  = 60
+	// noiseCreep is how long the room takes to be thought one decibel louder. It falls at once.
+	noiseCreep = 300 * time.Millisecond
+	// A spell of sound opens at its first packet, with the leadIn before it for a soft consonant, and
+	// lasts through pauses of up to hangover.
+	leadIn   = 60 * time.Millisecond
+	hangover = 600 * time.Millisecond
+	// mostLeadIn bounds the packets held: Opus frames can be 2.5 ms long, though nobody's are under 10.
+	mostLeadIn = 6
+	// unknownLevel stands in for a sender that states none. It is sound, and too faint to be speech.
+	unknownLevel = media.Level(alwaysSound)
+	// dtxBytes is the longest Opus packet that holds no sound (RFC 6716, section 3.2.1).
+	dtxBytes = 2
+
+	// Trunks and last miles keep room for a voice in steps of voiceStep, until it has been silent for voiceRest.
+	voiceStep    = 32 * units.Kbps
+	voiceHeaders = 28 * units.Kbps // 70 bytes, 50 times a second
+	restingRate  = units.Kbps
+	voiceRest    = 3 * time.Second
+)
+
+// microphone is the gate at a voice's home. What it holds back reaches no link and no listener.
+type microphone struct {
+	noise   media.Level
+	noiseAt mono.Time
+	soundAt mono.Time // when it last had any
+	held    []heldSound
+	passed  media.Seq // the newest packet that it has let through
+	meter   meter
+
+	speech speech
+	synced mono.Time // when its clock was last tied to the camera's
+}
+
+type heldSound struct {
+	header media.Header
+	sound  media.Sound
+	at     mono.Time
+}
+
+// threshold takes a packet's level into account, and returns the faintest that counts as sound.
+func (m *microphone) threshold(now mono.Time, level media.Level) media.Level {
+	if level = min(level, neverSound+overNoise); level >= m.noise || m.noiseAt == 0 {
+		m.noise, m.noiseAt = level, now
+		if m.soundAt == 0 { // it may have been switched on in the middle of a word
+			m.noise = max(level, neverSound+overNoise)
+		}
+	} else if now.Sub(m.noiseAt) >= noiseCreep {
+		m.noise, m.noiseAt = m.noise-1, now
+	}
+	return max(m.noise, alwaysSound+overNoise) - overNoise
+}
+
+func (m *microphone) open(now mono.Time) bool {
+	return m.soundAt != 0 && now.Sub(m.soundAt) <= hangover
+}
+
+func (c *Client) levelOf(packet *rtp.Packet, opus []byte) (level media.Level, stated bool) {
+	if value := extension(packet, c.sender.formats.AudioLevel); len(value) > 0 {
+		return media.Level(value[0]) & media.Silence, true
+	}
+	if len(opus) <= dtxBytes {
+		return media.Silence, false
+	}
+	return unknownLevel, false
+}
+
+// ingestSound hands the cascade a microphone's packet, unless it is silence.
+func (c *Client) ingestSound(now mono.Time, t *track, header media.Header, packet *rtp.Packet, opus []byte) {
+	m := t.microphone
+	if len(opus) == 0 || len(opus) >= media.MaxPayload || header.Seq <= m.passed {
+		return
+	}
+	level, stated := c.levelOf(packet, opus)
+	header.First, header.Last = true, true
+	threshold, wasOpen := m.threshold(now, level), m.open(now)
+	if level <= threshold {
+		m.soundAt = now
+	}
+	m.held = slices.DeleteFunc(m.held, func(h heldSound) bool { return now.Sub(h.at) > leadIn || h.header.Seq > header.Seq })
+	if !m.open(now) {
+		m.held = append(m.held[max(0, len(m.held)-mostLeadIn+1):], heldSound{header, media.Sound{Level: level, Opus: slices.Clone(opus)}, now})
+		return
+	}
+	for i, h := range append(m.held, heldSound{header: header, sound: media.Sound{Level: level, Opus: opus}}) {
+		// What the home has not had by now is not worth a listener's wait.
+		h.header.Key, h.sound.Opens, m.passed = h.header.Seq != m.passed+1, i == 0 && !wasOpen, h.header.Seq
+		c.shard.sound = h.sound.Append(c.shard.sound[:0])
+		c.shard.request(c.shard.arena.Packet(h.header, c.shard.sound))
+	}
+	m.held = m.held[:0]
+	m.meter.add(now, len(opus), false)
+	if stated {
+		m.speech.hear(now, header.Timestamp, level, threshold)
+	}
+	c.wakeSender(c.tendMicrophone(now, t))
+	c.claimFloor(now, t)
+}
+
+// tendMicrophone publishes what has changed about a voice, and returns when silence would change more.
+func (c *Client) tendMicrophone(now mono.Time, t *track) mono.Time {
+	m, before, next := t.microphone, t.source, mono.Never
+	rate := &t.source.Rates[protocol.Low]
+	if rests := m.soundAt.Add(voiceRest); m.soundAt == 0 || now >= rests {
+		*rate = restingRate
+	} else {
+		measured, _ := m.meter.rate(now)
+		*rate, next = max(*rate, 2*voiceStep, (measured+voiceHeaders+voiceStep-1)/voiceStep*voiceStep), rests
+	}
+	if t.source.Voice.Loudness = m.speech.loudness(now); t.source.Voice.Loudness != 0 {
+		next = min(next, m.speech.endsAt())
+	}
+	c.tieClocks(now, t)
+	if t.source != before {
+		c.shard.request(feed.Publish{Source: t.source})
+	}
+	return next
+}

@@ -1,0 +1,121 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// Speech is sound that is overSound louder than it need be, and at least as loud as faintestSpeech.
+	overSound      = 6
+	faintestSpeech = 48
+	// Somebody speaks after speechNeeded of it, which is longer than a cough, and until a pause of speechPause.
+	speechNeeded = 300 * time.Millisecond
+	speechPause  = 500 * time.Millisecond
+	// longestPacket is the most speech that one packet counts for.
+	longestPacket = 60 * time.Millisecond
+	// A speaker's loudness is restated when it has moved by loudnessStep, at most every restateEvery.
+	loudnessStep = 3
+	restateEvery = time.Second
+
+	// The floor stays for floorHold at least. While its holder speaks, it goes only to somebody who
+	// has been talkOverBy louder for talkOverFor.
+	floorHold   = 1500 * time.Millisecond
+	talkOverBy  = 6
+	talkOverFor = time.Second
+)
+
+// speech tells a person who speaks from a cough or a door.
+type speech struct {
+	timestamp uint32
+	heardAt   mono.Time     // the last packet of speech
+	heard     time.Duration // of it since the last pause, less half of the time between
+	level     float32       // its mean
+
+	stated   uint8
+	statedAt mono.Time
+
+	louderSince, claimedAt mono.Time
+}
+
+func (s *speech) hear(now mono.Time, timestamp uint32, level, threshold media.Level) {
+	const weight = 1.0 / 16
+	lasts := min(time.Duration(timestamp-s.timestamp)*time.Second/audioClockRate, longestPacket)
+	if s.timestamp = timestamp; level > min(threshold-overSound, faintestSpeech) {
+		s.heard = max(0, s.heard-lasts/2)
+		return
+	}
+	if now >= s.endsAt() {
+		s.heard, s.level, s.louderSince = 0, float32(level), 0
+	}
+	s.heardAt, s.heard, s.level = now, min(s.heard+lasts, speechNeeded), s.level+weight*(float32(level)-s.level)
+}
+
+func (s *speech) endsAt() mono.Time { return s.heardAt.Add(speechPause) }
+
+// loudness is as in feed.Voice. It changes seldom, since each change goes to every relay of the meeting.
+func (s *speech) loudness(now mono.Time) uint8 {
+	fresh := uint8(media.Silence) - uint8(s.level)
+	switch {
+	case now >= s.endsAt():
+		s.stated = 0
+	case s.stated == 0 && s.heard >= speechNeeded,
+		s.stated != 0 && max(fresh, s.stated)-min(fresh, s.stated) >= loudnessStep && now.Sub(s.statedAt) >= restateEvery:
+		s.stated, s.statedAt = fresh, now
+	}
+	return s.stated
+}
+
+// claimFloor takes the floor for a speaking microphone's camera, if its turn has come. It judges by the
+// directory, which is the same on every relay, and so needs nobody else's audio.
+func (c *Client) claimFloor(now mono.Time, t *track) {
+	m, own, s := c.meeting, &t.source.Voice, &t.microphone.speech
+	holder := m.sources[m.floor]
+	if holder != nil && !holder.listed {
+		holder = nil
+	}
+	if own.Loudness == 0 || own.Camera == 0 || m.pinned || holder != nil && holder.Participant == c.sender.participant {
+		s.louderSince = 0
+		return
+	}
+	var holders uint8
+	for _, other := range m.listed {
+		theirs := other.Voice.Loudness
+		switch {
+		case theirs == 0 || other.Unreachable || other.key == t.key:
+		case holder != nil && other.Participant == holder.Participant:
+			holders = max(holders, theirs)
+		case other.Voice.Camera != 0 && (theirs > own.Loudness || theirs == own.Loudness && other.ID > t.source.ID):
+			return // it is their turn
+		}
+	}
+	if own.Loudness < holders+talkOverBy {
+		s.louderSince = 0
+		return
+	}
+	if s.louderSince == 0 {
+		s.louderSince = now
+	}
+	held := holder != nil && now.Sub(m.floorSince) < floorHold
+	if !held && now.Sub(s.claimedAt) >= floorHold && (holders == 0 || now.Sub(s.louderSince) >= talkOverFor) {
+		s.claimedAt = now
+		c.TakeFloor(own.Camera)
+	}
+}
+
+// PinFloor keeps the floor with a camera or a screen, or with zero frees it. It reports false if the
+// meeting has no such source.
+func (c *Client) PinFloor(id protocol.SourceID) bool {
+	if c.gone {
+		return false
+	}
+	if src := c.meeting.sources[id]; id != 0 && (src == nil || !src.listed || src.Kind == media.Microphone) {
+		return false
+	}
+	c.shard.request(feed.PinFloor{Meeting: c.meeting.name, Source: id})
+	return true
+}
