@@ -103,11 +103,11 @@ func (c *conn) join(now mono.Time, m *protocol.Message) {
 	s.save(now, s.joinAck)
 }
 
-// identify gives a session's one source its id and incarnation.
+// identify gives a session's sources their ids and incarnation.
 func (s *seat) identify(publications []protocol.Publication) []protocol.Publication {
 	identified := slices.Clone(publications)
 	for i := range identified {
-		identified[i].Source, identified[i].Incarnation = protocol.SourceID(max(1, binary.BigEndian.Uint32(s.key[:]))), s.counter
+		identified[i].Source, identified[i].Incarnation = protocol.SourceID(max(1, binary.BigEndian.Uint32(s.key[4*i:]))), s.counter
 	}
 	return identified
 }

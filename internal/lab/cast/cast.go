@@ -137,6 +137,7 @@ func (m *Meeting) carries(view *scenario.View, stage, tile protocol.Layer) bool 
 		tiles, asked = min(tiles, m.Seats-1), m.Media.Layers[m.Layer(stage)]
 	}
 	asked += units.Rate(tiles) * m.Media.Layers[m.Layer(tile)]
+	asked += units.Rate(min(m.Audio.Voices, m.Seats)) * m.Audio.Rate
 	return view.Access.Capacity == 0 || view.Access.Capacity >= asked.Times(headroom)
 }
 

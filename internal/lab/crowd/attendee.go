@@ -26,6 +26,7 @@ type attendee struct {
 	member
 	script *cast.Attendee
 	viewer *witness.Viewer
+	ears   *witness.Listener
 	choice choice
 	picks  *rand.Rand
 
@@ -47,6 +48,7 @@ func newAttendee(l *loop, script *cast.Attendee) {
 func (a *attendee) enter(config *clientcore.Config) token.Role {
 	if view := a.script.View; a.viewer == nil {
 		a.viewer = witness.NewViewer(a.loop.book, a.script, a.clock)
+		a.ears = witness.NewListener(a.loop.book, a.script)
 		a.choice.page(a.picks)
 		vacant, _ := a.choice.decide()
 		a.viewer.Want(a.clock, vacant)
@@ -60,12 +62,14 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 	a.viewer.NewSession()
 	a.stated = nil
 	config.Slots = max(1, a.choice.slots())
-	config.Media = receive.Hooks{Packet: a.handUp, Arrival: a.arrival, NACK: a.nacked}
+	config.Media = receive.Hooks{Packet: a.handUp, Arrival: a.arrival, NACK: a.nacked, Sound: a.sound}
+	config.Voices = a.choice.meeting.Audio.Voices
 	return token.Audience
 }
 
 func (a *attendee) joining(c *call) {
 	c.witness = witness.NewLastMile(a.viewer, c.Relay)
+	a.ears.Brief(c.witness)
 	if a.bare && a.admitted {
 		a.viewer.Unheard()
 	}
@@ -73,13 +77,23 @@ func (a *attendee) joining(c *call) {
 }
 
 func (a *attendee) connected(c *call) {
+	a.ears.Home(a.clock, c.Relay)
 	if !a.admitted {
 		a.admitted = true
 		a.viewer.Admitted(a.clock, c.RoundTrip)
 	}
 }
 
-func (a *attendee) disconnected() { a.viewer.Home(a.clock, witness.Nowhere) }
+func (a *attendee) disconnected() {
+	a.viewer.Home(a.clock, witness.Nowhere)
+	a.ears.Home(a.clock, witness.Nowhere)
+}
+
+func (a *attendee) sound(packet *receive.Packet) {
+	if a.phase == present {
+		a.ears.Hear(a.clock, packet.Source, packet.Origin, packet.Payload)
+	}
+}
 
 func (a *attendee) handUp(packet *receive.Packet) {
 	if a.phase == present {
@@ -105,6 +119,7 @@ func (a *attendee) hear(message *protocol.Message) {
 	switch message.Type {
 	case protocol.Sources:
 		a.hearSources(message)
+		a.ears.Told(a.clock, message)
 	case protocol.Floor:
 		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
@@ -128,7 +143,7 @@ func (a *attendee) hear(message *protocol.Message) {
 
 func (a *attendee) hearSources(message *protocol.Message) {
 	for _, source := range message.Sources {
-		if sender, known := a.loop.senders[source.Participant]; known && a.choice.list(sender, source.ID) {
+		if sender, known := a.loop.senders[source.Participant]; known && source.Kind == protocol.Camera && a.choice.list(sender, source.ID) {
 			a.viewer.Listed(a.clock, sender, source.ID, true)
 		}
 	}
@@ -171,9 +186,13 @@ func (a *attendee) review() {
 	}
 }
 
-func (a *attendee) signalled(bytes int)          { a.viewer.Signalled(bytes) }
-func (a *attendee) afterStart(event audit.Event) { a.viewer.EventStarted(event) }
-func (a *attendee) afterEnd(event audit.Event)   { a.viewer.EventEnded(event) }
+func (a *attendee) signalled(bytes int)        { a.viewer.Signalled(bytes) }
+func (a *attendee) afterEnd(event audit.Event) { a.viewer.EventEnded(event) }
+
+func (a *attendee) afterStart(event audit.Event) {
+	a.viewer.EventStarted(event)
+	a.ears.EventStarted(event)
+}
 
 // tick plans a sweep for just before the next switch can be heard of, so that no backlog of media
 // holds up the new view. The script decides nothing else about an attendee's part in a switch.
@@ -191,6 +210,7 @@ func (a *attendee) tick() {
 
 func (a *attendee) retire() {
 	a.viewer.Close(a.clock)
+	a.ears.Close(a.clock)
 	if a.home != nil {
 		a.home.witness = nil
 	}

@@ -25,6 +25,7 @@ type sender struct {
 	meeting    *cast.Meeting
 	camera     *witness.Camera
 	layers     []layer
+	microphone *microphone   // nil in a meeting with no sound
 	firstFrame time.Duration // after it joins
 	epoch      mono.Time     // of its RTP timestamps
 
@@ -61,9 +62,15 @@ func (s *sender) enter(config *clientcore.Config) token.Role {
 		for s.switchAt() < s.clock {
 			s.next++
 		}
+		if s.meeting.Audio.Voices > 0 {
+			s.startMicrophone()
+		}
 	}
 	s.claimed = false
 	config.Tracks = []clientcore.Track{{Kind: protocol.Camera, Codec: media.VP8, Layers: len(s.layers)}}
+	if s.microphone != nil {
+		config.Tracks = append(config.Tracks, clientcore.Track{Kind: protocol.Microphone, Codec: media.Opus, Layers: 1})
+	}
 	config.Hooks.Keyframe, config.Hooks.NACKed = s.keyframe, s.nacked
 	return token.Speaker
 }
@@ -97,6 +104,9 @@ func (s *sender) switchAt() mono.Time {
 
 func (s *sender) cue() mono.Time {
 	at := s.switchAt()
+	if s.microphone != nil {
+		at = min(at, s.microphone.packetAt)
+	}
 	for i := range s.layers {
 		at = min(at, s.layers[i].frameAt)
 	}
@@ -112,6 +122,9 @@ func (s *sender) act() {
 			s.client.TakeFloor(s.clock)
 		}
 		s.next++
+	}
+	if s.microphone != nil && s.microphone.packetAt <= s.clock {
+		s.sound()
 	}
 	for i := range s.layers {
 		if l := &s.layers[i]; l.frameAt <= s.clock {

@@ -160,10 +160,13 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 	if w != nil {
 		a.checkCopy(c, w, *p)
 		f.source.regions[w.to] = inflow{way: w, last: c.At}
+		if f.Sound == Silent {
+			a.figures.SilentPackets++
+		}
 	}
 	a.follow(c, w, p)
 	if f.Layer == protocol.Low && c.Outcome.reaches() {
-		f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0)
+		f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0 || f.Sound != 0)
 	}
 }
 
@@ -233,7 +236,7 @@ func (a *Auditor) addFrame(sent SentFrame) {
 		s.home, s.sending = sent.Relay, stretch{}
 	}
 	s.regions[a.relays[sent.Relay].Region].last = sent.At
-	if sent.Layer == protocol.Low {
+	if sent.Layer == protocol.Low && sent.owed() {
 		s.sending.extend(sent.At)
 	}
 }

@@ -24,7 +24,8 @@ type SentFrame struct {
 	Timestamp uint32 // RTP
 	FirstSeq  uint16 // RTP
 	Packets   int
-	Key       bool
+	Key       bool // of video
+	Sound     Sound
 }
 
 // Ask changes how many attendees of a relay ask for a layer, or play it in place of a shed one.
@@ -79,7 +80,7 @@ func (s *source) find(header *media.Header) (*frame, int) {
 		return nil, 0
 	}
 	place := int(uint16(header.Seq) - f.FirstSeq)
-	if place >= f.Packets || header.First != (place == 0) || header.Last != (place == f.Packets-1) || place == 0 && header.Key != f.Key {
+	if place >= f.Packets || header.First != (place == 0) || header.Last != (place == f.Packets-1) || place == 0 && f.Sound == 0 && header.Key != f.Key {
 		return nil, 0
 	}
 	return f, place

@@ -121,7 +121,7 @@ func (a *Auditor) countUnneeded(f *frame, p path) {
 	for i := len(p) - 1; i >= 0; i-- {
 		h := &p[i]
 		if !h.needed && h.outcome.reaches() {
-			h.needed = f.source.needs(int(h.to.relay), f.Layer, h.arrives, h.arrives.Add(askGrace))
+			h.needed = f.Sound != Silent && f.source.needs(int(h.to.relay), f.Layer, h.arrives, h.arrives.Add(askGrace))
 		}
 		if h.needed && h.parent >= 0 {
 			p[h.parent].needed = true

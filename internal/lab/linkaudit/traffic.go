@@ -22,6 +22,8 @@ type Figures struct {
 	CopiesInFaults       int64    `json:"trunk_copies_in_faults"`
 	CopyShareInFaultsMax float64  `json:"trunk_copy_share_in_faults_max"`
 	ControlKbpsMax       float64  `json:"trunk_control_kbps_max"` // both ways together
+	// SilentPackets are those of microphones, far from any sound, that entered a trunk.
+	SilentPackets int64 `json:"trunk_silent_packets"`
 	// UnmatchedPackets are media on any link, also inside regions, that no sender sent.
 	UnmatchedPackets int64          `json:"link_unmatched_packets"`
 	Ways             []WayFigures   `json:"trunks"`

@@ -126,6 +126,11 @@ func (r *Report) writeFigures(t table) {
 	t.line("\nAttendees\t%.2f Gbps delivered, overhead %.3f, asked-layer share %s, %d switches missed, %d joins refused",
 		r.DeliveredGbps, r.ClientOverhead, number(r.AskedLayerShare, 4, "-"), r.SwitchMisses, r.Refused)
 	t.line("Senders\tkeyframe requests at least %s ms apart, at most %d NACKs a second", number(r.KeyframeMinGap, 0, "-"), r.NACKsPerSecond)
+	if sound := r.Sound; sound != nil {
+		t.line("Sound\tdelay excess p50 %s and p99 %s ms, lost share %s, %d of %d turns clipped, back in at most %s ms, %d silent packets on trunks",
+			number(sound.DelayExcess.P50, 1, "-"), number(sound.DelayExcess.P99, 1, "-"), number(sound.LostShare, 4, "-"),
+			sound.TurnsClipped, sound.Turns, number(sound.Resume.Max, 0, "-"), r.SilentPackets)
+	}
 	if len(r.Ways) > 0 {
 		t.line("Trunks\toverhead %s, unneeded share %s, peak %.1f Mbps, control up to %.0f kbps, %d copies in faults",
 			number(r.Overhead, 3, "-"), number(r.UnneededShare, 3, "-"), r.PeakMbps, r.ControlKbpsMax, r.CopiesInFaults)

@@ -34,6 +34,7 @@ type meetingKeys struct {
 	Senders          strictyaml.Map[int] `yaml:"senders"`
 	SenderTurnover   units.Duration      `yaml:"sender_turnover"`
 	Media            mediaKeys           `yaml:"media"`
+	Audio            audioKeys           `yaml:"audio"`
 	Speaker          struct {
 		Every units.Duration `yaml:"every"`
 		Skew  float64        `yaml:"skew"`
@@ -46,6 +47,7 @@ type meetingKeys struct {
 func (k *meetingKeys) SetDefaults() {
 	k.Copies, k.JoinOver, k.SenderTurnover = 1, units.Duration(10*time.Second), units.Never
 	k.Media = mediaKeys{FrameVariation: 0.3, KeyframeRatio: 6, KeyframeEvery: units.Never}
+	k.Audio = defaultAudioKeys()
 	k.Speaker.Every, k.Speaker.Skew = units.Duration(2*time.Second), 1
 }
 
@@ -100,6 +102,7 @@ func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
 		Senders:          b.headcounts(at.At("senders"), keys.Senders),
 		SenderTurnover:   b.period(at.At("sender_turnover"), keys.SenderTurnover),
 		Media:            b.media(at.At("media"), keys.Media),
+		Audio:            b.audio(at.At("audio"), keys.Audio),
 		Speaker:          Speaker{Every: b.period(at.At("speaker", "every"), keys.Speaker.Every), Skew: b.skew(at.At("speaker", "skew"), keys.Speaker.Skew)},
 		Views:            b.views(at.At("views"), keys.Views),
 		SenderAccess:     b.shape(at.At("sender_access"), keys.SenderAccess).Apply(defaultPath),

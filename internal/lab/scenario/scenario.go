@@ -49,6 +49,7 @@ type Meeting struct {
 	Senders          []int   // by region
 	SenderTurnover   time.Duration
 	Media            Media
+	Audio            Audio
 	Speaker          Speaker
 	Views            []View // their shares add up to 1
 	SenderAccess     netem.Shape

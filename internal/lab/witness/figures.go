@@ -22,6 +22,8 @@ type Figures struct {
 	KeyframesPerSecond int      `json:"keyframes_per_s_max"`
 	NACKsPerSecond     int      `json:"sender_nacks_per_s_max"`
 
+	Sound *SoundFigures `json:"audio,omitempty"`
+
 	Views []ViewFigures `json:"views"`
 	// Stages say where the samples of switch_excess_ms waited, and SlowStages where their slowest 1% did.
 	Stages     Stages         `json:"switch_stages_ms"`
@@ -79,7 +81,7 @@ func (j *judge) figures(end mono.Time) Figures {
 	f := Figures{
 		Attendees: counts.Attendees, Senders: counts.Senders, Refused: counts.Refused,
 		DeliveredPackets: counts.Packets, UnaskedPackets: counts.UnaskedPackets,
-		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond,
+		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond, Sound: j.sound(),
 	}
 	if j.timeline.Start != 0 && end > j.timeline.Start {
 		f.DeliveredGbps = float64(counts.Bytes) * 8 / 1e9 / end.Sub(j.timeline.Start).Seconds()

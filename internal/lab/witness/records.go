@@ -19,6 +19,7 @@ type Records struct {
 	Groups   []Group // as in Cast.Groups
 	Counts   Counts
 	Gate     GateFigures
+	Sound    SoundRecords
 
 	Tracks  []Track
 	Homes   []Home
@@ -163,6 +164,7 @@ func (r *Records) Merge(other *Records) {
 	}
 	r.Counts.merge(other.Counts)
 	r.Gate.merge(other.Gate)
+	r.Sound.merge(&other.Sound)
 	r.Tracks = mergeTracks(append(r.Tracks, other.Tracks...))
 	r.Homes = append(r.Homes, other.Homes...)
 	r.Turns = append(r.Turns, other.Turns...)

@@ -1,0 +1,184 @@
+package witness
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/synth"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// Listener checks the sound that one attendee hands up. A nil Listener is that of a meeting with none.
+type Listener struct {
+	book     *Book
+	attendee *cast.Attendee
+	relay    int // the last that it had media with
+	since    mono.Time
+	listens  bool
+	voices   []*heardVoice
+	silences []Silence // that have not ended
+}
+
+type heardVoice struct {
+	id     protocol.SourceID
+	listed bool
+	origin protocol.Origin
+	last   synth.Sound // its Seq is zero before the first
+}
+
+// NewListener starts on an attendee.
+func NewListener(book *Book, attendee *cast.Attendee) *Listener {
+	if book.cast.Meetings[attendee.Meeting].Audio.Voices == 0 {
+		return nil
+	}
+	return &Listener{book: book, attendee: attendee, relay: Nowhere}
+}
+
+func (l *Listener) voice(id protocol.SourceID) *heardVoice {
+	i := slices.IndexFunc(l.voices, func(v *heardVoice) bool { return v.id == id })
+	if i < 0 {
+		i, l.voices = len(l.voices), append(l.voices, &heardVoice{id: id})
+	}
+	return l.voices[i]
+}
+
+// ask tells the audit of the links that the attendee wants a voice, or no longer does.
+func (l *Listener) ask(at mono.Time, v *heardVoice, change int) {
+	if l.listens && v.listed {
+		source := media.KeyOf(l.book.cast.Meetings[l.attendee.Meeting].Name, v.id)
+		l.book.facts.Asks = append(l.book.facts.Asks, linkaudit.Ask{At: at, Source: source, Relay: l.relay, Change: change})
+	}
+}
+
+// Told takes a message about sources.
+func (l *Listener) Told(at mono.Time, message *protocol.Message) {
+	if l == nil {
+		return
+	}
+	for _, v := range l.voices {
+		if message.Full || slices.Contains(message.Gone, v.id) {
+			l.ask(at, v, -1)
+			v.listed = false
+		}
+	}
+	for _, source := range message.Sources {
+		if source.Kind == protocol.Microphone && !l.voice(source.ID).listed {
+			l.voice(source.ID).listed = true
+			l.ask(at, l.voice(source.ID), +1)
+		}
+	}
+}
+
+// Home says that the attendee now has media with a relay, or with Nowhere.
+func (l *Listener) Home(at mono.Time, relay int) {
+	if l == nil {
+		return
+	}
+	for _, v := range l.voices {
+		l.ask(at, v, -1)
+	}
+	if l.listens = relay != Nowhere; !l.listens {
+		return
+	}
+	l.relay, l.since = relay, at
+	for _, v := range l.voices {
+		l.ask(at, v, +1)
+	}
+	for i := range l.silences {
+		if s := &l.silences[i]; at.Sub(s.From) <= deadline {
+			s.Relays[1] = relay
+		}
+	}
+}
+
+// Brief tells the check of a new connection what may not come again.
+func (l *Listener) Brief(m *LastMile) {
+	if l == nil {
+		return
+	}
+	for _, v := range l.voices {
+		order := m.source(v.id)
+		order.seen[protocol.Low], order.last[protocol.Low] = v.last.Seq != 0, v.origin
+	}
+}
+
+// Hear checks a packet that the client has handed up.
+func (l *Listener) Hear(at mono.Time, id protocol.SourceID, origin protocol.Origin, payload []byte) {
+	b, v := l.book, l.voice(id)
+	b.order.Checked++
+	sound, err := synth.ReadSound(payload)
+	switch {
+	case err != nil || sound.Sender >= len(b.cast.Senders) || b.cast.Senders[sound.Sender].Meeting != l.attendee.Meeting ||
+		v.last.Seq != 0 && sound.Sender != v.last.Sender:
+		b.violate(audit.OrderedOnce, at, l.attendee.Name, l.relay, "handed up a damaged or foreign packet as the sound of source %d", id)
+		return
+	case sound.Seq <= v.last.Seq:
+		b.violate(audit.OrderedOnce, at, l.attendee.Name, l.relay, "handed up packet %d of the voice of %s after %d", sound.Seq, b.describe(sound.Sender), v.last.Seq)
+		return
+	}
+	b.records.Counts.AllBytes += int64(len(payload))
+	if sound.Spoken != 0 {
+		l.hearSpeech(at, sound, v.last)
+	}
+	v.last, v.origin = sound, origin
+}
+
+func (l *Listener) hearSpeech(at mono.Time, sound, previous synth.Sound) {
+	b, records := l.book, &l.book.records.Sound
+	l.silences = slices.DeleteFunc(l.silences, func(s Silence) bool {
+		if sound.Captured > s.From {
+			s.Until = at
+			l.endSilence(s)
+		}
+		return sound.Captured > s.From
+	})
+	missed := min(sound.Spoken, sound.Seq-previous.Seq) - 1
+	from := sound.Captured.Add(-time.Duration(missed) * synth.SoundInterval)
+	if from < l.since || from < b.instant(0) || !b.calm(from, at) {
+		return
+	}
+	records.Delay.AddDuration(at.Sub(sound.Captured) - b.cast.Floor(sound.Sender, l.attendee))
+	records.Heard, records.Missed = records.Heard+1, records.Missed+int64(missed)
+	if sound.Spoken == missed+1 {
+		if records.Turns++; missed > 0 {
+			records.Clipped++
+		}
+	}
+}
+
+// EventStarted starts the wait for sound after a fault.
+func (l *Listener) EventStarted(event audit.Event) {
+	if l == nil || l.relay == Nowhere || l.book.cast.Meetings[l.attendee.Meeting].Seats == 0 {
+		return
+	}
+	if interrupts(&l.book.cast.Scenario.Events[event.Index]) {
+		l.silences = append(l.silences, Silence{Attendee: l.attendee.Number, Relays: [2]int{l.relay, l.relay}, From: event.Start})
+	}
+}
+
+func (l *Listener) endSilence(s Silence) {
+	if l.book.check(audit.Resume3s); s.Until.Sub(s.From) > deadline {
+		l.book.records.Sound.Silences = append(l.book.records.Sound.Silences, s)
+	} else {
+		l.book.records.Sound.Resume.AddDuration(s.Until.Sub(s.From))
+	}
+}
+
+// Close ends the attendee's records.
+func (l *Listener) Close(at mono.Time) {
+	if l == nil {
+		return
+	}
+	l.Home(at, Nowhere)
+	for _, s := range l.silences {
+		if s.Until = at; at.Sub(s.From) > deadline {
+			l.endSilence(s)
+		}
+	}
+	l.silences = nil
+}
