@@ -46,6 +46,7 @@ type world struct {
 	keyAsks   int
 	stuck     media.LayerSet // do not reach the shard, though the directory says that they do
 	overhear  func(*feed.Frames)
+	onSound   func(*media.Packet)
 }
 
 type streamID struct {
@@ -132,6 +133,11 @@ func (w *world) change(id protocol.SourceID, edit func(*feed.SourceChanged)) {
 }
 
 func (w *world) assemble(packet *media.Packet) {
+	if packet.Kind == media.Microphone {
+		w.onSound(packet)
+		w.shard.Handle(w.now, &feed.Frames{Source: packet.Source, Incarnation: packet.Incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}}}})
+		return
+	}
 	id := streamID{packet.Source.ID, packet.Layer}
 	a := w.streams[id]
 	if a == nil || a.incarnation != packet.Incarnation {
