@@ -51,6 +51,8 @@ type relay struct {
 	due     mono.Time
 	sources map[protocol.SourceID]feed.SourceChanged
 	floor   protocol.SourceID
+	pinned  bool
+	sound   []*media.Frame
 	count   int
 	frames  [protocol.LayerCount][]*media.Frame
 	asked   [protocol.LayerCount]int // keyframes
@@ -189,7 +191,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 	case feed.SourceGone:
 		delete(r.sources, e.ID)
 	case feed.FloorChanged:
-		r.floor = e.Source
+		r.floor, r.pinned = e.Source, e.Pinned
 	case feed.CountChanged:
 		r.count = e.Count
 	case feed.KeyframeWanted:
@@ -197,6 +199,9 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.key[e.Layer] = true
 	case *feed.Frames:
 		frame, before := e.Recent[len(e.Recent)-1], r.frames[e.Layer]
+		if frame.Packets[0].Kind == media.Microphone {
+			r.sound = append(r.sound, frame)
+		}
 		if e.Source.ID == 1 && !r.world.misled {
 			if !frame.Key() && (len(before) == 0 || frame.Previous != before[len(before)-1].LastSeq()) {
 				r.world.t.Errorf("%s got a frame whose chain is broken", r.Name)

@@ -70,7 +70,7 @@ func call[T any](browser context.Context, t *testing.T, format string, args ...a
 }
 
 // openChromium shows testdata/peer.html in a browser that has a fake camera and resolves no names.
-func openChromium(t *testing.T) context.Context {
+func openChromium(t *testing.T, more ...chromedp.ExecAllocatorOption) context.Context {
 	path, err := labbrowser.FindChromium()
 	if err != nil {
 		t.Skip("skipped:", err)
@@ -79,7 +79,7 @@ func openChromium(t *testing.T) context.Context {
 	for name, value := range labbrowser.ChromiumFlags() {
 		options = append(options, chromedp.Flag(name, value))
 	}
-	allocator, release := chromedp.NewExecAllocator(context.Background(), options...)
+	allocator, release := chromedp.NewExecAllocator(context.Background(), append(options, more...)...)
 	t.Cleanup(release)
 	browser, quit := chromedp.NewContext(allocator)
 	t.Cleanup(quit)

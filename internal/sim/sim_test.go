@@ -13,12 +13,14 @@ import (
 	"trunkline/internal/lab/invent"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sim"
+	"trunkline/internal/units"
 )
 
 var (
 	seeds  = flag.String("seeds", "", "the seeds to run, as N or FIRST-LAST; the default suits the machine")
 	relays = flag.Int("relays", 0, "how many relays each seed has; the default draws a small cluster")
 	file   = flag.String("scenario", "", "a scenario file for TestScenario")
+	sound  = flag.Bool("sound", false, "give every invented meeting sound")
 	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
 )
 
@@ -34,6 +36,9 @@ func invented(t testing.TB, seed uint64, size invent.Size) *scenario.Scenario {
 	s, err := scenario.Parse("invented", []byte(text))
 	if err != nil {
 		t.Fatalf("seed %d: %v\n%s", seed, err, text)
+	}
+	for i := 0; *sound && i < len(s.Meetings); i++ {
+		s.Meetings[i].Audio = scenario.Audio{Rate: 32 * units.Kbps, Voices: 3, Murmur: 0.1}
 	}
 	return s
 }
@@ -79,7 +84,7 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 	}
 	if failure := result.Failure(); failure != "" {
 		all.failed++
-		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -story\n%s", seed, seed, *relays, failure)
+		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -story\n%s", seed, seed, *relays, *sound, failure)
 	}
 }
 
