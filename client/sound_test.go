@@ -111,7 +111,7 @@ func TestAConversationAcrossRegions(t *testing.T) {
 	must(t, ana.Unmute(ctx, "bo", protocol.Microphone))
 	ana.hears(t, bo, 10)
 
-	cluster.Relays["west-1"].Stop()
+	must(t, cluster.Relays["west-1"].Close())
 	relaytest.Await(t, "a new relay", func() bool { return bo.Relay().Name != "west-1" })
 	ana.hears(t, bo, 10)
 	bo.hears(t, ana, 10)

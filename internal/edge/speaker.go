@@ -14,7 +14,7 @@ const (
 	overSound      = 6
 	faintestSpeech = 48
 	// Somebody speaks after speechNeeded of it, which is longer than a cough, and until a pause of speechPause.
-	speechNeeded = 300 * time.Millisecond
+	speechNeeded = 240 * time.Millisecond
 	speechPause  = 500 * time.Millisecond
 	// longestPacket is the most speech that one packet counts for.
 	longestPacket = 60 * time.Millisecond
@@ -22,6 +22,8 @@ const (
 	loudnessStep = 3
 	restateEvery = time.Second
 
+	// newsTime lets two who begin together learn of each other, across most trunks, before either claims the floor.
+	newsTime = 120 * time.Millisecond
 	// The floor stays for floorHold at least. While its holder speaks, it goes only to somebody who
 	// has been talkOverBy louder for talkOverFor.
 	floorHold   = 1500 * time.Millisecond
@@ -101,7 +103,11 @@ func (c *Client) claimFloor(now mono.Time, t *track) {
 		s.louderSince = now
 	}
 	held := holder != nil && now.Sub(m.floorSince) < floorHold
-	if !held && now.Sub(s.claimedAt) >= floorHold && (holders == 0 || now.Sub(s.louderSince) >= talkOverFor) {
+	needed := talkOverFor
+	if holders == 0 {
+		needed = newsTime
+	}
+	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {
 		s.claimedAt = now
 		c.TakeFloor(own.Camera)
 	}

@@ -18,15 +18,16 @@ import (
 
 // talker is what Chromium knows of one person in testdata/talk.js.
 type talker struct {
-	Camera     protocol.SourceID   `json:"camera"`
-	Microphone protocol.SourceID   `json:"microphone"`
-	Floor      protocol.SourceID   `json:"floor"`
-	Stage      protocol.SourceID   `json:"stage"`
-	Voices     []protocol.SourceID `json:"voices"`
-	Packets    int                 `json:"packets"`
-	Lost       int                 `json:"lost"`
-	Energy     float64             `json:"energy"`
-	SoundAhead *float64            `json:"soundAhead"` // of the picture, in milliseconds
+	Camera       protocol.SourceID   `json:"camera"`
+	Microphone   protocol.SourceID   `json:"microphone"`
+	Floor        protocol.SourceID   `json:"floor"`
+	Stage        protocol.SourceID   `json:"stage"`
+	Voices       []protocol.SourceID `json:"voices"`
+	Packets      int                 `json:"packets"`
+	Lost         int                 `json:"lost"`
+	Energy       float64             `json:"energy"`
+	BufferedMore float64             `json:"bufferedMore"` // sound than the picture, in milliseconds
+	SoundAhead   *float64            `json:"soundAhead"`   // of the picture, in milliseconds
 }
 
 // babble writes a WAV file that a noise suppressor takes for speech: four syllables a second, on a moving pitch.
@@ -54,8 +55,8 @@ func babble(t *testing.T) string {
 func TestChromiumTalksAcrossRegions(t *testing.T) {
 	browser := openChromium(t, chromedp.Flag("use-file-for-fake-audio-capture", babble(t)), chromedp.Flag("autoplay-policy", "no-user-gesture-required"))
 	cluster := twoRegions(t)
-	call[chromedp.Void](browser, t, "talkers[0].enter(%q, %q)", cluster.URL("east-1"), cluster.Token("ana", token.Speaker))
-	call[chromedp.Void](browser, t, "talkers[1].enter(%q, %q)", cluster.URL("west-1"), cluster.Token("bo", token.Speaker))
+	call[chromedp.Void](browser, t, "talkers[0].enter(%q, %q, 3)", cluster.URL("east-1"), cluster.Token("ana", token.Speaker))
+	call[chromedp.Void](browser, t, "talkers[1].enter(%q, %q, 1)", cluster.URL("west-1"), cluster.Token("bo", token.Speaker))
 
 	var now [2]talker
 	defer func() { t.Logf("at the end: %+v", now) }()
@@ -75,8 +76,11 @@ func TestChromiumTalksAcrossRegions(t *testing.T) {
 		await("the floor, in both regions", func() bool { return speaker.Floor == speaker.Camera && listener.Floor == speaker.Camera })
 		await("the picture", func() bool { return listener.Stage == speaker.Camera })
 		await("four seconds of decoded sound", func() bool { return listener.Packets >= 200 && listener.Energy > 0.001 })
-		await("reports that date both sound and picture", func() bool { return listener.SoundAhead != nil })
-		t.Logf("sound plays %.0f ms ahead of the picture", *listener.SoundAhead)
+		if turn == 0 { // only a lone pair of slots is kept in step by the browser
+			await("reports that date both sound and picture", func() bool { return listener.SoundAhead != nil })
+			t.Logf("sound plays %.0f ms ahead of the picture", *listener.SoundAhead)
+		}
+		t.Logf("sound is buffered %.0f ms longer than the picture", listener.BufferedMore)
 		if slices.Contains(speaker.Voices, speaker.Microphone) || turn == 0 && speaker.Packets > 0 || listener.Lost > 0 {
 			t.Errorf("somebody heard their own voice or a silent one, or lost packets: %+v", now)
 		}

@@ -7,13 +7,13 @@ class Talker extends Peer {
     super.handle(message);
   }
 
-  async enter(url, token) {
+  async enter(url, token, voices) {
     // Everybody here has the same fake microphone, which an echo canceller would take for an echo.
     const own = await navigator.mediaDevices.getUserMedia({video: {width: 320, height: 180}, audio: {echoCancellation: false}});
     [this.microphone] = own.getAudioTracks();
     this.microphone.enabled = false;
     const [camera, microphone] = [own.getVideoTracks()[0], this.microphone].map(track => this.pc.addTransceiver(track, {direction: 'sendonly'}));
-    this.slots = ['video', 'audio', 'audio', 'audio'].map(kind => this.pc.addTransceiver(kind, {direction: 'recvonly'}).receiver);
+    this.slots = ['video', ...Array(voices).fill('audio')].map(kind => this.pc.addTransceiver(kind, {direction: 'recvonly'}).receiver);
     for (const {track} of this.slots) {
       document.body.append(Object.assign(document.createElement(track.kind), {autoplay: true, srcObject: new MediaStream([track])}));
     }
@@ -35,6 +35,7 @@ class Talker extends Peer {
       packets: sum('packetsReceived'),
       lost: sum('packetsLost'),
       energy: sum('totalAudioEnergy'),
+      bufferedMore: 1000 * (live?.jitterBufferDelay / live?.jitterBufferEmittedCount - video?.jitterBufferDelay / video?.jitterBufferEmittedCount) || 0,
       // Both are the sender reports' dates of what is playing now.
       soundAhead: live?.estimatedPlayoutTimestamp && video?.estimatedPlayoutTimestamp ? live.estimatedPlayoutTimestamp - video.estimatedPlayoutTimestamp : null,
     };
