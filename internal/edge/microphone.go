@@ -99,6 +99,9 @@ func (c *Client) ingestSound(now mono.Time, t *track, header media.Header, packe
 	if level <= threshold {
 		m.soundAt = now
 	}
+	if stated {
+		m.speech.hear(now, header.Timestamp, level, threshold)
+	}
 	m.held = slices.DeleteFunc(m.held, func(h heldSound) bool { return now.Sub(h.at) > leadIn || h.header.Seq > header.Seq })
 	if !m.open(now) {
 		m.held = append(m.held[max(0, len(m.held)-mostLeadIn+1):], heldSound{header, media.Sound{Level: level, Opus: slices.Clone(opus)}, now})
@@ -112,9 +115,6 @@ func (c *Client) ingestSound(now mono.Time, t *track, header media.Header, packe
 	}
 	m.held = m.held[:0]
 	m.meter.add(now, len(opus), false)
-	if stated {
-		m.speech.hear(now, header.Timestamp, level, threshold)
-	}
 	c.wakeSender(c.tendMicrophone(now, t))
 	c.claimFloor(now, t)
 }

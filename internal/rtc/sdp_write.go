@@ -36,6 +36,7 @@ func (d *description) write() string {
 	if d.use != Signalled {
 		transport += "\r\na=rtcp-mux-only"
 	}
+	oneStream := d.use == WHEP || d.sendsOnePair()
 	for i := range d.sections {
 		section := &d.sections[i]
 		w.mediaLine(section)
@@ -47,9 +48,21 @@ func (d *description) write() string {
 			d.writeCandidates(&w)
 		}
 		w.formats(section)
-		w.streams(section, d.credentials.Ufrag, d.use)
+		w.streams(section, d.credentials.Ufrag, oneStream)
 	}
 	return w.String()
+}
+
+// sendsOnePair reports whether this end sends one picture and one sound. A browser keeps the two in
+// step when they share a stream, but can do so for no more than a pair.
+func (d *description) sendsOnePair() bool {
+	sent := map[bool]int{}
+	for i := range d.sections {
+		if s := &d.sections[i]; !s.rejected && s.direction == sendOnly {
+			sent[s.Audio]++
+		}
+	}
+	return sent[true] == 1 && sent[false] == 1
 }
 
 func (d *description) writeCandidates(w *sdpWriter) {
@@ -102,7 +115,7 @@ func (w *sdpWriter) formats(s *mediaSection) {
 }
 
 // streams names the section's layers, and its SSRCs if this end sends on it.
-func (w *sdpWriter) streams(s *mediaSection, cname string, use Use) {
+func (w *sdpWriter) streams(s *mediaSection, cname string, oneStream bool) {
 	if len(s.RIDs) > 0 {
 		way := strings.TrimSuffix(s.direction, "only")
 		for _, rid := range s.RIDs {
@@ -114,9 +127,8 @@ func (w *sdpWriter) streams(s *mediaSection, cname string, use Use) {
 		return
 	}
 	// Each section is a stream of its own, so that a browser does not hold one back to match another.
-	// A WHEP player expects one stream with both tracks.
 	stream := s.MID
-	if use == WHEP {
+	if oneStream {
 		stream = "stage"
 	}
 	w.line("a=msid:stream-%s track-%s", stream, s.MID)
