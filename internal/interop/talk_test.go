@@ -53,7 +53,7 @@ func babble(t *testing.T) string {
 }
 
 func TestChromiumTalksAcrossRegions(t *testing.T) {
-	browser := openChromium(t, chromedp.Flag("use-file-for-fake-audio-capture", babble(t)), chromedp.Flag("autoplay-policy", "no-user-gesture-required"))
+	browser := openChromium(t, chromedp.Flag("use-file-for-fake-audio-capture", babble(t)))
 	cluster := twoRegions(t)
 	call[chromedp.Void](browser, t, "talkers[0].enter(%q, %q, 3)", cluster.URL("east-1"), cluster.Token("ana", token.Speaker))
 	call[chromedp.Void](browser, t, "talkers[1].enter(%q, %q, 1)", cluster.URL("west-1"), cluster.Token("bo", token.Speaker))
