@@ -55,7 +55,7 @@ func (j *judge) lateSlot(late *LateSlot, end mono.Time) {
 		resumes.AddDuration(late.Resumed.Sub(start))
 		return
 	}
-	if end.Sub(start) <= deadline {
+	if cmp.Or(late.Left, end).Sub(start) <= deadline {
 		return
 	}
 	states := late.during(start, start.Add(deadline))

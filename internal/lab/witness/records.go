@@ -111,6 +111,7 @@ type LateSlot struct {
 	Displaced       bool
 	History         []Shown   // from the event until it played
 	Resumed         mono.Time // zero if it never did
+	Left            mono.Time // when its attendee left, if it had not played by then
 }
 
 // Shown is the state of a slot from an instant until its next one.

@@ -123,7 +123,7 @@ func (v *Viewer) recordProbe(p *probe) {
 func (v *Viewer) closeProbes(at mono.Time) {
 	for i := range v.probes {
 		if p := &v.probes[i]; at.Sub(p.start) > deadline {
-			p.Resumed = 0
+			p.Resumed, p.Left = 0, at
 			v.recordProbe(p)
 		}
 	}

@@ -45,7 +45,7 @@ func (v *Viewer) subscribe(s *source, layer protocol.Layer, stage bool, at mono.
 	v.book.check(audit.ExplicitRefusal)
 	s.layer, s.stage, s.since, s.asAsked = layer, stage, at, at
 	if stage && v.attendee.View.Follow {
-		at = v.switches.tookFloor(s.sender, max(v.admitted, at.Add(-deadline)), at)
+		at = v.switches.tookFloor(s.sender, max(v.admitted, v.homedAt, at.Add(-deadline)), at)
 	}
 	v.ask(s, at)
 }

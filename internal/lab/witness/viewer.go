@@ -30,6 +30,7 @@ type Viewer struct {
 	group    *Group
 
 	relay   int
+	homedAt mono.Time   // since when
 	unheard bool        // its relay may not know its view yet
 	sources []*source   // by sender, from the meeting's first; made when first needed
 	wants   []Want      // by slot; the stage, if there is one, is first
@@ -100,7 +101,7 @@ func (v *Viewer) Home(at mono.Time, relay int) {
 		return
 	}
 	v.Tick(at)
-	v.relay = relay
+	v.relay, v.homedAt = relay, at
 	v.reviseProbes(at)
 	for _, s := range v.watched {
 		v.withdraw(s, at)
