@@ -11,13 +11,14 @@ import (
 
 	"trunkline/internal/lab/demo"
 	"trunkline/internal/lab/runner"
+	"trunkline/web/console"
 )
 
 // longestDemo bounds the records that the audit keeps until the end.
 const longestDemo = 8 * time.Hour
 
 type demoCommand struct {
-	Listen string        `default:"127.0.0.1:8080" placeholder:"ADDR" help:"The address of the meeting and the live page (default ${default})."`
+	Listen string        `default:"127.0.0.1:8080" placeholder:"ADDR" help:"The address of the meeting and the console (default ${default})."`
 	For    time.Duration `default:"1h" placeholder:"TIME" help:"Stop after this long, such as 20s (default ${default})."`
 }
 
@@ -31,7 +32,7 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", c.Listen)
 	if err != nil {
-		return exitError{exitBadInput, fmt.Errorf("serve the live page: %w (choose another address with --listen)", err)}
+		return exitError{exitBadInput, fmt.Errorf("serve the pages: %w (choose another address with --listen)", err)}
 	}
 	site := demo.NewSite()
 	server := &http.Server{Handler: site, ReadHeaderTimeout: 10 * time.Second}
@@ -39,7 +40,7 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 	defer func() { _ = server.Close() }()
 
 	_, err = fmt.Fprintf(stdout, "Meet at http://%s/ (open it in two tabs)\nWatch the cluster at http://%[1]s%s\nCtrl-C stops it and prints the audit.\n",
-		listener.Addr(), demo.StatusPath)
-	options := runner.Options{OpenEnded: true, GuestMeeting: demo.GuestMeeting, OnReady: site.Open, OnStatus: site.Show}
-	return errors.Join(err, runScenario(ctx, s, options, "", stdout))
+		listener.Addr(), console.Path)
+	options := runner.Options{OpenEnded: true, GuestMeeting: demo.GuestMeeting, OnReady: site.Open, OnStatus: site.Show, Unplanned: site.Faults()}
+	return errors.Join(err, runScenario(ctx, s, options, reportFlags{}, stdout))
 }

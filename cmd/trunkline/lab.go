@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -68,7 +67,7 @@ func (c *labCheckCommand) Run(stdout io.Writer) error {
 
 type labRunCommand struct {
 	scenarioFlags
-	Report       string `placeholder:"FILE" help:"Also write the report here, as JSON."`
+	reportFlags
 	Keep         string `placeholder:"DIR" help:"Keep the cluster file and the relays' logs and data in this new or empty directory."`
 	RelayBinary  string `placeholder:"FILE" help:"Run the relays from another build of trunkline."`
 	RelayThreads uint8  `placeholder:"N" help:"Each relay's GOMAXPROCS. The default follows from its share of the crowd."`
@@ -78,27 +77,18 @@ type labRunCommand struct {
 
 func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {
 	s, err := c.load()
-	if err == nil && c.Report != "" {
-		err = truncate(c.Report)
+	if err == nil {
+		err = c.truncate()
 	}
 	if err != nil {
 		return exitError{report.ExitVoid, err}
 	}
 	options := runner.Options{Fleet: fleet.Options{Binary: c.RelayBinary, Keep: c.Keep, Threads: int(c.RelayThreads)}, NoGRO: c.NoGRO, Browsers: int(c.Browsers)}
-	return runScenario(ctx, s, options, c.Report, stdout)
-}
-
-// truncate finds a bad path before the run, and leaves no older report to be taken for this one.
-func truncate(path string) error {
-	file, err := os.Create(path)
-	if err != nil {
-		return err
-	}
-	return file.Close()
+	return runScenario(ctx, s, options, c.reportFlags, stdout)
 }
 
 // runScenario shows progress on standard error, and ends with the table and the run's exit code.
-func runScenario(ctx context.Context, s *scenario.Scenario, options runner.Options, reportPath string, stdout io.Writer) error {
+func runScenario(ctx context.Context, s *scenario.Scenario, options runner.Options, files reportFlags, stdout io.Writer) error {
 	fmt.Fprintln(os.Stderr, describeScenario(s))
 	options.OnEvent = func(event report.Event) { fmt.Fprintf(os.Stderr, "event   %5.1fs  %s\n", event.Seconds, event.What) }
 	if options.OnStatus == nil {
@@ -111,17 +101,5 @@ func runScenario(ctx context.Context, s *scenario.Scenario, options runner.Optio
 		}
 	}
 	result, err := runner.Run(ctx, s, options)
-	if result != nil {
-		_, printErr := fmt.Fprint(stdout, "\n", result.Table())
-		if err = errors.Join(err, printErr); reportPath != "" {
-			err = errors.Join(err, result.WriteJSON(reportPath))
-		}
-	}
-	switch {
-	case err != nil:
-		return exitError{report.ExitVoid, err}
-	case result.ExitCode() != 0:
-		return exitError{code: result.ExitCode()}
-	}
-	return nil
+	return files.conclude(result, err, stdout)
 }

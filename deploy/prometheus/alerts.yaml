@@ -45,7 +45,7 @@ groups:
         annotations:
           summary: "The trunk from {{ $labels.region }} to {{ $labels.to }} loses {{ $value | humanizePercentage }} of its packets."
       - alert: TrunklineRelayNearlyFull
-        expr: trunkline_load_ratio > 0.8 or trunkline_attendees / trunkline_attendees_limit > 0.9
+        expr: trunkline_load_ratio > 0.7 or trunkline_attendees / trunkline_attendees_limit > 0.9
         for: 5m
         labels: {severity: warning}
         annotations:

@@ -3,6 +3,7 @@ package config
 import (
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"os"
 	"strings"
 
@@ -37,18 +38,35 @@ func (f *File) readKey(root strictyaml.Place, dir string) (cluster.Key, error) {
 		if err != nil {
 			return cluster.Key{}, at.Errorf("%v", err)
 		}
-		text = strings.TrimPrefix(string(data), "\ufeff")
+		text = string(data)
 	case given[0] == "key_env":
 		if text = os.Getenv(f.KeyEnv); text == "" {
 			return cluster.Key{}, at.Errorf("this environment variable is not set")
 		}
 	}
-	key, err := hex.DecodeString(strings.TrimSpace(text))
+	key, err := parseKey(text)
+	if err != nil {
+		return key, at.Errorf("%v", err)
+	}
+	return key, nil
+}
+
+// ReadKey reads a file such as key_file names.
+func ReadKey(path string) (cluster.Key, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return cluster.Key{}, err
+	}
+	return parseKey(string(text))
+}
+
+func parseKey(text string) (cluster.Key, error) {
+	key, err := hex.DecodeString(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")))
 	if err != nil || len(key) != len(cluster.Key{}) {
-		return cluster.Key{}, at.Errorf("the cluster key must be 64 hexadecimal digits (`trunkline key` makes one)")
+		return cluster.Key{}, errors.New("the cluster key must be 64 hexadecimal digits (`trunkline key` makes one)")
 	}
 	if cluster.Key(key) == (cluster.Key{}) {
-		return cluster.Key{}, at.Errorf("the cluster key is all zeros (`trunkline key` makes a random one)")
+		return cluster.Key{}, errors.New("the cluster key is all zeros (`trunkline key` makes a random one)")
 	}
 	return cluster.Key(key), nil
 }

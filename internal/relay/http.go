@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/whip"
 	"trunkline/protocol"
 	"trunkline/web"
+	"trunkline/web/console"
 )
 
 const (
@@ -33,6 +34,7 @@ func (r *Relay) newServer() *http.Server {
 		_, _ = fmt.Fprintln(w, "ready")
 	})
 	r.admin.Load().Register(mux)
+	console.Register(mux, false)
 	return &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: httpTimeout,

@@ -18,12 +18,22 @@ const (
 
 // Event is a scenario's event as it really happened.
 type Event struct {
-	Index int // in Scenario.Events, which has its details
+	Index int // in Scenario.Events, or beyond them for one that was asked for during the run
 	Kind  scenario.EventKind
 	Relay string     // the victim of a crash, pause, isolation or drain
 	Sides [][]string // of a partition: names of relays, with victims resolved
 	Start mono.Time
 	End   mono.Time // the restart, or the end of the fault; zero while it lasts
+
+	Unplanned *scenario.Event // the details of one that the scenario does not have
+}
+
+// Stated returns the event's details.
+func (e Event) Stated(s *scenario.Scenario) *scenario.Event {
+	if e.Unplanned != nil {
+		return e.Unplanned
+	}
+	return &s.Events[e.Index]
 }
 
 // InForce reports whether e has started and not ended at t.

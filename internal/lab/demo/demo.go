@@ -1,20 +1,17 @@
-// Package demo is a small run of the lab with a live page, and a meeting on the same relays that
+// Package demo is a small run of the lab with the console, and a meeting on the same relays that
 // anybody who reaches the site may enter.
 package demo
 
 import (
-	"embed"
-	"encoding/json"
+	_ "embed"
 	"net/http"
 	"sync/atomic"
 	"time"
 
 	"trunkline/internal/lab/runner"
 	"trunkline/internal/lab/scenario"
+	"trunkline/web/console"
 )
-
-// StatusPath is where the live page is served.
-const StatusPath = "/status/"
 
 // A relay crashes now and then, and the run lasts until the cluster is whole again.
 const (
@@ -26,9 +23,6 @@ const (
 
 //go:embed demo.yaml
 var plan []byte
-
-//go:embed status
-var pages embed.FS
 
 // Scenario returns the demo's scenario for a run of this length.
 func Scenario(duration time.Duration) (*scenario.Scenario, error) {
@@ -49,30 +43,30 @@ func Scenario(duration time.Duration) (*scenario.Scenario, error) {
 // Site is the demo's web site.
 type Site struct {
 	*http.ServeMux
-	status  atomic.Pointer[runner.Status]
-	opened  chan struct{}
-	meeting http.Handler
+	status atomic.Pointer[runner.Status]
+	opened chan struct{}
+	pages  http.Handler
+	faults chan scenario.Event
+	asked  atomic.Uint32 // counts through the relays, to the one that serves the API
 }
 
 // NewSite returns a site that shows a run which has yet to start.
 func NewSite() *Site {
-	site := &Site{ServeMux: http.NewServeMux(), opened: make(chan struct{})}
+	site := &Site{ServeMux: http.NewServeMux(), opened: make(chan struct{}), faults: make(chan scenario.Event)}
 	site.Show(&runner.Status{Phase: runner.Starting})
 	site.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
 		select { // a link that is opened at once waits for the relays
 		case <-site.opened:
-			site.meeting.ServeHTTP(w, r)
+			site.pages.ServeHTTP(w, r)
 		case <-r.Context().Done():
 		}
 	})
-	site.Handle("GET "+StatusPath, http.FileServerFS(pages))
-	site.HandleFunc("GET "+StatusPath+"now.json", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		w.Header().Set("Cache-Control", "no-store")
-		_ = json.NewEncoder(w).Encode(site.status.Load()) // fails only when the reader has gone
-	})
+	site.Handle("GET /status/", http.RedirectHandler(console.Path, http.StatusFound))
 	return site
 }
+
+// Faults brings those that the console's buttons ask for.
+func (s *Site) Faults() <-chan scenario.Event { return s.faults }
 
 // Show replaces what the page shows. The status must not be changed afterwards.
 func (s *Site) Show(status *runner.Status) { s.status.Store(status) }

@@ -7,7 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/cluster"
+	"trunkline/internal/config"
+	"trunkline/internal/lab/fleet"
+	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/runner"
+	"trunkline/internal/lab/scenario"
 )
 
 func TestCrashesFitTheDuration(t *testing.T) {
@@ -18,14 +23,32 @@ func TestCrashesFitTheDuration(t *testing.T) {
 	}
 }
 
-func TestSiteServesThePageAndTheLatestStatus(t *testing.T) {
+func TestButtonsStartOnlyRealFaultsFromTheDemosOwnPage(t *testing.T) {
 	site := NewSite()
-	site.Show(&runner.Status{Attendees: 41})
-	for path, want := range map[string]string{StatusPath: "status.js", StatusPath + "status.js": "now.json", StatusPath + "now.json": `"attendees":41`} {
-		response := httptest.NewRecorder()
-		site.ServeHTTP(response, httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil))
-		if !strings.Contains(response.Body.String(), want) {
-			t.Errorf("%s lacks %q: %s", path, want, response.Body)
+	site.faults = make(chan scenario.Event, 10)
+	site.Open(&config.Cluster{Layout: &cluster.Layout{Trunks: make([]cluster.Trunk, 1)}})
+	site.Show(&runner.Status{Relays: []report.Relay{{Name: "up", State: string(fleet.Running)}, {Name: "down", State: string(fleet.Down)}}})
+	for _, c := range []struct {
+		path, from string
+		want       int
+	}{
+		{"kill?target=up", "same-origin", http.StatusNoContent},
+		{"squeeze?target=0", "same-origin", http.StatusNoContent},
+		{"kill?target=up", "cross-site", http.StatusForbidden},
+		{"kill?target=down", "same-origin", http.StatusBadRequest},
+		{"kill?target=busiest", "same-origin", http.StatusBadRequest},
+		{"squeeze?target=1", "same-origin", http.StatusBadRequest},
+		{"squeeze?target=-1", "same-origin", http.StatusBadRequest},
+	} {
+		path, form, _ := strings.Cut(c.path, "?")
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/demo/"+path, strings.NewReader(form)), httptest.NewRecorder()
+		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
+		request.Header.Set("Sec-Fetch-Site", c.from)
+		if site.ServeHTTP(response, request); response.Code != c.want {
+			t.Errorf("%s from %s: %d %s", c.path, c.from, response.Code, response.Body)
 		}
+	}
+	if len(site.faults) != 2 || (<-site.faults).Victim != "up" || (<-site.faults).Kind != scenario.SetTrunk {
+		t.Error("the faults are not the two that were accepted")
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/token"
 	"trunkline/web"
+	"trunkline/web/console"
 )
 
 const (
@@ -30,12 +31,13 @@ var rooms = []web.Room{
 	{Name: crowdMeeting, Title: "The synthetic all-hands, to watch", WatchOnly: true},
 }
 
-// Open starts serving the meeting page. Call it once.
+// Open starts serving the meeting page and the console. Call it once.
 func (s *Site) Open(cluster *config.Cluster) {
 	mux := http.NewServeMux()
-	web.Site{Relays: cluster.URLs(), Demo: &web.Demo{Rooms: rooms, Status: StatusPath}}.Register(mux)
+	web.Site{Relays: cluster.URLs(), Demo: &web.Demo{Rooms: rooms, Status: console.Path}}.Register(mux)
 	mux.Handle("POST /tickets", http.NewCrossOriginProtection().Handler(&boxOffice{cluster: cluster}))
-	s.meeting = mux
+	operator{s, cluster}.register(mux)
+	s.pages = mux
 	close(s.opened)
 }
 

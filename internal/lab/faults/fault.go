@@ -33,9 +33,11 @@ type Census struct {
 }
 
 // Plan draws the instant of one of a scenario's events.
-func Plan(s *scenario.Scenario, index int) *Fault {
-	f := &Fault{Event: &s.Events[index], scenario: s, names: s.Relays(), random: rand.New(rand.NewPCG(s.Seed, uint64(index)))}
-	f.Due, f.Record = f.At+time.Duration(f.random.Float64()*float64(f.Within)), audit.Event{Index: index, Kind: f.Kind}
+func Plan(s *scenario.Scenario, index int) *Fault { return plan(s, audit.Event{Index: index}) }
+
+func plan(s *scenario.Scenario, record audit.Event) *Fault {
+	f := &Fault{Event: record.Stated(s), Record: record, scenario: s, names: s.Relays(), random: rand.New(rand.NewPCG(s.Seed, uint64(record.Index)))}
+	f.Due, f.Record.Kind = f.At+time.Duration(f.random.Float64()*float64(f.Within)), f.Kind
 	return f
 }
 

@@ -45,6 +45,8 @@ type Stage struct {
 	Shape func(*shaper.Conditions)
 	// Announce tells of each start and end, in order, just before it takes effect.
 	Announce func(timeline audit.Timeline, what string)
+	// Unplanned brings further events, each to start at once. It may be nil.
+	Unplanned <-chan scenario.Event
 }
 
 // director runs the events of one run, each on its own goroutine.
@@ -56,24 +58,33 @@ type director struct {
 	inForce  []*Fault // in the order that they started
 }
 
-// Run carries out the events, counting from timeline.Start. It returns when all are over, or when
+// Run carries out the events, counting from timeline.Start. It returns when all are over and no more can come, or when
 // ctx ends, which leaves those in force as they are.
 func Run(ctx context.Context, stage Stage, timeline audit.Timeline) error {
 	d := &director{Stage: stage, timeline: timeline}
 	group, ctx := errgroup.WithContext(ctx)
-	for index := range stage.Scenario.Events {
+	launch := func(record audit.Event) {
 		group.Go(func() error {
-			if err := d.play(ctx, index, timeline.Start); err != nil {
-				return fmt.Errorf("events[%d]: %w", index, err)
+			if err := d.play(ctx, plan(d.Scenario, record), timeline.Start); err != nil {
+				return fmt.Errorf("events[%d]: %w", record.Index, err)
 			}
 			return nil
 		})
 	}
+	for index := range stage.Scenario.Events {
+		launch(audit.Event{Index: index})
+	}
+	for index := len(stage.Scenario.Events); stage.Unplanned != nil && ctx.Err() == nil; index++ {
+		select {
+		case event := <-stage.Unplanned:
+			launch(audit.Event{Index: index, Unplanned: &event})
+		case <-ctx.Done():
+		}
+	}
 	return group.Wait()
 }
 
-func (d *director) play(ctx context.Context, index int, start mono.Time) error {
-	f := Plan(d.Scenario, index)
+func (d *director) play(ctx context.Context, f *Fault, start mono.Time) error {
 	if f.Disk == scenario.OldDisk && f.Lasts > 0 {
 		if !sleepUntil(ctx, start.Add(f.Due/2)) {
 			return nil

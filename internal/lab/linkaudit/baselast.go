@@ -110,7 +110,7 @@ func (a *Auditor) judgeBaseLast() {
 func (a *Auditor) adapting(trunk int, from mono.Time) bool {
 	recent := func(t mono.Time) bool { return t != 0 && t <= a.now && t.Add(adaptTime) > from }
 	return slices.ContainsFunc(a.timeline.Events, func(event audit.Event) bool {
-		plan := &a.scenario.Events[event.Index]
+		plan := event.Stated(a.scenario)
 		return plan.Kind == scenario.SetTrunk && plan.Trunk == trunk && plan.Set.Capacity != nil && (recent(event.Start) || recent(event.End))
 	})
 }

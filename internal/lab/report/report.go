@@ -40,6 +40,10 @@ type Report struct {
 	ShaperLag        audit.Summary `json:"shaper_lag_ms"`
 	NoTrunkPackets   int64         `json:"no_trunk_packets"` // sent between regions that no trunk joins
 	RelayDetail      []Relay       `json:"relay_detail"`
+	// TrunkLoad is for plots, and lists the ways in the order of Ways.
+	TrunkLoad []Load `json:"-"`
+	// ClientsOnly says that the cluster was not the lab's own, so its links and processes were not watched.
+	ClientsOnly bool `json:"clients_only,omitempty"`
 
 	Browsers *browser.Figures `json:"browsers,omitempty"`
 
@@ -51,6 +55,12 @@ type Report struct {
 type Event struct {
 	Seconds float64 `json:"at_s"`
 	What    string  `json:"what"`
+}
+
+// Load is what each way of each trunk was offered in the second up to an instant.
+type Load struct {
+	Seconds float64
+	Mbps    []float64
 }
 
 // Relay is one relay over all of its lives.

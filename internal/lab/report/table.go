@@ -29,28 +29,39 @@ func (r *Report) Table() string {
 	if objections := r.Objections(); len(objections) > 0 {
 		t.line("The speed and cost figures do not count: %s.", strings.Join(objections, "; "))
 	}
-	switch r.ExitCode() {
-	case ExitVoid:
-		t.line("VOID: %s", r.InvalidReason)
-	case ExitBroken:
-		t.line("BROKEN: not every promise held.")
-	default:
-		t.line("PASSED: no promise broke.")
-	}
+	t.line("%s", r.Verdict())
 	_ = t.Flush() // a strings.Builder never fails
 	return text.String()
+}
+
+// Verdict is the outcome in one line.
+func (r *Report) Verdict() string {
+	switch r.ExitCode() {
+	case ExitVoid:
+		return "VOID: " + r.InvalidReason
+	case ExitBroken:
+		return "BROKEN: not every promise held."
+	default:
+		return "PASSED: no promise broke."
+	}
+}
+
+func verdictOn(tally *audit.Tally) string {
+	switch {
+	case tally.Violations > 0:
+		return "BROKEN"
+	case tally.Checked == 0:
+		return "not exercised"
+	default:
+		return "held"
+	}
 }
 
 func (r *Report) writePromises(t table) {
 	t.line("\nPromise\tChecked\tViolations\tVerdict")
 	for _, name := range audit.PromiseNames {
-		tally, verdict := r.Promises[name], "held"
-		if tally.Violations > 0 {
-			verdict = "BROKEN"
-		} else if tally.Checked == 0 {
-			verdict = "not exercised"
-		}
-		t.line("%s\t%d\t%d\t%s", name, tally.Checked, tally.Violations, verdict)
+		tally := r.Promises[name]
+		t.line("%s\t%d\t%d\t%s", name, tally.Checked, tally.Violations, verdictOn(tally))
 	}
 	for _, name := range audit.PromiseNames {
 		examples := r.Promises[name].Examples
@@ -134,6 +145,9 @@ func (r *Report) writeFigures(t table) {
 	if len(r.Ways) > 0 {
 		t.line("Trunks\toverhead %s, unneeded share %s, peak %.1f Mbps, control up to %.0f kbps, %d copies in faults",
 			number(r.Overhead, 3, "-"), number(r.UnneededShare, 3, "-"), r.PeakMbps, r.ControlKbpsMax, r.CopiesInFaults)
+	}
+	if r.ClientsOnly {
+		return
 	}
 	t.line("Relays\t%.2f cores, %.0f attendees a core, at most %.0f MB each", r.RelayCPUCores, r.AttendeesPerCore, r.RelayRSSMBMax)
 	t.line("Lab\t%.2f cores, of which %.2f for links", r.LabCPUCores, r.ShaperCPUCores)

@@ -29,6 +29,7 @@ type linkWatch struct {
 }
 
 type linkProgress struct {
+	until    mono.Time
 	ways     []linkaudit.WayFigures
 	promises audit.Promises
 }
@@ -38,7 +39,7 @@ func newLinkWatch(r *run, launch mono.Time) *linkWatch {
 	if r.GuestMeeting != "" {
 		w.auditor.AllowGuests(r.GuestMeeting)
 	}
-	w.publish()
+	w.publish(launch)
 	return w
 }
 
@@ -68,12 +69,12 @@ func (w *linkWatch) feed(until mono.Time) error {
 		w.auditor.Observe(&w.ready[i])
 	}
 	w.auditor.Advance(until)
-	w.publish()
+	w.publish(until)
 	return nil
 }
 
-func (w *linkWatch) publish() {
-	progress := &linkProgress{ways: w.auditor.Ways(), promises: audit.NewPromises()}
+func (w *linkWatch) publish(until mono.Time) {
+	progress := &linkProgress{until: until, ways: w.auditor.Ways(), promises: audit.NewPromises()}
 	progress.promises.Merge(w.auditor.Promises())
 	w.progress.Store(progress)
 }

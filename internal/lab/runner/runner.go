@@ -37,6 +37,8 @@ type Options struct {
 	// Browsers is how many real ones watch beside the crowd.
 	Browsers int
 	NoGRO    bool // for the clients' sockets
+	// Unplanned brings faults beside the scenario's, once the joins are over.
+	Unplanned <-chan scenario.Event
 	// OpenEnded makes cancelling the context a normal end, as long as the run has started.
 	OpenEnded bool
 	// GuestMeeting is one in which real people may send media. The audit leaves it out.
@@ -59,7 +61,8 @@ type run struct {
 	mutex    sync.Mutex // guards what follows
 	timeline audit.Timeline
 	events   []report.Event
-	samples  []*sample // the last few
+	samples  []*sample   // the last few
+	loads    []trunkLoad // one for each sample
 }
 
 // Run runs a scenario. An error means that it could not begin, or that no report could be made;
@@ -152,7 +155,7 @@ func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) *sample {
 
 	ctx, cancel := context.WithTimeout(ctx, r.scenario.Duration)
 	defer cancel()
-	stage := faults.Stage{Scenario: r.scenario, Rank: r.rank, Shape: r.shaper.Set, Announce: r.announce}
+	stage := faults.Stage{Scenario: r.scenario, Rank: r.rank, Shape: r.shaper.Set, Announce: r.announce, Unplanned: r.Unplanned}
 	for _, relay := range r.fleet.Relays {
 		stage.Relays = append(stage.Relays, relay)
 	}
@@ -235,6 +238,7 @@ func (r *run) report(first, last *sample, health *shaper.Health) (*report.Report
 		ShaperCPUCores: last.cores(first, last.ownCPU-first.ownCPU),
 		LabCPUCores:    last.cores(first, last.ownCPU+last.crowdCPU-first.ownCPU-first.crowdCPU),
 	}
+	result.TrunkLoad = r.trunkSeries(timeline.Start)
 	result.Promises.Merge(r.links.auditor.Promises())
 	result.Promises.Merge(clients.Promises)
 	result.RelayDetail, result.RelayCPUCores = r.describeRelays(first, last, r.latestCrowd())

@@ -100,6 +100,7 @@ func (r *run) takeSample() error {
 	now.crowd = status
 	r.mutex.Lock()
 	r.samples = append(r.samples[max(0, len(r.samples)+1-recentSamples):], now)
+	r.loads = append(r.loads, r.links.load())
 	earlier, timeline, events := r.samples[0], r.timeline, slices.Clone(r.events)
 	r.mutex.Unlock()
 	if r.OnStatus != nil {

@@ -23,6 +23,8 @@ type Figures struct {
 	NACKsPerSecond     int      `json:"sender_nacks_per_s_max"`
 
 	Sound *SoundFigures `json:"audio,omitempty"`
+	// FrozenStreams is how many were frozen on average in each second of the run, calm or not.
+	FrozenStreams BySecond `json:"frozen_streams_by_second"`
 
 	Views []ViewFigures `json:"views"`
 	// Stages say where the samples of switch_excess_ms waited, and SlowStages where their slowest 1% did.
@@ -82,6 +84,7 @@ func (j *judge) figures(end mono.Time) Figures {
 		Attendees: counts.Attendees, Senders: counts.Senders, Refused: counts.Refused,
 		DeliveredPackets: counts.Packets, UnaskedPackets: counts.UnaskedPackets,
 		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond, Sound: j.sound(),
+		FrozenStreams: j.records.Freezes,
 	}
 	if j.timeline.Start != 0 && end > j.timeline.Start {
 		f.DeliveredGbps = float64(counts.Bytes) * 8 / 1e9 / end.Sub(j.timeline.Start).Seconds()

@@ -129,7 +129,7 @@ func (j *judge) serves(p path) bool {
 // disk had been lost. A session may then be refused.
 func (j *judge) beyondPromise(at mono.Time) bool {
 	for _, event := range j.timeline.Events {
-		disk := j.cast.Scenario.Events[event.Index].Disk
+		disk := event.Stated(j.cast.Scenario).Disk
 		onlyDiskLost := len(j.cast.Relays) == 1 && (disk == scenario.EmptyDisk || disk == scenario.OldDisk)
 		if event.Start <= at && (onlyDiskLost || !j.network(event.Start).whole()) {
 			return true

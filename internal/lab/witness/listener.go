@@ -156,7 +156,7 @@ func (l *Listener) EventStarted(event audit.Event) {
 	if l == nil || l.relay == Nowhere || l.book.cast.Meetings[l.attendee.Meeting].Seats == 0 {
 		return
 	}
-	if interrupts(&l.book.cast.Scenario.Events[event.Index]) {
+	if interrupts(event.Stated(l.book.cast.Scenario)) {
 		l.silences = append(l.silences, Silence{Attendee: l.attendee.Number, Relays: [2]int{l.relay, l.relay}, From: event.Start})
 	}
 }

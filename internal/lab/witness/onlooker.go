@@ -130,7 +130,7 @@ func (j *onlookerJudge) freezes(slot []Sighting) (frozen, calm time.Duration) {
 
 func (j *onlookerJudge) judgeResume(slot []Sighting, event audit.Event) {
 	after := slices.IndexFunc(append(slot, Sighting{At: mono.Never}), func(frame Sighting) bool { return frame.At > event.Start })
-	if after == 0 || !interrupts(&j.cast.Scenario.Events[event.Index]) {
+	if after == 0 || !interrupts(event.Stated(j.cast.Scenario)) {
 		return
 	}
 	p := newProbe(event)

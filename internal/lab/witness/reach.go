@@ -36,7 +36,7 @@ func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
 		if !event.InForce(at) {
 			continue
 		}
-		switch stated := &c.Scenario.Events[event.Index]; event.Kind {
+		switch stated := event.Stated(c.Scenario); event.Kind {
 		case scenario.SetTrunk:
 			n.trunks[stated.Trunk] = stated.Set.Apply(n.trunks[stated.Trunk])
 		case scenario.Partition:

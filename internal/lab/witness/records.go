@@ -25,6 +25,7 @@ type Records struct {
 	Homes   []Home
 	Turns   []Turn
 	Samples []SwitchSample
+	Freezes BySecond
 
 	LateSlots    []LateSlot
 	LostSessions []LostSession
@@ -167,6 +168,7 @@ func (r *Records) Merge(other *Records) {
 	r.Gate.merge(other.Gate)
 	r.Sound.merge(&other.Sound)
 	r.Tracks = mergeTracks(append(r.Tracks, other.Tracks...))
+	r.Freezes.merge(other.Freezes)
 	r.Homes = append(r.Homes, other.Homes...)
 	r.Turns = append(r.Turns, other.Turns...)
 	r.Samples = append(r.Samples, other.Samples...)

@@ -55,7 +55,7 @@ func interrupts(event *scenario.Event) bool {
 
 // EventStarted makes every slot due to play again, if the event is one that may interrupt it.
 func (v *Viewer) EventStarted(event audit.Event) {
-	if !interrupts(&v.book.cast.Scenario.Events[event.Index]) {
+	if !interrupts(event.Stated(v.book.cast.Scenario)) {
 		return
 	}
 	for slot, want := range v.wants {

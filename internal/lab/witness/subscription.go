@@ -149,6 +149,7 @@ func (v *Viewer) creditPlay(s *source, until mono.Time) {
 func (v *Viewer) endGap(s *source, at mono.Time) {
 	if s.lastFrame != 0 && !s.playing(at) {
 		v.frozen += v.book.calmTime(s.lastFrame, at)
+		v.book.records.Freezes.add(v.book.timeline.Start, s.lastFrame, at)
 		s.endStretch()
 	}
 }
@@ -207,7 +208,7 @@ func (v *Viewer) checkExplained(s *source, now mono.Time) {
 // EventEnded starts the squeeze recovery, if the event held down a trunk's capacity and the
 // attendee is behind it: it lacks a layer that it has asked for long enough, or been told about.
 func (v *Viewer) EventEnded(event audit.Event) {
-	if event.Kind != scenario.SetTrunk || v.book.cast.Scenario.Events[event.Index].Set.Capacity == nil ||
+	if event.Kind != scenario.SetTrunk || event.Stated(v.book.cast.Scenario).Set.Capacity == nil ||
 		!v.book.cast.Groups[v.attendee.Group].Roomy || v.squeezed != 0 {
 		return
 	}

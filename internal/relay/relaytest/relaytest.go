@@ -134,6 +134,9 @@ func (c *Cluster) Restart(name string) {
 	c.Relays[name] = running
 }
 
+// File is the path of the cluster file.
+func (c *Cluster) File() string { return c.path }
+
 // HTTP is a relay's base URL.
 func (c *Cluster) HTTP(name string) string {
 	c.t.Helper()

@@ -1,0 +1,15 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"trunkline/internal/version"
+)
+
+type versionCommand struct{}
+
+func (versionCommand) Run(stdout io.Writer) error {
+	_, err := fmt.Fprintln(stdout, "trunkline", version.String())
+	return err
+}

@@ -1,0 +1,60 @@
+// The parts of the admin API that the console reads. /api/v1/openapi.yaml describes them.
+
+/**
+ * @typedef {"low" | "medium" | "high"} Layer
+ * @typedef {Record<Layer, number>} PerLayer
+ * @typedef {{ready: boolean, trouble?: string, version: string, epoch: number, uptime_s: number, attendees: number, senders: number, load: number}} Health
+ * @typedef {{name: string, region: string, health?: Health}} Relay
+ * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer}} Way
+ * @typedef {{between: [string, string], ways: Way[]}} Trunk
+ * @typedef {{answered_by: string, unreached: string[], relays: Relay[], trunks: Trunk[], meetings: {name: string, clients: number}[]}} Status
+ * @typedef {{id: number, kind: string, participant: string, name?: string, home: string, has_floor: boolean, lost: boolean}} Source
+ * @typedef {{source: number, from: string, to: string, trunk: boolean, layers: Layer[], withheld: Layer[]}} Hop
+ * @typedef {{sources: Source[], hops: Hop[]}} Meeting
+ * @typedef {{participant: string, name?: string, role: string, relay: string}} Attendee
+ * @typedef {{attendees: Attendee[], next?: string}} Page
+ * @typedef {{source: number, stage: boolean, asked: Layer, playing?: Layer, reason?: string, path: Hop[]}} Slot
+ * @typedef {Attendee & {connected: boolean, rate_bps: number, capacity_bps?: number, loss: number, slots: Slot[]}} Connection
+ */
+
+const tokenKey = "trunkline-admin-token";
+/** Beyond the time that a relay waits for the others. */
+const patienceMs = 4000;
+
+/** The relay does not accept the token. */
+export class Unauthorized extends Error {}
+
+/** @param {string} token Empty to forget it. */
+export const keepToken = (token) => sessionStorage.setItem(tokenKey, token);
+export const hasToken = () => Boolean(sessionStorage.getItem(tokenKey));
+
+/**
+ * @template T
+ * @param {string} path
+ * @returns {Promise<T | undefined>} Nothing for what was not found.
+ */
+async function get(path) {
+  const response = await fetch(`../api/v1/${path}`, {
+    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(tokenKey) ?? "")}` },
+    signal: AbortSignal.timeout(patienceMs),
+  });
+  if (response.status === 401) throw new Unauthorized((await response.json()).error);
+  if (response.status === 404 || response.status === 400) return undefined;
+  if (!response.ok) throw new Error(response.statusText);
+  return response.json();
+}
+
+/** @param {string} meeting */
+const pathOf = (meeting) => `meetings/${encodeURIComponent(meeting)}`;
+
+/** @type {() => Promise<Status | undefined>} */
+export const getStatus = () => get("status");
+
+/** @type {(meeting: string) => Promise<Meeting | undefined>} */
+export const getMeeting = (meeting) => get(pathOf(meeting));
+
+/** @type {(meeting: string, prefix: string, limit: number) => Promise<Page | undefined>} */
+export const findAttendees = (meeting, prefix, limit) => get(`${pathOf(meeting)}/attendees?limit=${limit}&prefix=${encodeURIComponent(prefix)}`);
+
+/** @type {(meeting: string, participant: string) => Promise<{connections: Connection[]} | undefined>} */
+export const getParticipant = (meeting, participant) => get(`${pathOf(meeting)}/attendees/${encodeURIComponent(participant)}`);

@@ -1,0 +1,57 @@
+// The totals, and the tables of trunks and relays.
+
+/** @import { Relay, Status, Trunk } from "./api.js" */
+import { byId, html, row, show } from "./dom.js";
+import { byLayer, count, duration, percent, rate, streams, sum } from "./format.js";
+
+/** @type {(text: string, style: "good" | "warning" | "bad" | "faint") => void} */
+export function showVerdict(text, style) {
+  byId("verdict").className = style;
+  show("verdict", text);
+}
+
+/** @param {Status} status */
+function judge({ unreached, relays, trunks, answered_by: asked }) {
+  const mostNamed = 4;
+  const unready = relays.filter((relay) => relay.health?.ready === false).map((relay) => relay.name);
+  /** @param {string[]} names */
+  const some = (names) => (names.length > mostNamed ? `${names.length} relays` : names.join(", "));
+  if (unreached.length) showVerdict(`${asked} cannot reach ${some(unreached)}`, "bad");
+  else if (trunks.some((trunk) => trunk.ways.length < 2)) showVerdict("A trunk has no gateway", "bad");
+  else if (unready.length) showVerdict(`Not ready: ${some(unready)}`, "warning");
+  else if (new Set(relays.map((relay) => relay.health?.epoch)).size > 1) showVerdict("The relays' cluster files differ", "warning");
+  else if (trunks.some((trunk) => trunk.ways.some((way) => streams(way.shed)))) showVerdict("A trunk is shedding layers", "warning");
+  else showVerdict(`All is well, says ${asked}`, "good");
+}
+
+/** @param {Trunk} trunk */
+function trunkRows({ between, ways }) {
+  return [between, between.toReversed()].map(([from, to]) => {
+    const way = ways.find((candidate) => candidate.from === from), name = `${from} → ${to}`;
+    if (!way) return row(name, ["none", "text bad"], ...Array(6).fill(""));
+    return row(name, [way.gateway, "text"], rate(way.rate_bps), way.capacity_bps ? rate(way.capacity_bps) : "–", percent(way.loss),
+      `${way.rtt_ms.toFixed(0)} ms`, count(streams(way.carried)), [byLayer(way.shed), streams(way.shed) ? "warning" : ""]);
+  });
+}
+
+/** @param {Relay} relay */
+function relayRow({ name, region, health }) {
+  if (!health) return row(name, [region, "text"], ["unreached", "text bad"], ...Array(5).fill(""));
+  return row(name, [region, "text"], [health.trouble ?? "ready", `text ${health.ready ? "good" : "warning"}`],
+    count(health.attendees), count(health.senders), percent(health.load), duration(health.uptime_s), health.version);
+}
+
+/** @param {Status} status */
+export function drawCluster(status) {
+  const ways = status.trunks.flatMap((trunk) => trunk.ways);
+  judge(status);
+  show("totals", ...Object.entries({
+    "Attendees": count(sum(status.relays.map((relay) => relay.health?.attendees ?? 0))),
+    "Meetings": count(status.meetings.length),
+    "Relays ready": `${status.relays.filter((relay) => relay.health?.ready).length} of ${status.relays.length}`,
+    "On trunks": rate(sum(ways.map((way) => way.rate_bps))),
+    "Streams shed": count(sum(ways.map((way) => streams(way.shed)))),
+  }).map(([name, value]) => html("div", { class: "card" }, html("dt", {}, name), html("dd", {}, value))));
+  show("trunks", ...status.trunks.flatMap(trunkRows));
+  show("relays", ...status.relays.map(relayRow));
+}

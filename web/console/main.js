@@ -1,0 +1,115 @@
+// Asks the API once a second while the tab is visible, and draws what it says.
+
+/** @import { Connection, Meeting, Status } from "./api.js" */
+import { findAttendees, getMeeting, getParticipant, getStatus, hasToken, keepToken, Unauthorized } from "./api.js";
+import { drawCluster, showVerdict } from "./cluster.js";
+import { drawDemo, startDemo } from "./demo.js";
+import { byId, field, show, showOptions } from "./dom.js";
+import { count, sourceName } from "./format.js";
+import { drawMap } from "./map.js";
+import { drawAttendee, drawAttendees, drawSources } from "./meeting.js";
+
+const refreshMs = 1000;
+const typingMs = 150;
+const attendeesListed = 6;
+
+/** @type {{demo: boolean}} */
+const { demo } = await (await fetch("site.json")).json();
+
+/** What the operator is looking at. A source of zero is whoever has the floor. */
+const chosen = { meeting: "", source: 0, participant: "" };
+let timer = 0;
+/** Counts refreshes, so that a slow one does not draw over a later one. */
+let round = 0;
+
+/** @type {(status: Status, meeting: Meeting, connections: Connection[]) => void} */
+function drawTree(status, { sources, hops }, connections) {
+  const source = sources.find(({ id }) => id === chosen.source) ?? sources.find((candidate) => candidate.has_floor) ?? sources[0];
+  const slots = connections.flatMap((connection) => connection.slots).filter((slot) => slot.source === source?.id);
+  show("map-title", source ? `How ${sourceName(source)} flows from ${source.home}` : "Regions and trunks");
+  drawMap(status, {
+    home: source?.home, hops: hops.filter((hop) => hop.source === source?.id),
+    path: slots.length ? slots.flatMap((slot) => slot.path) : undefined,
+  });
+}
+
+/** @param {() => boolean} current */
+async function update(current) {
+  const status = await getStatus();
+  if (!status) throw new Error("this server has no API");
+  if (!status.meetings.some(({ name }) => name === chosen.meeting)) {
+    const [largest] = status.meetings.toSorted((a, b) => b.clients - a.clients);
+    Object.assign(chosen, { meeting: largest?.name ?? "", source: 0, participant: "" });
+  }
+  const [meeting = { sources: [], hops: [] }, page, { connections } = { connections: [] }] = await Promise.all([
+    chosen.meeting ? getMeeting(chosen.meeting) : undefined,
+    chosen.meeting ? findAttendees(chosen.meeting, field("search").value, attendeesListed) : undefined,
+    chosen.participant ? getParticipant(chosen.meeting, chosen.participant) : undefined,
+  ]);
+  if (!current()) return;
+  showSignedIn(true);
+  drawCluster(status);
+  drawTree(status, meeting, connections);
+  showOptions("meeting", status.meetings.map(({ name, clients }) => [name, `${name} (${count(clients)})`]), chosen.meeting);
+  drawSources(meeting.sources, chosen.source);
+  drawAttendees(page, chosen.participant);
+  drawAttendee(chosen.participant, connections, meeting.sources);
+  if (demo) await drawDemo(status);
+}
+
+/** @param {boolean} signedIn */
+function showSignedIn(signedIn) {
+  byId("sign-in").hidden = signedIn;
+  byId("sign-out").hidden = !signedIn || demo;
+  byId("cluster").hidden = !signedIn;
+  byId("cluster").classList.remove("stale");
+}
+
+/** @param {string} why */
+function signOut(why) {
+  round++;
+  clearTimeout(timer);
+  keepToken("");
+  showSignedIn(false);
+  showVerdict("Signed out", "faint");
+  show("refusal", why);
+}
+
+function refresh(afterMs = 0) {
+  const own = ++round, current = () => own === round;
+  clearTimeout(timer);
+  timer = setTimeout(async () => {
+    try {
+      if (!document.hidden) await update(current);
+    } catch (error) {
+      if (!current()) return;
+      if (error instanceof Unauthorized) return signOut(`Refused: ${error.message}.`);
+      byId("cluster").classList.add("stale");
+      showVerdict(demo ? "Waiting for the demo's relays" : "This relay does not answer. Any other has the same console.", "bad");
+    }
+    if (current()) refresh(refreshMs);
+  }, afterMs);
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  keepToken(field("token").value.trim());
+  field("token").value = "";
+  refresh();
+};
+byId("sign-out").onclick = () => signOut("");
+byId("search").oninput = () => refresh(typingMs);
+byId("meeting").onchange = () => {
+  Object.assign(chosen, { meeting: field("meeting").value, source: 0, participant: "" });
+  refresh();
+};
+byId("cluster").onclick = ({ target }) => {
+  const { source, participant } = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
+  if (source) chosen.source = Number(source);
+  if (participant) chosen.participant = participant === chosen.participant ? "" : participant;
+  if (source || participant) refresh();
+};
+
+if (demo) startDemo();
+if (demo || hasToken()) refresh();
+else signOut("");

@@ -1,0 +1,69 @@
+// One meeting: its sources, and why one attendee has the picture that they have.
+
+/** @import { Connection, Page, Slot, Source } from "./api.js" */
+import { html, show } from "./dom.js";
+import { percent, rate, sourceName } from "./format.js";
+
+/** @type {Record<string, string>} */
+const reasons = {
+  trunk_congested: "A trunk on the way has no room",
+  last_mile_congested: "Their own connection has no room",
+  layer_not_sent: "The sender does not send that layer",
+  source_unknown: "The source has ended, or never was",
+  source_unreachable: "There is no path to the sender",
+  source_stalled: "No media is arriving from the sender",
+  source_still: "The screen is still, so its last picture stands",
+  no_slot: "The client has no free slot",
+  codec_unsupported: "The client cannot decode the sender's codec",
+};
+
+/** @param {string} text */
+const note = (text) => html("p", { class: "faint" }, text);
+
+/** @type {(sources: Source[], chosen: number) => void} Zero follows the floor. */
+export function drawSources(sources, chosen) {
+  if (!sources.length) return show("sources", note("Nobody is sending."));
+  show("sources",
+    html("button", { "data-source": 0, "aria-pressed": chosen === 0 }, "Whoever speaks"),
+    ...sources.map((source) => html("button", {
+      "data-source": source.id, "aria-pressed": chosen === source.id, class: source.has_floor ? "speaking" : "",
+      title: `${source.participant} on ${source.home}${source.has_floor ? ", speaking" : ""}`,
+    }, sourceName(source) + (source.lost ? " (lost)" : ""))));
+}
+
+/** @type {(page: Page | undefined, chosen: string) => void} */
+export function drawAttendees(page, chosen) {
+  const people = new Map(page?.attendees.map((attendee) => [attendee.participant, attendee]));
+  show("attendees",
+    ...[...people.values()].map(({ participant, name, relay }) => html("button",
+      { "data-participant": participant, "aria-pressed": participant === chosen, title: `${name || participant} on ${relay}` }, participant)),
+    page?.next ? note("and more") : "", people.size ? "" : note("Nobody found."));
+}
+
+/** @param {Slot} slot */
+function explain({ reason, asked, playing, path }) {
+  if (!reason) return playing === asked ? "" : html("p", { class: "faint" }, `Waiting for a keyframe of ${asked}`);
+  const shedder = reason === "trunk_congested" && path.find((hop) => hop.withheld.length);
+  const why = shedder ? `The trunk from ${shedder.from} to ${shedder.to} has no room` : (reasons[reason] ?? reason);
+  return html("p", { class: "warning" }, reason === "no_slot" ? why : `Asked for ${asked}. ${why}.`);
+}
+
+/** @type {(slot: Slot, relay: string, source: Source | undefined) => Element} */
+function drawSlot(slot, relay, source) {
+  const route = slot.path.map((hop) => `${hop.from} ${hop.trunk ? "⇒" : "→"} `).join("") + relay;
+  return html("div", { class: "slot" },
+    html("button", { class: "link", "data-source": slot.source }, (source ? sourceName(source) : `Source ${slot.source}`) + (slot.stage ? ", on stage" : "")),
+    html("span", { class: `layer ${slot.playing ?? "none"}` }, slot.playing ?? "nothing"),
+    html("p", { class: "faint" }, slot.path.length || source?.home === relay ? route : "No path"),
+    explain(slot));
+}
+
+/** @type {(participant: string, connections: Connection[], sources: Source[]) => void} */
+export function drawAttendee(participant, connections, sources) {
+  if (!participant) return show("attendee", note("Choose one to see what they get, by which path, and why."));
+  if (!connections.length) return show("attendee", note(`${participant} is not connected.`));
+  show("attendee", ...connections.map(({ name, role, relay, connected, rate_bps: used, capacity_bps: limit, loss, slots }) => html("div", { class: "connection" },
+    html("p", {}, html("b", {}, name || participant), `, ${role}, on ${relay}`),
+    note(connected ? `Last mile: ${rate(used)}${limit ? ` of ${rate(limit)}` : ""}, ${percent(loss)} loss` : "Media is still connecting."),
+    ...slots.map((slot) => drawSlot(slot, relay, sources.find((source) => source.id === slot.source))))));
+}
