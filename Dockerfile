@@ -1,0 +1,16 @@
+FROM golang:1.26 AS build
+ARG VERSION=devel
+WORKDIR /src
+COPY go.mod go.sum ./
+RUN go mod download
+COPY . .
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-w -X trunkline/internal/version.release=$VERSION" -o /trunkline ./cmd/trunkline \
+ && mkdir -m 700 /data
+
+FROM scratch
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /trunkline /src/LICENSE /
+COPY --from=build --chown=65532:65532 /data /var/lib/trunkline
+USER 65532:65532
+VOLUME /var/lib/trunkline
+ENTRYPOINT ["/trunkline"]

@@ -1,0 +1,56 @@
+#!/usr/bin/env bash
+# Builds a release's archives, Debian packages and checksums. It needs Go, GNU tar and dpkg-deb.
+#   packaging/release.sh 0.1.0 [DIR]
+# TARGETS picks the platforms.
+set -euo pipefail
+umask 022
+version=${1:-}
+if [[ ! $version =~ ^[0-9]+\.[0-9]+\.[0-9]+([~+][0-9A-Za-z.]+)?$ ]]; then
+	echo "usage: $0 VERSION [DIR], with a version like 0.1.0 or 0.1.0~rc1" >&2
+	exit 2
+fi
+mkdir -p "${2:-dist}"
+out=$(cd "${2:-dist}" && pwd)
+cd "$(dirname "$0")/.."
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+export CGO_ENABLED=0 SOURCE_DATE_EPOCH=${SOURCE_DATE_EPOCH:-$(git log -1 --format=%ct 2>/dev/null || date +%s)}
+
+# notices prints the licences of all that is linked into the binary.
+notices() {
+	printf '==== Go\n\n' && cat "$(go env GOROOT)/LICENSE"
+	go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/trunkline | sort -u |
+		while read -r module dir; do
+			printf '\n==== %s\n\n' "$module"
+			find "$dir" -maxdepth 1 -type f -iregex '.*/\(licen[cs]e\|copying\|notice\)[^/]*' | sort | xargs -r -d '\n' cat
+		done
+}
+
+# deb packs a staged archive for an architecture.
+deb() {
+	local stage=$1 arch=$2 root=$work/deb-$2
+	install -D "$stage/trunkline" "$root/usr/bin/trunkline"
+	install -Dm644 packaging/trunkline@.service -t "$root/lib/systemd/system"
+	install -Dm644 packaging/sysctl.conf "$root/usr/lib/sysctl.d/60-trunkline.conf"
+	install -Dm644 "$work/completion.bash" "$root/usr/share/bash-completion/completions/trunkline"
+	install -Dm644 LICENSE "$root/usr/share/doc/trunkline/copyright"
+	cp -r "$stage"/{docs,deploy,scenarios,NOTICES} "$root/usr/share/doc/trunkline"
+	install -D packaging/deb/{postinst,postrm} -t "$root/DEBIAN"
+	sed "s/@VERSION@/$version/; s/@ARCH@/$arch/" packaging/deb/control >"$root/DEBIAN/control"
+	dpkg-deb --root-owner-group --build "$root" "$out/trunkline_${version}_$arch.deb" >/dev/null
+}
+
+go run ./cmd/trunkline completion bash >"$work/completion.bash"
+for target in ${TARGETS:-linux/amd64 linux/arm64 darwin/arm64}; do
+	os=${target%/*} arch=${target#*/}
+	name=trunkline_${version}_${os}_$arch
+	mkdir "$work/$name"
+	GOOS=$os GOARCH=$arch go build -trimpath -ldflags "-w -X trunkline/internal/version.release=$version" -o "$work/$name/" ./cmd/trunkline
+	GOOS=$os GOARCH=$arch notices >"$work/$name/NOTICES"
+	cp -r LICENSE docs deploy scenarios "$work/$name"
+	find . -maxdepth 1 -name '*.md' -exec cp {} "$work/$name" \;
+	tar -C "$work" --sort=name --owner=0 --group=0 --mtime="@$SOURCE_DATE_EPOCH" -czf "$out/$name.tar.gz" "$name"
+	[[ $os != linux ]] || deb "$work/$name" "$arch"
+done
+cd "$out"
+sha256sum "trunkline_${version}_"* | tee SHA256SUMS
