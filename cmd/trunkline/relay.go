@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 
 	"trunkline/internal/config"
+	"trunkline/internal/hugepages"
 	"trunkline/internal/logs"
 	"trunkline/internal/relay"
 )
@@ -14,6 +15,9 @@ import (
 // relayGCPercent keeps a relay's heap nearer its live size than Go's default does. The heap is mostly
 // packet bytes, which cost the collector little. GOGC overrides it.
 const relayGCPercent = 50
+
+// relayHugeBytes is the heap of a relay with some hundreds of attendees.
+const relayHugeBytes = 48 << 20
 
 type relayCommand struct {
 	Config    string     `required:"" placeholder:"FILE" help:"The cluster file."`
@@ -35,6 +39,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if c.LogFormat == "json" {
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
+	hugepages.Prefer(relayHugeBytes)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(relayGCPercent)
 	}

@@ -4,10 +4,11 @@ import "trunkline/internal/mono"
 
 const (
 	// Padding may add one byte in paddingShare, and save up mostPadCredit bytes.
-	paddingShare  = 16
+	paddingShare  = 14
 	mostPadCredit = 2000
-	// sendWorth is the most padding that is spent to save one send.
-	sendWorth = 600
+	// The most padding that is spent on a lane to save one send: usually, and when short of CPU.
+	sendWorth        = 600
+	pressedSendWorth = 1200
 )
 
 // batch is the packets of one visit to one client. It orders and pads them into runs of one size,
@@ -78,7 +79,7 @@ func (b *batch) fill(now mono.Time, c *Client, l *lane, size int) {
 			return
 		}
 		// A lane's packets are mostly alike, so padding this one means padding those after it.
-		if cost := padding * (l.end - l.start); padding > 1 && (cost > sendWorth || cost > c.padCredit || c.mile.limited) {
+		if cost := padding * (l.end - l.start); padding > 1 && (cost > c.shard.cadence.sendWorth || cost > c.padCredit || c.mile.limited) {
 			return
 		}
 		b.emit(now, c, l, padding)

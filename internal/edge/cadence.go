@@ -14,14 +14,16 @@ type cadence struct {
 	usual time.Duration
 	hold  time.Duration // the longest that a tile waits
 	gap   time.Duration // the least time between two sends of a client's tiles
+
+	sendWorth int
 }
 
 // SetPressed says whether the shard is short of CPU. While it is, tiles leave with every second
-// frame of the stage, which is still once for each frame of a 15 fps tile.
+// frame of the stage, which is still once for each frame of a 15 fps tile, and more is padded.
 func (s *Shard) SetPressed(pressed bool) {
 	k := &s.cadence
-	if k.hold, k.gap = k.usual, 0; pressed {
-		k.hold, k.gap = k.usual*5/2, k.usual*3/2
+	if k.hold, k.gap, k.sendWorth = k.usual, 0, sendWorth; pressed {
+		k.hold, k.gap, k.sendWorth = k.usual*5/2, k.usual*3/2, pressedSendWorth
 	}
 }
 

@@ -14,6 +14,8 @@ const (
 	openRate   = 20 * units.Mbps
 	openFactor = 4
 	openBurst  = 25 * time.Millisecond
+	// One that has carried a burst much faster is paced at half of that, up to fastRate.
+	fastRate = 80 * units.Mbps
 	// One on which no burst has crossed at slowRate is paced at the best rate that one has, and at least
 	// at slowFactor times what it carries. Keyframes that come together would overflow it otherwise.
 	slowRate   = 15 * units.Mbps
@@ -68,8 +70,9 @@ func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 }
 
 func (m *lastMile) setPace() {
-	open, burst := max(openRate, openFactor*m.used), openBurst
-	if proved := m.estimator.BurstRate(); proved != 0 && proved < slowRate {
+	proved := m.estimator.BurstRate()
+	open, burst := max(openRate, openFactor*m.used, min(proved/2, fastRate)), openBurst
+	if proved != 0 && proved < slowRate {
 		open, burst = max(proved, slowFactor*m.used), slowBurst
 	}
 	m.pace, m.burst = m.estimator.PacingRate(), paceStep

@@ -12,7 +12,7 @@ import (
 const (
 	// quietAfter is how long a slot is silent before its last packet is followed by one that would
 	// reveal its loss. It is longer than the gap between frames of any camera.
-	quietAfter = 200 * time.Millisecond
+	quietAfter = 300 * time.Millisecond
 	// A new last mile is loaded with its view's full rate for rehearsalSpan, which is long enough
 	// for a bottleneck to show.
 	rehearsalSpan = 600 * time.Millisecond

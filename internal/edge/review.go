@@ -2,6 +2,7 @@ package edge
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"trunkline/internal/congestion"
@@ -16,6 +17,8 @@ const (
 	// run reviewSlack late, so that it rides on a send that happens anyway.
 	reviewInterval = 250 * time.Millisecond
 	reviewSlack    = 70 * time.Millisecond
+	// calmInterval takes its place while every slot plays what was asked for on an open last mile.
+	calmInterval = 500 * time.Millisecond
 	// The base layer will do once a slot has had nothing to play for blankFor, which is a keyframe's
 	// round trip across the world, or the layer that it plays has paused for pausedFor while
 	// baseFrames frames of the base layer came.
@@ -65,6 +68,9 @@ func (c *Client) review(now mono.Time) {
 		c.notify(c.meeting.list(true))
 	}
 	c.allocate(now)
+	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return s.playing != s.asked }) {
+		c.reviewAt = now.Add(calmInterval)
+	}
 	var floorLayers media.LayerSet
 	if stage := c.view.Stage; stage != nil && (c.tracking || c.follows()) {
 		floorLayers = media.Only(min(stage.Layer, protocol.High))

@@ -84,7 +84,7 @@ func NewShard(config Config) *Shard {
 		config.TileHold = DefaultTileHold
 	}
 	return &Shard{
-		request: config.Request, random: config.Random, cadence: cadence{usual: config.TileHold, hold: config.TileHold}, epoch: config.Epoch,
+		request: config.Request, random: config.Random, cadence: cadence{usual: config.TileHold, hold: config.TileHold, sendWorth: sendWorth}, epoch: config.Epoch,
 		maxSources: cmp.Or(config.MaxSources, math.MaxInt),
 		meetings:   map[string]*meeting{},
 		sources:    map[media.SourceKey]*source{},

@@ -37,12 +37,27 @@ func TestEveryPacketArrivesOnceAndNoneIsSentTwice(t *testing.T) {
 				t.Fatalf("trunk %v: packet %d arrived %d times", trunk, seq, got)
 			}
 		}
-		if want := int(count) * (wire.MediaStart + wire.MediaHeaderSize + 1188 + wire.TagSize); p.a.bytes[wire.Media] != want {
+		size := wire.MediaStart + wire.MediaHeaderSize + 1188 + wire.TagSize
+		if !trunk {
+			size += padLengthSize
+		}
+		if want := int(count) * size; p.a.bytes[wire.Media] != want {
 			t.Errorf("trunk %v: sent %d bytes of media, want %d", trunk, p.a.bytes[wire.Media], want)
 		}
 		if p.a.largest != wire.MaxDatagram {
 			t.Errorf("trunk %v: the largest packet has %d bytes", trunk, p.a.largest)
 		}
+	}
+}
+
+func TestPacketsThatLeaveTogetherInARegionHaveOneSize(t *testing.T) {
+	p := newPair(t, netem.Shape{}, 1, false)
+	for seq, size := range []int{300, 0, 1000} {
+		p.a.SendMedia(p.now, &wire.MediaHeader{Header: media.Header{Seq: media.Seq(seq)}}, make([]byte, size))
+	}
+	p.run(20 * time.Millisecond)
+	if p.a.bytes[wire.Media] != 3*p.a.largest || p.b.payloadBytes != 1300 {
+		t.Fatalf("sent %d bytes, at most %d at once, and delivered %d", p.a.bytes[wire.Media], p.a.largest, p.b.payloadBytes)
 	}
 }
 

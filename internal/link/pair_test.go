@@ -30,14 +30,15 @@ type flight struct {
 
 type end struct {
 	*Link
-	pair     *pair
-	other    *end
-	path     *netem.Link
-	bytes    [8]int // sent, by wire.Type
-	largest  int
-	last     []byte
-	messages []string
-	arrived  map[media.Seq][]mono.Time
+	pair         *pair
+	other        *end
+	path         *netem.Link
+	bytes        [8]int // sent, by wire.Type
+	largest      int
+	payloadBytes int
+	last         []byte
+	messages     []string
+	arrived      map[media.Seq][]mono.Time
 }
 
 func handshake(t testing.TB) (opener, answerer *Secrets) {
@@ -109,6 +110,7 @@ func (e *end) Carries(*wire.MediaHeader) bool { return true }
 
 func (e *end) Message(_ mono.Time, message []byte) { e.messages = append(e.messages, string(message)) }
 
-func (e *end) Media(now mono.Time, header *wire.MediaHeader, _ []byte) {
+func (e *end) Media(now mono.Time, header *wire.MediaHeader, payload []byte) {
+	e.payloadBytes += len(payload)
 	e.arrived[header.Seq] = append(e.arrived[header.Seq], now)
 }

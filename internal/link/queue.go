@@ -1,10 +1,12 @@
 package link
 
 import (
+	"encoding/binary"
 	"time"
 
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/internal/pack"
 	"trunkline/internal/parity"
 	"trunkline/internal/window"
 	"trunkline/internal/wire"
@@ -28,6 +30,9 @@ const (
 	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
 	// all else that it does with a packet.
 	tileBeat = mono.Time(10 * time.Millisecond)
+	// Padding never takes a packet beyond wire.MaxDatagram.
+	padLengthSize = 2
+	mostPadded    = wire.MaxDatagram - wire.MediaStart - wire.MediaHeaderSize - padLengthSize - wire.TagSize
 )
 
 func classOf(header *wire.MediaHeader) class {
@@ -88,7 +93,21 @@ func (l *Link) queueDue() mono.Time {
 	return mono.Never
 }
 
+// longest is the size of the longest payload that waits.
+func (q *queue) longest() (size int) {
+	for c := range q {
+		for i := q[c].First(); i < q[c].End(); i++ {
+			size = max(size, len(q[c].At(i).payload))
+		}
+	}
+	return size
+}
+
 func (l *Link) flushMedia(now mono.Time) {
+	padTo := 0
+	if !l.trunk {
+		padTo = l.queue.longest()
+	}
 	for l.pacer.Ready(now) {
 		if l.guard.wantsRow(now) {
 			l.sendParity(now, l.sent.recent(now), true)
@@ -107,13 +126,15 @@ func (l *Link) flushMedia(now mono.Time) {
 		case item.repair != run{}:
 			l.sendParity(now, item.repair, false)
 		case waited == 0 || l.handler.Carries(&l.header):
-			l.sendMedia(now, &l.header, item.payload)
+			l.sendMedia(now, &l.header, item.payload, padTo)
 		}
 	}
 	l.wakeAt(max(l.pacer.Next(), min(l.queueDue(), l.guard.due())))
 }
 
-func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
+// Inside a region bandwidth is cheap and sends are not. So packets that leave together are padded to
+// one size, which makes them one segmented send. Each ends in the length of its padding.
+func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte, padTo int) {
 	seq := l.sent.End()
 	packet := header.Append(append(l.begin(wire.Media), byte(seq>>8), byte(seq)))
 	*l.sent.Cover(seq) = sentPacket{
@@ -121,8 +142,18 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 		at:     now,
 	}
 	l.sent.owed = max(0, l.sent.owed-1)
-	size := l.transmit(now, packet, payload)
 	if l.trunk {
-		l.guard.protect(now, header, size)
+		l.guard.protect(now, header, l.transmit(now, packet, payload))
+		return
 	}
+	pad := max(0, min(padTo, mostPadded)-len(payload))
+	l.transmit(now, packet, pack.Writer(append(append(l.scratch.body[:0], payload...), padding[:pad]...)).Uint16(uint16(pad)))
+}
+
+func unpad(padded []byte) (payload []byte, ok bool) {
+	end := len(padded) - padLengthSize
+	if end >= 0 {
+		end -= int(binary.BigEndian.Uint16(padded[end:]))
+	}
+	return padded[:max(0, end)], end >= 0
 }

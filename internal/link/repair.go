@@ -98,6 +98,12 @@ func (l *Link) expect(now mono.Time, end int64) {
 }
 
 func (l *Link) receiveMedia(now mono.Time, readable, payload []byte) {
+	if !l.trunk {
+		var ok bool
+		if payload, ok = unpad(payload); !ok {
+			return
+		}
+	}
 	seq := window.Nearest(l.decoder.End(), uint32(binary.BigEndian.Uint16(readable)), 16)
 	l.expect(now, seq)
 	symbol := parity.Symbol{Header: [wire.MediaHeaderSize]byte(readable[2:]), Payload: l.scratch.arena.Bytes(len(payload))}

@@ -1,8 +1,10 @@
 package udp
 
 const (
-	// A Writer flushes by itself at these sizes, which keep its buffer in a core's cache.
-	writerBytes = 256 << 10
+	// A Writer flushes by itself at these sizes, and between two runs from hotBytes on, so that
+	// packets are still in the core's nearest cache when the kernel copies them.
+	writerBytes = 128 << 10
+	hotBytes    = 16 << 10
 	writerRuns  = 128
 	// The kernel's limits for one segmented send.
 	maxSegments = 64
@@ -43,14 +45,16 @@ func (w *Writer) Send(s *Socket, path Path, packet []byte) {
 		s.unsent.Add(1)
 		return
 	}
-	if s != w.socket {
+	last := len(w.runs) - 1
+	joins := s == w.socket && last >= 0 && w.runs[last].takes(path, size) && s.offload.Load()
+	if s != w.socket || !joins && w.used >= hotBytes {
 		w.Flush()
 		w.socket = s
 	}
 	if &packet[0] != &w.buffer[w.used] {
 		copy(w.buffer[w.used:], packet)
 	}
-	if last := len(w.runs) - 1; last >= 0 && w.runs[last].takes(path, size) && s.offload.Load() {
+	if joins {
 		w.runs[last].end += size
 	} else {
 		w.runs = append(w.runs, run{path: path, start: w.used, end: w.used + size, segment: size})

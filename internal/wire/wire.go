@@ -8,6 +8,7 @@
 //	media header  meeting:16 source:32 | incarnation:12 layer:2 kind:2 codec:3 first last key floor replay |
 //	              seq:32 | timestamp:32 | regions passed:24 | entry relay:6 hops:2
 //
+// Inside a region a sealed payload is followed by padding, and by the length of that in 16 bits.
 // The readable bytes are authenticated along with the sealed ones. A hello has only the first byte
 // of this layout. With a 1,188-byte payload, the largest packet is 1,232 bytes.
 package wire

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/hugepages"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/witness"
@@ -74,7 +75,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		}
 	}
 	if len(attendees) > loopAttendees {
-		preferHugePages(len(attendees) * attendeeHeap)
+		hugepages.Prefer(len(attendees) * attendeeHeap)
 	}
 	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
 	loops := ceil(len(attendees), loopAttendees)

@@ -1,0 +1,4 @@
+package hugepages
+
+// Prefer does nothing on this system.
+func Prefer(int) {}

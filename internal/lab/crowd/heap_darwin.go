@@ -1,3 +1,0 @@
-package crowd
-
-func preferHugePages(int) {}
