@@ -14,6 +14,9 @@ import (
 // maxRun is the most that GRO delivers at once.
 const maxRun = 1 << 16
 
+// runStride is no power of two, or the starts of all the buffers would compete for the same few cache lines.
+const runStride = maxRun + 5<<10
+
 // Reader reads batches from sockets into its own buffers. One goroutine owns it.
 type Reader struct {
 	headers   []mmsghdr
@@ -29,11 +32,11 @@ func NewReader(batch int) *Reader {
 	r := &Reader{
 		headers:   make([]mmsghdr, batch),
 		envelopes: make([]envelope, batch),
-		buffer:    make([]byte, batch*maxRun),
+		buffer:    make([]byte, batch*runStride),
 	}
 	for i := range r.headers {
 		header, e := &r.headers[i], &r.envelopes[i]
-		e.iovec.Base = &r.buffer[i*maxRun]
+		e.iovec.Base = &r.buffer[i*runStride]
 		e.iovec.SetLen(maxRun)
 		header.Name, header.Iov, header.Control = &e.name[0], &e.iovec, &e.control[0]
 		header.SetIovlen(1)
@@ -61,7 +64,7 @@ func (r *Reader) Read(s *Socket) []Packet {
 	now := mono.Of(wall)
 	for i := range r.filled {
 		header, e := &r.headers[i], &r.envelopes[i]
-		data := r.buffer[i*maxRun:][:header.length]
+		data := r.buffer[i*runStride:][:header.length]
 		info := parseControl(e.control[:header.Controllen])
 		header.reset()
 		packet := Packet{Path: Path{Remote: e.peer(), Local: info.local}, At: now}

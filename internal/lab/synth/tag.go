@@ -26,6 +26,8 @@ const (
 // ErrDamaged is the error for a payload that is not as a sender made it.
 var ErrDamaged = errors.New("synthetic payload is damaged")
 
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
 // Tag says what a packet is.
 type Tag struct {
 	Sender   int // the lab's number for the sender
@@ -58,7 +60,7 @@ func (t *Tag) seal(payload []byte) {
 	if t.Key {
 		tag[30] |= keyFlag
 	}
-	binary.BigEndian.PutUint32(payload[len(payload)-checksumSize:], crc32.ChecksumIEEE(body))
+	binary.BigEndian.PutUint32(payload[len(payload)-checksumSize:], crc32.Checksum(body, castagnoli))
 }
 
 // Read checks an RTP payload and fills t from it.
@@ -70,7 +72,7 @@ func (t *Tag) Read(payload []byte) error {
 	tag := payload[end-tagSize : end]
 	start := end - int(binary.BigEndian.Uint16(tag[28:]))
 	if start < 1 || start > end-tagSize || start != descriptorLength(payload) ||
-		crc32.ChecksumIEEE(payload[start:end]) != binary.BigEndian.Uint32(payload[end:]) {
+		crc32.Checksum(payload[start:end], castagnoli) != binary.BigEndian.Uint32(payload[end:]) {
 		return ErrDamaged
 	}
 	if err := t.ReadEnd(payload); err != nil || (payload[0]&startOfPartition != 0) != (t.Index == 0) {
