@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/cascade"
 	"trunkline/internal/cluster"
 	"trunkline/internal/feed"
+	"trunkline/internal/link"
 	"trunkline/internal/mesh"
 	"trunkline/internal/mono"
 	"trunkline/internal/udp"
@@ -23,6 +24,9 @@ const (
 	readBatch = 32
 	// maxReads bounds one turn of the loop, so that a flood cannot hold up the heartbeats.
 	maxReads = 16
+	// A turn that the machine has stalled for staleTurn sends nothing: another relay may have taken
+	// the trunk meanwhile, and would send the same packets. If none has, the links repair the loss.
+	staleTurn = link.Lease - link.LocalHeartbeat
 	// drainLimit is how long Drain waits for others to take the trunks.
 	drainLimit = 2 * time.Second
 )
@@ -191,7 +195,9 @@ func (b *Backbone) run() {
 			}
 		}
 		clear(inputs)
-		deadline = b.node.Advance(now)
+		if deadline = b.node.Advance(now); mono.Now().Sub(now) > staleTurn {
+			b.writer.Discard()
+		}
 		b.writer.Flush()
 		b.report(now)
 	}

@@ -73,6 +73,9 @@ func (w *Writer) Flush() {
 	}
 }
 
+// Discard forgets all that is queued.
+func (w *Writer) Discard() { w.runs, w.used = w.runs[:0], 0 }
+
 func (r *run) takes(path Path, size int) bool {
 	length := r.end - r.start
 	return size <= r.segment && r.path == path && length%r.segment == 0 &&
