@@ -33,6 +33,7 @@ type Client struct {
 	identity  *rtc.Identity
 	relays    relayList
 	search    search
+	backoff   backoff
 	lastConn  ConnID
 	roundTrip time.Duration // to the present or last home
 	// candidate picks among a relay's UDP addresses. It moves on when one does not answer.

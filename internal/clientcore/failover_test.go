@@ -184,3 +184,30 @@ func TestEndedAndSupersededAreFinal(t *testing.T) {
 		w.wantRefused(soon, protocol.Ended)
 	})
 }
+
+func TestAClusterOfSlowRelaysIsNotStormed(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		// Whichever relay it is on stops for a second, every other second.
+		stallHomes := func(times int) (joins int) {
+			for range times {
+				home := w.relay(w.home)
+				home.paused = true
+				w.run(time.Second)
+				home.paused = false
+				w.run(time.Second)
+			}
+			return len(w.take(protocol.Join))
+		}
+		w.take(protocol.Join)
+		if joins := stallHomes(2); joins != 2 {
+			t.Errorf("%d moves for the first 2 stalls", joins)
+		}
+		if joins := stallHomes(30); joins > 15 {
+			t.Errorf("%d moves for 30 more", joins)
+		}
+		if w.run(time.Minute); stallHomes(1) != 1 {
+			t.Error("after a calm minute it still bears with a silent home")
+		}
+	})
+}

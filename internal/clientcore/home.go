@@ -171,9 +171,11 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 		c.candidate++
 		c.loseHome(rtc.ErrTimeout, now)
 	case !h.connected && now >= h.connectBy:
+		c.backoff.strike(now)
 		c.loseHome(errors.New("the relay did not answer the join"), now)
 	default:
-		if err := h.watch(c.roundTrip, now); err != nil {
+		if err := h.watch(c.roundTrip, c.backoff.extra(now), now); err != nil {
+			c.backoff.strike(now)
 			c.loseHome(err, now)
 		}
 	}

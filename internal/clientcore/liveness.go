@@ -53,7 +53,7 @@ func (l *liveness) deadline() mono.Time {
 }
 
 // watch probes a quiet home, and returns an error when it is time to leave it.
-func (h *home) watch(roundTrip time.Duration, now mono.Time) error {
+func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error {
 	switch {
 	case h.steppedAt != 0:
 		h.patience -= min(now.Sub(h.steppedAt), maxStep)
@@ -64,7 +64,7 @@ func (h *home) watch(roundTrip time.Duration, now mono.Time) error {
 			h.check(now)
 		}
 	case now.Sub(h.heard) >= pingAfter:
-		if h.steppedAt, h.patience = now, pongPatience+pongTrips*roundTrip; !h.connected {
+		if h.steppedAt, h.patience = now, pongPatience+pongTrips*roundTrip+forbearance; !h.connected {
 			h.patience *= 2
 		}
 		h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})

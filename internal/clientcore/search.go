@@ -15,6 +15,8 @@ const (
 	// relay's kernel accepts the connection, so only the time tells.
 	stagger    = 60 * time.Millisecond
 	helloTrips = 2 // TCP and the WebSocket upgrade
+	// Beyond freeRivals at a time, the relays are more likely all slow than all paused, and the stagger doubles with each.
+	freeRivals, mostDoublings = 4, 2
 	// roundGrace is how long the last attempts of a round get before the round counts as failed.
 	roundGrace = 600 * time.Millisecond
 	// helloTimeout ends an attempt. It covers TLS from the far side of the world, with a loss.
@@ -105,8 +107,8 @@ func (c *Client) advanceSearch(now mono.Time) {
 		c.lastConn++
 		s.tried = append(s.tried, relay.URL)
 		s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now})
-		wait := stagger
-		if _, more := c.relays.next(s.tried, ""); !more {
+		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
+		if _, more := c.relays.next(s.tried, ""); !more && !s.stranded {
 			wait = roundGrace
 		}
 		s.nextDial = now.Add(wait + helloTrips*c.roundTrip)
@@ -165,7 +167,7 @@ func (c *Client) dropAttempt(index int, why error, now mono.Time) {
 	failed, planned := s.attempts[index], s.nextDial
 	s.attempts = slices.Delete(s.attempts, index, index+1)
 	s.noteFailure(failed.relay, why, now)
-	if _, more := c.relays.next(s.tried, ""); !more && len(s.attempts) > 0 {
+	if _, more := c.relays.next(s.tried, ""); !more && len(s.attempts) > 0 && !s.stranded {
 		s.nextDial = max(planned, s.attempts[len(s.attempts)-1].dialed.Add(roundGrace)) // the others keep their time
 	}
 	c.transport.Hangup(failed.id, why)

@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// flightInterval is the first wait before a flight is repeated; it doubles. A needless repeat is
-	// cheap, and the usual second would be most of a failover's time.
+	// flightInterval is the wait before a flight is repeated. A needless repeat is cheap, and the usual
+	// second, or doubling on a line that loses packets in runs, would be most of a failover's time.
 	flightInterval = 200 * time.Millisecond
 	// handshakeMTU leaves room for record headers on a 1,280-byte path.
 	handshakeMTU = 1150
@@ -83,6 +83,7 @@ func (h *handshake) open(session *Session, identity *Identity) (*dtls.Conn, erro
 		}),
 		dtls.WithSRTPProtectionProfiles(dtls.SRTP_AEAD_AES_128_GCM, dtls.SRTP_AES128_CM_HMAC_SHA1_80),
 		dtls.WithFlightInterval(flightInterval),
+		dtls.WithDisableRetransmitBackoff(true),
 		dtls.WithMTU(handshakeMTU),
 		dtls.WithLoggerFactory(quietLogs),
 	} {
