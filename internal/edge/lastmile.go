@@ -45,6 +45,8 @@ type lastMile struct {
 	// burst is how far the pacer may run into debt.
 	burst     time.Duration
 	limited   bool
+	mute      bool // the client has reported nothing yet, and should have
+	owed      []owedResend
 	rehearsal rehearsal
 
 	budget  congestion.Budget
@@ -60,7 +62,8 @@ type lastMile struct {
 
 func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	m.budget = m.estimator.Budget()
-	if mute := now.Sub(m.rehearsal.ends) + rehearsalSpan - muteAfter; m.rehearsal.ends != 0 && !m.estimator.Heard() && mute > 0 && mute < muteSpan {
+	late := now.Sub(m.rehearsal.ends) + rehearsalSpan - muteAfter
+	if m.mute = m.rehearsal.ends != 0 && !m.estimator.Heard() && late > 0 && late < muteSpan; m.mute {
 		m.budget = congestion.Budget{Keep: muteRate, Raise: muteRate}
 	}
 	demand := congestion.Allocate(m.budget, congestion.LastMile, wants)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/media"
@@ -16,7 +17,14 @@ const (
 	keyInFlight = 150 * time.Millisecond
 	// rtxPrefix is the original sequence number that opens a resend's payload.
 	rtxPrefix = 2
+	// mostOwed is how many resends may wait for the pacer.
+	mostOwed = 64
 )
+
+type owedResend struct {
+	slot *slot
+	seq  uint16
+}
 
 func (c *Client) slotBySSRC(ssrc uint32) *slot {
 	for i := range c.slots {
@@ -36,16 +44,38 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	if r == nil || r.flags/oneResend >= mostResends || c.mile.limited && s.hasShed(r.packet) {
 		return
 	}
-	size := c.wire.size(r)
-	if !c.mile.mayRepair(now, size) {
+	if !c.mile.mayRepair(now, c.wire.size(r)) {
 		return
 	}
+	// Many at once would overflow a thin link again.
+	if m := &c.mile; m.limited && (len(m.owed) > 0 || !m.clear(now)) {
+		if asked := (owedResend{s, seq}); len(m.owed) < mostOwed && !slices.Contains(m.owed, asked) {
+			m.owed = append(m.owed, asked)
+		}
+		c.wake(now)
+		return
+	}
+	c.resendRecord(now, s, r, number)
+}
+
+// resendOwed sends the resends that the pacer has held up, as far as it now allows.
+func (c *Client) resendOwed(now mono.Time) {
+	m := &c.mile
+	for ; len(m.owed) > 0 && m.clear(now); m.owed = slices.Delete(m.owed, 0, 1) {
+		s := m.owed[0].slot
+		if r, number := c.history.find(s.number, m.owed[0].seq); r != nil && !s.hasShed(r.packet) {
+			c.resendRecord(now, s, r, number)
+		}
+	}
+}
+
+func (c *Client) resendRecord(now mono.Time, s *slot, r *record, number uint16) {
 	r.flags += oneResend
 	var bytes int
-	if c.hasRTX(s, r.packet.Codec) && r.flags&empty == 0 && size+rtxPrefix <= maxDatagram {
+	if c.hasRTX(s, r.packet.Codec) && r.flags&empty == 0 && c.wire.size(r)+rtxPrefix <= maxDatagram {
 		again := *r
 		again.flags, again.padding = onRTX, 0
-		bytes = c.send(now, s, &again, seq)
+		bytes = c.send(now, s, &again, r.seq)
 	} else {
 		r.flags |= repeated
 		bytes = c.write(s, r, number, 0)

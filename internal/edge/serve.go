@@ -31,6 +31,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		c.askKeyframes(now, c.showing)
 		return c.reviewAt
 	}
+	c.resendOwed(now)
 	due := c.dueSlots(now)
 	cutShort := c.sendFrames(now, due)
 	if now >= c.reviewAt {
@@ -50,7 +51,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	if now >= c.reportAt {
 		c.sendReports(now)
 	}
-	if cutShort {
+	if cutShort || len(c.mile.owed) > 0 {
 		next = min(next, c.mile.nextClear(now))
 	}
 	return next

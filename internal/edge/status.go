@@ -58,7 +58,9 @@ func (s *slot) status(now mono.Time) status {
 		return status{noLayer, protocol.SourceStalled}
 	case silent && !still:
 		return status{noLayer, protocol.SourceStalled}
-	case s.target != highest(s.offered()):
+	case s.client.link == nil && now.Sub(s.seatedAt) > stalledAfter:
+		return status{noLayer, protocol.LastMileCongested}
+	case s.target != highest(s.offered()) || s.client.mile.mute:
 		return status{s.target, protocol.LastMileCongested}
 	case s.target != nearest:
 		return status{s.target, protocol.TrunkCongested}
