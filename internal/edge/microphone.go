@@ -38,7 +38,7 @@ const (
 	voiceStep    = 32 * units.Kbps
 	voiceHeaders = 28 * units.Kbps // 70 bytes, 50 times a second
 	restingRate  = units.Kbps
-	voiceRest    = 3 * time.Second
+	voiceRest    = time.Second
 )
 
 // microphone is the gate at a voice's home. What it holds back reaches no link and no listener.

@@ -93,3 +93,14 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func FuzzReadSound(f *testing.F) {
+	f.Add(Sound{Sender: 1, Seq: 2, Spoken: 3, Captured: 4}.Payload(40))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if sound, err := ReadSound(payload); err == nil {
+			if again, err := ReadSound(sound.Payload(240)); err != nil || again != sound {
+				t.Errorf("%+v came back as %+v: %v", sound, again, err)
+			}
+		}
+	})
+}

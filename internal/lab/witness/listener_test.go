@@ -1,0 +1,76 @@
+package witness
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/synth"
+	"trunkline/protocol"
+)
+
+func listen(t *testing.T, events ...scenario.Event) (*rig, *Listener) {
+	r := newRig(t, func(s *scenario.Scenario) { s.Meetings[0].Audio.Voices, s.Events = 3, events })
+	l := NewListener(r.book, &r.cast.Attendees[0])
+	l.Home(at(0), west1)
+	return r, l
+}
+
+// speech is a packet of a turn that began a second into the run.
+func speech(spoken uint32) synth.Sound {
+	return synth.Sound{Seq: 100 + spoken, Spoken: spoken, Captured: at(time.Second + time.Duration(spoken-1)*synth.SoundInterval)}
+}
+
+func hear(l *Listener, spoken ...uint32) {
+	for _, number := range spoken {
+		sound := speech(number)
+		l.Hear(sound.Captured.Add(trunkDelay+5*ms), idOf(0), protocol.Origin(sound.Seq), sound.Payload(80))
+	}
+}
+
+func TestSoundThatIsRepeatedOrDamagedIsCaught(t *testing.T) {
+	r, l := listen(t)
+	hear(l, 1, 2, 3)
+	r.expect(audit.OrderedOnce)
+	hear(l, 3)
+	r.expect(audit.OrderedOnce, "packet 103 of the voice")
+
+	r, l = listen(t)
+	payload := speech(1).Payload(80)
+	payload[10]++
+	l.Hear(at(2*time.Second), idOf(0), 1, payload)
+	r.expect(audit.OrderedOnce, "damaged")
+}
+
+func TestSoundFigures(t *testing.T) {
+	r, l := listen(t)
+	hear(l, 2, 3, 5, 6, 7, 8, 9, 10)
+	sound := r.finish(20 * time.Second).Sound
+	r.near("the delay excess", sound.DelayExcess.P50, 5)
+	if r.near("the lost share", sound.LostShare, 0.2); sound.Turns != 1 || sound.TurnsClipped != 1 {
+		t.Errorf("%d of %d turns were clipped", sound.TurnsClipped, sound.Turns)
+	}
+}
+
+func TestSoundMustComeBackWhereThereIsAPath(t *testing.T) {
+	crash := scenario.Event{At: time.Second, Kind: scenario.Crash, Victim: "west-2"}
+	split := scenario.Event{At: time.Second, Kind: scenario.Partition, Sides: [][]string{{"east-1", "east-2"}, {"west-1", "west-2"}}}
+	for _, c := range []struct {
+		event scenario.Event
+		heard []uint32
+		words []string
+	}{
+		{crash, []uint32{1, 140}, nil},
+		{crash, []uint32{1, 160}, []string{"heard no speaker for 3.2"}},
+		{crash, nil, []string{"heard no speaker for 19s"}},
+		{split, nil, nil},
+	} {
+		r, l := listen(t, c.event)
+		l.EventStarted(r.strike(0))
+		hear(l, c.heard...)
+		l.Close(at(20 * time.Second))
+		r.finish(20 * time.Second)
+		r.expect(audit.Resume3s, c.words...)
+	}
+}
