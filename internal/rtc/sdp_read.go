@@ -198,8 +198,13 @@ func (s *mediaSection) readExtension(idAndDirection, rest string) {
 
 func (s *mediaSection) readFormats(encodings map[uint8]string) {
 	video := s.name.Media == "video"
+	var seen [128]bool
 	for _, field := range s.name.Formats {
 		format := Format{PayloadType: payloadType(field)}
+		if seen[format.PayloadType] {
+			continue
+		}
+		seen[format.PayloadType] = true
 		switch encoding := encodings[format.PayloadType]; {
 		case format.PayloadType == 0 || len(s.Formats) == maxFormats:
 			continue
