@@ -143,14 +143,7 @@ func (n *network) largest(among func(relay int) bool) []int {
 
 // serves reports whether a path with capacity for base layers is left between all of these relays.
 func (n *network) serves(senders, attendees []int) bool {
-	for _, from := range senders {
-		for _, to := range attendees {
-			if n.part[from] != n.part[to] {
-				return false
-			}
-		}
-	}
-	if len(senders) == 0 || len(attendees) == 0 {
+	if !n.joins(senders, attendees) {
 		return false
 	}
 	path := n.route(n.cast.Relays[senders[0]].Region, n.cast.Relays[attendees[0]].Region)
@@ -158,6 +151,18 @@ func (n *network) serves(senders, attendees []int) bool {
 		capacity := n.trunks[h.trunk].Capacity
 		return capacity != 0 && capacity < n.baseLoad(h).Times(trunkRoom)
 	})
+}
+
+// joins reports whether there is a path, however thin.
+func (n *network) joins(senders, attendees []int) bool {
+	for _, from := range senders {
+		for _, to := range attendees {
+			if n.part[from] != n.part[to] {
+				return false
+			}
+		}
+	}
+	return len(senders) > 0 && len(attendees) > 0
 }
 
 // hop is one way of a trunk.

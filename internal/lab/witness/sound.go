@@ -63,6 +63,7 @@ func (j *judge) sound() *SoundFigures {
 }
 
 // couldHear reports whether everybody who spoke in the 3 s from start stayed, with a path to the attendee.
+// Sound goes first, so a thin trunk is no excuse.
 func (j *judge) couldHear(s Silence, start mono.Time) bool {
 	meeting, until := &j.cast.Meetings[j.cast.Attendees[s.Attendee].Meeting], start.Add(deadline)
 	speakers := []int{meeting.Opening}
@@ -74,8 +75,10 @@ func (j *judge) couldHear(s Silence, start mono.Time) bool {
 		}
 	}
 	return !slices.ContainsFunc(speakers, func(sender int) bool {
-		from := [2]int{j.records.HomeOf(sender, start), j.records.HomeOf(sender, until)}
-		return j.ending(sender) <= until ||
-			slices.ContainsFunc(j.changes(start, until), func(at mono.Time) bool { return !j.serves(path{at, from, s.Relays}) })
+		was, moved := j.records.HomeOf(sender, start), j.records.HomeOf(sender, until)
+		return j.ending(sender) <= until || slices.ContainsFunc(j.changes(start, until), func(at mono.Time) bool {
+			n := j.network(at)
+			return !n.joins(n.homes(was, moved), n.homes(s.Relays[0], s.Relays[1]))
+		})
 	})
 }
