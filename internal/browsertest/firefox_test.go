@@ -23,10 +23,12 @@ import (
 var firefox = flag.String("firefox", "", "run the tests in this Firefox `program` instead of Chromium")
 
 // firefoxPreferences give it a fake camera and microphone, let it work on loopback, and resolve no names.
+// Only a page with a lasting camera permission gets the loopback address.
 const firefoxPreferences = `
 user_pref("media.navigator.streams.fake", true);
 user_pref("media.navigator.permission.disabled", true);
 user_pref("media.peerconnection.ice.loopback", true);
+user_pref("permissions.default.camera", 1);
 user_pref("media.peerconnection.ice.obfuscate_host_addresses", false);
 user_pref("media.autoplay.default", 0);
 user_pref("media.cubeb.force_null_context", true);
