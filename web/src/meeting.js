@@ -43,6 +43,8 @@ export class Meeting extends Emitter {
   #tracks = new Map();
   #tokens;
   #session;
+  /** The sources in the view. @type {(number | undefined)[]} */
+  #watched = [];
   #started = false;
   #ended = false;
   #changing = false;
@@ -61,6 +63,7 @@ export class Meeting extends Emitter {
         this.#pictures.draw(frame);
         this.emit("frame", frame);
       },
+      watches: (source) => this.#watched.includes(source),
       onhome: (home) => this.#voices.play(home.transport.voices),
       onchange: () => this.#changeSoon(),
     });
@@ -245,9 +248,9 @@ export class Meeting extends Emitter {
       this.#changing = false;
       this.emit("change", undefined);
       const view = this.#pictures.view();
-      const watched = [view.stage && (view.stage.source ?? this.#directory.floor), ...view.tiles.map((tile) => tile.source)];
+      this.#watched = [view.stage && (view.stage.source ?? this.#directory.floor), ...view.tiles.map((tile) => tile.source)];
       const own = [...this.#session.sourceIds.values()];
-      this.#directory.keepStatuses((source) => watched.includes(source) || own.includes(source));
+      this.#directory.keepStatuses((source) => this.#watched.includes(source) || own.includes(source));
       this.#session.setView(view);
     });
   }

@@ -15,6 +15,7 @@ import { Transport } from "./transport.js";
  * @property {Map<Kind, MediaStreamTrack>} tracks
  * @property {(message: Message) => void} onmessage
  * @property {(frame: Frame) => void} onframe
+ * @property {(source: number) => boolean} watches
  * @property {(home: Home) => void} onhome Called when a join begins.
  * @property {() => void} onchange
  */
@@ -140,9 +141,12 @@ export class Session {
   /** @param {Door} door */
   async #join(door) {
     this.home?.close();
-    const transport = new Transport(this.#owner.shape(), (frame) => {
-      this.home?.noteFrame();
-      this.#owner.onframe(frame);
+    const transport = new Transport(this.#owner.shape(), {
+      watches: this.#owner.watches,
+      onframe: (frame) => {
+        this.home?.noteFrame();
+        this.#owner.onframe(frame);
+      },
     });
     const home = (this.home = new Home(door, transport, (message) => this.#receive(message), () => this.#noteChange()));
     this.#owner.onhome(home);

@@ -7,20 +7,29 @@
  */
 
 /**
- * Says whose picture a frame is, if that is certain. Each entry has the timestamp of the last frame that
- * its source had in the slot, and a slot's timestamps only rise. With no entry at or after the frame, the
- * entries lag. With two, the slot has changed source, and the element may hold either one's picture.
+ * Says whose picture a frame is, or returns zero if that is not certain. Each entry has the timestamp of
+ * the last frame that its source had in the slot, and a slot's timestamps only rise. With two entries at
+ * or after the frame, the slot has changed source, and the element may hold either one's picture. With
+ * none, the entries lag: for a moment in Chromium, and by a whole frame in Firefox.
  * @param {{source: number, rtpTimestamp: number}[]} entries The newest first.
  * @param {number | undefined} rtpTimestamp
+ * @param {(source: number) => boolean} stays Whether a source is known to be in its slot still.
  */
-export function sourceOfFrame(entries, rtpTimestamp) {
-  if (rtpTimestamp === undefined) return entries[0]?.source;
-  const candidates = entries.filter((entry) => ((entry.rtpTimestamp - rtpTimestamp) | 0) >= 0);
-  return candidates.length === 1 ? candidates[0]?.source : undefined;
+export function sourceOfFrame(entries, rtpTimestamp, stays) {
+  const newest = entries[0]?.source ?? 0;
+  const candidates = entries.filter((entry) => rtpTimestamp !== undefined && ((entry.rtpTimestamp - rtpTimestamp) | 0) >= 0);
+  return candidates.length === 1 || (candidates.length === 0 && stays(newest)) ? newest : 0;
 }
+
+/**
+ * @typedef {object} Watcher
+ * @property {(frame: Frame) => void} onframe
+ * @property {(source: number) => boolean} watches Whether a source is in the view.
+ */
 
 /** How far the entries may lag behind a picture, in milliseconds. */
 const longestLag = 500;
+const firstWait = 2;
 
 /** One receiving video section. The relay may put another source into it at any frame. */
 export class VideoSlot {
@@ -28,17 +37,17 @@ export class VideoSlot {
   frame;
   #video = document.createElement("video");
   #receiver;
-  #onframe;
+  #watcher;
   #callback = 0;
   #retry = 0;
 
   /**
    * @param {RTCRtpReceiver} receiver
-   * @param {(frame: Frame) => void} onframe
+   * @param {Watcher} watcher
    */
-  constructor(receiver, onframe) {
+  constructor(receiver, watcher) {
     this.#receiver = receiver;
-    this.#onframe = onframe;
+    this.#watcher = watcher;
     Object.assign(this.#video, { muted: true, playsInline: true, srcObject: new MediaStream([receiver.track]) });
     this.#video.play().catch(() => {}); // a muted video is refused only by being closed first
     this.#await();
@@ -62,11 +71,13 @@ export class VideoSlot {
    * @param {number | undefined} rtpTimestamp
    * @param {number} wait Before looking again, in milliseconds.
    */
-  #identify(rtpTimestamp, wait = 2) {
+  #identify(rtpTimestamp, wait = firstWait) {
     clearTimeout(this.#retry);
-    const source = sourceOfFrame(this.#receiver.getContributingSources(), rtpTimestamp);
+    // A relay leaves a source in its slot while it is in the view. That is the last resort, as views take time to arrive.
+    const stays = (/** @type {number} */ id) => wait > firstWait && this.#watcher.watches(id);
+    const source = sourceOfFrame(this.#receiver.getContributingSources(), rtpTimestamp, stays);
     this.frame = source ? { source, video: this.#video, rtpTimestamp } : undefined;
-    if (this.frame) this.#onframe(this.frame);
+    if (this.frame) this.#watcher.onframe(this.frame);
     else if (wait < longestLag) this.#retry = setTimeout(() => this.#identify(rtpTimestamp, 2 * wait), wait);
   }
 }

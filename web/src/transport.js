@@ -3,7 +3,7 @@ import { encodingsFor, videoFormats } from "./encodings.js";
 import { VideoSlot } from "./slot.js";
 
 /** @import { Kind, Publication } from "./protocol.js" */
-/** @import { Frame } from "./slot.js" */
+/** @import { Watcher } from "./slot.js" */
 
 /**
  * @typedef {object} Shape
@@ -36,15 +36,15 @@ export class Transport {
 
   /**
    * @param {Shape} shape
-   * @param {(frame: Frame) => void} onframe
+   * @param {Watcher} watcher
    */
-  constructor({ slots, voices, sends, codec }, onframe) {
+  constructor({ slots, voices, sends, codec }, watcher) {
     const connection = this.#connection;
     const decodable = videoFormats(RTCRtpReceiver.getCapabilities("video"), "VP8");
     for (let i = 0; i < slots; i++) {
       const transceiver = connection.addTransceiver("video", { direction: "recvonly" });
       transceiver.setCodecPreferences(decodable);
-      this.slots.push(new VideoSlot(transceiver.receiver, onframe));
+      this.slots.push(new VideoSlot(transceiver.receiver, watcher));
     }
     for (let i = 0; i < voices; i++) this.voices.push(connection.addTransceiver("audio", { direction: "recvonly" }).receiver);
     for (const kind of sends ? kinds : []) {

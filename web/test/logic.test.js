@@ -14,10 +14,9 @@ import { readToken } from "../src/tokens.js";
 
 test("a frame is given only to the source that it is surely from, across the wrap too", () => {
   const entries = [{ source: 2, rtpTimestamp: 3000 }, { source: 1, rtpTimestamp: 2 ** 32 - 3000 }];
-  assert.equal(sourceOfFrame(entries, 0), 2);
-  assert.equal(sourceOfFrame(entries, 3000), 2);
-  assert.equal(sourceOfFrame(entries, 2 ** 32 - 3000), undefined);
-  assert.equal(sourceOfFrame(entries, 6000), undefined);
+  const owners = (stays) => [2 ** 32 - 3000, 0, 3000, 6000].map((timestamp) => sourceOfFrame(entries, timestamp, () => stays));
+  assert.deepEqual(owners(false), [0, 2, 2, 0]);
+  assert.deepEqual(owners(true), [0, 2, 2, 2]);
 });
 
 test("a relay is pinged only when it is quiet, and is silent only when the ping goes unanswered", () => {

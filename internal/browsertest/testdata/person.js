@@ -65,15 +65,19 @@ Object.assign(window, {
   startCamera: (width = 960) => window.meeting.publish("camera", film(window.meeting.me.participant, width, 100)),
   startScreen: (interval) => window.meeting.publish("screen", film("white", 1280, interval)),
 
-  /** A microphone that hums at a pitch, or with none is silent. */
-  async startMicrophone(frequency) {
+  /** A microphone that hums, or is silent. */
+  async startMicrophone(hums) {
     const context = new AudioContext();
     const destination = context.createMediaStreamDestination();
-    const hum = new OscillatorNode(context, { frequency: frequency || 440 });
-    hum.connect(new GainNode(context, { gain: frequency ? 0.5 : 0 })).connect(destination);
+    const hum = new OscillatorNode(context);
+    hum.connect(new GainNode(context, { gain: hums ? 0.5 : 0 })).connect(destination);
     hum.start();
     await window.meeting.publish("microphone", destination.stream.getTracks()[0]);
   },
+
+  /** The energy of all that has been decoded and played. */
+  heard: async () => (await window.stats("inbound-rtp", "audio")).reduce((sum, { totalAudioEnergy = 0 }) => sum + totalAudioEnergy, 0),
+  speaking: () => window.meeting.speaking().map(({ participant }) => participant).sort().join(),
 
   sourceOf: (participant, kind = "camera") => [...window.meeting.sources.values()].find((s) => s.participant === participant && s.kind === kind),
 
