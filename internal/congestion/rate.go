@@ -7,14 +7,18 @@ import (
 	"trunkline/internal/units"
 )
 
-// SendRate is what was sent in the time that the history is sure to cover. It walks that history,
-// so it is for inspection.
+// SendRate is what was sent in the last historyBehind, or in as much of that as the longest history
+// holds. It walks the history, so it is for inspection.
 func (e *Estimator) SendRate(now mono.Time) units.Rate {
-	h, bytes := &e.history, 0
-	for index := h.next - 1; index >= h.oldest && microsOf(time.Duration(now))-h.at(index).sent < historyBehind; index-- {
+	h, bytes, span := &e.history, 0, historyBehind
+	age := func(index int64) micros { return microsOf(time.Duration(now)) - h.at(index).sent }
+	if h.next-h.oldest == maxHistory {
+		span = max(millisecond, min(span, age(h.oldest)))
+	}
+	for index := h.next - 1; index >= h.oldest && age(index) < span; index-- {
 		bytes += int(h.at(index).bytes)
 	}
-	return units.RateOf(bytes, historyBehind.duration())
+	return units.RateOf(bytes, span.duration())
 }
 
 // Limit is Keep, or zero for a link that has shown no limit.

@@ -20,7 +20,10 @@ const regionMargin = 52;
 /** Leaves room for a trunk's tag between two regions. */
 const regionGap = 110;
 const widening = 1.6;
-const tag = { width: 128, height: 38 };
+const fontSize = 13;
+/** The width at which the map is drawn at its natural size. */
+const usualWidth = 860;
+const usualTag = { width: 128, height: 38 };
 
 /** @type {(corners: number, side: number) => number} */
 const ringRadius = (corners, side) => (corners < 2 ? 0 : side / 2 / Math.sin(Math.PI / corners));
@@ -57,15 +60,18 @@ function arrange(all) {
 
 /** @param {Region[]} regions */
 function frame(regions) {
-  const title = 30;
+  const title = 36;
   /** @type {(axis: "x" | "y", side: number) => number} */
   const edge = (axis, side) => side * Math.max(...regions.map((region) => side * region[axis] + region.radius + title));
-  const width = Math.max(edge("x", 1) - edge("x", -1), 860);
-  return [(edge("x", -1) + edge("x", 1) - width) / 2, edge("y", -1), width, edge("y", 1) - edge("y", -1)].join(" ");
+  const width = Math.max(edge("x", 1) - edge("x", -1), usualWidth);
+  const box = [(edge("x", -1) + edge("x", 1) - width) / 2, edge("y", -1), width, edge("y", 1) - edge("y", -1)].join(" ");
+  // A large map is shrunk to fit, so its text grows as far as there is room.
+  return { box, zoom: Math.min(1.5, Math.sqrt(width / usualWidth)) };
 }
 
-/** @type {(trunk: Trunk, from: Point, to: Point) => {line: Element, label: Element}} */
-function drawTrunk({ ways }, from, to) {
+/** @type {(trunk: Trunk, from: Point, to: Point, zoom: number) => {line: Element, label: Element}} */
+function drawTrunk({ ways }, from, to, zoom) {
+  const tag = { width: zoom * usualTag.width, height: zoom * usualTag.height };
   const load = sum(ways.map((way) => way.rate_bps)), shed = sum(ways.map((way) => streams(way.shed)));
   let style = "", detail = `${percent(Math.max(0, ...ways.map((way) => way.loss)))} loss`;
   if (ways.length < 2) [style, detail] = ["bad", "no gateway"];
@@ -77,19 +83,20 @@ function drawTrunk({ ways }, from, to) {
     line: svg("line", { class: `trunk ${style}`, x1: from.x, y1: from.y, x2: to.x, y2: to.y, "stroke-width": 3 + 3 * Math.log2(1 + load / 1e6) }),
     label: svg("g", { class: `tag ${style}` },
       svg("rect", { x: at.x - tag.width / 2, y: at.y - tag.height / 2, ...tag, rx: 8 }),
-      svg("text", { x: at.x, y: at.y - 8 }, rate(load)),
-      svg("text", { x: at.x, y: at.y + 8 }, detail)),
+      svg("text", { x: at.x, y: at.y - 8 * zoom }, rate(load)),
+      svg("text", { x: at.x, y: at.y + 8 * zoom }, detail)),
   };
 }
 
-/** @type {(relay: Relay, at: Point, region: Point, isHome: boolean) => Element} */
-function drawRelay({ name, health }, { x, y }, region, isHome) {
-  const longest = 13;
+/** @type {(relay: Relay, at: Point, centre: Point, isHome: boolean, zoom: number) => Element} */
+function drawRelay({ name, region, health }, { x, y }, centre, isHome, zoom) {
+  const longest = Math.floor(13 / zoom);
+  const label = zoom > 1.2 || name.length > longest ? name.replace(`${region}-`, "#") : name;
   return svg("g", { class: `relay ${health ? (health.ready ? "good" : "warning") : "bad"}` },
     svg("title", {}, `${name}: ${health ? (health.trouble ?? "ready") : "unreached"}`),
     svg("circle", { cx: x, cy: y, r: relayRadius }),
-    svg("text", { class: "count", x, y }, health ? count(health.attendees) : "×"),
-    svg("text", { class: "name", x, y: y + (y < region.y - 1 ? -1 : 1) * (relayRadius + 14) }, name.length > longest ? `…${name.slice(1 - longest)}` : name),
+    svg("text", { class: "count", x, y, "font-size": health && health.attendees > 99 ? fontSize : zoom * fontSize }, health ? count(health.attendees) : "×"),
+    svg("text", { class: "name", x, y: y + (y < centre.y - 1 ? -1 : 1) * (relayRadius + 14) }, label.length > longest ? `…${label.slice(1 - longest)}` : label),
     isHome ? svg("circle", { class: "home", cx: x, cy: y, r: relayRadius + 5 }) : "");
 }
 
@@ -127,16 +134,18 @@ function drawHop(hop, from, control, to, aside) {
 /** @type {(status: Status, tree: Tree) => void} */
 export function drawMap(status, { home, hops, path }) {
   const { regions, places } = arrange(status.relays);
+  const { box, zoom } = frame([...regions.values()]);
   const trunks = status.trunks.flatMap((trunk) => {
     const [from, to] = trunk.between.map((name) => regions.get(name));
-    return from && to ? [drawTrunk(trunk, from, to)] : [];
+    return from && to ? [drawTrunk(trunk, from, to, zoom)] : [];
   });
   const arrows = hops.flatMap((hop) => {
     const from = places.get(hop.from), to = places.get(hop.to);
     const aside = path?.every((step) => step.to !== hop.to) ?? false;
     return from && to ? [drawHop(hop, from, bend(from, to, hop.trunk ? [...places.values()] : []), to, aside)] : [];
   });
-  byId("map").setAttribute("viewBox", frame([...regions.values()]));
+  byId("map").setAttribute("viewBox", box);
+  byId("map").setAttribute("font-size", String(zoom * fontSize));
   show("map",
     svg("g", {}, ...trunks.map((trunk) => trunk.line)),
     svg("g", {}, ...[...regions].flatMap(([name, { x, y, radius }]) => [
@@ -146,5 +155,5 @@ export function drawMap(status, { home, hops, path }) {
     svg("g", {}, ...arrows),
     svg("g", {}, ...trunks.map((trunk) => trunk.label)),
     svg("g", {}, ...[...regions.values()].flatMap((region) =>
-      region.relays.map((relay) => drawRelay(relay, places.get(relay.name) ?? region, region, relay.name === home)))));
+      region.relays.map((relay) => drawRelay(relay, places.get(relay.name) ?? region, region, relay.name === home, zoom)))));
 }
