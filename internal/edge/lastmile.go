@@ -14,7 +14,7 @@ const (
 	openRate   = 20 * units.Mbps
 	openFactor = 4
 	openBurst  = 25 * time.Millisecond
-	// One that has carried a burst much faster is paced at half of that, up to fastRate.
+	// One that has shown itself much faster is paced at fastRate.
 	fastRate = 80 * units.Mbps
 	// One on which no burst has crossed at slowRate is paced at the best rate that one has, and at least
 	// at slowFactor times what it carries. Keyframes that come together would overflow it otherwise.
@@ -73,9 +73,10 @@ func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 }
 
 func (m *lastMile) setPace() {
-	proved := m.estimator.BurstRate()
-	open, burst := max(openRate, openFactor*m.used, min(proved/2, fastRate)), openBurst
-	if proved != 0 && proved < slowRate {
+	open, burst := max(openRate, openFactor*m.used), openBurst
+	if proved := m.estimator.BurstRate(); m.estimator.Fast() {
+		open = max(open, fastRate)
+	} else if proved != 0 && proved < slowRate {
 		open, burst = max(proved, slowFactor*m.used), slowBurst
 	}
 	m.pace, m.burst = m.estimator.PacingRate(), paceStep

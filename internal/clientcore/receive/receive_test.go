@@ -284,7 +284,7 @@ func TestFeedbackRates(t *testing.T) {
 	for _, test := range []struct {
 		frameEvery time.Duration
 		want       int
-	}{{10 * time.Millisecond, 200}, {100 * time.Millisecond, 75}} { // 800 and 80 kbps, for 10 s
+	}{{10 * time.Millisecond, 167}, {100 * time.Millisecond, 75}} { // 800 and 80 kbps, for 10 s
 		r := newRig(t)
 		for r.now.Sub(start) < 10*time.Second {
 			r.deliver(r.frame(source, keyByte, 1)...)

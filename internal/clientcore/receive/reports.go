@@ -9,13 +9,15 @@ import (
 	"trunkline/internal/units"
 )
 
-// The rates of feedback are libwebrtc's.
+// The rates of feedback are libwebrtc's. Its least interval is 50 ms, which in Chromium comes out as 60.
 const (
-	minFeedbackInterval = 50 * time.Millisecond
+	minFeedbackInterval = 60 * time.Millisecond
 	maxFeedbackInterval = 250 * time.Millisecond
 	feedbackShare       = 0.05 // of the bitrate
 	feedbackBytes       = 68   // a typical report on the wire
 	reportInterval      = time.Second
+	// mostReportBytes leaves a datagram room for the longest transport-wide feedback.
+	mostReportBytes = 256
 )
 
 // pliInterval leaves the relay time to answer: it can ask a sender only once a second.
@@ -26,20 +28,21 @@ func (r *Receiver) send(rtcp []byte) {
 	r.config.Send(rtcp)
 }
 
-// sendFeedback sends transport-wide feedback and, as a browser does, each slot's report by itself.
+// sendFeedback sends transport-wide feedback, behind the slots' reports that are due.
 func (r *Receiver) sendFeedback(now mono.Time) {
-	for r.arrivals.Pending() && len(r.slots) > 0 {
-		r.send(r.arrivals.Append(r.rtcp[:0], r.config.SSRC, r.config.Slots[0].SSRC))
-	}
+	compound := r.rtcp[:0]
 	for i := range r.slots {
 		s := &r.slots[i]
 		if s.reportDue == 0 { // spread the slots over the interval
 			s.reportDue = now.Add(reportInterval * time.Duration(i+1) / time.Duration(len(r.slots)))
 		}
-		if now >= s.reportDue && s.reception.Pending() {
+		if now >= s.reportDue && s.reception.Pending() && len(compound) < mostReportBytes {
 			s.reportDue = now.Add(reportInterval)
-			r.send(s.reception.Append(r.rtcp[:0], r.config.SSRC, r.config.Slots[i].SSRC, now))
+			compound = s.reception.Append(compound, r.config.SSRC, r.config.Slots[i].SSRC, now)
 		}
+	}
+	for ; len(compound) > 0 || r.arrivals.Pending() && len(r.slots) > 0; compound = r.rtcp[:0] {
+		r.send(r.arrivals.Append(compound, r.config.SSRC, r.config.Slots[0].SSRC))
 	}
 	if r.bytes == 0 {
 		r.feedbackDue = mono.Never

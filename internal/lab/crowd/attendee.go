@@ -19,7 +19,7 @@ import (
 const nobodySpeaks protocol.Reason = "nobody_speaks"
 
 // drainSpread keeps the sweeps before a switch from being a burst of their own.
-const drainSpread = 50 * time.Millisecond
+const drainSpread = 100 * time.Millisecond
 
 // attendee watches a meeting. It knows of senders and switches only what its relay tells it.
 type attendee struct {
@@ -121,6 +121,9 @@ func (a *attendee) hear(message *protocol.Message) {
 		a.hearSources(message)
 		a.ears.Told(a.clock, message)
 	case protocol.Floor:
+		if len(a.loop.members) > crowded && a.down.shape.Loss == 0 {
+			a.hushUntil = a.clock.Add(hushSpan)
+		}
 		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
 		}

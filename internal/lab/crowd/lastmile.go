@@ -107,11 +107,14 @@ func (l *lane) next() mono.Time {
 	return l.parcels[l.first].at
 }
 
-// nextUrgent is when the first signalling or urgent datagram arrives.
+// nextUrgent is when the first parcel arrives that may need an answer.
 func (l *lane) nextUrgent() mono.Time {
 	for i := l.first; i < len(l.parcels); i++ {
-		if l.parcels[i].kind != datagram || l.parcels[i].urgent {
-			return l.parcels[i].at
+		switch p := &l.parcels[i]; {
+		case p.kind == datagram && !p.urgent:
+		case p.kind == text && p.message.View == nil && (p.message.Type == protocol.Ack || p.message.Type == protocol.Count):
+		default:
+			return p.at
 		}
 	}
 	return mono.Never

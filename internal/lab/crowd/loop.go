@@ -29,7 +29,8 @@ type loop struct {
 	book     *witness.Book
 	timeline audit.Timeline
 	members  []*member
-	agenda   agenda // the members again, soonest first
+	agenda   agenda // the members again, by when they are due
+	routine  agenda // and by their next routine sweep, which waits while any is due
 	stopped  bool
 	virtual  *Virtual // nil on real sockets
 
@@ -73,27 +74,27 @@ func (l *loop) run() {
 		}
 		clear(work)
 
-		now, due := audit.Now(), l.due()
+		now, due := audit.Now(), min(l.agenda.first(), l.routine.first())
 		switch {
-		case due <= now:
-			l.agenda[0].member.visit(now)
-		case due == mono.Never:
+		case l.stopped || due == mono.Never:
 			l.waiter.Wait(mono.Never)
+		case l.agenda.first() <= now:
+			l.agenda[0].member.visit(now)
+		case due <= now:
+			l.routine[0].member.sweep(now)
 		default:
 			l.waiter.Wait(due + (l.grain-due%l.grain)%l.grain - audit.FromMono(0))
 		}
 	}
 }
 
-func (l *loop) due() mono.Time {
-	if l.stopped || len(l.agenda) == 0 {
-		return mono.Never
-	}
-	return l.agenda[0].due
-}
-
 // doneUntil is an instant up to which every member has been played.
-func (l *loop) doneUntil() mono.Time { return min(audit.Now(), l.due()).Add(-2 * relaxedSweep) }
+func (l *loop) doneUntil() mono.Time {
+	if l.stopped {
+		return audit.Now()
+	}
+	return min(audit.Now(), l.agenda.first()).Add(-longestSweep)
+}
 
 func (l *loop) setTimeline(timeline audit.Timeline) {
 	known := l.timeline.Events

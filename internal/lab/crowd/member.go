@@ -64,16 +64,17 @@ type member struct {
 	down, up lane
 	calls    []*call
 
-	loop  *loop
-	place int // in its agenda
-	lag   *audit.Distribution
+	loop *loop
+	// Its places in the loop's two agendas.
+	place, routinePlace int
+	lag                 *audit.Distribution
 	// swept is when it last played, and woken when its handshake asked it to again.
-	swept, woken, playAt, due mono.Time
-	alertUntil, drainAt       mono.Time
-	stagger                   time.Duration // of its sweeps
-	quiet                     bool          // its last sweep found nothing
-	thin                      bool          // its last mile is often full
-	nacking                   bool          // its next datagram asks for a repair
+	swept, woken, playAt, due      mono.Time
+	alertUntil, drainAt, hushUntil mono.Time
+	stagger                        time.Duration // of its sweeps
+	quiet                          bool          // its last sweep found nothing
+	thin                           bool          // its last mile is often full
+	nacking                        bool          // its next datagram asks for a repair
 
 	person      *cast.Person
 	role        role
@@ -92,9 +93,10 @@ func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Sha
 	m.loop, m.person, m.role = l, person, role
 	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
-	m.stagger = cast.Within(m.random, 2*relaxedSweep).Truncate(beat) + l.offbeat
+	m.stagger = cast.Within(m.random, longRelaxedSweep).Truncate(beat) + l.offbeat
 	l.members = append(l.members, m)
-	l.agenda.add(m)
+	l.agenda.add(m, &m.place)
+	l.routine.add(m, &m.routinePlace)
 }
 
 // instant converts an offset into the run, which is yet to come until the run has started.

@@ -14,6 +14,16 @@ func (m *member) visit(now mono.Time) {
 	if m.playAt <= now {
 		m.play(now)
 	}
+	m.answer(now)
+}
+
+// sweep serves a member that is not due yet.
+func (m *member) sweep(now mono.Time) {
+	m.play(now)
+	m.answer(now)
+}
+
+func (m *member) answer(now mono.Time) {
 	for m.up.next() <= now {
 		m.emit(m.up.take())
 	}

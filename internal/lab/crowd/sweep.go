@@ -11,9 +11,13 @@ import (
 // that has a last mile to cross is not late until it would have arrived.
 const (
 	// While only routine feedback waits, which states the true arrival times, sweeps are relaxed.
-	// In a loop of more than crowded members, those on plain lines are twice as far apart.
-	relaxedSweep = 50 * time.Millisecond
-	crowded      = 150
+	// In a loop of more than crowded members they are further apart, and leave the machine to the
+	// relays for hushSpan after a switch. They give way to all else until they are longestSweep apart.
+	relaxedSweep     = 50 * time.Millisecond
+	longRelaxedSweep = 4 * relaxedSweep
+	crowded          = 150
+	hushSpan         = 100 * time.Millisecond
+	longestSweep     = 500 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
 	eagerSweep    = 2 * time.Millisecond
@@ -22,7 +26,7 @@ const (
 
 	// A member is watchful when its last mile will lose one of the next lossHorizon packets, which
 	// is more than a relaxed sweep finds even with a keyframe in it.
-	lossHorizon = 64
+	lossHorizon = 96
 	// It is alert for alertFor after a loss, or after a packet has queued for longer than longQueue.
 	alertFor  = 100 * time.Millisecond
 	longQueue = 25 * time.Millisecond
@@ -32,6 +36,7 @@ const (
 func (m *member) reschedule() {
 	m.cue = m.nextCue()
 	m.playAt = min(m.cue, m.woken, m.down.nextUrgent())
+	routine := mono.Never
 	switch {
 	case m.home == nil || m.home.socket == nil:
 		m.playAt = min(m.playAt, m.clientDeadline())
@@ -39,12 +44,16 @@ func (m *member) reschedule() {
 		// A handshake that takes long is looked at less often, so that overload does not feed itself.
 		wait := min(watchfulSweep, max(eagerSweep, m.swept.Sub(m.home.sentAt)/4))
 		m.playAt = min(m.playAt, m.swept.Add(wait), m.clientDeadline())
+	case m.sweepInterval() <= watchfulSweep:
+		m.playAt = min(m.playAt, m.nextSweep(m.swept, m.sweepInterval()))
 	default:
-		m.playAt = min(m.playAt, m.nextSweep(m.sweepInterval()))
+		m.playAt = min(m.playAt, m.swept.Add(longestSweep))
+		routine = m.nextSweep(max(m.swept, m.hushUntil), m.sweepInterval())
 	}
 	// What is in the member's past already is due at once, and not late.
 	m.due = max(m.swept, min(m.playAt, m.up.nextUrgent()))
-	m.loop.agenda.move(m)
+	m.loop.agenda.move(m.place, m.due)
+	m.loop.routine.move(m.routinePlace, routine)
 }
 
 func (m *member) sweepInterval() time.Duration {
@@ -55,19 +64,21 @@ func (m *member) sweepInterval() time.Duration {
 		return min(watchfulSweep, max(eagerSweep, 2*shape.Delay))
 	case m.quiet: // its relay may have hung
 		return watchfulSweep
-	case shape.Loss == 0 && len(m.loop.members) > crowded:
+	case len(m.loop.members) <= crowded:
+		return relaxedSweep
+	case shape.Loss > 0:
 		return 2 * relaxedSweep
 	}
-	return relaxedSweep
+	return longRelaxedSweep
 }
 
 // nextSweep keeps each member to its own phase. Otherwise a notice, which wakes all together,
 // would leave their sweeps in one burst.
-func (m *member) nextSweep(interval time.Duration) mono.Time {
+func (m *member) nextSweep(after mono.Time, interval time.Duration) mono.Time {
 	if interval > beat {
 		interval = interval.Truncate(beat)
 	}
-	next := m.swept.Add(interval - (time.Duration(m.swept)+m.stagger)%interval)
+	next := after.Add(interval - (time.Duration(after)+m.stagger)%interval)
 	if m.drainAt > m.swept {
 		return min(next, m.drainAt)
 	}

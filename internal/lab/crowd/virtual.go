@@ -88,7 +88,7 @@ func (v *Virtual) plan(m *member) {
 	if m.due = min(m.cue, m.down.next(), m.up.next(), m.clientDeadline()); m.phase == present {
 		m.due = min(m.due, m.swept.Add(relaxedSweep))
 	}
-	v.loop.agenda.move(m)
+	v.loop.agenda.move(m.place, m.due)
 }
 
 func (v *Virtual) emit(now mono.Time, m *member, p parcel) {
