@@ -32,6 +32,10 @@ const (
 	Move    Type = "move"    // Reason: resume on another relay; this one serves on meanwhile
 	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
 	Pong    Type = "pong"
+
+	// The cluster has changed.
+	RelayList   Type = "relays"       // Relay, Relays: as in a Hello
+	ResumeToken Type = "resume_token" // Resume: it replaces the last
 )
 
 // Message is one WebSocket text frame, in either direction. Its Type says which fields it uses.

@@ -23,8 +23,8 @@ var files embed.FS
 
 // Site says where the page runs.
 type Site struct {
-	// Relays are the http or https URLs of the cluster's relays. The page may connect to no others.
-	Relays []string `json:"-"`
+	// Relays gives the http or https URLs of the cluster's relays. The page may connect to no others.
+	Relays func() []string `json:"-"`
 	// Demo has the page ask its server for a token. No relay sets it.
 	Demo *Demo `json:"demo,omitempty"`
 }
@@ -44,12 +44,11 @@ type Room struct {
 
 // Register adds the page at /, and its files under /page/ and /src/.
 func (s Site) Register(mux *http.ServeMux) {
-	policy := s.policy()
 	serve := func(pattern, name string, content []byte) {
 		tag := fmt.Sprintf(`"%.12x"`, sha256.Sum256(content))
 		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
 			header := w.Header()
-			header.Set("Content-Security-Policy", policy)
+			header.Set("Content-Security-Policy", s.policy())
 			header.Set("X-Content-Type-Options", "nosniff")
 			header.Set("Referrer-Policy", "no-referrer")
 			header.Set("Cache-Control", "no-cache") // with the tag, so that a new release never runs beside old files
@@ -79,8 +78,11 @@ func (s Site) policy() string {
 // socketSources names the relays' WebSockets, or only their schemes where the list would be too long
 // or has an IPv6 address, which a policy cannot express.
 func (s Site) socketSources() string {
+	if s.Relays == nil {
+		return ""
+	}
 	var origins, schemes []string
-	for _, relay := range s.Relays {
+	for _, relay := range s.Relays() {
 		if parsed, err := url.Parse(relay); err == nil {
 			scheme := "ws" + strings.TrimPrefix(parsed.Scheme, "http") + ":"
 			origins, schemes = append(origins, scheme+"//"+parsed.Host), append(schemes, scheme)

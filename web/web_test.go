@@ -11,7 +11,7 @@ import (
 
 func TestFilesAreServedWithTheirTypeAndThePolicy(t *testing.T) {
 	mux := http.NewServeMux()
-	Site{Relays: []string{"https://east.example"}}.Register(mux)
+	Site{Relays: func() []string { return []string{"https://east.example"} }}.Register(mux)
 	get := func(path, tag string) *httptest.ResponseRecorder {
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil), httptest.NewRecorder()
 		request.Header.Set("If-None-Match", tag)
@@ -44,7 +44,7 @@ func TestThePolicyNamesRelaysWhereItCan(t *testing.T) {
 		"ws:":                               {"http://[::1]:80"},
 		"wss:":                              many,
 	} {
-		if got := (Site{Relays: relays}).socketSources(); got != want {
+		if got := (Site{Relays: func() []string { return relays }}).socketSources(); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"io"
 
@@ -16,9 +17,10 @@ func (keyCommand) Run(stdout io.Writer) error {
 
 type checkCommand struct {
 	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
+	Peers  bool   `help:"Also try each relay's link and HTTP addresses from here. Exits 1 if any does not answer."`
 }
 
-func (c *checkCommand) Run(stdout io.Writer) error {
+func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	cluster, err := config.Load(c.Config)
 	if err != nil {
 		return exitError{exitBadInput, err}
@@ -37,6 +39,8 @@ func (c *checkCommand) Run(stdout io.Writer) error {
 	if len(layout.Nearest(0)) < len(layout.Regions) {
 		report += "warning: trunks do not connect all regions, so a meeting cannot span them all\n"
 	}
-	_, err = io.WriteString(stdout, report)
-	return err
+	if _, err = io.WriteString(stdout, report); err != nil || !c.Peers {
+		return err
+	}
+	return checkPeers(ctx, cluster, stdout)
 }

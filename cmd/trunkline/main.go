@@ -19,7 +19,8 @@ import (
 // context that SIGINT and SIGTERM cancel, and the io.Writer for its results.
 type commands struct {
 	Init   initCommand   `cmd:"" help:"Write a commented cluster file and a new key."`
-	Relay  relayCommand  `cmd:"" help:"Run one relay of a cluster. SIGTERM drains it."`
+	Relay  relayCommand  `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
+	Drain  drainCommand  `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
 	Token  tokenCommand  `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
 	Status statusCommand `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
 	Key    keyCommand    `cmd:"" help:"Print a new random cluster key."`

@@ -4,7 +4,9 @@ import (
 	"context"
 	"log/slog"
 	"os"
+	"os/signal"
 	"runtime/debug"
+	"syscall"
 
 	"trunkline/internal/config"
 	"trunkline/internal/hugepages"
@@ -27,6 +29,8 @@ type relayCommand struct {
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
 	cluster, err := config.Load(c.Config)
 	if err == nil {
 		_, err = cluster.Relay(c.Name)
@@ -43,9 +47,25 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(relayGCPercent)
 	}
-	running, err := relay.Start(cluster, c.Name, slog.New(logs.Limit(handler)))
+	log := slog.New(logs.Limit(handler))
+	running, err := relay.Start(cluster, c.Name, log)
 	if err != nil {
 		return err
 	}
+	go func() {
+		for range hangups {
+			if err := c.reload(running); err != nil {
+				log.Error("the cluster file is refused, and the relay runs on as it was", "relay", c.Name, "cause", err)
+			}
+		}
+	}()
 	return running.Run(ctx)
+}
+
+func (c *relayCommand) reload(running *relay.Relay) error {
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return err
+	}
+	return running.Reload(cluster)
 }

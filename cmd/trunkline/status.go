@@ -84,22 +84,29 @@ func firstStatus(ctx context.Context, urls []string, bearer string) (*admin.Stat
 	return nil, fmt.Errorf("no relay answered, of %d asked:\n%w", len(urls), errors.Join(failures[:min(len(failures), failuresShown)]...))
 }
 
-func fetchStatus(ctx context.Context, url, bearer string) (*admin.Status, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+admin.Prefix+"/status", nil)
+// callAPI returns a reply only if it is a success.
+func callAPI(ctx context.Context, method, url, path, bearer string, patience time.Duration) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url+admin.Prefix+path, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+bearer)
-	response, err := (&http.Client{Timeout: statusPatience}).Do(request)
+	response, err := (&http.Client{Timeout: patience}).Do(request)
+	if err != nil || response.StatusCode == http.StatusOK || response.StatusCode == http.StatusNoContent {
+		return response, err
+	}
+	defer response.Body.Close()
+	var problem admin.Problem
+	_ = json.NewDecoder(response.Body).Decode(&problem) // a proxy's page has none
+	return nil, fmt.Errorf("%s: %s: %q", url, response.Status, problem.Message)
+}
+
+func fetchStatus(ctx context.Context, url, bearer string) (*admin.Status, error) {
+	response, err := callAPI(ctx, http.MethodGet, url, "/status", bearer, statusPatience)
 	if err != nil {
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		var problem admin.Problem
-		_ = json.NewDecoder(response.Body).Decode(&problem) // a proxy's page has none
-		return nil, fmt.Errorf("%s: %s: %q", url, response.Status, problem.Message)
-	}
 	status := new(admin.Status)
 	if err := json.NewDecoder(response.Body).Decode(status); err != nil || status.AnsweredBy == "" {
 		return nil, fmt.Errorf("%s: the reply is not a relay's", url)

@@ -7,6 +7,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -29,7 +30,7 @@ const patience = 1500 * time.Millisecond
 
 // Config names the parts of a running relay.
 type Config struct {
-	Cluster    *config.Cluster
+	Cluster    func() *config.Cluster
 	Name       string
 	Backbone   *backbone.Backbone
 	Shards     *shard.Pool
@@ -37,6 +38,8 @@ type Config struct {
 	Moderation *moderation.Store
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
+	// Drain returns when the relay has drained, and has it exit.
+	Drain func()
 	// Send offers a datagram to the HandleDatagram of another relay.
 	Send func(to cluster.RelayID, payload []byte)
 	Log  *slog.Logger
@@ -109,13 +112,13 @@ func (s *Service) askAll(ctx context.Context, q question) ([]*answer, Coverage) 
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(q) // it is plain data
 
-	relays, reachable := s.Cluster.Layout.Relays(), s.Backbone.Reachable()
+	relays, reachable := s.Cluster().Layout.Relays(), s.Backbone.Reachable()
 	answers := make([]*answer, len(relays))
 	var asking sync.WaitGroup
 	for i, relay := range relays {
 		if relay.Name == s.Name {
 			asking.Go(func() { answers[i] = s.answer(ctx, q) })
-		} else if slices.Contains(reachable, relay) {
+		} else if slices.ContainsFunc(reachable, func(r cluster.Relay) bool { return r.ID == relay.ID }) {
 			asking.Go(func() {
 				if text, err := s.exchange.Ask(ctx, relay.ID, encoded.Bytes()); err != nil || json.Unmarshal(text, &answers[i]) != nil {
 					answers[i] = nil
@@ -177,8 +180,9 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 }
 
 func (s *Service) health() inspect.Health {
+	layout := s.Cluster().Layout
 	h := inspect.Health{
-		Trouble: s.Unready(), Version: version.String(), Epoch: s.Cluster.Layout.Epoch,
+		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: fmt.Sprintf("%08x", layout.Digest()),
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready = h.Trouble == ""

@@ -34,10 +34,11 @@ type Status struct {
 func (s *Service) status(ctx context.Context, about topics) *Status {
 	answers, coverage := s.askAll(ctx, question{About: about})
 	status := &Status{Coverage: coverage, Trunks: []Trunk{}, Meetings: []Summary{}}
-	layout := s.Cluster.Layout
+	file := s.Cluster()
+	layout := file.Layout
 	for i, member := range layout.Relays() {
-		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: s.Cluster.Relays[i].HTTP.URL}
-		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay == member }); found >= 0 {
+		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL}
+		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay.ID == member.ID }); found >= 0 {
 			relay.Health = answers[found].Health
 		}
 		status.Relays = append(status.Relays, relay)

@@ -46,6 +46,7 @@ type route struct {
 var routes = []route{
 	{"GET", "/status", func(s *Service, r *http.Request) any { return s.status(r.Context(), aboutHealth|aboutMeetings) }},
 	{"GET", "/relays", (*Service).getRelays},
+	{"POST", "/relays/{relay}/drain", (*Service).drain},
 	{"GET", "/trunks", (*Service).getTrunks},
 	{"GET", "/meetings", (*Service).getMeetings},
 	{"GET", "/meetings/{meeting}", (*Service).getMeeting},
@@ -96,7 +97,7 @@ func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerF
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-		scope, err := token.VerifyAdmin(s.Cluster.Key, given, time.Now())
+		scope, err := token.UnderAny(token.VerifyAdmin, s.Cluster().Keys(), given, time.Now())
 		if !strings.EqualFold(scheme, "Bearer") {
 			err = errors.New("send \"Authorization: Bearer TOKEN\", with a token from `trunkline token --admin`")
 		}
@@ -110,6 +111,15 @@ func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerF
 			next(w, r)
 		}
 	}
+}
+
+// drain wants the relay's own name, so that a load balancer or a wrong URL cannot stop another.
+func (s *Service) drain(r *http.Request) any {
+	if r.PathValue("relay") != s.Name {
+		return &Problem{code: http.StatusNotFound, Message: "this is " + s.Name + ": a relay drains only itself"}
+	}
+	s.Drain()
+	return nil
 }
 
 func reply(w http.ResponseWriter, body any) {

@@ -77,7 +77,7 @@ func oneIf(condition bool) float64 {
 }
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	layout, region := c.Cluster.Layout, 0
+	layout, region := c.Cluster().Layout, 0
 	for _, relay := range layout.Relays() {
 		if relay.Name == c.Name {
 			region = relay.Region
@@ -102,9 +102,9 @@ func (c collector) collectRelay(s scrape) {
 	s.gauge("config_epoch", "The epoch of the cluster file that the relay runs on.", float64(health.Epoch))
 	s.gauge("ready", "1 while the relay can take a join and save it.", oneIf(health.Ready))
 	s.gauge("load_ratio", "How busy the shards are, as a share of their cores. New sessions are refused above 0.8.", health.Load)
-	s.gauge("relays_unreachable", "Relays of the cluster file to which this one has no path.", float64(len(c.Cluster.Relays)-len(c.Backbone.Reachable())))
+	s.gauge("relays_unreachable", "Relays of the cluster file to which this one has no path.", float64(len(c.Cluster().Relays)-len(c.Backbone.Reachable())))
 	s.gauge("attendees", "Clients that receive.", float64(health.Attendees))
-	s.gauge("attendees_limit", "The most that it admits.", float64(c.Cluster.Limits.MaxAttendees))
+	s.gauge("attendees_limit", "The most that it admits.", float64(c.Cluster().Limits.MaxAttendees))
 	s.gauge("senders", "Clients that only send.", float64(health.Senders))
 	s.gauge("connecting", "Connections that have no media yet.", float64(health.Connecting))
 	for socket, losses := range map[string]inspect.Socket{"link": c.Backbone.Losses(), "media": c.Shards.Losses()} {

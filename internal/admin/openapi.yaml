@@ -86,6 +86,14 @@ paths:
       responses:
         "204": {description: It is saved}
         default: {$ref: "#/components/responses/Problem"}
+  /relays/{relay}/drain:
+    parameters: [{name: relay, in: path, required: true, description: It must be the relay that is asked, schema: {type: string}}]
+    post:
+      operationId: drainRelay
+      summary: Hand this relay's clients and trunks over, and exit
+      responses:
+        "204": {description: It has drained}
+        default: {$ref: "#/components/responses/Problem"}
 
 components:
   securitySchemes:
@@ -174,12 +182,13 @@ components:
     Health:
       type: object
       description: Absent for a relay that was not reached
-      required: [ready, version, epoch, uptime_s, attendees, senders, connecting, load]
+      required: [ready, version, epoch, layout, uptime_s, attendees, senders, connecting, load]
       properties:
         ready: {type: boolean}
         trouble: {type: string, description: Why it is not ready}
         version: {type: string}
         epoch: {type: integer, description: Of its cluster file}
+        layout: {type: string, description: "The same on relays whose files have the same epoch, relays, regions and trunks"}
         uptime_s: {type: integer}
         attendees: {type: integer, description: Clients that receive}
         senders: {type: integer, description: Clients that only send}

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -15,17 +16,26 @@ func (s *Status) Troubles() (troubles []string) {
 	if len(s.Unreached) > 0 {
 		troubles = append(troubles, fmt.Sprintf("%s could not reach %s", s.AnsweredBy, strings.Join(s.Unreached, ", ")))
 	}
-	epochs := map[uint32]bool{}
+	epochs, layouts := map[uint32]bool{}, map[string][]string{}
 	for _, relay := range s.Relays {
 		if relay.Health == nil {
 			continue
 		}
+		layouts[relay.Health.Layout] = append(layouts[relay.Health.Layout], relay.Name)
 		if epochs[relay.Health.Epoch] = true; !relay.Health.Ready {
 			troubles = append(troubles, fmt.Sprintf("%s is not ready: %s", relay.Name, relay.Health.Trouble))
 		}
 	}
 	if len(epochs) > 1 {
 		troubles = append(troubles, "the relays' cluster files are of different epochs")
+	}
+	if len(layouts) > 1 {
+		var groups []string
+		for _, names := range layouts {
+			groups = append(groups, strings.Join(names, ", "))
+		}
+		slices.Sort(groups)
+		troubles = append(troubles, "the relays' cluster files disagree: one is on "+strings.Join(groups, "; another on "))
 	}
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {

@@ -136,6 +136,14 @@ func (b *Backbone) SendDatagram(to cluster.RelayID, payload []byte) {
 	b.call(func(now mono.Time) { b.node.Mesh.SendDatagram(now, to, payload) })
 }
 
+// Reload takes a changed cluster file. See mesh.Mesh.Reload.
+func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses map[cluster.RelayID]netip.AddrPort) {
+	b.call(func(now mono.Time) {
+		b.node.Mesh.Reload(now, layout, keys) // which says goodbye to the old addresses
+		b.config.Layout, b.config.Keys, b.config.Addresses = layout, keys, addresses
+	})
+}
+
 // Ready is closed when the relay has found its place in the cluster, or has had the time to.
 func (b *Backbone) Ready() <-chan struct{} { return b.ready }
 
@@ -168,6 +176,14 @@ func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
 	b.writer.Send(b.socket, udp.Path{Remote: b.config.Addresses[to]}, packet)
 }
 
+func (b *Backbone) receive(now mono.Time, packet *udp.Packet) {
+	if answer := link.AnswerKnock(packet.Data, b.config.Keys, b.config.Self); answer != nil {
+		b.writer.Send(b.socket, packet.Path, answer)
+	} else {
+		b.node.Mesh.Receive(now, packet.At, packet.Data)
+	}
+}
+
 func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
 	b.taps[tap].events = append(b.taps[tap].events, event)
 }
@@ -180,7 +196,7 @@ func (b *Backbone) run() {
 			packets := reader.Read(b.socket)
 			now := mono.Now()
 			for _, packet := range packets {
-				b.node.Mesh.Receive(now, packet.At, packet.Data)
+				b.receive(now, &packet)
 			}
 		}
 		b.mutex.Lock()

@@ -25,7 +25,7 @@ func (b *Backbone) Census() cascade.Census {
 
 // Ways describes the trunks that this relay is the gateway of.
 func (b *Backbone) Ways() []inspect.Way {
-	return read(b, func(now mono.Time) []inspect.Way { return b.node.Ways(now, b.config.Layout) })
+	return read(b, func(now mono.Time) []inspect.Way { return b.node.Ways(now) })
 }
 
 // Presences lists this relay's meetings.

@@ -27,7 +27,9 @@ func (w *world) expectPlaying(regions string, d, limit time.Duration) {
 
 func (w *world) watchEverywhere() {
 	for _, member := range w.layout.Relays() {
-		w.relays[member.Name].watch(protocol.High)
+		if r := w.relays[member.Name]; !r.down {
+			r.watch(protocol.High)
+		}
 	}
 	w.run(time.Second)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -47,6 +48,7 @@ type relay struct {
 	cluster.Relay
 	*cascade.Node
 	world   *world
+	log     strings.Builder
 	down    bool
 	due     mono.Time
 	sources map[protocol.SourceID]feed.SourceChanged
@@ -123,10 +125,13 @@ func (w *world) shape(trunk string, capacity units.Rate, loss float64) {
 	}
 }
 
-func (w *world) start(member cluster.Relay) {
+func (w *world) start(member cluster.Relay) { w.startWith(member, &w.layout, cluster.Key{1}) }
+
+// startWith gives a relay a cluster file of its own.
+func (w *world) startWith(member cluster.Relay, file *cluster.Layout, keys ...cluster.Key) {
 	r := &relay{Relay: member, world: w, sources: map[protocol.SourceID]feed.SourceChanged{}}
 	r.Node = cascade.New(w.now, mesh.Config{
-		Layout: &w.layout, Self: member.ID, Keys: []cluster.Key{{1}}, Log: slog.New(slog.DiscardHandler),
+		Layout: file, Self: member.ID, Keys: keys, Log: slog.New(slog.NewTextHandler(&r.log, nil)),
 		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.steps.count)}), Transmit: r.transmit,
 		Datagram: func(cluster.RelayID, []byte) {},
 	}, r.hear)
@@ -141,7 +146,7 @@ func (w *world) at(at mono.Time, do func()) {
 
 func (w *world) run(d time.Duration) {
 	until := w.now.Add(d)
-	for w.steps.all[0].at <= until {
+	for w.steps.Len() > 0 && w.steps.all[0].at <= until {
 		next := heap.Pop(&w.steps).(step)
 		w.now = next.at
 		next.do()
@@ -161,7 +166,8 @@ func (r *relay) advance() {
 }
 
 func (r *relay) transmit(id cluster.RelayID, packet []byte) {
-	w, to := r.world, r.Mesh.Relay(id)
+	w := r.world
+	to, _ := w.layout.Find(id)
 	if len(packet) > wire.MaxDatagram {
 		w.t.Fatalf("%s sent %d bytes", r.Name, len(packet))
 	}
@@ -176,7 +182,7 @@ func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	}
 	if packet = slices.Clone(packet); fate.Outcome == netem.Delivered {
 		w.at(fate.At, func() {
-			if far := w.relays[to.Name]; !far.down {
+			if far := w.relays[to.Name]; far != nil && !far.down {
 				far.Mesh.Receive(w.now, w.now, packet)
 				far.advance()
 			}

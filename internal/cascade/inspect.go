@@ -1,21 +1,20 @@
 package cascade
 
 import (
-	"trunkline/internal/cluster"
 	"trunkline/internal/inspect"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
 )
 
 // Ways describes the trunks that this relay is the gateway of.
-func (n *Node) Ways(now mono.Time, layout *cluster.Layout) (ways []inspect.Way) {
+func (n *Node) Ways(now mono.Time) (ways []inspect.Way) {
 	self := n.Mesh.Self()
 	for _, to := range n.neighbours {
 		if !to.OnTrunk() {
 			continue
 		}
 		way := to.Link.Inspect(now)
-		way.From, way.To = layout.Regions[self.Region].Name, layout.Regions[to.Region].Name
+		way.From, way.To = n.Mesh.RegionName(self.Region), n.Mesh.RegionName(to.Region)
 		way.Gateway, way.FarGateway = self.Name, to.Name
 		for _, s := range n.sources.All() {
 			if b := s.branch(to); b != nil && !s.feeds(to) {

@@ -47,6 +47,7 @@ type watch struct {
 type interest struct {
 	peer         *neighbour
 	theirs, mine regionSet
+	asked        uint32 // theirs, in its own numbers
 }
 
 func (n *Node) meeting(name string) *meeting {
@@ -69,7 +70,7 @@ func (m *meeting) interestOf(peer *neighbour) interest {
 
 func (m *meeting) setInterest(fresh interest) {
 	m.interests = slices.DeleteFunc(m.interests, func(i *interest) bool { return i.peer == fresh.peer })
-	if fresh.mine|fresh.theirs != 0 {
+	if fresh.mine != 0 || fresh.asked != 0 {
 		m.interests = append(m.interests, &fresh)
 	}
 }
@@ -166,21 +167,22 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 }
 
 func (n *Node) receiveInterest(from *neighbour, r *pack.Reader) {
-	name, regions := r.Text(), regionSet(r.Uint())
-	if !r.OK() {
-		return
+	if name, asked := r.Text(), uint32(r.Uint()); r.OK() {
+		n.noteInterest(n.meeting(name), from, asked)
 	}
-	m := n.meeting(name)
-	changed := m.interestOf(from)
+}
+
+func (n *Node) noteInterest(m *meeting, from *neighbour, asked uint32) {
+	changed, regions := m.interestOf(from), regionSet(from.Regions(asked))
 	// It may have dropped the entries that it no longer wants.
 	for _, e := range m.entries.All() {
 		if changed.theirs&^regions&(1<<e.home.Region) != 0 {
 			e.untell(from)
 		}
 	}
-	changed.theirs = regions
+	changed.theirs, changed.asked = regions, asked
 	m.setInterest(changed)
-	n.staleMeetings.Set(name, m)
+	n.staleMeetings.Set(m.name, m)
 }
 
 // shareInterest passes the combined interest on, and has every entry looked at again.

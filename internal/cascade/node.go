@@ -196,6 +196,17 @@ func (u *upper) PeerDown(_ mono.Time, peer *mesh.Peer) {
 	}
 }
 
+func (u *upper) PeerReloaded(peer *mesh.Peer) {
+	n := (*Node)(u)
+	reloaded := n.neighbour(peer)
+	for _, m := range n.meetings.All() {
+		n.noteInterest(m, reloaded, m.interestOf(reloaded).asked)
+		for _, e := range m.entries.All() {
+			e.untell(reloaded)
+		}
+	}
+}
+
 func (u *upper) RoutesChanged(mono.Time) {
 	for name, m := range u.meetings.All() {
 		u.staleMeetings.Set(name, m)

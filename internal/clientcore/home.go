@@ -110,6 +110,12 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Standing:
 		c.noteStanding(message.Role)
 		return
+	case protocol.RelayList:
+		c.relays.learn(message, c.random)
+		return
+	case protocol.ResumeToken:
+		c.resume = message.Resume
+		return
 	case protocol.Move:
 		if !h.settled {
 			h.moveWanted = true

@@ -3,6 +3,7 @@
 package cluster
 
 import (
+	"hash/crc32"
 	"hash/fnv"
 	"slices"
 	"time"
@@ -54,6 +55,29 @@ func (l *Layout) Relays() []Relay {
 		relays = append(relays, region.Relays...)
 	}
 	return relays
+}
+
+// Digest is the same for layouts with the same epoch, relays, regions and trunks, in whatever order.
+func (l *Layout) Digest() uint32 {
+	digest := l.Epoch
+	for _, relay := range l.Relays() {
+		digest += crc32.ChecksumIEEE([]byte(relay.Name + " in " + l.Regions[relay.Region].Name))
+	}
+	for _, trunk := range l.Trunks {
+		a, b := l.Regions[trunk.Between[0]].Name, l.Regions[trunk.Between[1]].Name
+		digest += crc32.ChecksumIEEE([]byte(min(a, b) + " to " + max(a, b)))
+	}
+	return digest
+}
+
+// Find returns the relay with this id, if there is one.
+func (l *Layout) Find(id RelayID) (Relay, bool) {
+	for _, region := range l.Regions {
+		if i := slices.IndexFunc(region.Relays, func(relay Relay) bool { return relay.ID == id }); i >= 0 {
+			return region.Relays[i], true
+		}
+	}
+	return Relay{}, false
 }
 
 // Nearest returns the regions that trunks connect to from, nearest first, starting with from itself.

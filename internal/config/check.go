@@ -55,10 +55,11 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 	if err := c.setWebhook(root.At("webhook"), f.Webhook); err != nil {
 		return nil, err
 	}
-	var err error
-	if c.Key, err = f.readKey(root, dir); err != nil {
+	keys, err := f.readKeys(root, dir)
+	if err != nil {
 		return nil, err
 	}
+	c.Key, c.OtherKeys = keys[0], keys[1:]
 	return &c.Cluster, nil
 }
 

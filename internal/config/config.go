@@ -110,7 +110,10 @@ func (f *File) Write(path string) error {
 
 // Cluster is a cluster file that has been checked, with every default filled in.
 type Cluster struct {
-	Key    cluster.Key
+	// Key signs. OtherKeys are accepted too, during a rotation.
+	Key       cluster.Key
+	OtherKeys []cluster.Key
+
 	Layout *cluster.Layout
 	Limits Limits
 	Relays []Relay // in the order of Layout.Relays
@@ -118,6 +121,9 @@ type Cluster struct {
 	ICEServers ICEServers
 	Webhook    *WebhookTarget // nil unless the file names one
 }
+
+// Keys are all that are accepted, the one that signs first.
+func (c *Cluster) Keys() []cluster.Key { return append([]cluster.Key{c.Key}, c.OtherKeys...) }
 
 // Relay finds a relay by name.
 func (c *Cluster) Relay(name string) (Relay, error) {

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"errors"
+	"fmt"
 	"os"
 	"strings"
 
@@ -18,8 +19,11 @@ func NewKey() string {
 	return hex.EncodeToString(key[:])
 }
 
-// readKey finds the cluster key. Its errors never quote it.
-func (f *File) readKey(root strictyaml.Place, dir string) (cluster.Key, error) {
+// maxKeys bounds the work of refusing a forged token or hello.
+const maxKeys = 4
+
+// readKeys finds the cluster keys. Its errors never quote them.
+func (f *File) readKeys(root strictyaml.Place, dir string) ([]cluster.Key, error) {
 	var given []string
 	for _, name := range []string{"key", "key_file", "key_env"} {
 		if root.At(name).Present() {
@@ -27,41 +31,64 @@ func (f *File) readKey(root strictyaml.Place, dir string) (cluster.Key, error) {
 		}
 	}
 	if len(given) == 0 {
-		return cluster.Key{}, root.Errorf("the cluster key is missing: give key, key_file or key_env (`trunkline key` makes one)")
+		return nil, root.Errorf("the cluster key is missing: give key, key_file or key_env (`trunkline key` makes one)")
 	}
 	at, text := root.At(given[len(given)-1]), f.Key
 	switch {
 	case len(given) > 1:
-		return cluster.Key{}, at.Errorf("%s already gives the cluster key: keep one of them", given[0])
+		return nil, at.Errorf("%s already gives the cluster key: keep one of them", given[0])
 	case given[0] == "key_file":
 		data, err := os.ReadFile(resolve(dir, f.KeyFile))
 		if err != nil {
-			return cluster.Key{}, at.Errorf("%v", err)
+			return nil, at.Errorf("%v", err)
 		}
 		text = string(data)
 	case given[0] == "key_env":
 		if text = os.Getenv(f.KeyEnv); text == "" {
-			return cluster.Key{}, at.Errorf("this environment variable is not set")
+			return nil, at.Errorf("this environment variable is not set")
 		}
 	}
-	key, err := parseKey(text)
+	keys, err := parseKeys(text)
 	if err != nil {
-		return key, at.Errorf("%v", err)
+		return nil, at.Errorf("%v", err)
 	}
-	return key, nil
+	return keys, nil
 }
 
-// ReadKey reads a file such as key_file names.
+// ReadKey reads the first key of a file such as key_file names.
 func ReadKey(path string) (cluster.Key, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return cluster.Key{}, err
 	}
-	return parseKey(string(text))
+	keys, err := parseKeys(string(text))
+	if err != nil {
+		return cluster.Key{}, err
+	}
+	return keys[0], nil
+}
+
+// parseKeys reads one key, or during a rotation several with white space between them.
+func parseKeys(text string) (keys []cluster.Key, err error) {
+	words := strings.Fields(strings.TrimPrefix(text, "\ufeff"))
+	if len(words) == 0 {
+		words = []string{""}
+	}
+	for _, word := range words {
+		key, err := parseKey(word)
+		if err != nil {
+			return nil, err
+		}
+		keys = append(keys, key)
+	}
+	if len(keys) > maxKeys {
+		return nil, fmt.Errorf("there are %d cluster keys, and the limit is %d: remove the oldest", len(keys), maxKeys)
+	}
+	return keys, nil
 }
 
 func parseKey(text string) (cluster.Key, error) {
-	key, err := hex.DecodeString(strings.TrimSpace(strings.TrimPrefix(text, "\ufeff")))
+	key, err := hex.DecodeString(text)
 	if err != nil || len(key) != len(cluster.Key{}) {
 		return cluster.Key{}, errors.New("the cluster key must be 64 hexadecimal digits (`trunkline key` makes one)")
 	}

@@ -44,7 +44,7 @@ type conn struct {
 
 func newConn(d *Desk, socket *websocket.Conn, tcp net.Conn) *conn {
 	socket.SetReadLimit(-1) // read applies the limit, and can say why
-	perSecond := d.Cluster.Limits.MaxMessagesPerSecond
+	perSecond := d.Cluster().Limits.MaxMessagesPerSecond
 	c := &conn{desk: d, limiter: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)}
 	c.outbox.socket, c.outbox.tcp = socket, tcp
 	return c
@@ -76,7 +76,7 @@ func (c *conn) read(reader io.Reader) {
 	buffer := readBuffers.Get().(*bytes.Buffer)
 	defer readBuffers.Put(buffer)
 	buffer.Reset()
-	limit := c.desk.Cluster.Limits.MaxMessageBytes
+	limit := c.desk.Cluster().Limits.MaxMessageBytes
 	if _, err := buffer.ReadFrom(io.LimitReader(reader, int64(limit)+1)); err != nil {
 		c.close(nil)
 		return

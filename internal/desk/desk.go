@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -32,7 +33,8 @@ const maxLoad = 0.8
 
 // Config describes a Desk.
 type Config struct {
-	Cluster *config.Cluster
+	// Cluster gives the present cluster file. Call Reload after it changes.
+	Cluster func() *config.Cluster
 	Name    string // of this relay
 	// Candidates are the addresses at which clients reach the shards.
 	Candidates, TCPCandidates []netip.AddrPort
@@ -46,7 +48,7 @@ type Config struct {
 // Desk serves protocol.Path. Any goroutine may call its methods.
 type Desk struct {
 	Config
-	hello   protocol.Message
+	hello   atomic.Pointer[protocol.Message]
 	readers sync.WaitGroup
 	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
 	joins    *rate.Limiter
@@ -88,20 +90,22 @@ var (
 
 // New returns an open Desk.
 func New(config Config) *Desk {
-	return &Desk{
+	perSecond := config.Cluster().Limits.MaxJoinsPerSecond
+	d := &Desk{
 		Config: config,
-		hello:  greeting(config.Cluster, config.Name),
-		joins:  rate.NewLimiter(rate.Limit(config.Cluster.Limits.MaxJoinsPerSecond), joinBurst*config.Cluster.Limits.MaxJoinsPerSecond),
+		joins:  rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
 		conns:  make(map[visitor]*ticket),
 		hosts:  make(map[*conn]string),
 		empty:  make(chan struct{}),
 		done:   make(chan struct{}),
 	}
+	d.Reload()
+	return d
 }
 
 // URL is the one by which clients reach this relay.
 func (d *Desk) URL() string {
-	self, _ := d.Cluster.Relay(d.Name)
+	self, _ := d.Cluster().Relay(d.Name)
 	return self.HTTP.URL
 }
 
@@ -113,7 +117,7 @@ func (d *Desk) answerer() rtc.Answerer {
 func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// Any origin may connect: entry depends on a token in a message, never on a cookie.
 	var c *conn
-	hijacked := &hijacker{ResponseWriter: w, bytes: newByteLimiter(d.Cluster.Limits)}
+	hijacked := &hijacker{ResponseWriter: w, bytes: newByteLimiter(d.Cluster().Limits)}
 	socket, err := websocket.Accept(hijacked, r, &websocket.AcceptOptions{
 		InsecureSkipVerify: true,
 		OnPingReceived:     func(context.Context, []byte) bool { return c.meterControl() },
@@ -123,8 +127,8 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	c = newConn(d, socket, hijacked.tcp)
-	hello := d.hello
 	warning, counted := d.enter(c)
+	hello := *d.hello.Load()
 	if warning != nil {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
 	}
@@ -155,7 +159,7 @@ func (d *Desk) enter(c visitor) (warning *refusal, counted bool) {
 	switch {
 	case d.closed:
 		return refusedDraining, false
-	case d.halfOpen >= d.Cluster.Limits.MaxHandshakes && !d.evictStranger():
+	case d.halfOpen >= d.Cluster().Limits.MaxHandshakes && !d.evictStranger():
 		return &refusal{protocol.Overloaded, "too many clients are connecting at once"}, false
 	}
 	d.conns[c] = &ticket{halfOpen: true, stranger: d.strangers.PushBack(stranger{c, time.Now()})}
@@ -170,7 +174,7 @@ func (d *Desk) obstacle(count *int, lastResort bool) *refusal {
 		return refusedDraining
 	case d.stranded && !lastResort:
 		return refusedStranded
-	case *count >= d.Cluster.Limits.MaxAttendees:
+	case *count >= d.Cluster().Limits.MaxAttendees:
 		return refusedFull
 	}
 	return nil
@@ -256,10 +260,14 @@ func (d *Desk) SetStranded(stranded bool) {
 }
 
 func (d *Desk) moveAll(why *refusal) {
-	move := encode(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail})
+	d.tellAll(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail})
+}
+
+func (d *Desk) tellAll(message *protocol.Message) {
+	encoded := encode(message)
 	for v, t := range d.conns {
 		if c, signalled := v.(*conn); signalled && t.count != nil {
-			c.outbox.push(move)
+			c.outbox.push(encoded)
 		}
 	}
 }

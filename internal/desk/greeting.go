@@ -16,6 +16,16 @@ const (
 	relaysPerFarRegion = 2
 )
 
+// Reload gives the clients their failover list again, if the cluster file has changed that.
+func (d *Desk) Reload() {
+	hello := greeting(d.Cluster(), d.Name)
+	if old := d.hello.Swap(&hello); old != nil && !slices.Equal(old.Relays, hello.Relays) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.tellAll(&protocol.Message{Type: protocol.RelayList, Relay: hello.Relay, Relays: hello.Relays})
+	}
+}
+
 // greeting is a relay's hello. Each relay starts its picks at its own place in its region, so that
 // the clients of a failed region spread over all of the next.
 func greeting(c *config.Cluster, name string) protocol.Message {

@@ -100,7 +100,7 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	if err != nil {
 		return nil, badRequest("%v", err)
 	}
-	g.Answer, g.Remote, g.ICEServers = answer, agreed.Remote, d.Cluster.ICEServers.For(g.claims.Subject, now)
+	g.Answer, g.Remote, g.ICEServers = answer, agreed.Remote, d.Cluster().ICEServers.For(g.claims.Subject, now)
 	for _, uplink := range agreed.Uplinks {
 		var id [4]byte
 		_, _ = rand.Read(id[:]) // it cannot fail

@@ -36,7 +36,7 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	}
 
 	// The store's callbacks wait for c.mu, so they find the seat complete.
-	events := session.Events{Found: s.found, Fenced: s.fenced}
+	events := session.Events{Found: s.found, Fenced: s.fenced, Moved: s.moved}
 	if m.Resume == "" {
 		s.session = d.Sessions.Create(claims.Meeting, events)
 	} else if s.session, err = d.Sessions.Resume(storeToken, claims.Meeting, events, s.resumed); err != nil {
@@ -85,7 +85,7 @@ func (d *Desk) authenticate(m *protocol.Message, now time.Time) (token.Claims, s
 }
 
 func (s *seat) checkJoin(m *protocol.Message, agreed *rtc.Session) *refusal {
-	limit := s.conn.desk.Cluster.Limits.MaxSlots
+	limit := s.conn.desk.Cluster().Limits.MaxSlots
 	if len(agreed.Slots) > limit {
 		return badRequest("the offer has %d receiving sections, and the limit is %d", len(agreed.Slots), limit)
 	}

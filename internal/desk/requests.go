@@ -56,7 +56,7 @@ func (s *seat) setView(m *protocol.Message) *refusal {
 	if m.View == nil {
 		return badRequest("a view request needs a view")
 	}
-	if why := checkView(m.View, s.conn.desk.Cluster.Limits.MaxSlots); why != nil {
+	if why := checkView(m.View, s.conn.desk.Cluster().Limits.MaxSlots); why != nil {
 		return why
 	}
 	switch {

@@ -5,8 +5,10 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"slices"
 	"strings"
 
+	"trunkline/internal/cluster"
 	"trunkline/internal/token"
 )
 
@@ -18,7 +20,11 @@ const (
 )
 
 func (d *Desk) sealResume(storeToken string, holder token.Claims) string {
-	mac := hmac.New(sha256.New, d.Cluster.Key[:])
+	return seal(d.Cluster().Key, storeToken, holder)
+}
+
+func seal(key cluster.Key, storeToken string, holder token.Claims) string {
+	mac := hmac.New(sha256.New, key[:])
 	_, _ = fmt.Fprintf(mac, "trunkline resume holder %q %q %q", storeToken, holder.Subject, holder.Role)
 	return storeToken + sealSeparator + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:sealSize])
 }
@@ -26,5 +32,7 @@ func (d *Desk) sealResume(storeToken string, holder token.Claims) string {
 // openResume returns the store's token, unchecked, and whether it was sealed for this holder.
 func (d *Desk) openResume(resume string, holder token.Claims) (storeToken string, sameHolder bool) {
 	storeToken, _, sealed := strings.Cut(resume, sealSeparator)
-	return storeToken, sealed && hmac.Equal([]byte(resume), []byte(d.sealResume(storeToken, holder)))
+	return storeToken, sealed && slices.ContainsFunc(d.Cluster().Keys(), func(key cluster.Key) bool {
+		return hmac.Equal([]byte(resume), []byte(seal(key, storeToken, holder)))
+	})
 }

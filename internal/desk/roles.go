@@ -169,7 +169,7 @@ func (s *seat) renew(m *protocol.Message) *refusal {
 }
 
 func (d *Desk) verify(signed string, now time.Time) (token.Claims, error) {
-	return token.Verify(d.Cluster.Key, signed, now)
+	return token.UnderAny(token.Verify, d.Cluster().Keys(), signed, now)
 }
 
 // tellICEServers answers before a join too, since a browser needs them for its offer.
@@ -180,7 +180,7 @@ func (c *conn) tellICEServers(m *protocol.Message) *refusal {
 		why = barred(c.desk.Moderation.Standing(claims))
 	}
 	if why == nil {
-		c.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, ICEServers: c.desk.Cluster.ICEServers.For(claims.Subject, now)})
+		c.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, ICEServers: c.desk.Cluster().ICEServers.For(claims.Subject, now)})
 	}
 	return why
 }

@@ -140,6 +140,13 @@ func (s *seat) settle(acks []*protocol.Message, err error) {
 	}
 }
 
+// moved gives the client the token of its session's new cell, ahead of any acknowledgement from there.
+func (s *seat) moved() {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	s.conn.outbox.send(&protocol.Message{Type: protocol.ResumeToken, Resume: s.conn.desk.sealResume(s.session.Token(), s.claims)})
+}
+
 // fenced ends a connection whose session has ended, or has resumed elsewhere.
 func (s *seat) fenced(err error) {
 	s.conn.mu.Lock()

@@ -15,7 +15,9 @@ type Health struct {
 	Trouble string `json:"trouble,omitempty"`
 	Version string `json:"version"`
 	Epoch   uint32 `json:"epoch"`
-	Uptime  int64  `json:"uptime_s"`
+	// Layout is the same on relays whose files have the same epoch, relays, regions and trunks.
+	Layout string `json:"layout"`
+	Uptime int64  `json:"uptime_s"`
 	// Attendees receive. Senders only send, and Connecting have no media connection yet.
 	Attendees  int `json:"attendees"`
 	Senders    int `json:"senders"`

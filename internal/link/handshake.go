@@ -24,6 +24,8 @@ const (
 	stageOpen stage = iota
 	stageAnswer
 	stageConfirm
+	stageKnock
+	stageKnockAnswer
 )
 
 const macSize = 16
@@ -42,6 +44,7 @@ type Hello struct {
 	From, To     cluster.RelayID
 	stage        stage
 	key          cluster.Key
+	keys         []cluster.Key // all that the receiver accepts
 	sender, echo Half
 }
 
@@ -58,7 +61,7 @@ func (h Hello) Respond(mine Half) (reply []byte, secrets *Secrets) {
 	case h.stage == stageOpen:
 		return next.marshal(), nil
 	case h.echo == mine:
-		return nil, &Secrets{key: h.key, mine: mine, theirs: h.sender, confirm: next.marshal()}
+		return nil, &Secrets{key: h.key, keys: h.keys, mine: mine, theirs: h.sender, confirm: next.marshal()}
 	}
 	return nil, nil
 }
@@ -66,6 +69,7 @@ func (h Hello) Respond(mine Half) (reply []byte, secrets *Secrets) {
 // Secrets are the outcome of a handshake.
 type Secrets struct {
 	key          cluster.Key
+	keys         []cluster.Key
 	mine, theirs Half
 	confirm      []byte
 }
@@ -81,7 +85,7 @@ func ParseHello(packet []byte, keys []cluster.Key) (Hello, error) {
 			continue
 		}
 		r := pack.NewReader(body[1:])
-		h := Hello{key: key, stage: stage(r.Byte()), From: cluster.RelayID(r.Uint32()), To: cluster.RelayID(r.Uint32())}
+		h := Hello{key: key, keys: keys, stage: stage(r.Byte()), From: cluster.RelayID(r.Uint32()), To: cluster.RelayID(r.Uint32())}
 		for _, half := range []*Half{&h.sender, &h.echo} {
 			copy(half.Nonce[:], r.Bytes())
 			half.LinkID = r.Uint16()

@@ -1,8 +1,6 @@
 package link
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"encoding/binary"
 
 	"trunkline/internal/window"
@@ -14,36 +12,28 @@ const replayWindow = 2048
 
 // sealer encrypts one link with AES-128-GCM, under a key for each direction. The nonce is the packet's counter.
 type sealer struct {
-	out, in cipher.AEAD
-	prefix  wire.Prefix
-	next    int64 // the counter of the next packet sent
-	newest  int64 // the highest counter accepted
-	seen    [replayWindow / 64]uint64
-	nonce   [12]byte
+	mine, theirs Half
+	keys         []ciphers
+	sealing      ciphers
+	spare        []byte
+
+	prefix wire.Prefix
+	next   int64 // the counter of the next packet sent
+	newest int64 // the highest counter accepted
+	seen   [replayWindow / 64]uint64
+	nonce  [12]byte
 }
 
-func newSealer(s *Secrets) sealer {
-	direction := func(from, to Half) cipher.AEAD {
-		block, err := aes.NewCipher(derive(s.key, "packets", append(from.Nonce[:], to.Nonce[:]...))[:16])
-		if err != nil {
-			panic(err) // the key's size is fixed
-		}
-		aead, err := cipher.NewGCMWithTagSize(block, wire.TagSize)
-		if err != nil {
-			panic(err) // so is the tag's
-		}
-		return aead
-	}
-	return sealer{
-		out:    direction(s.mine, s.theirs),
-		in:     direction(s.theirs, s.mine),
-		prefix: wire.Prefix{KeyID: keyID(s.key), LinkID: s.theirs.LinkID},
-	}
+func newSealer(secrets *Secrets) sealer {
+	s := sealer{mine: secrets.mine, theirs: secrets.theirs, prefix: wire.Prefix{LinkID: secrets.theirs.LinkID}}
+	s.load(secrets.keys)
+	s.sealing = s.ciphersOf(secrets.key)
+	return s
 }
 
 // begin starts the next packet in buffer.
 func (s *sealer) begin(buffer []byte, kind wire.Type) []byte {
-	s.prefix.Type, s.prefix.Counter = kind, uint32(s.next)
+	s.prefix.Type, s.prefix.KeyID, s.prefix.Counter = kind, s.sealing.id, uint32(s.next)
 	return s.prefix.Append(buffer[:0])
 }
 
@@ -51,7 +41,7 @@ func (s *sealer) begin(buffer []byte, kind wire.Type) []byte {
 func (s *sealer) seal(readable, secret []byte) []byte {
 	binary.BigEndian.PutUint64(s.nonce[4:], uint64(s.next))
 	s.next++
-	return s.out.Seal(readable, s.nonce[:], secret, readable)
+	return s.sealing.out.Seal(readable, s.nonce[:], secret, readable)
 }
 
 // open decrypts packet in place, unless it is forged or was seen before. Its first readable bytes are in the clear.
@@ -64,8 +54,7 @@ func (s *sealer) open(prefix wire.Prefix, packet []byte, readable int) (secret [
 		return nil, 0, false
 	}
 	binary.BigEndian.PutUint64(s.nonce[4:], uint64(counter))
-	secret, err := s.in.Open(packet[readable:readable], s.nonce[:], packet[readable:], packet[:readable])
-	if err != nil {
+	if secret, ok = s.decrypt(prefix.KeyID, packet, readable); !ok {
 		return nil, 0, false
 	}
 	for skipped := max(s.newest+1, counter-replayWindow); skipped < counter; skipped++ {

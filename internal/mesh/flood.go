@@ -38,6 +38,7 @@ type record struct {
 // status is whom a relay hears.
 type status struct {
 	hears     places
+	knows     places // has in its file
 	draining  bool
 	crossings []crossing
 	doubted   bool // its origin may have restarted since
@@ -108,6 +109,7 @@ func (m *Mesh) originate(now mono.Time) {
 		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
 		w = m.roster.write(w, m.self.Region, c.others).Bool(c.spurned)
 	}
+	w = m.roster.write(w, m.self.Region, m.roster.whole(m.self.Region)&^own.hears&^m.self.only())
 	m.publish(now, kindStatus, w, statusRefresh)
 
 	var ends pack.Writer
@@ -167,7 +169,8 @@ func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, r *pack.Reade
 	}
 }
 
-func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
+// parse reads a record's body, and reports whether that is well formed.
+func (m *Mesh) parse(key recordKey, fresh *record) bool {
 	r := pack.NewReader(fresh.body)
 	region := key.origin.Region
 	if key.kind == kindStatus {
@@ -178,15 +181,22 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 				fresh.status.crossings = append(fresh.status.crossings, c)
 			}
 		}
+		if fresh.status.knows = m.roster.whole(region); len(r.Rest()) > 0 { // the first release did not say
+			fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
+		}
 	} else {
-		for fresh.advert.part = m.roster.read(&r, region); len(r.Rest()) > 0; {
+		for fresh.advert = (advert{part: m.roster.read(&r, region)}); len(r.Rest()) > 0; {
 			far, part := m.readFar(&r)
 			if end := (trunkEnd{far, part, time.Duration(uint32(r.Uint())) * time.Microsecond}); far != nil {
 				fresh.advert.ends = append(fresh.advert.ends, end)
 			}
 		}
 	}
-	if !r.OK() {
+	return r.OK()
+}
+
+func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
+	if !m.parse(key, fresh) {
 		return
 	}
 	if old := m.records.Get(key); old == nil || old.status.doubted || !bytes.Equal(old.body, fresh.body) {

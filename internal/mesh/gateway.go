@@ -45,6 +45,7 @@ type trunk struct {
 	far      int      // the other region
 	leads    bool     // this side's offers settle a disagreement
 	ranked   []*Relay // the far relays, best first
+	byName   []*Relay
 	rank     map[*Relay]uint64
 	pairs    []pair
 	gateway  *Relay    // this side's end of the active link
@@ -61,18 +62,18 @@ type pair struct {
 	draining bool
 }
 
-func (m *Mesh) newTrunk(now mono.Time, far int) *trunk {
-	near, regions := m.self.Region, m.config.Layout.Regions
-	t := &trunk{far: far, leads: regions[near].Name < regions[far].Name, rank: map[*Relay]uint64{}, lastUsed: now}
+// rank orders the relays at both ends of a trunk.
+func (m *Mesh) rank(t *trunk) {
+	near, far, names := m.self.Region, t.far, m.roster.names
+	t.leads, t.byName, t.rank = names[near] < names[far], m.roster.regions[far], map[*Relay]uint64{}
 	// A rendezvous hash spreads a region's trunks over its relays.
 	for _, ends := range [][2]int{{near, far}, {far, near}} {
 		for _, relay := range m.roster.regions[ends[0]] {
-			hash := sha256.Sum256(pack.Writer(nil).Text(relay.Name).Text(regions[ends[1]].Name))
+			hash := sha256.Sum256(pack.Writer(nil).Text(relay.Name).Text(names[ends[1]]))
 			t.rank[relay] = binary.BigEndian.Uint64(hash[:])
 		}
 	}
 	t.ranked = slices.SortedFunc(slices.Values(m.roster.regions[far]), func(a, b *Relay) int { return cmp.Compare(t.rank[a], t.rank[b]) })
-	return t
 }
 
 func (m *Mesh) trunkTo(region int) *trunk {
@@ -84,13 +85,18 @@ func (m *Mesh) trunkTo(region int) *trunk {
 	return nil
 }
 
-func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, r *pack.Reader) {
-	theirs := greeting{part: m.roster.read(r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
-	theirs.others, theirs.spurns = m.roster.read(r, m.self.Region), r.Bool()
-	if r.OK() {
-		peer.theirs, peer.greeted, m.changed = theirs, true, true
+func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
+	if theirs, ok := m.parseGreeting(peer, message); ok {
+		peer.theirs, peer.greeting, peer.greeted, m.changed = theirs, slices.Clone(message), true, true
 		m.activate(now, peer)
 	}
+}
+
+func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
+	r := pack.NewReader(message)
+	theirs := greeting{part: m.roster.read(&r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
+	theirs.others, theirs.spurns = m.roster.read(&r, m.self.Region), r.Bool()
+	return theirs, r.OK()
 }
 
 func (m *Mesh) activate(now mono.Time, peer *Peer) {
@@ -141,7 +147,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 func (m *Mesh) outranked(now mono.Time) bool {
 	for _, t := range m.trunks {
 		for _, p := range t.pairs {
-			if p.spurned && p.others&m.part == 0 && p.others.beats(m.part) {
+			if p.spurned && p.others&m.part == 0 && p.others.beats(m.part, m.roster.regions[m.self.Region]) {
 				m.outrankedUntil = now.Add(outrankedSpan)
 			}
 		}
@@ -197,7 +203,7 @@ func (t *trunk) best() *pair {
 	for i := range t.pairs {
 		p := &t.pairs[i]
 		outnumbered := slices.ContainsFunc(t.pairs, func(q pair) bool {
-			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.farPart.beats(p.farPart)
+			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.farPart.beats(p.farPart, t.byName)
 		})
 		if !outnumbered && (best == nil || slices.Compare(t.merit(p), t.merit(best)) < 0) {
 			best = p
@@ -229,7 +235,7 @@ func (m *Mesh) isCandidate(t *trunk) bool {
 			better |= p.near.only()
 		}
 	}
-	return m.warm && better.count() < standbys
+	return m.warm && !m.unknown && better.count() < standbys
 }
 
 // standbyLinks returns this relay's best links across a trunk, if it should keep any.

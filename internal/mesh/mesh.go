@@ -46,6 +46,9 @@ type Config struct {
 type Upper interface {
 	PeerUp(now mono.Time, peer *Peer)
 	PeerDown(now mono.Time, peer *Peer)
+	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
+	// and the peer may have ignored what named relays that it did not know.
+	PeerReloaded(peer *Peer)
 	// RoutesChanged says that NextHop, Reachable or Hears may have new answers.
 	RoutesChanged(now mono.Time)
 	// Message delivers a message whose first byte is FirstUpperKind or more.
@@ -60,6 +63,7 @@ type Mesh struct {
 	config  Config
 	upper   Upper
 	roster  roster
+	digest  uint32 // of the layout
 	self    *Relay
 	scratch link.Scratch
 
@@ -82,6 +86,8 @@ type Mesh struct {
 	whole      bool      // every relay of those can be reached
 	minority   mono.Time // since when too few can, or zero
 	warned     mono.Time
+	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
+	unknown    bool      // see shunned
 
 	outrankedUntil mono.Time // it lapses when the part changes
 }
@@ -89,19 +95,15 @@ type Mesh struct {
 // New returns the mesh of a relay that has just started.
 func New(now mono.Time, config Config, upper Upper) *Mesh {
 	m := &Mesh{
-		config: config, upper: upper, roster: newRoster(config.Layout),
+		config: config, upper: upper,
 		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]link.Half{},
 		awake: now, lastSettle: now, changed: true,
 	}
+	m.roster.load(config.Layout)
 	m.self = m.roster.byID[config.Self]
 	m.part = m.self.only()
-	m.connected = config.Layout.Nearest(m.self.Region)
 	m.routes.due = mono.Never
-	for _, t := range config.Layout.Trunks {
-		if end := slices.Index(t.Between[:], m.self.Region); end >= 0 {
-			m.trunks = append(m.trunks, m.newTrunk(now, t.Between[1-end]))
-		}
-	}
+	m.loadLayout(now, config.Layout)
 	return m
 }
 
@@ -110,6 +112,9 @@ func (m *Mesh) Self() *Relay { return m.self }
 
 // Relay returns a relay of the cluster, or nil.
 func (m *Mesh) Relay(id cluster.RelayID) *Relay { return m.roster.byID[id] }
+
+// RegionName names the region with this number.
+func (m *Mesh) RegionName(region int) string { return m.roster.names[region] }
 
 // Version returns a version above last. One from after a restart is above those from before, if the clock is right.
 func (m *Mesh) Version(now mono.Time, last uint64) uint64 {
@@ -121,21 +126,13 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 	prefix, err := wire.ParsePrefix(packet)
 	switch {
 	case err != nil:
-		m.warn(now, err)
+		m.warn(now, packet, err)
 	case prefix.Type == wire.Hello:
 		m.receiveHello(now, packet)
 	default:
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
 			peer.Link.Receive(now, arrived, prefix, packet)
 		}
-	}
-}
-
-// warn logs a stray packet, rarely enough that a flood of them costs nothing.
-func (m *Mesh) warn(now mono.Time, err error) {
-	if now.Sub(m.warned) > 10*time.Second {
-		m.warned = now
-		m.config.Log.Warn("ignoring a packet on the link port", "cause", err)
 	}
 }
 
@@ -155,6 +152,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.nextTick = now - now%mono.Time(tick) + mono.Time(tick)
 		m.reconsider(now)
 		m.dial(now)
+		m.compareFiles(now)
 	}
 	rerouted := false
 	for m.changed {
@@ -178,6 +176,13 @@ func (m *Mesh) Settle(now mono.Time) {
 func (m *Mesh) reconsider(now mono.Time) {
 	m.findPart(now)
 	m.warm = m.warm || m.part == m.roster.whole(m.self.Region) || now.Sub(m.awake) >= warmUp
+	if m.unknown = m.shunned(); m.unknown {
+		for _, peer := range slices.Clone(m.peers) {
+			if peer.trunk != nil {
+				m.hangUp(now, peer)
+			}
+		}
+	}
 	for _, t := range m.trunks {
 		m.gatherPairs(now, t)
 	}

@@ -17,6 +17,7 @@ const (
 	kindGreeting = iota
 	kindStatus
 	kindAdvert
+	kindLegend
 	// FirstUpperKind and above belong to the Upper layer.
 	FirstUpperKind = 16
 )
@@ -36,10 +37,13 @@ type Peer struct {
 	since    mono.Time
 	carrying bool
 	told     map[recordKey]uint64 // the versions that it has
+	legend   *legend
+	glossary glossary
 
 	// On a trunk:
 	mine, theirs greeting
 	greeted      bool
+	greeting     []byte // theirs, as it came
 }
 
 // OnTrunk reports whether the neighbour is in another region.
@@ -84,16 +88,16 @@ func (m *Mesh) open(relay *Relay) {
 func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 	hello, err := link.ParseHello(packet, m.config.Keys)
 	if err != nil {
-		m.warn(now, err)
+		m.warn(now, packet, err)
 		return
 	}
 	relay := m.roster.byID[hello.From]
 	if relay == nil || relay == m.self || hello.To != m.self.ID || relay.Region != m.self.Region && m.trunkTo(relay.Region) == nil {
-		m.warn(now, errStranger)
+		m.warn(now, packet, errStranger)
 		return
 	}
 	t := m.trunkTo(relay.Region)
-	if t != nil && (!m.warm || now.Sub(m.lastSettle) > link.Lease) {
+	if t != nil && (!m.warm || m.unknown || now.Sub(m.lastSettle) > link.Lease) {
 		return
 	}
 	half := m.half(relay)
@@ -112,6 +116,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now, told: map[recordKey]uint64{}}
 	peer.Link = link.New(now, secrets, t != nil, (*handler)(peer), &m.scratch)
 	m.peers, m.byLinkID[half.LinkID] = append(m.peers, peer), peer
+	m.sendLegend(peer)
 	m.changed = m.changed || t != nil // so that the greeting goes with the confirm
 }
 
@@ -157,6 +162,7 @@ func (h *handler) Heard(now mono.Time) {
 
 func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte) {
 	if h.carrying {
+		(*Peer)(h).translateTrail(&header.Trail)
 		h.mesh.upper.Media(now, (*Peer)(h), header, payload)
 	}
 }
@@ -170,7 +176,9 @@ func (h *handler) Message(now mono.Time, message []byte) {
 	switch kind := r.Byte(); {
 	case !r.OK():
 	case kind == kindGreeting && h.trunk != nil:
-		h.mesh.receiveGreeting(now, peer, &r)
+		h.mesh.receiveGreeting(now, peer, r.Rest())
+	case kind == kindLegend:
+		h.mesh.receiveLegend(peer, &r)
 	case !h.carrying:
 	case kind == kindStatus || kind == kindAdvert:
 		h.mesh.receiveRecord(now, peer, kind, &r)

@@ -8,13 +8,16 @@ import (
 
 	"trunkline/internal/cluster"
 	"trunkline/internal/pack"
+	"trunkline/internal/wire"
 )
 
-// Relay is a member of the cluster.
+// Relay is a member of the cluster. Its Region and Place are numbers that this mesh has given.
 type Relay struct {
 	cluster.Relay
-	// Place is its position in its region, by name.
 	Place int
+
+	gone    bool // a reload has removed it
+	awaited bool // a reload has added it, and it has not been reached yet
 }
 
 // places is a set of the relays of one region.
@@ -27,35 +30,104 @@ func (p places) has(r *Relay) bool { return p&r.only() != 0 }
 func (p places) count() int { return bits.OnesCount64(uint64(p)) }
 
 // beats orders the parts of a split region: the larger, then the one with the lowest name.
-func (p places) beats(q places) bool {
+func (p places) beats(q places, byName []*Relay) bool {
 	if p.count() != q.count() {
 		return p.count() > q.count()
 	}
-	return bits.TrailingZeros64(uint64(p)) < bits.TrailingZeros64(uint64(q))
+	lowest := slices.IndexFunc(byName, (p | q).has)
+	return lowest >= 0 && !q.has(byName[lowest])
 }
 
+// roster numbers regions and places. A number stays for as long as its owner is in the file, so two
+// relays that have read different files may number differently: see legend.
 type roster struct {
-	regions [][]*Relay // by place
+	names   []string                  // by number; empty for one that is free
+	regions [wire.MaxRegions][]*Relay // by name
+	byPlace [wire.MaxRegions][]*Relay // nil for a place that is free
 	byID    map[cluster.RelayID]*Relay
 }
 
-func newRoster(layout *cluster.Layout) roster {
-	r := roster{regions: make([][]*Relay, len(layout.Regions)), byID: map[cluster.RelayID]*Relay{}}
-	relays := layout.Relays()
-	slices.SortFunc(relays, func(a, b cluster.Relay) int { return strings.Compare(a.Name, b.Name) })
-	for _, relay := range relays {
-		member := &Relay{Relay: relay, Place: len(r.regions[relay.Region])}
-		r.regions[relay.Region], r.byID[relay.ID] = append(r.regions[relay.Region], member), member
+// load makes the roster that of a layout, and returns the relays that are new to it.
+func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
+	old := *r
+	var names []string
+	for _, region := range layout.Regions {
+		names = append(names, region.Name)
 	}
-	return r
+	*r = roster{names: renumber(old.names, names, wire.MaxRegions), byID: map[cluster.RelayID]*Relay{}}
+	for _, region := range layout.Regions {
+		number := r.number(region.Name)
+		for _, stated := range region.Relays {
+			relay := old.byID[stated.ID]
+			if relay == nil || old.names[relay.Region] != region.Name {
+				relay = &Relay{Relay: cluster.Relay{ID: stated.ID, Name: stated.Name, Region: number}}
+				added = append(added, relay)
+			}
+			r.regions[number], r.byID[relay.ID] = append(r.regions[number], relay), relay
+		}
+		slices.SortFunc(r.regions[number], func(a, b *Relay) int { return strings.Compare(a.Name, b.Name) })
+		r.byPlace[number] = renumber(old.byPlace[number], r.regions[number], wire.MaxRelaysPerRegion)
+		for place, relay := range r.byPlace[number] {
+			if relay != nil {
+				relay.Place = place
+			}
+		}
+	}
+	for id, relay := range old.byID {
+		relay.gone = r.byID[id] != relay
+	}
+	return added
 }
 
-func (r roster) whole(region int) places { return 1<<len(r.regions[region]) - 1 }
+// renumber keeps the items that stay at their index. A new one gets an index that was free already,
+// or only at the limit one that has just been freed.
+func renumber[T comparable](before, items []T, limit int) []T {
+	var free T
+	after := slices.Clone(before)
+	for i, item := range after {
+		if !slices.Contains(items, item) {
+			after[i] = free
+		}
+	}
+	for _, item := range items {
+		if slices.Contains(after, item) {
+			continue
+		}
+		i := 0
+		for i < len(after) && (after[i] != free || before[i] != free) {
+			i++
+		}
+		switch {
+		case i < len(after):
+			after[i] = item
+		case len(after) < limit:
+			after = append(after, item)
+		default:
+			after[slices.Index(after, free)] = item
+		}
+	}
+	return after
+}
 
-func (r roster) each(region int, set places) iter.Seq[*Relay] {
+// number is -1 for a region that is not known.
+func (r *roster) number(region string) int {
+	if region == "" {
+		return -1
+	}
+	return slices.Index(r.names, region)
+}
+
+func (r *roster) whole(region int) (all places) {
+	for _, relay := range r.regions[region] {
+		all |= relay.only()
+	}
+	return all
+}
+
+func (r *roster) each(region int, set places) iter.Seq[*Relay] {
 	return func(yield func(*Relay) bool) {
 		for ; set != 0; set &= set - 1 {
-			if !yield(r.regions[region][bits.TrailingZeros64(uint64(set))]) {
+			if !yield(r.byPlace[region][bits.TrailingZeros64(uint64(set))]) {
 				return
 			}
 		}
@@ -63,7 +135,7 @@ func (r roster) each(region int, set places) iter.Seq[*Relay] {
 }
 
 // write names a set by ids, so that it means the same to a relay whose cluster file is older or newer.
-func (r roster) write(w pack.Writer, region int, set places) pack.Writer {
+func (r *roster) write(w pack.Writer, region int, set places) pack.Writer {
 	w = w.Uint(uint64(set.count()))
 	for relay := range r.each(region, set) {
 		w = w.Uint32(uint32(relay.ID))
@@ -72,7 +144,7 @@ func (r roster) write(w pack.Writer, region int, set places) pack.Writer {
 }
 
 // read leaves out the relays that are not known to be in region.
-func (r roster) read(from *pack.Reader, region int) (set places) {
+func (r *roster) read(from *pack.Reader, region int) (set places) {
 	for range from.Count() {
 		if relay := r.byID[cluster.RelayID(from.Uint32())]; relay != nil && relay.Region == region {
 			set |= relay.only()

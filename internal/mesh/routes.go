@@ -40,7 +40,7 @@ func (r *routes) reconsider(now mono.Time) { r.due = min(r.due, now.Add(pathDela
 // NextHop returns the link that leads towards a relay. It is nil for this relay, for one that
 // cannot be reached, and while a trunk on the way changes hands.
 func (m *Mesh) NextHop(to *Relay) *Peer {
-	if to == nil {
+	if to == nil || to.gone {
 		return nil
 	}
 	var next *Peer
@@ -63,7 +63,7 @@ func (m *Mesh) LeadsTo(peer *Peer, region int) bool {
 // Reachable reports whether there is a path to a relay.
 func (m *Mesh) Reachable(relay *Relay) bool {
 	if relay.Region == m.self.Region {
-		return m.part.has(relay)
+		return m.part.has(relay) && !relay.gone
 	}
 	return m.pathTo(relay) != nil
 }
@@ -85,7 +85,7 @@ func (m *Mesh) Hears(a, b *Relay) bool {
 func (m *Mesh) pathTo(relay *Relay) *path {
 	paths := m.routes.paths[relay.Region]
 	for i := range paths {
-		if paths[i].part.has(relay) {
+		if paths[i].part.has(relay) && !relay.gone {
 			return &paths[i]
 		}
 	}
@@ -128,6 +128,15 @@ func (m *Mesh) findHops() {
 			m.routes.local[place] = m.peerOf(first)
 		}
 	}
+	// A trunk that only others have in their files is found by its advert.
+	clear(m.routes.exits[:])
+	for near := range m.roster.each(m.self.Region, m.part) {
+		if record := m.records.Get(recordKey{kindAdvert, near}); record != nil {
+			for _, end := range record.advert.ends {
+				m.routes.exits[end.far.Region] = m.routes.local[near.Place]
+			}
+		}
+	}
 	for _, t := range m.trunks {
 		switch t.gateway {
 		case nil:
@@ -147,15 +156,16 @@ type stop struct {
 	reached, done bool
 	delay         time.Duration
 	exit          int
+	exitName      string
 	passed        uint32 // regions
 }
 
-func (s *stop) before(delay time.Duration, exit int) bool {
-	return s.reached && cmp.Or(cmp.Compare(s.delay, delay), cmp.Compare(s.exit, exit)) <= 0
+func (s *stop) before(delay time.Duration, exit string) bool {
+	return s.reached && cmp.Or(cmp.Compare(s.delay, delay), cmp.Compare(s.exitName, exit)) <= 0
 }
 
 // findPaths is Dijkstra's search over the adverts. Every relay of a part gets the same answer,
-// so a source enters a region by one trunk. Equal paths go to the lowest first trunk.
+// so a source enters a region by one trunk. Equal paths go to the first trunk with the lowest name.
 func (m *Mesh) findPaths() {
 	m.routes.due = mono.Never
 	clear(m.routes.paths[:])
@@ -178,7 +188,7 @@ func (m *Mesh) findPaths() {
 	for {
 		var from *stop
 		for _, s := range stops {
-			if s.reached && !s.done && (from == nil || !from.before(s.delay, s.exit)) {
+			if s.reached && !s.done && (from == nil || !from.before(s.delay, s.exitName)) {
 				from = s
 			}
 		}
@@ -190,12 +200,12 @@ func (m *Mesh) findPaths() {
 			m.routes.paths[from.Region] = append(m.routes.paths[from.Region], path{from.part, from.exit, from.delay})
 		}
 		for _, to := range stops {
-			from.relax(to)
+			from.relax(to, m.roster.names)
 		}
 	}
 }
 
-func (s *stop) relax(to *stop) {
+func (s *stop) relax(to *stop, names []string) {
 	delay, exit := s.delay, s.exit
 	if to.Region == s.Region {
 		if exit < 0 || !s.part.has(to.Relay) || !to.part.has(s.Relay) {
@@ -211,8 +221,8 @@ func (s *stop) relax(to *stop) {
 			exit = to.Region
 		}
 	}
-	if !to.done && !to.before(delay, exit) {
-		to.reached, to.delay, to.exit, to.passed = true, delay, exit, s.passed|1<<to.Region
+	if !to.done && !to.before(delay, names[exit]) {
+		to.reached, to.delay, to.exit, to.exitName, to.passed = true, delay, exit, names[exit], s.passed|1<<to.Region
 	}
 }
 
@@ -237,8 +247,15 @@ func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >
 func (m *Mesh) judgeStanding(now mono.Time) {
 	var all, reached int
 	var lowest *Relay
-	for _, region := range m.connected {
-		for _, relay := range m.roster.regions[region] {
+	var region places
+	for _, number := range m.connected {
+		for _, relay := range m.roster.regions[number] {
+			if relay.awaited = relay.awaited && !m.Reachable(relay); relay.awaited {
+				continue // it may not have been started yet
+			}
+			if number == m.self.Region {
+				region |= relay.only()
+			}
 			if all++; m.Reachable(relay) {
 				reached++
 			}
@@ -250,7 +267,7 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	m.whole = reached == all
 	majority := 2*reached > all || 2*reached == all && m.Reachable(lowest)
 	switch gathered := m.gathered(now); {
-	case majority || gathered.count() > 1 && gathered == m.roster.whole(m.self.Region):
+	case majority || gathered.count() > 1 && gathered&region == region:
 		m.minority = 0
 	case m.minority == 0:
 		m.minority = now

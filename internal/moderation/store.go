@@ -101,6 +101,14 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
+// Reload takes a changed layout.
+func (s *Store) Reload(layout *cluster.Layout) {
+	s.do(func(mono.Time) {
+		s.ledger.Reload(layout)
+		s.hands.Reload(layout)
+	})
+}
+
 // SetWatcher names the one Watcher.
 func (s *Store) SetWatcher(watcher Watcher) { s.do(func(mono.Time) { s.watcher = watcher }) }
 

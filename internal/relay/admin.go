@@ -11,13 +11,13 @@ import (
 func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	b := r.backbone.Load()
 	service := admin.New(admin.Config{
-		Cluster: c, Name: name, Backbone: b, Shards: r.shards, Desk: r.desk, Moderation: r.moderation,
-		Unready: r.unready, Send: r.sender(adminChannel), Log: r.log,
+		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Desk: r.desk, Moderation: r.moderation,
+		Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
 	r.admin.Store(service)
 	if c.Webhook != nil {
 		r.webhooks.Store(webhook.Start(webhook.Config{
-			Target: *c.Webhook, Layout: c.Layout, Self: cluster.IDOf(name),
+			Target: *c.Webhook, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, Self: cluster.IDOf(name),
 			Reachable: b.Reachable, Meetings: service.Meetings, Send: r.sender(webhookChannel), Log: r.log,
 		}))
 	}

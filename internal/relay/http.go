@@ -22,9 +22,9 @@ const (
 
 func (r *Relay) newServer() *http.Server {
 	mux := http.NewServeMux()
-	web.Site{Relays: r.desk.Cluster.URLs()}.Register(mux)
+	web.Site{Relays: func() []string { return r.cluster.Load().URLs() }}.Register(mux)
 	mux.Handle("GET "+protocol.Path, r.desk)
-	whip.Register(mux, r.desk, r.desk.Cluster.Limits.MaxMessageBytes)
+	whip.Register(mux, r.desk, r.desk.Cluster().Limits.MaxMessageBytes)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if why := r.unready(); why != "" {
@@ -40,7 +40,7 @@ func (r *Relay) newServer() *http.Server {
 		ReadHeaderTimeout: httpTimeout,
 		ReadTimeout:       httpTimeout,
 		WriteTimeout:      writeTimeout,
-		ConnState:         newLobby(r.desk.Cluster.Limits.MaxHandshakes).track,
+		ConnState:         newLobby(r.desk.Cluster().Limits.MaxHandshakes).track,
 		IdleTimeout:       httpTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(logs.Writer{Log: r.log, Message: "HTTP error"}, "", 0),

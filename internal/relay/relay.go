@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,8 +30,13 @@ import (
 // about a second, and process managers wait ten or more before they kill.
 const DrainTimeout = 4 * time.Second
 
+// replyGrace lets the reply to a request to drain leave before the relay exits.
+const replyGrace = 200 * time.Millisecond
+
 // Relay is a running relay.
 type Relay struct {
+	name       string
+	cluster    atomic.Pointer[config.Cluster]
 	log        *slog.Logger
 	backbone   atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
 	sessions   *session.Store
@@ -44,6 +48,7 @@ type Relay struct {
 	mediaTCP   net.Listener // nil unless ICE-TCP has a port of its own
 	served     chan error
 	close      func() error
+	drained    chan struct{} // an operator has had it drain
 
 	mu       sync.Mutex // the backbone reports on stranding before there is a desk to tell
 	desk     *desk.Desk
@@ -60,7 +65,8 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Relay{log: log.With("relay", name), served: make(chan error, 1)}
+	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1)}
+	r.cluster.Store(c)
 	r.close = sync.OnceValue(r.stop)
 	if err := r.assemble(c, self); err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
@@ -82,7 +88,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		return err
 	}
 	r.sessions, err = session.Open(session.Config{
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: []cluster.Key{c.Key}, Dir: self.DataDir, Logger: r.log,
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Dir: self.DataDir, Logger: r.log,
 		Send: r.sender(sessionChannel),
 	})
 	if err != nil {
@@ -96,12 +102,8 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		return fmt.Errorf("open the hosts' rulings: %w", err)
 	}
 
-	peers := make(map[cluster.RelayID]netip.AddrPort)
-	for _, peer := range c.Relays {
-		peers[cluster.IDOf(peer.Name)] = peer.Link.Advertise.AddrPort
-	}
 	b, err := backbone.Start(backbone.Config{
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: []cluster.Key{c.Key}, Listen: self.Link.Listen.AddrPort, Addresses: peers,
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: linkAddresses(c),
 		OnDatagram: r.receive, OnStranded: r.setStranded, Log: r.log,
 	})
 	if err != nil {
@@ -120,7 +122,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.desk = desk.New(desk.Config{
-		Cluster: c, Name: self.Name, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
+		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
 		Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	})
 	r.desk.SetStranded(r.stranded)
@@ -137,14 +139,26 @@ func (r *Relay) setStranded(stranded bool) {
 	}
 }
 
-// Run serves until ctx ends, then drains and closes the relay.
+// Run serves until ctx ends or the API asks, then drains and closes the relay.
 func (r *Relay) Run(ctx context.Context) error {
 	select {
 	case err := <-r.served:
 		return errors.Join(fmt.Errorf("serve HTTP: %w", err), r.Close())
 	case <-ctx.Done():
 		r.Drain()
-		return r.Close()
+	case <-r.drained:
+		reply, cancel := context.WithTimeout(ctx, replyGrace)
+		defer cancel()
+		_ = r.server.Shutdown(reply) // Close ends what is left
+	}
+	return r.Close()
+}
+
+func (r *Relay) drainAndExit() {
+	r.Drain()
+	select {
+	case r.drained <- struct{}{}:
+	default:
 	}
 }
 

@@ -11,6 +11,7 @@ package session
 import (
 	"crypto/rand"
 	"errors"
+	"sync"
 
 	"trunkline/internal/mono"
 	"trunkline/internal/session/quorum"
@@ -55,6 +56,9 @@ type Events struct {
 	// Fenced says that the session has resumed elsewhere (ErrSuperseded) or is over (ErrEnded).
 	// It does not come after End or Detach has taken effect.
 	Fenced func(error)
+	// Moved says that the session is now saved in another cell. Its client must get the new Token
+	// before the outcome of any call that finishes later.
+	Moved func()
 }
 
 func (e Events) forQuorum() quorum.Events {
@@ -75,17 +79,25 @@ func (e Events) forQuorum() quorum.Events {
 // Session is one connection's hold on a session. It must be given up with Detach.
 type Session struct {
 	store  *Store
+	events Events
+
+	mu     sync.Mutex // guards the record and cell of claims, which only the store's goroutine changes
 	claims claims
-	holder *quorum.Holder // belongs to the store's goroutine
+
+	// These belong to the store's goroutine.
+	holder *quorum.Holder
+	move   move
 }
 
 // Create starts a session. Its join is acknowledged by its first Write.
 func (s *Store) Create(meeting string, events Events) *Session {
-	session := &Session{store: s, claims: claims{counter: 1, cell: s.cell, meeting: meeting}}
+	session := &Session{store: s, events: events, claims: claims{counter: 1, cell: *s.cell.Load(), meeting: meeting}}
 	_, _ = rand.Read(session.claims.id[:]) // it cannot fail
+	session.claims.record = session.claims.id
 	first := (&State{Meeting: meeting}).Value()
 	s.do(func(now mono.Time) {
-		session.holder = s.node.Create(now, session.claims.id, first, events.forQuorum())
+		session.holder = s.node.CreateIn(now, session.claims.id, session.claims.cell, first, events.forQuorum())
+		s.held[session] = struct{}{}
 	})
 	return session
 }
@@ -93,14 +105,15 @@ func (s *Store) Create(meeting string, events Events) *Session {
 // Resume takes over the session that a token names, which fences its old home. It fails at once only
 // with ErrBadToken. The session can be used before done is called.
 func (s *Store) Resume(token, meeting string, events Events, done func(State, error)) (*Session, error) {
-	c, err := s.keys.verify(token)
+	c, err := s.keys.Load().verify(token)
 	if err != nil || c.meeting != meeting {
 		return nil, ErrBadToken
 	}
 	c.counter++
-	session := &Session{store: s, claims: c}
+	session := &Session{store: s, events: events, claims: c}
 	s.do(func(now mono.Time) {
-		session.holder = s.node.Resume(now, c.id, c.cell, c.counter, events.forQuorum(), withState(done))
+		session.holder = s.node.Resume(now, c.record, c.cell, c.counter, events.forQuorum(), withState(done))
+		s.held[session] = struct{}{}
 	})
 	return session, nil
 }
@@ -109,7 +122,11 @@ func (s *Store) Resume(token, meeting string, events Events, done func(State, er
 func (s *Session) ID() ID { return s.claims.id }
 
 // Token returns the resume token for this connection's Answer.
-func (s *Session) Token() string { return s.store.keys.sign(&s.claims) }
+func (s *Session) Token() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.store.keys.Load().sign(&s.claims)
+}
 
 // Incarnation is 1 for a new session, and otherwise one more than that of the token that resumed it.
 func (s *Session) Incarnation() uint32 { return s.claims.counter }
@@ -128,11 +145,19 @@ func (s *Session) Recall(done func(State, error)) {
 
 // End ends the session for good.
 func (s *Session) End(done func(error)) {
-	s.store.do(func(now mono.Time) { s.store.node.End(now, s.holder, withoutState(done)) })
+	s.store.do(func(now mono.Time) {
+		s.release(now, true)
+		s.store.node.End(now, s.holder, withoutState(done))
+	})
 }
 
 // Detach says that the connection is gone. The session can resume until its lease runs out.
-func (s *Session) Detach() { s.store.do(func(mono.Time) { s.store.node.Detach(s.holder) }) }
+func (s *Session) Detach() {
+	s.store.do(func(now mono.Time) {
+		s.release(now, false)
+		s.store.node.Detach(s.holder)
+	})
+}
 
 func withState(done func(State, error)) quorum.Done {
 	return func(value quorum.Value, err error) {

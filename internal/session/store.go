@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/cluster"
@@ -33,11 +34,12 @@ type Config struct {
 // Store is one relay's share of the cluster's sessions. One goroutine runs the protocol, and
 // another waits for the disk.
 type Store struct {
-	keys   tokenKeys
-	cell   quorum.Cell
+	keys   atomic.Pointer[tokenKeys]
+	cell   atomic.Pointer[quorum.Cell] // for new sessions
 	logger *slog.Logger
 	node   *quorum.Node
 	log    *disklog.Log
+	held   map[*Session]struct{} // belongs to the protocol's goroutine
 
 	mu    sync.Mutex
 	queue []func(mono.Time) // what is to be done on the protocol's goroutine
@@ -58,8 +60,7 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		keys:    deriveTokenKeys(config.Keys),
-		cell:    quorum.CellOf(config.Layout, config.Self),
+		held:    map[*Session]struct{}{},
 		logger:  cmp.Or(config.Logger, slog.Default()),
 		log:     log,
 		wake:    make(chan struct{}, 1),
@@ -67,9 +68,11 @@ func Open(config Config) (*Store, error) {
 		stop:    make(chan struct{}),
 		commits: make(chan quorum.Commit, 1),
 	}
+	s.keys.Store(new(deriveTokenKeys(config.Keys)))
+	s.cell.Store(new(quorum.CellOf(config.Layout, config.Self)))
 	if contents.Corrupt {
 		s.logger.Warn("the session log is damaged, so it is discarded", "dir", config.Dir)
-	} else if contents.Copied && len(s.cell.Members()) == 1 {
+	} else if contents.Copied && len(s.cell.Load().Members()) == 1 {
 		s.logger.Warn("the session log is a copy and no other relay can bring it up to date, so it is discarded", "dir", config.Dir)
 		contents.Frames = nil
 	}
@@ -128,6 +131,7 @@ func (s *Store) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var tasks []func(mono.Time)
+	var reviewAt mono.Time
 	for ready := false; ; {
 		select {
 		case <-s.stop:
@@ -143,7 +147,14 @@ func (s *Store) run() {
 			task(now)
 		}
 		clear(tasks)
-		timer.Reset(s.node.Poll(mono.Now()).Sub(mono.Now()))
+		if now >= reviewAt {
+			reviewAt = now.Add(reviewEvery)
+			s.review(now)
+		}
+		timer.Reset(min(s.node.Poll(mono.Now()), reviewAt).Sub(mono.Now()))
+		if cell := s.node.Cell(); cell != *s.cell.Load() {
+			s.cell.Store(new(cell))
+		}
 		if !ready && s.node.Ready() {
 			ready = true
 			close(s.ready)

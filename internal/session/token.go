@@ -21,10 +21,11 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | tag
+//	version:8 | id | counter | cell | meeting | [record] | tag
 type claims struct {
 	id      ID
-	counter uint32 // how many Answers the session has had
+	record  quorum.Key // where it is saved: its id, until it moves to another cell
+	counter uint32     // how many Answers the session has had
 	cell    quorum.Cell
 	meeting string
 }
@@ -47,6 +48,9 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
+	if c.record != c.id {
+		body = body.Fixed(c.record[:])
+	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
 
@@ -68,6 +72,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 		counter: uint32(r.UintUpTo(math.MaxUint32 - 1)),
 		cell:    quorum.ReadCell(&r),
 		meeting: r.Text(),
+	}
+	if c.record = c.id; r.More() {
+		c.record = quorum.Key(r.Fixed(len(c.record)))
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

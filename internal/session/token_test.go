@@ -12,7 +12,7 @@ import (
 
 func someClaims(t testing.TB) claims {
 	layout := &newRig(t, 1, 5).layout
-	return claims{id: ID{9}, counter: 3, cell: quorum.CellOf(layout, layout.Relays()[0].ID), meeting: meeting}
+	return claims{id: ID{9}, record: ID{8}, counter: 3, cell: quorum.CellOf(layout, layout.Relays()[0].ID), meeting: meeting}
 }
 
 func TestATokenNeedsAClusterKey(t *testing.T) {

@@ -157,3 +157,12 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 	}
 	return claims, nil
 }
+
+// UnderAny verifies a token under the first of keys that signed it. verify is Verify or VerifyAdmin.
+func UnderAny[T any](verify func(cluster.Key, string, time.Time) (T, error), keys []cluster.Key, token string, now time.Time) (says T, err error) {
+	err = ErrSignature
+	for i := 0; i < len(keys) && errors.Is(err, ErrSignature); i++ {
+		says, err = verify(keys[i], token, now)
+	}
+	return says, err
+}

@@ -33,7 +33,7 @@ const (
 // Config describes a Reporter.
 type Config struct {
 	Target config.WebhookTarget
-	Layout *cluster.Layout
+	Layout func() *cluster.Layout
 	Self   cluster.RelayID
 	// Reachable lists the relays that have a path from here, this one included, in the order of the layout.
 	Reachable func() []cluster.Relay
@@ -114,9 +114,9 @@ func (r *Reporter) run(ctx context.Context) {
 }
 
 func (r *Reporter) leads(reachable []cluster.Relay) bool {
-	all := r.config.Layout.Relays()
+	all := r.config.Layout().Relays()
 	return len(reachable) > 0 && reachable[0].ID == r.config.Self &&
-		(2*len(reachable) > len(all) || 2*len(reachable) == len(all) && reachable[0] == all[0])
+		(2*len(reachable) > len(all) || 2*len(reachable) == len(all) && reachable[0].ID == all[0].ID)
 }
 
 func (r *Reporter) report(ctx context.Context, deputies []cluster.Relay) {

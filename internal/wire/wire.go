@@ -16,6 +16,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"trunkline/internal/media"
 	"trunkline/protocol"
@@ -63,6 +64,15 @@ var (
 	ErrLayer   = errors.New("link packet has an unknown layer")
 )
 
+// versionError is an ErrVersion that says which.
+type versionError uint8
+
+func (v versionError) Error() string {
+	return fmt.Sprintf("%v: %d, and this relay speaks %d", ErrVersion, uint8(v), Version)
+}
+
+func (versionError) Unwrap() error { return ErrVersion }
+
 // Prefix starts every packet.
 type Prefix struct {
 	Type    Type
@@ -83,7 +93,7 @@ func ParsePrefix(packet []byte) (Prefix, error) {
 		return Prefix{}, ErrShort
 	}
 	if packet[0]>>5 != Version {
-		return Prefix{}, ErrVersion
+		return Prefix{}, versionError(packet[0] >> 5)
 	}
 	return Prefix{
 		Type:    Type(packet[0] & 7),
@@ -95,7 +105,7 @@ func ParsePrefix(packet []byte) (Prefix, error) {
 
 // Trail is what a packet gathers on its way, and what forwarding is guarded by.
 type Trail struct {
-	Regions uint32 // a bit for each region that it has left
+	Regions uint32 // a bit for each region that it has left, as the sending relay numbers them
 	Entry   uint8  // the relay at which it entered this region, by its place in the region
 	Hops    uint8  // links crossed within this region
 	Floor   bool   // its source had the floor

@@ -203,7 +203,8 @@ export class Session {
 
   /** @param {Message} message */
   #receive(message) {
-    if (message.type === "answer") this.#resume = message.resume ?? "";
+    if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
+    if (message.type === "relays") this.#relays.learn(message);
     this.#noteSourceIds(message);
     // Until media is up, that nobody speaks may be due to this client's own move.
     if (message.type === "floor" && (message.source || this.home?.connected)) {

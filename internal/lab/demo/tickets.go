@@ -34,7 +34,7 @@ var rooms = []web.Room{
 // Open starts serving the meeting page and the console. Call it once.
 func (s *Site) Open(cluster *config.Cluster) {
 	mux := http.NewServeMux()
-	web.Site{Relays: cluster.URLs(), Demo: &web.Demo{Rooms: rooms, Status: console.Path}}.Register(mux)
+	web.Site{Relays: cluster.URLs, Demo: &web.Demo{Rooms: rooms, Status: console.Path}}.Register(mux)
 	mux.Handle("POST /tickets", http.NewCrossOriginProtection().Handler(&boxOffice{cluster: cluster}))
 	operator{s, cluster}.register(mux)
 	s.pages = mux

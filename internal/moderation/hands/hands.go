@@ -238,3 +238,6 @@ func (m *meeting) merge() (listed []protocol.Hand, count int) {
 	}
 	return listed, count
 }
+
+// Reload takes a changed layout.
+func (b *Board) Reload(layout *cluster.Layout) { b.config.Layout = layout }

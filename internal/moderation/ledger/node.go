@@ -9,7 +9,6 @@ package ledger
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"trunkline/internal/cluster"
@@ -61,20 +60,12 @@ type Node struct {
 
 // New starts a node from the Data of the commits on its disk, oldest first.
 func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
-	n := &Node{config: config, book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}, cell: quorum.CellOf(config.Layout, config.Self)}
-	all := config.Layout.Relays()
-	self := slices.IndexFunc(all, func(relay cluster.Relay) bool { return relay.ID == config.Self })
-	if self < 0 {
+	n := &Node{config: config, book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}}
+	self, found := config.Layout.Find(config.Self)
+	if !found {
 		return nil, errors.New("this relay is not in the cluster")
 	}
-	for _, relay := range all {
-		if relay.ID == config.Self {
-			continue
-		}
-		if n.others = append(n.others, relay.ID); relay.Region == all[self].Region {
-			n.near = append(n.near, relay.ID)
-		}
-	}
+	n.Reload(config.Layout)
 	for _, data := range saved {
 		for r := pack.NewReader(data); r.More(); {
 			ruling := readRuling(&r)
@@ -84,8 +75,23 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 			n.book.add(ruling)
 		}
 	}
-	n.catchUp(now, all[self].Region)
+	n.catchUp(now, self.Region)
 	return n, nil
+}
+
+// Reload takes a changed layout, which has this relay. Nothing moves: every relay has every ruling,
+// and a new one catches up when it starts.
+func (n *Node) Reload(layout *cluster.Layout) {
+	n.config.Layout, n.cell, n.others, n.near = layout, quorum.CellOf(layout, n.config.Self), nil, nil
+	self, _ := layout.Find(n.config.Self)
+	for _, relay := range layout.Relays() {
+		if relay.ID == self.ID {
+			continue
+		}
+		if n.others = append(n.others, relay.ID); relay.Region == self.Region {
+			n.near = append(n.near, relay.ID)
+		}
+	}
 }
 
 // Lookup returns the ruling that stands on a question. Its At is zero if there is none.

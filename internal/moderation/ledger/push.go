@@ -30,6 +30,7 @@ type push struct {
 	packet  []byte
 	hash    uint64
 	missing []cluster.RelayID
+	cell    quorum.Cell // of when it began
 	began   mono.Time
 	sendAt  mono.Time
 	done    func(error) // nil once called
@@ -44,7 +45,7 @@ func (n *Node) Rule(now mono.Time, question Question, yes bool, done func(error)
 	n.learn(ruling)
 	p := &push{
 		packet: ruling.append(pack.Writer{kindPush}), hash: ruling.position().hash,
-		missing: append(slices.Clone(n.others), n.config.Self), began: now, done: done,
+		missing: append(slices.Clone(n.others), n.config.Self), cell: n.cell, began: now, done: done,
 	}
 	n.pushes = append(n.pushes, p)
 	n.disk.owe(receipt{n.config.Self, p.hash})
@@ -58,8 +59,8 @@ func (n *Node) onHave(from cluster.RelayID, hash uint64) {
 	}
 }
 
-func (n *Node) safe(p *push) bool {
-	members, have := n.cell.Members(), 0
+func (p *push) safe() bool {
+	members, have := p.cell.Members(), 0
 	for _, member := range members {
 		if !slices.Contains(p.missing, member) {
 			have++
@@ -74,7 +75,7 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		age := now.Sub(p.began)
 		switch done := p.done; {
 		case done == nil:
-		case len(p.missing) == 0 || age >= reachWait && n.safe(p):
+		case len(p.missing) == 0 || age >= reachWait && p.safe():
 			p.done = nil
 			done(nil)
 		case age >= quorum.Timeout:

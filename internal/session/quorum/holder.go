@@ -81,7 +81,12 @@ type operation struct {
 // Create makes a holder for a key that has never been used, with a first value. That is saved by the
 // first operation or renewal.
 func (n *Node) Create(now mono.Time, key Key, first Value, events Events) *Holder {
-	h := n.newHolder(now, key, n.cell, epoch{counter: 1}, events)
+	return n.CreateIn(now, key, n.cell, first, events)
+}
+
+// CreateIn is Create in a cell that Cell has returned, now or earlier.
+func (n *Node) CreateIn(now mono.Time, key Key, cell Cell, first Value, events Events) *Holder {
+	h := n.newHolder(now, key, cell, epoch{counter: 1}, events)
 	h.born, h.entry.version, h.entry.value = n.newTicket(now), 1, first
 	return h
 }

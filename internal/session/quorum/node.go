@@ -48,9 +48,10 @@ type Config struct {
 
 // Node is one relay's part. After any call, call Poll. The callbacks given to it must not call it.
 type Node struct {
-	config Config
-	cell   Cell // for the records created here
-	boot   uint32
+	config   Config
+	cell     Cell // for the records created here
+	nextCell Cell // which the layout gives; see changeCell
+	boot     uint32
 
 	ticketZero, lastTicket ticket
 	ageZero                mono.Time // when the age was zero
@@ -92,11 +93,7 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 	if err := n.load(now, saved); err != nil {
 		return nil, err
 	}
-	for _, relay := range config.Layout.Relays() {
-		if cell := CellOf(config.Layout, relay.ID); cell.has(config.Self) {
-			n.join(now, &cell)
-		}
-	}
+	n.Reload(now, config.Layout)
 	return n, nil
 }
 
@@ -104,14 +101,15 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 func (n *Node) Cell() Cell { return n.cell }
 
 // Ready reports whether a majority of this relay's cell has been heard, so that new records can be saved.
-func (n *Node) Ready() bool {
-	heard := 0
-	for _, member := range n.cell.Members() {
+func (n *Node) Ready() bool { return n.heard(&n.cell) >= n.cell.majority() }
+
+func (n *Node) heard(cell *Cell) (heard int) {
+	for _, member := range cell.Members() {
 		if member == n.config.Self || n.peerByID[member].bootSeen != 0 {
 			heard++
 		}
 	}
-	return heard >= n.cell.majority()
+	return heard
 }
 
 // Size returns how many records this relay holds for clients, and how many it stores as a member.
@@ -163,6 +161,7 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 
 // Poll sends and saves what is due, and returns when to call it again.
 func (n *Node) Poll(now mono.Time) mono.Time {
+	n.changeCell()
 	if now >= n.nextSweep {
 		n.nextSweep = now.Add(sweepInterval)
 		n.renew(now, renewAfter)

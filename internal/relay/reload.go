@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"reflect"
+	"slices"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/config"
+)
+
+// Reload takes a changed cluster file while the relay serves on. After an error nothing has changed.
+// Calls must not overlap.
+func (r *Relay) Reload(stated *config.Cluster) error {
+	old := r.cluster.Load()
+	if err := checkChange(old, stated, r.name); err != nil {
+		return err
+	}
+	c, deferred := keepFixed(old, stated, r.name)
+	r.cluster.Store(c)
+	r.backbone.Load().Reload(c.Layout, c.Keys(), linkAddresses(c))
+	r.sessions.Reload(c.Layout, c.Keys())
+	r.moderation.Reload(c.Layout)
+	r.desk.Reload()
+	r.log.Info("reloaded", "epoch", c.Layout.Epoch, "regions", len(c.Layout.Regions), "relays", len(c.Relays),
+		"trunks", len(c.Layout.Trunks), "keys", len(c.Keys()))
+	if len(deferred) > 0 {
+		r.log.Warn("some changes take effect only at a restart", "changes", deferred)
+	}
+	return nil
+}
+
+func checkChange(old, fresh *config.Cluster, name string) error {
+	was, _ := old.Layout.Find(cluster.IDOf(name))
+	is, stays := fresh.Layout.Find(was.ID)
+	switch from := old.Layout.Regions[was.Region].Name; {
+	case !stays:
+		return fmt.Errorf("the file no longer has this relay, %s: drain it instead", name)
+	case fresh.Layout.Regions[is.Region].Name != from:
+		return fmt.Errorf("the file moves this relay from %s to %s: restart it instead", from, fresh.Layout.Regions[is.Region].Name)
+	case fresh.Layout.Epoch < old.Layout.Epoch:
+		return fmt.Errorf("the file is of epoch %d, and this relay already has %d: to go back, raise the old file's epoch", fresh.Layout.Epoch, old.Layout.Epoch)
+	case !slices.Contains(old.Keys(), fresh.Key):
+		return errors.New("the first cluster key is new, so other relays may not have it: put it second, and reload every relay first")
+	}
+	return nil
+}
+
+// keepFixed returns fresh with the settings that are read only at a start as they were, and names those that differ.
+func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, deferred []string) {
+	c = new(*fresh)
+	c.Relays = slices.Clone(fresh.Relays)
+	self, _ := old.Relay(name)
+	own := &c.Relays[slices.IndexFunc(c.Relays, func(relay config.Relay) bool { return relay.Name == name })]
+	if !reflect.DeepEqual(*own, self) {
+		deferred = append(deferred, "this relay's own entry")
+	}
+	if c.Limits != old.Limits {
+		deferred = append(deferred, "limits")
+	}
+	if !reflect.DeepEqual(c.Webhook, old.Webhook) {
+		deferred = append(deferred, "webhook")
+	}
+	*own, c.Limits, c.Webhook = self, old.Limits, old.Webhook
+	return c, deferred
+}
+
+func linkAddresses(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
+	addresses := make(map[cluster.RelayID]netip.AddrPort)
+	for _, peer := range c.Relays {
+		addresses[cluster.IDOf(peer.Name)] = peer.Link.Advertise.AddrPort
+	}
+	return addresses
+}

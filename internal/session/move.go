@@ -1,0 +1,108 @@
+package session
+
+import (
+	"crypto/rand"
+	"time"
+
+	"trunkline/internal/cluster"
+	"trunkline/internal/mono"
+	"trunkline/internal/session/quorum"
+)
+
+const (
+	// reviewEvery is how often sessions are looked at for a cell that they have outgrown.
+	reviewEvery = time.Second
+	// formerSpan is how long a session's former record is still held. A client that has not had its
+	// new token by then has lost its connection, and the record's lease is its time to resume.
+	formerSpan = 30 * time.Second
+)
+
+// move is a session's way from one cell to another. It belongs to the store's goroutine.
+type move struct {
+	copy   *quorum.Holder // while it is being saved
+	former *quorum.Holder
+	until  mono.Time
+}
+
+// Reload takes a changed cluster file.
+func (s *Store) Reload(layout *cluster.Layout, keys []cluster.Key) {
+	s.keys.Store(new(deriveTokenKeys(keys)))
+	s.do(func(now mono.Time) { s.node.Reload(now, layout) })
+}
+
+// review moves the sessions whose cells are no longer good enough.
+func (s *Store) review(now mono.Time) {
+	outgrown := map[quorum.Cell]bool{}
+	for session := range s.held {
+		cell := session.claims.cell
+		if _, judged := outgrown[cell]; !judged {
+			outgrown[cell] = s.node.Outgrown(cell)
+		}
+		switch m := &session.move; {
+		case m.former != nil && now >= m.until:
+			s.node.Detach(m.former)
+			m.former = nil
+		case m.former == nil && m.copy == nil && outgrown[cell]:
+			session.startMove(now)
+		}
+	}
+}
+
+func (s *Session) startMove(now mono.Time) {
+	value, _, ok := s.holder.Settled()
+	if !ok {
+		return
+	}
+	target := s.claims
+	_, _ = rand.Read(target.record[:]) // it cannot fail
+	target.cell = s.store.node.Cell()
+	s.move.copy = s.store.node.Create(now, target.record, value, s.events.forQuorum())
+	s.copyOver(now, target)
+}
+
+// copyOver saves the session's latest write in the copy, until that is still the latest when it is saved.
+func (s *Session) copyOver(now mono.Time, target claims) {
+	node, successor := s.store.node, s.move.copy
+	value, copied, _ := s.holder.Settled()
+	node.Write(now, successor, value, func(_ quorum.Value, err error) {
+		s.store.do(func(now mono.Time) {
+			switch _, latest, ok := s.holder.Settled(); {
+			case s.move.copy != successor:
+			case err != nil || !ok:
+				node.Detach(successor)
+				s.move.copy = nil
+			case latest != copied:
+				s.copyOver(now, target)
+			default:
+				s.finishMove(now, target)
+			}
+		})
+	})
+}
+
+// finishMove keeps the former record too: a client may resume with the old token, which must fence this relay.
+func (s *Session) finishMove(now mono.Time, target claims) {
+	s.holder, s.move = s.move.copy, move{former: s.holder, until: now.Add(formerSpan)}
+	s.mu.Lock()
+	s.claims.record, s.claims.cell = target.record, target.cell
+	s.mu.Unlock()
+	if s.events.Moved != nil {
+		s.events.Moved()
+	}
+	s.move.former.HandOver()
+}
+
+// release gives up the records other than the session's own. One that has ended must not resume from them.
+func (s *Session) release(now mono.Time, ended bool) {
+	for _, other := range []*quorum.Holder{s.move.copy, s.move.former} {
+		if other == nil {
+			continue
+		}
+		if ended {
+			s.store.node.End(now, other, func(quorum.Value, error) {})
+		}
+		s.store.node.Detach(other)
+	}
+	s.move = move{}
+	delete(s.store.held, s)
+}
