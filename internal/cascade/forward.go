@@ -101,7 +101,7 @@ func (n *Node) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail) {
 		return
 	}
 	if to.OnTrunk() {
-		if trail.Regions&(1<<to.Region) != 0 {
+		if trail.Regions&(1<<to.Region) != 0 || to.Stopped() {
 			return
 		}
 		trail.Regions |= 1 << n.Mesh.Self().Region

@@ -142,10 +142,10 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 		m.from = max(m.from, st.keyframe)
 	}
 	covered := st.cache.Len() > 0 && st.cache.First() <= int64(m.from)
-	first := st.at(m.from)
+	beyond, _ := s.beyondHandover(b.peer, layer, m.from)
 	switch {
 	case covered && m.from > st.newest && !s.mayHaveCrossed(now, b.peer):
-	case m.from > st.forgot && s.mayReplay(now, b.peer, first) && (covered || s.entry.home != n.Mesh.Self()):
+	case m.from > st.forgot && (beyond || s.mayReplay(now, b.peer, st.at(m.from))) && (covered || s.entry.home != n.Mesh.Self()):
 		n.replay(now, s, layer, b)
 		if !covered {
 			st.askRest(m.had)
@@ -198,7 +198,14 @@ func (s *source) mayHaveCrossed(now mono.Time, to *neighbour) bool {
 // mayReplay reports whether a packet, or with nil any that is yet to be replayed to this relay, is sure not to be a copy.
 // A gateway that died may have carried on for up to a heartbeat after it was last heard.
 func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
-	return !s.mayHaveCrossed(now, to) || c != nil && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
+	if !s.mayHaveCrossed(now, to) {
+		return true
+	}
+	if c == nil {
+		return false
+	}
+	beyond, known := s.beyondHandover(to, c.Layer, c.Seq)
+	return beyond || !known && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
 }
 
 func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {

@@ -27,6 +27,7 @@ const (
 	kindDemand
 	kindWithheld
 	kindNeed
+	kindCrossed
 )
 
 // Tap numbers a shard of the edge.
@@ -41,6 +42,8 @@ type Node struct {
 	neighbours []*neighbour
 	meetings   ordered.Map[string, *meeting]
 	sources    ordered.Map[media.SourceKey, *source]
+
+	handovers ordered.Map[string, *handover] // by the far region
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]
@@ -61,6 +64,7 @@ type neighbour struct {
 	bit        peerSet
 	roomy      bool // all that is asked for may cross
 	reallocate bool
+	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
 }
 
 // peerSet is a set of the relays of this region, and of its trunks.
@@ -146,6 +150,7 @@ func (n *Node) tick(now mono.Time) {
 	for _, to := range n.neighbours {
 		to.reallocate = true
 	}
+	n.tendHandovers(now)
 }
 
 // Census counts what a node holds. All but Neighbours return to zero when its meetings are over.
@@ -179,15 +184,19 @@ func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
 	up := &neighbour{Peer: peer, roomy: true, reallocate: true}
 	if peer.OnTrunk() {
 		up.bit.trunks = 1 << peer.Region
+		(*Node)(u).takeOver(up)
 	} else {
 		up.bit.local = 1 << peer.Place
 	}
 	u.neighbours = append(u.neighbours, up)
 }
 
-func (u *upper) PeerDown(_ mono.Time, peer *mesh.Peer) {
+func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
 	down := (*Node)(u).neighbour(peer)
 	u.neighbours = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == down })
+	if down.Stopped() {
+		(*Node)(u).handOver(now, down)
+	}
 	for _, m := range u.meetings.All() {
 		m.forget(down)
 	}
@@ -230,5 +239,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveWithheld(from, &r)
 	case kindNeed:
 		n.receiveNeed(from, &r)
+	case kindCrossed:
+		n.receiveCrossed(now, &r)
 	}
 }

@@ -130,6 +130,12 @@ func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
 	return budget.Raise > demand.Full.Times(1+fullShare)+spareRoom
 }
 
+// Survey has a trunk's link measure the trunk now, and not only at its first Allocate.
+func (l *Link) Survey() {
+	l.estimator.Survey()
+	l.wakeAt(l.estimator.NextProbe())
+}
+
 // Capacity is what a trunk's link may be given, which is units.Unlimited until it has shown a limit.
 func (l *Link) Capacity() units.Rate { return l.estimator.Budget().Keep }
 

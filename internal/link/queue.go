@@ -84,6 +84,9 @@ func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 	}
 }
 
+// Flushed reports whether all media that was given to the link has left.
+func (l *Link) Flushed() bool { return l.queueDue() == mono.Never }
+
 func (l *Link) queueDue() mono.Time {
 	for c := range l.queue {
 		if l.queue[c].Len() > 0 {

@@ -37,22 +37,24 @@ type greeting struct {
 	keep     bool // the link is one of its standbys
 	offer    bool
 	// others are the other parts of the other end's region that this side has links with.
-	others places
-	spurns bool // the trunk is for one of those
+	others  places
+	spurns  bool // the trunk is for one of those
+	parting parting
 }
 
 type trunk struct {
-	far      int      // the other region
-	leads    bool     // this side's offers settle a disagreement
-	ranked   []*Relay // the far relays, best first
-	byName   []*Relay
-	rank     map[*Relay]uint64
-	pairs    []pair
-	gateway  *Relay    // this side's end of the active link
-	lastUsed mono.Time // the latest that an earlier link may have sent media
-	chosen   *Peer     // this relay's link, if it is in the best pair
-	dialled  int
-	cost     cost
+	far        int      // the other region
+	leads      bool     // this side's offers settle a disagreement
+	ranked     []*Relay // the far relays, best first
+	byName     []*Relay
+	rank       map[*Relay]uint64
+	pairs      []pair
+	gateway    *Relay    // this side's end of the active link
+	lastUsed   mono.Time // the latest that an earlier link may have sent media
+	chosen     *Peer     // this relay's link, if it is in the best pair
+	handedOver mono.Time // when this relay last did that
+	dialled    int
+	cost       cost
 }
 
 // pair is a live link across a trunk, at any relay of this part.
@@ -96,6 +98,9 @@ func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 	r := pack.NewReader(message)
 	theirs := greeting{part: m.roster.read(&r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
 	theirs.others, theirs.spurns = m.roster.read(&r, m.self.Region), r.Bool()
+	if r.More() { // the first release did not say
+		theirs.parting = parting(r.Byte())
+	}
 	return theirs, r.OK()
 }
 
@@ -114,6 +119,8 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	}
 	if t.chosen = preferred; outranked {
 		t.chosen = nil
+	} else if leaver := m.leaver(now, t, best, preferred); leaver != nil {
+		t.chosen = leaver
 	}
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
 	kept := m.standbyLinks(t)
@@ -125,8 +132,8 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 			m.hangUp(now, peer)
 			continue
 		}
-		mine := greeting{part: m.part, draining: m.draining, offer: peer == t.chosen && (vacant || peer.mine.offer)}
-		mine.keep = peer == preferred || slices.Contains(kept, peer)
+		mine := greeting{part: m.part, draining: m.draining, parting: peer.parting, offer: peer == t.chosen && (vacant || peer.mine.offer)}
+		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		for _, p := range t.pairs {
 			if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
 				mine.others, mine.spurns = mine.others|p.farPart, mine.spurns || best != nil && p.far == best.far
@@ -136,7 +143,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 			peer.mine, m.changed = mine, true
 			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
 			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.others).Bool(mine.spurns)
-			peer.Link.SendMessage(w, link.Urgent)
+			peer.Link.SendMessage(w.Byte(byte(mine.parting)), link.Urgent)
 			m.activate(now, peer)
 		}
 	}

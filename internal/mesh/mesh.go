@@ -145,6 +145,8 @@ func (m *Mesh) Settle(now mono.Time) {
 	for i := len(m.peers) - 1; i >= 0; i-- {
 		if peer := m.peers[i]; !peer.Link.Alive(now) {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
+		} else if peer.partingSince != 0 {
+			m.advanceParting(now, peer)
 		}
 	}
 	ticked := now >= m.nextTick
@@ -199,16 +201,11 @@ func (m *Mesh) Flush(now mono.Time) mono.Time {
 	for _, peer := range m.peers {
 		peer.Link.Flush(now)
 		deadline = min(deadline, peer.Link.Deadline())
+		if peer.partingSince != 0 {
+			deadline = min(deadline, now.Add(partingPoll))
+		}
 	}
 	return deadline
-}
-
-// Drain makes this relay give its trunks to others, where there are any.
-func (m *Mesh) Drain() { m.draining, m.changed = true, true }
-
-// Drained reports whether no trunk is left that another relay could take over.
-func (m *Mesh) Drained() bool {
-	return !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == m.self && m.part.count() > 1 })
 }
 
 // Close ends every link, so that the neighbours need not wait out their leases.

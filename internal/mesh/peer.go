@@ -41,9 +41,11 @@ type Peer struct {
 	glossary glossary
 
 	// On a trunk:
-	mine, theirs greeting
-	greeted      bool
-	greeting     []byte // theirs, as it came
+	mine, theirs            greeting
+	greeted                 bool
+	greeting                []byte // theirs, as it came
+	parting                 parting
+	partingSince, stoppedAt mono.Time
 }
 
 // OnTrunk reports whether the neighbour is in another region.
@@ -145,7 +147,12 @@ func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	if peer.trunk != nil {
 		peer.trunk.lastUsed = now
 	}
-	m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
+	if peer.Stopped() {
+		peer.trunk.handedOver = now
+		m.config.Log.Info("trunk handed over", "peer", peer.Name)
+	} else {
+		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
+	}
 	m.upper.PeerDown(now, peer)
 }
 
