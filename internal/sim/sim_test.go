@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -141,6 +142,11 @@ func runFile(t *testing.T, path string) {
 	result := run(s)
 	if failure := result.Failure(); failure != "" {
 		t.Error(failure)
+	}
+	if gaps := result.Clients.DrainGapSurviving; gaps.Count > 0 {
+		stayed, _ := json.Marshal(gaps)
+		moved, _ := json.Marshal(result.Clients.DrainGapDisplaced)
+		t.Logf("gaps at a drain, ms: on surviving relays %s, when displaced %s", stayed, moved)
 	}
 	if copies := result.Links.CopiesInFaults; copies > 0 {
 		t.Errorf("copies (%d in all) entered trunks while trees were rebuilt", copies)

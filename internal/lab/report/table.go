@@ -118,6 +118,8 @@ func (r *Report) writeDistributions(t table) {
 		{"  excess", r.AckExcess, 1},
 		{"Resume on surviving relays, ms", r.ResumeSurviving, 1},
 		{"Resume when displaced, ms", r.ResumeDisplaced, 1},
+		{"Gap at a drain on surviving relays, ms", r.DrainGapSurviving, 1},
+		{"Gap at a drain when displaced, ms", r.DrainGapDisplaced, 1},
 		{"Squeeze recovery, ms", r.SqueezeRecover, 1},
 		{"The shaper's own lag, ms", r.ShaperLag, 2},
 		{"The senders' own lag, ms", r.Lab.SenderLag, 2},

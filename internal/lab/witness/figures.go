@@ -67,6 +67,9 @@ type Experience struct {
 	AckExcess       audit.Summary `json:"ack_excess_ms"`
 	ResumeSurviving audit.Summary `json:"resume_surviving_ms"`
 	ResumeDisplaced audit.Summary `json:"resume_displaced_ms"`
+	// The drain gaps are each slot's longest wait for a frame in the 2 s after a drain, or until it plays again.
+	DrainGapSurviving audit.Summary `json:"drain_gap_surviving_ms"`
+	DrainGapDisplaced audit.Summary `json:"drain_gap_displaced_ms"`
 
 	// These shares are nil when there was no such time. BaseServedOtherShare is the time at any
 	// layer, for the other attendees whose last mile has room for their base layers.
@@ -135,6 +138,7 @@ func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
 		SqueezeRecover: roomy.Recovery.Summary(),
 		Join:           all.Join.Summary(), JoinExcess: all.JoinExcess.Summary(),
 		Ack: all.Ack.Summary(), AckExcess: all.AckExcess.Summary(),
+		DrainGapSurviving: all.DrainStayed.Summary(), DrainGapDisplaced: all.DrainMoved.Summary(),
 		ResumeSurviving: all.Surviving.Summary(), ResumeDisplaced: all.Displaced.Summary(),
 		AskedLayerShare:      share(roomy.AsAsked, roomy.Subscribed),
 		AskedLayerOtherShare: share(other.AsAsked, other.Subscribed),

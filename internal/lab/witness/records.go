@@ -46,6 +46,7 @@ type Counts struct {
 type Group struct {
 	StageDelay, TileDelay            Delays
 	Frozen                           audit.Distribution
+	DrainStayed, DrainMoved          audit.Distribution
 	Join, JoinExcess, Ack, AckExcess audit.Distribution
 	Surviving, Displaced, Recovery   audit.Distribution
 	// Subscribed is calm time past each subscription's first second. AsAsked and Playing are parts of it.
@@ -190,6 +191,7 @@ func (c *Counts) merge(other Counts) {
 
 func (g *Group) distributions() []*audit.Distribution {
 	return []*audit.Distribution{
+		&g.DrainStayed, &g.DrainMoved,
 		&g.Frozen, &g.StageDelay.Rest, &g.TileDelay.Rest, &g.Join, &g.JoinExcess, &g.Ack, &g.AckExcess,
 		&g.Surviving, &g.Displaced, &g.Recovery, &g.StageDelay.Live, &g.TileDelay.Live,
 	}

@@ -26,6 +26,7 @@ type probe struct {
 	settles   mono.Time // frames before this do not end the probe
 	lastFrame mono.Time
 	froze     bool
+	longest   time.Duration // between two frames
 }
 
 func newProbe(event audit.Event) probe {
@@ -41,7 +42,7 @@ func (p *probe) frame(at, captured mono.Time) bool {
 	if at.Sub(p.lastFrame) > freeze {
 		p.froze, p.Resumed = true, 0
 	}
-	p.lastFrame = at
+	p.longest, p.lastFrame = max(p.longest, at.Sub(p.lastFrame)), at
 	if p.Resumed == 0 && captured > p.start.Add(strikeTime) {
 		p.Resumed = at
 	}
@@ -110,6 +111,9 @@ func (v *Viewer) resolveProbes(s *source, at, captured mono.Time) {
 
 func (v *Viewer) recordProbe(p *probe) {
 	v.book.check(audit.Resume3s)
+	if p.settles != 0 {
+		v.group.noteDrain(p)
+	}
 	took := p.Resumed.Sub(p.start)
 	switch {
 	case p.Resumed == 0 || took > deadline:
@@ -138,4 +142,16 @@ func (g *Group) resumes(displaced bool) *audit.Distribution {
 		return &g.Displaced
 	}
 	return &g.Surviving
+}
+
+func (g *Group) noteDrain(p *probe) {
+	gaps := &g.DrainStayed
+	if p.Displaced {
+		gaps = &g.DrainMoved
+	}
+	if p.Resumed == 0 {
+		gaps.Miss()
+	} else {
+		gaps.AddDuration(p.longest)
+	}
 }
