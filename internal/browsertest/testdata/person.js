@@ -67,6 +67,11 @@ Object.assign(window, {
 
   /** A microphone that hums, or is silent. */
   async startMicrophone(hums) {
+    if (navigator.userAgent.includes("Firefox")) {
+      // With no sound card it runs no AudioContext, but its fake microphone hums.
+      const [track] = (await navigator.mediaDevices.getUserMedia({ audio: { noiseSuppression: false, echoCancellation: false } })).getTracks();
+      return window.meeting.publish("microphone", Object.assign(track, { enabled: hums }));
+    }
     const context = new AudioContext();
     const destination = context.createMediaStreamDestination();
     const hum = new OscillatorNode(context);
