@@ -1,9 +1,13 @@
 package browsertest
 
 import (
+	"fmt"
+	"net"
+	"os"
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/pion/turn/v5"
 
 	"trunkline/internal/token"
 )
@@ -28,11 +32,41 @@ func TestAMeetingWorksWhereUDPIsBlocked(t *testing.T) {
 	viewer.plays("red", "red", highWidth)
 }
 
+// onlyTURN has the browser use no way but through a TURN server.
+const onlyTURN = `void (window.RTCPeerConnection = class extends RTCPeerConnection {
+	constructor(options) { super({ ...options, iceTransportPolicy: "relay" }); }
+})`
+
+func TestTheOperatorsTURNServerIsUsed(t *testing.T) {
+	const secret = "a secret that only this test knows"
+	w := newWorld(t, startChromium(t))
+	socket := must(net.ListenPacket("udp4", "127.0.0.1:0"))(t)
+	server := must(turn.NewServer(turn.ServerConfig{
+		Realm: "test", AuthHandler: turn.LongTermTURNRESTAuthHandler(secret, nil),
+		PacketConnConfigs: []turn.PacketConnConfig{{
+			PacketConn: socket, RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"},
+		}},
+	}))(t)
+	t.Cleanup(func() { _ = server.Close() })
+	t.Setenv("TURN_SECRET", secret)
+	text := fmt.Appendf(must(os.ReadFile(w.fleet.ClusterFile()))(t), "ice_servers: [{urls: ['turn:%s'], secret_env: TURN_SECRET}]\n", socket.LocalAddr())
+	if err := os.WriteFile(w.fleet.ClusterFile(), text, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	w.process("west-1").Kill()
+	w.restart("west-1")
+
+	w.speaker("red", "east-1")
+	viewer := w.person()
+	viewer.do(onlyTURN)
+	viewer.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("viewer", token.Audience))
+	viewer.watch("red", "camera", small)
+	viewer.plays("red", "red", lowWidth)
+}
+
 func TestAJoinFailsVisiblyWhereAllMediaIsBlocked(t *testing.T) {
 	w := newWorld(t, startBrowser(t))
 	p := w.person()
-	p.do(`void (window.RTCPeerConnection = class extends RTCPeerConnection {
-		constructor(options) { super({ ...options, iceTransportPolicy: "relay" }); }
-	})`)
+	p.do(onlyTURN)
 	p.expect("media_blocked", "join({relays: [%s], token: %s}).catch((error) => error.reason)", w.url("east-1"), w.token("viewer", token.Audience))
 }

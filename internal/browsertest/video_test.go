@@ -4,6 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
 	"trunkline/internal/token"
 )
 
@@ -58,6 +62,27 @@ func TestLayersFollowTheSizeAndTheEncoder(t *testing.T) {
 	viewer.watch("red", "camera", large)
 	viewer.plays("red", "red", 640)
 }
+
+func TestAHiddenTabSendsButDoesNotWatch(t *testing.T) {
+	w := newWorld(t, startChromium(t))
+	red, green := w.speaker("red", "east-1"), w.speaker("green", "west-1")
+	red.watch("green", "camera", small)
+	green.watch("red", "camera", small)
+	red.plays("green", "green", 0)
+
+	red.cover()
+	const received = "(await stats('inbound-rtp', 'video'))[0].framesReceived"
+	red.await("document.hidden && " + received + " === await new Promise((done) => setTimeout(async () => done(" + received + "), 1000))")
+	w.process(red.relay()).Kill()
+	red.await("states.includes('reconnecting') && meeting.state === 'connected'")
+	green.plays("red", "red", 0)
+
+	must(chromedp.Call(red.ctx, page.BringToFront, cdp.Empty{}))(t)
+	red.plays("green", "green", 0)
+}
+
+// cover opens another tab in front of this one.
+func (p *tab) cover() { p.do("void window.open('about:blank', '_blank', 'noopener')") }
 
 func TestAStillScreenIsNotAStalledOne(t *testing.T) {
 	const frameEvery = 5 * time.Second

@@ -47,6 +47,10 @@ const failures = {
 
 /** @param {unknown} error */
 export function failureWords(error) {
+  const local = ["localhost", "127.0.0.1", "[::1]"].includes(location.hostname);
+  if (error instanceof MeetingError && error.reason === "media_blocked" && local && navigator.userAgent.includes("Firefox")) {
+    return "Firefox sends no media to its own machine. Turn on media.peerconnection.ice.loopback in about:config, and have it remember the camera permission.";
+  }
   if (error instanceof MeetingError) return failures[error.reason] ?? `That did not work (${error.message}).`;
   return `That did not work (${error instanceof Error ? error.message : error}).`;
 }

@@ -10,6 +10,7 @@ import { MeetingError, reasonOf } from "./protocol.js";
 const connectTimeout = 6000;
 /** A relay that is busy with handshakes answers slowly, so until media is up its round trip counts as at least this. */
 const joiningRoundTrip = 400;
+const shortStay = 30_000;
 
 /** The one relay that a client has joined, or is joining. */
 export class Home {
@@ -24,19 +25,25 @@ export class Home {
   answered = false;
 
   #onchange;
-  #liveness = new Liveness();
+  #liveness;
   #timer = setInterval(() => this.#check(), checkEvery);
   #frameAt = 0;
+  #madeAt = performance.now();
+  /** How many homes in a row, before this one, went silent after a short stay. @type {number} */
+  #silences;
   /** @type {Deferred<Message>} */
   #answer = new Deferred();
 
   /**
    * @param {Door} door
    * @param {Transport} transport
+   * @param {Home | undefined} previous
    * @param {(message: Message) => void} onmessage
    * @param {() => void} onchange Called when `cause`, `leaving` or `silent` changes.
    */
-  constructor(door, transport, onmessage, onchange) {
+  constructor(door, transport, previous, onmessage, onchange) {
+    this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
+    this.#liveness = new Liveness(this.#silences);
     this.door = door;
     this.transport = transport;
     this.#onchange = onchange;

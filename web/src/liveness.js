@@ -3,6 +3,7 @@ const pingAfter = 200;
 /** It then has this long and two round trips. A lost TCP segment takes 200 ms to repair. */
 const pongPatience = 250;
 const longestRoundTrip = 1000;
+const mostExtra = 3200;
 
 /** How often to call `check`. */
 export const checkEvery = 50;
@@ -12,6 +13,15 @@ export class Liveness {
   /** @type {number | undefined} */
   #pingedAt;
   #overdue = false;
+  #extra;
+
+  /**
+   * @param {number} [silences] How many relays in a row have gone silent. After a few, the cause is
+   *   likely to be overload, here or there, which each move makes worse.
+   */
+  constructor(silences = 0) {
+    this.#extra = silences < 2 ? 0 : Math.min(pingAfter * 2 ** (silences - 2), mostExtra);
+  }
 
   /**
    * @param {number} now
@@ -23,7 +33,7 @@ export class Liveness {
     if (this.#pingedAt !== undefined && heardAt < this.#pingedAt) {
       // Only the second late check counts: if the page itself stood still, the answer is next in its queue.
       const again = this.#overdue;
-      this.#overdue = now - this.#pingedAt >= pongPatience + 2 * Math.min(roundTrip, longestRoundTrip);
+      this.#overdue = now - this.#pingedAt >= pongPatience + this.#extra + 2 * Math.min(roundTrip, longestRoundTrip);
       return again ? "silent" : "waiting";
     }
     this.#overdue = false;

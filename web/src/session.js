@@ -148,7 +148,7 @@ export class Session {
         this.#owner.onframe(frame);
       },
     });
-    const home = (this.home = new Home(door, transport, (message) => this.#receive(message), () => this.#noteChange()));
+    const home = (this.home = new Home(door, transport, this.home, (message) => this.#receive(message), () => this.#noteChange()));
     this.#owner.onhome(home);
     const wishes = () => {
       const publish = transport.publications(this.#owner.tracks);
@@ -188,7 +188,7 @@ export class Session {
       this.sourceIds.clear();
     } else if (reason === "bad_token" && failures < firstTries && (await this.#tokens.renew().catch(() => false))) {
       return;
-    } else if (!reason || final.includes(reason) || (!this.established && failures + 1 >= firstTries)) {
+    } else if (final.includes(reason) || (!this.established && failures + 1 >= firstTries)) {
       return this.stop(error);
     }
     if (failures > 0) await sleep(Math.min(leastPause * 2 ** failures, mostPause) * (0.5 + Math.random() / 2));

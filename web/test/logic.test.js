@@ -28,6 +28,16 @@ test("a relay is pinged only when it is quiet, and is silent only when the ping 
   assert.deepEqual([...verdicts([5850], 640), ...verdicts([5900], 5851)], ["waiting", "alive"]);
 });
 
+test("patience grows when one relay after another goes silent", () => {
+  const waitUntilSilent = (silences) => {
+    const liveness = new Liveness(silences);
+    let now = 0;
+    while (liveness.check(now, 0, 0) !== "silent") now += 50;
+    return now;
+  };
+  assert.deepEqual([0, 1, 2, 3, 20].map(waitUntilSilent), [500, 500, 700, 900, 3700]);
+});
+
 test("a box gets the least layer that fills it", () => {
   const layer = (kind, width, height, density) => layerFor(kind, { width, height }, density);
   assert.deepEqual([layer("camera", 320, 180, 1), layer("camera", 320, 180, 2), layer("camera", 1280, 720, 1)], ["low", "medium", "high"]);
