@@ -21,6 +21,8 @@ import (
 const (
 	// joinTimeout is how long a connection may stay open without a join.
 	joinTimeout = 10 * time.Second
+	// heldSlack is a wait that the 3 s for a reply have room for.
+	heldSlack = 100 * time.Millisecond
 	// maxDetail keeps a refusal small when it quotes what the client sent.
 	maxDetail = 240
 )
@@ -29,6 +31,8 @@ var readBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // conn is one WebSocket.
 type conn struct {
+	heldFrom, heldUntil time.Time // nothing was read between these
+
 	desk   *Desk
 	outbox outbox
 
@@ -51,6 +55,14 @@ func newConn(d *Desk, socket *websocket.Conn, tcp net.Conn) *conn {
 }
 
 // serve handles the client's messages until the connection ends.
+// held is how long a request that is read now may have lain unread, while the relay fetched its rulings.
+func (c *conn) held() time.Duration {
+	if held := c.heldUntil.Sub(c.heldFrom); held > heldSlack && time.Since(c.heldUntil) < heldSlack {
+		return held
+	}
+	return 0
+}
+
 func (c *conn) serve() {
 	timer := time.AfterFunc(joinTimeout, func() {
 		c.mu.Lock()

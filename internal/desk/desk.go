@@ -139,7 +139,9 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	go func() {
 		defer d.readers.Done()
+		c.heldFrom = time.Now()
 		d.awaitRulings()
+		c.heldUntil = time.Now()
 		c.serve()
 	}()
 }

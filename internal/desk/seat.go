@@ -40,7 +40,7 @@ type seat struct {
 	published bool
 	resuming  bool
 	leaving   bool
-	// waiting are the acknowledgements that depend on a resume.
+	// waiting are the acknowledgements that depend on a resume, or have less time than the store takes.
 	waiting []*protocol.Message
 	joinAck *protocol.Message
 }
@@ -73,10 +73,17 @@ func (s *seat) publish(publications []protocol.Publication) {
 
 // save sends ack once the present state is on a majority's disks, or else a refusal.
 func (s *seat) save(ack *protocol.Message) {
+	held := s.conn.held()
+	wait := func() {
+		s.waiting = append(s.waiting, ack)
+		time.AfterFunc(replyTimeout-held, func() { s.settle([]*protocol.Message{ack}, session.ErrNoQuorum) })
+	}
 	switch {
 	case s.resuming:
-		s.waiting = append(s.waiting, ack)
-		time.AfterFunc(replyTimeout, func() { s.settle([]*protocol.Message{ack}, session.ErrNoQuorum) })
+		wait()
+	case s.whole && held > 0:
+		wait()
+		s.session.Write(s.state, func(err error) { s.settle([]*protocol.Message{ack}, err) })
 	case s.whole:
 		s.session.Write(s.state, func(err error) { s.conn.reply(ack, err) })
 	default:

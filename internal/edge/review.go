@@ -25,6 +25,9 @@ const (
 	blankFor   = 350 * time.Millisecond
 	pausedFor  = 500 * time.Millisecond
 	baseFrames = 3
+	// A layer that is to be lowered plays on, with what the others leave, while all of them together
+	// are within overlapRoom times the budget. Its successor may be a second away, at the keyframe gate.
+	overlapRoom = 1.3
 	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
 	headerShare = 1.08
 )
@@ -142,16 +145,22 @@ func (c *Client) allocate(now mono.Time) {
 	c.mile.allocate(now, wants)
 
 	var total units.Rate
+	room := c.mile.budget.Keep
+	if room < units.Unlimited {
+		room = room.Times(overlapRoom)
+	}
 	for i, s := range c.showing {
 		if target := highest(wants[i].Granted); target != s.target {
 			s.target, s.changedAt = target, now
 		}
-		total += max(s.cost(s.target), s.cost(s.playing))
+		if total += max(s.cost(s.target), s.cost(s.playing)); s.target == noLayer && s.offered() != 0 {
+			room = 0
+		}
 	}
 	// An old layer plays on until the new one can be decoded, unless it no longer comes or has no room.
 	for _, s := range c.showing {
 		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) ||
-			s.playing > s.target && total > c.mile.budget.Keep) {
+			s.playing > s.target && total > room) {
 			s.stop()
 		}
 	}

@@ -69,7 +69,7 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 			}
 		}
 		for _, s := range slots {
-			if !cutShort && (s.playing != s.target || s.opening()) {
+			if !cutShort && (s.opening() || s.starting(now)) {
 				cutShort = c.gather(now, s, b)
 			}
 		}

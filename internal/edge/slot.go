@@ -117,6 +117,11 @@ func (s *slot) ready(now mono.Time) bool {
 // opening reports whether the slot is in the middle of the first frame of a layer.
 func (s *slot) opening() bool { return s.frame != nil && s.switched }
 
+// starting reports whether the slot is about to change layers, and not just playing on at a higher one.
+func (s *slot) starting(now mono.Time) bool {
+	return s.target != noLayer && (s.playing < s.target || s.playing == noLayer || s.playing > s.target && s.entry(now, s.target) != nil)
+}
+
 // playOn begins the next frame of the layer that is playing, if it has come.
 func (s *slot) playOn(now mono.Time) bool {
 	if s.playing == noLayer || s.source.streams[s.playing].newest <= s.last {
