@@ -181,6 +181,14 @@ func (c *Client) failAttempt(conn ConnID, why error, now mono.Time) {
 	}
 }
 
+// isOnlyChoice reports whether this round has nothing else left than the home that was just lost.
+func (c *Client) isOnlyChoice(conn ConnID) bool {
+	s := &c.search
+	next, more := c.relays.next(s.tried, s.left)
+	return (!more || next.URL == s.left) &&
+		!slices.ContainsFunc(s.attempts, func(other attempt) bool { return other.id != conn && other.relay.URL != s.left })
+}
+
 // handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
 func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.Time) bool {
 	s := &c.search
@@ -193,6 +201,9 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		winner.relay = *hello.Relay
 		s.tried = append(s.tried, winner.relay.URL)
 		c.relays.learn(hello, c.random)
+	}
+	if hello.Reason == protocol.Stranded && c.home == nil && c.established && c.isOnlyChoice(conn) {
+		s.lastResort = true
 	}
 	// A relay that is full of attendees counts those who only send apart.
 	waived := hello.Reason == protocol.Stranded && s.lastResort || hello.Reason == protocol.Full && c.config.Slots == 0

@@ -352,3 +352,19 @@ func BenchmarkPacket(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N)/32, "ns/packet")
 }
+
+func TestNoiseDoesNotLowerALightlyLoadedTrunk(t *testing.T) {
+	light := trunk()
+	light.wanted, light.duration = []media.LayerSet{media.Only(protocol.Low)}, 20*time.Second
+	each(t, "trunk", light, noise, func(f *figures, s setup) {
+		f.atMost("lowered", share(simulate(s, f.seed).moments, lowered), 0)
+	})
+}
+
+func TestBurstsProveNoMoreThanTheCapacity(t *testing.T) {
+	s := home()
+	s.shape.Capacity, s.shape.Queue, s.shape.Jitter = 10*units.Mbps, 100*ms, 15*ms
+	if got := simulate(s, 1).estimator.BurstRate(); got < 6*units.Mbps || got > 10*units.Mbps {
+		t.Errorf("bursts prove %v of 10 Mbps", got)
+	}
+}

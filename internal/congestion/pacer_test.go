@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/mono"
 	"trunkline/internal/units"
 )
 
@@ -26,5 +27,15 @@ func TestPacerKeepsItsRateAndSavesLittle(t *testing.T) {
 	pacer.SetRate(units.Unlimited)
 	if pacer.Spend(simZero, 1e6); !pacer.Ready(simZero) {
 		t.Error("an unlimited pacer holds a packet")
+	}
+}
+
+func TestAHigherRatePaysTheDebtSooner(t *testing.T) {
+	var p Pacer
+	now := mono.Time(time.Second)
+	p.SetRate(40 * units.Kbps)
+	p.Spend(now, 10_000)
+	if p.SetRate(4 * units.Mbps); p.Ready(now.Add(15*ms)) || !p.Ready(now.Add(20*ms)) {
+		t.Errorf("10 kB at 4 Mbps are paid after %v", p.Next().Sub(now))
 	}
 }

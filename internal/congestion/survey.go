@@ -62,7 +62,7 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate && (!train.dropped || w.trainRate() < proved.Times(goodNews)):
 		e.lower(now, w.trainRate().Times(shallowMargin))
 	case proved >= releaseRate:
-	case train.dropped && proved > 0:
+	case train.dropped && proved > 0 && (train.waited >= shallowQueue || e.survey.retries > 0): // or it may be a run of random loss
 		e.lower(now, proved)
 		e.prober.spreadNext, e.prober.soonAt = train.waited < shallowQueue, now
 	case proved <= 0 || train.cutOff:

@@ -1,6 +1,10 @@
 package edge
 
-import "trunkline/internal/mono"
+import (
+	"slices"
+
+	"trunkline/internal/mono"
+)
 
 const (
 	// Padding may add one byte in paddingShare, and save up mostPadCredit bytes.
@@ -27,6 +31,13 @@ type queued struct {
 type lane struct {
 	slot       *slot
 	start, end int
+}
+
+// hasPassed reports whether other slots' packets have been added since some of s. It must then be
+// sent before more of s are added, since two lanes of one slot would not keep their order.
+func (b *batch) hasPassed(s *slot) bool {
+	i := slices.IndexFunc(b.lanes, func(l lane) bool { return l.slot == s })
+	return i >= 0 && i < len(b.lanes)-1
 }
 
 func (b *batch) add(s *slot, r *record, size int) {

@@ -12,7 +12,7 @@ import (
 )
 
 // gatherFor is how long the sources of far regions, and those that are moving too, take to be listed.
-const gatherFor = time.Second
+const gatherFor = 2500 * time.Millisecond
 
 // meeting is what a shard knows of a meeting in which it has clients.
 type meeting struct {

@@ -58,51 +58,44 @@ func (c *Client) serve(now mono.Time) mono.Time {
 }
 
 // sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
-// On a limited last mile the base layers that are playing go first, then the slots that are starting
-// a layer, whose picture stands still meanwhile. On any other the stage goes first.
+// Unless the last mile is limited, the stage goes first.
 func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b := &c.shard.batch
 	if c.mile.limited {
+		cutShort = c.takeTurns(now, slots, b)
+	} else {
 		for _, s := range slots {
-			if !cutShort && s.playing == protocol.Low && s.target == protocol.Low && !s.opening() {
-				cutShort = c.gather(now, s, b)
+			for !cutShort && c.hasFrame(now, s) {
+				cutShort = c.gatherFrame(now, s, b)
 			}
-		}
-		for _, s := range slots {
-			if !cutShort && (s.opening() || s.starting(now)) {
-				cutShort = c.gather(now, s, b)
-			}
-		}
-	}
-	for _, s := range slots {
-		if !cutShort {
-			cutShort = c.gather(now, s, b)
 		}
 	}
 	b.send(now, c)
 	return cutShort
 }
 
-// gather adds a slot's packets to the batch, and reports whether the pacer stopped it.
-func (c *Client) gather(now mono.Time, s *slot, b *batch) bool {
-	for (!c.clogged || s.midFrame()) && s.ready(now) {
-		for packets := s.frame.Packets; s.sent < len(packets); s.sent++ {
-			if !c.mile.clear(now) {
-				return true
-			}
-			if s.sent == 0 {
-				s.commit(now)
-			}
-			packet := packets[s.sent]
-			r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
-			size := c.wire.size(&r)
-			b.add(s, &r, size)
-			c.mile.pacer.Spend(now, size+networkHeaders)
-			s.tail = packet
+func (c *Client) hasFrame(now mono.Time, s *slot) bool {
+	return (!c.clogged || s.midFrame()) && s.ready(now)
+}
+
+// gatherFrame adds the rest of a slot's frame to the batch, and reports whether the pacer stopped it.
+func (c *Client) gatherFrame(now mono.Time, s *slot, b *batch) bool {
+	for packets := s.frame.Packets; s.sent < len(packets); s.sent++ {
+		if !c.mile.clear(now) {
+			return true
 		}
-		s.octets += uint32(s.frame.Bytes)
-		s.frame = nil
+		if s.sent == 0 {
+			s.commit(now)
+		}
+		packet := packets[s.sent]
+		r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
+		size := c.wire.size(&r)
+		b.add(s, &r, size)
+		c.mile.pacer.Spend(now, size+networkHeaders)
+		s.tail = packet
 	}
+	s.octets += uint32(s.frame.Bytes)
+	s.frame, s.finishedAt = nil, now
 	return false
 }
 

@@ -23,8 +23,9 @@ type slot struct {
 	switched bool           // frame does not follow the one before it
 	number   uint8
 	rewriter
-	progress *progress
-	frameAt  mono.Time // when it last began a frame
+	progress   *progress
+	frameAt    mono.Time // when it last began a frame
+	finishedAt mono.Time // when it last sent the end of one
 
 	client    *Client
 	seat      int // in source.seats
@@ -112,14 +113,6 @@ func (s *slot) ready(now mono.Time) bool {
 		return true
 	}
 	return s.standIn && s.playing != protocol.Low && s.start(now, protocol.Low)
-}
-
-// opening reports whether the slot is in the middle of the first frame of a layer.
-func (s *slot) opening() bool { return s.frame != nil && s.switched }
-
-// starting reports whether the slot is about to change layers, and not just playing on at a higher one.
-func (s *slot) starting(now mono.Time) bool {
-	return s.target != noLayer && (s.playing < s.target || s.playing == noLayer || s.playing > s.target && s.entry(now, s.target) != nil)
 }
 
 // playOn begins the next frame of the layer that is playing, if it has come.

@@ -1,0 +1,57 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+)
+
+const (
+	// yieldTime puts a layer that is to be lowered behind all those that fit.
+	yieldTime = time.Second
+	// A picture that has yet to appear can wait better than one that is playing: a new stage by
+	// stageGrace, and a new tile by tileGrace.
+	stageGrace = 80 * time.Millisecond
+	tileGrace  = 250 * time.Millisecond
+)
+
+// takeTurns sends the frames of a limited last mile, where a keyframe holds the line for a
+// good part of a freeze. The allocation has made room for them all, so the next frame is that of
+// the slot whose picture has stood still the longest, though a short frame may pass a long one.
+func (c *Client) takeTurns(now mono.Time, slots []*slot, b *batch) (cutShort bool) {
+	for {
+		var next *slot
+		first := mono.Never
+		for _, s := range slots {
+			if !c.hasFrame(now, s) {
+				continue
+			}
+			if turn := s.turn(); turn < first {
+				next, first = s, turn
+			}
+		}
+		if next == nil {
+			return false
+		}
+		if b.hasPassed(next) {
+			b.send(now, c)
+		}
+		if c.gatherFrame(now, next, b) {
+			return true
+		}
+	}
+}
+
+func (s *slot) turn() mono.Time {
+	packets := len(s.frame.Packets)
+	turn := max(s.finishedAt, s.seatedAt).Add(s.client.mile.pace.Time(s.frame.Bytes * (packets - s.sent) / packets))
+	switch fresh := s.finishedAt < s.seatedAt; {
+	case s.playing > s.target:
+		return turn.Add(yieldTime)
+	case fresh && s.stage:
+		return turn.Add(stageGrace)
+	case fresh:
+		return turn.Add(tileGrace)
+	}
+	return turn
+}
