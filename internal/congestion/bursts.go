@@ -2,29 +2,50 @@ package congestion
 
 import "trunkline/internal/units"
 
-// ProofBytes is the least size of a burst that says anything of a link.
-const ProofBytes = 12 << 10
+const (
+	// ProofBytes is the least size of a burst that proves a rate by arriving.
+	ProofBytes = 12 << 10
+	// A full queue has cut a burst off if cutArrivals came, the last after a standingQueue, and cutLosses did not.
+	cutArrivals = 3
+	cutLosses   = 6
+)
 
 // fastSpread is how closely twice that must arrive to show a link of over 100 Mbps.
 const fastSpread = 3 * millisecond / 2
 
 // bursts times the packets that leave together, as a keyframe's do, in the way that trains are timed.
 type bursts struct {
-	sent   micros
-	bytes  int
-	proved units.Rate
-	first  micros // arrival of the present burst
-	fast   bool
+	sent             micros
+	bytes            int
+	arrivals, losses int    // the losses since the last arrival
+	waited, spread   micros // the last arrival: beyond the baseline, and after the first
+	proved           units.Rate
+	cutRate          units.Rate // of the latest that was cut off, until it is acted on
+	first            micros     // arrival of the present burst
+	fast             bool
 }
 
 func (b *bursts) add(packet *record, empty sample) {
 	if packet.sent != b.sent {
-		b.sent, b.bytes, b.first = packet.sent, -int(empty.bytes), packet.arrival
+		b.sent, b.bytes, b.first, b.arrivals = packet.sent, -int(empty.bytes), packet.arrival, 0
 	}
+	b.spread = packet.arrival - b.first
+	b.arrivals, b.losses, b.waited = b.arrivals+1, 0, max(0, packet.delay()-empty.delay)
 	if b.bytes += int(packet.bytes); b.bytes >= ProofBytes {
-		b.proved = max(b.proved, rateOf(b.bytes, int64(max(0, packet.delay()-empty.delay)+arrivalResolution)))
+		b.proved = max(b.proved, b.rate())
 	}
 	b.fast = b.fast || b.bytes >= 2*ProofBytes && packet.arrival-b.first <= fastSpread
+}
+
+func (b *bursts) rate() units.Rate { return rateOf(b.bytes, int64(b.waited+arrivalResolution)) }
+
+func (b *bursts) lose(packet *record) {
+	if packet.sent != b.sent || b.arrivals < cutArrivals || b.waited < standingQueue || b.spread < standingQueue/2 {
+		return
+	}
+	if b.losses++; b.losses == cutLosses {
+		b.cutRate = max(b.rate(), b.proved)
+	}
 }
 
 // BurstRate is the best rate at which a burst of ordinary packets has crossed the link, or zero

@@ -123,6 +123,7 @@ func (e *Estimator) Lost(seq uint16) {
 	if packet.fate = lost; packet.probe {
 		return
 	}
+	e.bursts.lose(packet)
 	if index != e.lossAt+1 {
 		e.lossRun = 0
 	}
@@ -155,6 +156,10 @@ func (e *Estimator) Update(now mono.Time) bool {
 	if e.survey.wary {
 		e.suspect(now)
 	}
+	if e.capacity == 0 && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
+		e.lower(now, e.bursts.cutRate)
+	}
+	e.bursts.cutRate = 0
 	if e.drain > 0 && e.queueAhead(now) < emptyQueue {
 		e.drain = 0
 	}

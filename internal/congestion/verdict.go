@@ -21,6 +21,8 @@ const (
 	fewLosses = 4
 	// shallowMargin covers the error of a train rate, which a shallow queue would not absorb.
 	shallowMargin = 0.96
+	// Even two pairs of packets rule a bottleneck out if they pass farFaster times the offered rate.
+	farFaster = 20
 	// fewPairs is how many pairs of packets give a rough train rate, and manyPairs a sure one.
 	fewPairs  = 4
 	manyPairs = 20
@@ -110,7 +112,7 @@ func (w *window) overflowed(tailDrop bool) (capacity units.Rate, ok bool) {
 		return capacity, rate < w.pacing.Times(shallowMargin)
 	default:
 		return w.delivered.rate(), loss >= heavyLoss+w.usualLoss && (w.lossRuns >= 8 || loss >= nearlyAll && w.lossRuns >= 4) &&
-			(w.train.count < manyPairs/2 || rate < w.offered.rate())
+			(w.train.count < manyPairs/2 || rate < w.offered.rate()) && (w.train.count < 2 || rate < farFaster*w.offered.rate())
 	}
 }
 

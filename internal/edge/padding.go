@@ -52,9 +52,9 @@ func (c *Client) rehearse(now mono.Time) mono.Time {
 	if r.ends == 0 && c.mile.used > 0 && c.wire.transportCC != 0 {
 		r.ends, r.at = now.Add(rehearsalSpan), now
 	}
-	if r.ends != 0 && now >= r.ends && !r.timed {
+	if r.ends != 0 && now >= r.ends.Add(-rehearsalSpan/2) && !r.timed && c.mile.estimator.Heard() {
 		// If no keyframe has come yet, a burst of padding shows how the first ones must be paced.
-		if s := c.paddingSlot(); s != nil && s.RTX != 0 && !c.mile.limited && c.mile.estimator.Heard() && c.mile.estimator.BurstRate() == 0 {
+		if s := c.paddingSlot(); s != nil && s.RTX != 0 && !c.mile.limited && c.mile.estimator.BurstRate() == 0 {
 			c.pad(now, s, congestion.ProofBytes*3/2)
 		}
 		r.timed = true

@@ -77,7 +77,8 @@ func (q *queue) pop() (item queued, ok bool) {
 // SendMedia queues a packet. The payload must not change afterwards.
 func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
 	l.queue.push(classOf(header), queued{header: *header, payload: payload, at: now})
-	if l.trunk || header.Floor || header.Replay || header.Layer == protocol.High || header.Kind != media.Camera {
+	// A keyframe that waited could reach a relay after a client that has had it, and be taken for new.
+	if l.trunk || header.Key || header.Floor || header.Replay || header.Layer == protocol.High || header.Kind != media.Camera {
 		l.wakeAt(l.pacer.Next())
 	} else {
 		l.wakeAt(now - now%tileBeat + tileBeat)

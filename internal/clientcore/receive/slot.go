@@ -13,8 +13,9 @@ import (
 const (
 	// maxWindow bounds a slot's memory. It is some seconds of the highest layer.
 	maxWindow = 1024
-	// lookBack is how many earlier packets are asked for at a time when a slot's first ones were lost.
-	lookBack = 4
+	// lookBack to mostLookBack earlier packets are asked for at a time when a slot's first ones were
+	// lost. After minPatience a keyframe is the quicker way.
+	lookBack, mostLookBack = 4, 32
 	// A gap is given up after patienceTrips round trips, within these bounds: a keyframe may take a
 	// second to get, and relays keep packets for little longer.
 	minPatience   = 500 * time.Millisecond
@@ -40,6 +41,7 @@ type slot struct {
 	reception feedback.Reception
 	reportDue mono.Time
 	pliAt     mono.Time
+	soughtAt  mono.Time // since when its first packet has been looked for
 }
 
 // place is a packet that waits for an earlier one, or is missing.
@@ -69,7 +71,7 @@ func (r *Receiver) accept(s *slot, packet *Packet, now mono.Time) {
 		if packet.Padding {
 			return
 		}
-		s.next, s.started = packet.Seq, r.opens(s, packet)
+		s.next, s.started, s.soughtAt = packet.Seq, r.opens(s, packet), now
 	}
 	offset := int(int16(packet.Seq - s.next))
 	switch {
@@ -100,8 +102,8 @@ func (r *Receiver) accept(s *slot, packet *Packet, now mono.Time) {
 	switch {
 	case r.opens(s, packet):
 		r.release(s, offset, packet.At)
-	case offset == 0 && !s.started && len(s.window) < maxWindow:
-		s.growBack(lookBack)
+	case offset == 0 && !s.started && len(s.window) < maxWindow && now.Sub(s.soughtAt) < minPatience:
+		s.growBack(min(max(lookBack, len(s.window)), mostLookBack))
 	}
 	r.drain(s, packet.At)
 	r.repair(s, now)

@@ -5,14 +5,25 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"os"
 )
 
-// Relays' ports lie below those that Linux and macOS hand out by themselves, so that no client's
-// socket takes the port of a relay that is down.
+// Relays' ports lie below those that the system hands out by itself, so that no client's socket
+// takes the port of a relay that is down. Linux and macOS start above them unless they are told otherwise.
 const (
-	firstPort = 12000
-	portPairs = 10000
+	firstPort  = 12000
+	mostPairs  = 10000
+	leastPairs = 1000
 )
+
+func portPairs() int {
+	var firstHandedOut int
+	setting, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
+	if _, err := fmt.Sscan(string(setting), &firstHandedOut); err != nil || firstHandedOut < firstPort+2*leastPairs {
+		return mostPairs
+	}
+	return min(mostPairs, (firstHandedOut-firstPort)/2)
+}
 
 var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
@@ -26,8 +37,9 @@ type ports struct {
 
 func reservePorts() (*ports, error) {
 	var err error
-	for start, i := rand.IntN(portPairs), 0; i < portPairs; i++ {
-		port := uint16(firstPort + (start+i)%portPairs*2)
+	pairs := portPairs()
+	for start, i := rand.IntN(pairs), 0; i < pairs; i++ {
+		port := uint16(firstPort + (start+i)%pairs*2)
 		reserved := &ports{link: netip.AddrPortFrom(loopback, port), clients: netip.AddrPortFrom(loopback, port+1)}
 		if reserved.lock, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(reserved.link)); err != nil {
 			continue
