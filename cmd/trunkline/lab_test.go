@@ -30,11 +30,31 @@ func TestLabRefusesBadInputBeforeItStarts(t *testing.T) {
 		run + " --report " + dir + "/no/report":     "no such file",
 		run + " --keep " + dir:                      "is not empty",
 		run + " --relay-binary " + dir + "/missing": "start relay east-1",
+		"lab matrix " + smokeScenario + " " + dir:   "bad.yaml:3",
+		"lab matrix " + t.TempDir():                 "holds no .yaml file",
+		"lab invent":                                "--seed",
 		"demo --for 0s":                             "above zero",
 		"demo --listen 127.0.0.1":                   "--listen",
 	} {
 		if code, _, errs := runLine(t, line); code != exitBadInput || !strings.Contains(errs, cause) {
 			t.Errorf("%s: exit %d, %q; want %q", line, code, errs, cause)
 		}
+	}
+}
+
+func TestLabInventsScenariosThatItAccepts(t *testing.T) {
+	code, text, errs := runLine(t, "lab invent --seed 7 --relays 9 --crowd 3")
+	path := filepath.Join(t.TempDir(), "invented.yaml")
+	if err := os.WriteFile(path, []byte(text), 0o600); code != 0 || err != nil {
+		t.Fatalf("exit %d: %s %v", code, errs, err)
+	}
+	if code, out, errs := runLine(t, "lab check "+path); code != 0 || !strings.Contains(out, "relays 9,") {
+		t.Errorf("exit %d: %s%s", code, out, errs)
+	}
+}
+
+func TestTheFaultMatrixLoads(t *testing.T) {
+	if files, _, err := (&labMatrixCommand{Paths: []string{"../../scenarios/faults"}}).load(); err != nil || len(files) < 2 {
+		t.Errorf("%d files: %v", len(files), err)
 	}
 }
