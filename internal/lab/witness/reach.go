@@ -191,17 +191,21 @@ func (n *network) route(from, to int) []hop {
 }
 
 // baseLoad is the rate of the base layers whose way to their meetings' attendees includes a hop.
+// A meeting with sound adds one voice, which goes ahead of them.
 func (n *network) baseLoad(h hop) units.Rate {
 	var load units.Rate
 	for _, meeting := range n.cast.Meetings {
+		var voice units.Rate
 		for from, senders := range meeting.Senders {
 			for to, attendees := range meeting.Attendees {
 				if senders > 0 && attendees > 0 && slices.Contains(n.route(from, to), h) {
 					load += units.Rate(senders) * meeting.Media.Layers[0]
+					voice = meeting.Audio.Rate
 					break
 				}
 			}
 		}
+		load += voice
 	}
 	return load
 }
