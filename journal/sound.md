@@ -38,3 +38,16 @@ Holding sound for the next video send would save most of the sends, and add up t
 - The Go client turned congestion control off when any track had no RTX, which a microphone never has.
 - I expected sender reports alone to keep a browser in step. Chromium dates its playout only for slots that share
   a stream, and our answers gave each slot its own.
+
+## Under faults
+
+Simulator seeds 1 to 1,000 with sound in every meeting: 6 failed, each with a thin trunk or a partition.
+
+- Seeds 730 and 942 prompted a change to the audit. A notice excuses a slot when a trunk has less than 1.5 times its
+  base layers, and that left out the voices, which go first. It now counts one voice a meeting, which widens the
+  excuse by 48 kbps a meeting and changes nothing without sound. Lost sound itself has no such excuse.
+- 589 and 928 are split regions, and fail without sound too.
+- 110 (16 of 590 base packets overflow) and 432 (a base layer is shed for 2 s after a takeover) fail only with sound.
+  Both have five meetings on trunks of about 3 Mbps. They are not traced.
+
+Without sound, seeds 1 to 30 take the same 3,994,251 steps before and after this work.
