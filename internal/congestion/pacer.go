@@ -7,8 +7,13 @@ import (
 	"trunkline/internal/units"
 )
 
-// pacerBurst is how much sending time a Pacer saves up. It covers a driver that wakes late.
-const pacerBurst = 2 * time.Millisecond
+const (
+	// pacerBurst is how much sending time a Pacer saves up while nothing waits for it.
+	pacerBurst = 2 * time.Millisecond
+	// mostCatchUp is how much it saves up for packets that it has held back. Without that, a driver
+	// that is short of CPU and wakes late would leave the link mostly idle.
+	mostCatchUp = 40 * time.Millisecond
+)
 
 // Pacer is a token bucket that may go into debt by one send, so that a packet is never too large
 // for it. The zero value lets everything through.
@@ -16,6 +21,7 @@ type Pacer struct {
 	nanosPerByte float64   // zero when unlimited
 	paidUntil    mono.Time // when all that was spent has been earned
 	spentAt      mono.Time
+	backlog      bool
 }
 
 // SetRate sets the rate, which must be positive. A higher one also pays off the debt sooner.
@@ -35,13 +41,19 @@ func (p *Pacer) SetRate(rate units.Rate) {
 // Ready reports whether a packet may leave now.
 func (p *Pacer) Ready(now mono.Time) bool { return p.paidUntil <= now }
 
+// SetBacklog says whether packets are left waiting after a round of sending.
+func (p *Pacer) SetBacklog(backlog bool) { p.backlog = backlog }
+
 // Next is the instant from which Ready is true.
 func (p *Pacer) Next() mono.Time { return p.paidUntil }
 
 // Spend records bytes that left, whether or not the Pacer was ready.
 func (p *Pacer) Spend(now mono.Time, bytes int) {
 	if p.nanosPerByte != 0 {
-		p.spentAt = now
-		p.paidUntil = max(p.paidUntil, now.Add(-pacerBurst)) + mono.Time(float64(bytes)*p.nanosPerByte)
+		saved := pacerBurst
+		if p.spentAt = now; p.backlog {
+			saved = mostCatchUp
+		}
+		p.paidUntil = max(p.paidUntil, now.Add(-saved)) + mono.Time(float64(bytes)*p.nanosPerByte)
 	}
 }

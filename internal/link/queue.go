@@ -133,6 +133,7 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.sendMedia(now, &l.header, item.payload, padTo)
 		}
 	}
+	l.pacer.SetBacklog(l.queueDue() != mono.Never)
 	l.wakeAt(max(l.pacer.Next(), min(l.queueDue(), l.guard.due())))
 }
 
