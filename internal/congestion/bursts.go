@@ -1,6 +1,9 @@
 package congestion
 
-import "trunkline/internal/units"
+import (
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
 
 const (
 	// ProofBytes is the least size of a burst that proves a rate by arriving.
@@ -55,6 +58,9 @@ func (e *Estimator) BurstRate() units.Rate { return e.bursts.proved }
 // Fast reports whether a large burst has arrived all at once. Unlike BurstRate it does not rest on
 // send times, which are early when the sender is short of CPU.
 func (e *Estimator) Fast() bool { return e.bursts.fast }
+
+// Calm reports whether the link has shown no limit, and lately neither loss nor a queue.
+func (e *Estimator) Calm(now mono.Time) bool { return e.capacity == 0 && now >= e.watchUntil }
 
 // Heard reports whether the far end has reported any arrival.
 func (e *Estimator) Heard() bool { return e.updated != 0 }

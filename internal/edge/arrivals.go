@@ -92,6 +92,9 @@ func (c *Client) receiveArrivals(now mono.Time, report []byte) {
 
 func (c *Client) noteArrival(now mono.Time, number uint16, arrived bool, at time.Duration) {
 	r := c.history.get(number)
+	if r != nil && r.flags&unnumbered != 0 {
+		return
+	}
 	// The time of a packet that was sent twice under one number says nothing of the queue.
 	if arrived && (r == nil || r.flags&repeated == 0) {
 		c.mile.estimator.Arrived(number, at)

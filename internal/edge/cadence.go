@@ -15,6 +15,7 @@ type cadence struct {
 	hold  time.Duration // the longest that a tile waits
 	gap   time.Duration // the least time between two sends of a client's tiles
 
+	pressed   bool
 	sendWorth int
 }
 
@@ -22,9 +23,24 @@ type cadence struct {
 // frame of the stage, which is still once for each frame of a 15 fps tile, and more is padded.
 func (s *Shard) SetPressed(pressed bool) {
 	k := &s.cadence
+	k.pressed = pressed
 	if k.hold, k.gap, k.sendWorth = k.usual, 0, sendWorth; pressed {
 		k.hold, k.gap, k.sendWorth = k.usual*5/2, k.usual*3/2, pressedSendWorth
 	}
+}
+
+// A pressed shard measures a fast last mile for only measuredSpan of each restCycle, which saves two
+// thirds of its reports. A queue or a NACK brings them all back.
+const (
+	restCycle     = time.Second
+	measuredSpan  = restCycle / 3
+	restAfterLoss = 3 * time.Second
+)
+
+func (c *Client) mayRest(now mono.Time) bool {
+	phase := time.Duration(now) + time.Duration(c.place)*measuredSpan/7
+	return c.shard.cadence.pressed && phase%restCycle > measuredSpan && now >= c.mile.restFrom &&
+		c.mile.estimator.Fast() && c.mile.estimator.Calm(now)
 }
 
 // dueSlots returns the slots that a visit serves now: all of them, or only the stage.

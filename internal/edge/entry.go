@@ -120,6 +120,8 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 	switch {
 	case len(frames) == 1:
 		return true
+	case s.playing == protocol.High && !s.stage && s.client.shard.cadence.pressed:
+		return true // the last speaker costs ten times as much while it waits
 	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && !s.stage && age > quietReplay:
 		return false
 	default:

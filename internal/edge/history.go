@@ -33,9 +33,10 @@ type record struct {
 type recordFlags uint8
 
 const (
-	onRTX    recordFlags = 1 << iota // sent on the slot's RTX stream
-	empty                            // padding alone; packet only names its source and codec
-	repeated                         // sent again under the same transport-wide number
+	onRTX      recordFlags = 1 << iota // sent on the slot's RTX stream
+	empty                              // padding alone; packet only names its source and codec
+	repeated                           // sent again under the same transport-wide number
+	unnumbered                         // its transport-wide number is left out
 	// The bits above count resends.
 	oneResend
 )

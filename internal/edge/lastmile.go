@@ -46,6 +46,8 @@ type lastMile struct {
 	burst     time.Duration
 	limited   bool
 	mute      bool // the client has reported nothing yet, and should have
+	resting   bool // packets go with no transport-wide number, so the client reports none
+	restFrom  mono.Time
 	owed      []owedResend
 	rehearsal rehearsal
 

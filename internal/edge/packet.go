@@ -67,10 +67,13 @@ func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
 		s.seq++
 		s.packets++
 	}
+	if r.flags &^= unnumbered; c.mile.resting {
+		r.flags |= unnumbered
+	}
 	number := c.history.add(r)
 	bytes := c.write(s, r, number, original)
 	c.mile.rehearsal.owed -= bytes
-	if c.wire.transportCC != 0 {
+	if c.wire.transportCC != 0 && !c.mile.resting {
 		c.mile.estimator.Sent(now, number, bytes)
 	}
 	return bytes
@@ -97,13 +100,13 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC != 0 {
 		packet[0] |= rtpExtension
 		packet = append(packet, oneByteExtension>>8, oneByteExtension&0xff, 0, 0)
-		if w.transportCC != 0 {
+		if w.transportCC != 0 && r.flags&unnumbered == 0 {
 			packet = append(packet, w.transportCC<<4|1, byte(number>>8), byte(number))
 		}
 		if withOrigin {
 			packet = binary.BigEndian.AppendUint32(append(packet, w.origin<<4|3), uint32(originOf(r.packet)))
 		}
-		for len(packet)%4 != 0 {
+		for len(packet)%4 != 0 || len(packet) == fixedHeader+4 {
 			packet = append(packet, 0)
 		}
 		packet[fixedHeader+3] = byte((len(packet)-fixedHeader)/4 - 1)

@@ -40,6 +40,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	if c.clogged || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
 		return
 	}
+	c.mile.resting, c.mile.restFrom = false, now.Add(restAfterLoss)
 	r, number := c.history.find(s.number, seq)
 	if r == nil || r.flags/oneResend >= mostResends || c.mile.limited && s.hasShed(r.packet) {
 		return

@@ -31,6 +31,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		c.askKeyframes(now, c.showing)
 		return c.reviewAt
 	}
+	c.mile.resting = c.mayRest(now)
 	c.resendOwed(now)
 	due := c.dueSlots(now)
 	cutShort := c.sendFrames(now, due)

@@ -29,7 +29,7 @@ const (
 	maxQueueWait = 700 * time.Millisecond
 	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
 	// all else that it does with a packet.
-	tileBeat = mono.Time(10 * time.Millisecond)
+	tileBeat = mono.Time(16 * time.Millisecond)
 	// Padding never takes a packet beyond wire.MaxDatagram.
 	padLengthSize = 2
 	mostPadded    = wire.MaxDatagram - wire.MediaStart - wire.MediaHeaderSize - padLengthSize - wire.TagSize

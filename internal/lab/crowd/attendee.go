@@ -121,9 +121,7 @@ func (a *attendee) hear(message *protocol.Message) {
 		a.hearSources(message)
 		a.ears.Told(a.clock, message)
 	case protocol.Floor:
-		if len(a.loop.members) > crowded && a.down.shape.Loss == 0 {
-			a.hushUntil = a.clock.Add(hushSpan)
-		}
+		a.switchedAt = a.clock
 		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
 		}

@@ -24,11 +24,13 @@ const (
 	// Sweeps fall on multiples of beat, so that a loop wakes seldom and serves many each time.
 	beat = 5 * time.Millisecond
 
-	// A member is watchful when its last mile will lose one of the next lossHorizon packets, which
-	// is more than a relaxed sweep finds even with a keyframe in it.
-	lossHorizon = 96
+	// A member is watchful when its last mile is about to lose a packet: within more packets than a
+	// relaxed sweep finds, and for switchSpan after a switch within a keyframe more.
+	steadyHorizon = 24
+	switchHorizon = 72
+	switchSpan    = 250 * time.Millisecond
 	// It is alert for alertFor after a loss, or after a packet has queued for longer than longQueue.
-	alertFor  = 100 * time.Millisecond
+	alertFor  = 60 * time.Millisecond
 	longQueue = 25 * time.Millisecond
 )
 
@@ -48,7 +50,10 @@ func (m *member) reschedule() {
 		m.playAt = min(m.playAt, m.nextSweep(m.swept, m.sweepInterval()))
 	default:
 		m.playAt = min(m.playAt, m.swept.Add(longestSweep))
-		routine = m.nextSweep(max(m.swept, m.hushUntil), m.sweepInterval())
+		routine = m.nextSweep(m.swept, m.sweepInterval())
+		if m.sweepInterval() == longRelaxedSweep {
+			routine = m.nextSweep(max(m.swept, m.switchedAt.Add(hushSpan)), longRelaxedSweep)
+		}
 	}
 	// What is in the member's past already is due at once, and not late.
 	m.due = max(m.swept, min(m.playAt, m.up.nextUrgent()))
@@ -58,18 +63,27 @@ func (m *member) reschedule() {
 
 func (m *member) sweepInterval() time.Duration {
 	switch shape := &m.down.shape; {
-	case m.sends || m.swept < m.alertUntil:
+	case m.sends:
 		return min(watchfulSweep, max(eagerSweep, shape.Delay))
-	case m.thin || shape.Loss > 0 && m.down.untilLoss < lossHorizon:
+	case m.thin || m.swept < m.alertUntil || shape.Loss > 0 && m.down.untilLoss < m.lossHorizon():
 		return min(watchfulSweep, max(eagerSweep, 2*shape.Delay))
 	case m.quiet: // its relay may have hung
 		return watchfulSweep
 	case len(m.loop.members) <= crowded:
 		return relaxedSweep
+	case shape.Loss > 0 && m.down.untilLoss < 2*m.lossHorizon():
+		return relaxedSweep
 	case shape.Loss > 0:
 		return 2 * relaxedSweep
 	}
 	return longRelaxedSweep
+}
+
+func (m *member) lossHorizon() int {
+	if m.swept.Sub(m.switchedAt) < switchSpan {
+		return switchHorizon
+	}
+	return steadyHorizon
 }
 
 // nextSweep keeps each member to its own phase. Otherwise a notice, which wakes all together,

@@ -63,7 +63,7 @@ func (f *Fleet) prepare() (err error) {
 	}
 	if f.options.Threads == 0 {
 		attendees, _ := f.scenario.Headcount()
-		f.options.Threads = max(2, min(runtime.NumCPU()/len(relays), 2+attendees/len(relays)/attendeesPerThread))
+		f.options.Threads = max(2, min(runtime.NumCPU(), 2+(attendees/len(relays)+attendeesPerThread-1)/attendeesPerThread))
 	}
 	var temporary string
 	if f.options.Keep == "" {

@@ -2,7 +2,6 @@ package synth
 
 import (
 	"encoding/binary"
-	"hash/crc32"
 	"time"
 
 	"trunkline/internal/mono"
@@ -35,13 +34,13 @@ func (s Sound) Payload(size int) []byte {
 		payload = binary.BigEndian.AppendUint32(payload, word)
 	}
 	payload = binary.BigEndian.AppendUint64(payload, uint64(s.Captured))
-	return binary.BigEndian.AppendUint32(payload, crc32.Checksum(payload, castagnoli))
+	return binary.BigEndian.AppendUint32(payload, checksum(payload))
 }
 
 // ReadSound checks a payload, and returns what it is.
 func ReadSound(payload []byte) (Sound, error) {
 	end := len(payload) - checksumSize
-	if end < opusHead+soundTagSize || crc32.Checksum(payload[:end], castagnoli) != binary.BigEndian.Uint32(payload[end:]) {
+	if end < opusHead+soundTagSize || checksum(payload[:end]) != binary.BigEndian.Uint32(payload[end:]) {
 		return Sound{}, ErrDamaged
 	}
 	tag := payload[end-soundTagSize:]

@@ -11,7 +11,8 @@ package synth
 import (
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
+
+	"github.com/zeebo/xxh3"
 
 	"trunkline/internal/mono"
 	"trunkline/protocol"
@@ -26,7 +27,7 @@ const (
 // ErrDamaged is the error for a payload that is not as a sender made it.
 var ErrDamaged = errors.New("synthetic payload is damaged")
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+func checksum(data []byte) uint32 { return uint32(xxh3.Hash(data)) }
 
 // Tag says what a packet is.
 type Tag struct {
@@ -60,7 +61,7 @@ func (t *Tag) seal(payload []byte) {
 	if t.Key {
 		tag[30] |= keyFlag
 	}
-	binary.BigEndian.PutUint32(payload[len(payload)-checksumSize:], crc32.Checksum(body, castagnoli))
+	binary.BigEndian.PutUint32(payload[len(payload)-checksumSize:], checksum(body))
 }
 
 // Read checks an RTP payload and fills t from it.
@@ -72,7 +73,7 @@ func (t *Tag) Read(payload []byte) error {
 	tag := payload[end-tagSize : end]
 	start := end - int(binary.BigEndian.Uint16(tag[28:]))
 	if start < 1 || start > end-tagSize || start != descriptorLength(payload) ||
-		crc32.Checksum(payload[start:end], castagnoli) != binary.BigEndian.Uint32(payload[end:]) {
+		checksum(payload[start:end]) != binary.BigEndian.Uint32(payload[end:]) {
 		return ErrDamaged
 	}
 	if err := t.ReadEnd(payload); err != nil || (payload[0]&startOfPartition != 0) != (t.Index == 0) {
