@@ -83,7 +83,7 @@ func (c *Client) receiveArrivals(now mono.Time, report []byte) {
 		}
 		count -= symbols
 	}
-	if c.mile.estimator.Update(now) {
+	if c.mile.estimator.Update(now) || c.mile.mute {
 		c.reviewSoon(now)
 	}
 	c.mile.setPace()

@@ -23,7 +23,7 @@ const (
 	slowBurst  = 10 * time.Millisecond
 	// A client that reports nothing for muteAfter may lack its keys, because media has crowded out
 	// the end of the handshake. It gets muteRate for muteSpan.
-	muteAfter = 800 * time.Millisecond
+	muteAfter = 450 * time.Millisecond
 	muteSpan  = 3 * time.Second
 	muteRate  = 700 * units.Kbps
 	// paceStep is the least time between two sends to a client that is being paced, and so also
@@ -64,14 +64,21 @@ type lastMile struct {
 
 func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	m.budget = m.estimator.Budget()
-	late := now.Sub(m.rehearsal.ends) + rehearsalSpan - muteAfter
-	if m.mute = m.rehearsal.ends != 0 && !m.estimator.Heard() && late > 0 && late < muteSpan; m.mute {
+	if m.mute = now >= m.muteAt() && now.Sub(m.muteAt()) < muteSpan; m.mute {
 		m.budget = congestion.Budget{Keep: muteRate, Raise: muteRate}
 	}
 	demand := congestion.Allocate(m.budget, congestion.LastMile, wants)
 	m.estimator.SetDemand(demand)
 	m.used = demand.Used
 	m.setPace()
+}
+
+// muteAt is when the client must have reported, or mono.Never.
+func (m *lastMile) muteAt() mono.Time {
+	if m.rehearsal.ends == 0 || m.estimator.Heard() {
+		return mono.Never
+	}
+	return m.rehearsal.ends.Add(muteAfter - rehearsalSpan)
 }
 
 func (m *lastMile) setPace() {

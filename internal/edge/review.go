@@ -71,6 +71,9 @@ func (c *Client) review(now mono.Time) {
 		c.notify(c.meeting.list(true))
 	}
 	c.allocate(now)
+	if muteAt := c.mile.muteAt(); muteAt > now {
+		c.reviewAt = min(c.reviewAt, muteAt)
+	}
 	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return s.playing != s.asked }) {
 		c.reviewAt = now.Add(calmInterval)
 	}

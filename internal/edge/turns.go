@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// yieldTime puts a layer that is to be lowered behind all those that fit.
-	yieldTime = time.Second
+	// yieldTime puts a layer that is to be lowered behind those that fit. A replay must not starve it.
+	yieldTime = 150 * time.Millisecond
 	// A picture that has yet to appear can wait better than one that is playing: a new stage by
 	// stageGrace, and a new tile by tileGrace.
 	stageGrace = 80 * time.Millisecond
