@@ -15,6 +15,9 @@ const (
 	keyAskBurst    = 3
 )
 
+// tilesOverdue is how long the stage may keep the tiles from all being sent.
+const tilesOverdue = 200 * time.Millisecond
+
 // serve sends a viewer all that is ready for it, and returns when to do so again if no frame comes first.
 func (c *Client) serve(now mono.Time) mono.Time {
 	if c.scout.source != nil {
@@ -60,10 +63,10 @@ func (c *Client) serve(now mono.Time) mono.Time {
 }
 
 // sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
-// Unless the last mile is limited, the stage goes first.
+// The stage goes first, unless the last mile is limited or the tiles are overdue.
 func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b := &c.shard.batch
-	if c.mile.limited {
+	if c.mile.limited || c.tilesAt != 0 && now.Sub(c.tilesAt) > tilesOverdue {
 		cutShort = c.takeTurns(now, slots, b)
 	} else {
 		for _, s := range slots {

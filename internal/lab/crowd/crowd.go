@@ -75,8 +75,8 @@ func Start(config Config) (*Crowd, error) {
 		count += max(min(ceil(attendees, workerAttendees), runtime.NumCPU()/2), ceil(attendees, workerLimit))
 	}
 	for index := range count {
-		// The senders must keep time. Attendees that ran ahead of the relays would only starve them.
-		start := fleet.StartAsUsual
+		// The senders must keep time. Attendees that ran as far ahead of the relays would starve them.
+		start := fleet.StartPrompt
 		if index == 0 {
 			start = (*exec.Cmd).Start
 		}

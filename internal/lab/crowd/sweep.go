@@ -16,8 +16,8 @@ const (
 	relaxedSweep     = 50 * time.Millisecond
 	longRelaxedSweep = 4 * relaxedSweep
 	crowded          = 150
-	hushSpan         = 100 * time.Millisecond
-	longestSweep     = 500 * time.Millisecond
+	hushSpan         = 200 * time.Millisecond
+	longestSweep     = 600 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
 	eagerSweep    = 2 * time.Millisecond

@@ -13,6 +13,9 @@ import (
 const (
 	// commitInterval gathers a burst of writes into few fsyncs. The first goes at once.
 	commitInterval = 8 * time.Millisecond
+	// A slow commit shows a busy disk or machine. The next waits for slowFactor times as long, up to slowInterval.
+	slowFactor   = 4
+	slowInterval = 40 * time.Millisecond
 	// brokenInterval is how often a disk that has failed is tried again.
 	brokenInterval = 500 * time.Millisecond
 	// maxHeld bounds the answers to one peer that wait for a hung disk. Their requests will be repeated.
@@ -32,10 +35,10 @@ type Commit struct {
 
 // disk tracks what is saved. Commits are numbered from 1.
 type disk struct {
-	dirty          []*replica
-	started, saved uint64
-	saving         bool
-	notBefore      mono.Time
+	dirty                []*replica
+	started, saved       uint64
+	saving               bool
+	startedAt, notBefore mono.Time
 
 	appendable, compact, tick bool // the log can be added to; a snapshot is due; a commit is due
 	size, sizeAtSweep         int
@@ -93,7 +96,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	d.started++
 	clear(d.dirty)
 	d.dirty, d.saving, d.appendable, d.compact, d.tick = d.dirty[:0], true, true, false, false
-	d.notBefore = now.Add(commitInterval)
+	d.startedAt, d.notBefore = now, now.Add(commitInterval)
 	n.config.Save(commit)
 	return mono.Never
 }
@@ -115,6 +118,7 @@ func (n *Node) Saved(now mono.Time, err error) {
 		d.appendable, d.notBefore = false, now.Add(brokenInterval)
 	} else {
 		d.saved = d.started
+		d.notBefore = max(d.notBefore, d.startedAt.Add(min(slowFactor*now.Sub(d.startedAt), slowInterval)))
 	}
 	for _, p := range n.peers {
 		if held := &p.held[d.started%2]; err != nil {
