@@ -67,7 +67,7 @@ func (c *Client) onMessage(message *protocol.Message) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch message.Type {
-	case protocol.Answer:
+	case protocol.Answer, protocol.ResumeToken:
 		c.state.resume = c.core.Resume()
 		for _, publication := range message.Publish {
 			c.state.own[publication.Kind] = publication.Source

@@ -1,11 +1,11 @@
 # A Trunkline cluster. Every relay reads this same file, and finds itself by name.
 # As written, it runs on one machine and is open to no other.
-# After a change, run: trunkline check --config cluster.yaml
+# After a change, run `trunkline check --config cluster.yaml`, and send every relay SIGHUP.
 
 # Whoever has the key can join the cluster and issue tokens. Paths start from this file's directory.
 key_file: cluster.key
 
-# Raise it when you add, remove or move relays.
+# Raise it when you change relays, regions or trunks.
 epoch: 1
 
 # A region is a set of relays that reach each other cheaply. With three or more, it saves its

@@ -14,7 +14,13 @@ import (
 	"trunkline/internal/relay/relaytest"
 )
 
+// mainVariable makes the test binary the trunkline command.
+const mainVariable = "TRUNKLINE_TEST_MAIN"
+
 func TestMain(m *testing.M) {
+	if os.Getenv(mainVariable) != "" {
+		main()
+	}
 	crowd.RunIfWorker()
 	m.Run()
 }

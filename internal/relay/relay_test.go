@@ -23,17 +23,22 @@ func alone(t *testing.T) *relaytest.Cluster {
 
 func join(t *testing.T, c *relaytest.Cluster) *relaytest.Signal {
 	t.Helper()
+	s := c.Dial("east-1")
+	s.Must(protocol.Message{Type: protocol.Join, Token: c.Token("ada", token.Audience), Offer: offer(t)})
+	return s
+}
+
+func offer(t *testing.T) string {
+	t.Helper()
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		t.Fatal(err)
 	}
-	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 9})
+	made, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 9})
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := c.Dial("east-1")
-	s.Must(protocol.Message{Type: protocol.Join, Token: c.Token("ada", token.Audience), Offer: offer.SDP})
-	return s
+	return made.SDP
 }
 
 func descriptors(t *testing.T) int {
