@@ -70,6 +70,8 @@ type Socket struct {
 	closed   atomic.Bool
 	unsent   atomic.Uint64
 	wildcard bool
+
+	metNarrowPath atomic.Bool
 }
 
 // Listen binds a socket. Port 0 picks a free port, and [::] serves IPv4 as well as IPv6.

@@ -86,3 +86,21 @@ func TestWaiterOnOldKernels(t *testing.T) {
 		t.Errorf("ready: %v", ready)
 	}
 }
+
+func TestMissingOffloadLosesNothingAndIsReportedOnce(t *testing.T) {
+	var log strings.Builder
+	from := listen(t, "127.0.0.1:0", Options{Log: slog.New(slog.NewTextHandler(&log, nil))})
+	// A local socket does not know the option, like UDP on a kernel before 4.18.
+	local, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer unix.Close(local)
+	from.fd, local = local, from.fd
+	err = from.configure(Options{Buffer: defaultBuffer})
+	from.fd = local
+	exchange(t, from, listen(t, "127.0.0.1:0", Options{}), slices.Repeat([]int{100, 900, 900, 900, 40}, 4))
+	if warnings := strings.Count(log.String(), "offload is off"); err != nil || warnings != 1 || from.offload.Load() || from.Unsent() != 0 {
+		t.Errorf("error %v, %d warnings, offload %v, %d unsent", err, warnings, from.offload.Load(), from.Unsent())
+	}
+}

@@ -31,16 +31,27 @@ func (b *sender) send(s *Socket, buffer []byte, runs []run) {
 			return
 		case failed.end-failed.start == failed.segment:
 			s.unsent.Add(1)
-		case b.sendPlainly(next, s, buffer, *failed) && blamesOffload(errno):
-			s.disableOffload(errno)
+		case b.sendPlainly(next, s, buffer, *failed):
+			s.segmentingFailed(errno, failed.segment)
 		}
 		next++
 	}
 }
 
-// blamesOffload tells the errors of a device or path that cannot segment from passing ones.
-func blamesOffload(errno unix.Errno) bool {
-	return errno == unix.EIO || errno == unix.EINVAL || errno == unix.EMSGSIZE || errno == unix.EOPNOTSUPP
+// narrowPayload fits every path of 1,280 bytes.
+const narrowPayload = 1232
+
+// segmentingFailed takes the error of a run whose packets then left singly. A device that cannot segment
+// turns offload off. One narrow path does not, or a single client would make all others dear.
+func (s *Socket) segmentingFailed(errno unix.Errno, segment int) {
+	switch {
+	case errno == unix.EMSGSIZE || errno == unix.EINVAL && segment > narrowPayload: // older kernels say the latter
+		if !s.metNarrowPath.Swap(true) {
+			s.log.Warn("a path is too narrow for UDP segmentation offload, so its widest packets leave singly", "socket", s.addr, "bytes", segment)
+		}
+	case errno == unix.EIO || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
+		s.disableOffload(errno)
+	}
 }
 
 // sendPlainly sends a run packet by packet through header i, and reports whether all of it left.
