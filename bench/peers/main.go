@@ -1,0 +1,100 @@
+// Command peers puts one load on Trunkline and on LiveKit in turn, through the same stock pion
+// clients, and prints what each server cost. Everything stays on loopback. docs/cost.md has the method.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+)
+
+// options are the command's flags.
+type options struct {
+	trunkline, livekit, livekitRTC string
+
+	attendees, senders int
+	rounds, switches   int
+	threads            int
+	window             time.Duration
+	aesCM              bool
+	loss               float64
+}
+
+func parseOptions() (o options, err error) {
+	flag.StringVar(&o.trunkline, "trunkline", "", "the `path` of a trunkline binary")
+	flag.StringVar(&o.livekit, "livekit", "", "the `path` of a livekit-server binary")
+	flag.StringVar(&o.livekitRTC, "livekit-rtc", "", "a YAML `mapping` that is laid over LiveKit's rtc settings")
+	flag.IntVar(&o.attendees, "attendees", 250, "each watches one sender at high, and the others at low")
+	flag.IntVar(&o.senders, "senders", 9, "each sends three layers")
+	flag.IntVar(&o.rounds, "rounds", 3, "runs of each server")
+	flag.IntVar(&o.switches, "switches", 4, "changes of speaker after each window")
+	flag.IntVar(&o.threads, "threads", 3, "each server's GOMAXPROCS")
+	flag.DurationVar(&o.window, "window", 10*time.Second, "how long each run measures steady load")
+	flag.BoolVar(&o.aesCM, "aes-cm", false, "the clients offer AES-CM instead of AES-GCM")
+	flag.Float64Var(&o.loss, "loss", 0, "the `share` of packets that attendees lose, and ask for again")
+	flag.Parse()
+	switch {
+	case flag.NArg() > 0:
+		err = fmt.Errorf("unexpected argument %q", flag.Arg(0))
+	case o.trunkline == "" && o.livekit == "":
+		err = errors.New("give -trunkline, -livekit or both")
+	case o.attendees < 1 || o.senders < 2 || o.rounds < 1 || o.threads < 1 || o.switches < 0 || o.window < time.Second:
+		err = errors.New("use at least 1 attendee, round and thread, 2 senders and a window of 1s")
+	case o.loss < 0 || o.loss >= 1:
+		err = errors.New("-loss must be from 0 to below 1")
+	}
+	return o, err
+}
+
+func main() {
+	o, err := parseOptions()
+	if err == nil {
+		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+		err = compare(ctx, o)
+		stop()
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "peers:", err)
+		os.Exit(1)
+	}
+}
+
+// compare alternates the servers, so that both meet the same machine.
+func compare(ctx context.Context, o options) error {
+	var contenders []contender
+	if o.trunkline != "" {
+		contenders = append(contenders, contender{"Trunkline", startTrunkline})
+	}
+	if o.livekit != "" {
+		contenders = append(contenders, contender{"LiveKit", startLiveKit})
+	}
+	results := make([][]result, len(contenders))
+	fmt.Print(tableHead)
+	for range o.rounds {
+		for i, c := range contenders {
+			r, err := measure(ctx, o, c)
+			if err != nil {
+				return fmt.Errorf("%s: %w", c.name, err)
+			}
+			fmt.Println(r.row(c.name))
+			results[i] = append(results[i], r)
+		}
+	}
+	for i, c := range contenders {
+		for _, r := range results[i] {
+			if !r.complete() {
+				return fmt.Errorf("%s did not deliver exactly what was asked for, so its cost is not comparable", c.name)
+			}
+		}
+	}
+	if len(contenders) == 2 {
+		ours, theirs := medianPerCore(results[0]), medianPerCore(results[1])
+		fmt.Printf("\nMedian attendees a core: %.0f against %.0f, or %.2f times.\n", ours, theirs, ours/theirs)
+	}
+	return nil
+}
