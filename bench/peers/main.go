@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 )
@@ -51,7 +52,11 @@ func parseOptions() (o options, err error) {
 	return o, err
 }
 
+// clientsGCPercent leaves more of the machine to the server. The clients allocate for every packet.
+const clientsGCPercent = 400
+
 func main() {
+	debug.SetGCPercent(clientsGCPercent)
 	o, err := parseOptions()
 	if err == nil {
 		ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"net"
 
 	"github.com/pion/dtls/v3"
@@ -9,7 +10,7 @@ import (
 	"github.com/pion/webrtc/v4"
 )
 
-// newPeer has pion's default codecs and interceptors: NACK, RTX, reports and transport-wide feedback.
+// newPeer has pion's default codecs, and its interceptors for NACK, RTX, reports and transport-wide feedback.
 // It stays on loopback, and takes no ICE server. tap, if there is one, sits nearest to the network.
 func (r *run) newPeer(tap interceptor.Factory) (*webrtc.PeerConnection, error) {
 	var settings webrtc.SettingEngine
@@ -27,10 +28,8 @@ func (r *run) newPeer(tap interceptor.Factory) (*webrtc.PeerConnection, error) {
 	if tap != nil {
 		interceptors.Add(tap)
 	}
-	if err := codecs.RegisterDefaultCodecs(); err != nil {
-		return nil, err
-	}
-	if err := webrtc.RegisterDefaultInterceptors(codecs, interceptors); err != nil {
+	if err := errors.Join(codecs.RegisterDefaultCodecs(), webrtc.ConfigureNack(codecs, interceptors), webrtc.ConfigureRTCPReports(interceptors),
+		webrtc.ConfigureSimulcastExtensionHeaders(codecs), webrtc.ConfigureTWCCSender(codecs, interceptors)); err != nil {
 		return nil, err
 	}
 	api := webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithMediaEngine(codecs), webrtc.WithInterceptorRegistry(interceptors))

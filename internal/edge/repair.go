@@ -35,13 +35,27 @@ func (c *Client) slotBySSRC(ssrc uint32) *slot {
 	return nil
 }
 
+// findSent looks a slot's packet up in the history. A search that fails reads all of it, and pion asks
+// for a lost packet ten times a second until 512 more have come, so the slot remembers the failure.
+func (c *Client) findSent(s *slot, seq uint16) (*record, uint16) {
+	back := uint32(s.seq - seq)
+	if back == 0 || back > s.packets-s.forgotten {
+		return nil, 0
+	}
+	r, number := c.history.find(s.number, seq)
+	if r == nil {
+		s.forgotten = s.packets - back + 1
+	}
+	return r, number
+}
+
 // resend answers a NACK for one packet.
 func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	if c.clogged || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
 		return
 	}
 	c.mile.resting, c.mile.restFrom = false, now.Add(restAfterLoss)
-	r, number := c.history.find(s.number, seq)
+	r, number := c.findSent(s, seq)
 	if r == nil || r.flags/oneResend >= mostResends || c.mile.limited && s.hasShed(r.packet) {
 		return
 	}

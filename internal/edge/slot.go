@@ -42,6 +42,8 @@ type slot struct {
 	keyGranted bool
 	keyAt      mono.Time // when it was last sent one
 	keyAsks    allowance
+
+	forgotten uint32 // how many of its packets are known to have left the history
 }
 
 func newSlot(c *Client, number uint8, track SlotTrack) slot {
