@@ -17,6 +17,8 @@ const (
 	maxTrainPackets = 128
 	minProbeBytes   = 250
 	maxProbeBytes   = 1200
+	// Jitter alone can give fewer than leastProof packets any rate.
+	leastProof = 3
 	// sizeSlack is by how many bytes the caller may fall short.
 	sizeSlack = minProbeBytes / 2
 
@@ -148,6 +150,9 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if p.surveys {
 		e.readSurveyTrain(now, train)
 		return
+	}
+	if train.length < leastProof {
+		train.proved = 0
 	}
 	if p.gap > 0 {
 		p.spreadNext = train.waited < shallowQueue && train.proved < e.capacity.Times(passedFreely)

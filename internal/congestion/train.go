@@ -14,6 +14,7 @@ const (
 
 type trainResult struct {
 	proved  units.Rate // the least capacity that can have carried it
+	length  int        // its packets up to the last that arrived
 	waited  micros     // its last packet to arrive, in the queue
 	cutOff  bool       // its tail was lost, or the report of it
 	dropped bool       // its tail was reported lost
@@ -34,7 +35,7 @@ func (h *history) train(first, last int64, empty sample, burst bool) trainResult
 		return trainResult{cutOff: true}
 	}
 	took := func(from int64) micros { return h.at(end).arrival - h.at(from).sent - empty.delay + arrivalResolution }
-	result := trainResult{waited: took(end), cutOff: 4*(last-end) > last-first}
+	result := trainResult{length: int(end-first) + 1, waited: took(end), cutOff: 4*(last-end) > last-first}
 	result.dropped = result.cutOff && h.at(end+1).fate == lost && h.at(last).fate == lost
 	bytes := -int(empty.bytes) // their time is part of the empty link's delay
 	var hole tally

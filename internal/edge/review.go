@@ -118,6 +118,9 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 		return media.Only(s.asked)
 	}
 	layers := only(s.target) | only(s.playing)
+	if offered := s.offered(); s.target == noLayer {
+		layers |= offered & -offered // the base layer is still wanted, and starts when the last mile has room
+	}
 	if nearest := s.nearest(); !lowered && nearest != noLayer && s.client.wire.carries(s.source.Codec) {
 		// A layer that a trunk withholds comes back only while it is wanted.
 		layers |= media.Only(nearest) | s.source.Withheld&upTo(nearest)
