@@ -17,7 +17,7 @@ const (
 	maxTrainPackets = 128
 	minProbeBytes   = 250
 	maxProbeBytes   = 1200
-	// Jitter alone can give fewer than leastProof packets any rate.
+	// Jitter alone can give fewer than leastProof packets any rate. They count only if a full queue left no more.
 	leastProof = 3
 	// sizeSlack is by how many bytes the caller may fall short.
 	sizeSlack = minProbeBytes / 2
@@ -151,7 +151,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		e.readSurveyTrain(now, train)
 		return
 	}
-	if train.length < leastProof {
+	if train.length < leastProof && !train.dropped {
 		train.proved = 0
 	}
 	if p.gap > 0 {
