@@ -82,6 +82,25 @@ func TestAClientOutlastsTheWholeCluster(t *testing.T) {
 	viewer.await("sourceOf('red', 'screen')")
 }
 
+// A browser never settles a change of track that was pending when its connection closed.
+func TestARelayDiesWhileTheCameraIsBeingAttached(t *testing.T) {
+	w := newWorld(t, startBrowser(t))
+	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "west-1")
+	viewer.watch("red", "camera", small)
+	red.do(`(() => {
+		const { prototype } = RTCRtpSender, { replaceTrack } = prototype;
+		prototype.replaceTrack = () => {
+			prototype.replaceTrack = replaceTrack;
+			return (window.stuck = [new Promise(() => {})])[0];
+		};
+	})()`)
+	w.process(red.relay()).Kill()
+	red.await("window.stuck")
+	w.process(red.relay()).Kill()
+	red.await("meeting.state === 'connected'")
+	viewer.plays("red", "red", 0)
+}
+
 func TestTheNearestRelayIsChosen(t *testing.T) {
 	w := newWorld(t, startBrowser(t))
 	far := farAway(t, w.url("east-1"))

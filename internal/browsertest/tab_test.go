@@ -11,7 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/cdproto/cdp"
 	"github.com/chromedp/cdproto/log"
+	"github.com/chromedp/cdproto/network"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 
@@ -71,6 +73,7 @@ func startChromium(t *testing.T, options ...chromedp.ExecAllocatorOption) opener
 			return chromedp.Run(ctx, chromedp.Evaluate[string](expression, chromedp.EvalAwaitPromise, byUser))
 		}}
 		p.act()
+		must(chromedp.Call(ctx, network.Disable, cdp.Empty{}))(t) // or the driver parses a copy of every message
 		p.forbidErrors()
 		p.act(chromedp.Navigate(url))
 		return p

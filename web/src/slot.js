@@ -76,7 +76,9 @@ export class VideoSlot {
     // A relay leaves a source in its slot while it is in the view. That is the last resort, as views take time to arrive.
     const stays = (/** @type {number} */ id) => wait > firstWait && this.#watcher.watches(id);
     const source = sourceOfFrame(this.#receiver.getContributingSources(), rtpTimestamp, stays);
-    this.frame = source ? { source, video: this.#video, rtpTimestamp } : undefined;
+    // On a busy machine the first callback can come before the element can be drawn, which would leave a canvas black.
+    const drawable = this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
+    this.frame = source && drawable ? { source, video: this.#video, rtpTimestamp } : undefined;
     if (this.frame) this.#watcher.onframe(this.frame);
     else if (wait < longestLag) this.#retry = setTimeout(() => this.#identify(rtpTimestamp, 2 * wait), wait);
   }

@@ -33,6 +33,8 @@ export class Transport {
   #uplinks = new Map();
   /** Changes of tracks, one after another. @type {Promise<unknown>} */
   #changes = Promise.resolve();
+  /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
+  #closed = new Deferred();
 
   /**
    * @param {Shape} shape
@@ -94,16 +96,18 @@ export class Transport {
    */
   send(tracks) {
     const change = () => Promise.all([...this.#uplinks].map(([kind, { sender }]) => sendTrack(sender, kind, tracks.get(kind) ?? null)));
-    return (this.#changes = this.#changes.then(change, change));
+    this.#changes = this.#changes.then(change, change);
+    return Promise.race([this.#changes, this.#closed.promise]);
   }
 
   stats() {
-    return this.#connection.getStats();
+    return Promise.race([this.#connection.getStats(), this.#closed.promise]);
   }
 
   close() {
     for (const slot of this.slots) slot.close();
     this.#connection.close();
+    this.#closed.resolve(undefined);
   }
 }
 
