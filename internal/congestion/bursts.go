@@ -16,9 +16,6 @@ const (
 // fastSpread is how closely twice that must arrive to show a link of over 100 Mbps.
 const fastSpread = 3 * millisecond / 2
 
-// spreadSlack allows for jitter, which can shorten a burst's spread.
-const spreadSlack = 2 * millisecond
-
 // bursts times the packets that leave together, as a keyframe's do, in the way that trains are timed.
 type bursts struct {
 	sent             micros
@@ -38,8 +35,7 @@ func (b *bursts) add(packet *record, empty sample) {
 	b.spread = packet.arrival - b.first
 	b.arrivals, b.losses, b.waited = b.arrivals+1, 0, max(0, packet.delay()-empty.delay)
 	if b.bytes += int(packet.bytes); b.bytes >= ProofBytes {
-		// A sender that is short of CPU stamps a burst long before it leaves, so its spread counts too.
-		b.proved = max(b.proved, b.rate(), rateOf(b.bytes, int64(max(0, b.spread)+spreadSlack)))
+		b.proved = max(b.proved, b.rate())
 	}
 	b.fast = b.fast || b.bytes >= 2*ProofBytes && b.spread <= fastSpread
 }
