@@ -3,7 +3,6 @@ package crowd
 import (
 	"math/rand/v2"
 	"slices"
-	"time"
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/clientcore/receive"
@@ -18,9 +17,6 @@ import (
 // nobodySpeaks is the notice that a stage which follows the floor has nobody to show.
 const nobodySpeaks protocol.Reason = "nobody_speaks"
 
-// drainSpread keeps the sweeps before a switch from being a burst of their own.
-const drainSpread = 100 * time.Millisecond
-
 // attendee watches a meeting. It knows of senders and switches only what its relay tells it.
 type attendee struct {
 	member
@@ -33,7 +29,6 @@ type attendee struct {
 	stated                     *protocol.View // to this session; nil before the first
 	reviewAt, pageAt, pesterAt mono.Time
 	admitted                   bool
-	next                       int // the first switch that it has planned no sweep for
 }
 
 func newAttendee(l *loop, script *cast.Attendee) {
@@ -121,7 +116,6 @@ func (a *attendee) hear(message *protocol.Message) {
 		a.hearSources(message)
 		a.ears.Told(a.clock, message)
 	case protocol.Floor:
-		a.switchedAt = a.clock
 		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
 		}
@@ -181,9 +175,21 @@ func (a *attendee) review() {
 	a.viewer.HeardFloor(a.clock, a.choice.speaker())
 	wants, view := a.choice.decide()
 	a.viewer.Want(a.clock, wants)
+	a.state(view)
+}
+
+func (a *attendee) state(view protocol.View) {
 	if a.client != nil && (a.stated == nil || !sameView(a.stated, &view)) {
 		a.stated = &view
 		a.client.SetView(view, a.clock)
+	}
+}
+
+func (a *attendee) answerFloor(source protocol.SourceID) {
+	if source != 0 {
+		a.choice.floor = source
+		_, view := a.choice.decide()
+		a.state(view)
 	}
 }
 
@@ -195,19 +201,7 @@ func (a *attendee) afterStart(event audit.Event) {
 	a.ears.EventStarted(event)
 }
 
-// tick plans a sweep for just before the next switch can be heard of, so that no backlog of media
-// holds up the new view. The script decides nothing else about an attendee's part in a switch.
-func (a *attendee) tick() {
-	a.viewer.Tick(a.clock)
-	if view := a.script.View; view.Follow || view.Gallery || a.loop.timeline.Start == 0 {
-		return
-	}
-	for switches := a.choice.meeting.Switches; a.drainAt <= a.clock && a.next < len(switches); a.next++ {
-		coming := switches[a.next]
-		a.drainAt = a.instant(coming.At + a.loop.cast.Floor(coming.Sender, a.script) - eagerSweep - a.stagger%drainSpread)
-		a.drainAt -= a.drainAt.Add(a.loop.offbeat) % mono.Time(beat)
-	}
-}
+func (a *attendee) tick() { a.viewer.Tick(a.clock) }
 
 func (a *attendee) retire() {
 	a.viewer.Close(a.clock)

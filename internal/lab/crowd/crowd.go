@@ -75,10 +75,9 @@ func Start(config Config) (*Crowd, error) {
 		count += max(min(ceil(attendees, workerAttendees), runtime.NumCPU()/2), ceil(attendees, workerLimit))
 	}
 	for index := range count {
-		// The senders must keep time. Attendees that ran as far ahead of the relays would starve them.
-		start := fleet.StartPrompt
-		if index == 0 {
-			start = (*exec.Cmd).Start
+		start := (*exec.Cmd).Start // the senders keep the caller's priority, since they must keep time
+		if index > 0 {
+			start = fleet.CrowdCores(config.Scenario).Start
 		}
 		worker, err := startProcess(start)
 		if err != nil {

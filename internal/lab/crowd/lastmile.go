@@ -32,13 +32,14 @@ const (
 
 // parcel is something on its way over a last mile.
 type parcel struct {
-	at      mono.Time // when it arrives
-	kind    parcelKind
-	urgent  bool // a datagram that must not wait for the next sweep
-	call    *call
-	data    []byte // of a datagram
-	message *protocol.Message
-	why     error // of a closing that comes down
+	at       mono.Time // when it arrives
+	kind     parcelKind
+	urgent   bool // a datagram that must not wait for the next sweep
+	answered bool // a notice that was acted on before its turn
+	call     *call
+	data     []byte // of a datagram
+	message  *protocol.Message
+	why      error // of a closing that comes down
 }
 
 // lane is one way of a last mile. Nothing sleeps in it: parcels wait in order for their instant.
@@ -107,15 +108,25 @@ func (l *lane) next() mono.Time {
 	return l.parcels[l.first].at
 }
 
-// nextUrgent is when the first parcel arrives that may need an answer.
-func (l *lane) nextUrgent() mono.Time {
+// firstUrgent returns the first parcel that may need an answer, or nil.
+func (l *lane) firstUrgent() *parcel {
 	for i := l.first; i < len(l.parcels); i++ {
 		switch p := &l.parcels[i]; {
 		case p.kind == datagram && !p.urgent:
-		case p.kind == text && p.message.View == nil && (p.message.Type == protocol.Ack || p.message.Type == protocol.Count):
+		case p.kind == text && (p.answered || p.message.View == nil && slices.Contains(needNoAnswer, p.message.Type)):
 		default:
-			return p.at
+			return p
 		}
+	}
+	return nil
+}
+
+var needNoAnswer = []protocol.Type{protocol.Ack, protocol.Count, protocol.Status}
+
+// nextUrgent is when that parcel arrives.
+func (l *lane) nextUrgent() mono.Time {
+	if p := l.firstUrgent(); p != nil {
+		return p.at
 	}
 	return mono.Never
 }

@@ -43,6 +43,8 @@ type role interface {
 	connected(*call)
 	disconnected()
 	hear(*protocol.Message)
+	// answerFloor sends what a floor notice calls for, and records nothing: hear still follows.
+	answerFloor(protocol.SourceID)
 	signalled(bytes int)
 	// cue is when act is next needed, and tick follows each visit.
 	cue() mono.Time
@@ -69,12 +71,12 @@ type member struct {
 	place, routinePlace int
 	lag                 *audit.Distribution
 	// swept is when it last played, and woken when its handshake asked it to again.
-	swept, woken, playAt, due       mono.Time
-	alertUntil, drainAt, switchedAt mono.Time
-	stagger                         time.Duration // of its sweeps
-	quiet                           bool          // its last sweep found nothing
-	thin                            bool          // its last mile is often full
-	nacking                         bool          // its next datagram asks for a repair
+	swept, woken, playAt, due mono.Time
+	alertUntil, switchedAt    mono.Time
+	stagger                   time.Duration // of its sweeps
+	quiet                     bool          // its last sweep found nothing
+	thin                      bool          // its last mile is often full
+	nacking                   bool          // its next datagram asks for a repair
 
 	person      *cast.Person
 	role        role

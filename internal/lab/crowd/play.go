@@ -11,10 +11,25 @@ import (
 // visit serves a member that is due.
 func (m *member) visit(now mono.Time) {
 	m.lag.AddDuration(now.Sub(m.due))
-	if m.playAt <= now {
+	if m.playAt <= now && !m.hurry(now) {
 		m.play(now)
 	}
 	m.answer(now)
+}
+
+// hurry answers a floor notice without first playing the media that waits in the socket, which for a
+// whole crowd at once would take longer than the switch. The notice is recorded later, in its turn.
+func (m *member) hurry(now mono.Time) bool {
+	p := m.down.firstUrgent()
+	if p == nil || p.at > now || p.kind != text || p.message.Type != protocol.Floor ||
+		p.call != m.home || !p.call.connected || m.phase != present || m.cue <= p.at {
+		return false
+	}
+	behind := m.clock
+	m.clock, m.switchedAt, p.answered = max(behind, p.at), p.at, true
+	m.role.answerFloor(p.message.Source)
+	m.clock = behind
+	return true
 }
 
 // sweep serves a member that is not due yet.

@@ -171,3 +171,5 @@ func (*sender) tick()                  {}
 func (*sender) afterStart(audit.Event) {}
 func (*sender) afterEnd(audit.Event)   {}
 func (*sender) retire()                {}
+
+func (s *sender) answerFloor(protocol.SourceID) {}

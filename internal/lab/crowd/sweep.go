@@ -11,12 +11,11 @@ import (
 // that has a last mile to cross is not late until it would have arrived.
 const (
 	// While only routine feedback waits, which states the true arrival times, sweeps are relaxed.
-	// In a loop of more than crowded members they are further apart, and leave the machine to the
-	// relays for hushSpan after a switch. They give way to all else until they are longestSweep apart.
+	// In a loop of more than crowded members they are further apart.
+	// They give way to all else until they are longestSweep apart.
 	relaxedSweep     = 50 * time.Millisecond
 	longRelaxedSweep = 4 * relaxedSweep
 	crowded          = 150
-	hushSpan         = 200 * time.Millisecond
 	longestSweep     = 600 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
@@ -47,13 +46,10 @@ func (m *member) reschedule() {
 		wait := min(watchfulSweep, max(eagerSweep, m.swept.Sub(m.home.sentAt)/4))
 		m.playAt = min(m.playAt, m.swept.Add(wait), m.clientDeadline())
 	case m.sweepInterval() <= watchfulSweep:
-		m.playAt = min(m.playAt, m.nextSweep(m.swept, m.sweepInterval()))
+		m.playAt = min(m.playAt, m.nextSweep(m.sweepInterval()))
 	default:
 		m.playAt = min(m.playAt, m.swept.Add(longestSweep))
-		routine = m.nextSweep(m.swept, m.sweepInterval())
-		if m.sweepInterval() == longRelaxedSweep {
-			routine = m.nextSweep(max(m.swept, m.switchedAt.Add(hushSpan)), longRelaxedSweep)
-		}
+		routine = m.nextSweep(m.sweepInterval())
 	}
 	// What is in the member's past already is due at once, and not late.
 	m.due = max(m.swept, min(m.playAt, m.up.nextUrgent()))
@@ -88,13 +84,9 @@ func (m *member) lossHorizon() int {
 
 // nextSweep keeps each member to its own phase. Otherwise a notice, which wakes all together,
 // would leave their sweeps in one burst.
-func (m *member) nextSweep(after mono.Time, interval time.Duration) mono.Time {
+func (m *member) nextSweep(interval time.Duration) mono.Time {
 	if interval > beat {
 		interval = interval.Truncate(beat)
 	}
-	next := after.Add(interval - (time.Duration(after)+m.stagger)%interval)
-	if m.drainAt > m.swept {
-		return min(next, m.drainAt)
-	}
-	return next
+	return m.swept.Add(interval - (time.Duration(m.swept)+m.stagger)%interval)
 }

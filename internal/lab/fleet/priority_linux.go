@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"cmp"
 	"os"
 	"os/exec"
 	"runtime"
@@ -14,8 +13,6 @@ import (
 const (
 	// head is how much lower the caller's niceness goes than the relays'.
 	head = 15
-	// promptHead is the same for the attendees.
-	promptHead = 6
 	// shortSlice is the least that Linux allows. From 6.12 on, a thread that wakes up with a shorter
 	// slice than the running one need not wait for that one's to end.
 	shortSlice = 100 * time.Microsecond
@@ -49,20 +46,27 @@ func scheduleAll(how unix.SchedAttr) {
 	}
 }
 
-// startAsUsual starts a process that inherits nothing from PreferCaller.
-func startAsUsual(command *exec.Cmd) error { return startWith(command, 0, 0) }
-
-// StartPrompt starts a process that runs promptly when it wakes, yet does not starve the relays.
-func StartPrompt(command *exec.Cmd) error { return startWith(command, promptHead, shortSlice) }
-
-func startWith(command *exec.Cmd, head int32, slice time.Duration) error {
+// Start starts a process on these cores, and with nothing inherited from PreferCaller.
+func (c Cores) Start(command *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if own, err := unix.SchedGetAttr(0, 0); err == nil && usual != nil {
 		how := *usual
-		how.Runtime, how.Nice = cmp.Or(uint64(slice), how.Runtime), max(own.Nice, how.Nice-head)
 		_ = unix.SchedSetAttr(0, &how, 0)
 		defer func() { _ = unix.SchedSetAttr(0, own, 0) }()
+	}
+	var all, chosen unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err == nil && c != (Cores{}) {
+		for cpu, rank := 0, 0; rank < min(c.to, all.Count()); cpu++ {
+			if !all.IsSet(cpu) {
+				continue
+			}
+			if rank++; rank > c.from {
+				chosen.Set(cpu)
+			}
+		}
+		_ = unix.SchedSetaffinity(0, &chosen)
+		defer func() { _ = unix.SchedSetaffinity(0, &all) }()
 	}
 	return command.Start()
 }

@@ -67,7 +67,7 @@ func (r *Relay) Start() error {
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.fleet.options.Threads))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: r.fleet.guard.group()}
-	if err := startAsUsual(command); err != nil {
+	if err := relayCores(r.fleet.scenario).Start(command); err != nil {
 		return fmt.Errorf("start relay %s: %w", r.Name, err)
 	}
 	r.life = &life{process: command.Process, ended: make(chan struct{})}

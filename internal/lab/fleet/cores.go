@@ -1,0 +1,34 @@
+package fleet
+
+import (
+	"runtime"
+
+	"trunkline/internal/lab/scenario"
+)
+
+// A large crowd and the relays each get cores of their own. Where they share them, whichever has the
+// lower priority stalls for hundreds of milliseconds at each switch.
+const (
+	largeCrowd = 4000
+	leastCores = 8
+	// crowdShare of the cores is about the crowd's share of the work.
+	crowdShare = 0.41
+)
+
+// Cores is a range of the cores that this process may use. The zero value is all of them.
+type Cores struct{ from, to int }
+
+// CrowdCores is where a scenario's attendees run.
+func CrowdCores(s *scenario.Scenario) Cores {
+	if attendees, _ := s.Headcount(); attendees < largeCrowd || runtime.NumCPU() < leastCores {
+		return Cores{}
+	}
+	return Cores{0, int(crowdShare * float64(runtime.NumCPU()))}
+}
+
+func relayCores(s *scenario.Scenario) Cores {
+	if crowd := CrowdCores(s); crowd != (Cores{}) {
+		return Cores{crowd.to, runtime.NumCPU()}
+	}
+	return Cores{}
+}
