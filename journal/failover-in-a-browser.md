@@ -23,6 +23,8 @@ send its own ICE checks as the Go client does. Pinging every 200 ms would be 60,
   ended failover for good. Both now race the close.
 - **Firefox would not connect on loopback**, with `media.peerconnection.ice.loopback` set or with `force_interface`. It
   gathers only the default route's addresses until the page has a lasting camera permission.
+- **Starved of CPU** (two cores at the lowest priority, under a load of about 100), gaps reached 12 and 25 s, and were not traced. At a load of
+  about 60 the still-screen test failed once in Firefox with `source_unreachable`, which fits a false alarm.
 
 ## Beside the crowd
 

@@ -53,8 +53,10 @@ func TestTheOperatorsTURNServerIsUsed(t *testing.T) {
 	if err := os.WriteFile(w.fleet.ClusterFile(), text, 0o600); err != nil {
 		t.Fatal(err)
 	}
-	w.process("west-1").Kill()
-	w.restart("west-1")
+	for _, relay := range w.fleet.Relays { // every one, since the client may choose any
+		relay.Kill()
+		w.restart(relay.Name)
+	}
 
 	w.speaker("red", "east-1")
 	viewer := w.person()
