@@ -89,7 +89,7 @@ func (st *stream) expire(now mono.Time) {
 	if st.cache.Len() == 0 {
 		st.cache = window.Window[cached]{}
 	}
-	for len(st.recent) > 0 && now.Sub(st.recent[0].Ready) > feed.CacheSpan {
+	for len(st.recent) > 0 && now.Sub(st.recent[0].Ready) > feed.FrameSpan {
 		st.recent = st.recent[1:]
 	}
 	if len(st.recent) == 0 {

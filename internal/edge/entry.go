@@ -90,7 +90,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 		frame := recent[i]
 		first := frame.Packets[0]
 		switch {
-		case hasHad && !originOf(first).After(had.origin):
+		case hasHad && !originOf(first).After(had.origin), now.Sub(frame.Ready) > feed.CacheSpan:
 			return nil
 		case frame.Key():
 			if s.client.mayHaveHad(frame) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact) {

@@ -19,6 +19,9 @@ const KeyframeInterval = 1080 * time.Millisecond
 // either the cache has a keyframe or the sender can be asked for one.
 const CacheSpan = 1300 * time.Millisecond
 
+// FrameSpan is how long whole frames are kept. It gives a replay from the oldest keyframe time to catch up.
+const FrameSpan = CacheSpan + 600*time.Millisecond
+
 // Request is what a shard sends: Watch, Want, WantKeyframe, Publish, Unpublish, TakeFloor, PinFloor,
 // or a *media.Packet of a published source, in any order and as soon as it arrives.
 type Request any
@@ -133,7 +136,7 @@ type Frames struct {
 	Source      media.SourceKey
 	Incarnation uint32
 	Layer       protocol.Layer
-	// Recent is the relay's cache of the stream, oldest first: the frames of the last CacheSpan.
+	// Recent is the relay's cache of the stream, oldest first: the frames of the last FrameSpan.
 	// Each is a keyframe or follows the one before it; the first may be neither.
 	// A microphone has no cache: Recent is one frame of one packet, which holds a media.Sound.
 	Recent []*media.Frame

@@ -228,6 +228,7 @@ func (m *member) joining(id clientcore.ConnID, _ protocol.Relay) {
 }
 
 func (m *member) connected(clientcore.ConnID, protocol.Relay) {
+	m.alertUntil = m.clock.Add(2 * alertFor) // its relay waits for a first report
 	if m.home.connected = true; m.phase == present {
 		m.role.connected(m.home)
 		m.cue = m.nextCue()

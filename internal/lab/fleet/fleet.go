@@ -25,6 +25,8 @@ const (
 	readyPoll    = 25 * time.Millisecond
 	// attendeesPerThread is well within what one core serves.
 	attendeesPerThread = 600
+	// The system shares busy cores by thread. With fewer than crowdedThreads, the fullest relays starve.
+	crowdedThreads = 6
 )
 
 // Options say how to run the relays.
@@ -64,6 +66,9 @@ func (f *Fleet) prepare() (err error) {
 	if f.options.Threads == 0 {
 		attendees, _ := f.scenario.Headcount()
 		f.options.Threads = max(2, min(runtime.NumCPU(), 2+(attendees/len(relays)+attendeesPerThread-1)/attendeesPerThread))
+		if relayCores(f.scenario) != (Cores{}) {
+			f.options.Threads = max(f.options.Threads, crowdedThreads)
+		}
 	}
 	var temporary string
 	if f.options.Keep == "" {
