@@ -55,3 +55,5 @@ allocation at the moment that the link comes up, the replays left first and it g
 
 With 40 seeds, 2 of the emulated link's 3,960 runs miss a limit: a layer stays low for 5.3 s on 1 Mbps with a 5 ms
 queue (seed 4), and overflow lasts 1.3 s when capacity swings while processes pause (seed 3).
+
+Later changes, and what they did to these counts, are in [the fault matrix](fault-matrix.md).

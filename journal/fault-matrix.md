@@ -1,0 +1,71 @@
+# The fault matrix
+
+## The problem
+
+The promises had been checked on a few hand-made runs. `scenarios/faults/` has 45 scenarios, one for each fault, victim, shape
+and kind of link, and `lab invent` draws more. Each real run had a 4-core virtual machine to itself. Failures were traced in the
+simulator, which also ran seeds 1 to 20,480 after most changes.
+
+The generator gives no attendee a thin last mile. So 2,800 of its scenarios were also simulated with full-rate layers and a random
+last mile for each view: 600 kbps to 25 Mbps, up to 10 ms of jitter and 2% loss, queues of 30 to 500 ms. That rewrite is not in the tree.
+
+## Faults found
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `ordered_once`, 281 times after a quick restart | A gateway with no attendees assembled its cached frames when the first one came, and they passed for live. | A frame's age counts from its first packet. |
+| `ordered_once`, 5 times in one real run of two relays | Probably a keyframe that waited for the 10 ms batch inside the region, and so arrived after a client that had had it. Not reproduced. | Keyframes are not batched. |
+| Base overflow on thin trunks, 219 seeds | A trunk squeezed under a light load showed no queue or loss until the load rose. A survey that a shallow queue cut off counted as no limit. | Large packets are timed against small ones, and a train confirms. A cut-off survey is believed. 15 seeds are left. |
+| A trunk of 200 kbps was flooded for seconds | Both ends flooded it, so the reports were lost too. | Reports of heavy loss are repeated, and a collapse needs no full window. |
+| No media for 2 s after a takeover on a squeezed trunk | The standby link had taken the active link's queue for its own and measured 40 kbps. Its pacer kept that debt at the true rate. | A survey starts afresh, and debt is paid at the new rate. |
+| Phones had their base layers 96.4% of the time | A lost end of a frame showed only with the next frame, and keyframes queued in slot order. | Padding follows each base frame, and the longest-waiting slot goes first. Now 99.1% in `phones.yaml`, 98.7% with failovers, and 99.0 to 99.4% in the all-hands at 6% of its audience. |
+| Overflow on lines of 2 to 10 Mbps | Keyframes left together at 20 Mbps, and resends were not paced. | Bursts are timed, and resends wait for the pacer. |
+| Overflow on last miles whose load rose late, 86 of 2,700 | Nothing had measured them. | A burst that a queue cuts off gives the rate. 9 of 2,800 are left. |
+| A phone was flooded for over a second and reported nothing | Its handshake was not over, and the repeats drowned. | A client that reports nothing for 450 ms is held to 700 kbps and told. DTLS repeats do not back off. |
+| No media for 3 s and no notice | A client looked for a slot's lost start 4 packets at a time, without end. | Up to 32 at a time, and a keyframe after 500 ms. |
+| A phone had nothing of the last speaker for 1 s | The old layer stopped before the base keyframe came, and the request was lost. | It plays on meanwhile. |
+| A trunk withheld a wanted base layer | A last mile that could not carry it had dropped the demand. | The demand stays. |
+| A join got no answer in 3 s, in a real run only | A relay that had just started held it for 742 ms while it fetched rulings, and then gave the quorum its full time. | The wait counts. |
+| Void runs: a restarted relay's port was taken | That machine hands out ports from 16384. | The lab stays below the system's range. |
+
+Two changes answer faults of overloaded full-size runs, and have not been seen to work in one. A turn of the backbone that
+stalls for 300 ms sends nothing, since another gateway may have sent the same; no test covers it. Clients back off from their third
+silent relay; a unit test does.
+
+## Tried and dropped
+
+- Holding a phone's new speaker at the base layer until the old one had fallen. The median switch took 150 ms instead of 279,
+  but late viewers asked for a second keyframe, and base layers played 98.8% of the time instead of 99.1%.
+- Shutting the keyframe gate for every new sender. Viewers who moved in its first second would wait it out.
+- Taking turns between slots first broke `ordered_once` in 372 of 2,800 runs: a batch reordered two runs of one slot. The unit tests missed it.
+
+## Results
+
+Each round of real runs had a new seed for the 45, and 51 generated scenarios that had not been run before, with `--crowd 8`.
+
+| Commit | Matrix: run, valid, broken | Generated: run, valid, broken | Simulator: failed of 20,480 |
+|---|---|---|---|
+| Before these fixes | 45, 45, 3 | 51, 49, 1 | 357 |
+| Four rounds during them | 177, 175, 3 | 201, 201, 6 | 140 to 66 |
+| `362539b`, two rounds | 90, 88, 3 | 101, 97, 1 | 65 |
+| **`f637f4a`, the last** | **45, 43, 2** | **51, 47, 0** | **65** |
+
+Eight runs of the earlier rounds left no report that was collected, and are not counted. The void runs of the last three rounds are the lab's own lag;
+why they became more common is not known. At `f637f4a` the all-hands at 6% of its audience held on four seeds, on 8 cores.
+
+## Still failing
+
+- The last round's two. In `shape-two-relays` a slot played after 3.07 s. In `phones-failover` one phone lost 8 base packets to overflow; not traced.
+- At `362539b`, base packets overflowed a trunk once in `link-shallow-queue` and in generated seed 900631; not traced. `last-miles` broke in both rounds, through a change that `f637f4a` took back.
+- In earlier rounds five generated runs broke and were not traced: three resumed in 3.03 to 3.34 s, and in two an attendee lacked a base layer for a second. One of the first round resumed in 3.1 s.
+- The simulator's 65 seeds, in [its manual](../docs/simulator.md#what-still-fails). Most were only sorted by kind, not traced.
+- With thin last miles, 51 of the 2,800 simulated runs: mostly `resume_3s`, and 9 with base overflow on a last mile.
+- 5 of 450 simulated runs of the matrix. Three are `shape-two-relays`: the survivor sends its clients away, they move again
+  when the drained relay is back, and play after 3.02 to 3.07 s.
+- Random loss of 8% on a trunk and 5% on last miles gives an asked-layer share of 0.989, not 1. On the emulated link such loss lowers nobody, so it is probably freezes.
+- A line of 1,500 kbps with a 1 s queue has its base layers about 95% of the time.
+- The estimator's emulated link misses a limit in 6 runs of 40 seeds, up from 2. The 4 new ones have 10% loss below the base layers.
+
+In the simulator `squeeze-fair-shares` gives both small meetings all that they ask for, beside a large one that asks for five high layers. In real runs full
+quality was back 1.5 s after a squeeze below the base layers, and 3.5 s at worst while capacity swung for a minute. The lab has no figure for flapping;
+only the emulated link's test bounds it.
