@@ -92,6 +92,9 @@ func (c *Client) receiveArrivals(now mono.Time, report []byte) {
 
 func (c *Client) noteArrival(now mono.Time, number uint16, arrived bool, at time.Duration) {
 	r := c.history.get(number)
+	if arrived && r != nil && r.flags&onRTX != 0 {
+		r.flags |= confirmed
+	}
 	if r != nil && r.flags&unnumbered != 0 {
 		return
 	}

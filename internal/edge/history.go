@@ -39,6 +39,8 @@ const (
 	unnumbered                         // its transport-wide number is left out
 	// The bits above count resends.
 	oneResend
+	// A record on RTX is never resent itself, so there the bit says that the client has reported it.
+	confirmed = oneResend
 )
 
 // history is a ring of what a client was sent, indexed by transport-wide sequence number.
@@ -95,6 +97,20 @@ func (h *history) find(slot uint8, seq uint16) (*record, uint16) {
 		}
 	}
 	return nil, 0
+}
+
+// repaired reports whether the client has confirmed an RTX copy of the record with this number.
+func (h *history) repaired(number uint16) bool {
+	original := h.at(number)
+	if original.flags < oneResend {
+		return false
+	}
+	for number++; number != h.next; number++ {
+		if r := h.at(number); r.packet == original.packet && r.flags == onRTX|confirmed {
+			return true
+		}
+	}
+	return false
 }
 
 // expire lets go of old packets that a slow stream has not overwritten, since each pins a block of memory.

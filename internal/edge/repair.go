@@ -85,9 +85,11 @@ func (c *Client) resendOwed(now mono.Time) {
 }
 
 func (c *Client) resendRecord(now mono.Time, s *slot, r *record, number uint16) {
+	// Pion plays a packet that came by RTX, but asks on until it has it on the slot's own stream.
+	useRTX := c.hasRTX(s, r.packet.Codec) && !c.history.repaired(number)
 	r.flags += oneResend
 	var bytes int
-	if c.hasRTX(s, r.packet.Codec) && r.flags&empty == 0 && c.wire.size(r)+rtxPrefix <= maxDatagram {
+	if useRTX && r.flags&empty == 0 && c.wire.size(r)+rtxPrefix <= maxDatagram {
 		again := *r
 		again.flags, again.padding = onRTX, 0
 		bytes = c.send(now, s, &again, r.seq)

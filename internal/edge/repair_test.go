@@ -27,3 +27,27 @@ func TestRememberedFailuresHideNoPacket(t *testing.T) {
 		t.Error("no search failed")
 	}
 }
+
+func TestAClientThatAsksOnAfterRTXGetsThePacketItself(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(2 * time.Second)
+	s := &v.client.slots[0]
+	seq := s.seq - 1
+	ask := func() (byRTX bool) {
+		rtxSeq, resent := s.rtxSeq, v.resent
+		if v.client.resend(w.now, s, seq); v.resent != resent+1 {
+			t.Fatal("nothing was resent")
+		}
+		return s.rtxSeq != rtxSeq
+	}
+	if first, second := ask(), ask(); !first || !second {
+		t.Error("before any copy is confirmed, resends should use RTX")
+	}
+	w.run(300 * ms)
+	if ask() {
+		t.Error("a copy on RTX is confirmed, and another was sent")
+	}
+}

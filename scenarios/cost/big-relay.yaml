@@ -1,4 +1,4 @@
-# The view of one-relay.yaml for 5,000 attendees of one process, who join at 1,000 a second.
+# The view of one-relay.yaml for 5,000 attendees of one process.
 # Run it with --relay-threads 8.
 name: big-relay
 seed: 1
@@ -7,7 +7,7 @@ regions: {local: 1}
 meetings:
   - name: all-hands
     attendees: {local: 5000}
-    join_over: 5s
+    join_over: 12s
     senders: {local: 9}
     speaker: {every: 2s, skew: 1.0}
     views:

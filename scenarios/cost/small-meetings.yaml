@@ -1,4 +1,5 @@
-# 500 meetings of four on one relay: two people send, and two watch both.
+# 500 meetings of four on one relay: one presents at 500 kbps, and three watch.
+# The lab runs all senders on one thread, which cannot keep time for much more than this.
 name: small-meetings
 seed: 1
 duration: 10s
@@ -6,9 +7,9 @@ regions: {local: 1}
 meetings:
   - name: huddle
     copies: 500
-    attendees: {local: 2}
+    attendees: {local: 3}
     join_over: 5s
-    senders: {local: 2}
-    speaker: {every: 5s}
+    senders: {local: 1}
+    media: {layers: [150kbps, 500kbps], fps: [15, 30]}
     views:
-      - {share: 100%, mode: follow, stage: high, tiles: 1, tile_layer: low, tile_skew: 0}
+      - {share: 100%, mode: follow, stage: medium, tiles: 0}
