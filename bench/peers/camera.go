@@ -48,7 +48,7 @@ func (c *camera) name() string { return fmt.Sprint("camera-", c.number) }
 
 func newCamera(r *run, number int) (c *camera, err error) {
 	c = &camera{number: number}
-	if c.peer, err = r.newPeer(nil); err != nil {
+	if c.peer, err = r.newPeer(nil, 0); err != nil {
 		return nil, err
 	}
 	for i, rid := range rids {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net/http"
 	"net/url"
 	"strconv"
 	"time"
@@ -33,7 +34,7 @@ type liveKitClient struct {
 }
 
 func (l *liveKit) publish(r *run, c *camera) error {
-	down, err := r.newPeer(nil)
+	down, err := r.newPeer(nil, 0)
 	if err != nil {
 		return err
 	}
@@ -89,12 +90,12 @@ func (l *liveKit) join(r *run, name string, down, up *webrtc.PeerConnection) (*l
 	if err != nil {
 		return nil, err
 	}
-	query := url.Values{"access_token": {signed}, "protocol": {"15"}, "sdk": {"go"}, "version": {"2.9.0"}, "auto_subscribe": {strconv.FormatBool(up == nil)}}
+	query := url.Values{"protocol": {"15"}, "sdk": {"go"}, "version": {"2.9.0"}, "auto_subscribe": {strconv.FormatBool(up == nil)}}
 	c := &liveKitClient{
 		run: r, down: down, up: up, joined: make(chan struct{}), published: make(chan string, 1),
 		early: map[*webrtc.PeerConnection][]webrtc.ICECandidateInit{},
 	}
-	if c.socket, err = r.dial("ws://" + l.address + "/rtc?" + query.Encode()); err != nil {
+	if c.socket, err = r.dial("ws://"+l.address+"/rtc?"+query.Encode(), http.Header{"Authorization": {"Bearer " + signed}}); err != nil {
 		return nil, err
 	}
 	go func() { r.fail(fmt.Errorf("%s: %w", name, c.read())) }()

@@ -7,18 +7,26 @@ import (
 	"github.com/pion/dtls/v3"
 	"github.com/pion/ice/v4"
 	"github.com/pion/interceptor"
+	"github.com/pion/transport/v5/stdnet"
 	"github.com/pion/webrtc/v4"
 )
 
 // newPeer has pion's default codecs, and its interceptors for NACK, RTX, reports and transport-wide feedback.
 // It stays on loopback, and takes no ICE server. tap, if there is one, sits nearest to the network.
-func (r *run) newPeer(tap interceptor.Factory) (*webrtc.PeerConnection, error) {
+func (r *run) newPeer(tap interceptor.Factory, loss float64) (*webrtc.PeerConnection, error) {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.DisableActiveTCP(true)
+	if loss > 0 {
+		system, err := stdnet.NewNet()
+		if err != nil {
+			return nil, err
+		}
+		settings.SetNet(lossyNet{system, loss})
+	}
 	if r.aesCM {
 		settings.SetSRTPProtectionProfiles(dtls.SRTP_AES128_CM_HMAC_SHA1_80)
 	} else {

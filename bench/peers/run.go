@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
@@ -152,8 +153,8 @@ func (r *run) sleep(d time.Duration) {
 }
 
 // dial opens a WebSocket for the rest of the run.
-func (r *run) dial(url string) (*websocket.Conn, error) {
-	socket, _, err := websocket.Dial(r.ctx, url, nil) //nolint:bodyclose // the library closes it
+func (r *run) dial(url string, header http.Header) (*websocket.Conn, error) {
+	socket, _, err := websocket.Dial(r.ctx, url, &websocket.DialOptions{HTTPHeader: header})
 	if err == nil {
 		socket.SetReadLimit(-1)
 		r.closers = append(r.closers, socket.CloseNow)

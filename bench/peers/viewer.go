@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"sync"
 
 	"github.com/pion/interceptor"
@@ -17,8 +16,7 @@ import (
 
 const largestPacket = 1500
 
-// viewer is an attendee. It checks each packet, and is also the interceptor that counts its own
-// feedback and loses packets for -loss.
+// viewer is an attendee. It checks each packet, and is also the interceptor that counts its feedback.
 type viewer struct {
 	interceptor.NoOp
 	run  *run
@@ -50,7 +48,7 @@ func newViewer(r *run, number int) (v *viewer, err error) {
 	for i := range v.streams {
 		v.streams[i].seen = map[uint32]bool{}
 	}
-	if v.peer, err = r.newPeer(v); err == nil {
+	if v.peer, err = r.newPeer(v, r.loss); err == nil {
 		v.peer.OnTrack(v.play)
 	}
 	return v, err
@@ -148,19 +146,4 @@ func (v *viewer) countFeedback(packets []rtcp.Packet) {
 			}
 		}
 	}
-}
-
-// BindRemoteStream implements interceptor.Interceptor.
-func (v *viewer) BindRemoteStream(_ *interceptor.StreamInfo, next interceptor.RTPReader) interceptor.RTPReader {
-	if v.run.loss == 0 {
-		return next
-	}
-	return interceptor.RTPReaderFunc(func(buffer []byte, attributes interceptor.Attributes) (int, interceptor.Attributes, error) {
-		for {
-			size, read, err := next.Read(buffer, attributes)
-			if err != nil || rand.Float64() >= v.run.loss {
-				return size, read, err
-			}
-		}
-	})
 }
