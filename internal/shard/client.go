@@ -64,7 +64,6 @@ func (p *Pool) Attach(a Attachment) *Client {
 		})
 		c.link = link{conn: c.conn, writer: l.writer, socket: p.socket, edge: c.edge}
 		l.attached[c] = struct{}{}
-		l.meter.joins++
 		c.poll(now)
 	})
 	p.first.post(func(mono.Time) { p.first.port.add(c) })

@@ -146,18 +146,13 @@ func (l *loop) tellCascade() {
 	}
 }
 
-// joinCost is the least that a newcomer adds, in time of serving one client: it is sent a replay of
-// the cache, or as much padding. Without it, a rush would make every client look dearer than it is.
-const joinCost = 600 * time.Millisecond
-
 // loadMeter is the share of the last second or so in which a loop was not waiting.
 type loadMeter struct {
-	// These are the bits of a float64. clients is their mean number over the same time, with joinCost.
+	// These are the bits of a float64. clients is their mean number over the same time.
 	share, clients atomic.Uint64
 
 	since mono.Time
 	idle  time.Duration
-	joins int
 }
 
 func (m *loadMeter) load() float64 { return math.Float64frombits(m.share.Load()) }
@@ -168,8 +163,7 @@ func (m *loadMeter) measure(now mono.Time, clients int) {
 		busy := 1 - min(m.idle.Seconds()/now.Sub(m.since).Seconds(), 1)
 		m.share.Store(math.Float64bits(m.load() + weight*(busy-m.load())))
 		mean := math.Float64frombits(m.clients.Load())
-		served := float64(clients) + float64(m.joins)*joinCost.Seconds()/now.Sub(m.since).Seconds()
-		m.clients.Store(math.Float64bits(mean + weight*(served-mean)))
+		m.clients.Store(math.Float64bits(mean + weight*(float64(clients)-mean)))
 	}
-	m.since, m.idle, m.joins = now, 0, 0
+	m.since, m.idle = now, 0
 }
