@@ -34,7 +34,7 @@ func parseOptions() (o options, err error) {
 	flag.IntVar(&o.senders, "senders", 9, "each sends three layers")
 	flag.IntVar(&o.rounds, "rounds", 3, "runs of each server")
 	flag.IntVar(&o.switches, "switches", 4, "changes of speaker after each window")
-	flag.IntVar(&o.threads, "threads", 3, "each server's GOMAXPROCS")
+	flag.IntVar(&o.threads, "threads", 4, "each server's GOMAXPROCS")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "how long each run measures steady load")
 	flag.BoolVar(&o.aesCM, "aes-cm", false, "the clients offer AES-CM instead of AES-GCM")
 	flag.Float64Var(&o.loss, "loss", 0, "the `share` of packets that attendees lose, and ask for again")

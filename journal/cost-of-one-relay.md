@@ -1,0 +1,46 @@
+# The cost of one relay
+
+All runs were on a shared 32-core machine at load averages of 20 to 110, one each. [docs/cost.md](../docs/cost.md) has the figures
+that stand. With stock pion clients and no loss, the profile is 55% the kernel's send path, 12% encryption and 9% inbound
+packets. Nothing large was left to cut there, so the gains are all in cases that the lab's own clients never showed.
+
+## Pion keeps asking
+
+The first profile against pion had 9.7% in `resend`, on loopback, with no packet missing in the window. Pion plays a packet that comes by RTX, but
+its NACK generator never sees it. So it asks ten times a second until 512 more packets have come, which for a tile is about 20 s.
+
+- Each late NACK read the whole history, 3.7% of that profile. A slot now remembers how far back a search has failed. It costs four bytes.
+- Each loss was resent eight times. Now, once transport-wide feedback has confirmed an RTX copy, the next resend is the packet
+  itself on its own stream. A client that counts RTX does not ask again after that, so it sees no change. Pion's application gets one duplicate.
+
+| 100 attendees, 1% loss, side by side | Duplicates | Packets asked for | Attendees a core | Tiles p99, ms |
+|---|---|---|---|---|
+| Always RTX | 13,122 | 86,397 | 378 | 80 |
+| The packet itself after a confirmed RTX | 1,833 | 3,760 | 433 | 45 |
+
+At first the change seemed to leave the NACKs as they were (326,504 against 332,792, with 250 attendees). The driver dropped packets
+after SRTP had seen them, so the resend was rejected as a replay. It now drops them at the socket.
+
+## One narrow path turned offload off for everybody
+
+The kernel refuses a segmented send whose segments exceed the path's MTU, and the writer took that for a device that cannot
+segment. One client on a narrow path, watching a sender of 1,400-byte packets, would have put the whole socket on the plain path for good. This was found by reading
+the code for the namespace tests. Now only that run goes singly. The cost is a failed system call for each such run.
+
+## What gained nothing
+
+**Two shards for 250 attendees.** One shard visits 250 attendees in about 14 ms, which is why the stage misses 10 ms at p99. With 128
+clients to a shard, side by side, the stage's p50 / p99 went from 10.1 / 29.4 to 6.5 / 19.5 ms, and attendees a core from 553 to 498. That still
+misses, and would add a tenth to each relay of the all-hands, so it was not kept.
+
+**Counting replays in the load.** In a rush the relay scales its measured load by the clients that have come since, though the measure
+already holds their replays. Counting each join as 0.6 s more of one client admitted 4,658 of 5,000 at 1,000 a second, instead of about 4,390. But the
+relay was then at 7.6 of its 8 cores, and the frozen share's p99 rose from 0.028 to 0.034. On an eighth of a core it admitted 121 viewers where 106 had been, and the test of
+that passed once and failed once, when the relay got only 0.053 cores. It was taken out again. The refusals are about right, and a join must get cheaper:
+in one profile of a rush the collector had 22%, SDP 13% and DTLS about 10%.
+
+## Left
+
+- AES-CM makes its keystream a block at a time, because `cipher.NewCTR` allocates. It costs about 30% more than AES-GCM in all.
+- One loop reads the port for all shards. That was 4% of the process with 4,400 attendees, but it grows with senders.
+- 500 small meetings have no valid run. The lab has one thread for all senders, and fell behind. Whether the relay has a part in that collapse is not known.
