@@ -59,7 +59,7 @@ func (c *Client) rehearse(now mono.Time) mono.Time {
 		}
 		r.timed = true
 	}
-	if now >= r.ends || c.mile.limited {
+	if now >= r.ends || c.mile.limited || c.mile.estimator.BurstRate() >= slowRate {
 		return mono.Never
 	}
 	r.owed += c.mile.used.Bytes(now.Sub(r.at))
@@ -67,10 +67,11 @@ func (c *Client) rehearse(now mono.Time) mono.Time {
 	// Slots that play send their own share, a frame at a time.
 	for _, waiting := range c.showing {
 		if waiting.playing != waiting.target {
+			step := max(rehearsalStep, c.shard.cadence.gap/2)
 			if s := c.paddingSlot(); s != nil && s.RTX != 0 {
-				c.pad(now, s, min(r.owed, c.mile.used.Bytes(2*rehearsalStep)))
+				c.pad(now, s, min(r.owed, c.mile.used.Bytes(2*step)))
 			}
-			return now.Add(rehearsalStep)
+			return now.Add(step)
 		}
 	}
 	return mono.Never

@@ -20,6 +20,8 @@ const (
 	// After a crash and after a restart, every session is checked within checkSpread from checkAfter on.
 	checkAfter  = time.Second
 	checkSpread = 1500 * time.Millisecond
+	// A large crowd takes checkPace for each attendee, or the checks would be a fault of their own.
+	checkPace = 500 * time.Microsecond
 	// rejoinPause is how long a client whose session has been refused waits to start a new one.
 	rejoinPause = 100 * time.Millisecond
 )
@@ -211,7 +213,7 @@ func (m *member) eventEnded(event audit.Event) {
 
 func (m *member) planCheck(event audit.Event, from mono.Time, door int) {
 	if event.Kind == scenario.Crash && m.phase != expected {
-		m.checkAt, m.checkDoor = min(m.checkAt, from.Add(checkAfter+cast.Within(m.random, checkSpread))), door
+		m.checkAt, m.checkDoor = min(m.checkAt, from.Add(checkAfter+cast.Within(m.random, max(checkSpread, checkPace*time.Duration(len(m.loop.cast.Attendees)))))), door
 	}
 }
 
