@@ -154,7 +154,7 @@ func (r *run) sleep(d time.Duration) {
 
 // dial opens a WebSocket for the rest of the run.
 func (r *run) dial(url string, header http.Header) (*websocket.Conn, error) {
-	socket, _, err := websocket.Dial(r.ctx, url, &websocket.DialOptions{HTTPHeader: header})
+	socket, _, err := websocket.Dial(r.ctx, url, &websocket.DialOptions{HTTPHeader: header}) //nolint:bodyclose // the library closes it
 	if err == nil {
 		socket.SetReadLimit(-1)
 		r.closers = append(r.closers, socket.CloseNow)
