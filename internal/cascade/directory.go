@@ -45,6 +45,18 @@ type listing struct {
 	pin     pin
 }
 
+// driftsTo reports whether next differs only in rates, and in none by more than half. Every keyframe
+// moves a rate a little, and nobody is waiting to hear of that.
+func (l listing) driftsTo(next listing) bool {
+	for layer, rate := range next.Rates {
+		if 2*max(rate, l.Rates[layer]) > 3*min(rate, l.Rates[layer]) {
+			return false
+		}
+	}
+	l.Rates = next.Rates
+	return l == next
+}
+
 type entry struct {
 	key     entryKey
 	meeting *meeting
@@ -55,7 +67,7 @@ type entry struct {
 	born    mono.Time // no packet of this incarnation can have come here sooner
 
 	told    peerSet // who has this version
-	current peerSet // who has this listing, in any version
+	current peerSet // who has this listing, in any version and but for drift
 	source  *source
 	tap     Tap // which has the sender, at its home
 }
@@ -142,10 +154,12 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		e.born = fresh.born
 	}
 	changed := e.listing != fresh.listing || e.home != fresh.home
+	if e.home != fresh.home || !e.driftsTo(fresh.listing) {
+		e.current = peerSet{}
+	}
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
 	n.staleEntries.Set(e, struct{}{})
 	if changed && e.source != nil {
-		e.current = peerSet{}
 		n.relist(now, e.source)
 		n.judgeFloor(now, m, e)
 	}
@@ -189,7 +203,7 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 		if message == nil {
 			message = e.marshal(now)
 		}
-		// Renewals and head counts ride with the heartbeats.
+		// Renewals, drifting rates and head counts ride with the heartbeats.
 		to.Link.SendMessage(message, link.Urgency(!e.key.presence && !e.current.has(to)))
 		e.told.add(to)
 		e.current.add(to)
