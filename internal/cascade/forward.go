@@ -15,6 +15,9 @@ const (
 	earlySpan = 500 * time.Millisecond
 )
 
+// A packet that overtakenBy later ones have passed has waited for a repair, and is holding them up.
+const overtakenBy = 2
+
 type earlyPacket struct {
 	header  wire.MediaHeader
 	payload []byte
@@ -80,7 +83,9 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 		if m.from == 0 {
 			m.from = c.Seq
 		}
-		n.send(now, b.peer, c, c.trail)
+		if n.send(now, b.peer, c, c.trail); c.Seq+overtakenBy <= st.newest {
+			b.peer.Link.Hurry()
+		}
 	}
 	if c.First && c.Key && c.Kind != media.Microphone {
 		n.touch(s)

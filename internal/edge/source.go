@@ -13,6 +13,9 @@ import (
 // askAgain is how often the cascade is reminded of a keyframe that somebody still waits for.
 const askAgain = 300 * time.Millisecond
 
+// longestGap is just short of a freeze. A frame that comes late is not held beyond it.
+const longestGap = 185 * time.Millisecond
+
 // source is a directory entry, the relay's frames of it, and the slots that show it.
 type source struct {
 	streams [protocol.LayerCount]stream
@@ -67,6 +70,11 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 	}
 	shard, layer := src.meeting.shard, media.Only(event.Layer)
 	wakes, later := shard.wakes, frame.Ready.Add(shard.cadence.hold)
+	if last := len(st.recent) - 1; last > 0 {
+		if limit := st.recent[last-1].Ready.Add(longestGap); frame.Ready < limit.Add(shard.cadence.hold) {
+			later = min(later, max(now, limit))
+		}
+	}
 	for _, seat := range src.seats {
 		if seat.atOnce&layer != 0 {
 			wakes[seat.place] = now

@@ -85,6 +85,9 @@ func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 	}
 }
 
+// Hurry sends the media that is queued without waiting for company.
+func (l *Link) Hurry() { l.wakeAt(l.pacer.Next()) }
+
 // Flushed reports whether all media that was given to the link has left.
 func (l *Link) Flushed() bool { return l.queueDue() == mono.Never }
 

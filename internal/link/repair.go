@@ -21,8 +21,10 @@ const (
 	// On a trunk the first report waits for overtaken packets, and for the parity that is on its way.
 	trunkAskDelay = 15 * time.Millisecond
 	localAskDelay = time.Millisecond
-	askSlack      = 25 * time.Millisecond
-	maxLosses     = 2048
+	// Parity seldom mends longBurst packets in a row in that time, so they are reported at once.
+	longBurst = 3
+	askSlack  = 25 * time.Millisecond
+	maxLosses = 2048
 	// maxLossRuns fits one report into a quarter of a control packet.
 	maxLossRuns = maxBody / 4 / 3
 	// repairRun keeps the rows of one answer short enough to solve cheaply.
@@ -87,7 +89,7 @@ type loss struct {
 // expect notes that the peer has sent all packets below end.
 func (l *Link) expect(now mono.Time, end int64) {
 	askAt := now.Add(localAskDelay)
-	if l.trunk {
+	if l.trunk && end-l.decoder.End() < longBurst {
 		askAt = now.Add(trunkAskDelay)
 	}
 	for seq := l.decoder.End(); seq < end && len(l.losses) < maxLosses; seq++ {
