@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	// wantLinger keeps a layer flowing after the last tap drops it, in case it is wanted again at once.
+	// wantLinger keeps the base layer flowing after the taps drop a source, in case it is wanted again at
+	// once. Higher layers cost too much: one that is wanted again goes on from the parent's cache.
 	wantLinger = 200 * time.Millisecond
 	// floorLinger keeps the last speaker flowing until the next one's keyframe has arrived.
-	floorLinger = 300 * time.Millisecond
+	floorLinger = 150 * time.Millisecond
 	// turnSlack is added to a trunk's round trip, for the time until a withdrawn demand has taken effect.
 	turnSlack = 30 * time.Millisecond
 )
@@ -55,7 +56,7 @@ type source struct {
 	entry   *entry // nil while demand has come ahead of it
 
 	wants    []want
-	linger   [protocol.LayerCount]mono.Time
+	linger   mono.Time // until when the base layer is kept
 	branches []*branch
 	parent   *neighbour
 	asked    demand // of the parent
@@ -144,10 +145,8 @@ func (s *source) local() (local demand) {
 // combined is the demand of all that lies behind this relay. A parent's own demand is stale, and counts for nothing.
 func (s *source) combined() demand {
 	all := s.local()
-	for layer, until := range s.linger {
-		if until != 0 {
-			all.layers |= media.Only(protocol.Layer(layer))
-		}
+	if s.linger != 0 {
+		all.layers |= media.Only(protocol.Low)
 	}
 	for _, b := range s.branches {
 		if b.peer != s.parent {
@@ -173,10 +172,8 @@ func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet)
 	if layers != 0 {
 		s.wants = append(s.wants, want{tap, layers})
 	}
-	for layer, dropped := protocol.Low, before&^s.local().layers; layer < protocol.LayerCount; layer++ {
-		if dropped.Has(layer) {
-			s.linger[layer] = now.Add(wantLinger)
-		}
+	if before != 0 && s.local().layers == 0 {
+		s.linger = now.Add(wantLinger)
 	}
 	n.touch(s)
 }
@@ -244,7 +241,8 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 
 func (s *source) ask(wanted demand) {
 	if s.parent != nil && wanted != s.asked {
-		urgent := wanted.plus(s.asked) != s.asked || s.parent == s.former
+		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
+		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former
 		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(urgent))
 		s.asked = wanted
 	}
@@ -288,11 +286,11 @@ func (n *Node) announce(s *source) {
 }
 
 func (n *Node) tendSource(now mono.Time, s *source) {
+	if s.linger != 0 && now >= s.linger {
+		s.linger = 0
+		n.touch(s)
+	}
 	for layer := range protocol.Layer(protocol.LayerCount) {
-		if until := s.linger[layer]; until != 0 && now >= until {
-			s.linger[layer] = 0
-			n.touch(s)
-		}
 		st := &s.streams[layer]
 		st.expire(now)
 		if !s.isMicrophone() && st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {

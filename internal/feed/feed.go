@@ -42,7 +42,7 @@ type Watch struct {
 }
 
 // Want states all the layers that a shard wants of a source in a watched meeting. The source need
-// not be known yet. The base layer comes with any other, and a dropped layer lingers briefly.
+// not be known yet. The base layer comes with any other, and lingers briefly after the last.
 // Keep wanting a layer that is Withheld, along with its stand-in, or it will not come back.
 type Want struct {
 	Meeting string
