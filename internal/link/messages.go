@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/mono"
 	"trunkline/internal/pack"
+	"trunkline/internal/units"
 )
 
 // Messages are a reliable stream of bytes, each message after its length.
@@ -19,6 +20,10 @@ const (
 	maxRepeated   = 600
 	urgentRepeats = 3
 	urgentGap     = 4 * time.Millisecond
+	// Repeats may run repeatBurst ahead of repeatRate. So a flurry of messages is sent once, and a
+	// trunk's worst second of control hardly depends on how many attendees caused it.
+	repeatRate  = 48 * units.Kbps
+	repeatBurst = time.Second
 	// resendSlack is added to the round trip before bytes count as lost.
 	resendSlack = 3 * ackDelay
 )
@@ -53,11 +58,15 @@ type outbox struct {
 	repeats   int
 	repeatAt  mono.Time
 	resendAt  mono.Time
+	paidUntil mono.Time // when the repeats so far have been earned
+	overdrawn bool
 }
 
 func (o *outbox) end() int64 { return o.acked + int64(len(o.unacked)) }
 
-func (o *outbox) repeating() bool { return o.acked < o.urgentEnd && len(o.unacked) <= maxRepeated }
+func (o *outbox) repeating() bool {
+	return o.acked < o.urgentEnd && len(o.unacked) <= maxRepeated && !o.overdrawn
+}
 
 // due is when the outbox needs a control packet of its own.
 func (o *outbox) due() mono.Time {
@@ -78,8 +87,9 @@ func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pa
 		o.sent, o.resendAt = o.acked, now.Add(resendAfter(rtt))
 	}
 	from := o.sent
-	if o.repeating() {
+	if o.overdrawn = o.paidUntil > now.Add(repeatBurst); o.repeating() {
 		from = o.acked
+		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - o.acked)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
 	}
 	end := min(o.end(), o.acked+messageWindow, from+int64(maxBody-len(w)-binary.MaxVarintLen64))
