@@ -63,20 +63,29 @@ func (c *Client) serve(now mono.Time) mono.Time {
 }
 
 // sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
-// The stage goes first, unless the last mile is limited or the tiles are overdue.
+// On an open last mile the stage goes first, unless the tiles are overdue: then the base layers do.
 func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b := &c.shard.batch
-	if c.mile.limited || c.tilesAt != 0 && now.Sub(c.tilesAt) > tilesOverdue {
+	if c.mile.limited {
 		cutShort = c.takeTurns(now, slots, b)
 	} else {
-		for _, s := range slots {
-			for !cutShort && c.hasFrame(now, s) {
-				cutShort = c.gatherFrame(now, s, b)
-			}
-		}
+		overdue := c.tilesAt != 0 && now.Sub(c.tilesAt) > tilesOverdue
+		cutShort = overdue && c.gatherUpTo(now, slots, protocol.Low, b) || c.gatherUpTo(now, slots, protocol.High, b)
 	}
 	b.send(now, c)
 	return cutShort
+}
+
+// gatherUpTo adds the frames of the slots whose target is at most top, and reports whether the pacer stopped it.
+func (c *Client) gatherUpTo(now mono.Time, slots []*slot, top protocol.Layer, b *batch) bool {
+	for _, s := range slots {
+		for (s.target <= top || top == protocol.High) && c.hasFrame(now, s) {
+			if c.gatherFrame(now, s, b) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (c *Client) hasFrame(now mono.Time, s *slot) bool {
