@@ -14,7 +14,7 @@ const (
 	// commitInterval gathers a burst of writes into few fsyncs. The first goes at once.
 	commitInterval = 8 * time.Millisecond
 	// A slow commit shows a busy disk or machine. The next waits for slowFactor times as long, up to slowInterval.
-	slowFactor   = 4
+	slowFactor   = 3
 	slowInterval = 40 * time.Millisecond
 	// brokenInterval is how often a disk that has failed is tried again.
 	brokenInterval = 500 * time.Millisecond
