@@ -116,6 +116,10 @@ func (l *Link) flushMedia(now mono.Time) {
 		padTo = l.queue.longest()
 	}
 	for l.pacer.Ready(now) {
+		if l.guard.wantsRow(now) {
+			l.sendParity(now, l.sent.recent(now), true)
+			continue
+		}
 		item, ok := l.queue.pop()
 		if !ok {
 			break
@@ -133,7 +137,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		}
 	}
 	l.pacer.SetBacklog(l.queueDue() != mono.Never)
-	l.wakeAt(max(l.pacer.Next(), l.queueDue()))
+	l.wakeAt(max(l.pacer.Next(), min(l.queueDue(), l.guard.due())))
 }
 
 // Inside a region bandwidth is cheap and sends are not. So packets that leave together are padded to
@@ -147,7 +151,7 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 	}
 	l.sent.owed = max(0, l.sent.owed-1)
 	if l.trunk {
-		l.transmit(now, packet, payload)
+		l.guard.protect(now, header, l.transmit(now, packet, payload))
 		return
 	}
 	pad := max(0, min(padTo, mostPadded)-len(payload))

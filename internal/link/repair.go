@@ -18,8 +18,8 @@ const (
 	// repairSpan is how long a loss is worth repairing. The decoder remembers for longer.
 	repairSpan  = time.Second
 	decoderSpan = 2 * repairSpan
-	// No parity is on its way, so the first report hardly waits.
-	trunkAskDelay = 2 * time.Millisecond
+	// On a trunk the first report waits for overtaken packets, and for the parity that is on its way.
+	trunkAskDelay = 15 * time.Millisecond
 	localAskDelay = time.Millisecond
 	// Parity seldom mends longBurst packets in a row in that time, so they are reported at once.
 	longBurst = 3
