@@ -3,6 +3,7 @@ package link
 import (
 	"time"
 
+	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/internal/wire"
 )
@@ -67,7 +68,7 @@ func (g *guard) observe(packets int, loss float64) {
 func (g *guard) strength() float64 { return min(1, max(0, (g.loss-faintLoss)/(fullLoss-faintLoss))) }
 
 // protect notes a media packet that was sent.
-func (g *guard) protect(now mono.Time, _ *wire.MediaHeader, size int) {
+func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 	strength := g.strength()
 	if strength == 0 {
 		return
@@ -80,14 +81,40 @@ func (g *guard) protect(now mono.Time, _ *wire.MediaHeader, size int) {
 	if g.bare++; g.bare == 1 {
 		g.bareSince = now
 	}
+	if !header.Floor && header.Kind != media.Microphone {
+		return
+	}
+	if header.Key && header.Kind != media.Microphone {
+		g.keyframeStamp = header.Timestamp
+	}
+	if header.Timestamp == g.keyframeStamp {
+		g.keyframe += strength * keyframeRows
+	} else {
+		g.speaker += strength * speakerRows
+	}
+	g.owedAt = now.Add(frameWait)
+	if header.Last {
+		g.owedAt = now
+	}
 }
 
 // due is when the next row is wanted.
 func (g *guard) due() mono.Time {
-	if g.bare == 0 || g.allowance <= 0 {
-		return mono.Never
+	if g.allowance <= 0 {
+		g.keyframe = 0
 	}
-	return g.bareSince // every packet is alike: a row leaves as soon as it is earned
+	if g.allowance <= maxAllowance*0.45 {
+		g.speaker = 0
+	}
+	switch {
+	case g.keyframe >= 1 || g.speaker >= 1:
+		return g.owedAt
+	case g.bare == 0 || g.allowance <= maxAllowance*0.6:
+		return mono.Never
+	case g.bare >= backgroundRun:
+		return g.bareSince
+	}
+	return g.bareSince.Add(idleWait)
 }
 
 func (g *guard) wantsRow(now mono.Time) bool { return now >= g.due() }
