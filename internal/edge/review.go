@@ -77,8 +77,15 @@ func (c *Client) review(now mono.Time) {
 	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return s.playing != s.asked }) {
 		c.reviewAt = now.Add(calmInterval)
 	}
+	var floorLayers media.LayerSet
+	if stage := c.view.Stage; stage != nil && (c.tracking || c.follows()) {
+		floorLayers = media.Only(min(stage.Layer, protocol.High))
+	}
 	for _, s := range c.showing {
 		lowered := s.target != highest(s.offered())
+		if s.stage && lowered && floorLayers != 0 {
+			floorLayers = only(s.target)
+		}
 		due := s.standInAt()
 		if s.standIn = now >= due; !s.standIn {
 			c.reviewAt = min(c.reviewAt, due)
@@ -86,6 +93,7 @@ func (c *Client) review(now mono.Time) {
 		s.want(s.demand(lowered))
 		s.report(now)
 	}
+	c.wantOfFloor(floorLayers)
 	c.history.expire(now)
 }
 
