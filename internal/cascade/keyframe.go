@@ -163,7 +163,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 	if key != nil && key.Seq > max(m.keyframeAfter, m.had) {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
 		onItsWay := key.sent.has(b.peer) && now.Sub(max(key.at, m.replayedAt)) < b.peer.Link.RTT()+askAgain
-		if onItsWay {
+		if onItsWay || !key.sent.has(b.peer) && s.mayReplay(now, b.peer, key) {
 			m.needsKeyframe, m.from = false, key.Seq
 			if !onItsWay {
 				m.replayedAt = now

@@ -111,7 +111,22 @@ func (c *Client) mayHaveHad(key *media.Frame) bool {
 	return c.movedAt != 0 && key.Ready.Add(-key.Held) <= c.movedAt
 }
 
-// worthReplaying accepts only a keyframe that came while the slot was waiting, or just before.
-func (s *slot) worthReplaying(_ mono.Time, frames []*media.Frame, _ int) bool {
-	return len(frames) == 1 || frames[0].Ready >= s.changedAt.Add(-leastKeyframeWait)
+// worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,
+// lead to a live picture sooner than a fresh keyframe would.
+func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int) bool {
+	key, newest := frames[0], frames[len(frames)-1]
+	span := time.Duration(int32(newest.Packets[0].Timestamp-key.Packets[0].Timestamp)) * time.Second / videoClockRate
+	age := max(now.Sub(key.Ready), span+now.Sub(newest.Ready))
+	switch {
+	case len(frames) == 1:
+		return true
+	case key.Packets[0].Layer == protocol.Low && s.playing == noLayer && now.Sub(max(s.frameAt, s.seatedAt)) > blankFor:
+		return true // a base layer does not wait for the gate while higher ones flow
+	case s.playing == protocol.High && !s.stage && s.client.shard.cadence.pressed:
+		return true // the last speaker costs ten times as much while it waits
+	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && !s.stage && age > quietReplay:
+		return false
+	default:
+		return s.client.mile.spare().Time(backlog) < max(feed.KeyframeInterval-age, leastKeyframeWait)
+	}
 }

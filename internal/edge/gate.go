@@ -32,8 +32,8 @@ func (g *gate) restart() { *g = gate{opensAt: g.opensAt, leaving: g.leaving} }
 
 // want records that somebody waits for a keyframe beyond after.
 func (g *gate) want(now mono.Time, after media.Seq) {
-	if g.key > after && now.Sub(g.keyAt) < askAgain {
-		return // that keyframe is on its way to them
+	if g.key > after && now.Sub(g.keyAt) < feed.KeyframeInterval {
+		return // that keyframe is on its way to them, or in a cache
 	}
 	if g.tries == 0 || after > g.after {
 		g.after = after
