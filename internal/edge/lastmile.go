@@ -82,8 +82,12 @@ func (m *lastMile) muteAt() mono.Time {
 }
 
 func (m *lastMile) setPace() {
-	// Like a browser's pacer: two and a half times the rate carried, with no burst.
-	open, burst := max(m.used.Times(2.5), units.Mbps), paceStep
+	open, burst := max(openRate, openFactor*m.used), openBurst
+	if proved := m.estimator.BurstRate(); m.estimator.Fast() {
+		open = max(open, fastRate)
+	} else if proved != 0 && proved < slowRate {
+		open, burst = max(proved, slowFactor*m.used), slowBurst
+	}
 	m.pace, m.burst = m.estimator.PacingRate(), paceStep
 	if m.limited = m.pace < max(open, openRate); !m.limited {
 		m.pace, m.burst = open, burst
