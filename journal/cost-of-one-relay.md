@@ -1,6 +1,6 @@
 # The cost of one relay
 
-All runs were on a shared 32-core machine at load averages of 20 to 110, one each. [docs/cost.md](../docs/cost.md) has the figures
+All runs were on a shared 32-core machine at load averages of 10 to 110, one each. [docs/cost.md](../docs/cost.md) has the figures
 that stand. With stock pion clients and no loss, the profile is 55% the kernel's send path, 12% encryption and 9% inbound
 packets. Nothing large was left to cut there, so the gains are all in cases that the lab's own clients never showed.
 
@@ -43,4 +43,4 @@ in one profile of a rush the collector had 22%, SDP 13% and DTLS about 10%.
 
 - AES-CM makes its keystream a block at a time, because `cipher.NewCTR` allocates. It costs about 30% more than AES-GCM in all.
 - One loop reads the port for all shards. That was 4% of the process with 4,400 attendees, but it grows with senders.
-- 500 small meetings have no valid run. The lab has one thread for all senders, and fell behind. Whether the relay has a part in that collapse is not known.
+- 500 small meetings have no valid run. They played well on a quiet machine, at the same cost for each as 100, and collapsed twice on a saturated one, where the lab fell behind. Whether the relay has a part in that collapse is not known.
