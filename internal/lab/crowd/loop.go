@@ -24,15 +24,16 @@ const (
 // in turn, and plays what has arrived into the client at the instants that the kernel stamped it with.
 type loop struct {
 	*venue
-	grain    mono.Time
-	offbeat  time.Duration // keeps the loops from all waking together
-	book     *witness.Book
-	timeline audit.Timeline
-	members  []*member
-	agenda   agenda // the members again, by when they are due
-	routine  agenda // and by their next routine sweep, which waits while any is due
-	stopped  bool
-	virtual  *Virtual // nil on real sockets
+	grain     mono.Time
+	offbeat   time.Duration // keeps the loops from all waking together
+	book      *witness.Book
+	timeline  audit.Timeline
+	members   []*member
+	agenda    agenda // the members again, by when they are due
+	routine   agenda // and by their next routine sweep, which waits while any is due
+	hushUntil mono.Time
+	stopped   bool
+	virtual   *Virtual // nil on real sockets
 
 	reader *udp.Reader
 	writer *udp.Writer
@@ -74,7 +75,7 @@ func (l *loop) run() {
 		}
 		clear(work)
 
-		now, due := audit.Now(), min(l.agenda.first(), l.routine.first())
+		now, due := audit.Now(), min(l.agenda.first(), max(l.routine.first(), l.hushUntil))
 		switch {
 		case l.stopped || due == mono.Never:
 			l.waiter.Wait(mono.Never)

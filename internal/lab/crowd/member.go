@@ -73,12 +73,12 @@ type member struct {
 	place, routinePlace int
 	lag                 *audit.Distribution
 	// swept is when it last played, and woken when its handshake asked it to again.
-	swept, woken, playAt, due mono.Time
-	alertUntil, switchedAt    mono.Time
-	stagger                   time.Duration // of its sweeps
-	quiet                     bool          // its last sweep found nothing
-	thin                      bool          // its last mile is often full
-	nacking                   bool          // its next datagram asks for a repair
+	swept, woken, playAt, due       mono.Time
+	alertUntil, switchedAt, hurried mono.Time
+	stagger                         time.Duration // of its sweeps
+	quiet                           bool          // its last sweep found nothing
+	thin                            bool          // its last mile is often full
+	nacking                         bool          // its next datagram asks for a repair
 
 	person      *cast.Person
 	role        role

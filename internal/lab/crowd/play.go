@@ -26,6 +26,7 @@ func (m *member) hurry(now mono.Time) bool {
 		return false
 	}
 	behind := m.clock
+	m.hurried, m.loop.hushUntil = now, now.Add(hushSpan)
 	m.clock, m.switchedAt, p.answered = max(behind, p.at), p.at, true
 	m.role.answerFloor(p.message.Source)
 	m.clock = behind

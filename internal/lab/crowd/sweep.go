@@ -17,6 +17,8 @@ const (
 	longRelaxedSweep = 4 * relaxedSweep
 	crowded          = 150
 	longestSweep     = 600 * time.Millisecond
+	// They also wait while floor notices come closer together than hushSpan, to leave the cores to those.
+	hushSpan = 8 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
 	eagerSweep    = 2 * time.Millisecond
@@ -52,7 +54,7 @@ func (m *member) reschedule() {
 		routine = m.nextSweep(m.sweepInterval())
 	}
 	// What is in the member's past already is due at once, and not late.
-	m.due = max(m.swept, min(m.playAt, m.up.nextUrgent()))
+	m.due = max(m.swept, m.hurried, min(m.playAt, m.up.nextUrgent()))
 	m.loop.agenda.move(m.place, m.due)
 	m.loop.routine.move(m.routinePlace, routine)
 }
