@@ -20,7 +20,7 @@ the 200 ms stall of signalling, which an explicit view cannot avoid. We left the
 ## Alternatives
 
 Each was built and run on harborline.yaml with 4 s of joining, 30 s and no faults; seeds 1 and 2. Joins weigh
-four times as much in so short a run, which is why replays reach the p99 of stage delay. In the whole scenario it is 62 and 74 ms.
+about three times as much in so short a run, which is why replays reach the p99 of stage delay. In the whole scenario it is 62 and 74 ms.
 
 | Design | Commit | Switch excess p50; p99 | Join excess p50 | Stage delay p99 | Frozen share p99 | Client overhead |
 |---|---|---|---|---|---|---|
