@@ -10,7 +10,7 @@ type Type string
 
 // What a client sends. Each but Ping has an ID, and gets exactly one Ack or Refused with that ID.
 const (
-	Join      Type = "join"    // Token, Offer; maybe Resume, View, Marks, Publish, LastResort
+	Join      Type = "join"    // Token, Offer; maybe Resume, View, Marks, Gone, Publish, LastResort
 	SetView   Type = "view"    // View
 	Publish   Type = "publish" // Publish: all that the session sends from now on
 	TakeFloor Type = "take_floor"
@@ -30,6 +30,7 @@ const (
 	Count   Type = "count"   // Count: the meeting's attendees
 	Status  Type = "status"  // Source, Layer being sent (absent for none), Reason (absent when as asked)
 	Move    Type = "move"    // Reason: resume on another relay; this one serves on meanwhile
+	Stay    Type = "stay"    // takes a Move back: the relay is no longer stranded
 	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
 	Pong    Type = "pong"
 
@@ -37,6 +38,9 @@ const (
 	RelayList   Type = "relays"       // Relay, Relays: as in a Hello
 	ResumeToken Type = "resume_token" // Resume: it replaces the last
 )
+
+// MaxGone is how many of the sources that it has been told are gone a client may name in a Join.
+const MaxGone = 64
 
 // Message is one WebSocket text frame, in either direction. Its Type says which fields it uses.
 type Message struct {

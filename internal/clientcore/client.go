@@ -42,6 +42,7 @@ type Client struct {
 	resume       string
 	publications []protocol.Publication
 	wishes       wishes
+	gone         goneList
 	established  bool // it has been in, with media
 	ended        bool
 }

@@ -102,6 +102,20 @@ func TestMoveWaitsForCleanHello(t *testing.T) {
 	})
 }
 
+func TestStayTakesAMoveBack(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").greeting = protocol.Stranded
+		w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded})
+		w.wantHome(time.Second, "east-1")
+		w.tellHome(protocol.Message{Type: protocol.Stay})
+		w.relay("east-2").greeting = ""
+		w.wantHome(2*time.Second, "east-1")
+		w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Draining})
+		w.wantHome(soon, "east-2")
+	})
+}
+
 func TestLastResortOnlyWhenAllRefuse(t *testing.T) {
 	simulate(t, twoRegions, Config{}, func(w *world) {
 		w.wantHome(soon, "east-1")

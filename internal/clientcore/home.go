@@ -18,7 +18,10 @@ const (
 	connectTrips   = 8
 )
 
-var errMoved = errors.New("the client has moved to another relay")
+var (
+	errMoved   = errors.New("the client has moved to another relay")
+	errStaying = errors.New("the client is staying on its relay")
+)
 
 // home is the one connection on which a Join has been sent. There is never a second, since each
 // Join fences the one before it.
@@ -85,7 +88,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
 		return
 	}
 	join := &protocol.Message{
-		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP,
+		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP, Gone: c.gone.ids(now),
 		Marks: c.playout.Marks(), LastResort: c.search.lastResort, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
 	for i, track := range c.config.Tracks {
@@ -104,6 +107,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.handleAnswer(h, message, now)
 	case protocol.Ack, protocol.Refused:
 		c.handleReply(h, message, now)
+	case protocol.Sources:
+		c.gone.note(message, now)
+		return
 	case protocol.Floor:
 		c.noteFloor(h, message.Source)
 		return
@@ -123,6 +129,11 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		} else if !c.search.running {
 			c.startSearch(h.relay, now)
 			c.advanceSearch(now)
+		}
+	case protocol.Stay:
+		if h.moveWanted = false; h.settled {
+			c.stopSearch(errStaying)
+			c.search = search{}
 		}
 	case protocol.Closed:
 		c.refusedByHome(refusalOf(message), now)

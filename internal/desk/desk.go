@@ -257,6 +257,8 @@ func (d *Desk) SetStranded(stranded bool) {
 	defer d.mu.Unlock()
 	if stranded && !d.stranded {
 		d.moveAll(refusedStranded)
+	} else if !stranded && d.stranded && !d.draining {
+		d.tellAll(&protocol.Message{Type: protocol.Stay})
 	}
 	d.stranded = stranded
 }

@@ -57,7 +57,7 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	})
 	s.media = d.Shards.Attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
-		Resumed: m.Resume != "", Marks: m.Marks,
+		Resumed: m.Resume != "", Marks: m.Marks, Gone: m.Gone,
 		Notify:    func(notice *edge.Notice) { c.outbox.push(notice.JSON) },
 		Peer:      agreed,
 		Connected: func() { d.connected(c) },
@@ -88,6 +88,9 @@ func (s *seat) checkJoin(m *protocol.Message, agreed *rtc.Session) *refusal {
 	limit := s.conn.desk.Cluster().Limits.MaxSlots
 	if len(agreed.Slots) > limit {
 		return badRequest("the offer has %d receiving sections, and the limit is %d", len(agreed.Slots), limit)
+	}
+	if len(m.Gone) > protocol.MaxGone {
+		return badRequest("more than %d sources in gone", protocol.MaxGone)
 	}
 	if len(m.Marks) > maxMarks {
 		return badRequest("more than %d marks", maxMarks)

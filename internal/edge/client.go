@@ -81,6 +81,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		c.place = int32(len(s.clients))
 		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
 	}
+	c.veilGone(now, session.Gone)
 	s.meeting(session.Meeting).admit(now, c)
 	c.listen(now, &session)
 	return c

@@ -16,6 +16,8 @@ type Session struct {
 	// stream then starts at a keyframe from after the move.
 	Resumed bool
 	Marks   []protocol.Mark
+	// Gone are sources that another relay has told the client are gone.
+	Gone []protocol.SourceID
 
 	// Slots are where the client receives, in the formats of Down. At most MaxSlots are used.
 	Slots []SlotTrack

@@ -34,6 +34,8 @@ type Config struct {
 	TileHold time.Duration
 	// MaxSources is how many sources a meeting may list before new ones are refused. Zero means any number.
 	MaxSources int
+	// Started is when the process did. The one before it may just have asked a sender for a keyframe.
+	Started mono.Time
 	// Epoch is the date at mono.Time zero, for sender reports.
 	Epoch time.Time
 }
@@ -44,6 +46,7 @@ type Shard struct {
 	random     *rand.Rand
 	cadence    cadence
 	epoch      time.Time
+	started    mono.Time
 	maxSources int
 
 	meetings   map[string]*meeting
@@ -57,6 +60,8 @@ type Shard struct {
 	wakes   []mono.Time
 	vacant  []int32
 	cursor  int
+
+	veils []*veil
 
 	senders    []*Client
 	senderWake mono.Time
@@ -90,6 +95,7 @@ func NewShard(config Config) *Shard {
 		sources:    map[media.SourceKey]*source{},
 		publishers: map[incarnationKey]*Client{},
 		senderWake: mono.Never,
+		started:    config.Started,
 	}
 }
 
@@ -131,6 +137,7 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 		for _, src := range s.sources {
 			src.dropStale(now)
 		}
+		s.liftVeils(now)
 	}
 	if now >= s.senderWake {
 		s.senderWake = mono.Never

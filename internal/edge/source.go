@@ -21,6 +21,8 @@ type source struct {
 	streams [protocol.LayerCount]stream
 	feed.SourceChanged
 	listed bool // false while the directory does not have it
+	// trustedAt is when this relay will have heard of its end, if it ended while it was unreachable.
+	trustedAt mono.Time
 
 	meeting *meeting
 	key     media.SourceKey

@@ -21,7 +21,9 @@ type Attachment struct {
 	// Resumed says that the client may have had media from another relay, up to its Marks if it has any.
 	Resumed bool
 	Marks   []protocol.Mark
-	Peer    *rtc.Session
+	// Gone is edge.Session's.
+	Gone []protocol.SourceID
+	Peer *rtc.Session
 
 	// Notify is given each message for the client.
 	Notify func(*edge.Notice)

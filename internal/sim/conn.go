@@ -63,9 +63,13 @@ func (p *process) obstacle(lastResort bool) protocol.Reason {
 }
 
 func (p *process) moveAll(why protocol.Reason) {
+	p.tellAll(protocol.Message{Type: protocol.Move, Reason: why})
+}
+
+func (p *process) tellAll(message protocol.Message) {
 	for _, c := range p.conns {
 		if c.seat != nil {
-			c.send(&protocol.Message{Type: protocol.Move, Reason: why})
+			c.send(new(message))
 		}
 	}
 }

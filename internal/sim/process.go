@@ -85,7 +85,7 @@ func newProcess(h *host) *process {
 	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
-			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
+			Random: random(), Started: p.now(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
 		})
 	}
 	var err error
@@ -183,6 +183,8 @@ func (p *process) turn(now mono.Time) mono.Time {
 	if stranded := p.cascade.Mesh.Stranded(now); stranded != p.stranded {
 		if p.host.logf("%s stranded: %t", p.host.Name, stranded); stranded {
 			p.moveAll(protocol.Stranded)
+		} else if p.drainingSince == 0 {
+			p.tellAll(protocol.Message{Type: protocol.Stay})
 		}
 		p.stranded = stranded
 	}

@@ -91,7 +91,7 @@ func (c *conn) join(now mono.Time, m *protocol.Message) {
 
 	p.joins++
 	s.media = p.shards[p.joins%shards].Attach(now, shard.SessionOf(shard.Attachment{
-		Meeting: claims.Meeting, Participant: claims.Subject, Resumed: s.resuming, Marks: m.Marks, Peer: agreed,
+		Meeting: claims.Meeting, Participant: claims.Subject, Resumed: s.resuming, Marks: m.Marks, Gone: m.Gone, Peer: agreed,
 		Notify: func(notice *edge.Notice) { c.send(&notice.Message) },
 	}))
 	if m.View != nil {

@@ -76,7 +76,7 @@ func (t transport) SendMessage(id clientcore.ConnID, message *protocol.Message) 
 	c := t.find(id)
 	if message.Type == protocol.Join && t.bare {
 		stripped := *message
-		stripped.Marks, message = nil, &stripped
+		stripped.Marks, stripped.Gone, message = nil, nil, &stripped
 	}
 	t.session.Sent(t.clock, &c.Call, message)
 	t.up.put(parcel{at: t.up.signal(t.clock, c.detour, &c.lastUp), kind: text, call: c, message: message})
