@@ -70,16 +70,27 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 		cutShort = c.takeTurns(now, slots, b)
 	} else {
 		overdue := c.tilesAt != 0 && now.Sub(c.tilesAt) > tilesOverdue
-		cutShort = overdue && c.gatherUpTo(now, slots, protocol.Low, b) || c.gatherUpTo(now, slots, protocol.High, b)
+		cutShort = overdue && c.gatherBases(now, slots, b)
+		for _, s := range slots {
+			for !cutShort && c.hasFrame(now, s) {
+				cutShort = c.gatherFrame(now, s, b)
+			}
+		}
 	}
 	b.send(now, c)
 	return cutShort
 }
 
-// gatherUpTo adds the frames of the slots whose target is at most top, and reports whether the pacer stopped it.
-func (c *Client) gatherUpTo(now mono.Time, slots []*slot, top protocol.Layer, b *batch) bool {
+// gatherBases sends one frame of each base layer and adds the rest of them. It reports whether the pacer stopped it.
+func (c *Client) gatherBases(now mono.Time, slots []*slot, b *batch) bool {
 	for _, s := range slots {
-		for (s.target <= top || top == protocol.High) && c.hasFrame(now, s) {
+		if s.target == protocol.Low && c.hasFrame(now, s) && c.gatherFrame(now, s, b) {
+			return true
+		}
+	}
+	b.send(now, c)
+	for _, s := range slots {
+		for s.target == protocol.Low && c.hasFrame(now, s) {
 			if c.gatherFrame(now, s, b) {
 				return true
 			}
