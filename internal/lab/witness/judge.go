@@ -141,7 +141,7 @@ func (j *judge) beyondPromise(at mono.Time) bool {
 // starved is a violation if the source could be decoded at the relay, as others' playing it shows.
 func (j *judge) starved(s Starved) {
 	until := s.From.Add(time.Second)
-	if track := j.records.Track(s.Relay, s.Sender); track != nil && track.Played.Covers(s.From, until) {
+	if track := j.records.Track(s.Relay, s.Sender); track != nil && track.Played[s.Asked].Covers(s.From, until) {
 		had := "none of it"
 		if s.HadAt != 0 {
 			had = fmt.Sprintf("%s until %s", s.Had, j.timeline.Stamp(s.HadAt))

@@ -74,7 +74,7 @@ type GateFigures struct {
 // Track is when some attendee of one relay was playing one sender.
 type Track struct {
 	Relay, Sender int
-	Played        Spans
+	Played        [protocol.LayerCount]Spans // when some attendee played that layer or a lower one
 }
 
 // Home says that a sender was on a relay from an instant until its next Home.

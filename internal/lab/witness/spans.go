@@ -65,7 +65,9 @@ func mergeTracks(tracks []Track) []Track {
 			merged = append(merged, Track{Relay: track.Relay, Sender: track.Sender})
 		}
 		into := &merged[len(merged)-1]
-		into.Played = union(append(into.Played, track.Played...))
+		for layer, played := range track.Played {
+			into.Played[layer] = union(append(into.Played[layer], played...))
+		}
 	}
 	return merged
 }

@@ -82,7 +82,9 @@ func (v *Viewer) withdraw(s *source, at mono.Time) {
 // endStretch tells the track how long the source has played, which saves telling it of each frame.
 func (s *source) endStretch() {
 	if s.playedFrom != 0 {
-		s.track.Played.add(Span{s.playedFrom, s.lastFrame})
+		for layer := s.lastLayer; layer < protocol.LayerCount; layer++ {
+			s.track.Played[layer].add(Span{s.playedFrom, s.lastFrame})
+		}
 		s.playedFrom = 0
 	}
 }
@@ -106,6 +108,10 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 	v.endGap(s, at)
 	if s.firstFrame == 0 {
 		s.firstFrame = at
+	}
+	if tag.Layer != s.lastLayer {
+		s.lastFrame = at // so that the two stretches meet
+		s.endStretch()
 	}
 	s.lastFrame, s.lastLayer = at, tag.Layer
 	if tag.Layer >= s.layer {
