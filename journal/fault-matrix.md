@@ -53,15 +53,42 @@ Each round of real runs had a new seed for the 45, and 51 generated scenarios th
 Eight runs of the earlier rounds left no report that was collected, and are not counted. The void runs of the last three rounds are the lab's own lag;
 why they became more common is not known. At `f637f4a` the all-hands at 6% of its audience held on four seeds, on 8 cores.
 
+## A second look at the 65 seeds
+
+Other changes had moved the packets by then, and 49 of the 65 still failed. After the fixes below 46 do. Every change reshuffles the
+seeds that miss by little, so neither number is a failure rate. The 20,480 were not run again, and no fix has been tried in a real lab run.
+
+| Seen | Cause | Fix |
+|---|---|---|
+| `acks_survive`: seeds 6557, 7421, 12260 | A client was told that a source had ended, and moved to a relay that a partition or a pause had kept from hearing so. | The join names what is `gone`. The relay hides those from that client while they are out of its reach. A plain list of ended ids would not do: a source that is unmuted or published again has the same id. |
+| `keyframe_rate`: 2939, 16915 | The only relay restarted without its sessions. A sender began a new one, which the gate took for a sender that had never been asked. | A relay asks nobody in its first second. |
+| `resume_3s`: 1998, 2615, 3213, and `shape-two-relays` | Clients of a stranded relay went on searching after it had recovered. They moved for nothing, and senders restarted their streams. | The relay says `stay`. The three seeds fail again if the client ignores it. `shape-two-relays` passed 6 simulated seeds of 6, against 5 of 6 before. |
+| A keyframe that a client had had, on overloaded real relays | The new relay ran later than the old, so the keyframe arrived after the move. | Its lateness against the quickest cached frame counts, by RTP timestamps. Only a unit test covers it. A relay that is equally late for the whole cache of 1.9 s is still fooled. |
+
+The browser client neither sends `gone` nor heeds `stay`. The lab's clients that resume with their token alone do not send `gone`, since
+they must restate nothing, so an ended source can still be listed to them. A sender whose refused resume takes it to another relay that has been
+up for longer can still be asked twice in a second.
+
+Traced and left:
+
+- **No view without a quorum** (9383, 10270, 18035, 18743). A client resumes with its token alone while its session is out of reach. The relay has nothing to
+  show until it has refused, 1 to 2.3 s later, and the client has restated its view. In 9383 and 18743 a second move starts that wait again. Restating sooner would change the workload.
+- **The check waits for an empty slot** (11098, 13407, 16912). After a drain it wants a frame later than 2 s. In 16912 the slot's sender left at 1.998 s,
+  and the attendee emptied the slot. The other two report an empty slot too. The check looks wrong here, and was not changed.
+- **6557 now breaks `resume_3s`.** Its attendee's view goes empty on a relay that lists nobody, before any notice is due. Before, it was shown the ended source.
+- **8625.** The relay was paused 2.2 s into a join that waited for a quorum. Leaving silent relays sooner would pass it, but would undo the back-off under overload.
+- **16595.** A crashed region came back after 1 s and the tree moved twice. The first keyframe was lost in the second move, and the next took 0.5 s to enter a thin trunk.
+- The trunk that only a split region's lesser part reaches is still unused. The `base_last` seeds were not traced.
+
 ## Still failing
 
 - The last round's two. In `shape-two-relays` a slot played after 3.07 s. In `phones-failover` one phone lost 8 base packets to overflow; not traced.
 - At `362539b`, base packets overflowed a trunk once in `link-shallow-queue` and in generated seed 900631; not traced. `last-miles` broke in both rounds, through a change that `f637f4a` took back.
 - In earlier rounds five generated runs broke and were not traced: three resumed in 3.03 to 3.34 s, and in two an attendee lacked a base layer for a second. One of the first round resumed in 3.1 s.
-- The simulator's 65 seeds, in [its manual](../docs/simulator.md#what-still-fails). Most were only sorted by kind, not traced.
+- 46 of the simulator's 65 seeds, in [its manual](../docs/simulator.md#what-still-fails). Most were only sorted by kind, not traced.
 - With thin last miles, 51 of the 2,800 simulated runs: mostly `resume_3s`, and 9 with base overflow on a last mile.
 - 5 of 450 simulated runs of the matrix. Three are `shape-two-relays`: the survivor sends its clients away, they move again
-  when the drained relay is back, and play after 3.02 to 3.07 s.
+  when the drained relay is back, and play after 3.02 to 3.07 s. These runs were before `stay`.
 - Random loss of 8% on a trunk and 5% on last miles gives an asked-layer share of 0.989, not 1. On the emulated link such loss lowers nobody, so it is probably freezes.
 - A line of 1,500 kbps with a 1 s queue has its base layers about 95% of the time.
 - The estimator's emulated link misses a limit in 6 runs of 40 seeds, up from 2. The 4 new ones have 10% loss below the base layers.

@@ -221,4 +221,15 @@ func TestStrandedRelayTakesOnlyALastResort(t *testing.T) {
 	if answer := late.Expect(protocol.Answer); !strings.Contains(answer.SDP, "a=ice-lite") {
 		t.Errorf("answer: %q", answer.SDP)
 	}
+	c.Restart("east-2")
+	s.Expect(protocol.Stay)
+}
+
+func TestAJoinNamesOnlySoManyGoneSources(t *testing.T) {
+	c := start(t, 1, config.Limits{})
+	s, join := c.Dial("east-1"), attendee(c, "")
+	join.Gone = make([]protocol.SourceID, protocol.MaxGone+1)
+	wantReason(t, s.Ask(join), protocol.BadRequest)
+	join.Gone = join.Gone[1:]
+	c.Dial("east-1").Must(join)
 }
