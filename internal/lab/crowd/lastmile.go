@@ -44,12 +44,13 @@ type parcel struct {
 
 // lane is one way of a last mile. Nothing sleeps in it: parcels wait in order for their instant.
 type lane struct {
-	link      *netem.Link
-	shape     netem.Shape
-	random    *rand.Rand // for signalling
-	untilLoss int        // packets that will pass first, at least
-	parcels   []parcel
-	first     int // those before it have arrived
+	link       *netem.Link
+	shape      netem.Shape
+	random     *rand.Rand // for signalling
+	untilLoss  int        // packets that will pass first, at least
+	parcels    []parcel
+	first      int  // those before it have arrived
+	keenOnAcks bool // an acknowledgement does not wait for a sweep
 }
 
 func newLane(shape netem.Shape, random *rand.Rand) lane {
@@ -113,6 +114,8 @@ func (l *lane) firstUrgent() *parcel {
 	for i := l.first; i < len(l.parcels); i++ {
 		switch p := &l.parcels[i]; {
 		case p.kind == datagram && !p.urgent:
+		case p.kind == text && l.keenOnAcks && p.message.Type == protocol.Ack:
+			return p
 		case p.kind == text && (p.answered || p.message.View == nil && slices.Contains(needNoAnswer, p.message.Type)):
 		default:
 			return p

@@ -108,3 +108,13 @@ func TestALaneForeseesEachLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAcknowledgementIsUrgentOnlyWhereAFaultAimsAtIt(t *testing.T) {
+	l := newLane(netem.Shape{}, rand.New(rand.NewPCG(1, 2)))
+	l.put(parcel{at: 7, kind: text, message: &protocol.Message{Type: protocol.Ack}})
+	for keen, want := range map[bool]mono.Time{false: mono.Never, true: 7} {
+		if l.keenOnAcks = keen; l.nextUrgent() != want {
+			t.Errorf("keen %v: due at %v, want %v", keen, l.nextUrgent(), want)
+		}
+	}
+}

@@ -96,11 +96,17 @@ type member struct {
 func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Shape) {
 	m.loop, m.person, m.role = l, person, role
 	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
+	m.down.keenOnAcks = slices.ContainsFunc(l.cast.Scenario.Events, aimsAtLastAck)
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
 	m.stagger = cast.Within(m.random, longRelaxedSweep).Truncate(beat) + l.offbeat
 	l.members = append(l.members, m)
 	l.agenda.add(m, &m.place)
 	l.routine.add(m, &m.routinePlace)
+}
+
+// aimsAtLastAck reports whether an event's victim can be found only from acknowledgements that are fresh.
+func aimsAtLastAck(event scenario.Event) bool {
+	return event.Victim == scenario.LastAck || slices.Contains(slices.Concat(event.Sides...), scenario.LastAck)
 }
 
 // instant converts an offset into the run, which is yet to come until the run has started.
