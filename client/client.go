@@ -56,7 +56,8 @@ type waiter struct {
 }
 
 // Join enters a meeting. It returns once the session is saved and media can flow, or when every
-// relay has failed or refused. The context bounds only that.
+// relay has failed or refused. The context bounds only that. To try a failed resume again, look for
+// an InterruptedError.
 func Join(ctx context.Context, config Config) (*Client, error) {
 	c, err := start(config)
 	if err != nil {
@@ -66,11 +67,15 @@ func Join(ctx context.Context, config Config) (*Client, error) {
 	case <-c.joined:
 		return c, nil
 	case <-c.Done():
-		return nil, c.Err()
+		err = c.Err()
 	case <-ctx.Done():
 		c.Close()
-		return nil, context.Cause(ctx)
+		err = context.Cause(ctx)
 	}
+	if latest := c.ResumeToken(); config.Resume != "" && latest != "" {
+		err = &InterruptedError{Resume: latest, cause: err}
+	}
+	return nil, err
 }
 
 func start(config Config) (*Client, error) {

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -96,6 +97,30 @@ func TestResumeInAnotherClient(t *testing.T) {
 	if err := second.TakeFloor(t.Context()); !errors.Is(err, client.ErrClosed) {
 		t.Errorf("a client that has left says %v", err)
 	}
+}
+
+func TestAnInterruptedResumeKeepsItsSession(t *testing.T) {
+	cluster := twoRegions(t)
+	first := newViewer(t, cluster, "west-1", follow)
+	first.Close()
+	again := client.Config{Relays: []string{cluster.URL("west-1")}, Token: cluster.Token("viewer", token.Audience), Resume: first.ResumeToken()}
+	for _, name := range []string{"west-2", "west-3"} { // with no majority, no resume can finish
+		must(t, cluster.Relays[name].Close())
+	}
+	for range 3 {
+		ctx, cancel := context.WithCancel(t.Context())
+		again.OnNotice = func(protocol.Message) { cancel() }
+		_, err := client.Join(ctx, again)
+		cancel()
+		interrupted, ok := errors.AsType[*client.InterruptedError](err)
+		if !ok || !errors.Is(err, context.Canceled) || interrupted.Resume == again.Resume {
+			t.Fatalf("got %v, want an interruption with a new resume token", err)
+		}
+		again.Resume = interrupted.Resume
+	}
+	cluster.Restart("west-2")
+	cluster.Restart("west-3")
+	join(t, again)
 }
 
 func TestOnlyRelayRestarts(t *testing.T) {

@@ -19,6 +19,17 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string { return e.text }
 
+// InterruptedError is the error of a Join that failed after a relay had begun to resume the session.
+// Find it with errors.As.
+type InterruptedError struct {
+	// Resume replaces Config.Resume, which relays may now refuse as superseded. It is secret.
+	Resume string
+	cause  error
+}
+
+func (e *InterruptedError) Error() string { return e.cause.Error() }
+func (e *InterruptedError) Unwrap() error { return e.cause }
+
 // publicError puts a RefusedError in the place of the core's.
 func publicError(err error) error {
 	if refusal, ok := errors.AsType[*clientcore.Refusal](err); ok {
