@@ -2,7 +2,6 @@ package crowd
 
 import (
 	"math/rand/v2"
-	"slices"
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/clientcore/receive"
@@ -24,6 +23,7 @@ type attendee struct {
 	viewer *witness.Viewer
 	ears   *witness.Listener
 	choice choice
+	ahead  choice // with the notices that were answered before their turn
 	picks  *rand.Rand
 
 	stated                     *protocol.View // to this session; nil before the first
@@ -113,15 +113,15 @@ func (a *attendee) nacked(slot int, seq uint16) {
 func (a *attendee) hear(message *protocol.Message) {
 	switch message.Type {
 	case protocol.Sources:
-		a.hearSources(message)
+		a.choice.hear(message, a.loop.senders, func(sender int, id protocol.SourceID, present bool) {
+			a.viewer.Listed(a.clock, sender, id, present)
+		})
 		a.ears.Told(a.clock, message)
 	case protocol.Floor:
 		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
 		}
-		if message.Source != 0 || a.script.View.Follow {
-			a.choice.floor = message.Source
-		}
+		a.choice.hear(message, nil, nil)
 	case protocol.Ack:
 		a.viewer.Heard(a.clock)
 		return
@@ -134,22 +134,6 @@ func (a *attendee) hear(message *protocol.Message) {
 		return
 	}
 	a.reviewAt = min(a.reviewAt, a.clock)
-}
-
-func (a *attendee) hearSources(message *protocol.Message) {
-	for _, source := range message.Sources {
-		if sender, known := a.loop.senders[source.Participant]; known && source.Kind == protocol.Camera && a.choice.list(sender, source.ID) {
-			a.viewer.Listed(a.clock, sender, source.ID, true)
-		}
-	}
-	for place := range a.choice.listings {
-		listing := &a.choice.listings[place]
-		stated := slices.ContainsFunc(message.Sources, func(source protocol.Source) bool { return source.ID == listing.id })
-		if listing.present && !stated && (message.Full || slices.Contains(message.Gone, listing.id)) {
-			listing.present = false
-			a.viewer.Listed(a.clock, a.choice.meeting.FirstSender+place, listing.id, false)
-		}
-	}
 }
 
 func (a *attendee) cue() mono.Time { return min(a.reviewAt, a.pageAt, a.pesterAt) }
@@ -175,7 +159,9 @@ func (a *attendee) review() {
 	a.viewer.HeardFloor(a.clock, a.choice.speaker())
 	wants, view := a.choice.decide()
 	a.viewer.Want(a.clock, wants)
-	a.state(view)
+	if !a.down.holdsAnswered() {
+		a.state(view)
+	}
 }
 
 func (a *attendee) state(view protocol.View) {
@@ -185,12 +171,15 @@ func (a *attendee) state(view protocol.View) {
 	}
 }
 
-func (a *attendee) answerFloor(source protocol.SourceID) {
-	if source != 0 {
-		a.choice.floor = source
-		_, view := a.choice.decide()
-		a.state(view)
+func (a *attendee) answerAhead(message *protocol.Message) {
+	if !a.down.holdsAnswered() {
+		listings := append(a.ahead.listings[:0], a.choice.listings...)
+		a.ahead = a.choice
+		a.ahead.listings = listings
 	}
+	a.ahead.hear(message, a.loop.senders, func(int, protocol.SourceID, bool) {})
+	_, view := a.ahead.decide()
+	a.state(view)
 }
 
 func (a *attendee) signalled(bytes int)        { a.viewer.Signalled(bytes) }

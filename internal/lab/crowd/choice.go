@@ -54,6 +54,29 @@ func (c *choice) list(sender int, id protocol.SourceID) bool {
 	return true
 }
 
+// hear takes a Floor or Sources notice, and calls listed for each sender that comes or goes.
+func (c *choice) hear(message *protocol.Message, senders map[string]int, listed func(sender int, id protocol.SourceID, present bool)) {
+	if message.Type == protocol.Floor {
+		if message.Source != 0 || c.view.Follow {
+			c.floor = message.Source
+		}
+		return
+	}
+	for _, source := range message.Sources {
+		if sender, known := senders[source.Participant]; known && source.Kind == protocol.Camera && c.list(sender, source.ID) {
+			listed(sender, source.ID, true)
+		}
+	}
+	for place := range c.listings {
+		listing := &c.listings[place]
+		stated := slices.ContainsFunc(message.Sources, func(source protocol.Source) bool { return source.ID == listing.id })
+		if listing.present && !stated && (message.Full || slices.Contains(message.Gone, listing.id)) {
+			listing.present = false
+			listed(c.meeting.FirstSender+place, listing.id, false)
+		}
+	}
+}
+
 // sender returns whose a source is or was.
 func (c *choice) sender(id protocol.SourceID) int {
 	if place := slices.IndexFunc(c.listings, func(l listing) bool { return l.id == id }); place >= 0 && id != 0 {

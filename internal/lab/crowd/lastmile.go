@@ -126,6 +126,10 @@ func (l *lane) firstUrgent() *parcel {
 
 var needNoAnswer = []protocol.Type{protocol.Ack, protocol.Count, protocol.Status}
 
+func (l *lane) holdsAnswered() bool {
+	return slices.ContainsFunc(l.parcels[l.first:], func(p parcel) bool { return p.answered })
+}
+
 // nextUrgent is when that parcel arrives.
 func (l *lane) nextUrgent() mono.Time {
 	if p := l.firstUrgent(); p != nil {

@@ -45,8 +45,8 @@ type role interface {
 	connected(*call)
 	disconnected()
 	hear(*protocol.Message)
-	// answerFloor sends what a floor notice calls for, and records nothing: hear still follows.
-	answerFloor(protocol.SourceID)
+	// answerAhead sends what a notice calls for, and records nothing: hear still follows.
+	answerAhead(*protocol.Message)
 	signalled(bytes int)
 	// cue is when act is next needed, and tick follows each visit.
 	cue() mono.Time

@@ -17,19 +17,22 @@ func (m *member) visit(now mono.Time) {
 	m.answer(now)
 }
 
-// hurry answers a floor notice without first playing the media that waits in the socket, which for a
+// hurry answers a notice to all without first playing the media that waits in the socket, which for a
 // whole crowd at once would take longer than the switch. The notice is recorded later, in its turn.
 func (m *member) hurry(now mono.Time) bool {
 	p := m.down.firstUrgent()
-	if p == nil || p.at > now || p.kind != text || p.message.Type != protocol.Floor ||
+	if p == nil || p.at > now || p.kind != text || p.message.Full ||
+		p.message.Type != protocol.Floor && p.message.Type != protocol.Sources ||
 		p.call != m.home || !p.call.connected || m.phase != present || m.cue <= p.at {
 		return false
 	}
 	behind := m.clock
 	m.hurried, m.loop.hushUntil = now, now.Add(hushSpan)
-	m.clock, m.switchedAt, p.answered = max(behind, p.at), p.at, true
-	m.role.answerFloor(p.message.Source)
-	m.clock = behind
+	if m.clock = max(behind, p.at); p.message.Type == protocol.Floor {
+		m.switchedAt = p.at
+	}
+	m.role.answerAhead(p.message)
+	m.clock, p.answered = behind, true
 	return true
 }
 

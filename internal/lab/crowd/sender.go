@@ -172,4 +172,4 @@ func (*sender) afterStart(audit.Event) {}
 func (*sender) afterEnd(audit.Event)   {}
 func (*sender) retire()                {}
 
-func (s *sender) answerFloor(protocol.SourceID) {}
+func (s *sender) answerAhead(*protocol.Message) {}
