@@ -18,7 +18,7 @@ const (
 	crowded          = 150
 	longestSweep     = 600 * time.Millisecond
 	// They also wait while floor notices come closer together than hushSpan, to leave the cores to those.
-	hushSpan = 8 * time.Millisecond
+	hushSpan = 2 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
 	eagerSweep    = 2 * time.Millisecond
