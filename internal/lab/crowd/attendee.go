@@ -173,7 +173,8 @@ func (a *attendee) state(view protocol.View) {
 
 func (a *attendee) answerAhead(message *protocol.Message) {
 	if !a.down.holdsAnswered() {
-		listings := append(a.ahead.listings[:0], a.choice.listings...)
+		listings := a.ahead.listings[:0]
+		listings = append(listings, a.choice.listings...)
 		a.ahead = a.choice
 		a.ahead.listings = listings
 	}
