@@ -64,6 +64,16 @@ We did not write AES-GCM for VAES, which would save about 3 cores: hand-written 
 not raise the lab's limits on its own lag. We did change when a client counts as due: one that has only routine feedback
 to send is due after 600 ms, not at its next sweep.
 
+## The lab's own mistakes
+
+- A client was counted as due from its last sweep, before the notice that made it due had come. That charged the crowd with lateness
+  that it never had. It now counts from the notice.
+- `base_last` took anybody who played a source as proof that its base layer could be decoded, also one who played only a higher layer.
+  The proof is now for each layer. [The independent check](independent-check.md) reviewed both changes.
+- A change of sources waited behind a client's media, as floor notices once had. It is now answered first.
+
+[The baseline](baseline.md) has the whole runs.
+
 ## Next
 
 Cheaper signalling at a switch (one write for the notice and the ack; cells of three), prefetching a client's state before
