@@ -165,11 +165,7 @@ func (s *Store) run() {
 func (s *Store) save() {
 	failing := false
 	for commit := range s.commits {
-		write := s.log.Append
-		if commit.Snapshot {
-			write = s.log.Replace
-		}
-		err := write(commit.Data)
+		err := s.log.Save(commit.Data, commit.Snapshot)
 		if err != nil && !failing {
 			s.logger.Error("sessions cannot be saved on this relay", "error", err)
 		} else if err == nil && failing {

@@ -132,3 +132,11 @@ func (l *Log) Close() error {
 	l.abandon()
 	return l.dir.Close()
 }
+
+// Save is Replace for a snapshot, and Append for anything else.
+func (l *Log) Save(data []byte, snapshot bool) error {
+	if snapshot {
+		return l.Replace(data)
+	}
+	return l.Append(data)
+}
