@@ -4,6 +4,7 @@
 package audit
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -18,12 +19,23 @@ var clockOffset = measureOffset(mono.Now, func() int64 {
 	return now.Nano()
 })
 
-// Now reads a monotonic clock that is the same in every process of this machine. It differs from
-// mono.Now by a constant: see FromMono.
+// hostOffset turns the machine's clock into that of the run's first host.
+var hostOffset atomic.Int64
+
+// HostOffset is how far the first host's clock is ahead of this machine's.
+func HostOffset() time.Duration { return time.Duration(hostOffset.Load()) }
+
+// SetHostOffset moves the clock of Now. Once a run has begun, it must be by microseconds.
+func SetHostOffset(offset time.Duration) { hostOffset.Store(int64(offset)) }
+
+// Now reads a clock that is the same in every process of a run: the first host's monotonic one.
 func Now() mono.Time { return FromMono(mono.Now()) }
 
 // FromMono converts an instant of this process's mono.Now to the clock of Now.
-func FromMono(t mono.Time) mono.Time { return t.Add(clockOffset) }
+func FromMono(t mono.Time) mono.Time { return t.Add(clockOffset + HostOffset()) }
+
+// ToMono is the reverse of FromMono.
+func ToMono(t mono.Time) mono.Time { return t.Add(-clockOffset - HostOffset()) }
 
 // WallOffset is what to add to Unix nanoseconds, such as a kernel's receive timestamp, to get the
 // clock of Now. The wall clock may be stepped, so read it again now and then.

@@ -19,6 +19,7 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/fleet"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
@@ -37,10 +38,11 @@ const (
 
 // Config describes a crowd.
 type Config struct {
-	Scenario *scenario.Scenario // with its seed and audience applied
-	URLs     []string           // of the relays' WebSockets, in the order of Scenario.Relays
-	Key      cluster.Key        // to issue tokens with
-	NoGRO    bool               // clients get every packet by itself, as a browser does
+	Scenario  *scenario.Scenario // with its seed and audience applied
+	URLs      []string           // of the relays' WebSockets, in the order of Scenario.Relays
+	Key       cluster.Key        // to issue tokens with
+	NoGRO     bool               // clients get every packet by itself, as a browser does
+	Placement hosts.Placement    // only the clients that first knock at this host's relays run here
 }
 
 // Crowd is a running set of workers. Its methods may be called from any goroutine.
@@ -69,7 +71,7 @@ type Result struct {
 func Start(config Config) (*Crowd, error) {
 	c := &Crowd{cast: cast.New(config.Scenario), closed: make(chan struct{})}
 	c.timelines = make(chan audit.Timeline, 2*len(config.Scenario.Events)+2)
-	attendees, _ := config.Scenario.Headcount()
+	attendees := config.Placement.Attendees(config.Scenario)
 	count := 1
 	if attendees > workerAttendees {
 		count += max(min(ceil(attendees, workerAttendees), runtime.NumCPU()/2), ceil(attendees, workerLimit))
@@ -77,7 +79,7 @@ func Start(config Config) (*Crowd, error) {
 	for index := range count {
 		start := (*exec.Cmd).Start // the senders keep the caller's priority, since they must keep time
 		if index > 0 {
-			start = fleet.CrowdCores(config.Scenario).Start
+			start = fleet.CrowdCores(attendees).Start
 		}
 		worker, err := startProcess(start)
 		if err != nil {
@@ -86,7 +88,7 @@ func Start(config Config) (*Crowd, error) {
 		}
 		c.workers = append(c.workers, worker)
 	}
-	if _, err := broadcast[bool](c, "Assign", func(index int) any { return Share{config, index, count} }); err != nil {
+	if _, err := broadcast[bool](c, "Assign", func(index int) any { return Share{config, index, count, audit.HostOffset()} }); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -177,9 +179,9 @@ func (c *Crowd) AwaitJoins(ctx context.Context) error {
 	}
 }
 
-// Status says how the crowd is now.
+// Status says how the crowd is now, and keeps the workers' clocks with this process's.
 func (c *Crowd) Status() (Status, error) {
-	replies, err := broadcast[Status](c, "Status", nothing)
+	replies, err := broadcast[Status](c, "Status", func(int) any { return audit.HostOffset() })
 	status := newStatus(c.cast)
 	for _, reply := range replies {
 		status.merge(reply)
@@ -197,8 +199,8 @@ func (c *Crowd) Facts() (linkaudit.Facts, mono.Time, error) {
 	return news.Facts, news.Until, err
 }
 
-// Finish stops the clients and judges what they saw. Facts still works afterwards.
-func (c *Crowd) Finish(timeline audit.Timeline) (*Result, error) {
+// Stop stops the clients and returns what they saw. Facts still works afterwards.
+func (c *Crowd) Stop(timeline audit.Timeline) (*Outcome, error) {
 	if timeline.Launch == 0 {
 		return nil, errors.New("the crowd was never launched")
 	}
@@ -207,12 +209,30 @@ func (c *Crowd) Finish(timeline audit.Timeline) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	outcome := Outcome{Records: witness.NewRecords(c.cast)}
+	outcome := &Outcome{Records: witness.NewRecords(c.cast), End: end}
 	for _, reply := range replies {
 		outcome.merge(reply)
 	}
-	figures := witness.Judge(c.cast, timeline, end, outcome.Records)
-	return &Result{Figures: figures, Lab: outcome.Strain.health(), Promises: outcome.Records.Promises}, nil
+	return outcome, nil
+}
+
+// Finish stops a crowd that is the whole cast, and judges what it saw.
+func (c *Crowd) Finish(timeline audit.Timeline) (*Result, error) {
+	outcome, err := c.Stop(timeline)
+	if err != nil {
+		return nil, err
+	}
+	return Judge(c.cast, timeline, outcome), nil
+}
+
+// Judge merges and judges the outcomes of all the crowds that shared a cast.
+func Judge(c *cast.Cast, timeline audit.Timeline, outcomes ...*Outcome) *Result {
+	all := Outcome{Records: witness.NewRecords(c)}
+	for _, outcome := range outcomes {
+		all.merge(*outcome)
+	}
+	figures := witness.Judge(c, timeline, all.End, all.Records)
+	return &Result{Figures: figures, Lab: all.Strain.Health(), Promises: all.Records.Promises}
 }
 
 // PIDs returns the workers' process ids, to read their CPU time by.

@@ -57,7 +57,7 @@ func TestLagAndDropsVoidARun(t *testing.T) {
 		strain.Lag.AddN(1, 1000)
 		strain.SenderLag.AddN(1, 1000)
 		plant(&strain)
-		if got := strain.health().Void; !strings.Contains(got, want) || (got == "") != (want == "") {
+		if got := strain.Health().Void; !strings.Contains(got, want) || (got == "") != (want == "") {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

@@ -71,14 +71,16 @@ func (n *News) merge(other News) {
 	n.Until = min(n.Until, other.Until)
 }
 
-// Outcome is all that a worker has to tell at the end.
+// Outcome is all that a worker or a crowd has to tell at the end.
 type Outcome struct {
 	Records *witness.Records
 	Strain  Strain
+	End     mono.Time
 }
 
 func (o *Outcome) merge(other Outcome) {
 	o.Records.Merge(other.Records)
+	o.End = max(o.End, other.End)
 	o.Strain.Lag.Merge(&other.Strain.Lag)
 	o.Strain.SenderLag.Merge(&other.Strain.SenderLag)
 	o.Strain.RequestLag.Merge(&other.Strain.RequestLag)
@@ -113,7 +115,8 @@ type Health struct {
 	Void string `json:"-"`
 }
 
-func (s *Strain) health() Health {
+// Health sums the strain up.
+func (s *Strain) Health() Health {
 	h := Health{Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), RequestLag: s.RequestLag.Summary(), Drops: s.Drops}
 	if s.Drops > 0 {
 		h.Void = fmt.Sprintf("the clients' sockets dropped %d packets", s.Drops)

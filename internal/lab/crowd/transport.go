@@ -189,6 +189,7 @@ func (m *member) listen(ctx context.Context, c *call) {
 		if _, encoded, err = conn.Read(reading); err == nil {
 			at, message := audit.Now(), new(protocol.Message)
 			if err = json.Unmarshal(encoded, message); err == nil {
+				m.loop.keepOnHost(message)
 				descend(at, parcel{kind: text, message: message}, len(encoded))
 			}
 		}

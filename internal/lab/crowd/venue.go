@@ -47,6 +47,30 @@ func (v *venue) doors(first int) []protocol.Relay {
 	return doors
 }
 
+// keepOnHost edits a Hello that names relays of its own region on other hosts. It gets those of this
+// host in their place, and they become the nearest other region. A displaced client so stays on its
+// host if it can: the network between hosts need not carry a crowd's media.
+func (v *venue) keepOnHost(hello *protocol.Message) {
+	if hello.Type != protocol.Hello || hello.Relay == nil {
+		return
+	}
+	region := -1
+	for i, relay := range hello.Relays {
+		if number, known := v.relays[relay.URL]; known && !v.Placement.Here(number) && relay.Region == hello.Relay.Region {
+			region = v.cast.Relays[number].Region
+			hello.Relays[i].Region += " elsewhere"
+		}
+	}
+	for number, relay := range v.cast.Relays {
+		if relay.Region != region || !v.Placement.Here(number) {
+			continue
+		}
+		if near := (protocol.Relay{Name: relay.Name, Region: hello.Relay.Region, URL: v.URLs[number]}); !slices.Contains(hello.Relays, near) {
+			hello.Relays = append(hello.Relays, near)
+		}
+	}
+}
+
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 	return token.Issue(v.Key, token.Claims{
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,

@@ -56,6 +56,7 @@ type pipe struct {
 type Share struct {
 	Config
 	Index, Count int
+	HostOffset   time.Duration
 }
 
 // worker is the calls that a worker process answers.
@@ -66,11 +67,12 @@ type worker struct {
 
 // Assign creates the clients of a share.
 func (w *worker) Assign(share Share, _ *bool) error {
+	audit.SetHostOffset(share.HostOffset)
 	w.cast = cast.New(share.Scenario)
 	venue := newVenue(share.Config, w.cast)
 	var attendees []*cast.Attendee
 	for i := range w.cast.Attendees {
-		if share.Count == 1 || i%(share.Count-1) == share.Index-1 {
+		if share.Placement.Here(w.cast.Attendees[i].Relay) && (share.Count == 1 || i%(share.Count-1) == share.Index-1) {
 			attendees = append(attendees, &w.cast.Attendees[i])
 		}
 	}
@@ -99,7 +101,9 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			return err
 		}
 		for i := range w.cast.Senders {
-			newSender(l, &w.cast.Senders[i])
+			if share.Placement.Here(w.cast.Senders[i].Relay) {
+				newSender(l, &w.cast.Senders[i])
+			}
 		}
 	}
 	runtime.GOMAXPROCS(len(w.loops) + spareThreads)
@@ -142,7 +146,8 @@ func (w *worker) SetTimeline(timeline audit.Timeline, _ *bool) error {
 }
 
 // Status answers Crowd.Status.
-func (w *worker) Status(_ bool, status *Status) error {
+func (w *worker) Status(hostOffset time.Duration, status *Status) error {
+	audit.SetHostOffset(hostOffset)
 	*status = newStatus(w.cast)
 	w.each(func(l *loop) { status.merge(l.status()) })
 	return nil

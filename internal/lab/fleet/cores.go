@@ -1,10 +1,6 @@
 package fleet
 
-import (
-	"runtime"
-
-	"trunkline/internal/lab/scenario"
-)
+import "runtime"
 
 // A large crowd and the relays each get cores of their own. Where they share them, whichever has the
 // lower priority stalls for hundreds of milliseconds at each switch.
@@ -18,16 +14,16 @@ const (
 // Cores is a range of the cores that this process may use. The zero value is all of them.
 type Cores struct{ from, to int }
 
-// CrowdCores is where a scenario's attendees run.
-func CrowdCores(s *scenario.Scenario) Cores {
-	if attendees, _ := s.Headcount(); attendees < largeCrowd || runtime.NumCPU() < leastCores {
+// CrowdCores is where a host's attendees run.
+func CrowdCores(attendees int) Cores {
+	if attendees < largeCrowd || runtime.NumCPU() < leastCores {
 		return Cores{}
 	}
 	return Cores{0, int(crowdShare * float64(runtime.NumCPU()))}
 }
 
-func relayCores(s *scenario.Scenario) Cores {
-	if crowd := CrowdCores(s); crowd != (Cores{}) {
+func relayCores(attendees int) Cores {
+	if crowd := CrowdCores(attendees); crowd != (Cores{}) {
 		return Cores{crowd.to, runtime.NumCPU()}
 	}
 	return Cores{}

@@ -1,8 +1,9 @@
-// Package fleet runs a scenario's relays as real processes on loopback, stops and restarts them,
+// Package fleet runs a scenario's relays as real processes, stops and restarts them,
 // and measures them through the operating system. None of them outlives the process that runs it.
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/units"
 )
@@ -34,22 +36,32 @@ type Options struct {
 	Binary  string // takes `relay --config FILE --name NAME`; the default is this program
 	Keep    string // a directory for logs and data, left in place; the default is a temporary one
 	Threads int    // each relay's GOMAXPROCS; the default follows from its share of the crowd
+
+	Placement hosts.Placement
+	Address   netip.Addr // at which clients reach this host's relays; the default is loopback
 }
 
-// Fleet is the relays of one run, in the order of Scenario.Relays.
+// Roster is what the hosts of a run must agree on before their relays start.
+type Roster struct {
+	Key     string
+	Clients map[int]netip.AddrPort // by relay
+}
+
+// Fleet is the relays of one run, in the order of Scenario.Relays. Those of other hosts stay down here.
 type Fleet struct {
 	Relays []*Relay
+	Roster Roster // has this host's relays; add the others' before Start
 
 	scenario *scenario.Scenario
 	options  Options
 	dir      string
 	guard    *guard
-	ports    []*ports
+	cores    Cores
 }
 
 // New reserves ports and a directory. Close releases them.
 func New(s *scenario.Scenario, options Options) (*Fleet, error) {
-	f := &Fleet{scenario: s, options: options}
+	f := &Fleet{scenario: s, options: options, Roster: Roster{config.NewKey(), map[int]netip.AddrPort{}}}
 	if err := f.prepare(); err != nil {
 		return nil, errors.Join(err, f.Close())
 	}
@@ -58,6 +70,7 @@ func New(s *scenario.Scenario, options Options) (*Fleet, error) {
 
 func (f *Fleet) prepare() (err error) {
 	relays := f.scenario.Relays()
+	f.cores = relayCores(f.options.Placement.Attendees(f.scenario))
 	if f.options.Binary == "" {
 		if f.options.Binary, err = os.Executable(); err != nil {
 			return err
@@ -66,7 +79,7 @@ func (f *Fleet) prepare() (err error) {
 	if f.options.Threads == 0 {
 		attendees, _ := f.scenario.Headcount()
 		f.options.Threads = max(2, min(runtime.NumCPU(), 2+(attendees/len(relays)+attendeesPerThread-1)/attendeesPerThread))
-		if relayCores(f.scenario) != (Cores{}) {
+		if f.cores != (Cores{}) {
 			f.options.Threads = max(f.options.Threads, crowdedThreads)
 		}
 	}
@@ -83,13 +96,14 @@ func (f *Fleet) prepare() (err error) {
 	if f.guard, err = startGuard(temporary); err != nil {
 		return err
 	}
-	for _, relay := range relays {
-		reserved, err := reservePorts()
-		if err != nil {
-			return err
+	for index, named := range relays {
+		relay := &Relay{Name: named.Name, fleet: f}
+		if f.Relays = append(f.Relays, relay); f.options.Placement.Here(index) {
+			if relay.ports, err = reservePorts(cmp.Or(f.options.Address, loopback)); err != nil {
+				return err
+			}
+			f.Roster.Clients[index] = relay.ports.clients
 		}
-		f.ports = append(f.ports, reserved)
-		f.Relays = append(f.Relays, &Relay{Name: relay.Name, fleet: f})
 	}
 	return nil
 }
@@ -107,11 +121,13 @@ func emptyDirectory(path string) (string, error) {
 	return filepath.Abs(path)
 }
 
-// LinkAddresses are where the relays listen for each other.
+// LinkAddresses are where this host's relays listen for each other.
 func (f *Fleet) LinkAddresses() []netip.AddrPort {
-	addresses := make([]netip.AddrPort, len(f.ports))
-	for i, reserved := range f.ports {
-		addresses[i] = reserved.link
+	addresses := make([]netip.AddrPort, len(f.Relays))
+	for i, relay := range f.Relays {
+		if relay.ports != nil {
+			addresses[i] = relay.ports.link
+		}
 	}
 	return addresses
 }
@@ -119,7 +135,7 @@ func (f *Fleet) LinkAddresses() []netip.AddrPort {
 // ClusterFile is the path of the file that the relays share.
 func (f *Fleet) ClusterFile() string { return filepath.Join(f.dir, "cluster.yaml") }
 
-// Start writes the cluster file, starts every relay, and waits until all are ready.
+// Start writes the cluster file, starts this host's relays, and waits until all are ready.
 func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.AddrPort) (*config.Cluster, error) {
 	if err := f.describe(advertised).Write(f.ClusterFile()); err != nil {
 		return nil, err
@@ -129,6 +145,9 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 		return nil, err
 	}
 	for _, relay := range f.Relays {
+		if relay.ports == nil {
+			continue
+		}
 		if err := relay.Start(); err != nil {
 			return nil, err
 		}
@@ -136,7 +155,7 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("waited %v", readyTimeout))
 	defer cancel()
 	for i, relay := range f.Relays {
-		for !ready(ctx, cluster.Relays[i].HTTP.URL) {
+		for relay.ports != nil && !ready(ctx, cluster.Relays[i].HTTP.URL) {
 			if failures := f.Failures(); len(failures) > 0 {
 				return nil, errors.New(failures[0])
 			}
@@ -151,17 +170,17 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 }
 
 func (f *Fleet) describe(advertised func(relay int) netip.AddrPort) *config.File {
-	s := f.scenario
-	file := &config.File{Key: config.NewKey(), Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
+	s, links := f.scenario, f.LinkAddresses()
+	file := &config.File{Key: f.Roster.Key, Limits: config.Limits{MaxAttendees: s.MaxAttendees}}
 	for _, region := range s.Regions {
 		file.Regions = append(file.Regions, config.Region{Name: region.Name})
 	}
 	for i, relay := range s.Relays() {
-		clients := config.Address{AddrPort: f.ports[i].clients}
+		clients := config.Address{AddrPort: f.Roster.Clients[i]}
 		region := &file.Regions[relay.Region]
 		region.Relays = append(region.Relays, config.Relay{
 			Name: relay.Name, DataDir: f.Relays[i].dataDir(),
-			Link:  config.Link{Listen: config.Address{AddrPort: f.ports[i].link}, Advertise: config.Address{AddrPort: advertised(i)}},
+			Link:  config.Link{Listen: config.Address{AddrPort: cmp.Or(links[i], advertised(i))}, Advertise: config.Address{AddrPort: advertised(i)}},
 			Media: config.Media{Listen: clients}, HTTP: config.HTTP{Listen: clients},
 		})
 	}
@@ -207,8 +226,10 @@ func (f *Fleet) Close() error {
 	}
 	killing.Wait()
 	var errs []error
-	for _, reserved := range f.ports {
-		errs = append(errs, reserved.lock.Close())
+	for _, relay := range f.Relays {
+		if relay.ports != nil {
+			errs = append(errs, relay.ports.lock.Close())
+		}
 	}
 	if f.options.Keep == "" {
 		errs = append(errs, os.RemoveAll(f.dir))

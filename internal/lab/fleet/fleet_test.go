@@ -51,7 +51,7 @@ func standInForRelay(file, name string) {
 func standInForLab() {
 	f, err := start(context.Background(), "east")
 	must(f, err).Relays[0].Pause()
-	fmt.Println(f.dir, f.ports[0].clients, f.ports[1].clients)
+	fmt.Println(f.dir, f.Roster.Clients[0], f.Roster.Clients[1])
 	time.Sleep(time.Minute)
 }
 
@@ -90,7 +90,7 @@ func TestRestartsFindTheirDiskAndAddUpTheirUsage(t *testing.T) {
 		relay.Kill()
 		must(0, step.disk())
 		must(0, relay.Start())
-		eventually(t, "the relay is back on its port", func() bool { return ready(t.Context(), "http://"+f.ports[0].clients.String()) })
+		eventually(t, "the relay is back on its port", func() bool { return ready(t.Context(), "http://"+f.Roster.Clients[0].String()) })
 		lives, after := string(must(os.ReadFile(filepath.Join(relay.dataDir(), "lives")))), relay.Usage()
 		if lives != step.lives || after.CPU <= before.CPU || before.PeakRSS < 1<<20 || relay.State() != Running {
 			t.Errorf("disk %q, want %q; usage %+v, then %+v; %s", lives, step.lives, before, after, relay.State())

@@ -35,12 +35,12 @@ type ports struct {
 	lock net.Listener
 }
 
-func reservePorts() (*ports, error) {
+func reservePorts(clients netip.Addr) (*ports, error) {
 	var err error
 	pairs := portPairs()
 	for start, i := rand.IntN(pairs), 0; i < pairs; i++ {
 		port := uint16(firstPort + (start+i)%pairs*2)
-		reserved := &ports{link: netip.AddrPortFrom(loopback, port), clients: netip.AddrPortFrom(loopback, port+1)}
+		reserved := &ports{link: netip.AddrPortFrom(loopback, port), clients: netip.AddrPortFrom(clients, port+1)}
 		if reserved.lock, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(reserved.link)); err != nil {
 			continue
 		}

@@ -28,6 +28,7 @@ const (
 type Relay struct {
 	Name  string
 	fleet *Fleet
+	ports *ports // nil for another host's
 
 	mutex    sync.Mutex
 	life     *life // nil while it is down
@@ -67,7 +68,7 @@ func (r *Relay) Start() error {
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(r.fleet.options.Threads))
 	command.Stdout, command.Stderr = log, log
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: r.fleet.guard.group()}
-	if err := relayCores(r.fleet.scenario).Start(command); err != nil {
+	if err := r.fleet.cores.Start(command); err != nil {
 		return fmt.Errorf("start relay %s: %w", r.Name, err)
 	}
 	r.life = &life{process: command.Process, ended: make(chan struct{})}
