@@ -2,6 +2,7 @@ package session
 
 import (
 	"crypto/rand"
+	"slices"
 	"time"
 
 	"trunkline/internal/cluster"
@@ -19,8 +20,13 @@ const (
 
 // move is a session's way from one cell to another. It belongs to the store's goroutine.
 type move struct {
-	copy   *quorum.Holder // while it is being saved
-	former *quorum.Holder
+	copy    *quorum.Holder // while it is being saved
+	formers []former       // oldest first
+}
+
+// former is a record that the session has moved out of.
+type former struct {
+	holder *quorum.Holder
 	until  mono.Time
 }
 
@@ -38,11 +44,12 @@ func (s *Store) review(now mono.Time) {
 		if _, judged := outgrown[cell]; !judged {
 			outgrown[cell] = s.node.Outgrown(cell)
 		}
-		switch m := &session.move; {
-		case m.former != nil && now >= m.until:
-			s.node.Detach(m.former)
-			m.former = nil
-		case m.former == nil && m.copy == nil && outgrown[cell]:
+		m := &session.move
+		for len(m.formers) > 0 && now >= m.formers[0].until {
+			s.node.Detach(m.formers[0].holder)
+			m.formers = slices.Delete(m.formers, 0, 1)
+		}
+		if m.copy == nil && outgrown[cell] {
 			session.startMove(now)
 		}
 	}
@@ -82,26 +89,28 @@ func (s *Session) copyOver(now mono.Time, target claims) {
 
 // finishMove keeps the former record too: a client may resume with the old token, which must fence this relay.
 func (s *Session) finishMove(now mono.Time, target claims) {
-	s.holder, s.move = s.move.copy, move{former: s.holder, until: now.Add(formerSpan)}
+	old := s.holder
+	s.holder, s.move = s.move.copy, move{formers: append(s.move.formers, former{old, now.Add(formerSpan)})}
 	s.mu.Lock()
 	s.claims.record, s.claims.cell = target.record, target.cell
 	s.mu.Unlock()
 	if s.events.Moved != nil {
 		s.events.Moved()
 	}
-	s.move.former.HandOver()
+	old.HandOver()
 }
 
 // release gives up the records other than the session's own. One that has ended must not resume from them.
 func (s *Session) release(now mono.Time, ended bool) {
-	for _, other := range []*quorum.Holder{s.move.copy, s.move.former} {
-		if other == nil {
-			continue
-		}
+	others := s.move.formers
+	if s.move.copy != nil {
+		others = append(others, former{holder: s.move.copy})
+	}
+	for _, other := range others {
 		if ended {
-			s.store.node.End(now, other, func(quorum.Value, error) {})
+			s.store.node.End(now, other.holder, func(quorum.Value, error) {})
 		}
-		s.store.node.Detach(other)
+		s.store.node.Detach(other.holder)
 	}
 	s.move = move{}
 	delete(s.store.held, s)

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"trunkline/internal/cluster"
 )
@@ -61,5 +62,29 @@ func TestAClientThatMissedItsNewTokenResumesAndFences(t *testing.T) {
 		} else if _, got, err := resume(stores[1], old, Events{}); err != nil || got.View.Version != 3 || !errors.Is(<-fenced, ErrSuperseded) {
 			t.Errorf("resumed view %d: %v", got.View.Version, err)
 		}
+	}
+}
+
+func TestASessionMovesAgainWhileItsFormerRecordIsHeld(t *testing.T) {
+	r := newRig(t, 1, 5)
+	stores := r.openAll()
+	moved, fenced := make(chan struct{}, 1), make(chan error, 1)
+	s := stores[0].Create(meeting, Events{Moved: func() { moved <- struct{}{} }, Fenced: func(err error) { fenced <- err }})
+	must(t, write(s, stateWith(3, 1)))
+	first := s.Token()
+	for _, relays := range []int{4, 3} {
+		r.keep(stores, 0, relays)
+		<-moved
+	}
+	if _, got, err := resume(stores[1], first, Events{}); err != nil || got.View.Version != 3 {
+		t.Fatalf("resumed view %d: %v", got.View.Version, err)
+	}
+	select {
+	case err := <-fenced:
+		if !errors.Is(err, ErrSuperseded) {
+			t.Errorf("fenced with %v", err)
+		}
+	case <-time.After(formerSpan):
+		t.Error("the first token fences nothing, so the second move waited until its record was let go")
 	}
 }
