@@ -33,8 +33,11 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 			relay.Name, layout.Regions[member.Region].Name, relay.Link.Advertise, relay.Media.Advertise, relay.HTTP.URL)
 	}
 	for _, trunk := range layout.Trunks {
-		report += fmt.Sprintf("trunk between %s and %s: delay %s\n",
-			layout.Regions[trunk.Between[0]].Name, layout.Regions[trunk.Between[1]].Name, trunk.Delay)
+		report += fmt.Sprintf("trunk between %s and %s", layout.Regions[trunk.Between[0]].Name, layout.Regions[trunk.Between[1]].Name)
+		if trunk.Delay > 0 {
+			report += fmt.Sprint(": delay ", trunk.Delay)
+		}
+		report += "\n"
 	}
 	if len(layout.Nearest(0)) < len(layout.Regions) {
 		report += "warning: trunks do not connect all regions, so a meeting cannot span them all\n"

@@ -35,6 +35,6 @@ func (c *drainCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	defer response.Body.Close()
-	_, err = fmt.Fprintf(stdout, "%s has drained, and is exiting\n", c.Name)
+	_, err = fmt.Fprintf(stdout, "%s has drained and stopped\n", c.Name)
 	return err
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -11,6 +12,7 @@ import (
 	"trunkline/internal/admin"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/crowd"
+	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
 )
 
@@ -77,6 +79,13 @@ func TestStatusAndLoadOfARunningCluster(t *testing.T) {
 	command(t, []string{"status"}, exitBadInput, "give --config")
 	command(t, []string{"load", "--config", c.File(), "--attendees", "0"}, exitBadInput, "give 1 to")
 
+	running, _ := os.ReadFile(c.File())
+	edited := filepath.Join(filepath.Dir(c.File()), "edited.yaml")
+	if err := os.WriteFile(edited, append([]byte("epoch: 7\n"), running...), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	command(t, []string{"status", "--config", edited}, exitFailed, "send them SIGHUP")
+
 	// A busy machine makes the run void, so its exit code is not judged.
 	path, output := filepath.Join(t.TempDir(), "load.json"), new(strings.Builder)
 	run(t.Context(), []string{"load", "--config", c.File(), "--attendees", "4", "--senders", "2", "--for", "2s", "--report", path}, output, output)
@@ -93,6 +102,22 @@ func TestStatusAndLoadOfARunningCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	command(t, []string{"status", "--config", c.File()}, exitFailed, "east-2 could not reach east-1")
+}
+
+func TestASuccessorStartsAsSoonAsDrainReturns(t *testing.T) {
+	c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2})
+	command(t, []string{"drain", "--config", c.File(), "--name", "east-1"}, 0, "has drained")
+	file, err := config.Load(c.File())
+	if err != nil {
+		t.Fatal(err)
+	}
+	successor, err := relay.Start(file, "east-1", slog.New(slog.DiscardHandler))
+	if err == nil {
+		err = successor.Close()
+	}
+	if err != nil {
+		t.Error(err)
+	}
 }
 
 func TestCompletion(t *testing.T) {

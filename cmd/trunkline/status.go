@@ -26,13 +26,23 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
-	urls, bearer, err := c.access()
+	var cluster *config.Cluster
+	if c.Config != "" {
+		var err error
+		if cluster, err = config.Load(c.Config); err != nil {
+			return exitError{exitBadInput, err}
+		}
+	}
+	urls, bearer, err := c.access(cluster)
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
 	status, err := firstStatus(ctx, urls, bearer)
 	if err != nil {
 		return err
+	}
+	if cluster != nil {
+		status.Expect(cluster.Layout)
 	}
 	if c.JSON {
 		encoder := json.NewEncoder(stdout)
@@ -47,19 +57,15 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	return err
 }
 
-func (c *statusCommand) access() (urls []string, bearer string, err error) {
+func (c *statusCommand) access(cluster *config.Cluster) (urls []string, bearer string, err error) {
 	if c.URL != "" {
 		urls = []string{strings.TrimSuffix(c.URL, "/")}
 	}
-	if c.Config == "" {
+	if cluster == nil {
 		if c.URL == "" || c.Token == "" {
 			err = errors.New("give --config, or --url and a token in TRUNKLINE_ADMIN_TOKEN")
 		}
 		return urls, c.Token, err
-	}
-	cluster, err := config.Load(c.Config)
-	if err != nil {
-		return nil, "", err
 	}
 	if urls == nil {
 		for _, relay := range cluster.Relays {

@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
-	"fmt"
 	"log/slog"
 	"slices"
 	"strings"
@@ -182,7 +181,7 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 func (s *Service) health() inspect.Health {
 	layout := s.Cluster().Layout
 	h := inspect.Health{
-		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: fmt.Sprintf("%08x", layout.Digest()),
+		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: digestOf(layout),
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready = h.Trouble == ""

@@ -2,8 +2,10 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 
+	"trunkline/internal/cluster"
 	"trunkline/internal/inspect"
 )
 
@@ -29,7 +31,14 @@ type Status struct {
 	Relays   []Relay   `json:"relays"`
 	Trunks   []Trunk   `json:"trunks"`
 	Meetings []Summary `json:"meetings"`
+
+	expected string // the digest of the asker's own cluster file, if it has one
 }
+
+// Expect makes it a trouble if no relay runs with this layout.
+func (s *Status) Expect(layout *cluster.Layout) { s.expected = digestOf(layout) }
+
+func digestOf(layout *cluster.Layout) string { return fmt.Sprintf("%08x", layout.Digest()) }
 
 func (s *Service) status(ctx context.Context, about topics) *Status {
 	answers, coverage := s.askAll(ctx, question{About: about})

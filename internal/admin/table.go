@@ -39,6 +39,9 @@ func (s *Status) Troubles() (troubles []string) {
 		slices.Sort(groups)
 		troubles = append(troubles, "the relays' cluster files disagree: one is on "+strings.Join(groups, "; another on "))
 	}
+	if s.expected != "" && len(layouts) > 0 && layouts[s.expected] == nil {
+		troubles = append(troubles, "no relay runs with the epoch, relays and trunks of this cluster file: copy it to each, and send them SIGHUP")
+	}
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {
 			troubles = append(troubles, fmt.Sprintf("the trunk between %s and %s is not known to be up", trunk.Between[0], trunk.Between[1]))

@@ -45,9 +45,11 @@ type Relay struct {
 	webhooks   atomic.Pointer[webhook.Reporter] // nil unless configured
 	shards     *shard.Pool
 	server     *http.Server
+	doors      net.Listener // the server's
 	mediaTCP   net.Listener // nil unless ICE-TCP has a port of its own
 	served     chan error
 	close      func() error
+	release    func() error  // the part of close that lets another process take this relay's place
 	drained    chan struct{} // an operator has had it drain
 
 	mu       sync.Mutex // the backbone reports on stranding before there is a desk to tell
@@ -67,17 +69,21 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	}
 	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1)}
 	r.cluster.Store(c)
-	r.close = sync.OnceValue(r.stop)
+	r.close, r.release = sync.OnceValue(r.stop), sync.OnceValue(r.stopParts)
 	if err := r.assemble(c, self); err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
-	doors, err := r.openDoors(self, listener)
+	r.doors, err = r.openDoors(self, listener)
 	if err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
 	r.startAdmin(c, name)
 	r.server = r.newServer()
-	go func() { r.served <- r.server.Serve(doors) }()
+	go func() {
+		if err := r.server.Serve(r.doors); !errors.Is(err, net.ErrClosed) {
+			r.served <- err
+		}
+	}()
 	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen)
 	return r, nil
 }
@@ -154,8 +160,10 @@ func (r *Relay) Run(ctx context.Context) error {
 	return r.Close()
 }
 
+// drainAndExit frees the ports and the data directory before the operator has a reply, so a successor can start at once.
 func (r *Relay) drainAndExit() {
 	r.Drain()
+	_ = r.release() // Close returns the same
 	select {
 	case r.drained <- struct{}{}:
 	default:
@@ -183,13 +191,20 @@ func (r *Relay) Moderation() *moderation.Store { return r.moderation }
 // Close stops the relay without draining. It may be called again.
 func (r *Relay) Close() error { return r.close() }
 
-// stop closes the parts that were started, each before those that it uses.
-func (r *Relay) stop() (err error) {
+func (r *Relay) stop() error {
+	if r.server != nil {
+		_ = r.server.Close() // it fails only on a listener that release has closed
+	}
+	return r.release()
+}
+
+// stopParts closes the parts that were started, each before those that it uses. Requests under way can still be answered.
+func (r *Relay) stopParts() (err error) {
 	if reporter := r.webhooks.Load(); reporter != nil {
 		reporter.Close()
 	}
 	if r.server != nil {
-		err = r.server.Close()
+		_ = r.doors.Close() // the server may have
 		r.desk.Close()
 	}
 	if r.mediaTCP != nil {
