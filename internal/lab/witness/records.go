@@ -5,6 +5,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/lab/audit"
@@ -130,7 +131,9 @@ func (l *LateSlot) during(from, to mono.Time) []Shown {
 	for len(history) > 1 && history[len(history)-1].From > to {
 		history = history[:len(history)-1]
 	}
-	for len(history) > 1 && history[1].From < from {
+	// A slot that is empty throughout is judged by how it came to be.
+	shows := func(state Shown) bool { return state.Sender != cast.Nobody }
+	for len(history) > 1 && history[1].From < from && slices.ContainsFunc(history[1:], shows) {
 		history = history[1:]
 	}
 	return history

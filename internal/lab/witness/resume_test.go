@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/units"
 	"trunkline/protocol"
@@ -144,6 +145,23 @@ func TestAClientWhoseRegionIsLostIsJudgedWhereItLands(t *testing.T) {
 		v.Home(at(fault+500*ms), lands)
 		v.Notice(at(fault+time.Second), stage.Sender, protocol.SourceUnreachable)
 		r.finish(10 * time.Second)
+		r.expect(audit.Resume3s, words...)
+	}
+}
+
+func TestASlotThatHasEmptiedIsJudgedByItsLastSource(t *testing.T) {
+	const back = 5 * time.Second
+	for leaves, words := range map[time.Duration][]string{fault + 100*ms: nil, 0: {"never played"}} {
+		r := newRig(t, events(crash("east-1", back), crash("east-2", back), crash("west-1", back), crash("west-2", back)))
+		r.cast.Senders[0].Leaves = leaves
+		for index := range 3 {
+			r.strike(index)
+		}
+		v := r.watch(stage)
+		r.strike(3)
+		v.Listed(at(fault+200*ms), 0, idOf(0), false)
+		v.Want(at(fault+201*ms), []Want{{Sender: cast.Nobody}})
+		r.finish(15 * time.Second)
 		r.expect(audit.Resume3s, words...)
 	}
 }
