@@ -48,11 +48,14 @@ type status struct {
 type crossing struct {
 	far               *Relay
 	farPart           places
+	farReach          reach
 	farDraining       bool
-	offered, accepted bool   // by the near end, and by the far one
-	others            places // see greeting
+	offered, accepted bool     // by the near end, and by the far one
+	others            claimant // see greeting
 	spurned           bool
 }
+
+func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} }
 
 // advert is the trunks that its origin is chosen for. It names the parts at both ends and not the
 // pair, so that a change of gateway changes no route.
@@ -93,7 +96,8 @@ func (m *Mesh) ownStatus() status {
 	own := status{draining: m.draining}
 	for _, peer := range m.peers {
 		if peer.greeted {
-			own.crossings = append(own.crossings, crossing{peer.Relay, peer.theirs.part, peer.theirs.draining, peer.mine.offer, peer.theirs.offer, peer.theirs.others, peer.theirs.spurns})
+			theirs := &peer.theirs
+			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}
@@ -107,9 +111,12 @@ func (m *Mesh) originate(now mono.Time) {
 	w := m.roster.write(nil, m.self.Region, own.hears).Bool(own.draining).Uint(uint64(len(own.crossings)))
 	for _, c := range own.crossings {
 		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
-		w = m.roster.write(w, m.self.Region, c.others).Bool(c.spurned)
+		w = m.roster.write(w, m.self.Region, c.others.part).Bool(c.spurned)
 	}
 	w = m.roster.write(w, m.self.Region, m.roster.whole(m.self.Region)&^own.hears&^m.self.only())
+	for _, c := range own.crossings {
+		w = w.Uint(uint64(c.farReach)).Uint(uint64(c.others.reach))
+	}
 	m.publish(now, kindStatus, w, statusRefresh)
 
 	var ends pack.Writer
@@ -177,13 +184,16 @@ func (m *Mesh) parse(key recordKey, fresh *record) bool {
 		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
 		for range r.Count() {
 			far, part := m.readFar(&r)
-			if c := (crossing{far, part, r.Bool(), r.Bool(), r.Bool(), m.roster.read(&r, region), r.Bool()}); far != nil {
-				fresh.status.crossings = append(fresh.status.crossings, c)
-			}
+			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool()})
 		}
 		if fresh.status.knows = m.roster.whole(region); len(r.Rest()) > 0 { // the first release did not say
 			fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
 		}
+		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {
+			c := &fresh.status.crossings[i]
+			c.farReach, c.others.reach = reach(r.Uint()), reach(r.Uint())
+		}
+		fresh.status.crossings = slices.DeleteFunc(fresh.status.crossings, func(c crossing) bool { return c.far == nil })
 	} else {
 		for fresh.advert = (advert{part: m.roster.read(&r, region)}); len(r.Rest()) > 0; {
 			far, part := m.readFar(&r)

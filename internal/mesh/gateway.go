@@ -26,18 +26,16 @@ const (
 	standbys = 2
 	// spareLife lets both ends say whether they want a new link before it is closed as spare.
 	spareLife = time.Second
-	// outrankedSpan covers a new handshake, since taking an offer back closes the link that brought the news.
-	outrankedSpan = 700 * time.Millisecond
 )
 
 // greeting is what the ends of a link across a trunk tell each other.
 type greeting struct {
-	part     places
+	claimant
 	draining bool
 	keep     bool // the link is one of its standbys
 	offer    bool
-	// others are the other parts of the other end's region that this side has links with.
-	others  places
+	// others are the other parts of the other end's region that this side has links with, and their greatest reach.
+	others  claimant
 	spurns  bool // the trunk is for one of those
 	parting parting
 }
@@ -53,8 +51,16 @@ type trunk struct {
 	lastUsed   mono.Time // the latest that an earlier link may have sent media
 	chosen     *Peer     // this relay's link, if it is in the best pair
 	handedOver mono.Time // when this relay last did that
-	dialled    int
-	cost       cost
+	farGateway *Relay    // the other end of the active link, or of the last
+	// lostAt is when a gateway last fell silent, and lostWith is the relay that it was linked with.
+	lostAt      mono.Time
+	lostWith    *Relay
+	contested   bool      // see noteOtherLinks
+	farSplitAt  mono.Time // when the far part last lacked some of its region
+	dialled     int
+	cost        cost
+	reached     places    // the far relays that this part has links with, or had a moment ago
+	vacantSince mono.Time // when the last pair ended
 }
 
 // pair is a live link across a trunk, at any relay of this part.
@@ -90,16 +96,22 @@ func (m *Mesh) trunkTo(region int) *trunk {
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
 	if theirs, ok := m.parseGreeting(peer, message); ok {
 		peer.theirs, peer.greeting, peer.greeted, m.changed = theirs, slices.Clone(message), true, true
+		if peer.trunk.gateway == nil && theirs.others.part&^m.part != 0 {
+			peer.trunk.lastUsed = now // the next greeting may come before noteOtherLinks has seen this one
+		}
 		m.activate(now, peer)
 	}
 }
 
 func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 	r := pack.NewReader(message)
-	theirs := greeting{part: m.roster.read(&r, peer.Region), draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
-	theirs.others, theirs.spurns = m.roster.read(&r, m.self.Region), r.Bool()
+	theirs := greeting{claimant: claimant{part: m.roster.read(&r, peer.Region)}, draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
+	theirs.others.part, theirs.spurns = m.roster.read(&r, m.self.Region), r.Bool()
 	if r.More() { // the first release did not say
 		theirs.parting = parting(r.Byte())
+	}
+	if r.More() {
+		theirs.reach, theirs.others.reach = reach(r.Uint()), reach(r.Uint())
 	}
 	return theirs, r.OK()
 }
@@ -132,53 +144,27 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 			m.hangUp(now, peer)
 			continue
 		}
-		mine := greeting{part: m.part, draining: m.draining, parting: peer.parting, offer: peer == t.chosen && (vacant || peer.mine.offer)}
+		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, parting: peer.parting, offer: peer == t.chosen && (vacant || peer.mine.offer)}
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		for _, p := range t.pairs {
 			if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
-				mine.others, mine.spurns = mine.others|p.farPart, mine.spurns || best != nil && p.far == best.far
+				mine.others = claimant{mine.others.part | p.farPart, max(mine.others.reach, p.farReach)}
+				mine.spurns = mine.spurns || best != nil && p.far == best.far
 			}
 		}
 		if mine != peer.mine {
 			peer.mine, m.changed = mine, true
 			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
-			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.others).Bool(mine.spurns)
-			peer.Link.SendMessage(w.Byte(byte(mine.parting)), link.Urgent)
+			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.others.part).Bool(mine.spurns)
+			peer.Link.SendMessage(w.Byte(byte(mine.parting)).Uint(uint64(mine.reach)).Uint(uint64(mine.others.reach)), link.Urgent)
 			m.activate(now, peer)
 		}
 	}
 }
 
-// outranked reports whether the far side of some trunk favours another part of this region. Then
-// this part gives up all trunks, so that its clients move there: the two cannot exchange media.
-func (m *Mesh) outranked(now mono.Time) bool {
-	for _, t := range m.trunks {
-		for _, p := range t.pairs {
-			if p.spurned && p.others&m.part == 0 && p.others.beats(m.part, m.roster.regions[m.self.Region]) {
-				m.outrankedUntil = now.Add(outrankedSpan)
-			}
-		}
-	}
-	return now < m.outrankedUntil
-}
-
-// gathered is the relays of this region whose clients can be on this part: its own, and those of
-// the lesser parts that a far side has links with.
-func (m *Mesh) gathered(now mono.Time) places {
-	all := m.part
-	for _, t := range m.trunks {
-		for _, p := range t.pairs {
-			if now >= m.outrankedUntil {
-				all |= p.others
-			}
-		}
-	}
-	return all
-}
-
 // gatherPairs reads the part's reports, and notes when a gateway stops.
 func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
-	wasUp, previous := len(t.pairs) > 0, t.gateway
+	wasUp, previous, farPrevious, actives := len(t.pairs) > 0, t.gateway, t.farGateway, 0
 	t.pairs, t.gateway = t.pairs[:0], nil
 	for near := range m.roster.each(m.self.Region, m.part) {
 		status := m.statusOf(near)
@@ -187,8 +173,11 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 				continue
 			}
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
-			if c.offered && c.accepted && t.gateway != m.self {
-				t.gateway = near
+			if !c.offered || !c.accepted {
+				continue
+			}
+			if actives++; t.gateway != m.self {
+				t.gateway, t.farGateway = near, c.far
 			}
 		}
 	}
@@ -197,11 +186,14 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 	case m.part.has(previous):
 		t.lastUsed = now
 	default: // it has been silent for a lease
-		t.lastUsed = max(t.lastUsed, now.Add(-link.Lease))
+		t.lastUsed, t.lostAt = max(t.lastUsed, now.Add(-link.Lease)), now
+		t.lostWith = farPrevious
 	}
+	m.noteOtherLinks(now, t, actives)
 	if wasUp && len(t.pairs) == 0 {
 		t.cost.wentDown(now)
 	}
+	t.noteReached(now)
 }
 
 // best is the pair that should run the trunk, or nil. Both sides reach the same answer.
@@ -210,7 +202,7 @@ func (t *trunk) best() *pair {
 	for i := range t.pairs {
 		p := &t.pairs[i]
 		outnumbered := slices.ContainsFunc(t.pairs, func(q pair) bool {
-			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.farPart.beats(p.farPart, t.byName)
+			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.claimant().beats(p.claimant(), t.byName)
 		})
 		if !outnumbered && (best == nil || slices.Compare(t.merit(p), t.merit(best)) < 0) {
 			best = p

@@ -38,7 +38,9 @@ type Config struct {
 	Transmit func(to cluster.RelayID, packet []byte)
 	// Datagram delivers what another relay gave to SendDatagram. It must not keep the payload.
 	Datagram func(from cluster.RelayID, payload []byte)
-	Log      *slog.Logger
+	// Undeliverable, unless nil, tells that a datagram was dropped because no path leads to its relay.
+	Undeliverable func(to cluster.RelayID)
+	Log           *slog.Logger
 }
 
 // Upper is the layer above. It sees only the links that may carry media: those inside the region,
@@ -89,6 +91,7 @@ type Mesh struct {
 	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
 	unknown    bool      // see shunned
 
+	reach          reach     // of the part
 	outrankedUntil mono.Time // it lapses when the part changes
 }
 
@@ -188,6 +191,7 @@ func (m *Mesh) reconsider(now mono.Time) {
 	for _, t := range m.trunks {
 		m.gatherPairs(now, t)
 	}
+	m.reach = m.ownReach()
 	outranked := m.outranked(now)
 	for _, t := range m.trunks {
 		m.elect(now, t, outranked)

@@ -28,7 +28,7 @@ var errStranger = errors.New("hello is between relays that this cluster file doe
 type Peer struct {
 	*Relay
 	Link *link.Link
-	// FreshFrom is set on a trunk: what this relay had before then may have crossed on an earlier link.
+	// FreshFrom is set on a trunk: what this relay had before then may have crossed on another link.
 	FreshFrom mono.Time
 
 	mesh     *Mesh
@@ -204,6 +204,9 @@ func (h *handler) Datagram(now mono.Time, datagram []byte) {
 // SendDatagram sends a payload of up to 1,200 bytes to any relay, with no promise that it arrives.
 func (m *Mesh) SendDatagram(now mono.Time, to cluster.RelayID, payload []byte) {
 	const maxHops = wire.MaxRegions * (wire.MaxHops + 1)
+	if relay := m.Relay(to); relay != nil && !m.Reachable(relay) && m.Joined(now) && m.config.Undeliverable != nil {
+		m.config.Undeliverable(to)
+	}
 	m.route(now, m.self.ID, to, maxHops, payload)
 }
 

@@ -29,7 +29,7 @@ func (p places) has(r *Relay) bool { return p&r.only() != 0 }
 
 func (p places) count() int { return bits.OnesCount64(uint64(p)) }
 
-// beats orders the parts of a split region: the larger, then the one with the lowest name.
+// beats orders parts that have the same reach: the larger, then the one with the lowest name.
 func (p places) beats(q places, byName []*Relay) bool {
 	if p.count() != q.count() {
 		return p.count() > q.count()
@@ -38,13 +38,33 @@ func (p places) beats(q places, byName []*Relay) bool {
 	return lowest >= 0 && !q.has(byName[lowest])
 }
 
+// regionSet is a set of regions, by number.
+type regionSet uint32
+
+const allRegions regionSet = 1<<wire.MaxRegions - 1
+
+func onlyRegion(number int) regionSet { return 1 << number }
+
+func (s regionSet) count() int { return bits.OnesCount32(uint32(s)) }
+
+func (s regionSet) first() int { return bits.TrailingZeros32(uint32(s)) }
+
+func (s regionSet) each(yield func(int) bool) {
+	for s != 0 && yield(s.first()) {
+		s &= s - 1
+	}
+}
+
 // roster numbers regions and places. A number stays for as long as its owner is in the file, so two
 // relays that have read different files may number differently: see legend.
 type roster struct {
-	names   []string                  // by number; empty for one that is free
-	regions [wire.MaxRegions][]*Relay // by name
-	byPlace [wire.MaxRegions][]*Relay // nil for a place that is free
-	byID    map[cluster.RelayID]*Relay
+	names    []string                  // by number; empty for one that is free
+	regions  [wire.MaxRegions][]*Relay // by name
+	byPlace  [wire.MaxRegions][]*Relay // nil for a place that is free
+	byID     map[cluster.RelayID]*Relay
+	adjacent [wire.MaxRegions]regionSet
+	// namedFrom counts the relays of a region and of those with higher names.
+	namedFrom [wire.MaxRegions]int
 }
 
 // load makes the roster that of a layout, and returns the relays that are new to it.
@@ -72,6 +92,15 @@ func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
 				relay.Place = place
 			}
 		}
+	}
+	for _, trunk := range layout.Trunks {
+		a, b := r.number(names[trunk.Between[0]]), r.number(names[trunk.Between[1]])
+		r.adjacent[a], r.adjacent[b] = r.adjacent[a]|onlyRegion(b), r.adjacent[b]|onlyRegion(a)
+	}
+	left := len(r.byID)
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		number := r.number(name)
+		r.namedFrom[number], left = left, left-len(r.regions[number])
 	}
 	for id, relay := range old.byID {
 		relay.gone = r.byID[id] != relay
@@ -115,6 +144,16 @@ func (r *roster) number(region string) int {
 		return -1
 	}
 	return slices.Index(r.names, region)
+}
+
+// joined returns a region and those that trunks join to it, passing only through some.
+func (r *roster) joined(region int, through regionSet) regionSet {
+	found := onlyRegion(region)
+	for done := regionSet(0); done != found; {
+		next := (found &^ done).first()
+		found, done = found|r.adjacent[next]&through, done|onlyRegion(next)
+	}
+	return found
 }
 
 func (r *roster) whole(region int) (all places) {

@@ -9,14 +9,8 @@ import (
 	"trunkline/internal/wire"
 )
 
-const (
-	// pathDelay lets the adverts of one event arrive before paths are found again.
-	pathDelay = 20 * time.Millisecond
-	// strandedAfter is how long a relay must be cut off before it says so. It outlasts the healing of a crash next door.
-	strandedAfter = 250 * time.Millisecond
-	// meetCluster is how long a relay that has started or woken gets to find the others.
-	meetCluster = 1200 * time.Millisecond
-)
+// pathDelay lets the adverts of one event arrive before paths are found again.
+const pathDelay = 20 * time.Millisecond
 
 // routes leads each relay along the least delay to every other. Following it from all relays to a
 // source's home gives that source's tree.
@@ -116,6 +110,9 @@ func (m *Mesh) findPart(now mono.Time) {
 		for _, t := range m.trunks {
 			t.lastUsed = now
 		}
+	}
+	if part&^m.part != 0 {
+		m.noteMerge(now)
 	}
 	m.part, m.changed, m.outrankedUntil = part, true, 0
 	m.routes.reconsider(now)
@@ -233,43 +230,4 @@ func (s *stop) endTowards(other *stop) *trunkEnd {
 		}
 	}
 	return nil
-}
-
-// Stranded reports whether this relay's clients would be better off elsewhere: it reaches less than
-// half of the cluster, and is not with the whole of a region.
-func (m *Mesh) Stranded(now mono.Time) bool {
-	return m.minority != 0 && now.Sub(m.minority) >= strandedAfter && now.Sub(m.awake) >= meetCluster
-}
-
-// Joined reports whether this relay has found its place in the cluster, or has had the time to.
-func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >= meetCluster }
-
-func (m *Mesh) judgeStanding(now mono.Time) {
-	var all, reached int
-	var lowest *Relay
-	var region places
-	for _, number := range m.connected {
-		for _, relay := range m.roster.regions[number] {
-			if relay.awaited = relay.awaited && !m.Reachable(relay); relay.awaited {
-				continue // it may not have been started yet
-			}
-			if number == m.self.Region {
-				region |= relay.only()
-			}
-			if all++; m.Reachable(relay) {
-				reached++
-			}
-			if lowest == nil || relay.Name < lowest.Name {
-				lowest = relay
-			}
-		}
-	}
-	m.whole = reached == all
-	majority := 2*reached > all || 2*reached == all && m.Reachable(lowest)
-	switch gathered := m.gathered(now); {
-	case majority || gathered.count() > 1 && gathered&region == region:
-		m.minority = 0
-	case m.minority == 0:
-		m.minority = now
-	}
 }

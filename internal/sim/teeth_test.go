@@ -36,7 +36,7 @@ var mutants = []struct {
 		{"link/link.go", "now, now, now.Add(Lease)", "now, now, now.Add(time.Hour)"},
 	}},
 	{"all sides favour one part of a split region", "split", sim.OneLink, []edit{
-		{"mesh/gateway.go", " && q.farPart.beats(p.farPart, t.byName)", " && false"},
+		{"mesh/gateway.go", " && q.claimant().beats(p.claimant(), t.byName)", " && false"},
 		{"mesh/gateway.go", "preferred; outranked {", "preferred; false {"},
 	}},
 	{"a write needs a majority", "last-ack", audit.AcksSurvive, []edit{

@@ -1,0 +1,148 @@
+package mesh
+
+import (
+	"time"
+
+	"trunkline/internal/link"
+	"trunkline/internal/mono"
+)
+
+// The parts of a split region cannot exchange media, since no packet may come back to a region. So
+// one part gets all the trunks, and the clients of the others move there. Each part states its
+// reach, and every far side that has links with several favours the same one.
+const (
+	// outrankedSpan covers a new handshake, since taking an offer back closes the link that brought the news.
+	outrankedSpan = 700 * time.Millisecond
+	// A trunk with no link counts as reached for dialSpan and dialDelays one-way delays: the time to make one.
+	dialSpan, dialDelays = 250 * time.Millisecond, 4
+)
+
+// reach says what a part would join together. From the highest bits down it counts the regions
+// behind its trunks, the relays at both ends of them, and a tie-break that is the same at both ends.
+// Zero stands for a whole region, and for a release that did not say.
+type reach uint64
+
+const reachRegion, reachRelay reach = 1 << 48, 1 << 34
+
+// claimant is one part of a region.
+type claimant struct {
+	part  places
+	reach reach
+}
+
+func (c claimant) beats(other claimant, byName []*Relay) bool {
+	if c.reach == other.reach || c.reach == 0 || other.reach == 0 {
+		return c.part.beats(other.part, byName)
+	}
+	return c.reach > other.reach
+}
+
+// noteReached keeps t.reached up to date with the trunk's pairs.
+func (t *trunk) noteReached(now mono.Time) {
+	switch {
+	case len(t.pairs) > 0:
+		t.reached, t.vacantSince = 0, 0
+		for _, p := range t.pairs {
+			t.reached |= p.farPart
+		}
+	case t.vacantSince == 0:
+		t.vacantSince = now
+	case now.Sub(t.vacantSince) > dialSpan+dialDelays*t.cost.delay:
+		t.reached = 0
+	}
+}
+
+func (m *Mesh) ownReach() (total reach) {
+	if m.part == m.roster.whole(m.self.Region) {
+		return 0
+	}
+	count := func(region int, set places) {
+		for i, relay := range m.roster.regions[region] {
+			if set.has(relay) {
+				// Squares favour low names, and keep {a-1, b-2} from a tie with {a-2, b-1}.
+				rank := reach(m.roster.namedFrom[region] - i)
+				total += reachRelay + rank*rank
+			}
+		}
+	}
+	count(m.self.Region, m.part)
+	var behind regionSet
+	for _, t := range m.trunks {
+		if count(t.far, t.reached); t.reached != 0 {
+			behind |= m.roster.joined(t.far, allRegions&^onlyRegion(m.self.Region))
+		}
+	}
+	return total + reach(behind.count())*reachRegion
+}
+
+// outranked reports whether the far side of some trunk favours another part of this region. Then
+// this part gives up all trunks, so that its clients move there.
+func (m *Mesh) outranked(now mono.Time) bool {
+	var beaten, winning bool
+	for _, t := range m.trunks {
+		for _, p := range t.pairs {
+			if p.others.part == 0 || p.others.part&m.part != 0 {
+				continue
+			}
+			loses := p.others.beats(claimant{m.part, m.reach}, m.roster.regions[m.self.Region])
+			beaten, winning = beaten || loses && p.spurned, winning || !loses && !p.spurned
+		}
+	}
+	if beaten {
+		m.changed = m.changed || m.outrankedUntil == 0
+		m.outrankedUntil = now.Add(outrankedSpan)
+	} else if m.outrankedUntil != 0 && (winning || now >= m.outrankedUntil) {
+		m.outrankedUntil, m.changed = 0, true
+	}
+	return m.outrankedUntil != 0
+}
+
+// noteOtherLinks moves t.lastUsed on when another part's link may be carrying the trunk's media: it is
+// not known to have died, or it is seen beside this part's as a split heals.
+func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
+	contested := actives > 1
+	for _, p := range t.pairs {
+		contested = contested || t.gateway == nil && p.others.part&^m.part != 0
+		if p.farPart != m.roster.whole(t.far) {
+			t.farSplitAt = now
+		}
+		// Two gateways that fall silent together are more likely cut off than dead.
+		if t.lostWith != nil && !p.farPart.has(t.lostWith) {
+			t.lastUsed, t.lostWith = max(t.lastUsed, t.lostAt), nil
+		}
+	}
+	if contested || t.contested {
+		t.mayHaveCarried(now)
+	}
+	if t.contested = contested; t.gateway != nil && now.Sub(t.lostAt) > meetCluster {
+		t.lostWith = nil
+	}
+}
+
+// noteMerge is told that relays have joined this part. Where the far region was split too, they may
+// have had a link of their own, and have closed it before any report of it could arrive.
+func (m *Mesh) noteMerge(now mono.Time) {
+	for _, t := range m.trunks {
+		if now.Sub(t.farSplitAt) < link.Lease {
+			t.mayHaveCarried(now)
+		}
+	}
+}
+
+func (t *trunk) mayHaveCarried(now mono.Time) {
+	if t.lastUsed = now; t.chosen != nil {
+		t.chosen.FreshFrom = now
+	}
+}
+
+// gathered is the relays of this region whose clients can be on this part: its own, and those of
+// the lesser parts that a far side has links with.
+func (m *Mesh) gathered() places {
+	all := m.part
+	for _, t := range m.trunks {
+		for _, p := range t.pairs {
+			all |= p.others.part
+		}
+	}
+	return all
+}

@@ -1,0 +1,82 @@
+package mesh
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/wire"
+)
+
+const (
+	// strandedAfter is how long a relay must be cut off before it says so. It outlasts the healing of a crash next door.
+	strandedAfter = 250 * time.Millisecond
+	// meetCluster is how long a relay that has started or woken gets to find the others.
+	meetCluster = 1200 * time.Millisecond
+)
+
+// Stranded reports whether this relay's clients would be better off elsewhere: another part of its
+// region has the trunks, or more relays may be together without it and it is alone or lacks some of its region.
+func (m *Mesh) Stranded(now mono.Time) bool {
+	return m.minority != 0 && now.Sub(m.minority) >= strandedAfter && now.Sub(m.awake) >= meetCluster
+}
+
+// Joined reports whether this relay has found its place in the cluster, or has had the time to.
+func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >= meetCluster }
+
+// company is some relays that are, or may be, in reach of each other.
+type company struct {
+	size   int
+	lowest string // name
+}
+
+func (c *company) add(other company) {
+	if c.size == 0 || other.size > 0 && other.lowest < c.lowest {
+		c.lowest = other.lowest
+	}
+	c.size += other.size
+}
+
+func (c company) beats(other company) bool {
+	return c.size > other.size || c.size == other.size && c.lowest < other.lowest
+}
+
+func (m *Mesh) judgeStanding(now mono.Time) {
+	var own company
+	var missing [wire.MaxRegions]company
+	var lacking regionSet
+	var region places
+	for _, number := range m.connected {
+		for _, relay := range m.roster.regions[number] {
+			reachable := m.Reachable(relay)
+			if relay.awaited = relay.awaited && !reachable; relay.awaited {
+				continue // it may not have been started yet
+			}
+			if number == m.self.Region {
+				region |= relay.only()
+			}
+			if reachable {
+				own.add(company{1, relay.Name})
+			} else {
+				missing[number].add(company{1, relay.Name})
+				lacking |= onlyRegion(number)
+			}
+		}
+	}
+	m.whole = lacking == 0
+	// The relays that are out of reach can be together only as far as trunks join their regions.
+	greatest := true
+	for lacking != 0 {
+		var rival company
+		joined := m.roster.joined(lacking.first(), lacking)
+		for number := range joined.each {
+			rival.add(missing[number])
+		}
+		greatest, lacking = greatest && own.beats(rival), lacking&^joined
+	}
+	switch gathered := m.gathered(); {
+	case m.outrankedUntil == 0 && (greatest || (own.size > 1 || gathered.count() > 1) && gathered&region == region):
+		m.minority = 0
+	case m.minority == 0:
+		m.minority = now
+	}
+}
