@@ -21,7 +21,7 @@ const (
 
 // What a relay sends.
 const (
-	Hello   Type = "hello"   // first, unasked: Relay, Relays; Reason if a join would be refused
+	Hello   Type = "hello"   // first, unasked: Relay, Relays, Starting; Reason if a join would be refused
 	Answer  Type = "answer"  // to a Join, before its Ack: SDP, Resume, Publish with ids
 	Ack     Type = "ack"     // ID; for a resuming Join or a Recall, the View that the session held
 	Refused Type = "refused" // ID, Reason, Detail
@@ -60,6 +60,8 @@ type Message struct {
 
 	Relay  *Relay  `json:"relay,omitempty"`
 	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
+	// Starting says that the relay has not found the rest of the cluster yet.
+	Starting bool `json:"starting,omitempty"`
 
 	Sources []Source   `json:"sources,omitempty"`
 	Gone    []SourceID `json:"gone,omitempty"`

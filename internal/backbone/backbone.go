@@ -42,6 +42,8 @@ type Config struct {
 	Addresses map[cluster.RelayID]netip.AddrPort
 	// OnDatagram must not keep the payload.
 	OnDatagram func(from cluster.RelayID, payload []byte)
+	// OnUndeliverable may be nil. See mesh.Config.Undeliverable.
+	OnUndeliverable func(to cluster.RelayID)
 	// OnStranded tells when the relay's clients would be better off elsewhere, and when no longer.
 	OnStranded func(bool)
 	Log        *slog.Logger
@@ -106,7 +108,7 @@ func Start(config Config) (*Backbone, error) {
 	b.node = cascade.New(now, mesh.Config{
 		Layout: config.Layout, Self: config.Self, Keys: config.Keys, Random: rand.NewChaCha8(seed),
 		WallOffset: time.Duration(time.Now().UnixNano() - int64(now)),
-		Transmit:   b.transmit, Datagram: config.OnDatagram, Log: config.Log,
+		Transmit:   b.transmit, Datagram: config.OnDatagram, Undeliverable: config.OnUndeliverable, Log: config.Log,
 	}, b.emit)
 	go b.run()
 	return b, nil

@@ -42,8 +42,8 @@ func TestFailoverSpreadsEvenly(t *testing.T) {
 	hello.Relays = append(hello.Relays, protocol.Relay{Region: "west", URL: "5"})
 	picks := map[string]int{}
 	for seed := range uint64(900) {
-		var list relayList
-		list.learn(hello, rand.New(rand.NewPCG(seed, 0)))
+		list := newRelayList([]protocol.Relay{*hello.Relay})
+		list.learn(hello, "1", rand.New(rand.NewPCG(seed, 0)))
 		relay, _ := list.next(nil, "1")
 		picks[relay.URL]++
 	}

@@ -46,10 +46,11 @@ type home struct {
 	requests    []request // that have no reply yet
 	lastID      uint64
 	viewSent    uint64 // the highest version
-	viewAtJoin  uint64
+	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
 	joinSettled bool
 	settled     bool // the search that found it is over
 	moveWanted  bool // the relay said Move before that
+	stranded    bool // that was its reason, the last time
 }
 
 func (h *home) answered() bool { return h != nil && h.link != nil }
@@ -62,7 +63,8 @@ func (h *home) deadline() mono.Time {
 }
 
 // join makes conn the home. The old one plays until this moment, and the marks are taken after it.
-func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
+// From a stranded home the search goes on.
+func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono.Time) {
 	c.leaveHome(errMoved, now)
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
@@ -78,7 +80,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
 	}
 	h := &home{
 		id: conn, transport: c.transport, relay: relay, offer: offer, pollAt: mono.Never,
-		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip),
+		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded,
 	}
 	h.hear(now)
 	if c.home = h; c.config.Hooks.Joining != nil {
@@ -97,8 +99,10 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, now mono.Time) {
 	w := &c.wishes
 	if h.viewAtJoin = w.version(); !w.inherited && (!c.config.TokenAlone || !c.established) {
 		join.View = w.view
+	} else if !w.inherited {
+		h.viewAtJoin = w.saved
 	}
-	h.request(join)
+	h.request(join, now)
 }
 
 func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.Time) {
@@ -117,13 +121,13 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.noteStanding(message.Role)
 		return
 	case protocol.RelayList:
-		c.relays.learn(message, c.random)
+		c.relays.learn(message, h.relay.URL, c.random)
 		return
 	case protocol.ResumeToken:
 		c.resume = message.Resume
 		return
 	case protocol.Move:
-		if !h.settled {
+		if h.stranded = message.Reason == protocol.Stranded; !h.settled {
 			h.moveWanted = true
 			c.settle(h, now)
 		} else if !c.search.running {

@@ -24,6 +24,8 @@ const (
 	// maxUDPSilent is how many of those checks may fail while the WebSocket still works.
 	maxUDPSilent = 3
 	maxRoundTrip = time.Second
+	// A relay answers every request within 3 s or loses the client. One that is silent by replyLimit will not.
+	replyLimit = 2900 * time.Millisecond
 )
 
 var (
@@ -57,7 +59,7 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 	switch {
 	case h.steppedAt != 0:
 		h.patience -= min(now.Sub(h.steppedAt), maxStep)
-		if h.steppedAt = now; h.patience <= 0 {
+		if h.steppedAt = now; h.patience <= 0 || len(h.requests) > 0 && now.Sub(h.requests[0].at) >= replyLimit {
 			return errSilent
 		}
 		if now.Sub(h.checkAt) >= roundTrip+2*step {

@@ -89,7 +89,7 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 	h.checkAt, h.unanswered = now, 1
 	c.pollLink(h, now)
 	if c.home == h {
-		c.restateAfterAnswer(h)
+		c.restateAfterAnswer(h, now)
 	}
 }
 

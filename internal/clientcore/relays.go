@@ -13,7 +13,7 @@ import (
 type relayList struct {
 	order   []unique.Handle[protocol.Relay]
 	seeds   []protocol.Relay
-	region  string // of the first relay that said Hello: the client's own
+	region  string // the client's own: that of the first seed, once a Hello has named it
 	learned bool
 }
 
@@ -25,14 +25,16 @@ func newRelayList(seeds []protocol.Relay) relayList {
 
 // learn takes a Hello's relays. They are nearest first as seen from its region, so only those from
 // the client's own region replace the order. Each region is shuffled, to spread a dead relay's clients.
-func (l *relayList) learn(hello *protocol.Message, random *rand.Rand) {
+func (l *relayList) learn(hello *protocol.Message, dialled string, random *rand.Rand) {
 	if hello.Relay == nil {
 		return
 	}
-	if !l.learned {
-		l.learned, l.region = true, hello.Relay.Region
-	}
 	relays := append([]protocol.Relay{*hello.Relay}, hello.Relays...)
+	for i, relay := range relays {
+		if first := l.seeds[0].URL; !l.learned && (relay.URL == first || i == 0 && dialled == first) {
+			l.learned, l.region = true, relay.Region
+		}
+	}
 	if slices.ContainsFunc(hello.Relays, func(r protocol.Relay) bool { return r.URL == hello.Relay.URL }) {
 		relays = relays[1:]
 	}
@@ -44,7 +46,7 @@ func (l *relayList) learn(hello *protocol.Message, random *rand.Rand) {
 		}
 	}
 	slices.SortStableFunc(relays, func(a, b protocol.Relay) int { return rank[a.Region] - rank[b.Region] })
-	if hello.Relay.Region == l.region {
+	if l.learned && hello.Relay.Region == l.region {
 		l.order = l.order[:0]
 	}
 	l.add(relays)
@@ -58,6 +60,19 @@ func (l *relayList) add(relays []protocol.Relay) {
 			l.order = append(l.order, unique.Make(relay))
 		}
 	}
+}
+
+// isNear reports whether a relay is of the same region as the best one.
+func (l *relayList) isNear(relay protocol.Relay) bool {
+	return relay.Region == l.order[0].Value().Region
+}
+
+func (l *relayList) anyNear(random *rand.Rand) protocol.Relay {
+	near := 1
+	for near < len(l.order) && l.isNear(l.order[near].Value()) {
+		near++
+	}
+	return l.order[random.IntN(near)].Value()
 }
 
 // next returns the best relay whose URL is not in tried. The one at lastURL comes after all others.

@@ -25,6 +25,7 @@ type wishes struct {
 	view *protocol.View // the latest; it is never changed in place
 	// inherited says that an earlier client's versions are not known yet, so no view can be sent.
 	inherited bool
+	saved     uint64 // the version that the session is known to hold
 	restateAt mono.Time
 
 	hasFloor     bool
@@ -42,6 +43,7 @@ type request struct {
 	id, version uint64
 	kind        protocol.Type
 	order       *order
+	at          mono.Time
 }
 
 func (w *wishes) version() uint64 {
@@ -61,10 +63,10 @@ func (w *wishes) deadline() mono.Time {
 	return deadline
 }
 
-func (h *home) request(message *protocol.Message) {
+func (h *home) request(message *protocol.Message, now mono.Time) {
 	h.lastID++
 	message.ID = h.lastID
-	sent := request{id: message.ID, kind: message.Type}
+	sent := request{id: message.ID, kind: message.Type, at: now}
 	if message.View != nil {
 		sent.version, h.viewSent = message.View.Version, message.View.Version
 	}
@@ -73,39 +75,39 @@ func (h *home) request(message *protocol.Message) {
 }
 
 // SetView states what to watch and returns the version that it gave the view. It keeps the view's slices.
-func (c *Client) SetView(view protocol.View, _ mono.Time) uint64 {
+func (c *Client) SetView(view protocol.View, now mono.Time) uint64 {
 	view.Version = c.wishes.version() + 1
 	c.wishes.view, c.wishes.restateAt = &view, 0
-	c.sendView()
+	c.sendView(now)
 	return view.Version
 }
 
-func (c *Client) sendView() {
+func (c *Client) sendView(now mono.Time) {
 	if w := &c.wishes; c.home.answered() && w.view != nil && !w.inherited && w.leaveBy == 0 {
-		c.home.request(&protocol.Message{Type: protocol.SetView, View: w.view})
+		c.home.request(&protocol.Message{Type: protocol.SetView, View: w.view}, now)
 	}
 }
 
 // TakeFloor gives the floor to this client.
 func (c *Client) TakeFloor(now mono.Time) {
 	if c.wishes.floorAskedAt = now; c.home.answered() && c.home.connected {
-		c.sendTakeFloor()
+		c.sendTakeFloor(now)
 	}
 }
 
 // sendTakeFloor names a source only when there is no camera, which is the relay's default.
-func (c *Client) sendTakeFloor() {
+func (c *Client) sendTakeFloor(now mono.Time) {
 	message := &protocol.Message{Type: protocol.TakeFloor}
 	if c.Publication(protocol.Camera).Source == 0 {
 		message.Source = c.Publication(protocol.Screen).Source
 	}
-	c.home.request(message)
+	c.home.request(message, now)
 }
 
 // Recall asks for the view that a majority has on disk.
-func (c *Client) Recall(mono.Time) {
+func (c *Client) Recall(now mono.Time) {
 	if c.wishes.recall = true; c.home.answered() {
-		c.home.request(&protocol.Message{Type: protocol.Recall})
+		c.home.request(&protocol.Message{Type: protocol.Recall}, now)
 	}
 }
 
@@ -118,7 +120,7 @@ func (c *Client) Leave(now mono.Time) {
 		return
 	}
 	if c.wishes.leaveBy = now.Add(leavePatience); c.home.answered() {
-		c.home.request(&protocol.Message{Type: protocol.Leave})
+		c.home.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
 	c.schedule()
 }
@@ -127,7 +129,7 @@ func (c *Client) advanceWishes(now mono.Time) {
 	w := &c.wishes
 	if w.restateAt != 0 && now >= w.restateAt {
 		w.restateAt = 0
-		c.sendView()
+		c.sendView(now)
 	}
 	if w.leaveBy != 0 && now >= w.leaveBy {
 		c.end(errLeaveUnsaved)
@@ -135,19 +137,19 @@ func (c *Client) advanceWishes(now mono.Time) {
 }
 
 // restateAfterAnswer sends what was asked for while there was no relay to tell.
-func (c *Client) restateAfterAnswer(h *home) {
+func (c *Client) restateAfterAnswer(h *home, now mono.Time) {
 	w := &c.wishes
 	if w.version() > h.viewAtJoin {
-		c.sendView()
+		c.sendView(now)
 	}
 	if w.recall {
-		h.request(&protocol.Message{Type: protocol.Recall})
+		h.request(&protocol.Message{Type: protocol.Recall}, now)
 	}
 	for _, o := range w.orders {
-		h.sendOrder(o)
+		h.sendOrder(o, now)
 	}
 	if w.leaveBy != 0 {
-		h.request(&protocol.Message{Type: protocol.Leave})
+		h.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
 }
 
@@ -159,7 +161,7 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 		c.reply(Reply{Request: protocol.TakeFloor, Refusal: &Refusal{protocol.TimedOut, "no relay could be reached in time"}})
 	}
 	if c.home == h && (w.hasFloor || w.floorAskedAt != 0) {
-		c.sendTakeFloor()
+		c.sendTakeFloor(now)
 	}
 }
 
@@ -180,6 +182,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	var reason protocol.Reason
 	if message.Type == protocol.Refused {
 		reply.Refusal, reason = refusalOf(message), message.Reason
+	} else {
+		w.saved = max(w.saved, reply.Version)
 	}
 	if order != nil {
 		c.finishOrder(order, message, reply.Refusal)
@@ -221,19 +225,21 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	}
 	w := &c.wishes
 	switch held := reply.Held; {
+	case unsaved:
+		w.saved = 0
 	case held == nil:
 	case w.view == nil:
-		w.view, h.viewSent = held, held.Version
+		w.view, h.viewSent, w.saved = held, held.Version, held.Version
 	case held.Version > w.view.Version || w.inherited:
 		renumbered := *w.view
 		renumbered.Version = max(held.Version, w.view.Version) + 1
 		w.view = &renumbered
 	case held.Version == w.view.Version:
-		reply.Version, h.viewSent = held.Version, held.Version
+		reply.Version, h.viewSent, w.saved = held.Version, held.Version, held.Version
 	}
 	w.inherited, h.joinSettled = false, true
 	if h.viewSent < w.version() {
-		c.sendView()
+		c.sendView(now)
 	} else if unsaved {
 		w.restateAt = now.Add(saveRetry)
 	}

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"slices"
 
+	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
 
@@ -20,12 +21,12 @@ func (c *Client) Order(message protocol.Message, done func(*Refusal)) {
 	}
 	o := &order{message, done}
 	if c.wishes.orders = append(c.wishes.orders, o); c.home.answered() {
-		c.home.sendOrder(o)
+		c.home.sendOrder(o, max(c.home.heard, c.home.steppedAt)) // which is about now
 	}
 }
 
-func (h *home) sendOrder(o *order) {
-	h.request(new(o.message))
+func (h *home) sendOrder(o *order, now mono.Time) {
+	h.request(new(o.message), now)
 	h.requests[len(h.requests)-1].order = o
 }
 

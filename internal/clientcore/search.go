@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -25,10 +26,13 @@ const (
 	// between dials, so that a cluster that is starting again is not flooded.
 	roundPause   = 200 * time.Millisecond
 	retrySpacing = 30 * time.Millisecond
+	// A round that goes on to far relays is slow, so a client with no home tries a near one again this often.
+	knockEvery = 150 * time.Millisecond
 )
 
 var (
 	errNoHello  = errors.New("the relay did not say hello")
+	errStarting = errors.New("the relay has not found the cluster yet")
 	errLostRace = errors.New("another relay answered first")
 )
 
@@ -38,9 +42,10 @@ type search struct {
 	running  bool
 	attempts []attempt
 	nextDial mono.Time
-	tried    []string // URLs, in this round
-	left     string   // the URL of the last home
-	retrying bool     // a round has failed
+	knockAt  mono.Time // zero until a far relay has been dialled
+	tried    []string  // URLs, in this round
+	left     string    // the URL of the last home
+	retrying bool      // a round has failed
 	// lastResort marks a round that accepts a stranded relay. It follows one in which all refused.
 	lastResort bool
 	stranded   bool  // a relay of this round was
@@ -53,16 +58,18 @@ type attempt struct {
 	id     ConnID
 	relay  protocol.Relay
 	dialed mono.Time
+	knock  bool // it is no part of the round
 }
 
 func (s *search) deadline() mono.Time {
-	switch {
-	case !s.running:
+	if !s.running {
 		return mono.Never
-	case len(s.attempts) > 0:
-		return min(s.nextDial, s.attempts[0].dialed.Add(helloTimeout))
 	}
-	return s.nextDial
+	deadline := min(s.nextDial, cmp.Or(s.knockAt, mono.Never))
+	if len(s.attempts) > 0 {
+		return min(deadline, s.attempts[0].dialed.Add(helloTimeout))
+	}
+	return deadline
 }
 
 // startSearch looks for another relay than the home, which may still be serving.
@@ -115,6 +122,24 @@ func (c *Client) advanceSearch(now mono.Time) {
 		if !c.established { // the round trip is unknown, and the first relay named is the one wanted
 			s.nextDial = now.Add(roundGrace)
 		}
+		if c.established && c.home == nil && s.knockAt == 0 && !c.relays.isNear(relay) {
+			s.knockAt = now.Add(knockEvery)
+		}
+		c.transport.Dial(c.lastConn, relay)
+	}
+	if s.running && s.knockAt != 0 && now >= s.knockAt {
+		c.knock(now)
+	}
+}
+
+// knock dials a near relay that has failed already, in case it is back before the others answer.
+func (c *Client) knock(now mono.Time) {
+	s := &c.search
+	s.knockAt = now.Add(knockEvery + c.backoff.extra(now))
+	relay := c.relays.anyNear(c.random)
+	if len(s.attempts) > 0 && !slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.relay.URL == relay.URL }) {
+		c.lastConn++
+		s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now, knock: true})
 		c.transport.Dial(c.lastConn, relay)
 	}
 }
@@ -133,7 +158,7 @@ func (c *Client) endRound(now mono.Time) {
 		}
 		return
 	}
-	*s = search{running: true, attempts: s.attempts, nextDial: now, retrying: true, lastResort: lastResort, failure: s.failure}
+	*s = search{running: true, attempts: s.attempts, nextDial: now, retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt}
 	if !lastResort {
 		s.nextDial = now.Add(roundPause + time.Duration(c.random.Int64N(int64(roundPause))))
 	}
@@ -167,7 +192,9 @@ func (c *Client) dropAttempt(index int, why error, now mono.Time) {
 	failed, planned := s.attempts[index], s.nextDial
 	s.attempts = slices.Delete(s.attempts, index, index+1)
 	s.noteFailure(failed.relay, why, now)
-	if _, more := c.relays.next(s.tried, ""); !more && len(s.attempts) > 0 && !s.stranded {
+	if failed.knock {
+		s.nextDial = planned
+	} else if _, more := c.relays.next(s.tried, ""); !more && len(s.attempts) > 0 && !s.stranded {
 		s.nextDial = max(planned, s.attempts[len(s.attempts)-1].dialed.Add(roundGrace)) // the others keep their time
 	}
 	c.transport.Hangup(failed.id, why)
@@ -200,7 +227,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	if hello.Relay != nil {
 		winner.relay = *hello.Relay
 		s.tried = append(s.tried, winner.relay.URL)
-		c.relays.learn(hello, c.random)
+		c.relays.learn(hello, s.attempts[index].relay.URL, c.random)
 	}
 	if hello.Reason == protocol.Stranded && c.home == nil && c.established && c.isOnlyChoice(conn) {
 		s.lastResort = true
@@ -211,6 +238,10 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case hello.Reason != "" && !waived:
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
+	case hello.Starting && c.home != nil && c.home.stranded:
+		// The home may be about to find the cluster again, through this very relay.
+		c.failAttempt(conn, errStarting, now)
+		return false
 	case hello.Type != protocol.Hello:
 		c.failAttempt(conn, errNoHello, now)
 		return false
@@ -218,7 +249,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	s.attempts = slices.Delete(s.attempts, index, index+1)
 	c.stopSearch(errLostRace)
 	c.roundTrip = min(now.Sub(winner.dialed)/helloTrips, maxRoundTrip)
-	c.join(conn, winner.relay, now)
+	c.join(conn, winner.relay, hello.Reason == protocol.Stranded, now)
 	c.schedule()
 	return true
 }

@@ -55,6 +55,8 @@ type event struct {
 type fakeRelay struct {
 	protocol.Relay
 	down, paused, noUDP bool
+	starting            bool
+	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
 	opening             []byte // an RTP header, sent as soon as the relay has its keys
@@ -184,7 +186,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
-	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting}
+	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting}
 	for _, near := range []bool{true, false} {
 		for _, other := range w.relays {
 			if other != relay && (other.Region == relay.Region) == near {
@@ -219,7 +221,9 @@ func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 	} else if message.View != nil && (w.held == nil || message.View.Version > w.held.Version) {
 		w.held = message.View
 	}
-	w.tell(id, reply)
+	if !conn.relay.mute {
+		w.tell(id, reply)
+	}
 }
 
 func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {

@@ -42,7 +42,9 @@ type Config struct {
 	Sessions                  *session.Store
 	Shards                    *shard.Pool
 	Moderation                *moderation.Store
-	Log                       *slog.Logger
+	// Joined is closed once the relay has found its place in the cluster.
+	Joined <-chan struct{}
+	Log    *slog.Logger
 }
 
 // Desk serves protocol.Path. Any goroutine may call its methods.
@@ -131,6 +133,11 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	hello := *d.hello.Load()
 	if warning != nil {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
+	}
+	select {
+	case <-d.Joined:
+	default:
+		hello.Starting = true
 	}
 	c.outbox.send(&hello)
 	if !counted {

@@ -3,6 +3,7 @@ package desk
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/moderation"
@@ -38,8 +39,10 @@ type seat struct {
 	whole bool
 	// published says that this connection has stated its publications.
 	published bool
-	resuming  bool
-	leaving   bool
+	// unsaved marks a new session of which nothing has been acknowledged. Its sources end with its connection.
+	unsaved  atomic.Bool
+	resuming bool
+	leaving  bool
 	// waiting are the acknowledgements that depend on a resume, or have less time than the store takes.
 	waiting []*protocol.Message
 	joinAck *protocol.Message
@@ -55,6 +58,7 @@ func (s *seat) begin(join *protocol.Message) {
 	}
 	s.whole = join.Resume == "" || (join.View != nil && (s.published || len(s.uplinks) == 0))
 	s.resuming, s.joinAck = join.Resume != "", &protocol.Message{Type: protocol.Ack, ID: join.ID}
+	s.unsaved.Store(!s.resuming)
 	s.save(s.joinAck)
 }
 
@@ -85,7 +89,7 @@ func (s *seat) save(ack *protocol.Message) {
 		wait()
 		s.session.Write(s.state, func(err error) { s.settle([]*protocol.Message{ack}, err) })
 	case s.whole:
-		s.session.Write(s.state, func(err error) { s.conn.reply(ack, err) })
+		s.session.Write(s.state, func(err error) { s.reply(ack, err) })
 	default:
 		s.conn.reply(ack, session.ErrNoQuorum)
 	}
@@ -142,7 +146,7 @@ func (s *seat) settle(acks []*protocol.Message, err error) {
 	for _, ack := range acks {
 		if i := slices.Index(s.waiting, ack); i >= 0 {
 			s.waiting = slices.Delete(s.waiting, i, i+1)
-			s.conn.reply(ack, err)
+			s.reply(ack, err)
 		}
 	}
 }
@@ -174,9 +178,17 @@ func (s *seat) vacate(why *refusal) {
 	s.setHand(false)
 	s.watchHands(false)
 	if !s.leaving {
-		s.media.Detach(s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
+		s.media.Detach(s.unsaved.Load() || s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
 	}
 	s.session.Detach()
+}
+
+// reply tells the outcome of a write. It needs no lock.
+func (s *seat) reply(ack *protocol.Message, err error) {
+	if err == nil {
+		s.unsaved.Store(false)
+	}
+	s.conn.reply(ack, err)
 }
 
 // reply sends ack, or a refusal in its place if the store gave an error. It needs no lock.

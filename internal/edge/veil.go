@@ -38,6 +38,9 @@ func (v *veil) doubts(src *source) bool {
 
 // filter passes a notice on. A source that it lets through is never hidden again.
 func (v *veil) filter(notice *Notice) {
+	if id := notice.Source; notice.Type == protocol.Floor && slices.Contains(v.gone, id) && v.doubts(v.client.meeting.sources[id]) {
+		return // the client knows better who speaks
+	}
 	var hidden []protocol.SourceID
 	for _, described := range notice.Sources {
 		if i := slices.Index(v.gone, described.ID); i >= 0 && v.doubts(v.client.meeting.sources[described.ID]) {
@@ -69,6 +72,9 @@ func (s *Shard) liftVeils(now mono.Time) {
 		}
 		if len(back) > 0 {
 			v.filter(newNotice(protocol.Message{Type: protocol.Sources, Sources: back}))
+		}
+		if m := v.client.meeting; slices.ContainsFunc(back, func(s protocol.Source) bool { return s.ID == m.floor }) {
+			v.filter(m.floorNotice)
 		}
 		return now >= v.until
 	})

@@ -110,7 +110,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	b, err := backbone.Start(backbone.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: linkAddresses(c),
-		OnDatagram: r.receive, OnStranded: r.setStranded, Log: r.log,
+		OnDatagram: r.receive, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 	})
 	if err != nil {
 		return fmt.Errorf("start the backbone: %w", err)
@@ -129,7 +129,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	defer r.mu.Unlock()
 	r.desk = desk.New(desk.Config{
 		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
-		Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
+		Joined: b.Ready(), Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	})
 	r.desk.SetStranded(r.stranded)
 	r.moderation.SetWatcher(r.desk)

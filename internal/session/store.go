@@ -109,6 +109,11 @@ func (s *Store) HandleDatagram(from cluster.RelayID, payload []byte) {
 	})
 }
 
+// HandleUndeliverable says that no path leads to a relay.
+func (s *Store) HandleUndeliverable(to cluster.RelayID) {
+	s.enqueue(true, func(now mono.Time) { s.node.Undeliverable(now, to) })
+}
+
 // Close stops the store. What it has acknowledged is on disk already, and no callback runs after it.
 func (s *Store) Close() error { return s.close() }
 

@@ -30,7 +30,7 @@ func (w *world) Accept(relay int, client crowd.Line) crowd.Line {
 	p.conns = append(p.conns, c)
 	c.post(func(mono.Time) {
 		hello := p.host.hello()
-		hello.Reason = p.obstacle(false)
+		hello.Reason, hello.Starting = p.obstacle(false), !p.joined
 		c.send(hello)
 	})
 	return c
@@ -118,7 +118,12 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 }
 
 // Close implements crowd.Line.
-func (c *conn) Close(mono.Time, error) { c.post(func(mono.Time) { c.close("") }) }
+func (c *conn) Close(mono.Time, error) {
+	if c.seat != nil && !c.closed {
+		c.process.host.logf("%s hangs up on %s", c.seat.name, c.process.host.Name)
+	}
+	c.post(func(mono.Time) { c.close("") })
+}
 
 func (c *conn) close(why protocol.Reason) {
 	if c.closed {

@@ -58,8 +58,8 @@ type process struct {
 	wakeAt   mono.Time
 	spins    int
 
-	stranded      bool
-	drainingSince mono.Time
+	joined, stranded bool
+	drainingSince    mono.Time
 }
 
 type request struct {
@@ -81,7 +81,8 @@ func newProcess(h *host) *process {
 	p.cascade = cascade.New(p.now(), mesh.Config{
 		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}}, Random: rand.NewChaCha8(seed),
 		WallOffset: time.Duration(wall.UnixNano()), Log: h.logger(), Datagram: p.receiveDatagram,
-		Transmit: func(to cluster.RelayID, packet []byte) { h.network.send(h, h.byID[to], packet) },
+		Undeliverable: func(to cluster.RelayID) { p.post(func(now mono.Time) { p.sessions.Undeliverable(now, to) }) },
+		Transmit:      func(to cluster.RelayID, packet []byte) { h.network.send(h, h.byID[to], packet) },
 	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
@@ -180,6 +181,7 @@ func (p *process) turn(now mono.Time) mono.Time {
 	for _, shard := range p.shards {
 		deadline = min(deadline, shard.Poll(now))
 	}
+	p.joined = p.joined || p.cascade.Mesh.Joined(now)
 	if stranded := p.cascade.Mesh.Stranded(now); stranded != p.stranded {
 		if p.host.logf("%s stranded: %t", p.host.Name, stranded); stranded {
 			p.moveAll(protocol.Stranded)

@@ -13,9 +13,22 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		promise string
 		seeds   []uint64
 	}{
-		"a cut-off relay lists an ended source":    {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
-		"a relay restarts within the second":       {audit.KeyframeRate, []uint64{2939, 16915}},
-		"clients leave a relay that has recovered": {audit.Resume3s, []uint64{1998, 2615, 3213}},
+		"a cut-off relay lists an ended source":           {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
+		"a relay restarts within the second":              {audit.KeyframeRate, []uint64{2939, 16915}},
+		"only a region's lesser part reaches a trunk":     {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},
+		"the regions at both ends of a trunk split":       {audit.Resume3s, []uint64{7222, 8378}},
+		"no side of a partition has a majority":           {audit.Resume3s, []uint64{589, 14012}},
+		"a region's only relay sends its clients away":    {audit.Resume3s, []uint64{18568}},
+		"a client stays on its last resort":               {audit.Resume3s, []uint64{6734}},
+		"no copy of a session is in reach":                {audit.Resume3s, []uint64{7956, 18743}},
+		"an unsaved view waits for the join's reply":      {audit.Resume3s, []uint64{18035}},
+		"a far relay answers before a near one is back":   {audit.Resume3s, []uint64{12265}},
+		"a first join in a far region":                    {audit.Resume3s, []uint64{6130}},
+		"clients move to a relay that is starting":        {audit.Resume3s, []uint64{8572, 10270}},
+		"a refused sender stays listed":                   {audit.Resume3s, []uint64{12791, 16725}},
+		"a cut-off relay gives an ended source the floor": {audit.Resume3s, []uint64{6557}},
+		"a relay is paused while it owes an answer":       {audit.ExplicitRefusal, []uint64{8625}},
+		"clients leave a relay that has recovered":        {audit.Resume3s, []uint64{1998, 2615, 3213}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -24,6 +37,20 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 				if tally := result.Promises[c.promise]; tally.Violations > 0 || tally.Checked == 0 {
 					t.Errorf("seed %d: %s was checked %d times\n%s", seed, c.promise, tally.Checked, result.Failure())
 				}
+			}
+		})
+	}
+}
+
+// TestSeedsThatOnceMadeCopies has regions that split and heal, where a link replayed what another part's had carried.
+func TestSeedsThatOnceMadeCopies(t *testing.T) {
+	for name, seed := range map[string]uint64{
+		"the last gateway is alive": 8216, "both gateways are cut off": 14554, "two links meet": 15499, "one of two closes unseen": 6816,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if copies := run(invented(t, seed, invent.Size{})).Links.CopiesInFaults; copies > 0 {
+				t.Errorf("seed %d: %d copies", seed, copies)
 			}
 		})
 	}

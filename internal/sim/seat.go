@@ -50,6 +50,7 @@ type seat struct {
 	whole, resuming, leaving bool
 	waiting                  []*protocol.Message // the acknowledgements that depend on a resume
 	joinAck                  *protocol.Message
+	saved                    bool // it is a resume, or something has been acknowledged
 }
 
 func must[T any](value T, err error) T {
@@ -70,7 +71,7 @@ func (c *conn) join(now mono.Time, m *protocol.Message) {
 	if err != nil {
 		panic(err)
 	}
-	s := &seat{conn: c, name: claims.Subject, state: session.State{Meeting: claims.Meeting}, resuming: m.Resume != ""}
+	s := &seat{conn: c, name: claims.Subject, state: session.State{Meeting: claims.Meeting}, resuming: m.Resume != "", saved: m.Resume != ""}
 	c.seat = s
 	c.log("from", m)
 	events := quorum.Events{
@@ -211,6 +212,7 @@ func (s *seat) reply(ack *protocol.Message, err error) {
 	if err != nil {
 		s.refuse(ack.ID, session.Reason(err))
 	} else {
+		s.saved = true
 		s.send(ack)
 	}
 }
@@ -228,6 +230,6 @@ func (s *seat) vacate(why protocol.Reason) {
 		}
 	}
 	s.waiting = nil
-	s.media.Detach(why == protocol.Ended)
+	s.media.Detach(why == protocol.Ended || !s.saved)
 	s.process.sessions.Detach(s.holder)
 }

@@ -16,11 +16,17 @@ const guessAfter = 200 * time.Millisecond
 // refused and restates its view, and must play again within three seconds.
 const blindTimeout = time.Second
 
-func (h *Holder) patience() time.Duration {
-	if c := h.claim; c != nil && h.born == 0 && !h.established && !c.best.liveAt(c.age) {
-		return blindTimeout
+func (n *Node) patience(h *Holder) time.Duration {
+	c := h.claim
+	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) {
+		return Timeout
 	}
-	return Timeout
+	for _, member := range h.cell.Members() {
+		if p := n.peerByID[member]; p == nil || p.cutOffAt < c.began {
+			return blindTimeout
+		}
+	}
+	return guessAfter // no path leads to any copy
 }
 
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.

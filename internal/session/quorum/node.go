@@ -128,11 +128,19 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 	return n.deliver(now, p, &h, body)
 }
 
+// Undeliverable says that a datagram was dropped because no path leads to its relay.
+func (n *Node) Undeliverable(now mono.Time, to cluster.RelayID) {
+	if p := n.peerByID[to]; p != nil {
+		p.cutOffAt = now
+		n.driveBy(now)
+	}
+}
+
 func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 	if p.boot != h.boot {
 		p.boot, p.bootSeen = h.boot, n.newTicket(now)
 	}
-	p.ageZero, p.unanswered = now.Add(-h.age.duration()), 0
+	p.ageZero, p.unanswered, p.cutOffAt = now.Add(-h.age.duration()), 0, 0
 	if leap := n.ageZero.Sub(p.ageZero); p.merge != nil && leap > 0 {
 		if n.ageZero = p.ageZero; leap > renewAfter {
 			n.renew(now, 0) // the leases granted before the leap may have run out with it

@@ -79,7 +79,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 	next := min(n.answerAlone(now, h), now.Add(maxTimeout))
 	for len(h.operations) > 0 {
-		if deadline := h.operations[0].began.Add(h.patience()); now < deadline {
+		if deadline := h.operations[0].began.Add(n.patience(h)); now < deadline {
 			next = min(next, deadline)
 			break
 		}
