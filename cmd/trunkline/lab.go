@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ const (
 
 type labCommand struct {
 	Run    labRunCommand    `cmd:"" help:"Run a scenario on real relay processes, and audit it. Exits 1 if a promise broke, and 2 if the run is void."`
+	Merge  labMergeCommand  `cmd:"" help:"Join the records of a run on several hosts into its report. Exits as run does."`
 	Check  labCheckCommand  `cmd:"" help:"Check a scenario file."`
 	Matrix labMatrixCommand `cmd:"" help:"Run scenarios one after another, and print a line for each. Exits 1 if a promise broke, or else 2 if a run is void."`
 	Invent labInventCommand `cmd:"" help:"Print a random scenario with faults."`
@@ -68,6 +70,7 @@ func (c *labCheckCommand) Run(stdout io.Writer) error {
 type labRunCommand struct {
 	scenarioFlags
 	reportFlags
+	hostFlags
 	Keep         string `placeholder:"DIR" help:"Keep the cluster file and the relays' logs and data in this new or empty directory."`
 	RelayBinary  string `placeholder:"FILE" help:"Run the relays from another build of trunkline."`
 	RelayThreads uint8  `placeholder:"N" help:"Each relay's GOMAXPROCS. The default follows from its share of the crowd."`
@@ -78,17 +81,25 @@ type labRunCommand struct {
 func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {
 	s, err := c.load()
 	if err == nil {
-		err = c.truncate()
+		err = cmp.Or(c.check(c.reportFlags), c.truncate())
 	}
 	if err != nil {
 		return exitError{report.ExitVoid, err}
 	}
 	options := runner.Options{Fleet: fleet.Options{Binary: c.RelayBinary, Keep: c.Keep, Threads: int(c.RelayThreads)}, NoGRO: c.NoGRO, Browsers: int(c.Browsers)}
+	if len(c.Hosts) > 0 {
+		return c.runShare(ctx, s, options, stdout)
+	}
 	return runScenario(ctx, s, options, c.reportFlags, stdout)
 }
 
 // runScenario shows progress on standard error, and ends with the table and the run's exit code.
 func runScenario(ctx context.Context, s *scenario.Scenario, options runner.Options, files reportFlags, stdout io.Writer) error {
+	result, err := runner.Run(ctx, s, showProgress(s, options))
+	return files.conclude(result, err, stdout)
+}
+
+func showProgress(s *scenario.Scenario, options runner.Options) runner.Options {
 	fmt.Fprintln(os.Stderr, describeScenario(s))
 	options.OnEvent = func(event report.Event) { fmt.Fprintf(os.Stderr, "event   %5.1fs  %s\n", event.Seconds, event.What) }
 	if options.OnStatus == nil {
@@ -100,6 +111,5 @@ func runScenario(ctx context.Context, s *scenario.Scenario, options runner.Optio
 			}
 		}
 	}
-	result, err := runner.Run(ctx, s, options)
-	return files.conclude(result, err, stdout)
+	return options
 }

@@ -65,9 +65,7 @@ type News struct {
 }
 
 func (n *News) merge(other News) {
-	n.Facts.Frames = append(n.Facts.Frames, other.Facts.Frames...)
-	n.Facts.Asks = append(n.Facts.Asks, other.Facts.Asks...)
-	n.Facts.Switches = append(n.Facts.Switches, other.Facts.Switches...)
+	n.Facts.Add(other.Facts)
 	n.Until = min(n.Until, other.Until)
 }
 

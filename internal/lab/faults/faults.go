@@ -1,9 +1,12 @@
 // Package faults carries out a scenario's events on real relays and links, and keeps the timeline
-// of what really happened.
+// of what really happened. Every host of a run plays every event. They pool what they see to find its
+// victims, and the host that has the victim tells when it acted.
 package faults
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -14,6 +17,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/fleet"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
 	"trunkline/internal/mono"
@@ -37,14 +41,16 @@ type Relay interface {
 
 // Stage is what events act on.
 type Stage struct {
-	Scenario *scenario.Scenario
-	Relays   []Relay // in the order of Scenario.Relays
-	// Rank gives each relay's claim to be a victim such as busiest. The highest that is up is chosen.
+	Scenario  *scenario.Scenario
+	Relays    []Relay // in the order of Scenario.Relays; those of other hosts are down
+	Hosts     *hosts.Group
+	Placement hosts.Placement
+	// Rank gives each relay's claim to be a victim such as busiest, as this host sees it.
 	Rank func(victim string) []int64
 	// Shape sets the state of the network.
 	Shape func(*shaper.Conditions)
-	// Announce tells of each start and end, in order, just before it takes effect.
-	Announce func(timeline audit.Timeline, what string)
+	// Announce tells of each start and end, in order, just before it takes effect on this host.
+	Announce func(timeline audit.Timeline, at mono.Time, what string)
 	// Unplanned brings further events, each to start at once. It may be nil.
 	Unplanned <-chan scenario.Event
 }
@@ -65,7 +71,7 @@ func Run(ctx context.Context, stage Stage, timeline audit.Timeline) error {
 	group, ctx := errgroup.WithContext(ctx)
 	launch := func(record audit.Event) {
 		group.Go(func() error {
-			if err := d.play(ctx, plan(d.Scenario, record), timeline.Start); err != nil {
+			if err := d.play(ctx, plan(d.Scenario, record), timeline.Start); err != nil && ctx.Err() == nil {
 				return fmt.Errorf("events[%d]: %w", record.Index, err)
 			}
 			return nil
@@ -96,32 +102,74 @@ func (d *director) play(ctx context.Context, f *Fault, start mono.Time) error {
 	if !sleepUntil(ctx, start.Add(f.Due)) {
 		return nil
 	}
-	f.Resolve(Census{Rank: d.Rank, Running: func(relay int) bool { return d.Relays[relay].State() == fleet.Running }})
-	d.begin(f)
-	over := func() bool { return f.Lasts > 0 && sleepUntil(ctx, f.Record.Start.Add(f.Lasts)) }
+	census, err := d.takeCensus(ctx, f)
+	if err != nil {
+		return err
+	}
+	f.Resolve(census)
+	var undo func() error
+	if err := d.mark(ctx, f, &f.Record.Start, func() error { undo = d.hit(ctx, f); return nil }); err != nil {
+		return err
+	}
+	if f.Lasts == 0 || !sleepUntil(ctx, f.Record.Start.Add(f.Lasts)) {
+		return nil
+	}
+	if err := d.prepareDisk(f); err != nil {
+		return err
+	}
+	return d.mark(ctx, f, &f.Record.End, undo)
+}
+
+// actor is the host that says when a fault starts and ends.
+func (d *director) actor(f *Fault) int {
+	if f.Victim == "" {
+		return hosts.First
+	}
+	return d.Placement.Of(f.Relay)
+}
+
+// mark sets the instant at which a fault starts or ends. Its actor sets it and acts at once, and the
+// other hosts follow when they hear of it.
+func (d *director) mark(ctx context.Context, f *Fault, instant *mono.Time, act func() error) error {
+	topic := fmt.Sprintf("start of events[%d]", f.Record.Index)
+	if instant == &f.Record.End {
+		topic = fmt.Sprintf("end of events[%d]", f.Record.Index)
+	}
+	if d.actor(f) != d.Placement.Self {
+		instants, err := hosts.Share(ctx, d.Hosts, topic, mono.Time(0))
+		if err == nil {
+			d.apply(f, instant, instants[d.actor(f)])
+		}
+		return err
+	}
+	d.apply(f, instant, 0)
+	var telling errgroup.Group
+	telling.Go(func() error {
+		_, err := hosts.Share(ctx, d.Hosts, topic, *instant)
+		return err
+	})
+	return errors.Join(act(), telling.Wait())
+}
+
+// hit does to a relay's process what a fault says, and returns what ends that.
+func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
+	resume := func() {}
 	switch f.Kind {
 	case scenario.Crash, scenario.Drain:
-		if d.stop(ctx, f); over() {
-			return d.restart(f)
-		}
+		d.stop(ctx, f)
+		return d.Relays[f.Relay].Start
 	case scenario.Pause:
-		if resume := d.Relays[f.Relay].Pause(); over() {
-			d.end(f)
-			resume()
-		}
+		resume = d.Relays[f.Relay].Pause()
 	default:
-		if over() {
-			d.end(f)
-		}
 	}
-	return nil
+	return func() error { resume(); return nil }
 }
 
 // copyDisks copies the disk of every relay that the event may hit.
 func (d *director) copyDisks(f *Fault) error {
 	named := f.named(f.Victim)
 	for i, relay := range d.Relays {
-		if named < 0 || named == i {
+		if d.Placement.Here(i) && (named < 0 || named == i) {
 			if err := relay.CopyDisk(strconv.Itoa(f.Record.Index)); err != nil {
 				return err
 			}
@@ -144,41 +192,30 @@ func (d *director) stop(ctx context.Context, f *Fault) {
 	relay.Kill()
 }
 
-func (d *director) restart(f *Fault) (err error) {
+// prepareDisk gives a relay the disk that it is to restart with.
+func (d *director) prepareDisk(f *Fault) error {
 	relay := d.Relays[f.Relay]
 	switch {
-	case relay.State() != fleet.Down: // another event has restarted it
+	case d.actor(f) != d.Placement.Self, relay.State() != fleet.Down: // another event may have restarted it
 	case f.Disk == scenario.EmptyDisk:
-		err = relay.EmptyDisk()
+		return relay.EmptyDisk()
 	case f.Disk == scenario.OldDisk:
-		err = relay.RestoreDisk(strconv.Itoa(f.Record.Index))
+		return relay.RestoreDisk(strconv.Itoa(f.Record.Index))
 	}
-	if err != nil {
-		return err
-	}
-	d.end(f)
-	return relay.Start()
+	return nil
 }
 
-func (d *director) begin(f *Fault) {
+// apply sets a fault's start or end to an instant, or to now if that is zero.
+func (d *director) apply(f *Fault, instant *mono.Time, at mono.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	f.Record.Start = audit.Now()
-	d.inForce = append(d.inForce, f)
-	d.apply(f)
-}
-
-func (d *director) end(f *Fault) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	f.Record.End = audit.Now()
-	d.inForce = slices.DeleteFunc(d.inForce, func(other *Fault) bool { return other == f })
-	d.apply(f)
-}
-
-func (d *director) apply(changed *Fault) {
-	d.timeline = d.timeline.With(changed.Record)
-	d.Announce(d.timeline, changed.String())
+	*instant = cmp.Or(at, audit.Now())
+	if d.inForce = slices.DeleteFunc(d.inForce, func(other *Fault) bool { return other == f }); f.Record.End == 0 {
+		d.inForce = append(d.inForce, f)
+		slices.SortStableFunc(d.inForce, func(a, b *Fault) int { return cmp.Compare(a.Record.Start, b.Record.Start) })
+	}
+	d.timeline = d.timeline.With(f.Record)
+	d.Announce(d.timeline, *instant, f.String())
 	d.Shape(Conditions(d.Scenario, d.inForce))
 }
 

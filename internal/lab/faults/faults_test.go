@@ -10,8 +10,10 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/fleet"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
+	"trunkline/internal/mono"
 )
 
 // fakeRelay notes what is done to it.
@@ -62,12 +64,16 @@ func play(t *testing.T, events string) (a2 []string, timeline audit.Timeline, co
 	if err != nil {
 		t.Fatal(err)
 	}
+	alone, err := hosts.Join(t.Context(), hosts.Members{}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
 	second := &fakeRelay{state: fleet.Running}
 	err = Run(t.Context(), Stage{
-		Scenario: plan, Relays: []Relay{&fakeRelay{state: fleet.Running}, second, &fakeRelay{state: fleet.Down}},
+		Scenario: plan, Hosts: alone, Relays: []Relay{&fakeRelay{state: fleet.Running}, second, &fakeRelay{state: fleet.Down}},
 		Rank:     func(string) []int64 { return []int64{1, 2, 3} },
 		Shape:    func(c *shaper.Conditions) { conditions = append(conditions, c) },
-		Announce: func(now audit.Timeline, _ string) { timeline = now },
+		Announce: func(now audit.Timeline, _ mono.Time, _ string) { timeline = now },
 	}, audit.Timeline{Start: audit.Now()})
 	if err != nil {
 		t.Fatal(err)

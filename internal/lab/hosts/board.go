@@ -93,3 +93,15 @@ func Share[T any](ctx context.Context, g *Group, topic string, mine T) ([]T, err
 	}
 	return all, nil
 }
+
+// Leave waits until every host is about to leave, and closes the group.
+func (g *Group) Leave(ctx context.Context) error {
+	defer g.Close()
+	if _, err := Share(ctx, g, "end", true); err != nil {
+		return err
+	}
+	// A host that left at once could be missed by one that has not yet heard that all are done.
+	// This round holds it until all have, and may itself be cut short.
+	_, _ = Share(ctx, g, "farewell", true)
+	return nil
+}

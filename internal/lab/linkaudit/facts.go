@@ -15,6 +15,11 @@ type Facts struct {
 	Switches []Switch
 }
 
+// Add appends more facts.
+func (f *Facts) Add(more Facts) {
+	f.Frames, f.Asks, f.Switches = append(f.Frames, more.Frames...), append(f.Asks, more.Asks...), append(f.Switches, more.Switches...)
+}
+
 // SentFrame is a frame that a sender sent.
 type SentFrame struct {
 	At        mono.Time // its capture

@@ -40,6 +40,9 @@ type Report struct {
 	ShaperLag        audit.Summary `json:"shaper_lag_ms"`
 	NoTrunkPackets   int64         `json:"no_trunk_packets"` // sent between regions that no trunk joins
 	RelayDetail      []Relay       `json:"relay_detail"`
+	Hosts            []Host        `json:"hosts,omitempty"`
+	// ClockError bounds how far apart the clocks of any two hosts were.
+	ClockError float64 `json:"clock_error_ms"`
 	// TrunkLoad is for plots, and lists the ways in the order of Ways.
 	TrunkLoad []Load `json:"-"`
 	// ClientsOnly says that the cluster was not the lab's own, so its links and processes were not watched.
@@ -71,6 +74,19 @@ type Relay struct {
 	Attendees int64   `json:"attendees"`
 	CPUCores  float64 `json:"cpu_cores"`
 	RSSMBMax  float64 `json:"rss_mb_max"`
+}
+
+// Host is one machine's part in a run.
+type Host struct {
+	Name          string        `json:"name"`
+	Cores         int           `json:"cores"`
+	Relays        int           `json:"relays"`
+	Attendees     int64         `json:"attendees"`
+	RelayCPUCores float64       `json:"relay_cpu_cores"`
+	LabCPUCores   float64       `json:"lab_cpu_cores"`
+	ClockError    float64       `json:"clock_error_ms"` // against the first host's
+	ShaperLag     audit.Summary `json:"shaper_lag_ms"`
+	Crowd         crowd.Health  `json:"crowd"`
 }
 
 // Void marks the run as one that cannot be trusted. An empty reason changes nothing.

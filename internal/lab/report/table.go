@@ -1,7 +1,9 @@
 package report
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -153,7 +155,13 @@ func (r *Report) writeFigures(t table) {
 	}
 	t.line("Relays\t%.2f cores, %.0f attendees a core, at most %.0f MB each", r.RelayCPUCores, r.AttendeesPerCore, r.RelayRSSMBMax)
 	t.line("Lab\t%.2f cores, of which %.2f for links", r.LabCPUCores, r.ShaperCPUCores)
+	if len(r.Hosts) > 1 {
+		busiest := slices.MaxFunc(r.Hosts, func(a, b Host) int { return cmp.Compare(a.load(), b.load()) })
+		t.line("Hosts\t%d, with clocks within %.2f ms; the busiest, %s, used %.0f%% of its cores", len(r.Hosts), r.ClockError, busiest.Name, 100*busiest.load())
+	}
 }
+
+func (h Host) load() float64 { return (h.RelayCPUCores + h.LabCPUCores) / float64(h.Cores) }
 
 func number(value *float64, digits int, absent string) string {
 	if value == nil {

@@ -1,12 +1,14 @@
 package runner
 
 import (
-	"cmp"
+	"context"
+	"encoding/gob"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/mono"
 )
@@ -18,13 +20,21 @@ const (
 	auditDelay = 400 * time.Millisecond
 )
 
-// linkWatch feeds the audit of links in the order of time. One goroutine uses it at a time, but
-// any may read progress.
+// sightings are what one host saw since its last ones. With those, they are complete up to an instant.
+type sightings struct {
+	Facts     linkaudit.Facts
+	Crossings []linkaudit.Crossing
+	Until     mono.Time // mono.Never in the last
+}
+
+// linkWatch passes this host's sightings to the first host, where it feeds those of all to the audit
+// of links in the order of time. One goroutine uses it at a time, but any may read progress.
 type linkWatch struct {
 	run      *run
-	auditor  *linkaudit.Auditor
-	waiting  []linkaudit.Crossing
-	ready    []linkaudit.Crossing
+	first    *gob.Encoder       // to the first host; nil on that one
+	auditor  *linkaudit.Auditor // nil on the others
+	own      []linkaudit.Crossing
+	inbox    inbox
 	progress atomic.Pointer[linkProgress]
 }
 
@@ -34,43 +44,68 @@ type linkProgress struct {
 	promises audit.Promises
 }
 
-func newLinkWatch(r *run, launch mono.Time) *linkWatch {
-	w := &linkWatch{run: r, auditor: linkaudit.New(r.scenario, launch)}
+func newLinkWatch(ctx context.Context, r *run, launch mono.Time) (*linkWatch, error) {
+	conns, err := r.group.Spokes(ctx, hosts.ForSightings)
+	if err != nil {
+		return nil, err
+	}
+	w := &linkWatch{run: r}
+	w.progress.Store(&linkProgress{until: launch})
+	if r.group.Self != hosts.First {
+		w.first = gob.NewEncoder(conns[hosts.First])
+		return w, nil
+	}
+	w.auditor, w.inbox.until = linkaudit.New(r.scenario, launch), slices.Repeat([]mono.Time{launch}, r.group.Count())
 	if r.GuestMeeting != "" {
 		w.auditor.AllowGuests(r.GuestMeeting)
 	}
+	for host, conn := range conns {
+		go func() { r.group.Lose(host, w.receive(host, gob.NewDecoder(conn))) }()
+	}
 	w.publish(launch)
-	return w
+	return w, nil
 }
 
-func (w *linkWatch) catchUp() error { return w.feed(audit.Now().Add(-auditDelay)) }
-
-// feed judges the crossings before an instant, as far as the clients' side of them is known.
-func (w *linkWatch) feed(until mono.Time) error {
-	facts, known, err := w.run.crowd.Facts()
-	if err != nil {
-		return err
-	}
-	until = min(until, known)
-	w.auditor.SetTimeline(w.run.currentTimeline())
-	w.auditor.Learn(facts)
-
-	all := w.run.shaper.Collect(w.waiting)
-	w.waiting, w.ready = all[:0], w.ready[:0]
-	for i := range all {
-		if all[i].At < until {
-			w.ready = append(w.ready, all[i])
-		} else {
-			w.waiting = append(w.waiting, all[i])
+func (w *linkWatch) receive(host int, decoder *gob.Decoder) error {
+	for {
+		var seen sightings
+		if err := decoder.Decode(&seen); err != nil {
+			return err
 		}
+		w.inbox.add(host, seen)
 	}
-	slices.SortFunc(w.ready, func(a, b linkaudit.Crossing) int { return cmp.Compare(a.At, b.At) })
-	for i := range w.ready {
-		w.auditor.Observe(&w.ready[i])
+}
+
+func (w *linkWatch) catchUp() error {
+	seen, err := w.look()
+	if err == nil {
+		w.pass(seen)
+		w.judge(mono.Never)
 	}
-	w.auditor.Advance(until)
-	w.publish(until)
-	return nil
+	return err
+}
+
+func (w *linkWatch) look() (sightings, error) {
+	until := audit.Now().Add(-auditDelay)
+	facts, known, err := w.run.crowd.Facts()
+	w.own = w.run.shaper.Collect(w.own[:0])
+	return sightings{Facts: facts, Crossings: w.own, Until: min(until, known)}, err
+}
+
+func (w *linkWatch) pass(seen sightings) {
+	if w.auditor != nil {
+		w.inbox.add(hosts.First, seen)
+	} else if err := w.first.Encode(seen); err != nil {
+		w.run.group.Lose(hosts.First, err)
+	}
+}
+
+// judge audits the crossings before an instant, as far as every host's side of them is known.
+func (w *linkWatch) judge(before mono.Time) {
+	if w.auditor != nil {
+		w.auditor.SetTimeline(w.run.currentTimeline())
+		w.publish(w.inbox.feed(w.auditor, before))
+	}
 }
 
 func (w *linkWatch) publish(until mono.Time) {
@@ -79,11 +114,18 @@ func (w *linkWatch) publish(until mono.Time) {
 	w.progress.Store(progress)
 }
 
-// finish judges all that entered a link before the run's end. The crowd must have finished.
+// finish judges all that entered a link before the run's end, and returns the figures on the first
+// host. The crowd must have stopped.
 func (w *linkWatch) finish(end mono.Time) (*linkaudit.Figures, error) {
 	time.Sleep(end.Add(auditDelay).Sub(audit.Now()))
-	if err := w.feed(end); err != nil {
+	seen, err := w.look()
+	seen.Until = mono.Never
+	if w.pass(seen); err != nil || w.auditor == nil {
 		return nil, err
 	}
-	return w.auditor.Finish(end), nil
+	for w.inbox.complete() != mono.Never && w.run.group.Err() == nil {
+		time.Sleep(auditEvery)
+	}
+	w.judge(end)
+	return w.auditor.Finish(w.progress.Load().until), nil
 }

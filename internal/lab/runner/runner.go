@@ -4,9 +4,11 @@ package runner
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
-	"fmt"
+	"maps"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -17,10 +19,12 @@ import (
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/faults"
 	"trunkline/internal/lab/fleet"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
 	"trunkline/internal/mono"
+	"trunkline/internal/version"
 	"trunkline/protocol"
 )
 
@@ -34,6 +38,8 @@ var ErrInterrupted = errors.New("the run was interrupted")
 // Options say how to run a scenario. The callbacks may be nil, and must not block.
 type Options struct {
 	Fleet fleet.Options
+	// Hosts share the run, each calling Observe. Statuses are of this host alone.
+	Hosts hosts.Members
 	// Browsers is how many real ones watch beside the crowd.
 	Browsers int
 	NoGRO    bool // for the clients' sockets
@@ -51,12 +57,14 @@ type Options struct {
 // run is one run, from when its relays are ready.
 type run struct {
 	Options
-	scenario *scenario.Scenario
-	fleet    *fleet.Fleet
-	shaper   *shaper.Shaper
-	crowd    *crowd.Crowd
-	browsers *browser.Party // nil without any
-	links    *linkWatch
+	scenario  *scenario.Scenario
+	group     *hosts.Group
+	placement hosts.Placement
+	fleet     *fleet.Fleet
+	shaper    *shaper.Shaper
+	crowd     *crowd.Crowd
+	browsers  *browser.Party // nil without any
+	links     *linkWatch
 
 	mutex    sync.Mutex // guards what follows
 	timeline audit.Timeline
@@ -65,26 +73,48 @@ type run struct {
 	loads    []trunkLoad // one for each sample
 }
 
-// Run runs a scenario. An error means that it could not begin, or that no report could be made;
-// any other trouble makes the report void. The program must begin with crowd.RunIfWorker.
-func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.Report, err error) {
+// Run runs a scenario on one host. An error means that it could not begin, or that no report could be
+// made; any other trouble makes the report void. The program must begin with crowd.RunIfWorker.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Report, error) {
+	record, err := Observe(ctx, s, options)
+	if record == nil {
+		return nil, err
+	}
+	result, mergeErr := Merge([]*Record{record})
+	return result, errors.Join(err, mergeErr)
+}
+
+// Observe runs this host's share of a scenario, and returns what it saw.
+func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Record, err error) {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastThreads))
 	r := &run{Options: options, scenario: s}
-	if r.fleet, err = fleet.New(s, options.Fleet); err != nil {
+	if r.placement, err = hosts.Place(s, r.Hosts.Self, r.Hosts.Count()); err != nil {
+		return nil, err
+	}
+	plan, err := json.Marshal([]any{s, version.String()})
+	if err != nil {
+		return nil, err
+	}
+	if r.group, err = hosts.Join(ctx, r.Hosts, plan); err != nil {
+		return nil, err
+	}
+	defer r.group.Close()
+	r.Fleet.Placement, r.Fleet.Address = r.placement, r.Hosts.Address()
+	if r.fleet, err = fleet.New(s, r.Fleet); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.fleet.Close()) }()
-	if r.shaper, err = shaper.Start(s, r.fleet.LinkAddresses()); err != nil {
+	if r.shaper, err = shaper.Start(ctx, s, r.fleet.LinkAddresses(), r.group, r.placement); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.shaper.Close()) }()
-	cluster, err := r.fleet.Start(ctx, r.shaper.Advertised)
+	cluster, err := r.startRelays(ctx)
 	if ctx.Err() != nil {
 		return nil, ErrInterrupted
 	} else if err != nil {
 		return nil, err
 	}
-	if r.Browsers > 0 {
+	if r.Browsers > 0 && r.Hosts.Self == hosts.First {
 		if r.browsers, err = browser.Start(ctx, s, cluster, r.Browsers); err != nil {
 			return nil, err
 		}
@@ -94,11 +124,35 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (_ *report.
 		r.OnReady(cluster)
 	}
 	defer fleet.PreferCaller()() // the senders' worker inherits it
-	if r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: options.NoGRO}); err != nil {
+	r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement})
+	if err != nil {
 		return nil, err
 	}
 	defer r.crowd.Close()
 	return r.observe(ctx)
+}
+
+// startRelays returns when those of every host are ready.
+func (r *run) startRelays(ctx context.Context) (*config.Cluster, error) {
+	rosters, err := hosts.Share(ctx, r.group, "addresses", r.fleet.Roster)
+	if err != nil {
+		return nil, err
+	}
+	r.fleet.Roster.Key = rosters[hosts.First].Key
+	for _, roster := range rosters {
+		maps.Copy(r.fleet.Roster.Clients, roster.Clients)
+	}
+	cluster, err := r.fleet.Start(ctx, r.shaper.Advertised)
+	if err == nil {
+		_, err = r.meet(ctx, "relays")
+	}
+	return cluster, err
+}
+
+// meet waits until every host has come so far, and returns when the last one did.
+func (r *run) meet(ctx context.Context, topic string) (mono.Time, error) {
+	instants, err := hosts.Share(ctx, r.group, topic, audit.Now())
+	return slices.Max(append(instants, 0)), err
 }
 
 func signalURLs(cluster *config.Cluster) []string {
@@ -110,10 +164,15 @@ func signalURLs(cluster *config.Cluster) []string {
 }
 
 // observe launches the crowd, and watches until the run is over.
-func (r *run) observe(outer context.Context) (*report.Report, error) {
+func (r *run) observe(outer context.Context) (*Record, error) {
+	launch, err := r.meet(outer, "launch")
+	if err != nil {
+		return nil, err
+	}
 	r.shaper.Reset() // starting hundreds of processes is no part of the run
-	launch := audit.Now()
-	r.links = newLinkWatch(r, launch)
+	if r.links, err = newLinkWatch(outer, r, launch); err != nil {
+		return nil, err
+	}
 	r.setTimeline(audit.Timeline{Launch: launch})
 
 	ctx, stop := context.WithCancelCause(outer)
@@ -125,37 +184,42 @@ func (r *run) observe(outer context.Context) (*report.Report, error) {
 	stop(errOver)
 	watchers.Wait()
 
-	result, err := r.report(first, last, health)
-	if err != nil {
-		return nil, err
-	}
+	var void string
 	switch cause := context.Cause(ctx); {
 	case errors.Is(cause, errOver), outer.Err() != nil && r.OpenEnded && r.currentTimeline().Start != 0:
 	case outer.Err() != nil:
-		result.Void(ErrInterrupted.Error())
+		void = ErrInterrupted.Error()
 	default:
-		result.Void(cause.Error())
+		void = cause.Error()
 	}
-	return result, nil
+	if void != "" {
+		r.group.Close() // which stops the other hosts
+	}
+	return r.record(context.WithoutCancel(outer), first, last, health, void)
 }
 
 var errOver = errors.New("the run is over")
 
 // play waits for the joins and plays the events. It returns the usage when the duration began.
 func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) *sample {
+	timeline := r.currentTimeline()
 	err := r.crowd.AwaitJoins(ctx)
+	if err == nil {
+		timeline.Start, err = r.meet(ctx, "joins")
+	}
 	first := r.measure()
 	if err != nil {
 		stop(err)
 		return first
 	}
-	timeline := r.currentTimeline()
-	timeline.Start = audit.Now()
 	r.setTimeline(timeline)
 
-	ctx, cancel := context.WithTimeout(ctx, r.scenario.Duration)
+	ctx, cancel := context.WithTimeout(ctx, timeline.Start.Add(r.scenario.Duration).Sub(audit.Now()))
 	defer cancel()
-	stage := faults.Stage{Scenario: r.scenario, Rank: r.rank, Shape: r.shaper.Set, Announce: r.announce, Unplanned: r.Unplanned}
+	stage := faults.Stage{
+		Scenario: r.scenario, Hosts: r.group, Placement: r.placement,
+		Rank: r.rank, Shape: r.shaper.Set, Announce: r.announce, Unplanned: r.Unplanned,
+	}
 	for _, relay := range r.fleet.Relays {
 		stage.Relays = append(stage.Relays, relay)
 	}
@@ -193,9 +257,9 @@ func (r *run) setTimeline(timeline audit.Timeline) {
 	r.crowd.SetTimeline(timeline)
 }
 
-func (r *run) announce(timeline audit.Timeline, what string) {
+func (r *run) announce(timeline audit.Timeline, at mono.Time, what string) {
 	r.setTimeline(timeline)
-	event := report.Event{Seconds: secondsBetween(timeline.Start, audit.Now()), What: what}
+	event := report.Event{Seconds: secondsBetween(timeline.Start, at), What: what}
 	r.mutex.Lock()
 	r.events = append(r.events, event)
 	r.mutex.Unlock()
@@ -219,41 +283,6 @@ func (r *run) rank(victim string) []int64 {
 		}
 	}
 	return bytes
-}
-
-func (r *run) report(first, last *sample, health *shaper.Health) (*report.Report, error) {
-	timeline := r.currentTimeline()
-	clients, err := r.crowd.Finish(timeline)
-	if err != nil {
-		return nil, fmt.Errorf("collect the clients' records: %w", err)
-	}
-	links, err := r.links.finish(last.at)
-	if err != nil {
-		return nil, err
-	}
-	result := &report.Report{
-		Scenario: r.scenario.Name, Seed: r.scenario.Seed, Seconds: secondsBetween(first.at, last.at), Valid: true,
-		Relays: len(r.fleet.Relays), Promises: audit.NewPromises(), Events: r.events, Clients: *clients, Links: *links,
-		ShaperLag: health.Lag.Summary(), NoTrunkPackets: health.NoTrunk,
-		ShaperCPUCores: last.cores(first, last.ownCPU-first.ownCPU),
-		LabCPUCores:    last.cores(first, last.ownCPU+last.crowdCPU-first.ownCPU-first.crowdCPU),
-	}
-	result.TrunkLoad = r.trunkSeries(timeline.Start)
-	result.Promises.Merge(r.links.auditor.Promises())
-	result.Promises.Merge(clients.Promises)
-	result.RelayDetail, result.RelayCPUCores = r.describeRelays(first, last, r.latestCrowd())
-	for _, relay := range result.RelayDetail {
-		result.RelayRSSMBMax = max(result.RelayRSSMBMax, relay.RSSMBMax)
-	}
-	if result.RelayCPUCores > 0 {
-		result.AttendeesPerCore = float64(result.Attendees) / result.RelayCPUCores
-	}
-	if r.browsers != nil && timeline.Start != 0 {
-		result.Browsers = r.browsers.Finish(timeline, last.at)
-	}
-	result.Void(health.Void())
-	result.Void(clients.Lab.Void)
-	return result, nil
 }
 
 func secondsBetween(from, to mono.Time) float64 {

@@ -87,8 +87,12 @@ func cpuOf(pid int) time.Duration {
 	return usage.CPU
 }
 
-// takeSample fails when a relay or a worker has died by itself: the run is no longer the scenario's.
+// takeSample fails when a relay or a worker has died by itself, or a host has gone: the run is no
+// longer the scenario's.
 func (r *run) takeSample() error {
+	if err := r.group.Err(); err != nil {
+		return err
+	}
 	if failures := r.fleet.Failures(); len(failures) > 0 {
 		return errors.New(failures[0])
 	}
@@ -129,9 +133,12 @@ func (r *run) status(earlier, now *sample, timeline audit.Timeline, events []rep
 	return status
 }
 
-// describeRelays also returns the cores that they used together between two samples.
+// describeRelays covers this host's. It also returns the cores that they used together between two samples.
 func (r *run) describeRelays(first, last *sample, clients crowd.Status) (relays []report.Relay, cores float64) {
 	for i, relay := range r.scenario.Relays() {
+		if !r.placement.Here(i) {
+			continue
+		}
 		described := report.Relay{
 			Name: relay.Name, Region: r.scenario.Regions[relay.Region].Name, State: string(r.fleet.Relays[i].State()),
 			CPUCores: last.cores(first, last.relays[i].CPU-first.relays[i].CPU), RSSMBMax: float64(last.relays[i].PeakRSS) / 1e6,

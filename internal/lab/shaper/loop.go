@@ -1,6 +1,7 @@
 package shaper
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -31,8 +32,11 @@ type loop struct {
 	inFlight delayLine
 	due      []mono.Time // of the packets in the writer
 	seen     []linkaudit.Crossing
+	fed      []*peer // that have been given parcels since the last release
+	parcels  []byte  // the inbox before this one
 
 	mutex     sync.Mutex // guards what follows
+	inbox     []byte     // parcels from other hosts
 	collected []linkaudit.Crossing
 	lag       audit.Distribution
 	noTrunk   int64
@@ -40,8 +44,9 @@ type loop struct {
 
 // path is one way of a trunk, shared by all pairs of relays, or one way between two relays of a region.
 type path struct {
-	link  *netem.Link // nil where regions have no trunk
-	trunk int         // -1 for none
+	link   *netem.Link // nil where regions have no trunk
+	trunk  int         // -1 for none
+	keeper int         // the host that shapes it
 }
 
 func newLoop(shaper *Shaper) (*loop, error) {
@@ -59,60 +64,99 @@ func (l *loop) run() {
 	for !l.shaper.stopping.Load() {
 		deadline := l.inFlight.next()
 		if deadline != mono.Never {
-			deadline += tick - 1 - (deadline+tick-1)%tick
+			deadline = audit.ToMono(deadline + tick - 1 - (deadline+tick-1)%tick)
 		}
 		for _, to := range l.waiter.Wait(deadline) {
-			conditions := l.shaper.conditions.Load()
 			packets := l.reader.Read(l.shaper.sockets[to])
 			for i := range packets {
-				l.receive(&packets[i], to, conditions)
+				if from, known := l.shaper.byAddress[packets[i].Remote]; known {
+					l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
+				}
 			}
 		}
+		l.unpack()
 		l.release()
 	}
 }
 
-func (l *loop) receive(packet *udp.Packet, to int, conditions *Conditions) {
-	from, known := l.shaper.byAddress[packet.Remote]
-	if !known {
-		return
+// post takes a whole parcel from another host. Any goroutine may call it.
+func (l *loop) post(parcel []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.inbox = append(l.inbox, parcel...)
+}
+
+func (l *loop) unpack() {
+	l.mutex.Lock()
+	l.parcels, l.inbox = l.inbox, l.parcels[:0]
+	l.mutex.Unlock()
+	for stream := l.parcels; len(stream) > 0; {
+		p, size, _ := parseParcel(stream, len(l.shaper.relays)) // it was parsed before it was posted
+		if stream = stream[size:]; p.shaped {
+			l.deliver(p)
+		} else {
+			l.enter(p)
+		}
 	}
+}
+
+// enter takes a packet through the model of its path, or hands it to the host that has that.
+func (l *loop) enter(p parcel) {
+	from, to, conditions := int(p.from), int(p.to), l.shaper.conditions.Load()
 	path := l.path(from, to)
-	if path.link == nil {
+	switch {
+	case path.link == nil:
 		l.mutex.Lock()
 		l.noTrunk++
 		l.mutex.Unlock()
 		return
-	}
-	if path.trunk >= 0 {
+	case path.keeper != l.shaper.placement.Self:
+		l.forward(path.keeper, p)
+		return
+	case path.trunk >= 0:
 		path.link.SetShape(conditions.Trunks[path.trunk])
-		l.shaper.trunkBytes[from].Add(int64(len(packet.Data)))
-		l.shaper.trunkBytes[to].Add(int64(len(packet.Data)))
+		l.shaper.trunkBytes[from].Add(int64(len(p.packet)))
+		l.shaper.trunkBytes[to].Add(int64(len(p.packet)))
 	}
 	shape := path.link.Shape()
-	crossing := linkaudit.Crossing{At: audit.FromMono(packet.At), From: uint16(from), To: uint16(to), Outcome: linkaudit.Cut}
-	crossing.Arrives = crossing.At.Add(shape.Delay)
+	crossing := linkaudit.Crossing{At: p.at, Arrives: p.at.Add(shape.Delay), From: p.from, To: p.to, Outcome: linkaudit.Cut}
 	if shape.Loss < 1 && !conditions.Cut[[2]int{from, to}] {
-		l.carry(packet, path.link.Send(packet.At, len(packet.Data)), &crossing)
+		l.carry(p, path.link.Send(p.at, len(p.packet)), &crossing)
 	}
-	if crossing.Read(packet.Data); path.trunk >= 0 || crossing.Class == linkaudit.Media || crossing.Outcome == linkaudit.Cut {
+	if crossing.Read(p.packet); path.trunk >= 0 || crossing.Class == linkaudit.Media || crossing.Outcome == linkaudit.Cut {
 		l.seen = append(l.seen, crossing)
 	}
 }
 
 // carry does to a packet what its fate says, and notes it in crossing.
-func (l *loop) carry(packet *udp.Packet, fate netem.Fate, crossing *linkaudit.Crossing) {
+func (l *loop) carry(p parcel, fate netem.Fate, crossing *linkaudit.Crossing) {
 	switch fate.Outcome {
 	case netem.Lost:
 		crossing.Outcome = linkaudit.Lost
 	case netem.Overflowed:
 		crossing.Outcome = linkaudit.Overflowed
 	case netem.Delivered:
-		crossing.Outcome, crossing.Arrives = linkaudit.Delivered, audit.FromMono(fate.At)
-		l.inFlight.add(fate.At, crossing.From, crossing.To, packet.Data)
-		if fate.Twice {
-			l.inFlight.add(fate.At, crossing.From, crossing.To, packet.Data)
+		crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At
+		p.at, p.shaped = fate.At, true
+		if l.deliver(p); fate.Twice {
+			l.deliver(p)
 		}
+	}
+}
+
+// deliver has a packet held until it is due, on the host that it goes to.
+func (l *loop) deliver(p parcel) {
+	if to := int(p.to); l.shaper.placement.Here(to) {
+		l.inFlight.add(p.at, p.from, p.to, p.packet)
+	} else {
+		l.forward(l.shaper.placement.Of(to), p)
+	}
+}
+
+func (l *loop) forward(host int, p parcel) {
+	peer := l.shaper.peers[host]
+	if peer.queue(p); !slices.Contains(l.fed, peer) {
+		l.fed = append(l.fed, peer)
 	}
 }
 
@@ -124,6 +168,7 @@ func (l *loop) path(from, to int) *path {
 	}
 	regions := [2]int{s.relays[from].Region, s.relays[to].Region}
 	found := &path{trunk: s.scenario.TrunkBetween(regions[0], regions[1])}
+	found.keeper = s.keeper(from, found.trunk)
 	switch {
 	case regions[0] == regions[1]:
 		found.link = netem.NewLink(s.scenario.LAN, s.scenario.Seed, uint64(pair))
@@ -140,13 +185,17 @@ func (l *loop) path(from, to int) *path {
 
 // release sends what is due, and publishes what the loop has seen.
 func (l *loop) release() {
-	for now := mono.Now(); l.inFlight.next() <= now; {
+	for _, p := range l.fed {
+		p.flush()
+	}
+	l.fed = l.fed[:0]
+	for now := audit.Now(); l.inFlight.next() <= now; {
 		held := l.inFlight.take()
 		l.writer.Send(l.shaper.sockets[held.from], udp.Path{Remote: l.shaper.listen[held.to]}, held.packet())
 		l.due = append(l.due, held.due)
 	}
 	l.writer.Flush()
-	sent := mono.Now()
+	sent := audit.Now()
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -1,9 +1,13 @@
 // Package shaper is the network between a lab's relays. It listens on every relay's advertised
 // address. What relay A sends to B's advertised address passes the link model, and goes on from A's
 // advertised address to B's own, so each relay sees only advertised addresses.
+//
+// Each host of a run has a shaper, with advertised addresses of its own for every relay. The shapers
+// carry packets between hosts, and the time that this takes comes out of the path's delay.
 package shaper
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -13,6 +17,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
@@ -26,7 +31,9 @@ const coresPerLoop = 4
 type Shaper struct {
 	scenario      *scenario.Scenario
 	relays        []scenario.Relay
-	listen        []netip.AddrPort // each relay's own address
+	listen        []netip.AddrPort // each relay's own address, if it is this host's
+	placement     hosts.Placement
+	peers         []*peer // by host; nil for one that no packet goes to
 	byAddress     map[netip.AddrPort]int
 	sockets       []*udp.Socket // on each relay's advertised address
 	conditions    atomic.Pointer[Conditions]
@@ -54,13 +61,17 @@ func NormalConditions(s *scenario.Scenario) *Conditions {
 }
 
 // Start opens an advertised address on loopback for each relay, given the address it listens on.
-func Start(s *scenario.Scenario, listen []netip.AddrPort) (*Shaper, error) {
+func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, group *hosts.Group, placement hosts.Placement) (*Shaper, error) {
 	shaper := &Shaper{
-		scenario: s, relays: s.Relays(), listen: listen,
+		scenario: s, relays: s.Relays(), listen: listen, placement: placement,
 		byAddress: map[netip.AddrPort]int{}, trunkBytes: make([]atomic.Int64, len(listen)),
 	}
 	shaper.Set(NormalConditions(s))
-	if err := shaper.open(); err != nil {
+	err := shaper.open()
+	if err == nil {
+		err = shaper.connect(ctx, group)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("start the shaper: %w", err), shaper.Close())
 	}
 	for _, loop := range shaper.loops {
@@ -78,19 +89,23 @@ func (s *Shaper) open() error {
 		}
 		s.loops = append(s.loops, loop)
 	}
-	for index, relay := range s.relays {
-		socket, err := udp.Listen(netip.AddrPortFrom(s.listen[index].Addr(), 0), udp.Options{GRO: true, Timestamps: true})
+	for index := range s.relays {
+		socket, err := udp.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0), udp.Options{GRO: true, Timestamps: true})
 		if err != nil {
 			return err
 		}
 		s.sockets = append(s.sockets, socket)
-		s.byAddress[s.listen[index]] = index
-		if err := s.loops[relay.Region%len(s.loops)].waiter.Add(socket, index); err != nil {
+		if s.placement.Here(index) {
+			s.byAddress[s.listen[index]] = index
+		}
+		if err := s.loopInto(index).waiter.Add(socket, index); err != nil {
 			return err
 		}
 	}
 	return nil
 }
+
+func (s *Shaper) loopInto(relay int) *loop { return s.loops[s.relays[relay].Region%len(s.loops)] }
 
 // Advertised is the address at which the others reach a relay.
 func (s *Shaper) Advertised(relay int) netip.AddrPort { return s.sockets[relay].Addr() }
@@ -98,10 +113,10 @@ func (s *Shaper) Advertised(relay int) netip.AddrPort { return s.sockets[relay].
 // Set applies to the packets that enter from now on.
 func (s *Shaper) Set(conditions *Conditions) { s.conditions.Store(conditions) }
 
-// TrunkBytes is how much a relay has sent into trunks and been sent through them.
+// TrunkBytes is how much a relay has sent into, and been sent through, the trunks that this host keeps.
 func (s *Shaper) TrunkBytes(relay int) int64 { return s.trunkBytes[relay].Load() }
 
-// Collect appends what was seen since the last call, in no order: every packet on a trunk, and
+// Collect appends what was seen since the last call on the paths that this host keeps, in no order: every packet on a trunk, and
 // inside regions the media and whatever ran into a cut.
 func (s *Shaper) Collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 	for _, loop := range s.loops {
@@ -129,6 +144,11 @@ func (s *Shaper) drops() (drops uint64) {
 	for _, socket := range s.sockets {
 		drops += socket.Drops() + socket.Unsent()
 	}
+	for _, p := range s.peers {
+		if p != nil {
+			drops += p.dropped.Load()
+		}
+	}
 	return drops
 }
 
@@ -139,6 +159,13 @@ func (s *Shaper) Health() *Health {
 		loop.addHealth(health)
 	}
 	return health
+}
+
+// Merge adds another host's health to h.
+func (h *Health) Merge(other *Health) {
+	h.Lag.Merge(&other.Lag)
+	h.Dropped += other.Dropped
+	h.NoTrunk += other.NoTrunk
 }
 
 // A run is void beyond these. They are far above the usual lag, and below what would change a

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/mono"
@@ -34,7 +35,7 @@ func startNetwork(t *testing.T, trunk string) *network {
 		t.Cleanup(func() { _ = socket.Close() })
 		n.sockets, addresses = append(n.sockets, socket), append(addresses, netip.MustParseAddrPort(socket.LocalAddr().String()))
 	}
-	if n.Shaper, err = Start(plan, addresses); err != nil {
+	if n.Shaper, err = Start(t.Context(), plan, addresses, nil, hosts.Placement{}); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = n.Close() })

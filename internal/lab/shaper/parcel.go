@@ -1,0 +1,53 @@
+package shaper
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/udp"
+)
+
+// parcelHeader holds a parcel's fields in their order, and the packet's length.
+const parcelHeader = 8 + 2 + 2 + 1 + 2
+
+// parcel is a packet between the shapers of two hosts.
+type parcel struct {
+	at       mono.Time // on the clock of audit.Now: when it entered its path or, if shaped, when it is due
+	from, to uint16
+	shaped   bool
+	packet   []byte
+}
+
+func (p parcel) append(stream []byte) []byte {
+	stream = binary.BigEndian.AppendUint64(stream, uint64(p.at))
+	stream = binary.BigEndian.AppendUint16(stream, p.from)
+	stream = binary.BigEndian.AppendUint16(stream, p.to)
+	var shaped byte
+	if p.shaped {
+		shaped = 1
+	}
+	stream = binary.BigEndian.AppendUint16(append(stream, shaped), uint16(len(p.packet)))
+	return append(stream, p.packet...)
+}
+
+var errBadParcel = errors.New("it sent a malformed packet")
+
+// parseParcel reads the first parcel of a stream between so many relays. Its size is zero until it is whole.
+func parseParcel(stream []byte, relays int) (p parcel, size int, err error) {
+	if len(stream) < parcelHeader {
+		return p, 0, nil
+	}
+	p = parcel{
+		at:   mono.Time(binary.BigEndian.Uint64(stream)),
+		from: binary.BigEndian.Uint16(stream[8:]), to: binary.BigEndian.Uint16(stream[10:]), shaped: stream[12] == 1,
+	}
+	switch size = parcelHeader + int(binary.BigEndian.Uint16(stream[13:])); {
+	case int(max(p.from, p.to)) >= relays || stream[12] > 1 || size > parcelHeader+udp.MaxPacket:
+		return p, 0, errBadParcel
+	case size > len(stream):
+		return p, 0, nil
+	}
+	p.packet = stream[parcelHeader:size]
+	return p, size, nil
+}
