@@ -22,19 +22,27 @@ func TestLabRefusesBadInputBeforeItStarts(t *testing.T) {
 		t.Fatal(err)
 	}
 	run := "lab run " + smokeScenario
+	shared := run + " --record " + dir + "/record --index 1 --hosts "
 	for line, cause := range map[string]string{
-		"lab check " + bad:                          "bad.yaml:3",
-		"lab run " + bad:                            `no region "west"`,
-		run + " --audience 50":                      "a tenth is 0.1",
-		run + " --audience NaN":                     "a tenth is 0.1",
-		run + " --report " + dir + "/no/report":     "no such file",
-		run + " --keep " + dir:                      "is not empty",
-		run + " --relay-binary " + dir + "/missing": "start relay east-1",
-		"lab matrix " + smokeScenario + " " + dir:   "bad.yaml:3",
-		"lab matrix " + t.TempDir():                 "holds no .yaml file",
-		"lab invent":                                "--seed",
-		"demo --for 0s":                             "above zero",
-		"demo --listen 127.0.0.1":                   "--listen",
+		"lab check " + bad:                           "bad.yaml:3",
+		"lab run " + bad:                             `no region "west"`,
+		run + " --audience 50":                       "a tenth is 0.1",
+		run + " --audience NaN":                      "a tenth is 0.1",
+		run + " --report " + dir + "/no/report":      "no such file",
+		run + " --keep " + dir:                       "is not empty",
+		run + " --relay-binary " + dir + "/missing":  "start relay east-1",
+		"lab matrix " + smokeScenario + " " + dir:    "bad.yaml:3",
+		"lab matrix " + t.TempDir():                  "holds no .yaml file",
+		run + " --hosts 127.0.0.1":                   "must be used together",
+		shared + "127.0.0.1":                         "counts from 0",
+		shared + "127.0.0.1,127.0.0.1":               "named twice",
+		shared + "127.0.0.1,0.0.0.0":                 "the others reach",
+		shared + "127.0.0.1,127.0.0.1:x":             "a port is from",
+		shared + "127.0.0.1,127.0.0.2 --html " + bad: "comes from lab merge",
+		"lab merge " + bad:                           "no whole record",
+		"lab invent":                                 "--seed",
+		"demo --for 0s":                              "above zero",
+		"demo --listen 127.0.0.1":                    "--listen",
 	} {
 		if code, _, errs := runLine(t, line); code != exitBadInput || !strings.Contains(errs, cause) {
 			t.Errorf("%s: exit %d, %q; want %q", line, code, errs, cause)

@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/hosts"
+	"trunkline/internal/lab/hosts/hoststest"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
 	"trunkline/internal/mono"
@@ -56,7 +57,9 @@ func (r *fakeRelay) Pause() func() {
 	return func() { _ = r.do("resume", fleet.Running) }
 }
 
-// play runs events on a-1, a-2 and b-1. The last ranks highest but is down, and a-2 comes next.
+// play runs events on a-1, a-2 and b-1, each on a host of its own. The last ranks highest but is down.
+// Of the others a-2 leads, though a-1's host sees it otherwise. It returns what the first host
+// recorded, once it has checked that the others agree.
 func play(t *testing.T, events string) (a2 []string, timeline audit.Timeline, conditions []*shaper.Conditions) {
 	t.Helper()
 	plan, err := scenario.Parse("test.yaml", fmt.Appendf(nil,
@@ -64,21 +67,29 @@ func play(t *testing.T, events string) (a2 []string, timeline audit.Timeline, co
 	if err != nil {
 		t.Fatal(err)
 	}
-	alone, err := hosts.Join(t.Context(), hosts.Members{}, nil)
-	if err != nil {
-		t.Fatal(err)
+	groups, start := hoststest.Join(t, 3), audit.Now()
+	own := []*fakeRelay{{state: fleet.Running}, {state: fleet.Running}, {state: fleet.Down}}
+	stranger, timelines, shapes := &fakeRelay{state: fleet.Down}, make([]audit.Timeline, 3), make([][]*shaper.Conditions, 3)
+	hoststest.Each(t, 3, func(host int) error {
+		relays := []Relay{stranger, stranger, stranger}
+		relays[host] = own[host]
+		return Run(t.Context(), Stage{
+			Scenario: plan, Relays: relays, Hosts: groups[host], Placement: hosts.Placement{Self: host, Homes: []int{0, 1, 2}},
+			Rank:     func(string) []int64 { return [][]int64{{2, 0, 0}, {0, 1, 0}, {0, 3, 9}}[host] },
+			Shape:    func(c *shaper.Conditions) { shapes[host] = append(shapes[host], c) },
+			Announce: func(now audit.Timeline, _ mono.Time, _ string) { timelines[host] = now },
+		}, audit.Timeline{Start: start})
+	})
+	for host, timeline := range timelines {
+		slices.SortFunc(timeline.Events, func(a, b audit.Event) int { return a.Index - b.Index })
+		if !reflect.DeepEqual(timeline, timelines[0]) || !reflect.DeepEqual(shapes[host][len(shapes[host])-1], shapes[0][len(shapes[0])-1]) {
+			t.Errorf("%s: host %d has %+v, and the first %+v", events, host, timeline, timelines[0])
+		}
 	}
-	second := &fakeRelay{state: fleet.Running}
-	err = Run(t.Context(), Stage{
-		Scenario: plan, Hosts: alone, Relays: []Relay{&fakeRelay{state: fleet.Running}, second, &fakeRelay{state: fleet.Down}},
-		Rank:     func(string) []int64 { return []int64{1, 2, 3} },
-		Shape:    func(c *shaper.Conditions) { conditions = append(conditions, c) },
-		Announce: func(now audit.Timeline, _ mono.Time, _ string) { timeline = now },
-	}, audit.Timeline{Start: audit.Now()})
-	if err != nil {
-		t.Fatal(err)
+	if len(stranger.done) > 0 {
+		t.Errorf("%s: did %v to another host's relay", events, stranger.done)
 	}
-	return second.done, timeline, conditions
+	return own[1].done, timelines[0], shapes[0]
 }
 
 func TestProcessFaults(t *testing.T) {

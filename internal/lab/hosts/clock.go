@@ -60,7 +60,7 @@ func tellTime(conn net.Conn) (err error) {
 	for question := make([]byte, 1); err == nil; {
 		_ = conn.SetDeadline(time.Now().Add(silenceLimit)) // fails only if the reading will too
 		if _, err = conn.Read(question); err == nil {
-			err = binary.Write(conn, binary.BigEndian, int64(audit.Now()))
+			err = binary.Write(conn, binary.BigEndian, int64(audit.Now().Add(-audit.HostOffset())))
 		}
 	}
 	return err

@@ -1,6 +1,8 @@
 package shaper
 
 import (
+	"time"
+
 	"trunkline/internal/mono"
 	"trunkline/internal/udp"
 )
@@ -8,7 +10,8 @@ import (
 // held is a packet on its way.
 type held struct {
 	due      mono.Time
-	order    uint64 // keeps packets that are due at one instant in order
+	late     time.Duration // see parcel
+	order    uint64        // keeps packets that are due at one instant in order
 	buffer   *[udp.MaxPacket]byte
 	size     uint16
 	from, to uint16
@@ -36,15 +39,15 @@ func (d *delayLine) next() mono.Time {
 	return d.heap[0].due
 }
 
-// add holds a copy of packet.
-func (d *delayLine) add(due mono.Time, from, to uint16, packet []byte) {
+// add holds a copy of a shaped parcel.
+func (d *delayLine) add(p parcel) {
 	if len(d.spare) == 0 {
 		d.spare = append(d.spare, new([udp.MaxPacket]byte))
 	}
 	buffer := d.spare[len(d.spare)-1]
 	d.spare = d.spare[:len(d.spare)-1]
 	d.added++
-	d.heap = append(d.heap, held{due: due, order: d.added, buffer: buffer, size: uint16(copy(buffer[:], packet)), from: from, to: to})
+	d.heap = append(d.heap, held{due: p.at, late: p.late, order: d.added, buffer: buffer, size: uint16(copy(buffer[:], p.packet)), from: p.from, to: p.to})
 	for child := len(d.heap) - 1; child > 0; {
 		parent := (child - 1) / 2
 		if !d.heap[child].before(&d.heap[parent]) {

@@ -44,9 +44,10 @@ type loop struct {
 
 // path is one way of a trunk, shared by all pairs of relays, or one way between two relays of a region.
 type path struct {
-	link   *netem.Link // nil where regions have no trunk
-	trunk  int         // -1 for none
-	keeper int         // the host that shapes it
+	link    *netem.Link // nil where regions have no trunk
+	trunk   int         // -1 for none
+	entered mono.Time   // by its latest packet
+	keeper  int         // the host that shapes it
 }
 
 func newLoop(shaper *Shaper) (*loop, error) {
@@ -121,7 +122,11 @@ func (l *loop) enter(p parcel) {
 	shape := path.link.Shape()
 	crossing := linkaudit.Crossing{At: p.at, Arrives: p.at.Add(shape.Delay), From: p.from, To: p.to, Outcome: linkaudit.Cut}
 	if shape.Loss < 1 && !conditions.Cut[[2]int{from, to}] {
-		l.carry(p, path.link.Send(p.at, len(p.packet)), &crossing)
+		// A packet that the lab is late with joins the queue now. At its own instant it would seem to
+		// wait for all that has entered since, and overflow an empty queue.
+		path.entered = max(path.entered, p.at)
+		p.late = path.entered.Sub(p.at)
+		l.carry(p, path.link.Send(path.entered, len(p.packet)), &crossing)
 	}
 	if crossing.Read(p.packet); path.trunk >= 0 || crossing.Class == linkaudit.Media || crossing.Outcome == linkaudit.Cut {
 		l.seen = append(l.seen, crossing)
@@ -147,7 +152,7 @@ func (l *loop) carry(p parcel, fate netem.Fate, crossing *linkaudit.Crossing) {
 // deliver has a packet held until it is due, on the host that it goes to.
 func (l *loop) deliver(p parcel) {
 	if to := int(p.to); l.shaper.placement.Here(to) {
-		l.inFlight.add(p.at, p.from, p.to, p.packet)
+		l.inFlight.add(p)
 	} else {
 		l.forward(l.shaper.placement.Of(to), p)
 	}
@@ -192,7 +197,7 @@ func (l *loop) release() {
 	for now := audit.Now(); l.inFlight.next() <= now; {
 		held := l.inFlight.take()
 		l.writer.Send(l.shaper.sockets[held.from], udp.Path{Remote: l.shaper.listen[held.to]}, held.packet())
-		l.due = append(l.due, held.due)
+		l.due = append(l.due, held.due.Add(-held.late))
 	}
 	l.writer.Flush()
 	sent := audit.Now()

@@ -3,17 +3,19 @@ package shaper
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"trunkline/internal/mono"
 	"trunkline/internal/udp"
 )
 
 // parcelHeader holds a parcel's fields in their order, and the packet's length.
-const parcelHeader = 8 + 2 + 2 + 1 + 2
+const parcelHeader = 8 + 8 + 2 + 2 + 1 + 2
 
 // parcel is a packet between the shapers of two hosts.
 type parcel struct {
-	at       mono.Time // on the clock of audit.Now: when it entered its path or, if shaped, when it is due
+	at       mono.Time     // on the clock of audit.Now: when it entered its path or, if shaped, when it is due
+	late     time.Duration // how much of that is the lab's own lag
 	from, to uint16
 	shaped   bool
 	packet   []byte
@@ -21,6 +23,7 @@ type parcel struct {
 
 func (p parcel) append(stream []byte) []byte {
 	stream = binary.BigEndian.AppendUint64(stream, uint64(p.at))
+	stream = binary.BigEndian.AppendUint64(stream, uint64(p.late))
 	stream = binary.BigEndian.AppendUint16(stream, p.from)
 	stream = binary.BigEndian.AppendUint16(stream, p.to)
 	var shaped byte
@@ -39,11 +42,11 @@ func parseParcel(stream []byte, relays int) (p parcel, size int, err error) {
 		return p, 0, nil
 	}
 	p = parcel{
-		at:   mono.Time(binary.BigEndian.Uint64(stream)),
-		from: binary.BigEndian.Uint16(stream[8:]), to: binary.BigEndian.Uint16(stream[10:]), shaped: stream[12] == 1,
+		at: mono.Time(binary.BigEndian.Uint64(stream)), late: time.Duration(binary.BigEndian.Uint64(stream[8:])),
+		from: binary.BigEndian.Uint16(stream[16:]), to: binary.BigEndian.Uint16(stream[18:]), shaped: stream[20] == 1,
 	}
-	switch size = parcelHeader + int(binary.BigEndian.Uint16(stream[13:])); {
-	case int(max(p.from, p.to)) >= relays || stream[12] > 1 || size > parcelHeader+udp.MaxPacket:
+	switch size = parcelHeader + int(binary.BigEndian.Uint16(stream[21:])); {
+	case int(max(p.from, p.to)) >= relays || stream[20] > 1 || size > parcelHeader+udp.MaxPacket:
 		return p, 0, errBadParcel
 	case size > len(stream):
 		return p, 0, nil

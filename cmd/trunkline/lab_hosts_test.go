@@ -1,0 +1,135 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/hosts/hoststest"
+	"trunkline/internal/lab/report"
+	"trunkline/internal/lab/runner"
+	"trunkline/internal/lab/witness"
+	"trunkline/protocol"
+)
+
+// On four hosts, the first audits, the next two have a relay of east each, and the last has west.
+const sharedScenario = `
+duration: 6s
+regions: {east: 2, west: 1}
+trunks: [{between: [east, west], delay: 20ms}]
+meetings:
+  - {name: m, attendees: {east: 4, west: 2}, join_over: 300ms, senders: {east: 1}, media: {layers: [100kbps], fps: [15]}, views: [{share: 100%, mode: follow}]}
+events: [{at: 2s, crash: speaker-home}]
+`
+
+// runHosts runs a scenario on four hosts, whose clocks are hours apart where the system can do that.
+func runHosts(t *testing.T, dir string) (records []string) {
+	t.Helper()
+	file := filepath.Join(dir, "shared.yaml")
+	if err := os.WriteFile(file, []byte(sharedScenario), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	var names []string
+	for host, address := range hoststest.Addresses(t, 4) {
+		names, records = append(names, address.String()), append(records, filepath.Join(dir, strconv.Itoa(host)))
+	}
+	hoststest.Each(t, len(names), func(host int) error {
+		line := []string{os.Args[0], "lab", "run", file, "--hosts", strings.Join(names, ","), "--index", strconv.Itoa(host), "--record", records[host]}
+		if skew := []string{"--map-root-user", "--time", "--monotonic", strconv.Itoa(host * 7200), "--fork", "--kill-child"}; exec.Command("unshare", append(skew, "true")...).Run() == nil {
+			line = slices.Concat([]string{"unshare"}, skew, line)
+		}
+		lab := exec.CommandContext(t.Context(), line[0], line[1:]...)
+		lab.Env = append(os.Environ(), mainVariable+"=1")
+		if output, err := lab.CombinedOutput(); err != nil {
+			return fmt.Errorf("host %d: %w\n%s", host, err, output)
+		}
+		return nil
+	})
+	return records
+}
+
+func mergeFiles(t *testing.T, records []string) (result report.Report) {
+	t.Helper()
+	file := filepath.Join(t.TempDir(), "report.json")
+	_, out, errs := runLine(t, "lab merge --report "+file+" "+strings.Join(records, " "))
+	text, err := os.ReadFile(file)
+	if err != nil || json.Unmarshal(text, &result) != nil || !strings.Contains(out, "with clocks within") {
+		t.Fatalf("%v\n%s%s", err, out, errs)
+	}
+	return result
+}
+
+func editRecord(t *testing.T, path string, edit func(*runner.Record)) {
+	t.Helper()
+	record, err := runner.ReadRecord(path)
+	if err == nil {
+		edit(record)
+		err = record.Write(path)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestLabAcrossHosts(t *testing.T) {
+	records := runHosts(t, t.TempDir())
+	result := mergeFiles(t, records)
+	if result.Attendees != 6 || result.Senders != 1 || len(result.Hosts) != 4 || result.ClockError <= 0 || result.UnmatchedPackets > 0 {
+		t.Fatalf("%d packets matched no frame:\n%s", result.UnmatchedPackets, result.Table())
+	}
+	for _, name := range []string{audit.OneCopy, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.Resume3s} {
+		if tally := result.Promises[name]; tally.Checked == 0 || result.Valid && tally.Violations > 0 {
+			t.Errorf("%s: %+v", name, tally)
+		}
+	}
+	down := slices.DeleteFunc(slices.Clone(result.RelayDetail), func(r report.Relay) bool { return r.State != "down" })
+	if len(down) != 1 || down[0].Region != "east" || result.Events[0].What != "crash "+down[0].Name+" (speaker-home)" {
+		t.Errorf("after %v, these are down: %v", result.Events, down)
+	}
+
+	t.Run("a fault that no record shows alone", func(t *testing.T) {
+		// One host saw an attendee starve on west-1. Only another knows that west-1 had the source.
+		starved := witness.Starved{Relay: 2, Asked: protocol.Low}
+		editRecord(t, records[3], func(r *runner.Record) {
+			starved.From = r.Timeline.Start
+			r.Clients.Records.Track(2, 0).Played[protocol.Low] = witness.Spans{{From: starved.From, To: r.Clients.End}}
+		})
+		editRecord(t, records[0], func(r *runner.Record) { r.Clients.Records.Starved = []witness.Starved{starved} })
+		before := result.Promises[audit.BaseLast].Violations
+		if got := mergeFiles(t, records).Promises[audit.BaseLast]; got.Violations <= before {
+			t.Errorf("with both: %+v", got)
+		}
+		editRecord(t, records[3], func(r *runner.Record) { r.Clients.Records.Tracks = nil })
+		if got := mergeFiles(t, records).Promises[audit.BaseLast]; got.Violations > before {
+			t.Errorf("with the suspicion alone: %+v", got)
+		}
+	})
+	t.Run("any host can void the run", func(t *testing.T) {
+		editRecord(t, records[2], func(r *runner.Record) {
+			r.ClockError, r.Shaper.Dropped, r.Clients.Strain.Drops, r.Void = 6, 7, 8, "no power"
+		})
+		reason := mergeFiles(t, records).InvalidReason
+		for _, want := range []string{"clocks were known only to", "dropped 7 packets", "dropped 8 packets", "on host 2: no power"} {
+			if !strings.Contains(reason, want) {
+				t.Errorf("%q lacks %q", reason, want)
+			}
+		}
+	})
+	t.Run("records that are no run", func(t *testing.T) {
+		command(t, append([]string{"lab", "merge"}, records[:3]...), report.ExitVoid, "host 3", "is missing")
+		command(t, append([]string{"lab", "merge", records[1]}, records...), report.ExitVoid, "twice")
+		editRecord(t, records[1], func(r *runner.Record) { r.Timeline.Launch++ })
+		command(t, append([]string{"lab", "merge"}, records...), report.ExitVoid, "different runs")
+		if err := os.Truncate(records[1], 100); err != nil {
+			t.Fatal(err)
+		}
+		command(t, append([]string{"lab", "merge"}, records...), report.ExitVoid, "no whole record")
+	})
+}

@@ -1,0 +1,51 @@
+// Package hoststest stands several hosts of a lab in one process, for tests.
+package hoststest
+
+import (
+	"net"
+	"net/netip"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"trunkline/internal/lab/hosts"
+)
+
+// Addresses returns some that are free on loopback.
+func Addresses(t *testing.T, count int) (addresses []netip.AddrPort) {
+	t.Helper()
+	for range count {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer func() { _ = listener.Close() }()
+		addresses = append(addresses, netip.MustParseAddrPort(listener.Addr().String()))
+	}
+	return addresses
+}
+
+// Join returns the groups of so many hosts, which end with the test.
+func Join(t *testing.T, count int) []*hosts.Group {
+	t.Helper()
+	addresses, groups := Addresses(t, count), make([]*hosts.Group, count)
+	Each(t, count, func(host int) (err error) {
+		if groups[host], err = hosts.Join(t.Context(), hosts.Members{Addresses: addresses, Self: host}, nil); err == nil {
+			t.Cleanup(groups[host].Close)
+		}
+		return err
+	})
+	return groups
+}
+
+// Each has every host do something at once, and ends the test if one fails.
+func Each(t *testing.T, count int, work func(host int) error) {
+	t.Helper()
+	var all errgroup.Group
+	for host := range count {
+		all.Go(func() error { return work(host) })
+	}
+	if err := all.Wait(); err != nil {
+		t.Fatal(err)
+	}
+}

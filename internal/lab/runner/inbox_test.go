@@ -1,0 +1,44 @@
+package runner
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+)
+
+func TestALoopShowsOnlyInTheSightingsOfAllHosts(t *testing.T) {
+	s, err := scenario.Parse("test.yaml", []byte(`{regions: {a: 3}, meetings: [{name: m, senders: {a: 1}}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const launch = mono.Time(time.Hour)
+	header := media.Header{Seq: media.FirstCycle, First: true, Last: true}
+	sent := linkaudit.Facts{Frames: []linkaudit.SentFrame{{At: launch, Packets: 1}}}
+	// Each host has one relay, and sees it pass the packet to the next.
+	hop := func(host int) sightings {
+		at := launch.Add(time.Duration(host+1) * time.Millisecond)
+		return sightings{Until: launch.Add(time.Second), Crossings: []linkaudit.Crossing{
+			{At: at, Arrives: at, Header: header, From: uint16(host), To: uint16((host + 1) % 3), Class: linkaudit.Media},
+		}}
+	}
+	for silent, loops := range map[int]int64{-1: 1, 0: 0, 1: 0, 2: 0} {
+		auditor, box := linkaudit.New(s, launch), inbox{until: []mono.Time{launch, launch, launch}}
+		box.add(0, sightings{Facts: sent})
+		for _, host := range []int{2, 1, 0} { // the audit must wait for the host that saw the beginning
+			seen := hop(host)
+			if host == silent {
+				seen.Crossings = nil
+			}
+			box.add(host, seen)
+			box.feed(auditor, mono.Never)
+		}
+		if got := auditor.Promises()[audit.NoLoops]; got.Violations != loops || got.Checked != 2+loops {
+			t.Errorf("without host %d: %+v", silent, got)
+		}
+	}
+}
