@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -81,7 +80,10 @@ type labRunCommand struct {
 func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {
 	s, err := c.load()
 	if err == nil {
-		err = cmp.Or(c.check(c.reportFlags), c.truncate())
+		err = c.check(c.reportFlags)
+	}
+	if err == nil {
+		err = c.truncate()
 	}
 	if err != nil {
 		return exitError{report.ExitVoid, err}

@@ -38,7 +38,8 @@ func (b *inbox) complete() mono.Time {
 func (b *inbox) feed(auditor *linkaudit.Auditor, before mono.Time) mono.Time {
 	until := min(before, b.complete())
 	b.mutex.Lock()
-	all, told := append(b.waiting, b.fresh...), b.facts
+	b.waiting = append(b.waiting, b.fresh...)
+	all, told := b.waiting, b.facts
 	b.fresh, b.facts = b.fresh[:0], nil
 	b.mutex.Unlock()
 
