@@ -4,28 +4,39 @@ import (
 	"cmp"
 	"time"
 
-	"trunkline/internal/cluster"
 	"trunkline/internal/feed"
-	"trunkline/internal/link"
 	"trunkline/internal/media"
 	"trunkline/internal/mesh"
 	"trunkline/internal/mono"
-	"trunkline/internal/pack"
-	"trunkline/internal/units"
-	"trunkline/protocol"
 )
 
 // The directory is soft state. An entry is written only by its home, the newest wins, and it
-// expires unless its home renews it. A relay has every entry of its own region.
+// expires unless its home renews it. It goes only to the relays that have an interest in it.
 const (
 	entryLife    = 20 * time.Second
 	entryRenewal = 6 * time.Second
 )
 
-// entryKey names a source, or with presence a relay's count of clients.
+type entryKind uint8
+
+const (
+	sourceEntry   entryKind = iota
+	presenceEntry           // a relay's clients; it stays in its region
+	tallyEntry              // a region's clients; any of its relays may become the home
+	listenerEntry           // see Listen
+)
+
 type entryKey struct {
-	presence bool
-	id       uint32
+	kind entryKind
+	id   uint32 // of the source, the region or the relay
+}
+
+// keyOf names an entry that is not a source's.
+func keyOf(kind entryKind, home *mesh.Relay) entryKey {
+	if kind == tallyEntry {
+		return entryKey{kind, uint32(home.Region)}
+	}
+	return entryKey{kind, uint32(home.ID)}
 }
 
 type state uint8
@@ -65,6 +76,9 @@ type entry struct {
 	version uint64
 	expires mono.Time
 	born    mono.Time // no packet of this incarnation can have come here sooner
+	// flooded says that its home lacks a link to some relay of its part. Then the whole region gets
+	// it, since any relay may have to pass it on, or carry its media.
+	flooded bool
 
 	told    peerSet // who has this version
 	current peerSet // who has this listing, in any version and but for drift
@@ -122,9 +136,12 @@ func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) 
 	if old := m.entries.Get(key); old != nil {
 		last = old.version
 	}
+	if !m.writes {
+		n.staleMeetings.Set(m.name, m)
+	}
 	return n.update(now, &entry{
 		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: n.Mesh.Version(now, last),
-		expires: now.Add(entryLife), born: now,
+		expires: now.Add(entryLife), born: now, flooded: n.flooding,
 	})
 }
 
@@ -134,7 +151,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	e := m.entries.Get(fresh.key)
 	if e == nil {
 		e = &entry{key: fresh.key, meeting: m}
-		if !e.key.presence {
+		if e.key.kind == sourceEntry {
 			s := n.source(media.KeyOf(m.name, fresh.ID))
 			if s.entry != nil {
 				return nil // two meetings' sources share a key, and the first keeps it
@@ -145,6 +162,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 			e.source, s.entry, s.meeting = s, e, m.name
 		}
 		m.entries.Set(e.key, e)
+		n.tended.Set(m.name, m)
 	} else if order := fresh.compare(e); order < 0 {
 		return nil
 	} else if order == 0 {
@@ -158,12 +176,30 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		e.current = peerSet{}
 	}
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
+	e.flooded = fresh.flooded
 	n.staleEntries.Set(e, struct{}{})
-	if changed && e.source != nil {
-		n.relist(now, e.source)
-		n.judgeFloor(now, m, e)
+	if changed {
+		n.noteListing(now, e)
 	}
 	return e
+}
+
+// noteListing acts on what an entry now says.
+func (n *Node) noteListing(now mono.Time, e *entry) {
+	switch m := e.meeting; e.key.kind {
+	case sourceEntry:
+		n.relist(now, e.source)
+		n.judgeFloor(now, m, e)
+	case tallyEntry:
+		if e.state == ended && e.home.Region == n.Mesh.Self().Region {
+			m.countAt = 0 // another relay takes it over
+		}
+	case listenerEntry:
+		if e.home != n.Mesh.Self() {
+			n.OnListener(m.name, e.home.ID, e.state == live)
+		}
+	case presenceEntry:
+	}
 }
 
 func (n *Node) tendEntry(now mono.Time, e *entry) {
@@ -177,85 +213,11 @@ func (n *Node) tendEntry(now mono.Time, e *entry) {
 func (n *Node) dropEntry(now mono.Time, e *entry) {
 	e.meeting.entries.Delete(e.key)
 	n.staleEntries.Delete(e)
-	if s := e.source; s != nil {
-		e.state = ended
-		n.relist(now, s)
-		n.judgeFloor(now, e.meeting, e)
-		s.entry = nil
+	e.state = ended
+	if n.noteListing(now, e); e.source != nil {
+		e.source.entry = nil
 	}
-}
-
-// shareEntry sends an entry to each neighbour that should have it from this relay.
-func (n *Node) shareEntry(now mono.Time, e *entry) {
-	self := n.Mesh.Self()
-	var message pack.Writer
-	for _, to := range n.neighbours {
-		if e.told.has(to) || to.Relay == e.home {
-			continue
-		}
-		if e.home.Region == self.Region && !to.OnTrunk() {
-			if e.home != self && n.Mesh.Hears(e.home, to.Relay) {
-				continue
-			}
-		} else if e.meeting.interestOf(to).theirs&(1<<e.home.Region) == 0 {
-			continue
-		}
-		if message == nil {
-			message = e.marshal(now)
-		}
-		// Renewals, drifting rates and head counts ride with the heartbeats.
-		to.Link.SendMessage(message, link.Urgency(!e.key.presence && !e.current.has(to)))
-		e.told.add(to)
-		e.current.add(to)
+	if e.home == n.Mesh.Self() {
+		n.staleMeetings.Set(e.meeting.name, e.meeting)
 	}
-}
-
-func (e *entry) marshal(now mono.Time) pack.Writer {
-	w := pack.Writer{kindEntry}.Text(e.meeting.name).Uint32(uint32(e.home.ID)).Uint(e.version).
-		Byte(byte(max(0, e.expires.Sub(now)) / tick)).Byte(byte(e.state)).Bool(e.key.presence)
-	if e.key.presence {
-		if w = w.Uint(uint64(e.clients)); e.pin.at != 0 {
-			w = w.Uint(e.pin.at).Uint32(uint32(e.pin.source))
-		}
-		return w
-	}
-	w = w.Uint32(uint32(e.ID)).Uint(uint64(e.Incarnation)).Byte(byte(e.Kind)).Byte(byte(e.Codec)).
-		Text(e.Participant).Text(e.Name).Uint(e.floorAt).Uint(uint64(min(now.Sub(e.born), entryLife) / time.Millisecond))
-	for _, rate := range e.Rates {
-		w = w.Uint(uint64(rate))
-	}
-	if e.Kind == media.Microphone {
-		w = appendVoice(w, &e.Voice)
-	}
-	return w
-}
-
-func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
-	name := r.Text()
-	fresh := entry{home: n.Mesh.Relay(cluster.RelayID(r.Uint32())), version: r.Uint(), expires: now.Add(time.Duration(r.Byte()) * tick)}
-	fresh.state, fresh.key.presence = state(r.Byte()), r.Bool()
-	if fresh.key.presence {
-		if fresh.clients = int(uint32(r.Uint())); len(r.Rest()) > 0 {
-			fresh.pin = pin{r.Uint(), protocol.SourceID(r.Uint32())}
-		}
-	} else {
-		fresh.Source = feed.Source{
-			Meeting: name, ID: protocol.SourceID(r.Uint32()), Incarnation: uint32(r.Uint()),
-			Kind: media.Kind(r.Byte()), Codec: media.Codec(r.Byte()), Participant: r.Text(), Name: r.Text(),
-		}
-		fresh.floorAt, fresh.born = r.Uint(), now.Add(-time.Duration(uint16(r.Uint()))*time.Millisecond)
-		for layer := range fresh.Rates {
-			fresh.Rates[layer] = units.Rate(uint32(r.Uint()))
-		}
-		if fresh.Kind == media.Microphone {
-			fresh.Voice = readVoice(r)
-		}
-	}
-	// An entry of this relay's own can only be from before it restarted.
-	if !r.OK() || fresh.home == nil || fresh.home == n.Mesh.Self() || !n.keeps(n.meetings.Get(name), fresh.home.Region) {
-		return
-	}
-	fresh.meeting, fresh.key.id = n.meeting(name), cmp.Or(uint32(fresh.ID), uint32(fresh.home.ID))
-	n.update(now, &fresh)
-	n.adoptPin(now, fresh.meeting, fresh.pin)
 }

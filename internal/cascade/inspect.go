@@ -43,7 +43,7 @@ func (s *source) sending() (layers media.LayerSet) {
 
 // Presences lists the meetings in which this relay has clients or is the home of a source.
 func (n *Node) Presences() (presences []inspect.Presence) {
-	for name, m := range n.meetings.All() {
+	for name, m := range n.tended.All() {
 		presence := inspect.Presence{Meeting: name, Clients: m.clients()}
 		for _, e := range m.entries.All() {
 			if e.source != nil && e.state != ended && e.home == n.Mesh.Self() {

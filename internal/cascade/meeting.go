@@ -2,19 +2,13 @@ package cascade
 
 import (
 	"slices"
-	"time"
 
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/internal/ordered"
-	"trunkline/internal/pack"
-	"trunkline/internal/wire"
 	"trunkline/protocol"
 )
-
-// countEvery limits how often a relay reports its clients, and how often the total changes.
-const countEvery = 2 * time.Second
 
 // meeting is what a relay knows of one meeting that it serves, carries, or has in its region.
 type meeting struct {
@@ -22,10 +16,9 @@ type meeting struct {
 	watches []watch
 	entries ordered.Map[entryKey, *entry]
 
-	// A relay that serves a meeting asks the next hop towards each other region for the entries
-	// from there, so they travel on the same trees as media, and only where they are wanted.
-	interests []*interest
-	regions   regionSet // of interest to this relay or to one behind it
+	interests []interest
+	regions   regionSet // whose entries this relay wants, for itself or for one behind it
+	writes    bool      // as its region has been told
 
 	floor   protocol.SourceID
 	floorAt uint64 // the newest claim; a source that had the floor before never gets it back unasked
@@ -34,52 +27,20 @@ type meeting struct {
 	countAt mono.Time
 }
 
-type regionSet uint32
-
-const allRegions regionSet = 1<<wire.MaxRegions - 1
-
 type watch struct {
 	tap Tap
 	feed.Watch
 }
 
-// interest is the regions whose entries a neighbour wants from this relay, and this relay from it.
-type interest struct {
-	peer         *neighbour
-	theirs, mine regionSet
-	asked        uint32 // theirs, in its own numbers
-}
-
+// meeting finds or adds a meeting, and has it tended until it is idle.
 func (n *Node) meeting(name string) *meeting {
 	m := n.meetings.Get(name)
 	if m == nil {
 		m = &meeting{name: name}
 		n.meetings.Set(name, m)
 	}
+	n.tended.Set(name, m)
 	return m
-}
-
-func (m *meeting) interestOf(peer *neighbour) interest {
-	for _, i := range m.interests {
-		if i.peer == peer {
-			return *i
-		}
-	}
-	return interest{peer: peer}
-}
-
-func (m *meeting) setInterest(fresh interest) {
-	m.interests = slices.DeleteFunc(m.interests, func(i *interest) bool { return i.peer == fresh.peer })
-	if fresh.mine != 0 || fresh.asked != 0 {
-		m.interests = append(m.interests, &fresh)
-	}
-}
-
-func (m *meeting) forget(peer *neighbour) {
-	m.setInterest(interest{peer: peer})
-	for _, e := range m.entries.All() {
-		e.untell(peer)
-	}
 }
 
 func (m *meeting) floorLayers() (layers media.LayerSet) {
@@ -120,6 +81,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	case request.Clients > 0:
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
+			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
 		}
 		n.greet(now, tap, m)
 		m.watches = append(m.watches, watch{tap, request})
@@ -166,70 +128,6 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 	}
 }
 
-func (n *Node) receiveInterest(from *neighbour, r *pack.Reader) {
-	if name, asked := r.Text(), uint32(r.Uint()); r.OK() {
-		n.noteInterest(n.meeting(name), from, asked)
-	}
-}
-
-func (n *Node) noteInterest(m *meeting, from *neighbour, asked uint32) {
-	changed, regions := m.interestOf(from), regionSet(from.Regions(asked))
-	// It may have dropped the entries that it no longer wants.
-	for _, e := range m.entries.All() {
-		if changed.theirs&^regions&(1<<e.home.Region) != 0 {
-			e.untell(from)
-		}
-	}
-	changed.theirs, changed.asked = regions, asked
-	m.setInterest(changed)
-	n.staleMeetings.Set(m.name, m)
-}
-
-// shareInterest passes the combined interest on, and has every entry looked at again.
-func (n *Node) shareInterest(now mono.Time, m *meeting) {
-	m.regions = m.wantedBesides(nil)
-	for _, to := range n.neighbours {
-		wanted := m.wantedBesides(to)
-		changed := m.interestOf(to)
-		before := changed.mine
-		changed.mine = 0
-		for region := range wire.MaxRegions {
-			if wanted&(1<<region) != 0 && n.Mesh.LeadsTo(to.Peer, region) {
-				changed.mine |= 1 << region
-			}
-		}
-		if changed.mine != before {
-			m.setInterest(changed)
-			to.Link.SendMessage(pack.Writer{kindInterest}.Text(m.name).Uint(uint64(changed.mine)), changed.mine&^before != 0)
-		}
-	}
-	for _, e := range m.entries.All() {
-		if n.keeps(m, e.home.Region) {
-			n.staleEntries.Set(e, struct{}{})
-		} else {
-			n.dropEntry(now, e)
-		}
-	}
-}
-
-// wantedBesides is the interest of the taps and of all neighbours but one.
-func (m *meeting) wantedBesides(peer *neighbour) (regions regionSet) {
-	if len(m.watches) > 0 {
-		return allRegions
-	}
-	for _, i := range m.interests {
-		if i.peer != peer {
-			regions |= i.theirs
-		}
-	}
-	return regions
-}
-
-// keeps reports whether this relay holds a meeting's entries from a region.
-func (n *Node) keeps(m *meeting, region int) bool {
-	return region == n.Mesh.Self().Region || m != nil && m.regions&(1<<region) != 0
-}
-
 func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	n.holdPin(now, m)
 	if now.Sub(m.countAt) >= countEvery {
@@ -239,34 +137,10 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 			n.tendEntry(now, e)
 		}
 	}
-	if len(m.watches) == 0 && len(m.interests) == 0 && m.entries.Len() == 0 {
-		n.meetings.Delete(m.name)
-	}
-}
-
-// count reports this relay's clients, and adds up those of all relays.
-func (n *Node) count(now mono.Time, m *meeting) {
-	key := entryKey{presence: true, id: uint32(n.Mesh.Self().ID)}
-	var reported listing
-	if own := m.entries.Get(key); own != nil {
-		reported = own.listing
-	}
-	if clients := m.clients(); clients != reported.clients || clients > 0 && m.pin != reported.pin {
-		reported.clients, reported.state, reported.pin = clients, live, m.pin
-		if clients == 0 {
-			reported.state = ended
+	if len(m.watches) == 0 && m.entries.Len() == 0 {
+		if n.tended.Delete(m.name); len(m.interests) == 0 {
+			n.meetings.Delete(m.name)
 		}
-		n.originate(now, m, key, reported)
-	}
-	total := 0
-	for _, e := range m.entries.All() {
-		if n.Mesh.Reachable(e.home) {
-			total += e.clients
-		}
-	}
-	if total != m.count {
-		m.count = total
-		n.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
 	}
 }
 

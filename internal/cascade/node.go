@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/cluster"
 	"trunkline/internal/congestion"
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
@@ -37,11 +38,18 @@ type Tap int
 type Node struct {
 	// Mesh takes the packets from the link socket.
 	Mesh *mesh.Mesh
-	emit func(Tap, feed.Event)
+	// OnListener tells when another relay starts or stops to Listen to a meeting that this one serves
+	// or carries. It must not call back.
+	OnListener func(meeting string, relay cluster.RelayID, listens bool)
+	emit       func(Tap, feed.Event)
 
 	neighbours []*neighbour
 	meetings   ordered.Map[string, *meeting]
+	tended     ordered.Map[string, *meeting] // all but those that are nothing but interest
 	sources    ordered.Map[media.SourceKey, *source]
+
+	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
+	flooding bool
 
 	handovers ordered.Map[string, *handover] // by the far region
 
@@ -62,7 +70,8 @@ type Node struct {
 type neighbour struct {
 	*mesh.Peer
 	bit        peerSet
-	roomy      bool // all that is asked for may cross
+	leads      regionSet // it is the next hop to these
+	roomy      bool      // all that is asked for may cross
 	reallocate bool
 	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
 }
@@ -89,7 +98,7 @@ func (s *peerSet) remove(n *neighbour) {
 
 // New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
 func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
-	n := &Node{emit: emit}
+	n := &Node{emit: emit, OnListener: func(string, cluster.RelayID, bool) {}}
 	n.Mesh = mesh.New(now, config, (*upper)(n))
 	return n
 }
@@ -141,7 +150,8 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 }
 
 func (n *Node) tick(now mono.Time) {
-	for _, m := range n.meetings.All() {
+	n.tendFlooding(now)
+	for _, m := range n.tended.All() {
 		n.tendMeeting(now, m)
 	}
 	for _, s := range n.sources.All() {
@@ -154,11 +164,14 @@ func (n *Node) tick(now mono.Time) {
 }
 
 // Census counts what a node holds. All but Neighbours return to zero when its meetings are over.
-type Census struct{ Neighbours, Meetings, Sources, Branches, Packets int }
+type Census struct{ Neighbours, Meetings, Entries, Sources, Branches, Packets int }
 
 // Census counts what n holds.
 func (n *Node) Census() Census {
 	census := Census{Neighbours: len(n.neighbours), Meetings: n.meetings.Len(), Sources: n.sources.Len()}
+	for _, m := range n.tended.All() {
+		census.Entries += m.entries.Len()
+	}
 	for _, s := range n.sources.All() {
 		census.Branches += len(s.branches)
 		for layer := range s.streams {
@@ -198,7 +211,7 @@ func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
 		(*Node)(u).handOver(now, down)
 	}
 	for _, m := range u.meetings.All() {
-		m.forget(down)
+		(*Node)(u).forgetInterest(m, down)
 	}
 	for _, s := range u.sources.All() {
 		s.forget(down)
@@ -209,15 +222,20 @@ func (u *upper) PeerReloaded(peer *mesh.Peer) {
 	n := (*Node)(u)
 	reloaded := n.neighbour(peer)
 	for _, m := range n.meetings.All() {
-		n.noteInterest(m, reloaded, m.interestOf(reloaded).asked)
+		n.noteInterest(m, m.interestOf(reloaded))
 		for _, e := range m.entries.All() {
 			e.untell(reloaded)
 		}
 	}
 }
 
-func (u *upper) RoutesChanged(mono.Time) {
-	for name, m := range u.meetings.All() {
+func (u *upper) RoutesChanged(now mono.Time) {
+	(*Node)(u).tendFlooding(now)
+	affected := &u.tended
+	if (*Node)(u).findLeads() {
+		affected = &u.meetings
+	}
+	for name, m := range affected.All() {
 		u.staleMeetings.Set(name, m)
 	}
 	for key, s := range u.sources.All() {

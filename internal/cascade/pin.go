@@ -8,7 +8,7 @@ import (
 )
 
 // pin is a host's choice of speaker; the newest wins. Every relay with clients in the meeting repeats
-// it in its own count of them, so it outlives the host's relay and ends with the meeting.
+// it in its count of them, so it outlives the host's relay and ends with the meeting.
 //
 // The floor still moves only by claims: the pinned source's home makes one, and the others make none.
 type pin struct {
@@ -32,6 +32,9 @@ func (n *Node) pinnedAgainst(e *entry) bool {
 func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 	if m := n.meetings.Get(request.Meeting); m != nil {
 		n.adoptPin(now, m, pin{n.Mesh.Version(now, m.pin.at), request.Source})
+		if m.clients() > 0 {
+			n.writeTally(now, m)
+		}
 	}
 }
 

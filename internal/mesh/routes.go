@@ -76,6 +76,9 @@ func (m *Mesh) Hears(a, b *Relay) bool {
 	return record != nil && b.Region == a.Region && record.status.hears.has(b)
 }
 
+// HearsItsPart reports whether this relay has a link of its own to each that it reaches in its region.
+func (m *Mesh) HearsItsPart() bool { return m.part&^m.ownStatus().hears == m.self.only() }
+
 func (m *Mesh) pathTo(relay *Relay) *path {
 	paths := m.routes.paths[relay.Region]
 	for i := range paths {

@@ -23,7 +23,7 @@ import (
 )
 
 // Version is the link protocol's version.
-const Version = 1
+const Version = 2
 
 // Sizes, in bytes.
 const (
