@@ -17,6 +17,9 @@ import (
 const (
 	statusRefresh = 2 * time.Second
 	advertRefresh = 10 * time.Second
+	// A relay that has had a record and a link for deliveredAfter has sent the one over the other. So
+	// when that link is lost, the rest of the region need not all send the record again.
+	deliveredAfter = 2 * link.Lease
 )
 
 type recordKey struct {
@@ -30,7 +33,8 @@ type record struct {
 	changed uint64    // the version that first had this body
 	via     *Peer     // which has sent it to all that it hears
 	at      mono.Time // of origination, on this relay's own
-	spread  bool      // it has been sent to all who lacked it, as the links stood then
+	came    mono.Time
+	spread  bool // all have it or have been sent it, as the links stood then
 	status  status
 	advert  advert
 }
@@ -217,22 +221,37 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 	} else {
 		fresh.changed = old.changed
 	}
+	fresh.came = now
 	m.records.Set(key, fresh)
 }
 
 // spread sends each neighbour the records that it lacks and will not get from another.
 // Unless links or statuses have changed, only new records can be lacking.
-func (m *Mesh) spread(changed bool) {
+func (m *Mesh) spread(now mono.Time, changed bool) {
 	for key, record := range m.records.All() {
 		if record.spread && !changed {
 			continue
 		}
+		settled := record.spread
 		record.spread = true
+		var covered places
+		if via := record.via; via != nil && via.carrying && via.trunk == nil {
+			covered = m.statusOf(via.Relay).hears
+		}
+		young := now.Sub(record.came) < deliveredAfter
 		for _, peer := range m.peers {
-			if !peer.carrying || peer.trunk != nil && key.kind == kindStatus || peer.told[key] >= record.version {
+			if !peer.carrying || peer.trunk != nil && key.kind == kindStatus {
 				continue
 			}
-			if via := record.via; via != nil && via.carrying && m.Hears(via.Relay, peer.Relay) {
+			if peer.trunk == nil && covered.has(peer.Relay) {
+				if young || now.Sub(peer.since) < deliveredAfter {
+					record.spread = false
+				} else if !settled {
+					peer.told[key] = max(peer.told[key], record.version)
+				}
+				continue
+			}
+			if peer.told[key] >= record.version {
 				continue
 			}
 			message := pack.Writer{key.kind}.Uint32(uint32(key.origin.ID)).Uint(record.version)

@@ -174,7 +174,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.upper.RoutesChanged(now)
 	}
 	if rerouted || ticked {
-		m.spread(rerouted)
+		m.spread(now, rerouted)
 	}
 }
 
