@@ -190,6 +190,12 @@ func (n *Node) neighbour(peer *mesh.Peer) *neighbour {
 	return nil
 }
 
+func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
+	for name, m := range meetings.All() {
+		n.staleMeetings.Set(name, m)
+	}
+}
+
 // upper is a Node as its mesh sees it.
 type upper Node
 
@@ -200,6 +206,7 @@ func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
 		(*Node)(u).takeOver(up)
 	} else {
 		up.bit.local = 1 << peer.Place
+		(*Node)(u).restale(&u.tended)
 	}
 	u.neighbours = append(u.neighbours, up)
 }
@@ -230,13 +237,17 @@ func (u *upper) PeerReloaded(peer *mesh.Peer) {
 }
 
 func (u *upper) RoutesChanged(now mono.Time) {
-	(*Node)(u).tendFlooding(now)
-	affected := &u.tended
-	if (*Node)(u).findLeads() {
-		affected = &u.meetings
+	n := (*Node)(u)
+	n.tendFlooding(now)
+	if n.findLeads() {
+		n.restale(&n.meetings)
 	}
-	for name, m := range affected.All() {
-		u.staleMeetings.Set(name, m)
+	for _, m := range n.tended.All() {
+		for _, e := range m.entries.All() {
+			if e.home.Region == n.Mesh.Self().Region && (e.flooded || !n.Mesh.Reachable(e.home)) {
+				n.staleEntries.Set(e, struct{}{}) // see owes
+			}
+		}
 	}
 	for key, s := range u.sources.All() {
 		u.staleSources.Set(key, s)

@@ -79,19 +79,18 @@ func (m *Mesh) statusOf(relay *Relay) status {
 	if relay == m.self {
 		return m.ownStatus()
 	}
-	record := m.records.Get(recordKey{kindStatus, relay})
-	switch {
+	switch record := relay.report; {
 	case record == nil:
 		return status{}
 	case record.status.doubted:
 		return status{hears: record.status.hears}
 	}
-	return record.status
+	return relay.report.status
 }
 
 // doubt sets a relay's crossings aside until it reports again.
 func (m *Mesh) doubt(relay *Relay) {
-	if record := m.records.Get(recordKey{kindStatus, relay}); record != nil {
+	if record := relay.report; record != nil {
 		record.status.doubted = true
 	}
 }
@@ -221,7 +220,9 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 	} else {
 		fresh.changed = old.changed
 	}
-	fresh.came = now
+	if fresh.came = now; key.kind == kindStatus {
+		key.origin.report = fresh
+	}
 	m.records.Set(key, fresh)
 }
 

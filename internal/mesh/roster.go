@@ -16,6 +16,8 @@ type Relay struct {
 	cluster.Relay
 	Place int
 
+	report *record // its newest status, as in Mesh.records
+
 	gone    bool // a reload has removed it
 	awaited bool // a reload has added it, and it has not been reached yet
 }

@@ -72,8 +72,7 @@ func (m *Mesh) Delay(from *Relay) time.Duration {
 
 // Hears reports whether a and b are other relays of this region, and a says that it has a link to b.
 func (m *Mesh) Hears(a, b *Relay) bool {
-	record := m.records.Get(recordKey{kindStatus, a})
-	return record != nil && b.Region == a.Region && record.status.hears.has(b)
+	return a.report != nil && b.Region == a.Region && a.report.status.hears.has(b)
 }
 
 // HearsItsPart reports whether this relay has a link of its own to each that it reaches in its region.
