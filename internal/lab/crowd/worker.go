@@ -22,6 +22,8 @@ const (
 	// A loop answers a switch for its attendees one by one, so each loopAttendees get their own,
 	// up to three loops for two cores. A crowd that fits one worker can afford twice as many.
 	loopAttendees = 250
+	// loopSenders take about a third of a core.
+	loopSenders = 100
 	// spareThreads read WebSockets and make handshakes beside the loops.
 	spareThreads = 3
 	// gcPercent trades memory for fewer collections, which steal time from the loops.
@@ -96,19 +98,30 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		}
 	}
 	if share.Index == 0 {
-		l, err := w.addLoop(venue, senderGrain)
-		if err != nil {
+		if err := w.addSenders(venue, share); err != nil {
 			return err
-		}
-		for i := range w.cast.Senders {
-			if share.Placement.Here(w.cast.Senders[i].Relay) {
-				newSender(l, &w.cast.Senders[i])
-			}
 		}
 	}
 	runtime.GOMAXPROCS(len(w.loops) + spareThreads)
 	for _, l := range w.loops {
 		go l.run()
+	}
+	return nil
+}
+
+func (w *worker) addSenders(venue *venue, share Share) (err error) {
+	var l *loop
+	var count int
+	for i := range w.cast.Senders {
+		if !share.Placement.Here(w.cast.Senders[i].Relay) {
+			continue
+		}
+		if count++; count%loopSenders == 1 {
+			if l, err = w.addLoop(venue, senderGrain); err != nil {
+				return err
+			}
+		}
+		newSender(l, &w.cast.Senders[i])
 	}
 	return nil
 }
