@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 )
 
 // micros is a time in microseconds. Instants wrap, so only differences between them mean anything.
@@ -58,6 +59,11 @@ type history struct {
 }
 
 func (h *history) at(index int64) *record { return &h.ring[int(index)&(len(h.ring)-1)] }
+
+// Prefetch starts to load the memory that so many calls of Sent will write.
+func (e *Estimator) Prefetch(packets int) {
+	prefetch.Ring(e.history.ring, int(e.history.next), packets)
+}
 
 // find returns the number of a packet that is still remembered.
 func (h *history) find(seq uint16) (index int64, ok bool) {

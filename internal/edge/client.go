@@ -80,6 +80,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	} else {
 		c.place = int32(len(s.clients))
 		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
+		s.footprints = append(s.footprints, nil)
 	}
 	c.veilGone(now, session.Gone)
 	s.meeting(session.Meeting).admit(now, c)

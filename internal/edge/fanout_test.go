@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/feedback"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 	"trunkline/protocol"
 )
 
@@ -22,9 +23,10 @@ type countingLink struct {
 	arrivals       feedback.Arrivals
 }
 
-func (l *countingLink) Buffer() []byte  { return l.buffer[:0] }
-func (l *countingLink) SendRTCP([]byte) {}
-func (l *countingLink) Overhead() int   { return tagLen }
+func (l *countingLink) Buffer() []byte           { return l.buffer[:0] }
+func (l *countingLink) SendRTCP([]byte)          {}
+func (l *countingLink) Footprint(*prefetch.List) {}
+func (l *countingLink) Overhead() int            { return tagLen }
 
 func (l *countingLink) SendRTP(packet []byte, _ int) {
 	l.arrivals.Record(uint16(l.packets), *l.at)

@@ -14,6 +14,13 @@ import (
 // gatherFor is how long the sources of far regions, and those that are moving too, take to be listed.
 const gatherFor = 2500 * time.Millisecond
 
+// A count that changes by less than one in slightCount waits for slightCountWait. In a crowd it changes
+// all the time, and a message to everybody costs a third of a speaker switch.
+const (
+	slightCount     = 50
+	slightCountWait = 20 * time.Second
+)
+
 // meeting is what a shard knows of a meeting in which it has clients.
 type meeting struct {
 	shard   *Shard
@@ -32,6 +39,8 @@ type meeting struct {
 	floorWants       layerCounts
 	watch            feed.Watch // as last told
 	changed          bool
+	toldCount        int
+	toldCountAt      mono.Time
 
 	// What a newcomer is told. directory is nil when it needs encoding again.
 	directory, floorNotice, countNotice *Notice
@@ -148,9 +157,25 @@ func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID, pinned bool) 
 	}
 }
 
-func (m *meeting) changeCount(count int) {
+func (m *meeting) changeCount(now mono.Time, count int) {
 	if m.countNotice == nil || m.countNotice.Count != count {
-		m.countNotice = m.broadcast(protocol.Message{Type: protocol.Count, Count: count})
+		m.countNotice = newNotice(protocol.Message{Type: protocol.Count, Count: count})
+	}
+	m.tellCount(now)
+}
+
+// tellCount tells everybody of a new count, unless the change is slight and they were told lately.
+func (m *meeting) tellCount(now mono.Time) {
+	if m.countNotice == nil {
+		return
+	}
+	change := max(m.countNotice.Count-m.toldCount, m.toldCount-m.countNotice.Count)
+	if change == 0 || change*slightCount < m.toldCount && now.Sub(m.toldCountAt) < slightCountWait {
+		return
+	}
+	m.toldCount, m.toldCountAt = m.countNotice.Count, now
+	for _, c := range m.clients {
+		c.notify(m.countNotice)
 	}
 }
 

@@ -95,6 +95,7 @@ func (c *Client) review(now mono.Time) {
 	}
 	c.wantOfFloor(floorLayers)
 	c.history.expire(now)
+	c.noteFootprint()
 }
 
 // standInAt is when the base layer will do in place of a target that brings no frames.

@@ -20,6 +20,7 @@ const tilesOverdue = 200 * time.Millisecond
 
 // serve sends a viewer all that is ready for it, and returns when to do so again if no frame comes first.
 func (c *Client) serve(now mono.Time) mono.Time {
+	c.fetchHistories()
 	if c.scout.source != nil {
 		c.checkScout(now)
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"trunkline/internal/media"
+	"trunkline/internal/prefetch"
 	"trunkline/protocol"
 )
 
@@ -81,6 +82,8 @@ type Link interface {
 	SendRTCP(packet []byte)
 	// Overhead is how many bytes protection adds to an RTP packet.
 	Overhead() int
+	// Footprint adds the memory that sending reads, so that it can be fetched ahead.
+	Footprint(*prefetch.List)
 }
 
 // Notice is a message for one client or many. It is shared, and never changes.

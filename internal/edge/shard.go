@@ -19,6 +19,7 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 )
 
 // pollBatch is how many viewers one Poll serves. Between batches the driver reads its clock and its
@@ -56,10 +57,12 @@ type Shard struct {
 
 	// clients and wakes are indexed by a client's place. A frame marks its viewers in wakes alone,
 	// which is dense, and Poll scans it: there is no timer for each client.
-	clients []*Client
-	wakes   []mono.Time
-	vacant  []int32
-	cursor  int
+	clients    []*Client
+	wakes      []mono.Time
+	vacant     []int32
+	cursor     int
+	due        [pollBatch]int32
+	footprints []prefetch.List // by place too
 
 	veils []*veil
 
@@ -124,7 +127,7 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		}
 	case feed.CountChanged:
 		if m := s.meetings[e.Meeting]; m != nil {
-			m.changeCount(e.Count)
+			m.changeCount(now, e.Count)
 		}
 	}
 }
@@ -136,6 +139,9 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 		s.sweepAt = now.Add(feed.CacheSpan)
 		for _, src := range s.sources {
 			src.dropStale(now)
+		}
+		for _, m := range s.meetings {
+			m.tellCount(now)
 		}
 		s.liftVeils(now)
 	}
@@ -155,19 +161,25 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 
 // serveViewers goes on from where the last batch ended, so that nobody is served twice before another.
 func (s *Shard) serveViewers(now mono.Time) mono.Time {
-	next, served := mono.Never, 0
+	next, due := mono.Never, s.due[:0]
 	for range s.wakes {
 		if s.cursor++; s.cursor >= len(s.wakes) {
 			s.cursor = 0
 		}
-		wake := &s.wakes[s.cursor]
-		if *wake <= now {
-			*wake = s.clients[s.cursor].serve(now)
-			if served++; served == pollBatch {
-				return now
-			}
+		if wake := s.wakes[s.cursor]; wake > now {
+			next = min(next, wake)
+		} else if due = append(due, int32(s.cursor)); len(due) == pollBatch {
+			next = now
+			break
 		}
-		next = min(next, *wake)
+	}
+	for i, place := range due {
+		if i == 0 {
+			s.footprints[place].Fetch()
+		}
+		s.fetchAhead(due[i:])
+		s.wakes[place] = s.clients[place].serve(now)
+		next = min(next, s.wakes[place])
 	}
 	return next
 }

@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 	"trunkline/protocol"
 )
 
@@ -183,6 +184,7 @@ type clearLink struct {
 func (l *clearLink) Buffer() []byte               { return l.buffer[:0] }
 func (l *clearLink) SendRTP(packet []byte, _ int) { l.rtp(packet) }
 func (l *clearLink) SendRTCP(packet []byte)       { l.rtcp(packet) }
+func (l *clearLink) Footprint(*prefetch.List)     {}
 func (l *clearLink) Overhead() int                { return tagLen }
 
 // camera is a sender of three VP8 layers, whose counters all start just before their wraps.

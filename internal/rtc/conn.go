@@ -109,6 +109,11 @@ func (c *Conn) knows(path udp.Path) bool {
 	return slices.Contains(c.checked, path)
 }
 
+// IsRTCP tells RTCP from all else on a port, protected or not (RFC 7983 and RFC 5761, section 4).
+func IsRTCP(packet []byte) bool {
+	return len(packet) > 1 && packet[0]>>6 == 2 && packet[1] >= 192 && packet[1] < 224
+}
+
 func (c *Conn) receiveMedia(now mono.Time, path udp.Path, packet []byte) (Kind, []byte) {
 	if c.srtp == nil {
 		if c.collectHandshake(); c.srtp == nil {
@@ -117,7 +122,7 @@ func (c *Conn) receiveMedia(now mono.Time, path udp.Path, packet []byte) (Kind, 
 	}
 	kind := RTP
 	var err error
-	if packet[1] >= 192 && packet[1] < 224 {
+	if IsRTCP(packet) {
 		kind = RTCP
 		packet, err = c.srtp.UnprotectRTCP(packet)
 	} else {

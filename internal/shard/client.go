@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/edge"
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 	"trunkline/internal/rtc"
 	"trunkline/internal/udp"
 	"trunkline/protocol"
@@ -189,6 +190,11 @@ func (k *link) send(packet []byte) {
 func (k *link) Buffer() []byte { return k.writer.Buffer() }
 
 func (k *link) Overhead() int { return k.conn.Overhead() }
+
+func (k *link) Footprint(list *prefetch.List) {
+	prefetch.Add(list, k)
+	k.conn.SendingFootprint(list)
+}
 
 func (k *link) SendRTP(packet []byte, headerLen int) {
 	k.send(k.conn.ProtectRTP(packet[:0], packet[:headerLen], packet[headerLen:]))

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 	"trunkline/internal/rtc"
 	"trunkline/internal/udp"
 )
@@ -86,6 +87,7 @@ type downlink struct {
 }
 
 func (d *downlink) Buffer() []byte               { return d.buffer[:0] }
+func (d *downlink) Footprint(*prefetch.List)     {}
 func (d *downlink) Overhead() int                { return 0 }
 func (d *downlink) SendRTP(packet []byte, _ int) { d.conn.sendDatagram(packet) }
 func (d *downlink) SendRTCP(packet []byte)       { d.conn.sendDatagram(packet) }

@@ -1,0 +1,35 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/lab/netem"
+	"trunkline/protocol"
+)
+
+func TestASlightChangeOfCountWaitsButComes(t *testing.T) {
+	w := newWorld(t)
+	v := w.addViewer(Session{}, netem.Shape{})
+	expect := func(count int, wait time.Duration, told ...int) {
+		t.Helper()
+		w.shard.Handle(w.now, feed.CountChanged{Meeting: v.client.meeting.name, Count: count})
+		w.run(wait)
+		var counts []int
+		for _, notice := range v.notices {
+			if notice.Type == protocol.Count {
+				counts = append(counts, notice.Count)
+			}
+		}
+		if !slices.Equal(counts, told) {
+			t.Fatalf("at a count of %d it was told %v, not %v", count, counts, told)
+		}
+	}
+	expect(40, time.Second, 40)
+	expect(41, time.Second, 40, 41)
+	expect(1000, time.Second, 40, 41, 1000)
+	expect(1003, time.Second, 40, 41, 1000)
+	expect(998, slightCountWait+feed.CacheSpan, 40, 41, 1000, 998)
+}
