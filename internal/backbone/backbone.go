@@ -17,13 +17,13 @@ import (
 	"trunkline/internal/link"
 	"trunkline/internal/mesh"
 	"trunkline/internal/mono"
+	"trunkline/internal/pressure"
 	"trunkline/internal/udp"
 )
 
 const (
-	readBatch = 32
-	// maxReads bounds one turn of the loop, so that a flood cannot hold up the heartbeats.
-	maxReads = 16
+	// pressedTick is how often a busy socket is read while the machine is short of CPU.
+	pressedTick = 4 * time.Millisecond
 	// A turn that the machine has stalled for staleTurn sends nothing: another relay may have taken
 	// the trunk meanwhile, and would send the same packets. If none has, the links repair the loss.
 	staleTurn = link.Lease - link.LocalHeartbeat
@@ -54,6 +54,7 @@ type Backbone struct {
 	config Config
 	socket *udp.Socket
 	waiter *udp.Waiter
+	intake *udp.Intake
 	writer *udp.Writer
 
 	mutex sync.Mutex // guards inbox
@@ -91,15 +92,16 @@ func Start(config Config) (*Backbone, error) {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
 	waiter, err := udp.NewParkedWaiter()
+	var intake *udp.Intake
 	if err == nil {
-		err = waiter.Add(socket, 0)
+		intake, err = udp.NewIntake(waiter, socket)
 	}
 	if err != nil {
 		_ = socket.Close()
 		return nil, fmt.Errorf("link address: %w", err)
 	}
 	b := &Backbone{
-		config: config, socket: socket, waiter: waiter, writer: udp.NewWriter(),
+		config: config, socket: socket, waiter: waiter, intake: intake, writer: udp.NewWriter(),
 		ready: make(chan struct{}), drained: make(chan struct{}), done: make(chan struct{}),
 	}
 	var seed [32]byte
@@ -178,11 +180,14 @@ func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
 	b.writer.Send(b.socket, udp.Path{Remote: b.config.Addresses[to]}, packet)
 }
 
-func (b *Backbone) receive(now mono.Time, packet *udp.Packet) {
-	if answer := link.AnswerKnock(packet.Data, b.config.Keys, b.config.Self); answer != nil {
-		b.writer.Send(b.socket, packet.Path, answer)
-	} else {
-		b.node.Mesh.Receive(now, packet.At, packet.Data)
+func (b *Backbone) receive(packets []udp.Packet) {
+	now := mono.Now()
+	for _, packet := range packets {
+		if answer := link.AnswerKnock(packet.Data, b.config.Keys, b.config.Self); answer != nil {
+			b.writer.Send(b.socket, packet.Path, answer)
+		} else {
+			b.node.Mesh.Receive(now, packet.At, packet.Data)
+		}
 	}
 }
 
@@ -191,20 +196,18 @@ func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
 }
 
 func (b *Backbone) run() {
-	reader := udp.NewReader(readBatch)
 	var inputs []input
-	for readable, deadline := true, mono.Time(0); !b.closing; readable = len(b.waiter.Wait(deadline)) > 0 {
-		for reads := 0; readable && reads < maxReads; reads, readable = reads+1, reader.More() {
-			packets := reader.Read(b.socket)
-			now := mono.Now()
-			for _, packet := range packets {
-				b.receive(now, &packet)
-			}
+	var gauge pressure.Gauge
+	for now := mono.Now(); !b.closing; {
+		var tick time.Duration
+		if gauge.Pressed(now) {
+			tick = pressedTick
 		}
+		readAt := b.intake.Read(now, tick, b.receive)
 		b.mutex.Lock()
 		inputs, b.inbox = b.inbox, inputs[:0]
 		b.mutex.Unlock()
-		now := mono.Now()
+		now = mono.Now()
 		for _, in := range inputs {
 			if in.call != nil {
 				in.call(now)
@@ -213,11 +216,20 @@ func (b *Backbone) run() {
 			}
 		}
 		clear(inputs)
-		if deadline = b.node.Advance(now); mono.Now().Sub(now) > staleTurn {
+		deadline := min(b.node.Advance(now), readAt)
+		if mono.Now().Sub(now) > staleTurn {
 			b.writer.Discard()
 		}
 		b.writer.Flush()
 		b.report(now)
+		if b.intake.Ticking() {
+			deadline = readAt
+		}
+		waitFrom := mono.Now()
+		b.waiter.Wait(deadline)
+		if now = mono.Now(); deadline > waitFrom {
+			gauge.Woke(now, deadline)
+		}
 	}
 	b.node.Mesh.Close(mono.Now())
 	b.writer.Flush()

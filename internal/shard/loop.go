@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/internal/pressure"
 	"trunkline/internal/udp"
 	"trunkline/protocol"
 )
@@ -18,8 +19,17 @@ import (
 // sweepInterval is how often a loop looks for connections that have timed out, and measures its load.
 const sweepInterval = 250 * time.Millisecond
 
-// tileSlack is how long frames that are not urgent may wait for a wake that comes anyway.
-const tileSlack = 5 * time.Millisecond
+// pace is how a loop trades delay for fewer wakes.
+type pace struct {
+	tick  time.Duration // how often a busy port is read
+	rest  time.Duration // the shortest wait for a deadline
+	slack time.Duration // how long what is not urgent may wait for a wake that comes anyway
+}
+
+var (
+	usualPace   = pace{tick: 4 * time.Millisecond, slack: 5 * time.Millisecond}
+	pressedPace = pace{tick: 8 * time.Millisecond, rest: 8 * time.Millisecond, slack: 17 * time.Millisecond}
+)
 
 // loop is the goroutine of one shard.
 type loop struct {
@@ -28,7 +38,8 @@ type loop struct {
 	mail    mailbox
 	clients atomic.Int32
 	meter   loadMeter
-	wakesAt atomic.Int64 // the deadline of the wait that it is in, or mono.Never
+	// patientFrom is its slack before the deadline of the wait that it is in, or mono.Never.
+	patientFrom atomic.Int64
 
 	// The loop's goroutine owns the rest.
 	now      mono.Time
@@ -39,7 +50,7 @@ type loop struct {
 	attached map[*Client]struct{}
 	requests []feed.Request
 	taken    mail
-	pressure pressure
+	pressure pressure.Gauge
 	stopped  bool
 }
 
@@ -65,12 +76,14 @@ func newLoop(pool *Pool, reads bool) (*loop, error) {
 	})
 	l.tap = pool.config.Tap(func(events []feed.Event) {
 		l.mail.addEvents(events)
-		if mono.Time(l.wakesAt.Load()).Sub(mono.Now()) > tileSlack || slices.ContainsFunc(events, isUrgent) {
+		if !l.wakesSoon(mono.Now()) || slices.ContainsFunc(events, isUrgent) {
 			l.waiter.Wake()
 		}
 	})
 	return l, nil
 }
+
+func (l *loop) wakesSoon(now mono.Time) bool { return now >= mono.Time(l.patientFrom.Load()) }
 
 // isUrgent is false for a camera's lower layers, which mostly go into tiles.
 func isUrgent(event feed.Event) bool {
@@ -91,15 +104,20 @@ func (l *loop) run() {
 	for !l.stopped {
 		l.now = mono.Now()
 		l.takeMail()
-		next := mono.Never
+		next, pace := mono.Never, usualPace
+		pressed := l.pressure.Pressed(l.now)
+		if pressed {
+			pace = pressedPace
+		}
 		if l.port != nil {
-			next = l.port.read(l.now)
+			next = l.port.intake.Read(l.now, pace.tick, l.port.dispatch)
 		}
 		l.tellCascade()
 		if l.now >= sweepAt {
 			sweepAt = l.now.Add(sweepInterval)
 			l.meter.measure(l.now, len(l.attached))
-			l.shard.SetPressed(l.pressure.pressed(l.now, l.meter.load()))
+			l.pressure.Worked(l.now, l.meter.load())
+			l.shard.SetPressed(pressed)
 			for c := range l.attached {
 				c.poll(l.now)
 			}
@@ -108,13 +126,13 @@ func (l *loop) run() {
 		l.tellCascade()
 		l.writer.Flush()
 		if idleFrom := mono.Now(); next > idleFrom {
-			l.wakesAt.Store(int64(next))
+			next = max(next, idleFrom.Add(pace.rest))
+			l.patientFrom.Store(int64(next.Add(-pace.slack)))
 			l.waiter.Wait(next)
 			woke := mono.Now()
-			l.wakesAt.Store(int64(mono.Never))
-			if l.meter.idle += woke.Sub(idleFrom); woke >= next {
-				l.pressure.woke(woke.Sub(next))
-			}
+			l.patientFrom.Store(int64(mono.Never))
+			l.meter.idle += woke.Sub(idleFrom)
+			l.pressure.Woke(woke, next)
 		}
 	}
 	for c := range l.attached {

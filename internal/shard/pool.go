@@ -21,9 +21,9 @@ import (
 	"trunkline/internal/udp"
 )
 
-// A shard is full with this many clients, whose keyframe it fans out in about 10 ms, or when it is this busy.
+// A shard is full with this many clients, whose keyframe it fans out in about 5 ms, or when it is this busy.
 const (
-	fullClients = 256
+	fullClients = 128
 	fullLoad    = 0.5
 )
 

@@ -2,43 +2,26 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"trunkline/internal/mono"
 	"trunkline/internal/rtc"
 	"trunkline/internal/udp"
 )
 
-const (
-	readBatch = 32
-	// readRounds bounds one visit to the socket, so that a flood cannot keep the shard from sending.
-	readRounds = 8
-	// mostPaths is how many addresses lead to one client. A new one replaces the oldest.
-	mostPaths = 8
-
-	// A crowd sends thousands of reports a second, and to wake for each would cost more than to read it.
-	// So above busyReads wakes in a busySpan the port is read every readInterval instead.
-	busyReads    = 100
-	busySpan     = 100 * time.Millisecond
-	readInterval = 4 * time.Millisecond
-)
+// mostPaths is how many addresses lead to one client. A new one replaces the oldest.
+const mostPaths = 8
 
 // port reads the socket and finds each packet's client. The first loop's goroutine owns it.
 type port struct {
 	loop    *loop
-	reader  *udp.Reader
+	intake  *udp.Intake
 	byUfrag map[string]*Client
 	byPath  map[udp.Path]*Client
 	// unproven are the latest checks. A handshake may follow its check before the client's shard has
 	// verified that and bound the path. The connection itself ignores a path that has not passed.
-	unproven [readBatch]claim
+	unproven [udp.IntakeBatch]claim
 	checks   int
 	handed   []*loop // those with packets from the present batch
-
-	watched bool // whether a packet wakes the loop
-	readAt  mono.Time
-	packets int // in the present span
-	spanEnd mono.Time
 }
 
 type claim struct {
@@ -47,8 +30,8 @@ type claim struct {
 }
 
 func newPort(l *loop) (*port, error) {
-	p := &port{loop: l, reader: udp.NewReader(readBatch), byUfrag: map[string]*Client{}, byPath: map[udp.Path]*Client{}, watched: true}
-	return p, l.waiter.Add(l.pool.socket, 0)
+	intake, err := udp.NewIntake(l.waiter, l.pool.socket)
+	return &port{loop: l, intake: intake, byUfrag: map[string]*Client{}, byPath: map[udp.Path]*Client{}}, err
 }
 
 func (p *port) add(c *Client) { p.byUfrag[c.ufrag] = c }
@@ -97,44 +80,6 @@ func (p *port) unbind(c *Client, path udp.Path) {
 	}
 }
 
-// read takes what has arrived, if it is time to, and returns when to read again without being woken.
-func (p *port) read(now mono.Time) mono.Time {
-	if !p.watched && now < p.readAt.Add(-readInterval/2) {
-		return p.readAt
-	}
-	p.readAt = now.Add(readInterval)
-	for range readRounds {
-		packets := p.reader.Read(p.loop.pool.socket)
-		p.packets += len(packets)
-		p.dispatch(packets)
-		if !p.reader.More() {
-			break
-		}
-	}
-	p.chooseMode(now)
-	switch {
-	case p.reader.More():
-		p.readAt = now
-	case p.watched:
-		return mono.Never
-	}
-	return p.readAt
-}
-
-func (p *port) chooseMode(now mono.Time) {
-	if now < p.spanEnd {
-		return
-	}
-	busy := p.packets > busyReads
-	p.packets, p.spanEnd = 0, now.Add(busySpan)
-	if busy && p.watched {
-		p.loop.waiter.Remove(p.loop.pool.socket)
-		p.watched = false
-	} else if !busy && !p.watched {
-		p.watched = p.loop.waiter.Add(p.loop.pool.socket, 0) == nil
-	}
-}
-
 func (p *port) dispatch(packets []udp.Packet) {
 	for _, packet := range packets {
 		c := p.clientOf(packet)
@@ -143,7 +88,10 @@ func (p *port) dispatch(packets []udp.Packet) {
 		}
 		if c.loop == p.loop {
 			c.receive(packet)
-		} else if c.loop.mail.addPacket(c, packet); !slices.Contains(p.handed, c.loop) {
+			continue
+		}
+		c.loop.mail.addPacket(c, packet)
+		if !slices.Contains(p.handed, c.loop) && (!rtc.IsRTCP(packet.Data) || !c.loop.wakesSoon(p.loop.now)) {
 			p.handed = append(p.handed, c.loop)
 		}
 	}

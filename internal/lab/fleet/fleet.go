@@ -28,7 +28,7 @@ const (
 	// attendeesPerThread is well within what one core serves.
 	attendeesPerThread = 600
 	// The system shares busy cores by thread. With fewer than crowdedThreads, the fullest relays starve.
-	crowdedThreads = 6
+	crowdedThreads = 4
 )
 
 // Options say how to run the relays.
