@@ -53,14 +53,14 @@ type trunk struct {
 	handedOver mono.Time // when this relay last did that
 	farGateway *Relay    // the other end of the active link, or of the last
 	// lostAt is when a gateway last fell silent, and lostWith is the relay that it was linked with.
-	lostAt      mono.Time
-	lostWith    *Relay
-	contested   bool      // see noteOtherLinks
-	farSplitAt  mono.Time // when the far part last lacked some of its region
-	dialled     int
-	cost        cost
-	reached     places    // the far relays that this part has links with, or had a moment ago
-	vacantSince mono.Time // when the last pair ended
+	lostAt     mono.Time
+	lostWith   *Relay
+	contested  bool      // see noteOtherLinks
+	farSplitAt mono.Time // when the far part last lacked some of its region
+	dialled    int
+	cost       cost
+	reached    places // the greatest far part that this part has links with
+	reachedAt  mono.Time
 }
 
 // pair is a live link across a trunk, at any relay of this part.

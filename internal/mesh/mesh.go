@@ -91,7 +91,8 @@ type Mesh struct {
 	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
 	unknown    bool      // see shunned
 
-	reach          reach     // of the part
+	reach          reach // of the part
+	partSince      mono.Time
 	outrankedUntil mono.Time // it lapses when the part changes
 }
 
@@ -191,7 +192,7 @@ func (m *Mesh) reconsider(now mono.Time) {
 	for _, t := range m.trunks {
 		m.gatherPairs(now, t)
 	}
-	m.reach = m.ownReach()
+	m.reach = m.ownReach(now)
 	outranked := m.outranked(now)
 	for _, t := range m.trunks {
 		m.elect(now, t, outranked)

@@ -116,7 +116,10 @@ func (m *Mesh) findPart(now mono.Time) {
 	if part&^m.part != 0 {
 		m.noteMerge(now)
 	}
-	m.part, m.changed, m.outrankedUntil = part, true, 0
+	for _, t := range m.trunks {
+		t.reached = 0
+	}
+	m.part, m.partSince, m.changed, m.outrankedUntil = part, now, true, 0
 	m.routes.reconsider(now)
 }
 

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/link"
@@ -13,13 +14,13 @@ import (
 const (
 	// outrankedSpan covers a new handshake, since taking an offer back closes the link that brought the news.
 	outrankedSpan = 700 * time.Millisecond
-	// A trunk with no link counts as reached for dialSpan and dialDelays one-way delays: the time to make one.
+	// A link across a trunk is made within dialSpan and dialDelays one-way delays.
 	dialSpan, dialDelays = 250 * time.Millisecond, 4
 )
 
 // reach says what a part would join together. From the highest bits down it counts the regions
 // behind its trunks, the relays at both ends of them, and a tie-break that is the same at both ends.
-// Zero stands for a whole region, and for a release that did not say.
+// It is zero for a whole region, and for a part that is too new to know.
 type reach uint64
 
 const reachRegion, reachRelay reach = 1 << 48, 1 << 34
@@ -37,23 +38,25 @@ func (c claimant) beats(other claimant, byName []*Relay) bool {
 	return c.reach > other.reach
 }
 
-// noteReached keeps t.reached up to date with the trunk's pairs.
+func (t *trunk) dialTime() time.Duration { return dialSpan + dialDelays*t.cost.delay }
+
+// noteReached keeps t.reached up to date. A far part outlasts its last link by the time to make
+// another, or the links that an election closes would change its outcome.
 func (t *trunk) noteReached(now mono.Time) {
-	switch {
-	case len(t.pairs) > 0:
-		t.reached, t.vacantSince = 0, 0
-		for _, p := range t.pairs {
-			t.reached |= p.farPart
+	var greatest places
+	for _, p := range t.pairs {
+		if p.farPart.beats(greatest, t.byName) {
+			greatest = p.farPart
 		}
-	case t.vacantSince == 0:
-		t.vacantSince = now
-	case now.Sub(t.vacantSince) > dialSpan+dialDelays*t.cost.delay:
-		t.reached = 0
+	}
+	if greatest&t.reached != 0 || greatest.beats(t.reached, t.byName) || now.Sub(t.reachedAt) > t.dialTime() {
+		t.reached, t.reachedAt = greatest, now
 	}
 }
 
-func (m *Mesh) ownReach() (total reach) {
-	if m.part == m.roster.whole(m.self.Region) {
+func (m *Mesh) ownReach(now mono.Time) (total reach) {
+	dialling := slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now.Sub(m.partSince) < t.dialTime() })
+	if dialling || m.part == m.roster.whole(m.self.Region) {
 		return 0
 	}
 	count := func(region int, set places) {

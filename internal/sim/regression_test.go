@@ -16,7 +16,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a cut-off relay lists an ended source":           {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
 		"a relay restarts within the second":              {audit.KeyframeRate, []uint64{2939, 16915}},
 		"only a region's lesser part reaches a trunk":     {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},
-		"the regions at both ends of a trunk split":       {audit.Resume3s, []uint64{7222, 8378}},
+		"the regions at both ends of a trunk split":       {audit.Resume3s, []uint64{235, 7222, 8378}},
 		"no side of a partition has a majority":           {audit.Resume3s, []uint64{589, 14012}},
 		"a region's only relay sends its clients away":    {audit.Resume3s, []uint64{18568}},
 		"a client stays on its last resort":               {audit.Resume3s, []uint64{6734}},
