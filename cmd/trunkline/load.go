@@ -37,6 +37,7 @@ type loadCommand struct {
 	Attendees int           `default:"100" help:"How many watch, spread evenly over the relays (default ${default})."`
 	Senders   int           `default:"4" help:"How many send three layers (default ${default})."`
 	Tiles     uint8         `default:"8" help:"How many small pictures each attendee has beside the speaker (default ${default})."`
+	PageEvery time.Duration `placeholder:"TIME" help:"Each attendee picks other tiles this often, which its relays must save (default never)."`
 	For       time.Duration `default:"30s" placeholder:"TIME" help:"How long after the joins it stops (default ${default})."`
 	reportFlags
 }
@@ -139,11 +140,15 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 		}
 	}
 	name, joinOver := "load-"+strings.ToLower(rand.Text()[:8]), time.Second+time.Duration(c.Attendees)*time.Second/loadJoinRate
+	paging := "never"
+	if c.PageEvery != 0 {
+		paging = c.PageEvery.String()
+	}
 	s, err := scenario.Parse(name, fmt.Appendf(nil, `
 duration: %v
 regions: %s
 trunks: [%s]
-meetings: [{name: %s, attendees: %s, senders: %s, join_over: %v, views: [{share: 100%%, mode: follow, tiles: %d}]}]
-`, c.For, byRegion(relays), trunks, name, byRegion(attendees), byRegion(senders), joinOver, c.Tiles))
+meetings: [{name: %s, attendees: %s, senders: %s, join_over: %v, views: [{share: 100%%, mode: follow, tiles: %d, page_every: %s}]}]
+`, c.For, byRegion(relays), trunks, name, byRegion(attendees), byRegion(senders), joinOver, c.Tiles, paging))
 	return s, urls, err
 }

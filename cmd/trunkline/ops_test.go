@@ -88,13 +88,14 @@ func TestStatusAndLoadOfARunningCluster(t *testing.T) {
 
 	// A busy machine makes the run void, so its exit code is not judged.
 	path, output := filepath.Join(t.TempDir(), "load.json"), new(strings.Builder)
-	run(t.Context(), []string{"load", "--config", c.File(), "--attendees", "4", "--senders", "2", "--for", "2s", "--report", path}, output, output)
+	run(t.Context(), []string{"load", "--config", c.File(), "--attendees", "4", "--senders", "3", "--tiles", "1", "--page-every", "50ms", "--for", "2s", "--report", path}, output, output)
 	var result struct {
 		Attendees, Senders int
-		Packets            int `json:"delivered_packets"`
+		Packets            int                 `json:"delivered_packets"`
+		Acks               struct{ Count int } `json:"ack_ms"`
 	}
 	text, _ := os.ReadFile(path)
-	if err := json.Unmarshal(text, &result); err != nil || result.Attendees != 4 || result.Senders != 2 || result.Packets == 0 {
+	if err := json.Unmarshal(text, &result); err != nil || result.Attendees != 4 || result.Senders != 3 || result.Packets == 0 || result.Acks.Count <= 20 {
 		t.Errorf("got %+v, %v:\n%s", result, err, output)
 	}
 
