@@ -37,12 +37,22 @@ func AddOpaque(l *List, value any) {
 	}
 }
 
+// AddClosure appends the start of what a function value has captured, such as a method's receiver.
+func AddClosure[T any](l *List, f func(T)) {
+	l.add(*(*uintptr)(unsafe.Pointer(&f)), 2*unsafe.Sizeof(f))
+}
+
+// Now starts to load what p points to.
+func Now[T any](p *T) { fetchRun(run(uintptr(unsafe.Pointer(p)), unsafe.Sizeof(*p))) }
+
 // Slice starts to load the elements of s.
 func Slice[T any](s []T) {
-	var room [1]uint64
-	room[0] = run(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(s[0]))
-	if room[0] != 0 {
-		fetch(room[:])
+	fetchRun(run(uintptr(unsafe.Pointer(unsafe.SliceData(s))), uintptr(len(s))*unsafe.Sizeof(s[0])))
+}
+
+func fetchRun(r uint64) {
+	if r != 0 {
+		fetch([]uint64{r})
 	}
 }
 

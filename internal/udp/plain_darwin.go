@@ -90,14 +90,14 @@ func (p *poller) change(event unix.Kevent_t) error {
 	return err
 }
 
-func (p *poller) add(s *Socket, id int) error {
-	p.ids[uint64(s.fd)] = id
-	return p.change(unix.Kevent_t{Ident: uint64(s.fd), Filter: unix.EVFILT_READ, Flags: unix.EV_ADD})
+func (p *poller) add(fd, id int) error {
+	p.ids[uint64(fd)] = id
+	return p.change(unix.Kevent_t{Ident: uint64(fd), Filter: unix.EVFILT_READ, Flags: unix.EV_ADD})
 }
 
-func (p *poller) remove(s *Socket) {
-	delete(p.ids, uint64(s.fd))
-	_ = p.change(unix.Kevent_t{Ident: uint64(s.fd), Filter: unix.EVFILT_READ, Flags: unix.EV_DELETE})
+func (p *poller) remove(fd int) {
+	delete(p.ids, uint64(fd))
+	_ = p.change(unix.Kevent_t{Ident: uint64(fd), Filter: unix.EVFILT_READ, Flags: unix.EV_DELETE})
 }
 
 func (p *poller) wait(timeout time.Duration, ready []int) []int {

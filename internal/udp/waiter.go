@@ -54,10 +54,16 @@ func NewParkedWaiter() (*Waiter, error) {
 }
 
 // Add watches s. Wait reports it by id, which is from 0 to math.MaxInt32.
-func (w *Waiter) Add(s *Socket, id int) error { return w.poller.add(s, id) }
+func (w *Waiter) Add(s *Socket, id int) error { return w.AddDescriptor(s.fd, id) }
+
+// AddDescriptor is Add for any other socket.
+func (w *Waiter) AddDescriptor(fd, id int) error { return w.poller.add(fd, id) }
 
 // Remove stops watching s. Call it before closing s.
-func (w *Waiter) Remove(s *Socket) { w.poller.remove(s) }
+func (w *Waiter) Remove(s *Socket) { w.RemoveDescriptor(s.fd) }
+
+// RemoveDescriptor is Remove for any other socket.
+func (w *Waiter) RemoveDescriptor(fd int) { w.poller.remove(fd) }
 
 // Wait blocks until a socket has packets, the deadline comes, or Wake is called; it may also return
 // early. It returns the ids of sockets that have packets, valid until the next Wait.

@@ -35,11 +35,11 @@ func (p *poller) open() (err error) {
 	return nil
 }
 
-func (p *poller) add(s *Socket, id int) error {
-	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, s.fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(id)})
+func (p *poller) add(fd, id int) error {
+	return unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(id)})
 }
 
-func (p *poller) remove(s *Socket) { _ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, s.fd, nil) }
+func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, fd, nil) }
 
 func (p *poller) wait(timeout time.Duration, ready []int) []int {
 	for _, event := range p.events[:p.fill(unix.NsecToTimespec(int64(timeout)))] {

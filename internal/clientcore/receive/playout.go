@@ -13,6 +13,8 @@ const (
 	streamMemory = 20 * time.Second
 	// markSpan picks the streams that a resume names: those that played this shortly before the last one did.
 	markSpan = 5 * time.Second
+	// streamsTogether are made at once, so that they lie on few pages of memory.
+	streamsTogether = 32
 )
 
 // Playout is where each stream stands. Everything that is handed up passes through it, which is
@@ -21,6 +23,7 @@ type Playout struct {
 	hooks   Hooks
 	frame   Frame
 	streams []*stream
+	unused  []stream // room for more of them
 }
 
 // stream is one layer of one source.
@@ -80,7 +83,11 @@ func (p *Playout) streamOf(packet *Packet) *stream {
 		}
 		return s.source == 0
 	})
-	s := &stream{source: packet.Source, last: packet.Origin}
+	if len(p.unused) == 0 {
+		p.unused = make([]stream, streamsTogether)
+	}
+	s := &p.unused[0]
+	s.source, s.last, p.unused = packet.Source, packet.Origin, p.unused[1:]
 	p.streams = append(p.streams, s)
 	return s
 }

@@ -103,7 +103,8 @@ func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now 
 		return
 	}
 	s, packet := &r.slots[index], &r.packet
-	*packet = Packet{At: arrived, Size: size, Slot: index, Seq: view.seq, Repair: repair}
+	*packet = Packet{} // a literal with these fields would be built aside and copied, which stalls
+	packet.At, packet.Size, packet.Slot, packet.Seq, packet.Repair = arrived, size, index, view.seq, repair
 	if r.config.Slots[index].Audio {
 		if !replayed {
 			r.hear(s, packet, &view, arrived)

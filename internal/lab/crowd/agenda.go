@@ -1,50 +1,76 @@
 package crowd
 
-import (
-	"container/heap"
+import "trunkline/internal/mono"
 
-	"trunkline/internal/mono"
-)
+// fanOut is how many children a place in the heap has. Four fill a cache line.
+const fanOut = 4
 
-// agenda is a heap of members by an instant.
-type agenda []appointment
+// agenda is a heap of a loop's members by an instant. It knows them by their numbers in the loop, so
+// that moving one touches no other member.
+type agenda struct {
+	heap   []appointment
+	places []int32 // by member
+}
 
-// appointment holds the instant, so that comparing two touches neither member.
 type appointment struct {
 	due    mono.Time
-	member *member
-	place  *int // where the member keeps its index in this agenda
+	member int32
 }
 
-// add takes a member that is never due, for now.
-func (a *agenda) add(m *member, place *int) {
-	*place, *a = len(*a), append(*a, appointment{mono.Never, m, place})
+// add takes the next member, which is never due for now.
+func (a *agenda) add() {
+	number := int32(len(a.heap))
+	a.heap, a.places = append(a.heap, appointment{mono.Never, number}), append(a.places, number)
 }
 
-// move changes the instant of the appointment at a place.
-func (a *agenda) move(place int, due mono.Time) {
-	if (*a)[place].due != due {
-		(*a)[place].due = due
-		heap.Fix(a, place)
+// move changes a member's instant.
+func (a *agenda) move(member int32, due mono.Time) {
+	place := int(a.places[member])
+	for place > 0 && a.heap[(place-1)/fanOut].due > due {
+		a.put(place, a.heap[(place-1)/fanOut])
+		place = (place - 1) / fanOut
 	}
+	for child := a.soonestChild(place); child > 0 && a.heap[child].due < due; child = a.soonestChild(place) {
+		a.put(place, a.heap[child])
+		place = child
+	}
+	a.put(place, appointment{due, member})
+}
+
+func (a *agenda) put(place int, entry appointment) {
+	a.heap[place], a.places[entry.member] = entry, int32(place)
+}
+
+// soonestChild is zero for a place that has none.
+func (a *agenda) soonestChild(place int) int {
+	first := place*fanOut + 1
+	if first >= len(a.heap) {
+		return 0
+	}
+	soonest := first
+	for child := first + 1; child < min(first+fanOut, len(a.heap)); child++ {
+		if a.heap[child].due < a.heap[soonest].due {
+			soonest = child
+		}
+	}
+	return soonest
 }
 
 // first is the soonest instant.
 func (a *agenda) first() mono.Time {
-	if len(*a) == 0 {
+	if len(a.heap) == 0 {
 		return mono.Never
 	}
-	return (*a)[0].due
+	return a.heap[0].due
 }
 
-func (a *agenda) Len() int           { return len(*a) }
-func (a *agenda) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
+// next is the member that has the soonest instant.
+func (a *agenda) next() int32 { return a.heap[0].member }
 
-func (a *agenda) Swap(i, j int) {
-	(*a)[i], (*a)[j] = (*a)[j], (*a)[i]
-	*(*a)[i].place, *(*a)[j].place = i, j
+// nextBut is the same among the others, if there are any.
+func (a *agenda) nextBut(member int32) int32 {
+	if a.next() != member {
+		return a.next()
+	}
+	return a.heap[a.soonestChild(0)].member
 }
-
-// Push and Pop complete heap.Interface. Members never leave, so Fix is all that is used.
-func (*agenda) Push(any) { panic("unused") }
-func (*agenda) Pop() any { panic("unused") }

@@ -76,10 +76,14 @@ func Start(config Config) (*Crowd, error) {
 	if attendees > workerAttendees {
 		count += max(min(ceil(attendees, workerAttendees), runtime.NumCPU()/2), ceil(attendees, workerLimit))
 	}
+	cores := fleet.CrowdCores(attendees).Each()
+	if len(cores) > 1 { // the system would now and then leave two busy loops on one core
+		count = 1 + len(cores)*ceil(attendees, len(cores)*workerLimit)
+	}
 	for index := range count {
 		start := (*exec.Cmd).Start // the senders keep the caller's priority, since they must keep time
 		if index > 0 {
-			start = fleet.CrowdCores(attendees).Start
+			start = cores[index%len(cores)].Start
 		}
 		worker, err := startProcess(start)
 		if err != nil {

@@ -44,24 +44,28 @@ type parcel struct {
 
 // lane is one way of a last mile. Nothing sleeps in it: parcels wait in order for their instant.
 type lane struct {
+	parcels    []parcel
+	first      int  // those before it have arrived
+	untilLoss  int  // packets that will pass first, at least
+	plain      bool // it passes every datagram at once
+	keenOnAcks bool // an acknowledgement does not wait for a sweep
 	link       *netem.Link
 	shape      netem.Shape
 	random     *rand.Rand // for signalling
-	untilLoss  int        // packets that will pass first, at least
-	parcels    []parcel
-	first      int  // those before it have arrived
-	keenOnAcks bool // an acknowledgement does not wait for a sweep
 }
 
 func newLane(shape netem.Shape, random *rand.Rand) lane {
 	return lane{
-		shape: shape, link: netem.NewLink(shape, random.Uint64(), 0),
+		plain: shape.Transparent(), shape: shape, link: netem.NewLink(shape, random.Uint64(), 0),
 		random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
 	}
 }
 
 // send decides the fate of a datagram that enters at an instant.
 func (l *lane) send(at mono.Time, packet []byte) netem.Fate {
+	if l.plain {
+		return netem.Fate{At: at}
+	}
 	fate := l.link.Send(at, len(packet))
 	if l.untilLoss--; l.untilLoss < 0 && l.shape.Loss > 0 {
 		l.foresee()

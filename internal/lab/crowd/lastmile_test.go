@@ -47,11 +47,12 @@ func TestParcelsArriveInTheOrderOfTheirInstants(t *testing.T) {
 
 func TestLagAndDropsVoidARun(t *testing.T) {
 	for want, plant := range map[string]func(*Strain){
-		"":                   func(s *Strain) { s.Lag.AddDuration(stallLimit / 2) },
+		"":                   func(s *Strain) { s.Lag.AddDuration(lagLimits.worst / 2) },
 		"dropped 3":          func(s *Strain) { s.Drops = 3 },
 		"attendees ran late": func(s *Strain) { s.Lag.AddN(30, 20) },
-		"requests ran late":  func(s *Strain) { s.RequestLag.AddDuration(2 * lagLimit) },
-		"senders ran late":   func(s *Strain) { s.SenderLag.AddDuration(2 * stallLimit) },
+		"requests ran late":  func(s *Strain) { s.RequestLag.AddDuration(2 * lagLimits.usual) },
+		"senders ran late":   func(s *Strain) { s.SenderLag.AddDuration(2 * lagLimits.worst) },
+		"feedback ran late":  func(s *Strain) { s.FeedbackLag.AddDuration(2 * feedbackLimits.usual) },
 	} {
 		var strain Strain
 		strain.Lag.AddN(1, 1000)

@@ -3,6 +3,7 @@ package crowd
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -18,29 +19,31 @@ const (
 	attendeeGrain = mono.Time(time.Millisecond)
 	senderGrain   = mono.Time(time.Millisecond / 4)
 	readBatch     = 32
+	// lookEvery is how often a loop that has no time to wait looks at its WebSockets.
+	lookEvery = 500 * time.Microsecond
 )
 
 // loop drives some clients from one goroutine. It does not wait on their UDP sockets: it visits each
 // in turn, and plays what has arrived into the client at the instants that the kernel stamped it with.
 type loop struct {
 	*venue
-	grain     mono.Time
-	offbeat   time.Duration // keeps the loops from all waking together
-	book      *witness.Book
-	timeline  audit.Timeline
-	members   []*member
-	agenda    agenda // the members again, by when they are due
-	routine   agenda // and by their next routine sweep, which waits while any is due
-	hushUntil mono.Time
-	stopped   bool
-	virtual   *Virtual // nil on real sockets
+	grain    mono.Time
+	book     *witness.Book
+	timeline audit.Timeline
+	members  []*member
+	agenda   agenda // the members again, by when they are due
+	routine  agenda // and by their next routine sweep, which waits while any is due
+	stopped  bool
+	virtual  *Virtual // nil on real sockets
 
-	reader *udp.Reader
-	writer *udp.Writer
-	waiter *udp.Waiter
-	spare  [][]byte // buffers for datagrams on a last mile
+	reader      *udp.Reader
+	writer      *udp.Writer
+	waiter      *udp.Waiter
+	switchboard switchboard
+	spare       [][]byte // buffers for datagrams on a last mile
 
 	strain  Strain
+	lags    audit.Batch // for strain
 	lastAck []int64
 	trouble string
 
@@ -52,7 +55,7 @@ func newLoop(venue *venue, grain mono.Time) (*loop, error) {
 	waiter, err := udp.NewParkedWaiter()
 	return &loop{
 		venue: venue, grain: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
-		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter,
+		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter, switchboard: switchboard{lines: map[int]line{}},
 	}, err
 }
 
@@ -65,28 +68,38 @@ func (l *loop) post(work func()) {
 }
 
 func (l *loop) run() {
-	var work []func()
-	for {
-		l.mutex.Lock()
-		work, l.inbox = l.inbox, work[:0]
-		l.mutex.Unlock()
-		for _, do := range work {
-			do()
-		}
-		clear(work)
-
-		now, due := audit.Now(), min(l.agenda.first(), max(l.routine.first(), l.hushUntil))
-		switch {
+	for looked := audit.Now(); ; {
+		switch now, due := audit.Now(), min(l.agenda.first(), l.routine.first()); {
 		case l.stopped || due == mono.Never:
-			l.waiter.Wait(mono.Never)
+			looked = l.listen(mono.Never)
+		case due > now:
+			looked = l.listen(audit.ToMono(due + (l.grain-due%l.grain)%l.grain))
+		case now.Sub(looked) >= lookEvery:
+			runtime.Gosched() // on a core of its own, handshakes have no other thread
+			looked = l.listen(0)
 		case l.agenda.first() <= now:
-			l.agenda[0].member.visit(now)
-		case due <= now:
-			l.routine[0].member.sweep(now)
+			l.members[l.agenda.next()].visit(now)
 		default:
-			l.waiter.Wait(due + (l.grain-due%l.grain)%l.grain - audit.FromMono(0))
+			l.members[l.routine.next()].sweep(now)
 		}
 	}
+}
+
+// listen waits until a deadline of this process's clock at most. It then reads the WebSockets that are
+// ready and runs what has been posted, and returns the time.
+func (l *loop) listen(deadline mono.Time) mono.Time {
+	for _, descriptor := range l.waiter.Wait(deadline) {
+		line := l.switchboard.lines[descriptor]
+		line.member.listen(line.call)
+	}
+	l.mutex.Lock()
+	work := l.inbox
+	l.inbox = nil
+	l.mutex.Unlock()
+	for _, do := range work {
+		do()
+	}
+	return audit.Now()
 }
 
 // doneUntil is an instant up to which every member has been played.
@@ -94,7 +107,7 @@ func (l *loop) doneUntil() mono.Time {
 	if l.stopped {
 		return audit.Now()
 	}
-	return min(audit.Now(), l.agenda.first()).Add(-longestSweep)
+	return min(audit.Now(), l.agenda.first(), l.routine.first()).Add(-longestSweep)
 }
 
 func (l *loop) setTimeline(timeline audit.Timeline) {
@@ -126,10 +139,15 @@ func (l *loop) stop(timeline audit.Timeline) {
 	for _, m := range l.members {
 		m.play(now)
 		m.retire()
+		for m.up.next() <= now {
+			m.noteFeedback(new(m.up.take()), now)
+		}
+		l.writer.Flush()
 		for _, c := range m.calls {
 			l.countDrops(c)
 		}
 	}
+	l.lags.Flush()
 	l.stopped = true
 }
 

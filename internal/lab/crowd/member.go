@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 	"trunkline/internal/token"
 	"trunkline/protocol"
 )
@@ -56,11 +57,14 @@ type role interface {
 	afterEnd(audit.Event)
 	count(status *Status, relay int)
 	retire()
+	addFootprint(*prefetch.List)
 }
 
 // member is one person: a client, its last mile and its script. Its loop owns it.
 type member struct {
-	// clock is the member's own time, which follows the machine's a little behind.
+	footprint footprint
+	sweepAt   mono.Time // when its socket is next read as a routine
+	// clock is the member's own time, which follows the machine's a little behind, or is ahead by its last mile's delay.
 	clock    mono.Time
 	cue      mono.Time          // when its script next acts
 	client   *clientcore.Client // nil between sessions
@@ -68,19 +72,19 @@ type member struct {
 	down, up lane
 	calls    []*call
 
-	loop *loop
-	// Its places in the loop's two agendas.
-	place, routinePlace int
-	lag                 *audit.Distribution
+	loop   *loop
+	number int32 // among its loop's members
+	lag    *audit.Distribution
 	// swept is when it last played, and woken when its handshake asked it to again.
 	swept, woken, playAt, due       mono.Time
 	alertUntil, switchedAt, hurried mono.Time
 	stagger                         time.Duration // of its sweeps
-	quiet                           bool          // its last sweep found nothing
+	heard                           mono.Time     // when a sweep last found a datagram
 	thin                            bool          // its last mile is often full
 	nacking                         bool          // its next datagram asks for a repair
 
 	person      *cast.Person
+	leaves      time.Duration // the person's, which every visit needs
 	role        role
 	random      *rand.Rand
 	session     *witness.Session
@@ -94,14 +98,14 @@ type member struct {
 }
 
 func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Shape) {
-	m.loop, m.person, m.role = l, person, role
+	m.loop, m.person, m.role, m.leaves = l, person, role, person.Leaves
 	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
 	m.down.keenOnAcks = slices.ContainsFunc(l.cast.Scenario.Events, aimsAtLastAck)
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
-	m.stagger = cast.Within(m.random, longRelaxedSweep).Truncate(beat) + l.offbeat
-	l.members = append(l.members, m)
-	l.agenda.add(m, &m.place)
-	l.routine.add(m, &m.routinePlace)
+	m.stagger = cast.Within(m.random, staggerSpan).Truncate(beat)
+	m.number, l.members = int32(len(l.members)), append(l.members, m)
+	l.agenda.add()
+	l.routine.add()
 }
 
 // aimsAtLastAck reports whether an event's victim can be found only from acknowledgements that are fresh.
@@ -118,10 +122,10 @@ func (m *member) instant(offset time.Duration) mono.Time {
 }
 
 func (m *member) leavesAt() mono.Time {
-	if m.person.Leaves == 0 {
+	if m.leaves == 0 {
 		return mono.Never
 	}
-	return m.instant(m.person.Leaves)
+	return m.instant(m.leaves)
 }
 
 func (m *member) nextCue() mono.Time {

@@ -10,7 +10,7 @@ import (
 
 // visit serves a member that is due.
 func (m *member) visit(now mono.Time) {
-	m.lag.AddDuration(now.Sub(m.due))
+	m.loop.lags.AddDuration(m.lag, now.Sub(m.due))
 	if m.playAt <= now && !m.hurry(now) {
 		m.play(now)
 	}
@@ -27,7 +27,7 @@ func (m *member) hurry(now mono.Time) bool {
 		return false
 	}
 	behind := m.clock
-	m.hurried, m.loop.hushUntil = now, now.Add(hushSpan)
+	m.hurried = now
 	if m.clock = max(behind, p.at); p.message.Type == protocol.Floor {
 		m.switchedAt = p.at
 	}
@@ -38,25 +38,32 @@ func (m *member) hurry(now mono.Time) bool {
 
 // sweep serves a member that is not due yet.
 func (m *member) sweep(now mono.Time) {
-	m.play(now)
+	if m.sweepAt <= now {
+		m.play(now)
+	}
 	m.answer(now)
 }
 
 func (m *member) answer(now mono.Time) {
 	for m.up.next() <= now {
-		m.emit(m.up.take())
+		m.emit(m.up.take(), now)
 	}
 	m.loop.writer.Flush()
 	m.reschedule()
 }
 
-// play moves the member's clock up to now, through all that has happened to it since it last ran.
+// play moves the member's clock up to now at least, through all that has happened to it since it last ran.
 func (m *member) play(now mono.Time) {
-	m.swept, m.quiet = now, true
+	m.warm()
+	m.swept = now
 	if c := m.home; c != nil && c.socket != nil {
+		if c.connected && !m.sends {
+			// All that will reach it within its last mile's delay has been sent, so need not be copied to wait.
+			now = now.Add(m.down.shape.Delay)
+		}
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
 			for _, packet := range m.loop.reader.Read(c.socket) {
-				m.quiet = false
+				m.heard = m.swept
 				m.offer(c, audit.FromMono(packet.At), packet.Data, now)
 			}
 		}
@@ -70,6 +77,7 @@ func (m *member) play(now mono.Time) {
 	if m.phase == present {
 		m.role.tick()
 	}
+	m.survey()
 }
 
 // offer puts a datagram from the relay on the last mile.

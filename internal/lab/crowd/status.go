@@ -82,50 +82,60 @@ func (o *Outcome) merge(other Outcome) {
 	o.Strain.Lag.Merge(&other.Strain.Lag)
 	o.Strain.SenderLag.Merge(&other.Strain.SenderLag)
 	o.Strain.RequestLag.Merge(&other.Strain.RequestLag)
+	o.Strain.FeedbackLag.Merge(&other.Strain.FeedbackLag)
 	o.Strain.Drops += other.Strain.Drops
 	o.Strain.Failure = cmp.Or(o.Strain.Failure, other.Strain.Failure)
 }
 
 // Arrival times come from the kernel, so a late crowd still measures truly. But its frames, requests
 // and feedback then leave late, which the relays would be blamed for. A run is void beyond these.
-const (
-	// lagLimit holds for 99% of what the crowd does. It is under one frame at 30 frames a second.
-	lagLimit = 25 * time.Millisecond
-	// stallLimit holds for all of it. A sender that is later makes a freeze by itself.
-	stallLimit = 200 * time.Millisecond
+var (
+	// The first is under one frame at 30 frames a second. A sender that is later than the second makes a freeze by itself.
+	lagLimits = limits{25 * time.Millisecond, 200 * time.Millisecond}
+	// Routine feedback gives way to all else. It states the true arrival times however late it leaves.
+	feedbackLimits = limits{200 * time.Millisecond, 600 * time.Millisecond}
 )
+
+// limits bound 99% of some lags, and all of them.
+type limits struct{ usual, worst time.Duration }
 
 // Strain is how well the crowd itself kept up.
 type Strain struct {
 	Lag, SenderLag audit.Distribution // how long after it was due an attendee, or a sender, was served
 	RequestLag     audit.Distribution // the same for requests alone, which come in bursts and count in the switch wait
+	FeedbackLag    audit.Distribution // how long after its instant routine feedback left
 	Drops          uint64             // by the clients' sockets
 	Failure        string             // the first thing that the system refused the crowd
 }
 
 // Health is Strain as a report shows it.
 type Health struct {
-	Lag        audit.Summary `json:"lag_ms"`
-	SenderLag  audit.Summary `json:"sender_lag_ms"`
-	RequestLag audit.Summary `json:"request_lag_ms"`
-	Drops      uint64        `json:"socket_drops"`
+	Lag         audit.Summary `json:"lag_ms"`
+	SenderLag   audit.Summary `json:"sender_lag_ms"`
+	RequestLag  audit.Summary `json:"request_lag_ms"`
+	FeedbackLag audit.Summary `json:"feedback_lag_ms"`
+	Drops       uint64        `json:"socket_drops"`
 	// Void says why the run is void, if the crowd makes it so.
 	Void string `json:"-"`
 }
 
 // Health sums the strain up.
 func (s *Strain) Health() Health {
-	h := Health{Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), RequestLag: s.RequestLag.Summary(), Drops: s.Drops}
+	h := Health{
+		Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), RequestLag: s.RequestLag.Summary(),
+		FeedbackLag: s.FeedbackLag.Summary(), Drops: s.Drops,
+	}
 	if s.Drops > 0 {
 		h.Void = fmt.Sprintf("the clients' sockets dropped %d packets", s.Drops)
 	}
-	h.Void = cmp.Or(s.Failure, h.Void, lagged("senders", h.SenderLag), lagged("attendees", h.Lag), lagged("requests", h.RequestLag))
+	h.Void = cmp.Or(s.Failure, h.Void, lagLimits.judge("senders", h.SenderLag), lagLimits.judge("attendees", h.Lag), lagLimits.judge("requests", h.RequestLag),
+		feedbackLimits.judge("feedback", h.FeedbackLag))
 	return h
 }
 
-func lagged(who string, lag audit.Summary) string {
-	if lag.Count == 0 || *lag.P99 <= audit.Millis(lagLimit) && *lag.Max <= audit.Millis(stallLimit) {
+func (l limits) judge(who string, lag audit.Summary) string {
+	if lag.Count == 0 || *lag.P99 <= audit.Millis(l.usual) && *lag.Max <= audit.Millis(l.worst) {
 		return ""
 	}
-	return fmt.Sprintf("the lab's %s ran late: %.0f ms at p99 and %.0f ms at worst, where %v and %v are allowed", who, *lag.P99, *lag.Max, lagLimit, stallLimit)
+	return fmt.Sprintf("the lab's %s ran late: %.0f ms at p99 and %.0f ms at worst, where %v and %v are allowed", who, *lag.P99, *lag.Max, l.usual, l.worst)
 }

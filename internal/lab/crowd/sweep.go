@@ -6,29 +6,27 @@ import (
 	"trunkline/internal/mono"
 )
 
-// How often a member's socket is read. Each visit finds the member's state cold, so visits are most
-// of the crowd's cost. Reading late shifts no measurement, only the member's answers; and an answer
-// that has a last mile to cross is not late until it would have arrived.
+// When a member's socket is read. Reading late shifts no measurement, only the member's answers; and
+// an answer that has a last mile to cross is not late until it would have arrived.
 const (
-	// While only routine feedback waits, which states the true arrival times, sweeps are relaxed.
-	// In a loop of more than crowded members they are further apart.
-	// They give way to all else until they are longestSweep apart.
-	relaxedSweep     = 50 * time.Millisecond
-	longRelaxedSweep = 4 * relaxedSweep
-	crowded          = 150
-	longestSweep     = 600 * time.Millisecond
-	// They also wait while floor notices come closer together than hushSpan, to leave the cores to those.
-	hushSpan = 2 * time.Millisecond
+	// While only routine feedback waits, a member is swept when that would reach its relay, and at
+	// least every relaxedSweep. Such sweeps give way to all else.
+	relaxedSweep = 60 * time.Millisecond
+	// longestSweep is more than any member's clock can be behind its next sweep.
+	longestSweep = 600 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
 	watchfulSweep = 30 * time.Millisecond
 	eagerSweep    = 2 * time.Millisecond
-	// Sweeps fall on multiples of beat, so that a loop wakes seldom and serves many each time.
-	beat = 5 * time.Millisecond
+	// A sender's fall on multiples of beat, at a phase of their own within staggerSpan.
+	beat        = 5 * time.Millisecond
+	staggerSpan = 200 * time.Millisecond
+	// quietSpan without a datagram may mean that the relay has hung, so the client's timers must be on time.
+	quietSpan = 100 * time.Millisecond
 
 	// A member is watchful when its last mile is about to lose a packet: within more packets than a
 	// relaxed sweep finds, and for switchSpan after a switch within a keyframe more.
-	steadyHorizon = 24
-	switchHorizon = 72
+	steadyHorizon = 29
+	switchHorizon = 77
 	switchSpan    = 250 * time.Millisecond
 	// It is alert for alertFor after a loss, or after a packet has queued for longer than longQueue.
 	alertFor  = 60 * time.Millisecond
@@ -39,7 +37,7 @@ const (
 func (m *member) reschedule() {
 	m.cue = m.nextCue()
 	m.playAt = min(m.cue, m.woken, m.down.nextUrgent())
-	routine := mono.Never
+	m.sweepAt = mono.Never
 	switch {
 	case m.home == nil || m.home.socket == nil:
 		m.playAt = min(m.playAt, m.clientDeadline())
@@ -47,34 +45,34 @@ func (m *member) reschedule() {
 		// A handshake that takes long is looked at less often, so that overload does not feed itself.
 		wait := min(watchfulSweep, max(eagerSweep, m.swept.Sub(m.home.sentAt)/4))
 		m.playAt = min(m.playAt, m.swept.Add(wait), m.clientDeadline())
-	case m.sweepInterval() <= watchfulSweep:
-		m.playAt = min(m.playAt, m.nextSweep(m.sweepInterval()))
 	default:
-		m.playAt = min(m.playAt, m.swept.Add(longestSweep))
-		routine = m.nextSweep(m.sweepInterval())
+		if interval := m.watchInterval(); interval > 0 {
+			m.playAt = min(m.playAt, m.nextSweep(interval))
+		}
+		if m.swept.Sub(m.heard) >= quietSpan {
+			m.playAt = min(m.playAt, m.clientDeadline())
+		}
+		if !m.sends {
+			m.sweepAt = min(m.swept.Add(relaxedSweep), m.clientDeadline().Add(m.up.shape.Delay+m.up.shape.Jitter))
+		}
 	}
 	// What is in the member's past already is due at once, and not late.
-	m.due = max(m.swept, m.hurried, min(m.playAt, m.up.nextUrgent()))
-	m.loop.agenda.move(m.place, m.due)
-	m.loop.routine.move(m.routinePlace, routine)
+	if due := max(m.swept, m.hurried, min(m.playAt, m.up.nextUrgent())); due != m.due {
+		m.due = due
+		m.loop.agenda.move(m.number, due)
+	}
+	m.loop.routine.move(m.number, min(m.sweepAt, m.up.next()))
 }
 
-func (m *member) sweepInterval() time.Duration {
+// watchInterval is how often a member that may have to answer at once is swept, or else zero.
+func (m *member) watchInterval() time.Duration {
 	switch shape := &m.down.shape; {
 	case m.sends:
 		return min(watchfulSweep, max(eagerSweep, shape.Delay))
 	case m.thin || m.swept < m.alertUntil || shape.Loss > 0 && m.down.untilLoss < m.lossHorizon():
 		return min(watchfulSweep, max(eagerSweep, 2*shape.Delay))
-	case m.quiet: // its relay may have hung
-		return watchfulSweep
-	case len(m.loop.members) <= crowded:
-		return relaxedSweep
-	case shape.Loss > 0 && m.down.untilLoss < 2*m.lossHorizon():
-		return relaxedSweep
-	case shape.Loss > 0:
-		return 2 * relaxedSweep
 	}
-	return longRelaxedSweep
+	return 0
 }
 
 func (m *member) lossHorizon() int {
@@ -84,9 +82,11 @@ func (m *member) lossHorizon() int {
 	return steadyHorizon
 }
 
-// nextSweep keeps each member to its own phase. Otherwise a notice, which wakes all together,
-// would leave their sweeps in one burst.
+// nextSweep keeps each sender to its own phase. An attendee gets one from its feedback.
 func (m *member) nextSweep(interval time.Duration) mono.Time {
+	if !m.sends {
+		return m.swept.Add(interval)
+	}
 	if interval > beat {
 		interval = interval.Truncate(beat)
 	}

@@ -2,35 +2,23 @@ package crowd
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"net"
-	"net/http"
 	"net/netip"
 	"slices"
-	"syscall"
 	"time"
-
-	"github.com/coder/websocket"
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
+	"trunkline/internal/lab/polledws"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/mono"
 	"trunkline/internal/udp"
 	"trunkline/protocol"
 )
 
-const (
-	// socketBuffer holds about a second of what an attendee gets. All share the kernel's limit for UDP.
-	socketBuffer = 1 << 20
-	messageLimit = 4 << 20
-)
-
-// direct never goes through a proxy. Clients have their own keep-alive.
-var direct = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{KeepAlive: -1}).DialContext}}
+// socketBuffer holds about a second of what an attendee gets. All share the kernel's limit for UDP.
+const socketBuffer = 1 << 20
 
 // call is one connection to a relay: a WebSocket and, once it is answered, a UDP socket.
 type call struct {
@@ -42,7 +30,7 @@ type call struct {
 	lastUp, lastDown  mono.Time // when its latest signalling arrives
 	sentAt            mono.Time // of its last datagram
 	cancel            context.CancelFunc
-	webSocket         *websocket.Conn
+	webSocket         *polledws.Conn
 
 	socket  *udp.Socket
 	path    udp.Path
@@ -54,6 +42,9 @@ type call struct {
 type transport struct{ *member }
 
 func (t transport) find(id clientcore.ConnID) *call {
+	if c := t.home; c != nil && c.id == id && !c.hungUp {
+		return c
+	}
 	return t.calls[slices.IndexFunc(t.calls, func(c *call) bool { return c.id == id && !c.hungUp })]
 }
 
@@ -100,14 +91,23 @@ func (t transport) SendDatagram(id clientcore.ConnID, packet []byte) {
 	c := t.find(id)
 	c.sentAt = t.clock
 	fate := t.up.send(t.clock, packet)
-	if fate.Outcome == netem.Delivered && c.socket != nil {
+	switch {
+	case fate.Outcome != netem.Delivered || c.socket == nil:
+	case fate.At.Add(c.detour) <= t.swept && !fate.Twice && !t.mustLeaveOnTime(c) && t.up.next() == mono.Never:
+		// It is due and nothing is ahead of it, so it needs no copy.
+		t.loop.writer.Send(c.socket, c.path, packet)
+		t.loop.lags.AddDuration(&t.loop.strain.FeedbackLag, t.swept.Sub(fate.At.Add(c.detour)))
+	default:
 		t.putDatagram(&t.up, c, fate, packet)
 	}
 	t.nacking = false
 }
 
+// mustLeaveOnTime reports whether the datagram that is being sent is more than routine feedback.
+func (m *member) mustLeaveOnTime(c *call) bool { return m.sends || m.thin || m.nacking || !c.connected }
+
 func (m *member) putDatagram(l *lane, c *call, fate netem.Fate, packet []byte) {
-	urgent := l == &m.up && (m.sends || m.thin || m.nacking || !c.connected)
+	urgent := l == &m.up && m.mustLeaveOnTime(c)
 	l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet), urgent: urgent})
 	if fate.Twice {
 		l.put(parcel{at: fate.At.Add(c.detour), call: c, data: m.loop.hold(packet)})
@@ -133,29 +133,25 @@ func (t transport) Wake() {
 }
 
 // emit does what has reached the relay's end of the last mile.
-func (m *member) emit(p parcel) {
+func (m *member) emit(p parcel, now mono.Time) {
 	switch c := p.call; p.kind {
 	case datagram:
 		if c.socket != nil {
 			m.loop.writer.Send(c.socket, c.path, p.data)
+			m.noteFeedback(&p, now)
 		}
 		m.loop.spare = append(m.loop.spare, p.data)
 	case opening:
 		var ctx context.Context
 		ctx, c.cancel = context.WithCancel(context.Background())
-		go m.listen(ctx, c)
+		go m.dial(ctx, c)
 	case text:
-		// A write that fails ends the reading too, which tells the client.
-		if encoded, err := json.Marshal(p.message); err == nil && c.webSocket != nil {
-			_ = c.webSocket.Write(context.Background(), websocket.MessageText, encoded)
-			if p.message.Type != protocol.Ping {
-				m.loop.strain.RequestLag.AddDuration(audit.Now().Sub(p.at))
-			}
-		}
+		m.speak(&p)
 	case closing:
 		if c.cancel != nil {
 			c.cancel()
 		}
+		m.closeWebSocket(c)
 		if c.socket != nil {
 			m.loop.writer.Flush()
 			m.loop.countDrops(c)
@@ -166,33 +162,9 @@ func (m *member) emit(p parcel) {
 	}
 }
 
-// listen opens a call's WebSocket, and puts all that it reads on the last mile. It has its own goroutine.
-func (m *member) listen(ctx context.Context, c *call) {
-	descend := func(at mono.Time, p parcel, bytes int) {
-		m.loop.post(func() {
-			m.role.signalled(bytes)
-			p.at, p.call = m.down.signal(at, c.detour, &c.lastDown), c
-			m.down.put(p)
-			m.reschedule()
-		})
+// noteFeedback records how late a datagram leaves, unless it is one that makes its member due.
+func (m *member) noteFeedback(p *parcel, now mono.Time) {
+	if p.kind == datagram && !p.urgent {
+		m.loop.lags.AddDuration(&m.loop.strain.FeedbackLag, now.Sub(p.at))
 	}
-	conn, _, err := websocket.Dial(ctx, m.loop.URLs[c.Relay], &websocket.DialOptions{HTTPClient: direct}) //nolint:bodyclose // Dial owns the body
-	if err == nil {
-		conn.SetReadLimit(messageLimit)
-		context.AfterFunc(ctx, func() { _ = conn.CloseNow() })
-		m.loop.post(func() { c.webSocket = conn })
-	} else if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
-		m.loop.post(func() { m.loop.fail(m.person.Name, err) })
-	}
-	for reading := context.WithoutCancel(ctx); err == nil; {
-		var encoded []byte
-		if _, encoded, err = conn.Read(reading); err == nil {
-			at, message := audit.Now(), new(protocol.Message)
-			if err = json.Unmarshal(encoded, message); err == nil {
-				m.loop.keepOnHost(message)
-				descend(at, parcel{kind: text, message: message}, len(encoded))
-			}
-		}
-	}
-	descend(audit.Now(), parcel{kind: closing, why: err}, 0)
 }

@@ -3,6 +3,7 @@ package crowd
 import (
 	"net/netip"
 	"slices"
+	"time"
 
 	"trunkline/internal/clientcore"
 	"trunkline/internal/lab/audit"
@@ -14,6 +15,9 @@ import (
 	"trunkline/internal/rtc"
 	"trunkline/protocol"
 )
+
+// virtualTick is how often a simulated member's checks are told the time.
+const virtualTick = 50 * time.Millisecond
 
 // World is the relays of a simulation, as a Virtual crowd reaches them.
 type World interface {
@@ -69,12 +73,12 @@ func (v *Virtual) Status() Status { return v.loop.status() }
 func (v *Virtual) Facts() linkaudit.Facts { return v.loop.book.TakeFacts() }
 
 // Deadline is when Step is next needed.
-func (v *Virtual) Deadline() mono.Time { return v.loop.agenda[0].due }
+func (v *Virtual) Deadline() mono.Time { return v.loop.agenda.first() }
 
 // Step serves the member that is due first.
 func (v *Virtual) Step(now mono.Time) {
-	m := v.loop.agenda[0].member
-	if m.runUntil(now); now.Sub(m.swept) >= relaxedSweep {
+	m := v.loop.members[v.loop.agenda.next()]
+	if m.runUntil(now); now.Sub(m.swept) >= virtualTick {
 		m.play(now)
 	}
 	for m.up.next() <= now {
@@ -86,9 +90,9 @@ func (v *Virtual) Step(now mono.Time) {
 func (v *Virtual) plan(m *member) {
 	m.cue = m.nextCue()
 	if m.due = min(m.cue, m.down.next(), m.up.next(), m.clientDeadline()); m.phase == present {
-		m.due = min(m.due, m.swept.Add(relaxedSweep))
+		m.due = min(m.due, m.swept.Add(virtualTick))
 	}
-	v.loop.agenda.move(m.place, m.due)
+	v.loop.agenda.move(m.number, m.due)
 }
 
 func (v *Virtual) emit(now mono.Time, m *member, p parcel) {
@@ -144,8 +148,7 @@ func (e clientEnd) Message(now mono.Time, message *protocol.Message) {
 func (e clientEnd) Close(now mono.Time, why error) { e.descend(now, parcel{kind: closing, why: why}) }
 
 func (e clientEnd) descend(now mono.Time, p parcel) {
-	p.at, p.call = e.m.down.signal(now, e.c.detour, &e.c.lastDown), e.c
-	e.m.down.put(p)
+	e.m.descend(e.c, now, p)
 	e.m.loop.virtual.plan(e.m)
 }
 

@@ -20,11 +20,12 @@ import (
 const (
 	workerVariable = "TRUNKLINE_CROWD_WORKER"
 	// A loop answers a switch for its attendees one by one, so each loopAttendees get their own,
-	// up to three loops for two cores. A crowd that fits one worker can afford twice as many.
+	// and twice as many in a crowd that fits one worker. But there are no more loops than cores: the
+	// system would share them out unevenly, and could not tell urgent work from routine.
 	loopAttendees = 250
 	// loopSenders take about a third of a core.
 	loopSenders = 100
-	// spareThreads read WebSockets and make handshakes beside the loops.
+	// spareThreads make handshakes and collect garbage beside the loops.
 	spareThreads = 3
 	// gcPercent trades memory for fewer collections, which steal time from the loops.
 	gcPercent = 300
@@ -86,13 +87,12 @@ func (w *worker) Assign(share Share, _ *bool) error {
 	if share.Count == 1 {
 		loops = ceil(len(attendees), loopAttendees/2)
 	}
-	loops = min(loops, ceil(runtime.NumCPU()*3/2, max(1, share.Count-1)))
+	loops = min(loops, max(1, runtime.NumCPU()/max(1, share.Count-1)))
 	for first := range loops {
 		l, err := w.addLoop(venue, attendeeGrain)
 		if err != nil {
 			return err
 		}
-		l.offbeat = time.Duration(attendeeGrain) * time.Duration(share.Index*loops+first) % beat
 		for i := first; i < len(attendees); i += loops {
 			newAttendee(l, attendees[i])
 		}
@@ -102,7 +102,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			return err
 		}
 	}
-	runtime.GOMAXPROCS(len(w.loops) + spareThreads)
+	runtime.GOMAXPROCS(len(w.loops) + min(spareThreads, runtime.NumCPU()-1))
 	for _, l := range w.loops {
 		go l.run()
 	}

@@ -28,3 +28,12 @@ func relayCores(attendees int) Cores {
 	}
 	return Cores{}
 }
+
+// Each splits a range into single cores. The zero value stays whole.
+func (c Cores) Each() []Cores {
+	each := []Cores{{c.from, min(c.from+1, c.to)}}
+	for core := c.from + 1; core < c.to; core++ {
+		each = append(each, Cores{core, core + 1})
+	}
+	return each
+}

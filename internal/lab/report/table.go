@@ -127,6 +127,7 @@ func (r *Report) writeDistributions(t table) {
 		{"The senders' own lag, ms", r.Lab.SenderLag, 2},
 		{"The attendees' own lag, ms", r.Lab.Lag, 2},
 		{"  their requests", r.Lab.RequestLag, 2},
+		{"  their routine feedback", r.Lab.FeedbackLag, 2},
 	}, r.browserRows()...) {
 		absent := "miss"
 		if row.Count == 0 {

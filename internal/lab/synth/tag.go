@@ -88,17 +88,14 @@ func (t *Tag) ReadEnd(end []byte) error {
 		return ErrDamaged
 	}
 	tag := end[len(end)-tagSize-checksumSize:]
-	*t = Tag{
-		Sender:   int(binary.BigEndian.Uint32(tag)),
-		Source:   protocol.SourceID(binary.BigEndian.Uint32(tag[4:])),
-		Seq:      binary.BigEndian.Uint32(tag[8:]),
-		Frame:    binary.BigEndian.Uint32(tag[12:]),
-		Captured: mono.Time(binary.BigEndian.Uint64(tag[16:])),
-		Index:    int(binary.BigEndian.Uint16(tag[24:])),
-		Count:    int(binary.BigEndian.Uint16(tag[26:])),
-		Layer:    protocol.Layer(tag[30] &^ keyFlag),
-		Key:      tag[30]&keyFlag != 0,
-	}
+	t.Sender = int(binary.BigEndian.Uint32(tag))
+	t.Source = protocol.SourceID(binary.BigEndian.Uint32(tag[4:]))
+	t.Seq = binary.BigEndian.Uint32(tag[8:])
+	t.Frame = binary.BigEndian.Uint32(tag[12:])
+	t.Captured = mono.Time(binary.BigEndian.Uint64(tag[16:]))
+	t.Index = int(binary.BigEndian.Uint16(tag[24:]))
+	t.Count = int(binary.BigEndian.Uint16(tag[26:]))
+	t.Layer, t.Key = protocol.Layer(tag[30]&^keyFlag), tag[30]&keyFlag != 0
 	if t.Layer >= protocol.LayerCount {
 		return ErrDamaged
 	}

@@ -34,6 +34,7 @@ type Book struct {
 	facts    linkaudit.Facts // not yet taken
 	tracks   map[trackKey]*track
 	order    *audit.Tally // counted for every packet, so looked up once
+	delays   audit.Batch
 }
 
 // track is a Track that is being written, with how many of the relay's attendees need each layer.
@@ -88,6 +89,7 @@ func (b *Book) TakeFacts() linkaudit.Facts {
 
 // Close returns the records. Close every checker first.
 func (b *Book) Close() *Records {
+	b.delays.Flush()
 	for _, track := range b.tracks {
 		b.records.Tracks = append(b.records.Tracks, track.Track)
 	}

@@ -194,10 +194,12 @@ func (m *LastMile) slot(ssrc uint32) *slotOrder {
 func (m *LastMile) source(id protocol.SourceID) *sourceOrder {
 	for i := range m.sources {
 		if m.sources[i].id == id {
-			// What is playing drifts to the front, so the search stays short.
-			ahead := max(0, i-1)
-			m.sources[ahead], m.sources[i] = m.sources[i], m.sources[ahead]
-			return &m.sources[ahead]
+			// What is playing drifts ahead of what has stopped, so the search stays short.
+			if i > 0 && m.sources[i].offered.Sub(m.sources[i-1].offered) > freeze {
+				m.sources[i-1], m.sources[i] = m.sources[i], m.sources[i-1]
+				i--
+			}
+			return &m.sources[i]
 		}
 	}
 	m.sources = append(m.sources, sourceOrder{id: id})

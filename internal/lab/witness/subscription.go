@@ -136,7 +136,7 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 		if !tag.Key && tag.Captured.Sub(max(s.since, v.admitted)) >= settleIn {
 			delay = &delays.Live
 		}
-		delay.AddDuration(at.Sub(tag.Captured) - s.floor)
+		v.book.delays.AddDuration(delay, at.Sub(tag.Captured)-s.floor)
 	}
 }
 

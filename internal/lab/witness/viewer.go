@@ -16,6 +16,9 @@ const Gone protocol.Reason = "gone"
 // unaskedGrace is how long after a change of view media for the old view may still arrive.
 const unaskedGrace = deadline
 
+// sourcesTogether are made at once, so that an attendee's lie on few pages of memory.
+const sourcesTogether = 32
+
 // Want is what one slot of an attendee shows.
 type Want struct {
 	Sender int // cast.Nobody for an empty slot
@@ -33,6 +36,7 @@ type Viewer struct {
 	homedAt mono.Time   // since when
 	unheard bool        // its relay may not know its view yet
 	sources []*source   // by sender, from the meeting's first; made when first needed
+	unused  []source    // room for more of them
 	wants   []Want      // by slot; the stage, if there is one, is first
 	watched []*source   // those in wants, each once
 	vacant  []mono.Time // by slot: since when it has been empty, or zero
@@ -303,7 +307,11 @@ func (v *Viewer) inMeeting(sender int) bool {
 func (v *Viewer) source(sender int) *source {
 	s := &v.sources[sender-v.meeting.FirstSender]
 	if *s == nil {
-		*s = &source{sender: sender, floor: v.book.cast.Floor(sender, v.attendee)}
+		if len(v.unused) == 0 {
+			v.unused = make([]source, min(len(v.sources), sourcesTogether))
+		}
+		*s, v.unused = &v.unused[0], v.unused[1:]
+		**s = source{sender: sender, floor: v.book.cast.Floor(sender, v.attendee)}
 	}
 	return *s
 }

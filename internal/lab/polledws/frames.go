@@ -1,0 +1,76 @@
+package polledws
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/gobwas/ws"
+)
+
+var errTooLong = fmt.Errorf("a WebSocket message is longer than %d bytes", MessageLimit)
+
+// frames cuts a server's bytes into messages. Between messages it holds no memory.
+type frames struct {
+	rest    []byte    // of a frame that has not come whole
+	message []byte    // the fragments so far
+	op      ws.OpCode // of that message; a continuation when there is none
+}
+
+// take handles each message and control frame that data completes.
+func (f *frames) take(source *bytes.Reader, data []byte, handle func(ws.OpCode, []byte) error) error {
+	held := f.rest != nil
+	if held {
+		data = append(f.rest, data...)
+	}
+	for f.rest = nil; len(data) > 0; {
+		source.Reset(data)
+		header, err := f.readHeader(source)
+		switch {
+		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), err == nil && header.Length > int64(source.Len()):
+			if f.rest = data; !held {
+				f.rest = bytes.Clone(data)
+			}
+			return nil
+		case err != nil:
+			return err
+		}
+		data = data[len(data)-source.Len():]
+		if err := f.join(header, data[:header.Length], handle); err != nil {
+			return err
+		}
+		data = data[header.Length:]
+	}
+	return nil
+}
+
+func (f *frames) readHeader(source io.Reader) (ws.Header, error) {
+	header, err := ws.ReadHeader(source)
+	if err != nil {
+		return header, err
+	}
+	if header.OpCode.IsData() && header.Length > int64(MessageLimit-len(f.message)) {
+		return header, errTooLong
+	}
+	state := ws.StateClientSide
+	if f.op != ws.OpContinuation {
+		state = state.Set(ws.StateFragmented)
+	}
+	return header, ws.CheckHeader(header, state)
+}
+
+func (f *frames) join(header ws.Header, payload []byte, handle func(ws.OpCode, []byte) error) error {
+	if header.OpCode != ws.OpContinuation {
+		if header.Fin {
+			return handle(header.OpCode, payload)
+		}
+		f.op = header.OpCode
+	}
+	if f.message = append(f.message, payload...); !header.Fin {
+		return nil
+	}
+	op, message := f.op, f.message
+	f.op, f.message = ws.OpContinuation, nil
+	return handle(op, message)
+}

@@ -1,0 +1,114 @@
+package polledws
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"trunkline/internal/mono"
+)
+
+// writePatience bounds how long a full send buffer can stall the caller. The connection is then broken.
+const writePatience = time.Second
+
+// errDrained is temporary, so TLS goes on after it.
+var errDrained error = syscall.EAGAIN
+
+// stream is a TCP connection. It is an ordinary one for the handshakes, and then leaves Go's poller.
+type stream struct {
+	net.Conn
+	detached bool
+	fd       int
+	arrived  mono.Time // of the bytes that were read last
+}
+
+func (s *stream) dial(ctx context.Context, network, address string) (_ net.Conn, err error) {
+	// Clients have their own keep-alive.
+	if s.Conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// detach moves the connection to a descriptor that Go's poller does not watch, or else closes it.
+func (s *stream) detach() error {
+	defer s.Conn.Close()
+	socket, ok := s.Conn.(syscall.Conn)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return err
+	}
+	if failure := raw.Control(func(fd uintptr) { s.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) }); failure != nil || err != nil {
+		return errors.Join(failure, err)
+	}
+	s.detached, s.arrived = true, mono.Now()
+	if err := stampArrivals(s.fd); err != nil {
+		return errors.Join(err, s.Close())
+	}
+	return nil
+}
+
+func (s *stream) Read(into []byte) (int, error) {
+	if !s.detached {
+		return s.Conn.Read(into)
+	}
+	n, arrived, err := receive(s.fd, into)
+	switch {
+	case errors.Is(err, unix.EINTR):
+		return 0, errDrained
+	case err != nil:
+		return 0, err
+	case n == 0:
+		return 0, io.EOF
+	}
+	s.arrived = arrived
+	return n, nil
+}
+
+func (s *stream) Write(data []byte) (int, error) {
+	if !s.detached {
+		return s.Conn.Write(data)
+	}
+	for written, limit := 0, mono.Time(0); ; {
+		n, err := send(s.fd, data[written:])
+		if written += max(n, 0); written == len(data) {
+			return written, nil
+		}
+		if limit == 0 {
+			limit = mono.Now().Add(writePatience)
+		}
+		if err == nil || errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) {
+			err = s.awaitRoom(limit)
+		}
+		if err != nil {
+			_ = unix.Shutdown(s.fd, unix.SHUT_RDWR) // half a frame has left; this ends the reading too
+			return written, err
+		}
+	}
+}
+
+func (s *stream) awaitRoom(limit mono.Time) error {
+	left := limit.Sub(mono.Now())
+	if left <= 0 {
+		return os.ErrDeadlineExceeded
+	}
+	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.fd), Events: unix.POLLOUT}}, int(left.Milliseconds())+1) // the next write tells
+	return nil
+}
+
+func (s *stream) Close() error {
+	if !s.detached {
+		return s.Conn.Close()
+	}
+	s.detached = false // the closed net.Conn answers from now on
+	return unix.Close(s.fd)
+}

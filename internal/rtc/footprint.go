@@ -1,0 +1,12 @@
+package rtc
+
+import "trunkline/internal/prefetch"
+
+// ReceivingFootprint adds the memory that a client uses to receive media and send feedback.
+func (c *Conn) ReceivingFootprint(l *prefetch.List) {
+	prefetch.Add(l, c)
+	prefetch.Add(l, &c.session.Controlling)
+	if c.srtp != nil {
+		c.srtp.ReceivingFootprint(l)
+	}
+}

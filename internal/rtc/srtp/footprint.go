@@ -1,0 +1,12 @@
+package srtp
+
+import "trunkline/internal/prefetch"
+
+// ReceivingFootprint adds the memory that UnprotectRTP and ProtectRTCP use.
+func (c *Context) ReceivingFootprint(l *prefetch.List) {
+	prefetch.Add(l, c)
+	prefetch.AddSlice(l, c.received.ssrcs)
+	prefetch.AddOpaque(l, c.rtpIn.gcm)
+	prefetch.AddSlice(l, c.received.windows)
+	prefetch.AddOpaque(l, c.rtcpOut.gcm)
+}
