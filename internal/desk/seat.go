@@ -15,8 +15,8 @@ import (
 )
 
 // replyTimeout bounds a request that waits for a resume and then for a write, each of which the
-// store bounds alone. Every request must be answered within 3 s.
-const replyTimeout = 2600 * time.Millisecond
+// store bounds alone. Every request must be answered within 3 s, round trip and TCP repairs included.
+const replyTimeout = 2350 * time.Millisecond
 
 // seat is a connection's session. Its conn's mutex guards it.
 type seat struct {

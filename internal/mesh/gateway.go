@@ -57,6 +57,7 @@ type trunk struct {
 	lostWith   *Relay
 	contested  bool      // see noteOtherLinks
 	farSplitAt mono.Time // when the far part last lacked some of its region
+	spurns     bool      // the far side last said that it favours another part
 	dialled    int
 	cost       cost
 	reached    places // the greatest far part that this part has links with
@@ -192,6 +193,8 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 	m.noteOtherLinks(now, t, actives)
 	if wasUp && len(t.pairs) == 0 {
 		t.cost.wentDown(now)
+	} else if !wasUp && len(t.pairs) > 0 {
+		t.cost.cameUp(now)
 	}
 	t.noteReached(now)
 }

@@ -14,6 +14,8 @@ import (
 const (
 	// outrankedSpan covers a new handshake, since taking an offer back closes the link that brought the news.
 	outrankedSpan = 700 * time.Millisecond
+	// relentSpan is what is left of that once the same far side has said otherwise.
+	relentSpan = 150 * time.Millisecond
 	// A link across a trunk is made within dialSpan and dialDelays one-way delays.
 	dialSpan, dialDelays = 250 * time.Millisecond, 4
 )
@@ -83,16 +85,24 @@ func (m *Mesh) ownReach(now mono.Time) (total reach) {
 func (m *Mesh) outranked(now mono.Time) bool {
 	var beaten, winning bool
 	for _, t := range m.trunks {
+		spurns := false
 		for _, p := range t.pairs {
 			if p.others.part == 0 || p.others.part&m.part != 0 {
 				continue
 			}
 			loses := p.others.beats(claimant{m.part, m.reach}, m.roster.regions[m.self.Region])
-			beaten, winning = beaten || loses && p.spurned, winning || !loses && !p.spurned
+			spurns, winning = spurns || loses && p.spurned, winning || !loses && !p.spurned
 		}
+		if t.spurns && !spurns && len(t.pairs) > 0 && m.outrankedUntil != 0 {
+			m.outrankedUntil = min(m.outrankedUntil, now.Add(relentSpan))
+		}
+		t.spurns, beaten = spurns || t.spurns && len(t.pairs) == 0, beaten || spurns
 	}
 	if beaten {
-		m.changed = m.changed || m.outrankedUntil == 0
+		if m.outrankedUntil == 0 {
+			m.changed = true
+			m.config.Log.Info("the region is split, and another part gets its trunks")
+		}
 		m.outrankedUntil = now.Add(outrankedSpan)
 	} else if m.outrankedUntil != 0 && (winning || now >= m.outrankedUntil) {
 		m.outrankedUntil, m.changed = 0, true

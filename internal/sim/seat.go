@@ -22,7 +22,7 @@ import (
 )
 
 // replyTimeout is the desk's bound on a request that waits for a resume and then for a write.
-const replyTimeout = 2600 * time.Millisecond
+const replyTimeout = 2350 * time.Millisecond
 
 var (
 	// An answer needs a certificate and an address. Nothing uses them.

@@ -14,7 +14,7 @@ func TestAPacketThatReachesItsKeeperLateIsLagAndNoOverflow(t *testing.T) {
 	n.send(0, 2, "prompt")
 	n.expect(0, 2, "prompt")
 	l := n.shapers[0].loopInto(3)
-	l.post(parcel{at: audit.Now().Add(-2*time.Minute), from: 1, to: 3, packet: []byte("late")}.append(nil))
+	l.post(parcel{at: audit.Now().Add(-2 * time.Minute), from: 1, to: 3, packet: []byte("late")}.append(nil))
 	l.waiter.Wake()
 	n.expect(1, 3, "late")
 	if got := n.crossings(2); got[linkaudit.Delivered] != 2 {
