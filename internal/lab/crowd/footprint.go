@@ -19,7 +19,7 @@ type footprint struct {
 // warm asks for the memory that a play uses, all of which is cold. It comes while the socket is read.
 func (m *member) warm() {
 	m.footprint.list.Fetch()
-	prefetch.Now(&m.loop.members[m.loop.routine.nextBut(m.number)].footprint)
+	prefetch.Now(m.loop.footprints[m.loop.routine.nextBut(m.number)])
 	for _, p := range m.down.parcels[m.down.first:] {
 		prefetch.Slice(p.data)
 	}

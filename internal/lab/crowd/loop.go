@@ -27,14 +27,15 @@ const (
 // in turn, and plays what has arrived into the client at the instants that the kernel stamped it with.
 type loop struct {
 	*venue
-	grain    mono.Time
-	book     *witness.Book
-	timeline audit.Timeline
-	members  []*member
-	agenda   agenda // the members again, by when they are due
-	routine  agenda // and by their next routine sweep, which waits while any is due
-	stopped  bool
-	virtual  *Virtual // nil on real sockets
+	grain      mono.Time
+	book       *witness.Book
+	timeline   audit.Timeline
+	members    []*member
+	footprints []*footprint // theirs, to be found without touching them
+	agenda     agenda       // the members again, by when they are due
+	routine    agenda       // and by their next routine sweep, which waits while any is due
+	stopped    bool
+	virtual    *Virtual // nil on real sockets
 
 	reader      *udp.Reader
 	writer      *udp.Writer

@@ -104,6 +104,7 @@ func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Sha
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
 	m.stagger = cast.Within(m.random, staggerSpan).Truncate(beat)
 	m.number, l.members = int32(len(l.members)), append(l.members, m)
+	l.footprints = append(l.footprints, &m.footprint)
 	l.agenda.add()
 	l.routine.add()
 }

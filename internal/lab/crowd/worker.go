@@ -8,9 +8,9 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"syscall"
 	"time"
 
-	"trunkline/internal/hugepages"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/witness"
@@ -27,10 +27,6 @@ const (
 	loopSenders = 100
 	// spareThreads make handshakes and collect garbage beside the loops.
 	spareThreads = 3
-	// gcPercent trades memory for fewer collections, which steal time from the loops.
-	gcPercent = 300
-	// attendeeHeap is about what an attendee adds to the heap, garbage included.
-	attendeeHeap = 256 << 10
 )
 
 // RunIfWorker returns at once, unless Start made this process. Then it serves its parent over
@@ -45,8 +41,15 @@ func RunIfWorker() {
 		fmt.Fprintln(os.Stderr, "crowd worker:", err)
 		os.Exit(1)
 	}
-	server.ServeConn(pipe{os.Stdin, os.Stdout})
+	server.ServeConn(pipe{polled(syscall.Stdin), polled(syscall.Stdout)})
 	os.Exit(0)
+}
+
+// polled opens a pipe for Go's poller. A goroutine that blocked in it would keep a worker that has one core
+// from its loop, until the runtime noticed.
+func polled(descriptor int) *os.File {
+	_ = syscall.SetNonblock(descriptor, true) // it works either way
+	return os.NewFile(uintptr(descriptor), "pipe")
 }
 
 type pipe struct {
@@ -80,7 +83,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		}
 	}
 	if len(attendees) > loopAttendees {
-		hugepages.Prefer(len(attendees) * attendeeHeap)
+		reserveHeap(len(attendees) * attendeeHeap)
 	}
 	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
 	loops := ceil(len(attendees), loopAttendees)

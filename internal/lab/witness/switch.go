@@ -100,7 +100,7 @@ func (w *switchWatch) frame(v *Viewer, at mono.Time, tag *synth.Tag) {
 	w.every.frame(at)
 	// In explicit mode, what a relay sends before it is asked does not serve the switch.
 	s := v.source(tag.Sender)
-	if tag.Layer == w.layer && (v.attendee.View.Follow || s.watching && s.layer == w.layer) {
+	if tag.Layer == w.layer && (v.follows || s.watching && s.layer == w.layer) {
 		w.mark(&w.sample.FirstFrame, at)
 		w.asked.frame(at)
 	}

@@ -34,6 +34,7 @@ type Viewer struct {
 
 	relay   int
 	homedAt mono.Time   // since when
+	follows bool        // its view does; every frame of the speaker needs that
 	unheard bool        // its relay may not know its view yet
 	sources []*source   // by sender, from the meeting's first; made when first needed
 	unused  []source    // room for more of them
@@ -80,7 +81,7 @@ func NewViewer(book *Book, attendee *cast.Attendee, at mono.Time) *Viewer {
 	meeting := &book.cast.Meetings[attendee.Meeting]
 	return &Viewer{
 		book: book, attendee: attendee, meeting: meeting, group: &book.records.Groups[attendee.Group],
-		relay: Nowhere, sources: make([]*source, meeting.SenderCount), knocked: at,
+		relay: Nowhere, sources: make([]*source, meeting.SenderCount), knocked: at, follows: attendee.View.Follow,
 	}
 }
 
@@ -234,7 +235,7 @@ func (v *Viewer) count(s *source, at mono.Time, bytes int) {
 		counts.Packets++
 		counts.Bytes += int64(bytes)
 	}
-	if !s.watching && !v.attendee.View.Follow && at.Sub(s.dropped) > unaskedGrace {
+	if !s.watching && !v.follows && at.Sub(s.dropped) > unaskedGrace {
 		counts.UnaskedPackets++
 	}
 }
