@@ -8,7 +8,7 @@ const (
 	largeCrowd = 4000
 	leastCores = 8
 	// crowdShare of the cores is about the crowd's share of the work.
-	crowdShare = 0.44
+	crowdShare = 0.38
 )
 
 // Cores is a range of the cores that this process may use. The zero value is all of them.
