@@ -22,6 +22,7 @@ var (
 	relays = flag.Int("relays", 0, "how many relays each seed has; the default draws a small cluster")
 	file   = flag.String("scenario", "", "a scenario file for TestScenario")
 	sound  = flag.Bool("sound", false, "give every invented meeting sound")
+	thin   = flag.Bool("thin", false, "draw scenarios about congestion, not faults")
 	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
 )
 
@@ -85,7 +86,7 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 	}
 	if failure := result.Failure(); failure != "" {
 		all.failed++
-		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -story\n%s", seed, seed, *relays, *sound, failure)
+		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -story\n%s", seed, seed, *relays, *sound, *thin, failure)
 	}
 }
 
@@ -97,7 +98,7 @@ func TestSeeds(t *testing.T) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
-				all.add(t, seed, run(invented(t, seed, invent.Size{Relays: *relays})))
+				all.add(t, seed, run(invented(t, seed, invent.Size{Relays: *relays, Thin: *thin})))
 			}
 		})
 	}

@@ -16,6 +16,8 @@ type Size struct {
 	Relays int
 	// Crowd multiplies the attendees, of whom there are a few in each region.
 	Crowd int
+	// Thin draws a small scenario about congestion, whatever the other two say.
+	Thin bool
 }
 
 // author writes one scenario.
@@ -29,11 +31,20 @@ type author struct {
 	baseKbps int
 }
 
-// Scenario returns the text of a scenario file.
-func Scenario(seed uint64, size Size) string {
+func newAuthor(seed uint64, size Size) *author {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, uint64(size.Relays))), Size: size}
 	a.linef("name: invented-%d", seed)
 	a.linef("seed: %d", seed)
+	return a
+}
+
+// Scenario returns the text of a scenario file.
+func Scenario(seed uint64, size Size) string {
+	a := newAuthor(seed, size)
+	if size.Thin {
+		a.writeThin()
+		return a.text.String()
+	}
 	a.drawRegions()
 	shared := len(a.regions) > 1 && a.chance(0.12)
 	a.writeMeetings(shared)
