@@ -14,6 +14,8 @@ import (
 type Budget struct {
 	Keep  units.Rate // what flows stays while the total is within this
 	Raise units.Rate // a layer starts only if the total is then within this; at most Keep
+	// BaseOnly grants no higher layer, whatever fits.
+	BaseOnly bool
 }
 
 // Unconstrained is the budget of a link that has shown no limit.
@@ -61,7 +63,7 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 		want.Granted = want.upTo(mode, protocol.High)
 		full += want.cost(want.Granted)
 	}
-	if full <= budget.Raise {
+	if full <= budget.Raise && !budget.BaseOnly {
 		return Demand{Used: full, Full: full}
 	}
 	a := allocation{budget: budget, mode: mode, wants: wants, Demand: Demand{Full: full}}
@@ -72,7 +74,7 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 			steps = append(steps, step{want: i, layers: base})
 		}
 	}
-	if !a.take(steps) {
+	if !a.take(steps) || budget.BaseOnly {
 		return a.Demand
 	}
 	steps = steps[:0]

@@ -108,7 +108,7 @@ func TestAllocationsKeepTheRules(t *testing.T) {
 
 func TestAllocateDoesNotAllocate(t *testing.T) {
 	wants := randomWants(rand.New(rand.NewPCG(1, 2)), 64)
-	if count := testing.AllocsPerRun(10, func() { Allocate(Budget{20 * units.Mbps, 18 * units.Mbps}, Trunk, wants) }); count != 0 {
+	if count := testing.AllocsPerRun(10, func() { Allocate(Budget{Keep: 20 * units.Mbps, Raise: 18 * units.Mbps}, Trunk, wants) }); count != 0 {
 		t.Errorf("%v allocations", count)
 	}
 }

@@ -11,6 +11,8 @@ const (
 	// A full queue has cut a burst off if cutArrivals came, the last after a standingQueue, and cutLosses did not.
 	cutArrivals = 3
 	cutLosses   = 6
+	// A bottleneck that has spaced a burst out becomes the estimate when the traffic takes over a tightFactor-th of it.
+	tightFactor = 2
 )
 
 // fastSpread is how closely twice that must arrive to show a link of over 100 Mbps.
@@ -18,32 +20,51 @@ const fastSpread = 3 * millisecond / 2
 
 // bursts times the packets that leave together, as a keyframe's do, in the way that trains are timed.
 type bursts struct {
-	sent             micros
-	bytes            int
-	arrivals, losses int    // the losses since the last arrival
-	waited, spread   micros // the last arrival: beyond the baseline, and after the first
-	proved           units.Rate
-	cutRate          units.Rate // of the latest that was cut off, until it is acted on
-	first            micros     // arrival of the present burst
-	fast             bool
+	sent    micros // of the present burst
+	bytes   int
+	steps   steps
+	losses  int    // since the last arrival
+	waited  micros // the last arrival, beyond the baseline
+	proved  units.Rate
+	cutRate units.Rate // of the latest that was cut off, until it is acted on
+	fast    bool
+	spaced  bool   // a bottleneck gave the proved rate
+	longest micros // that a bottleneck has spread a burst, until a train overflows its queue
 }
 
 func (b *bursts) add(packet *record, empty sample) {
 	if packet.sent != b.sent {
-		b.sent, b.bytes, b.first, b.arrivals = packet.sent, -int(empty.bytes), packet.arrival, 0
+		b.sent, b.bytes, b.steps = packet.sent, -int(empty.bytes), steps{}
 	}
-	b.spread = packet.arrival - b.first
-	b.arrivals, b.losses, b.waited = b.arrivals+1, 0, max(0, packet.delay()-empty.delay)
+	b.steps.add(packet.arrival)
+	b.losses, b.waited = 0, max(0, packet.delay()-empty.delay)
 	if b.bytes += int(packet.bytes); b.bytes >= ProofBytes {
-		b.proved = max(b.proved, b.rate())
+		b.prove()
 	}
-	b.fast = b.fast || b.bytes >= 2*ProofBytes && b.spread <= fastSpread
+}
+
+func (b *bursts) prove() {
+	rate := b.rate()
+	b.spaced = b.spaced && rate < b.proved.Times(goodNews)
+	b.proved = max(b.proved, rate)
+	b.fast = b.fast || b.bytes >= 2*ProofBytes && b.steps.spread <= fastSpread
+	if b.steps.spaced() && b.proved < rate.Times(goodNews) {
+		b.spaced, b.longest = true, max(b.longest, b.steps.spread)
+	}
+}
+
+// heedBursts takes a bottleneck that bursts have shown for the capacity, once keyframes could overflow it.
+func (e *Estimator) heedBursts() {
+	if b := &e.bursts; b.spaced && e.capacity == 0 && b.proved < tightFactor*e.demand.Used {
+		b.spaced = false
+		e.lower(e.updated, b.proved)
+	}
 }
 
 func (b *bursts) rate() units.Rate { return rateOf(b.bytes, int64(b.waited+arrivalResolution)) }
 
 func (b *bursts) lose(packet *record) {
-	if packet.sent != b.sent || b.arrivals < cutArrivals || b.waited < standingQueue || b.spread < standingQueue/2 {
+	if packet.sent != b.sent || b.steps.arrivals < cutArrivals || b.waited < standingQueue || b.steps.spread < standingQueue/2 {
 		return
 	}
 	if b.losses++; b.losses == cutLosses {

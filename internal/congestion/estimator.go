@@ -18,6 +18,10 @@ const (
 	// link starts even if the estimate is 8% low.
 	keepShare  = 0.95
 	raiseShare = 0.87
+	// A queue that is not known to hold shallowQueue would overflow before it showed that the estimate
+	// is a little high. Such a link is paced at shallowPace of it, and keeps shallowKeep.
+	shallowPace = 0.95
+	shallowKeep = 0.92
 	// leastFall keeps the noise of measuring from wearing the estimate down.
 	leastFall = 0.97
 	// minCapacity keeps audio and probes moving, whatever was measured.
@@ -52,9 +56,11 @@ type Estimator struct {
 	capacity  units.Rate // zero when unconstrained
 	drain     float64    // share of the capacity that is left free to empty a long queue
 	changedAt int64      // the first packet sent under this capacity
+	fellAt    int64      // the first sent since it last fell by much
 	raisedAt  int64      // the first packet sent since a probe raised it
 	lossAt    int64      // the newest packet reported lost
 	lossRun   int
+	holds     micros // the longest wait that the link is known to allow
 
 	loss     float64
 	calmLoss float64 // as it was before the latest sign of congestion
@@ -65,6 +71,7 @@ type Estimator struct {
 	sounding sounding
 	bursts   bursts
 	prober   prober
+	check    check
 }
 
 // report sums up the feedback since the last Update.
@@ -160,6 +167,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 		e.lower(now, e.bursts.cutRate)
 	}
 	e.bursts.cutRate = 0
+	e.heedBursts()
 	if e.drain > 0 && e.queueAhead(now) < emptyQueue {
 		e.drain = 0
 	}
@@ -186,19 +194,41 @@ func (e *Estimator) Budget() Budget {
 	if e.capacity == 0 {
 		return Unconstrained
 	}
-	return Budget{Keep: e.capacity.Times(min(keepShare, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
+	keep := keepShare
+	if e.holds < shallowQueue {
+		keep = shallowKeep
+	}
+	return Budget{Keep: e.capacity.Times(min(keep, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
 }
 
 // SetDemand passes on the result of Allocate.
-func (e *Estimator) SetDemand(demand Demand) { e.demand = demand }
+func (e *Estimator) SetDemand(demand Demand) {
+	e.demand = demand
+	e.heedBursts()
+}
 
-// PacingRate is the rate for the Pacer: the estimated capacity, units.Unlimited, or a low one during a survey.
+// Queue is the longest wait that the link is known to allow, for the Pacer.
+func (e *Estimator) Queue() time.Duration { return max(e.holds, e.bursts.longest).duration() }
+
+// PacingRate is the rate for the Pacer: the estimated capacity, units.Unlimited, or a lower one while
+// a train finds out whether the link is thin.
 func (e *Estimator) PacingRate() units.Rate {
+	if e.check.caution != 0 {
+		return min(e.check.caution, e.settledRate())
+	}
+	return e.settledRate()
+}
+
+// settledRate is PacingRate without its caution.
+func (e *Estimator) settledRate() units.Rate {
 	if e.survey.holding {
 		return holdRate
 	}
 	if e.capacity == 0 {
 		return units.Unlimited
+	}
+	if e.holds < shallowQueue {
+		return e.capacity.Times(min(shallowPace, 1-min(e.drain, maxPacingDrain)))
 	}
 	return e.capacity.Times(1 - min(e.drain, maxPacingDrain))
 }

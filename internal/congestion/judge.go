@@ -9,7 +9,7 @@ import (
 
 // judge looks for a bottleneck in the newest window.
 func (e *Estimator) judge(now mono.Time) {
-	known := situation{e.baseline.delay, e.PacingRate(), e.demand.Used, e.calmLoss, e.survey.wary}
+	known := situation{e.baseline.delay, e.settledRate(), e.demand.Used, e.calmLoss, e.survey.wary}
 	if start, ok := e.history.surgeStart(e.raisedAt); ok {
 		if w := e.history.measure(start, known); w.busyRate() < known.pacing/2 {
 			e.onStandingQueue(now, w.busyRate(), false)
@@ -31,14 +31,51 @@ func (e *Estimator) judge(now mono.Time) {
 	case w.longerRoute():
 		e.baseline.reset(now, sample{e.baseline.delay + w.queue, e.baseline.bytes})
 	default:
-		tailDrop := e.tailDrop.weigh(&e.history, start, now)
-		// A window from both sides of a change holds old losses and a new, lower rate.
-		mixed := start < e.changedAt && e.changedAt <= e.history.newest && w.lossShare() < heavyLoss
-		if capacity, ok := w.overflowed(tailDrop); ok && !mixed && capacity < w.pacing.Times(leastFall) {
-			e.lower(now, capacity)
-			e.prober.spreadNext = w.queue < shallowQueue
+		e.judgeLosses(now, start, &w)
+	}
+}
+
+// judgeLosses looks for a queue that is too shallow to stand, and then for fainter signs.
+func (e *Estimator) judgeLosses(now mono.Time, start int64, w *window) {
+	tailDrop, heavy := e.tailDrop.weigh(&e.history, start, now), w.lossShare() >= heavyLoss
+	// A window from both sides of a change holds old losses and a new, lower rate.
+	spans := func(change int64) bool {
+		return start < change && change <= e.history.newest && (!heavy || e.history.lossSince(change) < heavyLoss)
+	}
+	mixed := spans(e.changedAt) || spans(e.fellAt)
+	capacity, overflowed := w.overflowed(tailDrop)
+	if overflowed && heavy {
+		capacity = min(capacity, e.latestRate(w.situation))
+	}
+	if overflowed && !mixed && capacity < e.trusted().Times(leastFall) {
+		e.lower(now, capacity)
+		e.prober.spreadNext = w.queue < shallowQueue
+	} else if capacity, ok := e.history.ramp(e.changedAt, w.pacing); ok && capacity < w.pacing {
+		e.lower(now, capacity)
+	} else if !mixed && w.seemsThin() {
+		e.doubt(now, w.trainRate(), 0)
+	} else if !mixed && w.wary && w.lost >= cutLosses {
+		if rate, ok := e.history.flood(start); ok && rate < w.pacing.Times(badNews) {
+			e.doubt(now, rate, 0)
 		}
 	}
+}
+
+// trusted is the estimate, or units.Unlimited.
+func (e *Estimator) trusted() units.Rate { return max(e.capacity, e.settledRate()) }
+
+// latestRate is the capacity by the newest part of a window, if the link overflowed all through that, or
+// else units.Unlimited. The rest may be from before the capacity fell.
+func (e *Estimator) latestRate(known situation) units.Rate {
+	start, ok := e.history.stretchStart(e.raisedAt, windowSpan/3, manyPairs)
+	if !ok {
+		return units.Unlimited
+	}
+	w := e.history.measure(start, known)
+	if w.lossShare() < heavyLoss || w.lossRuns < 2*fewLosses || w.train.count < fewPairs {
+		return units.Unlimited
+	}
+	return max(w.trainRate().Times(shallowMargin), w.delivered.rate())
 }
 
 // onStandingQueue lowers the estimate, and starts to drain the queue. Only if the queue has room are
@@ -56,10 +93,14 @@ func (e *Estimator) onStandingQueue(now mono.Time, capacity units.Rate, hasRoom 
 // lower takes a measured capacity. It may be above the last one, if that was measured badly.
 func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	newest := e.history.at(e.history.newest)
+	if capacity < e.settledRate().Times(badNews) {
+		e.fellAt = e.history.next
+	}
+	e.holds = max(e.holds, newest.delay()-e.baseline.delay)
 	e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
 	e.tailDrop.spend()
-	e.survey.next, e.survey.holding = 0, false
+	e.survey.next, e.survey.holding, e.check = 0, false, check{at: e.check.at}
 	e.prober.restart(now)
 }
 

@@ -10,9 +10,10 @@ import (
 const (
 	// pacerBurst is how much sending time a Pacer saves up while nothing waits for it.
 	pacerBurst = 2 * time.Millisecond
-	// mostCatchUp is how much it saves up for packets that it has held back. Without that, a driver
+	// For packets that it has held back it saves up more, within these bounds. Without that, a driver
 	// that is short of CPU and wakes late would leave the link mostly idle.
-	mostCatchUp = 40 * time.Millisecond
+	leastCatchUp = 2 * pacerBurst
+	mostCatchUp  = 40 * time.Millisecond
 )
 
 // Pacer is a token bucket that may go into debt by one send, so that a packet is never too large
@@ -22,6 +23,7 @@ type Pacer struct {
 	paidUntil    mono.Time // when all that was spent has been earned
 	spentAt      mono.Time
 	backlog      bool
+	catchUp      time.Duration
 }
 
 // SetRate sets the rate, which must be positive. A higher one also pays off the debt sooner.
@@ -38,6 +40,9 @@ func (p *Pacer) SetRate(rate units.Rate) {
 	p.nanosPerByte = nanosPerByte
 }
 
+// SetQueue says how long a queue the link is known to hold. Catching up fills half of it at most.
+func (p *Pacer) SetQueue(holds time.Duration) { p.catchUp = min(holds/2, mostCatchUp) }
+
 // Ready reports whether a packet may leave now.
 func (p *Pacer) Ready(now mono.Time) bool { return p.paidUntil <= now }
 
@@ -52,7 +57,7 @@ func (p *Pacer) Spend(now mono.Time, bytes int) {
 	if p.nanosPerByte != 0 {
 		saved := pacerBurst
 		if p.spentAt = now; p.backlog {
-			saved = mostCatchUp
+			saved = max(leastCatchUp, p.catchUp)
 		}
 		p.paidUntil = max(p.paidUntil, now.Add(-saved)) + mono.Time(float64(bytes)*p.nanosPerByte)
 	}

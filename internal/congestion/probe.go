@@ -34,12 +34,16 @@ const (
 	firstProbeGap = 500 * time.Millisecond
 	// A train that proves this much more than the estimate is followed by another at once.
 	goodNews = 1.2
+	// One that a bottleneck spaces out at less than this share of it is checked by another.
+	badNews = 0.85
 
 	// A queue that cuts a train off within shallowQueue holds too little of it to measure. Trains are
 	// then twice as long, and spread out at spreadFactor times the estimate, until one passes freely.
 	shallowQueue = 15 * millisecond
 	spreadFactor = 2
 	passedFreely = 1.4
+	// A full queue leaves at least overflowHoles in such a train. A burst of random loss leaves one.
+	overflowHoles = 3
 
 	// A link is unconstrained again when it has proved releaseFactor times all that is wanted of it,
 	// and at least releaseRate.
@@ -93,6 +97,8 @@ func (e *Estimator) nextTrain() mono.Time {
 		return p.soonAt
 	case e.demand.Next == 0:
 		return p.startAt.Add(min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap))
+	case e.demand.Used == 0: // nothing else is sent, so nothing else would show that a train was lost
+		return p.startAt.Add(maxProbeGap / 2)
 	case p.gap > 0:
 		return p.startAt.Add(min(e.capacity.Times(probeShare).Time(cost), maxSpreadGap))
 	default:
@@ -145,8 +151,9 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if p.last == 0 || p.handed < p.packets || p.unsent > 0 || e.history.newest < p.last {
 		return
 	}
-	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0)
+	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0, e.settledRate())
 	p.last = 0
+	e.noteQueue(train)
 	if p.surveys {
 		e.readSurveyTrain(now, train)
 		return
@@ -154,8 +161,22 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if train.length < leastProof && !train.dropped {
 		train.proved = 0
 	}
+	if train.unheard && train.proved < e.capacity.Times(badNews) {
+		// Another follows sooner, but not at once: where many reports are lost, that would cost too much.
+		p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
+		return
+	}
+	if w := e.trainWindow(); train.spaced && max(train.proved, w.trainRate()) < e.capacity.Times(badNews) {
+		e.doubt(now, max(train.proved, w.trainRate()), 0)
+	}
+	if train.overflowed != 0 {
+		// The link was busy all through it, so this is its capacity and not only a bound.
+		rate := train.overflowed.Times(1 / (1 - min(e.calmLoss, heavyLoss)))
+		train.proved = min(train.proved, rate)
+		e.capacity = min(e.capacity, max(rate, e.capacity.Times(badNews)))
+	}
 	if p.gap > 0 {
-		p.spreadNext = train.waited < shallowQueue && train.proved < e.capacity.Times(passedFreely)
+		p.spreadNext = train.waited < shallowQueue && train.holes >= overflowHoles && train.proved < e.capacity.Times(passedFreely)
 	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
 		p.spreadNext = true
 		return
@@ -167,4 +188,17 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
 		e.capacity, e.drain = 0, 0
 	}
+}
+
+// trainWindow measures the latest train, and all that has arrived since.
+func (e *Estimator) trainWindow() window {
+	return e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
+}
+
+// noteQueue learns from a train how long a wait the link allows.
+func (e *Estimator) noteQueue(train trainResult) {
+	if train.dropped || e.prober.gap > 0 && train.holes >= overflowHoles && train.waited < shallowQueue {
+		e.holds, e.bursts.longest = 0, 0
+	}
+	e.holds = max(e.holds, train.waited)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/mono"
-	"trunkline/internal/units"
 )
 
 // A link that has become thin under a light load shows no queue and no loss, and the next rise in
@@ -24,16 +23,11 @@ const (
 	jitterFade = 0.0005
 	// soundEvery is how often a link that carries no large packet is sent one of padding.
 	soundEvery = 400 * time.Millisecond
-	// checkTime is how long the train takes if the link is as thin as it seems.
-	checkTime = 60 * time.Millisecond
-	// checkGap keeps a link whose delays are wild from being checked all the time.
-	checkGap = time.Second
 )
 
 type sounding struct {
-	largeAt   mono.Time // when a large packet was last sent
-	checkedAt mono.Time
-	jitter    float64 // in microseconds
+	largeAt mono.Time // when a large packet was last sent
+	jitter  float64   // in microseconds
 
 	// Since the last large packet that was quick:
 	quickAt, slowAt micros // when it, and the latest slow one, were sent
@@ -79,38 +73,8 @@ func (e *Estimator) suspect(now mono.Time) {
 	}
 	took, bytes := s.large.delay-s.small, s.large.bytes
 	s.restart(s.slowAt)
-	if took >= e.usualTime(bytes) && !e.survey.holding && now.Sub(s.checkedAt) >= checkGap {
-		s.checkedAt, e.survey.guess, e.survey.took = now, rateOf(int(bytes), int64(took)), took
-		e.survey.next = trainPackets
-	}
-}
-
-// checkBytes is the size of each packet in a train that checks a guess.
-func checkBytes(guess units.Rate) int {
-	return min(max(guess.Bytes(checkTime)/trainPackets, minProbeBytes), maxProbeBytes)
-}
-
-// readCheck lowers the estimate if a train has borne the guess out.
-func (e *Estimator) readCheck(now mono.Time, train trainResult, w *window) {
-	guess, rate := e.survey.guess, train.proved
-	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.
-	slow := train.waited >= 2*e.survey.took+emptyQueue && w.train.count >= fewPairs-1 && w.trainRate() < 3*guess
-	switch {
-	case w.evenlySpaced(fewPairs) && slow:
-		rate = max(rate, w.trainRate().Times(shallowMargin))
-	case rate == 0 && e.history.at(e.prober.first).fate == lost:
-		rate, slow = guess, true
-	}
-	switch {
-	case rate != 0 && (slow || train.dropped):
-		if rate < e.PacingRate().Times(leastFall) {
-			e.lower(now, rate)
-			e.prober.spreadNext = train.dropped && train.waited < shallowQueue
-		}
-	case rate < guess: // it showed nothing either way
-		e.sounding.checkedAt = now.Add(-checkGap / 2)
-	case e.capacity == 0:
-		e.sounding.jitter = float64(min(e.survey.took, mostJitter))
+	if took >= e.usualTime(bytes) {
+		e.doubt(now, rateOf(int(bytes), int64(took)), took)
 	}
 }
 

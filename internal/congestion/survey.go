@@ -27,9 +27,7 @@ type survey struct {
 	next    int        // packets in the next train; zero when none is due
 	first   units.Rate // that the short train proved
 	retries int
-	// guess is the rate that a later train checks, from a large packet that took so long.
-	guess units.Rate
-	took  micros
+	swamped bool // a whole train was reported lost
 }
 
 // Survey makes e look for a thin link before traffic overflows it: now with two trains of padding, and from
@@ -38,6 +36,7 @@ func (e *Estimator) Survey() {
 	if !e.survey.wary {
 		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
 		e.survey, e.capacity, e.drain = survey{wary: true, holding: true, next: surveyPackets}, 0, 0
+		e.check = check{}
 		e.sounding.restart(microsOf(time.Duration(e.updated)))
 	}
 }
@@ -47,31 +46,39 @@ func (e *Estimator) surveyDue() bool { return e.survey.next > 0 && e.updated != 
 
 func (e *Estimator) startSurveyTrain(now mono.Time) {
 	e.prober = prober{startAt: now, bytes: maxProbeBytes, packets: e.survey.next, surveys: true}
-	if e.survey.guess != 0 {
-		e.prober.bytes = checkBytes(e.survey.guess)
+	if e.check.guess != 0 {
+		e.prober.bytes = e.check.bytes()
 	}
 	e.survey.next = 0
 }
 
 func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
-	w := e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
+	w := e.trainWindow()
 	switch first, proved := e.survey.first, train.proved; {
-	case e.survey.guess != 0:
-		e.readCheck(now, train, &w)
+	case e.check.guess != 0:
+		e.readCheck(now, train)
 		return
 	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate && (!train.dropped || w.trainRate() < proved.Times(goodNews)):
-		e.lower(now, w.trainRate().Times(shallowMargin))
+		rate := w.trainRate().Times(shallowMargin)
+		if train.spaced && !train.unheard { // reordering can make the gaps look shorter
+			rate = min(rate, proved.Times(1/shallowMargin))
+		}
+		e.lower(now, rate)
 	case proved >= releaseRate:
 	case train.dropped && proved > 0 && (train.waited >= shallowQueue || e.survey.retries > 0): // or it may be a run of random loss
 		e.lower(now, proved)
 		e.prober.spreadNext, e.prober.soonAt = train.waited < shallowQueue, now
+	case train.length == 0 && !train.unheard && e.survey.swamped: // twice: another link keeps the queue full
+		e.lower(now, holdRate)
+		e.prober.soonAt = now
 	case proved <= 0 || train.cutOff:
+		e.survey.swamped = e.survey.swamped || train.length == 0 && !train.unheard
 		if e.survey.retries++; e.survey.retries <= surveyRetries {
 			e.survey.next = e.prober.packets
 		}
 	case first == 0:
 		e.survey.first, e.survey.next = proved, 3*surveyPackets
-	case max(first, proved) < min(first, proved).Times(surveyAgreement):
+	case train.spaced || max(first, proved) < min(first, proved).Times(surveyAgreement):
 		e.lower(now, max(first, proved))
 	}
 	e.survey.holding = e.survey.next > 0

@@ -1,6 +1,10 @@
 package congestion
 
-import "trunkline/internal/units"
+import (
+	"math"
+
+	"trunkline/internal/units"
+)
 
 const (
 	// arrivalResolution is that of WebRTC's transport-wide feedback.
@@ -10,6 +14,8 @@ const (
 	// shortHole is the longest run of losses in a burst that is taken to have used the link. A full
 	// queue drops only a burst's tail.
 	shortHole = 2
+	// beatSlack is how much the gaps of a train may differ through the clocks and timers on its way.
+	beatSlack = 2 * millisecond
 )
 
 type trainResult struct {
@@ -18,15 +24,82 @@ type trainResult struct {
 	waited  micros     // its last packet to arrive, in the queue
 	cutOff  bool       // its tail was lost, or the report of it
 	dropped bool       // its tail was reported lost
+	unheard bool       // the report of a quarter of it or more was lost
+	holes   int        // runs of packets reported lost
+	// overflowed is the rate at which a spread-out train arrived, if it kept a queue full and was
+	// long enough for a random loss not to matter; or else zero.
+	overflowed units.Rate
+	spaced     bool // a bottleneck spread it out
 }
 
 // train measures one. Its time counts from when a packet would have arrived over an empty link, not
 // from when its first one did. So jitter, pauses and queues, which can squeeze a train together,
 // only ever lower the result.
-func (h *history) train(first, last int64, empty sample, burst bool) trainResult {
+func (h *history) train(first, last int64, empty sample, burst bool, known units.Rate) trainResult {
 	if first < h.oldest {
 		return trainResult{}
 	}
+	result := h.timeTrain(first, last, empty, burst)
+	var arrivals steps
+	unknown, bytes := int64(0), 0
+	for i := first; i <= last; i++ {
+		switch packet := h.at(i); packet.fate {
+		case unreported:
+			unknown++
+		case arrived:
+			arrivals.add(packet.arrival)
+			bytes += int(packet.bytes)
+		case lost:
+			if i == first || h.at(i-1).fate != lost {
+				result.holes++
+			}
+		default:
+		}
+	}
+	result.unheard, result.spaced = 4*unknown > last-first, burst && arrivals.spaced()
+	if !burst {
+		if !result.unheard && result.holes >= overflowHoles && arrivals.arrivals >= manyPairs && 4*arrivals.arrivals <= 3*result.length {
+			result.overflowed = rateOf(bytes-int(h.at(first).bytes), int64(arrivals.spread))
+		}
+		return result
+	}
+	if rate, ok := h.beat(first, last); ok {
+		// Then its holes have used the link too, and the empty link's delay hardly matters.
+		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))
+	} else if arrivals.arrivals == result.length && (result.dropped || result.proved > known.Times(goodNews)) {
+		// Timed from a large packet, fewer bytes are left to share the train's own jitter. So both count.
+		result.proved = (result.proved + h.timeTrain(first, last, h.emptiest(empty, result.proved), burst).proved) / 2
+	}
+	return result
+}
+
+// beat is the rate of a train whose neighbours arrived at one interval, as they do behind a bottleneck with no jitter.
+func (h *history) beat(first, last int64) (rate units.Rate, ok bool) {
+	var pairs tally
+	shortest, longest := micros(math.MaxInt32), micros(0)
+	for i := first + 1; i <= last; i++ {
+		if before, packet := h.at(i-1), h.at(i); before.fate == arrived && packet.fate == arrived {
+			gap := packet.arrival - before.arrival
+			pairs.add(packet.bytes, gap)
+			shortest, longest = min(shortest, gap), max(longest, gap)
+		}
+	}
+	return rateOf(pairs.bytes, pairs.time+int64(longest-shortest+arrivalResolution)), pairs.count >= leastProof && shortest >= leastStep && longest-shortest <= beatSlack+shortest/4
+}
+
+// emptiest is the packet whose delay is least once its own time at a rate is taken off. On a thin link the
+// least delay is that of a small packet, and where those are few it holds much jitter.
+func (h *history) emptiest(least sample, rate units.Rate) sample {
+	bare := func(s sample) micros { return s.delay - microsOf(rate.Time(int(s.bytes))) }
+	for i := h.oldest; i <= h.newest && rate > 0; i++ {
+		if packet := h.at(i); packet.fate == arrived && bare(sample{packet.delay(), packet.bytes})-bare(least) < 0 {
+			least = sample{packet.delay(), packet.bytes}
+		}
+	}
+	return least
+}
+
+func (h *history) timeTrain(first, last int64, empty sample, burst bool) trainResult {
 	end := last
 	for end >= first && h.at(end).fate != arrived {
 		end--

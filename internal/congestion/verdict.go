@@ -122,3 +122,12 @@ func (w *window) cheapToPace() bool {
 	return w.train.count >= manyPairs && 10*w.bunched <= 3*w.train.count && w.stretched() &&
 		w.trainRate().Times(shallowMargin*raiseShare) > w.used
 }
+
+// seemsThin reports whether packets that left back to back may have met a thinner link than is known.
+// Jitter alone leaves over half of them in bunches, and a bottleneck behind jitter up to two fifths.
+func (w *window) seemsThin() bool {
+	if !w.wary && !w.paced() || w.train.count < waryPairs || 5*w.bunched > 2*w.train.count {
+		return false
+	}
+	return w.trainRate() < min(releaseRate/2, w.pacing.Times(badNews*badNews)) && w.stretched()
+}

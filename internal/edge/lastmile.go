@@ -16,8 +16,9 @@ const (
 	openBurst  = 25 * time.Millisecond
 	// One that has shown itself much faster is paced at fastRate.
 	fastRate = 80 * units.Mbps
-	// One on which no burst has crossed at slowRate is paced at the best rate that one has, and at least
+	// One on which no burst has crossed at the open rate is paced at the best rate that one has, and at least
 	// at slowFactor times what it carries. Keyframes that come together would overflow it otherwise.
+	// Below slowRate its bursts are shorter too.
 	slowRate   = 15 * units.Mbps
 	slowFactor = 2
 	slowBurst  = 10 * time.Millisecond
@@ -85,14 +86,17 @@ func (m *lastMile) setPace() {
 	open, burst := max(openRate, openFactor*m.used), openBurst
 	if proved := m.estimator.BurstRate(); m.estimator.Fast() {
 		open = max(open, fastRate)
-	} else if proved != 0 && proved < slowRate {
-		open, burst = max(proved, slowFactor*m.used), slowBurst
+	} else if proved != 0 && proved < open {
+		if open = max(proved, slowFactor*m.used); proved < slowRate {
+			burst = slowBurst
+		}
 	}
 	m.pace, m.burst = m.estimator.PacingRate(), paceStep
 	if m.limited = m.pace < max(open, openRate); !m.limited {
 		m.pace, m.burst = open, burst
 	}
 	m.pacer.SetRate(m.pace)
+	m.pacer.SetQueue(m.estimator.Queue())
 }
 
 // clear reports whether a packet may leave now.

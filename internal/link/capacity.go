@@ -21,6 +21,9 @@ const (
 	earlyReport = 400
 	// headerShare is what link, UDP and IP headers add to a typical payload.
 	headerShare = 0.08
+	// blindAfter is longer than any pause that a link survives.
+	blindAfter = Lease + trunkHeartbeat
+	blindSpan  = 1500 * time.Millisecond
 	// spareRoom holds a new speaker's layers.
 	spareRoom = 3 * units.Mbps
 	// A report of heavyLosses or more, and a quarter of its packets, may itself be lost to a full queue.
@@ -95,6 +98,7 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 			l.budgetNew = l.estimator.Update(now) || l.budgetNew
 			l.guard.observe(int(counter-first), l.estimator.Loss())
 			l.pacer.SetRate(l.estimator.PacingRate())
+			l.pacer.SetQueue(l.estimator.Queue())
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
 		}
@@ -122,12 +126,23 @@ func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
 	l.estimator.Survey()
 	l.pacer.SetRate(l.estimator.PacingRate())
 	budget := l.strain.apply(l.estimator.Budget())
+	budget.BaseOnly = l.blind()
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(demand)
 	l.budgetNew = false
 	l.guard.lean = budget.Keep < demand.Full.Times(1+fullShare)
 	l.wakeAt(l.estimator.NextProbe())
-	return budget.Raise > demand.Full.Times(1+fullShare)+spareRoom
+	return !budget.BaseOnly && budget.Raise > demand.Full.Times(1+fullShare)+spareRoom
+}
+
+// blind reports whether the peer is heard, but its reports are far behind. A trunk that is flooded both ways
+// delays and drops the very reports that would show it. A longer route looks the same, so it lasts blindSpan at most.
+func (l *Link) blind() bool {
+	if l.estimator.Unreported(l.heard) < l.LeastRTT()+blindAfter {
+		l.sightedAt = l.heard
+		return false
+	}
+	return l.heard.Sub(l.sightedAt) < blindSpan
 }
 
 // Survey has a trunk's link measure the trunk now, and not only at its first Allocate.

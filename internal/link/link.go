@@ -73,6 +73,7 @@ type Link struct {
 	pacer     congestion.Pacer
 	budgetNew bool
 	strain    strain
+	sightedAt mono.Time // when the reports were last up to date
 }
 
 // New starts a link. A trunk's link controls congestion and sends parity ahead of loss.

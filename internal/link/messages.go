@@ -16,7 +16,7 @@ const (
 	messageWindow = 32 << 10
 	// While urgent bytes await their acknowledgement, and are no more than maxRepeated, every
 	// control packet repeats them. On a trunk urgentRepeats extra packets follow the first,
-	// urgentGap apart, so that a loss costs milliseconds and not a round trip.
+	// urgentGap apart, so that a loss costs milliseconds and not a round trip. Of more bytes they repeat the last.
 	maxRepeated   = 600
 	urgentRepeats = 3
 	urgentGap     = 4 * time.Millisecond
@@ -65,7 +65,7 @@ type outbox struct {
 func (o *outbox) end() int64 { return o.acked + int64(len(o.unacked)) }
 
 func (o *outbox) repeating() bool {
-	return o.acked < o.urgentEnd && len(o.unacked) <= maxRepeated && !o.overdrawn
+	return o.acked < o.urgentEnd && !o.overdrawn && (len(o.unacked) <= maxRepeated || o.repeats > 0)
 }
 
 // due is when the outbox needs a control packet of its own.
@@ -88,8 +88,8 @@ func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pa
 	}
 	from := o.sent
 	if o.overdrawn = o.paidUntil > now.Add(repeatBurst); o.repeating() {
-		from = o.acked
-		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - o.acked)))
+		from = max(o.acked, min(o.sent, o.end()-maxRepeated))
+		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
 	}
 	end := min(o.end(), o.acked+messageWindow, from+int64(maxBody-len(w)-binary.MaxVarintLen64))

@@ -1,0 +1,76 @@
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// A sign of a thin link that is too faint to shed a layer for is checked by a train. Until that is
+// back the link is paced as if the sign were right, which costs a round trip of delay at most.
+const (
+	// checkTime is how long the train takes if the link is as thin as it seems. It fits a usual queue.
+	checkTime = 45 * time.Millisecond
+	// The link is paced at no less than cautionRoom times what it has delivered.
+	cautionRoom = 1.1
+	// A train that has waited surelySlow has met more than jitter.
+	surelySlow = 40 * millisecond
+	// checkGap keeps a link whose delays are wild from being checked all the time. After each false
+	// alarm that traffic has raised, the next must wait twice as long, up to maxCheckGap.
+	checkGap    = time.Second
+	maxCheckGap = time.Minute
+)
+
+type check struct {
+	guess   units.Rate // zero when no train is awaited
+	took    micros     // a large packet, if one gave the guess
+	caution units.Rate
+	at      mono.Time
+	gap     time.Duration
+}
+
+// doubt orders a train, unless one was ordered lately.
+func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
+	c, gap := &e.check, checkGap
+	if took == 0 {
+		gap = max(gap, c.gap)
+	}
+	if e.survey.holding || c.guess != 0 || now.Sub(c.at) < gap {
+		return
+	}
+	c.guess, c.took, c.at = max(guess, minCapacity), took, now
+	c.caution = max(c.guess, e.history.deliveredRate().Times(cautionRoom))
+	e.survey.next = min(max(c.guess.Bytes(checkTime)/maxProbeBytes, trainPackets), maxTrainPackets)
+}
+
+// bytes is the size of each packet in the train.
+func (c *check) bytes() int {
+	return min(max(c.guess.Bytes(checkTime)/trainPackets, minProbeBytes), maxProbeBytes)
+}
+
+// readCheck lowers the estimate if a train has borne the guess out.
+func (e *Estimator) readCheck(now mono.Time, train trainResult) {
+	c, w, rate := &e.check, e.trainWindow(), train.proved
+	guess := c.guess
+	c.guess, c.caution = 0, 0
+	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.
+	slow := train.spaced || c.took != 0 && train.waited >= min(2*c.took+emptyQueue, surelySlow) && w.train.count >= fewPairs-1 && w.trainRate() < 3*guess
+	switch {
+	case slow && (train.spaced || w.evenlySpaced(fewPairs)):
+		rate = max(rate, w.trainRate().Times(shallowMargin))
+	case rate == 0 && e.history.at(e.prober.first).fate == lost:
+		rate, slow = guess, true
+	}
+	switch {
+	case rate != 0 && (slow || train.dropped && rate < 2*guess) && rate < e.settledRate().Times(badNews):
+		e.lower(now, rate)
+		e.prober.spreadNext = train.dropped && train.waited < shallowQueue
+	case rate < guess/2 || train.unheard: // it showed nothing either way
+		c.at = now.Add(-checkGap / 2)
+	case c.took == 0:
+		c.gap = min(2*max(c.gap, checkGap), maxCheckGap)
+	case e.capacity == 0:
+		e.sounding.jitter = float64(min(c.took, mostJitter))
+	}
+}
