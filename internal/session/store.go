@@ -20,6 +20,10 @@ import (
 // maxBacklog is the queue length beyond which datagrams are dropped. Their senders repeat them.
 const maxBacklog = 8192
 
+// gatherWrites is how long a relay that is short of CPU gathers writes. A speaker switch brings one from
+// every viewer just as the keyframe must go out, and to save them then would hold it up.
+const gatherWrites = 120 * time.Millisecond
+
 // Config is what a Store needs.
 type Config struct {
 	Layout *cluster.Layout
@@ -27,22 +31,26 @@ type Config struct {
 	Keys   []cluster.Key // the first signs resume tokens, and any verifies them
 	Dir    string        // this relay's data directory
 	// Send offers a datagram to another relay. It must not block, and may keep payload.
-	Send   func(to cluster.RelayID, payload []byte)
-	Logger *slog.Logger // nil for the default
+	Send func(to cluster.RelayID, payload []byte)
+	// Pressed, if set, reports whether the relay is short of CPU. It must not block.
+	Pressed func() bool
+	Logger  *slog.Logger // nil for the default
 }
 
 // Store is one relay's share of the cluster's sessions. One goroutine runs the protocol, and
 // another waits for the disk.
 type Store struct {
-	keys   atomic.Pointer[tokenKeys]
-	cell   atomic.Pointer[quorum.Cell] // for new sessions
-	logger *slog.Logger
-	node   *quorum.Node
-	log    *disklog.Log
-	held   map[*Session]struct{} // belongs to the protocol's goroutine
+	keys    atomic.Pointer[tokenKeys]
+	cell    atomic.Pointer[quorum.Cell] // for new sessions
+	logger  *slog.Logger
+	pressed func() bool
+	node    *quorum.Node
+	log     *disklog.Log
+	held    map[*Session]struct{} // belongs to the protocol's goroutine
 
-	mu    sync.Mutex
-	queue []func(mono.Time) // what is to be done on the protocol's goroutine
+	mu       sync.Mutex
+	queue    []func(mono.Time) // what is to be done on the protocol's goroutine
+	gathered []func(mono.Time) // writes that will join it
 
 	wake, ready, stop chan struct{}
 	commits           chan quorum.Commit
@@ -63,6 +71,7 @@ func Open(config Config) (*Store, error) {
 		held:    map[*Session]struct{}{},
 		logger:  cmp.Or(config.Logger, slog.Default()),
 		log:     log,
+		pressed: config.Pressed,
 		wake:    make(chan struct{}, 1),
 		ready:   make(chan struct{}),
 		stop:    make(chan struct{}),
@@ -117,7 +126,26 @@ func (s *Store) HandleUndeliverable(to cluster.RelayID) {
 // Close stops the store. What it has acknowledged is on disk already, and no callback runs after it.
 func (s *Store) Close() error { return s.close() }
 
-func (s *Store) do(task func(mono.Time)) { s.enqueue(false, task) }
+// do has a task done after all that were asked for before it.
+func (s *Store) do(task func(mono.Time)) {
+	s.mu.Lock()
+	s.queue, s.gathered = append(s.queue, s.gathered...), nil
+	s.mu.Unlock()
+	s.enqueue(false, task)
+}
+
+// write is do, for a task that may wait for gatherWrites.
+func (s *Store) write(task func(mono.Time)) {
+	if s.pressed == nil || !s.pressed() {
+		s.do(task)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.gathered = append(s.gathered, task); len(s.gathered) == 1 {
+		time.AfterFunc(gatherWrites, func() { s.do(func(mono.Time) {}) })
+	}
+}
 
 func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
 	s.mu.Lock()
@@ -177,6 +205,6 @@ func (s *Store) save() {
 			s.logger.Info("sessions are being saved on this relay again")
 		}
 		failing = err != nil
-		s.do(func(now mono.Time) { s.node.Saved(now, err) })
+		s.enqueue(false, func(now mono.Time) { s.node.Saved(now, err) })
 	}
 }

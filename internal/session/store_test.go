@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/cluster"
@@ -23,6 +24,8 @@ type rig struct {
 	layout cluster.Layout
 	dir    string
 	stores sync.Map // by cluster.RelayID
+
+	pressed atomic.Bool
 }
 
 func newRig(t testing.TB, regions, relaysEach int) *rig {
@@ -52,7 +55,7 @@ func (r *rig) logPath(relay int) string {
 func (r *rig) open(relay int) *Store {
 	self := r.layout.Relays()[relay].ID
 	store, err := Open(Config{
-		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}},
+		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}}, Pressed: r.pressed.Load,
 		Dir: filepath.Dir(r.logPath(relay)), Logger: slog.New(slog.DiscardHandler),
 		Send: func(to cluster.RelayID, payload []byte) {
 			if store, ok := r.stores.Load(to); ok {
@@ -106,6 +109,30 @@ func resume(store *Store, token string, events Events) (s *Session, state State,
 		}
 	})
 	return s, state, err
+}
+
+func TestGatheredWritesAreSavedAndKeepTheirOrder(t *testing.T) {
+	r := newRig(t, 1, 3)
+	stores := r.openAll()
+	s := stores[0].Create(meeting, Events{})
+	r.pressed.Store(true)
+	must(t, write(s, stateWith(1, 1)))
+
+	written := make(chan error, 3)
+	note := func(err error) { written <- err }
+	s.Write(stateWith(2, 2), note)
+	r.pressed.Store(false)
+	s.Write(stateWith(3, 3), note)
+	r.pressed.Store(true)
+	s.Write(stateWith(4, 4), note)
+	s.Detach()
+	for range cap(written) {
+		must(t, <-written)
+	}
+	_, got, err := resume(stores[1], s.Token(), Events{})
+	if must(t, err); !reflect.DeepEqual(got, stateWith(4, 4)) {
+		t.Errorf("resumed with view %d, not the last one that was acknowledged", got.View.Version)
+	}
 }
 
 func TestASessionMovesSurvivesARestartAndEnds(t *testing.T) {

@@ -117,7 +117,9 @@ func (l *loop) run() {
 			sweepAt = l.now.Add(sweepInterval)
 			l.meter.measure(l.now, len(l.attached))
 			l.pressure.Worked(l.now, l.meter.load())
-			l.shard.SetPressed(pressed)
+			if l.shard.SetPressed(pressed); pressed {
+				l.pool.pressedUntil.Store(int64(l.now.Add(2 * sweepInterval)))
+			}
 			for c := range l.attached {
 				c.poll(l.now)
 			}
