@@ -67,7 +67,9 @@ type way struct {
 	WayFigures
 	trunk     int
 	from, to  int // regions
-	near, far int // the relays between which media last went
+	near, far int // the relays between which media last went, or else any packet since those two were cut apart
+	severed   bool
+	carrier   int // the relay that last sent media
 	hadMedia  bool
 	slices    [slicesPerSecond]traffic // the last is still being filled
 
@@ -87,6 +89,11 @@ func (w *way) count(c *Crossing) {
 	w.Bytes += bytes
 	now.bytes += bytes
 	*[...]*int64{Delivered: &now.delivered, Lost: &w.Lost, Overflowed: &w.Overflowed, Cut: &w.Cut}[c.Outcome]++
+	if from, to := int(c.From), int(c.To); c.Outcome == Cut {
+		w.severed = w.severed || from == w.near && to == w.far
+	} else if w.severed {
+		w.near, w.far, w.severed = from, to, false
+	}
 	switch c.Class {
 	case Control:
 		w.ControlBytes += bytes
@@ -102,10 +109,10 @@ func (w *way) count(c *Crossing) {
 }
 
 func (w *way) countMedia(c *Crossing, now *traffic) {
-	if w.hadMedia && w.near != int(c.From) {
+	if w.hadMedia && w.carrier != int(c.From) {
 		w.Handovers++
 	}
-	w.near, w.far, w.hadMedia = int(c.From), int(c.To), true
+	w.near, w.far, w.carrier, w.hadMedia = int(c.From), int(c.To), int(c.From), true
 	if c.Header.Layer != protocol.Low {
 		now.higher++
 		return
@@ -161,7 +168,7 @@ func (a *Auditor) Ways() []WayFigures {
 			w := &a.trunks[i].ways[end]
 			figures := w.WayFigures
 			if w.hadMedia {
-				figures.Sender = a.relays[w.near].Name
+				figures.Sender = a.relays[w.carrier].Name
 			}
 			ways = append(ways, figures)
 		}
