@@ -51,6 +51,7 @@ type Crowd struct {
 	workers   []process
 	timelines chan audit.Timeline
 	closed    chan struct{}
+	settle    func() // ends the workers' moving between cores
 	closing   sync.Once
 }
 
@@ -69,7 +70,7 @@ type Result struct {
 // Start starts the workers. Nobody joins before the first SetTimeline. The program's main function,
 // or a test's TestMain, must begin with RunIfWorker.
 func Start(config Config) (*Crowd, error) {
-	c := &Crowd{cast: cast.New(config.Scenario), closed: make(chan struct{})}
+	c := &Crowd{cast: cast.New(config.Scenario), closed: make(chan struct{}), settle: func() {}}
 	c.timelines = make(chan audit.Timeline, 2*len(config.Scenario.Events)+2)
 	attendees := config.Placement.Attendees(config.Scenario)
 	count := 1
@@ -95,6 +96,9 @@ func Start(config Config) (*Crowd, error) {
 	if _, err := broadcast[bool](c, "Assign", func(index int) any { return Share{config, index, count, audit.HostOffset()} }); err != nil {
 		c.Close()
 		return nil, err
+	}
+	if len(cores) > 1 {
+		c.settle = fleet.Rotate(c.PIDs()[1:])
 	}
 	go c.relayTimelines()
 	return c, nil
@@ -252,6 +256,7 @@ func (c *Crowd) PIDs() []int {
 func (c *Crowd) Close() {
 	c.closing.Do(func() {
 		close(c.closed)
+		c.settle()
 		for _, worker := range c.workers {
 			_ = worker.command.Process.Kill()
 		}

@@ -87,9 +87,10 @@ func (l *loop) run() {
 }
 
 // listen waits until a deadline of this process's clock at most. It then reads the WebSockets that are
-// ready and runs what has been posted, and returns the time.
+// ready and runs what has been posted. It returns when it looked.
 func (l *loop) listen(deadline mono.Time) mono.Time {
-	for _, descriptor := range l.waiter.Wait(deadline) {
+	ready, looked := l.waiter.Wait(deadline), audit.Now()
+	for _, descriptor := range ready {
 		line := l.switchboard.lines[descriptor]
 		line.member.listen(line.call)
 	}
@@ -100,7 +101,7 @@ func (l *loop) listen(deadline mono.Time) mono.Time {
 	for _, do := range work {
 		do()
 	}
-	return audit.Now()
+	return looked
 }
 
 // doneUntil is an instant up to which every member has been played.

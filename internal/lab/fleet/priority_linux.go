@@ -38,12 +38,19 @@ func PreferCaller() (undo func()) {
 
 // scheduleAll sets each thread, since Linux keeps them apart. New ones inherit from their maker.
 func scheduleAll(how unix.SchedAttr) {
-	threads, _ := os.ReadDir("/proc/self/task")
+	for _, thread := range threadsOf(os.Getpid()) {
+		_ = unix.SchedSetAttr(thread, &how, 0)
+	}
+}
+
+func threadsOf(pid int) (ids []int) {
+	threads, _ := os.ReadDir("/proc/" + strconv.Itoa(pid) + "/task")
 	for _, thread := range threads {
 		if id, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = unix.SchedSetAttr(id, &how, 0)
+			ids = append(ids, id)
 		}
 	}
+	return ids
 }
 
 // Start starts a process on these cores, and with nothing inherited from PreferCaller.
