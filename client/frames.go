@@ -40,7 +40,7 @@ type assembler struct {
 	config           *Config
 	callbacks        *callbackQueue
 	requestKeyframes func()
-	partial          map[int]*partialFrame // by slot
+	partial          map[protocol.SourceID]*partialFrame
 	// skipping has the streams that lost a frame to a slow application, and whether a keyframe was asked for.
 	skipping map[protocol.Tile]bool
 }
@@ -54,7 +54,7 @@ type partialFrame struct {
 func newAssembler(config *Config, callbacks *callbackQueue, requestKeyframes func()) *assembler {
 	return &assembler{
 		config: config, callbacks: callbacks, requestKeyframes: requestKeyframes,
-		partial: map[int]*partialFrame{}, skipping: map[protocol.Tile]bool{},
+		partial: map[protocol.SourceID]*partialFrame{}, skipping: map[protocol.Tile]bool{},
 	}
 }
 
@@ -74,12 +74,12 @@ func (a *assembler) onPacket(p *receive.Packet) {
 		return
 	}
 	if p.First {
-		a.partial[p.Slot] = &partialFrame{depacketizer: &codecs.VP8Packet{}}
+		a.partial[p.Source] = &partialFrame{depacketizer: &codecs.VP8Packet{}}
 		if p.Codec == media.H264 {
-			a.partial[p.Slot].depacketizer = &codecs.H264Packet{}
+			a.partial[p.Source].depacketizer = &codecs.H264Packet{}
 		}
 	}
-	if frame := a.partial[p.Slot]; frame != nil && !frame.failed {
+	if frame := a.partial[p.Source]; frame != nil && !frame.failed {
 		piece, err := frame.depacketizer.Unmarshal(p.Payload)
 		frame.data = append(frame.data, piece...)
 		frame.failed = err != nil || len(frame.data) > maxQueuedMedia
@@ -91,8 +91,8 @@ func (a *assembler) onFrame(whole *receive.Frame) {
 		return
 	}
 	last := whole.Last
-	stream, assembled := protocol.Tile{Source: last.Source, Layer: last.Origin.Layer()}, a.partial[last.Slot]
-	delete(a.partial, last.Slot)
+	stream, assembled := protocol.Tile{Source: last.Source, Layer: last.Origin.Layer()}, a.partial[last.Source]
+	delete(a.partial, last.Source)
 	if asked, skipping := a.skipping[stream]; skipping && !whole.Key {
 		if !asked && a.callbacks.hasRoom() {
 			a.skipping[stream] = true

@@ -17,6 +17,10 @@ const (
 	Recall    Type = "recall" // the Ack holds the View that a majority has on disk
 	Leave     Type = "leave"  // ends the session for good
 	Ping      Type = "ping"
+
+	// A client that leaves a draining relay joins the next with Overlap, and then sends these.
+	HandOver Type = "hand_over" // to the old relay; the Ack has Marks
+	TakeOver Type = "take_over" // to the new one: those Marks
 )
 
 // What a relay sends.
@@ -57,6 +61,10 @@ type Message struct {
 	Publish []Publication `json:"publish,omitempty"`
 	// LastResort says that no other relay would take the client, so a stranded one should.
 	LastResort bool `json:"last_resort,omitempty"`
+	// Linger asks a relay, should it drain, to keep this connection after the session has resumed elsewhere.
+	Linger bool `json:"linger,omitempty"`
+	// Overlap says that the client's last relay still serves it, so media is to wait for a TakeOver.
+	Overlap bool `json:"overlap,omitempty"`
 
 	Relay  *Relay  `json:"relay,omitempty"`
 	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
@@ -111,6 +119,8 @@ type Mark struct {
 	Origin Origin   `json:"origin"`
 	// Intact says that the packet ended a decodable frame, so the stream can go on with no keyframe.
 	Intact bool `json:"intact,omitempty"`
+	// Playing says that the relay which gave the mark goes on with the stream, up to its next keyframe.
+	Playing bool `json:"playing,omitempty"`
 }
 
 // Publication ties a sending section of the offer to a source. The relay fills in Source and Incarnation.

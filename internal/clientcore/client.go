@@ -27,6 +27,7 @@ type Client struct {
 	playout *receive.Playout
 	sender  *send.Sender
 
+	former    *former // nil but while it leaves a draining relay
 	config    Config
 	transport Transport
 	random    *rand.Rand
@@ -116,6 +117,7 @@ func (c *Client) Advance(now mono.Time) {
 	if h := c.home; h != nil {
 		c.advanceHome(h, now)
 	}
+	c.advanceHandover(now)
 	c.sender.Advance(now)
 	c.advanceWishes(now)
 	c.advanceSearch(now)
@@ -130,6 +132,9 @@ func (c *Client) schedule() {
 	if c.home != nil {
 		c.due = min(c.due, c.home.deadline())
 	}
+	if c.former != nil {
+		c.due = min(c.due, c.former.deadline())
+	}
 }
 
 // HandleMessage takes one WebSocket message.
@@ -137,6 +142,9 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 	if h := c.home; h != nil && h.id == conn {
 		h.hear(now)
 		c.handleHomeMessage(h, message, now)
+	} else if f := c.former; f != nil && f.id == conn {
+		c.handleFormerMessage(f, message, now)
+		return
 	} else if !c.handleGreeting(conn, message, now) {
 		return
 	}
@@ -149,6 +157,8 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 func (c *Client) HandleClosed(conn ConnID, why error, now mono.Time) {
 	if h := c.home; h != nil && h.id == conn {
 		c.loseHome(fmt.Errorf("the connection closed: %w", why), now)
+	} else if f := c.former; f != nil && f.id == conn {
+		c.handleFormerMessage(f, &protocol.Message{Type: protocol.Closed}, now)
 	} else {
 		c.failAttempt(conn, why, now)
 	}
@@ -174,6 +184,7 @@ func (c *Client) end(err error) {
 	}
 	c.playout.Mute()
 	c.stopSearch(why)
+	c.hangUpFormer(why)
 	c.hangUpHome(why)
 	ended := c.config.Hooks.Ended
 	if c.config.Hooks = (Hooks{}); ended != nil {

@@ -17,7 +17,7 @@ import (
 )
 
 // ConnID names one attempt to reach one relay: a WebSocket and, later, a UDP socket. A client
-// counts them from 1, and has several while it races attempts. Only one ever has media.
+// counts them from 1, and has several while it races attempts. Two have media only while it leaves a draining relay.
 type ConnID uint32
 
 // Transport is a client's way to the network. No method may block.
@@ -77,13 +77,13 @@ type Hooks struct {
 	// Message sees each message of the relay that is, or is becoming, the home, after the client
 	// has acted on it. The Transport sees those of all connections, in both directions.
 	Message func(*protocol.Message)
-	// Joining says that conn won the race and that a Join is about to be sent on it. Media of
-	// earlier connections has all been handed up, and slots count afresh.
+	// Joining says that conn won the race and that a Join is about to be sent on it. Slots count afresh.
+	// Media of earlier connections has all been handed up, unless one has not been hung up: see receive.Receiver.Retire.
 	Joining func(conn ConnID, relay protocol.Relay)
 	// Connected says that media can flow on conn.
 	Connected func(conn ConnID, relay protocol.Relay)
 	// Disconnected says that the connection last named by Joining is over. Unless Ended follows,
-	// the client is looking for another.
+	// the client is looking for another. One to a draining relay plays on until its Hangup.
 	Disconnected func(conn ConnID, why error)
 	// Reply tells the outcome of a Join (on each connection), SetView, TakeFloor or Recall.
 	Reply func(Reply)

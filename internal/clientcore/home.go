@@ -51,6 +51,8 @@ type home struct {
 	settled     bool // the search that found it is over
 	moveWanted  bool // the relay said Move before that
 	stranded    bool // that was its reason, the last time
+	draining    bool // or this
+	held        bool // it sends no media until it is told to take over
 }
 
 func (h *home) answered() bool { return h != nil && h.link != nil }
@@ -62,10 +64,10 @@ func (h *home) deadline() mono.Time {
 	return min(h.liveness.deadline(), h.reviewAt)
 }
 
-// join makes conn the home. The old one plays until this moment, and the marks are taken after it.
+// join makes conn the home. Unless it drains, the old one plays until this moment, and the marks are taken after it.
 // From a stranded home the search goes on.
 func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono.Time) {
-	c.leaveHome(errMoved, now)
+	overlap := c.stepAside(now)
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
 		shape.Uplinks = append(shape.Uplinks, rtc.UplinkShape{Codec: track.Codec, Layers: track.Layers})
@@ -79,7 +81,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono
 		return
 	}
 	h := &home{
-		id: conn, transport: c.transport, relay: relay, offer: offer, pollAt: mono.Never,
+		id: conn, transport: c.transport, relay: relay, offer: offer, held: overlap, pollAt: mono.Never,
 		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded,
 	}
 	h.hear(now)
@@ -91,6 +93,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono
 	}
 	join := &protocol.Message{
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP, Gone: c.gone.ids(now),
+		Linger: c.config.receives(), Overlap: overlap,
 		Marks: c.playout.Marks(), LastResort: c.search.lastResort, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
 	for i, track := range c.config.Tracks {
@@ -127,6 +130,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.resume = message.Resume
 		return
 	case protocol.Move:
+		h.draining = message.Reason == protocol.Draining
 		if h.stranded = message.Reason == protocol.Stranded; !h.settled {
 			h.moveWanted = true
 			c.settle(h, now)

@@ -26,6 +26,9 @@ type earlyDatagram struct {
 func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Time) {
 	h := c.home
 	if !h.answered() || h.id != conn {
+		if f := c.former; f != nil && f.id == conn {
+			c.handleFormerDatagram(f, packet, arrived, now)
+		}
 		return
 	}
 	const rtpVersion = 2
@@ -90,6 +93,7 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 	c.pollLink(h, now)
 	if c.home == h {
 		c.restateAfterAnswer(h, now)
+		c.advanceHandover(now)
 	}
 }
 
@@ -125,6 +129,7 @@ func (c *Client) connect(h *home, now mono.Time) {
 	}
 	h.receiver = receive.NewReceiver(config, c.playout)
 	c.settle(h, now)
+	c.advanceHandover(now)
 	if c.config.Hooks.Connected != nil {
 		c.config.Hooks.Connected(h.id, h.relay)
 	}

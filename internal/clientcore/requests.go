@@ -205,6 +205,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 		}
 	case protocol.TakeFloor:
 		w.floorAskedAt = 0
+	case protocol.TakeOver: // an older relay refuses it, and has started anyway
+		return
 	case protocol.Recall:
 		w.recall = false
 	default:

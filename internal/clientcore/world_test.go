@@ -59,7 +59,8 @@ type fakeRelay struct {
 	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
-	opening             []byte // an RTP header, sent as soon as the relay has its keys
+	opening             []byte          // an RTP header, sent as soon as the relay has its keys
+	marks               []protocol.Mark // its reply to a HandOver
 	refuse              map[protocol.Type]protocol.Reason
 }
 
@@ -209,6 +210,8 @@ func (w *world) SendMessage(id ConnID, message *protocol.Message) {
 func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 	reply, reason := protocol.Message{Type: protocol.Ack, ID: message.ID}, conn.relay.refuse[message.Type]
 	switch {
+	case message.Type == protocol.HandOver:
+		reply.Marks = conn.relay.marks
 	case message.Type == protocol.Ping:
 		reply.Type = protocol.Pong
 	case message.Type == protocol.Join && (reason == "" || reason == protocol.NoQuorum):

@@ -197,6 +197,27 @@ func TestDrainMovesClientsAndRefusesJoins(t *testing.T) {
 	<-drained
 }
 
+func TestOnlyAClientThatAskedLingersAtADrain(t *testing.T) {
+	c := start(t, 4, config.Limits{})
+	join := attendee(c, "")
+	join.Linger = true
+	lingering := c.Dial("east-1")
+	lingering.Must(join)
+	resume := lingering.Expect(protocol.Answer).Resume
+	plain, plainResume := attend(c)
+	go c.Relays["east-1"].Drain()
+	lingering.Expect(protocol.Move)
+	join = attendee(c, resume)
+	join.Overlap = true
+	next := c.Dial("east-2")
+	next.Must(join)
+	wantReason(t, lingering.Ask(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 9}}), protocol.Superseded)
+	next.Must(protocol.Message{Type: protocol.TakeOver, Marks: lingering.Must(protocol.Message{Type: protocol.HandOver}).Marks})
+	wantReason(t, next.Ask(protocol.Message{Type: protocol.TakeOver, Marks: make([]protocol.Mark, 1600)}), protocol.BadRequest)
+	c.Dial("east-2").Must(attendee(c, plainResume))
+	wantReason(t, plain.Expect(protocol.Closed), protocol.Superseded)
+}
+
 func wantStatus(t *testing.T, url string, want int) {
 	t.Helper()
 	response, err := http.Get(url)

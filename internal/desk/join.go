@@ -27,7 +27,10 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	if err != nil {
 		return badRequest("%v", err)
 	}
-	s := &seat{conn: c, claims: claims, standing: standing, standby: m.Standby, uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting}}
+	s := &seat{
+		conn: c, claims: claims, standing: standing, standby: m.Standby, linger: m.Linger,
+		uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting},
+	}
 	if why := s.checkJoin(m, agreed); why != nil {
 		return why
 	}
@@ -57,7 +60,7 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	})
 	s.media = d.Shards.Attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
-		Resumed: m.Resume != "", Marks: m.Marks, Gone: m.Gone,
+		Resumed: m.Resume != "", Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap,
 		Notify:    func(notice *edge.Notice) { c.outbox.push(notice.JSON) },
 		Peer:      agreed,
 		Connected: func() { d.connected(c) },

@@ -19,7 +19,14 @@ func (s *seat) handle(m *protocol.Message) *refusal {
 	if s.leaving {
 		return &refusal{protocol.Ended, "the session is leaving"}
 	}
+	if s.superseded && m.Type != protocol.HandOver {
+		return storeRefusal(session.ErrSuperseded)
+	}
 	switch m.Type {
+	case protocol.HandOver:
+		s.handOver(m.ID)
+	case protocol.TakeOver:
+		return s.takeOver(m)
 	case protocol.SetView:
 		return s.setView(m)
 	case protocol.Publish:

@@ -43,6 +43,8 @@ type seat struct {
 	unsaved  atomic.Bool
 	resuming bool
 	leaving  bool
+	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain.
+	linger, superseded bool
 	// waiting are the acknowledgements that depend on a resume, or have less time than the store takes.
 	waiting []*protocol.Message
 	joinAck *protocol.Message
@@ -162,7 +164,7 @@ func (s *seat) moved() {
 func (s *seat) fenced(err error) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	if !s.leaving {
+	if s.superseded = s.lingers(err); !s.leaving && !s.superseded {
 		s.conn.closeLocked(storeRefusal(err))
 	}
 }

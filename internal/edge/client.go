@@ -14,10 +14,11 @@ const MaxSlots = 128
 
 // Client is one connection: a viewer, a sender, or both. Only its Shard's goroutine may use it.
 type Client struct {
-	shard   *Shard
-	link    Link // nil until Connect
-	place   int32
-	clogged bool
+	shard    *Shard
+	link     Link // nil until Connect
+	place    int32
+	clogged  bool
+	handover handover
 
 	// What every send reads.
 	showing   []*slot // the slots that have a source, the most important first
@@ -62,14 +63,8 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		c.slots[i] = newSlot(c, uint8(i), session.Slots[i])
 	}
 	c.scout = newSlot(c, 0, SlotTrack{})
-	if session.Resumed && len(session.Marks) == 0 {
-		c.movedAt = now
-	}
-	for _, mark := range session.Marks {
-		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {
-			c.progressOf(mark.Source)[layer] = position{origin: mark.Origin, intact: mark.Intact, at: now}
-		}
-	}
+	c.handover.held = session.Overlap
+	c.takeMarks(now, session.Resumed, session.Marks)
 	if len(session.Tracks) > 0 {
 		c.sender = newSender(&session)
 		s.senders = append(s.senders, c)
@@ -94,6 +89,11 @@ func (c *Client) Connect(now mono.Time, link Link) {
 		return
 	}
 	c.link, c.wire.overhead = link, link.Overhead()
+	c.begin(now)
+}
+
+// begin starts the slots' waits afresh.
+func (c *Client) begin(now mono.Time) {
 	for _, s := range c.showing {
 		s.seatedAt, s.changedAt = now, now
 	}

@@ -30,7 +30,9 @@ type progress [protocol.LayerCount]position
 type position struct {
 	origin protocol.Origin
 	intact bool // the client can decode the next frame
-	at     mono.Time
+	// elsewhere says that its last relay plays on from here, and stops at the next keyframe.
+	elsewhere bool
+	at        mono.Time
 }
 
 func (p *position) known(now mono.Time) bool { return p.at != 0 && now.Sub(p.at) < positionSpan }
@@ -93,7 +95,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 		case hasHad && !originOf(first).After(had.origin), now.Sub(frame.Ready) > feed.CacheSpan:
 			return nil
 		case frame.Key():
-			if s.client.mayHaveHad(frame, recent) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact) {
+			if s.client.mayHaveHad(frame, recent) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact && !had.elsewhere) {
 				return nil
 			}
 			return frame

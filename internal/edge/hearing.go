@@ -37,6 +37,7 @@ type hearing struct {
 type voice struct {
 	// fadesAt is its strength, as the time at which it would fade to silence.
 	fadesAt, heardAt mono.Time
+	last             protocol.Origin // the latest that has come
 	wanted           bool
 }
 
@@ -47,20 +48,23 @@ func (c *Client) listen(now mono.Time, session *Session) {
 	}
 	h := &hearing{
 		participant: session.Participant, payloadType: session.Sound.Codecs[0].PayloadType, extensions: session.Sound.Extensions,
-		marks: session.Marks, marksUntil: now.Add(positionSpan),
 	}
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0
 	}
-	if c.movedAt != 0 {
-		h.from = now.Add(deafAfterMove)
-	}
+	h.resume(now, session.Marks, c.movedAt != 0)
 	for _, ssrc := range session.Voices[:min(len(session.Voices), protocol.MaxVoices)] {
 		h.ears = append(h.ears, newEar(ssrc, c.shard.random))
 	}
 	m := c.meeting
 	if c.hearing, m.listeners = h, append(m.listeners, c); len(m.listeners) == 1 {
 		m.wantVoices()
+	}
+}
+
+func (h *hearing) resume(now mono.Time, marks []protocol.Mark, unmarked bool) {
+	if h.marks, h.marksUntil, h.from = marks, now.Add(positionSpan), 0; unmarked {
+		h.from = now.Add(deafAfterMove)
 	}
 }
 
@@ -99,11 +103,14 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	if !ok {
 		return
 	}
+	if origin := originOf(packet); now.Sub(src.voice.heardAt) >= deafAfterMove || origin.After(src.voice.last) {
+		src.voice.last = origin
+	}
 	src.voice.heardAt = now
 	src.voice.fadesAt = max(src.voice.fadesAt, now.Add(time.Duration(media.Silence-sound.Level)*fadeStep))
 	for _, c := range src.meeting.listeners {
 		h := c.hearing
-		if c.link == nil || h.participant == src.Participant || now < h.marksUntil && h.mayHaveHad(now, packet) {
+		if c.link == nil || c.handover.held || h.participant == src.Participant || now < h.marksUntil && h.mayHaveHad(now, packet) {
 			continue
 		}
 		if e := h.earFor(now, src); e != nil {

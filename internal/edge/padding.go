@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/congestion"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 
@@ -17,6 +18,8 @@ const (
 	// for a bottleneck to show.
 	rehearsalSpan = 600 * time.Millisecond
 	rehearsalStep = 10 * time.Millisecond
+	// leastRehearsal gives the client something to report, so that it is not taken for mute.
+	leastRehearsal = 100 * units.Kbps
 )
 
 // rehearsal makes up in padding what a new connection's slots cannot send yet for want of keyframes.
@@ -37,6 +40,9 @@ func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
 			s.tail = nil
 		}
 		s.reveal = false
+	}
+	if c.handover.given {
+		return mono.Never
 	}
 	if c.mile.estimator.NextProbe() <= now {
 		if s := c.paddingSlot(); s != nil {
@@ -62,7 +68,13 @@ func (c *Client) rehearse(now mono.Time) mono.Time {
 	if now >= r.ends || c.mile.limited || c.mile.estimator.BurstRate() >= slowRate {
 		return mono.Never
 	}
-	r.owed += c.mile.used.Bytes(now.Sub(r.at))
+	rate := c.mile.used
+	for _, s := range c.showing {
+		if s.playsElsewhere(s.target) { // the last relay loads the link with it
+			rate = max(leastRehearsal, rate-s.cost(s.target))
+		}
+	}
+	r.owed += rate.Bytes(now.Sub(r.at))
 	r.at = now
 	// Slots that play send their own share, a frame at a time.
 	for _, waiting := range c.showing {

@@ -104,7 +104,7 @@ func (s *slot) standInAt() mono.Time {
 	case s.target == noLayer || s.target == protocol.Low || !s.offered().Has(protocol.Low):
 		return mono.Never
 	case s.playing == noLayer:
-		return max(s.frameAt, s.seatedAt).Add(blankFor)
+		return s.firstStandInAt()
 	}
 	// A still picture pauses on every layer, and is no reason to change.
 	if base := s.source.streams[protocol.Low].recent; len(base) < baseFrames || base[len(base)-baseFrames].Ready <= s.frameAt {

@@ -31,6 +31,9 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	if c.clogged && !slices.ContainsFunc(c.showing, (*slot).midFrame) {
 		return c.reviewAt // and it asks for no keyframe, which would burden all other viewers
 	}
+	if c.handover.held {
+		return c.reviewAt
+	}
 	if c.link == nil {
 		c.askKeyframes(now, c.showing)
 		return c.reviewAt
@@ -127,6 +130,9 @@ func (c *Client) gatherFrame(now mono.Time, s *slot, b *batch) bool {
 
 // askKeyframes asks on behalf of each slot that has found nothing in the cache to start from.
 func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
+	if c.handover.given {
+		return
+	}
 	for _, s := range slots {
 		if s.standIn && s.playing != protocol.Low && s.entry(now, protocol.Low) == nil {
 			s.source.askKeyframe(now, protocol.Low)

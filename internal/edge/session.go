@@ -17,6 +17,8 @@ type Session struct {
 	// stream then starts at a keyframe from after the move.
 	Resumed bool
 	Marks   []protocol.Mark
+	// Overlap holds its media back until TakeOver.
+	Overlap bool
 	// Gone are sources that another relay has told the client are gone.
 	Gone []protocol.SourceID
 

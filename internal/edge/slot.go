@@ -128,6 +128,10 @@ func (s *slot) playOn(now mono.Time) bool {
 		s.client.reviewSoon(now)
 		return false
 	}
+	if s.client.handover.given && frame.Key() {
+		s.stop()
+		return false
+	}
 	s.begin(now, frame, frame.Previous != s.last)
 	return true
 }
@@ -135,7 +139,7 @@ func (s *slot) playOn(now mono.Time) bool {
 // start switches to a layer if the client can decode it from a frame in the cache.
 func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	frame := s.entry(now, layer)
-	if frame == nil {
+	if frame == nil || s.client.handover.given {
 		return false
 	}
 	s.playing = layer

@@ -22,9 +22,10 @@ type Attachment struct {
 	// Resumed says that the client may have had media from another relay, up to its Marks if it has any.
 	Resumed bool
 	Marks   []protocol.Mark
-	// Gone is edge.Session's.
-	Gone []protocol.SourceID
-	Peer *rtc.Session
+	// Gone and Overlap are edge.Session's.
+	Gone    []protocol.SourceID
+	Overlap bool
+	Peer    *rtc.Session
 
 	// Notify is given each message for the client.
 	Notify func(*edge.Notice)
@@ -76,6 +77,16 @@ func (p *Pool) Attach(a Attachment) *Client {
 // SetView replaces the view, unless its version is lower than the present one. Do not change it afterwards.
 func (c *Client) SetView(view protocol.View) {
 	c.loop.post(func(now mono.Time) { c.edge.SetView(now, view) })
+}
+
+// HandOver is edge.Client's. done is called on the shard's goroutine, and must not block.
+func (c *Client) HandOver(done func([]protocol.Mark)) {
+	c.loop.post(func(now mono.Time) { done(c.edge.HandOver(now)) })
+}
+
+// TakeOver is edge.Client's. Do not change the marks afterwards.
+func (c *Client) TakeOver(marks []protocol.Mark) {
+	c.loop.post(func(now mono.Time) { c.edge.TakeOver(now, marks) })
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in. Do not change it afterwards.

@@ -10,7 +10,8 @@ import (
 // SessionOf restates what was negotiated in the edge's terms.
 func SessionOf(a Attachment) edge.Session {
 	session := edge.Session{
-		Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, Notify: a.Notify,
+		Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Notify: a.Notify,
+		Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, Overlap: a.Overlap,
 	}
 	for _, section := range a.Peer.Slots {
 		if section.Audio {

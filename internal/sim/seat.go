@@ -48,6 +48,7 @@ type seat struct {
 	state session.State
 	// whole says that state was restated or has taken in what the session held, so saving it loses nothing.
 	whole, resuming, leaving bool
+	linger, superseded       bool
 	waiting                  []*protocol.Message // the acknowledgements that depend on a resume
 	joinAck                  *protocol.Message
 	saved                    bool // it is a resume, or something has been acknowledged
@@ -71,7 +72,7 @@ func (c *conn) join(now mono.Time, m *protocol.Message) {
 	if err != nil {
 		panic(err)
 	}
-	s := &seat{conn: c, name: claims.Subject, state: session.State{Meeting: claims.Meeting}, resuming: m.Resume != "", saved: m.Resume != ""}
+	s := &seat{conn: c, name: claims.Subject, state: session.State{Meeting: claims.Meeting}, resuming: m.Resume != "", linger: m.Linger, saved: m.Resume != ""}
 	c.seat = s
 	c.log("from", m)
 	events := quorum.Events{
@@ -92,7 +93,7 @@ func (c *conn) join(now mono.Time, m *protocol.Message) {
 
 	p.joins++
 	s.media = p.shards[p.joins%shards].Attach(now, shard.SessionOf(shard.Attachment{
-		Meeting: claims.Meeting, Participant: claims.Subject, Resumed: s.resuming, Marks: m.Marks, Gone: m.Gone, Peer: agreed,
+		Meeting: claims.Meeting, Participant: claims.Subject, Resumed: s.resuming, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, Peer: agreed,
 		Notify: func(notice *edge.Notice) { c.send(&notice.Message) },
 	}))
 	if m.View != nil {
@@ -126,6 +127,14 @@ func (s *seat) handle(now mono.Time, m *protocol.Message) {
 	switch {
 	case s.leaving:
 		s.refuse(m.ID, protocol.Ended)
+	case m.Type == protocol.HandOver:
+		ack.Marks = s.media.HandOver(now)
+		s.send(ack)
+	case s.superseded:
+		s.refuse(m.ID, protocol.Superseded)
+	case m.Type == protocol.TakeOver:
+		s.media.TakeOver(now, m.Marks)
+		s.send(ack)
 	case m.Type == protocol.SetView && m.View.Version < s.state.View.Version:
 		s.refuse(m.ID, protocol.Superseded)
 	case m.Type == protocol.SetView:
@@ -218,7 +227,7 @@ func (s *seat) reply(ack *protocol.Message, err error) {
 }
 
 func (s *seat) fenced(err error) {
-	if !s.leaving {
+	if s.superseded = s.linger && s.process.drainingSince != 0 && errors.Is(err, session.ErrSuperseded); !s.leaving && !s.superseded {
 		s.close(session.Reason(err))
 	}
 }

@@ -16,8 +16,10 @@ const shortStay = 30_000;
 export class Home {
   /** Why it has ended. @type {MeetingError | undefined} */
   cause;
-  /** It serves on, but the client should go elsewhere. */
+  /** The client needs a new connection. This one serves on. */
   leaving = false;
+  /** Why the relay wants the client elsewhere, if it does. It serves on, and may take that back. */
+  moveReason = "";
   /** It does not answer. That may pass. */
   silent = false;
   connected = false;
@@ -39,7 +41,7 @@ export class Home {
    * @param {Transport} transport
    * @param {Home | undefined} previous
    * @param {(message: Message) => void} onmessage
-   * @param {() => void} onchange Called when `cause`, `leaving` or `silent` changes.
+   * @param {() => void} onchange Called when `healthy` may have changed.
    */
   constructor(door, transport, previous, onmessage, onchange) {
     this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
@@ -50,7 +52,10 @@ export class Home {
     void door.line.ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {
-      if (message.type === "move") this.leave();
+      if (message.type === "move" || message.type === "stay") {
+        this.moveReason = message.type === "move" ? (message.reason ?? "move") : "";
+        onchange();
+      }
       if (message.type === "answer") {
         this.answered = true;
         this.#answer.resolve(message);
@@ -60,7 +65,7 @@ export class Home {
   }
 
   get healthy() {
-    return !this.cause && !this.leaving && !this.silent;
+    return !this.cause && !this.leaving && !this.moveReason && !this.silent;
   }
 
   /**

@@ -7,6 +7,7 @@
 /** @typedef {{source?: number, layer: Layer}} Tile */
 /** @typedef {{stage?: Tile, tiles: Tile[]}} View */
 /** @typedef {{mid: string, kind: Kind, source?: number}} Publication */
+/** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
 
 /**
@@ -42,6 +43,7 @@
  * @property {Source[]} [sources]
  * @property {number[]} [gone]
  * @property {boolean} [full]
+ * @property {Mark[]} [marks]
  * @property {number} [source]
  * @property {Layer} [layer]
  * @property {number} [count]

@@ -1,4 +1,6 @@
 import { Deferred, sleep } from "./async.js";
+import { GoneList } from "./gone.js";
+import { Handover } from "./handover.js";
 import { Home } from "./home.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Transport } from "./transport.js";
@@ -16,7 +18,7 @@ import { Transport } from "./transport.js";
  * @property {(message: Message) => void} onmessage
  * @property {(frame: Frame) => void} onframe
  * @property {(source: number) => boolean} watches
- * @property {(home: Home) => void} onhome Called when a join begins.
+ * @property {(home: Home) => void} onhome Called when a home is to be listened to.
  * @property {() => void} onchange
  */
 
@@ -47,6 +49,9 @@ export class Session {
   #tokens;
   #owner;
   #resume = "";
+  #gone = new GoneList();
+  /** From the last draining relay that this client has left. @type {Handover | undefined} */
+  #handover;
   /** The source of this session that has the floor, if one has. */
   #ownFloor = 0;
   /** @type {View & {version: number}} */
@@ -94,6 +99,7 @@ export class Session {
     this.joined.reject(cause);
     this.#search.abort();
     this.#tokens.stop();
+    this.#handover?.former.close();
     this.home?.close();
   }
 
@@ -114,6 +120,7 @@ export class Session {
   /** Sends the owner's tracks, and no others. */
   async setTracks() {
     const { home } = this;
+    this.#handover?.silence();
     if (!home || home.cause) return;
     if (!home.transport.sends && this.#owner.tracks.size > 0) return home.leave(); // only a new offer can add sections
     const published = this.#restate();
@@ -138,24 +145,43 @@ export class Session {
     else if (door) await this.#join(door);
   }
 
+  /** Ends the home's part as a join begins. A draining relay plays on, and the result is its handover. */
+  #stepAside() {
+    const { home } = this;
+    if (this.#handover?.asked || this.#handover?.former.cause) {
+      this.#handover.former.close();
+      this.#handover = undefined;
+    }
+    if (!this.#handover && home?.moveReason === "draining" && home.connected && !home.cause) this.#handover = new Handover(home);
+    else if (home !== this.#handover?.former) home?.close();
+    return this.#handover;
+  }
+
   /** @param {Door} door */
   async #join(door) {
-    this.home?.close();
+    const handover = this.#stepAside();
     const transport = new Transport(this.#owner.shape(), {
       watches: this.#owner.watches,
       onframe: (frame) => {
-        this.home?.noteFrame();
-        this.#owner.onframe(frame);
+        home.noteFrame();
+        if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);
       },
     });
+    /** @type {Home} */
     const home = (this.home = new Home(door, transport, this.home, (message) => this.#receive(message), () => this.#noteChange()));
-    this.#owner.onhome(home);
+    if (!handover) this.#owner.onhome(home);
+    void transport.connected.promise.then(async () => {
+      if (!handover || home.cause) return;
+      await handover.finish(home);
+      if (!home.cause) this.#owner.onhome(home);
+    });
     const wishes = () => {
       const publish = transport.publications(this.#owner.tracks);
       // A resuming join that names no publications gets the session's old ones back, so that is said again.
       const unsaid = this.#resume && transport.sends && publish.length === 0;
       this.#stated = { view: JSON.stringify(this.#view), publish: unsaid ? "" : JSON.stringify(publish) };
-      return { view: this.#view, publish, standby: true, raised: this.raised };
+      const gone = this.#gone.ids(performance.now());
+      return { view: this.#view, publish, standby: true, raised: this.raised, gone, linger: true, overlap: Boolean(handover) };
     };
     try {
       await transport.send(this.#owner.tracks);
@@ -204,6 +230,7 @@ export class Session {
   /** @param {Message} message */
   #receive(message) {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
+    if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
     this.#noteSourceIds(message);
     // Until media is up, that nobody speaks may be due to this client's own move.

@@ -7,6 +7,9 @@ import { pageSize, seatsOf, stageOf, tileWidth } from "../page/seats.js";
 import { statusWords } from "../page/words.js";
 import { Directory } from "../src/directory.js";
 import { encodingsFor, layerFor } from "../src/encodings.js";
+import { GoneList } from "../src/gone.js";
+import { Handover } from "../src/handover.js";
+import { Home } from "../src/home.js";
 import { Liveness } from "../src/liveness.js";
 import { Relays, signalURL } from "../src/relays.js";
 import { sourceOfFrame } from "../src/slot.js";
@@ -105,4 +108,47 @@ test("the words tell a lowered picture from a missing one, and cover reasons yet
   assert.match(statusWords({ reason: "trunk_congested" }, {}), /^Video paused: the link between regions/);
   assert.match(statusWords({ reason: "codec_unsupported" }, { codec: "H264" }), /H264/);
   assert.notEqual(statusWords({ reason: "new" }, {}), "");
+});
+
+test("a join names the sources that have lately gone and not come back, 64 at most", () => {
+  const list = new GoneList();
+  list.note({ gone: [1, 2] }, 0);
+  list.note({ sources: [{ id: 2 }], gone: [3] }, 20_000);
+  assert.deepEqual([list.ids(25_000), list.ids(35_000)], [[1, 3], [3]]);
+  list.note({ gone: Array.from({ length: 64 }, (_, i) => 100 + i) }, 21_000);
+  assert.deepEqual([list.ids(22_000).length, list.ids(22_000)[0]], [64, 100]);
+});
+
+/** A home whose relay replies to each request with `reply`. */
+function fakeHome(reply) {
+  const sent = [];
+  const request = async (message) => (sent.push(message), reply());
+  const line = { request, ping() {}, close() {}, closed: { promise: new Promise(() => {}) } };
+  return Object.assign(new Home({ line }, { send: async () => {}, close() {} }, undefined, () => {}, () => {}), { sent });
+}
+
+test("a relay can take its move back, but not the client's own wish to leave", () => {
+  const home = fakeHome();
+  const healthAfter = (type) => (home.door.line.onmessage({ type, reason: "stranded" }), home.healthy);
+  assert.deepEqual([healthAfter("move"), healthAfter("stay"), (home.leave(), healthAfter("stay"))], [false, true, false]);
+  home.close();
+});
+
+test("a draining relay shows each source until the next does, and is closed when it has none left", async () => {
+  const marks = [{ source: 1, origin: 5, playing: true }, { source: 2, origin: 6, playing: true }, { source: 3, origin: 7 }];
+  const [former, next] = [fakeHome(() => ({ marks })), fakeHome(() => ({}))];
+  const handover = new Handover(former);
+  await handover.finish(next);
+  assert.deepEqual(next.sent, [{ type: "take_over", marks }]);
+  assert.deepEqual([handover.admits(next, 1), handover.admits(former, 1), handover.admits(former, 2), former.cause], [true, false, true, undefined]);
+  handover.admits(next, 2);
+  assert.ok(former.cause);
+  next.close();
+});
+
+test("the next relay is told to start when the draining one gives no marks", async () => {
+  const [former, next] = [fakeHome(() => Promise.reject(new Error("closed"))), fakeHome(() => ({}))];
+  await new Handover(former).finish(next);
+  assert.deepEqual([next.sent, Boolean(former.cause)], [[{ type: "take_over", marks: [] }], true]);
+  next.close();
 });

@@ -24,6 +24,7 @@ type Playout struct {
 	frame   Frame
 	streams []*stream
 	unused  []stream // room for more of them
+	overlap *overlap // nil while there is one Receiver
 }
 
 // stream is one layer of one source.

@@ -44,6 +44,7 @@ type Receiver struct {
 	playout *Playout
 	packet  Packet // the one that has just arrived; it is here so that hooks do not make it escape
 	slots   []slot
+	retired bool
 
 	arrivals      feedback.Arrivals
 	bytes         int // since feedbackFrom
@@ -64,7 +65,7 @@ func NewReceiver(config Config, playout *Playout) *Receiver {
 		feedbackEvery: minFeedbackInterval, feedbackDue: mono.Never, repairDue: mono.Never,
 	}
 	for i := range r.slots {
-		r.slots[i].index = i
+		r.slots[i].index, r.slots[i].ssrc = i, config.Slots[i].SSRC
 	}
 	return r
 }
@@ -104,7 +105,7 @@ func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now 
 	}
 	s, packet := &r.slots[index], &r.packet
 	*packet = Packet{} // a literal with these fields would be built aside and copied, which stalls
-	packet.At, packet.Size, packet.Slot, packet.Seq, packet.Repair = arrived, size, index, view.seq, repair
+	packet.At, packet.Size, packet.Slot, packet.Seq, packet.Repair = arrived, size, s.index, view.seq, repair
 	if r.config.Slots[index].Audio {
 		if !replayed {
 			r.hear(s, packet, &view, arrived)

@@ -75,7 +75,7 @@ func (r *Receiver) sendPLI(s *slot) {
 	if hook := r.playout.hooks.PLI; hook != nil {
 		hook(s.index)
 	}
-	r.send(feedback.AppendPLI(r.rtcp[:0], r.config.SSRC, r.config.Slots[s.index].SSRC))
+	r.send(feedback.AppendPLI(r.rtcp[:0], r.config.SSRC, s.ssrc))
 }
 
 // HandleRTCP takes a decrypted compound packet, for its sender reports.

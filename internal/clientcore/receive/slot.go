@@ -34,7 +34,8 @@ type slot struct {
 	// adjacent says that nothing has been given up since the last packet of stream.
 	adjacent bool
 	broken   bool // the last packet could not be decoded, and no keyframe has been asked for since
-	index    int
+	ssrc     uint32
+	index    int     // as hooks see it
 	stream   *stream // of the last packet that was handed up
 	window   []place // empty unless its first packet is missing
 
@@ -164,7 +165,7 @@ func (r *Receiver) release(s *slot, places int, at mono.Time) {
 }
 
 func (r *Receiver) handUp(s *slot, packet *Packet) {
-	if packet.Padding {
+	if o := r.playout.overlap; packet.Padding || o != nil && !o.admits(r, packet.Source) {
 		return
 	}
 	if !s.stream.holds(packet) {
@@ -203,7 +204,7 @@ func (r *Receiver) repair(s *slot, now mono.Time) {
 				hook(s.index, seq)
 			}
 		}
-		r.send(feedback.AppendNACK(r.rtcp[:0], r.config.SSRC, r.config.Slots[s.index].SSRC, seqs))
+		r.send(feedback.AppendNACK(r.rtcp[:0], r.config.SSRC, s.ssrc, seqs))
 	}
 	r.askIfBroken(s, now)
 }

@@ -98,15 +98,18 @@ func (a *attendee) handUp(packet *receive.Packet) {
 
 // arrival sees the original sequence number of a repair, which only decrypting reveals.
 func (a *attendee) arrival(packet *receive.Packet) {
-	if packet.Repair && !packet.Padding && a.home != nil && a.home.witness != nil {
-		a.home.witness.Resent(a.clock, a.home.layout.slots[packet.Slot], packet.Seq)
+	if !packet.Repair || packet.Padding {
+		return
+	}
+	if c, ssrc := a.slotOf(packet.Slot); c != nil {
+		c.witness.Resent(a.clock, ssrc, packet.Seq)
 	}
 }
 
 func (a *attendee) nacked(slot int, seq uint16) {
 	a.nacking = true
-	if a.home != nil && a.home.witness != nil {
-		a.home.witness.NACKed(a.home.layout.slots[slot], seq)
+	if c, ssrc := a.slotOf(slot); c != nil {
+		c.witness.NACKed(ssrc, seq)
 	}
 }
 
@@ -196,8 +199,8 @@ func (a *attendee) tick() { a.viewer.Tick(a.clock) }
 func (a *attendee) retire() {
 	a.viewer.Close(a.clock)
 	a.ears.Close(a.clock)
-	if a.home != nil {
-		a.home.witness = nil
+	for _, c := range a.calls {
+		c.witness = nil
 	}
 }
 

@@ -69,6 +69,7 @@ type member struct {
 	cue      mono.Time          // when its script next acts
 	client   *clientcore.Client // nil between sessions
 	home     *call
+	former   *call // to a draining relay, while that plays on
 	down, up lane
 	calls    []*call
 
@@ -249,6 +250,9 @@ func (m *member) connected(clientcore.ConnID, protocol.Relay) {
 }
 
 func (m *member) disconnected(clientcore.ConnID, error) {
+	if !m.home.hungUp {
+		m.former = m.home
+	}
 	if m.home = nil; m.phase == present {
 		m.role.disconnected()
 	}

@@ -56,7 +56,9 @@ func (m *member) answer(now mono.Time) {
 func (m *member) play(now mono.Time) {
 	m.warm()
 	m.swept = now
-	if c := m.home; c != nil && c.socket != nil {
+	if m.former != nil {
+		m.readBoth(now)
+	} else if c := m.home; c != nil && c.socket != nil {
 		if c.connected && !m.sends {
 			// All that will reach it within its last mile's delay has been sent, so need not be copied to wait.
 			now = now.Add(m.down.shape.Delay)

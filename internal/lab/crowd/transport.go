@@ -69,6 +69,9 @@ func (t transport) SendMessage(id clientcore.ConnID, message *protocol.Message) 
 		stripped := *message
 		stripped.Marks, stripped.Gone, message = nil, nil, &stripped
 	}
+	if a, watches := t.role.(*attendee); watches && message.Type == protocol.TakeOver && c.witness != nil {
+		a.takeOver(c)
+	}
 	t.session.Sent(t.clock, &c.Call, message)
 	t.up.put(parcel{at: t.up.signal(t.clock, c.detour, &c.lastUp), kind: text, call: c, message: message})
 }
@@ -116,7 +119,9 @@ func (m *member) putDatagram(l *lane, c *call, fate netem.Fate, packet []byte) {
 
 func (t transport) Hangup(id clientcore.ConnID, why error) {
 	c := t.find(id)
-	c.hungUp = true
+	if c.hungUp = true; c == t.former {
+		t.former = nil
+	}
 	if !t.answered {
 		t.loop.trouble = fmt.Sprintf("%s: %v", t.person.Name, why)
 	}

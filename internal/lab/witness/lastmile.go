@@ -40,6 +40,8 @@ type LastMile struct {
 	relay   int
 	slots   []slotOrder
 	sources []sourceOrder
+	// While a draining relay plays on, these link its connection and the next.
+	former, next *LastMile
 
 	second                   mono.Time // start of the present one; zero until the first RTP packet
 	base, overflowed, higher int
@@ -55,13 +57,28 @@ type sourceOrder struct {
 	id      protocol.SourceID
 	seen    [protocol.LayerCount]bool
 	last    [protocol.LayerCount]protocol.Origin
+	began   [protocol.LayerCount]bool // on this connection, with first
+	first   [protocol.LayerCount]protocol.Origin
 	offered mono.Time
 }
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
 func NewLastMile(viewer *Viewer, relay int) *LastMile {
 	m := &LastMile{viewer: viewer, relay: relay}
-	for _, s := range viewer.sources {
+	m.inherit()
+	return m
+}
+
+// TakeOver says that the relay may begin to send. With a former connection that plays on, all that
+// it sends of a stream must come before all that this one does.
+func (m *LastMile) TakeOver(former *LastMile) {
+	if m.inherit(); former != nil {
+		m.former, former.former, former.next = former, nil, m
+	}
+}
+
+func (m *LastMile) inherit() {
+	for _, s := range m.viewer.sources {
 		for layer := range protocol.LayerCount {
 			if s != nil && s.chains[layer].seq != 0 {
 				order := m.source(s.chains[layer].id)
@@ -69,7 +86,6 @@ func NewLastMile(viewer *Viewer, relay int) *LastMile {
 			}
 		}
 	}
-	return m
 }
 
 // Signalled counts bytes of signalling that an attendee was sent.
@@ -107,6 +123,23 @@ func (m *LastMile) Offered(offer *Offer) {
 		return
 	}
 	order.seen[layer], order.last[layer] = true, offer.Origin
+	if !order.began[layer] {
+		order.began[layer], order.first[layer] = true, offer.Origin
+		m.former.checkSeam(m, offer)
+	}
+	m.checkSeam(m.next, offer)
+}
+
+// checkSeam wants a stream to end on this connection before it begins on the next. Either may be nil.
+func (m *LastMile) checkSeam(next *LastMile, offer *Offer) {
+	if m == nil || next == nil {
+		return
+	}
+	old, fresh, layer := m.source(offer.Source), next.source(offer.Source), offer.Origin.Layer()
+	if old.seen[layer] && fresh.began[layer] && !fresh.first[layer].After(old.last[layer]) {
+		next.violate(audit.OrderedOnce, offer.At, "was sent %s %s from origin %#x on, and by its last relay up to origin %#x",
+			m.describe(offer.Source), layer, uint32(fresh.first[layer]), uint32(old.last[layer]))
+	}
 }
 
 // inSequence reports whether a packet is a first transmission on its slot.

@@ -66,6 +66,33 @@ func TestANewRelayMayNotRepeatWhatWasHandedUp(t *testing.T) {
 	r.expect(audit.OrderedOnce, "on west-2", "as new")
 }
 
+func TestAStreamEndsOnADrainingRelayBeforeItBeginsOnTheNext(t *testing.T) {
+	type sent struct {
+		next   bool
+		origin uint32
+	}
+	for name, test := range map[string]struct {
+		sent  []sent
+		words []string
+	}{
+		"a clean seam":               {[]sent{{false, 10}, {false, 11}, {true, 12}}, nil},
+		"the next outruns the old":   {[]sent{{false, 10}, {true, 12}, {false, 11}}, nil},
+		"the next begins too early":  {[]sent{{false, 10}, {false, 11}, {true, 11}}, []string{"by its last relay"}},
+		"the old goes on for longer": {[]sent{{true, 12}, {true, 13}, {false, 12}}, []string{"by its last relay"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			v := r.watch(stage)
+			miles := map[bool]*LastMile{false: NewLastMile(v, west1), true: NewLastMile(v, west2)}
+			miles[true].TakeOver(miles[false])
+			for i, packet := range test.sent {
+				miles[packet.next].Offered(offer(0, stage, uint16(i), packet.origin))
+			}
+			r.expect(audit.OrderedOnce, test.words...)
+		})
+	}
+}
+
 func TestBaseLastOnALastMile(t *testing.T) {
 	const trouble = 3 * time.Second // the second from here on
 	for name, test := range map[string]struct {

@@ -1,0 +1,108 @@
+package edge
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// A client that leaves a draining relay is connected to both for a moment. The old relay gives it
+// marks, and plays each stream up to the first keyframe beyond its mark. The new relay starts at
+// that keyframe. So the picture runs on however long the keyframe takes, and no packet is sent twice.
+
+// overlapSpan is how long the last relay is relied on: a wait at the gate, and a keyframe's round trip.
+const overlapSpan = feed.KeyframeInterval + 200*time.Millisecond
+
+// handover is a client's part in that.
+type handover struct {
+	held  bool // its last relay still serves it, so it is sent nothing
+	given bool // its next relay starts all streams from now on
+}
+
+// HandOver returns the marks for the client's next relay. Its sound and publications end here and now.
+func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
+	if c.gone {
+		return nil
+	}
+	c.handover.given = true
+	c.Publish(nil)
+	c.stopListening()
+	// Marks must cover all that the client has had, and that is not known so soon after a move without any.
+	unknown := c.handover.held || c.movedAt != 0 && now.Sub(c.movedAt) < feed.FrameSpan
+	for _, s := range c.showing {
+		// On a thin last mile two relays would each take the room that they see, so only base layers play on.
+		thin := c.mile.limited && s.playing != protocol.Low
+		if unknown || thin || s.frame != nil && s.sent == 0 && s.frame.Key() {
+			s.stop()
+		}
+	}
+	if unknown {
+		return nil
+	}
+	for _, src := range c.meeting.listed {
+		if src.Kind == media.Microphone && c.hearing != nil && now.Sub(src.voice.heardAt) < deafAfterMove {
+			marks = append(marks, protocol.Mark{Source: src.key.ID, Origin: src.voice.last})
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.progress)) {
+		marks = c.progress[id].appendMarks(marks, now, id, c.slotOf(id))
+	}
+	return marks
+}
+
+func (p *progress) appendMarks(marks []protocol.Mark, now mono.Time, id protocol.SourceID, s *slot) []protocol.Mark {
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if p[layer].known(now) {
+			marks = append(marks, protocol.Mark{Source: id, Origin: p[layer].origin, Playing: s != nil && s.playing == layer})
+		}
+	}
+	return marks
+}
+
+// TakeOver starts the media of a client that was attached with Overlap. The marks replace those of its Session.
+func (c *Client) TakeOver(now mono.Time, marks []protocol.Mark) {
+	if !c.handover.held {
+		return
+	}
+	c.handover.held = false
+	for _, p := range c.progress {
+		*p = progress{}
+	}
+	c.takeMarks(now, true, marks)
+	if c.hearing != nil {
+		c.hearing.resume(now, marks, c.movedAt != 0)
+	}
+	c.begin(now)
+}
+
+func (c *Client) takeMarks(now mono.Time, resumed bool, marks []protocol.Mark) {
+	if c.movedAt = 0; resumed && len(marks) == 0 {
+		c.movedAt = now
+	}
+	for _, mark := range marks {
+		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {
+			c.progressOf(mark.Source)[layer] = position{origin: mark.Origin, intact: mark.Intact, elsewhere: mark.Playing, at: now}
+		}
+	}
+}
+
+// playsElsewhere reports whether the client's last relay still plays a layer of a slot that has not played here.
+func (s *slot) playsElsewhere(layer protocol.Layer) bool {
+	return layer != noLayer && s.frameAt == 0 && s.progress[layer].elsewhere
+}
+
+// firstStandInAt is when the base layer will do for a slot that plays nothing.
+func (s *slot) firstStandInAt() mono.Time {
+	switch {
+	case s.playsElsewhere(protocol.Low): // it ends there at its next keyframe
+		return s.seatedAt
+	case s.playsElsewhere(s.target):
+		return s.seatedAt.Add(overlapSpan)
+	}
+	return max(s.frameAt, s.seatedAt).Add(blankFor)
+}

@@ -1,0 +1,50 @@
+package crowd
+
+import (
+	"cmp"
+	"slices"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/witness"
+	"trunkline/internal/mono"
+)
+
+// readBoth offers the datagrams of a member's former and present connections, in the order in which
+// they reached its one last mile.
+func (m *member) readBoth(now mono.Time) {
+	var waiting []parcel
+	for _, c := range []*call{m.former, m.home} {
+		for more := c != nil && c.socket != nil; more; more = m.loop.reader.More() {
+			for _, packet := range m.loop.reader.Read(c.socket) {
+				waiting = append(waiting, parcel{at: audit.FromMono(packet.At), call: c, data: slices.Clone(packet.Data)})
+			}
+		}
+	}
+	slices.SortStableFunc(waiting, func(a, b parcel) int { return cmp.Compare(a.at, b.at) })
+	for _, p := range waiting {
+		m.heard = m.swept
+		m.offer(p.call, p.at, p.data, now)
+	}
+}
+
+// takeOver tells a connection's witness what may not come on it, as its relay is told to begin.
+func (a *attendee) takeOver(c *call) {
+	var former *witness.LastMile
+	if a.former != nil {
+		former = a.former.witness
+	}
+	c.witness.TakeOver(former)
+	a.ears.Brief(c.witness)
+}
+
+// slotOf returns the connection and SSRC of a slot as the client numbers them. The connection is nil if it is not watched.
+func (m *member) slotOf(slot int) (*call, uint32) {
+	c := m.home
+	if f := m.former; f != nil && slot >= len(f.layout.slots) {
+		c, slot = f, slot-len(f.layout.slots)
+	}
+	if c == nil || c.witness == nil {
+		return nil, 0
+	}
+	return c, c.layout.slots[slot]
+}
