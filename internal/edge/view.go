@@ -70,7 +70,7 @@ func (c *Client) checkScout(now mono.Time) {
 		scout.want(scout.wanted)
 	}
 	if scout.entry(now, scout.target) == nil && (!scout.standIn || scout.entry(now, protocol.Low) == nil) &&
-		now.Sub(since) < scoutFor && src.listed {
+		now.Sub(since) < scoutFor && src.listed && !src.Unreachable {
 		if src.askKeyframe(now, scout.target); scout.standIn {
 			src.askKeyframe(now, protocol.Low)
 		}

@@ -101,6 +101,23 @@ func TestFollowerKeepsTheOldSpeakerUntilTheNewOneDecodes(t *testing.T) {
 	}
 }
 
+func TestAFollowerIsToldOfANewSpeakerThatGoesOutOfReach(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(2)
+	w.cameras[0].client.TakeFloor(0)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(0)
+	w.run(3 * time.Second)
+	w.cameras[1].deaf = true
+	w.cameras[1].client.TakeFloor(0)
+	w.run(50 * ms)
+	w.change(2, func(e *feed.SourceChanged) { e.Unreachable = true })
+	w.run(200 * ms)
+	if told := v.statuses(2); len(told) != 1 || told[0].Reason != protocol.SourceUnreachable {
+		t.Errorf("it was told %+v", told)
+	}
+}
+
 // The viewers check order, chains and counters on every packet, across the wraps of all of them.
 func TestRandomViews(t *testing.T) {
 	w := newWorld(t)
