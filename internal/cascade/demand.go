@@ -64,6 +64,7 @@ type source struct {
 	// turned round sooner, the same packet could cross both ways at once.
 	former      *neighbour
 	formerUntil mono.Time
+	move        move
 	withheld    media.LayerSet // by a trunk on the way here
 
 	incarnation uint32
@@ -210,22 +211,22 @@ func (n *Node) receiveDemand(from *neighbour, r *pack.Reader) {
 
 // reconcile brings a source's parent, its branches and the taps up to date with each other.
 func (n *Node) reconcile(now mono.Time, s *source) {
-	var parent *neighbour
-	if s.entry != nil && s.entry.state == live {
-		parent = n.neighbour(n.Mesh.NextHop(s.entry.home))
-	}
-	if parent != s.parent {
+	if parent := n.nextParent(now, s); parent != s.parent {
 		if s.parent != nil && s.parent.OnTrunk() && s.asked != (demand{}) {
 			s.former, s.formerUntil = s.parent, now.Add(s.parent.Link.RTT()+turnSlack)
 		}
 		s.ask(demand{})
-		s.parent, s.withheld = parent, 0
+		s.parent, s.withheld, s.move.since = parent, 0, now
 		for layer := range s.streams {
 			s.streams[layer].reask(now)
 		}
 	}
 	before := s.asked.carried(s.hasFloor())
-	s.ask(s.combined())
+	if s.emptying() {
+		s.ask(demand{})
+	} else {
+		s.ask(s.combined())
+	}
 	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
 		if started.Has(layer) {
 			s.streams[layer].resume(now)
@@ -242,7 +243,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 func (s *source) ask(wanted demand) {
 	if s.parent != nil && wanted != s.asked {
 		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
-		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former
+		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.emptying()
 		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(urgent))
 		s.asked = wanted
 	}

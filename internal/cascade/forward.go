@@ -71,11 +71,11 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 	}
 	for _, b := range s.branches {
 		m := &b.marks[c.Layer]
-		if !s.serves(b, c.Packet, c.trail.Floor) || c.Seq <= m.had {
+		if !s.serves(b, c.Packet, c.trail.Floor) || !m.had.lacks(c.Seq) {
 			continue
 		}
 		if c.trail.Replay {
-			if m.from != 0 && c.Seq >= m.from && s.mayReplay(now, b.peer, c) {
+			if (m.from != 0 && c.Seq >= m.from || c.Seq <= m.had.after) && s.mayReplay(now, b.peer, c) {
 				n.send(now, b.peer, c, c.trail)
 			}
 			continue

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"math/bits"
 	"time"
 
 	"trunkline/internal/feed"
@@ -28,12 +29,12 @@ type need struct {
 	keyframeAfter media.Seq
 	askedAfter    media.Seq
 	askedAt       mono.Time
-	restAfter     media.Seq // zero for none
+	rest          position
 }
 
 // mark is where a branch stands in one stream.
 type mark struct {
-	had           media.Seq // it had the packets up to here from elsewhere
+	had           position  // from elsewhere
 	from          media.Seq // replayed packets from here on are of use to it; zero for none
 	needsRest     bool
 	needsKeyframe bool
@@ -46,16 +47,12 @@ func (st *stream) askKeyframe(after media.Seq) {
 	st.need.keyframe, st.need.keyframeAfter = true, max(st.need.keyframeAfter, after, st.keyframe)
 }
 
-func (st *stream) askRest(after media.Seq) {
-	if st.need.restAfter == 0 || after < st.need.restAfter {
-		st.need.restAfter = after
-	}
-}
+func (st *stream) askRest(had position) { st.need.rest = st.need.rest.and(had) }
 
 // resume asks for what a stream has missed since it last flowed, if that was lately.
 func (st *stream) resume(now mono.Time) {
 	if now.Sub(st.newestAt) < resumeSpan {
-		st.askRest(st.newest)
+		st.askRest(st.position())
 	}
 }
 
@@ -94,6 +91,10 @@ func (n *Node) openFloor(s *source) {
 func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
 	s := n.sources.Get(readKey(r))
 	incarnation, layer, rest, after := uint32(r.Uint()), protocol.Layer(r.Byte()), r.Bool(), media.Seq(r.Uint32())
+	had := position{after: after}
+	if r.More() {
+		had.missing = r.Uint()
+	}
 	if r.OK() && s != nil && s.entry == nil && s.incarnation == 0 {
 		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry, and waits for it
 	}
@@ -105,7 +106,7 @@ func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
 		return
 	}
 	if m := &b.marks[layer]; rest {
-		m.needsRest, m.had = true, after
+		m.needsRest, m.had = true, had
 	} else {
 		m.needsKeyframe, m.keyframeAfter, m.passed = true, after, false
 	}
@@ -137,7 +138,12 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 
 func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st, m := &s.streams[layer], &b.marks[layer]
-	m.needsRest, m.from = false, m.had+1
+	m.needsRest, m.from = false, m.had.after+1
+	for i := range media.Seq(bits.Len64(m.had.missing)) {
+		if c := st.at(m.had.after - i); c != nil && m.had.lacks(c.Seq) {
+			n.replayOne(now, s, b, c)
+		}
+	}
 	if st.at(st.keyframe) != nil {
 		m.from = max(m.from, st.keyframe)
 	}
@@ -153,14 +159,14 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	case m.from > st.newest && now.Sub(st.newestAt) < askAgain:
 		// It is ahead of this relay, which is live.
 	default:
-		m.needsKeyframe, m.keyframeAfter, m.passed = true, m.had, false
+		m.needsKeyframe, m.keyframeAfter, m.passed = true, m.had.after, false
 	}
 }
 
 func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st, m := &s.streams[layer], &b.marks[layer]
 	key := st.at(st.keyframe)
-	if key != nil && key.Seq > max(m.keyframeAfter, m.had) {
+	if key != nil && key.Seq > max(m.keyframeAfter, m.had.after) {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
 		onItsWay := key.sent.has(b.peer) && now.Sub(max(key.at, m.replayedAt)) < b.peer.Link.RTT()+askAgain
 		if onItsWay || !key.sent.has(b.peer) && s.mayReplay(now, b.peer, key) {
@@ -173,7 +179,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 		}
 	}
 	if !m.passed || st.keyframe > m.keyframeAfter {
-		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, m.had, st.keyframe)
+		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, m.had.after, st.keyframe)
 		st.askKeyframe(m.keyframeAfter)
 	}
 }
@@ -182,11 +188,17 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st := &s.streams[layer]
 	for seq := max(b.marks[layer].from, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
-		if c := st.at(seq); c != nil && s.mayReplay(now, b.peer, c) {
-			trail := c.trail
-			trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
-			n.send(now, b.peer, c, trail)
+		if c := st.at(seq); c != nil {
+			n.replayOne(now, s, b, c)
 		}
+	}
+}
+
+func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
+	if s.mayReplay(now, b.peer, c) {
+		trail := c.trail
+		trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
+		n.send(now, b.peer, c, trail)
 	}
 }
 
@@ -217,20 +229,23 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	if !home && s.parent == nil {
 		return
 	}
-	ask := func(rest bool, after media.Seq) {
-		w := s.message(kindNeed).Uint(uint64(s.incarnation)).Byte(byte(layer)).Bool(rest).Uint32(uint32(after))
+	ask := func(rest bool, had position) {
+		w := s.message(kindNeed).Uint(uint64(s.incarnation)).Byte(byte(layer)).Bool(rest).Uint32(uint32(had.after))
+		if had.missing != 0 {
+			w = w.Uint(had.missing)
+		}
 		s.parent.Link.SendMessage(w, link.Urgent)
 	}
-	if need.restAfter != 0 && !home {
-		ask(true, need.restAfter)
+	if need.rest.after != 0 && !home {
+		ask(true, need.rest)
 	}
 	if need.keyframe && (need.keyframeAfter > need.askedAfter || now.Sub(need.askedAt) >= askAgain) {
 		need.askedAfter, need.askedAt = need.keyframeAfter, now
 		if home {
 			n.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter})
 		} else {
-			ask(false, need.keyframeAfter)
+			ask(false, position{after: need.keyframeAfter})
 		}
 	}
-	need.keyframe, need.restAfter = false, 0
+	need.keyframe, need.rest = false, position{}
 }

@@ -58,6 +58,7 @@ type Node struct {
 	staleEntries  ordered.Map[*entry, struct{}]
 	staleSources  ordered.Map[media.SourceKey, *source]
 
+	moving   []*source // see move
 	nextTick mono.Time
 	packets  media.Slab[media.Packet]
 	pointers media.Slab[*media.Packet]
@@ -143,10 +144,11 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 			n.allocate(to)
 		}
 	}
+	n.finishMoves(now)
 	for _, s := range n.staleSources.Drain() {
 		n.reconcile(now, s)
 	}
-	return min(n.nextTick, n.Mesh.Flush(now))
+	return min(n.nextTick, n.nextMove(), n.Mesh.Flush(now))
 }
 
 func (n *Node) tick(now mono.Time) {

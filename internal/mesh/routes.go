@@ -54,6 +54,24 @@ func (m *Mesh) LeadsTo(peer *Peer, region int) bool {
 	return slices.ContainsFunc(m.routes.paths[region], func(p path) bool { return m.routes.exits[p.exit] == peer })
 }
 
+// Entrance is the trunk by which a relay's packets enter this region.
+type Entrance struct {
+	// Region is at its far end. It is this one for a relay of this region, and for one with no path.
+	Region int
+	// RoundTrip is as advertised, and zero where there is no trunk.
+	RoundTrip time.Duration
+}
+
+// Entrance returns the way in from a relay.
+func (m *Mesh) Entrance(from *Relay) Entrance {
+	if path := m.pathTo(from); path != nil {
+		if t := m.trunkTo(path.exit); t != nil {
+			return Entrance{t.far, 2 * t.cost.delay}
+		}
+	}
+	return Entrance{Region: m.self.Region}
+}
+
 // Reachable reports whether there is a path to a relay.
 func (m *Mesh) Reachable(relay *Relay) bool {
 	if relay.Region == m.self.Region {

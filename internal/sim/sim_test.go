@@ -84,6 +84,9 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 		all.withCopies, all.copies = all.withCopies+1, all.copies+copies
 		t.Logf("seed %d: %d copies on trunks while trees were rebuilt", seed, copies)
 	}
+	if again := result.Links.SecondArrivals; again > 0 {
+		t.Logf("seed %d: %d packets reached a relay that had sent them on", seed, again)
+	}
 	if failure := result.Failure(); failure != "" {
 		all.failed++
 		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -story\n%s", seed, seed, *relays, *sound, *thin, failure)

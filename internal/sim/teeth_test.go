@@ -31,6 +31,8 @@ var mutants = []struct {
 		{"cascade/forward.go", " || c.from.has(to)", ""},
 		{"cascade/forward.go", "trail.Regions |= 1 << n.Mesh.Self().Region", ""},
 		{"cascade/demand.go", "return peer == s.parent || peer == s.former", "return false"},
+		{"cascade/move.go", "m.entrance.RoundTrip > 0 && s.underWay(now)", "false"},
+		{"mesh/cost.go", "now.Add(returnSpan)", "now"},
 	}},
 	{"a link has a lease", "gateway-crash", audit.Resume3s, []edit{
 		{"link/link.go", "now, now, now.Add(Lease)", "now, now, now.Add(time.Hour)"},

@@ -81,6 +81,17 @@ func TestOneCopy(t *testing.T) {
 	})
 }
 
+func TestCopiesThatPassEachOtherAreCounted(t *testing.T) {
+	s := &story{}
+	h := s.send(0, 1, protocol.Low)
+	s.route(0, h, a1, b1, c1)
+	s.route(0, h, a1, c1)
+	s.route(40*ms, h, c1, b1)
+	if _, figures := s.audit(t); figures.SecondArrivals != 1 {
+		t.Errorf("%d second arrivals, want the one at b-1", figures.SecondArrivals)
+	}
+}
+
 func TestNoLoops(t *testing.T) {
 	runPlanted(t, audit.NoLoops, []planted{
 		{"tree", "", func(s *story, h media.Header) { s.route(0, h, a1, a2, b1, b2, c1) }},

@@ -71,6 +71,9 @@ func (a *Auditor) follow(c *Crossing, w *way, p *path) {
 	}
 	h := hop{at: c.At, arrives: c.Arrives, from: a.processAt(c.From, c.At), to: a.processAt(c.To, c.Arrives), bytes: c.Bytes, outcome: c.Outcome}
 	h.parent = p.parentOf(h.from, c.At)
+	if h.outcome == Delivered && slices.ContainsFunc(*p, func(earlier hop) bool { return earlier.from == h.to }) {
+		a.figures.SecondArrivals++
+	}
 	*p = append(*p, h)
 
 	tally := a.promises[audit.NoLoops]

@@ -16,12 +16,14 @@ const (
 
 // Figures are a report's fields about trunks.
 type Figures struct {
-	Overhead             *float64 `json:"trunk_overhead"`       // nil when no media crossed a trunk
-	UnneededShare        *float64 `json:"trunk_unneeded_share"` // likewise
-	PeakMbps             float64  `json:"trunk_peak_mbps"`      // offered to one way
-	CopiesInFaults       int64    `json:"trunk_copies_in_faults"`
-	CopyShareInFaultsMax float64  `json:"trunk_copy_share_in_faults_max"`
-	ControlKbpsMax       float64  `json:"trunk_control_kbps_max"` // both ways together
+	Overhead       *float64 `json:"trunk_overhead"`       // nil when no media crossed a trunk
+	UnneededShare  *float64 `json:"trunk_unneeded_share"` // likewise
+	PeakMbps       float64  `json:"trunk_peak_mbps"`      // offered to one way
+	CopiesInFaults int64    `json:"trunk_copies_in_faults"`
+	// SecondArrivals counts packets that reach a relay by another way after it has sent them on.
+	SecondArrivals       int64   `json:"second_arrivals"`
+	CopyShareInFaultsMax float64 `json:"trunk_copy_share_in_faults_max"`
+	ControlKbpsMax       float64 `json:"trunk_control_kbps_max"` // both ways together
 	// SilentPackets are those of microphones, far from any sound, that entered a trunk.
 	SilentPackets int64 `json:"trunk_silent_packets"`
 	// UnmatchedPackets are media on any link, also inside regions, that no sender sent.
