@@ -25,7 +25,7 @@ const (
 
 // What a relay sends.
 const (
-	Hello   Type = "hello"   // first, unasked: Relay, Relays, Starting; Reason if a join would be refused
+	Hello   Type = "hello"   // first, unasked: Relay, Relays, Starting, Apart; Reason if a join would be refused
 	Answer  Type = "answer"  // to a Join, before its Ack: SDP, Resume, Publish with ids
 	Ack     Type = "ack"     // ID; for a resuming Join or a Recall, the View that the session held
 	Refused Type = "refused" // ID, Reason, Detail
@@ -70,6 +70,8 @@ type Message struct {
 	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
 	// Starting says that the relay has not found the rest of the cluster yet.
 	Starting bool `json:"starting,omitempty"`
+	// Apart says that it serves its own region, but is cut off from the greater part of the cluster.
+	Apart bool `json:"apart,omitempty"`
 
 	Sources []Source   `json:"sources,omitempty"`
 	Gone    []SourceID `json:"gone,omitempty"`

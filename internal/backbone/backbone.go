@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/cascade"
@@ -68,6 +69,7 @@ type Backbone struct {
 	closing  bool
 
 	ready, drained, done chan struct{}
+	apart                atomic.Bool
 }
 
 // input is a tap's request, or else a function for the loop to call.
@@ -150,6 +152,9 @@ func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses 
 
 // Ready is closed when the relay has found its place in the cluster, or has had the time to.
 func (b *Backbone) Ready() <-chan struct{} { return b.ready }
+
+// Apart is mesh.Mesh.Apart, as of the last turn.
+func (b *Backbone) Apart() bool { return b.apart.Load() }
 
 // Drain hands this relay's trunks to others, and returns when they have them or cannot take them.
 func (b *Backbone) Drain() {
@@ -251,6 +256,7 @@ func (b *Backbone) report(now mono.Time) {
 		b.stranded = stranded
 		b.config.OnStranded(stranded)
 	}
+	b.apart.Store(b.node.Mesh.Apart())
 	closeIf(b.ready, b.node.Mesh.Joined(now))
 	closeIf(b.drained, b.draining && b.node.Mesh.Drained())
 }

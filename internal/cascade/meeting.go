@@ -101,7 +101,10 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 	for _, e := range m.entries.All() {
 		if m.regions != allRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
-			n.dropEntry(now, e)
+			spoke := e.ID == m.floor
+			if n.dropEntry(now, e); spoke {
+				m.floorAt = 0 // the others may never have heard of its claim
+			}
 		}
 	}
 }

@@ -32,7 +32,7 @@ const (
 
 var (
 	errNoHello  = errors.New("the relay did not say hello")
-	errStarting = errors.New("the relay has not found the cluster yet")
+	errNoBetter = errors.New("the relay does not reach the cluster either")
 	errLostRace = errors.New("another relay answered first")
 )
 
@@ -238,9 +238,8 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case hello.Reason != "" && !waived:
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
-	case hello.Starting && c.home != nil && c.home.stranded:
-		// The home may be about to find the cluster again, through this very relay.
-		c.failAttempt(conn, errStarting, now)
+	case c.home != nil && c.home.stranded && (hello.Starting || hello.Apart && !s.retrying && winner.relay.Region != c.home.relay.Region):
+		c.failAttempt(conn, errNoBetter, now)
 		return false
 	case hello.Type != protocol.Hello:
 		c.failAttempt(conn, errNoHello, now)

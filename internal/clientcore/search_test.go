@@ -39,6 +39,17 @@ func TestAStrandedHomeIsNotLeftForAStartingRelay(t *testing.T) {
 	})
 }
 
+func TestARelayThatIsApartIsASecondChoice(t *testing.T) {
+	for down, want := range map[bool]string{false: "north-1", true: "west-1"} {
+		simulate(t, "east-1 west-1 north-1", Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.relay("west-1").apart, w.relay("north-1").down = true, down
+			w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded})
+			w.wantHome(time.Second, want)
+		})
+	}
+}
+
 func TestTheSearchGoesOnFromALastResort(t *testing.T) {
 	simulate(t, "east-1 east-2", Config{}, func(w *world) {
 		w.wantHome(soon, "east-1")

@@ -55,7 +55,7 @@ type event struct {
 type fakeRelay struct {
 	protocol.Relay
 	down, paused, noUDP bool
-	starting            bool
+	starting, apart     bool
 	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
@@ -187,7 +187,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
-	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting}
+	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart}
 	for _, near := range []bool{true, false} {
 		for _, other := range w.relays {
 			if other != relay && (other.Region == relay.Region) == near {

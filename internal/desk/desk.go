@@ -44,7 +44,9 @@ type Config struct {
 	Moderation                *moderation.Store
 	// Joined is closed once the relay has found its place in the cluster.
 	Joined <-chan struct{}
-	Log    *slog.Logger
+	// Apart reports whether the relay is out of reach of the greater part of the cluster.
+	Apart func() bool
+	Log   *slog.Logger
 }
 
 // Desk serves protocol.Path. Any goroutine may call its methods.
@@ -136,6 +138,7 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	select {
 	case <-d.Joined:
+		hello.Apart = d.Apart()
 	default:
 		hello.Starting = true
 	}

@@ -100,6 +100,10 @@ func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
 		if peer.trunk.gateway == nil && theirs.others.part&^m.part != 0 {
 			peer.trunk.lastUsed = now // the next greeting may come before noteOtherLinks has seen this one
 		}
+		if theirs.spurns && m.losesTo(theirs.others) {
+			peer.trunk.spurns = true
+			m.giveWay(now) // the link may close before the part is next looked at
+		}
 		m.activate(now, peer)
 	}
 }
@@ -141,10 +145,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		if peer.trunk != t {
 			continue
 		}
-		if peer.mine.offer && peer != t.chosen {
-			m.hangUp(now, peer)
-			continue
-		}
+		withdrawn := peer.mine.offer && peer != t.chosen
 		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, parting: peer.parting, offer: peer == t.chosen && (vacant || peer.mine.offer)}
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		for _, p := range t.pairs {
@@ -153,12 +154,19 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 				mine.spurns = mine.spurns || best != nil && p.far == best.far
 			}
 		}
-		if mine != peer.mine {
+		if mine != peer.mine && (!withdrawn || mine.spurns) {
+			mine.offer = mine.offer || withdrawn // only the close takes it back
 			peer.mine, m.changed = mine, true
 			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
 			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.others.part).Bool(mine.spurns)
 			peer.Link.SendMessage(w.Byte(byte(mine.parting)).Uint(uint64(mine.reach)).Uint(uint64(mine.others.reach)), link.Urgent)
 			m.activate(now, peer)
+		}
+		if withdrawn && mine.spurns {
+			peer.Link.Flush(now) // or that part would keep its other trunks until it had dialled again
+		}
+		if withdrawn {
+			m.hangUp(now, peer)
 		}
 	}
 }

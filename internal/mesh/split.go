@@ -90,7 +90,7 @@ func (m *Mesh) outranked(now mono.Time) bool {
 			if p.others.part == 0 || p.others.part&m.part != 0 {
 				continue
 			}
-			loses := p.others.beats(claimant{m.part, m.reach}, m.roster.regions[m.self.Region])
+			loses := m.losesTo(p.others)
 			spurns, winning = spurns || loses && p.spurned, winning || !loses && !p.spurned
 		}
 		if t.spurns && !spurns && len(t.pairs) > 0 && m.outrankedUntil != 0 {
@@ -99,15 +99,23 @@ func (m *Mesh) outranked(now mono.Time) bool {
 		t.spurns, beaten = spurns || t.spurns && len(t.pairs) == 0, beaten || spurns
 	}
 	if beaten {
-		if m.outrankedUntil == 0 {
-			m.changed = true
-			m.config.Log.Info("the region is split, and another part gets its trunks")
-		}
-		m.outrankedUntil = now.Add(outrankedSpan)
+		m.giveWay(now)
 	} else if m.outrankedUntil != 0 && (winning || now >= m.outrankedUntil) {
 		m.outrankedUntil, m.changed = 0, true
 	}
 	return m.outrankedUntil != 0
+}
+
+func (m *Mesh) losesTo(other claimant) bool {
+	return other.part&m.part == 0 && other.beats(claimant{m.part, m.reach}, m.roster.regions[m.self.Region])
+}
+
+func (m *Mesh) giveWay(now mono.Time) {
+	if m.outrankedUntil == 0 {
+		m.changed = true
+		m.config.Log.Info("the region is split, and another part gets its trunks")
+	}
+	m.outrankedUntil = now.Add(outrankedSpan)
 }
 
 // noteOtherLinks moves t.lastUsed on when another part's link may be carrying the trunk's media: it is

@@ -20,6 +20,9 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 	return m.minority != 0 && now.Sub(m.minority) >= strandedAfter && now.Sub(m.awake) >= meetCluster
 }
 
+// Apart reports whether more relays may be together without this one. It may still keep its clients.
+func (m *Mesh) Apart() bool { return !m.greatest }
+
 // Joined reports whether this relay has found its place in the cluster, or has had the time to.
 func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >= meetCluster }
 
@@ -64,17 +67,17 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	}
 	m.whole = lacking == 0
 	// The relays that are out of reach can be together only as far as trunks join their regions.
-	greatest := true
+	m.greatest = true
 	for lacking != 0 {
 		var rival company
 		joined := m.roster.joined(lacking.first(), lacking)
 		for number := range joined.each {
 			rival.add(missing[number])
 		}
-		greatest, lacking = greatest && own.beats(rival), lacking&^joined
+		m.greatest, lacking = m.greatest && own.beats(rival), lacking&^joined
 	}
 	switch gathered := m.gathered(); {
-	case m.outrankedUntil == 0 && (greatest || (own.size > 1 || gathered.count() > 1) && gathered&region == region):
+	case m.outrankedUntil == 0 && (m.greatest || (own.size > 1 || gathered.count() > 1) && gathered&region == region):
 		m.minority = 0
 	case m.minority == 0:
 		m.minority = now

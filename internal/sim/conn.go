@@ -30,7 +30,7 @@ func (w *world) Accept(relay int, client crowd.Line) crowd.Line {
 	p.conns = append(p.conns, c)
 	c.post(func(mono.Time) {
 		hello := p.host.hello()
-		hello.Reason, hello.Starting = p.obstacle(false), !p.joined
+		hello.Reason, hello.Starting, hello.Apart = p.obstacle(false), !p.joined, p.joined && p.cascade.Mesh.Apart()
 		c.send(hello)
 	})
 	return c

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
+	"trunkline/internal/sim"
 )
 
 // TestSeedsThatOnceFailed holds each seed to the promise that it broke.
@@ -13,22 +14,26 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		promise string
 		seeds   []uint64
 	}{
-		"a cut-off relay lists an ended source":           {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
-		"a relay restarts within the second":              {audit.KeyframeRate, []uint64{2939, 16915}},
-		"only a region's lesser part reaches a trunk":     {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},
-		"the regions at both ends of a trunk split":       {audit.Resume3s, []uint64{235, 7222, 8378}},
-		"no side of a partition has a majority":           {audit.Resume3s, []uint64{589, 14012}},
-		"a region's only relay sends its clients away":    {audit.Resume3s, []uint64{18568}},
-		"a client stays on its last resort":               {audit.Resume3s, []uint64{6734}},
-		"no copy of a session is in reach":                {audit.Resume3s, []uint64{7956, 18743}},
-		"an unsaved view waits for the join's reply":      {audit.Resume3s, []uint64{18035}},
-		"a far relay answers before a near one is back":   {audit.Resume3s, []uint64{12265}},
-		"a first join in a far region":                    {audit.Resume3s, []uint64{6130}},
-		"clients move to a relay that is starting":        {audit.Resume3s, []uint64{8572, 10270}},
-		"a refused sender stays listed":                   {audit.Resume3s, []uint64{12791, 16725}},
-		"a cut-off relay gives an ended source the floor": {audit.Resume3s, []uint64{6557}},
-		"a relay is paused while it owes an answer":       {audit.ExplicitRefusal, []uint64{8625}},
-		"clients leave a relay that has recovered":        {audit.Resume3s, []uint64{1998, 2615, 3213}},
+		"a cut-off relay lists an ended source":                  {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
+		"a relay restarts within the second":                     {audit.KeyframeRate, []uint64{2939, 16915}},
+		"only a region's lesser part reaches a trunk":            {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},
+		"the regions at both ends of a trunk split":              {audit.Resume3s, []uint64{235, 7222, 8378}},
+		"no side of a partition has a majority":                  {audit.Resume3s, []uint64{589, 14012}},
+		"a region's only relay sends its clients away":           {audit.Resume3s, []uint64{18568}},
+		"a client stays on its last resort":                      {audit.Resume3s, []uint64{6734}},
+		"no copy of a session is in reach":                       {audit.Resume3s, []uint64{7956, 18743}},
+		"an unsaved view waits for the join's reply":             {audit.Resume3s, []uint64{18035}},
+		"a far relay answers before a near one is back":          {audit.Resume3s, []uint64{12265}},
+		"a first join in a far region":                           {audit.Resume3s, []uint64{6130}},
+		"clients move to a relay that is starting":               {audit.Resume3s, []uint64{8572, 10270}},
+		"a refused sender stays listed":                          {audit.Resume3s, []uint64{12791, 16725}},
+		"a cut-off relay gives an ended source the floor":        {audit.Resume3s, []uint64{6557}},
+		"a relay is paused while it owes an answer":              {audit.ExplicitRefusal, []uint64{8625}},
+		"a tree moves onto a trunk that cannot replay":           {audit.Resume3s, []uint64{16595, 19077}},
+		"clients move to a region that is cut off too":           {audit.Resume3s, []uint64{8967, 11491}},
+		"a relay keeps a claim to the floor that it has dropped": {audit.Resume3s, []uint64{14341}},
+		"a spurned part hears so only at its next handshake":     {sim.OneLink, []uint64{19429}},
+		"clients leave a relay that has recovered":               {audit.Resume3s, []uint64{1998, 2615, 3213}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -53,5 +58,14 @@ func TestSeedsThatOnceMadeCopies(t *testing.T) {
 				t.Errorf("seed %d: %d copies", seed, copies)
 			}
 		})
+	}
+}
+
+// TestTreesMoveWithNoSecondArrival has seeds in which an old and a new trunk once brought the same packets.
+func TestTreesMoveWithNoSecondArrival(t *testing.T) {
+	for _, seed := range []uint64{16, 93, 113} {
+		if again := run(invented(t, seed, invent.Size{})).Links.SecondArrivals; again > 0 {
+			t.Errorf("seed %d: %d packets reached a relay that had sent them on", seed, again)
+		}
 	}
 }
