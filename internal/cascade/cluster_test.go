@@ -26,7 +26,7 @@ const meeting = "m"
 
 // world is a few nodes on virtual time, with scripted taps. Regions are a, b, c...; relays a0, a1...
 type world struct {
-	t      *testing.T
+	t      testing.TB
 	now    mono.Time
 	steps  steps
 	layout cluster.Layout
@@ -36,7 +36,8 @@ type world struct {
 	crossed map[crossing]int
 	// misled says that a relay has been lied to, so that media need not be right.
 	misled bool
-	sender map[[2]int]*relay // of the last media on each way of each trunk
+	sender map[[2]int]*relay  // of the last media on each way of each trunk
+	cut    map[[2]string]bool // from one relay to another
 }
 
 type crossing struct {
@@ -59,6 +60,7 @@ type relay struct {
 	frames  [protocol.LayerCount][]*media.Frame
 	asked   [protocol.LayerCount]int // keyframes
 	key     [protocol.LayerCount]bool
+	control int // bytes that it has sent and been sent, but for media, parity and probes
 }
 
 type step struct {
@@ -86,7 +88,7 @@ func (s *steps) Pop() any {
 }
 
 // newWorld takes the regions' sizes, and trunks such as "ab", each of 30 ms. Every test ends by checking for copies.
-func newWorld(t *testing.T, sizes []int, trunks ...string) *world {
+func newWorld(t testing.TB, sizes []int, trunks ...string) *world {
 	w := &world{
 		t: t, now: mono.Time(time.Hour), relays: map[string]*relay{}, trunks: map[[2]int]*netem.Link{},
 		crossed: map[crossing]int{}, sender: map[[2]int]*relay{},
@@ -170,6 +172,12 @@ func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	to, _ := w.layout.Find(id)
 	if len(packet) > wire.MaxDatagram {
 		w.t.Fatalf("%s sent %d bytes", r.Name, len(packet))
+	}
+	if w.cut[[2]string{r.Name, to.Name}] {
+		return
+	}
+	if far := w.relays[to.Name]; far != nil && wire.Type(packet[0]&7) == wire.Control {
+		r.control, far.control = r.control+len(packet)+netem.HeaderBytes, far.control+len(packet)+netem.HeaderBytes
 	}
 	fate := netem.Fate{At: w.now.Add(100 * time.Microsecond)}
 	if way := [2]int{r.Region, to.Region}; way[0] != way[1] {

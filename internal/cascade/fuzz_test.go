@@ -26,7 +26,7 @@ func FuzzMessages(f *testing.F) {
 		pack.Writer{status}.Uint32(id("a1")).Uint(1 << 60).Uint(1).Uint32(id("a0")).Bool(false).
 			Uint(1).Uint32(id("b0")).Uint(1).Uint32(id("b0")).Bool(false).Bool(true).Bool(true).Uint(0),
 		pack.Writer{advert}.Uint32(id("b0")).Uint(1 << 60).Uint(1).Uint32(id("b0")).Uint32(id("a1")).Uint(1).Uint32(id("a1")).Uint(9),
-		pack.Writer{interest}.Text(meeting).Uint(3).Bool(true),
+		pack.Writer{interest}.Text(meeting).Uint(3).Bool(true).Bool(true),
 		pack.Writer(nil).Fixed(listing).Byte(1).Bool(true).Uint(5),
 		pack.Writer(nil).Fixed(listing).Byte(2).Bool(false).Uint(5).Uint(9).Uint32(1),
 		pack.Writer(nil).Fixed(listing).Byte(0).Bool(false).Uint32(1).Uint(2).Byte(0).Byte(0).Text("ada").Text("Ada").Uint(7).Uint(0).Uint(1).Uint(2).Uint(3),

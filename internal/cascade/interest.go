@@ -3,7 +3,6 @@ package cascade
 import (
 	"slices"
 
-	"trunkline/internal/link"
 	"trunkline/internal/mono"
 	"trunkline/internal/pack"
 	"trunkline/internal/wire"
@@ -24,6 +23,7 @@ type interest struct {
 	peer         *neighbour
 	theirs, mine statement
 	regions      regionSet // theirs, in this relay's numbers
+	pressing     bool      // it, or one behind it, had entries from another region when it spoke
 }
 
 type statement struct {
@@ -42,7 +42,7 @@ func (m *meeting) interestOf(peer *neighbour) interest {
 
 func (n *Node) setInterest(m *meeting, fresh interest) {
 	m.interests = slices.DeleteFunc(m.interests, func(i interest) bool { return i.peer == fresh.peer })
-	if fresh != (interest{peer: fresh.peer}) {
+	if fresh.mine != (statement{}) || fresh.theirs != (statement{}) {
 		m.interests = append(m.interests, fresh)
 	} else if len(m.interests) == 0 {
 		n.tended.Set(m.name, m) // so that it is forgotten
@@ -60,8 +60,12 @@ func (m *meeting) wanting(region int) (peers peerSet) {
 }
 
 // forgetInterest ends what a dead link stood for.
-func (n *Node) forgetInterest(m *meeting, peer *neighbour) {
-	if m.interestOf(peer) != (interest{peer: peer}) {
+func (n *Node) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
+	if lost := m.interestOf(peer); lost != (interest{peer: peer}) {
+		if regions := n.passedOn(lost); regions != 0 {
+			m.orphaned, m.orphanedUntil = m.orphaned|regions, now.Add(orphanSpan)
+			n.tended.Set(m.name, m)
+		}
 		n.setInterest(m, interest{peer: peer})
 		n.staleMeetings.Set(m.name, m)
 	}
@@ -71,10 +75,10 @@ func (n *Node) forgetInterest(m *meeting, peer *neighbour) {
 }
 
 func (n *Node) receiveInterest(from *neighbour, r *pack.Reader) {
-	if name, theirs := r.Text(), (statement{regionSet(r.Uint()), r.Bool()}); r.OK() {
+	if name, theirs, pressing := r.Text(), (statement{regionSet(r.Uint()), r.Bool()}), r.Bool(); r.OK() {
 		m := n.meeting(name)
 		changed := m.interestOf(from)
-		changed.theirs = theirs
+		changed.theirs, changed.pressing = theirs, pressing
 		n.noteInterest(m, changed)
 	}
 }
@@ -110,11 +114,7 @@ func (n *Node) findLeads() (changed bool) {
 func (n *Node) shareInterest(now mono.Time, m *meeting) {
 	m.regions, m.writes = n.wantedBesides(m, nil), len(m.watches) > 0
 	for _, e := range m.entries.All() {
-		if m.writes = m.writes || e.home == n.Mesh.Self(); n.keeps(m, e) {
-			n.staleEntries.Set(e, struct{}{})
-		} else {
-			n.dropEntry(now, e)
-		}
+		m.writes = m.writes || e.home == n.Mesh.Self()
 	}
 	own := regionSet(1) << n.Mesh.Self().Region
 	for _, to := range n.neighbours {
@@ -127,28 +127,40 @@ func (n *Node) shareInterest(now mono.Time, m *meeting) {
 			mine.regions |= m.regions & own
 		}
 		if mine != changed.mine {
-			gains := mine.regions&^changed.mine.regions != 0 || mine.writes && !changed.mine.writes
-			to.Link.SendMessage(pack.Writer{kindInterest}.Text(m.name).Uint(uint64(mine.regions)).Bool(mine.writes), link.Urgency(gains))
-			changed.mine = mine
-			n.setInterest(m, changed)
+			n.state(now, m, changed, mine)
+		}
+	}
+	// A neighbour that has not been told of a loss of interest would not send an entry again.
+	for _, i := range m.interests {
+		m.regions |= i.mine.regions
+	}
+	for _, e := range m.entries.All() {
+		if n.keeps(m, e) {
+			n.staleEntries.Set(e, struct{}{})
+		} else {
+			n.dropEntry(now, e)
 		}
 	}
 }
 
-// wantedBesides is the interest of the taps and of all neighbours but one. Those of this region get
-// its entries from their homes.
-func (n *Node) wantedBesides(m *meeting, peer *neighbour) (regions regionSet) {
+// wantedBesides is the interest of the taps and of all neighbours but one.
+func (n *Node) wantedBesides(m *meeting, peer *neighbour) regionSet {
 	if len(m.watches) > 0 {
 		return allRegions
 	}
+	regions := m.orphaned
 	for _, i := range m.interests {
-		if i.peer == peer {
-			continue
+		if i.peer != peer {
+			regions |= n.passedOn(i)
 		}
-		if !i.peer.OnTrunk() {
-			i.regions &^= 1 << n.Mesh.Self().Region
-		}
-		regions |= i.regions
 	}
 	return regions
+}
+
+// passedOn is what this relay wants for a neighbour's sake. One of this region gets its entries from their homes.
+func (n *Node) passedOn(i interest) regionSet {
+	if i.peer.OnTrunk() {
+		return i.regions
+	}
+	return i.regions &^ (1 << n.Mesh.Self().Region)
 }

@@ -20,6 +20,9 @@ type meeting struct {
 	regions   regionSet // whose entries this relay wants, for itself or for one behind it
 	writes    bool      // as its region has been told
 
+	orphaned      regionSet // wanted by links that are lost
+	orphanedUntil mono.Time
+
 	floor   protocol.SourceID
 	floorAt uint64 // the newest claim; a source that had the floor before never gets it back unasked
 	pin     pin
@@ -140,7 +143,11 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 			n.tendEntry(now, e)
 		}
 	}
-	if len(m.watches) == 0 && m.entries.Len() == 0 {
+	if m.orphaned != 0 && now >= m.orphanedUntil {
+		m.orphaned = 0
+		n.shareInterest(now, m)
+	}
+	if len(m.watches) == 0 && m.entries.Len() == 0 && m.orphaned == 0 {
 		if n.tended.Delete(m.name); len(m.interests) == 0 {
 			n.meetings.Delete(m.name)
 		}

@@ -75,6 +75,7 @@ type neighbour struct {
 	roomy      bool      // all that is asked for may cross
 	reallocate bool
 	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
+	idle       idle
 }
 
 // peerSet is a set of the relays of this region, and of its trunks.
@@ -135,6 +136,10 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	}
 	for _, m := range n.staleMeetings.Drain() {
 		n.shareInterest(now, m)
+	}
+	for _, to := range n.neighbours {
+		n.stateIdle(now, to, &to.idle.near)
+		n.stateIdle(now, to, &to.idle.far)
 	}
 	for e := range n.staleEntries.Drain() {
 		n.shareEntry(now, e)
@@ -201,8 +206,8 @@ func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
 // upper is a Node as its mesh sees it.
 type upper Node
 
-func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
-	up := &neighbour{Peer: peer, roomy: true, reallocate: true}
+func (u *upper) PeerUp(now mono.Time, peer *mesh.Peer) {
+	up := &neighbour{Peer: peer, roomy: true, reallocate: true, idle: idle{since: now}}
 	if peer.OnTrunk() {
 		up.bit.trunks = 1 << peer.Region
 		(*Node)(u).takeOver(up)
@@ -220,7 +225,7 @@ func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
 		(*Node)(u).handOver(now, down)
 	}
 	for _, m := range u.meetings.All() {
-		(*Node)(u).forgetInterest(m, down)
+		(*Node)(u).forgetInterest(now, m, down)
 	}
 	for _, s := range u.sources.All() {
 		s.forget(down)

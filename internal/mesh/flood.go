@@ -16,7 +16,9 @@ import (
 // one and never expires: it counts only while other records bear it out.
 const (
 	statusRefresh = 2 * time.Second
-	advertRefresh = 10 * time.Second
+	// An advert is refreshed more seldom in a larger cluster, so that a relay gets one a second at most.
+	leastAdvertRefresh    = 10 * time.Second
+	advertRefreshPerTrunk = 2 * time.Second
 	// A relay that has had a record and a link for deliveredAfter has sent the one over the other. So
 	// when that link is lost, the rest of the region need not all send the record again.
 	deliveredAfter = 2 * link.Lease
@@ -131,6 +133,7 @@ func (m *Mesh) originate(now mono.Time) {
 			ends = m.writeFar(ends, t.chosen.Relay, t.chosen.theirs.part).Uint(uint64(delay / time.Microsecond))
 		}
 	}
+	advertRefresh := max(leastAdvertRefresh, advertRefreshPerTrunk*time.Duration(len(m.config.Layout.Trunks)))
 	if len(ends) > 0 {
 		m.publish(now, kindAdvert, append(m.roster.write(nil, m.self.Region, m.part), ends...), advertRefresh)
 	} else if m.records.Get(recordKey{kindAdvert, m.self}) != nil {
