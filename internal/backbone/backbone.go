@@ -205,10 +205,13 @@ func (b *Backbone) run() {
 	var gauge pressure.Gauge
 	for now := mono.Now(); !b.closing; {
 		var tick time.Duration
-		if gauge.Pressed(now) {
+		onBeat := gauge.OnBeat(now, pressure.ProcessTime)
+		if onBeat {
+			tick = pressure.Beat
+		} else if gauge.Pressed(now) {
 			tick = pressedTick
 		}
-		readAt := b.intake.Read(now, tick, b.receive)
+		readAt := b.intake.Read(now, tick, onBeat, b.receive)
 		b.mutex.Lock()
 		inputs, b.inbox = b.inbox, inputs[:0]
 		b.mutex.Unlock()

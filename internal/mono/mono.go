@@ -24,5 +24,8 @@ func (t Time) Add(d time.Duration) Time { return t + Time(d) }
 // Sub returns how long after u the instant t is.
 func (t Time) Sub(u Time) time.Duration { return time.Duration(t - u) }
 
+// Ceil returns the first multiple of d that is not before t.
+func (t Time) Ceil(d time.Duration) Time { return t + (Time(d)-t%Time(d))%Time(d) }
+
 // Of converts a reading of time.Now, for a driver that needs both clocks at one instant.
 func Of(t time.Time) Time { return Time(t.Sub(origin)) }

@@ -17,10 +17,25 @@ const (
 	mostLateness  = 10 * pressedLateness
 )
 
+// A relay with little to do spends most of its CPU on waking. Where hundreds share a machine, that
+// starves them all. So a process that uses less than lightCores, and whose wakes come starvedLateness
+// late, has its loops wake together, once in each Beat.
+const (
+	Beat            = 16 * time.Millisecond
+	lightCores      = 0.1
+	starvedLateness = time.Millisecond
+	measureEvery    = 500 * time.Millisecond
+)
+
 // Gauge watches one loop, which may be short of CPU through its own work or through the machine's.
 type Gauge struct {
 	lateness time.Duration
 	until    mono.Time
+
+	starved    bool // its wakes have been late by starvedLateness since it was last not pressed
+	light      bool
+	used       time.Duration // by the process
+	measuredAt mono.Time
 }
 
 // Woke takes the end of a wait. Only one that reached its deadline says how soon the loop gets to run.
@@ -29,6 +44,7 @@ func (g *Gauge) Woke(now, deadline mono.Time) {
 		return
 	}
 	if g.lateness += (min(now.Sub(deadline), mostLateness) - g.lateness) / latenessWakes; g.lateness > pressedLateness {
+		g.starved = g.starved && g.Pressed(now) || g.lateness > starvedLateness
 		g.until = now.Add(pressedFor)
 	}
 }
@@ -42,3 +58,12 @@ func (g *Gauge) Worked(now mono.Time, load float64) {
 
 // Pressed reports whether the loop has lately been short of CPU.
 func (g *Gauge) Pressed(now mono.Time) bool { return now < g.until }
+
+// OnBeat reports whether the loop is to wake only at multiples of Beat. used reads the process's CPU time.
+func (g *Gauge) OnBeat(now mono.Time, used func() time.Duration) bool {
+	if span := now.Sub(g.measuredAt); span >= measureEvery {
+		total := used()
+		g.light, g.used, g.measuredAt = (total-g.used).Seconds() < lightCores*span.Seconds(), total, now
+	}
+	return g.light && g.starved && g.Pressed(now)
+}

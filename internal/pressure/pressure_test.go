@@ -29,3 +29,27 @@ func TestOnlySteadyLatenessOrLoadPresses(t *testing.T) {
 		t.Fatal("not pressed by its load")
 	}
 }
+
+func TestOnlyALightProcessThatIsStarvedKeepsTheBeat(t *testing.T) {
+	var g Gauge
+	var used time.Duration
+	now := mono.Time(time.Hour)
+	onBeat := func(lateness time.Duration, cores float64, span time.Duration) (on bool) {
+		for range span / Beat {
+			now, used = now.Add(Beat), used+time.Duration(cores*float64(Beat))
+			g.Woke(now, now.Add(-lateness))
+			on = g.OnBeat(now, func() time.Duration { return used })
+		}
+		return on
+	}
+	const slightly, badly = (pressedLateness + starvedLateness) / 2, 2 * starvedLateness
+	for i, step := range []struct {
+		lateness time.Duration
+		cores    float64
+		want     bool
+	}{{slightly, 0.03, false}, {badly, 0.3, false}, {badly, 0.03, true}, {slightly, 0.03, true}, {0, 0.03, false}, {slightly, 0.03, false}} {
+		if got := onBeat(step.lateness, step.cores, 2*pressedFor); got != step.want {
+			t.Errorf("step %d, %+v: %t", i, step, got)
+		}
+	}
+}

@@ -29,6 +29,7 @@ type pace struct {
 var (
 	usualPace   = pace{tick: 4 * time.Millisecond, slack: 5 * time.Millisecond}
 	pressedPace = pace{tick: 8 * time.Millisecond, rest: 8 * time.Millisecond, slack: 17 * time.Millisecond}
+	beatPace    = pace{tick: pressure.Beat, slack: pressure.Beat + time.Millisecond}
 )
 
 // loop is the goroutine of one shard.
@@ -105,12 +106,14 @@ func (l *loop) run() {
 		l.now = mono.Now()
 		l.takeMail()
 		next, pace := mono.Never, usualPace
-		pressed := l.pressure.Pressed(l.now)
-		if pressed {
+		pressed, onBeat := l.pressure.Pressed(l.now), l.pressure.OnBeat(l.now, pressure.ProcessTime)
+		if onBeat {
+			pace = beatPace
+		} else if pressed {
 			pace = pressedPace
 		}
 		if l.port != nil {
-			next = l.port.intake.Read(l.now, pace.tick, l.port.dispatch)
+			next = l.port.intake.Read(l.now, pace.tick, onBeat, l.port.dispatch)
 		}
 		l.tellCascade()
 		if l.now >= sweepAt {
@@ -128,7 +131,9 @@ func (l *loop) run() {
 		l.tellCascade()
 		l.writer.Flush()
 		if idleFrom := mono.Now(); next > idleFrom {
-			next = max(next, idleFrom.Add(pace.rest))
+			if next = max(next, idleFrom.Add(pace.rest)); onBeat {
+				next = next.Ceil(pressure.Beat)
+			}
 			l.patientFrom.Store(int64(next.Add(-pace.slack)))
 			l.waiter.Wait(next)
 			woke := mono.Now()

@@ -36,11 +36,14 @@ func NewIntake(waiter *Waiter, socket *Socket) (*Intake, error) {
 
 // Read hands over what has arrived, if it is time to, and returns when to read again without being
 // woken. tick is how long a busy socket's packets may wait, which may be zero.
-func (in *Intake) Read(now mono.Time, tick time.Duration, take func([]Packet)) mono.Time {
+// With onBeat they wait however few they are, and ticks fall on multiples of tick.
+func (in *Intake) Read(now mono.Time, tick time.Duration, onBeat bool, take func([]Packet)) mono.Time {
 	if !in.watched && now < in.readAt.Add(-tick/2) {
 		return in.readAt
 	}
-	in.readAt = now.Add(tick)
+	if in.readAt = now.Add(tick); onBeat {
+		in.readAt = now.Add(tick / 2).Ceil(tick)
+	}
 	for range intakeRounds {
 		packets := in.reader.Read(in.socket)
 		in.packets += len(packets)
@@ -49,7 +52,7 @@ func (in *Intake) Read(now mono.Time, tick time.Duration, take func([]Packet)) m
 		}
 	}
 	if now >= in.spanEnd || tick == 0 {
-		in.watch(tick == 0 || in.packets <= busyPackets)
+		in.watch(tick == 0 || !onBeat && in.packets <= busyPackets)
 		in.packets, in.spanEnd = 0, now.Add(busySpan)
 	}
 	switch {

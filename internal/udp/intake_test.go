@@ -25,11 +25,11 @@ func TestABusyIntakeTicksUntilItIsQuietOrForbidden(t *testing.T) {
 			if time.Now().After(giveUp) {
 				t.Fatalf("%d packets were not handed over", packets)
 			}
-			intake.Read(now.Add(busySpan/2), tick, func(read []Packet) { packets -= len(read) })
+			intake.Read(now.Add(busySpan/2), tick, false, func(read []Packet) { packets -= len(read) })
 			intake.readAt = 0
 		}
 		now = now.Add(busySpan)
-		return intake.Read(now, tick, func([]Packet) {})
+		return intake.Read(now, tick, false, func([]Packet) {})
 	}
 	span(0, tick)
 	for _, step := range []struct {
@@ -45,5 +45,9 @@ func TestABusyIntakeTicksUntilItIsQuietOrForbidden(t *testing.T) {
 		if next != want || intake.Ticking() != step.ticking {
 			t.Fatalf("%+v: next read at %v, not %v", step, next, want)
 		}
+	}
+	now = now.Add(busySpan).Ceil(tick)
+	if next := intake.Read(now.Add(tick/4), tick, true, func([]Packet) {}); next != now.Add(tick) || !intake.Ticking() {
+		t.Fatalf("a quiet socket on the beat is next read at %v, not %v", next, now.Add(tick))
 	}
 }
