@@ -25,7 +25,7 @@ const (
 	origin = mono.Time(24 * time.Hour)
 	// Relays start at random within startSpread.
 	startSpread = 200 * time.Millisecond
-	// readyLimit bounds the wait for a cluster to come up, and joinLimit that for the first joins.
+	// readyLimit bounds the wait for a cluster to come up, and joinLimit that for the first joins after the last is due.
 	readyLimit = 10 * time.Second
 	joinLimit  = 30 * time.Second
 	// emptyLimit is how long relays may hold anything of meetings that are over. It covers the
@@ -94,7 +94,7 @@ func (w *world) play() error {
 	w.timeline.Launch = w.now
 	w.crowd.SetTimeline(w.timeline)
 	w.watch.begin()
-	if !w.await(joinLimit, 50*time.Millisecond, func() bool { return w.crowd.Status().Unanswered == 0 }) {
+	if !w.await(w.scenario.JoinOver()+joinLimit, 50*time.Millisecond, func() bool { return w.crowd.Status().Unanswered == 0 }) {
 		return errors.New("the first joins were not all answered")
 	}
 	w.timeline.Start = w.now

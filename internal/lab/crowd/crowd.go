@@ -77,7 +77,7 @@ func Start(config Config) (*Crowd, error) {
 	if attendees > workerAttendees {
 		count += max(min(ceil(attendees, workerAttendees), runtime.NumCPU()/2), ceil(attendees, workerLimit))
 	}
-	cores := fleet.CrowdCores(attendees).Each()
+	cores := fleet.CrowdCores(config.Scenario, config.Placement).Each()
 	if len(cores) > 1 { // the system would now and then leave two busy loops on one core
 		count = 1 + len(cores)*ceil(attendees, len(cores)*workerLimit)
 	}
@@ -168,11 +168,7 @@ func (c *Crowd) relayTimelines() {
 
 // AwaitJoins returns when every first join has been answered.
 func (c *Crowd) AwaitJoins(ctx context.Context) error {
-	var joinOver time.Duration
-	for _, meeting := range c.cast.Meetings {
-		joinOver = max(joinOver, meeting.JoinOver)
-	}
-	for limit := time.After(joinOver + joinPatience); ; {
+	for limit := time.After(c.cast.Scenario.JoinOver() + joinPatience); ; {
 		status, err := c.Status()
 		if err != nil || status.Unanswered == 0 {
 			return err

@@ -1,6 +1,11 @@
 package fleet
 
-import "runtime"
+import (
+	"runtime"
+
+	"trunkline/internal/lab/hosts"
+	"trunkline/internal/lab/scenario"
+)
 
 // A large crowd and the relays each get cores of their own. Where they share them, whichever has the
 // lower priority stalls for hundreds of milliseconds at each switch.
@@ -9,21 +14,39 @@ const (
 	leastCores = 8
 	// crowdShare of the cores is about the crowd's share of the work.
 	crowdShare = 0.38
+	// With more than packedRelays to a core, most of the work is theirs whatever the crowd, and a
+	// second thread only adds to their wakes.
+	packedRelays     = 8
+	packedCrowdShare = 0.25
 )
 
 // Cores is a range of the cores that this process may use. The zero value is all of them.
 type Cores struct{ from, to int }
 
-// CrowdCores is where a host's attendees run.
-func CrowdCores(attendees int) Cores {
-	if attendees < largeCrowd || runtime.NumCPU() < leastCores {
-		return Cores{}
+func packed(s *scenario.Scenario, placement hosts.Placement) bool {
+	here := 0
+	for index := range s.Relays() {
+		if placement.Here(index) {
+			here++
+		}
 	}
-	return Cores{0, int(crowdShare * float64(runtime.NumCPU()))}
+	return here > packedRelays*runtime.NumCPU()
 }
 
-func relayCores(attendees int) Cores {
-	if crowd := CrowdCores(attendees); crowd != (Cores{}) {
+// CrowdCores is where a host's attendees run.
+func CrowdCores(s *scenario.Scenario, placement hosts.Placement) Cores {
+	if placement.Attendees(s) < largeCrowd || runtime.NumCPU() < leastCores {
+		return Cores{}
+	}
+	share := crowdShare
+	if packed(s, placement) {
+		share = packedCrowdShare
+	}
+	return Cores{0, int(share * float64(runtime.NumCPU()))}
+}
+
+func relayCores(s *scenario.Scenario, placement hosts.Placement) Cores {
+	if crowd := CrowdCores(s, placement); crowd != (Cores{}) {
 		return Cores{crowd.to, runtime.NumCPU()}
 	}
 	return Cores{}

@@ -70,13 +70,15 @@ func New(s *scenario.Scenario, options Options) (*Fleet, error) {
 
 func (f *Fleet) prepare() (err error) {
 	relays := f.scenario.Relays()
-	f.cores = relayCores(f.options.Placement.Attendees(f.scenario))
+	f.cores = relayCores(f.scenario, f.options.Placement)
 	if f.options.Binary == "" {
 		if f.options.Binary, err = os.Executable(); err != nil {
 			return err
 		}
 	}
-	if f.options.Threads == 0 {
+	if f.options.Threads == 0 && packed(f.scenario, f.options.Placement) {
+		f.options.Threads = 1
+	} else if f.options.Threads == 0 {
 		attendees, _ := f.scenario.Headcount()
 		f.options.Threads = max(2, min(runtime.NumCPU(), 2+(attendees/len(relays)+attendeesPerThread-1)/attendeesPerThread))
 		if f.cores != (Cores{}) {

@@ -69,6 +69,14 @@ func (s *Scenario) ScaleAudience(share float64) {
 	}
 }
 
+// JoinOver is when the last first join is due.
+func (s *Scenario) JoinOver() (longest time.Duration) {
+	for _, meeting := range s.Meetings {
+		longest = max(longest, meeting.JoinOver)
+	}
+	return longest
+}
+
 // Headcount returns the attendees and senders of all meetings, not counting turnover.
 func (s *Scenario) Headcount() (attendees, senders int) {
 	for _, meeting := range s.Meetings {
