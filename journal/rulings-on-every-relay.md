@@ -34,12 +34,12 @@ On virtual time, 48 relays in a chain of four regions 40 ms apart, with 2% loss 
 
 | | |
 |---|---|
-| Acknowledged, with all 48 having it on disk | 355 ms |
+| Acknowledged, with all 48 having it on disk | 275 ms |
 | Acknowledged with one relay cut off | 705 ms |
-| That relay has it, once it is back | 355 ms |
+| That relay has it, once it is back | 25 ms, in one run; pushes are then 500 ms apart |
 | 36 relays learn of it by comparison alone, with the issuer dead | 315 ms, in one run; comparisons are a second apart, so this depends on their phase |
 | An empty disk fetches 3,000 rulings within its region (three relays) | 1.02 s |
-| Idle payload for each relay | 93 bytes a second |
+| Idle payload for each relay | 62 bytes a second; 93 when every relay compared with one anywhere, which made a trunk's load grow with the cluster |
 
 ## When a relay cannot know
 

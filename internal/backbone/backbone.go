@@ -45,6 +45,8 @@ type Config struct {
 	OnDatagram func(from cluster.RelayID, payload []byte)
 	// OnUndeliverable may be nil. See mesh.Config.Undeliverable.
 	OnUndeliverable func(to cluster.RelayID)
+	// OnListener is cascade.Node's.
+	OnListener func(meeting string, relay cluster.RelayID, listens bool)
 	// OnStranded tells when the relay's clients would be better off elsewhere, and when no longer.
 	OnStranded func(bool)
 	Log        *slog.Logger
@@ -114,6 +116,7 @@ func Start(config Config) (*Backbone, error) {
 		WallOffset: time.Duration(time.Now().UnixNano() - int64(now)),
 		Transmit:   b.transmit, Datagram: config.OnDatagram, Undeliverable: config.OnUndeliverable, Log: config.Log,
 	}, b.emit)
+	b.node.OnListener = config.OnListener
 	go b.run()
 	return b, nil
 }
@@ -140,6 +143,11 @@ func (t *Tap) Send(requests ...feed.Request) {
 func (b *Backbone) SendDatagram(to cluster.RelayID, payload []byte) {
 	payload = slices.Clone(payload)
 	b.call(func(now mono.Time) { b.node.Mesh.SendDatagram(now, to, payload) })
+}
+
+// Listen is cascade.Node's.
+func (b *Backbone) Listen(meeting string, listens bool) {
+	b.call(func(now mono.Time) { b.node.Listen(now, meeting, listens) })
 }
 
 // Reload takes a changed cluster file. See mesh.Mesh.Reload.

@@ -178,7 +178,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
 	e.flooded = fresh.flooded
 	n.staleEntries.Set(e, struct{}{})
-	if changed {
+	if changed || e.key.kind == listenerEntry { // whose home may have restarted
 		n.noteListing(now, e)
 	}
 	return e

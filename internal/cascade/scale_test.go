@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/cluster"
 	"trunkline/internal/feed"
 	"trunkline/internal/units"
 	"trunkline/protocol"
@@ -200,4 +201,26 @@ func measureMeetings(b *testing.B, w *world, meetings int) {
 		after += r.control
 	}
 	b.ReportMetric(float64(after-2*before)/1000/float64(len(gateways)), "takeover-kB/gateway")
+}
+
+func TestAListenerIsKnownOnlyWhereItsMeetingIsServedOrCarried(t *testing.T) {
+	w := newWorld(t, []int{3, 3}, "ab")
+	host, guest, bystander := w.inland(0)[0], w.inland(1)[0], w.inland(1)[1]
+	known := map[*relay]bool{}
+	for _, r := range []*relay{host, guest, bystander} {
+		r.OnListener = func(_ string, relay cluster.RelayID, listens bool) { known[r] = listens && relay == host.ID }
+	}
+	host.Listen(w.now, meeting, true)
+	host.advance()
+	guest.send(feed.Watch{Meeting: meeting, Clients: 1})
+	for _, span := range []time.Duration{200 * time.Millisecond, time.Minute} {
+		if w.run(span); !known[guest] || len(known) > 1 {
+			t.Fatalf("after %v it is known to %d relays, and to the guest's: %t", span, len(known), known[guest])
+		}
+	}
+	host.Listen(w.now, meeting, false)
+	host.advance()
+	if w.run(200 * time.Millisecond); known[guest] {
+		t.Error("it still listens")
+	}
 }

@@ -34,7 +34,9 @@ type Config struct {
 	Dir    string // this relay's data directory
 	// SendRulings and SendHands offer datagrams to HandleRulings and HandleHands on another relay. They must not block.
 	SendRulings, SendHands func(to cluster.RelayID, payload []byte)
-	Log                    *slog.Logger
+	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
+	Listen func(meeting string, listens bool)
+	Log    *slog.Logger
 }
 
 // Watcher is told of changes.
@@ -86,7 +88,7 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), log.Close())
 	}
 	s.hands = hands.New(hands.Config{
-		Layout: config.Layout, Self: config.Self, Send: config.SendHands, Date: func(now mono.Time) uint64 { return uint64(date(now)) },
+		Listen: config.Listen, Send: config.SendHands, Date: func(now mono.Time) uint64 { return uint64(date(now)) },
 		Changed: func(meeting string, listed []protocol.Hand, count int) {
 			s.tell(func(w Watcher) { w.HandsChanged(meeting, listed, count) })
 		},
@@ -103,10 +105,7 @@ func Open(config Config) (*Store, error) {
 
 // Reload takes a changed layout.
 func (s *Store) Reload(layout *cluster.Layout) {
-	s.do(func(mono.Time) {
-		s.ledger.Reload(layout)
-		s.hands.Reload(layout)
-	})
+	s.do(func(mono.Time) { s.ledger.Reload(layout) })
 }
 
 // SetWatcher names the one Watcher.
@@ -130,6 +129,11 @@ func (s *Store) HandleRulings(from cluster.RelayID, payload []byte) {
 // HandleHands takes what another relay gave to SendHands. It does not keep payload.
 func (s *Store) HandleHands(from cluster.RelayID, payload []byte) {
 	s.do(func(now mono.Time) { s.noteBad(from, s.hands.Receive(now, from, payload)) })
+}
+
+// SetListener takes what another relay gave to Listen.
+func (s *Store) SetListener(meeting string, relay cluster.RelayID, listens bool) {
+	s.do(func(now mono.Time) { s.hands.SetListener(now, meeting, relay, listens) })
 }
 
 func (s *Store) noteBad(from cluster.RelayID, err error) {

@@ -103,6 +103,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	r.moderation, err = moderation.Open(moderation.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
 		SendRulings: r.sender(rulingChannel), SendHands: r.sender(handChannel),
+		Listen: func(meeting string, listens bool) { r.backbone.Load().Listen(meeting, listens) }, // no host comes before the backbone
 	})
 	if err != nil {
 		return fmt.Errorf("open the hosts' rulings: %w", err)
@@ -110,7 +111,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	b, err := backbone.Start(backbone.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: linkAddresses(c),
-		OnDatagram: r.receive, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
+		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 	})
 	if err != nil {
 		return fmt.Errorf("start the backbone: %w", err)

@@ -1,7 +1,8 @@
 // Package hands tells hosts whose hands are raised, on whichever relay. It is a state machine.
 //
-// A relay with a host asks all others to keep it informed, and each states its own hands whole, in
-// one datagram. So a show of hands by a whole audience costs no more than a few hands on each relay.
+// A relay with a host says so in the meeting's directory, and each other relay states its own hands to
+// it whole, in one datagram. So a show of hands by a whole audience costs no more than a few hands on
+// each relay, and a relay hears nothing of the meetings that it does not serve.
 package hands
 
 import (
@@ -20,40 +21,32 @@ import (
 const (
 	// MaxListed is how many hands a host is told of by name.
 	MaxListed = 100
-	// askInterval is how often an interest is stated. Each statement gets the hands again.
-	askInterval = 3 * time.Second
-	// lease is how long an interest, or another relay's list, outlives its last statement.
-	lease = 3*askInterval + time.Second
+	// restateInterval is how often raised hands are stated, changed or not.
+	restateInterval = 3 * time.Second
+	// lease is how long another relay's list outlives its last statement.
+	lease = 3*restateInterval + time.Second
 	// tick gathers changes. Each is sent on repeats ticks, against loss.
 	tick    = 200 * time.Millisecond
 	repeats = 2
-	// longestText is a token's limit on a name, with its length.
-	longestText = 130
-)
-
-// The first byte of a datagram.
-const (
-	kindAsk  byte = iota // meetings
-	kindList             // meeting, version, count, hands
 )
 
 // Config connects a Board to the world. Its functions must not call the Board.
 type Config struct {
-	Layout *cluster.Layout
-	Self   cluster.RelayID
 	// Date is milliseconds since 1970. It orders hands, and one relay's lists.
 	Date func(mono.Time) uint64
 	Send func(to cluster.RelayID, packet []byte)
+	// Listen tells the relays that serve a meeting, through SetListener, whether this one has a host of it.
+	Listen func(meeting string, listens bool)
 	// Changed gives a watched meeting's hands, the longest raised first, and the count of all.
 	Changed func(meeting string, listed []protocol.Hand, count int)
 }
 
 // Board is one relay's part. After any call, call Poll.
 type Board struct {
-	config   Config
-	meetings ordered.Map[string, *meeting]
-	tickAt   mono.Time
-	askAt    mono.Time
+	config    Config
+	meetings  ordered.Map[string, *meeting]
+	tickAt    mono.Time
+	restateAt mono.Time
 }
 
 type hand struct {
@@ -70,12 +63,12 @@ type list struct {
 }
 
 type meeting struct {
-	own        []hand // oldest first
-	hosts      int
-	interested ordered.Map[cluster.RelayID, mono.Time] // until when
-	lists      ordered.Map[cluster.RelayID, *list]
-	sends      int // of own, still to make
-	ask, tell  bool
+	own       []hand // oldest first
+	hosts     int
+	listeners ordered.Map[cluster.RelayID, struct{}]
+	lists     ordered.Map[cluster.RelayID, *list]
+	sends     int // of own, still to make
+	tell      bool
 }
 
 // New returns an empty Board.
@@ -105,34 +98,32 @@ func (b *Board) Lower(name string, key uint64) {
 // Watch counts a host in, with +1, or out. A newcomer causes a call of Changed.
 func (b *Board) Watch(name string, change int) {
 	m := b.meeting(name)
-	m.ask, m.tell = m.ask || m.hosts == 0, m.tell || change > 0
-	m.hosts += change
+	had := m.hosts > 0
+	if m.hosts, m.tell = m.hosts+change, m.tell || change > 0; had != (m.hosts > 0) {
+		b.config.Listen(name, !had)
+	}
+}
+
+// SetListener takes what another relay has given to Listen. It may be repeated.
+func (b *Board) SetListener(now mono.Time, name string, relay cluster.RelayID, listens bool) {
+	m := b.meeting(name)
+	if !listens {
+		m.listeners.Delete(relay)
+	} else if m.listeners.Set(relay, struct{}{}); len(m.own) > 0 {
+		b.config.Send(relay, m.encode(name, b.config.Date(now)))
+	}
 }
 
 // Receive handles a datagram from another relay. It does not keep packet.
 func (b *Board) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
+	const mostHands = 1 << 24
 	r := pack.NewReader(packet)
-	switch r.Byte() {
-	case kindAsk:
-		for r.More() {
-			if name := r.Text(); r.OK() {
-				m := b.meeting(name)
-				if m.interested.Set(from, now.Add(lease)); len(m.own) > 0 {
-					b.config.Send(from, m.encode(name, b.config.Date(now)))
-				}
-			}
-		}
-	case kindList:
-		const mostHands = 1 << 24
-		m, fresh := b.meetings.Get(r.Text()), &list{version: r.Uint(), count: int(r.UintUpTo(mostHands)), expires: now.Add(lease)}
-		for r.More() {
-			fresh.hands = append(fresh.hands, hand{Hand: protocol.Hand{Participant: r.Text(), Name: r.Text()}, since: r.Uint()})
-		}
-		if r.OK() && m != nil {
-			m.take(from, fresh)
-		}
-	default:
-		r.Fail()
+	m, fresh := b.meetings.Get(r.Text()), &list{version: r.Uint(), count: int(r.UintUpTo(mostHands)), expires: now.Add(lease)}
+	for r.More() {
+		fresh.hands = append(fresh.hands, hand{Hand: protocol.Hand{Participant: r.Text(), Name: r.Text()}, since: r.Uint()})
+	}
+	if r.OK() && m != nil {
+		m.take(from, fresh)
 	}
 	return r.Err()
 }
@@ -146,7 +137,7 @@ func (m *meeting) take(from cluster.RelayID, fresh *list) {
 }
 
 func (m *meeting) encode(name string, version uint64) []byte {
-	w := pack.Writer{kindList}.Text(name).Uint(version).Uint(uint64(len(m.own)))
+	w := pack.Writer(nil).Text(name).Uint(version).Uint(uint64(len(m.own)))
 	for _, h := range m.own {
 		longer := w.Text(h.Participant).Text(h.Name).Uint(h.since)
 		if len(longer) > quorum.MaxPacket {
@@ -166,41 +157,19 @@ func (b *Board) Poll(now mono.Time) mono.Time {
 		return b.tickAt
 	}
 	b.tickAt = now.Add(tick)
-	askAll := now >= b.askAt
-	if askAll {
-		b.askAt = now.Add(askInterval)
+	restate := now >= b.restateAt
+	if restate {
+		b.restateAt = now.Add(restateInterval)
 	}
-	var wanted pack.Writer
 	for name, m := range b.meetings.All() {
-		if m.hosts > 0 && (m.ask || askAll) {
-			if wanted = wanted.Text(name); len(wanted)+longestText >= quorum.MaxPacket {
-				b.ask(wanted)
-				wanted = nil
-			}
-		}
-		m.ask = false
-		b.tend(now, name, m)
+		b.tend(now, name, m, restate)
 	}
-	b.ask(wanted)
 	return b.tickAt
 }
 
-func (b *Board) ask(meetings []byte) {
-	if len(meetings) == 0 {
-		return
-	}
-	for _, relay := range b.config.Layout.Relays() {
-		if relay.ID != b.config.Self {
-			b.config.Send(relay.ID, pack.Writer{kindAsk}.Fixed(meetings))
-		}
-	}
-}
-
-func (b *Board) tend(now mono.Time, name string, m *meeting) {
-	for relay, until := range m.interested.All() {
-		if now >= until {
-			m.interested.Delete(relay)
-		} else if m.sends > 0 {
+func (b *Board) tend(now mono.Time, name string, m *meeting, restate bool) {
+	if m.sends > 0 || restate && len(m.own) > 0 {
+		for relay := range m.listeners.All() {
 			b.config.Send(relay, m.encode(name, b.config.Date(now)))
 		}
 	}
@@ -215,7 +184,7 @@ func (b *Board) tend(now mono.Time, name string, m *meeting) {
 		b.config.Changed(name, listed, count)
 	}
 	m.sends, m.tell = max(0, m.sends-1), false
-	if m.hosts+len(m.own)+m.interested.Len() == 0 {
+	if m.hosts+len(m.own)+m.listeners.Len() == 0 {
 		b.meetings.Delete(name)
 	}
 }
@@ -238,6 +207,3 @@ func (m *meeting) merge() (listed []protocol.Hand, count int) {
 	}
 	return listed, count
 }
-
-// Reload takes a changed layout.
-func (b *Board) Reload(layout *cluster.Layout) { b.config.Layout = layout }

@@ -24,11 +24,19 @@ type world struct {
 
 func newWorld(t *testing.T) *world {
 	w := &world{now: 1}
-	layout := &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 0}, {ID: 1}, {ID: 2}}}}}
 	for id := range cluster.RelayID(3) {
 		w.boards = append(w.boards, New(Config{
-			Layout: layout, Self: id, Date: func(now mono.Time) uint64 { return uint64(time.Duration(now).Milliseconds()) },
+			Date:    func(now mono.Time) uint64 { return uint64(time.Duration(now).Milliseconds()) },
 			Changed: func(_ string, listed []protocol.Hand, count int) { w.listed, w.count = listed, count },
+			Listen: func(meeting string, listens bool) {
+				w.mail = append(w.mail, func() {
+					for other, b := range w.boards {
+						if b != nil && cluster.RelayID(other) != id {
+							b.SetListener(w.now, meeting, id, listens)
+						}
+					}
+				})
+			},
 			Send: func(to cluster.RelayID, packet []byte) {
 				w.bytes += len(packet)
 				w.mail = append(w.mail, func() {

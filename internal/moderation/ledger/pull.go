@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// gossipInterval is how often a relay compares its book with one of its region and one of any.
+	// gossipInterval is how often a relay compares its book with one of its region. About
+	// farGossips of each region also compare with any relay, so that a trunk's load does not grow with its regions.
 	gossipInterval = time.Second
+	farGossips     = 4
 	// A starting relay asks startSources relays of its region and one from each of as many near
 	// regions, every startRetry, since its links are only coming up. It holds joins back for at most
 	// startPatience after the last news.
@@ -62,7 +64,11 @@ func (n *Node) catchUp(now mono.Time, home int) {
 
 func (n *Node) gossip(now mono.Time) {
 	n.gossipAt = now.Add(gossipInterval)
-	for _, among := range [...][]cluster.RelayID{n.near, n.others} {
+	far := n.others
+	if len(n.near) >= farGossips && n.config.Random.IntN(len(n.near)+1) >= farGossips {
+		far = nil
+	}
+	for _, among := range [...][]cluster.RelayID{n.near, far} {
 		if len(among) == 0 {
 			continue
 		}
