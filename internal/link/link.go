@@ -18,7 +18,7 @@ import (
 const (
 	// Lease is how long a link lives without a packet from its peer. A deaf end falls silent, so
 	// the other end stops within one more Lease.
-	Lease = 800 * time.Millisecond
+	Lease = 400 * time.Millisecond
 	// firstLease covers the round trip between a confirm and the peer's first packet.
 	firstLease = 1500 * time.Millisecond
 	// ipOverhead is what IPv4 and UDP add to a packet.
