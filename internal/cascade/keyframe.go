@@ -217,7 +217,7 @@ func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
 		return false
 	}
 	beyond, known := s.beyondHandover(to, c.Layer, c.Seq)
-	return beyond && known
+	return beyond || !known && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
 }
 
 func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
