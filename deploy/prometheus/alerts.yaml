@@ -51,8 +51,8 @@ groups:
         annotations:
           summary: "{{ $labels.relay }} will soon refuse joins."
       - alert: TrunklineSessionsNotSaved
-        expr: sum by (region) (rate(trunkline_refusals_total{reason="no_quorum"}[1m])) > 0
-        for: 2m
+        expr: sum by (region) (rate(trunkline_refusals_total{reason="no_quorum"}[2m])) > 0
+        for: 3m
         labels: {severity: critical}
         annotations:
           summary: "Requests in {{ $labels.region }} find no majority of disks."
