@@ -14,24 +14,12 @@ const (
 	leastCores = 8
 	// crowdShare of the cores is about the crowd's share of the work.
 	crowdShare = 0.38
-	// With more than packedRelays to a core, most of the work is theirs whatever the crowd, and a
-	// second thread only adds to their wakes.
-	packedRelays     = 8
-	packedCrowdShare = 0.25
+	// packedCrowdShare replaces it where most of the work is the relays', whatever the crowd.
+	packedCrowdShare = 0.22
 )
 
 // Cores is a range of the cores that this process may use. The zero value is all of them.
 type Cores struct{ from, to int }
-
-func packed(s *scenario.Scenario, placement hosts.Placement) bool {
-	here := 0
-	for index := range s.Relays() {
-		if placement.Here(index) {
-			here++
-		}
-	}
-	return here > packedRelays*runtime.NumCPU()
-}
 
 // CrowdCores is where a host's attendees run.
 func CrowdCores(s *scenario.Scenario, placement hosts.Placement) Cores {
@@ -39,7 +27,7 @@ func CrowdCores(s *scenario.Scenario, placement hosts.Placement) Cores {
 		return Cores{}
 	}
 	share := crowdShare
-	if packed(s, placement) {
+	if placement.Packed(s) {
 		share = packedCrowdShare
 	}
 	return Cores{0, int(share * float64(runtime.NumCPU()))}

@@ -76,8 +76,8 @@ func (f *Fleet) prepare() (err error) {
 			return err
 		}
 	}
-	if f.options.Threads == 0 && packed(f.scenario, f.options.Placement) {
-		f.options.Threads = 1
+	if f.options.Threads == 0 && f.options.Placement.Packed(f.scenario) {
+		f.options.Threads = 1 // a second would only add to their wakes
 	} else if f.options.Threads == 0 {
 		attendees, _ := f.scenario.Headcount()
 		f.options.Threads = max(2, min(runtime.NumCPU(), 2+(attendees/len(relays)+attendeesPerThread-1)/attendeesPerThread))

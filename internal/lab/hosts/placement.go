@@ -3,6 +3,7 @@ package hosts
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"trunkline/internal/lab/scenario"
@@ -28,6 +29,18 @@ func (p Placement) Of(relay int) int {
 
 // Here reports whether a relay is this host's.
 func (p Placement) Here(relay int) bool { return p.Of(relay) == p.Self }
+
+// Packed reports whether this host has so many relays that they are most of its work.
+func (p Placement) Packed(s *scenario.Scenario) bool {
+	const relaysPerCore = 8
+	here := 0
+	for index := range s.Relays() {
+		if p.Here(index) {
+			here++
+		}
+	}
+	return here > relaysPerCore*runtime.NumCPU()
+}
 
 // Attendees is how many this host has, if each region's are spread evenly over its relays.
 func (p Placement) Attendees(s *scenario.Scenario) (attendees int) {

@@ -82,7 +82,11 @@ func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, g
 
 // open gives all of a region's sockets to one loop, which so owns every queue into that region.
 func (s *Shaper) open() error {
-	for range min(len(s.scenario.Regions), max(1, runtime.NumCPU()/coresPerLoop)) {
+	loops := runtime.NumCPU() / coresPerLoop
+	if s.placement.Packed(s.scenario) {
+		loops *= 2 // one keyframe for a large region takes a loop some milliseconds
+	}
+	for range min(len(s.scenario.Regions), max(1, loops)) {
 		loop, err := newLoop(s)
 		if err != nil {
 			return err
