@@ -35,6 +35,8 @@ type loop struct {
 	fed      []*peer // that have been given parcels since the last release
 	parcels  []byte  // the inbox before this one
 
+	handed []linkaudit.Crossing // only collect uses it
+
 	mutex     sync.Mutex // guards what follows
 	inbox     []byte     // parcels from other hosts
 	collected []linkaudit.Crossing
@@ -213,10 +215,9 @@ func (l *loop) release() {
 
 func (l *loop) collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	crossings = append(crossings, l.collected...)
-	l.collected = l.collected[:0]
-	return crossings
+	l.collected, l.handed = l.handed[:0], l.collected
+	l.mutex.Unlock()
+	return append(crossings, l.handed...) // which may wait for the collector, and the loop must not
 }
 
 func (l *loop) addHealth(health *Health) {

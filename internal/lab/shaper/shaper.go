@@ -121,7 +121,7 @@ func (s *Shaper) Set(conditions *Conditions) { s.conditions.Store(conditions) }
 func (s *Shaper) TrunkBytes(relay int) int64 { return s.trunkBytes[relay].Load() }
 
 // Collect appends what was seen since the last call on the paths that this host keeps, in no order: every packet on a trunk, and
-// inside regions the media and whatever ran into a cut.
+// inside regions the media and whatever ran into a cut. One goroutine calls it at a time.
 func (s *Shaper) Collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 	for _, loop := range s.loops {
 		crossings = loop.collect(crossings)
