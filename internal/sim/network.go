@@ -101,6 +101,7 @@ func (n *network) send(from, to *host, data []byte) {
 	if h := &crossing.Header; n.Log != nil && h.First && h.Key {
 		n.logf("%s>%s keyframe %d.%d %v #%d", from.Name, to.Name, h.Source.ID, h.Incarnation, h.Layer, h.Seq)
 	}
+	n.count(from, data, way.trunk >= 0)
 	n.watch.see(&crossing, way.trunk)
 }
 

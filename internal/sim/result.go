@@ -31,17 +31,12 @@ type Result struct {
 	Links    linkaudit.Figures
 	// ColdStart is the time from the first relay's start until all are ready.
 	ColdStart time.Duration
-	// Control is the bytes that are not media, parity or probes, with UDP and IP headers: until all
-	// relays are ready, and over the scenario's duration.
-	ColdControl, Control Traffic
-	Steps                int64
+	Traffic   Traffic
+	Steps     int64
 	// Trace is a hash of every packet between relays and its instant, and of the size and instant of
 	// every packet to a client.
 	Trace uint64
 }
-
-// Traffic is a count of bytes.
-type Traffic struct{ Local, Trunks int64 }
 
 func newPromises() audit.Promises {
 	promises := audit.Promises{}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/lab/linkaudit"
-	"trunkline/internal/lab/netem"
 	"trunkline/internal/mono"
 )
 
@@ -74,9 +73,6 @@ func (w *watch) finish() {
 
 // see takes a packet that enters a trunk, or with -1 a path inside a region.
 func (w *watch) see(c *linkaudit.Crossing, trunk int) {
-	if c.Class == linkaudit.Control {
-		w.countControl(int64(c.Bytes)+netem.HeaderBytes, trunk >= 0)
-	}
 	if w.auditor == nil {
 		return
 	}
@@ -87,20 +83,6 @@ func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 		w.hosts[c.From].trunkBytes += int64(c.Bytes)
 		w.hosts[c.To].trunkBytes += int64(c.Bytes)
 		w.checkCarrier(&w.carriers[trunk], [2]uint16{min(c.From, c.To), max(c.From, c.To)})
-	}
-}
-
-func (w *watch) countControl(bytes int64, onTrunk bool) {
-	traffic := &w.result.Control
-	if w.timeline.Launch == 0 {
-		traffic = &w.result.ColdControl
-	} else if w.timeline.Start == 0 || w.auditor == nil {
-		return
-	}
-	if onTrunk {
-		traffic.Trunks += bytes
-	} else {
-		traffic.Local += bytes
 	}
 }
 
