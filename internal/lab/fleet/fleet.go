@@ -27,8 +27,9 @@ const (
 	readyPoll    = 25 * time.Millisecond
 	// attendeesPerThread is well within what one core serves.
 	attendeesPerThread = 600
-	// The system shares busy cores by thread. With fewer than crowdedThreads, the fullest relays starve.
-	crowdedThreads = 4
+	// The system shares busy cores by thread. crowdedThreads gives each shard of the fullest relays one of
+	// its own, beside those for links and signalling. With half as many they starve.
+	crowdedThreads = 8
 )
 
 // Options say how to run the relays.
