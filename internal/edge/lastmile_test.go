@@ -51,6 +51,27 @@ func TestLostEndOfAStillPictureIsRepaired(t *testing.T) {
 	}
 }
 
+func TestAStarvedShardServesAThinLinksBaseLayersFirst(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(4)
+	w.run(1500 * ms)
+	v := w.addViewer(viewerSession(4), netem.Shape{Capacity: 1400 * units.Kbps, Queue: 150 * ms, Delay: 30 * ms})
+	v.watch(1, 2, 3, 4)
+	w.run(5 * time.Second)
+	v.expect(1, protocol.Medium, protocol.LastMileCongested)
+	w.starved = 400 * ms
+	w.run(time.Second)
+	start := w.now
+	w.run(5 * time.Second)
+	if stage, tile := len(v.frames(1, start)), len(v.frames(4, start)); stage > 0 || tile == 0 {
+		t.Errorf("with no room for the base layers it got %d frames of the stage and %d of the last tile", stage, tile)
+	}
+	v.expect(1, noLayer, protocol.SourceStalled)
+	w.starved = 0
+	w.run(4 * time.Second)
+	v.expect(1, protocol.Medium, protocol.LastMileCongested)
+}
+
 func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(4)

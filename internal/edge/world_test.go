@@ -34,6 +34,7 @@ type world struct {
 	testing.TB
 	now      mono.Time
 	wakeAt   mono.Time
+	starved  time.Duration // if set, the shard gets to run only this often
 	random   *rand.Rand
 	shard    *Shard
 	cameras  []*camera
@@ -90,6 +91,9 @@ func (w *world) run(d time.Duration) {
 }
 
 func (w *world) settle() {
+	if w.starved > 0 && time.Duration(w.now)%w.starved != 0 {
+		return
+	}
 	for polls := 0; w.wakeAt <= w.now || len(w.requests) > 0; polls++ {
 		if polls > 1000 {
 			w.Fatal("the shard never rests")
