@@ -123,7 +123,7 @@ func (s *source) prune(peer *neighbour) {
 func (s *source) forget(peer *neighbour) {
 	s.prune(peer)
 	if s.parent == peer {
-		s.parent, s.asked = nil, demand{}
+		s.parent, s.asked, s.withheld = nil, demand{}, 0
 	}
 	for layer := range s.streams {
 		for cache, seq := &s.streams[layer].cache, s.streams[layer].cache.First(); !peer.OnTrunk() && seq < cache.End(); seq++ {
@@ -222,7 +222,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 		}
 	}
 	before := s.asked.carried(s.hasFloor())
-	if s.emptying() {
+	if s.move.emptying {
 		s.ask(demand{})
 	} else {
 		s.ask(s.combined())
@@ -243,7 +243,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 func (s *source) ask(wanted demand) {
 	if s.parent != nil && wanted != s.asked {
 		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
-		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.emptying()
+		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.move.emptying
 		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(urgent))
 		s.asked = wanted
 	}

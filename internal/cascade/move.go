@@ -10,7 +10,8 @@ import (
 // When a source that still flows is to enter this region by another trunk, the old trunk is emptied
 // before the new one is asked. Otherwise both would bring the packets in between, and a relay would
 // get one again that it has sent on. The gateway withdraws its demand at once. It and the rest of
-// the region keep their parents for a round trip of that trunk.
+// the region keep their parents for a round trip of that trunk. A change of parent inside the
+// region waits in the same way, for a moment.
 
 // flowSpan is longer than the gap between two frames, and much shorter than a link's lease.
 const flowSpan = 150 * time.Millisecond
@@ -20,6 +21,7 @@ type move struct {
 	entrance mesh.Entrance
 	since    mono.Time // when the parent last changed
 	due      mono.Time // until when the old way is being emptied, or zero
+	emptying bool      // this relay has withdrawn its demand meanwhile
 }
 
 // underWay reports whether packets may be on their way: some have just come, or were just asked for.
@@ -38,22 +40,26 @@ func (n *Node) nextParent(now mono.Time, s *source) *neighbour {
 		s.move = move{}
 		return nil
 	}
-	m, entrance := &s.move, n.Mesh.Entrance(s.entry.home)
-	if entrance.Region != m.entrance.Region {
-		if m.due == 0 && m.entrance.RoundTrip > 0 && s.underWay(now) {
-			m.due = now.Add(m.entrance.RoundTrip + turnSlack)
-			n.moving = append(n.moving, s)
+	m, entrance, next := &s.move, n.Mesh.Entrance(s.entry.home), n.neighbour(n.Mesh.NextHop(s.entry.home))
+	var wait time.Duration
+	switch {
+	case entrance.Region != m.entrance.Region && m.entrance.RoundTrip > 0:
+		wait, m.emptying = m.entrance.RoundTrip+turnSlack, s.parent != nil && s.parent.OnTrunk()
+		if m.emptying {
+			wait = max(wait, s.parent.Link.RTT()+turnSlack)
 		}
-		if now < m.due {
-			return s.parent
-		}
+	case next != s.parent && s.parent != nil && !s.parent.OnTrunk() && (next == nil || !next.OnTrunk()):
+		wait, m.emptying = turnSlack, true
 	}
-	m.entrance, m.due = entrance, 0
-	return n.neighbour(n.Mesh.NextHop(s.entry.home))
+	if wait > 0 && m.due == 0 && s.underWay(now) {
+		m.due, n.moving = now.Add(wait), append(n.moving, s)
+	}
+	if wait > 0 && now < m.due {
+		return s.parent
+	}
+	*m = move{entrance: entrance, since: m.since}
+	return next
 }
-
-// emptying reports whether this relay is the gateway of a trunk that the source is leaving.
-func (s *source) emptying() bool { return s.move.due != 0 && s.parent != nil && s.parent.OnTrunk() }
 
 // finishMoves has the sources looked at whose old way is empty.
 func (n *Node) finishMoves(now mono.Time) {

@@ -28,6 +28,8 @@ const (
 	retrySpacing = 30 * time.Millisecond
 	// A round that goes on to far relays is slow, so a client with no home tries a near one again this often.
 	knockEvery = 150 * time.Millisecond
+	// choosySpan is how long a client with a stranded home passes over other regions that are cut off too.
+	choosySpan = 300 * time.Millisecond
 )
 
 var (
@@ -39,13 +41,14 @@ var (
 // search looks for a relay, in rounds that try each one once. It stands still while a Join is under
 // way, goes on if that fails, and is cleared when one succeeds. The zero value is idle.
 type search struct {
-	running  bool
-	attempts []attempt
-	nextDial mono.Time
-	knockAt  mono.Time // zero until a far relay has been dialled
-	tried    []string  // URLs, in this round
-	left     string    // the URL of the last home
-	retrying bool      // a round has failed
+	running     bool
+	attempts    []attempt
+	nextDial    mono.Time
+	choosyUntil mono.Time
+	knockAt     mono.Time // zero until a far relay has been dialled
+	tried       []string  // URLs, in this round
+	left        string    // the URL of the last home
+	retrying    bool      // a round has failed
 	// lastResort marks a round that accepts a stranded relay. It follows one in which all refused.
 	lastResort bool
 	stranded   bool  // a relay of this round was
@@ -74,7 +77,7 @@ func (s *search) deadline() mono.Time {
 
 // startSearch looks for another relay than the home, which may still be serving.
 func (c *Client) startSearch(from protocol.Relay, now mono.Time) {
-	c.search = search{running: true, left: from.URL, nextDial: now, attempts: c.search.attempts}
+	c.search = search{running: true, left: from.URL, nextDial: now, choosyUntil: now.Add(choosySpan), attempts: c.search.attempts}
 	c.markBusyRelays()
 }
 
@@ -238,7 +241,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case hello.Reason != "" && !waived:
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
-	case c.home != nil && c.home.stranded && (hello.Starting || hello.Apart && !s.retrying && winner.relay.Region != c.home.relay.Region):
+	case c.home != nil && c.home.stranded && (hello.Starting || hello.Apart && now < s.choosyUntil && winner.relay.Region != c.home.relay.Region):
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	case hello.Type != protocol.Hello:

@@ -129,7 +129,8 @@ func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
 		}
 		// Two gateways that fall silent together are more likely cut off than dead.
 		if t.lostWith != nil && !p.farPart.has(t.lostWith) {
-			t.lastUsed, t.lostWith = max(t.lastUsed, t.lostAt), nil
+			t.lostWith = nil
+			t.mayHaveCarried(max(t.lastUsed, t.lostAt))
 		}
 	}
 	if contested || t.contested {
@@ -150,9 +151,9 @@ func (m *Mesh) noteMerge(now mono.Time) {
 	}
 }
 
-func (t *trunk) mayHaveCarried(now mono.Time) {
-	if t.lastUsed = now; t.chosen != nil {
-		t.chosen.FreshFrom = now
+func (t *trunk) mayHaveCarried(until mono.Time) {
+	if t.lastUsed = until; t.chosen != nil {
+		t.chosen.FreshFrom = until
 	}
 }
 

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"trunkline/internal/mono"
@@ -17,7 +19,16 @@ const (
 // Stranded reports whether this relay's clients would be better off elsewhere: another part of its
 // region has the trunks, or more relays may be together without it and it is alone or lacks some of its region.
 func (m *Mesh) Stranded(now mono.Time) bool {
-	return m.minority != 0 && now.Sub(m.minority) >= strandedAfter && now.Sub(m.awake) >= meetCluster
+	if m.minority == 0 {
+		return false
+	}
+	wait := strandedAfter
+	if m.outrankedUntil == 0 && slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 }) {
+		for _, t := range m.trunks { // one trunk works, so the others get the time to be taken and advertised
+			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
+		}
+	}
+	return now.Sub(m.minority) >= wait && now.Sub(m.awake) >= meetCluster
 }
 
 // Apart reports whether more relays may be together without this one. It may still keep its clients.
@@ -39,13 +50,15 @@ func (c *company) add(other company) {
 	c.size += other.size
 }
 
-func (c company) beats(other company) bool {
-	return c.size > other.size || c.size == other.size && c.lowest < other.lowest
+// beats is told how many more relays c has than the other in the regions that they split between them.
+func (c company) beats(other company, lead int) bool {
+	return cmp.Or(cmp.Compare(c.size, other.size), lead, cmp.Compare(other.lowest, c.lowest)) > 0
 }
 
 func (m *Mesh) judgeStanding(now mono.Time) {
 	var own company
 	var missing [wire.MaxRegions]company
+	var present [wire.MaxRegions]int
 	var lacking regionSet
 	var region places
 	for _, number := range m.connected {
@@ -59,6 +72,7 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 			}
 			if reachable {
 				own.add(company{1, relay.Name})
+				present[number]++
 			} else {
 				missing[number].add(company{1, relay.Name})
 				lacking |= onlyRegion(number)
@@ -69,12 +83,16 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	// The relays that are out of reach can be together only as far as trunks join their regions.
 	m.greatest = true
 	for lacking != 0 {
-		var rival company
+		rival, lead := company{}, 0
 		joined := m.roster.joined(lacking.first(), lacking)
 		for number := range joined.each {
-			rival.add(missing[number])
+			if rival.add(missing[number]); present[number] > 0 {
+				lead += present[number] - missing[number].size
+			}
 		}
-		m.greatest, lacking = m.greatest && own.beats(rival), lacking&^joined
+		// Clients that moved between equals would lose the other regions that they have.
+		even := own.size == rival.size && own.size > present[m.self.Region]
+		m.greatest, lacking = m.greatest && (even || own.beats(rival, lead)), lacking&^joined
 	}
 	switch gathered := m.gathered(); {
 	case m.outrankedUntil == 0 && (m.greatest || (own.size > 1 || gathered.count() > 1) && gathered&region == region):

@@ -14,26 +14,30 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		promise string
 		seeds   []uint64
 	}{
-		"a cut-off relay lists an ended source":                  {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
-		"a relay restarts within the second":                     {audit.KeyframeRate, []uint64{2939, 16915}},
-		"only a region's lesser part reaches a trunk":            {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},
-		"the regions at both ends of a trunk split":              {audit.Resume3s, []uint64{235, 7222, 8378}},
-		"no side of a partition has a majority":                  {audit.Resume3s, []uint64{589, 14012}},
-		"a region's only relay sends its clients away":           {audit.Resume3s, []uint64{18568}},
-		"a client stays on its last resort":                      {audit.Resume3s, []uint64{6734}},
-		"no copy of a session is in reach":                       {audit.Resume3s, []uint64{7956, 18743}},
-		"an unsaved view waits for the join's reply":             {audit.Resume3s, []uint64{18035}},
-		"a far relay answers before a near one is back":          {audit.Resume3s, []uint64{12265}},
-		"a first join in a far region":                           {audit.Resume3s, []uint64{6130}},
-		"clients move to a relay that is starting":               {audit.Resume3s, []uint64{8572, 10270}},
-		"a refused sender stays listed":                          {audit.Resume3s, []uint64{12791, 16725}},
-		"a cut-off relay gives an ended source the floor":        {audit.Resume3s, []uint64{6557}},
-		"a relay is paused while it owes an answer":              {audit.ExplicitRefusal, []uint64{8625}},
-		"a tree moves onto a trunk that cannot replay":           {audit.Resume3s, []uint64{16595, 19077}},
-		"clients move to a region that is cut off too":           {audit.Resume3s, []uint64{8967, 11491}},
-		"a relay keeps a claim to the floor that it has dropped": {audit.Resume3s, []uint64{14341}},
-		"a spurned part hears so only at its next handshake":     {sim.OneLink, []uint64{19429}},
-		"clients leave a relay that has recovered":               {audit.Resume3s, []uint64{1998, 2615, 3213}},
+		"a cut-off relay lists an ended source":                   {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
+		"a relay restarts within the second":                      {audit.KeyframeRate, []uint64{2939, 16915}},
+		"only a region's lesser part reaches a trunk":             {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},
+		"the regions at both ends of a trunk split":               {audit.Resume3s, []uint64{235, 7222, 8378}},
+		"no side of a partition has a majority":                   {audit.Resume3s, []uint64{589, 14012}},
+		"a region's only relay sends its clients away":            {audit.Resume3s, []uint64{18568}},
+		"a client stays on its last resort":                       {audit.Resume3s, []uint64{6734}},
+		"no copy of a session is in reach":                        {audit.Resume3s, []uint64{7956, 18743}},
+		"an unsaved view waits for the join's reply":              {audit.Resume3s, []uint64{18035}},
+		"a far relay answers before a near one is back":           {audit.Resume3s, []uint64{12265}},
+		"a first join in a far region":                            {audit.Resume3s, []uint64{6130}},
+		"clients move to a relay that is starting":                {audit.Resume3s, []uint64{8572, 10270}},
+		"a refused sender stays listed":                           {audit.Resume3s, []uint64{12791, 16725}},
+		"a cut-off relay gives an ended source the floor":         {audit.Resume3s, []uint64{6557}},
+		"a relay is paused while it owes an answer":               {audit.ExplicitRefusal, []uint64{8625}},
+		"a tree moves onto a trunk that cannot replay":            {audit.Resume3s, []uint64{16595, 19077}},
+		"clients move to a region that is cut off too":            {audit.Resume3s, []uint64{8967, 11491}},
+		"a relay keeps a claim to the floor that it has dropped":  {audit.Resume3s, []uint64{14341}},
+		"a spurned part hears so only at its next handshake":      {sim.OneLink, []uint64{19429}},
+		"both parts of a split region take the other for greater": {audit.Resume3s, []uint64{15382, 24199}},
+		"every other region is cut off too":                       {audit.Resume3s, []uint64{55, 20493}},
+		"a dead parent's shedding outlives it":                    {audit.Resume3s, []uint64{21457}},
+		"clients move between equal sides":                        {audit.Resume3s, []uint64{20229, 25679}},
+		"clients leave a relay that has recovered":                {audit.Resume3s, []uint64{1998, 2615, 3213}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -50,7 +54,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 // TestSeedsThatOnceMadeCopies has regions that split and heal, where a link replayed what another part's had carried.
 func TestSeedsThatOnceMadeCopies(t *testing.T) {
 	for name, seed := range map[string]uint64{
-		"the last gateway is alive": 8216, "both gateways are cut off": 14554, "two links meet": 15499, "one of two closes unseen": 6816,
+		"the last gateway is alive": 8216, "both gateways are cut off": 14554, "and the next is quick": 22181, "two links meet": 15499, "one of two closes unseen": 6816,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -63,7 +67,7 @@ func TestSeedsThatOnceMadeCopies(t *testing.T) {
 
 // TestTreesMoveWithNoSecondArrival has seeds in which an old and a new trunk once brought the same packets.
 func TestTreesMoveWithNoSecondArrival(t *testing.T) {
-	for _, seed := range []uint64{16, 93, 113} {
+	for _, seed := range []uint64{16, 93, 113, 20688} {
 		if again := run(invented(t, seed, invent.Size{})).Links.SecondArrivals; again > 0 {
 			t.Errorf("seed %d: %d packets reached a relay that had sent them on", seed, again)
 		}

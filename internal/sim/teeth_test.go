@@ -26,12 +26,13 @@ var mutants = []struct {
 	}},
 	{"a new link starts at the live edge", "both-gateways", "copies", []edit{
 		{"mesh/peer.go", "peer.FreshFrom = peer.trunk.lastUsed", ""},
+		{"mesh/split.go", "t.chosen.FreshFrom = until", ""},
 	}},
 	{"a packet never goes back", "ring", audit.NoLoops, []edit{
 		{"cascade/forward.go", " || c.from.has(to)", ""},
 		{"cascade/forward.go", "trail.Regions |= 1 << n.Mesh.Self().Region", ""},
 		{"cascade/demand.go", "return peer == s.parent || peer == s.former", "return false"},
-		{"cascade/move.go", "m.entrance.RoundTrip > 0 && s.underWay(now)", "false"},
+		{"cascade/move.go", "m.due == 0 && s.underWay(now)", "false"},
 		{"mesh/cost.go", "now.Add(returnSpan)", "now"},
 	}},
 	{"a link has a lease", "gateway-crash", audit.Resume3s, []edit{
