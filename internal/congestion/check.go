@@ -62,6 +62,9 @@ func (e *Estimator) readCheck(now mono.Time, train trainResult) {
 	case rate == 0 && e.history.at(e.prober.first).fate == lost:
 		rate, slow = guess, true
 	}
+	if rate != 0 { // a train that has joined a full queue proves little
+		rate = max(rate, e.history.deliveredRate())
+	}
 	switch {
 	case rate != 0 && (slow || train.dropped && rate < 2*guess) && rate < e.settledRate().Times(badNews):
 		e.lower(now, rate)

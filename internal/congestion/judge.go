@@ -52,8 +52,8 @@ func (e *Estimator) judgeLosses(now mono.Time, start int64, w *window) {
 		e.prober.spreadNext = w.queue < shallowQueue
 	} else if capacity, ok := e.history.ramp(e.changedAt, w.pacing); ok && capacity < w.pacing {
 		e.lower(now, capacity)
-	} else if !mixed && w.seemsThin() {
-		e.doubt(now, w.trainRate(), 0)
+	} else if rate, ok := w.seemsThin(); ok && !mixed {
+		e.doubt(now, rate, 0)
 	} else if !mixed && w.wary && w.lost >= cutLosses {
 		if rate, ok := e.history.flood(start); ok && rate < w.pacing.Times(badNews) {
 			e.doubt(now, rate, 0)

@@ -23,6 +23,8 @@ const (
 	shallowMargin = 0.96
 	// Even two pairs of packets rule a bottleneck out if they pass farFaster times the offered rate.
 	farFaster = 20
+	// A link is checked if it seems slower than thinRate. Keyframes seldom overflow a faster one.
+	thinRate = 20 * units.Mbps
 	// fewPairs is how many pairs of packets give a rough train rate, and manyPairs a sure one.
 	fewPairs  = 4
 	manyPairs = 20
@@ -123,11 +125,18 @@ func (w *window) cheapToPace() bool {
 		w.trainRate().Times(shallowMargin*raiseShare) > w.used
 }
 
-// seemsThin reports whether packets that left back to back may have met a thinner link than is known.
-// Jitter alone leaves over half of them in bunches, and a bottleneck behind jitter up to two fifths.
-func (w *window) seemsThin() bool {
-	if !w.wary && !w.paced() || w.train.count < waryPairs || 5*w.bunched > 2*w.train.count {
-		return false
+// seemsThin gives the rate of a link that may be thinner than is known, from packets that left back to back.
+// Jitter alone leaves over half of them in bunches, and most of those that are deep in a burst.
+func (w *window) seemsThin() (rate units.Rate, ok bool) {
+	switch {
+	case !w.wary && !w.paced() || !w.stretched():
+		return 0, false
+	case w.deep.count >= manyPairs && 4*w.deepSteps >= w.deep.count && 3*int64(w.longest) < w.deep.time:
+		rate = w.deep.rate()
+	case w.train.count >= waryPairs && 5*w.bunched <= 2*w.train.count:
+		rate = w.trainRate()
+	default:
+		return 0, false
 	}
-	return w.trainRate() < min(releaseRate/2, w.pacing.Times(badNews*badNews)) && w.stretched()
+	return rate, rate < min(thinRate, w.pacing.Times(badNews*badNews))
 }

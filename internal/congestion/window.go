@@ -14,6 +14,7 @@ const (
 	windowPackets = 6
 	// togetherSlack is how far apart two packets of one burst may be sent.
 	togetherSlack = 100
+	deepPlace     = 4
 )
 
 // tally adds up packets and the time that they took.
@@ -54,6 +55,8 @@ type window struct {
 	adjacent   tally  // those that arrived right after the packet before, over the gaps to it
 	train      tally  // those sent with no idle time since the arrival before, over the gaps to it
 	trainSent  tally  // the same, over the gaps in sending
+	deep       tally  // of train, those with deepPlace or more before them, whose gaps jitter hardly widens
+	deepSteps  int    // of them, those whose gap is leastStep or more
 	longest    micros // of train's gaps
 	bunched    int    // of train, those that came in under half of the time that its rate gives them
 	lost       int    // probes apart
@@ -102,6 +105,7 @@ func (h *history) measure(start int64, known situation) window {
 	together := func(before, packet *record) bool {
 		return packet.sent-before.sent <= togetherSlack+micros(perByte*float64(before.bytes))
 	}
+	place := 0                                  // of an arrival in its burst
 	before, unknown, untimed := start, false, 0 // the last arrival, and what lies between it and packet i
 	for i := start + 1; i <= h.newest; i++ {
 		previous, packet := h.at(i-1), h.at(i)
@@ -129,7 +133,15 @@ func (h *history) measure(start int64, known situation) window {
 			if before == i-1 {
 				w.adjacent.add(packet.bytes, gap)
 			}
-			if before == i-1 && together(previous, packet) {
+			if place++; !together(previous, packet) {
+				place = 0
+			}
+			if before == i-1 && place >= deepPlace {
+				if w.deep.add(packet.bytes, gap); gap >= leastStep {
+					w.deepSteps++
+				}
+			}
+			if before == i-1 && place > 0 {
 				w.train.add(packet.bytes, gap)
 				w.trainSent.add(packet.bytes, packet.sent-previous.sent)
 				w.longest = max(w.longest, gap)

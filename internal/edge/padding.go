@@ -20,14 +20,18 @@ const (
 	rehearsalStep = 10 * time.Millisecond
 	// leastRehearsal gives the client something to report, so that it is not taken for mute.
 	leastRehearsal = 100 * units.Kbps
+	// A burst whose report is lost proves nothing, so up to mostProofs are sent, proofGap apart.
+	mostProofs = 4
+	proofGap   = 400 * time.Millisecond
 )
 
 // rehearsal makes up in padding what a new connection's slots cannot send yet for want of keyframes.
 // Otherwise a thin link would be found only when the higher layers start, by overflowing base packets.
 type rehearsal struct {
 	ends, at mono.Time
-	owed     int  // bytes; below zero after a replay
-	timed    bool // a burst has been sent, if one was needed
+	owed     int // bytes; below zero after a replay
+	proofs   int // how often it has looked whether a burst is needed
+	proofAt  mono.Time
 }
 
 // sendPadding sends the packets that carry no media, and returns when more are due.
@@ -56,14 +60,14 @@ func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
 func (c *Client) rehearse(now mono.Time) mono.Time {
 	r := &c.mile.rehearsal
 	if r.ends == 0 && c.mile.used > 0 && c.wire.transportCC != 0 {
-		r.ends, r.at = now.Add(rehearsalSpan), now
+		r.ends, r.at, r.proofAt = now.Add(rehearsalSpan), now, now.Add(rehearsalSpan/2)
 	}
-	if r.ends != 0 && now >= r.ends.Add(-rehearsalSpan/2) && !r.timed && c.mile.estimator.Heard() {
+	if r.proofs < mostProofs && r.ends != 0 && now >= r.proofAt && c.mile.estimator.Heard() {
 		// If no keyframe has come yet, a burst of padding shows how the first ones must be paced.
 		if s := c.paddingSlot(); s != nil && s.RTX != 0 && !c.mile.limited && c.mile.estimator.BurstRate() == 0 {
 			c.pad(now, s, congestion.ProofBytes*3/2)
 		}
-		r.timed = true
+		r.proofs, r.proofAt = r.proofs+1, now.Add(proofGap)
 	}
 	if now >= r.ends || c.mile.limited || c.mile.estimator.BurstRate() >= slowRate {
 		return mono.Never
