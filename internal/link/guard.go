@@ -22,6 +22,8 @@ const (
 	// Rows for each packet of a speaker's keyframe, and of their other frames.
 	keyframeRows = 0.45
 	speakerRows  = 0.34
+	// A new speaker's frames count as keyframes for openingSpan, since a freeze then is the worst.
+	openingSpan = 550 * time.Millisecond
 	// A frame's rows follow its last packet, or this long after any other.
 	frameWait = 3 * time.Millisecond
 	// Other packets get a row for every backgroundRun of them, and a last one after idleWait.
@@ -44,7 +46,9 @@ type guard struct {
 	loss          float64
 	seen, blocks  int
 	allowance     float64
-	keyframeStamp uint32 // the RTP timestamp of the speaker's last keyframe
+	keyframeStamp uint32          // the RTP timestamp of the speaker's last keyframe
+	opener        media.SourceKey // whose it was
+	openedAt      mono.Time       // when that speaker's first one left
 
 	keyframe, speaker float64 // rows owed
 	owedAt            mono.Time
@@ -85,9 +89,11 @@ func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 		return
 	}
 	if header.Key && header.Kind != media.Microphone {
-		g.keyframeStamp = header.Timestamp
+		if g.keyframeStamp = header.Timestamp; header.Source != g.opener {
+			g.opener, g.openedAt = header.Source, now
+		}
 	}
-	if header.Timestamp == g.keyframeStamp {
+	if header.Timestamp == g.keyframeStamp || header.Source == g.opener && now.Sub(g.openedAt) < openingSpan {
 		g.keyframe += strength * keyframeRows
 	} else {
 		g.speaker += strength * speakerRows
