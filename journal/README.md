@@ -16,10 +16,12 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Starting a slot: replay, wait, or stand in](edge-starting-a-slot.md)
 - [Failover in a browser](failover-in-a-browser.md)
 - [The fault matrix](fault-matrix.md)
+- [A first-time operator, and files that had never run](a-first-time-operator.md)
 - [Fitting the all-hands on one machine](fitting-the-all-hands.md)
 - [Electing a trunk's gateways without terms](gateway-election.md)
 - [An independent check](independent-check.md)
 - [Inspection asks, and keeps nothing](inspection.md)
+- [Leaving a draining relay without a gap](leaving-a-draining-relay.md)
 - [Overload and bad input: what a critical reading found](overload-and-bad-input.md)
 - [SRTP is our own code; SDP, STUN and DTLS are pion's](own-srtp.md)
 - [The browser draws on canvases](pictures-on-canvases.md)

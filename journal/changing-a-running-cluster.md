@@ -62,8 +62,9 @@ what the other promises rest on.
 
 ## What did not work
 
-Attendees of the draining relay itself have a median gap of 133 ms and a p99 of 1,200 ms. Half of the lab's resume with
+Attendees of the draining relay itself had a median gap of 133 ms and a p99 of 1,200 ms. Half of the lab's resume with
 no marks, as browsers do, so they need a keyframe made after their move; when one has just been made, the limit of one
 a second holds them. With marks for all, the p99 was 498 ms. We guessed that senders and attendees moving together was
 the cause. It was not: moving senders 120 or 200 ms later, or attendees 700 or 1,200 ms later, left the p99 between
 1,068 and 1,204 ms. All still move at once.
+[Keeping the old relay playing](leaving-a-draining-relay.md) is what closed the gap.
