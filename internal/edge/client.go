@@ -40,7 +40,8 @@ type Client struct {
 	tracking    bool // its explicit stage has been keeping up with the floor
 	progress    map[protocol.SourceID]*progress
 	// movedAt is set for a client that resumed without saying what it has had.
-	movedAt mono.Time
+	movedAt     mono.Time
+	connectedAt mono.Time
 
 	meeting  *meeting
 	sender   *sender
@@ -88,7 +89,7 @@ func (c *Client) Connect(now mono.Time, link Link) {
 	if c.gone {
 		return
 	}
-	c.link, c.wire.overhead = link, link.Overhead()
+	c.link, c.wire.overhead, c.connectedAt = link, link.Overhead(), now
 	c.begin(now)
 }
 

@@ -18,6 +18,9 @@ import (
 // overlapSpan is how long the last relay is relied on: a wait at the gate, and a keyframe's round trip.
 const overlapSpan = feed.KeyframeInterval + 200*time.Millisecond
 
+// longestHold is how long a connected client's media waits for a TakeOver, which may have been refused.
+const longestHold = 2 * time.Second
+
 // handover is a client's part in that.
 type handover struct {
 	held  bool // its last relay still serves it, so it is sent nothing
@@ -78,6 +81,14 @@ func (c *Client) TakeOver(now mono.Time, marks []protocol.Mark) {
 		c.hearing.resume(now, marks, c.movedAt != 0)
 	}
 	c.begin(now)
+}
+
+// stillHeld starts a client without marks if they are overdue.
+func (c *Client) stillHeld(now mono.Time) bool {
+	if c.link != nil && now.Sub(c.connectedAt) >= longestHold {
+		c.TakeOver(now, nil)
+	}
+	return c.handover.held
 }
 
 func (c *Client) takeMarks(now mono.Time, resumed bool, marks []protocol.Mark) {

@@ -45,3 +45,14 @@ func TestAHandoverLeavesNoGapAndRepeatsNothingWhileTheGateIsShut(t *testing.T) {
 		}
 	}
 }
+
+func TestAClientWhoseMarksNeverComeIsServedAnyway(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	session := viewerSession(1)
+	session.Resumed, session.Overlap = true, true
+	v := w.addViewer(session, netem.Shape{})
+	v.watch(1)
+	w.run(longestHold + time.Second)
+	v.expect(1, protocol.High, "")
+}

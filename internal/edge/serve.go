@@ -31,7 +31,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	if c.clogged && !slices.ContainsFunc(c.showing, (*slot).midFrame) {
 		return c.reviewAt // and it asks for no keyframe, which would burden all other viewers
 	}
-	if c.handover.held {
+	if c.handover.held && c.stillHeld(now) {
 		return c.reviewAt
 	}
 	if c.link == nil {
