@@ -11,6 +11,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [How a client leaves a relay and finds the next](client-failover.md)
 - [The cost of one relay](cost-of-one-relay.md)
 - [Each lab client runs on its own clock](crowd-on-its-own-clock.md)
+- [One loop to a core](one-loop-to-a-core.md)
 - [What a connection costs, and what its replies wait for](desk.md)
 - [Fan-out: slots that pull, padded runs, and parked loops](edge-fan-out.md)
 - [Starting a slot: replay, wait, or stand in](edge-starting-a-slot.md)

@@ -19,7 +19,8 @@ signalling, its script and its timers are played in the order of their instants,
 computes arrival times instead of sleeping. So measurements do not depend on when a socket was read.
 Only answers do, and an answer that has 12 ms of last mile to cross is not late for 12 ms.
 
-Sweeps are 50 ms apart where only routine feedback waits, and 100 ms on plain lines in a large crowd.
+Sweeps were at first 50 ms apart where only routine feedback waited, and 100 ms on plain lines in a large crowd.
+They now follow the client's feedback, and the loops have changed too: see [one loop to a core](one-loop-to-a-core.md).
 A last mile's losses are seeded, so the lab looks ahead on a copy of the link, and watches a client
 closely only from shortly before a loss. Its NACK then leaves on time.
 

@@ -67,7 +67,7 @@ In that first run a trunk at 1 Mbps also shed base layers: 29 streams froze for 
 
 | Change | As strict? |
 |---|---|
-| The crowd's routine sweeps give way, pause during notices, and are due after 600 ms | For measurements, yes: they use the kernel's timestamps. As a load, **no**: a large crowd's feedback comes in clumps, away from switches, and up to 600 ms late without voiding the run. That may flatter full-size CPU and switch figures. Not fixed; docs/lab.md says so. |
+| The crowd's routine sweeps give way, pause during notices, and are due after 600 ms | For measurements, yes: they use the kernel's timestamps. As a load, **no**: a large crowd's feedback comes in clumps, away from switches, and up to 600 ms late without voiding the run. That may flatter full-size CPU and switch figures. **Fixed** [later](one-loop-to-a-core.md). |
 | Acknowledgements and statuses wait for a sweep | Their instants are unchanged. But `last-ack` chose its victim from stale ones. **Fixed** for scenarios that name it. |
 | Floor and source notices are answered ahead of waiting media; a member is due from that notice | Yes. Nothing is sent before the notice arrives, it is recorded in its turn, and lateness until then is counted. |
 | Feedback every 60 ms, and `TestFeedbackRates` | Yes. Chromium measured 62 ms, and the tolerance is the same. |

@@ -90,6 +90,9 @@ func TestEveryKindOfClientThroughTheLossOfARelay(t *testing.T) {
 	if result.Attendees != 12 || result.Senders != 4 || result.Refused != 0 || len(result.Switches) != 4 {
 		t.Errorf("got %d attendees, %d senders, %d refused and %d switches", result.Attendees, result.Senders, result.Refused, len(result.Switches))
 	}
+	if lab := result.Lab; min(lab.FeedbackLag.Count, lab.RequestLag.Count, lab.Lag.Count) == 0 {
+		t.Errorf("some of the crowd's own lag was not measured: %+v", lab)
+	}
 	for _, view := range result.Views {
 		if view.TileDelay.Count == 0 || (view.SwitchOtherWait.Count == 0) != (view.Name == "talk/broken") {
 			t.Errorf("%s had %d tile frames and %d switches", view.Name, view.TileDelay.Count, view.SwitchOtherWait.Count)

@@ -92,8 +92,9 @@ func (o *Outcome) merge(other Outcome) {
 var (
 	// The first is under one frame at 30 frames a second. A sender that is later than the second makes a freeze by itself.
 	lagLimits = limits{25 * time.Millisecond, 200 * time.Millisecond}
-	// Routine feedback gives way to all else. It states the true arrival times however late it leaves.
-	feedbackLimits = limits{200 * time.Millisecond, 600 * time.Millisecond}
+	// Routine feedback gives way to all else. It states the true arrival times however late it leaves. The
+	// first is two reports.
+	feedbackLimits = limits{120 * time.Millisecond, 400 * time.Millisecond}
 )
 
 // limits bound 99% of some lags, and all of them.
