@@ -27,14 +27,16 @@ A loop that has a core to itself needs no pause: it does what is urgent first, a
 | The same on fewer cores | 10 | 9.4 | 2 / 82 | 8 / 81 | 195 / 511 |
 | Workers pass their cores round | 12 | | 3 / 51 | 4 / 40 | 58 / 205 |
 
-RUNS
+The whole scenario, with its faults, was then valid and broke no promise on seeds 2, 3 and 4. The attendees' lag was 2 / 80, 2 / 54 and
+3 / 90, and the feedback's 58 / 212, 61 / 287 and 59 / 297. On the first two, half of all reports left within 1 ms of their instant.
+A run is now void if feedback is later than 120 / 400.
 
 Ten cores for the crowd gave the relays nothing: switch excess p99 was 634 ms, against 560 with twelve.
 
 ## Three kinds of stall
 
-- **Page faults.** On this virtual machine the first touch of a huge page takes about 15 ms, and each worker's heap grew by a few a
-  second. It now touches its reserve at the start, and holds the collector's goal there so that the runtime keeps it.
+- **Page faults.** On this virtual machine the first touch of a huge page is slow: clearing them took the workers 40 ms of each
+  second, as their heaps grew. Each now touches its reserve at the start, and holds the collector's goal there so that the runtime keeps it.
 - **A blocking read.** With one thread, the goroutine that waited for the runner held it for 20 ms after each status request.
   We blamed the page faults for all of these gaps, and they were still there when the faults had gone.
 - **A slow core.** One worker fell 450 ms behind with nothing else on its core; we suppose that the host was using its twin. Moving
@@ -67,4 +69,4 @@ The first three are the kernel and AES. Feedback that leaves on time costs more 
 - **Overload fed itself** here too. A sweep that found nothing made a client watchful, so a relay that stalled cost the crowd up to
   four times the visits. Such a client is now served at its own timers.
 
-Comparing payloads with a good copy instead of hashing them could save under 0.3 cores, which is all that the hash takes. We did not build it.
+Comparing payloads with a good copy instead of hashing them could save at most the 0.3 cores that the hash takes. We did not build it.
