@@ -86,6 +86,7 @@ type Host struct {
 	LabCPUCores   float64       `json:"lab_cpu_cores"`
 	ClockError    float64       `json:"clock_error_ms"` // against the first host's
 	ShaperLag     audit.Summary `json:"shaper_lag_ms"`
+	ShaperWorstAt string        `json:"shaper_worst_at,omitempty"` // when its worst lag ended
 	Crowd         crowd.Health  `json:"crowd"`
 }
 

@@ -82,6 +82,9 @@ func addHost(result *report.Report, record *Record) {
 		Name: record.Hosts.Name(record.Hosts.Self), Cores: record.Cores, Relays: len(record.Relays), Attendees: record.Clients.Records.Counts.Attendees,
 		LabCPUCores: record.LabCPUCores, ClockError: record.ClockError, ShaperLag: record.Shaper.Lag.Summary(), Crowd: record.Clients.Strain.Health(),
 	}
+	if record.Shaper.WorstAt != 0 {
+		host.ShaperWorstAt = record.Timeline.Stamp(record.Shaper.WorstAt)
+	}
 	for _, relay := range record.Relays {
 		host.RelayCPUCores += relay.CPUCores
 	}

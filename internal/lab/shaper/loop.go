@@ -41,6 +41,7 @@ type loop struct {
 	inbox     []byte     // parcels from other hosts
 	collected []linkaudit.Crossing
 	lag       audit.Distribution
+	worstAt   mono.Time
 	noTrunk   int64
 }
 
@@ -206,8 +207,12 @@ func (l *loop) release() {
 
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	worst := l.lag.Max
 	for _, due := range l.due {
 		l.lag.AddDuration(sent.Sub(due))
+	}
+	if l.lag.Max > worst {
+		l.worstAt = sent
 	}
 	l.collected = append(l.collected, l.seen...)
 	l.due, l.seen = l.due[:0], l.seen[:0]
@@ -223,8 +228,7 @@ func (l *loop) collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 func (l *loop) addHealth(health *Health) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	health.Lag.Merge(&l.lag)
-	health.NoTrunk += l.noTrunk
+	health.Merge(&Health{Lag: l.lag, WorstAt: l.worstAt, NoTrunk: l.noTrunk})
 }
 
 func (l *loop) reset() {

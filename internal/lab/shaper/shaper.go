@@ -21,6 +21,7 @@ import (
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/mono"
 	"trunkline/internal/udp"
 )
 
@@ -132,6 +133,7 @@ func (s *Shaper) Collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 // Health says how faithfully the shaper did its work.
 type Health struct {
 	Lag     audit.Distribution // how late each packet went on, in ms
+	WorstAt mono.Time          // when the latest of them did
 	Dropped uint64             // by the shaper's own sockets
 	NoTrunk int64              // packets sent between regions that no trunk joins
 }
@@ -165,8 +167,11 @@ func (s *Shaper) Health() *Health {
 	return health
 }
 
-// Merge adds another host's health to h.
+// Merge adds another loop's or host's health to h.
 func (h *Health) Merge(other *Health) {
+	if other.Lag.Max > h.Lag.Max {
+		h.WorstAt = other.WorstAt
+	}
 	h.Lag.Merge(&other.Lag)
 	h.Dropped += other.Dropped
 	h.NoTrunk += other.NoTrunk
