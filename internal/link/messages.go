@@ -12,7 +12,7 @@ import (
 
 // Messages are a reliable stream of bytes, each message after its length.
 const (
-	// messageWindow is the most bytes in flight.
+	// messageWindow is the most bytes in sending.
 	messageWindow = 32 << 10
 	// While urgent bytes await their acknowledgement, and are no more than maxRepeated, every
 	// control packet repeats them. On a trunk urgentRepeats extra packets follow the first,
@@ -63,6 +63,13 @@ type outbox struct {
 	resendAt  mono.Time
 	paidUntil mono.Time // when the repeats so far have been earned
 	overdrawn bool
+	sendings  []sending // oldest first
+}
+
+// sending says when the bytes up to an offset were sent.
+type sending struct {
+	end int64
+	at  mono.Time
 }
 
 func (o *outbox) end() int64 { return o.acked + int64(len(o.unacked)) }
@@ -87,7 +94,7 @@ func (o *outbox) due() mono.Time {
 // appendChunk appends an offset and as many bytes as the packet has room for, if any are to be sent.
 func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pack.Writer {
 	if o.sent == o.acked || now >= o.resendAt {
-		o.sent, o.resendAt = o.acked, now.Add(resendAfter(rtt))
+		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
 	}
 	from := o.sent
 	if o.overdrawn = o.paidUntil > now.Add(repeatBurst); o.repeating() {
@@ -99,7 +106,9 @@ func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pa
 	if end <= from {
 		return w
 	}
-	o.sent = max(o.sent, end)
+	if end > o.sent {
+		o.sent, o.sendings = end, append(o.sendings, sending{end, now})
+	}
 	return append(w.Uint(uint64(from)), o.unacked[from-o.acked:end-o.acked]...)
 }
 
@@ -109,7 +118,12 @@ func (o *outbox) acknowledge(now mono.Time, received int64, rtt time.Duration) b
 		return false
 	}
 	o.unacked = o.unacked[received-o.acked:]
-	o.acked, o.sent, o.resendAt = received, max(o.sent, received), now.Add(resendAfter(rtt))
+	o.acked, o.sent = received, max(o.sent, received)
+	// The next bytes' round trip began when they left, and not with this acknowledgement. But while
+	// acknowledgements keep coming, those bytes are more likely queued than lost.
+	if o.sendings = slices.DeleteFunc(o.sendings, func(f sending) bool { return f.end <= received }); len(o.sendings) > 0 {
+		o.resendAt = max(o.sendings[0].at.Add(resendAfter(rtt)), now.Add(resendSlack))
+	}
 	return o.sent < o.end()
 }
 

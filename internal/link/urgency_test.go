@@ -42,3 +42,20 @@ func TestABurstOfLossCostsOnlyOneRoundTrip(t *testing.T) {
 		t.Fatal("the burst has not been mended")
 	}
 }
+
+func TestALossInAFlurryCostsOneRoundTrip(t *testing.T) {
+	const before, after, gap = 30, 10, 2 * time.Millisecond
+	shape := netem.Shape{Delay: 60 * time.Millisecond}
+	p := newPair(t, shape, 1, true)
+	p.run(time.Second)
+	for i := range before + 1 + after {
+		if p.a.path.SetShape(shape); i == before {
+			p.a.path.SetShape(netem.Shape{Loss: 1})
+		}
+		p.a.SendMessage(make([]byte, maxRepeated), Urgent) // so large that no repeat mends the loss
+		p.run(gap)
+	}
+	if p.run(3*shape.Delay + 2*resendSlack - after*gap); len(p.b.messages) != before+1+after {
+		t.Fatalf("%d messages have arrived", len(p.b.messages))
+	}
+}
