@@ -20,9 +20,9 @@ const (
 	reviewEvery = 250 * time.Millisecond
 )
 
-// reserveHeap takes so much memory from the system now, on huge pages, and keeps it. On a virtual machine
+// ReserveHeap takes so much memory from the system now, on huge pages, and keeps it. On a virtual machine
 // the first touch of a huge page can stall a loop for longer than its requests may be late.
-func reserveHeap(bytes int) {
+func ReserveHeap(bytes int) {
 	hugepages.Prefer(bytes)
 	block := make([]byte, bytes)
 	for at := 0; at < bytes; at += os.Getpagesize() {

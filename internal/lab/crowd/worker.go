@@ -83,7 +83,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		}
 	}
 	if len(attendees) > loopAttendees {
-		reserveHeap(len(attendees) * attendeeHeap)
+		ReserveHeap(len(attendees) * attendeeHeap)
 	}
 	// Neighbours in the cast share a region and hear of a switch together, so they are dealt apart.
 	loops := ceil(len(attendees), loopAttendees)

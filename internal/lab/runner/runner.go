@@ -32,6 +32,9 @@ import (
 // which would make the shaper wait.
 const leastThreads = 6
 
+// sharedHeap has room for the bursts that wait to go to other hosts.
+const sharedHeap = 128 << 20
+
 // ErrInterrupted is why a run is void when its context was cancelled.
 var ErrInterrupted = errors.New("the run was interrupted")
 
@@ -99,6 +102,9 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		return nil, err
 	}
 	defer r.group.Close()
+	if r.Hosts.Count() > 1 {
+		crowd.ReserveHeap(sharedHeap)
+	}
 	r.Fleet.Placement, r.Fleet.Address = r.placement, r.Hosts.Address()
 	if r.fleet, err = fleet.New(s, r.Fleet); err != nil {
 		return nil, err

@@ -32,7 +32,7 @@ type loop struct {
 	inFlight delayLine
 	due      []mono.Time // of the packets in the writer
 	seen     []linkaudit.Crossing
-	fed      []*peer // that have been given parcels since the last release
+	fed      []*peer // that have parcels of this loop waiting
 	parcels  []byte  // the inbox before this one
 
 	handed []linkaudit.Crossing // only collect uses it
@@ -67,15 +67,17 @@ func newLoop(shaper *Shaper) (*loop, error) {
 func (l *loop) run() {
 	for !l.shaper.stopping.Load() {
 		deadline := l.inFlight.next()
+		if len(l.fed) > 0 { // a peer's socket was full
+			deadline = min(deadline, audit.Now()+tick)
+		}
 		if deadline != mono.Never {
 			deadline = audit.ToMono(deadline + tick - 1 - (deadline+tick-1)%tick)
 		}
-		for _, to := range l.waiter.Wait(deadline) {
-			packets := l.reader.Read(l.shaper.sockets[to])
-			for i := range packets {
-				if from, known := l.shaper.byAddress[packets[i].Remote]; known {
-					l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
-				}
+		for _, id := range l.waiter.Wait(deadline) {
+			if relays := len(l.shaper.relays); id < relays {
+				l.readRelays(id)
+			} else {
+				l.readPeer(l.shaper.peers[id-relays])
 			}
 		}
 		l.unpack()
@@ -83,11 +85,39 @@ func (l *loop) run() {
 	}
 }
 
-// post takes a whole parcel from another host. Any goroutine may call it.
-func (l *loop) post(parcel []byte) {
+// readRelays takes what this host's relays have sent to one relay.
+func (l *loop) readRelays(to int) {
+	packets := l.reader.Read(l.shaper.sockets[to])
+	for i := range packets {
+		if from, known := l.shaper.byAddress[packets[i].Remote]; known {
+			l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
+		}
+	}
+}
+
+func (l *loop) readPeer(from *peer) {
+	err := from.read(len(l.shaper.relays), func(p parcel) {
+		switch owner := l.shaper.loopInto(int(p.to)); {
+		case p.shaped:
+			l.deliver(p)
+		case owner == l:
+			l.enter(p)
+		default:
+			owner.post(p)
+		}
+	})
+	if err != nil {
+		l.waiter.RemoveDescriptor(from.socket)
+		from.lose(from.host, err)
+	}
+}
+
+// post has the loop enter a parcel that another has read.
+func (l *loop) post(p parcel) {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.inbox = append(l.inbox, parcel...)
+	l.inbox = p.append(l.inbox)
+	l.mutex.Unlock()
+	l.waiter.Wake()
 }
 
 func (l *loop) unpack() {
@@ -95,12 +125,9 @@ func (l *loop) unpack() {
 	l.parcels, l.inbox = l.inbox, l.parcels[:0]
 	l.mutex.Unlock()
 	for stream := l.parcels; len(stream) > 0; {
-		p, size, _ := parseParcel(stream, len(l.shaper.relays)) // it was parsed before it was posted
-		if stream = stream[size:]; p.shaped {
-			l.deliver(p)
-		} else {
-			l.enter(p)
-		}
+		p, size, _ := parseParcel(stream, len(l.shaper.relays)) // post wrote it
+		l.enter(p)
+		stream = stream[size:]
 	}
 }
 
@@ -193,10 +220,7 @@ func (l *loop) path(from, to int) *path {
 
 // release sends what is due, and publishes what the loop has seen.
 func (l *loop) release() {
-	for _, p := range l.fed {
-		p.flush()
-	}
-	l.fed = l.fed[:0]
+	l.fed = slices.DeleteFunc(l.fed, (*peer).flush)
 	for now := audit.Now(); l.inFlight.next() <= now; {
 		held := l.inFlight.take()
 		l.writer.Send(l.shaper.sockets[held.from], udp.Path{Remote: l.shaper.listen[held.to]}, held.packet())

@@ -2,10 +2,15 @@ package shaper
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
+
+	"golang.org/x/sys/unix"
 
 	"trunkline/internal/lab/hosts"
 )
@@ -17,14 +22,31 @@ const (
 )
 
 // peer is the shaper of another host. Packets go to it over TCP, many to a segment: that costs a
-// slow network least, and any loss shows as lag.
+// slow network least, and any loss shows as lag. The loops read and write the socket themselves,
+// since on a virtual machine each hand-over between threads can cost a millisecond.
 type peer struct {
-	conn    net.Conn
-	ready   chan struct{}
+	host    int
+	socket  int // never blocks
+	lose    func(host int, err error)
 	dropped atomic.Uint64
+	unread  []byte // the start of a parcel; only the loop that watches the socket uses it
 
 	mutex   sync.Mutex // guards backlog
 	backlog []byte
+}
+
+// detach takes a connection's socket away from Go's poller.
+func detach(conn net.Conn) (socket int, err error) {
+	system, ok := conn.(syscall.Conn)
+	if !ok {
+		return 0, errors.ErrUnsupported
+	}
+	raw, err := system.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(fd uintptr) { socket, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return socket, errors.Join(controlErr, err, conn.Close())
 }
 
 // connect finds the hosts that have this one's regions, or regions that a trunk joins to them.
@@ -47,10 +69,14 @@ func (s *Shaper) connect(ctx context.Context, group *hosts.Group) error {
 		if err != nil {
 			return err
 		}
-		p := &peer{conn: conn, ready: make(chan struct{}, 1)}
+		p := &peer{host: host, lose: group.Lose, unread: make([]byte, 0, readBuffer)}
+		if p.socket, err = detach(conn); err != nil {
+			return err
+		}
 		s.peers[host] = p
-		go func() { group.Lose(host, p.write(group)) }()
-		go func() { group.Lose(host, s.read(conn)) }()
+		if err := s.loops[host%len(s.loops)].waiter.AddDescriptor(p.socket, len(s.relays)+host); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -78,53 +104,42 @@ func (p *peer) queue(parcel parcel) {
 	p.backlog = parcel.append(p.backlog)
 }
 
-func (p *peer) flush() {
-	select {
-	case p.ready <- struct{}{}:
-	default:
+// flush writes as much as the socket takes, and reports whether nothing is left to try again.
+func (p *peer) flush() (done bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if len(p.backlog) == 0 {
+		return true
 	}
+	written, err := unix.Write(p.socket, p.backlog)
+	if err != nil && !mayRetry(err) {
+		p.lose(p.host, err)
+		written = len(p.backlog)
+	}
+	p.backlog = slices.Delete(p.backlog, 0, max(0, written))
+	return len(p.backlog) == 0
 }
 
-func (p *peer) write(group *hosts.Group) (err error) {
-	for batch := []byte(nil); err == nil; {
-		select {
-		case <-group.Done():
-			return group.Err()
-		case <-p.ready:
-		}
-		p.mutex.Lock()
-		batch, p.backlog = p.backlog, batch[:0]
-		p.mutex.Unlock()
-		_, err = p.conn.Write(batch)
-	}
-	return err
-}
+func mayRetry(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
 
-// read hands each parcel from another host to the loop of the region that it goes to.
-func (s *Shaper) read(conn net.Conn) error {
-	var fed []*loop
-	for buffer, filled := make([]byte, readBuffer), 0; ; fed = fed[:0] {
-		count, err := conn.Read(buffer[filled:])
-		if err != nil {
+// read passes on each whole parcel that has come. Its packet is valid during that call.
+func (p *peer) read(relays int, take func(parcel)) error {
+	count, err := unix.Read(p.socket, p.unread[len(p.unread):cap(p.unread)])
+	switch {
+	case mayRetry(err):
+		return nil
+	case err != nil:
+		return err
+	case count == 0:
+		return io.EOF
+	}
+	for stream := p.unread[:len(p.unread)+count]; ; {
+		parcel, size, err := parseParcel(stream, relays)
+		if size == 0 {
+			p.unread = append(p.unread[:0], stream...)
 			return err
 		}
-		stream := buffer[:filled+count]
-		for {
-			p, size, err := parseParcel(stream, len(s.relays))
-			if err != nil {
-				return err
-			} else if size == 0 {
-				break
-			}
-			l := s.loopInto(int(p.to))
-			if l.post(stream[:size]); !slices.Contains(fed, l) {
-				fed = append(fed, l)
-			}
-			stream = stream[size:]
-		}
-		filled = copy(buffer, stream)
-		for _, l := range fed {
-			l.waiter.Wake()
-		}
+		take(parcel)
+		stream = stream[size:]
 	}
 }

@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
@@ -207,6 +209,11 @@ func (s *Shaper) Close() error {
 	var errs []error
 	for _, loop := range s.loops {
 		errs = append(errs, loop.waiter.Close())
+	}
+	for _, p := range s.peers {
+		if p != nil {
+			errs = append(errs, unix.Close(p.socket))
+		}
 	}
 	for _, socket := range s.sockets {
 		errs = append(errs, socket.Close())
