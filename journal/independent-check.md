@@ -60,6 +60,7 @@ In that first run a trunk at 1 Mbps also shed base layers: 29 streams froze for 
 - When a route changed, a relay could get a packet that it had already sent on: 47 and 126 in the runs of plan A. Those that we traced came
   down a second path, over other trunks, and not descendants of the relay's own copy. That is no loop
   [by descent](auditing-links.md#loops-follow-descent), but it would count under the widest reading of `no_loops`.
+  [Moving a tree](moving-a-tree.md) tells what was done about it.
 - Sorted by time, thousands of packets seemed to return to a region. The machines' clocks were up to 35 ms apart, so some
   arrived before they were sent. Judged with no clock, no packet's trunk crossings form a cycle, in any of the three runs.
 
