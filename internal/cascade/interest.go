@@ -20,10 +20,10 @@ func (s regionSet) has(region int) bool { return s&(1<<region) != 0 }
 
 // interest is what a neighbour and this relay have told each other of one meeting.
 type interest struct {
-	peer         *neighbour
-	theirs, mine statement
-	regions      regionSet // theirs, in this relay's numbers
-	pressing     bool      // it, or one behind it, had entries from another region when it spoke
+	peer          *neighbour
+	theirs, mine  statement
+	regions       regionSet // theirs, in this relay's numbers
+	pressingUntil mono.Time // see pressingSpan
 }
 
 type statement struct {
@@ -74,11 +74,13 @@ func (n *Node) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
 	}
 }
 
-func (n *Node) receiveInterest(from *neighbour, r *pack.Reader) {
+func (n *Node) receiveInterest(now mono.Time, from *neighbour, r *pack.Reader) {
 	if name, theirs, pressing := r.Text(), (statement{regionSet(r.Uint()), r.Bool()}), r.Bool(); r.OK() {
 		m := n.meeting(name)
 		changed := m.interestOf(from)
-		changed.theirs, changed.pressing = theirs, pressing
+		if changed.theirs = theirs; pressing {
+			changed.pressingUntil = now.Add(pressingSpan)
+		}
 		n.noteInterest(m, changed)
 	}
 }

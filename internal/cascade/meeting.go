@@ -12,9 +12,10 @@ import (
 
 // meeting is what a relay knows of one meeting that it serves, carries, or has in its region.
 type meeting struct {
-	name    string
-	watches []watch
-	entries ordered.Map[entryKey, *entry]
+	name        string
+	watches     []watch
+	servedSince mono.Time
+	entries     ordered.Map[entryKey, *entry]
 
 	interests []interest
 	regions   regionSet // whose entries this relay wants, for itself or for one behind it
@@ -84,6 +85,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	case request.Clients > 0:
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
+			m.servedSince = now
 			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
 		}
 		n.greet(now, tap, m)

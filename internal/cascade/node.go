@@ -266,7 +266,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 	from := n.neighbour(peer)
 	switch r.Byte() {
 	case kindInterest:
-		n.receiveInterest(from, &r)
+		n.receiveInterest(now, from, &r)
 	case kindEntry:
 		n.receiveEntry(now, &r)
 	case kindDemand:

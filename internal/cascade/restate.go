@@ -13,6 +13,9 @@ import (
 // changes hands they all cross it again. Messages arrive in order, so they could hold up the few that
 // bring media back. Those are the pressing ones, and the rest are idle.
 const (
+	// A statement is pressing if its speaker has entries from another region, and for pressingSpan after
+	// it has begun to serve the meeting, or been given a pressing one. Its client may have lost a relay.
+	pressingSpan = 3 * time.Second
 	// Idle statements leave half of a link's window free.
 	idleBacklog = 16 << 10
 	// A new link on a trunk takes only firstIdle of them for two round trips and firstSlack, in which
@@ -37,9 +40,9 @@ func (to *neighbour) hasRoom(now mono.Time) bool {
 
 // state tells a neighbour this relay's interest, now or when the link has room.
 func (n *Node) state(now mono.Time, m *meeting, with interest, mine statement) {
-	pressing, near := false, m.writes
+	pressing, near := len(m.watches) > 0 && now.Sub(m.servedSince) < pressingSpan, m.writes
 	for _, i := range m.interests {
-		pressing, near = pressing || i.pressing, near || i.theirs.writes
+		pressing, near = pressing || now < i.pressingUntil, near || i.theirs.writes
 	}
 	for _, e := range m.entries.All() {
 		pressing = pressing || e.home.Region != n.Mesh.Self().Region

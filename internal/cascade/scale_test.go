@@ -80,7 +80,13 @@ func TestOtherPeoplesMeetingsCostARelayNoEntryAndNoTraffic(t *testing.T) {
 	// Nor do they slow a takeover, where a gateway is told of them all again.
 	w.sender[[2]int{1, 2}].down = true
 	since := w.now
-	w.run(3 * time.Second)
+	w.run(100 * time.Millisecond)
+	w.hold(meetings, a[0], c[1]) // as when clients have moved
+	w.run(650 * time.Millisecond)
+	if _, listed := c[1].sources[protocol.SourceID(100+2*meetings)]; !listed {
+		t.Error("a meeting that has just come to a relay waits behind the others")
+	}
+	w.run(2250 * time.Millisecond)
 	if gap := c[0].longestGap(protocol.High, since); gap > 750*time.Millisecond {
 		t.Errorf("no picture for %v", gap)
 	}
@@ -135,7 +141,7 @@ func TestEntriesAndMediaGoRoundCutsInARegion(t *testing.T) {
 // shape. Each has a camera on three relays of one region, and every tenth has one of those in the next region.
 func BenchmarkMeetings(b *testing.B) {
 	trunks := []string{"cb", "ba", "bd", "ad", "ae", "ce", "af", "dh", "fg", "gh", "gi", "fj", "jk", "ik", "kl", "lm", "mn", "no", "oc", "mp", "pc"}
-	for _, meetings := range []int{0, 500, 5000} {
+	for _, meetings := range []int{0, 5000} {
 		b.Run(fmt.Sprint(meetings), func(b *testing.B) {
 			for b.Loop() {
 				measureMeetings(b, newWorld(b, slices.Repeat([]int{25}, 16), trunks...), meetings)
@@ -186,21 +192,17 @@ func measureMeetings(b *testing.B, w *world, meetings int) {
 	}
 
 	w.sender[[2]int{0, 5}].down = true
-	since, before := w.now, 0
-	for _, r := range gateways {
-		before += r.control
-	}
-	w.run(6 * time.Second)
+	since, during := w.now, w.controlKbps()
 	var gap time.Duration
 	for _, region := range hosts {
 		gap = max(gap, region[1].longestGap(protocol.High, since))
 	}
 	b.ReportMetric(float64(gap.Milliseconds()), "takeover-ms")
-	after := 0
+	var kbps float64
 	for _, r := range gateways {
-		after += r.control
+		kbps += during[r.Name]
 	}
-	b.ReportMetric(float64(after-2*before)/1000/float64(len(gateways)), "takeover-kB/gateway")
+	b.ReportMetric(kbps/float64(len(gateways)), "takeover-gateway-kbps")
 }
 
 func TestAListenerIsKnownOnlyWhereItsMeetingIsServedOrCarried(t *testing.T) {
