@@ -1,7 +1,7 @@
 # Which part of a split region goes on, and who moves
 
 **Problem.** No packet may return to a region, so the two parts of a split region cannot exchange media through a third.
-One part gets the trunks, and the other's clients move there. The rule was "the larger, then the lowest name". In 11 of the 31 seeds that
+One part gets the trunks, and the other's clients move there. The rule was "the larger, then the lowest name". In about a third of the 31 seeds that
 broke `resume_3s`, that rule or the one for moving clients chose badly, and media waited for the partition to heal.
 
 **Options.** Giving both parts a link on each trunk would send packets across it twice. Choosing by what the routes reach would feed
@@ -10,7 +10,7 @@ trunks that it has links on, by the cluster file, and then the relays at both en
 
 | Wrong guess | Seed | Now |
 |---|---|---|
-| The reach can be stated at once, and from all the far relays that a part has links with. | 235: each election closed links, and the trunk changed hands nine times in 1.5 s | It is stated after the time to dial, counts the greatest far part, and outlasts a closed link. |
+| The reach can be stated at once, and from all the far relays that a part has links with. | 235: each election closed links, and the trunk changed hands about ten times in 1.5 s | It is stated after the time to dial, counts the greatest far part, and outlasts a closed link. |
 | The loser will learn at its next handshake. | 19429: it ran another trunk for 200 ms | It is told before its link closes. |
 
 ## Stranded
