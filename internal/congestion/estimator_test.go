@@ -171,6 +171,14 @@ func TestNoiseLowersNobody(t *testing.T) {
 			s.changes = []change{{3 * time.Second, s.shape}}
 			s.changes[0].shape.Delay += 100 * ms
 		}},
+		condition{"a busy machine stalls", func(s *setup) {
+			for at := 2 * time.Second; at < s.duration; at += 1010 * ms {
+				for i, extra := range []time.Duration{60 * ms, 200 * ms, 340 * ms, 0} {
+					s.changes = append(s.changes, change{at + time.Duration(i)*20*ms, s.shape})
+					s.changes[len(s.changes)-1].shape.Delay += extra
+				}
+			}
+		}},
 		condition{"cut", func(s *setup) {
 			s.changes = []change{{3 * time.Second, s.shape}, {5 * time.Second, s.shape}}
 			s.changes[0].shape.Loss = 1
@@ -221,12 +229,19 @@ func TestKeyframesArePacedIntoASmallQueue(t *testing.T) {
 }
 
 func TestSwingingCapacity(t *testing.T) {
-	each(t, "trunk", trunk(), slices.Concat(noise[:1], noise[6:], queues[:3]), func(f *figures, s setup) {
+	each(t, "trunk", trunk(), slices.Concat(noise[:1], noise[6:], queues[:3]), swing(units.Mbps, 30*time.Second))
+	each(t, "trunk for a minute", trunk(), noise[:1], swing(units.Mbps, time.Minute))
+	each(t, "home", home(), slices.Concat(noise[:1], queues[1:3]), swing(150*units.Kbps, time.Minute))
+}
+
+// swing changes a link's capacity every 1 to 3 s, to 4 to 400 times unit.
+func swing(unit units.Rate, duration time.Duration) func(*figures, setup) {
+	return func(f *figures, s setup) {
 		random := rand.New(rand.NewPCG(f.seed, 2))
-		s.duration = 30 * time.Second
+		s.duration = duration
 		for at := time.Second; at < s.duration-time.Second; at += time.Duration(10+random.IntN(21)) * momentLength {
 			s.changes = append(s.changes, change{at, s.shape})
-			s.changes[len(s.changes)-1].shape.Capacity = []units.Rate{4, 6, 9, 14, 25, 400}[random.IntN(6)] * units.Mbps
+			s.changes[len(s.changes)-1].shape.Capacity = []units.Rate{4, 6, 9, 14, 25, 400}[random.IntN(6)] * unit
 		}
 		sim := simulate(s, f.seed)
 		var worst, used, usable float64
@@ -240,7 +255,7 @@ func TestSwingingCapacity(t *testing.T) {
 		}
 		f.atMost("overflow ends", worst, 1)
 		f.atMost("unused", 1-used/usable, 0.5)
-	})
+	}
 }
 
 func TestATrunkIsMeasuredBeforeItsFirstLoad(t *testing.T) {

@@ -39,3 +39,19 @@ func TestAHigherRatePaysTheDebtSooner(t *testing.T) {
 		t.Errorf("10 kB at 4 Mbps are paid after %v", p.Next().Sub(now))
 	}
 }
+
+func TestALateDriverCatchesUpByHalfOfTheQueue(t *testing.T) {
+	for queue, want := range map[time.Duration]int{0: 5, 20 * ms: 11, time.Second: 41} {
+		var p Pacer
+		p.SetRate(8 * units.Mbps)
+		p.SetQueue(queue)
+		p.SetBacklog(true)
+		sent := 0
+		for ; p.Ready(simZero); sent++ {
+			p.Spend(simZero, 1000)
+		}
+		if sent != want {
+			t.Errorf("%d ms of packets left at once for a queue of %v, want %d", sent, queue, want)
+		}
+	}
+}

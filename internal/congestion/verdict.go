@@ -12,6 +12,8 @@ const (
 	standingQueue = 20 * millisecond
 	// shortestPause is the gap within a burst from which a process is taken to have been paused.
 	shortestPause = 8 * millisecond
+	// longestPacket is how long a link of 100 kbps takes over a large packet.
+	longestPacket = 100 * millisecond
 	// heavyLoss is well above any random loss that a usable link has.
 	heavyLoss = 0.22
 	// nearlyAll is a loss that leaves too few arrivals to part it into many runs.
@@ -68,8 +70,14 @@ func (w *window) saturated() bool {
 	if 4*w.bunched > 3*w.train.count && w.lossShare() < w.usualLoss+2*someLoss {
 		least += standingQueue
 	}
-	return w.queue >= least && !w.trainsPass(w.busyRate().Times(1.2)) &&
+	return w.queue >= least && !w.stalled() && !w.trainsPass(w.busyRate().Times(1.2)) &&
 		(w.train.count < fewPairs || w.stretched())
+}
+
+// stalled reports whether one gap is much of the window. A machine on the way has stood still then,
+// which a busy link does not.
+func (w *window) stalled() bool {
+	return w.stall > longestPacket && 3*int64(w.stall) > w.delivered.time
 }
 
 // longerRoute reports whether every packet was late on a link that was mostly idle.

@@ -58,6 +58,7 @@ type window struct {
 	deep       tally  // of train, those with deepPlace or more before them, whose gaps jitter hardly widens
 	deepSteps  int    // of them, those whose gap is leastStep or more
 	longest    micros // of train's gaps
+	stall      micros // the longest of adjacent's gaps
 	bunched    int    // of train, those that came in under half of the time that its rate gives them
 	lost       int    // probes apart
 	unreported int
@@ -132,6 +133,7 @@ func (h *history) measure(start int64, known situation) window {
 			}
 			if before == i-1 {
 				w.adjacent.add(packet.bytes, gap)
+				w.stall = max(w.stall, gap)
 			}
 			if place++; !together(previous, packet) {
 				place = 0

@@ -169,3 +169,19 @@ func FuzzReceive(f *testing.F) {
 		w.cameras[1].client.ReceiveRTP(w.now, packet)
 	})
 }
+
+func TestABurstWhoseReportIsLostIsSentAgain(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.run(1500 * ms)
+	v := w.addViewer(viewerSession(1), netem.Shape{Capacity: 1400 * units.Kbps, Queue: 150 * ms, Delay: 30 * ms})
+	v.watch(0, 1)
+	w.run(rehearsalSpan / 2)
+	v.mute = true
+	w.run(300 * ms)
+	v.mute = false
+	before := v.client.mile.estimator.BurstRate()
+	if w.run(time.Second); before != 0 || v.client.mile.estimator.BurstRate() < units.Mbps {
+		t.Errorf("bursts had proved %v, and now prove %v of 1,400 kbps", before, v.client.mile.estimator.BurstRate())
+	}
+}

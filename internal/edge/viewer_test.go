@@ -27,6 +27,7 @@ type viewer struct {
 	slots    []testSlot
 	version  uint64
 	intact   bool // it resumes with its chains whole
+	mute     bool // what it sends is lost
 
 	had     map[streamID]protocol.Origin // as sent
 	chain   map[streamID]uint32          // the number of the last frame that was sent whole
@@ -209,6 +210,9 @@ func (v *viewer) step() {
 }
 
 func (v *viewer) sendRTCP(packet []byte) {
+	if v.mute {
+		return
+	}
 	v.client.ReceiveRTCP(v.now, packet)
 	v.wakeAt = v.now
 }

@@ -4,8 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/congestion"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/media"
+	"trunkline/internal/units"
 	"trunkline/internal/wire"
 )
 
@@ -57,5 +59,43 @@ func TestALossInAFlurryCostsOneRoundTrip(t *testing.T) {
 	}
 	if p.run(3*shape.Delay + 2*resendSlack - after*gap); len(p.b.messages) != before+1+after {
 		t.Fatalf("%d messages have arrived", len(p.b.messages))
+	}
+}
+
+func TestAMessageAfterALargeOneIsStillRepeated(t *testing.T) {
+	shape := netem.Shape{Delay: 80 * time.Millisecond}
+	p := newPair(t, shape, 1, true)
+	p.run(time.Second)
+	p.a.SendMessage(make([]byte, maxRepeated), Urgent)
+	p.run(time.Microsecond)
+	p.a.path.SetShape(netem.Shape{Loss: 1})
+	p.a.SendMessage(make([]byte, 30), Urgent)
+	p.run(time.Microsecond)
+	p.a.path.SetShape(shape)
+	if p.run(shape.Delay + 2*urgentGap); len(p.b.messages) != 2 {
+		t.Fatalf("%d of 2 messages have arrived", len(p.b.messages))
+	}
+}
+
+func TestATrunkWhoseReportsAreFarBehindCarriesBaseLayersOnly(t *testing.T) {
+	shape := netem.Shape{Delay: 40 * time.Millisecond}
+	p := newPair(t, shape, 1, true)
+	granted := func(after time.Duration) media.LayerSet {
+		wants := []congestion.Want{{Wanted: media.AllLayers}}
+		for ; after > 0; after -= trunkHeartbeat {
+			p.run(trunkHeartbeat)
+			wants[0].Rates = [3]units.Rate{units.Kbps, units.Kbps, units.Kbps}
+			p.a.Allocate(wants)
+		}
+		return wants[0].Granted
+	}
+	before := granted(time.Second)
+	for range 3 { // in steps that the link survives
+		shape.Delay += 200 * time.Millisecond
+		p.b.path.SetShape(shape)
+		granted(300 * time.Millisecond)
+	}
+	if during, after := granted(500*time.Millisecond), granted(2*blindSpan); before != media.AllLayers || during != 1 || after != media.AllLayers {
+		t.Errorf("granted %b, then %b, and on what is only a longer route %b", before, during, after)
 	}
 }
