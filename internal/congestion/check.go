@@ -20,6 +20,8 @@ const (
 	// alarm that traffic has raised, the next must wait twice as long, up to maxCheckGap.
 	checkGap    = time.Second
 	maxCheckGap = time.Minute
+	// checkLimit ends a check whose train could not be sent.
+	checkLimit = 2 * time.Second
 )
 
 type check struct {
@@ -42,6 +44,13 @@ func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
 	c.guess, c.took, c.at = max(guess, minCapacity), took, now
 	c.caution = max(c.guess, e.history.deliveredRate().Times(cautionRoom))
 	e.survey.next = min(max(c.guess.Bytes(checkTime)/maxProbeBytes, trainPackets), maxTrainPackets)
+}
+
+func (e *Estimator) expireCheck(now mono.Time) {
+	if c := &e.check; c.guess != 0 && now.Sub(c.at) > checkLimit {
+		c.guess, c.caution, e.survey.next = 0, 0, 0
+		e.prober.restart(now)
+	}
 }
 
 // bytes is the size of each packet in the train.

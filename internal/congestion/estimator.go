@@ -157,6 +157,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.smoothLoss(now, report, queued)
 	e.updated = now
 	e.readProbe(now)
+	e.expireCheck(now)
 	if now < e.watchUntil || e.capacity != 0 || e.survey.wary {
 		e.judge(now)
 	}

@@ -383,3 +383,21 @@ func TestBurstsProveNoMoreThanTheCapacity(t *testing.T) {
 		t.Errorf("bursts prove %v of 10 Mbps", got)
 	}
 }
+
+func TestCautionEndsIfItsTrainIsNeverSent(t *testing.T) {
+	var e Estimator
+	now := simZero
+	for seq := range uint16(30) {
+		e.Sent(now, seq, 100)
+		e.Arrived(seq, time.Duration(now))
+		if e.Update(now); seq == 0 {
+			if e.doubt(now, units.Mbps, 0); e.PacingRate() != units.Mbps {
+				t.Fatalf("paced at %v while in doubt", e.PacingRate())
+			}
+		}
+		now = now.Add(100 * ms)
+	}
+	if e.PacingRate() != units.Unlimited || e.NextProbe() != mono.Never {
+		t.Errorf("still paced at %v", e.PacingRate())
+	}
+}

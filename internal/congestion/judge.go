@@ -47,22 +47,25 @@ func (e *Estimator) judgeLosses(now mono.Time, start int64, w *window) {
 	if overflowed && heavy {
 		capacity = min(capacity, e.latestRate(w.situation))
 	}
-	if overflowed && !mixed && capacity < e.trusted().Times(leastFall) {
+	if overflowed && !mixed && capacity < max(e.capacity, w.pacing).Times(leastFall) {
 		e.lower(now, capacity)
 		e.prober.spreadNext = w.queue < shallowQueue
-	} else if capacity, ok := e.history.ramp(e.changedAt, w.pacing); ok && capacity < w.pacing {
+	} else if capacity, ok := e.history.ramp(e.changedAt, w.pacing); ok {
 		e.lower(now, capacity)
-	} else if rate, ok := w.seemsThin(); ok && !mixed {
-		e.doubt(now, rate, 0)
-	} else if !mixed && w.wary && w.lost >= cutLosses {
-		if rate, ok := e.history.flood(start); ok && rate < w.pacing.Times(badNews) {
-			e.doubt(now, rate, 0)
-		}
+	} else if !mixed {
+		e.judgeFaintSigns(now, start, w)
 	}
 }
 
-// trusted is the estimate, or units.Unlimited.
-func (e *Estimator) trusted() units.Rate { return max(e.capacity, e.settledRate()) }
+func (e *Estimator) judgeFaintSigns(now mono.Time, start int64, w *window) {
+	rate, ok := w.seemsThin()
+	if !ok && w.wary && w.lost >= cutLosses {
+		rate, ok = e.history.flood(start)
+	}
+	if ok && rate < w.pacing.Times(badNews) {
+		e.doubt(now, rate, 0)
+	}
+}
 
 // latestRate is the capacity by the newest part of a window, if the link overflowed all through that, or
 // else units.Unlimited. The rest may be from before the capacity fell.

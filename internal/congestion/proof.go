@@ -1,0 +1,64 @@
+package congestion
+
+import (
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// readProbe raises the estimate to what the latest train has proved, once it has been reported.
+func (e *Estimator) readProbe(now mono.Time) {
+	p := &e.prober
+	if p.last == 0 || p.handed < p.packets || p.unsent > 0 || e.history.newest < p.last {
+		return
+	}
+	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0, e.settledRate())
+	p.last = 0
+	e.noteQueue(train)
+	if p.surveys {
+		e.readSurveyTrain(now, train)
+		return
+	}
+	if train.length < leastProof && !train.dropped {
+		train.proved = 0
+	}
+	if train.unheard && train.proved < e.capacity.Times(badNews) {
+		// Another follows sooner, but not at once: where many reports are lost, that would cost too much.
+		p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
+		return
+	}
+	if w := e.trainWindow(); train.spaced && max(train.proved, w.trainRate()) < e.capacity.Times(badNews) {
+		e.doubt(now, max(train.proved, w.trainRate()), 0)
+	}
+	if train.overflowed != 0 {
+		// The link was busy all through it, so this is its capacity and not only a bound.
+		rate := train.overflowed.Times(1 / (1 - min(e.calmLoss, heavyLoss)))
+		train.proved = min(train.proved, rate)
+		e.capacity = min(e.capacity, max(rate, e.capacity.Times(badNews)))
+	}
+	if p.gap > 0 {
+		p.spreadNext = train.waited < shallowQueue && train.holes >= overflowHoles && train.proved < e.capacity.Times(passedFreely)
+	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
+		p.spreadNext = true
+		return
+	}
+	if train.proved > e.capacity.Times(goodNews) {
+		p.soonAt, e.raisedAt = now, p.first
+	}
+	e.capacity = max(e.capacity, train.proved)
+	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
+		e.capacity, e.drain = 0, 0
+	}
+}
+
+// trainWindow measures the latest train, and all that has arrived since.
+func (e *Estimator) trainWindow() window {
+	return e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
+}
+
+// noteQueue learns from a train how long a wait the link allows.
+func (e *Estimator) noteQueue(train trainResult) {
+	if train.dropped || e.prober.gap > 0 && train.holes >= overflowHoles && train.waited < shallowQueue {
+		e.holds, e.bursts.longest = 0, 0
+	}
+	e.holds = max(e.holds, train.waited)
+}
