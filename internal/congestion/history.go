@@ -65,6 +65,11 @@ func (e *Estimator) Prefetch(packets int) {
 	prefetch.Ring(e.history.ring, int(e.history.next), packets)
 }
 
+// PrefetchReport starts to load the memory that a report of so many packets will read.
+func (e *Estimator) PrefetchReport(first uint16, packets int) {
+	prefetch.Ring(e.history.ring, int(first), packets)
+}
+
 // find returns the number of a packet that is still remembered.
 func (h *history) find(seq uint16) (index int64, ok bool) {
 	index = h.next - 1 - int64(uint16(h.next-1)-seq)

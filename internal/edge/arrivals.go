@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/mono"
+	"trunkline/internal/prefetch"
 )
 
 // Transport-wide feedback (draft-holmer-rmcat-transport-wide-cc-extensions-01, section 3.1).
@@ -57,6 +58,8 @@ func (c *Client) receiveArrivals(now mono.Time, report []byte) {
 		return
 	}
 	number, count := binary.BigEndian.Uint16(report), int(binary.BigEndian.Uint16(report[2:]))
+	prefetch.Ring(c.history.ring, int(number), count)
+	c.mile.estimator.PrefetchReport(number, count)
 	chunks, deltas := report[arrivalsHeader:], report[arrivalsHeader:]
 	for covered := 0; covered < count; deltas = deltas[2:] {
 		if len(deltas) < 2 {

@@ -55,7 +55,9 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	if len(due) < len(c.showing) {
 		next = min(next, c.tilesAt.Add(c.shard.cadence.hold))
 	} else if !cutShort {
-		c.tilesAt = now
+		if c.tilesAt = now; c.shard.cadence.pressed && len(due) > 1 {
+			next = min(next, now.Add(pressedTileStep))
+		}
 	}
 	if now >= c.reportAt {
 		c.sendReports(now)

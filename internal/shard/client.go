@@ -49,6 +49,7 @@ type Client struct {
 	onLost    func(protocol.Reason, string)
 	link      link
 	streams   []*stream
+	footprint prefetch.List // what a report reads
 
 	paths []udp.Path // that lead here; the port owns this
 }
@@ -153,6 +154,23 @@ func (c *Client) lose(detail string) {
 	}
 }
 
+// deliver gives packets to their clients, whose state it fetches a few packets ahead.
+func deliver(packets []addressed) {
+	for i, packet := range packets {
+		ahead := packets[i:]
+		if len(ahead) > 3 {
+			prefetch.Now(ahead[3].client)
+		}
+		if len(ahead) > 2 {
+			prefetch.Slice(ahead[2].client.footprint)
+		}
+		if len(ahead) > 1 {
+			ahead[1].client.footprint.Fetch()
+		}
+		packet.client.receive(packet.Packet)
+	}
+}
+
 func (c *Client) receive(packet udp.Packet) {
 	if c.conn == nil {
 		return
@@ -168,7 +186,10 @@ func (c *Client) receive(packet udp.Packet) {
 	case rtc.RTP:
 		c.edge.ReceiveRTP(packet.At, plain)
 	case rtc.RTCP:
-		c.edge.ReceiveRTCP(c.loop.now, plain)
+		if c.edge.ReceiveRTCP(c.loop.now, plain); c.footprint == nil {
+			prefetch.Add(&c.footprint, c.edge)
+			c.conn.FeedbackFootprint(&c.footprint)
+		}
 	case rtc.Checked:
 		if s := c.streamOn(packet.Path); s != nil {
 			s.proven = true

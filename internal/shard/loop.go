@@ -158,9 +158,7 @@ func (l *loop) takeMail() {
 	for _, call := range l.taken.calls {
 		call(l.now)
 	}
-	for _, packet := range l.taken.packets {
-		packet.client.receive(packet.Packet)
-	}
+	deliver(l.taken.packets)
 	l.taken.reset()
 }
 

@@ -21,7 +21,8 @@ type port struct {
 	// verified that and bound the path. The connection itself ignores a path that has not passed.
 	unproven [udp.IntakeBatch]claim
 	checks   int
-	handed   []*loop // those with packets from the present batch
+	own      []addressed // the first loop's part of the present batch
+	handed   []*loop     // those with packets from the present batch
 }
 
 type claim struct {
@@ -87,7 +88,7 @@ func (p *port) dispatch(packets []udp.Packet) {
 			continue
 		}
 		if c.loop == p.loop {
-			c.receive(packet)
+			p.own = append(p.own, addressed{c, packet})
 			continue
 		}
 		c.loop.mail.addPacket(c, packet)
@@ -98,7 +99,9 @@ func (p *port) dispatch(packets []udp.Packet) {
 	for _, l := range p.handed {
 		l.waiter.Wake()
 	}
-	p.handed = p.handed[:0]
+	deliver(p.own)
+	clear(p.own)
+	p.handed, p.own = p.handed[:0], p.own[:0]
 }
 
 // clientOf finds the client of an ICE check by its user name, and of all else by its path.
