@@ -72,6 +72,24 @@ func TestAStarvedShardServesAThinLinksBaseLayersFirst(t *testing.T) {
 	v.expect(1, protocol.Medium, protocol.LastMileCongested)
 }
 
+func TestAStarvedShardLeavesNoSlotOutOnAnOpenLink(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(13)
+	w.run(1500 * ms)
+	v := w.addViewer(viewerSession(13), netem.Shape{Capacity: 25 * units.Mbps, Queue: 50 * ms, Delay: 12 * ms})
+	tiles := []protocol.SourceID{2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13}
+	v.watch(1, tiles...)
+	w.run(5 * time.Second)
+	start := w.now
+	w.starved = 450 * ms
+	w.run(3 * time.Second)
+	for _, id := range append(tiles, 1) {
+		if gap := v.longestGap(id, start); gap >= time.Second {
+			t.Errorf("source %d got nothing for %v", id, gap)
+		}
+	}
+}
+
 func TestThinLinkKeepsBaseLayersAndRecovers(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(4)

@@ -69,14 +69,14 @@ func (c *Client) serve(now mono.Time) mono.Time {
 }
 
 // sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
-// On an open last mile the stage goes first, unless the tiles are overdue: then the base layers do.
+// On an open last mile the stage goes first, unless the tiles are overdue: then each slot gets a frame.
 func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b := &c.shard.batch
 	if c.mile.limited {
 		cutShort = c.takeTurns(now, slots, b)
 	} else {
 		overdue := c.tilesAt != 0 && now.Sub(c.tilesAt) > tilesOverdue
-		cutShort = overdue && c.gatherBases(now, slots, b)
+		cutShort = overdue && c.gatherOverdue(now, slots, b)
 		for _, s := range slots {
 			for !cutShort && c.hasFrame(now, s) {
 				cutShort = c.gatherFrame(now, s, b)
@@ -87,21 +87,25 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	return cutShort
 }
 
-// gatherBases sends one frame of each base layer and adds the rest of them. It reports whether the pacer stopped it.
-func (c *Client) gatherBases(now mono.Time, slots []*slot, b *batch) bool {
-	for _, s := range slots {
-		if s.target == protocol.Low && c.hasFrame(now, s) && c.gatherFrame(now, s, b) {
-			return true
+// gatherOverdue sends one frame of each slot, the base layers first, and then the rest of the base
+// layers. It reports whether the pacer stopped it.
+func (c *Client) gatherOverdue(now mono.Time, slots []*slot, b *batch) bool {
+	for _, base := range []bool{true, false} {
+		for _, s := range slots {
+			if c.hasFrame(now, s) && (s.playing == protocol.Low) == base && s.sentAt != now && c.gatherFrame(now, s, b) {
+				return true
+			}
 		}
 	}
 	b.send(now, c)
 	for _, s := range slots {
-		for s.target == protocol.Low && c.hasFrame(now, s) {
+		for c.hasFrame(now, s) && s.playing == protocol.Low {
 			if c.gatherFrame(now, s, b) {
 				return true
 			}
 		}
 	}
+	b.send(now, c)
 	return false
 }
 
@@ -123,7 +127,7 @@ func (c *Client) gatherFrame(now mono.Time, s *slot, b *batch) bool {
 		size := c.wire.size(&r)
 		b.add(s, &r, size)
 		c.mile.pacer.Spend(now, size+networkHeaders)
-		s.tail = packet
+		s.tail, s.sentAt = packet, now
 	}
 	s.octets += uint32(s.frame.Bytes)
 	s.frame, s.finishedAt = nil, now

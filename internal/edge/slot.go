@@ -25,6 +25,7 @@ type slot struct {
 	rewriter
 	progress   *progress
 	frameAt    mono.Time // when it last began a frame
+	sentAt     mono.Time // when it last sent a packet of one
 	finishedAt mono.Time // when it last sent the end of one
 
 	client    *Client

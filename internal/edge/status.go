@@ -43,7 +43,7 @@ func (s *slot) report(now mono.Time) {
 func (s *slot) status(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
 	waited := now.Sub(s.changedAt)
-	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.frameAt, s.seatedAt)) > stalledAfter
+	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt)) > stalledAfter
 	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
 	case !src.listed && waited < unknownAfter && src.ID == 0:
