@@ -110,7 +110,11 @@ func TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory(t *testing
 		t.Errorf("%d counts came in %v", counts, took)
 	}
 
+	// A relay that is new to a meeting gives a resume the full list late. Once it has, it is new no more.
 	a.join.Resume = watcher.answer.Resume
+	early := s.connect(east, a)
+	early.Next("the full list", func(m protocol.Message) bool { return m.Type == protocol.Sources && m.Full })
+	a.join.Resume = early.answer.Resume
 	if m := s.connect(east, a).Expect(protocol.Sources); !m.Full || len(m.Sources) != 1 || m.Sources[0].ID != s.speaker.ID {
 		t.Errorf("a resumed attendee was first told %+v", m)
 	}
