@@ -9,10 +9,6 @@ import (
 // DefaultTileHold is just over one frame at 30 a second, so that tiles leave with the stage.
 const DefaultTileHold = 34 * time.Millisecond
 
-// pressedTileStep is just over two frames of the stage. While the stage pauses, as at a switch, a pressed
-// shard's tiles keep that step, and so have the most time in hand when visits come late.
-const pressedTileStep = 72 * time.Millisecond
-
 // cadence is when a shard's tiles leave. A send costs far more than a packet, so they wait for company.
 type cadence struct {
 	usual time.Duration

@@ -52,12 +52,13 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		c.askKeyframes(now, due)
 	}
 	next := min(c.sendPadding(now, due), c.reviewAt.Add(reviewSlack))
-	if len(due) < len(c.showing) {
+	left := len(due) < len(c.showing)
+	if !left && !cutShort {
+		c.tilesAt = now
+	}
+	// A pressed shard's tiles keep their step while the stage pauses, to have time in hand if a visit is late.
+	if left || !cutShort && c.shard.cadence.pressed && len(due) > 1 {
 		next = min(next, c.tilesAt.Add(c.shard.cadence.hold))
-	} else if !cutShort {
-		if c.tilesAt = now; c.shard.cadence.pressed && len(due) > 1 {
-			next = min(next, now.Add(pressedTileStep))
-		}
 	}
 	if now >= c.reportAt {
 		c.sendReports(now)

@@ -30,6 +30,20 @@ func TestOnlySteadyLatenessOrLoadPresses(t *testing.T) {
 	}
 }
 
+func TestOnlyRepeatedLongRunsOverrun(t *testing.T) {
+	var g Gauge
+	now := mono.Time(time.Hour)
+	for i, step := range []struct {
+		rest, run time.Duration
+		want      bool
+	}{{0, time.Second, false}, {time.Second, longRun / 2, false}, {time.Second, longRun, true}, {pressedFor, longRun, false}} {
+		now = now.Add(step.rest + step.run)
+		if until, got := g.Ran(now.Add(-step.run), now); got != step.want || got && until <= now {
+			t.Errorf("step %d, %+v: %t", i, step, got)
+		}
+	}
+}
+
 func TestOnlyALightProcessThatIsStarvedKeepsTheBeat(t *testing.T) {
 	var g Gauge
 	var used time.Duration

@@ -102,6 +102,7 @@ func (l *loop) stop(mono.Time) { l.stopped = true }
 
 func (l *loop) run() {
 	var sweepAt mono.Time
+	woke := mono.Now()
 	for !l.stopped {
 		l.now = mono.Now()
 		l.takeMail()
@@ -120,9 +121,7 @@ func (l *loop) run() {
 			sweepAt = l.now.Add(sweepInterval)
 			l.meter.measure(l.now, len(l.attached))
 			l.pressure.Worked(l.now, l.meter.load())
-			if l.shard.SetPressed(pressed); pressed {
-				l.pool.pressedUntil.Store(int64(l.now.Add(2 * sweepInterval)))
-			}
+			l.shard.SetPressed(pressed)
 			for c := range l.attached {
 				c.poll(l.now)
 			}
@@ -131,12 +130,15 @@ func (l *loop) run() {
 		l.tellCascade()
 		l.writer.Flush()
 		if idleFrom := mono.Now(); next > idleFrom {
+			if until, overrun := l.pressure.Ran(woke, idleFrom); overrun {
+				l.pool.overrunUntil.Store(int64(until))
+			}
 			if next = max(next, idleFrom.Add(pace.rest)); onBeat {
 				next = next.Ceil(pressure.Beat)
 			}
 			l.patientFrom.Store(int64(next.Add(-pace.slack)))
 			l.waiter.Wait(next)
-			woke := mono.Now()
+			woke = mono.Now()
 			l.patientFrom.Store(int64(mono.Never))
 			l.meter.idle += woke.Sub(idleFrom)
 			l.pressure.Woke(woke, next)

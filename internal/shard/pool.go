@@ -62,7 +62,7 @@ type Pool struct {
 	first   *loop
 	running sync.WaitGroup
 
-	pressedUntil atomic.Int64
+	overrunUntil atomic.Int64
 
 	mu     sync.Mutex
 	loops  []*loop
@@ -112,8 +112,8 @@ func (p *Pool) Load() float64 {
 	return busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
 }
 
-// Pressed reports whether a shard has lately been short of CPU.
-func (p *Pool) Pressed() bool { return mono.Now() < mono.Time(p.pressedUntil.Load()) }
+// Overrun reports whether a shard has lately been far behind with its work, more than once.
+func (p *Pool) Overrun() bool { return mono.Now() < mono.Time(p.overrunUntil.Load()) }
 
 // place picks the shard for a new client, and counts the client at once.
 func (p *Pool) place() *loop {
