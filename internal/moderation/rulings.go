@@ -126,7 +126,7 @@ func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Mess
 	select {
 	case err := <-result:
 		return err
-	case <-s.stop:
+	case <-s.keeper.Stopping():
 		return ErrNoQuorum
 	case <-ctx.Done():
 		return context.Cause(ctx)

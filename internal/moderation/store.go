@@ -20,7 +20,7 @@ import (
 	"trunkline/internal/moderation/ledger"
 	"trunkline/internal/mono"
 	"trunkline/internal/session/disklog"
-	"trunkline/internal/session/quorum"
+	"trunkline/internal/session/keeper"
 	"trunkline/protocol"
 )
 
@@ -49,8 +49,10 @@ type Watcher interface {
 
 // Store is one relay's copy.
 type Store struct {
-	logger *slog.Logger
-	log    *disklog.Log
+	logger   *slog.Logger
+	keeper   *keeper.Keeper
+	current  chan struct{}
+	announce func() // closes current, once
 
 	mu      sync.Mutex
 	ledger  *ledger.Node
@@ -58,11 +60,6 @@ type Store struct {
 	watcher Watcher
 	calls   []func() // to make without the lock
 	lastKey uint64
-
-	wake, current, stop chan struct{}
-	commits             chan quorum.Commit
-	running             sync.WaitGroup
-	close               func() error
 }
 
 // Open reads the relay's rulings, and starts to catch up with the other relays.
@@ -71,17 +68,19 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{
-		logger: cmp.Or(config.Log, slog.Default()), log: log, commits: make(chan quorum.Commit, 1),
-		wake: make(chan struct{}, 1), current: make(chan struct{}), stop: make(chan struct{}),
-	}
+	s := &Store{logger: cmp.Or(config.Log, slog.Default()), current: make(chan struct{})}
+	s.announce = sync.OnceFunc(func() { close(s.current) })
+	s.keeper = keeper.New(keeper.Config{
+		Log: log, Logger: s.logger, Contents: "hosts' rulings", Turn: s.turn,
+		Saved: func(err error) { s.do(func(now mono.Time) { s.ledger.Saved(now, err) }) },
+	})
 	if contents.Corrupt {
 		s.logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
 	}
 	date := func(mono.Time) ledger.Date { return ledger.DateOf(time.Now()) }
 	s.ledger, err = ledger.New(mono.Now(), ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Date: date,
-		Send: config.SendRulings, Save: func(commit quorum.Commit) { s.commits <- commit },
+		Send: config.SendRulings, Save: s.keeper.Save,
 		Changed: func(r ledger.Ruling) { s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) }) },
 	}, contents.Frames)
 	if err != nil {
@@ -93,13 +92,7 @@ func Open(config Config) (*Store, error) {
 			s.tell(func(w Watcher) { w.HandsChanged(meeting, listed, count) })
 		},
 	})
-	s.close = sync.OnceValue(func() error {
-		close(s.stop)
-		s.running.Wait()
-		return log.Close()
-	})
-	s.running.Go(s.run)
-	s.running.Go(s.save)
+	s.keeper.Start()
 	return s, nil
 }
 
@@ -160,53 +153,28 @@ func (s *Store) WatchHands(meeting string) (stop func()) {
 }
 
 // Close stops the store. No callback runs after it.
-func (s *Store) Close() error { return s.close() }
+func (s *Store) Close() error { return s.keeper.Close() }
 
 func (s *Store) do(task func(mono.Time)) {
 	s.mu.Lock()
 	task(mono.Now())
 	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.keeper.Wake()
 }
 
-func (s *Store) run() {
-	defer close(s.commits)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	announce := sync.OnceFunc(func() { close(s.current) })
-	for {
-		select {
-		case <-s.stop:
-			return
-		case <-s.wake:
-		case <-timer.C:
-		}
-		s.mu.Lock()
-		now := mono.Now()
-		timer.Reset(min(s.ledger.Poll(now), s.hands.Poll(now)).Sub(now))
-		calls, current := s.calls, s.ledger.Current()
-		s.calls = nil
-		s.mu.Unlock()
-		for _, call := range calls {
-			call()
-		}
-		if current {
-			announce()
-		}
+// turn polls both state machines, makes the calls that they have left, and returns when the next turn is due.
+func (s *Store) turn() mono.Time {
+	s.mu.Lock()
+	now := mono.Now()
+	next := min(s.ledger.Poll(now), s.hands.Poll(now))
+	calls, current := s.calls, s.ledger.Current()
+	s.calls = nil
+	s.mu.Unlock()
+	for _, call := range calls {
+		call()
 	}
-}
-
-func (s *Store) save() {
-	failing := false
-	for commit := range s.commits {
-		err := s.log.Save(commit.Data, commit.Snapshot)
-		if err != nil && !failing {
-			s.logger.Error("hosts' rulings cannot be saved on this relay", "error", err)
-		}
-		failing = err != nil
-		s.do(func(now mono.Time) { s.ledger.Saved(now, err) })
+	if current {
+		s.announce()
 	}
+	return next
 }

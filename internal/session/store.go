@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/cluster"
 	"trunkline/internal/mono"
 	"trunkline/internal/session/disklog"
+	"trunkline/internal/session/keeper"
 	"trunkline/internal/session/quorum"
 )
 
@@ -37,25 +38,25 @@ type Config struct {
 	Logger  *slog.Logger // nil for the default
 }
 
-// Store is one relay's share of the cluster's sessions. One goroutine runs the protocol, and
-// another waits for the disk.
+// Store is one relay's share of the cluster's sessions. It is the thin driver of package quorum.
 type Store struct {
 	keys    atomic.Pointer[tokenKeys]
 	cell    atomic.Pointer[quorum.Cell] // for new sessions
 	logger  *slog.Logger
 	pressed func() bool
-	node    *quorum.Node
-	log     *disklog.Log
-	held    map[*Session]struct{} // belongs to the protocol's goroutine
+	keeper  *keeper.Keeper
+	ready   chan struct{}
+
+	// These belong to the protocol's goroutine.
+	node     *quorum.Node
+	held     map[*Session]struct{}
+	tasks    []func(mono.Time) // trades places with queue
+	reviewAt mono.Time
+	isReady  bool
 
 	mu       sync.Mutex
 	queue    []func(mono.Time) // what is to be done on the protocol's goroutine
 	gathered []func(mono.Time) // writes that will join it
-
-	wake, ready, stop chan struct{}
-	commits           chan quorum.Commit
-	running           sync.WaitGroup
-	close             func() error
 }
 
 // Open reads the relay's log and starts serving.
@@ -70,13 +71,13 @@ func Open(config Config) (*Store, error) {
 	s := &Store{
 		held:    map[*Session]struct{}{},
 		logger:  cmp.Or(config.Logger, slog.Default()),
-		log:     log,
 		pressed: config.Pressed,
-		wake:    make(chan struct{}, 1),
 		ready:   make(chan struct{}),
-		stop:    make(chan struct{}),
-		commits: make(chan quorum.Commit, 1),
 	}
+	s.keeper = keeper.New(keeper.Config{
+		Log: log, Logger: s.logger, Contents: "sessions", Turn: s.turn,
+		Saved: func(err error) { s.enqueue(false, func(now mono.Time) { s.node.Saved(now, err) }) },
+	})
 	s.keys.Store(new(deriveTokenKeys(config.Keys)))
 	s.cell.Store(new(quorum.CellOf(config.Layout, config.Self)))
 	if contents.Corrupt {
@@ -90,18 +91,12 @@ func Open(config Config) (*Store, error) {
 		Self:   config.Self,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		Send:   config.Send,
-		Save:   func(commit quorum.Commit) { s.commits <- commit },
+		Save:   s.keeper.Save,
 	}, contents.Frames)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), log.Close())
 	}
-	s.close = sync.OnceValue(func() error {
-		close(s.stop)
-		s.running.Wait()
-		return log.Close()
-	})
-	s.running.Go(s.run)
-	s.running.Go(s.save)
+	s.keeper.Start()
 	return s, nil
 }
 
@@ -124,7 +119,7 @@ func (s *Store) HandleUndeliverable(to cluster.RelayID) {
 }
 
 // Close stops the store. What it has acknowledged is on disk already, and no callback runs after it.
-func (s *Store) Close() error { return s.close() }
+func (s *Store) Close() error { return s.keeper.Close() }
 
 // do has a task done after all that were asked for before it.
 func (s *Store) do(task func(mono.Time)) {
@@ -153,58 +148,30 @@ func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
 		s.queue = append(s.queue, task)
 	}
 	s.mu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	s.keeper.Wake()
 }
 
-func (s *Store) run() {
-	defer close(s.commits)
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var tasks []func(mono.Time)
-	var reviewAt mono.Time
-	for ready := false; ; {
-		select {
-		case <-s.stop:
-			return
-		case <-s.wake:
-		case <-timer.C:
-		}
-		s.mu.Lock()
-		tasks, s.queue = s.queue, tasks[:0]
-		s.mu.Unlock()
-		now := mono.Now()
-		for _, task := range tasks {
-			task(now)
-		}
-		clear(tasks)
-		if now >= reviewAt {
-			reviewAt = now.Add(reviewEvery)
-			s.review(now)
-		}
-		timer.Reset(min(s.node.Poll(mono.Now()), reviewAt).Sub(mono.Now()))
-		if cell := s.node.Cell(); cell != *s.cell.Load() {
-			s.cell.Store(new(cell))
-		}
-		if !ready && s.node.Ready() {
-			ready = true
-			close(s.ready)
-		}
+// turn does what is queued, and returns when the next turn is due.
+func (s *Store) turn() mono.Time {
+	s.mu.Lock()
+	s.tasks, s.queue = s.queue, s.tasks[:0]
+	s.mu.Unlock()
+	now := mono.Now()
+	for _, task := range s.tasks {
+		task(now)
 	}
-}
-
-func (s *Store) save() {
-	failing := false
-	for commit := range s.commits {
-		err := s.log.Save(commit.Data, commit.Snapshot)
-		if err != nil && !failing {
-			s.logger.Error("sessions cannot be saved on this relay", "error", err)
-		} else if err == nil && failing {
-			s.logger.Info("sessions are being saved on this relay again")
-		}
-		failing = err != nil
-		s.enqueue(false, func(now mono.Time) { s.node.Saved(now, err) })
+	clear(s.tasks)
+	if now >= s.reviewAt {
+		s.reviewAt = now.Add(reviewEvery)
+		s.review(now)
 	}
+	next := min(s.node.Poll(mono.Now()), s.reviewAt)
+	if cell := s.node.Cell(); cell != *s.cell.Load() {
+		s.cell.Store(new(cell))
+	}
+	if !s.isReady && s.node.Ready() {
+		s.isReady = true
+		close(s.ready)
+	}
+	return next
 }
