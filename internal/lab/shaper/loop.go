@@ -66,10 +66,7 @@ func newLoop(shaper *Shaper) (*loop, error) {
 
 func (l *loop) run() {
 	for !l.shaper.stopping.Load() {
-		deadline := l.inFlight.next()
-		if len(l.fed) > 0 { // a peer's socket was full
-			deadline = min(deadline, audit.Now()+tick)
-		}
+		deadline := min(l.inFlight.next(), l.flushPeers())
 		if deadline != mono.Never {
 			deadline = audit.ToMono(deadline + tick - 1 - (deadline+tick-1)%tick)
 		}
@@ -195,6 +192,17 @@ func (l *loop) forward(host int, p parcel) {
 	}
 }
 
+// flushPeers returns when some must be flushed again.
+func (l *loop) flushPeers() mono.Time {
+	now, next := audit.Now(), mono.Never
+	l.fed = slices.DeleteFunc(l.fed, func(p *peer) bool {
+		again := p.flush(now)
+		next = min(next, again)
+		return again == mono.Never
+	})
+	return next
+}
+
 func (l *loop) path(from, to int) *path {
 	s := l.shaper
 	pair := from*len(s.relays) + to
@@ -220,7 +228,6 @@ func (l *loop) path(from, to int) *path {
 
 // release sends what is due, and publishes what the loop has seen.
 func (l *loop) release() {
-	l.fed = slices.DeleteFunc(l.fed, (*peer).flush)
 	for now := audit.Now(); l.inFlight.next() <= now; {
 		held := l.inFlight.take()
 		l.writer.Send(l.shaper.sockets[held.from], udp.Path{Remote: l.shaper.listen[held.to]}, held.packet())

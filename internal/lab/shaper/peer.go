@@ -1,24 +1,28 @@
 package shaper
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
 	"trunkline/internal/lab/hosts"
+	"trunkline/internal/mono"
 )
 
 const (
 	// mostBacklog is over a second of what any host sends another. Packets beyond it are dropped.
 	mostBacklog = 64 << 20
 	readBuffer  = 256 << 10
+	// writeGap gathers packets into fewer segments. A tunnel drops segments by their count, not their size.
+	writeGap = 400 * time.Microsecond
 )
 
 // peer is the shaper of another host. Packets go to it over TCP, many to a segment: that costs a
@@ -31,8 +35,9 @@ type peer struct {
 	dropped atomic.Uint64
 	unread  []byte // the start of a parcel; only the loop that watches the socket uses it
 
-	mutex   sync.Mutex // guards backlog
-	backlog []byte
+	mutex   sync.Mutex // guards what follows
+	backlog bytes.Buffer
+	writeAt mono.Time
 }
 
 // detach takes a connection's socket away from Go's poller.
@@ -74,6 +79,7 @@ func (s *Shaper) connect(ctx context.Context, group *hosts.Group) error {
 			return err
 		}
 		s.peers[host] = p
+		hastenResends(p.socket)
 		if err := s.loops[host%len(s.loops)].waiter.AddDescriptor(p.socket, len(s.relays)+host); err != nil {
 			return err
 		}
@@ -97,27 +103,30 @@ func (s *Shaper) keeper(from, trunk int) int {
 func (p *peer) queue(parcel parcel) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.backlog) > mostBacklog {
+	if p.backlog.Len() > mostBacklog {
 		p.dropped.Add(1)
 		return
 	}
-	p.backlog = parcel.append(p.backlog)
+	p.backlog.Write(parcel.append(p.backlog.AvailableBuffer()))
 }
 
-// flush writes as much as the socket takes, and reports whether nothing is left to try again.
-func (p *peer) flush() (done bool) {
+// flush writes as much as the socket takes, unless it has just done so. It returns when to call it again.
+func (p *peer) flush(now mono.Time) mono.Time {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.backlog) == 0 {
-		return true
+	if p.backlog.Len() > 0 && now >= p.writeAt {
+		written, err := unix.Write(p.socket, p.backlog.Bytes())
+		if err != nil && !mayRetry(err) {
+			p.lose(p.host, err)
+			p.backlog.Reset()
+		}
+		p.backlog.Next(max(0, written))
+		p.writeAt = now.Add(writeGap)
 	}
-	written, err := unix.Write(p.socket, p.backlog)
-	if err != nil && !mayRetry(err) {
-		p.lose(p.host, err)
-		written = len(p.backlog)
+	if p.backlog.Len() == 0 {
+		return mono.Never
 	}
-	p.backlog = slices.Delete(p.backlog, 0, max(0, written))
-	return len(p.backlog) == 0
+	return p.writeAt
 }
 
 func mayRetry(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
