@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"net/netip"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,7 @@ type Shaper struct {
 	sockets       []*udp.Socket // on each relay's advertised address
 	conditions    atomic.Pointer[Conditions]
 	trunkBytes    []atomic.Int64 // by relay
+	onlyRegion    int            // of this host, in a scenario with more; else -1
 	loops         []*loop
 	forgivenDrops atomic.Uint64 // those before Reset
 	stopping      atomic.Bool
@@ -83,10 +85,20 @@ func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, g
 	return shaper, nil
 }
 
-// open gives all of a region's sockets to one loop, which so owns every queue into that region.
+// open gives all of a region's sockets to one loop, which so owns every queue into that region. A host's
+// only region has no such queue here, since a trunk is kept on its near side, and gets all the loops.
 func (s *Shaper) open() error {
+	var regions []int
+	for index, relay := range s.relays {
+		if s.placement.Here(index) && !slices.Contains(regions, relay.Region) {
+			regions = append(regions, relay.Region)
+		}
+	}
+	if s.onlyRegion = -1; len(regions) == 1 && len(s.scenario.Regions) > 1 {
+		s.onlyRegion = regions[0]
+	}
 	loops := runtime.NumCPU() / coresPerLoop
-	if s.placement.Packed(s.scenario) {
+	if s.placement.Packed(s.scenario) || s.onlyRegion >= 0 {
 		loops *= 2 // one keyframe for a large region takes a loop some milliseconds
 	}
 	for range min(len(s.scenario.Regions), max(1, loops)) {
@@ -112,7 +124,12 @@ func (s *Shaper) open() error {
 	return nil
 }
 
-func (s *Shaper) loopInto(relay int) *loop { return s.loops[s.relays[relay].Region%len(s.loops)] }
+func (s *Shaper) loopInto(relay int) *loop {
+	if region := s.relays[relay].Region; region != s.onlyRegion {
+		return s.loops[region%len(s.loops)]
+	}
+	return s.loops[relay%len(s.loops)]
+}
 
 // Advertised is the address at which the others reach a relay.
 func (s *Shaper) Advertised(relay int) netip.AddrPort { return s.sockets[relay].Addr() }
