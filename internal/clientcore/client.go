@@ -192,9 +192,6 @@ func (c *Client) end(err error) {
 	}
 }
 
-// SetTokenAlone changes Config.TokenAlone.
-func (c *Client) SetTokenAlone(alone bool) { c.config.TokenAlone = alone }
-
 // Resume is what another client needs, as Config.Resume, to continue this session. It is secret,
 // and changes with each connection.
 func (c *Client) Resume() string { return c.resume }

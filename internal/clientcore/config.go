@@ -61,7 +61,7 @@ type Config struct {
 	// Seed draws the order of failover, jitter and RTP numbers. Keys do not depend on it.
 	Seed uint64
 	// TokenAlone resumes without restating the view. A view that is not known to be saved
-	// follows the relay's Answer. It is read at each resume: see SetTokenAlone.
+	// follows the relay's Answer.
 	TokenAlone bool
 	// Patient keeps trying while no relay answers the first join. A client that has been in always does.
 	Patient bool

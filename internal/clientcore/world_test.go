@@ -231,7 +231,7 @@ func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 
 func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 	certificate, _ := identity()
-	session, answer, err := rtc.Answer(certificate, join.Offer, []netip.AddrPort{relayUDP.Remote})
+	session, answer, err := rtc.Answerer{Identity: certificate, UDP: []netip.AddrPort{relayUDP.Remote}}.Answer(join.Offer)
 	if err != nil {
 		w.t.Fatal(err)
 	}

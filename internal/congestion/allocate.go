@@ -66,7 +66,7 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 	if full <= budget.Raise && !budget.BaseOnly {
 		return Demand{Used: full, Full: full}
 	}
-	a := allocation{budget: budget, mode: mode, wants: wants, Demand: Demand{Full: full}}
+	a := allocation{budget: budget, wants: wants, Demand: Demand{Full: full}}
 	steps := make([]step, 0, stackSteps)
 	for i := range wants {
 		wants[i].Granted = 0
@@ -133,7 +133,6 @@ func (w *Want) flows(layers media.LayerSet) bool { return height(layers) <= heig
 type allocation struct {
 	Demand
 	budget Budget
-	mode   Mode
 	wants  []Want
 }
 

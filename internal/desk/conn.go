@@ -54,7 +54,6 @@ func newConn(d *Desk, socket *websocket.Conn, tcp net.Conn) *conn {
 	return c
 }
 
-// serve handles the client's messages until the connection ends.
 // held is how long a request that is read now may have lain unread, while the relay fetched its rulings.
 func (c *conn) held() time.Duration {
 	if held := c.heldUntil.Sub(c.heldFrom); held > heldSlack && time.Since(c.heldUntil) < heldSlack {
@@ -63,6 +62,7 @@ func (c *conn) held() time.Duration {
 	return 0
 }
 
+// serve handles the client's messages until the connection ends.
 func (c *conn) serve() {
 	timer := time.AfterFunc(joinTimeout, func() {
 		c.mu.Lock()

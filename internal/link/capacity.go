@@ -151,12 +151,6 @@ func (l *Link) Survey() {
 	l.wakeAt(l.estimator.NextProbe())
 }
 
-// Capacity is what a trunk's link may be given, which is units.Unlimited until it has shown a limit.
-func (l *Link) Capacity() units.Rate { return l.estimator.Budget().Keep }
-
-// Loss is the share of a trunk's packets that it loses at random.
-func (l *Link) Loss() float64 { return l.estimator.Loss() }
-
 var padding [maxBody]byte
 
 func (l *Link) flushProbe(now mono.Time) {

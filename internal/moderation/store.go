@@ -64,7 +64,7 @@ type Store struct {
 
 // Open reads the relay's rulings, and starts to catch up with the other relays.
 func Open(config Config) (*Store, error) {
-	log, contents, err := disklog.OpenFile(filepath.Join(config.Dir, logPath))
+	log, contents, err := disklog.Open(filepath.Join(config.Dir, logPath))
 	if err != nil {
 		return nil, err
 	}

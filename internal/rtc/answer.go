@@ -23,11 +23,6 @@ type Answerer struct {
 	Use      Use
 }
 
-// Answer is that of a relay with UDP alone, to a signalled client.
-func Answer(identity *Identity, offer string, candidates []netip.AddrPort) (*Session, string, error) {
-	return Answerer{Identity: identity, UDP: candidates}.Answer(offer)
-}
-
 // Answer makes slots of the offer's recvonly sections, and uplinks of those on which the client sends.
 // Sections with no codec that we carry are rejected.
 func (a Answerer) Answer(offer string) (*Session, string, error) {

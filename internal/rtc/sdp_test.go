@@ -24,7 +24,7 @@ func must[T any](value T, err error) T {
 }
 
 func answerTo(offer string) (*Session, string, error) {
-	return Answer(relayIdentity, offer, []netip.AddrPort{relayAddr})
+	return Answerer{Identity: relayIdentity, UDP: []netip.AddrPort{relayAddr}}.Answer(offer)
 }
 
 // negotiate runs an exchange in which edit changes the offer on its way.
@@ -56,7 +56,8 @@ func TestBothEndsAgree(t *testing.T) {
 	if got := len(slices.Compact(ssrcs)); got != 11 {
 		t.Errorf("%d distinct SSRCs", got)
 	}
-	if format, _ := relay.Slots[0].Format(media.H264); format != offeredFormats[media.H264] || relay.Slots[0].Extensions.Origin == 0 {
+	formats := relay.Slots[0].Formats
+	if first := slices.IndexFunc(formats, func(f Format) bool { return f.Codec == media.H264 }); first < 0 || formats[first] != offeredFormats[media.H264] || relay.Slots[0].Extensions.Origin == 0 {
 		t.Errorf("first slot: %+v", relay.Slots[0])
 	}
 }

@@ -67,16 +67,6 @@ type Extensions struct {
 	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin uint8
 }
 
-// Format returns the section's preferred format for a codec.
-func (s *Section) Format(codec media.Codec) (Format, bool) {
-	for _, format := range s.Formats {
-		if format.Codec == codec {
-			return format, true
-		}
-	}
-	return Format{}, false
-}
-
 // Identity is a DTLS certificate. Any number of connections may share one.
 type Identity struct {
 	certificate tls.Certificate

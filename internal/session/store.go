@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ import (
 	"trunkline/internal/session/keeper"
 	"trunkline/internal/session/quorum"
 )
+
+// logName is where sessions are kept, within a relay's data directory.
+const logName = "sessions.log"
 
 // maxBacklog is the queue length beyond which datagrams are dropped. Their senders repeat them.
 const maxBacklog = 8192
@@ -64,7 +68,7 @@ func Open(config Config) (*Store, error) {
 	if len(config.Keys) == 0 {
 		return nil, errors.New("sessions need a cluster key")
 	}
-	log, contents, err := disklog.Open(config.Dir)
+	log, contents, err := disklog.Open(filepath.Join(config.Dir, logName))
 	if err != nil {
 		return nil, err
 	}

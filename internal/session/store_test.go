@@ -12,7 +12,6 @@ import (
 	"testing"
 
 	"trunkline/internal/cluster"
-	"trunkline/internal/session/disklog"
 	"trunkline/protocol"
 )
 
@@ -49,7 +48,7 @@ func must(t testing.TB, err error) {
 }
 
 func (r *rig) logPath(relay int) string {
-	return filepath.Join(r.dir, fmt.Sprint(relay), disklog.FileName)
+	return filepath.Join(r.dir, fmt.Sprint(relay), logName)
 }
 
 func (r *rig) open(relay int) *Store {

@@ -77,7 +77,7 @@ func (f *fixture) attach() (*shard.Client, *rtc.Session) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	peer, answer, err := rtc.Answer(f.identity, offer.SDP, []netip.AddrPort{f.pool.Addr()})
+	peer, answer, err := rtc.Answerer{Identity: f.identity, UDP: []netip.AddrPort{f.pool.Addr()}}.Answer(offer.SDP)
 	if err != nil {
 		f.Fatal(err)
 	}

@@ -68,7 +68,7 @@ func (c *conn) join(now mono.Time, m *protocol.Message) {
 		return
 	}
 	claims := must(token.Verify(cluster.Key{}, m.Token, time.Now()))
-	agreed, answer, err := rtc.Answer(must(identity()), m.Offer, candidates)
+	agreed, answer, err := rtc.Answerer{Identity: must(identity()), UDP: candidates}.Answer(m.Offer)
 	if err != nil {
 		panic(err)
 	}

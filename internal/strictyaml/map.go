@@ -11,16 +11,6 @@ type Entry[V any] struct {
 // Map is a mapping with keys of the user's choice, in the file's order.
 type Map[V any] []Entry[V]
 
-// Get returns the value of a key.
-func (m Map[V]) Get(key string) (value V, ok bool) {
-	for _, entry := range m {
-		if entry.Key == key {
-			return entry.Value, true
-		}
-	}
-	return value, false
-}
-
 // MarshalYAML writes m as a mapping.
 func (m Map[V]) MarshalYAML() (any, error) {
 	items := make(yaml.MapSlice, len(m))

@@ -18,7 +18,6 @@ type Packet struct {
 	Source    protocol.SourceID
 	Origin    protocol.Origin
 	Timestamp uint32 // RTP, as the relay rewrote it for the slot
-	Size      int    // of the datagram
 	Slot      int
 	Seq       uint16 // in the slot; for a repair, that of the original
 	Codec     media.Codec
@@ -27,7 +26,7 @@ type Packet struct {
 	Last      bool        // ends a frame
 	Key       bool        // with First: the frame needs no earlier one
 	Repair    bool        // came as RTX
-	Padding   bool        // holds no media; only At, Size, Slot, Seq and Repair are set
+	Padding   bool        // holds no media; only At, Slot, Seq and Repair are set
 	// Decodable is set when it is handed up: nothing is missing between a keyframe and this packet.
 	Decodable bool
 }
@@ -36,10 +35,8 @@ type Packet struct {
 // packets were the last ones of its stream to be handed up.
 type Frame struct {
 	// Last is its final packet, which has the source, layer, codec, timestamp and time.
-	Last    *Packet
-	Packets int
-	Bytes   int // of payload
-	Key     bool
+	Last *Packet
+	Key  bool
 }
 
 // Hooks are called as media comes in. Any may be nil. None may keep its argument.

@@ -33,10 +33,9 @@ type stream struct {
 	last   protocol.Origin
 	at     mono.Time // when last was handed up; zero before the first packet
 	// The frame of last, so far.
-	packets, bytes int32
-	key            bool
-	ended          bool
-	decodable      bool
+	key       bool
+	ended     bool
+	decodable bool
 }
 
 // NewPlayout returns a Playout that calls hooks.
@@ -106,17 +105,15 @@ func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
 	packet.Key = packet.Key && packet.First
 	packet.Decodable = packet.Key || linked && s.decodable && packet.First == s.ended
 	if packet.First {
-		s.packets, s.bytes, s.key = 0, 0, packet.Key
+		s.key = packet.Key
 	}
-	s.packets++
-	s.bytes += int32(len(packet.Payload))
 	s.last, s.at, s.ended, s.decodable = packet.Origin, packet.At, packet.Last, packet.Decodable
 
 	if p.hooks.Packet != nil {
 		p.hooks.Packet(packet)
 	}
 	if packet.Last && packet.Decodable && p.hooks.Frame != nil {
-		p.frame = Frame{Last: packet, Packets: int(s.packets), Bytes: int(s.bytes), Key: s.key}
+		p.frame = Frame{Last: packet, Key: s.key}
 		p.hooks.Frame(&p.frame)
 	}
 	return true

@@ -105,7 +105,7 @@ func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now 
 	}
 	s, packet := &r.slots[index], &r.packet
 	*packet = Packet{} // a literal with these fields would be built aside and copied, which stalls
-	packet.At, packet.Size, packet.Slot, packet.Seq, packet.Repair = arrived, size, s.index, view.seq, repair
+	packet.At, packet.Slot, packet.Seq, packet.Repair = arrived, s.index, view.seq, repair
 	if r.config.Slots[index].Audio {
 		if !replayed {
 			r.hear(s, packet, &view, arrived)

@@ -197,9 +197,6 @@ func (g *Group) Lose(host int, err error) {
 	g.end(fmt.Errorf("lost %s: %w", g.Name(host), err))
 }
 
-// Done is closed when the group has ended.
-func (g *Group) Done() <-chan struct{} { return g.life.Done() }
-
 // Err says why the group has ended, or is nil.
 func (g *Group) Err() error { return context.Cause(g.life) }
 

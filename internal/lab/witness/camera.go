@@ -52,7 +52,7 @@ func (c *Camera) TookFloor(at mono.Time, index int, id protocol.SourceID) {
 	}
 	c.turn = len(c.book.records.Turns)
 	c.book.records.Turns = append(c.book.records.Turns, Turn{
-		Meeting: c.sender.Meeting, Switch: index, Sender: c.sender.Number, Relay: c.relay, At: at,
+		Meeting: c.sender.Meeting, Switch: index, At: at,
 	})
 }
 

@@ -86,8 +86,7 @@ type Home struct {
 
 // Turn is a switch as its speaker saw it. An instant is zero if it did not come in that turn.
 type Turn struct {
-	Meeting, Switch int // the switch's index in its meeting
-	Sender, Relay   int
+	Meeting, Switch int                            // the switch's index in its meeting
 	At              mono.Time                      // when the sender took the floor
 	Requested       [protocol.LayerCount]mono.Time // the first keyframe request after that
 	Keyframe        [protocol.LayerCount]mono.Time // the capture of the first keyframe after that
@@ -98,13 +97,13 @@ const Never time.Duration = -1
 
 // SwitchSample is a switch as one attendee saw it. Its offsets count from the switch.
 type SwitchSample struct {
-	Attendee, Switch, Relay int32
-	Notice                  time.Duration // the relay said who speaks
-	FirstPacket             time.Duration // of the speaker at the layer asked for
-	FirstFrame              time.Duration // decodable, at that layer, and captured after the switch
-	Wait                    time.Duration // the same, with no freeze after it; Never for a miss
-	AnyWait                 time.Duration // Wait at whatever layer came first
-	Lowered                 protocol.Reason
+	Attendee, Switch int32
+	Notice           time.Duration // the relay said who speaks
+	FirstPacket      time.Duration // of the speaker at the layer asked for
+	FirstFrame       time.Duration // decodable, at that layer, and captured after the switch
+	Wait             time.Duration // the same, with no freeze after it; Never for a miss
+	AnyWait          time.Duration // Wait at whatever layer came first
+	Lowered          protocol.Reason
 }
 
 // LateSlot is a slot that did not play within 3 s of an event.

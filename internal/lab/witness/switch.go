@@ -67,7 +67,6 @@ func (w *switchWatch) advance(v *Viewer, now mono.Time) {
 // finish records the present sample. One that is cut short by leaving counts only if it was served.
 func (w *switchWatch) finish(v *Viewer, end mono.Time, whole bool) {
 	if w.sampling && (whole || w.asked.held) {
-		w.sample.Relay = int32(v.relay)
 		w.sample.Wait, w.sample.AnyWait = w.asked.wait(w.at, end), w.every.wait(w.at, end)
 		if w.sample.Lowered != "" {
 			w.sample.Wait = Never

@@ -20,9 +20,6 @@ const (
 )
 
 const (
-	// MaxOverhead is the most that protection adds to a packet.
-	MaxOverhead = gcmTagSize + indexSize
-
 	keySize        = 16
 	rtpHeaderSize  = 12
 	rtcpHeaderSize = 8

@@ -13,10 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// FileName is the log's name in its directory.
-const FileName = "sessions.log"
-
-var errNotStarted = errors.New("the session log must be replaced before it is added to")
+var errNotStarted = errors.New("a log must be replaced before it is added to")
 
 // Log is an open log. It is for one goroutine at a time.
 type Log struct {
@@ -27,11 +24,8 @@ type Log struct {
 	frame []byte // reused by Append
 }
 
-// Open reads the log of sessions in a directory.
-func Open(dir string) (*Log, Contents, error) { return OpenFile(filepath.Join(dir, FileName)) }
-
-// OpenFile locks a log's directory, creating it if need be, and reads the log.
-func OpenFile(path string) (*Log, Contents, error) {
+// Open locks a log's directory, creating it if need be, and reads the log.
+func Open(path string) (*Log, Contents, error) {
 	dir := filepath.Dir(path)
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, Contents{}, fmt.Errorf("data directory: %w", err)

@@ -12,6 +12,8 @@ import (
 
 var frames = [][]byte{[]byte("first"), {}, []byte("the third and last")}
 
+func logIn(dir string) string { return filepath.Join(dir, "test.log") }
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -22,7 +24,7 @@ func must(t testing.TB, err error) {
 // written returns a directory with a closed log of frames, and that log's bytes.
 func written(t testing.TB) (dir string, file []byte) {
 	dir = t.TempDir()
-	log, _, err := Open(dir)
+	log, _, err := Open(logIn(dir))
 	must(t, err)
 	must(t, log.Replace([]byte("replaced")))
 	must(t, log.Replace(frames[0]))
@@ -30,13 +32,13 @@ func written(t testing.TB) (dir string, file []byte) {
 		must(t, log.Append(frame))
 	}
 	must(t, log.Close())
-	file, err = os.ReadFile(filepath.Join(dir, FileName))
+	file, err = os.ReadFile(logIn(dir))
 	must(t, err)
 	return dir, file
 }
 
 func reopen(t *testing.T, dir string) Contents {
-	log, contents, err := Open(dir)
+	log, contents, err := Open(logIn(dir))
 	must(t, err)
 	must(t, log.Close())
 	return contents
@@ -50,7 +52,7 @@ func TestALogIsReadBackAndACopyIsKnown(t *testing.T) {
 		t.Errorf("the original: %+v", got)
 	}
 	other := t.TempDir()
-	must(t, os.WriteFile(filepath.Join(other, FileName), file, 0o600))
+	must(t, os.WriteFile(logIn(other), file, 0o600))
 	if got := reopen(t, other); !same(got.Frames, frames) || !got.Copied {
 		t.Errorf("a copy: %+v", got)
 	}
@@ -91,20 +93,20 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	dir, file := written(t)
 	binary.BigEndian.PutUint32(file[len(magic):], Format+1)
 	checksummed(file[:headerSize-4], 0)
-	must(t, os.WriteFile(filepath.Join(dir, FileName), file, 0o600))
-	if _, _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "format 2") {
+	must(t, os.WriteFile(logIn(dir), file, 0o600))
+	if _, _, err := Open(logIn(dir)); err == nil || !strings.Contains(err.Error(), "format 2") {
 		t.Errorf("got %v", err)
 	}
-	if after, _ := os.ReadFile(filepath.Join(dir, FileName)); !bytes.Equal(after, file) {
+	if after, _ := os.ReadFile(logIn(dir)); !bytes.Equal(after, file) {
 		t.Error("the log was changed")
 	}
 }
 
 func TestADirectoryServesOneRelay(t *testing.T) {
 	dir := t.TempDir()
-	log, _, err := Open(dir)
+	log, _, err := Open(logIn(dir))
 	must(t, err)
-	if _, _, err := Open(dir); err == nil || !strings.Contains(err.Error(), "in use") {
+	if _, _, err := Open(logIn(dir)); err == nil || !strings.Contains(err.Error(), "in use") {
 		t.Errorf("got %v", err)
 	}
 	must(t, log.Close())
@@ -112,7 +114,7 @@ func TestADirectoryServesOneRelay(t *testing.T) {
 
 func TestAfterAFailureOnlyReplaceSucceeds(t *testing.T) {
 	dir := t.TempDir()
-	log, _, err := Open(dir)
+	log, _, err := Open(logIn(dir))
 	must(t, err)
 	must(t, log.Replace(frames[0]))
 	must(t, log.file.Close())
