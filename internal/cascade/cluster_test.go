@@ -1,7 +1,6 @@
 package cascade_test
 
 import (
-	"container/heap"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -10,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/agenda"
 	"trunkline/internal/cascade"
 	"trunkline/internal/cluster"
 	"trunkline/internal/feed"
@@ -28,7 +28,8 @@ const meeting = "m"
 type world struct {
 	t      testing.TB
 	now    mono.Time
-	steps  steps
+	steps  agenda.Agenda[func()]
+	serial int // counts the steps, and seeds each relay that starts
 	layout cluster.Layout
 	relays map[string]*relay
 	trunks map[[2]int]*netem.Link
@@ -61,30 +62,6 @@ type relay struct {
 	asked   [protocol.LayerCount]int // keyframes
 	key     [protocol.LayerCount]bool
 	control int // bytes that it has sent and been sent, but for media, parity and probes
-}
-
-type step struct {
-	at    mono.Time
-	order int
-	do    func()
-}
-
-type steps struct {
-	all   []step
-	count int
-}
-
-func (s *steps) Len() int      { return len(s.all) }
-func (s *steps) Swap(i, j int) { s.all[i], s.all[j] = s.all[j], s.all[i] }
-func (s *steps) Push(x any)    { s.all = append(s.all, x.(step)) }
-func (s *steps) Less(i, j int) bool {
-	return s.all[i].at < s.all[j].at || s.all[i].at == s.all[j].at && s.all[i].order < s.all[j].order
-}
-
-func (s *steps) Pop() any {
-	last := s.all[len(s.all)-1]
-	s.all = s.all[:len(s.all)-1]
-	return last
 }
 
 // newWorld takes the regions' sizes, and trunks such as "ab", each of 30 ms. Every test ends by checking for copies.
@@ -134,7 +111,7 @@ func (w *world) startWith(member cluster.Relay, file *cluster.Layout, keys ...cl
 	r := &relay{Relay: member, world: w, sources: map[protocol.SourceID]feed.SourceChanged{}}
 	r.Node = cascade.New(w.now, mesh.Config{
 		Layout: file, Self: member.ID, Keys: keys, Log: slog.New(slog.NewTextHandler(&r.log, nil)),
-		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.steps.count)}), Transmit: r.transmit,
+		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.serial)}), Transmit: r.transmit,
 		Datagram: func(cluster.RelayID, []byte) {},
 	}, r.hear)
 	w.relays[member.Name] = r
@@ -142,16 +119,15 @@ func (w *world) startWith(member cluster.Relay, file *cluster.Layout, keys ...cl
 }
 
 func (w *world) at(at mono.Time, do func()) {
-	w.steps.count++
-	heap.Push(&w.steps, step{max(at, w.now), w.steps.count, do})
+	w.serial++
+	w.steps.Add(max(at, w.now), do)
 }
 
 func (w *world) run(d time.Duration) {
 	until := w.now.Add(d)
-	for w.steps.Len() > 0 && w.steps.all[0].at <= until {
-		next := heap.Pop(&w.steps).(step)
-		w.now = next.at
-		next.do()
+	for w.steps.Next() <= until {
+		w.now = w.steps.Next()
+		w.steps.Take()()
 	}
 	w.now = until
 }

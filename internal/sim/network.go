@@ -113,7 +113,7 @@ func (n *network) deliver(at mono.Time, to *host, data []byte) {
 		p = new(packet)
 	}
 	p.to, p.data, p.arrived = to, append(p.data[:0], data...), at
-	n.agenda.add(at, p)
+	n.agenda.Add(at, p)
 }
 
 func (p *packet) happen() {

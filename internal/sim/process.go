@@ -134,7 +134,7 @@ func (p *process) wakeSoon() { p.wakeBy(0) }
 func (p *process) wakeBy(at mono.Time) {
 	if at = max(at, p.host.now.Add(turnTime)); at < p.wakeAt {
 		p.wakeAt = at
-		p.host.agenda.add(at, p)
+		p.host.agenda.Add(at, p)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"trunkline/internal/agenda"
 	"trunkline/internal/cluster"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/crowd"
@@ -46,7 +47,7 @@ type world struct {
 	layout   *cluster.Layout
 	random   *rand.Rand
 	now      mono.Time
-	agenda   agenda
+	agenda   agenda.Agenda[event]
 
 	hosts   []*host // in the order of Scenario.Relays
 	byID    map[cluster.RelayID]*host
@@ -117,14 +118,14 @@ func (w *world) play() error {
 
 func (w *world) runUntil(end mono.Time) {
 	for {
-		planned, due := w.agenda.next(), w.crowd.Deadline()
+		planned, due := w.agenda.Next(), w.crowd.Deadline()
 		if min(planned, due) > end {
 			w.now = end
 			return
 		}
 		w.result.Steps++
 		if w.now = max(w.now, min(planned, due)); planned <= due {
-			w.agenda.take().happen()
+			w.agenda.Take().happen()
 		} else {
 			w.crowd.Step(w.now)
 		}
@@ -166,7 +167,14 @@ func (w *world) leftovers() string {
 	return ""
 }
 
-func (w *world) after(wait time.Duration, do func()) { w.agenda.add(w.now.Add(wait), call(do)) }
+// event is something that is due at an instant.
+type event interface{ happen() }
+
+type call func()
+
+func (c call) happen() { c() }
+
+func (w *world) after(wait time.Duration, do func()) { w.agenda.Add(w.now.Add(wait), call(do)) }
 
 func (w *world) within(limit time.Duration) time.Duration {
 	return time.Duration(w.random.Int64N(int64(limit) + 1))

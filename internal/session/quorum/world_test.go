@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"container/heap"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -9,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/agenda"
 	"trunkline/internal/cluster"
 	"trunkline/internal/mono"
 )
@@ -20,7 +20,7 @@ type world struct {
 	layout *cluster.Layout
 	relays []*relay
 	now    time.Duration
-	events eventQueue
+	events agenda.Agenda[func()]
 	serial int
 
 	delay, jitter, trunkDelay time.Duration // one way
@@ -41,26 +41,6 @@ type relay struct {
 	pausedUntil time.Duration
 	pollAt      time.Duration
 	clockZero   mono.Time // every start has its own, as after any jump of the machine's clock
-}
-
-type event struct {
-	at     time.Duration
-	serial int
-	run    func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].serial < q[j].serial
-}
-func (q *eventQueue) Push(e any) { *q = append(*q, e.(event)) }
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
 }
 
 // chain lays out regions of these sizes, each joined to the next.
@@ -110,15 +90,14 @@ func (w *world) chance(p float64) bool { return w.random.Float64() < p }
 
 func (w *world) after(d time.Duration, run func()) {
 	w.serial++
-	heap.Push(&w.events, event{w.now + d, w.serial, run})
+	w.events.Add(mono.Time(w.now+d), run)
 }
 
 func (w *world) run(d time.Duration) {
 	end := w.now + d
-	for len(w.events) > 0 && w.events[0].at <= end {
-		next := heap.Pop(&w.events).(event)
-		w.now = next.at
-		next.run()
+	for w.events.Next() <= mono.Time(end) {
+		w.now = time.Duration(w.events.Next())
+		w.events.Take()()
 	}
 	w.now = end
 }
