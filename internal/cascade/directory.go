@@ -79,6 +79,9 @@ type entry struct {
 	// flooded says that its home lacks a link to some relay of its part. Then the whole region gets
 	// it, since any relay may have to pass it on, or carry its media.
 	flooded bool
+	// recalled says that the last version was flooded and this one is not. Its home tells the whole
+	// region once more, or a relay that does not follow the meeting would keep the last and never hear of its end.
+	recalled bool
 
 	told    peerSet // who has this version
 	current peerSet // who has this listing, in any version and but for drift
@@ -176,6 +179,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		e.current = peerSet{}
 	}
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
+	e.recalled = (e.recalled || e.flooded) && !fresh.flooded && fresh.home == n.Mesh.Self()
 	e.flooded = fresh.flooded
 	n.staleEntries.Set(e, struct{}{})
 	if changed || e.key.kind == listenerEntry { // whose home may have restarted

@@ -24,12 +24,12 @@ func (n *Node) tendFlooding(now mono.Time) {
 		n.cutSince = now
 	}
 	was := n.flooding
-	if n.flooding = n.cutSince != 0 && now.Sub(n.cutSince) >= cutAfter; was || !n.flooding {
+	if n.flooding = n.cutSince != 0 && now.Sub(n.cutSince) >= cutAfter; was == n.flooding {
 		return
 	}
 	for _, m := range n.tended.All() {
 		for _, e := range m.entries.All() {
-			if e.home == n.Mesh.Self() && !e.flooded {
+			if e.home == n.Mesh.Self() && e.flooded != n.flooding {
 				n.originate(now, m, e.key, e.listing)
 			}
 		}
@@ -41,7 +41,8 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 	wanting := e.meeting.wanting(e.home.Region)
 	var message pack.Writer
 	for _, to := range n.neighbours {
-		if e.told.has(to) || to.Relay == e.home || !n.owes(to, e, wanting.has(to)) {
+		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to))
+		if !owed && (!e.recalled || to.OnTrunk()) {
 			continue
 		}
 		if message == nil {
@@ -50,9 +51,14 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 		// Renewals, drifting rates and head counts ride with the heartbeats.
 		counts := e.key.kind == presenceEntry || e.key.kind == tallyEntry
 		to.Link.SendMessage(message, link.Urgency(!counts && !e.current.has(to)))
-		e.told.add(to)
-		e.current.add(to)
+		if owed {
+			e.told.add(to)
+			e.current.add(to)
+		} else {
+			e.untell(to)
+		}
 	}
+	e.recalled = false
 }
 
 func (n *Node) owes(to *neighbour, e *entry, wanted bool) bool {
@@ -71,6 +77,16 @@ func (n *Node) owes(to *neighbour, e *entry, wanted bool) bool {
 func (n *Node) keeps(m *meeting, e *entry) bool {
 	self := n.Mesh.Self()
 	return e.home == self || e.flooded && e.home.Region == self.Region || m != nil && m.regions.has(e.home.Region)
+}
+
+// dropOlder forgets what a meeting, which may be nil, has from before a version that is not kept.
+func (n *Node) dropOlder(now mono.Time, m *meeting, fresh *entry) {
+	if m == nil {
+		return
+	}
+	if old := m.entries.Get(fresh.key); old != nil && old.home != n.Mesh.Self() && fresh.compare(old) > 0 {
+		n.dropEntry(now, old)
+	}
 }
 
 func (e *entry) marshal(now mono.Time) pack.Writer {
@@ -115,12 +131,17 @@ func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 		}
 	}
 	// An entry of this relay's own can only be from before it restarted.
-	if !r.OK() || fresh.home == nil || fresh.home == n.Mesh.Self() || !n.keeps(n.meetings.Get(name), &fresh) {
+	if !r.OK() || fresh.home == nil || fresh.home == n.Mesh.Self() {
 		return
 	}
-	if fresh.meeting, fresh.key.id = n.meeting(name), uint32(fresh.ID); fresh.key.kind != sourceEntry {
+	if fresh.key.id = uint32(fresh.ID); fresh.key.kind != sourceEntry {
 		fresh.key = keyOf(fresh.key.kind, fresh.home)
 	}
+	if m := n.meetings.Get(name); !n.keeps(m, &fresh) {
+		n.dropOlder(now, m, &fresh)
+		return
+	}
+	fresh.meeting = n.meeting(name)
 	n.update(now, &fresh)
 	n.adoptPin(now, fresh.meeting, fresh.pin)
 }
