@@ -126,7 +126,7 @@ func Decode(name string, data []byte, target any) (Place, error) {
 		var syntax yaml.Error
 		if errors.As(err, &syntax) && syntax.GetToken() != nil {
 			root.line = syntax.GetToken().Position.Line
-			return root, root.Errorf("%s", syntax.GetMessage())
+			return root, root.Errorf("%s%s", syntax.GetMessage(), noBreakSpaceHint(text))
 		}
 		return root, root.Errorf("%v", err)
 	}
@@ -134,4 +134,13 @@ func Decode(name string, data []byte, target any) (Place, error) {
 		return root, err
 	}
 	return root, root.Decode(target)
+}
+
+// noBreakSpaceHint names a cause of bad syntax that cannot be seen, and comes with text copied from a web page.
+func noBreakSpaceHint(text []byte) string {
+	before, _, found := bytes.Cut(text, []byte("\u00a0"))
+	if !found {
+		return ""
+	}
+	return fmt.Sprintf(" (line %d has a no-break space, which YAML does not take for a space)", 1+bytes.Count(before, []byte("\n")))
 }

@@ -119,3 +119,10 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestANoBreakSpaceIsNamed(t *testing.T) {
+	_, err := Decode("f.yaml", []byte("on: true\nname:\u00a0a\nskew: 1\n"), &sample{})
+	if err == nil || !strings.Contains(err.Error(), "line 2 has a no-break space") {
+		t.Errorf("got %v", err)
+	}
+}
