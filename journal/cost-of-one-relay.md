@@ -39,6 +39,20 @@ relay was then at 7.6 of its 8 cores, and the frozen share's p99 rose from 0.028
 that passed once and failed once, when the relay got only 0.053 cores. It was taken out again. The refusals are about right, and a join must get cheaper:
 in one profile of a rush the collector had 22%, SDP 13% and DTLS about 10%.
 
+## Other runs
+
+An earlier pair, with `-threads 3`. Its attendees sent NACKs, which the relay then handled at more cost.
+
+| Run | Attendees a core | Peak MB | Stage p50 / p99, ms | Tiles p50 / p99, ms | Switch p50 / p99, ms | Missing |
+|---|---|---|---|---|---|---|
+| Trunkline | 331 | 84 | 7.2 / 22.8 | 34.2 / 76.2 | 50 / 96 | 0 of 731,000 |
+| LiveKit | 85 | 990 | 26.8 / 109 | 13.9 / 50 | 250 / 353 | 0 of 741,250 |
+
+Trunkline's other single runs gave 600, 553 and 544, with the stage's p99 at 18, 29 and 17 ms and the tiles' at 38, 47 and 38 ms.
+
+A build that predicted its load slightly lower during joins ran `big-relay.yaml` on 4.60 cores, or 1,087 attendees a core, in 532 MB.
+Its joins took 111 / 233 ms at p50 / p99, and nobody froze.
+
 ## Left
 
 - AES-CM makes its keystream a block at a time, because `cipher.NewCTR` allocates. It costs about 30% more than AES-GCM in all.
