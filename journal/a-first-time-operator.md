@@ -34,3 +34,13 @@ missing member, and a third could have cost it its majority. It now holds any nu
 | The dashboard's queries, the package's scripts, fish completion | Nothing. |
 
 There was no Docker engine, no running systemd, and no Grafana in Debian or conda-forge.
+
+## The suite on two cores
+
+With the packages spread over pairs of cores, and nothing else running, all passed. Two runs of `taskset -c 30,31 go test ./...` shared the machine with
+full-size lab runs. Six tests failed while those ran, and the browser tests once ran out of their ten minutes. Five look like starvation, and passed when spread out.
+
+- The sixth, of the directory, also failed 4 times of 8 on idle cores. It wanted a full list at once from a relay that was new to the meeting,
+  which the protocol does not promise. It now waits until the relay is no longer new.
+- Outside those periods, `TestSoundArrivesAndMovesTheFloor` once saw one frame of the new speaker drawn as the old one's. It was not reproduced, and is not fixed.
+  The guess is that the video element had moved on while the receiver's list of sources had not.
