@@ -17,10 +17,6 @@ const (
 	mostLateness  = 10 * pressedLateness
 )
 
-// A loop is overrun when it has twice within pressedFor worked for longRun without a rest. Once may be
-// a hiccup of the machine.
-const longRun = 50 * time.Millisecond
-
 // A relay with little to do spends most of its CPU on waking. Where hundreds share a machine, that
 // starves them all. So a process that uses less than lightCores, and whose wakes come starvedLateness
 // late, has its loops wake together, once in each Beat.
@@ -61,13 +57,11 @@ func (g *Gauge) Worked(now mono.Time, load float64) {
 	}
 }
 
-// Ran takes a stretch of work between two waits. It returns until when the loop counts as overrun, if this one made it so.
-func (g *Gauge) Ran(from, to mono.Time) (until mono.Time, overrun bool) {
-	if to.Sub(from) < longRun {
-		return 0, false
-	}
-	overrun, g.ranLong = g.ranLong != 0 && to.Sub(g.ranLong) < pressedFor, to
-	return to.Add(pressedFor), overrun
+// RanLong takes the end of a stretch of work that took far longer than it should. Once may be a hiccup
+// of the machine. If it has happened lately too, the loop counts as overrun until the time returned.
+func (g *Gauge) RanLong(now mono.Time) (until mono.Time, overrun bool) {
+	overrun, g.ranLong = g.ranLong != 0 && now.Sub(g.ranLong) < pressedFor, now
+	return now.Add(pressedFor), overrun
 }
 
 // Pressed reports whether the loop has lately been short of CPU.

@@ -34,11 +34,11 @@ func TestOnlyRepeatedLongRunsOverrun(t *testing.T) {
 	var g Gauge
 	now := mono.Time(time.Hour)
 	for i, step := range []struct {
-		rest, run time.Duration
-		want      bool
-	}{{0, time.Second, false}, {time.Second, longRun / 2, false}, {time.Second, longRun, true}, {pressedFor, longRun, false}} {
-		now = now.Add(step.rest + step.run)
-		if until, got := g.Ran(now.Add(-step.run), now); got != step.want || got && until <= now {
+		after time.Duration
+		want  bool
+	}{{0, false}, {time.Second, true}, {pressedFor, false}} {
+		now = now.Add(step.after)
+		if until, got := g.RanLong(now); got != step.want || until <= now {
 			t.Errorf("step %d, %+v: %t", i, step, got)
 		}
 	}

@@ -19,6 +19,10 @@ import (
 // sweepInterval is how often a loop looks for connections that have timed out, and measures its load.
 const sweepInterval = 250 * time.Millisecond
 
+// longRun, for each client, is ten times what a keyframe takes. A loop that works so long without a rest
+// is being held back by other work on the machine.
+const longRun = 400 * time.Microsecond
+
 // pace is how a loop trades delay for fewer wakes.
 type pace struct {
 	tick  time.Duration // how often a busy port is read
@@ -130,9 +134,7 @@ func (l *loop) run() {
 		l.tellCascade()
 		l.writer.Flush()
 		if idleFrom := mono.Now(); next > idleFrom {
-			if until, overrun := l.pressure.Ran(woke, idleFrom); overrun {
-				l.pool.overrunUntil.Store(int64(until))
-			}
+			l.noteRun(woke, idleFrom)
 			if next = max(next, idleFrom.Add(pace.rest)); onBeat {
 				next = next.Ceil(pressure.Beat)
 			}
@@ -150,6 +152,16 @@ func (l *loop) run() {
 	l.tellCascade()
 	l.mail.close()
 	_ = l.waiter.Close()
+}
+
+// noteRun takes a stretch of work between two waits.
+func (l *loop) noteRun(from, to mono.Time) {
+	if to.Sub(from) < longRun*time.Duration(max(len(l.attached), fullClients)) {
+		return
+	}
+	if until, overrun := l.pressure.RanLong(to); overrun {
+		l.pool.overrunUntil.Store(int64(until))
+	}
 }
 
 func (l *loop) takeMail() {
