@@ -1,27 +1,57 @@
-# The baseline that is not yet tagged
+# The baseline
 
-The tag `baseline` is for the first commit whose full-size all-hands is valid and breaks nothing. There is none yet, so there is no tag.
-Until there is, measure against `39f32bf`, whose figures are in [the manual](../docs/figures.md).
+The tag `baseline` is `ba52ad0`: the first commit on which seed 1 of the full-size all-hands was valid on one machine and broke nothing.
+Later versions are measured against it. [The manual](../docs/figures.md) has today's figures.
 
-## Whole runs at the end
+```sh
+trunkline lab run scenarios/harborline.yaml
+```
 
-`harborline.yaml`, seed 1, on a quiet machine. The crowd may be 25 ms late at p99 and 200 ms at worst.
+One run, on a 32-core AMD EPYC virtual machine with a little other work at the lowest priority.
+
+| Promise | Checked | Violations |
+|---|---|---|
+| `one_copy` | 2,847,096 | 0 |
+| `no_loops` | 16,597,829 | 0 |
+| `ordered_once` | 1,131,889,595 | 0 |
+| `acks_survive` | 85,183 | 0 |
+| `resume_3s` | 207,575 | 0 |
+| `keyframe_rate` | 4,982 | 0 |
+| `base_last` | 1,546,748 | 0 |
+| `explicit_refusal` | 2,110,369 | 0 |
+
+| Figure | p50 | p99 |
+|---|---|---|
+| Switch excess, ms; none of 465,479 missed | 130 | 449 |
+| Frozen share | 0.0125 | 0.047 |
+| Frozen share, thin last miles | 0.038 | 0.075 |
+| Stage delay excess, ms | 31 | 214 |
+| Tile delay excess, ms | 75 | 364 |
+| Ack excess, ms | 158 | 285 |
+| Join excess, ms | 137 | 994 |
+| Resume on surviving relays, ms | 790 | 1,680 |
+| Resume when displaced, ms | 654 | 1,668 |
+
+It delivered 33.2 Gbps. Relays took 13.9 cores, or 866 attendees a core, and the largest had 147 MB. The lab took 10.8 cores.
+Trunk overhead was 1.19.
+The asked-layer share was 0.985, so by the lab's rule these speed figures do not count.
+
+## Before it
+
+Seed 1, on a quiet machine. The crowd may be 25 ms late at p99 and 200 ms at worst, so no run of 12,000 was valid.
 
 | Commit | Attendees | Crowd's lag: p99, worst | Violations | Switch excess p50, p99 | Relays' cores |
 |---|---|---|---|---|---|
-| 64de311 | 12,000 | 15, 249 | 5 `base_last` | 158, 770 | 15.2 |
+| An earlier form of 009e6d5 | 12,000 | 15, 249 | 5 `base_last` | 158, 770 | 15.2 |
 | 7a9e710, with debugging output | 12,000 | 15, 363 | 9 `base_last` | 203, 794 | 15.8 |
 | 39f32bf, with three browsers | 12,000 | 40, 697 | 4 `base_last` | 207, 852 | 15.6 |
 | 39f32bf | 12,000 | 13, 291 | 12 `base_last` | 185, 764 | 15.7 |
 | bc619e8 | 9,000 | 13, 229 | 0 | 119, 347 | 13.5 |
 | 39f32bf | 9,000 | 9, 145: valid | 0 | 133, 405 | 13.6 |
 
-The changes after `64de311` made the crowd more punctual at 9,000. They show no gain at full size, and the switch may be slower.
+[A busy machine](a-busy-machine.md) traces the violations.
 
-The violations that we traced were on the fullest relays, which hold 540 attendees after a crash. At a switch they are short of CPU, and visit a
-client only every 400 to 650 ms. In the last run some also came at the end of the joins, before any crash. We did not trace those.
-
-## Old against new
+### Old against new, at half size
 
 Half the audience, alternately, on a machine that ran nothing else. Its host held the cores back by very different amounts, and
 more for the old commit in every pair, so the gain is overstated. The third pair is the fairest.

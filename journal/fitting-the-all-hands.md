@@ -72,9 +72,5 @@ to send is due after 600 ms, not at its next sweep.
   The proof is now for each layer. [The independent check](independent-check.md) reviewed both changes.
 - A change of sources waited behind a client's media, as floor notices once had. It is now answered first.
 
-[The baseline](baseline.md) has the whole runs.
-
-## Next
-
-Cheaper signalling at a switch (one write for the notice and the ack; cells of three), prefetching a client's state before
-its visit, and running the crowd on other machines, which would make the question moot.
+All that left the full size void, with a switch excess of 185 ms at p50 and 764 at p99. [A busy machine](a-busy-machine.md) and
+[one loop to a core](one-loop-to-a-core.md) go on from there, and [the baseline](baseline.md) has the whole runs.
