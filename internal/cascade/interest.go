@@ -3,6 +3,7 @@ package cascade
 import (
 	"slices"
 
+	"trunkline/internal/mesh"
 	"trunkline/internal/mono"
 	"trunkline/internal/pack"
 	"trunkline/internal/wire"
@@ -12,23 +13,17 @@ import (
 // there, so they travel on the same trees as media, and only where they are wanted. For those of its
 // own region it asks every relay, and says that it writes some too. A gateway asks only the writers.
 
-type regionSet uint32
-
-const allRegions regionSet = 1<<wire.MaxRegions - 1
-
-func (s regionSet) has(region int) bool { return s&(1<<region) != 0 }
-
 // interest is what a neighbour and this relay have told each other of one meeting.
 type interest struct {
 	peer          *neighbour
 	theirs, mine  statement
-	regions       regionSet // theirs, in this relay's numbers
-	pressingUntil mono.Time // see pressingSpan
+	regions       mesh.RegionSet // theirs, in this relay's numbers
+	pressingUntil mono.Time      // see pressingSpan
 }
 
 type statement struct {
-	regions regionSet // whose entries its speaker wants, in the speaker's numbers
-	writes  bool      // its speaker is, or may soon be, the home of an entry
+	regions mesh.RegionSet // whose entries its speaker wants, in the speaker's numbers
+	writes  bool           // its speaker is, or may soon be, the home of an entry
 }
 
 func (m *meeting) interestOf(peer *neighbour) interest {
@@ -52,7 +47,7 @@ func (n *Node) setInterest(m *meeting, fresh interest) {
 // wanting is the neighbours that want the entries from a region.
 func (m *meeting) wanting(region int) (peers peerSet) {
 	for _, i := range m.interests {
-		if i.regions.has(region) {
+		if i.regions.Has(region) {
 			peers.add(i.peer)
 		}
 	}
@@ -75,7 +70,7 @@ func (n *Node) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
 }
 
 func (n *Node) receiveInterest(now mono.Time, from *neighbour, r *pack.Reader) {
-	if name, theirs, pressing := r.Text(), (statement{regionSet(r.Uint()), r.Bool()}), r.Bool(); r.OK() {
+	if name, theirs, pressing := r.Text(), (statement{mesh.RegionSet(r.Uint()), r.Bool()}), r.Bool(); r.OK() {
 		m := n.meeting(name)
 		changed := m.interestOf(from)
 		if changed.theirs = theirs; pressing {
@@ -87,10 +82,10 @@ func (n *Node) receiveInterest(now mono.Time, from *neighbour, r *pack.Reader) {
 
 func (n *Node) noteInterest(m *meeting, changed interest) {
 	before := changed.regions
-	changed.regions = regionSet(changed.peer.Regions(uint32(changed.theirs.regions)))
+	changed.regions = mesh.RegionSet(changed.peer.Regions(uint32(changed.theirs.regions)))
 	// It may have dropped the entries that it no longer wants.
 	for _, e := range m.entries.All() {
-		if (before &^ changed.regions).has(e.home.Region) {
+		if (before &^ changed.regions).Has(e.home.Region) {
 			e.untell(changed.peer)
 		}
 	}
@@ -101,7 +96,7 @@ func (n *Node) noteInterest(m *meeting, changed interest) {
 // findLeads notes which regions each neighbour is the next hop to, and reports whether that has changed.
 func (n *Node) findLeads() (changed bool) {
 	for _, to := range n.neighbours {
-		var leads regionSet
+		var leads mesh.RegionSet
 		for region := range wire.MaxRegions {
 			if n.Mesh.LeadsTo(to.Peer, region) {
 				leads |= 1 << region
@@ -118,7 +113,7 @@ func (n *Node) shareInterest(now mono.Time, m *meeting) {
 	for _, e := range m.entries.All() {
 		m.writes = m.writes || e.home == n.Mesh.Self()
 	}
-	own := regionSet(1) << n.Mesh.Self().Region
+	own := mesh.RegionSet(1) << n.Mesh.Self().Region
 	for _, to := range n.neighbours {
 		changed := m.interestOf(to)
 		mine := statement{writes: m.writes && !to.OnTrunk()}
@@ -146,9 +141,9 @@ func (n *Node) shareInterest(now mono.Time, m *meeting) {
 }
 
 // wantedBesides is the interest of the taps and of all neighbours but one.
-func (n *Node) wantedBesides(m *meeting, peer *neighbour) regionSet {
+func (n *Node) wantedBesides(m *meeting, peer *neighbour) mesh.RegionSet {
 	if len(m.watches) > 0 {
-		return allRegions
+		return mesh.AllRegions
 	}
 	regions := m.orphaned
 	for _, i := range m.interests {
@@ -160,7 +155,7 @@ func (n *Node) wantedBesides(m *meeting, peer *neighbour) regionSet {
 }
 
 // passedOn is what this relay wants for a neighbour's sake. One of this region gets its entries from their homes.
-func (n *Node) passedOn(i interest) regionSet {
+func (n *Node) passedOn(i interest) mesh.RegionSet {
 	if i.peer.OnTrunk() {
 		return i.regions
 	}

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
+	"trunkline/internal/mesh"
 	"trunkline/internal/mono"
 	"trunkline/internal/ordered"
 	"trunkline/protocol"
@@ -18,10 +19,10 @@ type meeting struct {
 	entries     ordered.Map[entryKey, *entry]
 
 	interests []interest
-	regions   regionSet // whose entries this relay wants, for itself or for one behind it
-	writes    bool      // as its region has been told
+	regions   mesh.RegionSet // whose entries this relay wants, for itself or for one behind it
+	writes    bool           // as its region has been told
 
-	orphaned      regionSet // wanted by links that are lost
+	orphaned      mesh.RegionSet // wanted by links that are lost
 	orphanedUntil mono.Time
 
 	floor   protocol.SourceID
@@ -105,7 +106,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 // follow, since they may have ended there.
 func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 	for _, e := range m.entries.All() {
-		if m.regions != allRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
+		if m.regions != mesh.AllRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
 			spoke := e.ID == m.floor
 			if n.dropEntry(now, e); spoke {
 				m.floorAt = 0 // the others may never have heard of its claim

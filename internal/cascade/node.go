@@ -71,8 +71,8 @@ type Node struct {
 type neighbour struct {
 	*mesh.Peer
 	bit        peerSet
-	leads      regionSet // it is the next hop to these
-	roomy      bool      // all that is asked for may cross
+	leads      mesh.RegionSet // it is the next hop to these
+	roomy      bool           // all that is asked for may cross
 	reallocate bool
 	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
 	idle       idle

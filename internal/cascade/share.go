@@ -76,7 +76,7 @@ func (n *Node) owes(to *neighbour, e *entry, wanted bool) bool {
 // keeps reports whether this relay is to hold an entry of a meeting, which may be nil.
 func (n *Node) keeps(m *meeting, e *entry) bool {
 	self := n.Mesh.Self()
-	return e.home == self || e.flooded && e.home.Region == self.Region || m != nil && m.regions.has(e.home.Region)
+	return e.home == self || e.flooded && e.home.Region == self.Region || m != nil && m.regions.Has(e.home.Region)
 }
 
 // dropOlder forgets what a meeting, which may be nil, has from before a version that is not kept.

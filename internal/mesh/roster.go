@@ -40,18 +40,22 @@ func (p places) beats(q places, byName []*Relay) bool {
 	return lowest >= 0 && !q.has(byName[lowest])
 }
 
-// regionSet is a set of regions, by number.
-type regionSet uint32
+// RegionSet is a set of regions, by number.
+type RegionSet uint32
 
-const allRegions regionSet = 1<<wire.MaxRegions - 1
+// AllRegions has every number that a region can have.
+const AllRegions RegionSet = 1<<wire.MaxRegions - 1
 
-func onlyRegion(number int) regionSet { return 1 << number }
+func onlyRegion(number int) RegionSet { return 1 << number }
 
-func (s regionSet) count() int { return bits.OnesCount32(uint32(s)) }
+// Has reports whether a region is in the set.
+func (s RegionSet) Has(region int) bool { return s&onlyRegion(region) != 0 }
 
-func (s regionSet) first() int { return bits.TrailingZeros32(uint32(s)) }
+func (s RegionSet) count() int { return bits.OnesCount32(uint32(s)) }
 
-func (s regionSet) each(yield func(int) bool) {
+func (s RegionSet) first() int { return bits.TrailingZeros32(uint32(s)) }
+
+func (s RegionSet) each(yield func(int) bool) {
 	for s != 0 && yield(s.first()) {
 		s &= s - 1
 	}
@@ -64,7 +68,7 @@ type roster struct {
 	regions  [wire.MaxRegions][]*Relay // by name
 	byPlace  [wire.MaxRegions][]*Relay // nil for a place that is free
 	byID     map[cluster.RelayID]*Relay
-	adjacent [wire.MaxRegions]regionSet
+	adjacent [wire.MaxRegions]RegionSet
 	// namedFrom counts the relays of a region and of those with higher names.
 	namedFrom [wire.MaxRegions]int
 }
@@ -149,9 +153,9 @@ func (r *roster) number(region string) int {
 }
 
 // joined returns a region and those that trunks join to it, passing only through some.
-func (r *roster) joined(region int, through regionSet) regionSet {
+func (r *roster) joined(region int, through RegionSet) RegionSet {
 	found := onlyRegion(region)
-	for done := regionSet(0); done != found; {
+	for done := RegionSet(0); done != found; {
 		next := (found &^ done).first()
 		found, done = found|r.adjacent[next]&through, done|onlyRegion(next)
 	}

@@ -71,10 +71,10 @@ func (m *Mesh) ownReach(now mono.Time) (total reach) {
 		}
 	}
 	count(m.self.Region, m.part)
-	var behind regionSet
+	var behind RegionSet
 	for _, t := range m.trunks {
 		if count(t.far, t.reached); t.reached != 0 {
-			behind |= m.roster.joined(t.far, allRegions&^onlyRegion(m.self.Region))
+			behind |= m.roster.joined(t.far, AllRegions&^onlyRegion(m.self.Region))
 		}
 	}
 	return total + reach(behind.count())*reachRegion

@@ -59,7 +59,7 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	var own company
 	var missing [wire.MaxRegions]company
 	var present [wire.MaxRegions]int
-	var lacking regionSet
+	var lacking RegionSet
 	var region places
 	for _, number := range m.connected {
 		for _, relay := range m.roster.regions[number] {

@@ -31,7 +31,7 @@ var mutants = []struct {
 	{"a packet never goes back", "ring", audit.NoLoops, []edit{
 		{"cascade/forward.go", " || c.from.has(to)", ""},
 		{"cascade/forward.go", "trail.Regions |= 1 << n.Mesh.Self().Region", ""},
-		{"cascade/demand.go", "return peer == s.parent || peer == s.former", "return false"},
+		{"cascade/source.go", "return peer == s.parent || peer == s.former", "return false"},
 		{"cascade/move.go", "m.due == 0 && s.underWay(now)", "false"},
 		{"mesh/cost.go", "now.Add(returnSpan)", "now"},
 	}},
