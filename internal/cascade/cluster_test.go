@@ -39,6 +39,7 @@ type world struct {
 	misled bool
 	sender map[[2]int]*relay  // of the last media on each way of each trunk
 	cut    map[[2]string]bool // from one relay to another
+	probes map[int]int        // packets, by the region that sent them; nil when they are not counted
 }
 
 type crossing struct {
@@ -148,6 +149,9 @@ func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	to, _ := w.layout.Find(id)
 	if len(packet) > wire.MaxDatagram {
 		w.t.Fatalf("%s sent %d bytes", r.Name, len(packet))
+	}
+	if w.probes != nil && wire.Type(packet[0]&7) == wire.Probe {
+		w.probes[r.Region]++
 	}
 	if w.cut[[2]string{r.Name, to.Name}] {
 		return

@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/cluster"
 	"trunkline/internal/feed"
+	"trunkline/internal/media"
 	"trunkline/internal/units"
 	"trunkline/protocol"
 )
@@ -192,7 +193,8 @@ func measureMeetings(b *testing.B, w *world, meetings int) {
 	}
 
 	w.sender[[2]int{0, 5}].down = true
-	since, during := w.now, w.controlKbps()
+	since := w.now
+	during := w.controlKbps()
 	var gap time.Duration
 	for _, region := range hosts {
 		gap = max(gap, region[1].longestGap(protocol.High, since))
@@ -224,5 +226,22 @@ func TestAListenerIsKnownOnlyWhereItsMeetingIsServedOrCarried(t *testing.T) {
 	host.advance()
 	if w.run(200 * time.Millisecond); known[guest] {
 		t.Error("it still listens")
+	}
+}
+
+func TestOnlyALinkThatFollowsAWideOneTakesItsLoadUnmeasured(t *testing.T) {
+	for cameras, wantsTrains := range map[protocol.SourceID]bool{1: true, 6: false} {
+		w := newWorld(t, []int{3, 3}, "ab")
+		home, viewer := w.inland(0)[0], w.inland(1)[0]
+		viewer.watch(protocol.High)
+		for id := range cameras {
+			home.publish(id+1, 1)
+			viewer.send(feed.Want{Meeting: meeting, Source: id + 1, Layers: media.Only(protocol.High)})
+		}
+		w.run(3 * time.Second)
+		w.sender[[2]int{0, 1}].down, w.probes = true, map[int]int{}
+		if w.run(time.Second); (w.probes[0] > 20) != wantsTrains {
+			t.Errorf("with %d cameras the new link sent %d probes", cameras, w.probes[0])
+		}
 	}
 }

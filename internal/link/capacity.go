@@ -151,6 +151,12 @@ func (l *Link) Survey() {
 	l.wakeAt(l.estimator.NextProbe())
 }
 
+// Wide reports whether a trunk's link carries a heavy load, and has shown no limit.
+func (l *Link) Wide() bool { return l.estimator.Wide() }
+
+// Inherit tells a trunk's link that the one before it was Wide, so that it takes the load at once.
+func (l *Link) Inherit(now mono.Time) { l.estimator.Inherit(now) }
+
 var padding [maxBody]byte
 
 func (l *Link) flushProbe(now mono.Time) {

@@ -59,6 +59,7 @@ type crossing struct {
 	offered, accepted bool     // by the near end, and by the far one
 	others            claimant // see greeting
 	spurned           bool
+	wide              bool // see link.Link.Wide
 }
 
 func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} }
@@ -102,7 +103,7 @@ func (m *Mesh) ownStatus() status {
 	for _, peer := range m.peers {
 		if peer.greeted {
 			theirs := &peer.theirs
-			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns})
+			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.Link.Wide()})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}
@@ -121,6 +122,9 @@ func (m *Mesh) originate(now mono.Time) {
 	w = m.roster.write(w, m.self.Region, m.roster.whole(m.self.Region)&^own.hears&^m.self.only())
 	for _, c := range own.crossings {
 		w = w.Uint(uint64(c.farReach)).Uint(uint64(c.others.reach))
+	}
+	for _, c := range own.crossings {
+		w = w.Bool(c.wide)
 	}
 	m.publish(now, kindStatus, w, statusRefresh)
 
@@ -190,7 +194,7 @@ func (m *Mesh) parse(key recordKey, fresh *record) bool {
 		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
 		for range r.Count() {
 			far, part := m.readFar(&r)
-			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool()})
+			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool(), false})
 		}
 		if fresh.status.knows = m.roster.whole(region); len(r.Rest()) > 0 { // the first release did not say
 			fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
@@ -198,6 +202,9 @@ func (m *Mesh) parse(key recordKey, fresh *record) bool {
 		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {
 			c := &fresh.status.crossings[i]
 			c.farReach, c.others.reach = reach(r.Uint()), reach(r.Uint())
+		}
+		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {
+			fresh.status.crossings[i].wide = r.Bool()
 		}
 		fresh.status.crossings = slices.DeleteFunc(fresh.status.crossings, func(c crossing) bool { return c.far == nil })
 	} else {

@@ -24,6 +24,8 @@ import (
 const (
 	// standbys is how many relays on each side keep links, and how many links each keeps.
 	standbys = 2
+	// A link that becomes active within inheritSpan of a wide one need not measure the trunk first.
+	inheritSpan = time.Second
 	// spareLife lets both ends say whether they want a new link before it is closed as spare.
 	spareLife = time.Second
 )
@@ -58,6 +60,7 @@ type trunk struct {
 	contested  bool      // see noteOtherLinks
 	farSplitAt mono.Time // when the far part last lacked some of its region
 	spurns     bool      // the far side last said that it favours another part
+	wideAt     mono.Time // when an active link was last reported to be wide
 	dialled    int
 	cost       cost
 	reached    places // the greatest far part that this part has links with
@@ -184,6 +187,9 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
 			if !c.offered || !c.accepted {
 				continue
+			}
+			if c.wide {
+				t.wideAt = now
 			}
 			if actives++; t.gateway != m.self {
 				t.gateway, t.farGateway = near, c.far

@@ -126,6 +126,9 @@ func (m *Mesh) carry(now mono.Time, peer *Peer) {
 	peer.carrying, m.changed = true, true
 	if peer.trunk != nil {
 		peer.FreshFrom = peer.trunk.lastUsed
+		if now.Sub(peer.trunk.wideAt) < inheritSpan {
+			peer.Link.Inherit(now)
+		}
 		m.config.Log.Info("trunk taken", "peer", peer.Name)
 	}
 	m.upper.PeerUp(now, peer)

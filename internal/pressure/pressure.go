@@ -25,6 +25,8 @@ const (
 	lightCores      = 0.1
 	starvedLateness = time.Millisecond
 	measureEvery    = 500 * time.Millisecond
+	// A burst of work leaves it light for lightFor. Off the beat, its wakes alone could keep it from being so again.
+	lightFor = 3 * time.Second
 )
 
 // Gauge watches one loop, which may be short of CPU through its own work or through the machine's.
@@ -34,7 +36,7 @@ type Gauge struct {
 	ranLong  mono.Time
 
 	starved    bool // its wakes have been late by starvedLateness since it was last not pressed
-	light      bool
+	lightUntil mono.Time
 	used       time.Duration // by the process
 	measuredAt mono.Time
 }
@@ -71,7 +73,10 @@ func (g *Gauge) Pressed(now mono.Time) bool { return now < g.until }
 func (g *Gauge) OnBeat(now mono.Time, used func() time.Duration) bool {
 	if span := now.Sub(g.measuredAt); span >= measureEvery {
 		total := used()
-		g.light, g.used, g.measuredAt = (total-g.used).Seconds() < lightCores*span.Seconds(), total, now
+		if (total - g.used).Seconds() < lightCores*span.Seconds() {
+			g.lightUntil = now.Add(lightFor)
+		}
+		g.used, g.measuredAt = total, now
 	}
-	return g.light && g.starved && g.Pressed(now)
+	return now < g.lightUntil && g.starved && g.Pressed(now)
 }

@@ -66,4 +66,7 @@ func TestOnlyALightProcessThatIsStarvedKeepsTheBeat(t *testing.T) {
 			t.Errorf("step %d, %+v: %t", i, step, got)
 		}
 	}
+	if onBeat(badly, 0.03, pressedFor); !onBeat(badly, 0.3, lightFor/2) || onBeat(badly, 0.3, lightFor) {
+		t.Error("a burst must not end the beat, and a lasting load must")
+	}
 }
