@@ -171,6 +171,7 @@ func signalURLs(cluster *config.Cluster) []string {
 
 // observe launches the crowd, and watches until the run is over.
 func (r *run) observe(outer context.Context) (*Record, error) {
+	r.shaper.CatchUp(outer)
 	launch, err := r.meet(outer, "launch")
 	if err != nil {
 		return nil, err

@@ -157,6 +157,19 @@ type Health struct {
 	NoTrunk int64              // packets sent between regions that no trunk joins
 }
 
+// CatchUp waits until the shaper is through what piled up while hundreds of relays started together,
+// or for ten seconds. It resets the shaper.
+func (s *Shaper) CatchUp(ctx context.Context) {
+	const span, spans = 100 * time.Millisecond, 100
+	for range spans {
+		s.Reset()
+		time.Sleep(span)
+		if ctx.Err() != nil || s.Health().Void() == "" {
+			return
+		}
+	}
+}
+
 // Reset forgets what has been seen and counted so far.
 func (s *Shaper) Reset() {
 	for _, loop := range s.loops {
