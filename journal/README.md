@@ -19,6 +19,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [The fault matrix](fault-matrix.md)
 - [A first-time operator, and files that had never run](a-first-time-operator.md)
 - [Fitting the all-hands on one machine](fitting-the-all-hands.md)
+- [Four hundred relays, and five thousand meetings](four-hundred-relays.md)
 - [Electing a trunk's gateways without terms](gateway-election.md)
 - [An independent check](independent-check.md)
 - [Inspection asks, and keeps nothing](inspection.md)

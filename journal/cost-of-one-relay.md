@@ -57,4 +57,4 @@ Its joins took 111 / 233 ms at p50 / p99, and nobody froze.
 
 - AES-CM makes its keystream a block at a time, because `cipher.NewCTR` allocates. It costs about 30% more than AES-GCM in all.
 - One loop reads the port for all shards. That was 4% of the process with 4,400 attendees, but it grows with senders.
-- 500 small meetings have no valid run. They played well on a quiet machine, at the same cost for each as 100, and collapsed twice on a saturated one, where the lab fell behind. Whether the relay has a part in that collapse is not known.
+- 500 small meetings at first had no valid run, and collapsed twice on a saturated machine, where the lab fell behind. The lab ran all senders in one loop, which 480 senders of three layers were later seen to fill. With a loop for each 100, the one run so far was valid. Whether the relay had a part in those collapses is not known.

@@ -31,8 +31,7 @@ the need turns into a keyframe request by itself.
 **The directory.** Flooding every source to every relay is simplest, but 5,000 small meetings would put
 20,000 entries on each. A rendezvous relay per meeting puts a second failure into every sender's failover.
 We send interest in a meeting along the trees towards each region, and entries come back down them. A relay
-holds its own region's entries and those of meetings that it serves or carries; gateways also hold one small
-interest record per meeting that passes them, which does grow with other people's meetings.
+at first held all its own region's entries too. [Four hundred relays](four-hundred-relays.md) has why that ended, and what interest costs gateways.
 
 **One cache.** Duplicate detection, what each link has sent, the keyframe cache and the reorder buffer were
 four structures in the design. They are one ring per stream, with a bit per neighbour on each packet. The

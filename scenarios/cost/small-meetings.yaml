@@ -1,5 +1,4 @@
 # 500 meetings of four on one relay: one presents at 500 kbps, and three watch.
-# The lab runs all senders on one thread, which cannot keep time for much more than this.
 name: small-meetings
 seed: 1
 duration: 10s

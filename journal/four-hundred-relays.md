@@ -1,0 +1,81 @@
+# Four hundred relays, and five thousand meetings
+
+**Problem.** A relay's cost should grow only with its own region and its own meetings. Control had been measured at 58 kbps a
+relay with 48 relays and 239 with 400, but those clusters differed in the size of their regions too. And `global.yaml` with 5% of its audience
+collapsed on one machine within 5 s. [docs/scale.md](../docs/scale.md) has the figures that stand. "Before" here is `bced69d`.
+
+## What grew with the cluster
+
+We varied one thing at a time. Most of the growth was heartbeats, which follow the size of the region and may. The rest:
+
+| What | Grew with | Now |
+|---|---|---|
+| Every relay of a meeting sent its head count to every other | the relays of the meeting, squared | One relay of each region sends the region's sum. |
+| Adverts, refreshed every 10 s | trunks | 2 s for each trunk of the cluster, so a relay gets one a second at most |
+| A relay held every source of its region | other people's meetings | It asks for the entries of its own region too. |
+| A relay with a host asked all relays for raised hands every 3 s | all meetings with a host | The directory names hosts' relays, and the others send to those. |
+| Each relay compared rulings with one anywhere, every second | relays, on each trunk | About four of each region do. |
+
+| Control in a region, kbps a relay | Before | After |
+|---|---|---|
+| 2 regions of 24 | 146 | 144 |
+| 16 regions of 25 | 180 | 153 |
+
+With 5,000 small meetings, a relay that served none of them held 1,876 entries, and its control rose from 305 to 488 kbps,
+both ways together. Now it holds none, and stays at 291.
+
+**Entries in a region with cuts.** Where two relays cannot hear each other, any third may have to pass an entry on or carry its
+media. We drew rules for which third should be sent it, and each had a race between one relay dropping an entry and another
+believing it sent. So a home that lacks a link to some relay of its part marks its entries, and those go to the whole region as all used to.
+The mark is part of the version, so there is nothing to disagree about.
+
+## Interest stays flooded among gateways
+
+To find a meeting's other regions, interest in it goes towards all of them, so a gateway holds a record for most meetings of the
+cluster: 3,858 of 5,000. The alternative is a directory sharded by meeting. We did not build it, for these reasons, computed on `global.yaml`'s trunks:
+
+- A flood crosses 15 trunks, once, when a region begins to serve a meeting. The way to a hashed region crosses 2.8 on average. So
+  gateways would still pay for other people's meetings, at a fifth of the price.
+- The first client in a region, and a sender that fails over to one, would wait a round trip to that region: 160 ms on average and 358 at worst.
+- That region would be a second thing whose loss must be survived within 3 s.
+
+A record costs no traffic and no periodic work. What it did cost was a takeover, when all of them cross the new link in order,
+ahead of the few messages that bring media back. On three regions with 5,000 meetings, where the picture is back in 667 ms with none:
+
+| | No picture, ms |
+|---|---|
+| All statements at once | 1,933 |
+| Idle ones limited to half the window, and a lost link's interest kept for 5 s; a region's own meetings skip the limit | 1,067 to 1,142 |
+| Those wait too, in a queue of their own | 833: one lost packet among the 14 ahead costs a round trip |
+| Only 16 idle ones in a new link's first two round trips | 2,400, by a bug |
+| Entries kept for as long as they have been asked for | under 750, the limit of the test |
+
+The bug: a route flickered, a gateway dropped its entries, and its withdrawal waited in the queue until the route was back. So
+it was never sent, and the neighbour had no reason to send the entries again.
+
+## On one machine, waking is the cost
+
+A relay with 13 attendees used 95 thousandths of a core on an idle machine, in 1,350 wakes a second. 400 such relays have
+about 45 each. Starved relays then lost links, and each lost link made work that lost more: 47,584 in one run.
+
+| Change | Relays' cores | Result, one run each |
+|---|---|---|
+| None | 17, all that they had | 3,198 joins never answered |
+| Loops wake together every 8 ms, two threads | 19.9 | About 1,800 links lost. The lab's one loop for 480 senders ran 560 ms late. |
+| Every 16 ms, one thread, a loop for each 100 senders, cheaper handling of a lost link | 14.4 | None lost. Void by the crowd's lag. |
+| The beat only for light relays that are starved, as it is now | 14.8 | Void by the shaper's lag, 7.1 ms at p99 |
+| 16 shaper loops instead of 8 | 15.5 | 3.8 ms, valid. A speaker's keyframe for 24 relays is thousands of packets in one loop. |
+| Gateways kept on the beat too | 15.6 | A switch's transit rose from 185 to 283 ms. Not kept. |
+
+We also tried real-time priority for the shaper and saw no gain, but the lab had reset it before the run began, so that proves nothing.
+
+**A new link held its load back.** `base_last` kept breaking in the second after a gateway's crash, and we first blamed the
+queue of statements. A trace showed the new link paced at 1 to 3 Mbps for 300 to 900 ms while it measured the trunk, under 60 Mbps
+of demand. From a starved gateway the trains also read as 5 to 25 Mbps. A link now inherits from its predecessor that the trunk is wide.
+
+## Left
+
+- A second level of fan-out. One gateway sends to 24 relays with a fifth of a core, so nothing asks for it.
+- Slower heartbeats on idle links. They are most of the control traffic, but a relay leaves its part only when every link to it has died, and elections count on that.
+- The webhook reporter and the rulings, which are still of the whole cluster.
+- On a machine this full, other work can stall a relay for a lease. Once that led to a collapse that did not end.
