@@ -8,7 +8,7 @@ import (
 )
 
 // A sign of a thin link that is too faint to shed a layer for is checked by a train. Until that is
-// back the link is paced as if the sign were right, which costs a round trip of delay at most.
+// back the link is paced as if the sign were right, which costs a round trip or two of delay.
 const (
 	// checkTime is how long the train takes if the link is as thin as it seems. It fits a usual queue.
 	checkTime = 45 * time.Millisecond
@@ -25,11 +25,12 @@ const (
 )
 
 type check struct {
-	guess   units.Rate // zero when no train is awaited
-	took    micros     // a large packet, if one gave the guess
-	caution units.Rate
-	at      mono.Time
-	gap     time.Duration
+	guess    units.Rate // zero when no train is awaited
+	took     micros     // a large packet, if one gave the guess
+	caution  units.Rate
+	repeated bool // the train has been sent again, since its report was lost
+	at       mono.Time
+	gap      time.Duration
 }
 
 // doubt orders a train, unless one was ordered lately.
@@ -41,7 +42,7 @@ func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
 	if e.survey.holding || c.guess != 0 || now.Sub(c.at) < gap {
 		return
 	}
-	c.guess, c.took, c.at = max(guess, minCapacity), took, now
+	c.guess, c.took, c.at, c.repeated = max(guess, minCapacity), took, now, false
 	c.caution = max(c.guess, e.history.deliveredRate().Times(cautionRoom))
 	e.survey.next = min(max(c.guess.Bytes(checkTime)/maxProbeBytes, trainPackets), maxTrainPackets)
 }
@@ -61,6 +62,10 @@ func (c *check) bytes() int {
 // readCheck lowers the estimate if a train has borne the guess out.
 func (e *Estimator) readCheck(now mono.Time, train trainResult) {
 	c, w, rate := &e.check, e.trainWindow(), train.proved
+	if train.unheard && !train.spaced && !c.repeated {
+		c.repeated, e.survey.next = true, e.prober.packets
+		return
+	}
 	guess := c.guess
 	c.guess, c.caution = 0, 0
 	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.

@@ -26,8 +26,8 @@ func (e *Estimator) readProbe(now mono.Time) {
 		p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
 		return
 	}
-	if w := e.trainWindow(); train.spaced && max(train.proved, w.trainRate()) < e.capacity.Times(badNews) {
-		e.doubt(now, max(train.proved, w.trainRate()), 0)
+	if rate := max(train.proved, train.slope); train.spaced && rate < e.capacity.Times(badNews) {
+		e.doubt(now, rate, 0)
 	}
 	if train.overflowed != 0 {
 		// The link was busy all through it, so this is its capacity and not only a bound.

@@ -29,7 +29,8 @@ type trainResult struct {
 	// overflowed is the rate at which a spread-out train arrived, if it kept a queue full and was
 	// long enough for a random loss not to matter; or else zero.
 	overflowed units.Rate
-	spaced     bool // a bottleneck spread it out
+	spaced     bool       // a bottleneck spread it out
+	slope      units.Rate // from its first arrival to its last, holes included
 }
 
 // train measures one. Its time counts from when a packet would have arrived over an empty link, not
@@ -63,6 +64,7 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 		}
 		return result
 	}
+	result.slope = rateOf((result.length-1)*int(h.at(first).bytes), int64(arrivals.spread))
 	if rate, ok := h.beat(first, last); ok {
 		// Then its holes have used the link too, and the empty link's delay hardly matters.
 		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))

@@ -108,6 +108,9 @@ func (m *lastMile) nextClear(now mono.Time) mono.Time {
 	return max(m.pacer.Next().Add(-m.burst), now.Add(paceStep))
 }
 
+// thin reports whether the last mile is limited, or so slow that a burst could overflow it.
+func (m *lastMile) thin() bool { return m.limited || m.burst == slowBurst }
+
 // lossy reports whether the last mile is thin and loses packets at random.
 func (m *lastMile) lossy() bool { return m.limited && m.estimator.Loss() >= faintLoss }
 

@@ -63,7 +63,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 		return
 	}
 	// Many at once would overflow a thin link again.
-	if m := &c.mile; m.limited && (len(m.owed) > 0 || !m.clear(now)) {
+	if m := &c.mile; m.thin() && (len(m.owed) > 0 || !m.clear(now)) {
 		if asked := (owedResend{s, seq}); len(m.owed) < mostOwed && !slices.Contains(m.owed, asked) {
 			m.owed = append(m.owed, asked)
 		}

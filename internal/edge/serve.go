@@ -42,7 +42,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	c.resendOwed(now)
 	due := c.dueSlots(now)
 	cutShort := c.sendFrames(now, due)
-	c.mile.pacer.SetBacklog(cutShort && (c.mile.limited || c.mile.burst == slowBurst))
+	c.mile.pacer.SetBacklog(cutShort && c.mile.thin())
 	if now >= c.reviewAt {
 		c.review(now)
 	}
