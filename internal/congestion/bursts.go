@@ -54,10 +54,15 @@ func (b *bursts) prove() {
 }
 
 // heedBursts takes a bottleneck that bursts have shown for the capacity, once keyframes could overflow it.
+// A low rate that may be only jitter is checked.
 func (e *Estimator) heedBursts() {
-	if b := &e.bursts; b.spaced && e.capacity == 0 && b.proved < tightFactor*e.demand.Used {
+	switch b := &e.bursts; {
+	case e.capacity != 0 || b.proved == 0 || b.proved >= tightFactor*e.demand.Used:
+	case b.spaced:
 		b.spaced = false
 		e.lower(e.updated, b.proved)
+	case b.proved < thinRate/2:
+		e.doubt(e.updated, b.proved, 0)
 	}
 }
 

@@ -22,11 +22,11 @@ func (e *Estimator) readProbe(now mono.Time) {
 		train.proved = 0
 	}
 	if train.unheard && train.proved < e.capacity.Times(badNews) {
-		// Another follows sooner, but not at once: where many reports are lost, that would cost too much.
-		p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
+		e.probeSooner(now)
 		return
 	}
-	if rate := max(train.proved, train.slope); train.spaced && rate < e.capacity.Times(badNews) {
+	queued := train.spaced || p.gap == 0 && train.dropped && train.waited >= shallowQueue
+	if rate := max(train.proved, train.slope); queued && rate < e.capacity.Times(badNews) {
 		e.doubt(now, rate, 0)
 	}
 	if train.overflowed != 0 {
@@ -37,6 +37,9 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	if p.gap > 0 {
 		p.spreadNext = train.waited < shallowQueue && train.holes >= overflowHoles && train.proved < e.capacity.Times(passedFreely)
+		if train.waited < shallowQueue && !p.spreadNext {
+			e.probeSooner(now)
+		}
 	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
 		p.spreadNext = true
 		return
@@ -48,6 +51,13 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
 		e.capacity, e.drain = 0, 0
 	}
+}
+
+// probeSooner follows a train that showed nothing. The next does not come at once: where many are
+// lost, that would cost too much.
+func (e *Estimator) probeSooner(now mono.Time) {
+	p := &e.prober
+	p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
 }
 
 // trainWindow measures the latest train, and all that has arrived since.

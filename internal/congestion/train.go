@@ -30,7 +30,7 @@ type trainResult struct {
 	// long enough for a random loss not to matter; or else zero.
 	overflowed units.Rate
 	spaced     bool       // a bottleneck spread it out
-	slope      units.Rate // from its first arrival to its last, holes included
+	slope      units.Rate // from its first arrival to its last
 }
 
 // train measures one. Its time counts from when a packet would have arrived over an empty link, not
@@ -58,13 +58,13 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 		}
 	}
 	result.unheard, result.spaced = 4*unknown > last-first, burst && arrivals.spaced()
+	result.slope = rateOf(max(0, bytes-int(h.at(first).bytes)), int64(arrivals.spread))
 	if !burst {
 		if !result.unheard && result.holes >= overflowHoles && arrivals.arrivals >= manyPairs && 4*arrivals.arrivals <= 3*result.length {
-			result.overflowed = rateOf(bytes-int(h.at(first).bytes), int64(arrivals.spread))
+			result.overflowed = result.slope
 		}
 		return result
 	}
-	result.slope = rateOf((result.length-1)*int(h.at(first).bytes), int64(arrivals.spread))
 	if rate, ok := h.beat(first, last); ok {
 		// Then its holes have used the link too, and the empty link's delay hardly matters.
 		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))
