@@ -25,7 +25,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		e.probeSooner(now)
 		return
 	}
-	queued := train.spaced || p.gap == 0 && train.dropped && train.waited >= shallowQueue
+	queued := train.spaced || p.gap == 0 && train.dropped && train.length >= fewSteps && train.waited >= shallowQueue
 	if rate := max(train.proved, train.slope); queued && rate < e.capacity.Times(badNews) {
 		e.doubt(now, rate, 0)
 	}
@@ -37,15 +37,14 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	if p.gap > 0 {
 		p.spreadNext = train.waited < shallowQueue && train.holes >= overflowHoles && train.proved < e.capacity.Times(passedFreely)
-		if train.waited < shallowQueue && !p.spreadNext {
-			e.probeSooner(now)
-		}
 	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
 		p.spreadNext = true
 		return
 	}
 	if train.proved > e.capacity.Times(goodNews) {
 		p.soonAt, e.raisedAt = now, p.first
+	} else if train.holes > 0 && train.waited < shallowQueue && !p.spreadNext { // random loss has spoilt it
+		e.probeSooner(now)
 	}
 	e.capacity = max(e.capacity, train.proved)
 	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
