@@ -25,16 +25,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		e.probeSooner(now)
 		return
 	}
-	queued := train.spaced || p.gap == 0 && train.dropped && train.length >= fewSteps && train.waited >= shallowQueue
-	if rate := max(train.proved, train.slope); queued && rate < e.capacity.Times(badNews) {
-		e.doubt(now, rate, 0)
-	}
-	if train.overflowed != 0 {
-		// The link was busy all through it, so this is its capacity and not only a bound.
-		rate := train.overflowed.Times(1 / (1 - min(e.calmLoss, heavyLoss)))
-		train.proved = min(train.proved, rate)
-		e.capacity = min(e.capacity, max(rate, e.capacity.Times(badNews)))
-	}
+	e.readBadNews(now, &train)
 	if p.gap > 0 {
 		p.spreadNext = train.waited < shallowQueue && train.holes >= overflowHoles && train.proved < e.capacity.Times(passedFreely)
 	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
@@ -49,6 +40,20 @@ func (e *Estimator) readProbe(now mono.Time) {
 	e.capacity = max(e.capacity, train.proved)
 	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
 		e.capacity, e.drain = 0, 0
+	}
+}
+
+// readBadNews looks in a train for signs that the estimate is too high.
+func (e *Estimator) readBadNews(now mono.Time, train *trainResult) {
+	queued := train.spaced || e.prober.gap == 0 && train.dropped && train.length >= fewSteps && train.waited >= shallowQueue
+	if rate := max(train.proved, train.slope); queued && rate < e.capacity.Times(badNews) {
+		e.doubt(now, rate, 0)
+	}
+	if train.overflowed != 0 {
+		// The link was busy all through it, so this is its capacity and not only a bound.
+		rate := train.overflowed.Times(1 / (1 - min(e.calmLoss, heavyLoss)))
+		train.proved = min(train.proved, rate)
+		e.capacity = min(e.capacity, max(rate, e.capacity.Times(badNews)))
 	}
 }
 
