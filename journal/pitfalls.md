@@ -23,7 +23,7 @@ backs most rows of the first table. A star marks a test that this review had to 
 
 | Pitfall | Code | Tests |
 |---|---|---|
-| Admission is counted at once | `desk/desk.go` `admit`; `shard/pool.go` `Load` | `guard` `TestBeyondEachLimitComesARefusalAndOthersPlayOn`\*, `TestJoinsAreRefusedBeforeTheCPUIsUsedUp`\*; `shard` `TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet`\* |
+| Admission is counted at once | `desk/admission.go` `admit`; `shard/pool.go` `Load` | `guard` `TestBeyondEachLimitComesARefusalAndOthersPlayOn`\*, `TestJoinsAreRefusedBeforeTheCPUIsUsedUp`\*; `shard` `TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet`\* |
 | Rosters: publishers and a count | `cascade/meeting.go` `count` | `guard` `TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory`\* |
 | Upstream hears only of combined demand | `edge/source.go` `tellWant`; `cascade/demand.go` `ask` | `edge` `TestTheCascadeHearsOnlyOfChangesToTheCombinedDemand`\* |
 | Slow consumers | `desk/outbox.go`; `edge/slot.go`, which has no queue; `client/events.go` | `guard` `TestAStalledReaderIsCutOffWhileOthersPlay`\*; `client` `TestSlowApplicationSkipsToKeyframe` |
