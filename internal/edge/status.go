@@ -25,6 +25,14 @@ type status struct {
 	reason protocol.Reason
 }
 
+// tellAgain repeats a status that the client may take for lapsed. To a follower the last speaker
+// leaves the view with the floor, though its slot may be kept for longer.
+func (s *slot) tellAgain() {
+	if s.told.reason != "" {
+		s.told.layer = retell
+	}
+}
+
 // report tells the client if its subscription is not as asked, or is so again.
 func (s *slot) report(now mono.Time) {
 	current := s.status(now)

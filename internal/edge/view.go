@@ -47,6 +47,9 @@ func (c *Client) floorChanged(now mono.Time) {
 	}
 	c.scout.vacate()
 	stage := c.slotOf(c.followed)
+	if m.floor == c.followed && stage != nil {
+		stage.tellAgain()
+	}
 	if m.floor == 0 || m.floor == c.followed || stage == nil || stage.playing == noLayer || stage.target == noLayer {
 		c.follow(now)
 		return
@@ -149,8 +152,8 @@ func (c *Client) assign(now mono.Time) {
 			if slices.Contains(c.unslotted, p.Source) {
 				s.told = status{layer: noLayer, reason: protocol.NoSlot}
 			}
-		} else if p.Layer != s.asked && s.told.reason != "" {
-			s.told.layer = retell
+		} else if p.Layer != s.asked || s.stage && !p.stage && c.follows() {
+			s.tellAgain()
 		}
 		s.asked, s.stage = p.Layer, p.stage
 		c.showing = append(c.showing, s)

@@ -38,6 +38,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"a dead parent's shedding outlives it":                    {audit.Resume3s, []uint64{21457}},
 		"clients move between equal sides":                        {audit.Resume3s, []uint64{20229, 25679}},
 		"a flooded entry outlives its flood":                      {audit.AcksSurvive, []uint64{39238}},
+		"a follower's last speaker stays in its slot":             {audit.ExplicitRefusal, []uint64{104484, 119620}},
 		"clients leave a relay that has recovered":                {audit.Resume3s, []uint64{1998, 2615, 3213}},
 	} {
 		t.Run(name, func(t *testing.T) {
