@@ -73,9 +73,25 @@ We also tried real-time priority for the shaper and saw no gain, but the lab had
 queue of statements. A trace showed the new link paced at 1 to 3 Mbps for 300 to 900 ms while it measured the trunk, under 60 Mbps
 of demand. From a starved gateway the trains also read as 5 to 25 Mbps. A link now inherits from its predecessor that the trunk is wide.
 
+That did not end the breaches. In the next trace each new gateway went 200 to 300 ms between two turns, just when all demand
+and replays came. The lease, the election and two round trips have by then used most of the second that the audit allows.
+
+| Whole runs of `global.yaml --audience 0.05` | Lab | Violations |
+|---|---|---|
+| 8 shaper loops | void | 14 of `base_last` |
+| 16 loops | void: one loop stalled for 396 ms | none |
+| The audit copies a loop's sightings outside its lock | valid | 1 of `base_last` |
+| A wide trunk is inherited, and gateways stay on the beat | valid | 1, after relays had stalled for a lease |
+| Gateways leave the beat: **the code that stands** | valid | 1 |
+| Relays get time slices of 20 ms. Not kept. | void: the shaper's p99 rose to 12 ms | 1 |
+| A gateway keeps the far side's entries through a takeover. Not kept: in the simulator, gaps on trunks were 623 ms with it and 620 without. | valid | 2, and 110 of `resume_3s`, up to 3.7 s. The new gateway lost links a second later. |
+
+Sending a new link's messages twice was tried in one short run with three crashes, which broke `base_last` twice and `resume_3s` 29 times. It was not kept.
+
 ## Left
 
 - A second level of fan-out. One gateway sends to 24 relays with a fifth of a core, so nothing asks for it.
 - Slower heartbeats on idle links. They are most of the control traffic, but a relay leaves its part only when every link to it has died, and elections count on that.
 - The webhook reporter and the rulings, which are still of the whole cluster.
-- On a machine this full, other work can stall a relay for a lease. Once that led to a collapse that did not end.
+- On a machine this full, other work can stall a relay for a lease. In one short run that led to a collapse that did not end, and
+  `ordered_once` broke 189 times in it. That run was void, and the breach has not been explained.
