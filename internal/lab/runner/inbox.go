@@ -2,29 +2,59 @@ package runner
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/mono"
 )
 
+// slotLength keeps each list of crossings small, however far the audit falls behind. One list of them
+// all would be copied as it grew, and hold the audit up further.
+const slotLength = mono.Time(5 * time.Millisecond)
+
 // inbox holds the hosts' sightings until they can be judged in the order of time. Any goroutine may
 // add to it, and one at a time may feed from it.
 type inbox struct {
-	mutex   sync.Mutex  // guards until, facts and fresh
-	until   []mono.Time // by host
-	facts   []linkaudit.Facts
-	fresh   []linkaudit.Crossing
-	waiting []linkaudit.Crossing
-	ready   []linkaudit.Crossing
+	mutex sync.Mutex  // guards what follows
+	until []mono.Time // by host
+	facts linkaudit.Facts
+	slots map[mono.Time]*slot // by their start
+	spare []*slot
 }
 
+type slot struct{ crossings []linkaudit.Crossing }
+
+func newInbox(hosts int, launch mono.Time) *inbox {
+	return &inbox{until: slices.Repeat([]mono.Time{launch}, hosts), slots: map[mono.Time]*slot{}}
+}
+
+// add keeps nothing of its argument.
 func (b *inbox) add(host int, seen sightings) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.until[host] = max(b.until[host], seen.Until)
-	b.facts, b.fresh = append(b.facts, seen.Facts), append(b.fresh, seen.Crossings...)
+	b.facts.Add(seen.Facts)
+	for i := range seen.Crossings {
+		at := seen.Crossings[i].At
+		s := b.slotAt(at - at%slotLength)
+		s.crossings = append(s.crossings, seen.Crossings[i])
+	}
+}
+
+func (b *inbox) slotAt(start mono.Time) *slot {
+	s := b.slots[start]
+	if s == nil {
+		if last := len(b.spare) - 1; last >= 0 {
+			s, b.spare = b.spare[last], b.spare[:last]
+		} else {
+			s = new(slot)
+		}
+		b.slots[start] = s
+	}
+	return s
 }
 
 // complete is the instant up to which every host has told what it saw.
@@ -34,31 +64,32 @@ func (b *inbox) complete() mono.Time {
 	return slices.Min(b.until)
 }
 
-// feed has an auditor judge what is complete before an instant, and returns how far that is.
-func (b *inbox) feed(auditor *linkaudit.Auditor, before mono.Time) mono.Time {
-	until := min(before, b.complete())
+// feed has an auditor judge what is complete, and returns how far that is. An end other than
+// mono.Never makes it the last call: what lies beyond that is dropped.
+func (b *inbox) feed(auditor *linkaudit.Auditor, end mono.Time) mono.Time {
+	until := b.complete()
+	until = min(end, until-until%slotLength)
 	b.mutex.Lock()
-	b.waiting = append(b.waiting, b.fresh...)
-	all, told := b.waiting, b.facts
-	b.fresh, b.facts = b.fresh[:0], nil
+	facts, starts := b.facts, slices.Sorted(maps.Keys(b.slots))
+	b.facts = linkaudit.Facts{}
 	b.mutex.Unlock()
 
-	var facts linkaudit.Facts
-	for _, more := range told {
-		facts.Add(more)
-	}
 	auditor.Learn(facts)
-	b.waiting, b.ready = all[:0], b.ready[:0]
-	for i := range all {
-		if all[i].At < until {
-			b.ready = append(b.ready, all[i])
-		} else {
-			b.waiting = append(b.waiting, all[i])
+	for _, start := range starts {
+		if start >= until {
+			break
 		}
-	}
-	slices.SortFunc(b.ready, func(a, b linkaudit.Crossing) int { return cmp.Compare(a.At, b.At) })
-	for i := range b.ready {
-		auditor.Observe(&b.ready[i])
+		b.mutex.Lock()
+		s := b.slots[start]
+		delete(b.slots, start)
+		b.mutex.Unlock()
+		slices.SortFunc(s.crossings, func(x, y linkaudit.Crossing) int { return cmp.Compare(x.At, y.At) })
+		for i := 0; i < len(s.crossings) && s.crossings[i].At < until; i++ {
+			auditor.Observe(&s.crossings[i])
+		}
+		b.mutex.Lock()
+		s.crossings, b.spare = s.crossings[:0], append(b.spare, s)
+		b.mutex.Unlock()
 	}
 	auditor.Advance(until)
 	return until

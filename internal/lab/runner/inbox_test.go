@@ -1,8 +1,10 @@
 package runner
 
 import (
+	"runtime"
 	"testing"
 	"time"
+	"unsafe"
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/linkaudit"
@@ -27,7 +29,7 @@ func TestALoopShowsOnlyInTheSightingsOfAllHosts(t *testing.T) {
 		}}
 	}
 	for silent, loops := range map[int]int64{-1: 1, 0: 0, 1: 0, 2: 0} {
-		auditor, box := linkaudit.New(s, launch), inbox{until: []mono.Time{launch, launch, launch}}
+		auditor, box := linkaudit.New(s, launch), newInbox(3, launch)
 		box.add(0, sightings{Facts: sent})
 		for _, host := range []int{2, 1, 0} { // the audit must wait for the host that saw the beginning
 			seen := hop(host)
@@ -40,5 +42,31 @@ func TestALoopShowsOnlyInTheSightingsOfAllHosts(t *testing.T) {
 		if got := auditor.Promises()[audit.NoLoops]; got.Violations != loops || got.Checked != 2+loops {
 			t.Errorf("without host %d: %+v", silent, got)
 		}
+	}
+}
+
+func TestABacklogIsJudgedWholeAndNeverCopied(t *testing.T) {
+	s, err := scenario.Parse("test.yaml", []byte(`{regions: {a: 1, b: 1}, trunks: [{between: [a, b]}], meetings: [{name: m, senders: {a: 1}}]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	const launch, batches, each, gap = mono.Time(time.Hour), 200, 1000, 50 * time.Microsecond
+	auditor, box, batch := linkaudit.New(s, launch), newInbox(1, launch), make([]linkaudit.Crossing, each)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	at := launch
+	for range batches {
+		for i := range batch {
+			batch[i], at = linkaudit.Crossing{At: at, To: 1}, at.Add(gap)
+		}
+		box.add(0, sightings{Crossings: batch, Until: mono.Never})
+	}
+	box.feed(auditor, at.Add(-gap))
+	runtime.ReadMemStats(&after)
+	if packets := auditor.Ways()[0].Packets; packets != batches*each-1 {
+		t.Errorf("%d packets were judged", packets)
+	}
+	if times := (after.TotalAlloc - before.TotalAlloc) / uint64(batches*each*unsafe.Sizeof(batch[0])); times >= 4 {
+		t.Errorf("the backlog took %d times its size", times)
 	}
 }

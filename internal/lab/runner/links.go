@@ -3,7 +3,6 @@ package runner
 import (
 	"context"
 	"encoding/gob"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,7 +33,7 @@ type linkWatch struct {
 	first    *gob.Encoder       // to the first host; nil on that one
 	auditor  *linkaudit.Auditor // nil on the others
 	own      []linkaudit.Crossing
-	inbox    inbox
+	inbox    *inbox
 	progress atomic.Pointer[linkProgress]
 }
 
@@ -55,7 +54,7 @@ func newLinkWatch(ctx context.Context, r *run, launch mono.Time) (*linkWatch, er
 		w.first = gob.NewEncoder(conns[hosts.First])
 		return w, nil
 	}
-	w.auditor, w.inbox.until = linkaudit.New(r.scenario, launch), slices.Repeat([]mono.Time{launch}, r.group.Count())
+	w.auditor, w.inbox = linkaudit.New(r.scenario, launch), newInbox(r.group.Count(), launch)
 	if r.GuestMeeting != "" {
 		w.auditor.AllowGuests(r.GuestMeeting)
 	}
@@ -67,8 +66,9 @@ func newLinkWatch(ctx context.Context, r *run, launch mono.Time) (*linkWatch, er
 }
 
 func (w *linkWatch) receive(host int, decoder *gob.Decoder) error {
-	for {
-		var seen sightings
+	for seen := (sightings{}); ; {
+		clear(seen.Crossings) // gob leaves alone the fields that are zero in what it reads
+		seen = sightings{Crossings: seen.Crossings[:0]}
 		if err := decoder.Decode(&seen); err != nil {
 			return err
 		}
@@ -100,11 +100,11 @@ func (w *linkWatch) pass(seen sightings) {
 	}
 }
 
-// judge audits the crossings before an instant, as far as every host's side of them is known.
-func (w *linkWatch) judge(before mono.Time) {
+// judge audits the crossings before an end, as far as every host's side of them is known.
+func (w *linkWatch) judge(end mono.Time) {
 	if w.auditor != nil {
 		w.auditor.SetTimeline(w.run.currentTimeline())
-		w.publish(w.inbox.feed(w.auditor, before))
+		w.publish(w.inbox.feed(w.auditor, end))
 	}
 }
 
