@@ -35,3 +35,8 @@ The tests' cameras each film one colour, and every drawn frame's centre pixel is
 - **A still screen was called stalled** after 1.8 s, so the page would have dimmed every slide. Saying nothing would break the promise
   that 3 s without media has a notice. It now has a reason of its own, `source_still`.
 - **Chromium's second fake camera** gave no video at all, which was first taken for a fault of the page. The third works.
+- **A new speaker was drawn as the last one**, once in a test on two cores. Four tabs on one or two cores, with a switch every 650 ms, did it about
+  60 times in four runs of 70 s. We suspected the guess that Firefox needs. But in every case the contributing sources agreed with the callback, and the
+  element had moved on to a later frame. Now the picture is copied into a `VideoFrame`, and drawn only if its timestamp is the callback's. The same
+  runs then drew none wrongly, and about 40% fewer frames; with CPU to spare it draws as many as before (164 against 162). A browser whose stamps
+  never agree is not checked, and we did not test whether Firefox's do.

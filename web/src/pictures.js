@@ -64,14 +64,14 @@ export class Pictures {
   }
 
   /** @param {Frame} frame */
-  draw({ source, video }) {
-    const { videoWidth: width, videoHeight: height } = video;
+  draw({ source, picture }) {
+    const { displayWidth: width, displayHeight: height } = picture;
     for (const [canvas, wish] of this.#canvases) {
       // A follower stays with the last speaker until the next one's first frame.
       const wanted = wish.source ? source === wish.source : source === this.#directory.floor || source === wish.showing;
       if (!wanted || width === 0) continue;
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
-      canvas.getContext("2d", { alpha: false })?.drawImage(video, 0, 0, width, height);
+      canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0, width, height);
       if (wish.showing !== source) {
         wish.showing = source;
         this.#onchange();

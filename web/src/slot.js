@@ -2,7 +2,8 @@
  * A decoded picture.
  * @typedef {object} Frame
  * @property {number} source
- * @property {HTMLVideoElement} video Holds the picture, until the listener returns.
+ * @property {VideoFrame} picture Valid until the listener returns.
+ * @property {HTMLVideoElement} video Plays the slot. It may already hold a later picture, of another source.
  * @property {number} [rtpTimestamp]
  */
 
@@ -27,19 +28,40 @@ export function sourceOfFrame(entries, rtpTimestamp, stays) {
  * @property {(source: number) => boolean} watches Whether a source is in the view.
  */
 
+/**
+ * Tells whether a copy of a video's picture is of the frame that a callback described. On a busy machine the
+ * video may have moved on meanwhile. Not every browser stamps a copy with its frame's time, so a
+ * different stamp counts only while stamps have lately agreed.
+ */
+export class Stamps {
+  #trust = 0;
+
+  /**
+   * @param {number} copy In microseconds.
+   * @param {number} described In seconds.
+   */
+  agree(copy, described) {
+    const same = Math.abs(copy - described * 1e6) < 500;
+    const doubted = this.#trust === 0;
+    this.#trust = same ? Math.min(this.#trust + 8, 64) : Math.max(this.#trust - 1, 0);
+    return same || doubted;
+  }
+}
+
 /** How far the entries may lag behind a picture, in milliseconds. */
 const longestLag = 500;
 const firstWait = 2;
 
 /** One receiving video section. The relay may put another source into it at any frame. */
 export class VideoSlot {
-  /** The picture that it holds. @type {Frame | undefined} */
+  /** Its last picture. @type {Frame | undefined} */
   frame;
   #video = document.createElement("video");
   #receiver;
   #watcher;
   #callback = 0;
   #retry = 0;
+  #stamps = new Stamps();
 
   /**
    * @param {RTCRtpReceiver} receiver
@@ -57,29 +79,36 @@ export class VideoSlot {
     clearTimeout(this.#retry);
     this.#video.cancelVideoFrameCallback(this.#callback);
     this.#video.srcObject = null;
+    this.frame?.picture.close();
     this.frame = undefined;
   }
 
   #await() {
-    this.#callback = this.#video.requestVideoFrameCallback((_, { rtpTimestamp }) => {
+    this.#callback = this.#video.requestVideoFrameCallback((_, metadata) => {
       this.#await();
-      this.#identify(rtpTimestamp);
+      this.#identify(metadata);
     });
   }
 
   /**
-   * @param {number | undefined} rtpTimestamp
+   * @param {VideoFrameCallbackMetadata} metadata
    * @param {number} wait Before looking again, in milliseconds.
    */
-  #identify(rtpTimestamp, wait = firstWait) {
+  #identify(metadata, wait = firstWait) {
+    const { rtpTimestamp, mediaTime } = metadata;
     clearTimeout(this.#retry);
     // A relay leaves a source in its slot while it is in the view. That is the last resort, as views take time to arrive.
     const stays = (/** @type {number} */ id) => wait > firstWait && this.#watcher.watches(id);
     const source = sourceOfFrame(this.#receiver.getContributingSources(), rtpTimestamp, stays);
     // On a busy machine the first callback can come before the element can be drawn, which would leave a canvas black.
-    const drawable = this.#video.readyState >= HTMLMediaElement.HAVE_CURRENT_DATA;
-    this.frame = source && drawable ? { source, video: this.#video, rtpTimestamp } : undefined;
-    if (this.frame) this.#watcher.onframe(this.frame);
-    else if (wait < longestLag) this.#retry = setTimeout(() => this.#identify(rtpTimestamp, 2 * wait), wait);
+    if (!source || this.#video.readyState < HTMLMediaElement.HAVE_CURRENT_DATA) {
+      if (wait < longestLag) this.#retry = setTimeout(() => this.#identify(metadata, 2 * wait), wait);
+      return;
+    }
+    const picture = new VideoFrame(this.#video);
+    if (!this.#stamps.agree(picture.timestamp, mediaTime)) return picture.close(); // it has a callback of its own to come
+    this.frame?.picture.close();
+    this.frame = { source, picture, video: this.#video, rtpTimestamp };
+    this.#watcher.onframe(this.frame);
   }
 }

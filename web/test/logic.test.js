@@ -12,7 +12,7 @@ import { Handover } from "../src/handover.js";
 import { Home } from "../src/home.js";
 import { Liveness } from "../src/liveness.js";
 import { Relays, signalURL } from "../src/relays.js";
-import { sourceOfFrame } from "../src/slot.js";
+import { Stamps, sourceOfFrame } from "../src/slot.js";
 import { readToken } from "../src/tokens.js";
 
 test("a frame is given only to the source that it is surely from, across the wrap too", () => {
@@ -20,6 +20,13 @@ test("a frame is given only to the source that it is surely from, across the wra
   const owners = (stays) => [2 ** 32 - 3000, 0, 3000, 6000].map((timestamp) => sourceOfFrame(entries, timestamp, () => stays));
   assert.deepEqual(owners(false), [0, 2, 2, 0]);
   assert.deepEqual(owners(true), [0, 2, 2, 2]);
+});
+
+test("a copy that is later than its callback is left out, unless the browser's stamps never agree", () => {
+  const stamps = new Stamps();
+  const agree = (copies) => copies.map((copy) => stamps.agree(copy, 1.5));
+  assert.deepEqual(agree([7, 7, 1_500_000, 1_533_000, 1_500_000]), [true, true, true, false, true]);
+  assert.equal(agree(Array(100).fill(7)).at(-1), true);
 });
 
 test("a relay is pinged only when it is quiet, and is silent only when the ping goes unanswered", () => {
