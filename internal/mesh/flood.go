@@ -196,9 +196,7 @@ func (m *Mesh) parse(key recordKey, fresh *record) bool {
 			far, part := m.readFar(&r)
 			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool(), false})
 		}
-		if fresh.status.knows = m.roster.whole(region); len(r.Rest()) > 0 { // the first release did not say
-			fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
-		}
+		fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
 		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {
 			c := &fresh.status.crossings[i]
 			c.farReach, c.others.reach = reach(r.Uint()), reach(r.Uint())
