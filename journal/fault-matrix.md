@@ -41,16 +41,18 @@ silent relay; a unit test does.
 
 ## Results
 
-Each round of real runs had a new seed for the 45, and 51 generated scenarios that had not been run before, with `--crowd 8`.
+Each round of real runs had a new seed for the 45, and 51 or 52 generated scenarios that had not been run before, with `--crowd 8`.
 
 | Commit | Matrix: run, valid, broken | Generated: run, valid, broken | Simulator: failed of 20,480 |
 |---|---|---|---|
 | Before these fixes | 45, 45, 3 | 51, 49, 1 | 357 |
 | Four rounds during them | 177, 175, 3 | 201, 201, 6 | 140 to 66 |
 | `362539b`, two rounds | 90, 88, 3 | 101, 97, 1 | 65 |
-| **`f637f4a`, the last** | **45, 43, 2** | **51, 47, 0** | **65** |
+| `f637f4a` | 45, 43, 2 | 51, 47, 0 | 65 |
+| `eb754d3` | 45, 44, 1 | 52, 49, 0 | 42 |
+| **`451998c`, the last** | **45, 45, 2** | **52, 51, 0** | **20** |
 
-Eight runs of the earlier rounds left no report that was collected, and are not counted. The void runs of the last three rounds are the lab's own lag;
+Eight runs of the earlier rounds left no report that was collected, and are not counted. The void runs from `362539b` on are the lab's own lag;
 why they became more common is not known. At `f637f4a` the all-hands at 6% of its audience held on four seeds, on 8 cores.
 
 ## A second look at the 65 seeds
@@ -69,29 +71,48 @@ The browser client neither sends `gone` nor heeds `stay`. The lab's clients that
 they must restate nothing, so an ended source can still be listed to them. A sender whose refused resume takes it to another relay that has been
 up for longer can still be asked twice in a second.
 
+## A third look
+
+Of 77 seeds that had failed at some time, 38 still did. The partitions are in [split regions](split-regions.md), the copies in [the takeover](takeover-replay.md),
+and two more in [moving a tree](moving-a-tree.md). The rest:
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 7956, 18743 | A resume with its token alone waited 1 s to be refused, though its relay knew that no path led to any copy. | The mesh reports what it cannot deliver, and the refusal takes 0.2 s. |
+| 18035 | A view that had never been acknowledged waited 2.3 s for the join's refusal. | It follows the `answer`. |
+| 12265 | As a cluster restarted, a client waited for a relay 430 ms away while its own region came back. | Near relays are tried again meanwhile. |
+| 6130 | A client that first joined in a far region took that for its own. | Its region is its first seed's. |
+| 6734 | A client that joined a stranded relay as a last resort never looked again. | It goes on looking. |
+| 8625 | A relay was paused 2.2 s into a join. | A silent relay is left when a request is 2.9 s old, whatever the back-off. |
+| 1453 | A refusal at 2.6 s met TCP stalls. | The desk refuses at 2.35 s. |
+| 12791, 16725 | A sender whose first join was refused stayed listed for 20 s. | Its sources end with its connection. |
+| 6557, 14341 | A relay gave the floor to a source that the client knew had ended, or kept the claim of one that it had forgotten. | Both go with the entry. |
+| 21457 | What a dead parent had shed stayed shed after the sender had moved to this very relay. | It goes with the parent. |
+| 39238 | A relay that did not follow a meeting kept an entry that had been flooded, and never heard of its end. | Flooded entries are recalled. |
+| 104484, 119620 | A follower's last speaker came back into view before its slot was given up, and its status was not repeated. | It is. |
+| 11098, 13407, 16912 | The check was wrong. With no relay up, the 3 s start later, and it forgot that the slot had emptied with a notice. | An empty slot is judged by its last source. |
+
+A seed that is fixed says little of the rest: seeds 1 to 20,480 had been worked on, and 20 failed at `451998c`, but 40 of 20,480 new ones did.
+Several fixes also broke other seeds, which only the next sweep showed.
+
 Traced and left:
 
-- **No view without a quorum** (9383, 10270, 18035, 18743). A client resumes with its token alone while its session is out of reach. The relay has nothing to
-  show until it has refused, 1 to 2.3 s later, and the client has restated its view. In 9383 and 18743 a second move starts that wait again. Restating sooner would change the workload.
-- **The check waits for an empty slot** (11098, 13407, 16912). After a drain it wants a frame later than 2 s. In 16912 the slot's sender left at 1.998 s,
-  and the attendee emptied the slot. The other two report an empty slot too. The check looks wrong here, and was not changed.
-- **6557 now breaks `resume_3s`.** Its attendee's view goes empty on a relay that lists nobody, before any notice is due. Before, it was shown the ended source.
-- **8625.** The relay was paused 2.2 s into a join that waited for a quorum. Leaving silent relays sooner would pass it, but would undo the back-off under overload.
-- **16595.** A crashed region came back after 1 s and the tree moved twice. The first keyframe was lost in the second move, and the next took 0.5 s to enter a thin trunk.
-- The trunk that only a split region's lesser part reaches is still unused. The `base_last` seeds were not traced.
+- **An ended source is listed again** (4724, 106220, 118240) by a relay that a partition or a lost region kept from hearing of its end, to a client that could not
+  name it in `gone`. Hiding every source that is out of reach would make clients drop senders that are merely failing over.
+- **A client is judged where it last lands** (3829, 25474). It had no path for most of the 3 s, and was told so, but then moved to a relay that had one.
+- **Sides that fall into fragments** (7421, 28529, 31152). A relay cannot know which is the greatest, and clients go different ways.
+- **Far from home** (6829). A sender moved to a relay 370 ms away, and needs six round trips.
+- **A second fault** within the 3 s, while the keyframe gate was shut (4326), or a drained relay that was the only way through (34559, 34784).
+- **Two claims to the floor** 8 ms apart took effect in the other order, and the winner's session had been lost (19692).
 
 ## Still failing
 
-- The last round's two. In `shape-two-relays` a slot played after 3.07 s. In `phones-failover` one phone lost 8 base packets to overflow; not traced.
-- At `362539b`, base packets overflowed a trunk once in `link-shallow-queue` and in generated seed 900631; not traced. `last-miles` broke in both rounds, through a change that `f637f4a` took back.
-- In earlier rounds five generated runs broke and were not traced: three resumed in 3.03 to 3.34 s, and in two an attendee lacked a base layer for a second. One of the first round resumed in 3.1 s.
-- 46 of the simulator's 65 seeds, in [its manual](../docs/simulator.md#what-still-fails). Most were only sorted by kind, not traced.
-- With thin last miles, 51 of the 2,800 simulated runs: mostly `resume_3s`, and 9 with base overflow on a last mile.
-- 5 of 450 simulated runs of the matrix. Three are `shape-two-relays`: the survivor sends its clients away, they move again
-  when the drained relay is back, and play after 3.02 to 3.07 s. These runs were before `stay`.
-- Random loss of 8% on a trunk and 5% on last miles gives an asked-layer share of 0.989, not 1. On the emulated link such loss lowers nobody, so it is probably freezes.
-- A line of 1,500 kbps with a 1 s queue has its base layers about 95% of the time.
-- The estimator's emulated link misses a limit in 6 runs of 40 seeds, up from 2. The 4 new ones have 10% loss below the base layers.
+- In the last real round, base packets overflowed a trunk once in `link-shallow-queue`, and in `last-miles` an attendee twice lacked a base layer for a second. In the round before,
+  `squeeze-swings` overflowed once. None was traced. The slowest resume was 2,996 ms.
+- The simulator's seeds, in [its manual](../docs/simulator.md#what-still-fails). Of the new range only those with an ended source or a missing notice were traced.
+- Not measured again since `f637f4a`: random loss of 8% on a trunk and 5% on last miles gave an asked-layer share of 0.989, probably from freezes,
+  and a line of 1,500 kbps with a 1 s queue had its base layers about 95% of the time.
+- [Congestion](../docs/congestion.md#limits) has the limits of thin links.
 
 In the simulator `squeeze-fair-shares` gives both small meetings all that they ask for, beside a large one that asks for five high layers. In real runs full
 quality was back 1.5 s after a squeeze below the base layers, and 3.5 s at worst while capacity swung for a minute. The lab has no figure for flapping;
