@@ -95,7 +95,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 		case hasHad && !originOf(first).After(had.origin), now.Sub(frame.Ready) > feed.CacheSpan:
 			return nil
 		case frame.Key():
-			if s.client.mayHaveHad(frame, recent) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact && !had.elsewhere) {
+			if s.client.mayHaveHad(s.source, frame) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact && !had.elsewhere) {
 				return nil
 			}
 			return frame
@@ -109,28 +109,15 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 
 // mayHaveHad reports whether a client that resumed with no marks may have had a keyframe from its
 // old relay.
-func (c *Client) mayHaveHad(key *media.Frame, recent []*media.Frame) bool {
-	return c.movedAt != 0 && key.Ready.Add(-max(key.Held, lateness(key, recent))) <= c.movedAt
-}
-
-// lateness is how much longer a frame took to come than the quickest of its stream, by their RTP
-// timestamps. A relay that was not running late may have sent it that much sooner.
-func lateness(frame *media.Frame, recent []*media.Frame) (late time.Duration) {
-	for _, other := range recent {
-		late = max(late, frame.Ready.Sub(other.Ready)-capturedAfter(frame, other))
-	}
-	return min(late, feed.CacheSpan) // timestamps may jump
-}
-
-func capturedAfter(frame, other *media.Frame) time.Duration {
-	return time.Duration(int32(frame.Packets[0].Timestamp-other.Packets[0].Timestamp)) * time.Second / videoClockRate
+func (c *Client) mayHaveHad(src *source, key *media.Frame) bool {
+	return c.movedAt != 0 && key.Ready.Add(-max(key.Held, src.lateness(key))) <= c.movedAt
 }
 
 // worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,
 // lead to a live picture sooner than a fresh keyframe would.
 func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int) bool {
 	key, newest := frames[0], frames[len(frames)-1]
-	age := max(now.Sub(key.Ready), capturedAfter(newest, key)+now.Sub(newest.Ready))
+	age := max(now.Sub(key.Ready), arrivalOf(newest).capturedAfter(arrivalOf(key))+now.Sub(newest.Ready))
 	switch {
 	case len(frames) == 1:
 		return true

@@ -30,8 +30,40 @@ func TestAKeyframeThatComesLateMayHaveBeenHad(t *testing.T) {
 		"late, and due after the move":     {frame(380*ms, 700*ms), false},
 		"long after, with timestamps lost": {frame(0, 2*time.Second), false},
 	} {
-		if had := moved.mayHaveHad(c.key, []*media.Frame{frame(0, 20*ms), c.key}); had != c.had {
+		var src source
+		for _, f := range []*media.Frame{frame(0, 20*ms), c.key} {
+			src.streams[protocol.Low].punctuality.note(arrivalOf(f))
+		}
+		if had := moved.mayHaveHad(&src, c.key); had != c.had {
 			t.Errorf("%s: %t", name, had)
+		}
+	}
+}
+
+func TestAFeedThatHasLongRunLateIsStillKnownToBeLate(t *testing.T) {
+	const step, lag = 100 * ms, 2500 * ms
+	w := newWorld(t)
+	m := w.shard.meeting("late")
+	src, start, seq := m.source(1), w.now, media.Seq(0)
+	feedFrame := func(layer protocol.Layer, captured, late time.Duration) *media.Frame {
+		seq++
+		packet := &media.Packet{Header: media.Header{Layer: layer, Seq: seq, Timestamp: uint32(captured * videoClockRate / time.Second)}}
+		frame := &media.Frame{Packets: []*media.Packet{packet}, Ready: start.Add(captured + late)}
+		src.takeFrames(frame.Ready, &feed.Frames{Layer: layer, Recent: []*media.Frame{frame}})
+		return frame
+	}
+	captured := step
+	feedFrame(protocol.Low, captured, 0)
+	for _, c := range []struct {
+		until time.Duration
+		had   bool
+	}{{10 * time.Second, true}, {punctualSpan + 10*time.Second, true}, {3 * punctualSpan, false}} {
+		for ; captured < c.until; captured += step {
+			feedFrame(protocol.Low, captured+step, lag)
+		}
+		moved := &Client{movedAt: start.Add(captured + lag/2)}
+		if had := moved.mayHaveHad(src, feedFrame(protocol.High, captured, lag)); had != c.had {
+			t.Errorf("after %v: %t", c.until, had)
 		}
 	}
 }

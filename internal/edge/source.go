@@ -38,6 +38,8 @@ type stream struct {
 	recent  []*media.Frame
 	newest  media.Seq // the last of recent
 	askedAt mono.Time // for a keyframe that has not come
+
+	punctuality punctuality
 }
 
 // seat is all that a frame needs to know of a slot in order to wake its client.
@@ -66,6 +68,13 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		return
 	}
 	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]
+	fresh := len(event.Recent) - 1
+	for fresh > 0 && event.Recent[fresh].Previous != st.newest && event.Recent[fresh-1].LastSeq() > st.newest {
+		fresh--
+	}
+	for _, f := range event.Recent[fresh:] {
+		st.punctuality.note(arrivalOf(f))
+	}
 	st.recent, st.newest = event.Recent, frame.LastSeq()
 	if frame.Key() {
 		st.askedAt = 0
