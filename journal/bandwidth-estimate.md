@@ -51,9 +51,4 @@ A link that opens after a fault starts with replays, which flooded a thin trunk 
 1 Mbps until then cut the seeds with overflow from 17 to 7 of 500. It costs every takeover a round trip. Without an
 allocation at the moment that the link comes up, the replays left first and it gained little (19 to 14). The 7 are open.
 
-## Still open
-
-With 40 seeds, 2 of the emulated link's 3,960 runs miss a limit: a layer stays low for 5.3 s on 1 Mbps with a 5 ms
-queue (seed 4), and overflow lasts 1.3 s when capacity swings while processes pause (seed 3).
-
-Later changes, and what they did to these counts, are in [the fault matrix](fault-matrix.md).
+Later changes are in [the fault matrix](fault-matrix.md) and in [thin links that show no queue](thin-links.md).
