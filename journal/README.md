@@ -14,6 +14,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Which part of a split region goes on, and who moves](split-regions.md)
 - [Repairing loss on a trunk](trunk-repair.md)
 - [The bandwidth estimate](bandwidth-estimate.md)
+- [Thin links that show no queue](thin-links.md)
 - [Four hundred relays, and five thousand meetings](four-hundred-relays.md)
 
 ## Media to clients

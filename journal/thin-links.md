@@ -66,4 +66,10 @@ The gain is small, and near the noise. Probably the rest are bursts of a dozen p
 - Switches in a gateway crash or a squeeze are no shorter. Over the switches that are not calm, the same three seeds had a p99 wait of 1,168, 592 and 550 ms before,
   and 1,164, 736 and 556 after.
 
-[The manual](../docs/congestion.md#limits) has today's counts.
+## Result
+
+The first 3,000 `-thin` seeds went from 27 failures to 1, and 3,000 that we had not seen gave 2. The emulated link misses no limit in 80 seeds, all of which we had seen.
+
+The usual seeds 1 to 20,480 went from 26 just before this work to 5. But 20,480 others gave 12, so fixing the seeds that fail flatters the count; those others were
+never run on the old code. In 7 of the 12 a base layer was missing, which the estimator has little part in. Of 97 real runs of the fault matrix, two broke `base_last` before
+the last few fixes, and none of 97 after.
