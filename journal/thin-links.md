@@ -70,6 +70,6 @@ The gain is small, and near the noise. Probably the rest are bursts of a dozen p
 
 The first 3,000 `-thin` seeds went from 27 failures to 1, and 3,000 that we had not seen gave 2. The emulated link misses no limit in 80 seeds, all of which we had seen.
 
-The usual seeds 1 to 20,480 went from 26 just before this work to 5. But 20,480 others gave 12, so fixing the seeds that fail flatters the count; those others were
-never run on the old code. In 7 of the 12 a base layer was missing, which the estimator has little part in. Of 97 real runs of the fault matrix, two broke `base_last` before
-the last few fixes, and none of 97 after.
+The usual seeds 1 to 20,480 went from 27 just before this work to 5 at `835f8f2`, which lacks the last three small fixes. But 20,480 others gave 12, so fixing the seeds that fail flatters the count; those others were
+never run on the old code. In 7 of the 12 a base layer was missing, which the estimator has little part in. Of two rounds of 97 real runs, also without those fixes, `base_last` broke
+in 2 and in 0.
