@@ -49,19 +49,16 @@ type Record struct {
 	Browsers     *browser.Figures
 }
 
-// record stops the crowd, and gathers what this host saw between two samples.
-func (r *run) record(ctx context.Context, first, last *sample, health *shaper.Health, void string) (_ *Record, err error) {
+// record gathers what this host saw between two samples.
+func (r *run) record(ctx context.Context, first, last *sample, health *shaper.Health, clients *crowd.Outcome, void string) (_ *Record, err error) {
 	record := &Record{
 		Format: recordFormat, Scenario: r.scenario, Hosts: r.Hosts, Timeline: r.currentTimeline(), Events: r.events,
-		Seconds: secondsBetween(first.at, last.at), Void: void,
+		Seconds: secondsBetween(first.at, last.at), Void: void, Clients: clients,
 		Cores: runtime.NumCPU(), ClockError: audit.Millis(r.group.ClockError()), AttendeesAt: r.latestCrowd().AttendeesAt, Shaper: health,
 		ShaperCPUCores: last.cores(first, last.ownCPU-first.ownCPU),
 		LabCPUCores:    last.cores(first, last.ownCPU+last.crowdCPU-first.ownCPU-first.crowdCPU),
 	}
 	record.Relays, _ = r.describeRelays(first, last, crowd.Status{})
-	if record.Clients, err = r.crowd.Stop(record.Timeline); err != nil {
-		return nil, fmt.Errorf("collect the clients' records: %w", err)
-	}
 	if record.Links, err = r.links.finish(last.at); err != nil {
 		return nil, err
 	}

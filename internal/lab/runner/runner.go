@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"maps"
 	"runtime"
 	"slices"
@@ -189,7 +190,10 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 	first := r.play(ctx, stop)
 	last, health := r.measure(), r.shaper.Health()
 	stop(errOver)
-	watchers.Wait()
+	clients, err := r.crowd.Stop(r.currentTimeline()) // at once, since the audit of links may be seconds behind
+	if watchers.Wait(); err != nil {
+		return nil, fmt.Errorf("collect the clients' records: %w", err)
+	}
 
 	var void string
 	switch cause := context.Cause(ctx); {
@@ -202,7 +206,7 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 	if void != "" {
 		r.group.Close() // which stops the other hosts
 	}
-	return r.record(context.WithoutCancel(outer), first, last, health, void)
+	return r.record(context.WithoutCancel(outer), first, last, health, clients, void)
 }
 
 var errOver = errors.New("the run is over")
