@@ -92,7 +92,8 @@ and two more in [moving a tree](moving-a-tree.md). The rest:
 | 104484, 119620 | A follower's last speaker came back into view before its slot was given up, and its status was not repeated. | It is. |
 | 11098, 13407, 16912 | The check was wrong. With no relay up, the 3 s start later, and it forgot that the slot had emptied with a notice. | An empty slot is judged by its last source. |
 
-A seed that is fixed says little of the rest: seeds 1 to 20,480 had been worked on, and 20 failed at `451998c`, but 40 of 20,480 new ones did.
+A seed that is fixed says little of the rest: seeds 1 to 20,480 had been worked on, and 20 failed at `451998c`, but 40 of 20,480 new ones did,
+and one copy entered a trunk (117895, not traced).
 Several fixes also broke other seeds, which only the next sweep showed.
 
 Traced and left:
@@ -109,7 +110,8 @@ Traced and left:
 
 - In the last real round, base packets overflowed a trunk once in `link-shallow-queue`, and in `last-miles` an attendee twice lacked a base layer for a second. In the round before,
   `squeeze-swings` overflowed once. None was traced. The slowest resume was 2,996 ms.
-- The simulator's seeds, in [its manual](../docs/simulator.md#what-still-fails). Of the new range only those with an ended source or a missing notice were traced.
+- The simulator's seeds, in [its manual](../docs/simulator.md#what-still-fails). Of the new ranges only some were traced: those above, and two of `one_link`.
+  In 209358 the packet that closed a link was lost. In 205034 both ends of a trunk split.
 - Not measured again since `f637f4a`: random loss of 8% on a trunk and 5% on last miles gave an asked-layer share of 0.989, probably from freezes,
   and a line of 1,500 kbps with a 1 s queue had its base layers about 95% of the time.
 - [Congestion](../docs/congestion.md#limits) has the limits of thin links.
