@@ -17,6 +17,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/lab/hosts"
+	"trunkline/internal/lab/ports"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/units"
 )
@@ -102,10 +103,10 @@ func (f *Fleet) prepare() (err error) {
 	for index, named := range relays {
 		relay := &Relay{Name: named.Name, fleet: f}
 		if f.Relays = append(f.Relays, relay); f.options.Placement.Here(index) {
-			if relay.ports, err = reservePorts(cmp.Or(f.options.Address, loopback)); err != nil {
+			if relay.ports, err = ports.Reserve(cmp.Or(f.options.Address, ports.Loopback)); err != nil {
 				return err
 			}
-			f.Roster.Clients[index] = relay.ports.clients
+			f.Roster.Clients[index] = relay.ports.Clients
 		}
 	}
 	return nil
@@ -129,7 +130,7 @@ func (f *Fleet) LinkAddresses() []netip.AddrPort {
 	addresses := make([]netip.AddrPort, len(f.Relays))
 	for i, relay := range f.Relays {
 		if relay.ports != nil {
-			addresses[i] = relay.ports.link
+			addresses[i] = relay.ports.Link
 		}
 	}
 	return addresses
@@ -231,7 +232,7 @@ func (f *Fleet) Close() error {
 	var errs []error
 	for _, relay := range f.Relays {
 		if relay.ports != nil {
-			errs = append(errs, relay.ports.lock.Close())
+			errs = append(errs, relay.ports.Release())
 		}
 	}
 	if f.options.Keep == "" {

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"trunkline/internal/lab/ports"
 )
 
 // State is what a relay's process is doing.
@@ -28,7 +30,7 @@ const (
 type Relay struct {
 	Name  string
 	fleet *Fleet
-	ports *ports // nil for another host's
+	ports *ports.Pair // nil for another host's
 
 	mutex    sync.Mutex
 	life     *life // nil while it is down

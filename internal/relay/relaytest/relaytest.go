@@ -2,18 +2,14 @@
 package relaytest
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"net"
-	"net/netip"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/lab/ports"
 	"trunkline/internal/relay"
 	"trunkline/internal/token"
 	"trunkline/protocol"
@@ -88,31 +84,14 @@ func (c *Cluster) StartAll() {
 	}
 }
 
-// taken has the ports of all clusters in this process, since a port is free while its relay is stopped.
-var taken sync.Map
-
-// freeAddress picks below the ephemeral ports, so that no client takes the port before its relay does.
+// freeAddress keeps a port for the whole test, since it is free while its relay is stopped.
 func freeAddress(t testing.TB) config.Address {
-	const lowest, count, attempts = 10000, 10000, 100
-	for range attempts {
-		addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(lowest+rand.IntN(count)))
-		if _, used := taken.LoadOrStore(addr.Port(), true); used {
-			continue
-		}
-		tcp, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(addr))
-		if err != nil {
-			continue
-		}
-		udp, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(addr))
-		if err == nil {
-			err = udp.Close()
-		}
-		if errors.Join(err, tcp.Close()) == nil {
-			return config.Address{AddrPort: addr}
-		}
+	pair, err := ports.Reserve(ports.Loopback)
+	if err != nil {
+		t.Fatal(err)
 	}
-	t.Fatal("no free port on loopback")
-	return config.Address{}
+	t.Cleanup(func() { _ = pair.Release() })
+	return config.Address{AddrPort: pair.Clients}
 }
 
 func (c *Cluster) must(err error) {

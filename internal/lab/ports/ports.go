@@ -1,4 +1,5 @@
-package fleet
+// Package ports reserves ports for relays that may be stopped and started, against other processes too.
+package ports
 
 import (
 	"fmt"
@@ -25,23 +26,25 @@ func portPairs() int {
 	return min(mostPairs, (firstHandedOut-firstPort)/2)
 }
 
-var loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+// Loopback is where links listen.
+var Loopback = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 
-// ports are one relay's pair of port numbers.
-type ports struct {
-	link    netip.AddrPort // UDP
-	clients netip.AddrPort // UDP and TCP
-	// lock listens on TCP at link, which the relay does not need. It keeps other labs off the pair.
+// Pair is one relay's port numbers.
+type Pair struct {
+	Link    netip.AddrPort // UDP
+	Clients netip.AddrPort // UDP and TCP
+	// lock listens on TCP at Link, which the relay does not need. It keeps other labs off the pair.
 	lock net.Listener
 }
 
-func reservePorts(clients netip.Addr) (*ports, error) {
+// Reserve picks a free pair, whose Clients is at the given address.
+func Reserve(clients netip.Addr) (*Pair, error) {
 	var err error
 	pairs := portPairs()
 	for start, i := rand.IntN(pairs), 0; i < pairs; i++ {
 		port := uint16(firstPort + (start+i)%pairs*2)
-		reserved := &ports{link: netip.AddrPortFrom(loopback, port), clients: netip.AddrPortFrom(clients, port+1)}
-		if reserved.lock, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(reserved.link)); err != nil {
+		reserved := &Pair{Link: netip.AddrPortFrom(Loopback, port), Clients: netip.AddrPortFrom(clients, port+1)}
+		if reserved.lock, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(reserved.Link)); err != nil {
 			continue
 		}
 		if err = reserved.probe(); err == nil {
@@ -52,16 +55,19 @@ func reservePorts(clients netip.Addr) (*ports, error) {
 	return nil, fmt.Errorf("found no free ports for a relay: %w", err)
 }
 
+// Release lets others have the pair.
+func (p *Pair) Release() error { return p.lock.Close() }
+
 // probe checks that the relay will be able to bind.
-func (p *ports) probe() error {
-	for _, address := range []netip.AddrPort{p.link, p.clients} {
+func (p *Pair) probe() error {
+	for _, address := range []netip.AddrPort{p.Link, p.Clients} {
 		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 		if err != nil {
 			return err
 		}
 		_ = socket.Close()
 	}
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(p.clients))
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(p.Clients))
 	if err != nil {
 		return err
 	}
