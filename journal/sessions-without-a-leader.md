@@ -54,3 +54,12 @@ Preallocating the log was dropped after a probe beside a 48-relay run: a 3 kB ap
 
 On real processes, the acknowledgement's excess at p99 was 22 to 24 ms with 20 attendees on one or two relays, and 172 ms with
 cells that borrow across trunks of 60 and 160 ms round trip. The 48-relay runs were void, on a saturated machine.
+
+## An abandoned resume ended live sessions
+
+A client may use one token on several relays in turn, so their claims have one counter and differ by a random bid. If it gave up on a relay that was cut off, that
+relay kept its own promise. The live holder saw a higher bid there, and when one of its writes later timed out it took that as proof that the session had moved.
+[The independent check](independent-check.md) lost 10 of 20 sessions that way. Our own simulations had not noticed.
+
+Now only a majority of rivals, or a higher counter, ends a holder, and the same run loses none. The stale promise still costs that member's vote. We considered having the
+holder outbid it, but a holder that has really been replaced would then fence its successor.

@@ -2,6 +2,7 @@ package quorum
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -55,6 +56,26 @@ func TestATokenMayBeUsedAgainUntilItsSuccessorIs(t *testing.T) {
 		first.readOn(r).fails(ErrSuperseded)
 	}
 	third.recall().gives("view")
+}
+
+func TestAnAbandonedResumeDoesNotEndTheSessionLater(t *testing.T) {
+	w := runningWorld(t, 3)
+	first := w.join(w.relays[0], "view")
+	w.isolate(w.relays[1])
+	abandoned, _ := first.resumeOn(w.relays[1])
+	abandoned.begin(func(n *Node, now mono.Time, _ Done) { // it draws the higher bid
+		abandoned.holder.entry.epoch.bid = math.MaxInt64
+		n.startClaim(now, abandoned.holder)
+	})
+	w.run(50 * time.Millisecond)
+	abandoned.detach()
+	live, resume := first.resumeOn(w.relays[2])
+	resume.gives("view")
+	w.isolate(w.relays[0])
+	live.write(1, "next").fails(ErrNoQuorum)
+	w.isolate()
+	live.write(2, "last").gives("last")
+	live.readOn(w.relays[1]).gives("last")
 }
 
 func TestALowerRankNeverReplacesAHigherOne(t *testing.T) {

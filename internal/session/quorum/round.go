@@ -83,11 +83,7 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 			next = min(next, deadline)
 			break
 		}
-		if h.round.rivals != 0 {
-			n.close(h, ErrSuperseded)
-		} else {
-			h.finish(Value{}, ErrNoQuorum)
-		}
+		h.finish(Value{}, ErrNoQuorum) // a rival on a minority may have been abandoned, and proves nothing
 	}
 	// After a whole lease with no majority, the record may have ended and been forgotten. Writing
 	// would revive it, so the holder reads first.
