@@ -44,6 +44,7 @@ type Client struct {
 	publications []protocol.Publication
 	wishes       wishes
 	gone         goneList
+	promised     bool // its session has been acknowledged, to it or to an earlier client
 	established  bool // it has been in, with media
 	ended        bool
 }
@@ -64,7 +65,7 @@ func New(config Config, transport Transport) (*Client, error) {
 		sender: send.New(config.Tracks, send.Hooks{Keyframe: config.Hooks.Keyframe, NACKed: config.Hooks.NACKed}, random),
 	}
 	c.search.running = true
-	c.wishes.inherited = config.Resume != ""
+	c.wishes.inherited, c.promised = config.Resume != "", config.Resume != ""
 	return c, nil
 }
 

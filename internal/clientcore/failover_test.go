@@ -175,6 +175,44 @@ func TestFirstJoin(t *testing.T) {
 	})
 }
 
+func TestAFirstJoinThatWasNeverSavedStartsAfresh(t *testing.T) {
+	for name, fail := range map[string]func(w *world){
+		"refused": func(w *world) {
+			w.relay("east-1").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.NoQuorum}
+		},
+		"crashed before its reply": func(w *world) {
+			w.relay("east-1").mute = true
+			w.run(soon)
+			w.crash("east-1")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "east-1 east-2", Config{}, func(w *world) {
+				w.relay("east-2").forgetful = true
+				fail(w)
+				w.wantHome(3*soon, "east-2")
+				if got := w.client.Resume(); got != "of east-2" {
+					t.Errorf("its session is %q", got)
+				}
+			})
+		})
+	}
+}
+
+func TestAnEarlierClientsSessionIsNeverStartedAfresh(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{Resume: "of an earlier client"}, func(w *world) {
+		w.relay("east-1").forgetful = true
+		w.wantRefused(soon, protocol.Ended)
+	})
+}
+
+func TestAFreshJoinThatIsRefusedAsEndedIsNotRepeated(t *testing.T) {
+	simulate(t, "east-1", Config{}, func(w *world) {
+		w.relay("east-1").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.Ended}
+		w.wantRefused(soon, protocol.Ended)
+	})
+}
+
 func TestMediaAheadOfTheKeysIsKept(t *testing.T) {
 	arrivals := 0
 	simulate(t, "east-1", Config{Media: receive.Hooks{Arrival: func(*receive.Packet) { arrivals++ }}}, func(w *world) {

@@ -3,6 +3,7 @@ package clientcore
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trunkline/internal/clientcore/receive"
@@ -47,6 +48,7 @@ type home struct {
 	lastID      uint64
 	viewSent    uint64 // the highest version
 	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
+	resumes     bool   // the Join named a session
 	joinSettled bool
 	settled     bool // the search that found it is over
 	moveWanted  bool // the relay said Move before that
@@ -81,7 +83,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono
 		return
 	}
 	h := &home{
-		id: conn, transport: c.transport, relay: relay, offer: offer, held: overlap, pollAt: mono.Never,
+		id: conn, transport: c.transport, relay: relay, offer: offer, held: overlap, resumes: c.resume != "", pollAt: mono.Never,
 		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded,
 	}
 	h.hear(now)
@@ -161,6 +163,9 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 	case protocol.Ended:
 		if c.wishes.leaveBy != 0 {
 			c.end(nil)
+		} else if !c.promised && c.home.resumes {
+			c.startAfresh(refusal, now)
+			return
 		}
 		c.end(fmt.Errorf("the session has ended: %w", refusal))
 	case protocol.Superseded:
@@ -170,6 +175,20 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 	default:
 		c.loseHome(refusal, now)
 	}
+}
+
+// startAfresh gives up a session that an earlier relay began and never saved. The home has refused
+// only that session, so it counts as untried.
+func (c *Client) startAfresh(why error, now mono.Time) {
+	s, url := &c.search, c.home.relay.URL
+	c.resume, c.publications = "", nil
+	if c.leaveHome(why, now); c.ended {
+		return
+	}
+	s.running, s.nextDial = true, now
+	s.tried = slices.DeleteFunc(s.tried, func(tried string) bool { return tried == url })
+	c.advanceSearch(now)
+	c.schedule()
 }
 
 // settle ends the search once the Join has its reply and media can flow. A resume that is told to

@@ -239,7 +239,7 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	case held.Version == w.view.Version:
 		reply.Version, h.viewSent, w.saved = held.Version, held.Version, held.Version
 	}
-	w.inherited, h.joinSettled = false, true
+	w.inherited, h.joinSettled, c.promised = false, true, true
 	if h.viewSent < w.version() {
 		c.sendView(now)
 	} else if unsaved {

@@ -56,6 +56,7 @@ type fakeRelay struct {
 	protocol.Relay
 	down, paused, noUDP bool
 	starting, apart     bool
+	forgetful           bool          // it finds no session to resume
 	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
@@ -209,6 +210,9 @@ func (w *world) SendMessage(id ConnID, message *protocol.Message) {
 
 func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 	reply, reason := protocol.Message{Type: protocol.Ack, ID: message.ID}, conn.relay.refuse[message.Type]
+	if message.Type == protocol.Join && message.Resume != "" && conn.relay.forgetful {
+		reason = protocol.Ended
+	}
 	switch {
 	case message.Type == protocol.HandOver:
 		reply.Marks = conn.relay.marks
