@@ -15,6 +15,13 @@ import (
 // edit replaces text in one file of the product, whose path is from internal.
 type edit struct{ file, old, new string }
 
+// loopGuards takes out what keeps a packet from going back while routes are wrong.
+var loopGuards = []edit{
+	{"cascade/forward.go", " || c.from.has(to)", ""},
+	{"cascade/forward.go", "trail.Regions |= 1 << n.Mesh.Self().Region", ""},
+	{"cascade/source.go", "return peer == s.parent || peer == s.former", "return false"},
+}
+
 // mutants are the product with one protection taken out. Each must break a promise in a scenario
 // that the product itself passes.
 var mutants = []struct {
@@ -28,10 +35,8 @@ var mutants = []struct {
 		{"mesh/peer.go", "peer.FreshFrom = peer.trunk.lastUsed", ""},
 		{"mesh/split.go", "t.chosen.FreshFrom = until", ""},
 	}},
-	{"a packet never goes back", "ring", audit.NoLoops, []edit{
-		{"cascade/forward.go", " || c.from.has(to)", ""},
-		{"cascade/forward.go", "trail.Regions |= 1 << n.Mesh.Self().Region", ""},
-		{"cascade/source.go", "return peer == s.parent || peer == s.former", "return false"},
+	{"a tree waits before it moves, and has guards", "ring", audit.NoLoops, []edit{
+		loopGuards[0], loopGuards[1], loopGuards[2],
 		{"cascade/move.go", "m.due == 0 && s.underWay(now)", "false"},
 		{"mesh/cost.go", "now.Add(returnSpan)", "now"},
 	}},
@@ -66,6 +71,19 @@ func TestTheScenariosOfMutantsPass(t *testing.T) {
 func TestMutantsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it compiles the product once for each mutant")
+	}
+	// Scenarios seldom get past the waits before a tree moves, so package cascade's tests hold the guards.
+	for name, edits := range map[string][]edit{
+		"at all": loopGuards, "to its sender": loopGuards[:1], "to a region": loopGuards[1:2], "up the tree": loopGuards[2:],
+	} {
+		t.Run("a packet never goes back "+name, func(t *testing.T) {
+			t.Parallel()
+			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits),
+				"-run", "^TestAPacketNeverGoesBack", "../cascade").CombinedOutput()
+			if err == nil || !strings.Contains(string(output), "a packet went back") {
+				t.Errorf("without it, no packet goes back:\n%s", output)
+			}
+		})
 	}
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {
