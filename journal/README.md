@@ -8,13 +8,13 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [What we took from production cascades](prior-art.md)
 - [Trees, demand and the directory](trees-and-demand.md)
 - [Electing a trunk's gateways without terms](gateway-election.md)
-- [The failure timeout against false alarms](failure-timeout.md)
 - [Moving a tree that still flows](moving-a-tree.md)
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)
 - [Which part of a split region goes on, and who moves](split-regions.md)
 - [Repairing loss on a trunk](trunk-repair.md)
 - [The bandwidth estimate](bandwidth-estimate.md)
 - [Thin links that show no queue](thin-links.md)
+- [The failure timeout against false alarms](failure-timeout.md)
 - [Four hundred relays, and five thousand meetings](four-hundred-relays.md)
 
 ## Media to clients
@@ -61,6 +61,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Keeping the shaper on time](shaper-timing.md)
 - [Each lab client runs on its own clock](crowd-on-its-own-clock.md)
 - [One loop to a core](one-loop-to-a-core.md)
+- [One lab on many hosts](lab-across-hosts.md)
 
 ## Finding faults
 
