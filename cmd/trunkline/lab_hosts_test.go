@@ -19,13 +19,13 @@ import (
 	"trunkline/protocol"
 )
 
-// On four hosts, the first audits, the next two have a relay of east each, and the last has west.
+// On four hosts, the first audits, the next two have two relays of east each, and the last has west.
 const sharedScenario = `
 duration: 6s
-regions: {east: 2, west: 1}
+regions: {east: 4, west: 1}
 trunks: [{between: [east, west], delay: 20ms}]
 meetings:
-  - {name: m, attendees: {east: 4, west: 2}, join_over: 300ms, senders: {east: 1}, media: {layers: [100kbps], fps: [15]}, views: [{share: 100%, mode: follow}]}
+  - {name: m, attendees: {east: 24, west: 2}, join_over: 300ms, senders: {east: 1}, media: {layers: [100kbps], fps: [15]}, views: [{share: 100%, mode: follow}]}
 events: [{at: 2s, crash: speaker-home}]
 `
 
@@ -81,7 +81,7 @@ func editRecord(t *testing.T, path string, edit func(*runner.Record)) {
 func TestLabAcrossHosts(t *testing.T) {
 	records := runHosts(t, t.TempDir())
 	result := mergeFiles(t, records)
-	if result.Attendees != 6 || result.Senders != 1 || len(result.Hosts) != 4 || result.ClockError <= 0 || result.UnmatchedPackets > 0 {
+	if result.Attendees != 26 || result.Senders != 1 || len(result.Hosts) != 4 || result.ClockError <= 0 || result.UnmatchedPackets > 0 {
 		t.Fatalf("%d packets matched no frame:\n%s", result.UnmatchedPackets, result.Table())
 	}
 	for _, name := range []string{audit.OneCopy, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.Resume3s} {
@@ -94,12 +94,16 @@ func TestLabAcrossHosts(t *testing.T) {
 		t.Errorf("after %v, these are down: %v", result.Events, down)
 	}
 
+	if east := result.RelayDetail; result.Valid && (east[0].Attendees+east[1].Attendees != 12 || east[2].Attendees+east[3].Attendees != 12) {
+		t.Errorf("displaced clients left their host: %v", east)
+	}
+
 	t.Run("a fault that no record shows alone", func(t *testing.T) {
 		// One host saw an attendee starve on west-1. Only another knows that west-1 had the source.
-		starved := witness.Starved{Relay: 2, Asked: protocol.Low}
+		starved := witness.Starved{Relay: 4, Asked: protocol.Low}
 		editRecord(t, records[3], func(r *runner.Record) {
 			starved.From = r.Timeline.Start
-			r.Clients.Records.Track(2, 0).Played[protocol.Low] = witness.Spans{{From: starved.From, To: r.Clients.End}}
+			r.Clients.Records.Track(4, 0).Played[protocol.Low] = witness.Spans{{From: starved.From, To: r.Clients.End}}
 		})
 		editRecord(t, records[0], func(r *runner.Record) { r.Clients.Records.Starved = []witness.Starved{starved} })
 		before := result.Promises[audit.BaseLast].Violations

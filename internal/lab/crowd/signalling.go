@@ -87,7 +87,7 @@ func (m *member) listen(c *call) {
 		}
 		if malformed == nil {
 			m.role.signalled(len(encoded))
-			m.descend(c, audit.FromMono(at), parcel{kind: text, message: message})
+			m.descend(c, audit.FromMono(at), parcel{kind: text, message: m.loop.keepOnHost(message)})
 		}
 	})
 	if err = errors.Join(malformed, err); err != nil {

@@ -47,14 +47,15 @@ func (v *venue) doors(first int) []protocol.Relay {
 	return doors
 }
 
-// keepOnHost edits a Hello that names relays of its own region on other hosts. It gets those of this
-// host in their place, and they become the nearest other region. A displaced client so stays on its
+// keepOnHost returns a Hello as the client is to see it. One that names relays of its own region on other hosts
+// gets those of this host in their place, and they become the nearest other region. A displaced client so stays on its
 // host if it can: the network between hosts need not carry a crowd's media.
-func (v *venue) keepOnHost(hello *protocol.Message) {
+func (v *venue) keepOnHost(hello *protocol.Message) *protocol.Message {
 	if hello.Type != protocol.Hello || hello.Relay == nil {
-		return
+		return hello
 	}
-	region := -1
+	region, hello := -1, new(*hello)
+	hello.Relays = slices.Clone(hello.Relays)
 	for i, relay := range hello.Relays {
 		if number, known := v.relays[relay.URL]; known && !v.Placement.Here(number) && relay.Region == hello.Relay.Region {
 			region = v.cast.Relays[number].Region
@@ -69,6 +70,7 @@ func (v *venue) keepOnHost(hello *protocol.Message) {
 			hello.Relays = append(hello.Relays, near)
 		}
 	}
+	return hello
 }
 
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {

@@ -19,8 +19,7 @@ func TestAHelloLeadsToThisHostFirst(t *testing.T) {
 		v := newVenue(Config{URLs: []string{"a-1", "a-2", "a-3", "b-1"}, Placement: hosts.Placement{Homes: homes}}, cast.New(s))
 		relay := func(name string) protocol.Relay { return protocol.Relay{Name: name, URL: name, Region: name[:1]} }
 		hello, got := &protocol.Message{Type: protocol.Hello, Relay: new(relay("a-2")), Relays: []protocol.Relay{relay("a-3"), relay("b-1")}}, ""
-		v.keepOnHost(hello)
-		for _, relay := range hello.Relays {
+		for _, relay := range v.keepOnHost(hello).Relays {
 			got += fmt.Sprintf("%s in %s; ", relay.URL, relay.Region)
 		}
 		if got != want {
