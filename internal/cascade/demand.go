@@ -218,6 +218,9 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 	if s.isMicrophone() && len(s.entry.meeting.watches) > 0 {
 		n.assembleSound(now, s)
 	}
+	if s.entry != nil && now >= s.entry.doubt.until {
+		n.trust(s.entry)
+	}
 	if s.former != nil && now >= s.formerUntil {
 		s.former = nil
 		n.touch(s)

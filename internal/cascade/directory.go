@@ -82,6 +82,7 @@ type entry struct {
 	// recalled says that the last version was flooded and this one is not. Its home tells the whole
 	// region once more, or a relay that does not follow the meeting would keep the last and never hear of its end.
 	recalled bool
+	doubt    doubt
 
 	told    peerSet // who has this version
 	current peerSet // who has this listing, in any version and but for drift
@@ -169,8 +170,10 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	} else if order := fresh.compare(e); order < 0 {
 		return nil
 	} else if order == 0 {
+		n.trust(e)
 		return e
 	}
+	e.doubt = doubt{}
 	if e.home == nil || e.Incarnation != fresh.Incarnation {
 		e.born = fresh.born
 	}

@@ -251,6 +251,9 @@ func (u *upper) RoutesChanged(now mono.Time) {
 	}
 	for _, m := range n.tended.All() {
 		for _, e := range m.entries.All() {
+			if e.source != nil && e.state != ended && e.home != n.Mesh.Self() {
+				e.doubt.noteReach(now, n.Mesh.Reachable(e.home))
+			}
 			if e.home.Region == n.Mesh.Self().Region && (e.flooded || !n.Mesh.Reachable(e.home)) {
 				n.staleEntries.Set(e, struct{}{}) // see owes
 			}

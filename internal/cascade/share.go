@@ -41,7 +41,7 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 	wanting := e.meeting.wanting(e.home.Region)
 	var message pack.Writer
 	for _, to := range n.neighbours {
-		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to))
+		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to)) && !n.holdsBack(now, e, to)
 		if !owed && (!e.recalled || to.OnTrunk()) {
 			continue
 		}
