@@ -65,7 +65,7 @@ func (t transport) Dial(id clientcore.ConnID, relay protocol.Relay) {
 
 func (t transport) SendMessage(id clientcore.ConnID, message *protocol.Message) {
 	c := t.find(id)
-	if message.Type == protocol.Join && t.bare {
+	if message.Type == protocol.Join && message.Resume != "" && t.bare {
 		stripped := *message
 		stripped.Marks, stripped.Gone, message = nil, nil, &stripped
 	}
