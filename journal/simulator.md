@@ -32,6 +32,8 @@ Seeds are where each first showed, on the code of that time.
 | read, not run | A source that ended before it sent at a new home stayed listed for 20 s. | It leaves a tombstone. |
 | 116, 61, 219 | Thin trunks overflowed at first load, or after a squeeze under light load. | Trunks are measured first: see [congestion](../docs/congestion.md). |
 | 481 | Keyframes and repair kept a thin trunk's own queue full, and its last class starved with no notice. | A long queue lowers the budget. |
+| 4724, 118240, 214681 | As a long cut healed, an old entry reached relays that had not listed its source before the news of its end did. | After 2 s out of reach an entry is held back. Holding it only once the way reopened left 214681, where a far region believed in a way that was still cut. |
+| 208820 | Once a first join could start afresh, the lab stripped that join's marks as if it were a resume, and a keyframe came twice. | The lab strips only a resume. |
 
 A profile of 400 relays also showed 30% of the time going through link-state records that had been sent already.
 
