@@ -62,6 +62,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Each lab client runs on its own clock](crowd-on-its-own-clock.md)
 - [One loop to a core](one-loop-to-a-core.md)
 - [One lab on many hosts](lab-across-hosts.md)
+- [Every run on many hosts](runs-on-many-hosts.md)
 
 ## Finding faults
 

@@ -1,0 +1,61 @@
+# Every run on many hosts
+
+Each table is in the order of time, and times are in ms. Hosts have 8 cores unless said, and the one that audits is not counted. Lag is the shaper's.
+[The design](lab-across-hosts.md) explains the changes in between. All of it, with the machine faults and three sweeps of the fault matrix, took 385 core-hours.
+
+## The all-hands
+
+On the relays of `0b47451`, one set of machines:
+
+| Run | Attendees | Hosts | | Lag p99 / worst | Violations | Excess p50 / p99 | Worst resume | Attendees a core |
+|---|---|---|---|---|---|---|---|---|
+| Seed 1, with the false overflow | 12,000 | 14 | valid | 2.9 / 76 | 1 `base_last` | 64 / 107 | 1,730 | 882 |
+| Seed 1 | 12,000 | 14 | valid | 3.0 / 51 | 0 | 66 / 108 | 1,845 | 895 |
+| Seed 2 | 12,000 | 14 | valid | 3.0 / 34 | 0 | 63 / 106 | 1,769 | 889 |
+| Seed 3 | 12,000 | 14 | valid | 2.7 / 58 | 0 | 64 / 106 | 1,797 | 881 |
+| Seed 4 | 12,000 | 14 | valid | 3.1 / 63 | 0 | 66 / 109 | 1,739 | 881 |
+| Seed 5 | 12,000 | 14 | valid | 3.8 / 35 | 0 | 63 / 463 | 1,521 | 874 |
+| Follow, seed 1 | 12,000 | 14 | valid | 3.3 / 48 | 1 `base_last` | 62 / 109 | 1,767 | 867 |
+
+On `1d57112`, two sets side by side. Displaced clients left their hosts, by mistake, and flooded the tunnels. A third pair was stopped unread.
+
+| Run | Attendees | Hosts | | Lag p99 / worst | Violations | Excess p50 / p99 | Worst resume | Attendees a core |
+|---|---|---|---|---|---|---|---|---|
+| Seed 1 | 12,000 | 14 | void | 15.1 / 23,451 | 718 `base_last`, 2,796 `explicit_refusal`, 7 `ordered_once`, 9,085 `resume_3s` | 80 / miss | never | 645 |
+| Seed 2 | 12,000 | 14 | void | 15.3 / 679 | 1 `explicit_refusal`, 22 `one_copy`, 1 `resume_3s` | 86 / 596 | 3,719 | 641 |
+| Follow, seed 1 | 12,000 | 14 | void | 6.6 / 120 | 348 `base_last`, 34 `explicit_refusal`, 11 `resume_3s` | 69 / 210 | 4,116 | 677 |
+| Follow, seed 2 | 12,000 | 14 | void | 9.0 / 479 | 46 `one_copy` | 74 / miss | 2,194 | 673 |
+
+Those runs prove nothing about speed, but two wrong answers in them are the product's. In the `one_copy` examples, two gateways of a region that
+was split between stalled hosts each sent the same packets, about 300 ms apart. The `ordered_once` violations came in a run with up to 23 s of lag, and were not traced.
+
+On the relays of `0f92374`, with that mistake mended. The first three share machines, as do the last three.
+
+| Run | Attendees | Hosts | | Lag p99 / worst | Violations | Excess p50 / p99 | Worst resume | Attendees a core |
+|---|---|---|---|---|---|---|---|---|
+| Seed 1 | 12,000 | 14 | valid | 3.9 / 58 | 0 | 72 / 133 | 1,706 | 666 |
+| Seed 2 | 12,000 | 14 | void | 4.0 / 300 | 0 | 74 / 133 | 1,830 | 675 |
+| Seed 3 | 12,000 | 14 | valid | 4.8 / 85 | 0 | 75 / 129 | 1,921 | 678 |
+| Follow, seed 1 | 12,000 | 14 | void | 5.6 / 55 | 0 | 72 / 121 | 1,783 | 709 |
+| Seed 4 | 12,000 | 14 | void | 6.5 / 44 | 0 | 82 / 155 | 1,942 | 675 |
+| Seed 5 | 12,000 | 14 | void | 6.7 / 269 | 0 | 82 / 160 | 1,673 | 675 |
+
+## 400 relays
+
+All have seed 1, and all let displaced clients leave their hosts. The relay's code changed between them too.
+
+| Run | Attendees | Hosts | | Lag p99 / worst | Violations | Excess p50 / p99 | Worst resume | Attendees a core |
+|---|---|---|---|---|---|---|---|---|
+| Rehearsal, 4 cores a host | 15,900 | 36 | void | 12.3 / 264 | 0 | 130 / 766 | 1,805 | 430 |
+| The same, profiled | 15,900 | 36 | void | 10.1 / 200 | 1 `base_last` | 139 / miss | 1,848 | 432 |
+| Full size | 106,000 | 100 | void | 9.9 / 301 | 22 `base_last` | 74 / 208 | 1,799 | 982 |
+| Sockets in the loops; a region drowned | 26,500 | 36 | void | 116.2 / 14,431 | 394 `base_last`, 302 `explicit_refusal`, 43 `ordered_once`, 2,519 `resume_3s` | 81 / miss | never | 561 |
+| Shorter TCP timeout, fewer writes | 26,500 | 36 | void | 6.4 / 171 | 0 | 78 / 150 | 1,707 | 471 |
+| A region to a host | 15,900 | 16 | void | 8.2 / 138 | 0 | 119 / 564 | 1,974 | 412 |
+| The same, smaller | 10,600 | 16 | void | 4.6 / 195 | 0 | 96 / 464 | 2,127 | 317 |
+| A region on all loops | 26,500 | 36 | void | 9.6 / 278 | 0 | 106 / 211 | 1,986 | 482 |
+| The same, smaller | 5,300 | 36 | void | 7.1 / 141 | 0 | 71 / 140 | 2,038 | 165 |
+| A region to a host | 10,600 | 16 | valid | 2.7 / 35 | 0 | 152 / 440 | 1,827 | 312 |
+| The same, larger; the crowd was late | 15,900 | 16 | void | 2.6 / 69 | 0 | 168 / 636 | 1,985 | 413 |
+| Full size | 106,000 | 100 | no report: the first host was killed, its audit far behind | | | | | |
+| Full size, the audit's backlog in small lists | 106,000 | 100 | void | 19.1 / 250 | 0 | 90 / 248 | 2,137 | 942 |
