@@ -20,8 +20,12 @@ import (
 const sweepInterval = 250 * time.Millisecond
 
 // longRun, for each client, is ten times what a keyframe takes. A loop that works so long without a rest
-// is being held back by other work on the machine.
-const longRun = 400 * time.Microsecond
+// is being held back by other work on the machine. Only a run that begins within switchSpan of a change of
+// speaker counts: a hypervisor holds loops back at any time, and saving later does not help then.
+const (
+	longRun    = 400 * time.Microsecond
+	switchSpan = 250 * time.Millisecond
+)
 
 // pace is how a loop trades delay for fewer wakes.
 type pace struct {
@@ -47,16 +51,17 @@ type loop struct {
 	patientFrom atomic.Int64
 
 	// The loop's goroutine owns the rest.
-	now      mono.Time
-	shard    *edge.Shard
-	tap      Tap
-	writer   *udp.Writer
-	port     *port // nil but in the first loop
-	attached map[*Client]struct{}
-	requests []feed.Request
-	taken    mail
-	pressure pressure.Gauge
-	stopped  bool
+	now        mono.Time
+	shard      *edge.Shard
+	tap        Tap
+	writer     *udp.Writer
+	port       *port // nil but in the first loop
+	attached   map[*Client]struct{}
+	requests   []feed.Request
+	taken      mail
+	pressure   pressure.Gauge
+	switchedAt mono.Time
+	stopped    bool
 }
 
 func newLoop(pool *Pool, reads bool) (*loop, error) {
@@ -156,7 +161,7 @@ func (l *loop) run() {
 
 // noteRun takes a stretch of work between two waits.
 func (l *loop) noteRun(from, to mono.Time) {
-	if to.Sub(from) < longRun*time.Duration(max(len(l.attached), fullClients)) {
+	if from.Sub(l.switchedAt) > switchSpan || to.Sub(from) < longRun*time.Duration(max(len(l.attached), fullClients)) {
 		return
 	}
 	if until, overrun := l.pressure.RanLong(to); overrun {
@@ -167,6 +172,9 @@ func (l *loop) noteRun(from, to mono.Time) {
 func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
 	for _, event := range l.taken.events {
+		if _, switched := event.(feed.FloorChanged); switched {
+			l.switchedAt = l.now
+		}
 		l.shard.Handle(l.now, event)
 	}
 	for _, call := range l.taken.calls {
