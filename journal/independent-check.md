@@ -126,6 +126,8 @@ Gaps of over 3 s:
 - In the random plans, up to 3.8 s, each with `source_stalled`: 20 slots at cdae7c5 and 2 at 3defa52. In the three that we traced, more faults
   had struck within the gap. We did not work out whether a path was left.
 - At 8eb433f, 4.8 s with no notice for one attendee, whose new client dialled the relay that had almost no CPU.
+- 9e4beb0 changed when saves are gathered, so the plan that starves relays ran once on it too. One attendee of a relay with almost no CPU had up to
+  3.6 s with no notice, and another 3.8 s with one. Nothing else broke, and all 111 resumes had their view.
 
 The very first run was starved by other work, with stalls of up to 1.4 s in the recorder, and broke every promise that has a deadline or a rate. It is not
 in the table, but it gave findings 1 and 2.
