@@ -1,7 +1,7 @@
 # Relays on a busy machine
 
 **Problem.** On one 32-core machine the all-hands broke `base_last`, and its switch excess was 764 ms at p99, where
-[separate machines](../docs/hosts.md) give about 107. So the protocol was not the limit. The question was what a relay should do when it is short of CPU.
+[separate machines](../docs/hosts.md) give 110 to 130. So the protocol was not the limit. The question was what a relay should do when it is short of CPU.
 
 Runs are `harborline.yaml` at full size without events, cut to 16 to 30 s, one each unless said. Up to 5 cores of other work ran at the lowest
 priority. The same build varied by 1 core and by 200 ms of p99 between runs, so only large or repeated differences count.
@@ -38,6 +38,8 @@ People wait for the picture and not for the ack, so it stayed. It does nothing f
 - On "worked 50 ms without a rest, twice" it fired in one relay with 5,000 attendees, whose shards really have that much to do. The ack's p50 went from
   63 to 89 ms to 212 to 219, and the switch gained nothing.
 - With the limit scaled by the shard's clients that relay's p50 is 100 ms, and the shared machine still gathers.
+- It still fires where a hypervisor steals time, even when only runs at a switch count. [On several hosts](runs-on-many-hosts.md#code-or-machines) the ack's p99 is
+  about 120 ms with it and 60 without. A measure of waiting for a core that leaves out stolen time might tell the two apart; we did not try one.
 
 ## Starvation gave wrong answers
 

@@ -36,6 +36,29 @@ It delivered 33.2 Gbps. Relays took 13.9 cores, or 866 attendees a core, and the
 Trunk overhead was 1.19.
 The asked-layer share was 0.985, so by the lab's rule these speed figures do not count.
 
+## The head against the baseline
+
+Whole runs, alternately, on two other 32-core machines that ran nothing else. Their hosts withheld cores by very different amounts, and that decides the figures.
+**No gain or loss is shown.** A miss is a p99 that fell on a missed switch.
+
+| Seed | Commit | Core-seconds withheld | Valid | Violations | Switch excess p50, p99 | Frozen share p99 | Relays' cores |
+|---|---|---|---|---|---|---|---|
+| 1 | baseline | 188 | yes | 211 | 376, miss | 0.339 | 15.6 |
+| 1 | b9b113d | 14 | yes | 5 | 180, 844 | 0.150 | 15.1 |
+| 2 | baseline | 4 | yes | 2 | 172, 820 | 0.105 | 15.2 |
+| 2 | b9b113d | 2 | yes | 14 | 152, 780 | 0.099 | 14.9 |
+| 3 | baseline | 1 | yes | 1 | 151, 708 | 0.070 | 14.8 |
+| 3 | b9b113d | 2 | yes | 0 | 155, 726 | 0.091 | 15.1 |
+| 4 | baseline | 632 | no | 3,733 | 1,752, miss | 0.777 | 15.4 |
+| 4 | 9e4beb0 | 619 | no | 2,336 | 1,432, miss | 0.707 | 15.4 |
+| 5 | baseline | 196 | yes | 274 | 330, miss | 0.376 | 15.7 |
+| 5 | 9e4beb0 | 219 | no | 294 | 386, miss | 0.466 | 15.7 |
+| 1 | baseline | 466 | no | 8,307 | 910, miss | 0.574 | 15.6 |
+| 1 | 9e4beb0 | 422 | no | 3,212 | 974, miss | 0.711 | 16.1 |
+
+Where little was withheld, all violations were of `base_last`. The others also broke `explicit_refusal` and `resume_3s`, and the four worst `one_copy`: in the
+examples that we read, mostly a gateway that had stalled for 300 ms or more sent what its successor sent too. None broke `ordered_once`, `acks_survive`, `no_loops` or `keyframe_rate`.
+
 ## Before it
 
 Seed 1, on a quiet machine. The crowd may be 25 ms late at p99 and 200 ms at worst, so no run of 12,000 was valid.

@@ -40,6 +40,28 @@ On the relays of `0f92374`, with that mistake mended. The first three share mach
 | Seed 4 | 12,000 | 14 | void | 6.5 / 44 | 0 | 82 / 155 | 1,942 | 675 |
 | Seed 5 | 12,000 | 14 | void | 6.7 / 269 | 0 | 82 / 160 | 1,673 | 675 |
 
+### Code or machines?
+
+Three builds in turn on one set of machines, twice, for 26 s without events. The old build is as dear there as the new, so the machines were slower.
+
+| Build | Excess p99 | Ack p99 | Relays' cores | |
+|---|---|---|---|---|
+| `ead6af9` | 210, 126 | 59, 74 | 17.4, 17.6 | One violation in the first; the second void |
+| `19fad32` | 144, 137 | 79, 151 | 16.8, 17.2 | The second void |
+| The same with shards of 256 and no gathering of saves | 121, 125 | 54, 68 | 15.5, 16.0 | |
+
+So what was done for [a busy machine](a-busy-machine.md) costs about 8% of CPU and the ack's tail where CPU is plentiful. We kept the small shards, since large
+ones broke `base_last` on one machine. `9e4beb0` gathers only after long runs at a switch, which did not bring the ack's p99 back. On the same machines:
+
+| Run | | Lag p99 / worst | Violations | Excess p50 / p99 | Ack p99 | Attendees a core |
+|---|---|---|---|---|---|---|
+| Seed 1 | void | 5.8 / 58 | 0 | 74 / 127 | 122 | 680 |
+| Seed 2 | void | 5.4 / 57 | 0 | 70 / 130 | 119 | 701 |
+| Seed 3 | void | 5.3 / 52 | 0 | 70 / 120 | 124 | 697 |
+| Seed 4 | valid | 4.5 / 44 | 0 | 76 / 128 | 129 | 688 |
+| Seed 5 | valid | 4.4 / 102 | 0 | 73 / 141 | 95 | 703 |
+| Follow, seed 1 | void | 5.0 / 475 | 0 | 67 / 118 | 37 | 725 |
+
 ## 400 relays
 
 All have seed 1, and all let displaced clients leave their hosts. The relay's code changed between them too.
