@@ -33,8 +33,6 @@ func (s *Shard) fetchAhead(places []int32) {
 
 // fetchHistories starts to load the records that the next packets will take.
 func (c *Client) fetchHistories() {
-	if ring := c.history.ring; ring != nil {
-		prefetch.Ring(ring, int(c.history.next), usualVisit)
-	}
+	prefetch.Ring(c.history.ring, int(c.history.next), usualVisit)
 	c.mile.estimator.Prefetch(usualVisit)
 }

@@ -138,10 +138,14 @@ func (m *meeting) tellWatch() {
 
 func (m *meeting) broadcast(message protocol.Message) *Notice {
 	notice := newNotice(message)
+	m.tellAll(notice)
+	return notice
+}
+
+func (m *meeting) tellAll(notice *Notice) {
 	for _, c := range m.clients {
 		c.notify(notice)
 	}
-	return notice
 }
 
 func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID, pinned bool) {
@@ -174,9 +178,7 @@ func (m *meeting) tellCount(now mono.Time) {
 		return
 	}
 	m.toldCount, m.toldCountAt = m.countNotice.Count, now
-	for _, c := range m.clients {
-		c.notify(m.countNotice)
-	}
+	m.tellAll(m.countNotice)
 }
 
 // source returns a source, whether or not the directory has it.

@@ -81,7 +81,8 @@ func TestExplicitSwitch(t *testing.T) {
 	}
 }
 
-func TestFollowerKeepsTheOldSpeakerUntilTheNewOneDecodes(t *testing.T) {
+// followerAwaitingAKeyframe has a viewer follow source 1, and then gives the floor to source 2, which ignores requests.
+func followerAwaitingAKeyframe(t *testing.T) (*world, *viewer) {
 	w := newWorld(t)
 	w.addCameras(2)
 	w.cameras[0].client.TakeFloor(0)
@@ -90,6 +91,11 @@ func TestFollowerKeepsTheOldSpeakerUntilTheNewOneDecodes(t *testing.T) {
 	w.run(3 * time.Second)
 	w.cameras[1].deaf = true
 	w.cameras[1].client.TakeFloor(0)
+	return w, v
+}
+
+func TestFollowerKeepsTheOldSpeakerUntilTheNewOneDecodes(t *testing.T) {
+	w, v := followerAwaitingAKeyframe(t)
 	w.run(500 * ms)
 	v.expect(1, protocol.High, "")
 	w.cameras[1].layers[protocol.High].key = true
@@ -102,14 +108,7 @@ func TestFollowerKeepsTheOldSpeakerUntilTheNewOneDecodes(t *testing.T) {
 }
 
 func TestAFollowerIsToldOfANewSpeakerThatGoesOutOfReach(t *testing.T) {
-	w := newWorld(t)
-	w.addCameras(2)
-	w.cameras[0].client.TakeFloor(0)
-	v := w.addViewer(viewerSession(1), netem.Shape{})
-	v.watch(0)
-	w.run(3 * time.Second)
-	w.cameras[1].deaf = true
-	w.cameras[1].client.TakeFloor(0)
+	w, v := followerAwaitingAKeyframe(t)
 	w.run(50 * ms)
 	w.change(2, func(e *feed.SourceChanged) { e.Unreachable = true })
 	w.run(200 * ms)
