@@ -28,6 +28,7 @@ type Client struct {
 	reviewAt  mono.Time
 	reportAt  mono.Time
 	tilesAt   mono.Time // when all its tiles were last sent
+	lateAt    mono.Time // when a visit last came late
 	padCredit int
 	// scout waits for the new speaker's keyframe on behalf of a follower, whose stage stays meanwhile.
 	scout slot

@@ -84,7 +84,7 @@ func (st *stream) after(last media.Seq) *media.Frame {
 // That is the newest keyframe, or the frame after an intact mark, and never one that the client has had.
 func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 	recent, had := s.source.streams[layer].recent, &s.progress[layer]
-	if len(recent) == 0 || now.Sub(recent[len(recent)-1].Ready) > liveWithin {
+	if !s.source.streams[layer].live(now) {
 		return nil
 	}
 	hasHad, backlog := had.known(now), 0

@@ -49,7 +49,6 @@ type lastMile struct {
 	mute      bool // the client has reported nothing yet, and should have
 	resting   bool // packets go with no transport-wide number, so the client reports none
 	restFrom  mono.Time
-	cutAt     mono.Time // when turns were last taken, if frames were left
 	owed      []owedResend
 	rehearsal rehearsal
 

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -62,8 +63,8 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	if !c.mile.mayRepair(now, c.wire.size(r)) {
 		return
 	}
-	// Many at once would overflow a thin link again.
-	if m := &c.mile; m.thin() && (len(m.owed) > 0 || !m.clear(now)) {
+	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
+	if m := &c.mile; m.thin() && (len(m.owed) > 0 || !m.clear(now)) || r.packet.Layer != protocol.Low && (c.overdue(now) || c.neglected(now)) {
 		if asked := (owedResend{s, seq}); len(m.owed) < mostOwed && !slices.Contains(m.owed, asked) {
 			m.owed = append(m.owed, asked)
 		}
@@ -73,12 +74,12 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	c.resendRecord(now, s, r, number)
 }
 
-// resendOwed sends the resends that the pacer has held up, as far as it now allows.
-func (c *Client) resendOwed(now mono.Time) {
+// resendOwed sends the resends that the pacer has held up, as far as it now allows. It drops those above top.
+func (c *Client) resendOwed(now mono.Time, top protocol.Layer) {
 	m := &c.mile
 	for ; len(m.owed) > 0 && m.clear(now); m.owed = slices.Delete(m.owed, 0, 1) {
 		s := m.owed[0].slot
-		if r, number := c.history.find(s.number, m.owed[0].seq); r != nil && !s.hasShed(r.packet) {
+		if r, number := c.history.find(s.number, m.owed[0].seq); r != nil && r.packet.Layer <= top && !s.hasShed(r.packet) {
 			c.resendRecord(now, s, r, number)
 		}
 	}

@@ -15,12 +15,12 @@ const (
 	keyAskBurst    = 3
 )
 
-// tilesOverdue is how long the stage may keep the tiles from all being sent.
-const tilesOverdue = 200 * time.Millisecond
-
 // serve sends a viewer all that is ready for it, and returns when to do so again if no frame comes first.
 func (c *Client) serve(now mono.Time) mono.Time {
 	c.fetchHistories()
+	if now.Sub(c.shard.wakes[c.place]) > lateVisit {
+		c.lateAt = now
+	}
 	if c.scout.source != nil {
 		c.checkScout(now)
 	}
@@ -39,9 +39,10 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		return c.reviewAt
 	}
 	c.mile.resting = c.mayRest(now)
-	c.resendOwed(now)
+	top := c.sendOverdue(now)
+	c.resendOwed(now, top)
 	due := c.dueSlots(now)
-	cutShort := c.sendFrames(now, due)
+	cutShort := c.sendFrames(now, due, top)
 	c.mile.pacer.SetBacklog(cutShort && c.mile.thin())
 	if now >= c.reviewAt {
 		c.review(now)
@@ -69,15 +70,14 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	return next
 }
 
-// sendFrames sends as much as the pacer allows, and reports whether that was less than there is.
+// sendFrames sends as much as the pacer allows of the layers up to top, and reports whether that was less than there is.
 // On an open last mile the stage goes first, unless the tiles are overdue: then each slot gets a frame.
-func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
+func (c *Client) sendFrames(now mono.Time, slots []*slot, top protocol.Layer) (cutShort bool) {
 	b := &c.shard.batch
-	if c.mile.limited {
-		cutShort = c.takeTurns(now, slots, b)
+	if c.mile.limited || top != protocol.High {
+		cutShort = c.takeTurns(now, slots, top, b)
 	} else {
-		overdue := c.tilesAt != 0 && now.Sub(c.tilesAt) > tilesOverdue
-		cutShort = overdue && c.gatherOverdue(now, slots, b)
+		cutShort = c.overdue(now) && c.gatherOverdue(now, slots, b)
 		for _, s := range slots {
 			for !cutShort && c.hasFrame(now, s) {
 				cutShort = c.gatherFrame(now, s, b)
@@ -93,7 +93,7 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 func (c *Client) gatherOverdue(now mono.Time, slots []*slot, b *batch) bool {
 	for _, base := range []bool{true, false} {
 		for _, s := range slots {
-			if c.hasFrame(now, s) && (s.playing == protocol.Low) == base && s.sentAt != now && c.gatherFrame(now, s, b) {
+			if c.hasFrame(now, s) && (s.playing == protocol.Low) == base && s.finishedAt != now && c.gatherFrame(now, s, b) {
 				return true
 			}
 		}
@@ -116,23 +116,30 @@ func (c *Client) hasFrame(now mono.Time, s *slot) bool {
 
 // gatherFrame adds the rest of a slot's frame to the batch, and reports whether the pacer stopped it.
 func (c *Client) gatherFrame(now mono.Time, s *slot, b *batch) bool {
-	for packets := s.frame.Packets; s.sent < len(packets); s.sent++ {
+	for s.frame != nil {
 		if !c.mile.clear(now) {
 			return true
 		}
-		if s.sent == 0 {
-			s.commit(now)
-		}
-		packet := packets[s.sent]
-		r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
-		size := c.wire.size(&r)
-		b.add(s, &r, size)
-		c.mile.pacer.Spend(now, size+networkHeaders)
-		s.tail, s.sentAt = packet, now
+		c.gatherPacket(now, s, b)
 	}
-	s.octets += uint32(s.frame.Bytes)
-	s.frame, s.finishedAt = nil, now
 	return false
+}
+
+// gatherPacket adds the next packet of a slot's frame to the batch.
+func (c *Client) gatherPacket(now mono.Time, s *slot, b *batch) {
+	if s.sent == 0 {
+		s.commit(now)
+	}
+	packet := s.frame.Packets[s.sent]
+	r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
+	size := c.wire.size(&r)
+	b.add(s, &r, size)
+	c.mile.pacer.Spend(now, size+networkHeaders)
+	s.tail, s.sentAt = packet, now
+	if s.sent++; s.sent == len(s.frame.Packets) {
+		s.octets += uint32(s.frame.Bytes)
+		s.frame, s.finishedAt = nil, now
+	}
 }
 
 // askKeyframes asks on behalf of each slot that has found nothing in the cache to start from.

@@ -88,7 +88,7 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 	}
 	for _, seat := range src.seats {
 		if seat.atOnce&layer != 0 {
-			wakes[seat.place] = now
+			wakes[seat.place] = min(wakes[seat.place], now)
 		} else if seat.held&layer != 0 {
 			wakes[seat.place] = min(wakes[seat.place], later)
 		}

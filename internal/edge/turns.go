@@ -14,22 +14,17 @@ const (
 	// stageGrace, and a new tile by tileGrace.
 	stageGrace = 80 * time.Millisecond
 	tileGrace  = 250 * time.Millisecond
-	// A visit that comes lateVisit after the pacer stopped the last one sends only base layers. A shard
-	// so short of CPU cannot fill the line, so the room that the allocation counted on is not there.
-	lateVisit = 200 * time.Millisecond
 )
 
 // takeTurns sends the frames of a limited last mile, where a keyframe holds the line for a
 // good part of a freeze. The allocation has made room for them all, so the next frame is that of
 // the slot whose picture has stood still the longest, though a short frame may pass a long one.
-func (c *Client) takeTurns(now mono.Time, slots []*slot, b *batch) (cutShort bool) {
-	late := c.mile.cutAt != 0 && now.Sub(c.mile.cutAt) > lateVisit
-	c.mile.cutAt = now
+func (c *Client) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *batch) (cutShort bool) {
 	for {
 		var next *slot
 		first := mono.Never
 		for _, s := range slots {
-			if !c.hasFrame(now, s) || late && s.playing != protocol.Low {
+			if !c.hasFrame(now, s) || s.playing > top {
 				continue
 			}
 			if turn := s.turn(); turn < first {
@@ -37,10 +32,7 @@ func (c *Client) takeTurns(now mono.Time, slots []*slot, b *batch) (cutShort boo
 			}
 		}
 		if next == nil {
-			if !late {
-				c.mile.cutAt = 0
-			}
-			return late
+			return top != protocol.High
 		}
 		if b.hasPassed(next) {
 			b.send(now, c)

@@ -26,8 +26,10 @@ type viewer struct {
 	arrivals feedback.Arrivals
 	slots    []testSlot
 	version  uint64
-	intact   bool // it resumes with its chains whole
-	mute     bool // what it sends is lost
+	intact   bool     // it resumes with its chains whole
+	mute     bool     // what it sends is lost
+	unread   [][]byte // what it has sent to a stalled shard
+	offers   []offer
 
 	had     map[streamID]protocol.Origin // as sent
 	chain   map[streamID]uint32          // the number of the last frame that was sent whole
@@ -130,7 +132,12 @@ func (v *viewer) sentRTP(encoded []byte) {
 	} else if v.resent++; !bytes.Equal(encoded, s.sent[packet.SequenceNumber]) {
 		v.Fatal("a sequence number was used again for other bytes")
 	}
-	switch fate := v.path.Send(v.now, len(encoded)+tagLen+networkHeaders); fate.Outcome {
+	fate := v.path.Send(v.now, len(encoded)+tagLen+networkHeaders)
+	if len(packet.Payload) > 0 {
+		id, _ := identify(&packet)
+		v.offers = append(v.offers, offer{id, v.now, fate.Outcome == netem.Overflowed})
+	}
+	switch fate.Outcome {
 	case netem.Delivered:
 		v.inFlight = append(v.inFlight, timed{fate.At, packet})
 	case netem.Overflowed:
@@ -179,6 +186,9 @@ func (v *viewer) checkFirstTransmission(s *testSlot, packet *rtp.Packet) {
 }
 
 func (v *viewer) step() {
+	for ; v.now >= v.stalled && len(v.unread) > 0; v.unread = v.unread[1:] {
+		v.sendRTCP(v.unread[0])
+	}
 	for len(v.inFlight) > 0 && v.inFlight[0].at <= v.now {
 		v.receive(v.inFlight[0].at, v.inFlight[0].packet)
 		v.inFlight = v.inFlight[1:]
@@ -211,6 +221,10 @@ func (v *viewer) step() {
 
 func (v *viewer) sendRTCP(packet []byte) {
 	if v.mute {
+		return
+	}
+	if v.now < v.stalled {
+		v.unread = append(v.unread, packet)
 		return
 	}
 	v.client.ReceiveRTCP(v.now, packet)

@@ -35,6 +35,7 @@ type world struct {
 	now      mono.Time
 	wakeAt   mono.Time
 	starved  time.Duration // if set, the shard gets to run only this often
+	stalled  mono.Time     // until then the shard does not run, though the cascade does
 	random   *rand.Rand
 	shard    *Shard
 	cameras  []*camera
@@ -102,6 +103,10 @@ func (w *world) settle() {
 		w.requests = nil
 		for _, request := range requests {
 			w.handle(request)
+		}
+		if w.now < w.stalled {
+			w.wakeAt = w.stalled
+			continue
 		}
 		w.wakeAt = w.shard.Poll(w.now)
 	}
