@@ -33,7 +33,6 @@ const (
 type Gauge struct {
 	lateness time.Duration
 	until    mono.Time
-	ranLong  mono.Time
 
 	starved    bool // its wakes have been late by starvedLateness since it was last not pressed
 	lightUntil mono.Time
@@ -57,13 +56,6 @@ func (g *Gauge) Worked(now mono.Time, load float64) {
 	if load > pressedLoad {
 		g.until = now.Add(pressedFor)
 	}
-}
-
-// RanLong takes the end of a stretch of work that took far longer than it should. Once may be a hiccup
-// of the machine. If it has happened lately too, the loop counts as overrun until the time returned.
-func (g *Gauge) RanLong(now mono.Time) (until mono.Time, overrun bool) {
-	overrun, g.ranLong = g.ranLong != 0 && now.Sub(g.ranLong) < pressedFor, now
-	return now.Add(pressedFor), overrun
 }
 
 // Pressed reports whether the loop has lately been short of CPU.

@@ -30,20 +30,6 @@ func TestOnlySteadyLatenessOrLoadPresses(t *testing.T) {
 	}
 }
 
-func TestOnlyRepeatedLongRunsOverrun(t *testing.T) {
-	var g Gauge
-	now := mono.Time(time.Hour)
-	for i, step := range []struct {
-		after time.Duration
-		want  bool
-	}{{0, false}, {time.Second, true}, {pressedFor, false}} {
-		now = now.Add(step.after)
-		if until, got := g.RanLong(now); got != step.want || until <= now {
-			t.Errorf("step %d, %+v: %t", i, step, got)
-		}
-	}
-}
-
 func TestOnlyALightProcessThatIsStarvedKeepsTheBeat(t *testing.T) {
 	var g Gauge
 	var used time.Duration

@@ -95,7 +95,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 	r.sessions, err = session.Open(session.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Dir: self.DataDir, Logger: r.log,
-		Send: r.sender(sessionChannel), Pressed: func() bool { return r.shards.Overrun() },
+		Send: r.sender(sessionChannel),
 	})
 	if err != nil {
 		return fmt.Errorf("open the session store: %w", err)

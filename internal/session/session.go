@@ -135,7 +135,7 @@ func (s *Session) Incarnation() uint32 { return s.claims.counter }
 // refused with ErrSuperseded, and the session goes on.
 func (s *Session) Write(state State, done func(error)) {
 	value := state.Value()
-	s.store.write(func(now mono.Time) { s.store.node.Write(now, s.holder, value, withoutState(done)) })
+	s.store.do(func(now mono.Time) { s.store.node.Write(now, s.holder, value, withoutState(done)) })
 }
 
 // Recall gives the state that a majority has on disk.

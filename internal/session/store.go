@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"trunkline/internal/cluster"
 	"trunkline/internal/mono"
@@ -25,10 +24,6 @@ const logName = "sessions.log"
 // maxBacklog is the queue length beyond which datagrams are dropped. Their senders repeat them.
 const maxBacklog = 8192
 
-// gatherWrites is how long a relay that is short of CPU gathers writes. A speaker switch brings one from
-// every viewer just as the keyframe must go out, and to save them then would hold it up.
-const gatherWrites = 120 * time.Millisecond
-
 // Config is what a Store needs.
 type Config struct {
 	Layout *cluster.Layout
@@ -36,20 +31,17 @@ type Config struct {
 	Keys   []cluster.Key // the first signs resume tokens, and any verifies them
 	Dir    string        // this relay's data directory
 	// Send offers a datagram to another relay. It must not block, and may keep payload.
-	Send func(to cluster.RelayID, payload []byte)
-	// Pressed, if set, reports whether the relay is short of CPU. It must not block.
-	Pressed func() bool
-	Logger  *slog.Logger // nil for the default
+	Send   func(to cluster.RelayID, payload []byte)
+	Logger *slog.Logger // nil for the default
 }
 
 // Store is one relay's share of the cluster's sessions. It is the thin driver of package quorum.
 type Store struct {
-	keys    atomic.Pointer[tokenKeys]
-	cell    atomic.Pointer[quorum.Cell] // for new sessions
-	logger  *slog.Logger
-	pressed func() bool
-	keeper  *keeper.Keeper
-	ready   chan struct{}
+	keys   atomic.Pointer[tokenKeys]
+	cell   atomic.Pointer[quorum.Cell] // for new sessions
+	logger *slog.Logger
+	keeper *keeper.Keeper
+	ready  chan struct{}
 
 	// These belong to the protocol's goroutine.
 	node     *quorum.Node
@@ -58,9 +50,8 @@ type Store struct {
 	reviewAt mono.Time
 	isReady  bool
 
-	mu       sync.Mutex
-	queue    []func(mono.Time) // what is to be done on the protocol's goroutine
-	gathered []func(mono.Time) // writes that will join it
+	mu    sync.Mutex
+	queue []func(mono.Time) // what is to be done on the protocol's goroutine
 }
 
 // Open reads the relay's log and starts serving.
@@ -73,10 +64,9 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		held:    map[*Session]struct{}{},
-		logger:  cmp.Or(config.Logger, slog.Default()),
-		pressed: config.Pressed,
-		ready:   make(chan struct{}),
+		held:   map[*Session]struct{}{},
+		logger: cmp.Or(config.Logger, slog.Default()),
+		ready:  make(chan struct{}),
 	}
 	s.keeper = keeper.New(keeper.Config{
 		Log: log, Logger: s.logger, Contents: "sessions", Turn: s.turn,
@@ -126,25 +116,7 @@ func (s *Store) HandleUndeliverable(to cluster.RelayID) {
 func (s *Store) Close() error { return s.keeper.Close() }
 
 // do has a task done after all that were asked for before it.
-func (s *Store) do(task func(mono.Time)) {
-	s.mu.Lock()
-	s.queue, s.gathered = append(s.queue, s.gathered...), nil
-	s.mu.Unlock()
-	s.enqueue(false, task)
-}
-
-// write is do, for a task that may wait for gatherWrites.
-func (s *Store) write(task func(mono.Time)) {
-	if s.pressed == nil || !s.pressed() {
-		s.do(task)
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.gathered = append(s.gathered, task); len(s.gathered) == 1 {
-		time.AfterFunc(gatherWrites, func() { s.do(func(mono.Time) {}) })
-	}
-}
+func (s *Store) do(task func(mono.Time)) { s.enqueue(false, task) }
 
 func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
 	s.mu.Lock()

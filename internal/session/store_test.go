@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"reflect"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/cluster"
@@ -24,7 +23,6 @@ type rig struct {
 	dir    string
 	stores sync.Map // by cluster.RelayID
 
-	pressed atomic.Bool
 }
 
 func newRig(t testing.TB, regions, relaysEach int) *rig {
@@ -54,7 +52,7 @@ func (r *rig) logPath(relay int) string {
 func (r *rig) open(relay int) *Store {
 	self := r.layout.Relays()[relay].ID
 	store, err := Open(Config{
-		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}}, Pressed: r.pressed.Load,
+		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}},
 		Dir: filepath.Dir(r.logPath(relay)), Logger: slog.New(slog.DiscardHandler),
 		Send: func(to cluster.RelayID, payload []byte) {
 			if store, ok := r.stores.Load(to); ok {
@@ -110,19 +108,16 @@ func resume(store *Store, token string, events Events) (s *Session, state State,
 	return s, state, err
 }
 
-func TestGatheredWritesAreSavedAndKeepTheirOrder(t *testing.T) {
+func TestWritesBeforeADetachAreSavedInOrder(t *testing.T) {
 	r := newRig(t, 1, 3)
 	stores := r.openAll()
 	s := stores[0].Create(meeting, Events{})
-	r.pressed.Store(true)
 	must(t, write(s, stateWith(1, 1)))
 
 	written := make(chan error, 3)
 	note := func(err error) { written <- err }
 	s.Write(stateWith(2, 2), note)
-	r.pressed.Store(false)
 	s.Write(stateWith(3, 3), note)
-	r.pressed.Store(true)
 	s.Write(stateWith(4, 4), note)
 	s.Detach()
 	for range cap(written) {

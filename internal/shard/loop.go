@@ -19,14 +19,6 @@ import (
 // sweepInterval is how often a loop looks for connections that have timed out, and measures its load.
 const sweepInterval = 250 * time.Millisecond
 
-// longRun, for each client, is ten times what a keyframe takes. A loop that works so long without a rest
-// is being held back by other work on the machine. Only a run that begins within switchSpan of a change of
-// speaker counts: a hypervisor holds loops back at any time, and saving later does not help then.
-const (
-	longRun    = 400 * time.Microsecond
-	switchSpan = 250 * time.Millisecond
-)
-
 // pace is how a loop trades delay for fewer wakes.
 type pace struct {
 	tick  time.Duration // how often a busy port is read
@@ -51,17 +43,16 @@ type loop struct {
 	patientFrom atomic.Int64
 
 	// The loop's goroutine owns the rest.
-	now        mono.Time
-	shard      *edge.Shard
-	tap        Tap
-	writer     *udp.Writer
-	port       *port // nil but in the first loop
-	attached   map[*Client]struct{}
-	requests   []feed.Request
-	taken      mail
-	pressure   pressure.Gauge
-	switchedAt mono.Time
-	stopped    bool
+	now      mono.Time
+	shard    *edge.Shard
+	tap      Tap
+	writer   *udp.Writer
+	port     *port // nil but in the first loop
+	attached map[*Client]struct{}
+	requests []feed.Request
+	taken    mail
+	pressure pressure.Gauge
+	stopped  bool
 }
 
 func newLoop(pool *Pool, reads bool) (*loop, error) {
@@ -111,7 +102,6 @@ func (l *loop) stop(mono.Time) { l.stopped = true }
 
 func (l *loop) run() {
 	var sweepAt mono.Time
-	woke := mono.Now()
 	for !l.stopped {
 		l.now = mono.Now()
 		l.takeMail()
@@ -139,13 +129,12 @@ func (l *loop) run() {
 		l.tellCascade()
 		l.writer.Flush()
 		if idleFrom := mono.Now(); next > idleFrom {
-			l.noteRun(woke, idleFrom)
 			if next = max(next, idleFrom.Add(pace.rest)); onBeat {
 				next = next.Ceil(pressure.Beat)
 			}
 			l.patientFrom.Store(int64(next.Add(-pace.slack)))
 			l.waiter.Wait(next)
-			woke = mono.Now()
+			woke := mono.Now()
 			l.patientFrom.Store(int64(mono.Never))
 			l.meter.idle += woke.Sub(idleFrom)
 			l.pressure.Woke(woke, next)
@@ -159,22 +148,9 @@ func (l *loop) run() {
 	_ = l.waiter.Close()
 }
 
-// noteRun takes a stretch of work between two waits.
-func (l *loop) noteRun(from, to mono.Time) {
-	if from.Sub(l.switchedAt) > switchSpan || to.Sub(from) < longRun*time.Duration(max(len(l.attached), fullClients)) {
-		return
-	}
-	if until, overrun := l.pressure.RanLong(to); overrun {
-		l.pool.overrunUntil.Store(int64(until))
-	}
-}
-
 func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
 	for _, event := range l.taken.events {
-		if _, switched := event.(feed.FloorChanged); switched {
-			l.switchedAt = l.now
-		}
 		l.shard.Handle(l.now, event)
 	}
 	for _, call := range l.taken.calls {

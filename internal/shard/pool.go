@@ -14,11 +14,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"trunkline/internal/feed"
-	"trunkline/internal/mono"
 	"trunkline/internal/rtc"
 	"trunkline/internal/udp"
 )
@@ -61,8 +59,6 @@ type Pool struct {
 	socket  *udp.Socket
 	first   *loop
 	running sync.WaitGroup
-
-	overrunUntil atomic.Int64
 
 	mu     sync.Mutex
 	loops  []*loop
@@ -111,9 +107,6 @@ func (p *Pool) Load() float64 {
 	}
 	return busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
 }
-
-// Overrun reports whether a shard has lately been far behind with its work, more than once.
-func (p *Pool) Overrun() bool { return mono.Now() < mono.Time(p.overrunUntil.Load()) }
 
 // place picks the shard for a new client, and counts the client at once.
 func (p *Pool) place() *loop {
