@@ -31,7 +31,7 @@ The tests' cameras each film one colour, and every drawn frame's centre pixel is
   before the element can be drawn, so that is now checked. It was seen once, and not traced.
 - **The colour check failed in 3 of 8 runs**, which looked like broken decoding. A green of (30, 200, 30) arrived as
   (36, 250, 29), at the edge of the tolerance. That fits full-range BT.709 read as limited BT.601: the relay does not carry
-  the colour-space extension. The tests now film pure primaries, with the same tolerance. The shift is still there.
+  the colour-space extension. The tests then filmed pure primaries, which only hid it. It has since been [fixed](colour-space.md).
 - **A still screen was called stalled** after 1.8 s, so the page would have dimmed every slide. Saying nothing would break the promise
   that 3 s without media has a notice. It now has a reason of its own, `source_still`.
 - **Chromium's second fake camera** gave no video at all, which was first taken for a fault of the page. The third works.

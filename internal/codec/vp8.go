@@ -75,6 +75,9 @@ func (d VP8) Rewrite(dst, payload []byte, pictureID uint16, tl0 uint8) []byte {
 		dst = append(dst, payload[0], payload[1], byte(pictureID>>8)|vp8LongPictureID, byte(pictureID))
 	}
 	dst = append(dst, payload[d.afterID:]...)
+	if d.Len != 0 {
+		dst[start] &^= vp8Coloured
+	}
 	if d.tl0At != 0 {
 		dst[start+int(d.tl0At)+d.Growth()] = tl0
 	}

@@ -209,6 +209,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		header.Last = packet.Marker || info.Whole
 		c.noteMedia(now, t, u, &header, info, len(payload))
 	}
+	payload = codec.AttachColour(format, payload, extension(packet, c.sender.formats.Colour))
 	c.shard.request(c.shard.arena.Packet(header, payload))
 }
 

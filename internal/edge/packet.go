@@ -3,6 +3,7 @@ package edge
 import (
 	"encoding/binary"
 
+	"trunkline/internal/codec"
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
 )
@@ -18,6 +19,7 @@ const (
 	rtpExtension     = 0x10
 	rtpMarker        = 0x80
 	oneByteExtension = 0xbede
+	colourElement    = 8 // the colour-space extension, padded to whole words
 	codecCount       = int(media.Opus) + 1
 )
 
@@ -28,12 +30,13 @@ type wireFormat struct {
 	formats             [codecCount]Format
 	carried             [codecCount]bool
 	transportCC, origin uint8
+	colour              uint8
 	headerLen           int // of a packet of media
 	overhead            int // of SRTP
 }
 
 func newWireFormat(down Formats) wireFormat {
-	w := wireFormat{transportCC: down.TransportCC, origin: down.Origin, headerLen: fixedHeader}
+	w := wireFormat{transportCC: down.TransportCC, origin: down.Origin, colour: down.Colour, headerLen: fixedHeader}
 	for _, format := range down.Codecs {
 		if format.Codec < media.Opus && !w.carried[format.Codec] {
 			w.formats[format.Codec], w.carried[format.Codec] = format, true
@@ -41,7 +44,7 @@ func newWireFormat(down Formats) wireFormat {
 	}
 	if w.origin != 0 {
 		w.headerLen += 12
-	} else if w.transportCC != 0 {
+	} else if w.transportCC != 0 || w.colour != 0 {
 		w.headerLen += 8
 	}
 	return w
@@ -53,7 +56,12 @@ func (w *wireFormat) carries(format media.Codec) bool {
 
 // size is the length of a record's packet of media on the wire, before any padding.
 func (w *wireFormat) size(r *record) int {
-	return w.headerLen + len(r.packet.Payload) + r.descriptor.Growth() + w.overhead
+	payload, colour := codec.DetachColour(r.packet)
+	size := w.headerLen + len(payload) + r.descriptor.Growth() + w.overhead
+	if colour != nil && w.colour != 0 {
+		size += colourElement
+	}
+	return size
 }
 
 // send numbers a new packet, remembers it and sends it. original is the number that a resend repeats.
@@ -83,6 +91,7 @@ func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
 func (c *Client) write(s *slot, r *record, number, original uint16) int {
 	w, format := &c.wire, c.wire.formats[r.packet.Codec]
 	hasMedia := r.flags&empty == 0
+	payload, colour := codec.DetachColour(r.packet)
 	packet := c.link.Buffer()[:fixedHeader]
 	packet[0], packet[1] = rtpVersion|1, format.PayloadType
 	ssrc := s.SSRC
@@ -97,7 +106,7 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 	binary.BigEndian.PutUint32(packet[8:], ssrc)
 	binary.BigEndian.PutUint32(packet[12:], uint32(r.packet.Source.ID))
 
-	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC != 0 {
+	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC != 0 || w.colour != 0 {
 		packet[0] |= rtpExtension
 		packet = append(packet, oneByteExtension>>8, oneByteExtension&0xff, 0, 0)
 		if w.transportCC != 0 && r.flags&unnumbered == 0 {
@@ -109,6 +118,9 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 		for len(packet)%4 != 0 || len(packet) == fixedHeader+4 {
 			packet = append(packet, 0)
 		}
+		if hasMedia && colour != nil && w.colour != 0 {
+			packet = append(append(packet, 0, 0, 0, w.colour<<4|(codec.ColourSize-1)), colour...)
+		}
 		packet[fixedHeader+3] = byte((len(packet)-fixedHeader)/4 - 1)
 	}
 	headerLen := len(packet)
@@ -117,7 +129,7 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 		if r.flags&onRTX != 0 {
 			packet = binary.BigEndian.AppendUint16(packet, original)
 		}
-		packet = r.descriptor.Rewrite(packet, r.packet.Payload, r.pictureID, r.tl0)
+		packet = r.descriptor.Rewrite(packet, payload, r.pictureID, r.tl0)
 	}
 	if r.padding > 0 {
 		packet[0] |= rtpPadding

@@ -57,6 +57,7 @@ func (e *Extensions) byURI() []extensionID {
 		{sdp.TransportCCURI, &e.TransportCC},
 		{sdp.AudioLevelURI, &e.AudioLevel},
 		{protocol.OriginExtension, &e.Origin},
+		{"http://www.webrtc.org/experiments/rtp-hdrext/color-space", &e.Colour},
 	}
 }
 

@@ -52,5 +52,6 @@ func addFormats(formats *edge.Formats, section rtc.Section) {
 		TransportCC: cmp.Or(have.TransportCC, more.TransportCC),
 		AudioLevel:  cmp.Or(have.AudioLevel, more.AudioLevel),
 		Origin:      cmp.Or(have.Origin, more.Origin),
+		Colour:      cmp.Or(have.Colour, more.Colour),
 	}
 }

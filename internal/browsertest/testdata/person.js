@@ -3,13 +3,14 @@
 
 import { Meeting } from "/src/index.js";
 
-// Pure colours come out the same whichever colour space the decoder assumes.
-const colours = { red: [255, 0, 0], green: [0, 255, 0], white: [255, 255, 255] };
+// Mixed colours, which come out wrong if the decoder assumes another colour space. Pure ones would clip.
+const colours = { red: [200, 60, 40], green: [30, 200, 30], white: [225, 225, 225] };
+const tolerance = 20; // a coarse keyframe is off by up to 13
 const canvases = new Map();
 
 function colourOf(canvas) {
   const pixel = canvas.getContext("2d").getImageData(canvas.width / 2, canvas.height / 2, 1, 1).data;
-  return Object.keys(colours).find((name) => colours[name].every((value, i) => Math.abs(value - pixel[i]) < 50)) ?? `rgba(${pixel})`;
+  return Object.keys(colours).find((name) => colours[name].every((value, i) => Math.abs(value - pixel[i]) <= tolerance)) ?? `rgba(${pixel})`;
 }
 
 function film(colour, width, interval) {

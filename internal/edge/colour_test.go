@@ -1,0 +1,55 @@
+package edge
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/pion/rtp"
+
+	"trunkline/internal/codec"
+	"trunkline/internal/media"
+)
+
+// The sender's and each viewer's id for the extension are their own.
+func TestAColourSpaceReachesTheViewersThatAskForIt(t *testing.T) {
+	const sendersID = 8
+	fullRange709 := []byte{1, 13, 1, 0x20}
+	frame := []byte{0x90, 0x80, 0x81, 2, 0, 0xaa, 0xbb, 0xcc, 0xdd, 0xee}
+	reserved := append([]byte{frame[0] | 0x40}, frame[1:]...)
+
+	for _, sent := range []struct{ payload, colour []byte }{{frame, fullRange709}, {frame, nil}, {frame, []byte{1}}, {reserved, nil}} {
+		w := newWorld(t)
+		camera := w.addCamera(1, 1)
+		camera.client.sender.formats.Colour = sendersID
+		packet := rtp.Packet{Payload: sent.payload, Header: rtp.Header{Version: 2, PayloadType: testPayload, SSRC: 100, Marker: true}}
+		if sent.colour != nil {
+			_ = packet.SetExtension(sendersID, sent.colour)
+		}
+		camera.send(packet, testFormats.RID)
+		carried, ok := w.requests[len(w.requests)-1].(*media.Packet)
+		if !ok {
+			t.Fatalf("%x was not taken", sent)
+		}
+
+		for _, extensions := range []Extensions{{}, {TransportCC: 4}, {Colour: 9}, {TransportCC: 4, Colour: 9}, {TransportCC: 4, Origin: 5, Colour: 14}} {
+			session := viewerSession(1)
+			session.Down.Extensions, session.Notify = extensions, func(*Notice) {}
+			var written []byte
+			c := w.shard.Attach(w.now, session)
+			c.Connect(w.now, &clearLink{rtp: func(packet []byte) { written = slices.Clone(packet) }})
+			r := record{packet: carried, descriptor: descriptorOf(carried), pictureID: 0x102}
+			c.write(&c.slots[0], &r, 1, 0)
+
+			var want []byte
+			if extensions.Colour != 0 && len(sent.colour) == codec.ColourSize {
+				want = sent.colour
+			}
+			var got rtp.Packet
+			if err := got.Unmarshal(written); err != nil || !bytes.Equal(got.Payload, frame) ||
+				!bytes.Equal(extension(&got, extensions.Colour), want) || len(written)+tagLen != c.wire.size(&r) {
+				t.Errorf("%x with %+v became %x, reckoned as %d bytes (%v)", sent, extensions, written, c.wire.size(&r)-tagLen, err)
+			}
+		}
+	}
+}
