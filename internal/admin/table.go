@@ -21,9 +21,7 @@ func (s *Status) Troubles() (troubles []string) {
 		if relay.Health == nil {
 			continue
 		}
-		if layout := relay.Health.Layout; layout != "" { // the first release did not say
-			layouts[layout] = append(layouts[layout], relay.Name)
-		}
+		layouts[relay.Health.Layout] = append(layouts[relay.Health.Layout], relay.Name)
 		if epochs[relay.Health.Epoch] = true; !relay.Health.Ready {
 			troubles = append(troubles, fmt.Sprintf("%s is not ready: %s", relay.Name, relay.Health.Trouble))
 		}

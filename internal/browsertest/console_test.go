@@ -1,6 +1,9 @@
 package browsertest
 
 import (
+	"bytes"
+	"errors"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -25,10 +28,24 @@ func (p *tab) signIn(bearer string) {
 	p.press("Open the console")
 }
 
+func TestTheConsoleSeesFilesThatDifferWithinOneEpoch(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	p := openConsole(open, c.url("west-1"))
+	p.signIn(must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(t))
+	p.await("says('All is well')")
+
+	trunkless, _, _ := bytes.Cut(must(os.ReadFile(c.fleet.ClusterFile()))(t), []byte("trunks:"))
+	c.process("west-2").Kill()
+	if err := errors.Join(os.WriteFile(c.fleet.ClusterFile(), trunkless, 0o600), c.process("west-2").Start()); err != nil {
+		t.Fatal(err)
+	}
+	p.await("says('cluster files differ')")
+}
+
 func TestTheConsoleNeedsATokenAndKeepsTextAsText(t *testing.T) {
 	open, c := startChromium(t), startCluster(t)
 	person := func(name string, role token.Role, relay string) client.Config {
-		return client.Config{Relays: []string{"ws" + strings.TrimPrefix(c.url(relay), "http") + protocol.Path}, Token: c.token(name, role)}
+		return client.Config{Relays: []string{c.url(relay)}, Token: c.token(name, role)}
 	}
 	speaker := must(relaytest.Speak(t.Context(), person(hostileName, token.Speaker, "east-1")))(t)
 	defer speaker.Close()

@@ -3,7 +3,7 @@
 /**
  * @typedef {"low" | "medium" | "high"} Layer
  * @typedef {Record<Layer, number>} PerLayer
- * @typedef {{ready: boolean, trouble?: string, version: string, epoch: number, uptime_s: number, attendees: number, senders: number, load: number}} Health
+ * @typedef {{ready: boolean, trouble?: string, version: string, layout: string, uptime_s: number, attendees: number, senders: number, load: number}} Health
  * @typedef {{name: string, region: string, health?: Health}} Relay
  * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer}} Way
  * @typedef {{between: [string, string], ways: Way[]}} Trunk

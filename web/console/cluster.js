@@ -19,7 +19,7 @@ function judge({ unreached, relays, trunks, answered_by: asked }) {
   if (unreached.length) showVerdict(`${asked} cannot reach ${some(unreached)}`, "bad");
   else if (trunks.some((trunk) => trunk.ways.length < 2)) showVerdict("A trunk has no gateway", "bad");
   else if (unready.length) showVerdict(`Not ready: ${some(unready)}`, "warning");
-  else if (new Set(relays.map((relay) => relay.health?.epoch)).size > 1) showVerdict("The relays' cluster files differ", "warning");
+  else if (new Set(relays.map((relay) => relay.health?.layout)).size > 1) showVerdict("The relays' cluster files differ", "warning");
   else if (trunks.some((trunk) => trunk.ways.some((way) => streams(way.shed)))) showVerdict("A trunk is shedding layers", "warning");
   else showVerdict(`All is well, says ${asked}`, "good");
 }
