@@ -77,6 +77,7 @@ func TestStatusAndLoadOfARunningCluster(t *testing.T) {
 	}
 	command(t, []string{"status", "--url", c.HTTP("west-1"), "--token", bearer + "x"}, exitFailed, "401")
 	command(t, []string{"status"}, exitBadInput, "give --config")
+	command(t, []string{"token", "--config", c.File(), "--admin", "--role", "audience"}, exitBadInput, "--role")
 	command(t, []string{"load", "--config", c.File(), "--attendees", "0"}, exitBadInput, "give 1 to")
 
 	running, _ := os.ReadFile(c.File())

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,8 +18,8 @@ type tokenCommand struct {
 	Meeting  string         `xor:"meeting" help:"The meeting that the token opens."`
 	Subject  string         `xor:"subject" help:"Who holds it, such as a user id."`
 	Name     string         `xor:"name" help:"The name that others see."`
-	Role     token.Role     `default:"audience" enum:"host,speaker,audience" help:"One of ${enum}. A host or a speaker may send."`
-	Admin    bool           `xor:"meeting,subject,name" help:"Make a token for the API, the console, metrics and profiles instead."`
+	Role     *token.Role    `xor:"role" enum:"host,speaker,audience" help:"One of ${enum} (default audience). A host or a speaker may send."`
+	Admin    bool           `xor:"meeting,subject,name,role" help:"Make a token for the API, the console, metrics and profiles instead."`
 	ReadOnly bool           `help:"With --admin: allow no changes and no profiles."`
 	ValidFor units.Duration `default:"12h" help:"How long it can be used."`
 }
@@ -58,6 +59,6 @@ func (c *tokenCommand) issue(key cluster.Key) (string, error) {
 	case c.Admin:
 		return token.IssueAdmin(key, token.Admin, expires)
 	default:
-		return token.Issue(key, token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: c.Role, Expires: expires})
+		return token.Issue(key, token.Claims{Meeting: c.Meeting, Subject: c.Subject, Name: c.Name, Role: *cmp.Or(c.Role, new(token.Audience)), Expires: expires})
 	}
 }
