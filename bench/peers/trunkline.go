@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"strings"
 	"time"
 
 	"github.com/coder/websocket"
@@ -81,7 +80,7 @@ func (t *trunkline) join(r *run, peer *webrtc.PeerConnection, name string, role 
 	if request.Offer, err = makeOffer(peer); err != nil {
 		return nil, answer, err
 	}
-	if socket, err = r.dial("ws"+strings.TrimPrefix(t.cluster.Relays[0].HTTP.URL, "http")+protocol.Path, nil); err != nil {
+	if socket, err = r.dial(config.SignalURL(t.cluster.Relays[0].HTTP.URL), nil); err != nil {
 		return nil, answer, err
 	}
 	for err = wsjson.Write(r.ctx, socket, request); err == nil && answer.Type != protocol.Answer; {

@@ -18,7 +18,6 @@ import (
 	"trunkline/internal/lab/runner"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/token"
-	"trunkline/protocol"
 )
 
 // Bounds that catch a slip of the finger.
@@ -116,7 +115,7 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 		if relays[relay.Region]++; relays[relay.Region] == 1 {
 			regions = append(regions, relay.Region)
 		}
-		urls, homes = append(urls, "ws"+strings.TrimPrefix(relay.URL, "http")+protocol.Path), append(homes, relay.Region)
+		urls, homes = append(urls, config.SignalURL(relay.URL)), append(homes, relay.Region)
 	}
 	if len(urls) == 0 {
 		return nil, nil, errors.New("no relay is ready")

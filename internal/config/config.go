@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/cluster"
 	"trunkline/internal/strictyaml"
 	"trunkline/internal/units"
+	"trunkline/protocol"
 )
 
 // File is the cluster file as it is written.
@@ -146,6 +147,9 @@ func Load(path string) (*Cluster, error) {
 	}
 	return file.check(root, filepath.Dir(path))
 }
+
+// SignalURL is the WebSocket of the relay with this http or https URL.
+func SignalURL(relay string) string { return "ws" + strings.TrimPrefix(relay, "http") + protocol.Path }
 
 // URLs are where clients reach the relays, in the order of Relays.
 func (c *Cluster) URLs() []string {

@@ -12,7 +12,6 @@ import (
 	"trunkline/internal/lab/ports"
 	"trunkline/internal/relay"
 	"trunkline/internal/token"
-	"trunkline/protocol"
 )
 
 // Patience is how long a test waits for something that should take a moment.
@@ -125,7 +124,7 @@ func (c *Cluster) HTTP(name string) string {
 }
 
 // URL is a relay's WebSocket.
-func (c *Cluster) URL(name string) string { return "ws" + c.HTTP(name)[len("http"):] + protocol.Path }
+func (c *Cluster) URL(name string) string { return config.SignalURL(c.HTTP(name)) }
 
 // Token lets subject into Meeting for an hour.
 func (c *Cluster) Token(subject string, role token.Role) string {
