@@ -38,8 +38,9 @@ var excused = map[string][]string{
 var (
 	forbiddenImports = strings.Fields("net net/http os os/exec os/signal syscall golang.org/x/sys/unix crypto/rand")
 	forbiddenNames   = strings.Fields(`time.Now time.Since time.Until time.Sleep time.After time.AfterFunc time.Tick
-		time.NewTimer time.NewTicker sync.Mutex sync.RWMutex sync.Cond sync.WaitGroup
-		rand.Int rand.IntN rand.N rand.Uint32 rand.Uint64 rand.Float64 rand.Shuffle rand.Perm`)
+		time.NewTimer time.NewTicker sync.Mutex sync.RWMutex sync.Cond sync.WaitGroup context.WithTimeout context.WithDeadline`)
+	// seeded is all of math/rand that does not draw from the global source. Read and Text are crypto/rand's.
+	seeded = strings.Fields("Rand Source PCG ChaCha8 New NewPCG NewChaCha8 Read Text")
 )
 
 // internalName is a package's path below internal, from its folder or its import path.
@@ -72,6 +73,9 @@ func impurities(file *ast.File) (found []string) {
 				break
 			}
 			name, allowed := left.Name+"."+node.Sel.Name, lent[left.Name]
+			if left.Name == "rand" {
+				allowed = seeded
+			}
 			if slices.Contains(forbiddenNames, name) || allowed != nil && !slices.Contains(allowed, node.Sel.Name) {
 				found = append(found, "uses "+name)
 			}
@@ -105,12 +109,12 @@ func TestProtocolLogicDoesNoIO(t *testing.T) {
 func TestImpuritiesAreFound(t *testing.T) {
 	const source = `package p
 		import ("os"; "trunkline/internal/mono"; "trunkline/internal/shard"; "trunkline/internal/wire")
-		func f(mono.Time, chan int) { go g(time.Now, mono.Now) }`
+		func f(mono.Time, chan int) { go g(time.Now, mono.Now, rand.New, rand.Int64N) }`
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []string{"has a channel", "imports os", "imports shard", "starts a goroutine", "uses mono.Now", "uses time.Now"}
+	want := []string{"has a channel", "imports os", "imports shard", "starts a goroutine", "uses mono.Now", "uses rand.Int64N", "uses time.Now"}
 	if got := impurities(file); !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}
