@@ -47,11 +47,8 @@ type Hooks struct {
 	Frame func(*Frame)
 	// Arrival sees every decrypted RTP packet before reordering and dedupe: repairs and padding too.
 	Arrival func(*Packet)
-	// Sound hands up each voice's packets at most once and in order, and SoundArrival sees them before
-	// dedupe. The hooks above see only video.
-	Sound, SoundArrival func(*Packet)
+	// Sound hands up each voice's packets at most once and in order. The hooks above see only video.
+	Sound func(*Packet)
 	// NACK sees each request for a slot's packet, retries included.
 	NACK func(slot int, seq uint16)
-	// PLI sees each keyframe request that is sent.
-	PLI func(slot int)
 }

@@ -72,9 +72,6 @@ func (r *Receiver) RequestKeyframes() {
 }
 
 func (r *Receiver) sendPLI(s *slot) {
-	if hook := r.playout.hooks.PLI; hook != nil {
-		hook(s.index)
-	}
 	r.send(feedback.AppendPLI(r.rtcp[:0], r.config.SSRC, s.ssrc))
 }
 

@@ -15,9 +15,6 @@ func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Tim
 	s.reception.Record(view.seq, view.timestamp, codec.ClockRate(media.Opus), arrived)
 	packet.Level, packet.Decodable = media.Level(view.level)&media.Silence, true
 	p := r.playout
-	if p.hooks.SoundArrival != nil {
-		p.hooks.SoundArrival(packet)
-	}
 	voice := p.streamOf(packet)
 	if voice.had(packet) {
 		return
