@@ -25,7 +25,7 @@ const (
 
 // What a relay sends.
 const (
-	Hello   Type = "hello"   // first, unasked: Relay, Relays, Starting, Apart; Reason if a join would be refused
+	Hello   Type = "hello"   // first, unasked: Relay, Relays, Starting, Apart, Company; Reason if a join would be refused
 	Answer  Type = "answer"  // to a Join, before its Ack: SDP, Resume, Publish with ids
 	Ack     Type = "ack"     // ID; for a resuming Join or a Recall, the View that the session held
 	Refused Type = "refused" // ID, Reason, Detail
@@ -72,6 +72,8 @@ type Message struct {
 	Starting bool `json:"starting,omitempty"`
 	// Apart says that it serves its own region, but is cut off from the greater part of the cluster.
 	Apart bool `json:"apart,omitempty"`
+	// Company is what the relay reaches. A Move has it too.
+	Company Company `json:"company,omitzero"`
 
 	Sources []Source   `json:"sources,omitempty"`
 	Gone    []SourceID `json:"gone,omitempty"`
@@ -148,4 +150,10 @@ type Relay struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	URL    string `json:"url"` // of its WebSocket
+}
+
+// Company counts the relays that one relay reaches, itself included, and their regions.
+type Company struct {
+	Relays  int `json:"relays"`
+	Regions int `json:"regions"`
 }

@@ -20,6 +20,7 @@ import (
 	"trunkline/internal/mono"
 	"trunkline/internal/pressure"
 	"trunkline/internal/udp"
+	"trunkline/protocol"
 )
 
 const (
@@ -47,7 +48,7 @@ type Config struct {
 	OnUndeliverable func(to cluster.RelayID)
 	// OnListener is cascade.Node's.
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
-	// OnStranded tells when the relay's clients would be better off elsewhere, and when no longer.
+	// OnStranded tells when the relay's clients would be better off elsewhere, again when its Company changes, and when no longer.
 	OnStranded func(bool)
 	Log        *slog.Logger
 }
@@ -72,6 +73,7 @@ type Backbone struct {
 
 	ready, drained, done chan struct{}
 	apart                atomic.Bool
+	company              atomic.Pointer[protocol.Company]
 }
 
 // input is a tap's request, or else a function for the loop to call.
@@ -160,6 +162,14 @@ func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses 
 
 // Ready is closed when the relay has found its place in the cluster, or has had the time to.
 func (b *Backbone) Ready() <-chan struct{} { return b.ready }
+
+// Company is mesh.Mesh.Company, as of the last turn.
+func (b *Backbone) Company() protocol.Company {
+	if company := b.company.Load(); company != nil {
+		return *company
+	}
+	return protocol.Company{}
+}
 
 // Apart is mesh.Mesh.Apart, as of the last turn.
 func (b *Backbone) Apart() bool { return b.apart.Load() }
@@ -263,7 +273,12 @@ func (b *Backbone) report(now mono.Time) {
 			tap.events = tap.events[:0]
 		}
 	}
-	if stranded := b.node.Mesh.Stranded(now); stranded != b.stranded {
+	company := b.node.Mesh.Company()
+	changed := company != b.Company()
+	if changed {
+		b.company.Store(new(company))
+	}
+	if stranded := b.node.Mesh.Stranded(now); stranded != b.stranded || stranded && changed {
 		b.stranded = stranded
 		b.config.OnStranded(stranded)
 	}

@@ -23,4 +23,5 @@ func TestHelloSaysWhenTheClusterIsOutOfReach(t *testing.T) {
 		_ = c.Relays[name].Close()
 	}
 	relaytest.Await(t, "east-1 to say that it is apart", func() bool { return hello().Apart })
+	relaytest.Await(t, "east-1 to count only its region", func() bool { return hello().Company == protocol.Company{Relays: 2, Regions: 1} })
 }

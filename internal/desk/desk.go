@@ -41,7 +41,9 @@ type Config struct {
 	Joined <-chan struct{}
 	// Apart reports whether the relay is out of reach of the greater part of the cluster.
 	Apart func() bool
-	Log   *slog.Logger
+	// Company is what the relay reaches.
+	Company func() protocol.Company
+	Log     *slog.Logger
 }
 
 // Desk serves protocol.Path. Any goroutine may call its methods.
@@ -124,7 +126,7 @@ func (d *Desk) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	select {
 	case <-d.Joined:
-		hello.Apart = d.Apart()
+		hello.Apart, hello.Company = d.Apart(), d.Company()
 	default:
 		hello.Starting = true
 	}
@@ -150,20 +152,22 @@ func (d *Desk) awaitRulings() {
 	}
 }
 
-// SetStranded tells whether the relay is cut off. While it is, clients are sent elsewhere. It does not block.
+// SetStranded tells whether the relay is cut off, and again when its Company changes. While it is, clients are sent elsewhere. It does not block.
 func (d *Desk) SetStranded(stranded bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if stranded && !d.stranded {
+	switch {
+	case d.draining:
+	case stranded:
 		d.moveAll(refusedStranded)
-	} else if !stranded && d.stranded && !d.draining {
+	case d.stranded:
 		d.tellAll(&protocol.Message{Type: protocol.Stay})
 	}
 	d.stranded = stranded
 }
 
 func (d *Desk) moveAll(why *refusal) {
-	d.tellAll(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail})
+	d.tellAll(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail, Company: d.Company()})
 }
 
 func (d *Desk) tellAll(message *protocol.Message) {

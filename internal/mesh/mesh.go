@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/mono"
 	"trunkline/internal/ordered"
 	"trunkline/internal/wire"
+	"trunkline/protocol"
 )
 
 const (
@@ -92,6 +93,7 @@ type Mesh struct {
 	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
 	unknown    bool      // see shunned
 
+	company        protocol.Company
 	reach          reach // of the part
 	partSince      mono.Time
 	outrankedUntil mono.Time // it lapses when the part changes

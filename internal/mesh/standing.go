@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/mono"
 	"trunkline/internal/wire"
+	"trunkline/protocol"
 )
 
 const (
@@ -34,6 +35,9 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 // Apart reports whether more relays may be together without this one. It may still keep its clients.
 func (m *Mesh) Apart() bool { return !m.greatest }
 
+// Company is what this relay reaches.
+func (m *Mesh) Company() protocol.Company { return m.company }
+
 // Joined reports whether this relay has found its place in the cluster, or has had the time to.
 func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >= meetCluster }
 
@@ -59,7 +63,7 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	var own company
 	var missing [wire.MaxRegions]company
 	var present [wire.MaxRegions]int
-	var lacking RegionSet
+	var reached, lacking RegionSet
 	var region places
 	for _, number := range m.connected {
 		for _, relay := range m.roster.regions[number] {
@@ -73,13 +77,14 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 			if reachable {
 				own.add(company{1, relay.Name})
 				present[number]++
+				reached |= onlyRegion(number)
 			} else {
 				missing[number].add(company{1, relay.Name})
 				lacking |= onlyRegion(number)
 			}
 		}
 	}
-	m.whole = lacking == 0
+	m.whole, m.company = lacking == 0, protocol.Company{Relays: own.size, Regions: reached.count()}
 	// The relays that are out of reach can be together only as far as trunks join their regions.
 	m.greatest = true
 	for lacking != 0 {

@@ -130,7 +130,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	defer r.mu.Unlock()
 	r.desk = desk.New(desk.Config{
 		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
-		Joined: b.Ready(), Apart: b.Apart, Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
+		Joined: b.Ready(), Apart: b.Apart, Company: b.Company, Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	})
 	r.desk.SetStranded(r.stranded)
 	r.moderation.SetWatcher(r.desk)

@@ -31,6 +31,7 @@ func (w *world) Accept(relay int, client crowd.Line) crowd.Line {
 	c.post(func(mono.Time) {
 		hello := p.host.hello()
 		hello.Reason, hello.Starting, hello.Apart = p.obstacle(false), !p.joined, p.joined && p.cascade.Mesh.Apart()
+		hello.Company = p.cascade.Mesh.Company()
 		c.send(hello)
 	})
 	return c
@@ -60,10 +61,6 @@ func (p *process) obstacle(lastResort bool) protocol.Reason {
 		return protocol.Stranded
 	}
 	return ""
-}
-
-func (p *process) moveAll(why protocol.Reason) {
-	p.tellAll(protocol.Message{Type: protocol.Move, Reason: why})
 }
 
 func (p *process) tellAll(message protocol.Message) {

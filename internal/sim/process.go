@@ -59,6 +59,7 @@ type process struct {
 	spins    int
 
 	joined, stranded bool
+	company          protocol.Company
 	drainingSince    mono.Time
 }
 
@@ -182,25 +183,33 @@ func (p *process) turn(now mono.Time) mono.Time {
 		deadline = min(deadline, shard.Poll(now))
 	}
 	p.joined = p.joined || p.cascade.Mesh.Joined(now)
-	if stranded := p.cascade.Mesh.Stranded(now); stranded != p.stranded {
-		if p.host.logf("%s stranded: %t", p.host.Name, stranded); stranded {
-			p.moveAll(protocol.Stranded)
-		} else if p.drainingSince == 0 {
-			p.tellAll(protocol.Message{Type: protocol.Stay})
-		}
-		p.stranded = stranded
-	}
+	p.tellStanding(now)
 	if len(p.requests) > 0 {
 		return now
 	}
 	return deadline
 }
 
+func (p *process) tellStanding(now mono.Time) {
+	stranded, company := p.cascade.Mesh.Stranded(now), p.cascade.Mesh.Company()
+	if stranded != p.stranded {
+		p.host.logf("%s stranded: %t", p.host.Name, stranded)
+	}
+	switch {
+	case p.drainingSince != 0:
+	case stranded && (!p.stranded || company != p.company):
+		p.tellAll(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded, Company: company})
+	case !stranded && p.stranded:
+		p.tellAll(protocol.Message{Type: protocol.Stay})
+	}
+	p.stranded, p.company = stranded, company
+}
+
 func (p *process) drain(now mono.Time) {
 	if p.drainingSince == 0 {
 		p.drainingSince = now
 		p.cascade.Mesh.Drain()
-		p.moveAll(protocol.Draining)
+		p.tellAll(protocol.Message{Type: protocol.Move, Reason: protocol.Draining})
 	}
 }
 
