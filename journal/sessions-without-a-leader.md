@@ -61,5 +61,18 @@ A client may use one token on several relays in turn, so their claims have one c
 relay kept its own promise. The live holder saw a higher bid there, and when one of its writes later timed out it took that as proof that the session had moved.
 [The independent check](independent-check.md) lost 10 of 20 sessions that way. Our own simulations had not noticed.
 
-Now only a majority of rivals, or a higher counter, ends a holder, and the same run loses none. The stale promise still costs that member's vote. We considered having the
-holder outbid it, but a holder that has really been replaced would then fence its successor.
+Now only a majority of rivals, or a higher counter, ends a holder, and the same run loses none.
+
+### Winning the vote back
+
+The stale promise still cost that member's vote, so a cell of three refused changes with one relay down.
+
+| Option | Outcome |
+|---|---|
+| The holder outbids every rival at once | Not built. Of two tries with one token, the abandoned one could fence the live one. |
+| A member forgets a promise after a while | Not built. A slow claim could then be counted on a promise that no longer holds. |
+| Only a holder whose client is known to have the next token outbids, and only after 0.2 s without a majority | **Chosen.** Media that comes up shows that the `answer` arrived, and after that the client uses the next counter. |
+
+An application can still give an older token to a second client while the first lives. So a holder that claims again ends if it finds a write under a later epoch than
+its own. The first version checked that only in a claim that it began for the purpose. A holder that had been cut off for a whole lease was claiming already, and put
+its old view over an acknowledged one. Reading the code found that, and it now has a scripted test.

@@ -63,7 +63,7 @@ func (c *conn) join(m *protocol.Message) *refusal {
 		Resumed: m.Resume != "", Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap,
 		Notify:    func(notice *edge.Notice) { c.outbox.push(notice.JSON) },
 		Peer:      agreed,
-		Connected: func() { d.connected(c) },
+		Connected: s.connected,
 		Lost:      func(reason protocol.Reason, detail string) { go c.close(&refusal{reason, detail}) },
 	})
 	s.setHand(m.Raised)

@@ -153,6 +153,12 @@ func (s *seat) settle(acks []*protocol.Message, err error) {
 	}
 }
 
+// connected is told when media is up, which shows that the client has had its answer. It needs no lock.
+func (s *seat) connected() {
+	s.session.InUse()
+	s.conn.desk.connected(s.conn)
+}
+
 // moved gives the client the token of its session's new cell, ahead of any acknowledgement from there.
 func (s *seat) moved() {
 	s.conn.mu.Lock()

@@ -143,6 +143,9 @@ func (s *Session) Recall(done func(State, error)) {
 	s.store.do(func(now mono.Time) { s.store.node.Recall(now, s.holder, withState(done)) })
 }
 
+// InUse says that the client is known to have had the Token, so its earlier tries to resume were given up.
+func (s *Session) InUse() { s.store.do(func(mono.Time) { s.holder.InUse() }) }
+
 // End ends the session for good.
 func (s *Session) End(done func(error)) {
 	s.store.do(func(now mono.Time) {

@@ -104,6 +104,7 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 		case isFlight(packet):
 			if c.sendDatagram(packet); packet[0] == lastFlight && !c.connected {
 				c.connected = true
+				c.seat.holder.InUse()
 				c.seat.media.Connect(now, &downlink{conn: c})
 			}
 		case isRTCP(packet):

@@ -32,7 +32,8 @@ func (n *Node) patience(h *Holder) time.Duration {
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
 	began       mono.Time
-	outbidUntil mono.Time // a rival with the same counter is outbid only while the client is waiting
+	outbidUntil mono.Time // a rival with the same counter is outbid at once only while the client is waiting
+	held        epoch     // under which the holder has written, if this is not its first claim
 	best        entry
 	age         age // the highest among those who answered
 	offered     entry
@@ -47,6 +48,9 @@ func (n *Node) outbid(rival epoch) epoch {
 
 func (n *Node) startClaim(now mono.Time, h *Holder) {
 	h.claim, h.round = &claim{began: now}, round{}
+	if h.entry.version > 0 {
+		h.claim.held = h.entry.epoch
+	}
 	n.ask(now, h)
 }
 
@@ -62,6 +66,10 @@ func (h *Holder) offer() {
 // adopt ends a claim. What was found is written back under the new epoch before it is reported, so
 // that no later holder finds less. If nothing was found, a tombstone is, for the same reason.
 func (n *Node) adopt(now mono.Time, h *Holder) {
+	if c := h.claim; c.held != (epoch{}) && c.best.epoch.compare(c.held) > 0 {
+		n.close(h, ErrSuperseded) // the rival has written, so it was not given up
+		return
+	}
 	h.offer()
 	found, live := h.claim.best.value, h.claim.best.liveAt(h.claim.age)
 	switch {
@@ -99,14 +107,42 @@ func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 	case member < 0:
 	case m.epoch.counter > h.entry.epoch.counter:
 		n.close(h, ErrSuperseded)
-	case h.claim != nil && now < h.claim.outbidUntil:
+	case h.claim != nil && (now < h.claim.outbidUntil || h.inUse && !h.established):
 		h.entry.epoch, h.round = n.outbid(m.epoch), round{}
 		n.ask(now, h)
 	default:
 		// The rival may be an attempt that its client gave up, and that reached only a minority.
-		h.round.rivals |= 1 << member
-		if int(h.cell.size)-bits.OnesCount8(h.round.rivals) < h.cell.majority() {
+		r := &h.round
+		if r.rivals&(1<<member) == 0 {
+			r.rivals, r.waitsSince = r.rivals|1<<member, now
+		}
+		if m.epoch.compare(r.rival) > 0 {
+			r.rival = m.epoch
+		}
+		if int(h.cell.size)-bits.OnesCount8(r.rivals) < h.cell.majority() {
 			n.close(h, ErrSuperseded)
 		}
 	}
+}
+
+// InUse says that the holder's client has the token that leads to the next counter. So a rival with
+// this one was given up before, and the holder may outbid it at any time.
+func (h *Holder) InUse() { h.inUse = true }
+
+// reclaim outbids a rival's promises once the other members have not made a majority for guessAfter.
+// It returns when it must next be called.
+func (n *Node) reclaim(now mono.Time, h *Holder) mono.Time {
+	if !h.inUse || h.round.rivals == 0 || h.detached && !h.leaving {
+		return mono.Never
+	}
+	if due := max(h.round.waitsSince, h.confirmed).Add(guessAfter); now < due {
+		return due
+	}
+	higher := n.outbid(h.round.rival)
+	if h.claim == nil {
+		n.startClaim(now, h)
+	}
+	h.entry.epoch, h.round = higher, round{}
+	n.ask(now, h)
+	return mono.Never
 }

@@ -54,8 +54,8 @@ type Holder struct {
 	confirmed  mono.Time // a majority still accepted the epoch after this
 	saved      Value     // the last one acknowledged, if established
 
-	active, established, detached, leaving bool
-	closed                                 error
+	active, established, inUse, detached, leaving bool
+	closed                                        error
 }
 
 type verb uint8

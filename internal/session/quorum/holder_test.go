@@ -2,7 +2,6 @@ package quorum
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -61,14 +60,7 @@ func TestATokenMayBeUsedAgainUntilItsSuccessorIs(t *testing.T) {
 func TestAnAbandonedResumeDoesNotEndTheSessionLater(t *testing.T) {
 	w := runningWorld(t, 3)
 	first := w.join(w.relays[0], "view")
-	w.isolate(w.relays[1])
-	abandoned, _ := first.resumeOn(w.relays[1])
-	abandoned.begin(func(n *Node, now mono.Time, _ Done) { // it draws the higher bid
-		abandoned.holder.entry.epoch.bid = math.MaxInt64
-		n.startClaim(now, abandoned.holder)
-	})
-	w.run(50 * time.Millisecond)
-	abandoned.detach()
+	first.abandonOn(w.relays[1])
 	live, resume := first.resumeOn(w.relays[2])
 	resume.gives("view")
 	w.isolate(w.relays[0])

@@ -12,11 +12,13 @@ const aloneAfter = 500 * time.Millisecond
 
 // round is a holder's exchange with its cell in one phase.
 type round struct {
-	began  ticket // answers to earlier requests belong to another phase
-	since  ticket // the holder is at rest once a majority has answered a request from then on
-	floor  ticket // answers to earlier requests may have been forgotten by a restart
-	rivals uint8  // a bit for each member that has promised a higher epoch
-	votes  [MaxCell]vote
+	began      ticket    // answers to earlier requests belong to another phase
+	since      ticket    // the holder is at rest once a majority has answered a request from then on
+	floor      ticket    // answers to earlier requests may have been forgotten by a restart
+	rivals     uint8     // a bit for each member that has promised a higher epoch
+	rival      epoch     // the highest of those
+	waitsSince mono.Time // when the holder last had something to send after a rest, or met a new rival
+	votes      [MaxCell]vote
 }
 
 type vote struct {
@@ -43,7 +45,7 @@ func (n *Node) ask(now mono.Time, h *Holder) {
 		h.round.began = h.round.since
 	}
 	if !h.active {
-		h.active = true
+		h.active, h.round.waitsSince = true, now
 		n.active = append(n.active, h)
 	}
 	n.driveBy(now)
@@ -77,7 +79,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 
 // expire does what is due by the clock, and returns when more will be.
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
-	next := min(n.answerAlone(now, h), now.Add(maxTimeout))
+	next := min(n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
 	for len(h.operations) > 0 {
 		if deadline := h.operations[0].began.Add(n.patience(h)); now < deadline {
 			next = min(next, deadline)

@@ -115,6 +115,9 @@ func (s *simulation) resume(se *session, r *relay) *call {
 	se.holders = append(se.holders, h)
 	c, done := s.begin(se, h, read)
 	s.on(r, r.node, func(now mono.Time) { h.holder = h.node.Resume(now, se.key, se.cell, h.counter, ignore, done) })
+	if s.chance(0.7) { // even if the token is then used again
+		s.on(r, r.node, func(mono.Time) { h.holder.InUse() })
+	}
 	return c
 }
 
