@@ -234,6 +234,15 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 	m.records.Set(key, fresh)
 }
 
+// shares reports whether a record is to cross a link. A region's own adverts go with its offer: a round trip
+// later, the far side would have lost its way here and withdrawn its demand.
+func (p *Peer) shares(key recordKey) bool {
+	if !p.OnTrunk() {
+		return p.carrying
+	}
+	return key.kind == kindAdvert && (p.carrying || p.mine.offer && key.origin.Region == p.mesh.self.Region)
+}
+
 // spread sends each neighbour the records that it lacks and will not get from another.
 // Unless links or statuses have changed, only new records can be lacking.
 func (m *Mesh) spread(now mono.Time, changed bool) {
@@ -249,7 +258,7 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 		}
 		young := now.Sub(record.came) < deliveredAfter
 		for _, peer := range m.peers {
-			if !peer.carrying || peer.trunk != nil && key.kind == kindStatus {
+			if !peer.shares(key) {
 				continue
 			}
 			if peer.trunk == nil && covered.has(peer.Relay) {

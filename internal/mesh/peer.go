@@ -189,10 +189,9 @@ func (h *handler) Message(now mono.Time, message []byte) {
 		h.mesh.receiveGreeting(now, peer, r.Rest())
 	case kind == kindLegend:
 		h.mesh.receiveLegend(peer, &r)
-	case !h.carrying:
 	case kind == kindStatus || kind == kindAdvert:
 		h.mesh.receiveRecord(now, peer, kind, &r)
-	case kind >= FirstUpperKind:
+	case kind >= FirstUpperKind && h.carrying:
 		h.mesh.upper.Message(now, peer, message)
 	}
 }
