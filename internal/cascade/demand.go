@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/cluster"
 	"trunkline/internal/feed"
 	"trunkline/internal/link"
 	"trunkline/internal/media"
@@ -113,6 +114,9 @@ func (n *Node) receiveDemand(from *neighbour, r *pack.Reader) {
 	}
 	s := n.source(key)
 	n.touch(s)
+	if s.entry == nil && r.More() {
+		s.saidHome = n.Mesh.Relay(cluster.RelayID(r.Uint32()))
+	}
 	from.reallocate = from.reallocate || !from.roomy
 	switch b := s.branch(from); {
 	case wanted == demand{}:
@@ -153,6 +157,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 	s.shareWithheld()
 	n.announce(s)
 	if s.entry == nil && len(s.branches) == 0 && s.combined() == (demand{}) {
+		s.move = move{} // or finishMoves would bring it back
 		n.sources.Delete(s.key)
 	}
 }
@@ -161,7 +166,11 @@ func (s *source) ask(wanted demand) {
 	if s.parent != nil && wanted != s.asked {
 		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
 		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.move.emptying
-		s.parent.Link.SendMessage(s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor)), link.Urgency(urgent))
+		message := s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor))
+		if home := s.home(); s.asked == (demand{}) && home != nil {
+			message = message.Uint32(uint32(home.ID))
+		}
+		s.parent.Link.SendMessage(message, link.Urgency(urgent))
 		s.asked = wanted
 	}
 }
@@ -169,6 +178,8 @@ func (s *source) ask(wanted demand) {
 // relist acts on a changed entry.
 func (n *Node) relist(now mono.Time, s *source) {
 	n.touch(s)
+	s.saidHome = nil
+	s.reallocate()
 	if s.incarnation != s.entry.Incarnation {
 		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
 		for _, b := range s.branches {

@@ -96,7 +96,7 @@ func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
 		had.missing = r.Uint()
 	}
 	if r.OK() && s != nil && s.entry == nil && s.incarnation == 0 {
-		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry, and waits for it
+		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry
 	}
 	if !r.OK() || s == nil || s.incarnation != incarnation || layer >= protocol.LayerCount {
 		return
@@ -115,7 +115,7 @@ func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
 
 // serveNeeds answers the branches from the cache, and passes on what is left.
 func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
-	if s.entry == nil || s.isMicrophone() { // sound is never replayed
+	if s.isMicrophone() { // sound is never replayed
 		return
 	}
 	for _, b := range s.branches {
@@ -124,6 +124,9 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 			continue // one of the two has an old route: the need stands until that is settled
 		}
 		if !(b.carried(s.hasFloor()) & b.allowed).Has(layer) {
+			if s.entry == nil {
+				continue // its trunk has yet to decide
+			}
 			m.needsRest, m.needsKeyframe = false, false
 		}
 		if m.needsRest {
@@ -151,7 +154,7 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	beyond, _ := s.beyondHandover(b.peer, layer, m.from)
 	switch {
 	case covered && m.from > st.newest && !s.mayHaveCrossed(now, b.peer):
-	case m.from > st.forgot && (beyond || s.mayReplay(now, b.peer, st.at(m.from))) && (covered || s.entry.home != n.Mesh.Self()):
+	case m.from > st.forgot && (beyond || s.mayReplay(now, b.peer, st.at(m.from))) && (covered || !n.isHome(s)):
 		n.replay(now, s, layer, b)
 		if !covered {
 			st.askRest(m.had)
@@ -204,7 +207,7 @@ func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
 
 // mayHaveCrossed reports whether some cache may hold packets of s that an earlier link on a trunk carried.
 func (s *source) mayHaveCrossed(now mono.Time, to *neighbour) bool {
-	return to.OnTrunk() && now.Sub(to.FreshFrom) < resumeSpan && s.entry.born <= to.FreshFrom
+	return to.OnTrunk() && now.Sub(to.FreshFrom) < resumeSpan && (s.entry == nil || s.entry.born <= to.FreshFrom)
 }
 
 // mayReplay reports whether a packet, or with nil any that is yet to be replayed to this relay, is sure not to be a copy.
@@ -220,9 +223,11 @@ func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
 	return beyond || !known && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
 }
 
+func (n *Node) isHome(s *source) bool { return s.entry != nil && s.entry.home == n.Mesh.Self() }
+
 func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	st := &s.streams[layer]
-	need, home := &st.need, s.entry.home == n.Mesh.Self()
+	need, home := &st.need, n.isHome(s)
 	if st.keyframe > need.keyframeAfter {
 		need.keyframe = false
 	}

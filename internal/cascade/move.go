@@ -36,11 +36,12 @@ func (s *source) underWay(now mono.Time) bool {
 
 // nextParent returns the neighbour that a source is to come from now, or nil.
 func (n *Node) nextParent(now mono.Time, s *source) *neighbour {
-	if s.entry == nil || s.entry.state != live {
+	home := s.home()
+	if home == nil {
 		s.move = move{}
 		return nil
 	}
-	m, entrance, next := &s.move, n.Mesh.Entrance(s.entry.home), n.neighbour(n.Mesh.NextHop(s.entry.home))
+	m, entrance, next := &s.move, n.Mesh.Entrance(home), n.neighbour(n.Mesh.NextHop(home))
 	var wait time.Duration
 	switch {
 	case entrance.Region != m.entrance.Region && m.entrance.RoundTrip > 0:

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/feed"
 	"trunkline/internal/media"
+	"trunkline/internal/mesh"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -14,6 +15,8 @@ type source struct {
 	key     media.SourceKey
 	meeting string // empty until a tap or an entry names it
 	entry   *entry // nil while demand has come ahead of it
+	// saidHome is the home that such demand names, so that it can go on without waiting for the entry.
+	saidHome *mesh.Relay
 
 	wants    []want
 	linger   mono.Time // until when the base layer is kept
@@ -63,6 +66,17 @@ func (n *Node) touch(s *source) { n.staleSources.Set(s.key, s) }
 
 func (s *source) hasFloor() bool { return s.entry != nil && s.entry.meeting.floor == s.key.ID }
 
+// home is where demand is to go, or nil if the source does not send.
+func (s *source) home() *mesh.Relay {
+	switch {
+	case s.entry == nil:
+		return s.saidHome
+	case s.entry.state == live:
+		return s.entry.home
+	}
+	return nil
+}
+
 // feeds reports whether media may be coming from a neighbour, which so is sent none.
 func (s *source) feeds(peer *neighbour) bool { return peer == s.parent || peer == s.former }
 
@@ -73,6 +87,13 @@ func (s *source) branch(peer *neighbour) *branch {
 		}
 	}
 	return nil
+}
+
+// reallocate has each thin trunk that carries the source choose its layers again.
+func (s *source) reallocate() {
+	for _, b := range s.branches {
+		b.peer.reallocate = b.peer.reallocate || !b.peer.roomy
+	}
 }
 
 func (s *source) prune(peer *neighbour) {
