@@ -160,7 +160,7 @@ func TestAnotherLinkVersionIsNamed(t *testing.T) {
 	hello := link.Open(cluster.Key{1}, cluster.IDOf("a1"), cluster.IDOf("a0"), link.Half{})
 	hello[0] = hello[0]&31 | (wire.Version+1)<<5
 	w.relays["a0"].Mesh.Receive(w.now, w.now, hello)
-	if len(w.logged(`from=a1 cause="link packet has another protocol version: 3, and this relay speaks 2"`)) != 1 {
+	if len(w.logged(`from=a1 cause="link packet has another protocol version: 4, and this relay speaks 3"`)) != 1 {
 		t.Errorf("it logged %s", w.relays["a0"].log.String())
 	}
 }

@@ -23,7 +23,7 @@ import (
 )
 
 // Version is the link protocol's version.
-const Version = 2
+const Version = 3
 
 // Sizes, in bytes.
 const (
