@@ -1,5 +1,5 @@
-# Trees turn round a ring of equal trunks, as each is cut in turn.
-duration: 20s
+# Trees turn round a ring of equal trunks, as each is cut in turn. The last comes back slower.
+duration: 30s
 regions: {north: 1, east: 1, south: 1, west: 1, hub: 1}
 trunk_defaults: {delay: 40ms}
 trunks:
@@ -18,3 +18,5 @@ events:
   - {at: 2s, trunk: [north, east], set: {loss: 100%}, for: 2s}
   - {at: 8s, trunk: [south, west], set: {loss: 100%}, for: 2s}
   - {at: 14s, trunk: [hub, north], set: {loss: 100%}, for: 2s}
+  - {at: 22s, trunk: [north, east], set: {delay: 150ms}, for: 3s}
+  - {at: 22s, trunk: [north, east], set: {loss: 100%}, for: 1s}
