@@ -14,8 +14,13 @@ import (
 type Budget struct {
 	Keep  units.Rate // what flows stays while the total is within this
 	Raise units.Rate // a layer starts only if the total is then within this; at most Keep
-	// BaseOnly grants no higher layer, whatever fits.
-	BaseOnly bool
+	// Reserve is the share of both that only audio and base layers may use. At 1 no higher layer is granted.
+	Reserve float64
+}
+
+// Higher is the budget within which higher layers are granted.
+func (b Budget) Higher() Budget {
+	return Budget{Keep: b.Keep.Times(1 - b.Reserve), Raise: b.Raise.Times(1 - b.Reserve)}
 }
 
 // Unconstrained is the budget of a link that has shown no limit.
@@ -63,7 +68,7 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 		want.Granted = want.upTo(mode, protocol.High)
 		full += want.cost(want.Granted)
 	}
-	if full <= budget.Raise && !budget.BaseOnly {
+	if full <= budget.Higher().Raise {
 		return Demand{Used: full, Full: full}
 	}
 	a := allocation{budget: budget, wants: wants, Demand: Demand{Full: full}}
@@ -74,10 +79,10 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 			steps = append(steps, step{want: i, layers: base})
 		}
 	}
-	if !a.take(steps) || budget.BaseOnly {
+	if !a.take(steps) {
 		return a.Demand
 	}
-	steps = steps[:0]
+	a.budget, steps = budget.Higher(), steps[:0]
 	for i := range wants {
 		below := wants[i].Granted
 		for top := protocol.Medium; top <= protocol.High; top++ {

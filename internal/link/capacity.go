@@ -124,15 +124,17 @@ func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
 		}
 	}
 	l.estimator.Survey()
-	l.pacer.SetRate(l.estimator.PacingRate())
-	budget := l.strain.apply(l.estimator.Budget())
-	budget.BaseOnly = l.blind()
+	budget := l.estimator.Budget()
+	if budget.Reserve = max(budget.Reserve, l.strain.present()); l.blind() {
+		budget.Reserve = 1
+	}
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(demand)
+	l.pacer.SetRate(l.estimator.PacingRate())
 	l.budgetNew = false
-	l.guard.lean = budget.Keep < demand.Full.Times(1+fullShare)
+	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)
 	l.wakeAt(l.estimator.NextProbe())
-	return !budget.BaseOnly && budget.Raise > demand.Full.Times(1+fullShare)+spareRoom
+	return budget.Higher().Raise > demand.Full.Times(1+fullShare)+spareRoom
 }
 
 // blind reports whether the peer is heard, but its reports are far behind. A trunk that is flooded both ways

@@ -3,14 +3,13 @@ package link
 import (
 	"time"
 
-	"trunkline/internal/congestion"
 	"trunkline/internal/mono"
-	"trunkline/internal/units"
 )
 
 // Keyframes, replays and repair are not in a layer's mean rate. When they keep a trunk's own queue
 // long, its last class starves and nobody is told. So each strainGap in which a packet waits
-// strainWait takes strainStep off the budget, which comes back by strainRelief a second.
+// strainWait takes strainStep off the higher layers' budget, which comes back by strainRelief a second.
+// Base layers keep theirs: one that is shed comes back with a replay and a keyframe, which strain it again.
 const (
 	strainWait   = 450 * time.Millisecond
 	strainGap    = 300 * time.Millisecond
@@ -34,12 +33,4 @@ func (s *strain) observe(now mono.Time, waited time.Duration) bool {
 	}
 	s.share, s.since = min(maxStrain, s.present()+strainStep), now
 	return true
-}
-
-func (s *strain) apply(budget congestion.Budget) congestion.Budget {
-	if budget.Keep >= units.Unlimited {
-		return budget
-	}
-	left := 1 - s.present()
-	return congestion.Budget{Keep: budget.Keep.Times(left), Raise: budget.Raise.Times(left)}
 }

@@ -1,0 +1,54 @@
+package link
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/congestion"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/media"
+	"trunkline/internal/units"
+	"trunkline/internal/wire"
+	"trunkline/protocol"
+)
+
+var thinTrunk = netem.Shape{Capacity: 2 * units.Mbps, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond}
+
+func measuredPair(t *testing.T, shape netem.Shape, seed uint64) *pair {
+	p := newPair(t, shape, seed, true)
+	p.a.Survey()
+	p.run(2 * time.Second)
+	return p
+}
+
+// grants counts the base and the higher layers that so many cameras get.
+func (e *end) grants(cameras int) (base, higher int) {
+	wants := make([]congestion.Want, cameras)
+	for i := range wants {
+		wants[i] = congestion.Want{Wanted: media.Only(protocol.Medium), Rates: [3]units.Rate{150 * units.Kbps, 250 * units.Kbps}}
+	}
+	e.Allocate(wants)
+	for _, want := range wants {
+		base, higher = base+int(want.Granted&1), higher+int(want.Granted>>1)
+	}
+	return base, higher
+}
+
+func (e *end) sendRun(first, count media.Seq, layer protocol.Layer, replay bool) {
+	for seq := first; seq < first+count; seq++ {
+		e.SendMedia(e.pair.now, &wire.MediaHeader{Header: media.Header{Layer: layer, Seq: seq}, Trail: wire.Trail{Replay: replay}}, make([]byte, 1000))
+	}
+}
+
+func TestABacklogShedsNoBaseLayer(t *testing.T) {
+	p := measuredPair(t, thinTrunk, 1)
+	_, before := p.a.grants(3)
+	for round := range media.Seq(4) {
+		p.a.sendRun(150*round, 150, protocol.High, true)
+		p.run(600 * time.Millisecond)
+	}
+	_, after := p.a.grants(3)
+	if base, _ := p.a.grants(9); base != 9 || after >= before {
+		t.Errorf("%d of 9 base layers; %d higher ones before the backlog and %d after", base, before, after)
+	}
+}
