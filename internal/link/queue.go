@@ -19,6 +19,7 @@ type class uint8
 const (
 	classAudio class = iota
 	classBase
+	classBaseReplay // a newcomer's second of backlog must not hold up the streams that play
 	classSpeaker
 	classOther
 	classCount
@@ -39,6 +40,8 @@ func classOf(header *wire.MediaHeader) class {
 	switch {
 	case header.Kind == media.Microphone:
 		return classAudio
+	case header.Layer == protocol.Low && header.Replay:
+		return classBaseReplay
 	case header.Layer == protocol.Low:
 		return classBase
 	case header.Floor:

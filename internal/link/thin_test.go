@@ -52,3 +52,13 @@ func TestABacklogShedsNoBaseLayer(t *testing.T) {
 		t.Errorf("%d of 9 base layers; %d higher ones before the backlog and %d after", base, before, after)
 	}
 }
+
+func TestAReplayHoldsUpNoLiveBaseLayer(t *testing.T) {
+	p := measuredPair(t, thinTrunk, 1)
+	sent := p.now
+	p.a.sendRun(1, 100, protocol.Low, true)
+	p.a.sendRun(1000, 1, protocol.Low, false)
+	if p.run(time.Second); len(p.b.arrived) != 101 || p.b.arrived[1000][0].Sub(sent) > 4*thinTrunk.Delay {
+		t.Errorf("%d packets arrived, the live one at %v of %v", len(p.b.arrived), p.b.arrived[1000], sent)
+	}
+}
