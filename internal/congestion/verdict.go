@@ -70,8 +70,15 @@ func (w *window) saturated() bool {
 	if 4*w.bunched > 3*w.train.count && w.lossShare() < w.usualLoss+2*someLoss {
 		least += standingQueue
 	}
-	return w.queue >= least && !w.stalled() && !w.trainsPass(w.busyRate().Times(1.2)) &&
+	return w.queue >= least && !w.stalled() && !w.idle() && !w.trainsPass(w.busyRate().Times(1.2)) &&
 		(w.train.count < fewPairs || w.stretched())
+}
+
+// idle reports whether packets arrived spaced as they were sent, and not by their sizes. Heartbeats alone are
+// spaced both ways at once, and are too few to fill any link.
+func (w *window) idle() bool {
+	return w.offered.rate() < minCapacity && w.delivered.rate() < minCapacity ||
+		w.adjacent.count >= fewPairs && 3*w.offIdle < w.offBusy && 4*w.offBusy > w.adjacent.time
 }
 
 // stalled reports whether one gap is much of the window. A machine on the way has stood still then,
@@ -82,7 +89,7 @@ func (w *window) stalled() bool {
 
 // longerRoute reports whether every packet was late on a link that was mostly idle.
 func (w *window) longerRoute() bool {
-	return w.queue >= standingQueue && w.train.count >= manyPairs && w.trainsPass(2*w.delivered.rate())
+	return w.queue >= standingQueue && (w.idle() || w.train.count >= manyPairs && w.trainsPass(2*w.delivered.rate()))
 }
 
 // trainRate is the rate at which bursts crossed the link. Where there are enough gaps, the longest

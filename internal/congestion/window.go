@@ -64,6 +64,9 @@ type window struct {
 	unreported int
 	lossRuns   int    // stretches of lost packets
 	queue      micros // the least that any packet waited
+	// By how much adjacent's gaps differ in all from those of an idle link, which are the gaps in
+	// sending, and from those of a busy one, which are each packet's own time.
+	offIdle, offBusy int64
 }
 
 func (w *window) lossShare() float64 { return float64(w.lost) / float64(w.offered.count-w.unreported) }
@@ -153,10 +156,17 @@ func (h *history) measure(start int64, known situation) window {
 	}
 	for i := start + 1; i <= h.newest; i++ {
 		before, packet := h.at(i-1), h.at(i)
-		if before.fate == arrived && packet.fate == arrived && together(before, packet) &&
-			2*int64(packet.arrival-before.arrival)*int64(w.train.bytes) <= int64(packet.bytes)*w.train.time {
+		if before.fate != arrived || packet.fate != arrived {
+			continue
+		}
+		gap := int64(packet.arrival - before.arrival)
+		if together(before, packet) && 2*gap*int64(w.train.bytes) <= int64(packet.bytes)*w.train.time {
 			w.bunched++
 		}
+		w.offIdle += distance(gap, int64(packet.sent-before.sent))
+		w.offBusy += distance(gap, int64(packet.bytes)*w.adjacent.time/int64(max(1, w.adjacent.bytes)))
 	}
 	return w
 }
+
+func distance(a, b int64) int64 { return max(a-b, b-a) }

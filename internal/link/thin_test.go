@@ -62,3 +62,19 @@ func TestAReplayHoldsUpNoLiveBaseLayer(t *testing.T) {
 		t.Errorf("%d packets arrived, the live one at %v of %v", len(p.b.arrived), p.b.arrived[1000], sent)
 	}
 }
+
+func TestALongerRouteLowersNoIdleTrunk(t *testing.T) {
+	for seed := range uint64(20) {
+		shape := netem.Shape{Delay: 20 * time.Millisecond, Jitter: time.Duration(seed%5) * time.Millisecond, Loss: 0.01}
+		p := measuredPair(t, shape, seed)
+		shape.Delay += 130 * time.Millisecond
+		p.a.path.SetShape(shape)
+		p.b.path.SetShape(shape)
+		for range 60 {
+			p.run(trunkHeartbeat)
+			if base, higher := p.a.grants(6); base+higher != 12 {
+				t.Fatalf("seed %d: %d base layers and %d higher ones of 6", seed, base, higher)
+			}
+		}
+	}
+}
