@@ -20,17 +20,19 @@ const (
 	// alarm that traffic has raised, the next must wait twice as long, up to maxCheckGap.
 	checkGap    = time.Second
 	maxCheckGap = time.Minute
+	// A train that shows nothing is sent again checkRepeats times, and then the sign is believed.
+	checkRepeats = 2
 	// checkLimit ends a check whose train could not be sent.
 	checkLimit = 2 * time.Second
 )
 
 type check struct {
-	guess    units.Rate // zero when no train is awaited
-	took     micros     // a large packet, if one gave the guess
-	caution  units.Rate
-	repeated bool // the train has been sent again, since its report was lost
-	at       mono.Time
-	gap      time.Duration
+	guess   units.Rate // zero when no train is awaited
+	took    micros     // a large packet, if one gave the guess
+	caution units.Rate
+	repeats int // of the train
+	at      mono.Time
+	gap     time.Duration
 }
 
 // doubt orders a train, unless one was ordered lately.
@@ -42,7 +44,7 @@ func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
 	if e.survey.holding || c.guess != 0 || now.Sub(c.at) < gap {
 		return
 	}
-	c.guess, c.took, c.at, c.repeated = max(guess, minCapacity), took, now, false
+	c.guess, c.took, c.at, c.repeats = max(guess, minCapacity), took, now, 0
 	c.caution = max(c.guess, e.history.deliveredRate().Times(cautionRoom))
 	e.survey.next = min(max(c.guess.Bytes(checkTime)/maxProbeBytes, trainPackets), maxTrainPackets)
 }
@@ -59,28 +61,36 @@ func (c *check) bytes() int {
 	return min(max(c.guess.Bytes(checkTime)/trainPackets, minProbeBytes), maxProbeBytes)
 }
 
-// readCheck lowers the estimate if a train has borne the guess out.
-func (e *Estimator) readCheck(now mono.Time, train trainResult) {
+// checkedRate is the rate that a check's train shows, and whether it met a bottleneck.
+func (e *Estimator) checkedRate(train trainResult) (rate units.Rate, slow bool) {
 	c, w, rate := &e.check, e.trainWindow(), train.proved
-	if train.unheard && !train.spaced && !c.repeated {
-		c.repeated, e.survey.next = true, e.prober.packets
-		return
-	}
-	guess := c.guess
-	c.guess, c.caution = 0, 0
 	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.
-	slow := train.spaced || c.took != 0 && train.waited >= min(2*c.took+emptyQueue, surelySlow) && w.train.count >= fewPairs-1 && w.trainRate() < 3*guess
+	slow = train.spaced || c.took != 0 && train.waited >= min(2*c.took+emptyQueue, surelySlow) && w.train.count >= fewPairs-1 && w.trainRate() < 3*c.guess
 	switch {
 	case slow && (train.spaced || w.evenlySpaced(fewPairs)):
 		rate = max(rate, w.trainRate().Times(shallowMargin))
-	case rate == 0 && e.history.at(e.prober.first).fate == lost:
-		rate, slow = guess, true
+	case rate == 0 && !train.unheard && e.history.at(e.prober.first).fate == lost:
+		rate, slow = c.guess, true
 	}
 	if rate != 0 { // a train that has joined a full queue proves little
 		rate = max(rate, e.history.deliveredRate())
 	}
+	return rate, slow
+}
+
+// readCheck lowers the estimate if a train has borne the guess out.
+func (e *Estimator) readCheck(now mono.Time, train trainResult) {
+	c, guess := &e.check, e.check.guess
+	rate, slow := e.checkedRate(train)
+	// Only a train that has got through clears the link. One that shows nothing has often met a full queue, this way or back.
+	unclear := !train.spaced && (train.unheard || train.cutOff && !train.dropped) && train.proved < 2*guess
+	if unclear && c.repeats < checkRepeats {
+		c.repeats, e.survey.next = c.repeats+1, e.prober.packets
+		return
+	}
+	c.guess, c.caution = 0, 0
 	switch {
-	case rate != 0 && (slow || train.dropped && rate < 2*guess) && rate < e.settledRate().Times(badNews):
+	case rate != 0 && (slow || (train.dropped || unclear) && rate < 2*guess) && rate < e.settledRate().Times(badNews):
 		e.lower(now, rate)
 		e.prober.spreadNext = train.dropped && train.waited < shallowQueue
 	case rate < guess/2 || train.unheard: // it showed nothing either way

@@ -45,8 +45,10 @@ func (e *Estimator) readProbe(now mono.Time) {
 
 // readBadNews looks in a train for signs that the estimate is too high.
 func (e *Estimator) readBadNews(now mono.Time, train *trainResult) {
-	queued := train.spaced || e.prober.gap == 0 && train.dropped && train.length >= fewSteps && train.waited >= shallowQueue
-	if rate := max(train.proved, train.slope); queued && rate < e.capacity.Times(badNews) {
+	rate := max(train.proved, train.slope)
+	// A few packets give a rough rate, which counts only if it is far off.
+	overflowed := e.prober.gap == 0 && train.dropped && train.waited >= shallowQueue && (train.length >= fewSteps || rate < e.capacity/2)
+	if (train.spaced || overflowed) && rate < e.capacity.Times(badNews) {
 		e.doubt(now, rate, 0)
 	}
 	if train.overflowed != 0 {

@@ -7,7 +7,7 @@ import (
 	"trunkline/internal/units"
 )
 
-// A survey is a short train and then, unless that proved releaseRate or came evenly spaced, one three times as long.
+// A survey is a short train and then, unless that proved releaseRate or came spaced out, one three times as long.
 // A bottleneck gives both the same rate. Jitter or a pause gives the longer one a higher rate.
 const (
 	surveyPackets   = 24
@@ -52,18 +52,29 @@ func (e *Estimator) startSurveyTrain(now mono.Time) {
 	e.survey.next = 0
 }
 
+// spacedRate is the rate of a bottleneck that has spaced a survey's train out, or zero.
+func (e *Estimator) spacedRate(train trainResult) units.Rate {
+	w, stepped := e.trainWindow(), train.spaced && !train.unheard
+	even := w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate && (!train.dropped || w.trainRate() < train.proved.Times(goodNews))
+	switch rate := w.trainRate().Times(shallowMargin); {
+	case even && stepped: // reordering can make the gaps look shorter
+		return min(rate, train.proved.Times(1/shallowMargin))
+	case even:
+		return rate
+	case stepped && train.proved < releaseRate && train.slope < train.proved.Times(goodNews):
+		return train.proved
+	}
+	return 0
+}
+
 func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
-	w := e.trainWindow()
-	switch first, proved := e.survey.first, train.proved; {
-	case e.check.guess != 0:
+	if e.check.guess != 0 {
 		e.readCheck(now, train)
 		return
-	case w.evenlySpaced(2*fewPairs) && w.trainRate() < releaseRate && (!train.dropped || w.trainRate() < proved.Times(goodNews)):
-		rate := w.trainRate().Times(shallowMargin)
-		if train.spaced && !train.unheard { // reordering can make the gaps look shorter
-			rate = min(rate, proved.Times(1/shallowMargin))
-		}
-		e.lower(now, rate)
+	}
+	switch first, proved, spacing := e.survey.first, train.proved, e.spacedRate(train); {
+	case spacing != 0:
+		e.lower(now, spacing)
 	case proved >= releaseRate:
 	case train.dropped && proved > 0 && (train.waited >= shallowQueue || e.survey.retries > 0): // or it may be a run of random loss
 		e.lower(now, proved)

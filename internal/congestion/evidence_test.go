@@ -1,0 +1,47 @@
+package congestion
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/mono"
+	"trunkline/internal/units"
+)
+
+// script drives an Estimator by hand.
+type script struct {
+	Estimator
+	now mono.Time
+	seq uint16
+}
+
+// beat sends a small packet, which is reported with a delay.
+func (s *script) beat(delay time.Duration) {
+	s.Sent(s.now, s.seq, 100)
+	s.Arrived(s.seq, time.Duration(s.now)+delay)
+	s.seq, s.now = s.seq+1, s.now.Add(100*ms)
+	s.Update(s.now)
+}
+
+func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
+	const capacity = 600 * units.Kbps
+	s := script{now: simZero}
+	s.beat(0)
+	s.doubt(s.now, capacity, 0)
+	for range 2 * (checkRepeats + 1) {
+		packets, bytes := s.Probe(s.now)
+		for i := range packets {
+			if s.Sent(s.now, s.seq, bytes); i < 3 { // a full queue on the way back drops the rest of the report
+				s.Arrived(s.seq, time.Duration(s.now)+capacity.Time(bytes*(i+1)))
+			}
+			s.seq++
+		}
+		s.now = s.now.Add(100 * ms)
+		if s.beat(0); s.PacingRate() > capacity.Times(goodNews) {
+			t.Fatalf("paced at %v", s.PacingRate())
+		}
+	}
+	if s.Budget().Keep > capacity {
+		t.Errorf("the budget is %v", s.Budget().Keep)
+	}
+}
