@@ -26,10 +26,17 @@ type bursts struct {
 	losses  int    // since the last arrival
 	waited  micros // the last arrival, beyond the baseline
 	proved  units.Rate
+	proof   proof
 	cutRate units.Rate // of the latest that was cut off, until it is acted on
 	fast    bool
 	spaced  bool   // a bottleneck gave the proved rate
 	longest micros // that a bottleneck has spread a burst, until a train overflows its queue
+}
+
+// proof is the burst that gave the proved rate.
+type proof struct {
+	sent, delay micros // of its last arrival
+	bytes       int
 }
 
 func (b *bursts) add(packet *record, empty sample) {
@@ -39,17 +46,29 @@ func (b *bursts) add(packet *record, empty sample) {
 	b.steps.add(packet.arrival)
 	b.losses, b.waited = 0, max(0, packet.delay()-empty.delay)
 	if b.bytes += int(packet.bytes); b.bytes >= ProofBytes {
-		b.prove()
+		b.prove(packet)
 	}
 }
 
-func (b *bursts) prove() {
+func (b *bursts) prove(last *record) {
 	rate := b.rate()
 	b.spaced = b.spaced && rate < b.proved.Times(goodNews)
-	b.proved = max(b.proved, rate)
+	if rate > b.proved {
+		b.proved, b.proof = rate, proof{last.sent, last.delay(), b.bytes}
+	}
 	b.fast = b.fast || b.bytes >= 2*ProofBytes && b.steps.spread <= fastSpread
 	if b.steps.spaced() && b.proved < rate.Times(goodNews) {
 		b.spaced, b.longest = true, max(b.longest, b.steps.spread)
+	}
+}
+
+// revise times the proof again while the baseline of its time is remembered. A link's first reports
+// may hold no packet that found it empty, and then a burst seems to have waited for nothing.
+func (b *bursts) revise(now micros, empty sample) {
+	if p := &b.proof; p.bytes == 0 || (now-p.sent).duration() > baselineHalf {
+		*p = proof{}
+	} else {
+		b.proved = min(b.proved, rateOf(p.bytes, int64(max(0, p.delay-empty.delay)+arrivalResolution)))
 	}
 }
 

@@ -148,6 +148,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	before, report := e.Budget(), e.report
 	e.report = report.next()
 	e.baseline.add(now, report.fastest)
+	e.bursts.revise(microsOf(time.Duration(now)), e.baseline.sample)
 	queued := report.fastest.delay-e.baseline.delay >= standingQueue
 	fade := max(0, 1-float64(now.Sub(e.updated))/float64(2*windowSpan.duration()))
 	e.lostLately = fade*e.lostLately + float64(max(0, report.lost))

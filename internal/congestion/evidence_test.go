@@ -23,6 +23,22 @@ func (s *script) beat(delay time.Duration) {
 	s.Update(s.now)
 }
 
+func TestABurstIsTimedAgainWhenTheBaselineFalls(t *testing.T) {
+	const capacity = 10 * units.Mbps
+	s := script{now: simZero}
+	s.beat(30 * ms) // it met a queue
+	for i := range 20 {
+		s.Sent(s.now, s.seq, 1200)
+		s.Arrived(s.seq, time.Duration(s.now)+capacity.Time(1200*(i+1)))
+		s.seq++
+	}
+	s.now = s.now.Add(100 * ms)
+	s.Update(s.now)
+	if s.beat(0); s.BurstRate() > capacity || s.BurstRate() < capacity.Times(0.9) {
+		t.Errorf("bursts prove %v of %v", s.BurstRate(), capacity)
+	}
+}
+
 func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
 	const capacity = 600 * units.Kbps
 	s := script{now: simZero}
