@@ -33,6 +33,7 @@ func (n *Node) allocate(to *neighbour) {
 		}
 		n.wants, n.granted = append(n.wants, want), append(n.granted, grant{s, b})
 	}
+	to.Link.SetRival(to.MayHaveRival(to.Link.LastHeard()))
 	to.roomy, to.reallocate = to.Link.Allocate(n.wants), false
 	for i, g := range n.granted {
 		allowed := n.wants[i].Granted

@@ -67,6 +67,7 @@ type Estimator struct {
 
 	tailDrop tailDropTest
 	demand   Demand
+	rival    bool
 	survey   survey
 	sounding sounding
 	bursts   bursts
@@ -193,14 +194,18 @@ func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
 
 // Budget is the argument for Allocate.
 func (e *Estimator) Budget() Budget {
-	if e.capacity == 0 {
-		return Unconstrained
+	budget := Unconstrained
+	if e.capacity != 0 {
+		keep := keepShare
+		if e.holds < shallowQueue {
+			keep = shallowKeep
+		}
+		budget = Budget{Keep: e.capacity.Times(min(keep, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
 	}
-	keep := keepShare
-	if e.holds < shallowQueue {
-		keep = shallowKeep
+	if e.shared() {
+		budget.Reserve = 1
 	}
-	return Budget{Keep: e.capacity.Times(min(keep, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
+	return budget
 }
 
 // SetDemand passes on the result of Allocate.
@@ -229,10 +234,11 @@ func (e *Estimator) settledRate() units.Rate {
 	if e.capacity == 0 {
 		return units.Unlimited
 	}
+	share := 1 - min(e.drain, maxPacingDrain)
 	if e.holds < shallowQueue {
-		return e.capacity.Times(min(shallowPace, 1-min(e.drain, maxPacingDrain)))
+		share = min(share, shallowPace)
 	}
-	return e.capacity.Times(1 - min(e.drain, maxPacingDrain))
+	return e.ownShare(e.capacity.Times(share))
 }
 
 // Loss is the smoothed share of packets lost for other reasons than congestion.

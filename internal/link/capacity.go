@@ -153,6 +153,9 @@ func (l *Link) Survey() {
 	l.wakeAt(l.estimator.NextProbe())
 }
 
+// SetRival says, before Allocate, whether another link may be using the trunk too.
+func (l *Link) SetRival(rival bool) { l.estimator.SetRival(rival) }
+
 // Wide reports whether a trunk's link carries a heavy load, and has shown no limit.
 func (l *Link) Wide() bool { return l.estimator.Wide() }
 

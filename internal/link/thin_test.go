@@ -78,3 +78,18 @@ func TestALongerRouteLowersNoIdleTrunk(t *testing.T) {
 		}
 	}
 }
+
+func TestARivalHalvesOnlyAThinTrunk(t *testing.T) {
+	thin, wide := measuredPair(t, thinTrunk, 1).a, measuredPair(t, netem.Shape{Delay: thinTrunk.Delay}, 1).a
+	thin.SetRival(true)
+	wide.SetRival(true)
+	if _, higher := wide.grants(2); higher != 2 {
+		t.Errorf("a wide trunk carries %d of 2 higher layers", higher)
+	}
+	if base, higher := thin.grants(2); base != 2 || higher != 0 || thin.estimator.PacingRate() > thinTrunk.Capacity/2 {
+		t.Errorf("a thin trunk carries %d base and %d higher layers at %v", base, higher, thin.estimator.PacingRate())
+	}
+	if base, _ := thin.grants(9); base != 9 || thin.estimator.PacingRate() < 9*160*units.Kbps {
+		t.Errorf("it carries %d of 9 base layers at %v", base, thin.estimator.PacingRate())
+	}
+}
