@@ -56,6 +56,8 @@ type Demand struct {
 	Used units.Rate // by what was granted
 	Next units.Rate // the least Budget.Raise that would grant more; zero when nothing is lowered
 	Full units.Rate // by all that is wanted
+	// ShedBase says that some source was granted nothing.
+	ShedBase bool
 }
 
 // Allocate sets Granted in each of wants, and does not reorder them. Audio comes first, then every
@@ -79,7 +81,7 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 			steps = append(steps, step{want: i, layers: base})
 		}
 	}
-	if !a.take(steps) {
+	if a.ShedBase = !a.take(steps); a.ShedBase {
 		return a.Demand
 	}
 	a.budget, steps = budget.Higher(), steps[:0]

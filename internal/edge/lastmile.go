@@ -54,6 +54,7 @@ type lastMile struct {
 
 	budget  congestion.Budget
 	used    units.Rate
+	shedAt  mono.Time // when a base layer last had no room
 	pace    units.Rate
 	repairs allowance // of bytes resent
 	lookups allowance // of packets asked for
@@ -70,7 +71,9 @@ func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	}
 	demand := congestion.Allocate(m.budget, congestion.LastMile, wants)
 	m.estimator.SetDemand(demand)
-	m.used = demand.Used
+	if m.used = demand.Used; demand.ShedBase {
+		m.shedAt = now
+	}
 	m.setPace()
 }
 

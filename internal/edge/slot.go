@@ -140,7 +140,7 @@ func (s *slot) playOn(now mono.Time) bool {
 // start switches to a layer if the client can decode it from a frame in the cache.
 func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	frame := s.entry(now, layer)
-	if frame == nil || s.client.handover.given {
+	if frame == nil || s.client.handover.given || s.yieldsToBases(now, layer) {
 		return false
 	}
 	s.playing = layer
