@@ -19,3 +19,20 @@ They are the link ends that a relay logged after a full lease of silence, in one
 leaves nothing of the aim of 1 s at p50, on trunks shorter than the all-hands'. The worst case hardly follows the lease: it is a wait at the keyframe gate.
 
 The lab's shaper shared the two cores, so some of the silence may have been its own. A lease that grows with a relay's own lateness was not tried.
+
+## A gateway that stalls
+
+**Problem.** On machines that were far too slow, a gateway that stalled sent packets that its successor sent too. A turn that took over
+300 ms already discarded its output, and a link ended after a lease without hearing. Neither was the right measure. A relay can stall, read what has queued, and
+stall again: it has heard everybody lately, but has said nothing for a lease, and it is that which makes the others take over. The writer also
+flushed by itself in a long turn, ahead of the check. Pauses of the whole process, simulated or real, show neither.
+
+**Now** each link remembers when it last spoke. From the first instant at which any neighbour may have given up, the writer drops what it holds, at every
+flush, and the relay leaves its trunks. What is left is a stall between that check and the system call.
+
+To see it, we put sleeps of 60 to 300 ms at three points of one turn, every 6 to 18 s in each of nine real relays, for 90 s:
+
+| | Copies on trunks, by seed |
+|---|---|
+| Before | 3, 198, 43 |
+| After | 0 in each of nine |

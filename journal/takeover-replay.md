@@ -31,3 +31,25 @@ old gateway was not dead but cut off, and had gone on sending. A link now replay
 | Relays join the part while the far region is split too. Their link may have closed before it was reported. | 6816 |
 
 Those streams wait for a keyframe instead, which makes seed 4032 late by 0.2 s.
+
+## Two round trips that a takeover wasted
+
+`base_last` allows a second without a base layer, and on long trunks a takeover used nearly all of it. To find the waste we judged withholding over 800 ms
+instead, on seeds 300,001 to 303,000, and traced what then failed.
+
+- **The route vanished for a round trip.** When the far gateway died, its successor's adverts came only once the new link was active. Meanwhile the near side had no way
+  there, and withdrew its interest and demand. Seeds 212693, 218517 and 215859 failed so at `701dc2e`.
+- **A new gateway held demand until it had the source's entry,** which it first had to ask for across the trunk. The first demand now names the home.
+
+| Adverts | Seeds that failed |
+|---|---|
+| Only on the active link, as before | 2, and in 10 a packet reached a relay twice |
+| On every standby link too | 8. Standby links are not paced, and overflowed thin trunks in 4 or 5. |
+| The same, with old adverts put off for 1 s | 8. We had guessed that the far side knew them, but a relay that has restarted knows none. |
+| **A region's own, with its offer** | 4, and in 6 a packet reached a relay twice |
+
+These counts are too small to rank the first and the last, and any change of packets deals the seeds anew. The last was chosen because the two directed tests in
+`cascade/takeover_test.go` show each round trip gone. Its four failures had other causes: two of congestion and two of split regions.
+
+The simulator's mutant without loop guards had relied on that round trip of stale routes, and no longer looped in `ring.yaml`. The scenario gained a trunk that comes back
+slower, on which the mutant loops with each of ten seeds.

@@ -26,9 +26,6 @@ import (
 const (
 	// pressedTick is how often a busy socket is read while the machine is short of CPU.
 	pressedTick = 4 * time.Millisecond
-	// A turn that the machine has stalled for staleTurn sends nothing: another relay may have taken
-	// the trunk meanwhile, and would send the same packets. If none has, the links repair the loss.
-	staleTurn = link.Lease - link.LocalHeartbeat
 	// drainLimit is how long Drain waits for others to take the trunks.
 	drainLimit = 2 * time.Second
 )
@@ -229,6 +226,7 @@ func (b *Backbone) run() {
 		} else if gauge.Pressed(now) {
 			tick = pressedTick
 		}
+		b.writer.Expiry = b.node.Mesh.Fence(now)
 		readAt := b.intake.Read(now, tick, onBeat, b.receive)
 		b.mutex.Lock()
 		inputs, b.inbox = b.inbox, inputs[:0]
@@ -243,10 +241,8 @@ func (b *Backbone) run() {
 		}
 		clear(inputs)
 		deadline := min(b.node.Advance(now), readAt)
-		if mono.Now().Sub(now) > staleTurn {
-			b.writer.Discard()
-		}
 		b.writer.Flush()
+		b.writer.Expiry = b.node.Mesh.Fence(mono.Now())
 		b.report(now)
 		if b.intake.Ticking() {
 			deadline = readAt

@@ -53,6 +53,7 @@ type relay struct {
 	world   *world
 	log     strings.Builder
 	down    bool
+	stalled bool // it reads, and takes no turn
 	due     mono.Time
 	sources map[protocol.SourceID]feed.SourceChanged
 	floor   protocol.SourceID
@@ -134,6 +135,9 @@ func (w *world) run(d time.Duration) {
 }
 
 func (r *relay) advance() {
+	if r.stalled {
+		return
+	}
 	if due := r.Advance(r.world.now); due < r.due || r.due <= r.world.now {
 		r.due = max(due, r.world.now+1)
 		r.world.at(r.due, func() {

@@ -6,7 +6,6 @@ package mesh
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"trunkline/internal/cluster"
@@ -88,6 +87,7 @@ type Mesh struct {
 	connected  []int     // the regions that trunks join to this one, itself included
 	whole      bool      // every relay of those can be reached
 	greatest   bool      // no other company of relays can be greater
+	fence      mono.Time // see Fence
 	minority   mono.Time // since when too few can, or zero
 	warned     mono.Time
 	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
@@ -104,7 +104,7 @@ func New(now mono.Time, config Config, upper Upper) *Mesh {
 	m := &Mesh{
 		config: config, upper: upper,
 		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]link.Half{},
-		awake: now, lastSettle: now, changed: true,
+		awake: now, lastSettle: now, fence: mono.Never, changed: true,
 	}
 	m.roster.load(config.Layout)
 	m.self = m.roster.byID[config.Self]
@@ -186,11 +186,7 @@ func (m *Mesh) reconsider(now mono.Time) {
 	m.findPart(now)
 	m.warm = m.warm || m.part == m.roster.whole(m.self.Region) || now.Sub(m.awake) >= warmUp
 	if m.unknown = m.shunned(); m.unknown {
-		for _, peer := range slices.Clone(m.peers) {
-			if peer.trunk != nil {
-				m.hangUp(now, peer)
-			}
-		}
+		m.leaveTrunks(now)
 	}
 	for _, t := range m.trunks {
 		m.gatherPairs(now, t)

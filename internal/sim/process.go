@@ -160,6 +160,8 @@ func (p *process) happen() {
 }
 
 func (p *process) turn(now mono.Time) mono.Time {
+	p.cascade.Mesh.Fence(now)
+	defer p.cascade.Mesh.Fence(now)
 	for _, arrived := range p.packets {
 		p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
 		arrived.release()

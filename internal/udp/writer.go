@@ -1,5 +1,7 @@
 package udp
 
+import "trunkline/internal/mono"
+
 const (
 	// A Writer flushes by itself at these sizes, and between two runs from hotBytes on, so that
 	// packets are still in the core's nearest cache when the kernel copies them.
@@ -22,6 +24,9 @@ type run struct {
 // same size, and one shorter packet after them, leave as one segmented send, which is several
 // times cheaper. One goroutine owns a Writer.
 type Writer struct {
+	// Expiry is when queued packets start to be dropped instead of sent. It is mono.Never at first.
+	Expiry mono.Time
+
 	socket *Socket
 	buffer []byte
 	used   int
@@ -31,7 +36,7 @@ type Writer struct {
 
 // NewWriter returns an empty Writer.
 func NewWriter() *Writer {
-	return &Writer{buffer: make([]byte, writerBytes), runs: make([]run, 0, writerRuns)}
+	return &Writer{Expiry: mono.Never, buffer: make([]byte, writerBytes), runs: make([]run, 0, writerRuns)}
 }
 
 // Buffer returns an empty slice with room for MaxPacket bytes. A packet that is built in it and
@@ -67,14 +72,11 @@ func (w *Writer) Send(s *Socket, path Path, packet []byte) {
 
 // Flush sends all that is queued. What the kernel refuses is counted in the socket's Unsent.
 func (w *Writer) Flush() {
-	if len(w.runs) > 0 {
+	if len(w.runs) > 0 && (w.Expiry == mono.Never || mono.Now() < w.Expiry) {
 		w.sender.send(w.socket, w.buffer, w.runs)
-		w.runs, w.used = w.runs[:0], 0
 	}
+	w.runs, w.used = w.runs[:0], 0
 }
-
-// Discard forgets all that is queued.
-func (w *Writer) Discard() { w.runs, w.used = w.runs[:0], 0 }
 
 func (r *run) takes(path Path, size int) bool {
 	length := r.end - r.start
