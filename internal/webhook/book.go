@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"maps"
@@ -8,7 +9,6 @@ import (
 	"time"
 
 	"trunkline/internal/admin"
-	"trunkline/internal/inspect"
 	"trunkline/protocol"
 )
 
@@ -21,6 +21,8 @@ const (
 	unreachedFor = 30 * time.Second
 	// maxQueue bounds the events that wait for a receiver. The oldest go first.
 	maxQueue = 4096
+	// A copy that lacks more than maxRecent events is sent the whole book.
+	maxRecent = 1024
 )
 
 // The types of event.
@@ -52,12 +54,14 @@ type Source struct {
 // book is what the receiver has been told is going on, and what it has yet to be told. It passes
 // from one reporter to the next.
 type book struct {
-	Version uint64 `json:"version"`
-	// Last is the newest event's id, from which the next is made. So two reporters that start from
-	// one book and see the same change give it the same id.
-	Last     string              `json:"last"`
+	// Each event's id is made from Last. So two reporters that start from one book and see the same
+	// change give it the same id.
+	edition
 	Meetings map[string]*meeting `json:"meetings"`
 	Queue    []Event             `json:"queue"`
+
+	recent  []Event // the newest, sent or not
+	sighted bool    // some sightings are set
 }
 
 type meeting struct {
@@ -73,7 +77,7 @@ type source struct {
 // sighting is when and where this reporter last saw something. It is not passed on.
 type sighting struct {
 	at     time.Time
-	relays []string // nil for something that came with the book
+	relays []string // empty for something that came with the book
 }
 
 // over reports whether something that is missing now has been so for long enough.
@@ -81,7 +85,7 @@ func (s *sighting) over(now time.Time, grace time.Duration, unreached []string) 
 	if s.at.IsZero() {
 		s.at = now
 	}
-	if slices.ContainsFunc(unreached, func(relay string) bool { return s.relays == nil || slices.Contains(s.relays, relay) }) {
+	if slices.ContainsFunc(unreached, func(relay string) bool { return len(s.relays) == 0 || slices.Contains(s.relays, relay) }) {
 		grace = unreachedFor
 	}
 	return now.Sub(s.at) >= grace
@@ -89,58 +93,72 @@ func (s *sighting) over(now time.Time, grace time.Duration, unreached []string) 
 
 // observe queues an event for each change, and returns how many older ones had to make room.
 func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []string) (dropped int) {
+	b.sighted = true
 	for _, seen := range meetings {
-		m := b.Meetings[seen.Name]
-		if m == nil {
-			m = &meeting{Sources: map[protocol.SourceID]*source{}}
-			b.Meetings[seen.Name] = m
+		if b.Meetings[seen.Name] == nil {
 			b.add(now, MeetingStarted, seen.Name, nil)
 		}
-		m.sighting = sighting{now, slices.Collect(maps.Keys(seen.Relays))}
+		m := b.Meetings[seen.Name]
+		m.sighting = sighting{now, slices.AppendSeq(m.relays[:0], maps.Keys(seen.Relays))}
 		for _, s := range seen.Sources {
-			b.observeSource(now, seen.Name, s)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(b.Meetings)) {
-		m := b.Meetings[name]
-		for _, id := range slices.Sorted(maps.Keys(m.Sources)) {
-			if s := m.Sources[id]; s.over(now, goneFor, unreached) {
-				delete(m.Sources, id)
-				b.add(now, SourceEnded, name, &s.Source)
+			if m.Sources[s.ID] == nil && !s.Lost {
+				b.add(now, SourceStarted, seen.Name, &Source{ID: s.ID, Kind: s.Kind, Participant: s.Participant, Name: s.Name})
+			}
+			if kept := m.Sources[s.ID]; kept != nil {
+				kept.sighting = sighting{now, append(kept.relays[:0], s.Home)}
 			}
 		}
-		if m.over(now, emptyFor, unreached) && len(m.Sources) == 0 {
-			delete(b.Meetings, name)
-			b.add(now, MeetingEnded, name, nil)
-		}
+	}
+	for _, end := range b.ends(now, unreached) {
+		b.add(now, end.Type, end.Meeting, end.Source)
 	}
 	dropped = max(0, len(b.Queue)-maxQueue)
 	b.Queue = b.Queue[dropped:]
 	return dropped
 }
 
-func (b *book) observeSource(now time.Time, name string, seen inspect.Source) {
-	sources := b.Meetings[name].Sources
-	s := sources[seen.ID]
-	if s == nil {
-		if seen.Lost {
-			return
+// ends lists what has ended, in the order that every reporter would.
+func (b *book) ends(now time.Time, unreached []string) (ends []Event) {
+	for name, m := range b.Meetings {
+		first := len(ends)
+		for _, s := range m.Sources {
+			if s.over(now, goneFor, unreached) {
+				ends = append(ends, Event{Type: SourceEnded, Meeting: name, Source: &s.Source})
+			}
 		}
-		s = &source{Source: Source{ID: seen.ID, Kind: seen.Kind, Participant: seen.Participant, Name: seen.Name}}
-		sources[seen.ID] = s
-		b.add(now, SourceStarted, name, &s.Source)
+		slices.SortFunc(ends[first:], func(a, b Event) int { return cmp.Compare(a.Source.ID, b.Source.ID) })
+		if m.over(now, emptyFor, unreached) && len(ends[first:]) == len(m.Sources) {
+			ends = append(ends, Event{Type: MeetingEnded, Meeting: name})
+		}
 	}
-	s.sighting = sighting{now, []string{seen.Home}}
+	slices.SortStableFunc(ends, func(a, b Event) int { return cmp.Compare(a.Meeting, b.Meeting) })
+	return ends
 }
 
 func (b *book) add(now time.Time, kind, meeting string, about *Source) {
-	var id protocol.SourceID
+	var source protocol.SourceID
 	if about != nil {
-		id = about.ID
+		source = about.ID
 	}
-	b.Last = fmt.Sprintf("evt_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", b.Last, kind, id, meeting)))
-	b.Queue = append(b.Queue, Event{ID: b.Last, Type: kind, Time: now.UTC().Truncate(time.Millisecond), Meeting: meeting, Source: about})
+	id := fmt.Sprintf("evt_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", b.Last, kind, source, meeting)))
+	b.apply(Event{ID: id, Type: kind, Time: now.UTC().Truncate(time.Millisecond), Meeting: meeting, Source: about})
 	b.touch(now)
+}
+
+// apply takes the event that follows Last. Nothing else changes what the book says of meetings.
+func (b *book) apply(event Event) {
+	switch event.Type {
+	case MeetingStarted:
+		b.Meetings[event.Meeting] = &meeting{Sources: map[protocol.SourceID]*source{}}
+	case MeetingEnded:
+		delete(b.Meetings, event.Meeting)
+	case SourceStarted:
+		b.Meetings[event.Meeting].Sources[event.Source.ID] = &source{Source: *event.Source}
+	case SourceEnded:
+		delete(b.Meetings[event.Meeting].Sources, event.Source.ID)
+	}
+	b.Last, b.Queue = event.ID, append(b.Queue, event)
+	b.recent = append(b.recent[max(0, len(b.recent)+1-maxRecent):], event)
 }
 
 // touch raises the version. The clock lifts a book that began afresh above any from before.

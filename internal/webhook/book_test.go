@@ -58,7 +58,7 @@ func TestEventsFollowWhatIsSeen(t *testing.T) {
 
 func TestTwoReportersWithOneBookAgreeOnIDs(t *testing.T) {
 	now := time.Unix(1e9, 0)
-	first, second := &book{Last: "seed", Meetings: map[string]*meeting{}}, new(book)
+	first, second := &book{edition: edition{Last: "seed"}, Meetings: map[string]*meeting{}}, new(book)
 	first.observe(now, onRelay("a"), nil)
 	text, _ := json.Marshal(first)
 	if err := json.Unmarshal(text, second); err != nil {

@@ -55,21 +55,21 @@ type Reporter struct {
 	book *book
 }
 
-// offer tells a relay which book the asker has. The relay answers with its own if that is newer.
+// offer tells a relay which book the asker has. The relay answers with an update if its own is newer.
 type offer struct {
-	Version uint64 `json:"version"`
+	edition
 	// Copy has it fetch the asker's first, if that is newer.
 	Copy bool `json:"copy,omitempty"`
 }
 
 type receipt struct {
-	Version uint64 `json:"version"`
-	Newer   *book  `json:"newer,omitempty"`
+	Version uint64  `json:"version"`
+	Update  *update `json:"update,omitempty"`
 }
 
 // Start runs a Reporter until Close.
 func Start(config Config) *Reporter {
-	r := &Reporter{config: config, courier: newCourier(config.Target), book: &book{Last: rand.Text(), Meetings: map[string]*meeting{}}}
+	r := &Reporter{config: config, courier: newCourier(config.Target), book: &book{edition: edition{Last: rand.Text()}, Meetings: map[string]*meeting{}}}
 	r.exchange = inquiry.New(config.Send, r.answer)
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
@@ -175,22 +175,20 @@ func (r *Reporter) compare(ctx context.Context, relays []cluster.Relay, copyMine
 		asking.Go(func() { versions[i] = r.ask(ctx, relay.ID, copyMine) })
 	}
 	asking.Wait()
-	own := r.version()
+	own := r.edition().Version
 	return len(relays) == 0 || slices.ContainsFunc(versions, func(version *uint64) bool { return version != nil && *version == own })
 }
 
 // ask returns the version that a relay has, or nil if it did not say.
 func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, copyMine bool) *uint64 {
-	question, _ := json.Marshal(offer{r.version(), copyMine}) // it is plain data
+	question, _ := json.Marshal(offer{r.edition(), copyMine}) // it is plain data
 	var theirs receipt
 	if text, err := r.exchange.Ask(ctx, relay, question); err != nil || json.Unmarshal(text, &theirs) != nil {
 		return nil
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if theirs.Newer != nil && theirs.Newer.Version > r.book.Version {
-		r.book = theirs.Newer
-	}
+	r.book.take(theirs.Version, theirs.Update)
 	return &theirs.Version
 }
 
@@ -199,21 +197,17 @@ func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []
 	if json.Unmarshal(question, &theirs) != nil {
 		return nil
 	}
-	if theirs.Copy && theirs.Version > r.version() {
+	if theirs.Copy && theirs.Version > r.edition().Version {
 		r.ask(ctx, from, false)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	own := receipt{Version: r.book.Version}
-	if own.Version > theirs.Version {
-		own.Newer = r.book
-	}
-	text, _ := json.Marshal(own) // it is plain data
+	text, _ := json.Marshal(receipt{r.book.Version, r.book.updateFor(theirs.edition)}) // it is plain data
 	return text
 }
 
-func (r *Reporter) version() uint64 {
+func (r *Reporter) edition() edition {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.book.Version
+	return r.book.edition
 }

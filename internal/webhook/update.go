@@ -1,0 +1,63 @@
+package webhook
+
+import "slices"
+
+// edition names what a relay's book says. Two books with one Last have had the same events.
+type edition struct {
+	Version uint64 `json:"version"`
+	Last    string `json:"last"`
+}
+
+// update brings an older book up to date: by the events that it lacks, or else whole.
+type update struct {
+	Whole *book `json:"whole,omitempty"`
+
+	After  string  `json:"after,omitempty"`
+	Events []Event `json:"events,omitempty"`
+	// Waiting is how many of the newest events are still in the queue.
+	Waiting int `json:"waiting,omitempty"`
+}
+
+// updateFor returns nil unless this book is the newer.
+func (b *book) updateFor(theirs edition) *update {
+	if b.Version <= theirs.Version {
+		return nil
+	}
+	had := slices.IndexFunc(b.recent, func(e Event) bool { return e.ID == theirs.Last })
+	switch {
+	case theirs.Last == b.Last:
+		return &update{After: b.Last, Waiting: len(b.Queue)}
+	case had >= 0:
+		return &update{After: theirs.Last, Events: b.recent[had+1:], Waiting: len(b.Queue)}
+	}
+	return &update{Whole: b}
+}
+
+// take ignores an update that is not newer, or that was made for what the book said before.
+func (b *book) take(version uint64, u *update) {
+	switch {
+	case u == nil || version <= b.Version:
+	case u.Whole != nil:
+		*b = *u.Whole
+	case u.After == b.Last:
+		b.forgetSightings()
+		for _, event := range u.Events {
+			b.apply(event)
+		}
+		b.Version, b.Queue = version, b.Queue[max(0, len(b.Queue)-u.Waiting):]
+	}
+}
+
+// forgetSightings is for a relay that has reported. Another has seen more since.
+func (b *book) forgetSightings() {
+	if !b.sighted {
+		return
+	}
+	b.sighted = false
+	for _, m := range b.Meetings {
+		m.sighting = sighting{}
+		for _, s := range m.Sources {
+			s.sighting = sighting{}
+		}
+	}
+}
