@@ -96,11 +96,12 @@ func TestAFormerReporterTimesAnAbsenceAfresh(t *testing.T) {
 	now, first, second := time.Unix(1e9, 0), newBook("a"), newBook("b")
 	first.observe(now, onRelay("a"), nil)
 	first.copyTo(t, second)
-	second.observe(now.Add(time.Minute), onRelay("a", inspect.Source{ID: 7}), nil)
-	second.observe(now.Add(2*time.Minute), onRelay("a"), nil)
+	first.observe(now, onRelay("a", inspect.Source{ID: 7}), nil)
+	first.copyTo(t, second)
+	second.observe(now.Add(time.Minute), onRelay("a", inspect.Source{ID: 7}, inspect.Source{ID: 8}), nil)
 	second.copyTo(t, first)
-	if first.observe(now.Add(2*time.Minute+time.Second), nil, nil); len(first.Meetings) == 0 {
-		t.Error("a meeting that was seen a second ago has ended")
+	if first.observe(now.Add(time.Minute+time.Second), nil, nil); len(first.Meetings["m"].Sources) != 2 {
+		t.Error("a source that was seen a second ago has ended")
 	}
 }
 
