@@ -82,6 +82,7 @@ type entry struct {
 	// recalled says that the last version was flooded and this one is not. Its home tells the whole
 	// region once more, or a relay that does not follow the meeting would keep the last and never hear of its end.
 	recalled bool
+	heralded bool // see heralds
 	doubt    doubt
 
 	told    peerSet // who has this version
@@ -109,11 +110,13 @@ func (n *Node) ownEntry(key media.SourceKey) *entry {
 func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	m, key := n.meeting(described.Meeting), entryKey{id: uint32(described.ID)}
 	fresh := listing{Source: described}
-	if old := m.entries.Get(key); old != nil && old.state != ended {
+	old := m.entries.Get(key)
+	if old != nil && old.state != ended {
 		fresh.floorAt = old.floorAt
 	}
+	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {
-		e.tap = tap
+		e.tap, e.heralded = tap, moved
 	}
 }
 
@@ -183,7 +186,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	}
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
 	e.recalled = (e.recalled || e.flooded) && !fresh.flooded && fresh.home == n.Mesh.Self()
-	e.flooded = fresh.flooded
+	e.flooded, e.heralded = fresh.flooded, fresh.heralded
 	n.staleEntries.Set(e, struct{}{})
 	if changed || e.key.kind == listenerEntry { // whose home may have restarted
 		n.noteListing(now, e)

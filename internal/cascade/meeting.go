@@ -13,16 +13,18 @@ import (
 
 // meeting is what a relay knows of one meeting that it serves, carries, or has in its region.
 type meeting struct {
-	name        string
-	watches     []watch
-	servedSince mono.Time
-	entries     ordered.Map[entryKey, *entry]
+	name    string
+	watches []watch
+	entries ordered.Map[entryKey, *entry]
 
 	interests []interest
 	regions   mesh.RegionSet // whose entries this relay wants, for itself or for one behind it
 	writes    bool           // as its region has been told
+	found     mesh.RegionSet // have written for it; none is dropped while the meeting lasts
+	searched  mesh.RegionSet // have answered this relay's search, or that of a neighbour
+	searchAt  mono.Time      // when that search began
 
-	orphaned      mesh.RegionSet // wanted by links that are lost
+	orphaned      mesh.RegionSet // see wantAWhile
 	orphanedUntil mono.Time
 
 	floor   protocol.SourceID
@@ -86,7 +88,6 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	case request.Clients > 0:
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
-			m.servedSince = now
 			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
 		}
 		n.greet(now, tap, m)
@@ -139,6 +140,7 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 
 func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	n.holdPin(now, m)
+	asked := n.tendSearch(now, m)
 	if now.Sub(m.countAt) >= countEvery {
 		m.countAt = now
 		n.count(now, m)
@@ -150,7 +152,7 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 		m.orphaned = 0
 		n.shareInterest(now, m)
 	}
-	if len(m.watches) == 0 && m.entries.Len() == 0 && m.orphaned == 0 {
+	if len(m.watches) == 0 && m.entries.Len() == 0 && m.orphaned == 0 && !asked {
 		if n.tended.Delete(m.name); len(m.interests) == 0 {
 			n.meetings.Delete(m.name)
 		}

@@ -50,6 +50,7 @@ type Node struct {
 
 	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
 	flooding bool
+	bearings bearings
 
 	handovers ordered.Map[string, *handover] // by the far region
 
@@ -75,7 +76,6 @@ type neighbour struct {
 	roomy      bool           // all that is asked for may cross
 	reallocate bool
 	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
-	idle       idle
 }
 
 // peerSet is a set of the relays of this region, and of its trunks.
@@ -137,10 +137,6 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, m := range n.staleMeetings.Drain() {
 		n.shareInterest(now, m)
 	}
-	for _, to := range n.neighbours {
-		n.stateIdle(now, to, &to.idle.near)
-		n.stateIdle(now, to, &to.idle.far)
-	}
 	for e := range n.staleEntries.Drain() {
 		n.shareEntry(now, e)
 	}
@@ -158,6 +154,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 
 func (n *Node) tick(now mono.Time) {
 	n.tendFlooding(now)
+	n.takeBearings(now)
 	for _, m := range n.tended.All() {
 		n.tendMeeting(now, m)
 	}
@@ -206,8 +203,8 @@ func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
 // upper is a Node as its mesh sees it.
 type upper Node
 
-func (u *upper) PeerUp(now mono.Time, peer *mesh.Peer) {
-	up := &neighbour{Peer: peer, roomy: true, reallocate: true, idle: idle{since: now}}
+func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
+	up := &neighbour{Peer: peer, roomy: true, reallocate: true}
 	if peer.OnTrunk() {
 		up.bit.trunks = 1 << peer.Region
 		(*Node)(u).takeOver(up)
@@ -235,8 +232,10 @@ func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
 func (u *upper) PeerReloaded(peer *mesh.Peer) {
 	n := (*Node)(u)
 	reloaded := n.neighbour(peer)
+	listed := n.Mesh.Listed()
 	for _, m := range n.meetings.All() {
-		n.noteInterest(m, m.interestOf(reloaded))
+		m.searched &= listed                                  // the number of a region that has gone may be given to another
+		n.noteInterest(n.nextTick, m, m.interestOf(reloaded)) // a question is never taken for older than it is
 		for _, e := range m.entries.All() {
 			e.untell(reloaded)
 		}

@@ -78,7 +78,7 @@ func TestOtherPeoplesMeetingsCostARelayNoEntryAndNoTraffic(t *testing.T) {
 		t.Errorf("%s knows of %d meetings of other regions", b[0].Name, got)
 	}
 
-	// Nor do they slow a takeover, where a gateway is told of them all again.
+	// Nor do they slow a takeover.
 	w.sender[[2]int{1, 2}].down = true
 	since := w.now
 	w.run(100 * time.Millisecond)

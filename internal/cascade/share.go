@@ -39,9 +39,12 @@ func (n *Node) tendFlooding(now mono.Time) {
 // shareEntry sends an entry to each neighbour that should have it from this relay.
 func (n *Node) shareEntry(now mono.Time, e *entry) {
 	wanting := e.meeting.wanting(e.home.Region)
+	if e.home == n.Mesh.Self() && e.meeting.searched != 0 {
+		e.heralded = false // its region is known
+	}
 	var message pack.Writer
 	for _, to := range n.neighbours {
-		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to)) && !n.holdsBack(now, e, to)
+		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to) || n.heralds(e, to)) && !n.holdsBack(now, e, to)
 		if !owed && (!e.recalled || to.OnTrunk()) {
 			continue
 		}
@@ -91,7 +94,7 @@ func (n *Node) dropOlder(now mono.Time, m *meeting, fresh *entry) {
 
 func (e *entry) marshal(now mono.Time) pack.Writer {
 	w := pack.Writer{kindEntry}.Text(e.meeting.name).Uint32(uint32(e.home.ID)).Uint(e.version).
-		Byte(byte(max(0, e.expires.Sub(now)) / tick)).Byte(byte(e.state)).Byte(byte(e.key.kind)).Bool(e.flooded)
+		Byte(byte(max(0, e.expires.Sub(now)) / tick)).Byte(byte(e.state)).Byte(byte(e.key.kind)).Bool(e.flooded).Bool(e.heralded)
 	if e.key.kind != sourceEntry {
 		if w = w.Uint(uint64(e.clients)); e.pin.at != 0 {
 			w = w.Uint(e.pin.at).Uint32(uint32(e.pin.source))
@@ -112,7 +115,7 @@ func (e *entry) marshal(now mono.Time) pack.Writer {
 func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 	name := r.Text()
 	fresh := entry{home: n.Mesh.Relay(cluster.RelayID(r.Uint32())), version: r.Uint(), expires: now.Add(time.Duration(r.Byte()) * tick)}
-	fresh.state, fresh.key.kind, fresh.flooded = state(r.Byte()), entryKind(r.UintUpTo(uint64(listenerEntry))), r.Bool()
+	fresh.state, fresh.key.kind, fresh.flooded, fresh.heralded = state(r.Byte()), entryKind(r.UintUpTo(uint64(listenerEntry))), r.Bool(), r.Bool()
 	if fresh.key.kind != sourceEntry {
 		if fresh.clients = int(uint32(r.Uint())); len(r.Rest()) > 0 {
 			fresh.pin = pin{r.Uint(), protocol.SourceID(r.Uint32())}
@@ -137,11 +140,16 @@ func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
 	if fresh.key.id = uint32(fresh.ID); fresh.key.kind != sourceEntry {
 		fresh.key = keyOf(fresh.key.kind, fresh.home)
 	}
-	if m := n.meetings.Get(name); !n.keeps(m, &fresh) {
+	m := n.meetings.Get(name)
+	if m != nil && fresh.heralded && !n.keeps(m, &fresh) {
+		n.wantAWhile(now, m, 1<<fresh.home.Region)
+	}
+	if !n.keeps(m, &fresh) {
 		n.dropOlder(now, m, &fresh)
 		return
 	}
 	fresh.meeting = n.meeting(name)
+	n.find(fresh.meeting, 1<<fresh.home.Region)
 	n.update(now, &fresh)
 	n.adoptPin(now, fresh.meeting, fresh.pin)
 }

@@ -50,9 +50,6 @@ func (l *Link) SendMessage(message []byte, urgency Urgency) {
 	}
 }
 
-// Backlog is the bytes of messages that the peer has yet to acknowledge.
-func (l *Link) Backlog() int { return len(l.outbox.unacked) }
-
 type outbox struct {
 	unacked   []byte
 	acked     int64 // the offset of unacked in the stream
