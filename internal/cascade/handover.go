@@ -16,13 +16,13 @@ const (
 	// handoverSlack is how long after that news a link's end may be noticed, and still be the same end.
 	handoverSlack = 50 * time.Millisecond
 	// crossedPerMessage keeps a message within a packet.
-	crossedPerMessage = 40
+	crossedPerMessage = 20
 )
 
-// crossed is the last of each layer of a source that an earlier link may have carried.
+// crossed is what an earlier link may have carried of each layer of a source.
 type crossed struct {
 	incarnation uint32
-	last        [protocol.LayerCount]media.Seq
+	layers      [protocol.LayerCount]position
 }
 
 // handover is what a trunk's last link has carried away from this region.
@@ -49,7 +49,8 @@ func (n *Node) handOver(now mono.Time, old *neighbour) {
 		w := &messages[len(messages)-1]
 		*w = w.Uint16(key.Meeting).Uint32(uint32(key.ID)).Uint(uint64(s.incarnation))
 		for layer := range s.streams {
-			*w = w.Uint32(uint32(s.streams[layer].lastSent(old)))
+			p := s.streams[layer].crossed(old)
+			*w = w.Uint32(uint32(p.after)).Uint(p.missing)
 		}
 	}
 	for _, message := range messages {
@@ -61,6 +62,18 @@ func (n *Node) handOver(now mono.Time, old *neighbour) {
 			}
 		}
 	}
+}
+
+// crossed is how far a link has carried a stream. A packet that was still being repaired on its way
+// here when the link stopped is missing from that.
+func (st *stream) crossed(by *neighbour) position {
+	p := position{after: st.lastSent(by)}
+	for i := media.Seq(1); i < positionSpan && st.forgot+i < p.after; i++ {
+		if c := st.at(p.after - i); c == nil || !c.sent.has(by) && !c.from.has(by) {
+			p.missing |= 1 << i
+		}
+	}
+	return p
 }
 
 func (st *stream) lastSent(to *neighbour) media.Seq {
@@ -81,8 +94,8 @@ func (n *Node) receiveCrossed(now mono.Time, r *pack.Reader) {
 	}
 	for h.at = now; r.More(); {
 		key, c := readKey(r), crossed{incarnation: uint32(r.Uint())}
-		for layer := range c.last {
-			c.last[layer] = media.Seq(r.Uint32())
+		for layer := range c.layers {
+			c.layers[layer] = position{media.Seq(r.Uint32()), r.Uint()}
 		}
 		if r.OK() {
 			h.sources[key] = c
@@ -112,9 +125,9 @@ func (n *Node) tendHandovers(now mono.Time) {
 	}
 }
 
-// beyondHandover reports whether a packet follows all that earlier links have carried, and whether that is known.
+// beyondHandover reports whether earlier links have not carried a packet, and whether that is known.
 func (s *source) beyondHandover(to *neighbour, layer protocol.Layer, seq media.Seq) (beyond, known bool) {
 	c, known := to.crossed[s.key]
 	known = known && c.incarnation == s.incarnation
-	return known && seq > c.last[layer], known
+	return known && c.layers[layer].lacks(seq), known
 }
