@@ -51,6 +51,7 @@ func (st *stream) askRest(had position) { st.need.rest = st.need.rest.and(had) }
 
 // resume asks for what a stream has missed since it last flowed, if that was lately.
 func (st *stream) resume(now mono.Time) {
+	st.need.askedAt = 0 // the parent has dropped any need that came without demand
 	if now.Sub(st.newestAt) < resumeSpan {
 		st.askRest(st.position())
 	}

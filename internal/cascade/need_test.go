@@ -1,0 +1,26 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/protocol"
+)
+
+// A parent drops a need for a layer that it has not been asked for.
+func TestANeedThatCameAheadOfItsDemandDoesNotSilenceTheNext(t *testing.T) {
+	w := newWorld(t, []int{2})
+	home, viewer := w.relays["a0"], w.relays["a1"]
+	home.publish(1, 1)
+	viewer.send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.run(3 * time.Second)
+	need := feed.WantKeyframe{Source: media.KeyOf(meeting, 1), Incarnation: 1, Layer: protocol.Low}
+	viewer.send(need)
+	w.run(10 * time.Millisecond)
+	viewer.send(feed.Want{Meeting: meeting, Source: 1, Layers: media.Only(protocol.Low)}, need)
+	if w.run(100 * time.Millisecond); len(viewer.frames[protocol.Low]) == 0 {
+		t.Error("no keyframe has come")
+	}
+}
