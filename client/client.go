@@ -88,7 +88,7 @@ func start(config Config) (*Client, error) {
 	c.assembler = newAssembler(&c.config, c.callbacks, func() { c.core.RequestKeyframes(mono.Now()) })
 	coreConfig.Media = c.assembler.hooks()
 	coreConfig.Hooks = clientcore.Hooks{
-		Message: c.onMessage, Connected: c.onConnected, Disconnected: c.onDisconnected,
+		Message: c.onMessage, OwnStatus: c.onMessage, Connected: c.onConnected, Disconnected: c.onDisconnected,
 		Reply: c.onReply, Keyframe: c.onKeyframe, Ended: c.onEnded,
 	}
 	c.driver = newDriver(config.HTTPClient)

@@ -44,6 +44,7 @@ type Client struct {
 	publications []protocol.Publication
 	wishes       wishes
 	gone         goneList
+	stalls       stalls
 	promised     bool // its session has been acknowledged, to it or to an earlier client
 	established  bool // it has been in, with media
 	ended        bool
@@ -122,6 +123,7 @@ func (c *Client) Advance(now mono.Time) {
 	c.sender.Advance(now)
 	c.advanceWishes(now)
 	c.advanceSearch(now)
+	c.advanceStalls(now)
 	c.schedule()
 }
 
@@ -136,12 +138,18 @@ func (c *Client) schedule() {
 	if c.former != nil {
 		c.due = min(c.due, c.former.deadline())
 	}
+	if c.watchesStalls() {
+		c.due = min(c.due, max(c.stalls.checkAt, 1))
+	}
 }
 
 // HandleMessage takes one WebSocket message.
 func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.Time) {
 	if h := c.home; h != nil && h.id == conn {
 		h.hear(now)
+		if c.config.Hooks.OwnStatus != nil {
+			c.stalls.note(message, c.wishes.view, now)
+		}
 		c.handleHomeMessage(h, message, now)
 	} else if f := c.former; f != nil && f.id == conn {
 		c.handleFormerMessage(f, message, now)

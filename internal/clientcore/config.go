@@ -77,6 +77,9 @@ type Hooks struct {
 	// Message sees each message of the relay that is, or is becoming, the home, after the client
 	// has acted on it. The Transport sees those of all connections, in both directions.
 	Message func(*protocol.Message)
+	// OwnStatus is given a Status that the client raises itself, for a source that has had no media
+	// and no reason for nearly three seconds, and another when that is over.
+	OwnStatus func(*protocol.Message)
 	// Joining says that conn won the race and that a Join is about to be sent on it. Slots count afresh.
 	// Media of earlier connections has all been handed up, unless one has not been hung up: see receive.Receiver.Retire.
 	Joining func(conn ConnID, relay protocol.Relay)

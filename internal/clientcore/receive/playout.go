@@ -59,6 +59,16 @@ func (p *Playout) Marks() []protocol.Mark {
 	return marks
 }
 
+// PlayedAt is when a packet of a source was last handed up, or zero.
+func (p *Playout) PlayedAt(source protocol.SourceID) (at mono.Time) {
+	for _, s := range p.streams {
+		if s.source == source {
+			at = max(at, s.at)
+		}
+	}
+	return at
+}
+
 func (s *stream) holds(packet *Packet) bool {
 	return s != nil && s.source == packet.Source && s.last.Layer() == packet.Origin.Layer()
 }
