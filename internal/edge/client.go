@@ -91,13 +91,8 @@ func (c *Client) Connect(now mono.Time, link Link) {
 		return
 	}
 	c.link, c.wire.overhead, c.connectedAt = link, link.Overhead(), now
-	c.begin(now)
-}
-
-// begin starts the slots' waits afresh.
-func (c *Client) begin(now mono.Time) {
 	for _, s := range c.showing {
-		s.seatedAt, s.changedAt = now, now
+		s.seatedAt, s.changedAt = min(now, s.seatedAt.Add(usualHandshake)), now
 	}
 	c.reviewSoon(now)
 }

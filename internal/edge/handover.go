@@ -80,7 +80,10 @@ func (c *Client) TakeOver(now mono.Time, marks []protocol.Mark) {
 	if c.hearing != nil {
 		c.hearing.resume(now, marks, c.movedAt != 0)
 	}
-	c.begin(now)
+	for _, s := range c.showing {
+		s.seatedAt, s.changedAt = now, now
+	}
+	c.reviewSoon(now)
 }
 
 // stillHeld starts a client without marks if they are overdue.

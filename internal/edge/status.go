@@ -14,6 +14,8 @@ const (
 	// stalledAfter is longer than any wait at the keyframe gate, and leaves the notice time to
 	// reach the client within three seconds.
 	stalledAfter = 1800 * time.Millisecond
+	// usualHandshake is the most of the time before Connect that does not count as a slot's wait.
+	usualHandshake = 500 * time.Millisecond
 )
 
 // retell matches no status, so that the next one is sent even if it is the same as the last.
