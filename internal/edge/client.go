@@ -68,7 +68,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	c.handover.held = session.Overlap
 	c.takeMarks(now, session.Resumed, session.Marks)
 	if len(session.Tracks) > 0 {
-		c.sender = newSender(&session)
+		c.sender = newSender(now, &session)
 		s.senders = append(s.senders, c)
 	}
 	if last := len(s.vacant) - 1; last >= 0 {

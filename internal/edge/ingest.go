@@ -65,12 +65,16 @@ func (u *uplink) restart() {
 	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate, losses: losses{before: max(u.losses.before, u.losses.highest)}}
 }
 
-func newSender(session *Session) *sender {
+// newSender shuts its gates, since a sender whose session was lost may just have been asked by another relay.
+func newSender(now mono.Time, session *Session) *sender {
 	s := &sender{participant: session.Participant, name: session.Name, formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never}
 	for _, section := range session.Tracks {
 		t := &track{mid: section.MID, layers: make([]uplink, min(max(len(section.Layers), 1), protocol.LayerCount))}
 		for i := range min(len(section.Layers), len(t.layers)) {
 			t.layers[i] = uplink{SendLayer: section.Layers[i], layer: protocol.Layer(i)}
+		}
+		for i := range t.layers {
+			t.layers[i].gate.shut(now)
 		}
 		s.tracks = append(s.tracks, t)
 	}

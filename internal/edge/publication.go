@@ -118,8 +118,6 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 		t.layers[i].heardAt = now
 		if c.resumed {
 			t.layers[i].gate.shut(now)
-		} else if started := c.shard.started; started != 0 {
-			t.layers[i].gate.shut(started)
 		}
 	}
 	if t.source.Kind == media.Microphone {

@@ -35,8 +35,6 @@ type Config struct {
 	TileHold time.Duration
 	// MaxSources is how many sources a meeting may list before new ones are refused. Zero means any number.
 	MaxSources int
-	// Started is when the process did. The one before it may just have asked a sender for a keyframe.
-	Started mono.Time
 	// Epoch is the date at mono.Time zero, for sender reports.
 	Epoch time.Time
 }
@@ -47,7 +45,6 @@ type Shard struct {
 	random     *rand.Rand
 	cadence    cadence
 	epoch      time.Time
-	started    mono.Time
 	maxSources int
 
 	meetings   map[string]*meeting
@@ -98,7 +95,6 @@ func NewShard(config Config) *Shard {
 		sources:    map[media.SourceKey]*source{},
 		publishers: map[incarnationKey]*Client{},
 		senderWake: mono.Never,
-		started:    config.Started,
 	}
 }
 

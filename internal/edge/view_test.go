@@ -157,6 +157,7 @@ func TestResume(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t)
 			w.addCameras(1)
+			w.run(400 * ms) // so that its gate is open by the move, and its first keyframe is still cached
 			old := w.addViewer(viewerSession(1), netem.Shape{})
 			old.watch(1)
 			w.run(200 * ms)

@@ -72,7 +72,6 @@ func newLoop(pool *Pool, reads bool) (*loop, error) {
 		Random:     rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		MaxSources: pool.config.MaxSources,
 		TileHold:   pool.config.TileHold,
-		Started:    mono.Now(),
 		Epoch:      time.Now().Add(-time.Duration(mono.Now())),
 	})
 	l.tap = pool.config.Tap(func(events []feed.Event) {

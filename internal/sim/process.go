@@ -87,7 +87,7 @@ func newProcess(h *host) *process {
 	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
-			Random: random(), Started: p.now(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
+			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
 		})
 	}
 	var err error
