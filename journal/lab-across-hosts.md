@@ -35,7 +35,7 @@ One host is a group of one. It makes the same record and the same merge, so ever
   400 relays had that fault, and so did four of the all-hands. The test of four hosts now checks where clients land, and fails without the call.
 - **The audit fell behind by being behind.** One list held all waiting crossings, and was copied as it grew. At full size the first host was killed, most
   likely for memory. Lists of 5 ms each brought the next run through in 8.5 GB.
-- **A resume with no marks can repeat a keyframe**, if the new relay's whole feed is seconds behind the old one's. One client saw that in the run that drowned. Relays now remember for a minute how quickly a stream can come.
+- **A resume with no marks can repeat a keyframe**, if the new relay's whole feed is seconds behind the old one's. One client saw that in the run that drowned. Relays now [ask the source's home](asking-the-home.md).
 
 ## Wrong guesses
 

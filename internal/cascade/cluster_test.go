@@ -60,6 +60,7 @@ type relay struct {
 	pinned  bool
 	sound   []*media.Frame
 	count   int
+	vouched []feed.Vouched
 	frames  [protocol.LayerCount][]*media.Frame
 	asked   [protocol.LayerCount]int // keyframes
 	key     [protocol.LayerCount]bool
@@ -192,6 +193,8 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.floor, r.pinned = e.Source, e.Pinned
 	case feed.CountChanged:
 		r.count = e.Count
+	case feed.Vouched:
+		r.vouched = append(r.vouched, e)
 	case feed.KeyframeWanted:
 		r.asked[e.Layer]++
 		r.key[e.Layer] = true

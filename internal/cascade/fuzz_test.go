@@ -16,6 +16,7 @@ import (
 // is that no relay panics or hangs, and that the links stay within their MTU.
 func FuzzMessages(f *testing.F) {
 	const greeting, status, advert, interest, entry, demand, withheld, need = 0, 1, 2, 16, 17, 18, 19, 20
+	const question, answer = 22, 23
 	id := func(name string) uint32 { return uint32(cluster.IDOf(name)) }
 	about := func(kind byte) pack.Writer {
 		return pack.Writer{kind}.Uint16(media.KeyOf(meeting, 1).Meeting).Uint32(1)
@@ -32,6 +33,8 @@ func FuzzMessages(f *testing.F) {
 		pack.Writer(nil).Fixed(listing).Byte(0).Bool(false).Bool(true).Uint32(1).Uint(2).Byte(0).Byte(0).Text("ada").Text("Ada").Uint(7).Uint(0).Uint(1).Uint(2).Uint(3),
 		about(demand).Byte(7).Byte(4),
 		about(withheld).Byte(6),
+		pack.Writer{question, 9}.Uint32(id("a0")).Fixed(about(0)[1:]).Uint32(7).Uint32(id("b0")),
+		pack.Writer{answer, 9}.Uint32(id("b0")).Fixed(about(0)[1:]).Uint32(7).Uint(1).Uint32(9).Bool(true).Uint(2).Uint(40),
 		about(need).Uint(1).Byte(0).Bool(true).Uint32(uint32(media.FirstCycle)),
 	}
 	for i, seed := range seeds {

@@ -29,6 +29,8 @@ const (
 	kindWithheld
 	kindNeed
 	kindCrossed
+	kindQuestion
+	kindAnswer
 )
 
 // Tap numbers a shard of the edge.
@@ -53,6 +55,7 @@ type Node struct {
 	bearings bearings
 
 	handovers ordered.Map[string, *handover] // by the far region
+	vouching  vouching
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]
@@ -116,6 +119,8 @@ func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
 		n.want(now, tap, r)
 	case feed.WantKeyframe:
 		n.wantKeyframe(now, r)
+	case feed.AskHome:
+		n.askHome(r)
 	case feed.Publish:
 		n.publish(now, tap, r.Source)
 	case feed.Unpublish:
@@ -149,7 +154,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, s := range n.staleSources.Drain() {
 		n.reconcile(now, s)
 	}
-	return min(n.nextTick, n.nextMove(), n.Mesh.Flush(now))
+	return min(n.nextTick, n.nextMove(), n.advanceVouching(now), n.Mesh.Flush(now))
 }
 
 func (n *Node) tick(now mono.Time) {
@@ -279,5 +284,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveNeed(from, &r)
 	case kindCrossed:
 		n.receiveCrossed(now, &r)
+	case kindQuestion, kindAnswer:
+		n.receiveLetter(message)
 	}
 }

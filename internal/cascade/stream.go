@@ -14,8 +14,6 @@ import (
 const (
 	// maxCached is the most sequence numbers that one stream's cache spans.
 	maxCached = 8192
-	// maxHeld bounds a replayed packet's age. It can wait in a cache at each hop.
-	maxHeld = 3 * feed.CacheSpan
 	// repairWait is how long a missing packet holds a stream up before a keyframe is asked for as
 	// well. It covers two tries on a long trunk.
 	repairWait = 400 * time.Millisecond
@@ -138,13 +136,6 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 		}
 		frame := &n.frames.Take(1, 32)[0]
 		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
-		// Frames are assembled only while a tap watches, so the first ones may have lain here for long.
-		frame.Held = now.Sub(st.at(start).at)
-		if st.at(start).trail.Replay {
-			frame.Held = max(frame.Held, min(maxHeld, now.Sub(s.entry.born)))
-		}
-		// A client can outrun a frame. Half as much again covers jitter, and is less than a round trip.
-		frame.Held += n.Mesh.Delay(s.entry.home) * 3 / 2
 		for seq := start; seq < end; seq++ {
 			if packet := st.at(seq).Packet; !isPadding(packet) {
 				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)

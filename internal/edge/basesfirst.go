@@ -16,7 +16,7 @@ const basesFirstSpan = 2*feed.KeyframeInterval + 800*time.Millisecond
 // has shed a base layer, a client has lost chains that others still play. Those come back before any higher layer.
 func (s *slot) yieldsToBases(now mono.Time, layer protocol.Layer) bool {
 	c := s.client
-	lostAt := max(c.movedAt, c.mile.shedAt)
+	lostAt := max(c.move.unmarkedAt(), c.mile.shedAt)
 	if lostAt == 0 || now.Sub(lostAt) > basesFirstSpan || s.offered()&upTo(layer) == only(layer) {
 		return false
 	}

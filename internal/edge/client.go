@@ -40,8 +40,8 @@ type Client struct {
 	floorLayers media.LayerSet
 	tracking    bool // its explicit stage has been keeping up with the floor
 	progress    map[protocol.SourceID]*progress
-	// movedAt is set for a client that resumed without saying what it has had.
-	movedAt     mono.Time
+	move        move
+	arrivedAt   mono.Time // from another relay; zero for a new client
 	connectedAt mono.Time
 
 	meeting  *meeting
@@ -66,7 +66,9 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	}
 	c.scout = newSlot(c, 0, SlotTrack{})
 	c.handover.held = session.Overlap
-	c.takeMarks(now, session.Resumed, session.Marks)
+	if session.Resumed || len(session.Marks)+len(session.Gone) > 0 {
+		c.arrivedAt = now
+	}
 	if len(session.Tracks) > 0 {
 		c.sender = newSender(now, &session)
 		s.senders = append(s.senders, c)
@@ -79,8 +81,10 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
 		s.footprints = append(s.footprints, nil)
 	}
-	c.veilGone(now, session.Gone)
 	s.meeting(session.Meeting).admit(now, c)
+	if c.arrivedAt != 0 {
+		c.takeMarks(now, session.Marks)
+	}
 	c.listen(now, &session)
 	return c
 }

@@ -95,7 +95,8 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 		case hasHad && !originOf(first).After(had.origin), now.Sub(frame.Ready) > feed.CacheSpan:
 			return nil
 		case frame.Key():
-			if s.client.mayHaveHad(s.source, frame) || !s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact && !had.elsewhere) {
+			if !hasHad && s.client.mayHaveHad(now, &s.source.streams[layer], first.Seq) ||
+				!s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact && !had.elsewhere) {
 				return nil
 			}
 			return frame
@@ -107,17 +108,12 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 	return nil
 }
 
-// mayHaveHad reports whether a client that resumed with no marks may have had a keyframe from its
-// old relay.
-func (c *Client) mayHaveHad(src *source, key *media.Frame) bool {
-	return c.movedAt != 0 && key.Ready.Add(-max(key.Held, src.lateness(key))) <= c.movedAt
-}
-
 // worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,
 // lead to a live picture sooner than a fresh keyframe would.
 func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int) bool {
 	key, newest := frames[0], frames[len(frames)-1]
-	age := max(now.Sub(key.Ready), arrivalOf(newest).capturedAfter(arrivalOf(key))+now.Sub(newest.Ready))
+	span := time.Duration(int32(newest.Packets[0].Timestamp-key.Packets[0].Timestamp)) * time.Second / videoClockRate
+	age := max(now.Sub(key.Ready), span+now.Sub(newest.Ready))
 	switch {
 	case len(frames) == 1:
 		return true

@@ -36,7 +36,7 @@ func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
 	c.Publish(nil)
 	c.stopListening()
 	// Marks must cover all that the client has had, and that is not known so soon after a move without any.
-	unknown := c.handover.held || c.movedAt != 0 && now.Sub(c.movedAt) < feed.FrameSpan
+	unknown := c.handover.held || c.move.unmarkedAt() != 0 && now.Sub(c.move.at) < marksCover
 	for _, s := range c.showing {
 		// On a thin last mile two relays would each take the room that they see, so only base layers play on.
 		thin := c.mile.limited && s.playing != protocol.Low
@@ -48,7 +48,7 @@ func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
 		return nil
 	}
 	for _, src := range c.meeting.listed {
-		if src.Kind == media.Microphone && c.hearing != nil && now.Sub(src.voice.heardAt) < deafAfterMove {
+		if src.Kind == media.Microphone && c.hearing != nil && now.Sub(src.voice.heardAt) < marksCover {
 			marks = append(marks, protocol.Mark{Source: src.key.ID, Origin: src.voice.last})
 		}
 	}
@@ -76,9 +76,9 @@ func (c *Client) TakeOver(now mono.Time, marks []protocol.Mark) {
 	for _, p := range c.progress {
 		*p = progress{}
 	}
-	c.takeMarks(now, true, marks)
+	c.takeMarks(now, marks)
 	if c.hearing != nil {
-		c.hearing.resume(now, marks, c.movedAt != 0)
+		c.hearing.resume(now, marks)
 	}
 	for _, s := range c.showing {
 		s.seatedAt, s.changedAt = now, now
@@ -94,10 +94,9 @@ func (c *Client) stillHeld(now mono.Time) bool {
 	return c.handover.held
 }
 
-func (c *Client) takeMarks(now mono.Time, resumed bool, marks []protocol.Mark) {
-	if c.movedAt = 0; resumed && len(marks) == 0 {
-		c.movedAt = now
-	}
+func (c *Client) takeMarks(now mono.Time, marks []protocol.Mark) {
+	c.move = move{at: now, marked: len(marks) > 0}
+	c.meeting.noteMove(now)
 	for _, mark := range marks {
 		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {
 			c.progressOf(mark.Source)[layer] = position{origin: mark.Origin, intact: mark.Intact, elsewhere: mark.Playing, at: now}

@@ -17,9 +17,6 @@ const (
 	displaceBy = 6 * fadeStep
 	// idleAfter is the silence after which a slot is anybody's.
 	idleAfter = 200 * time.Millisecond
-	// deafAfterMove is how far one relay can lag another. A client that resumes without saying what
-	// it has had gets no sound for so long.
-	deafAfterMove = 300 * time.Millisecond
 )
 
 // hearing is the part of a client that receives sound.
@@ -28,9 +25,9 @@ type hearing struct {
 	participant string
 	payloadType uint8
 	extensions  Extensions
-	// A client that has resumed gets nothing before from, and nothing up to its marks until marksUntil.
-	from, marksUntil mono.Time
-	marks            []protocol.Mark
+	// A client that has resumed gets nothing up to its marks until marksUntil.
+	marksUntil mono.Time
+	marks      []protocol.Mark
 }
 
 // voice is how a microphone sounds at this shard.
@@ -52,7 +49,7 @@ func (c *Client) listen(now mono.Time, session *Session) {
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0
 	}
-	h.resume(now, session.Marks, c.movedAt != 0)
+	h.resume(now, session.Marks)
 	for _, ssrc := range session.Voices[:min(len(session.Voices), protocol.MaxVoices)] {
 		h.ears = append(h.ears, newEar(ssrc, c.shard.random))
 	}
@@ -62,10 +59,8 @@ func (c *Client) listen(now mono.Time, session *Session) {
 	}
 }
 
-func (h *hearing) resume(now mono.Time, marks []protocol.Mark, unmarked bool) {
-	if h.marks, h.marksUntil, h.from = marks, now.Add(positionSpan), 0; unmarked {
-		h.from = now.Add(deafAfterMove)
-	}
+func (h *hearing) resume(now mono.Time, marks []protocol.Mark) {
+	h.marks, h.marksUntil = marks, now.Add(positionSpan)
 }
 
 func (c *Client) stopListening() {
@@ -103,14 +98,14 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	if !ok {
 		return
 	}
-	if origin := originOf(packet); now.Sub(src.voice.heardAt) >= deafAfterMove || origin.After(src.voice.last) {
+	if origin := originOf(packet); now.Sub(src.voice.heardAt) >= marksCover || origin.After(src.voice.last) {
 		src.voice.last = origin
 	}
 	src.voice.heardAt = now
 	src.voice.fadesAt = max(src.voice.fadesAt, now.Add(time.Duration(media.Silence-sound.Level)*fadeStep))
 	for _, c := range src.meeting.listeners {
 		h := c.hearing
-		if c.link == nil || c.handover.held || h.participant == src.Participant || now < h.marksUntil && h.mayHaveHad(now, packet) {
+		if c.link == nil || c.handover.held || h.participant == src.Participant || c.mayHaveHeard(now, src, packet) {
 			continue
 		}
 		if e := h.earFor(now, src); e != nil {
@@ -119,10 +114,13 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	}
 }
 
-func (h *hearing) mayHaveHad(now mono.Time, packet *media.Packet) bool {
-	return now < h.from || slices.ContainsFunc(h.marks, func(mark protocol.Mark) bool {
-		return mark.Source == packet.Source.ID && !originOf(packet).After(mark.Origin)
-	})
+func (c *Client) mayHaveHeard(now mono.Time, src *source, packet *media.Packet) bool {
+	if h := c.hearing; now < h.marksUntil {
+		if i := slices.IndexFunc(h.marks, func(mark protocol.Mark) bool { return mark.Source == src.key.ID }); i >= 0 {
+			return !originOf(packet).After(h.marks[i].Origin)
+		}
+	}
+	return c.mayHaveHad(now, &src.streams[protocol.Low], packet.Seq)
 }
 
 // earFor returns the slot that a voice has, or else the one that has been idle longest, or else that of a far weaker voice.

@@ -32,6 +32,7 @@ type meeting struct {
 	sources map[protocol.SourceID]*source
 	listed  []*source // those in the directory, in the order that they came
 	wholeAt mono.Time // when listed has had the time to fill
+	movedAt mono.Time // the latest of its clients' moves
 
 	floor, lastFloor protocol.SourceID
 	floorSince       mono.Time
@@ -82,30 +83,36 @@ func (m *meeting) admit(now mono.Time, c *Client) {
 	c.meeting = m
 	m.clients = append(m.clients, c)
 	m.tellWatch() // at once, since a Publish must follow its Watch
-	c.listOwed = c.resumed && now < m.wholeAt
-	if m.floorNotice == nil && c.resumed { // or it would go on believing its last relay
+	if c.listOwed = c.arrivedAt != 0; !c.listOwed {
+		c.notify(m.list())
+	} else if m.floorNotice == nil { // or it would go on believing its last relay
 		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})
 	}
-	for _, notice := range []*Notice{m.list(!c.listOwed), m.floorNotice, m.countNotice} {
-		if notice != nil {
-			c.notify(notice)
-		}
+	if m.floorNotice != nil && c.mayKnowSpeaker(m.floor) {
+		c.notify(m.floorNotice)
+	}
+	if m.countNotice != nil {
+		c.notify(m.countNotice)
 	}
 }
 
-func (m *meeting) list(full bool) *Notice {
-	if full && m.directory != nil {
-		return m.directory
+// list is the full list, for a client that may know of every source.
+func (m *meeting) list() *Notice {
+	if m.directory == nil {
+		m.directory = m.listSince(0)
 	}
-	message := protocol.Message{Type: protocol.Sources, Full: full}
+	return m.directory
+}
+
+// listSince is a full list of the sources that have been vouched for since a client arrived.
+func (m *meeting) listSince(arrivedAt mono.Time) *Notice {
+	message := protocol.Message{Type: protocol.Sources, Full: true}
 	for _, src := range m.listed {
-		message.Sources = append(message.Sources, src.describe())
+		if arrivedAt <= src.word.liveAfter {
+			message.Sources = append(message.Sources, src.describe())
+		}
 	}
-	notice := newNotice(message)
-	if full {
-		m.directory = notice
-	}
-	return notice
+	return newNotice(message)
 }
 
 func (m *meeting) dismiss(c *Client) {
@@ -136,12 +143,6 @@ func (m *meeting) tellWatch() {
 	}
 }
 
-func (m *meeting) broadcast(message protocol.Message) *Notice {
-	notice := newNotice(message)
-	m.tellAll(notice)
-	return notice
-}
-
 func (m *meeting) tellAll(notice *Notice) {
 	for _, c := range m.clients {
 		c.notify(notice)
@@ -150,7 +151,12 @@ func (m *meeting) tellAll(notice *Notice) {
 
 func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID, pinned bool) {
 	if id != m.floor || pinned != m.pinned {
-		m.floorNotice, m.pinned = m.broadcast(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned}), pinned
+		m.floorNotice, m.pinned = newNotice(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned}), pinned
+		for _, c := range m.clients {
+			if c.mayKnowSpeaker(id) {
+				c.notify(m.floorNotice)
+			}
+		}
 	}
 	if id == m.floor {
 		return
@@ -195,9 +201,6 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 	src := m.source(event.ID)
 	before, wasListed := src.SourceChanged, src.listed
 	src.SourceChanged, src.listed = event, true
-	if before.Unreachable && !event.Unreachable {
-		src.trustedAt = now.Add(newsWithin)
-	}
 	if !wasListed {
 		m.listed = append(m.listed, src)
 		m.shard.sources[src.key] = src
@@ -205,7 +208,12 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 	}
 	if !wasListed || liveLayers(before.Rates) != liveLayers(event.Rates) || before.Name != event.Name || before.Codec != event.Codec {
 		m.directory = nil
-		m.broadcast(protocol.Message{Type: protocol.Sources, Sources: []protocol.Source{src.describe()}})
+		listing := src.listing()
+		for _, c := range m.clients {
+			if c.mayKnowOf(src) {
+				c.notify(listing)
+			}
+		}
 	}
 	// A mere change of rates waits for each viewer's next review.
 	if !wasListed || before.Incarnation != event.Incarnation {
@@ -220,13 +228,16 @@ func (m *meeting) removeSource(now mono.Time, id protocol.SourceID) {
 	if src == nil || !src.listed {
 		return
 	}
-	src.listed, m.directory = false, nil
+	src.listed, src.word, m.directory = false, word{}, nil
 	m.listed = slices.DeleteFunc(m.listed, func(other *source) bool { return other == src })
 	delete(m.shard.sources, src.key)
-	m.broadcast(protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{id}})
+	m.tellAll(newNotice(protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{id}}))
 	src.restart(now)
 	src.wantVoice()
-	src.markChanged()
+}
+
+func (src *source) listing() *Notice {
+	return newNotice(protocol.Message{Type: protocol.Sources, Sources: []protocol.Source{src.describe()}})
 }
 
 func (src *source) describe() protocol.Source {

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -8,100 +10,118 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/media"
-	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
 
-func TestAKeyframeThatComesLateMayHaveBeenHad(t *testing.T) {
-	const start = mono.Time(time.Hour)
-	frame := func(captured, ready time.Duration) *media.Frame {
-		packet := &media.Packet{}
-		packet.Timestamp = uint32(captured*videoClockRate/time.Second) - videoClockRate/20 // it wraps
-		return &media.Frame{Packets: []*media.Packet{packet}, Ready: start.Add(ready)}
-	}
-	moved := &Client{movedAt: start.Add(300 * ms)}
-	for name, c := range map[string]struct {
-		key *media.Frame
-		had bool
-	}{
-		"on time before the move":          {frame(100*ms, 120*ms), true},
-		"late, and due before the move":    {frame(100*ms, 400*ms), true},
-		"on time after the move":           {frame(380*ms, 400*ms), false},
-		"late, and due after the move":     {frame(380*ms, 700*ms), false},
-		"long after, with timestamps lost": {frame(0, 2*time.Second), false},
-	} {
-		var src source
-		for _, f := range []*media.Frame{frame(0, 20*ms), c.key} {
-			src.streams[protocol.Low].punctuality.note(arrivalOf(f))
-		}
-		if had := moved.mayHaveHad(&src, c.key); had != c.had {
-			t.Errorf("%s: %t", name, had)
-		}
+func (w *world) addResumed(marks ...protocol.Mark) *viewer {
+	session := viewerSession(1)
+	session.Resumed, session.Marks = true, marks
+	return w.addViewer(session, netem.Shape{})
+}
+
+func TestNothingFromBeforeAMoveIsSentHoweverLateItComes(t *testing.T) {
+	otherSource := []protocol.Mark{{Source: 9, Origin: 1}}
+	for _, marks := range [][]protocol.Mark{nil, otherSource} {
+		t.Run(fmt.Sprint(len(marks), " marks"), func(t *testing.T) {
+			w := newWorld(t)
+			w.lagging = true
+			w.addCameras(1)
+			w.run(8 * time.Second)
+			v, moved := w.addResumed(marks...), w.now
+			v.watch(1)
+			w.lagging = false
+			for _, packet := range w.late {
+				w.assemble(packet)
+			}
+			w.run(2 * time.Second)
+			if v.expect(1, protocol.High, ""); v.played[0].captured < moved {
+				t.Errorf("it was sent a frame from %v before its move", moved.Sub(v.played[0].captured))
+			}
+		})
 	}
 }
 
-func TestAFeedThatHasLongRunLateIsStillKnownToBeLate(t *testing.T) {
-	const step, lag = 100 * ms, 2500 * ms
+func TestANewIncarnationIsVouchedForAgain(t *testing.T) {
 	w := newWorld(t)
-	m := w.shard.meeting("late")
-	src, start, seq := m.source(1), w.now, media.Seq(0)
-	feedFrame := func(layer protocol.Layer, captured, late time.Duration) *media.Frame {
-		seq++
-		packet := &media.Packet{Header: media.Header{Layer: layer, Seq: seq, Timestamp: uint32(captured * videoClockRate / time.Second)}}
-		frame := &media.Frame{Packets: []*media.Packet{packet}, Ready: start.Add(captured + late)}
-		src.takeFrames(frame.Ready, &feed.Frames{Layer: layer, Recent: []*media.Frame{frame}})
-		return frame
+	first := w.addCamera(1, 1)
+	w.run(100 * ms)
+	v := w.addResumed()
+	w.run(100 * ms)
+	first.client.Detach(false)
+	w.cameras, w.homesSilent = nil, true
+	w.addCamera(1, 2)
+	v.watch(1)
+	if w.run(1500 * ms); len(v.played) > 0 {
+		t.Fatal("it played with no word from the new home")
 	}
-	captured := step
-	feedFrame(protocol.Low, captured, 0)
-	for _, c := range []struct {
-		until time.Duration
-		had   bool
-	}{{10 * time.Second, true}, {punctualSpan + 10*time.Second, true}, {3 * punctualSpan, false}} {
-		for ; captured < c.until; captured += step {
-			feedFrame(protocol.Low, captured+step, lag)
-		}
-		moved := &Client{movedAt: start.Add(captured + lag/2)}
-		if had := moved.mayHaveHad(src, feedFrame(protocol.High, captured, lag)); had != c.had {
-			t.Errorf("after %v: %t", c.until, had)
-		}
-	}
+	w.answerQuestions()
+	w.run(1500 * ms)
+	v.expect(1, protocol.High, "")
 }
 
-func TestAGoneSourceIsListedOnlyOnceItIsInReach(t *testing.T) {
+func TestAClientThatHasMovedIsToldOnlyOfSourcesThatAreVouchedFor(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(3)
-	w.run(100 * ms)
+	w.run(gatherFor)
 	reach := func(id protocol.SourceID, lost bool) {
 		w.change(id, func(e *feed.SourceChanged) { e.Unreachable = lost })
+		w.answerQuestions()
 	}
 	reach(1, true)
 	reach(2, true)
-	session := viewerSession(1)
-	session.Resumed, session.Gone = true, []protocol.SourceID{1, 3, 9}
-	v := w.addViewer(session, netem.Shape{})
-	expect := func(after time.Duration, want ...protocol.SourceID) {
+	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+	v := w.addResumed()
+	expect := func(after time.Duration, floor protocol.SourceID, want ...protocol.SourceID) {
 		t.Helper()
 		w.run(after)
-		var listed []protocol.SourceID
+		listed, speaker := map[protocol.SourceID]bool{2: true}, protocol.SourceID(2) // from its last relay
 		for _, notice := range v.notices {
+			if notice.Full {
+				clear(listed)
+			}
 			for _, source := range notice.Sources {
-				listed = append(listed, source.ID)
+				listed[source.ID] = true
+			}
+			if notice.Type == protocol.Floor {
+				speaker = notice.Source
 			}
 		}
-		if slices.Sort(listed); !slices.Equal(slices.Compact(listed), want) {
-			t.Errorf("listed %v, want %v", listed, want)
+		if ids := slices.Sorted(maps.Keys(listed)); !slices.Equal(ids, want) || speaker != floor {
+			t.Errorf("listed %v with %d speaking, want %v with %d", ids, speaker, want, floor)
 		}
 	}
-	expect(3*time.Second, 2, 3)
+	expect(2*time.Second, 2, 2, 3) // it keeps a sender that may be failing over
+	reach(2, false)
+	expect(1100*ms, 0, 2, 3)
 	reach(1, false)
-	expect(newsWithin-ms, 2, 3)
-	expect(2*feed.CacheSpan, 1, 2, 3)
-	v.client.Detach(false)
-	if w.viewers = nil; len(w.shard.veils) != 1 {
-		t.Fatal("the veil went early")
+	expect(ms, 1, 1, 2, 3)
+}
+
+func TestASenderThatHasMovedHearsAtOnceWhoSpeaks(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.run(100 * ms)
+	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+	w.homesSilent = true
+	if told := w.addCamera(2, 2).notices; !slices.ContainsFunc(told, func(m protocol.Message) bool { return m.Type == protocol.Floor && m.Source == 1 }) {
+		t.Errorf("it would take the floor back, having been told only %+v", told)
 	}
-	if w.run(2 * feed.CacheSpan); len(w.shard.veils) != 0 {
-		t.Error("the veil outlives its client")
+}
+
+func TestAFollowerThatHasMovedGetsItsStatusAfterTheFloor(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.run(100 * ms)
+	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
+	w.change(1, func(e *feed.SourceChanged) { e.Withheld = media.Only(protocol.High) })
+	w.homesSilent = true
+	v := w.addResumed()
+	v.client.SetView(w.now, protocol.View{Stage: &protocol.Tile{Layer: protocol.High}})
+	w.run(200 * ms)
+	w.answerQuestions()
+	w.run(200 * ms)
+	floor := slices.IndexFunc(v.notices, func(m protocol.Message) bool { return m.Type == protocol.Floor && m.Source == 1 })
+	if floor < 0 || !slices.ContainsFunc(v.notices[floor:], func(m protocol.Message) bool { return m.Reason == protocol.TrunkCongested }) {
+		t.Errorf("it was told %+v", v.notices)
 	}
 }

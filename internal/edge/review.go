@@ -66,9 +66,8 @@ func (s *slot) cost(layer protocol.Layer) units.Rate {
 // review chooses each slot's layer, states the demand for it, and tells the client what is amiss.
 func (c *Client) review(now mono.Time) {
 	c.reviewAt = now.Add(reviewInterval)
-	if c.listOwed && now >= c.meeting.wholeAt {
-		c.listOwed = false
-		c.notify(c.meeting.list(true))
+	if c.listOwed {
+		c.tellWholeList(now)
 	}
 	c.allocate(now)
 	if muteAt := c.mile.muteAt(); muteAt > now {

@@ -19,7 +19,7 @@ type Session struct {
 	Marks   []protocol.Mark
 	// Overlap holds its media back until TakeOver.
 	Overlap bool
-	// Gone are sources that another relay has told the client are gone.
+	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
 
 	// Slots are where the client receives, in the formats of Down. At most MaxSlots are used.

@@ -61,8 +61,6 @@ type Shard struct {
 	due        [pollBatch]int32
 	footprints []prefetch.List // by place too
 
-	veils []*veil
-
 	senders    []*Client
 	senderWake mono.Time
 
@@ -105,6 +103,10 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		if src := s.sources[e.Source]; src != nil {
 			src.takeFrames(now, e)
 		}
+	case feed.Vouched:
+		if src := s.sources[e.Source]; src != nil {
+			src.takeVouched(now, e)
+		}
 	case feed.KeyframeWanted:
 		if c := s.publishers[incarnationKey{e.Source, e.Incarnation}]; c != nil {
 			c.keyframeWanted(now, e)
@@ -139,7 +141,6 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 		for _, m := range s.meetings {
 			m.tellCount(now)
 		}
-		s.liftVeils(now)
 	}
 	if now >= s.senderWake {
 		s.senderWake = mono.Never

@@ -21,8 +21,7 @@ type source struct {
 	streams [protocol.LayerCount]stream
 	feed.SourceChanged
 	listed bool // false while the directory does not have it
-	// trustedAt is when this relay will have heard of its end, if it ended while it was unreachable.
-	trustedAt mono.Time
+	word   word
 
 	meeting *meeting
 	key     media.SourceKey
@@ -38,8 +37,7 @@ type stream struct {
 	recent  []*media.Frame
 	newest  media.Seq // the last of recent
 	askedAt mono.Time // for a keyframe that has not come
-
-	punctuality punctuality
+	datings []feed.Dating
 }
 
 // seat is all that a frame needs to know of a slot in order to wake its client.
@@ -68,13 +66,6 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		return
 	}
 	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]
-	fresh := len(event.Recent) - 1
-	for fresh > 0 && event.Recent[fresh].Previous != st.newest && event.Recent[fresh-1].LastSeq() > st.newest {
-		fresh--
-	}
-	for _, f := range event.Recent[fresh:] {
-		st.punctuality.note(arrivalOf(f))
-	}
 	st.recent, st.newest = event.Recent, frame.LastSeq()
 	if frame.Key() {
 		st.askedAt = 0
@@ -97,7 +88,8 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 
 // restart forgets the frames of an incarnation that has ended.
 func (src *source) restart(now mono.Time) {
-	src.streams = [protocol.LayerCount]stream{}
+	src.streams, src.word.askedFor = [protocol.LayerCount]stream{}, 0
+	src.markChanged()
 	for _, seat := range src.seats {
 		seat.slot.stop()
 		seat.slot.changedAt = now
@@ -146,6 +138,7 @@ func (src *source) tellWant() {
 		src.told = layers
 		m.shard.request(feed.Want{Meeting: m.name, Source: src.key.ID, Layers: layers})
 	}
+	src.askHome()
 	if !src.listed && len(src.seats) == 0 && m.sources[src.key.ID] == src {
 		delete(m.sources, src.key.ID)
 	}

@@ -50,6 +50,12 @@ type world struct {
 	stuck     media.LayerSet // do not reach the shard, though the directory says that they do
 	overhear  func(*feed.Frames)
 	onSound   func(*media.Packet)
+
+	newest      map[streamID]media.Seq // at the home
+	questions   []media.SourceKey
+	homesSilent bool
+	lagging     bool
+	late        []*media.Packet // held up while lagging
 }
 
 type streamID struct {
@@ -71,6 +77,7 @@ func newWorld(tb testing.TB) *world {
 		wanted:    map[protocol.SourceID]media.LayerSet{},
 		directory: map[protocol.SourceID]feed.SourceChanged{},
 		streams:   map[streamID]*assembly{},
+		newest:    map[streamID]media.Seq{},
 	}
 	w.shard = NewShard(Config{Random: w.random, Request: func(r feed.Request) { w.requests = append(w.requests, r) }})
 	return w
@@ -121,6 +128,10 @@ func (w *world) handle(request feed.Request) {
 	case feed.WantKeyframe:
 		w.keyAsks++
 		w.shard.Handle(w.now, feed.KeyframeWanted(r))
+	case feed.AskHome:
+		if w.questions = append(w.questions, r.Source); !w.homesSilent {
+			w.answerQuestions()
+		}
 	case feed.Publish:
 		w.change(r.ID, func(entry *feed.SourceChanged) { entry.Source = r.Source })
 	case feed.Unpublish:
@@ -131,8 +142,28 @@ func (w *world) handle(request feed.Request) {
 	case feed.TakeFloor:
 		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: r.Source.ID})
 	case *media.Packet:
-		w.assemble(r)
+		w.newest[streamID{r.Source.ID, r.Layer}] = r.Seq
+		if w.lagging {
+			w.late = append(w.late, r)
+		} else {
+			w.assemble(r)
+		}
 	}
+}
+
+// answerQuestions vouches for the sources that have been asked about, as far as their cameras have got.
+func (w *world) answerQuestions() {
+	for _, key := range w.questions {
+		event := feed.Vouched{Source: key, Asked: w.now}
+		for layer := range protocol.Layer(protocol.LayerCount) {
+			event.Datings[layer][1] = feed.Dating{From: w.newest[streamID{key.ID, layer}] + 1, After: w.now}
+		}
+		if !w.directory[key.ID].Unreachable {
+			w.shard.Handle(w.now, event)
+		}
+	}
+	w.questions = slices.DeleteFunc(w.questions, func(key media.SourceKey) bool { return !w.directory[key.ID].Unreachable })
+	w.wakeAt = w.now
 }
 
 func (w *world) change(id protocol.SourceID, edit func(*feed.SourceChanged)) {

@@ -3,8 +3,6 @@
 package media
 
 import (
-	"time"
-
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -108,8 +106,6 @@ type Frame struct {
 	// Previous is the last Seq of the frame before it, if that reached this relay; else zero,
 	// which only a keyframe can have.
 	Previous Seq
-	// Held is how long before Ready another relay can have had it, because of caches and the way here.
-	Held time.Duration
 }
 
 // Key reports whether f is a keyframe.

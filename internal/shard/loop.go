@@ -102,7 +102,6 @@ func (l *loop) stop(mono.Time) { l.stopped = true }
 func (l *loop) run() {
 	var sweepAt mono.Time
 	for !l.stopped {
-		l.now = mono.Now()
 		l.takeMail()
 		next, pace := mono.Never, usualPace
 		pressed, onBeat := l.pressure.Pressed(l.now), l.pressure.OnBeat(l.now, pressure.ProcessTime)
@@ -149,6 +148,7 @@ func (l *loop) run() {
 
 func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
+	l.now = mono.Now() // not before, or a stall would date a client's move too early
 	for _, event := range l.taken.events {
 		l.shard.Handle(l.now, event)
 	}

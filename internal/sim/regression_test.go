@@ -16,6 +16,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}{
 		"a cut-off relay lists an ended source":                   {audit.AcksSurvive, []uint64{6557, 7421, 12260}},
 		"an old entry outruns the news of its end":                {audit.AcksSurvive, []uint64{4724, 118240, 214681}},
+		"a client moves to a relay that missed an end":            {audit.AcksSurvive, []uint64{106220, 220356}},
 		"a first join starts afresh after it has had media":       {audit.OrderedOnce, []uint64{208820}},
 		"a relay restarts within the second":                      {audit.KeyframeRate, []uint64{2939, 16915}},
 		"only a region's lesser part reaches a trunk":             {audit.Resume3s, []uint64{928, 3678, 7383, 12346}},

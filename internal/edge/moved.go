@@ -1,0 +1,126 @@
+package edge
+
+import (
+	"slices"
+
+	"trunkline/internal/feed"
+	"trunkline/internal/media"
+	"trunkline/internal/mono"
+	"trunkline/protocol"
+)
+
+// A client that comes from another relay may know more than this one: it may have had packets that are
+// still on their way here, and have heard of the end of a source that is still listed here. So it is given
+// only what a source's home has vouched for since it came.
+
+const (
+	// marksCover is how far back a client's marks name every stream that it has had.
+	marksCover = feed.FrameSpan
+	// maxDatings is how many are kept for a stream. Without an older one, a client waits for a later keyframe.
+	maxDatings = 8
+)
+
+// move is when a client's last relay stopped sending to it. The zero move is that of a new client.
+type move struct {
+	at     mono.Time
+	marked bool
+}
+
+// unmarkedAt is zero unless the client moved without saying what it has had.
+func (m move) unmarkedAt() mono.Time {
+	if m.marked {
+		return 0
+	}
+	return m.at
+}
+
+// word is what a source's home has said, and has been asked.
+type word struct {
+	liveAfter mono.Time // in any incarnation, since it was listed
+	askedFor  mono.Time // the last move, for this incarnation
+}
+
+func (m *meeting) noteMove(now mono.Time) {
+	m.movedAt = now
+	for _, src := range m.listed {
+		src.markChanged()
+	}
+}
+
+func (src *source) askHome() {
+	if m := src.meeting; src.listed && src.word.askedFor < m.movedAt && len(m.clients) > 0 {
+		src.word.askedFor = m.movedAt
+		m.shard.request(feed.AskHome{Source: src.key, Since: m.movedAt})
+	}
+}
+
+func (src *source) takeVouched(now mono.Time, event feed.Vouched) {
+	for layer := range src.streams {
+		st := &src.streams[layer]
+		st.datings = append(st.datings, event.Datings[layer][:]...)
+		st.datings = slices.Delete(st.datings, 0, max(0, len(st.datings)-maxDatings))
+	}
+	m, before := src.meeting, src.word.liveAfter
+	src.word.liveAfter = max(before, event.Asked)
+	var listing *Notice
+	for _, c := range m.clients {
+		if c.arrivedAt <= before || !c.mayKnowOf(src) {
+			continue
+		}
+		if !c.listOwed || !c.tellWholeList(now) {
+			if listing == nil {
+				listing = src.listing()
+			}
+			c.notify(listing)
+		}
+		if m.floor == src.key.ID {
+			c.notify(m.floorNotice)
+		}
+		if s := c.slotOf(src.key.ID); s != nil { // a follower's status came before it knew that this is its stage
+			s.tellAgain()
+			c.reviewSoon(now)
+		}
+	}
+	for _, seat := range src.seats {
+		if s := seat.slot; s.playing != s.target && s.client.move.at != 0 {
+			s.client.wake(now)
+		}
+	}
+}
+
+// mayKnowOf reports whether a source is sure not to have ended before the client came. Nil is nobody.
+func (c *Client) mayKnowOf(src *source) bool { return src == nil || c.arrivedAt <= src.word.liveAfter }
+
+// mayKnowSpeaker is false only while the client goes by its last relay's list. It is always true of a sender,
+// which would take the floor back unless it heard at once that another has it.
+func (c *Client) mayKnowSpeaker(id protocol.SourceID) bool {
+	return !c.listOwed || c.sender != nil || c.mayKnowOf(c.meeting.sources[id])
+}
+
+// mayHaveHad reports whether another relay may have sent the client a packet of a stream for which it has no position.
+func (c *Client) mayHaveHad(now mono.Time, st *stream, seq media.Seq) bool {
+	until := c.move.at
+	if c.move.marked && now.Sub(until) < positionSpan {
+		until = until.Add(-marksCover)
+	}
+	return c.move.at != 0 && !slices.ContainsFunc(st.datings, func(d feed.Dating) bool { return d.After >= until && seq >= d.From })
+}
+
+// tellWholeList gives a client that has moved the list that replaces its own, and reports whether that could be whole yet.
+// A sender that is moving too has until gatherFor to be vouched for.
+func (c *Client) tellWholeList(now mono.Time) bool {
+	switch m := c.meeting; {
+	case now < m.wholeAt:
+		return false
+	case !slices.ContainsFunc(m.listed, func(src *source) bool { return !c.mayKnowOf(src) }):
+		c.notify(m.list())
+	case now.Sub(c.arrivedAt) < gatherFor:
+		return false
+	default:
+		if c.notify(m.listSince(c.arrivedAt)); !c.mayKnowSpeaker(m.floor) {
+			c.notify(newNotice(protocol.Message{Type: protocol.Floor}))
+		}
+	}
+	c.listOwed = false
+	return true
+}

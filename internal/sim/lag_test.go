@@ -1,0 +1,58 @@
+package sim_test
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/scenario"
+)
+
+// lagging is a seed's scenario with relays that fall seconds behind each other, as on overloaded machines,
+// and with more clients displaced. A trunk's delay rises in steps that its link survives.
+func lagging(t *testing.T, seed uint64) *scenario.Scenario {
+	const step, stepEvery = 200 * time.Millisecond, 400 * time.Millisecond
+	s, random := invented(t, seed, invent.Size{}), rand.New(rand.NewPCG(seed, 0))
+	between := func(from, to time.Duration) time.Duration { return from + time.Duration(random.Int64N(int64(to-from))) }
+	if random.IntN(3) == 0 {
+		s.LAN.Delay = between(20*time.Millisecond, 150*time.Millisecond)
+	}
+	for i, trunk := range s.Trunks {
+		at, delay := between(0, s.Duration/2), trunk.Shape.Delay
+		for steps := random.IntN(2) * random.IntN(20); steps > 0 && at < s.Duration; steps-- {
+			delay += step
+			s.Events = append(s.Events, scenario.Event{Kind: scenario.SetTrunk, At: at, Trunk: i, Set: scenario.ShapeChange{Delay: new(delay)}})
+			at += stepEvery
+		}
+	}
+	for range 3 {
+		kind := []scenario.EventKind{scenario.Crash, scenario.Pause, scenario.Isolate, scenario.Drain}[random.IntN(4)]
+		s.Events = append(s.Events, scenario.Event{Kind: kind, At: between(s.Duration/3, s.Duration), Lasts: between(time.Second, 4*time.Second), Victim: "busiest", Disk: scenario.KeptDisk})
+	}
+	slices.SortStableFunc(s.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	return s
+}
+
+// TestLagCostsTimeButNoRightAnswer holds the promises that have no deadline. It takes -seeds.
+func TestLagCostsTimeButNoRightAnswer(t *testing.T) {
+	first, last := seedRange(t)
+	if *seeds == "" {
+		last /= 4
+	}
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := run(lagging(t, seed))
+			for _, promise := range []string{audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate} {
+				if tally := result.Promises[promise]; tally.Violations > 0 {
+					t.Errorf("%s (%d in all): %v", promise, tally.Violations, tally.Examples[0])
+				}
+			}
+		})
+	}
+}
