@@ -23,6 +23,21 @@ func (s *script) beat(delay time.Duration) {
 	s.Update(s.now)
 }
 
+// train sends the padding that is due through a bottleneck, which loses the first few packets.
+func (s *script) train(delay time.Duration, capacity units.Rate, losses int) {
+	packets, bytes := s.Probe(s.now)
+	for i := range packets {
+		if s.Sent(s.now, s.seq, bytes); i < losses {
+			s.Lost(s.seq)
+		} else {
+			s.Arrived(s.seq, time.Duration(s.now)+delay+capacity.Time(bytes*(i+1-losses)))
+		}
+		s.seq++
+	}
+	s.now = s.now.Add(100 * ms)
+	s.Update(s.now)
+}
+
 func TestABurstIsTimedAgainWhenTheBaselineFalls(t *testing.T) {
 	const capacity = 10 * units.Mbps
 	s := script{now: simZero}
@@ -59,5 +74,16 @@ func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
 	}
 	if s.Budget().Keep > capacity {
 		t.Errorf("the budget is %v", s.Budget().Keep)
+	}
+}
+
+func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
+	const capacity, farClock = 300 * units.Kbps, -time.Duration(simZero) - time.Minute
+	s := script{now: simZero}
+	s.beat(farClock)
+	s.doubt(s.now, capacity, 0)
+	s.train(farClock, capacity, 1)
+	if keep := s.Budget().Keep; keep > capacity || keep < capacity.Times(0.8) {
+		t.Errorf("the budget is %v of %v", keep, capacity)
 	}
 }

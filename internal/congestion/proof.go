@@ -66,9 +66,13 @@ func (e *Estimator) probeSooner(now mono.Time) {
 	p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
 }
 
-// trainWindow measures the latest train, and all that has arrived since.
+// trainWindow measures the latest train from its first arrival, and all that has arrived since.
 func (e *Estimator) trainWindow() window {
-	return e.history.measure(max(e.prober.first, e.history.oldest), situation{pacing: units.Unlimited})
+	start := max(e.prober.first, e.history.oldest)
+	for start < e.history.newest && e.history.at(start).fate != arrived {
+		start++
+	}
+	return e.history.measure(start, situation{pacing: units.Unlimited})
 }
 
 // noteQueue learns from a train how long a wait the link allows.
