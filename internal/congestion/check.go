@@ -67,7 +67,9 @@ func (e *Estimator) checkedRate(train trainResult) (rate units.Rate, slow bool) 
 	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.
 	slow = train.spaced || c.took != 0 && train.waited >= min(2*c.took+emptyQueue, surelySlow) && w.train.count >= fewPairs-1 && w.trainRate() < 3*c.guess
 	switch {
-	case slow && (train.spaced || w.evenlySpaced(fewPairs)):
+	case train.spaced: // under jitter, the gaps without their longest give too much
+		rate = max(rate, min(w.trainRate(), train.slope).Times(shallowMargin))
+	case slow && w.evenlySpaced(fewPairs):
 		rate = max(rate, w.trainRate().Times(shallowMargin))
 	case rate == 0 && !train.unheard && e.history.at(e.prober.first).fate == lost:
 		rate, slow = c.guess, true

@@ -87,3 +87,23 @@ func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
 		t.Errorf("the budget is %v of %v", keep, capacity)
 	}
 }
+
+func TestOneLatePacketDoesNotRaiseACheckedRate(t *testing.T) {
+	const capacity, held, jitter = 6 * units.Mbps, 10, 8 * ms
+	s := script{now: simZero}
+	s.beat(0)
+	s.doubt(s.now, capacity, 0)
+	packets, bytes := s.Probe(s.now)
+	for i := range packets {
+		took := capacity.Time(bytes * (i + 1))
+		if i >= held {
+			took = max(took, capacity.Time(bytes*(held+1))+jitter)
+		}
+		s.Sent(s.now, s.seq, bytes)
+		s.Arrived(s.seq, time.Duration(s.now)+took)
+		s.seq++
+	}
+	if s.Update(s.now.Add(100 * ms)); s.capacity > capacity || s.capacity < capacity.Times(0.9) {
+		t.Errorf("the estimate is %v of %v", s.capacity, capacity)
+	}
+}

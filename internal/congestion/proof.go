@@ -34,7 +34,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	if train.proved > e.capacity.Times(goodNews) {
 		p.soonAt, e.raisedAt = now, p.first
-	} else if train.holes > 0 && train.waited < shallowQueue && !p.spreadNext { // random loss has spoilt it
+	} else if train.holes > 0 && train.waited < shallowQueue && !p.spreadNext { // random loss
 		e.probeSooner(now)
 	}
 	e.capacity = max(e.capacity, train.proved)
@@ -46,9 +46,13 @@ func (e *Estimator) readProbe(now mono.Time) {
 // readBadNews looks in a train for signs that the estimate is too high.
 func (e *Estimator) readBadNews(now mono.Time, train *trainResult) {
 	rate := max(train.proved, train.slope)
+	if !train.cutOff { // then it is long enough that jitter hardly lowers the bound
+		rate = (rate + train.proved) / 2
+	}
 	// A few packets give a rough rate, which counts only if it is far off.
 	overflowed := e.prober.gap == 0 && train.dropped && train.waited >= shallowQueue && (train.length >= fewSteps || rate < e.capacity/2)
-	if (train.spaced || overflowed) && rate < e.capacity.Times(badNews) {
+	flooded := e.prober.gap > 0 && train.holes >= overflowHoles
+	if (train.spaced || overflowed || flooded) && rate < e.capacity.Times(badNews) {
 		e.doubt(now, rate, 0)
 	}
 	if train.overflowed != 0 {

@@ -42,15 +42,18 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 	}
 	result := h.timeTrain(first, last, empty, burst)
 	var arrivals steps
-	unknown, bytes := int64(0), 0
+	unknown, bytes, missed := int64(0), 0, 0
 	for i := first; i <= last; i++ {
 		switch packet := h.at(i); packet.fate {
 		case unreported:
 			unknown++
 		case arrived:
 			arrivals.add(packet.arrival)
-			bytes += int(packet.bytes)
+			bytes, missed = bytes+missed+int(packet.bytes), 0
 		case lost:
+			if burst && bytes > 0 { // a full queue drops only a burst's tail, so this one used the link
+				missed += int(packet.bytes)
+			}
 			if i == first || h.at(i-1).fate != lost {
 				result.holes++
 			}
