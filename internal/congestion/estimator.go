@@ -7,6 +7,7 @@
 package congestion
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/mono"
@@ -70,6 +71,7 @@ type Estimator struct {
 	rival    bool
 	survey   survey
 	sounding sounding
+	drag     drag
 	bursts   bursts
 	prober   prober
 	check    check
@@ -108,7 +110,9 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	}
 	e.history.arrive(index, microsOf(at))
 	if e.survey.wary {
-		e.sound(packet)
+		if e.sound(packet); e.updated != 0 && packet.fate == arrived {
+			e.drag.add(packet, e.baseline.sample, cmp.Or(e.capacity, units.Unlimited))
+		}
 	} else if e.updated != 0 {
 		e.bursts.add(packet, e.baseline.sample)
 	}
@@ -165,6 +169,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	}
 	if e.survey.wary {
 		e.suspect(now)
+		e.heedDrag(now)
 	}
 	if e.capacity == 0 && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
 		e.lower(now, e.bursts.cutRate)

@@ -103,6 +103,7 @@ func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	e.capacity, e.changedAt, e.loss = max(capacity, minCapacity), e.history.next, e.calmLoss
 	e.tailDrop.spend()
+	e.drag.restart()
 	e.survey.next, e.survey.holding, e.check = 0, false, check{at: e.check.at}
 	e.prober.restart(now)
 }

@@ -41,7 +41,7 @@ func (s *sounding) restart(sent micros) {
 
 // usualTime is the most that a link of the estimated capacity adds to a packet's delay.
 func (e *Estimator) usualTime(bytes uint16) micros {
-	usual := leastSlowness + micros(e.sounding.jitter)
+	usual := leastSlowness + max(micros(e.sounding.jitter), 2*e.drag.jitter)
 	if e.capacity != 0 {
 		usual += microsOf(e.capacity.Times(1 / slowMargin).Time(int(bytes)))
 	}

@@ -68,8 +68,7 @@ func TestALongerRouteLowersNoIdleTrunk(t *testing.T) {
 		shape := netem.Shape{Delay: 20 * time.Millisecond, Jitter: time.Duration(seed%5) * time.Millisecond, Loss: 0.01}
 		p := measuredPair(t, shape, seed)
 		shape.Delay += 130 * time.Millisecond
-		p.a.path.SetShape(shape)
-		p.b.path.SetShape(shape)
+		p.reshape(shape)
 		for range 60 {
 			p.run(trunkHeartbeat)
 			if base, higher := p.a.grants(6); base+higher != 12 {
@@ -91,5 +90,29 @@ func TestARivalHalvesOnlyAThinTrunk(t *testing.T) {
 	}
 	if base, _ := thin.grants(9); base != 9 || thin.estimator.PacingRate() < 9*160*units.Kbps {
 		t.Errorf("it carries %d of 9 base layers at %v", base, thin.estimator.PacingRate())
+	}
+}
+
+func (p *pair) reshape(shape netem.Shape) {
+	p.a.path.SetShape(shape)
+	p.b.path.SetShape(shape)
+}
+
+func TestJitterHidesNoSqueezeUnderALightLoad(t *testing.T) {
+	for seed := range uint64(20) {
+		shape := netem.Shape{Capacity: 8 * units.Mbps, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond, Jitter: 4 * time.Millisecond}
+		p := measuredPair(t, shape, seed)
+		p.a.grants(1)
+		for seq := range media.Seq(150) {
+			if seq == 100 {
+				shape.Capacity = 2500 * units.Kbps
+				p.reshape(shape)
+			}
+			p.a.sendRun(seq, 1, protocol.Low, false)
+			p.run(20 * time.Millisecond)
+		}
+		if pace := p.a.estimator.PacingRate(); pace > shape.Capacity.Times(1.3) {
+			t.Errorf("seed %d: paced at %v a second after a fall to %v", seed, pace, shape.Capacity)
+		}
 	}
 }
