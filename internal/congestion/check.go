@@ -95,6 +95,8 @@ func (e *Estimator) readCheck(now mono.Time, train trainResult) {
 	case rate != 0 && (slow || (train.dropped || unclear) && rate < 2*guess) && rate < e.settledRate().Times(badNews):
 		e.lower(now, rate)
 		e.prober.spreadNext = train.dropped && train.waited < shallowQueue
+	case e.capacity != 0 && train.proved > e.capacity.Times(goodNews):
+		e.prober.soonAt = now
 	case rate < guess/2 || train.unheard: // it showed nothing either way
 		c.at = now.Add(-checkGap / 2)
 	case c.took == 0:

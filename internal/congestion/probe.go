@@ -57,6 +57,8 @@ type prober struct {
 	soonAt      mono.Time     // when the next one starts ahead of its turn, or zero
 	surveys     bool          // the latest one is part of a survey
 	waited      bool          // the next one has been put off
+	spoilt      bool          // the latest one showed nothing
+	outdated    bool          // the link has since seemed much faster than the estimate
 	spreadNext  bool          // the next one is spread out
 	gap         time.Duration // between the latest one's packets
 	bytes       int           // in each of them
@@ -86,23 +88,34 @@ func (e *Estimator) NextProbe() mono.Time { return min(e.nextTrain(), e.nextSoun
 
 func (e *Estimator) nextTrain() mono.Time {
 	p := &e.prober
-	switch cost := p.packets * p.bytes; {
+	switch {
 	case e.surveyDue():
 		return e.updated
-	case e.capacity == 0 || e.demand.Full == 0:
+	case e.capacity == 0 || e.demand.Full == 0 && !e.survey.wary:
 		return mono.Never
 	case p.handed < p.packets:
 		return p.startAt.Add(time.Duration(p.handed) * p.gap)
 	case p.soonAt != 0:
 		return p.soonAt
-	case e.demand.Next == 0:
-		return p.startAt.Add(min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap))
-	case e.demand.Used == 0: // nothing else is sent, so nothing else would show that a train was lost
-		return p.startAt.Add(maxProbeGap / 2)
-	case p.gap > 0:
-		return p.startAt.Add(min(e.capacity.Times(probeShare).Time(cost), maxSpreadGap))
+	case p.spoilt: // not at once: where many are lost, that would cost too much
+		return p.startAt.Add(e.trainGap() / 2)
 	default:
-		return p.startAt.Add(min(max(e.capacity.Times(probeShare).Time(cost), firstProbeGap), maxProbeGap))
+		return p.startAt.Add(e.trainGap())
+	}
+}
+
+// trainGap is the usual time from one train to the next.
+func (e *Estimator) trainGap() time.Duration {
+	p := &e.prober
+	switch cost := p.packets * p.bytes; {
+	case e.demand.Next == 0 && !p.outdated:
+		return min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap)
+	case e.demand.Used == 0: // nothing else is sent, so nothing else would show that a train was lost
+		return maxProbeGap / 2
+	case p.gap > 0:
+		return min(e.capacity.Times(probeShare).Time(cost), maxSpreadGap)
+	default:
+		return min(max(e.capacity.Times(probeShare).Time(cost), firstProbeGap), maxProbeGap)
 	}
 }
 

@@ -22,7 +22,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		train.proved = 0
 	}
 	if train.unheard && train.proved < e.capacity.Times(badNews) {
-		e.probeSooner(now)
+		p.spoilt = true
 		return
 	}
 	e.readBadNews(now, &train)
@@ -35,7 +35,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if train.proved > e.capacity.Times(goodNews) {
 		p.soonAt, e.raisedAt = now, p.first
 	} else if train.holes > 0 && train.waited < shallowQueue && !p.spreadNext { // random loss
-		e.probeSooner(now)
+		p.spoilt = true
 	}
 	e.capacity = max(e.capacity, train.proved)
 	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
@@ -61,13 +61,6 @@ func (e *Estimator) readBadNews(now mono.Time, train *trainResult) {
 		train.proved = min(train.proved, rate)
 		e.capacity = min(e.capacity, max(rate, e.capacity.Times(badNews)))
 	}
-}
-
-// probeSooner follows a train that showed nothing. The next does not come at once: where many are
-// lost, that would cost too much.
-func (e *Estimator) probeSooner(now mono.Time) {
-	p := &e.prober
-	p.soonAt = max(now, p.startAt+(e.nextTrain()-p.startAt)/2)
 }
 
 // trainWindow measures the latest train from its first arrival, and all that has arrived since.

@@ -57,12 +57,18 @@ func (e *Estimator) sound(packet *record) {
 	case packet.bytes < largePacket:
 	case e.updated == 0 || waited < e.usualTime(packet.bytes):
 		s.jitter *= 1 - jitterFade
+		e.prober.outdated = e.prober.outdated || e.outran(packet.bytes, waited)
 		s.restart(packet.sent)
 	default:
 		if s.slowAt = packet.sent; waited < s.large.delay {
 			s.large = sample{waited, packet.bytes}
 		}
 	}
+}
+
+// outran reports whether a packet took under half of the time that a link of the estimated capacity would have.
+func (e *Estimator) outran(bytes uint16, waited micros) bool {
+	return e.capacity != 0 && 2*waited+leastSlowness < microsOf(e.capacity.Time(int(bytes)-int(e.baseline.bytes)))
 }
 
 // suspect orders a train if large packets have been slow for long enough.

@@ -98,6 +98,18 @@ func (p *pair) reshape(shape netem.Shape) {
 	p.b.path.SetShape(shape)
 }
 
+func TestAnIdleTrunkLearnsThatItsSqueezeIsOver(t *testing.T) {
+	shape := thinTrunk
+	shape.Capacity = 400 * units.Kbps
+	p := measuredPair(t, shape, 1)
+	p.a.grants(0)
+	p.reshape(netem.Shape{Delay: shape.Delay})
+	p.run(2 * time.Second)
+	if base, higher := p.a.grants(9); base+higher != 18 {
+		t.Errorf("%d base layers and %d higher ones of 9", base, higher)
+	}
+}
+
 func TestJitterHidesNoSqueezeUnderALightLoad(t *testing.T) {
 	for seed := range uint64(20) {
 		shape := netem.Shape{Capacity: 8 * units.Mbps, Queue: 50 * time.Millisecond, Delay: 20 * time.Millisecond, Jitter: 4 * time.Millisecond}
