@@ -138,14 +138,36 @@ func TestEntriesAndMediaGoRoundCutsInARegion(t *testing.T) {
 	}
 }
 
-// BenchmarkMeetings has small meetings beside one that plays everywhere, in a cluster of global.yaml's
-// shape. Each has a camera on three relays of one region, and every tenth has one of those in the next region.
-func BenchmarkMeetings(b *testing.B) {
+// newGlobe has the 400 relays and the trunks of global.yaml.
+func newGlobe(b *testing.B) *world {
 	trunks := []string{"cb", "ba", "bd", "ad", "ae", "ce", "af", "dh", "fg", "gh", "gi", "fj", "jk", "ik", "kl", "lm", "mn", "no", "oc", "mp", "pc"}
+	return newWorld(b, slices.Repeat([]int{25}, 16), trunks...)
+}
+
+// BenchmarkGatewayCrash is the work of 400 relays in 2 s, in which a gateway is down for the first, or none is.
+func BenchmarkGatewayCrash(b *testing.B) {
+	w := newGlobe(b)
+	for _, crashes := range []bool{false, true} {
+		b.Run(fmt.Sprint(crashes), func(b *testing.B) {
+			for b.Loop() {
+				gateway := w.gateway("a", "f")
+				gateway.down = crashes
+				if w.run(time.Second); crashes {
+					w.start(gateway.Relay)
+				}
+				w.run(time.Second)
+			}
+		})
+	}
+}
+
+// BenchmarkMeetings has small meetings beside one that plays everywhere. Each has a camera on three
+// relays of one region, and every tenth has one of those in the next region.
+func BenchmarkMeetings(b *testing.B) {
 	for _, meetings := range []int{0, 5000} {
 		b.Run(fmt.Sprint(meetings), func(b *testing.B) {
 			for b.Loop() {
-				measureMeetings(b, newWorld(b, slices.Repeat([]int{25}, 16), trunks...), meetings)
+				measureMeetings(b, newGlobe(b), meetings)
 			}
 		})
 	}
