@@ -29,6 +29,7 @@ type world struct {
 	events []event
 	loss   float64
 	sent   int // bytes
+	across int // datagrams from one region to another
 }
 
 type event struct {
@@ -92,6 +93,9 @@ func (w *world) start(r *relay) {
 func (w *world) send(from, to *relay, packet []byte) {
 	if w.sent += len(packet); len(packet) > quorum.MaxPacket {
 		w.t.Fatalf("a datagram of %d bytes", len(packet))
+	}
+	if from.Region != to.Region {
+		w.across++
 	}
 	if from.cut || to.cut || w.random.Float64() < w.loss {
 		return
@@ -282,4 +286,17 @@ func FuzzReceive(f *testing.F) {
 		w.wait(100 * time.Millisecond)
 		w.start(w.relays[0]) // what it saved must load
 	})
+}
+
+func TestComparingBooksLoadsTrunksNoMoreInLargerRegions(t *testing.T) {
+	across := func(size int) int {
+		w := newWorld(t, 1, 3, size)
+		w.until(2*time.Second, func() bool { return false })
+		w.across = 0
+		w.until(30*time.Second, func() bool { return false })
+		return w.across
+	}
+	if small, large := across(farGossips), across(25); small == 0 || large < small/2 || large > small*3/2 {
+		t.Errorf("%d datagrams crossed with small regions, and %d with large ones", small, large)
+	}
 }
