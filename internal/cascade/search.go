@@ -14,7 +14,7 @@ import (
 // Of any two writers the later one searches, or takes the word of a neighbour that has. Only the greater
 // part of a region answers, and a writer that may have missed a question put to that part searches anew.
 const (
-	// adriftAfter is how long a relay may be outside the greater part of its region, and miss no question.
+	// adriftAfter is how long a relay may lack a link to some of the greater part of its region, and miss no question.
 	adriftAfter = time.Second
 	// questionSpan is how long a question stands before its region answers. It covers adriftAfter, a lease and a new link.
 	questionSpan = 2 * time.Second
@@ -24,17 +24,19 @@ const (
 
 // bearings is how this relay stands in its region.
 type bearings struct {
-	inAt, outAt mono.Time // the last ticks inside the greater part, and outside it
-	adrift      bool      // a question may pass it by
+	linkedAt mono.Time // the last tick at which it was in the greater part, with a link to all of that
+	outAt    mono.Time // the last tick outside that part
+	adrift   bool      // a question may have passed it by
 }
 
-// takeBearings counts a pause as time outside, since no tick falls in it.
+// takeBearings counts a pause as time away, since no tick falls in it.
 func (n *Node) takeBearings(now mono.Time) {
 	b := &n.bearings
-	if b.adrift = n.flooding || now.Sub(b.inAt) >= adriftAfter; n.Mesh.InMajority() {
-		b.inAt = now
-	} else {
+	b.adrift = now.Sub(b.linkedAt) >= adriftAfter
+	if !n.Mesh.InMajority() {
 		b.outAt = now
+	} else if n.Mesh.HearsItsPart() {
+		b.linkedAt = now
 	}
 }
 

@@ -192,6 +192,18 @@ func TestARelayWithNoLinkToItsGatewayIsFound(t *testing.T) {
 	expectMet(t, first, second)
 }
 
+func TestALinkThatIsLostForAMomentStartsNoSearch(t *testing.T) {
+	w := newChain(t)
+	a, stranger := w.inland(0), w.gateway("d", "c")
+	a[0].camera(meeting, 1, 1)
+	w.run(searched)
+	w.cut = map[[2]string]bool{{a[0].Name, a[1].Name}: true, {a[1].Name, a[0].Name}: true}
+	w.at(w.now.Add(900*time.Millisecond), func() { w.cut = nil })
+	if w.run(2 * time.Second); stranger.Census().Meetings > 0 {
+		t.Errorf("%s has been asked", stranger.Name)
+	}
+}
+
 func TestARegionThatAReloadAddsIsFound(t *testing.T) {
 	w := newWorld(t, []int{1, 1, 1}, "ab", "bc")
 	w.startWith(w.relays["a0"].Relay, file("a0 b0", "ab"), cluster.Key{1})
