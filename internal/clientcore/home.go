@@ -50,11 +50,12 @@ type home struct {
 	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
 	resumes     bool   // the Join named a session
 	joinSettled bool
-	settled     bool // the search that found it is over
-	moveWanted  bool // the relay said Move before that
-	stranded    bool // that was its reason, the last time
-	draining    bool // or this
-	held        bool // it sends no media until it is told to take over
+	settled     bool             // the search that found it is over
+	moveWanted  bool             // the relay said Move before that
+	stranded    bool             // that was its reason, the last time
+	company     protocol.Company // and what it reached then
+	draining    bool             // or this
+	held        bool             // it sends no media until it is told to take over
 }
 
 func (h *home) answered() bool { return h != nil && h.link != nil }
@@ -68,7 +69,8 @@ func (h *home) deadline() mono.Time {
 
 // join makes conn the home. Unless it drains, the old one plays until this moment, and the marks are taken after it.
 // From a stranded home the search goes on.
-func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono.Time) {
+func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message, now mono.Time) {
+	stranded := hello.Reason == protocol.Stranded
 	overlap := c.stepAside(now)
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
@@ -84,7 +86,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono
 	}
 	h := &home{
 		id: conn, transport: c.transport, relay: relay, offer: offer, held: overlap, resumes: c.resume != "", pollAt: mono.Never,
-		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded,
+		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded, company: hello.Company,
 	}
 	h.hear(now)
 	if c.home = h; c.config.Hooks.Joining != nil {
@@ -96,7 +98,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, stranded bool, now mono
 	join := &protocol.Message{
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP, Gone: c.gone.ids(now),
 		Linger: c.config.receives(), Overlap: overlap,
-		Marks: c.playout.Marks(), LastResort: c.search.lastResort, Standby: c.config.Standby, Raised: c.wishes.handRaised,
+		Marks: c.playout.Marks(), LastResort: c.search.lastResort || stranded, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
 	for i, track := range c.config.Tracks {
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
@@ -132,7 +134,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.resume = message.Resume
 		return
 	case protocol.Move:
-		h.draining = message.Reason == protocol.Draining
+		h.draining, h.company = message.Reason == protocol.Draining, message.Company
 		if h.stranded = message.Reason == protocol.Stranded; !h.settled {
 			h.moveWanted = true
 			c.settle(h, now)
@@ -159,13 +161,15 @@ func refusalOf(message *protocol.Message) *Refusal {
 
 // refusedByHome ends the client if every relay would say the same, and else tries another.
 func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
+	unsaved := refusal.Reason == protocol.Ended || refusal.Reason == protocol.NoQuorum
+	if unsaved && !c.promised && c.home.resumes && c.wishes.leaveBy == 0 {
+		c.startAfresh(refusal, now)
+		return
+	}
 	switch refusal.Reason {
 	case protocol.Ended:
 		if c.wishes.leaveBy != 0 {
 			c.end(nil)
-		} else if !c.promised && c.home.resumes {
-			c.startAfresh(refusal, now)
-			return
 		}
 		c.end(fmt.Errorf("the session has ended: %w", refusal))
 	case protocol.Superseded:
@@ -177,8 +181,8 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 	}
 }
 
-// startAfresh gives up a session that an earlier relay began and never saved. The home has refused
-// only that session, so it counts as untried.
+// startAfresh gives up a session that an earlier relay began and never acknowledged, and that the home cannot find.
+// The home has refused only that session, so it counts as untried.
 func (c *Client) startAfresh(why error, now mono.Time) {
 	s, url := &c.search, c.home.relay.URL
 	c.resume, c.publications = "", nil

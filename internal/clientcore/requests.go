@@ -205,7 +205,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 		}
 	case protocol.TakeFloor:
 		w.floorAskedAt = 0
-	case protocol.TakeOver: // an older relay refuses it, and has started anyway
+	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks
 		return
 	case protocol.Recall:
 		w.recall = false
@@ -218,7 +218,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 
 func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	// A resume that is only not saved keeps its media, and the view is stated again below.
-	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.established
+	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.promised && !c.wishes.inherited
 	if reply.Refusal != nil && !unsaved {
 		if c.reply(reply); c.home == h {
 			c.refusedByHome(reply.Refusal, now)

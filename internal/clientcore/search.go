@@ -28,7 +28,7 @@ const (
 	retrySpacing = 30 * time.Millisecond
 	// A round that goes on to far relays is slow, so a client with no home tries a near one again this often.
 	knockEvery = 150 * time.Millisecond
-	// choosySpan is how long a client with a stranded home passes over other regions that are cut off too.
+	// choosySpan is how long a client with a stranded home passes over relays that are cut off too.
 	choosySpan = 300 * time.Millisecond
 )
 
@@ -45,6 +45,7 @@ type search struct {
 	attempts    []attempt
 	nextDial    mono.Time
 	choosyUntil mono.Time
+	retryAt     mono.Time // of the next round, if this one has put a relay off
 	knockAt     mono.Time // zero until a far relay has been dialled
 	tried       []string  // URLs, in this round
 	left        string    // the URL of the last home
@@ -161,8 +162,9 @@ func (c *Client) endRound(now mono.Time) {
 		}
 		return
 	}
-	*s = search{running: true, attempts: s.attempts, nextDial: now, retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt}
-	if !lastResort {
+	retryAt := s.retryAt
+	*s = search{running: true, attempts: s.attempts, nextDial: max(now, retryAt), retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt}
+	if !lastResort && retryAt == 0 {
 		s.nextDial = now.Add(roundPause + time.Duration(c.random.Int64N(int64(roundPause))))
 	}
 	c.markBusyRelays()
@@ -211,6 +213,28 @@ func (c *Client) failAttempt(conn ConnID, why error, now mono.Time) {
 	}
 }
 
+// putOff leaves a relay that is cut off too until the home has had its time to recover. No other region is tried before one of the home's.
+func (c *Client) putOff(index int, relay protocol.Relay, now mono.Time) {
+	s := &c.search
+	if relay.Region == c.home.relay.Region {
+		c.stopSearch(errNoBetter)
+		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return url == relay.URL })
+		s.running, s.nextDial = true, s.choosyUntil
+		c.schedule()
+		return
+	}
+	s.retryAt = s.choosyUntil
+	c.failAttempt(s.attempts[index].id, errNoBetter, now)
+}
+
+// homeOutdoes reports whether a stranded home is still a better place than another relay. While it reaches other
+// regions their senders stay where they are, so the client keeps to its region unless that has no room.
+func (c *Client) homeOutdoes(relay protocol.Relay, company protocol.Company) bool {
+	h := c.home
+	lesser := company.Relays != 0 && company.Relays < h.company.Relays // older relays give no count
+	return lesser || h.company.Regions > 1 && relay.Region != h.relay.Region && c.search.refusal == nil
+}
+
 // isOnlyChoice reports whether this round has nothing else left than the home that was just lost.
 func (c *Client) isOnlyChoice(conn ConnID) bool {
 	s := &c.search
@@ -235,14 +259,18 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	if hello.Reason == protocol.Stranded && c.home == nil && c.established && c.isOnlyChoice(conn) {
 		s.lastResort = true
 	}
+	rescue := c.home != nil && c.home.stranded
 	// A relay that is full of attendees counts those who only send apart.
-	waived := hello.Reason == protocol.Stranded && s.lastResort || hello.Reason == protocol.Full && c.config.Slots == 0
+	waived := hello.Reason == protocol.Stranded && (s.lastResort || rescue && hello.Company.Relays > c.home.company.Relays) || hello.Reason == protocol.Full && c.config.Slots == 0
 	switch {
 	case hello.Reason != "" && !waived:
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
-	case c.home != nil && c.home.stranded && (hello.Starting || hello.Apart && now < s.choosyUntil && winner.relay.Region != c.home.relay.Region):
+	case rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)
+		return false
+	case rescue && hello.Apart && now < s.choosyUntil:
+		c.putOff(index, winner.relay, now)
 		return false
 	case hello.Type != protocol.Hello:
 		c.failAttempt(conn, errNoHello, now)
@@ -251,7 +279,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	s.attempts = slices.Delete(s.attempts, index, index+1)
 	c.stopSearch(errLostRace)
 	c.roundTrip = min(now.Sub(winner.dialed)/helloTrips, maxRoundTrip)
-	c.join(conn, winner.relay, hello.Reason == protocol.Stranded, now)
+	c.join(conn, winner.relay, hello, now)
 	c.schedule()
 	return true
 }

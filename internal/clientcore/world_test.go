@@ -56,7 +56,9 @@ type fakeRelay struct {
 	protocol.Relay
 	down, paused, noUDP bool
 	starting, apart     bool
+	company             protocol.Company
 	forgetful           bool          // it finds no session to resume
+	lacksQuorum         bool          // it reaches too few copies of one
 	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
@@ -188,7 +190,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
-	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart}
+	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart, Company: relay.company}
 	for _, near := range []bool{true, false} {
 		for _, other := range w.relays {
 			if other != relay && (other.Region == relay.Region) == near {
@@ -212,6 +214,9 @@ func (w *world) serve(id ConnID, conn *fakeConn, message *protocol.Message) {
 	reply, reason := protocol.Message{Type: protocol.Ack, ID: message.ID}, conn.relay.refuse[message.Type]
 	if message.Type == protocol.Join && message.Resume != "" && conn.relay.forgetful {
 		reason = protocol.Ended
+	}
+	if message.Type == protocol.Join && message.Resume != "" && conn.relay.lacksQuorum {
+		reason = protocol.NoQuorum
 	}
 	switch {
 	case message.Type == protocol.HandOver:

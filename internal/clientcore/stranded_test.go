@@ -1,0 +1,86 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/protocol"
+)
+
+func (w *world) strand(relays, regions int) {
+	w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded, Company: protocol.Company{Relays: relays, Regions: regions}})
+}
+
+func TestClientsGatherOnTheGreatestFragment(t *testing.T) {
+	for relays, want := range map[int]string{2: "east-1", 3: "east-2"} {
+		simulate(t, "east-1 east-2", Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			home, other := w.relay("east-1"), w.relay("east-2")
+			home.greeting, home.company = protocol.Stranded, protocol.Company{Relays: 2, Regions: 2}
+			other.greeting, other.apart, other.company = protocol.Stranded, true, protocol.Company{Relays: relays, Regions: 2}
+			w.strand(2, 2)
+			w.wantHome(time.Second, want)
+			if joins := w.take(protocol.Join); joins[len(joins)-1].LastResort != (want == "east-2") {
+				t.Errorf("joins: %+v", joins)
+			}
+		})
+	}
+}
+
+func TestAStrandedHomeIsNotLeftForALesserFragment(t *testing.T) {
+	for relays, want := range map[int]string{0: "east-2", 1: "east-1", 2: "east-2"} {
+		simulate(t, "east-1 east-2", Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.relay("east-2").company.Relays = relays
+			w.strand(2, 1)
+			w.wantHome(time.Second, want)
+		})
+	}
+}
+
+func TestAHomeThatReachesOtherRegionsIsLeftOnlyForItsOwn(t *testing.T) {
+	for name, worsen := range map[string]func(w *world){
+		"until it reaches none":      func(w *world) { w.strand(1, 1) },
+		"unless its own has no room": func(w *world) { w.relay("east-2").down, w.relay("east-2").greeting = false, protocol.Full },
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "east-1 east-2 west-1", Config{}, func(w *world) {
+				w.wantHome(soon, "east-1")
+				w.relay("west-1").company, w.relay("east-2").down = protocol.Company{Relays: 9, Regions: 3}, true
+				w.strand(2, 2)
+				w.wantHome(time.Second, "east-1")
+				worsen(w)
+				w.wantHome(time.Second, "west-1")
+			})
+		})
+	}
+}
+
+func TestAHomeGetsTimeToRecoverIfItsNeighbourIsApartToo(t *testing.T) {
+	for recovers, want := range map[bool]string{true: "east-1", false: "east-2"} {
+		simulate(t, "east-1 east-2 west-1", Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.relay("east-2").apart = true
+			w.strand(0, 0)
+			if w.wantHome(choosySpan-soon, "east-1"); recovers {
+				w.tellHome(protocol.Message{Type: protocol.Stay})
+			}
+			w.wantHome(2*soon, want)
+		})
+	}
+}
+
+func TestASessionOutOfReachDoesNotKeepAFirstJoinOut(t *testing.T) {
+	for acknowledged, wantResume := range map[bool]string{true: "of east-1", false: ""} {
+		simulate(t, "east-1 west-1", Config{}, func(w *world) {
+			first, next := w.relay("east-1"), w.relay("west-1")
+			first.noUDP, first.mute, next.lacksQuorum = true, !acknowledged, true
+			w.run(soon)
+			w.crash("east-1")
+			w.wantHome(2*time.Second, "west-1")
+			if joins := w.take(protocol.Join); joins[len(joins)-1].Resume != wantResume {
+				t.Errorf("acknowledged %t: joins %+v", acknowledged, joins)
+			}
+		})
+	}
+}
