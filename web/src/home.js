@@ -20,6 +20,8 @@ export class Home {
   leaving = false;
   /** Why the relay wants the client elsewhere, if it does. It serves on, and may take that back. */
   moveReason = "";
+  /** What the relay reached when it last said so. */
+  company = { relays: 0, regions: 0 };
   /** It does not answer. That may pass. */
   silent = false;
   connected = false;
@@ -49,11 +51,12 @@ export class Home {
     this.door = door;
     this.transport = transport;
     this.#onchange = onchange;
+    this.#noteStanding(door.hello); // from a last resort the search goes on
     void door.line.ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {
       if (message.type === "move" || message.type === "stay") {
-        this.moveReason = message.type === "move" ? (message.reason ?? "move") : "";
+        this.#noteStanding(message);
         onchange();
       }
       if (message.type === "answer") {
@@ -66,6 +69,11 @@ export class Home {
 
   get healthy() {
     return !this.cause && !this.leaving && !this.moveReason && !this.silent;
+  }
+
+  /** It serves, and its only fault is that it is cut off. */
+  get stranded() {
+    return this.moveReason === "stranded" && !this.cause && !this.leaving && !this.silent;
   }
 
   /**
@@ -114,11 +122,16 @@ export class Home {
    * @param {() => Record<string, unknown>} wishes
    */
   async #ask(credentials, wishes) {
-    const { line, lastResort } = this.door;
-    const hello = await line.hello.promise;
+    const { line, hello } = this.door;
     const servers = hello.has_ice_servers ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
     const offer = await this.transport.offer(servers?.ice_servers);
-    return line.request({ type: "join", ...credentials, offer, last_resort: lastResort, ...wishes() });
+    return line.request({ type: "join", ...credentials, offer, last_resort: hello.reason === "stranded", ...wishes() });
+  }
+
+  /** @param {Message} message A hello, a move or a stay. */
+  #noteStanding({ type, reason, company }) {
+    this.moveReason = type === "stay" ? "" : (reason ?? (type === "move" ? "move" : ""));
+    this.company = company ?? this.company;
   }
 
   #check() {

@@ -3,7 +3,8 @@ import { Line } from "./line.js";
 import { MeetingError, reasonOf, refusalOf, signalPath } from "./protocol.js";
 
 /** @import { Message, Relay } from "./protocol.js" */
-/** @typedef {{line: Line, relay: Relay, lastResort: boolean}} Door A relay that has said hello and would take a join. */
+/** @import { Rescue } from "./rescue.js" */
+/** @typedef {{line: Line, relay: Relay, hello: Message}} Door A relay that has said hello and would take a join. */
 
 /** A relay within this round trip, in milliseconds, is near enough to look no further. */
 const nearEnough = 40;
@@ -75,12 +76,15 @@ export class Relays {
   }
 
   /**
-   * Tries every relay once. It accepts a stranded one only if no other will do.
+   * Tries every relay once. It accepts a stranded one only if no other will do, or if a rescue admits it.
    * @param {AbortSignal} signal
+   * @param {Rescue} [rescue]
    * @returns {Promise<Door>}
    */
-  async find(signal) {
-    if (this.#region) return this.#anyOf(this.order(), stagger + 2 * this.#roundTrip, signal);
+  async find(signal, rescue) {
+    const spacing = stagger + 2 * this.#roundTrip;
+    if (rescue) return this.#race(this.order(), spacing, (hello) => rescue.admit(hello), signal);
+    if (this.#region) return this.#anyOf(this.order(), spacing, signal);
     // A seed that refuses has still named others.
     const first = await this.#anyOf(this.#seeds, 0, signal).catch((error) => {
       if (this.#known.length === 0) throw error;
@@ -89,7 +93,7 @@ export class Relays {
     const door = await this.#nearest(first, signal);
     this.#region = door.relay.region;
     this.#roundTrip = Math.min(door.line.roundTrip, longestRoundTrip);
-    this.learn(await door.line.hello.promise);
+    this.learn(door.hello);
     return door;
   }
 
@@ -105,7 +109,7 @@ export class Relays {
     others.delete(first.relay.region);
     // A nearer relay needs under four of the first one's round trips for TCP, TLS and the upgrade.
     const limit = AbortSignal.any([signal, AbortSignal.timeout(4 * Math.min(distance, longestRoundTrip))]);
-    const rival = await this.#race([...others.values()], 0, false, limit).catch(() => undefined);
+    const rival = await this.#race([...others.values()], 0, admitWilling, limit).catch(() => undefined);
     if (!rival) return first;
     const [winner, loser] = (await measure(rival.line)) + nearerBy < distance ? [rival, first] : [first, rival];
     loser.line.close();
@@ -118,9 +122,9 @@ export class Relays {
    * @param {AbortSignal} signal
    */
   #anyOf(urls, spacing, signal) {
-    return this.#race(urls, spacing, false, signal).catch((error) => {
+    return this.#race(urls, spacing, admitWilling, signal).catch((error) => {
       if (reasonOf(error) !== "stranded") throw error;
-      return this.#race(this.order(), stagger, true, signal);
+      return this.#race(this.order(), stagger, admitStranded, signal);
     });
   }
 
@@ -128,10 +132,10 @@ export class Relays {
    * Dials in order, each when the last has failed or had its time. The first welcome wins.
    * @param {string[]} urls
    * @param {number} spacing
-   * @param {boolean} lastResort
+   * @param {(hello: Message) => Promise<void>} admit Rejects a relay that will not do.
    * @param {AbortSignal} signal
    */
-  async #race(urls, spacing, lastResort, signal) {
+  async #race(urls, spacing, admit, signal) {
     signal.throwIfAborted();
     /** @type {Deferred<Door>} */
     const outcome = new Deferred();
@@ -153,8 +157,9 @@ export class Relays {
         open.add((line = new Line(url)));
         const hello = await line.hello.promise;
         this.learn(hello);
-        if (!hello.relay || (hello.reason && !(lastResort && hello.reason === "stranded"))) throw refusalOf(hello);
-        outcome.resolve({ line, relay: hello.relay, lastResort });
+        if (!hello.relay) throw refusalOf(hello);
+        await admit(hello);
+        outcome.resolve({ line, relay: hello.relay, hello });
       } catch (error) {
         if (line && !open.delete(line)) return;
         line?.close();
@@ -177,6 +182,16 @@ export class Relays {
       open.clear();
     }
   }
+}
+
+/** @param {Message} hello */
+async function admitWilling(hello) {
+  if (hello.reason) throw refusalOf(hello);
+}
+
+/** @param {Message} hello */
+async function admitStranded(hello) {
+  if (hello.reason !== "stranded") await admitWilling(hello);
 }
 
 /** The better of two round trips, since the page may be busy during one. @param {Line} line */

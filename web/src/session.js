@@ -3,6 +3,7 @@ import { GoneList } from "./gone.js";
 import { Handover } from "./handover.js";
 import { Home } from "./home.js";
 import { MeetingError, reasonOf } from "./protocol.js";
+import { Rescue } from "./rescue.js";
 import { Transport } from "./transport.js";
 
 /** @import { Kind, Message, View } from "./protocol.js" */
@@ -140,7 +141,8 @@ export class Session {
     if (this.home?.healthy) return;
     if (this.home?.silent) this.#relays.shun(this.home.door);
     const { signal } = (this.#search = new AbortController());
-    const door = await this.#relays.find(signal).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
+    const door = await this.#relays.find(signal, rescue).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
     if (signal.aborted) door?.line.close();
     else if (door) await this.#join(door);
   }

@@ -131,7 +131,7 @@ function fakeHome(reply) {
   const sent = [];
   const request = async (message) => (sent.push(message), reply());
   const line = { request, ping() {}, close() {}, closed: { promise: new Promise(() => {}) } };
-  return Object.assign(new Home({ line }, { send: async () => {}, close() {} }, undefined, () => {}, () => {}), { sent });
+  return Object.assign(new Home({ line, hello: {} }, { send: async () => {}, close() {} }, undefined, () => {}, () => {}), { sent });
 }
 
 test("a relay can take its move back, but not the client's own wish to leave", () => {

@@ -1,0 +1,44 @@
+import { sleep } from "./async.js";
+import { MeetingError, refusalOf } from "./protocol.js";
+
+/** @import { Home } from "./home.js" */
+/** @import { Message } from "./protocol.js" */
+
+/** How long a stranded home gets to recover before it is left for a relay that is cut off too, in milliseconds. */
+const choosySpan = 300;
+
+/** One round of the search for a better place than a stranded home. */
+export class Rescue {
+  #home;
+  #patience = sleep(choosySpan);
+  /** A relay of the home's region is waiting out the patience, and no other region goes ahead of it. */
+  #neighbourWaits = false;
+  /** A relay has refused for another reason than being stranded. */
+  #refused = false;
+
+  /** @param {Home} home */
+  constructor(home) {
+    this.#home = home;
+  }
+
+  /**
+   * Resolves once the relay that said this hello is to be joined, and rejects if it is not.
+   * @param {Message} hello
+   */
+  async admit(hello) {
+    const { company, stranded, door } = this.#home;
+    const near = hello.relay?.region === door.relay.region;
+    const lead = hello.company ? hello.company.relays - company.relays : 0; // older relays give no count
+    if (hello.reason && hello.reason !== "stranded") this.#refused = true;
+    if (hello.reason && !(hello.reason === "stranded" && lead > 0)) throw refusalOf(hello);
+    if (!stranded) return; // any relay is better than a home that has failed since
+    // While the home reaches other regions their senders stay where they are, so the client keeps to its own unless that has no room.
+    if (hello.starting || lead < 0 || (company.regions > 1 && !near && !this.#refused)) {
+      throw new MeetingError("stranded", "the relay does not reach the cluster either");
+    }
+    if (hello.apart || (this.#neighbourWaits && !near)) {
+      this.#neighbourWaits ||= near;
+      await this.#patience;
+    }
+  }
+}

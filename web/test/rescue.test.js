@@ -1,0 +1,57 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Home } from "../src/home.js";
+import { Relays } from "../src/relays.js";
+import { Rescue } from "../src/rescue.js";
+
+const relay = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
+const reaching = (relays, regions = 1) => ({ company: { relays, regions } });
+
+/**
+ * Takes east-1 as a last resort, and searches from it. The other relays say the hellos given, in that order.
+ * The result names the one that is chosen, or is "" for none.
+ */
+async function rescue(standing, hellos, meanwhile = () => {}) {
+  globalThis.WebSocket = class {
+    constructor(url) {
+      const name = new URL(url).host;
+      setTimeout(() => this.onmessage?.({ data: JSON.stringify({ type: "hello", relay: relay(name), ...hellos[name] }) }));
+    }
+    close() {}
+  };
+  const line = { ping() {}, close() {}, closed: { promise: new Promise(() => {}) } };
+  const home = new Home({ line, relay: relay("east-1"), hello: { reason: "stranded", ...standing } }, { close() {} }, undefined, () => {}, () => {});
+  const relays = new Relays(Object.keys(hellos).map((name) => `ws://${name}`));
+  const search = new AbortController();
+  const found = relays.find(search.signal, new Rescue(home));
+  meanwhile(home, search);
+  const door = await found.catch(() => undefined);
+  home.close();
+  return door?.relay.name ?? "";
+}
+
+test("clients gather on the greatest fragment", async () => {
+  const chosen = async (reason, count) => rescue(reaching(2), { "east-2": { reason, ...reaching(count) } });
+  assert.deepEqual([await chosen("stranded", 2), await chosen("stranded", 3)], ["", "east-2"]);
+  assert.deepEqual([await chosen(undefined, 1), await chosen(undefined, 2)], ["", "east-2"]);
+  assert.equal(await rescue(reaching(2), { "east-2": {} }), "east-2");
+});
+
+test("a relay that is starting is no refuge, unless the home has failed", async () => {
+  assert.equal(await rescue(reaching(1), { "east-2": { starting: true } }), "");
+  assert.equal(await rescue(reaching(1), { "east-2": { starting: true } }, (home) => home.close()), "east-2");
+});
+
+test("a home that reaches other regions is left only for its own, unless that has no room", async () => {
+  const west = { "west-1": reaching(9, 3) };
+  assert.equal(await rescue(reaching(2, 2), west), "");
+  assert.equal(await rescue(reaching(2, 1), west), "west-1");
+  assert.equal(await rescue(reaching(2, 2), { "east-2": { reason: "full" }, ...west }), "west-1");
+});
+
+test("a relay that is apart waits for the home to recover, and only a neighbour keeps its turn", async () => {
+  assert.equal(await rescue(reaching(1), { "east-2": { apart: true }, "west-1": {} }), "east-2");
+  assert.equal(await rescue(reaching(1), { "asia-1": { apart: true }, "west-1": {} }), "west-1");
+  assert.equal(await rescue(reaching(1), { "east-2": { apart: true } }, (_, search) => setTimeout(() => search.abort(), 50)), "");
+});
