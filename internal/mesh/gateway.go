@@ -21,14 +21,9 @@ import (
 // A relay offers only while no other of its part does, and takes an offer back only by closing the
 // link. So a second link needs both ends of the first to have closed it, or to be cut off from
 // their regions. No term is stored, and an empty disk changes nothing.
-const (
-	// standbys is how many relays on each side keep links, and how many links each keeps.
-	standbys = 2
-	// A link that becomes active within inheritSpan of a wide one need not measure the trunk first.
-	inheritSpan = time.Second
-	// spareLife lets both ends say whether they want a new link before it is closed as spare.
-	spareLife = time.Second
-)
+
+// A link that becomes active within inheritSpan of a wide one need not measure the trunk first.
+const inheritSpan = time.Second
 
 type trunk struct {
 	far        int      // the other region
@@ -47,7 +42,10 @@ type trunk struct {
 	lostWith   *Relay
 	contested  bool      // see noteOtherLinks
 	farSplitAt mono.Time // when the far part last lacked some of its region
+	farWholeAt mono.Time // and when it last had all
 	spurns     bool      // the far side last said that it favours another part
+	spurnsNow  bool      // a live link says so
+	hopeUntil  mono.Time // see noteHope
 	wideAt     mono.Time // when an active link was last reported to be wide
 	dialled    int
 	cost       cost
@@ -103,27 +101,26 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	} else if leaver := m.leaver(now, t, best, preferred); leaver != nil {
 		t.chosen = leaver
 	}
+	if t.chosen != nil && t.chosen.theirs.yields {
+		t.chosen = nil // an advert would make the far part's last one seem true
+	}
+	heard, _ := m.links(now, m.self.Region)
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
+	t.noteHope(now, best != nil && !outranked)
 	kept := m.standbyLinks(t)
 	for _, peer := range slices.Clone(m.peers) {
 		if peer.trunk != t {
 			continue
 		}
 		withdrawn := peer.mine.offer && peer != t.chosen
-		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, parting: peer.parting, offer: peer == t.chosen && (vacant || peer.mine.offer)}
+		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard, parting: peer.parting}
+		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
-		for _, p := range t.pairs {
-			if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
-				mine.others = claimant{mine.others.part | p.farPart, max(mine.others.reach, p.farReach)}
-				mine.spurns = mine.spurns || best != nil && p.far == best.far
-			}
-		}
+		mine.others, mine.spurns = t.rivalsOf(peer, best)
 		if mine != peer.mine && (!withdrawn || mine.spurns) {
 			mine.offer = mine.offer || withdrawn // only the close takes it back
 			peer.mine, m.changed = mine, true
-			w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part)
-			w = m.roster.write(w.Bool(mine.draining).Bool(mine.keep).Bool(mine.offer), t.far, mine.others.part).Bool(mine.spurns)
-			peer.Link.SendMessage(w.Byte(byte(mine.parting)).Uint(uint64(mine.reach)).Uint(uint64(mine.others.reach)), link.Urgent)
+			m.sendGreeting(peer)
 			m.activate(now, peer)
 		}
 		if withdrawn && mine.spurns {
@@ -131,6 +128,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		}
 		if withdrawn {
 			m.hangUp(now, peer)
+			m.farewells = append(m.farewells, farewell{peer.Link, firstRepeat, now.Add(firstRepeat)})
 		}
 	}
 }
@@ -202,65 +200,4 @@ func (t *trunk) merit(p *pair) []uint64 {
 		leader, follower, proposed = p.far, p.near, p.accepted
 	}
 	return []uint64{unless(!p.draining), unless(p.offered && p.accepted), unless(proposed), t.rank[leader], t.rank[follower]}
-}
-
-// isCandidate reports whether this relay is among the best of its part that can reach the far side.
-func (m *Mesh) isCandidate(t *trunk) bool {
-	var better places
-	for _, p := range t.pairs {
-		if !p.draining && (m.draining || t.rank[p.near] < t.rank[m.self]) {
-			better |= p.near.only()
-		}
-	}
-	return m.warm && !m.unknown && better.count() < standbys
-}
-
-// standbyLinks returns this relay's best links across a trunk, if it should keep any.
-func (m *Mesh) standbyLinks(t *trunk) (kept []*Peer) {
-	if !m.isCandidate(t) {
-		return nil
-	}
-	for _, relay := range t.ranked {
-		if peer := m.peerOf(relay); peer != nil && !peer.theirs.draining && len(kept) < standbys {
-			kept = append(kept, peer)
-		}
-	}
-	return kept
-}
-
-// tendStandbys closes spare links, and dials one far relay that would make a better standby.
-func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
-	for _, peer := range slices.Clone(m.peers) {
-		if peer.trunk == t && !peer.mine.keep && !peer.theirs.keep && now.Sub(peer.since) > spareLife {
-			m.hangUp(now, peer)
-		}
-	}
-	if !m.isCandidate(t) {
-		return
-	}
-	kept := m.standbyLinks(t)
-	var wanted []*Relay
-	for _, relay := range t.ranked {
-		if len(kept) == standbys && relay == kept[standbys-1].Relay {
-			break
-		}
-		alive := len(kept) == 0 || kept[0].theirs.part.has(relay)
-		if alive && m.peerOf(relay) == nil {
-			wanted = append(wanted, relay)
-		}
-	}
-	// Half of the far region or less may be the lesser part of a split, and then the rest has the say.
-	if best := t.best(); best != nil && 2*best.farPart.count() <= len(t.ranked) {
-		for _, relay := range t.ranked {
-			if !best.farPart.has(relay) && m.peerOf(relay) == nil && !slices.Contains(wanted, relay) {
-				wanted = append(wanted, relay)
-			}
-		}
-	}
-	if len(wanted) == 0 {
-		t.dialled = 0
-		return
-	}
-	m.open(wanted[t.dialled%len(wanted)])
-	t.dialled++
 }

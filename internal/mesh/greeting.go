@@ -3,6 +3,7 @@ package mesh
 import (
 	"slices"
 
+	"trunkline/internal/link"
 	"trunkline/internal/mono"
 	"trunkline/internal/pack"
 )
@@ -13,10 +14,20 @@ type greeting struct {
 	draining bool
 	keep     bool // the link is one of its standbys
 	offer    bool
+	unheard  places // those of its part that it does not hear itself
+	yields   bool   // its part is outranked, and takes no trunk
 	// others are the other parts of the other end's region that this side has links with, and their greatest reach.
 	others  claimant
 	spurns  bool // the trunk is for one of those
 	parting parting
+}
+
+func (m *Mesh) sendGreeting(peer *Peer) {
+	mine := &peer.mine
+	w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part).Bool(mine.draining).Bool(mine.keep).Bool(mine.offer)
+	w = m.roster.write(w, peer.Region, mine.others.part).Bool(mine.spurns).Byte(byte(mine.parting))
+	w = w.Uint(uint64(mine.reach)).Uint(uint64(mine.others.reach)).Bool(mine.yields)
+	peer.Link.SendMessage(m.roster.write(w, m.self.Region, mine.unheard), link.Urgent)
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
@@ -38,8 +49,7 @@ func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 	theirs := greeting{claimant: claimant{part: m.roster.read(&r, peer.Region)}, draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
 	theirs.others.part, theirs.spurns = m.roster.read(&r, m.self.Region), r.Bool()
 	theirs.parting = parting(r.Byte())
-	if r.More() { // early builds of this protocol version end here
-		theirs.reach, theirs.others.reach = reach(r.Uint()), reach(r.Uint())
-	}
+	theirs.reach, theirs.others.reach = reach(r.Uint()), reach(r.Uint())
+	theirs.yields, theirs.unheard = r.Bool(), m.roster.read(&r, peer.Region)
 	return theirs, r.OK()
 }

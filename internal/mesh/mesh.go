@@ -69,9 +69,10 @@ type Mesh struct {
 	self    *Relay
 	scratch link.Scratch
 
-	peers    []*Peer
-	byLinkID map[uint16]*Peer
-	halves   map[cluster.RelayID]link.Half // ready for the next handshake
+	peers     []*Peer
+	farewells []farewell
+	byLinkID  map[uint16]*Peer
+	halves    map[cluster.RelayID]link.Half // ready for the next handshake
 
 	records ordered.Map[recordKey, *record]
 	part    places // the relays of this region that can be reached inside it, this one included
@@ -201,7 +202,7 @@ func (m *Mesh) reconsider(now mono.Time) {
 
 // Flush sends what is due, and returns when Settle must next be called.
 func (m *Mesh) Flush(now mono.Time) mono.Time {
-	deadline := min(m.nextTick, m.routes.due)
+	deadline := min(m.nextTick, m.routes.due, m.repeatCloses(now))
 	for _, peer := range m.peers {
 		peer.Link.Flush(now)
 		deadline = min(deadline, peer.Link.Deadline())

@@ -80,6 +80,17 @@ func (m *Mesh) ownReach(now mono.Time) (total reach) {
 	return total + reach(behind.count())*reachRegion
 }
 
+// rivalsOf returns the other parts of a peer's region that this side has links with, and whether the best pair is with one.
+func (t *trunk) rivalsOf(peer *Peer, best *pair) (others claimant, favoured bool) {
+	for _, p := range t.pairs {
+		if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
+			others = claimant{others.part | p.farPart, max(others.reach, p.farReach)}
+			favoured = favoured || best != nil && p.far == best.far
+		}
+	}
+	return others, favoured
+}
+
 // outranked reports whether the far side of some trunk favours another part of this region. Then
 // this part gives up all trunks, so that its clients move there.
 func (m *Mesh) outranked(now mono.Time) bool {
@@ -96,6 +107,7 @@ func (m *Mesh) outranked(now mono.Time) bool {
 		if t.spurns && !spurns && len(t.pairs) > 0 && m.outrankedUntil != 0 {
 			m.outrankedUntil = min(m.outrankedUntil, now.Add(relentSpan))
 		}
+		t.spurnsNow = spurns
 		t.spurns, beaten = spurns || t.spurns && len(t.pairs) == 0, beaten || spurns
 	}
 	if beaten {
@@ -126,6 +138,8 @@ func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
 		contested = contested || t.gateway == nil && p.others.part&^m.part != 0
 		if p.farPart != m.roster.whole(t.far) {
 			t.farSplitAt = now
+		} else {
+			t.farWholeAt = now
 		}
 		// Two gateways that fall silent together are more likely cut off than dead.
 		if t.lostWith != nil && !p.farPart.has(t.lostWith) {
@@ -157,14 +171,42 @@ func (t *trunk) mayHaveCarried(until mono.Time) {
 	}
 }
 
-// gathered is the relays of this region whose clients can be on this part: its own, and those of
-// the lesser parts that a far side has links with.
-func (m *Mesh) gathered() places {
-	all := m.part
+// mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the
+// other two parts may have a link too, and only a third region can tell which pair is to give way.
+func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
+	t, far := peer.trunk, peer.theirs.part&^peer.theirs.unheard
+	if m.part == m.roster.whole(m.self.Region) || far == m.roster.whole(t.far) {
+		return false
+	}
+	mayCarryOn := t.farGateway != nil && !far.has(t.farGateway) && now.Sub(t.lostAt) < meetCluster
+	if !mayCarryOn && 2*(m.part.count()+far.count()) > len(m.roster.regions[m.self.Region])+len(t.ranked) {
+		return false
+	}
+	since := now.Sub(min(m.partSince, t.farWholeAt))
+	return slices.ContainsFunc(m.trunks, func(other *trunk) bool { return other != t && since < other.dialTime() })
+}
+
+// otherParts returns the other parts of this region that are joined to this one through other regions,
+// and whether one of them is greater. No far side need have links with both.
+func (m *Mesh) otherParts() (all places, greater bool) {
+	if m.part == m.roster.whole(m.self.Region) {
+		return 0, false
+	}
 	for _, t := range m.trunks {
 		for _, p := range t.pairs {
 			all |= p.others.part
 		}
+		for _, far := range t.ranked {
+			record := m.records.Get(recordKey{kindAdvert, far})
+			if record == nil || !m.Reachable(far) {
+				continue
+			}
+			for _, end := range record.advert.ends {
+				if end.far.Region == m.self.Region && end.farPart&m.part == 0 {
+					all, greater = all|end.farPart, greater || end.farPart.beats(m.part, m.roster.regions[m.self.Region])
+				}
+			}
+		}
 	}
-	return all
+	return all, greater
 }

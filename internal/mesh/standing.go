@@ -13,6 +13,8 @@ import (
 const (
 	// strandedAfter is how long a relay must be cut off before it says so. It outlasts the healing of a crash next door.
 	strandedAfter = 250 * time.Millisecond
+	// strandedBy is how long it may put that off while trunks are changing hands.
+	strandedBy = time.Second
 	// meetCluster is how long a relay that has started or woken gets to find the others.
 	meetCluster = 1200 * time.Millisecond
 )
@@ -20,16 +22,30 @@ const (
 // Stranded reports whether this relay's clients would be better off elsewhere: another part of its
 // region has the trunks, or more relays may be together without it and it is alone or lacks some of its region.
 func (m *Mesh) Stranded(now mono.Time) bool {
-	if m.minority == 0 {
+	waited := now.Sub(m.minority)
+	if m.minority == 0 || waited < strandedAfter || now.Sub(m.awake) < meetCluster {
 		return false
 	}
+	if waited >= strandedBy {
+		return true
+	}
+	if m.outrankedUntil != 0 { // the far side may have spoken of a link that was about to end
+		return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.spurnsNow })
+	}
 	wait := strandedAfter
-	if m.outrankedUntil == 0 && slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 }) {
+	if slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 }) {
 		for _, t := range m.trunks { // one trunk works, so the others get the time to be taken and advertised
 			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
 		}
 	}
-	return now.Sub(m.minority) >= wait && now.Sub(m.awake) >= meetCluster
+	return waited >= wait && !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now < t.hopeUntil })
+}
+
+// noteHope moves t.hopeUntil on while a pair is about to take the trunk.
+func (t *trunk) noteHope(now mono.Time, usable bool) {
+	if usable && t.gateway == nil {
+		t.hopeUntil = now.Add(tick + 2*t.cost.delay + pathDelay)
+	}
 }
 
 // Apart reports whether more relays may be together without this one. It may still keep its clients.
@@ -59,6 +75,11 @@ func (c company) beats(other company, lead int) bool {
 	return cmp.Or(cmp.Compare(c.size, other.size), lead, cmp.Compare(other.lowest, c.lowest)) > 0
 }
 
+// shutOut reports whether some trunk has links that carry nothing. If that lasts, its far side has given way to a part that this one cannot reach.
+func (m *Mesh) shutOut() bool {
+	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 && t.gateway == nil })
+}
+
 func (m *Mesh) judgeStanding(now mono.Time) {
 	var own company
 	var missing [wire.MaxRegions]company
@@ -86,6 +107,7 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	}
 	m.whole, m.company = lacking == 0, protocol.Company{Relays: own.size, Regions: reached.count()}
 	// The relays that are out of reach can be together only as far as trunks join their regions.
+	keeps := true
 	m.greatest = true
 	for lacking != 0 {
 		rival, lead := company{}, 0
@@ -97,10 +119,13 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 		}
 		// Clients that moved between equals would lose the other regions that they have.
 		even := own.size == rival.size && own.size > present[m.self.Region]
-		m.greatest, lacking = m.greatest && (even || own.beats(rival, lead)), lacking&^joined
+		keeps = keeps && (even || own.beats(rival, lead))
+		m.greatest = m.greatest && keeps && (own.size > rival.size || joined.count() == 1)
+		lacking &^= joined
 	}
-	switch gathered := m.gathered(); {
-	case m.outrankedUntil == 0 && (m.greatest || (own.size > 1 || gathered.count() > 1) && gathered&region == region):
+	others, greater := m.otherParts()
+	switch gathered := m.part | others; {
+	case m.outrankedUntil == 0 && !greater && (keeps || (own.size > 1 || gathered.count() > 1) && gathered&region == region && !m.shutOut()):
 		m.minority = 0
 	case m.minority == 0:
 		m.minority = now

@@ -46,6 +46,7 @@ var mutants = []struct {
 	{"all sides favour one part of a split region", "split", sim.OneLink, []edit{
 		{"mesh/gateway.go", " && q.claimant().beats(p.claimant(), t.byName)", " && false"},
 		{"mesh/gateway.go", "preferred; outranked {", "preferred; false {"},
+		{"mesh/gateway.go", "yields: outranked", "yields: false"},
 	}},
 	{"a write needs a majority", "last-ack", audit.AcksSurvive, []edit{
 		{"session/quorum/cell.go", "return int(c.size)/2 + 1", "return 1"},

@@ -1,0 +1,63 @@
+package sim_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"trunkline/internal/lab/scenario"
+)
+
+// fragments is a partition of a small cluster that has a sender and an attendee for each relay.
+type fragments struct {
+	regions string // as in a scenario
+	trunks  string // a-b:20 joins a and b, with 20 ms each way
+	sides   string // parted by |, or by > for one way
+}
+
+func (f fragments) scenario(t *testing.T, seed int, length string) *scenario.Scenario {
+	t.Helper()
+	var trunks []string
+	for trunk := range strings.FieldsSeq(f.trunks) {
+		trunks = append(trunks, "{between: ["+strings.NewReplacer("-", ", ", ":", "], delay: ").Replace(trunk)+"ms}")
+	}
+	sides := strings.NewReplacer(" | ", "], [", " > ", "], [", " ", ", ").Replace(f.sides)
+	s, err := scenario.Parse("fragments", fmt.Appendf(nil, `
+seed: %d
+duration: 5s
+regions: {%[2]s}
+trunks: [%s]
+meetings:
+  - {name: main, senders: {%[2]s}, attendees: {%[2]s}, join_over: 500ms, media: {layers: [150kbps], fps: [15]},
+     views: [{share: 100%%, stage: none, tiles: 4}]}
+events:
+  - {at: 1300ms, within: 100ms, partition: [[%[4]s]], one_way: %t, for: %s}
+`, seed, f.regions, strings.Join(trunks, ", "), sides, strings.Contains(f.sides, ">"), length))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return s
+}
+
+// fragmentSeeds is how many seeds each partition is run with.
+const fragmentSeeds = 3
+
+func TestPartitionsThroughSeveralRegions(t *testing.T) {
+	for name, f := range map[string]fragments{
+		"the far part has given way, and its old advert stands": {"a: 3, b: 2, c: 2", "a-b:75 b-c:75", "b-2 c-2 > a-2 b-1 c-1"},
+		"no far side has links with both parts":                 {"a: 3, b: 1, c: 2, d: 2", "a-b:10 b-c:40 c-d:40 a-d:10", "a-3 b-1 c-2 d-1 | a-1 c-1 d-2"},
+		"a part is about to get a trunk":                        {"a: 2, b: 4, c: 2", "a-b:75 b-c:40", "a-1 b-3 b-4 c-2 | a-2 b-1 b-2 c-1"},
+		"a part's only far side has given way":                  {"a: 2, b: 1, c: 1, d: 4, e: 2, f: 5", "a-b:66 b-c:22 c-d:62 d-e:32 e-f:17 a-f:32", "a-1 a-2 c-1 f-1 | b-1 d-1 d-2 d-4 f-2 f-3 f-4 f-5"},
+		"equal sides both span regions":                         {"a: 4, b: 2", "a-b:75", "a-2 a-3 b-2 > a-1 a-4 b-1"},
+		"a pair starts while the other two parts carry on":      {"a: 3, b: 3, c: 1", "a-b:10 b-c:40", "a-2 a-3 b-2 | a-1 b-1 b-3"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for seed := 1; seed <= fragmentSeeds; seed++ {
+				if failure := run(f.scenario(t, seed, "4s")).Failure(); failure != "" {
+					t.Errorf("seed %d: %s", seed, failure)
+				}
+			}
+		})
+	}
+}
