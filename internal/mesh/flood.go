@@ -59,7 +59,8 @@ type crossing struct {
 	offered, accepted bool     // by the near end, and by the far one
 	others            claimant // see greeting
 	spurned           bool
-	wide              bool // see link.Link.Wide
+	joins             uint64 // the relays of both parts, as they were before any merge that is under way
+	wide              bool   // see link.Link.Wide
 }
 
 func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} }
@@ -103,7 +104,7 @@ func (m *Mesh) ownStatus() status {
 	for _, peer := range m.peers {
 		if peer.greeted {
 			theirs := &peer.theirs
-			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.Link.Wide()})
+			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide()})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}
@@ -117,7 +118,7 @@ func (m *Mesh) originate(now mono.Time) {
 	w := m.roster.write(nil, m.self.Region, own.hears).Bool(own.draining).Uint(uint64(len(own.crossings)))
 	for _, c := range own.crossings {
 		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
-		w = m.roster.write(w, m.self.Region, c.others.part).Bool(c.spurned)
+		w = m.roster.write(w, m.self.Region, c.others.part).Bool(c.spurned).Uint(c.joins)
 	}
 	w = m.roster.write(w, m.self.Region, m.roster.whole(m.self.Region)&^own.hears&^m.self.only())
 	for _, c := range own.crossings {
@@ -194,7 +195,7 @@ func (m *Mesh) parse(key recordKey, fresh *record) bool {
 		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
 		for range r.Count() {
 			far, part := m.readFar(&r)
-			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool(), false})
+			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool(), r.Uint(), false})
 		}
 		fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
 		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {

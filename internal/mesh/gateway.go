@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type trunk struct {
 	farWholeAt mono.Time // and when it last had all
 	spurns     bool      // the far side last said that it favours another part
 	spurnsNow  bool      // a live link says so
+	mergedAt   mono.Time // when a part at either end last grew
+	merging    bool      // see noteMerging
 	hopeUntil  mono.Time // see noteHope
 	wideAt     mono.Time // when an active link was last reported to be wide
 	dialled    int
@@ -58,6 +61,14 @@ type pair struct {
 	near *Relay
 	crossing
 	draining bool
+}
+
+// weight is zero unless the link is active. Of two that are, the one that joined more relays stays.
+func (p *pair) weight() uint64 {
+	if p.offered && p.accepted {
+		return 1 + p.joins
+	}
+	return 0
 }
 
 // rank orders the relays at both ends of a trunk.
@@ -116,6 +127,9 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard, parting: peer.parting}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
+		if !t.merging {
+			peer.joins = uint64(m.part.count() + peer.theirs.part.count())
+		}
 		mine.others, mine.spurns = t.rivalsOf(peer, best)
 		if mine != peer.mine && (!withdrawn || mine.spurns) {
 			mine.offer = mine.offer || withdrawn // only the close takes it back
@@ -136,6 +150,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 // gatherPairs reads the part's reports, and notes when a gateway stops.
 func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 	wasUp, previous, farPrevious, actives := len(t.pairs) > 0, t.gateway, t.farGateway, 0
+	before := slices.Clone(t.pairs)
 	t.pairs, t.gateway = t.pairs[:0], nil
 	for near := range m.roster.each(m.self.Region, m.part) {
 		status := m.statusOf(near)
@@ -170,6 +185,7 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 		t.cost.cameUp(now)
 	}
 	t.noteReached(now)
+	t.noteMerging(now, before)
 }
 
 // best is the pair that should run the trunk, or nil. Both sides reach the same answer.
@@ -177,7 +193,7 @@ func (t *trunk) best() *pair {
 	var best *pair
 	for i := range t.pairs {
 		p := &t.pairs[i]
-		outnumbered := slices.ContainsFunc(t.pairs, func(q pair) bool {
+		outnumbered := !t.merging && slices.ContainsFunc(t.pairs, func(q pair) bool {
 			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.claimant().beats(p.claimant(), t.byName)
 		})
 		if !outnumbered && (best == nil || slices.Compare(t.merit(p), t.merit(best)) < 0) {
@@ -187,7 +203,7 @@ func (t *trunk) best() *pair {
 	return best
 }
 
-// merit sorts the better pair first: one that stays, the incumbent, the leading side's offer, then by rank.
+// merit sorts the better pair first: one that stays, the incumbent, the leading side's offer, the other's, then by rank.
 func (t *trunk) merit(p *pair) []uint64 {
 	unless := func(good bool) uint64 {
 		if good {
@@ -199,5 +215,5 @@ func (t *trunk) merit(p *pair) []uint64 {
 	if !t.leads {
 		leader, follower, proposed = p.far, p.near, p.accepted
 	}
-	return []uint64{unless(!p.draining), unless(p.offered && p.accepted), unless(proposed), t.rank[leader], t.rank[follower]}
+	return []uint64{unless(!p.draining), math.MaxUint64 - p.weight(), unless(proposed), unless(p.offered || p.accepted), t.rank[leader], t.rank[follower]}
 }

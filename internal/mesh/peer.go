@@ -44,6 +44,7 @@ type Peer struct {
 	mine, theirs            greeting
 	greeted                 bool
 	greeting                []byte // theirs, as it came
+	joins                   uint64 // see crossing
 	parting                 parting
 	partingSince, stoppedAt mono.Time
 }

@@ -85,7 +85,7 @@ func (t *trunk) rivalsOf(peer *Peer, best *pair) (others claimant, favoured bool
 	for _, p := range t.pairs {
 		if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
 			others = claimant{others.part | p.farPart, max(others.reach, p.farReach)}
-			favoured = favoured || best != nil && p.far == best.far
+			favoured = favoured || best != nil && p.far == best.far && !t.merging
 		}
 	}
 	return others, favoured
@@ -159,10 +159,21 @@ func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
 // have had a link of their own, and have closed it before any report of it could arrive.
 func (m *Mesh) noteMerge(now mono.Time) {
 	for _, t := range m.trunks {
-		if now.Sub(t.farSplitAt) < link.Lease {
+		if t.mergedAt = now; now.Sub(t.farSplitAt) < link.Lease {
 			t.mayHaveCarried(now)
 		}
 	}
+}
+
+// noteMerging suspends the choice between far parts while they may be one again. As a split heals, the two
+// ends of a trunk learn of it at different moments, and each would close the link that the other keeps.
+func (t *trunk) noteMerging(now mono.Time, before []pair) {
+	for _, p := range t.pairs {
+		if slices.ContainsFunc(before, func(q pair) bool { return q.far == p.far && q.near == p.near && p.farPart&^q.farPart != 0 }) {
+			t.mergedAt = now
+		}
+	}
+	t.merging = now.Sub(t.mergedAt) < tick+2*t.cost.delay
 }
 
 func (t *trunk) mayHaveCarried(until mono.Time) {

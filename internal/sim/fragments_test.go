@@ -2,10 +2,12 @@ package sim_test
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/sim"
 )
 
 // fragments is a partition of a small cluster that has a sender and an attendee for each relay.
@@ -59,5 +61,48 @@ func TestPartitionsThroughSeveralRegions(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// afterHealing returns, for each seed, what the relays log from the partition's end on.
+func (f fragments) afterHealing(t *testing.T) (logs []string) {
+	for seed := 1; seed <= fragmentSeeds; seed++ {
+		var log strings.Builder
+		sim.Run(f.scenario(t, seed, "2s"), sim.Options{Log: &log})
+		_, after, healed := strings.Cut(log.String(), " end of ")
+		if !healed {
+			t.Fatal("the partition did not end")
+		}
+		logs = append(logs, after)
+	}
+	return logs
+}
+
+func TestHealingMakesNoNewLinkWhereOneCarries(t *testing.T) {
+	for _, log := range (fragments{"a: 1, b: 3, c: 2", "a-b:75 b-c:75", "a-1 b-1 c-1 | b-2 b-3 c-2"}).afterHealing(t) {
+		if taken := strings.Count(log, "trunk taken"); taken > 0 {
+			t.Errorf("%d ends of trunks were taken", taken)
+		}
+	}
+}
+
+func TestHealingKeepsTheLinkOfTheGreaterSide(t *testing.T) {
+	for lesser, greater := range map[string]string{"a-1 b-1": "a-2 a-3 b-2 b-3", "a-2 b-2": "a-1 a-3 b-1 b-3", "a-3 b-3": "a-1 a-2 b-1 b-2"} {
+		for _, log := range (fragments{"a: 3, b: 3", "a-b:40", lesser + " | " + greater}).afterHealing(t) {
+			losers := regexp.MustCompile(`(\S+) msg="link lost"`).FindAllStringSubmatch(log, -1)
+			if len(losers) != 2 || !strings.Contains(lesser, losers[0][1]) || !strings.Contains(lesser, losers[1][1]) {
+				t.Errorf("only %s should lose a link: %q", lesser, losers)
+			}
+		}
+	}
+}
+
+func TestATrunkThatComesBackIsTakenOnce(t *testing.T) {
+	for _, trunk := range []string{"a-b:25", "a-b:60", "a-b:75"} {
+		for _, log := range (fragments{"a: 5, b: 2", trunk, "a | b"}).afterHealing(t) {
+			if taken := strings.Count(log, "trunk taken"); taken != 2 {
+				t.Errorf("%s: %d ends of it were taken", trunk, taken)
+			}
+		}
 	}
 }
