@@ -49,6 +49,8 @@ It does add control. With 60 senders in one region and 900 attendees in another,
 
 - The floor waited for its source's answer, but statuses did not. A follower got its stage's status first, and took it for lapsed (seed 202270). It is now told again.
 - A sender that has moved takes the floor back unless it hears of another speaker, so a floor that came a round trip late could have undone a switch. Senders hear it at once.
+- With sound, 2 of 1,500 lagging seeds still broke `ordered_once`, both at a drain soon after another move. The draining relay marked the last packet that it had heard, which
+  can be behind the client, and nothing for a source that had gone. Each client now has a position in each voice, as in each picture: 0 of 3,000.
 - A shard read its clock before it took its mail. A stall between the two would have dated a move too early.
 
 ## What it gives up

@@ -85,7 +85,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	if c.arrivedAt != 0 {
 		c.takeMarks(now, session.Marks)
 	}
-	c.listen(now, &session)
+	c.listen(&session)
 	return c
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/media"
 	"trunkline/internal/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -23,6 +24,7 @@ type ear struct {
 	source      *source // the last that it carried
 	incarnation uint32
 	last        media.Seq
+	had         *position // the client's, in that source
 
 	ssrc                      uint32
 	seq                       uint16 // of the last packet
@@ -60,6 +62,12 @@ func (e *ear) advance(now mono.Time, src *source, packet *media.Packet, opens bo
 
 // sendSound sends one packet, once. A resend would come too late to be played.
 func (c *Client) sendSound(now mono.Time, e *ear, src *source, from *media.Packet, sound media.Sound) {
+	if e.source != src || !e.had.known(now) {
+		c.forgetProgress(now)
+		e.had = &c.progressOf(src.key.ID)[protocol.Low]
+	}
+	*e.had = position{origin: originOf(from), at: now}
+
 	h := c.hearing
 	packet := c.link.Buffer()[:fixedHeader]
 	packet[0], packet[1] = rtpVersion|rtpExtension|1, h.payloadType

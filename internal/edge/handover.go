@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"trunkline/internal/feed"
-	"trunkline/internal/media"
 	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
@@ -47,11 +46,6 @@ func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
 	if unknown {
 		return nil
 	}
-	for _, src := range c.meeting.listed {
-		if src.Kind == media.Microphone && c.hearing != nil && now.Sub(src.voice.heardAt) < marksCover {
-			marks = append(marks, protocol.Mark{Source: src.key.ID, Origin: src.voice.last})
-		}
-	}
 	for _, id := range slices.Sorted(maps.Keys(c.progress)) {
 		marks = c.progress[id].appendMarks(marks, now, id, c.slotOf(id))
 	}
@@ -77,9 +71,6 @@ func (c *Client) TakeOver(now mono.Time, marks []protocol.Mark) {
 		*p = progress{}
 	}
 	c.takeMarks(now, marks)
-	if c.hearing != nil {
-		c.hearing.resume(now, marks)
-	}
 	for _, s := range c.showing {
 		s.seatedAt, s.changedAt = now, now
 	}

@@ -25,21 +25,17 @@ type hearing struct {
 	participant string
 	payloadType uint8
 	extensions  Extensions
-	// A client that has resumed gets nothing up to its marks until marksUntil.
-	marksUntil mono.Time
-	marks      []protocol.Mark
 }
 
 // voice is how a microphone sounds at this shard.
 type voice struct {
 	// fadesAt is its strength, as the time at which it would fade to silence.
 	fadesAt, heardAt mono.Time
-	last             protocol.Origin // the latest that has come
 	wanted           bool
 }
 
 // listen gives a client its audio slots, if it has offered any.
-func (c *Client) listen(now mono.Time, session *Session) {
+func (c *Client) listen(session *Session) {
 	if len(session.Voices) == 0 || len(session.Sound.Codecs) == 0 {
 		return
 	}
@@ -49,7 +45,6 @@ func (c *Client) listen(now mono.Time, session *Session) {
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0
 	}
-	h.resume(now, session.Marks)
 	for _, ssrc := range session.Voices[:min(len(session.Voices), protocol.MaxVoices)] {
 		h.ears = append(h.ears, newEar(ssrc, c.shard.random))
 	}
@@ -57,10 +52,6 @@ func (c *Client) listen(now mono.Time, session *Session) {
 	if c.hearing, m.listeners = h, append(m.listeners, c); len(m.listeners) == 1 {
 		m.wantVoices()
 	}
-}
-
-func (h *hearing) resume(now mono.Time, marks []protocol.Mark) {
-	h.marks, h.marksUntil = marks, now.Add(positionSpan)
 }
 
 func (c *Client) stopListening() {
@@ -98,9 +89,6 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	if !ok {
 		return
 	}
-	if origin := originOf(packet); now.Sub(src.voice.heardAt) >= marksCover || origin.After(src.voice.last) {
-		src.voice.last = origin
-	}
 	src.voice.heardAt = now
 	src.voice.fadesAt = max(src.voice.fadesAt, now.Add(time.Duration(media.Silence-sound.Level)*fadeStep))
 	for _, c := range src.meeting.listeners {
@@ -115,9 +103,9 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 }
 
 func (c *Client) mayHaveHeard(now mono.Time, src *source, packet *media.Packet) bool {
-	if h := c.hearing; now < h.marksUntil {
-		if i := slices.IndexFunc(h.marks, func(mark protocol.Mark) bool { return mark.Source == src.key.ID }); i >= 0 {
-			return !originOf(packet).After(h.marks[i].Origin)
+	if c.move.marked && now.Sub(c.move.at) < positionSpan {
+		if p := c.progress[src.key.ID]; p != nil && p[protocol.Low].known(now) {
+			return !originOf(packet).After(p[protocol.Low].origin)
 		}
 	}
 	return c.mayHaveHad(now, &src.streams[protocol.Low], packet.Seq)

@@ -321,3 +321,24 @@ func TestReportsPutSoundAndPictureOnOneClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAHandoverMarksTheLastSoundThatTheClientHad(t *testing.T) {
+	for name, ahead := range map[string]protocol.Origin{"from a relay that was ahead": 1000, "of a source that has gone since": 0} {
+		p := newParty(t, 2, 3)
+		p.talk(time.Second, usual)
+		listener := p.people[1]
+		lastHeard := func() protocol.Origin {
+			return protocol.Origin(binary.BigEndian.Uint32(listener.heard[len(listener.heard)-1].GetExtension(soundFormats.Origin)))
+		}
+		mark := protocol.Mark{Source: 101, Origin: lastHeard() + ahead}
+		listener.client.takeMarks(p.now, []protocol.Mark{mark})
+		if p.talk(time.Second, usual); ahead == 0 {
+			mark.Origin = lastHeard()
+			p.people[0].publish(false)
+			p.run(packetTime)
+		}
+		if marks := listener.client.HandOver(p.now); !slices.Equal(marks, []protocol.Mark{mark}) {
+			t.Errorf("%s: %v, want %v", name, marks, mark)
+		}
+	}
+}
