@@ -29,9 +29,9 @@ media. We drew rules for which third should be sent it, and each had a race betw
 believing it sent. So a home that lacks a link to some relay of its part marks its entries, and those go to the whole region as all used to.
 The mark is part of the version, so there is nothing to disagree about.
 
-## Interest stays flooded among gateways
+## At first, interest stayed flooded among gateways
 
-To find a meeting's other regions, interest in it goes towards all of them, so a gateway holds a record for most meetings of the
+To find a meeting's other regions, interest in it went towards all of them, so a gateway held a record for most meetings of the
 cluster: 3,858 of 5,000. The alternative is a directory sharded by meeting. We did not build it, for these reasons, computed on `global.yaml`'s trunks:
 
 - A flood crosses 15 trunks, once, when a region begins to serve a meeting. The way to a hashed region crosses 2.8 on average. So
@@ -39,7 +39,7 @@ cluster: 3,858 of 5,000. The alternative is a directory sharded by meeting. We d
 - The first client in a region, and a sender that fails over to one, would wait a round trip to that region: 160 ms on average and 358 at worst.
 - That region would be a second thing whose loss must be survived within 3 s.
 
-A record costs no traffic and no periodic work. What it did cost was a takeover, when all of them cross the new link in order,
+A record cost no traffic and no periodic work. What it did cost was a takeover, when all of them crossed the new link in order,
 ahead of the few messages that bring media back. On three regions with 5,000 meetings, where the picture is back in 667 ms with none:
 
 | | No picture, ms |
@@ -52,6 +52,49 @@ ahead of the few messages that bring media back. On three regions with 5,000 mee
 
 The bug: a route flickered, a gateway dropped its entries, and its withdrawal waited in the queue until the route was back. So
 it was never sent, and the neighbour had no reason to send the entries again.
+
+## A search replaced the flood
+
+The flood is needed only to find the other regions. So it now ends when they have answered, and the queues above are gone.
+
+| With 5,000 meetings on 400 relays | Flood | Search |
+|---|---|---|
+| Meetings that a gateway knows of | 3,858 | 372 |
+| Its control in the 6 s after a crash, kbps (566 with no small meeting) | 984 | 623 |
+
+The danger is a meeting that stays split for good, which the flood could never cause. We built two kinds of search:
+
+| A search ends | Control for a meeting that begins and ends, at a gateway that it passes | Splits for good |
+|---|---|---|
+| After 3 s with no change of routes. A relay that has lacked most of the cluster searches again. | 680 B | In two directed tests |
+| **For each region when it answers.** A relay that has lacked most of its region searches again. | 1,186 B | In none |
+
+The first kind passed its 40 random runs of faults, and 3,999 of 4,000 simulator seeds. Both holes were found by reading it:
+
+- A question that waits behind other messages for over 3 s is lost if the gateway that holds it then crashes.
+- We had assumed that two relays which each reach most of the cluster reach each other. They do not if the way leads through both parts of a split region.
+
+Answers need no majority of the cluster, so a region that is cut off does not search again for its old meetings. The price is a region with half
+of its relays down, which cannot answer. Searches towards it stay open, and nothing paces their statements at a takeover.
+
+**A sender in a new region** is listed a round trip later than with the flood, since nobody has asked that region yet. For one that resumes, that round trip
+would count against 3 s. We first had every relay search whenever a sender lost its home, but a sender can move before anybody has missed that. Now its
+entry goes with the question. Doing so for every new source would send each gateway the entries of every meeting.
+
+| Mean over seeds 210,001 to 211,500 of each run's p50, and of its worst, ms | Flood | Search |
+|---|---|---|
+| Join | 127, 341 | 127, 339 |
+| Resume on surviving relays | 798, 1,215 | 795, 1,204 |
+| Resume when displaced | 677, 1,030 | 678, 1,030 |
+
+Other packets also made seed 7383 fail, by an older fault: a need for a keyframe that went ahead of its demand was dropped, and then silenced the next as a repeat.
+
+## The webhook book
+
+Any change had the whole book, 1.2 MB with 5,000 meetings, marshalled for each of two deputies. An event's id is a hash of all before it, so one id says what a
+deputy has, and it is sent only the events since: 540 B for two. `BenchmarkBook` went from 21 ms (78 on a fuller machine) to 1.3, and now includes a deputy's work.
+
+The larger cost is left. The reporter reads 3.4 MB of answers each second, which took 68 ms on a busy machine. That is off the loops that forward.
 
 ## On one machine, waking is the cost
 
@@ -88,10 +131,19 @@ and replays came. The lease, the election and two round trips have by then used 
 
 Sending a new link's messages twice was tried in one short run with three crashes, which broke `base_last` twice and `resume_3s` 29 times. It was not kept.
 
+## What a takeover does
+
+We expected a burst of control work, and profiled five takeovers of real gateways, with 62 relays and 182 senders. There was none. The new gateway went from 4 ms of
+CPU in each 50 to about 15, which is the price of being a gateway, with a peak of 29 in the one whose turns we read. Its longest turn there was 10 ms.
+Of all five's CPU, system calls were 34%, making parity 13%, and routes and elections 3%. So a stall of 200 ms is a wait for a core.
+
+Control work does matter once a starved machine is losing links. In a void run of 400 relays beside other work, 40% of the sampled CPU was `Mesh.spread`, which
+looked up every pair of record and neighbour in a map at each change.
+
 ## Left
 
 - A second level of fan-out. One gateway sends to 24 relays with a fifth of a core, so nothing asks for it.
 - Slower heartbeats on idle links. They are most of the control traffic, but a relay leaves its part only when every link to it has died, and elections count on that.
-- The webhook reporter and the rulings, which are still of the whole cluster.
+- The webhook reporter's questions and the rulings, which are still of the whole cluster.
 - On a machine this full, other work can stall a relay for a lease. In one short run that led to a collapse that did not end, and
   `ordered_once` broke 189 times in it. That run was void, and the breach has not been explained.
