@@ -79,7 +79,5 @@ func (n *Node) receiveWithheld(from *neighbour, r *pack.Reader) {
 	}
 	s.withheld = withheld
 	n.touch(s)
-	for _, b := range s.branches {
-		b.peer.reallocate = b.peer.reallocate || !b.peer.roomy
-	}
+	s.reallocate()
 }
