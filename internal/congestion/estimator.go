@@ -215,7 +215,7 @@ func (e *Estimator) Budget() Budget {
 
 // SetDemand passes on the result of Allocate.
 func (e *Estimator) SetDemand(demand Demand) {
-	e.demand = demand
+	e.demand, e.survey.inUse = demand, e.survey.wary
 	e.heedBursts()
 }
 

@@ -91,7 +91,7 @@ func (e *Estimator) nextTrain() mono.Time {
 	switch {
 	case e.surveyDue():
 		return e.updated
-	case e.capacity == 0 || e.demand.Full == 0 && !e.survey.wary:
+	case e.capacity == 0 || e.demand.Full == 0 && !e.survey.inUse:
 		return mono.Never
 	case p.handed < p.packets:
 		return p.startAt.Add(time.Duration(p.handed) * p.gap)

@@ -23,6 +23,7 @@ const (
 
 type survey struct {
 	wary    bool
+	inUse   bool       // since Survey it has been given a demand, so no longer stands by for another link
 	holding bool       // it is not over yet
 	next    int        // packets in the next train; zero when none is due
 	first   units.Rate // that the short train proved
@@ -76,7 +77,7 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	case spacing != 0:
 		e.lower(now, spacing)
 	case proved >= releaseRate:
-	case train.dropped && proved > 0 && (train.waited >= shallowQueue || e.survey.retries > 0): // or it may be a run of random loss
+	case train.dropped && proved > 0 && (train.waited >= shallowQueue || train.even || e.survey.retries > 0): // or it may be a run of random loss
 		e.lower(now, proved)
 		e.prober.spreadNext, e.prober.soonAt = train.waited < shallowQueue, now
 	case train.length == 0 && !train.unheard && e.survey.swamped: // twice: another link keeps the queue full

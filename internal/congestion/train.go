@@ -30,6 +30,7 @@ type trainResult struct {
 	// long enough for a random loss not to matter; or else zero.
 	overflowed units.Rate
 	spaced     bool       // a bottleneck spread it out
+	even       bool       // its packets came at one interval
 	slope      units.Rate // from its first arrival to its last
 }
 
@@ -69,6 +70,7 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 		return result
 	}
 	if rate, ok := h.beat(first, last); ok {
+		result.even = true
 		// Then its holes have used the link too, and the empty link's delay hardly matters.
 		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))
 	} else if arrivals.arrivals == result.length && (result.dropped || result.proved > known.Times(goodNews)) {

@@ -128,3 +128,10 @@ func TestJitterHidesNoSqueezeUnderALightLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestALinkThatStandsByOverflowsAShallowQueueOnce(t *testing.T) {
+	p := measuredPair(t, netem.Shape{Capacity: 3 * units.Mbps, Queue: 10 * time.Millisecond, Delay: thinTrunk.Delay}, 1)
+	if trains := p.a.bytes[wire.Probe] / (24 * 1000); trains != 1 || p.a.estimator.PacingRate() > 3*units.Mbps {
+		t.Errorf("%d trains gave a pace of %v", trains, p.a.estimator.PacingRate())
+	}
+}
