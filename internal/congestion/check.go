@@ -45,8 +45,12 @@ func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
 		return
 	}
 	c.guess, c.took, c.at, c.repeats = max(guess, minCapacity), took, now, 0
-	c.caution = max(c.guess, e.history.deliveredRate().Times(cautionRoom))
+	c.caution = e.cautionRate()
 	e.survey.next = min(max(c.guess.Bytes(checkTime)/maxProbeBytes, trainPackets), maxTrainPackets)
+}
+
+func (e *Estimator) cautionRate() units.Rate {
+	return max(e.check.guess, e.history.deliveredRate().Times(cautionRoom))
 }
 
 func (e *Estimator) expireCheck(now mono.Time) {
@@ -71,7 +75,7 @@ func (e *Estimator) checkedRate(train trainResult) (rate units.Rate, slow bool) 
 		rate = max(rate, min(w.trainRate(), train.slope).Times(shallowMargin))
 	case slow && w.evenlySpaced(fewPairs):
 		rate = max(rate, w.trainRate().Times(shallowMargin))
-	case rate == 0 && !train.unheard && e.history.at(e.prober.first).fate == lost:
+	case rate == 0 && !train.unheard && (train.dropped || e.history.at(e.prober.first).fate == lost):
 		rate, slow = c.guess, true
 	}
 	if rate != 0 { // a train that has joined a full queue proves little
@@ -85,9 +89,10 @@ func (e *Estimator) readCheck(now mono.Time, train trainResult) {
 	c, guess := &e.check, e.check.guess
 	rate, slow := e.checkedRate(train)
 	// Only a train that has got through clears the link. One that shows nothing has often met a full queue, this way or back.
-	unclear := !train.spaced && (train.unheard || train.cutOff && !train.dropped) && train.proved < 2*guess
+	unclear := !train.spaced && (train.unheard || train.cutOff && (!train.dropped || train.proved == 0)) && train.proved < 2*guess
 	if unclear && c.repeats < checkRepeats {
 		c.repeats, e.survey.next = c.repeats+1, e.prober.packets
+		c.caution = min(c.caution, e.cautionRate())
 		return
 	}
 	c.guess, c.caution = 0, 0

@@ -107,3 +107,29 @@ func TestOneLatePacketDoesNotRaiseACheckedRate(t *testing.T) {
 		t.Errorf("the estimate is %v of %v", s.capacity, capacity)
 	}
 }
+
+func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
+	const capacity = 300 * units.Kbps
+	s := script{now: simZero}
+	s.Sent(s.now, s.seq, 1200) // the baseline's own bytes leave one small packet nothing to prove
+	s.Arrived(s.seq, time.Duration(s.now))
+	s.seq++
+	s.beat(ms)
+	s.doubt(s.now, capacity, 0)
+	for range checkRepeats + 1 {
+		packets, bytes := s.Probe(s.now)
+		for i := range packets {
+			if s.Sent(s.now, s.seq, bytes); i == 0 {
+				s.Arrived(s.seq, time.Duration(s.now)+50*ms)
+			} else {
+				s.Lost(s.seq)
+			}
+			s.seq++
+		}
+		s.now = s.now.Add(100 * ms)
+		s.beat(ms)
+	}
+	if s.Budget().Keep > capacity {
+		t.Errorf("the budget is %v", s.Budget().Keep)
+	}
+}
