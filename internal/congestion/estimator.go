@@ -87,7 +87,7 @@ type report struct {
 func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	packet := e.history.add(now, seq, bytes)
 	if bytes >= largePacket {
-		e.sounding.largeAt = now
+		e.sounding.largeAt, e.sounding.latest = now, e.history.next-1
 	}
 	if e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)

@@ -133,3 +133,16 @@ func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 		t.Errorf("the budget is %v", s.Budget().Keep)
 	}
 }
+
+func TestASoundingThatIsNotReportedIsSoonRepeated(t *testing.T) {
+	s := script{now: simZero}
+	s.Inherit(s.now)
+	s.beat(0)
+	_, bytes := s.Probe(s.now)
+	s.Sent(s.now, s.seq, bytes)
+	s.seq++
+	usual := s.NextProbe()
+	if s.beat(0); s.NextProbe() > s.now || usual <= s.now {
+		t.Errorf("the next is due in %v, and was due in %v", s.NextProbe().Sub(s.now), usual.Sub(s.now))
+	}
+}

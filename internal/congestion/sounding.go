@@ -23,10 +23,13 @@ const (
 	jitterFade = 0.0005
 	// soundEvery is how often a link that carries no large packet is sent one of padding.
 	soundEvery = 400 * time.Millisecond
+	// One that was lost, or whose report was, is followed soundHaste times as soon.
+	soundHaste = 4
 )
 
 type sounding struct {
 	largeAt mono.Time // when a large packet was last sent
+	latest  int64     // its number
 	jitter  float64   // in microseconds
 
 	// Since the last large packet that was quick:
@@ -89,9 +92,12 @@ func (e *Estimator) nextSounding() mono.Time {
 	if !e.survey.wary || e.survey.holding {
 		return mono.Never
 	}
-	// On a link that is known to be thin, they take no more of it than trains do.
-	if e.capacity != 0 {
-		return e.sounding.largeAt.Add(max(soundEvery, e.capacity.Times(probeShare).Time(maxProbeBytes)))
+	s, h, gap := &e.sounding, &e.history, soundEvery
+	if e.capacity != 0 { // they take no more of a thin link than trains do
+		gap = max(gap, e.capacity.Times(probeShare).Time(maxProbeBytes))
 	}
-	return e.sounding.largeAt.Add(soundEvery)
+	if h.oldest <= s.latest && s.latest < h.newest && (h.at(s.latest).fate == lost || h.at(s.latest).fate == unreported) {
+		gap /= soundHaste
+	}
+	return s.largeAt.Add(gap)
 }
