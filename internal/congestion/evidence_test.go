@@ -23,14 +23,15 @@ func (s *script) beat(delay time.Duration) {
 	s.Update(s.now)
 }
 
-// train sends the padding that is due through a bottleneck, which loses the first few packets.
-func (s *script) train(delay time.Duration, capacity units.Rate, losses int) {
+// send sends the padding that is due. fate gives the delay of each packet, and whether it arrives.
+func (s *script) send(fate func(i, bytes int) (time.Duration, bool)) {
 	packets, bytes := s.Probe(s.now)
 	for i := range packets {
-		if s.Sent(s.now, s.seq, bytes); i < losses {
-			s.Lost(s.seq)
+		s.Sent(s.now, s.seq, bytes)
+		if delay, arrives := fate(i, bytes); arrives {
+			s.Arrived(s.seq, time.Duration(s.now)+delay)
 		} else {
-			s.Arrived(s.seq, time.Duration(s.now)+delay+capacity.Time(bytes*(i+1-losses)))
+			s.Lost(s.seq)
 		}
 		s.seq++
 	}
@@ -82,7 +83,7 @@ func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
 	s := script{now: simZero}
 	s.beat(farClock)
 	s.doubt(s.now, capacity, 0)
-	s.train(farClock, capacity, 1)
+	s.send(func(i, bytes int) (time.Duration, bool) { return farClock + capacity.Time(bytes*i), i > 0 })
 	if keep := s.Budget().Keep; keep > capacity || keep < capacity.Times(0.8) {
 		t.Errorf("the budget is %v of %v", keep, capacity)
 	}
@@ -93,17 +94,13 @@ func TestOneLatePacketDoesNotRaiseACheckedRate(t *testing.T) {
 	s := script{now: simZero}
 	s.beat(0)
 	s.doubt(s.now, capacity, 0)
-	packets, bytes := s.Probe(s.now)
-	for i := range packets {
-		took := capacity.Time(bytes * (i + 1))
-		if i >= held {
-			took = max(took, capacity.Time(bytes*(held+1))+jitter)
+	s.send(func(i, bytes int) (time.Duration, bool) {
+		if i < held {
+			return capacity.Time(bytes * (i + 1)), true
 		}
-		s.Sent(s.now, s.seq, bytes)
-		s.Arrived(s.seq, time.Duration(s.now)+took)
-		s.seq++
-	}
-	if s.Update(s.now.Add(100 * ms)); s.capacity > capacity || s.capacity < capacity.Times(0.9) {
+		return max(capacity.Time(bytes*(i+1)), capacity.Time(bytes*(held+1))+jitter), true
+	})
+	if s.capacity > capacity || s.capacity < capacity.Times(0.9) {
 		t.Errorf("the estimate is %v of %v", s.capacity, capacity)
 	}
 }
@@ -117,16 +114,7 @@ func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 	s.beat(ms)
 	s.doubt(s.now, capacity, 0)
 	for range checkRepeats + 1 {
-		packets, bytes := s.Probe(s.now)
-		for i := range packets {
-			if s.Sent(s.now, s.seq, bytes); i == 0 {
-				s.Arrived(s.seq, time.Duration(s.now)+50*ms)
-			} else {
-				s.Lost(s.seq)
-			}
-			s.seq++
-		}
-		s.now = s.now.Add(100 * ms)
+		s.send(func(i, _ int) (time.Duration, bool) { return 50 * ms, i == 0 })
 		s.beat(ms)
 	}
 	if s.Budget().Keep > capacity {
@@ -144,5 +132,16 @@ func TestASoundingThatIsNotReportedIsSoonRepeated(t *testing.T) {
 	usual := s.NextProbe()
 	if s.beat(0); s.NextProbe() > s.now || usual <= s.now {
 		t.Errorf("the next is due in %v, and was due in %v", s.NextProbe().Sub(s.now), usual.Sub(s.now))
+	}
+}
+
+func TestARunOfRandomLossesSpoilsNoCheck(t *testing.T) {
+	const capacity = units.Mbps
+	s := script{now: simZero}
+	s.beat(0)
+	s.doubt(s.now, capacity, 0)
+	s.send(func(i, bytes int) (time.Duration, bool) { return capacity.Time(bytes * (i + 1)), i < 4 || i > 6 })
+	if keep := s.Budget().Keep; keep > capacity || keep < capacity.Times(0.8) {
+		t.Errorf("the budget is %v of %v", keep, capacity)
 	}
 }

@@ -71,6 +71,7 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 	}
 	if rate, ok := h.beat(first, last); ok {
 		result.even = true
+		result.spaced = result.spaced || arrivals.count >= fewSteps && arrivals.spread >= 2*shallowQueue
 		// Then its holes have used the link too, and the empty link's delay hardly matters.
 		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))
 	} else if arrivals.arrivals == result.length && (result.dropped || result.proved > known.Times(goodNews)) {
