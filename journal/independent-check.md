@@ -136,7 +136,7 @@ in the table, but it gave findings 1 and 2.
 
 | | Fate |
 |---|---|
-| 1. A resume that its client had given up ended the live session with `superseded`, up to 109 s later. Its promise lay on one relay, and counted when a write found no majority. A plan that cut that relay off, and later paused two others of five, lost 10 of 20 sessions. | **Fixed** in b9b113d: 0 of 20. That relay still does not vote for the session, so changes are [refused one failure sooner](../docs/sessions.md#what-a-cell-survives). |
+| 1. A resume that its client had given up ended the live session with `superseded`, up to 109 s later. Its promise lay on one relay, and counted when a write found no majority. A plan that cut that relay off, and later paused two others of five, lost 10 of 20 sessions. | **Fixed** in b9b113d: 0 of 20. That relay's vote for the session was [won back later](sessions-without-a-leader.md#winning-the-vote-back). |
 | 2. A first join that was refused with `no_quorum` was tried again as a resume, and `Join` failed with `ended`. | **Fixed** in c2c2193: 7 such joins before, none after. |
 | 3. Packets enter a region that has sent them on already, down another path. After a cut or a crash a new gateway fetches what its neighbours have. | **Open**, and no loop by descent: 43, 189 and 103 in the three columns, of which 12 and 4 in the first and last were on a trunk that reordered. |
 | 4. Packets still reach a relay that has sent them on. | **Open**, likewise: 29, 13 and 83. Of the first and last, 21 and 17 were on the trunk that reordered, 8 followed a change of delay, and 66 came in the random plan. |
