@@ -56,8 +56,8 @@ type waiter struct {
 }
 
 // Join enters a meeting. It returns once the session is saved and media can flow, or when every
-// relay has failed or refused. The context bounds only that. To try a failed resume again, look for
-// an InterruptedError.
+// relay has failed or refused. The context bounds only that. A resume also returns, unsaved, while most
+// copies of its session are out of reach. To try a failed resume again, look for an InterruptedError.
 func Join(ctx context.Context, config Config) (*Client, error) {
 	c, err := start(config)
 	if err != nil {

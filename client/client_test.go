@@ -99,6 +99,35 @@ func TestResumeInAnotherClient(t *testing.T) {
 	}
 }
 
+func TestANewClientsViewPlaysWhileItsCellIsAwayAndIsSavedLater(t *testing.T) {
+	cluster := twoRegions(t)
+	s, first := newSpeaker(t, cluster, "east-1"), newViewer(t, cluster, "west-1", client.Config{})
+	tile := func(layer protocol.Layer) *protocol.View {
+		return &protocol.View{Tiles: []protocol.Tile{{Source: s.ID, Layer: layer}}}
+	}
+	for range 3 {
+		must(t, first.SetView(t.Context(), *tile(protocol.Low)))
+	}
+	first.Close()
+	west := []string{"west-1", "west-2", "west-3"}
+	for _, name := range west {
+		must(t, cluster.Relays[name].Close())
+	}
+	second := newViewer(t, cluster, "east-2", client.Config{Resume: first.ResumeToken(), View: tile(protocol.Medium)})
+	second.Sees(t, s, protocol.Medium)
+	second.Close()
+	third := newViewer(t, cluster, "east-3", client.Config{Resume: second.ResumeToken()})
+	wantRefusal(t, third.SetView(t.Context(), *tile(protocol.High)), protocol.NoQuorum)
+	third.Sees(t, s, protocol.High)
+
+	for _, name := range west {
+		cluster.Restart(name)
+	}
+	relaytest.Await(t, "the view to be saved", func() bool { return third.SetView(t.Context(), *tile(protocol.High)) == nil })
+	third.Close()
+	newViewer(t, cluster, "west-2", client.Config{Resume: third.ResumeToken()}).Sees(t, s, protocol.High)
+}
+
 func TestAnInterruptedResumeKeepsItsSession(t *testing.T) {
 	cluster := twoRegions(t)
 	first := newViewer(t, cluster, "west-1", follow)

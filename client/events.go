@@ -136,11 +136,11 @@ func (c *Client) onReply(reply clientcore.Reply) {
 		err = publicError(reply.Refusal)
 	}
 	if reply.Request == protocol.Join {
-		if err != nil {
+		c.admitted = c.admitted || reply.Admitted
+		if c.finishJoin(); err != nil {
 			return // the core tries again, or ends
 		}
-		c.admitted, reply.Request = true, protocol.SetView // a Join saves a view too
-		c.finishJoin()
+		reply.Request = protocol.SetView // a Join saves a view too
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
 		settled := w.request == reply.Request && w.version <= reply.Version

@@ -53,7 +53,10 @@ type Message struct {
 
 	Token string `json:"token,omitempty"`
 	// Resume names a session and proves that it is the holder's. Each Answer replaces it.
-	Resume  string        `json:"resume,omitempty"`
+	Resume string `json:"resume,omitempty"`
+	// Incarnation, in an Answer, is 1 for a new session and rises at each resume.
+	Incarnation uint32 `json:"incarnation,omitempty"`
+
 	Offer   string        `json:"offer,omitempty"`
 	SDP     string        `json:"sdp,omitempty"`
 	View    *View         `json:"view,omitempty"`

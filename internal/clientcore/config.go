@@ -108,6 +108,8 @@ type Reply struct {
 	Held *protocol.View
 	// Refusal is nil for an acknowledgement.
 	Refusal *Refusal
+	// Admitted says that a Join has let the client in, which a resume does even if it could not be saved.
+	Admitted bool
 }
 
 // Refusal is a relay's reason for refusing a request or closing a connection.

@@ -48,6 +48,7 @@ type home struct {
 	lastID      uint64
 	viewSent    uint64 // the highest version
 	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
+	incarnation uint32 // of the session, from the Answer
 	resumes     bool   // the Join named a session
 	joinSettled bool
 	settled     bool             // the search that found it is over

@@ -74,7 +74,7 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 	if answer.Resume != "" {
 		c.resume = answer.Resume
 	}
-	c.publications = answer.Publish
+	c.publications, h.incarnation = answer.Publish, answer.Incarnation
 	session, err := h.offer.Accept(answer.SDP)
 	if err != nil {
 		c.loseHome(err, now)

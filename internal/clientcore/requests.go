@@ -25,6 +25,7 @@ type wishes struct {
 	view *protocol.View // the latest; it is never changed in place
 	// inherited says that an earlier client's versions are not known yet, so no view can be sent.
 	inherited bool
+	above     uint64 // every earlier client's versions, once one has had to be chosen without them
 	saved     uint64 // the version that the session is known to hold
 	restateAt mono.Time
 
@@ -53,6 +54,14 @@ func (w *wishes) version() uint64 {
 	return w.view.Version
 }
 
+func (w *wishes) renumber(above uint64) {
+	if w.view != nil {
+		renumbered := *w.view
+		renumbered.Version = max(above, w.view.Version) + 1
+		w.view = &renumbered
+	}
+}
+
 func (w *wishes) deadline() mono.Time {
 	deadline := mono.Never
 	for _, at := range [...]mono.Time{w.restateAt, w.leaveBy} {
@@ -76,7 +85,7 @@ func (h *home) request(message *protocol.Message, now mono.Time) {
 
 // SetView states what to watch and returns the version that it gave the view. It keeps the view's slices.
 func (c *Client) SetView(view protocol.View, now mono.Time) uint64 {
-	view.Version = c.wishes.version() + 1
+	view.Version = max(c.wishes.version(), c.wishes.above) + 1
 	c.wishes.view, c.wishes.restateAt = &view, 0
 	c.sendView(now)
 	return view.Version
@@ -218,7 +227,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 
 func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	// A resume that is only not saved keeps its media, and the view is stated again below.
-	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.promised && !c.wishes.inherited
+	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.promised
 	if reply.Refusal != nil && !unsaved {
 		if c.reply(reply); c.home == h {
 			c.refusedByHome(reply.Refusal, now)
@@ -228,14 +237,15 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	w := &c.wishes
 	switch held := reply.Held; {
 	case unsaved:
-		w.saved = 0
+		if w.saved = 0; w.inherited {
+			w.above = uint64(h.incarnation) << 32
+			w.renumber(w.above)
+		}
 	case held == nil:
 	case w.view == nil:
 		w.view, h.viewSent, w.saved = held, held.Version, held.Version
 	case held.Version > w.view.Version || w.inherited:
-		renumbered := *w.view
-		renumbered.Version = max(held.Version, w.view.Version) + 1
-		w.view = &renumbered
+		w.renumber(held.Version)
 	case held.Version == w.view.Version:
 		reply.Version, h.viewSent, w.saved = held.Version, held.Version, held.Version
 	}
@@ -246,6 +256,7 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 		w.restateAt = now.Add(saveRetry)
 	}
 	c.settle(h, now)
+	reply.Admitted = true
 	c.reply(reply)
 }
 

@@ -55,7 +55,7 @@ func (c *conn) join(m *protocol.Message) *refusal {
 	c.outbox.hold()
 	defer c.outbox.release()
 	c.outbox.send(&protocol.Message{
-		Type: protocol.Answer, ID: m.ID, SDP: answer,
+		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.session.Incarnation(),
 		Resume: d.sealResume(s.session.Token(), claims), Publish: s.identify(m.Publish),
 	})
 	s.media = d.Shards.Attach(shard.Attachment{
