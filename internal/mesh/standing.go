@@ -80,13 +80,28 @@ func (m *Mesh) shutOut() bool {
 	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 && t.gateway == nil })
 }
 
+// leavingRegions are the neighbours whose last relay is draining. What only they lead to is as good as lost.
+func (m *Mesh) leavingRegions() (leaving RegionSet) {
+	for _, t := range m.trunks {
+		if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return !p.farDraining || p.farPart.count() > 1 }) {
+			leaving |= onlyRegion(t.far)
+		}
+	}
+	return leaving
+}
+
 func (m *Mesh) judgeStanding(now mono.Time) {
 	var own company
 	var missing [wire.MaxRegions]company
 	var present [wire.MaxRegions]int
 	var reached, lacking RegionSet
 	var region places
+	leaving := m.leavingRegions()
+	lasting := m.roster.joined(m.self.Region, AllRegions&^leaving)
 	for _, number := range m.connected {
+		if leaving&onlyRegion(number) != 0 {
+			continue
+		}
 		for _, relay := range m.roster.regions[number] {
 			reachable := m.Reachable(relay)
 			if relay.awaited = relay.awaited && !reachable; relay.awaited {
@@ -95,7 +110,7 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 			if number == m.self.Region {
 				region |= relay.only()
 			}
-			if reachable {
+			if reachable && lasting&onlyRegion(number) != 0 {
 				own.add(company{1, relay.Name})
 				present[number]++
 				reached |= onlyRegion(number)
@@ -123,11 +138,20 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 		m.greatest = m.greatest && keeps && (own.size > rival.size || joined.count() == 1)
 		lacking &^= joined
 	}
-	others, greater := m.otherParts()
-	switch gathered := m.part | others; {
-	case m.outrankedUntil == 0 && !greater && (keeps || (own.size > 1 || gathered.count() > 1) && gathered&region == region && !m.shutOut()):
+	switch {
+	case m.holdsClients(keeps, own.size, region):
 		m.minority = 0
 	case m.minority == 0:
 		m.minority = now
 	}
+}
+
+// holdsClients is told whether the relay's company holds its own against the rest, its size, and the region's started relays.
+func (m *Mesh) holdsClients(keeps bool, size int, region places) bool {
+	others, greater := m.otherParts()
+	if m.outrankedUntil != 0 || greater {
+		return false
+	}
+	gathered := m.part | others
+	return keeps || (size > 1 || gathered.count() > 1) && gathered&region == region && !m.shutOut()
 }
