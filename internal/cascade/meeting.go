@@ -110,8 +110,18 @@ func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 		if m.regions != mesh.AllRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
 			spoke := e.ID == m.floor
 			if n.dropEntry(now, e); spoke {
-				m.floorAt = 0 // the others may never have heard of its claim
+				n.rejudgeFloor(now, m) // the others may never have heard of its claim
 			}
+		}
+	}
+}
+
+// rejudgeFloor goes by the entries that are left, as a relay that is new to the meeting would.
+func (n *Node) rejudgeFloor(now mono.Time, m *meeting) {
+	m.floorAt = 0
+	for _, e := range m.entries.All() {
+		if e.source != nil {
+			n.judgeFloor(now, m, e)
 		}
 	}
 }

@@ -267,3 +267,20 @@ func TestOnlyALinkThatFollowsAWideOneTakesItsLoadUnmeasured(t *testing.T) {
 		}
 	}
 }
+
+// The gateway holds the entries for others, and then gets a client of its own.
+func TestARelayThatDropsADoubtfulSpeakerGivesTheFloorToTheLastThatItKnows(t *testing.T) {
+	w := newChain(t)
+	earlier, later, gateway := w.inland(0)[0], w.inland(0)[1], w.gateway("a", "b")
+	w.inland(1)[0].send(feed.Watch{Meeting: meeting, Clients: 1})
+	for id, home := range []*relay{earlier, later} {
+		home.camera(meeting, protocol.SourceID(id+1), 1)
+		home.send(feed.TakeFloor{Source: media.KeyOf(meeting, protocol.SourceID(id+1))})
+		w.run(time.Second)
+	}
+	later.down = true
+	w.run(time.Second)
+	if gateway.send(feed.Watch{Meeting: meeting, Clients: 1}); gateway.floor != 1 {
+		t.Errorf("its floor is with source %d", gateway.floor)
+	}
+}
