@@ -111,7 +111,9 @@ func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 	s.Sent(s.now, s.seq, 1200) // the baseline's own bytes leave one small packet nothing to prove
 	s.Arrived(s.seq, time.Duration(s.now))
 	s.seq++
-	s.beat(ms)
+	for range leadIn {
+		s.beat(ms)
+	}
 	s.doubt(s.now, capacity, 0)
 	for range checkRepeats + 1 {
 		s.send(func(i, _ int) (time.Duration, bool) { return 50 * ms, i == 0 })
