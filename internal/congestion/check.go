@@ -75,7 +75,7 @@ func (e *Estimator) checkedRate(train trainResult) (rate units.Rate, slow bool) 
 		rate = max(rate, min(w.trainRate(), train.slope).Times(shallowMargin))
 	case slow && w.evenlySpaced(fewPairs):
 		rate = max(rate, w.trainRate().Times(shallowMargin))
-	case rate == 0 && !train.unheard && (train.dropped || e.history.at(e.prober.first).fate == lost):
+	case rate == 0 && !train.unheard && train.cutOff:
 		rate, slow = c.guess, true
 	}
 	if rate != 0 { // a train that has joined a full queue proves little

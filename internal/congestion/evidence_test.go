@@ -147,3 +147,23 @@ func TestARunOfRandomLossesSpoilsNoCheck(t *testing.T) {
 		t.Errorf("the budget is %v of %v", keep, capacity)
 	}
 }
+
+func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
+	const capacity = 300 * units.Kbps
+	s := script{now: simZero}
+	s.beat(0)
+	s.doubt(s.now, capacity, 0)
+	for range checkRepeats + 1 {
+		packets, bytes := s.Probe(s.now)
+		for i := range packets {
+			if s.Sent(s.now, s.seq, bytes); i > 0 {
+				s.Lost(s.seq)
+			}
+			s.seq++
+		}
+		s.beat(0)
+	}
+	if s.Budget().Keep > capacity {
+		t.Errorf("the budget is %v", s.Budget().Keep)
+	}
+}
