@@ -63,12 +63,13 @@ type Estimator struct {
 	lossRun   int
 	holds     micros // the longest wait that the link is known to allow
 
+	rivalUntil mono.Time // zero unless the link may be shared
+
 	loss     float64
 	calmLoss float64 // as it was before the latest sign of congestion
 
 	tailDrop tailDropTest
 	demand   Demand
-	rival    bool
 	survey   survey
 	sounding sounding
 	drag     drag

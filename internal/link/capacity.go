@@ -154,7 +154,7 @@ func (l *Link) Survey() {
 }
 
 // SetRival says, before Allocate, whether another link may be using the trunk too.
-func (l *Link) SetRival(rival bool) { l.estimator.SetRival(rival) }
+func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
 
 // Wide reports whether a trunk's link carries a heavy load, and has shown no limit.
 func (l *Link) Wide() bool { return l.estimator.Wide() }

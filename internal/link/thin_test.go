@@ -91,6 +91,13 @@ func TestARivalHalvesOnlyAThinTrunk(t *testing.T) {
 	if base, _ := thin.grants(9); base != 9 || thin.estimator.PacingRate() < 9*160*units.Kbps {
 		t.Errorf("it carries %d of 9 base layers at %v", base, thin.estimator.PacingRate())
 	}
+	for _, want := range []int{0, 2} { // the other link takes a while to close
+		thin.pair.run(300 * time.Millisecond)
+		thin.SetRival(false)
+		if _, higher := thin.grants(2); higher != want {
+			t.Errorf("it carries %d higher layers after its rival, not %d", higher, want)
+		}
+	}
 }
 
 func (p *pair) reshape(shape netem.Shape) {
