@@ -62,7 +62,6 @@ The gain is small, and near the noise. Probably the rest are bursts of a dozen p
 ## Left as it is
 
 - A lost keyframe request costs 1.08 s. Repeating it sooner is safe only with proof that it never arrived, and a sender that is slow to answer looks the same.
-- Two links of one thin trunk, in a partition, overflow it together. Starting every new link at half the capacity would slow every takeover.
 - Switches in a gateway crash or a squeeze are no shorter. Over the switches that are not calm, the same three seeds had a p99 wait of 1,168, 592 and 550 ms before,
   and 1,164, 736 and 556 after.
 
@@ -73,3 +72,55 @@ The first 3,000 `-thin` seeds went from 27 failures to 1, and 3,000 that we had 
 The usual seeds 1 to 20,480 went from 27 just before this work to 5 at `835f8f2`, which lacks the last three small fixes. But 20,480 others gave 12, so fixing the seeds that fail flatters the count; those others were
 never run on the old code. In 7 of the 12 a base layer was missing, which the estimator has little part in. Of two rounds of 97 real runs, also without those fixes, `base_last` broke
 in 2 and in 0.
+
+## A second round
+
+At `701dc2e`, 20 of the 35 failures among seeds 200,001 to 220,480 came from congestion control. At one failure in a thousand seeds, a sweep cannot compare two
+fixes. So we also drew narrower scenarios, which are not committed, and counted a second as bad from 2 overflowed base packets as well as from 4.
+
+| Cause | Fix |
+|---|---|
+| A backlog of higher layers took 40% off the whole budget. On a trunk with 1.5 times the base layers' rate, it shed some of them for seconds. This was behind 4 of the 6 late resumes that we traced. | It takes only from the higher layers. |
+| A newcomer's replay held up live base packets. | Replays have a class of their own. |
+| A delay that rose to 150 ms on a light link looked like a queue. | Packets that arrive spaced as they were sent show an idle link. |
+| In a partition, two links each took all of one trunk. | Both halve their pace, but only if relays are missing at both ends. A single crash costs nothing. |
+| A check whose train was lost, or whose report was, counted as a false alarm. | It is repeated twice, and then believed. |
+| A train whose first packet was lost was timed from an arrival that never was: 13 Gbps for 300 kbps. | It is timed from its first arrival. |
+| Leaving out a train's longest gap gave 16.9 Mbps for 12.9 under 4 ms of jitter. | Its slope is the ceiling. |
+| An idle trunk kept a squeeze's estimate of 296 kbps, and a fault brought it load 4 s later. | A large packet that arrives too soon brings a train forward. |
+| Jitter hid each large packet's time, or the small packets that it is compared with had waited behind a burst. | A CUSUM over all large packets, in `drag.go`. |
+| Before a drain, the next link sent three trains into a 10 ms queue that the old link was filling. | It stops at an even train, and sends no more until it carries. |
+
+The sum test did the most. These are 3,000 runs of one trunk whose capacity falls three times under a light load, with up to 5 ms of jitter and queues of 10 to 50 ms:
+
+| | Runs with 2 or more; 4 or more base packets overflowed | Checks ordered in 98 runs with no thin link |
+|---|---|---|
+| Before | 99; 22 | |
+| Better rates from checks | 89 | |
+| And the sum test | 17; 3 | 455 |
+| And one packet counts as slow only beyond the mean jitter | 10; 1 | 253 |
+| **Beyond twice that (kept)** | 11; 1 | 131 |
+
+We had expected a higher threshold to hide squeezes. It did not, probably because each false alarm had kept the next check away for a second.
+On 3,000 other seeds the same code gave 12; 3. In 2,000 runs of a drain or crash on a thin trunk, the last fix in the table took 109; 16 to 27; 1.
+
+Part of that drain figure was our own doing: letting idle trunks send trains had let a link that stood by send them too.
+
+### What it costs
+
+In the simulator, means of 50 seeds at 15% of the audience, before and after:
+
+| Scenario | Squeeze recovery p50, ms | Frozen streams, summed over seconds | Trunk overhead |
+|---|---|---|---|
+| `squeeze-swings` | 808; 755 | 44; 49 | 1.273; 1.292 |
+| `squeeze-below-base` | 642; 740 | 318; 313 | 1.305; 1.310 |
+| `link-shallow-queue` | 842; 816 | 53; 55 | 1.281; 1.286 |
+
+The asked-layer share stayed at 0.9998 or more. The extra freezes in the swings came with the idle trunk's trains. Probably an estimate that rises sooner has further to fall.
+
+### Tried and dropped
+
+- A train's slope without the packets that it lost on the way. At 10% loss in bursts of 8, 9 of 120 runs of the emulated link stayed low or flapped.
+- Doubting a train that was cut short by the mean of its two rates. A phone behind a 20 ms queue fell from 1,420 to 1,071 kbps.
+- Sounding an idle link faster once the sum has begun to rise: 1 failure against 0 in 3,000 runs, which shows nothing.
+- Choosing spread-out trains by a window's longest wait, and allowing a check 0.5 s after a verdict. Neither moved the count of 14.
