@@ -78,9 +78,11 @@ type source struct {
 type sighting struct {
 	at     time.Time
 	relays []string // empty for something that came with the book
+	missed bool     // by a look since
 }
 
-// over reports whether something that is missing now has been so for long enough.
+// over reports whether something that is missing now has been so for long enough. One look is never
+// enough: relays answer at different instants, and a sender may move in between.
 func (s *sighting) over(now time.Time, grace time.Duration, unreached []string) bool {
 	if s.at.IsZero() {
 		s.at = now
@@ -88,7 +90,9 @@ func (s *sighting) over(now time.Time, grace time.Duration, unreached []string) 
 	if slices.ContainsFunc(unreached, func(relay string) bool { return len(s.relays) == 0 || slices.Contains(s.relays, relay) }) {
 		grace = unreachedFor
 	}
-	return now.Sub(s.at) >= grace
+	over := s.missed && now.Sub(s.at) >= grace
+	s.missed = now.After(s.at)
+	return over
 }
 
 // observe queues an event for each change, and returns how many older ones had to make room.
@@ -99,13 +103,13 @@ func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []str
 			b.add(now, MeetingStarted, seen.Name, nil)
 		}
 		m := b.Meetings[seen.Name]
-		m.sighting = sighting{now, slices.AppendSeq(m.relays[:0], maps.Keys(seen.Relays))}
+		m.sighting = sighting{at: now, relays: slices.AppendSeq(m.relays[:0], maps.Keys(seen.Relays))}
 		for _, s := range seen.Sources {
 			if m.Sources[s.ID] == nil && !s.Lost {
 				b.add(now, SourceStarted, seen.Name, &Source{ID: s.ID, Kind: s.Kind, Participant: s.Participant, Name: s.Name})
 			}
 			if kept := m.Sources[s.ID]; kept != nil {
-				kept.sighting = sighting{now, append(kept.relays[:0], s.Home)}
+				kept.sighting = sighting{at: now, relays: append(kept.relays[:0], s.Home)}
 			}
 		}
 	}

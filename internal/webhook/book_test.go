@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"context"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"trunkline/internal/admin"
+	"trunkline/internal/cluster"
 	"trunkline/internal/inspect"
 )
 
@@ -83,5 +85,31 @@ func TestSignature(t *testing.T) {
 	secret, _ := base64.StdEncoding.DecodeString("MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw")
 	if got := signature(secret, "msg_p5jXN8AQM9LWM0D4loKWxJek", "1614265330", []byte(`{"test": 2432232314}`)); got != "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=" {
 		t.Errorf("got %s", got)
+	}
+}
+
+// One relay answered before the sender came, and the other, which was slow, after it had left.
+func TestASourceThatMovesWhileRelaysAreAskedDoesNotEnd(t *testing.T) {
+	b, now := newBook("a"), time.Unix(1e9, 0)
+	b.observe(now, onRelay("a", inspect.Source{ID: 7}), nil)
+	b.Queue = nil
+	b.observe(now.Add(2500*time.Millisecond), onRelay("a"), nil)
+	if b.observe(now.Add(3*time.Second), onRelay("b", inspect.Source{ID: 7}), nil); len(b.Queue) > 0 {
+		t.Errorf("it reports %+v", b.Queue)
+	}
+}
+
+func TestAReporterThatMostRelaysDoNotAnswerReportsNothing(t *testing.T) {
+	layout := &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1, Name: "a"}, {ID: 2, Name: "b"}, {ID: 3, Name: "c"}}}}}
+	for wanted, unreached := range [][]string{{"b", "c"}, {"c"}} {
+		r := &Reporter{book: newBook("a"), courier: courier{retryAt: time.Now().Add(time.Hour)}, config: Config{
+			Self: 1, Layout: func() *cluster.Layout { return layout },
+			Meetings: func(context.Context) ([]*admin.Meeting, admin.Coverage) {
+				return onRelay("a"), admin.Coverage{Unreached: unreached}
+			},
+		}}
+		if r.report(t.Context(), nil); len(r.book.Queue) != wanted {
+			t.Errorf("without %v it reports %+v", unreached, r.book.Queue)
+		}
 	}
 }

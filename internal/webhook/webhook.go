@@ -125,6 +125,11 @@ func (r *Reporter) report(ctx context.Context, deputies []cluster.Relay) {
 		return
 	}
 	meetings, coverage := r.config.Meetings(ctx)
+	// It may have been cut off while it waited, and its senders have then moved out of its sight.
+	unreached := func(relay cluster.Relay) bool { return slices.Contains(coverage.Unreached, relay.Name) }
+	if !r.leads(slices.DeleteFunc(r.config.Layout().Relays(), unreached)) {
+		return
+	}
 	r.mu.Lock()
 	before := r.book.Version
 	if dropped := r.book.observe(time.Now(), meetings, coverage.Unreached); dropped > 0 {
