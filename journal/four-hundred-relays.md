@@ -88,11 +88,16 @@ entry goes with the question. Doing so for every new source would send each gate
 | Resume when displaced | 677, 1,030 | 678, 1,030 |
 
 Other packets also made seed 7383 fail, by an older fault: a need for a keyframe that went ahead of its demand was dropped, and then silenced the next as a repeat.
+Seed 60812 showed another: a relay that dropped a speaker whose home was out of reach did not look at the claims that it still held, and its clients had no floor for 3 s.
+Over seeds 200,001 to 208,000, 15 failed with the flood and 13 with the search.
 
 ## The webhook book
 
 Any change had the whole book, 1.2 MB with 5,000 meetings, marshalled for each of two deputies. An event's id is a hash of all before it, so one id says what a
 deputy has, and it is sent only the events since: 540 B for two. `BenchmarkBook` went from 21 ms (78 on a fuller machine) to 1.3, and now includes a deputy's work.
+
+The independent check also found ends reported for senders that had only moved. In one case the reporter was cut off while it waited 2 s for a deputy, and went on with two relays' answers.
+In the other a paused relay stretched one look beyond the 2 s of grace. So a look now needs answers from a majority, and an end needs two looks. We read both causes from the records, and reproduced them only in unit tests.
 
 The larger cost is left. The reporter reads 3.4 MB of answers each second, which took 68 ms on a busy machine. That is off the loops that forward.
 
