@@ -36,3 +36,9 @@ opening keyframe reaching the relay before the relay's keys. A trace showed no s
 that home was also the gateway (5 runs of 5), or the trunk's link was new (3 of 10); otherwise it was 25 to 181 ms (20
 runs). A new link does not replay, and the sender's new home keeps its gate shut for a second. A second unasked keyframe
 from the client might hide this, but not for browsers, so it is not sent.
+
+**From a stranded relay.** A partition can strand every relay in reach, and a client then stayed wherever it was. `hello` and `move` now count the
+relays and regions in reach, and clients go to the greater fragment. Of the 302 hard partitions in [split regions](split-regions.md), 24 failed without that, and 21 with it.
+Refusing lesser fragments, and other regions while the home reaches several, cut their joins from 1,037 to 915.
+
+It does not help a client whose relay has died: within its first 200 ms no relay knows yet that the same crash has cut it off (seeds 209079, 213339).

@@ -30,3 +30,12 @@ enough, and it does not misfire on a trunk with a deep queue, where an echo can 
   incumbent. It stays off the trunks until it has met its region, or for 300 ms.
 - When a cut heals, better-ranked links keep appearing, and pure ranking would withdraw offer after offer.
   An offer from the side with the lower region name outranks rank.
+- The other side's offer must outrank rank too. It was withdrawn for a better-ranked link while the leader's offer on the
+  same link was on its way, and the close took both.
+- When a split heals, the two ends of a trunk learn of it at different moments. Each saw two far parts, turned one away, and closed the
+  link that the other had kept. Now no part is turned away for a tick and a round trip after either end has grown. In 400 runs chosen for
+  their flapping, ends of trunks taken after the healing fell from 1,874 to 1,028. Holding offers back until the merged relays had reported saved only 19 more, and was dropped.
+- Choosing between two active links by rank can close the one that has all the clients. So each link reports how many relays it
+  joined before the merge, which is the same number at both ends.
+- The three packets of a close can fall in one burst of loss (seed 209358), and the far gateway then sends beside the next link.
+  A withdrawn offer's close is repeated after 4, 12 and 28 ms.

@@ -27,4 +27,38 @@ A relay sent its clients away unless it reached half of the cluster or was with 
 | Clients left one equal side for another, and lost their senders. | 20229, 25679 | A side that spans regions keeps its clients in a tie. |
 
 No rule here is always right. A relay cannot tell a dead relay from one behind the partition, and the audit judges with full knowledge.
-The browser client heeds neither `starting` nor `apart`.
+
+## Partitions through many regions
+
+The seeds seldom cut through several regions at once, so `TestSplits` keeps a seed's cluster and deals its relays onto two sides.
+Of 8,855 such runs 195 broke a promise. We took those and the runs slower than 2.5 s, 302 in all, and cut each remedy out in turn.
+With all of them in, 21 failed.
+
+| Trouble | Remedy | Failed without it |
+|---|---|---|
+| A link to a part that had given way was advertised. That part's last advert then seemed true, and the near side believed that it reached everybody. | The greeting says that the part yields, and such a link is not chosen. | 95 |
+| No far side had links with both parts, so neither gave way. | A part reads the others from the adverts, and is stranded by a greater one. | 34 |
+| With both ends split, a new pair started while the other pair still carried. | It waits for the time to dial, if a third region may decide. | 34 |
+| The wait began only when the far relay's leases had run out. | The greeting names the relays that have gone quiet. | 31 |
+| The rival link was dialled too late to be seen. | Standbys are dialled after 160 ms of silence. | 26 |
+| A part sent its clients away just before it got a trunk. | It waits up to 1 s while a pair is about to take one. | 23 |
+| A part's only far side had given way, and it kept its clients. | Links that carry nothing count against it. | 22 |
+| Of two equal sides, each attracted the other's clients. | Both say `apart`. | 22 |
+
+On 2,989 partitions that we had not looked at, failures fell from 64 to 9: `resume_3s` from 55 to 5, and `one_link` from 9 to 1.
+`base_last` rose from 1 to 3, which we did not trace.
+
+**Tried and dropped.** Each either changed nothing or moved the count by one or two of 302.
+
+- Dialling up to 8 far relays at a time. It made no difference in regions of 14 either.
+- Dialling the rest of a far region when the linked part yields.
+- Not restarting the 1 s wait after a short respite.
+- Sending a region's adverts as soon as the far side offers. Of 3,000 small partitions 9 failed, against 8.
+- Making the trunks of a region's last relay costly while it drains. A viewer's gap fell only from 233 to 197 ms.
+
+**A drain that splits the cluster.** When a transit region's only relay drained, its clients went to the nearest region, which its exit then cut off
+(206420, 211485). Its neighbours now count it as gone from the start. Of 828 seeds with a drain and small regions, those slower than 2.5 s fell from 78 to 64.
+
+**What is left.** Two sides that are joined only by a relay several trunks away cannot learn of each other in time, or at all. Both may run a
+trunk, and in 431011 packets crossed one twice. A whole region keeps its clients even where the audit finds a path through a part that has given way.
+And the winner by size can lose by reach half a second later, so that clients move twice.
