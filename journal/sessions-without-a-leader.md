@@ -76,3 +76,19 @@ The stale promise still cost that member's vote, so a cell of three refused chan
 An application can still give an older token to a second client while the first lives. So a holder that claims again ends if it finds a write under a later epoch than
 its own. The first version checked that only in a claim that it began for the purpose. A holder that had been cut off for a whole lease was claiming already, and put
 its old view over an acknowledged one. Reading the code found that, and it now has a scripted test.
+
+### A join that is read late
+
+The independent check then lost one session whose client had sent a resume, hung up 3 ms later, and resumed on the same relay with the same token. The live resume was
+closed as `superseded`. No log shows the order, but the only way to that result which we found is that the relay handled the first join after the second. A scripted test
+did the same on one relay and on two: the later claim won at once, or by its random bid.
+
+| Option | Outcome |
+|---|---|
+| Order a relay's joins by when their connections opened | Not built. It does nothing for two relays. |
+| Look for a closed socket before a resume | Not built. A proxy hides it, and the hang-up may be just behind the join. |
+| The live holder outbids a majority of rivals too | Not built. It and a second client with the same token could each end the other. |
+| A first bid displaces nobody with its counter, until its client's media is up or 0.4 s have passed | **Chosen.** Members only refuse more, which Paxos allows. A resume with no rival waits for nothing. |
+
+The 0.4 s are for clients whose media never comes up, and leave a claim time before the 1 s at which one that has found nothing is refused.
+The same late join also took a live sender's keyframe requests, since both had one incarnation. A sender now gets them from its first packet on.

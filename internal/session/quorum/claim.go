@@ -32,8 +32,10 @@ func (n *Node) patience(h *Holder) time.Duration {
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
 	began       mono.Time
-	outbidUntil mono.Time // a rival with the same counter is outbid at once only while the client is waiting
+	outbidUntil mono.Time // a rival with the same counter is outbid only while the client is waiting
 	held        epoch     // under which the holder has written, if this is not its first claim
+	contestAt   mono.Time // set while the holder stands back
+	rival       epoch     // for whom
 	best        entry
 	age         age // the highest among those who answered
 	offered     entry
@@ -99,7 +101,11 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 
 func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 	h := n.holders.get(m.key)
-	if h == nil || m.epoch.compare(h.entry.epoch) <= 0 {
+	if h == nil {
+		return
+	}
+	yields := h.claim != nil && h.entry.epoch.yieldsTo(m.epoch)
+	if !yields && m.epoch.compare(h.entry.epoch) <= 0 {
 		return
 	}
 	member := slices.Index(h.cell.Members(), p.id)
@@ -108,6 +114,10 @@ func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 	case m.epoch.counter > h.entry.epoch.counter:
 		n.close(h, ErrSuperseded)
 	case h.claim != nil && (now < h.claim.outbidUntil || h.inUse && !h.established):
+		if yields {
+			n.standBackFor(now, h, m.epoch)
+			return
+		}
 		h.entry.epoch, h.round = n.outbid(m.epoch), round{}
 		n.ask(now, h)
 	default:

@@ -1,6 +1,8 @@
 package quorum
 
 import (
+	"errors"
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -79,4 +81,44 @@ func TestAHolderWhoseLeaseHasLapsedDoesNotOverwriteARival(t *testing.T) {
 	w.run(5 * time.Second)
 	w.isolate()
 	again.readOn(w.relays[2]).gives("next")
+}
+
+// A relay may read a join only after its client has hung up and resumed again. Bids are random, so each case has many tries.
+func TestAResumeThatWasGivenUpDoesNotEndALaterOne(t *testing.T) {
+	for name, relay := range map[string]int{"same relay": 1, "other relay": 2} {
+		for _, late := range []time.Duration{0, time.Millisecond, 50 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " ", late), func(t *testing.T) {
+				w := runningWorld(t, 3)
+				for range 20 {
+					first := w.join(w.relays[0], "view")
+					live, resume := first.resumeOn(w.relays[1])
+					w.run(late)
+					abandoned, _ := first.resumeOn(w.relays[relay])
+					w.run(100 * time.Millisecond)
+					abandoned.detach()
+					resume.gives("view")
+					live.write(1, "next").gives("next")
+				}
+			})
+		}
+	}
+}
+
+func TestASecondUseOfATokenWinsOnceItsClientIsThere(t *testing.T) {
+	for name, relay := range map[string]int{"same relay": 1, "other relay": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 3)
+			first := w.join(w.relays[0], "view")
+			old, resume := first.resumeOn(w.relays[1])
+			resume.gives("view")
+			old.write(1, "next").gives("next")
+			again, resume := first.resumeOn(w.relays[relay])
+			w.run(20 * time.Millisecond)
+			again.connect()
+			if w.run(50 * time.Millisecond); !resume.answered || !errors.Is(old.fenced, ErrSuperseded) {
+				t.Fatalf("answered: %v; the old holder was told %v", resume.answered, old.fenced)
+			}
+			resume.gives("next")
+		})
+	}
 }

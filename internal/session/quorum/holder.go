@@ -54,8 +54,8 @@ type Holder struct {
 	confirmed  mono.Time // a majority still accepted the epoch after this
 	saved      Value     // the last one acknowledged, if established
 
-	active, established, inUse, detached, leaving bool
-	closed                                        error
+	seated, active, established, inUse, detached, leaving bool
+	closed                                                error
 }
 
 type verb uint8
@@ -86,36 +86,45 @@ func (n *Node) Create(now mono.Time, key Key, first Value, events Events) *Holde
 
 // CreateIn is Create in a cell that Cell has returned, now or earlier.
 func (n *Node) CreateIn(now mono.Time, key Key, cell Cell, first Value, events Events) *Holder {
-	h := n.newHolder(now, key, cell, epoch{counter: 1}, events)
+	h := newHolder(now, key, cell, epoch{counter: 1}, events)
+	n.seat(h)
 	h.born, h.entry.version, h.entry.value = n.newTicket(now), 1, first
 	return h
 }
 
 // Resume takes a record over and reads it. The counter must be above that of the holder before:
-// a lower one is refused, and of two equal ones the later wins. If the record is not found, it has ended.
-// After ErrNoQuorum the holder goes on trying.
+// a lower one is refused, and of two equal ones the later wins, unless it is detached first. If the record
+// is not found, it has ended. After ErrNoQuorum the holder goes on trying.
 func (n *Node) Resume(now mono.Time, key Key, cell Cell, counter uint32, events Events, done Done) *Holder {
-	h := n.newHolder(now, key, cell, n.outbid(epoch{counter: counter}), events)
-	if h.closed == nil {
-		n.startClaim(now, h)
-		h.claim.outbidUntil = now.Add(Timeout)
+	h := newHolder(now, key, cell, n.outbid(epoch{counter: counter}), events)
+	n.startClaim(now, h)
+	h.claim.outbidUntil = now.Add(Timeout)
+	if old := n.holders.get(key); old != nil && old.entry.epoch.counter == counter && !old.detached {
+		n.standBackFor(now, h, old.entry.epoch)
+	} else {
+		n.seat(h)
 	}
 	n.Recall(now, h, done)
 	return h
 }
 
-func (n *Node) newHolder(now mono.Time, key Key, cell Cell, e epoch, events Events) *Holder {
-	h := &Holder{key: key, cell: cell, events: events, entry: entry{epoch: e}, confirmed: now}
-	if old := n.holders.get(key); old != nil {
-		if old.entry.epoch.counter > e.counter {
-			h.closed = ErrSuperseded
-			events.Fenced(ErrSuperseded)
-			return h
+func newHolder(now mono.Time, key Key, cell Cell, e epoch, events Events) *Holder {
+	return &Holder{key: key, cell: cell, events: events, entry: entry{epoch: e}, confirmed: now}
+}
+
+// seat makes h this relay's one holder of its key, or closes it. Only a seated holder talks to its cell.
+func (n *Node) seat(h *Holder) {
+	if old := n.holders.get(h.key); old != nil && old != h {
+		if old.entry.epoch.counter > h.entry.epoch.counter {
+			n.close(h, ErrSuperseded)
+			return
 		}
 		n.close(old, ErrSuperseded)
 	}
-	n.holders.insert(key, h)
-	return h
+	if !h.seated {
+		h.seated = true
+		n.holders.insert(h.key, h)
+	}
 }
 
 // Write replaces the record's value. After ErrNoQuorum it is still saved once a majority is back.
@@ -185,8 +194,9 @@ func (n *Node) close(h *Holder, why error) {
 	if h.closed != nil {
 		return
 	}
-	h.closed = why
-	n.holders.remove(h.key)
+	if h.closed = why; h.seated {
+		n.holders.remove(h.key)
+	}
 	for len(h.operations) > 0 {
 		h.finish(Value{}, why)
 	}

@@ -30,7 +30,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		asked = m.entry.epoch
 	}
 	rep := n.replica.get(m.key)
-	if rep != nil && asked.compare(rep.promised) < 0 {
+	if rep != nil && (asked.compare(rep.promised) < 0 || m.kind == kindPrepare && asked.yieldsTo(rep.promised)) {
 		p.outbox.add(&message{kind: kindRefused, key: m.key, epoch: rep.promised})
 		return
 	}

@@ -10,7 +10,7 @@ const (
 	kindPromised             // key, ticket, counts, entry
 	kindAccept               // key, ticket, cell, fresh, entry: save this
 	kindAccepted             // key, ticket, counts
-	kindRefused              // key, epoch: this higher epoch has been promised
+	kindRefused              // key, epoch: this epoch has been promised instead
 	kindPull                 // key, ticket: send what we share, from this key to the end of its lane
 	kindPage                 // key, ticket, last, records: the answer; key is where to go on
 	lastKind     = kindPage

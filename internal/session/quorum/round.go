@@ -66,7 +66,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 			return true
 		}
 		next = min(next, n.expire(now, h))
-		if h.closed == nil {
+		if h.closed == nil && h.seated {
 			next = min(next, n.request(now, h))
 		}
 		return false
@@ -79,7 +79,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 
 // expire does what is due by the clock, and returns when more will be.
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
-	next := min(n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
+	next := min(n.contest(now, h), n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
 	for len(h.operations) > 0 {
 		if deadline := h.operations[0].began.Add(n.patience(h)); now < deadline {
 			next = min(next, deadline)
