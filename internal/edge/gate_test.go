@@ -22,3 +22,15 @@ func TestANewSenderIsNotAskedWithinASecondOfItsJoin(t *testing.T) {
 		t.Errorf("it joined at %d, and was asked at %d", joined, asked)
 	}
 }
+
+func TestAJoinThatWasGivenUpTakesNoKeyframeRequestsFromTheLiveSender(t *testing.T) {
+	w := newWorld(t)
+	live := w.addCamera(1, 2)
+	w.run(2 * time.Second)
+	w.addCamera(1, 2).client.Detach(false)
+	w.cameras = []*camera{live}
+	v := w.addResumed()
+	v.watch(1)
+	w.run(2 * time.Second)
+	v.expect(1, protocol.High, "")
+}

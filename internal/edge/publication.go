@@ -61,7 +61,6 @@ func (c *Client) Publish(publications []protocol.Publication) {
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name,
 		}
-		c.shard.publishers[incarnationKey{t.key, p.Incarnation}] = c
 	}
 }
 
@@ -123,6 +122,8 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	if t.source.Kind == media.Microphone {
 		t.microphone, t.source.Rates = new(microphone), [protocol.LayerCount]units.Rate{restingRate}
 	}
+	// Not before: a join that its client has given up can have the same incarnation.
+	c.shard.publishers[incarnationKey{t.key, t.source.Incarnation}] = c
 	c.shard.request(feed.Publish{Source: t.source})
 	if t.wantsFloor {
 		c.TakeFloor(t.source.ID)
