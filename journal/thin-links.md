@@ -75,7 +75,7 @@ in 2 and in 0.
 
 ## A second round
 
-At `701dc2e`, 20 of the 35 failures among seeds 200,001 to 220,480 came from congestion control. At one failure in a thousand seeds, a sweep cannot compare two
+At `701dc2e`, about half of the 35 failures among seeds 200,001 to 220,480 came from congestion control. At one failure in a thousand seeds, a sweep cannot compare two
 fixes. So we also drew narrower scenarios, which are not committed, and counted a second as bad from 2 overflowed base packets as well as from 4.
 
 | Cause | Fix |
