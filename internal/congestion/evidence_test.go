@@ -167,3 +167,13 @@ func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
 		t.Errorf("the budget is %v", s.Budget().Keep)
 	}
 }
+
+func TestASurveyRepeatsACutTrainWhoseRatesDisagree(t *testing.T) {
+	s := script{now: simZero}
+	s.Survey()
+	s.beat(0)
+	s.send(func(i, _ int) (time.Duration, bool) { return time.Duration(6+2*i) * ms, i < 4 })
+	if !s.survey.holding {
+		t.Errorf("four packets gave an estimate of %v", s.capacity)
+	}
+}

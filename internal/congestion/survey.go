@@ -73,11 +73,12 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 		e.readCheck(now, train)
 		return
 	}
+	steady := train.even && train.slope < train.proved.Times(goodNews)
 	switch first, proved, spacing := e.survey.first, train.proved, e.spacedRate(train); {
 	case spacing != 0:
 		e.lower(now, spacing)
 	case proved >= releaseRate:
-	case train.dropped && proved > 0 && (train.waited >= shallowQueue || train.even || e.survey.retries > 0): // or it may be a run of random loss
+	case train.dropped && proved > 0 && (train.waited >= shallowQueue || steady || e.survey.retries > 0): // or it may be a run of random loss
 		e.lower(now, proved)
 		e.prober.spreadNext, e.prober.soonAt = train.waited < shallowQueue, now
 	case train.length == 0 && !train.unheard && e.survey.swamped: // twice: another link keeps the queue full
