@@ -51,6 +51,9 @@ It does add control. With 60 senders in one region and 900 attendees in another,
 - A sender that has moved takes the floor back unless it hears of another speaker, so a floor that came a round trip late could have undone a switch. Senders hear it at once.
 - With sound, 2 of 1,500 lagging seeds still broke `ordered_once`, both at a drain soon after another move. The draining relay marked the last packet that it had heard, which
   can be behind the client, and nothing for a source that had gone. Each client now has a position in each voice, as in each picture: 0 of 3,000.
+- Any mark was taken to mean that the client had named all its streams. A client that took a session over knows only what it has played itself, so one that moved again at once
+  got up to 6 packets twice, in the independent check. Dropping the 1.9 s for everybody would make a switch just after a failover wait at the keyframe gate. So a list now
+  says whether it is `complete`, and one that does not say so is not trusted. The simulator's clients send all their marks or none, so no seed could show this.
 - A shard read its clock before it took its mail. A stall between the two would have dated a move too early.
 
 ## What it gives up

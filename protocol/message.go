@@ -128,6 +128,8 @@ type Mark struct {
 	Intact bool `json:"intact,omitempty"`
 	// Playing says that the relay which gave the mark goes on with the stream, up to its next keyframe.
 	Playing bool `json:"playing,omitempty"`
+	// Complete, on the first mark of a list, says that the list names every stream of the session's last 2 s.
+	Complete bool `json:"complete,omitempty"`
 }
 
 // Publication ties a sending section of the offer to a source. The relay fills in Source and Incarnation.

@@ -67,6 +67,7 @@ func New(config Config, transport Transport) (*Client, error) {
 	}
 	c.search.running = true
 	c.wishes.inherited, c.promised = config.Resume != "", config.Resume != ""
+	c.playout.Inherited = config.Resume != ""
 	return c, nil
 }
 

@@ -34,7 +34,7 @@ func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
 	c.handover.given = true
 	c.Publish(nil)
 	c.stopListening()
-	// Marks must cover all that the client has had, and that is not known so soon after a move without any.
+	// Marks must cover all that the client has had, and that is not known so soon after a move without a complete list.
 	unknown := c.handover.held || c.move.unmarkedAt() != 0 && now.Sub(c.move.at) < marksCover
 	for _, s := range c.showing {
 		// On a thin last mile two relays would each take the room that they see, so only base layers play on.
@@ -48,6 +48,9 @@ func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.progress)) {
 		marks = c.progress[id].appendMarks(marks, now, id, c.slotOf(id))
+	}
+	if len(marks) > 0 {
+		marks[0].Complete = true
 	}
 	return marks
 }
@@ -86,7 +89,7 @@ func (c *Client) stillHeld(now mono.Time) bool {
 }
 
 func (c *Client) takeMarks(now mono.Time, marks []protocol.Mark) {
-	c.move = move{at: now, marked: len(marks) > 0}
+	c.move = move{at: now, marked: len(marks) > 0, complete: len(marks) > 0 && marks[0].Complete}
 	c.meeting.noteMove(now)
 	for _, mark := range marks {
 		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {

@@ -14,7 +14,7 @@ import (
 // only what a source's home has vouched for since it came.
 
 const (
-	// marksCover is how far back a client's marks name every stream that it has had.
+	// marksCover is how far back a complete list of marks names every stream that it has had.
 	marksCover = feed.FrameSpan
 	// maxDatings is how many are kept for a stream. Without an older one, a client waits for a later keyframe.
 	maxDatings = 8
@@ -24,11 +24,13 @@ const (
 type move struct {
 	at     mono.Time
 	marked bool
+	// complete says that it has had nothing lately of a stream with no mark.
+	complete bool
 }
 
-// unmarkedAt is zero unless the client moved without saying what it has had.
+// unmarkedAt is zero unless the client moved without saying all that it has had.
 func (m move) unmarkedAt() mono.Time {
-	if m.marked {
+	if m.complete {
 		return 0
 	}
 	return m.at
@@ -100,7 +102,7 @@ func (c *Client) mayKnowSpeaker(id protocol.SourceID) bool {
 // mayHaveHad reports whether another relay may have sent the client a packet of a stream for which it has no position.
 func (c *Client) mayHaveHad(now mono.Time, st *stream, seq media.Seq) bool {
 	until := c.move.at
-	if c.move.marked && now.Sub(until) < positionSpan {
+	if c.move.complete && now.Sub(until) < positionSpan {
 		until = until.Add(-marksCover)
 	}
 	return c.move.at != 0 && !slices.ContainsFunc(st.datings, func(d feed.Dating) bool { return d.After >= until && seq >= d.From })

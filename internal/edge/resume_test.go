@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/media"
+	"trunkline/internal/mono"
 	"trunkline/protocol"
 )
 
@@ -20,7 +21,7 @@ func (w *world) addResumed(marks ...protocol.Mark) *viewer {
 }
 
 func TestNothingFromBeforeAMoveIsSentHoweverLateItComes(t *testing.T) {
-	otherSource := []protocol.Mark{{Source: 9, Origin: 1}}
+	otherSource := []protocol.Mark{{Source: 9, Origin: 1, Complete: true}}
 	for _, marks := range [][]protocol.Mark{nil, otherSource} {
 		t.Run(fmt.Sprint(len(marks), " marks"), func(t *testing.T) {
 			w := newWorld(t)
@@ -38,6 +39,65 @@ func TestNothingFromBeforeAMoveIsSentHoweverLateItComes(t *testing.T) {
 				t.Errorf("it was sent a frame from %v before its move", moved.Sub(v.played[0].captured))
 			}
 		})
+	}
+}
+
+// vouchSince dates all packets of a source, as a home does for those from its last keyframe on.
+func (w *world) vouchSince(id protocol.SourceID, since mono.Time) {
+	event := feed.Vouched{Source: media.KeyOf(room, id), Asked: w.now}
+	for layer := range event.Datings {
+		event.Datings[layer][0] = feed.Dating{After: since}
+	}
+	w.shard.Handle(w.now, event)
+}
+
+func TestOnlyCompleteMarksLetAnotherStreamStartFromBeforeTheMove(t *testing.T) {
+	for _, overlap := range []bool{false, true} {
+		for _, complete := range []bool{false, true} {
+			w := newWorld(t)
+			began := w.now
+			w.addCameras(1)
+			w.run(200 * ms)
+			session := viewerSession(1)
+			session.Resumed, session.Overlap, session.Marks = true, overlap, []protocol.Mark{{Source: 9, Origin: 1, Complete: complete}}
+			v, moved := w.addViewer(session, netem.Shape{}), w.now
+			v.client.TakeOver(w.now, session.Marks)
+			w.vouchSince(1, began)
+			v.watch(1)
+			w.run(2 * time.Second)
+			if v.expect(1, protocol.High, ""); v.played[0].captured < moved != complete {
+				t.Errorf("overlap %v, complete %v: its first frame is from %v after its move", overlap, complete, v.played[0].captured.Sub(moved))
+			}
+		}
+	}
+}
+
+func TestOnlyCompleteMarksLetAnotherVoiceBeHeardFromBeforeTheMove(t *testing.T) {
+	for _, complete := range []bool{false, true} {
+		p := newParty(t, 2, 3)
+		began, listener := p.now, p.people[1]
+		p.homesSilent = true
+		p.run(200 * ms)
+		clear(listener.client.progress)
+		listener.client.takeMarks(p.now, []protocol.Mark{{Source: 9, Origin: 1, Complete: complete}})
+		p.vouchSince(101, began)
+		listener.heard = nil
+		if p.talk(200*ms, usual); len(listener.heard) > 0 != complete {
+			t.Errorf("complete %v: it heard %d packets that may be from before its move", complete, len(listener.heard))
+		}
+	}
+}
+
+func TestARelayVouchesForNoMarksSoonAfterIncompleteOnes(t *testing.T) {
+	for wait, want := range map[time.Duration]bool{marksCover / 2: false, marksCover: true} {
+		w := newWorld(t)
+		w.addCameras(1)
+		v := w.addResumed(protocol.Mark{Source: 9, Origin: 1})
+		v.watch(1)
+		w.run(wait)
+		if marks := v.client.HandOver(w.now); (len(marks) > 0 && marks[0].Complete) != want {
+			t.Errorf("after %v it gave %v", wait, marks)
+		}
 	}
 }
 

@@ -13,8 +13,8 @@ type Session struct {
 	Meeting     string
 	Participant string
 	Name        string
-	// Resumed says that the client may have had media from another relay. With no Marks, each
-	// stream then starts at a keyframe from after the move.
+	// Resumed says that the client may have had media from another relay. Unless Marks are complete,
+	// each stream without one then starts at a keyframe from after the move.
 	Resumed bool
 	Marks   []protocol.Mark
 	// Overlap holds its media back until TakeOver.

@@ -330,7 +330,7 @@ func TestAHandoverMarksTheLastSoundThatTheClientHad(t *testing.T) {
 		lastHeard := func() protocol.Origin {
 			return protocol.Origin(binary.BigEndian.Uint32(listener.heard[len(listener.heard)-1].GetExtension(soundFormats.Origin)))
 		}
-		mark := protocol.Mark{Source: 101, Origin: lastHeard() + ahead}
+		mark := protocol.Mark{Source: 101, Origin: lastHeard() + ahead, Complete: true}
 		listener.client.takeMarks(p.now, []protocol.Mark{mark})
 		if p.talk(time.Second, usual); ahead == 0 {
 			mark.Origin = lastHeard()

@@ -1,6 +1,7 @@
 package receive
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	streamMemory = 20 * time.Second
 	// markSpan picks the streams that a resume names: those that played this shortly before the last one did.
 	markSpan = 5 * time.Second
+	// completeAfter is how long a Playout must have played to know all that its session has had lately.
+	completeAfter = 2 * time.Second
 	// streamsTogether are made at once, so that they lie on few pages of memory.
 	streamsTogether = 32
 )
@@ -25,6 +28,10 @@ type Playout struct {
 	streams []*stream
 	unused  []stream // room for more of them
 	overlap *overlap // nil while there is one Receiver
+
+	// Inherited says that another client has played this session before.
+	Inherited bool
+	began     mono.Time // when the first stream came
 }
 
 // stream is one layer of one source.
@@ -55,6 +62,9 @@ func (p *Playout) Marks() []protocol.Mark {
 		if s.at != 0 && newest.Sub(s.at) <= markSpan {
 			marks = append(marks, protocol.Mark{Source: s.source, Origin: s.last, Intact: s.decodable && s.ended})
 		}
+	}
+	if len(marks) > 0 {
+		marks[0].Complete = !p.Inherited || newest.Sub(p.began) >= completeAfter
 	}
 	return marks
 }
@@ -93,6 +103,7 @@ func (p *Playout) streamOf(packet *Packet) *stream {
 		}
 		return s.source == 0
 	})
+	p.began = cmp.Or(p.began, packet.At)
 	if len(p.unused) == 0 {
 		p.unused = make([]stream, streamsTogether)
 	}

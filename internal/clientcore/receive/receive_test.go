@@ -216,12 +216,25 @@ func TestLostStartOfSlotIsRepaired(t *testing.T) {
 	r.wantFrames(3 * lookBack)
 }
 
+func TestTheMarksOfAnInheritedSessionAreCompleteOnlyAfterAWhile(t *testing.T) {
+	r := newRig(t)
+	r.playout.Inherited = true
+	for _, want := range []bool{false, false, true} {
+		r.deliver(r.frame(source, keyByte, 2)...)
+		r.receiver.Flush(r.now)
+		if marks := r.playout.Marks(); marks[0].Complete != want {
+			t.Fatalf("marks are %v, want complete to be %v", marks, want)
+		}
+		r.now = r.now.Add(time.Second)
+	}
+}
+
 func TestStreamContinuesOnAnotherConnection(t *testing.T) {
 	r := newRig(t)
 	r.deliver(r.frame(otherFace, keyByte, 2)[0])
 	r.deliver(r.frame(source, keyByte, 2)...)
 	r.receiver.Flush(r.now)
-	want := []protocol.Mark{{Source: otherFace, Origin: 1}, {Source: source, Origin: 2, Intact: true}}
+	want := []protocol.Mark{{Source: otherFace, Origin: 1, Complete: true}, {Source: source, Origin: 2, Intact: true}}
 	if marks := r.playout.Marks(); !slices.Equal(marks, want) {
 		t.Fatalf("marks are %v, want %v", marks, want)
 	}
