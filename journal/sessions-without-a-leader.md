@@ -79,9 +79,9 @@ its old view over an acknowledged one. Reading the code found that, and it now h
 
 ### A join that is read late
 
-The independent check then lost one session whose client had sent a resume, hung up 3 ms later, and resumed on the same relay with the same token. The live resume was
-closed as `superseded`. No log shows the order, but the only way to that result which we found is that the relay handled the first join after the second. A scripted test
-did the same on one relay and on two: the later claim won at once, or by its random bid.
+The independent check then lost five sessions in two runs. Each client had sent a resume, hung up before any answer, and resumed again with the same token. The relay handled the
+first join after the second: four times on one relay, within 0.1 s, and once on another relay, which had been starting and read nothing for 0.9 s. The later claim won, at once
+or by its random bid. The order is inferred, since no log shows it. Three relays in one process, given 600 such pairs of joins, lost 6 sessions; with the change below they lost none of 6,600.
 
 | Option | Outcome |
 |---|---|

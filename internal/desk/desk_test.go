@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket/wsjson"
+
 	"trunkline/internal/config"
 	"trunkline/internal/media"
 	"trunkline/internal/relay/relaytest"
@@ -95,6 +97,22 @@ func TestResumeKeepsTheLaterViewAndFencesTheOldHome(t *testing.T) {
 		wantView(t, next.Must(protocol.Message{Type: protocol.Recall}), step.saved)
 		wantReason(t, old.Expect(protocol.Closed), protocol.Superseded)
 		old, resume = next, next.Expect(protocol.Answer).Resume
+	}
+}
+
+func TestAJoinThatIsReadAfterItsClientHasHungUpEndsNoSession(t *testing.T) {
+	c := start(t, 3, config.Limits{})
+	for _, relay := range []string{"east-2", "east-3"} {
+		_, resume := attend(c)
+		late, live, join := c.Dial(relay), c.Dial("east-2"), attendee(c, resume)
+		live.Must(join)
+		join.ID = 1
+		if err := wsjson.Write(t.Context(), late.Socket, join); err != nil {
+			t.Fatal(err)
+		}
+		late.Expect(protocol.Answer) // so the relay has acted on it
+		_ = late.Socket.CloseNow()
+		live.Must(setView(7))
 	}
 }
 
