@@ -48,6 +48,9 @@ With all of them in, 21 failed.
 On 2,989 partitions that we had not looked at, failures fell from 64 to 9: `resume_3s` from 55 to 5, and `one_link` from 9 to 1.
 `base_last` rose from 1 to 3, which we did not trace.
 
+The wait has a price. Two gateways of one trunk that crash together look like a partition, so their successors start up to 250 ms and four one-way
+delays later. At first a dead relay's last report kept that wait from beginning, which broke `resume_3s` in seed 207290.
+
 **Tried and dropped.** Each either changed nothing or moved the count by one or two of 302.
 
 - Dialling up to 8 far relays at a time. It made no difference in regions of 14 either.

@@ -43,7 +43,7 @@ type trunk struct {
 	lostWith   *Relay
 	contested  bool      // see noteOtherLinks
 	farSplitAt mono.Time // when the far part last lacked some of its region
-	farWholeAt mono.Time // and when it last had all
+	farWholeAt mono.Time // and when every link last said that it had all
 	spurns     bool      // the far side last said that it favours another part
 	spurnsNow  bool      // a live link says so
 	mergedAt   mono.Time // when a part at either end last grew

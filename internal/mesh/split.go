@@ -138,14 +138,15 @@ func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
 		contested = contested || t.gateway == nil && p.others.part&^m.part != 0
 		if p.farPart != m.roster.whole(t.far) {
 			t.farSplitAt = now
-		} else {
-			t.farWholeAt = now
 		}
 		// Two gateways that fall silent together are more likely cut off than dead.
 		if t.lostWith != nil && !p.farPart.has(t.lostWith) {
 			t.lostWith = nil
 			t.mayHaveCarried(max(t.lastUsed, t.lostAt))
 		}
+	}
+	if len(t.pairs) > 0 && t.farSplitAt != now {
+		t.farWholeAt = now
 	}
 	if contested || t.contested {
 		t.mayHaveCarried(now)
