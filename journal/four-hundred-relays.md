@@ -143,7 +143,8 @@ CPU in each 50 to about 15, which is the price of being a gateway, with a peak o
 Of all five's CPU, system calls were 34%, making parity 13%, and routes and elections 3%. So a stall of 200 ms is a wait for a core.
 
 Control work does matter once a starved machine is losing links. In a void run of 400 relays beside other work, 40% of the sampled CPU was `Mesh.spread`, which
-looked up every pair of record and neighbour in a map at each change.
+looked up every pair of record and neighbour in a map at each change. It now uses a slice. In `BenchmarkGatewayCrash` a crash and restart add 1.2 s of work
+over 400 relays, where they added 1.9, one run each.
 
 ## Left
 

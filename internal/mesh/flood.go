@@ -30,6 +30,7 @@ type recordKey struct {
 }
 
 type record struct {
+	number  int // the same for all its versions
 	version uint64
 	body    []byte
 	changed uint64    // the version that first had this body
@@ -176,7 +177,6 @@ func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, r *pack.Reade
 	if !r.OK() || key.origin == nil || kind == kindStatus && key.origin.Region != m.self.Region {
 		return
 	}
-	from.told[key] = max(from.told[key], version)
 	// A record of this relay's own, from before a restart, is kept with no time, so it is outbid at once.
 	switch old := m.records.Get(key); {
 	case old == nil || version > old.version:
@@ -184,6 +184,9 @@ func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, r *pack.Reade
 		m.changed = m.changed || key.origin == m.self
 	case version == old.version && old.status.doubted && from.Relay == key.origin:
 		old.status.doubted, m.changed = false, true
+	}
+	if kept := m.records.Get(key); kept != nil {
+		from.noteTold(kept, version)
 	}
 }
 
@@ -221,7 +224,13 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 	if !m.parse(key, fresh) {
 		return
 	}
-	if old := m.records.Get(key); old == nil || old.status.doubted || !bytes.Equal(old.body, fresh.body) {
+	old := m.records.Get(key)
+	if old != nil {
+		fresh.number = old.number
+	} else {
+		fresh.number, m.numbered = m.numbered, m.numbered+1
+	}
+	if old == nil || old.status.doubted || !bytes.Equal(old.body, fresh.body) {
 		fresh.changed, m.changed = fresh.version, true
 		if key.kind == kindAdvert {
 			m.routes.reconsider(now)
@@ -233,6 +242,19 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 		key.origin.report = fresh
 	}
 	m.records.Set(key, fresh)
+}
+
+// toldOf is the version of a record that a neighbour has. Each change of links asks that of all pairs of the two.
+func (p *Peer) toldOf(r *record) uint64 {
+	if r.number >= len(p.told) {
+		return 0
+	}
+	return p.told[r.number]
+}
+
+func (p *Peer) noteTold(r *record, version uint64) {
+	p.told = append(p.told, make([]uint64, max(0, r.number+1-len(p.told)))...)
+	p.told[r.number] = max(p.told[r.number], version)
 }
 
 // shares reports whether a record is to cross a link. A region's own adverts go with its offer: a round trip
@@ -266,16 +288,17 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 				if young || now.Sub(peer.since) < deliveredAfter {
 					record.spread = false
 				} else if !settled {
-					peer.told[key] = max(peer.told[key], record.version)
+					peer.noteTold(record, record.version)
 				}
 				continue
 			}
-			if peer.told[key] >= record.version {
+			told := peer.toldOf(record)
+			if told >= record.version {
 				continue
 			}
 			message := pack.Writer{key.kind}.Uint32(uint32(key.origin.ID)).Uint(record.version)
-			peer.Link.SendMessage(append(message, record.body...), link.Urgency(peer.told[key] < record.changed))
-			peer.told[key] = record.version
+			peer.Link.SendMessage(append(message, record.body...), link.Urgency(told < record.changed))
+			peer.noteTold(record, record.version)
 		}
 	}
 }

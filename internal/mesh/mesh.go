@@ -74,10 +74,11 @@ type Mesh struct {
 	byLinkID  map[uint16]*Peer
 	halves    map[cluster.RelayID]link.Half // ready for the next handshake
 
-	records ordered.Map[recordKey, *record]
-	part    places // the relays of this region that can be reached inside it, this one included
-	trunks  []*trunk
-	routes  routes
+	records  ordered.Map[recordKey, *record]
+	numbered int    // the records that there have ever been
+	part     places // the relays of this region that can be reached inside it, this one included
+	trunks   []*trunk
+	routes   routes
 
 	draining   bool
 	awake      mono.Time // since when this relay has been running without a pause

@@ -36,7 +36,7 @@ type Peer struct {
 	trunk    *trunk // nil inside the region
 	since    mono.Time
 	carrying bool
-	told     map[recordKey]uint64 // the versions that it has
+	told     []uint64 // the versions that it has, by the records' numbers
 	legend   *legend
 	glossary glossary
 
@@ -116,7 +116,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 		m.remove(now, old)
 		m.doubt(relay)
 	}
-	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now, told: map[recordKey]uint64{}}
+	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now}
 	peer.Link = link.New(now, secrets, t != nil, (*handler)(peer), &m.scratch)
 	m.peers, m.byLinkID[half.LinkID] = append(m.peers, peer), peer
 	m.sendLegend(peer)
