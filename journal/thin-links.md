@@ -124,3 +124,10 @@ The asked-layer share stayed at 0.9998 or more. The extra freezes in the swings 
 - Doubting a train that was cut short by the mean of its two rates. A phone behind a 20 ms queue fell from 1,420 to 1,071 kbps.
 - Sounding an idle link faster once the sum has begun to rise: 1 failure against 0 in 3,000 runs, which shows nothing.
 - Choosing spread-out trains by a window's longest wait, and allowing a check 0.5 s after a verdict. Neither moved the count of 14.
+
+### Result
+
+Seeds 200,001 to 220,480 went from 13 breaches of `base_last` to 3, with other work landing too. Seeds 100,001 to 120,480, which guided nothing in this round, went from 12 at `835f8f2` to 6.
+On real processes, on a busy machine, `link-shallow-queue`, `last-miles` and `squeeze-swings` held in 5 runs each.
+
+Of the missing base layers that we traced, the most frequent cause was a tree that moved onto a squeezed trunk. Routes that heed capacity would end that, and we did not try them.
