@@ -5,18 +5,14 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"trunkline/internal/config"
 	"trunkline/internal/hugepages"
 	"trunkline/internal/logs"
+	"trunkline/internal/lull"
 	"trunkline/internal/relay"
 )
-
-// relayGCPercent keeps a relay's heap nearer its live size than Go's default does. The heap is mostly
-// packet bytes, which cost the collector little. GOGC overrides it.
-const relayGCPercent = 50
 
 // relayHugeBytes is the heap of a relay with some hundreds of attendees.
 const relayHugeBytes = 48 << 20
@@ -44,13 +40,13 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		handler = slog.NewJSONHandler(os.Stderr, options)
 	}
 	hugepages.Prefer(relayHugeBytes)
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(relayGCPercent)
-	}
 	log := slog.New(logs.Limit(handler))
 	running, err := relay.Start(cluster, c.Name, log)
 	if err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" {
+		go lull.Collect(ctx, running.SwitchedAt)
 	}
 	go func() {
 		for range hangups {

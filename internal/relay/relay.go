@@ -20,6 +20,7 @@ import (
 	"trunkline/internal/desk"
 	"trunkline/internal/feed"
 	"trunkline/internal/moderation"
+	"trunkline/internal/mono"
 	"trunkline/internal/rtc"
 	"trunkline/internal/session"
 	"trunkline/internal/shard"
@@ -87,6 +88,9 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	r.log.Info("started", "http", self.HTTP.Listen, "media", self.Media.Listen, "link", self.Link.Listen)
 	return r, nil
 }
+
+// SwitchedAt is shard.Pool's.
+func (r *Relay) SwitchedAt() mono.Time { return r.shards.SwitchedAt() }
 
 func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	identity, err := rtc.NewIdentity()

@@ -19,6 +19,9 @@ import (
 // sweepInterval is how often a loop looks for connections that have timed out, and measures its load.
 const sweepInterval = 250 * time.Millisecond
 
+// largeAudience is how many of a shard's clients a change of speaker must reach to make the relay busy.
+const largeAudience = fullClients / 2
+
 // pace is how a loop trades delay for fewer wakes.
 type pace struct {
 	tick  time.Duration // how often a busy port is read
@@ -150,6 +153,9 @@ func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
 	l.now = mono.Now() // not before, or a stall would date a client's move too early
 	for _, event := range l.taken.events {
+		if floor, switched := event.(feed.FloorChanged); switched && l.shard.Audience(floor.Meeting) >= largeAudience {
+			l.pool.switchedAt.Store(int64(l.now))
+		}
 		l.shard.Handle(l.now, event)
 	}
 	for _, call := range l.taken.calls {

@@ -14,9 +14,11 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/feed"
+	"trunkline/internal/mono"
 	"trunkline/internal/rtc"
 	"trunkline/internal/udp"
 )
@@ -59,6 +61,8 @@ type Pool struct {
 	socket  *udp.Socket
 	first   *loop
 	running sync.WaitGroup
+
+	switchedAt atomic.Int64
 
 	mu     sync.Mutex
 	loops  []*loop
@@ -107,6 +111,9 @@ func (p *Pool) Load() float64 {
 	}
 	return busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
 }
+
+// SwitchedAt is when the speaker last changed in a meeting that has many clients here, or zero.
+func (p *Pool) SwitchedAt() mono.Time { return mono.Time(p.switchedAt.Load()) }
 
 // place picks the shard for a new client, and counts the client at once.
 func (p *Pool) place() *loop {

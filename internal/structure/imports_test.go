@@ -12,7 +12,7 @@ import (
 
 // drivers are the packages under internal that may do I/O, besides the lab's. Every other is
 // protocol logic, which is given events, the time and randomness. So a new package is checked unasked.
-var drivers = strings.Fields(`admin backbone certs config desk hugepages icetcp inquiry logs moderation mono relay
+var drivers = strings.Fields(`admin backbone certs config desk hugepages icetcp inquiry logs lull moderation mono relay
 	relay/relaytest session session/disklog session/keeper shard sim strictyaml token udp webhook whip`)
 
 // labLogic is the part of the lab that is held to the same rule.
