@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/desk"
 	"trunkline/internal/feed"
+	"trunkline/internal/lull"
 	"trunkline/internal/moderation"
 	"trunkline/internal/mono"
 	"trunkline/internal/rtc"
@@ -97,9 +99,11 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	if err != nil {
 		return err
 	}
+	saves := &lull.Saves{Threads: os.DirFS("/proc/self/task")}
 	r.sessions, err = session.Open(session.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Dir: self.DataDir, Logger: r.log,
-		Send: r.sender(sessionChannel),
+		Send:     r.sender(sessionChannel),
+		Postpone: func() time.Duration { return saves.Delay(mono.Now(), r.SwitchedAt()) }, // no client comes before the shards
 	})
 	if err != nil {
 		return fmt.Errorf("open the session store: %w", err)

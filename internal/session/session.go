@@ -12,6 +12,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"trunkline/internal/mono"
 	"trunkline/internal/session/quorum"
@@ -78,8 +79,9 @@ func (e Events) forQuorum() quorum.Events {
 
 // Session is one connection's hold on a session. It must be given up with Detach.
 type Session struct {
-	store  *Store
-	events Events
+	store   *Store
+	events  Events
+	written atomic.Bool
 
 	mu     sync.Mutex // guards the record and cell of claims, which only the store's goroutine changes
 	claims claims
@@ -134,8 +136,13 @@ func (s *Session) Incarnation() uint32 { return s.claims.counter }
 // Write saves the session's whole state. One whose view has a lower version than the saved one is
 // refused with ErrSuperseded, and the session goes on.
 func (s *Session) Write(state State, done func(error)) {
-	value := state.Value()
-	s.store.do(func(now mono.Time) { s.store.node.Write(now, s.holder, value, withoutState(done)) })
+	value, asked := state.Value(), mono.Now()
+	write := func(now mono.Time) { s.store.node.WriteAsked(now, asked, s.holder, value, withoutState(done)) }
+	if s.written.Swap(true) {
+		s.store.doLater(write)
+	} else {
+		s.store.do(write) // a join waits for it
+	}
 }
 
 // Recall gives the state that a majority has on disk.

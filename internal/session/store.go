@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"trunkline/internal/cluster"
 	"trunkline/internal/mono"
@@ -31,17 +32,20 @@ type Config struct {
 	Keys   []cluster.Key // the first signs resume tokens, and any verifies them
 	Dir    string        // this relay's data directory
 	// Send offers a datagram to another relay. It must not block, and may keep payload.
-	Send   func(to cluster.RelayID, payload []byte)
-	Logger *slog.Logger // nil for the default
+	Send func(to cluster.RelayID, payload []byte)
+	// Postpone, if set, says how long a write may wait for more urgent work, which must be under a second.
+	Postpone func() time.Duration
+	Logger   *slog.Logger // nil for the default
 }
 
 // Store is one relay's share of the cluster's sessions. It is the thin driver of package quorum.
 type Store struct {
-	keys   atomic.Pointer[tokenKeys]
-	cell   atomic.Pointer[quorum.Cell] // for new sessions
-	logger *slog.Logger
-	keeper *keeper.Keeper
-	ready  chan struct{}
+	keys     atomic.Pointer[tokenKeys]
+	cell     atomic.Pointer[quorum.Cell] // for new sessions
+	logger   *slog.Logger
+	postpone func() time.Duration
+	keeper   *keeper.Keeper
+	ready    chan struct{}
 
 	// These belong to the protocol's goroutine.
 	node     *quorum.Node
@@ -52,6 +56,7 @@ type Store struct {
 
 	mu    sync.Mutex
 	queue []func(mono.Time) // what is to be done on the protocol's goroutine
+	later postponed
 }
 
 // Open reads the relay's log and starts serving.
@@ -64,9 +69,10 @@ func Open(config Config) (*Store, error) {
 		return nil, err
 	}
 	s := &Store{
-		held:   map[*Session]struct{}{},
-		logger: cmp.Or(config.Logger, slog.Default()),
-		ready:  make(chan struct{}),
+		held:     map[*Session]struct{}{},
+		logger:   cmp.Or(config.Logger, slog.Default()),
+		postpone: config.Postpone,
+		ready:    make(chan struct{}),
 	}
 	s.keeper = keeper.New(keeper.Config{
 		Log: log, Logger: s.logger, Contents: "sessions", Turn: s.turn,
@@ -116,7 +122,10 @@ func (s *Store) HandleUndeliverable(to cluster.RelayID) {
 func (s *Store) Close() error { return s.keeper.Close() }
 
 // do has a task done after all that were asked for before it.
-func (s *Store) do(task func(mono.Time)) { s.enqueue(false, task) }
+func (s *Store) do(task func(mono.Time)) {
+	s.queuePostponed()
+	s.enqueue(false, task)
+}
 
 func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
 	s.mu.Lock()

@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"sync"
 	"testing"
+	"time"
 
 	"trunkline/internal/cluster"
 	"trunkline/protocol"
@@ -23,6 +24,7 @@ type rig struct {
 	dir    string
 	stores sync.Map // by cluster.RelayID
 
+	postpone func() time.Duration
 }
 
 func newRig(t testing.TB, regions, relaysEach int) *rig {
@@ -52,7 +54,7 @@ func (r *rig) logPath(relay int) string {
 func (r *rig) open(relay int) *Store {
 	self := r.layout.Relays()[relay].ID
 	store, err := Open(Config{
-		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}},
+		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}}, Postpone: r.postpone,
 		Dir: filepath.Dir(r.logPath(relay)), Logger: slog.New(slog.DiscardHandler),
 		Send: func(to cluster.RelayID, payload []byte) {
 			if store, ok := r.stores.Load(to); ok {
