@@ -20,7 +20,6 @@ then, and waits of up to 88 ms. A keyframe crosses up to nine relays, and each m
 | A count that moves by under 2% waits 20 s | A third write to every WebSocket every 2 s, as a hump in the bins | A third fewer writes |
 | Shards of 128 clients, not 256 | The system shares by thread, so the largest shards starved | With one more core for relays: 36 violations to 1, p50 320 to 200 ms |
 | A pressed shard rests 8 ms, and is not woken for reports | 190,000 context switches a second | 0.5 to 0.7 cores, together with a 4 ms tick for the links |
-| Gather saves for 120 ms | Saving and acking competed with the keyframe | Below |
 
 ## Gathering saves: the switch against the ack
 
@@ -32,14 +31,16 @@ then, and waits of up to 88 ms. A keyframe crosses up to nine relays, and each m
 | 2 | 185 / 536; 81 | 139 / 600; 167 |
 | 3 | 192 / 606; 83 | 130 / 552; 166 |
 
-People wait for the picture and not for the ack, so it stayed. It does nothing for the p99. The hard part was when to gather:
+People wait for the picture and not for the ack, so it stayed at first. It did nothing for the p99. The hard part was when to gather:
 
 - On "pressed" it also fired on virtual machines with CPU to spare, whose wakes are often 0.4 ms late. The ack's p99 there was 150 to 166 ms, in `global.yaml`.
 - On "worked 50 ms without a rest, twice" it fired in one relay with 5,000 attendees, whose shards really have that much to do. The ack's p50 went from
   63 to 89 ms to 212 to 219, and the switch gained nothing.
-- With the limit scaled by the shard's clients that relay's p50 is 100 ms, and the shared machine still gathers.
-- It still fires where a hypervisor steals time, even when only runs at a switch count. [On several hosts](runs-on-many-hosts.md#code-or-machines) the ack's p99 is
-  about 120 ms with it and 60 without. A measure of waiting for a core that leaves out stolen time might tell the two apart; we did not try one.
+- With the limit scaled by the shard's clients that relay's p50 was 100 ms, and the shared machine still gathered.
+- It still fired where a hypervisor steals time, even when only runs at a switch counted. [On several hosts](runs-on-many-hosts.md#code-or-machines) the ack's p99 was
+  about 120 ms with it and 60 without.
+
+So `1131754` removed it. [Saves now wait longer, on another signal](waiting-out-a-switch.md).
 
 ## Starvation gave wrong answers
 
@@ -52,8 +53,14 @@ Taking three cores from the relays made each of these common. A log of every slo
 | A new speaker got nothing for a second | The tiles' backlog used up each late visit. That was our earlier fix for the opposite fault. | One frame of every slot first |
 | No media for 3 s, and no notice | Silence was counted from when a frame was chosen, not sent | Counted from the last packet |
 
-The second and third have tests that poll a shard only every 400 to 450 ms. A shard that does not run at all for a second still breaks the letter of `base_last`, if
-its last visit sent the stage alone.
+The second and third have tests that poll a shard only every 400 to 450 ms.
+
+Those fixes left gaps: a late visit could still send or resend a higher layer while a tile had nothing for a second. A shard cannot know when it will next run,
+so since `40d9052` each slot that has been kept waiting gets one packet before any higher layer does. A slot that lateness has left without a keyframe holds
+the higher layers back. The test stalls a shard at random, for up to 2.5 s, on five kinds of last mile, and checks the second that begins at every 10 ms.
+
+The letter of `base_last` can still break. What left before a stall cannot foresee it, so the test excuses a second that ends in over 700 ms of one.
+In [a slice](waiting-out-a-switch.md) whose relays used over 70% of their cores, about one run in ten still had a violation, or in one run five.
 
 ## What did not help
 
@@ -68,4 +75,4 @@ its last visit sent the stage alone.
 ## What is left
 
 With about 14 cores of steady work on 20, a switch's burst takes some 300 ms to clear, and 2 to 4% of viewers see a freeze just after it. Those set the p99.
-Five cores are the kernel's send path and two are encryption. We see no further step that would reach 150 ms on this machine.
+Five cores are the kernel's send path and two are encryption. [Waiting out a switch](waiting-out-a-switch.md) goes on from here.
