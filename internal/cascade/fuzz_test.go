@@ -23,9 +23,11 @@ func FuzzMessages(f *testing.F) {
 	}
 	listing := pack.Writer{entry}.Text(meeting).Uint32(id("a1")).Uint(1 << 60).Byte(200).Byte(0)
 	seeds := []pack.Writer{
-		pack.Writer{greeting}.Uint(1).Uint32(id("a0")).Bool(true).Bool(true).Bool(true).Uint(1).Uint32(id("b0")),
+		pack.Writer{greeting}.Uint(1).Uint32(id("a0")).Bool(true).Bool(true).Bool(true).Uint(1).Uint32(id("b0")).
+			Bool(true).Byte(0).Uint(1).Uint(2).Bool(true).Uint(1).Uint32(id("a1")),
 		pack.Writer{status}.Uint32(id("a1")).Uint(1 << 60).Uint(1).Uint32(id("a0")).Bool(false).
-			Uint(1).Uint32(id("b0")).Uint(1).Uint32(id("b0")).Bool(false).Bool(true).Bool(true).Uint(0),
+			Uint(1).Uint32(id("b0")).Uint(1).Uint32(id("b0")).Bool(false).Bool(true).Bool(true).Uint(0).Bool(false).Uint(2).
+			Uint(0).Uint(1).Uint(1).Bool(true),
 		pack.Writer{advert}.Uint32(id("b0")).Uint(1 << 60).Uint(1).Uint32(id("b0")).Uint32(id("a1")).Uint(1).Uint32(id("a1")).Uint(9),
 		pack.Writer{interest}.Text(meeting).Uint(3).Bool(true).Uint(1).Uint(2).Uint(1),
 		pack.Writer(nil).Fixed(listing).Byte(1).Bool(true).Bool(false).Uint(5),

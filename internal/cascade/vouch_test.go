@@ -12,6 +12,12 @@ import (
 func (r *relay) askHome() { r.send(feed.AskHome{Source: firstSource, Since: r.world.now}) }
 
 func TestAHomeNeverMakesAPacketYoungerThanItIs(t *testing.T) {
+	t.Run("answered at once", func(t *testing.T) { checkDatings(t, 0) })
+	t.Run("asked again before the answer comes", func(t *testing.T) { checkDatings(t, 280*time.Millisecond) })
+}
+
+// checkDatings holds up the home's answers to its neighbour for a while after each question.
+func checkDatings(t *testing.T, held time.Duration) {
 	w := newWorld(t, []int{2, 1, 2}, "ab", "bc")
 	home := w.relays["a1"]
 	home.publish(1, 1)
@@ -25,6 +31,9 @@ func TestAHomeNeverMakesAPacketYoungerThanItIs(t *testing.T) {
 		for _, r := range askers {
 			r.askHome()
 		}
+		w.cut = map[[2]string]bool{{"a1", "a0"}: true}
+		w.run(held)
+		w.cut = nil
 	}
 	w.run(time.Second)
 	for _, r := range askers {

@@ -30,6 +30,10 @@ func TestNothingFromBeforeAMoveIsSentHoweverLateItComes(t *testing.T) {
 			w.run(8 * time.Second)
 			v, moved := w.addResumed(marks...), w.now
 			v.watch(1)
+			for ; w.now.Sub(moved) < 200*ms; w.late = w.late[1:] { // one by one, or they would be too many to replay
+				w.assemble(w.late[0])
+				w.run(ms)
+			}
 			w.lagging = false
 			for _, packet := range w.late {
 				w.assemble(packet)
@@ -120,6 +124,13 @@ func TestANewIncarnationIsVouchedForAgain(t *testing.T) {
 }
 
 func TestAClientThatHasMovedIsToldOnlyOfSourcesThatAreVouchedFor(t *testing.T) {
+	resumed, afresh := viewerSession(1), viewerSession(1)
+	resumed.Resumed, afresh.Gone = true, []protocol.SourceID{1}
+	t.Run("resumed", func(t *testing.T) { checkListsAfterAMove(t, resumed) })
+	t.Run("with a new session", func(t *testing.T) { checkListsAfterAMove(t, afresh) })
+}
+
+func checkListsAfterAMove(t *testing.T, session Session) {
 	w := newWorld(t)
 	w.addCameras(3)
 	w.run(gatherFor)
@@ -130,7 +141,9 @@ func TestAClientThatHasMovedIsToldOnlyOfSourcesThatAreVouchedFor(t *testing.T) {
 	reach(1, true)
 	reach(2, true)
 	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1})
-	v := w.addResumed()
+	v := w.addViewer(session, netem.Shape{})
+	w.change(1, func(e *feed.SourceChanged) { e.Name = "news that may be old" })
+	w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: 1, Pinned: true})
 	expect := func(after time.Duration, floor protocol.SourceID, want ...protocol.SourceID) {
 		t.Helper()
 		w.run(after)
