@@ -201,11 +201,11 @@ func (m *Mesh) parse(key recordKey, fresh *record) bool {
 			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool(), r.Uint(), false})
 		}
 		fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
-		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {
+		for i := range fresh.status.crossings {
 			c := &fresh.status.crossings[i]
 			c.farReach, c.others.reach = reach(r.Uint()), reach(r.Uint())
 		}
-		for i := 0; i < len(fresh.status.crossings) && r.More(); i++ {
+		for i := range fresh.status.crossings {
 			fresh.status.crossings[i].wide = r.Bool()
 		}
 		fresh.status.crossings = slices.DeleteFunc(fresh.status.crossings, func(c crossing) bool { return c.far == nil })
