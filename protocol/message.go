@@ -26,14 +26,14 @@ const (
 // What a relay sends.
 const (
 	Hello   Type = "hello"   // first, unasked: Relay, Relays, Starting, Apart, Company; Reason if a join would be refused
-	Answer  Type = "answer"  // to a Join, before its Ack: SDP, Resume, Publish with ids
+	Answer  Type = "answer"  // to a Join, before its Ack: SDP, Resume, Incarnation, Publish with ids
 	Ack     Type = "ack"     // ID; for a resuming Join or a Recall, the View that the session held
 	Refused Type = "refused" // ID, Reason, Detail
 	Sources Type = "sources" // Sources that are new or changed, and those Gone; Full replaces all
 	Floor   Type = "floor"   // Source: who speaks now, absent when nobody does; Pinned if a host has put it there
 	Count   Type = "count"   // Count: the meeting's attendees
 	Status  Type = "status"  // Source, Layer being sent (absent for none), Reason (absent when as asked)
-	Move    Type = "move"    // Reason: resume on another relay; this one serves on meanwhile
+	Move    Type = "move"    // Reason, Company: resume on another relay; this one serves on meanwhile
 	Stay    Type = "stay"    // takes a Move back: the relay is no longer stranded
 	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
 	Pong    Type = "pong"
@@ -75,7 +75,7 @@ type Message struct {
 	Starting bool `json:"starting,omitempty"`
 	// Apart says that it serves its own region, but is cut off from the greater part of the cluster.
 	Apart bool `json:"apart,omitempty"`
-	// Company is what the relay reaches. A Move has it too.
+	// Company is what the relay reaches.
 	Company Company `json:"company,omitzero"`
 
 	Sources []Source   `json:"sources,omitempty"`

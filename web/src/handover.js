@@ -33,7 +33,7 @@ export class Handover {
     this.#awaited = marks.filter(({ playing }) => playing).map(({ source }) => source);
     this.#closeIfRelieved();
     void sleep(overlapSpan).then(() => this.former.close());
-    next.door.line.request({ type: "take_over", marks }).catch(() => {}); // an older relay refuses it, and has started anyway
+    next.door.line.request({ type: "take_over", marks }).catch(() => {}); // a refusal changes nothing: the relay starts without marks
   }
 
   /** Stops sending to the former relay. */
