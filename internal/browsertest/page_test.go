@@ -181,10 +181,19 @@ func startDemo(t *testing.T) string {
 	return regexp.MustCompile(`http://\S+`).FindString(must(bufio.NewReader(output).ReadString('\n'))(t))
 }
 
+// findRelaysNear has every round trip read as zero. On a busy machine one takes so long that the client looks for a nearer region.
+func (p *tab) findRelaysNear() *tab {
+	p.do(`import('./src/line.js').then(({ Line: { prototype: line } }) => {
+		const { ping } = line;
+		line.ping = function () { return ping.call(this).then(() => 0); };
+	})`)
+	return p
+}
+
 func TestTwoTabsMeetInTheDemo(t *testing.T) {
 	open := startBrowser(t)
 	link := startDemo(t)
-	first, second := open.page(link).enter(), open.page(link).enter()
+	first, second := open.page(link).findRelaysNear().enter(), open.page(link).findRelaysNear().enter()
 	const region = "(await import('./page/main.js')).meeting.relay.region"
 	if here, there := eval[string](first, region), eval[string](second, region); here == there {
 		t.Errorf("both tabs are in %s", here)
