@@ -112,6 +112,11 @@ func resume(store *Store, token string, events Events) (s *Session, state State,
 
 func TestWritesBeforeADetachAreSavedInOrder(t *testing.T) {
 	r := newRig(t, 1, 3)
+	var delay time.Duration
+	r.postpone = func() time.Duration { // every other write waits
+		delay = time.Hour - delay
+		return delay
+	}
 	stores := r.openAll()
 	s := stores[0].Create(meeting, Events{})
 	must(t, write(s, stateWith(1, 1)))
