@@ -226,6 +226,9 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 		u.start, u.startTimestamp, u.startKey = header.Seq, header.Timestamp, header.Key
 		t.frames++
 	}
+	if !header.First && u.losses.awaitBefore(now, header.Seq) {
+		c.wakeSender(now)
+	}
 	if header.Key {
 		u.gate.keyframe(now, header.Seq)
 	}

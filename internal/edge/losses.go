@@ -20,6 +20,8 @@ const (
 	// A layer's numbers may jump ten times a second. Each jump empties a cache on every relay.
 	jumpCost  = 100 * time.Millisecond
 	jumpBurst = time.Second
+	// mostBeforeFirst bounds the search for the start of a layer's first frame, which takes a round trip for each packet.
+	mostBeforeFirst = 4
 )
 
 // losses extends the sequence numbers of one layer from a sender, and knows which are missing.
@@ -31,6 +33,8 @@ type losses struct {
 	jumps     allowance
 	// before is the highest number of an earlier publication, which relays may still remember.
 	before media.Seq
+	// first is the first number that came, and lowest the lowest that has come or is awaited.
+	first, lowest media.Seq
 }
 
 type missing struct {
@@ -49,6 +53,7 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 		if l.before != 0 {
 			l.highest = l.before + media.Seq(number-1-uint16(l.before))
 		}
+		l.first, l.lowest = l.highest+1, l.highest+1
 	}
 	ahead := int(int16(number - uint16(l.highest)))
 	if ahead < -4*maxMissing && !resent {
@@ -71,6 +76,17 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 	}
 	l.highest, l.behind = seq, 0
 	return seq, true
+}
+
+// awaitBefore is told of a packet that begins no frame, and reports whether that shows a loss: no lower one has come, so
+// there is no gap. The frame is the sender's opening keyframe, and the gate may hold a request for another for a second.
+func (l *losses) awaitBefore(now mono.Time, seq media.Seq) bool {
+	if seq != l.lowest || l.first-seq == mostBeforeFirst || seq-1 <= l.before {
+		return false
+	}
+	l.lowest--
+	l.missing = slices.Insert(l.missing, 0, missing{seq: l.lowest, since: now, askAt: now})
+	return true
 }
 
 func (l *losses) found(now mono.Time, seq media.Seq) bool {

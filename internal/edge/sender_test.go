@@ -62,6 +62,28 @@ func TestLossySender(t *testing.T) {
 	}
 }
 
+func TestALayersVeryFirstPacketsAreAskedForAgain(t *testing.T) {
+	for lost := range mostBeforeFirst + 1 {
+		w := newWorld(t)
+		camera := w.addCamera(1, 2)
+		v := w.addViewer(viewerSession(1), netem.Shape{})
+		v.watch(1)
+		e := &camera.layers[protocol.High]
+		first := e.seq
+		w.streams[streamID{1, protocol.High}] = &assembly{incarnation: 2, next: media.FirstCycle + media.Seq(first), waiting: map[media.Seq]*media.Packet{}}
+		camera.loss = 1
+		camera.encode(e, int(protocol.High))
+		camera.loss = 0
+		for seq := first + uint16(lost); seq != e.seq; seq++ {
+			camera.send(e.sent[seq], testFormats.RID)
+		}
+		w.run(300 * ms)
+		if len(v.played) == 0 || camera.nacked != lost {
+			t.Errorf("with %d lost, %d were asked for and %d frames played", lost, camera.nacked, len(v.played))
+		}
+	}
+}
+
 func TestRatesAreMeasuredAndKeyframesDoNotInflateThem(t *testing.T) {
 	w := newWorld(t)
 	camera := w.addCamera(1, 1)
