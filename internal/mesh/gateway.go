@@ -103,6 +103,7 @@ func (m *Mesh) activate(now mono.Time, peer *Peer) {
 // elect makes and withdraws this relay's offer on one trunk.
 func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	best := t.best()
+	outranked = outranked || m.hasGreaterTwin(t, best)
 	var preferred *Peer
 	if best != nil && best.near == m.self {
 		preferred = m.peerOf(best.far)

@@ -209,14 +209,8 @@ func (m *Mesh) otherParts() (all places, greater bool) {
 			all |= p.others.part
 		}
 		for _, far := range t.ranked {
-			record := m.records.Get(recordKey{kindAdvert, far})
-			if record == nil || !m.Reachable(far) {
-				continue
-			}
-			for _, end := range record.advert.ends {
-				if end.far.Region == m.self.Region && end.farPart&m.part == 0 {
-					all, greater = all|end.farPart, greater || end.farPart.beats(m.part, m.roster.regions[m.self.Region])
-				}
+			if near, _ := m.otherLink(far); near != 0 {
+				all, greater = all|near, greater || near.beats(m.part, m.roster.regions[m.self.Region])
 			}
 		}
 	}

@@ -52,6 +52,7 @@ func TestPartitionsThroughSeveralRegions(t *testing.T) {
 		"a part's only far side has given way":                  {"a: 2, b: 1, c: 1, d: 4, e: 2, f: 5", "a-b:66 b-c:22 c-d:62 d-e:32 e-f:17 a-f:32", "a-1 a-2 c-1 f-1 | b-1 d-1 d-2 d-4 f-2 f-3 f-4 f-5"},
 		"equal sides both span regions":                         {"a: 4, b: 2", "a-b:75", "a-2 a-3 b-2 > a-1 a-4 b-1"},
 		"a pair starts while the other two parts carry on":      {"a: 3, b: 3, c: 1", "a-b:10 b-c:40", "a-2 a-3 b-2 | a-1 b-1 b-3"},
+		"only a distant relay joins two pairs on one trunk":     {"a: 1, b: 3, c: 3, d: 1, e: 1", "a-b:40 b-c:20 c-d:40 d-e:40 a-e:40", "a-1 b-2 c-2 c-3 | b-1 b-3 c-1 d-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
