@@ -64,7 +64,8 @@ type relay struct {
 	frames  [protocol.LayerCount][]*media.Frame
 	asked   [protocol.LayerCount]int // keyframes
 	key     [protocol.LayerCount]bool
-	control int // bytes that it has sent and been sent, but for media, parity and probes
+	paused  media.LayerSet // its sender leaves these out
+	control int            // bytes that it has sent and been sent, but for media, parity and probes
 }
 
 // newWorld takes the regions' sizes, and trunks such as "ab", each of 30 ms. Every test ends by checking for copies.
@@ -246,6 +247,9 @@ func (r *relay) publish(id protocol.SourceID, incarnation uint32) {
 			return
 		}
 		for layer, packets := range sizes {
+			if r.paused.Has(protocol.Layer(layer)) {
+				continue
+			}
 			for i := range packets {
 				seqs[layer]++
 				r.send(&media.Packet{Payload: make([]byte, 1000), Header: media.Header{

@@ -226,6 +226,9 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 			n.needKeyframe(now, s, layer, 0)
 		}
 	}
+	if s.lacksStandIn() {
+		n.needKeyframe(now, s, protocol.Low, 0)
+	}
 	if s.isMicrophone() && len(s.entry.meeting.watches) > 0 {
 		n.assembleSound(now, s)
 	}

@@ -79,6 +79,19 @@ func (n *Node) needKeyframe(now mono.Time, s *source, layer protocol.Layer, afte
 	n.touch(s)
 }
 
+// lacksStandIn reports whether a watched layer has paused while the base layer comes but makes no frames, for want
+// of a keyframe. The taps see only frames, so they would take it for a still picture.
+func (s *source) lacksStandIn() bool {
+	base := &s.streams[protocol.Low]
+	for layer := protocol.Low + 1; layer < protocol.LayerCount; layer++ {
+		st := &s.streams[layer]
+		if st.cache.Len() > 0 && base.newestAt.Sub(st.newestAt) > repairWait && s.local().named(s.hasFloor()).Has(layer) {
+			return len(base.recent) == 0 || base.recent[len(base.recent)-1].Ready <= st.newestAt
+		}
+	}
+	return false
+}
+
 // openFloor starts a new speaker's layers with keyframes, before anybody has had to ask.
 func (n *Node) openFloor(s *source) {
 	for layer, wanted := protocol.Low, s.combined().floor; layer < protocol.LayerCount; layer++ {

@@ -24,3 +24,19 @@ func TestANeedThatCameAheadOfItsDemandDoesNotSilenceTheNext(t *testing.T) {
 		t.Error("no keyframe has come")
 	}
 }
+
+func TestTheBaseLayerGetsAKeyframeOnlyWhenAWatchedLayerPausesAlone(t *testing.T) {
+	for paused, want := range map[media.LayerSet]int{0: 0, media.AllLayers: 0, media.Only(protocol.Medium): 0, media.Only(protocol.High): 1} {
+		w := newWorld(t, []int{1, 1}, "ab")
+		home, viewer := w.relays["a0"], w.relays["b0"]
+		home.publish(1, 1)
+		w.run(3 * time.Second)
+		viewer.watch(protocol.High)
+		w.run(2 * time.Second)
+		home.paused = paused
+		w.run(700 * time.Millisecond)
+		if played := min(1, len(viewer.frames[protocol.Low])); played != want || home.asked[protocol.Low] != want {
+			t.Errorf("layers %03b paused: %d requests, and %d frames of the base layer", paused, home.asked[protocol.Low], len(viewer.frames[protocol.Low]))
+		}
+	}
+}
