@@ -19,6 +19,13 @@ Real runs with a squeezed trunk and the simulator broke `base_last` in three way
 - A slot that was on its target layer never looked at the base layer when that target paused. It now does, but
   only while base frames keep coming, or a still screen would lose its layer.
 
+The base layer makes no frames on a relay that has had no keyframe of it, so the last remedy did nothing where all viewers had begun with a
+higher layer. In seed 217836 a trunk brought only base packets for 1.5 s, and the slot stood still. The cascade sees those packets, so it now asks for the keyframe.
+Asking from the edge would have cost a keyframe for every slot in every outage.
+
+**The very first packet.** In seed 207841 a sender moved, and the first packet of its opening keyframe was lost. No gap showed that. The gate was shut for a
+second, and then its request was lost too. A layer that begins in the middle of a frame now has the packets before it NACKed, and that keyframe left 2.1 s sooner.
+
 **A late start hides a thin link.** A resume with no marks may wait a second for its stage's keyframe. Until then
 a phone's link looks fine, and it is found only by overflowing base packets. So for 600 ms padding makes up the
 view's rate. On virtual time, 32 packets overflowed after the first second without that, and none with it. The one

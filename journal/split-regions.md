@@ -46,7 +46,8 @@ With all of them in, 21 failed.
 | Of two equal sides, each attracted the other's clients. | Both say `apart`. | 22 |
 
 On 2,989 partitions that we had not looked at, failures fell from 64 to 9: `resume_3s` from 55 to 5, and `one_link` from 9 to 1.
-`base_last` rose from 1 to 3, which we did not trace.
+`base_last` rose from 1 to 3. In each of those the second that is judged begins within 40 ms of the partition. The higher layers
+seem to be those offered before the link's death was known.
 
 The wait has a price. Two gateways of one trunk that crash together look like a partition, so their successors start up to 250 ms and four one-way
 delays later. At first a dead relay's last report kept that wait from beginning, which broke `resume_3s` in seed 207290.
@@ -62,6 +63,26 @@ delays later. At first a dead relay's last report kept that wait from beginning,
 **A drain that splits the cluster.** When a transit region's only relay drained, its clients went to the nearest region, which its exit then cut off
 (206420, 211485). Its neighbours now count it as gone from the start. Of 828 seeds with a drain and small regions, those slower than 2.5 s fell from 78 to 64.
 
-**What is left.** Two sides that are joined only by a relay several trunks away cannot learn of each other in time, or at all. Both may run a
-trunk, and in 431011 packets crossed one twice. A whole region keeps its clients even where the audit finds a path through a part that has given way.
+## Two links on one trunk
+
+In a ring, two sides may be joined only by a relay several trunks away. No far side then has links with both parts, so each pair ran the trunk for as long as
+the partition lasted. In 431011 a source reached both pairs, and its packets crossed once in each direction.
+
+| Option | Verdict |
+|---|---|
+| Leave the lesser link out of the routes. | Not built. The relays behind each link cannot reach the other, so they would not agree. |
+| The lesser part of each region gives way. | Not built. The two may be on different links, and then both close. |
+| The pair with fewer relays closes its link, and the leading side's parts settle a tie. | Chosen. A source can reach both pairs only if they see each other's adverts, by a path that uses neither link. |
+
+| Of 14,791 partitions (seeds 430001 to 450000), those that break | Before | After |
+|---|---|---|
+| Anything | 39 | 32 |
+| `one_copy` | 4 | 0 |
+| `one_link` | 11 | 5 |
+| `resume_3s` | 24 | 19 |
+| `base_last` | 8 | 8 |
+
+**What is left.** Two links may carry until the adverts arrive, or while a part that has given way keeps the pairs from seeing each other.
+A whole region keeps its clients even where the audit finds a path through such a part.
+A client that resumes with its token alone, on a side that lacks its session's majority, plays an older view or none until the partition ends (435198, 435513).
 And the winner by size can lose by reach half a second later, so that clients move twice.
