@@ -82,6 +82,9 @@ the partition lasted. In 431011 a source reached both pairs, and its packets cro
 | `resume_3s` | 24 | 19 |
 | `base_last` | 8 | 8 |
 
+We also tried not waiting out the 1 s for a trunk whose far side has given way. `resume_3s` fell from 19 to 16, with one new failure. But a far side
+often relents: in 447195 four more relays sent their clients away and took it back within 250 ms. We dropped it.
+
 **What is left.** Two links may carry until the adverts arrive, or while a part that has given way keeps the pairs from seeing each other.
 A whole region keeps its clients even where the audit finds a path through such a part.
 A client that resumes with its token alone, on a side that lacks its session's majority, plays an older view or none until the partition ends (435198, 435513).
