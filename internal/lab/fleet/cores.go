@@ -40,15 +40,6 @@ func relayCores(s *scenario.Scenario, placement hosts.Placement) Cores {
 	return Cores{}
 }
 
-// CallerCores is where the shaper and the senders run. Beside hundreds of relays they are a large load,
-// which would take the crowd's cores from it at each switch.
-func CallerCores(s *scenario.Scenario, placement hosts.Placement) Cores {
-	if placement.Packed(s) {
-		return relayCores(s, placement)
-	}
-	return Cores{}
-}
-
 // Each splits a range into single cores. The zero value stays whole.
 func (c Cores) Each() []Cores {
 	each := []Cores{{c.from, min(c.from+1, c.to)}}

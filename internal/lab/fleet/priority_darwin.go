@@ -10,6 +10,3 @@ func (Cores) Start(command *exec.Cmd) error { return command.Start() }
 
 // Rotate does nothing on this system.
 func Rotate([]int) (stop func()) { return func() {} }
-
-// Confine does nothing here.
-func (Cores) Confine() (undo func()) { return func() {} }

@@ -62,44 +62,18 @@ func (c Cores) Start(command *exec.Cmd) error {
 		_ = unix.SchedSetAttr(0, &how, 0)
 		defer func() { _ = unix.SchedSetAttr(0, own, 0) }()
 	}
-	var own unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &own); err == nil {
-		_ = unix.SchedSetaffinity(0, c.set())
-		defer func() { _ = unix.SchedSetaffinity(0, &own) }()
+	var all, chosen unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &all); err == nil && c != (Cores{}) {
+		for cpu, rank := 0, 0; rank < min(c.to, all.Count()); cpu++ {
+			if !all.IsSet(cpu) {
+				continue
+			}
+			if rank++; rank > c.from {
+				chosen.Set(cpu)
+			}
+		}
+		_ = unix.SchedSetaffinity(0, &chosen)
+		defer func() { _ = unix.SchedSetaffinity(0, &all) }()
 	}
 	return command.Start()
-}
-
-// allowed are the cores that this process could use when it started.
-var allowed = func() (all unix.CPUSet) {
-	_ = unix.SchedGetaffinity(0, &all) // if it fails, so will each use of the empty set
-	return all
-}()
-
-func (c Cores) set() *unix.CPUSet {
-	if c == (Cores{}) {
-		return &allowed
-	}
-	var chosen unix.CPUSet
-	for cpu, rank := 0, 0; rank < min(c.to, allowed.Count()); cpu++ {
-		if !allowed.IsSet(cpu) {
-			continue
-		}
-		if rank++; rank > c.from {
-			chosen.Set(cpu)
-		}
-	}
-	return &chosen
-}
-
-// Confine keeps this process to these cores, and those that it starts meanwhile, except through Start.
-func (c Cores) Confine() (undo func()) {
-	moveAll(os.Getpid(), c.set())
-	return func() { moveAll(os.Getpid(), &allowed) }
-}
-
-func moveAll(pid int, cores *unix.CPUSet) {
-	for _, thread := range threadsOf(pid) {
-		_ = unix.SchedSetaffinity(thread, cores)
-	}
 }

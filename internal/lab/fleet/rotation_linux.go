@@ -30,7 +30,9 @@ func Rotate(pids []int) (stop func()) {
 			case <-time.After(rotateEvery):
 			}
 			for i, pid := range pids { // each makes room for the one before it
-				moveAll(pid, &cores[(i+turn)%len(cores)])
+				for _, thread := range threadsOf(pid) {
+					_ = unix.SchedSetaffinity(thread, &cores[(i+turn)%len(cores)])
+				}
 			}
 		}
 	})

@@ -130,8 +130,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 	if r.OnReady != nil {
 		r.OnReady(cluster)
 	}
-	defer fleet.PreferCaller()() // the senders' worker inherits both
-	defer fleet.CallerCores(s, r.placement).Confine()()
+	defer fleet.PreferCaller()() // the senders' worker inherits it
 	r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement})
 	if err != nil {
 		return nil, err
