@@ -130,11 +130,32 @@ and replays came. The lease, the election and two round trips have by then used 
 | 16 loops | void: one loop stalled for 396 ms | none |
 | The audit copies a loop's sightings outside its lock | valid | 1 of `base_last` |
 | A wide trunk is inherited, and gateways stay on the beat | valid | 1, after relays had stalled for a lease |
-| Gateways leave the beat: **the code that stands** | valid | 1 |
+| Gateways leave the beat. Kept. | valid | 1 |
 | Relays get time slices of 20 ms. Not kept. | void: the shaper's p99 rose to 12 ms | 1 |
 | A gateway keeps the far side's entries through a takeover. Not kept: in the simulator, gaps on trunks were 623 ms with it and 620 without. | valid | 2, and 110 of `resume_3s`, up to 3.7 s. The new gateway lost links a second later. |
 
 Sending a new link's messages twice was tried in one short run with three crashes, which broke `base_last` twice and `resume_3s` 29 times. It was not kept.
+
+## Sharing the machine
+
+With [two round trips taken out of a takeover](takeover-replay.md#two-round-trips-that-a-takeover-wasted), three runs broke nothing, but all were void. The shaper and the senders had
+priority over the crowd's seven pinned workers, and the kernel put them on those cores, which were the idlest. Each row is seeds 1, 2 and 3 on a machine that ran
+nothing else. Lags are p99 in ms, and the limits are 5 for the shaper, 25 for requests and 120 for feedback.
+
+| Lab | Core-seconds withheld | Shaper | Requests | Feedback | Valid | Violations |
+|---|---|---|---|---|---|---|
+| As it was, at `701dc2e` | 87, 2, 1 | 14, 5.2, 4.6 | over 25 in the last two | | none | 6, 0, 0 |
+| The same, at `ded0b5f` | 6, 6, 1 | 5.2, 4.8, 5.2 | 36, 39, 29 | | none | 0, 0, 0 |
+| Shaper and senders kept off the crowd's cores (`afc6a4c`) | 115, 3, 1 | 63, 77, 15 | 136, 51, 13 | | none | 34,109, 2,684, 288 |
+| The crowd has their priority | 61, 2, 1 | 12, 6.4, 7.5 | 11, 8, 9 | | none | 39, 0, 0 |
+| The shaper's loops in real time | 280, 4, 99 | 9.8, 1.1, 3.4 | 1,272, 83, 63 | 1,140, 397, 511 | none | 39,582, 0, 11,178 |
+| Both | 55, 3, 12 | 1.4, 1.1, 1.1 | 8, 7, 9 | 144, 175, 172 | none | 0, 0, 0 |
+| Both, and 8 cores for the crowd | 205, 19, 3 | 3.8, 1.1, 1.1 | 15, 7, 6 | 58, 135, 150 | none | 14,541, 4, 0 |
+| **Both, and 9 cores** | 12, 15, 1 | 1.3, 1.2, 1.0 | 5, 5, 4 | 73, 76, 59 | seeds 1 and 3 | 5, 14, 0 |
+
+The last was chosen because only it gives valid runs, though the relays do better with the two cores that it takes from them. The work needs about 27.5 of the 32 cores
+on average, so no split has a margin. The thousands are collapses, in which relays took 18 to 20 cores instead of 16. Two of the third row's also broke `acks_survive` and
+`ordered_once`, before [a moved client's relay asked the source's home](asking-the-home.md); the three collapses after that change broke neither. One of those broke `one_copy` 8 times.
 
 ## What a takeover does
 
@@ -152,4 +173,4 @@ over 400 relays, where they added 1.9, one run each.
 - Slower heartbeats on idle links. They are most of the control traffic, but a relay leaves its part only when every link to it has died, and elections count on that.
 - The webhook reporter's questions and the rulings, which are still of the whole cluster.
 - On a machine this full, other work can stall a relay for a lease. In one short run that led to a collapse that did not end, and
-  `ordered_once` broke 189 times in it. That run was void, and the breach has not been explained.
+  `ordered_once` broke 189 times in it. That run was void. The breach was not traced, but [a cause that fits it](asking-the-home.md) is fixed. Nothing damps a collapse.

@@ -15,36 +15,40 @@ const (
 	// crowdShare of the cores is about the crowd's share of the work.
 	crowdShare = 0.38
 	// packedCrowdShare replaces it where most of the work is the relays', whatever the crowd.
-	packedCrowdShare = 0.22
+	packedCrowdShare = 0.29
 )
 
 // Cores is a range of the cores that this process may use. The zero value is all of them.
-type Cores struct{ from, to int }
+type Cores struct {
+	from, to int
+	// preferred processes inherit from PreferCaller, or a busy shaper and senders would take their cores.
+	preferred bool
+}
 
 // CrowdCores is where a host's attendees run.
 func CrowdCores(s *scenario.Scenario, placement hosts.Placement) Cores {
 	if placement.Attendees(s) < largeCrowd || runtime.NumCPU() < leastCores {
 		return Cores{}
 	}
-	share := crowdShare
-	if placement.Packed(s) {
+	share, packed := crowdShare, placement.Packed(s)
+	if packed {
 		share = packedCrowdShare
 	}
-	return Cores{0, int(share * float64(runtime.NumCPU()))}
+	return Cores{to: int(share * float64(runtime.NumCPU())), preferred: packed}
 }
 
 func relayCores(s *scenario.Scenario, placement hosts.Placement) Cores {
 	if crowd := CrowdCores(s, placement); crowd != (Cores{}) {
-		return Cores{crowd.to, runtime.NumCPU()}
+		return Cores{from: crowd.to, to: runtime.NumCPU()}
 	}
 	return Cores{}
 }
 
 // Each splits a range into single cores. The zero value stays whole.
 func (c Cores) Each() []Cores {
-	each := []Cores{{c.from, min(c.from+1, c.to)}}
+	each := []Cores{{c.from, min(c.from+1, c.to), c.preferred}}
 	for core := c.from + 1; core < c.to; core++ {
-		each = append(each, Cores{core, core + 1})
+		each = append(each, Cores{core, core + 1, c.preferred})
 	}
 	return each
 }

@@ -39,7 +39,9 @@ func PreferCaller() (undo func()) {
 // scheduleAll sets each thread, since Linux keeps them apart. New ones inherit from their maker.
 func scheduleAll(how unix.SchedAttr) {
 	for _, thread := range threadsOf(os.Getpid()) {
-		_ = unix.SchedSetAttr(thread, &how, 0)
+		if own, err := unix.SchedGetAttr(thread, 0); err == nil && own.Policy == how.Policy { // the shaper's may be real-time
+			_ = unix.SchedSetAttr(thread, &how, 0)
+		}
 	}
 }
 
@@ -53,11 +55,11 @@ func threadsOf(pid int) (ids []int) {
 	return ids
 }
 
-// Start starts a process on these cores, and with nothing inherited from PreferCaller.
+// Start starts a process on these cores. Unless they are preferred, it inherits nothing from PreferCaller.
 func (c Cores) Start(command *exec.Cmd) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if own, err := unix.SchedGetAttr(0, 0); err == nil && usual != nil {
+	if own, err := unix.SchedGetAttr(0, 0); err == nil && usual != nil && !c.preferred {
 		how := *usual
 		_ = unix.SchedSetAttr(0, &how, 0)
 		defer func() { _ = unix.SchedSetAttr(0, own, 0) }()

@@ -14,7 +14,7 @@ func TestProcessesTakeTurnsOnTheirCores(t *testing.T) {
 		t.Skip("it takes two cores")
 	}
 	var pids []int
-	for _, core := range (Cores{0, 2}).Each() {
+	for _, core := range (Cores{to: 2}).Each() {
 		command := exec.CommandContext(t.Context(), "sleep", "60")
 		if err := core.Start(command); err != nil {
 			t.Fatal(err)

@@ -80,7 +80,12 @@ func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, g
 		return nil, errors.Join(fmt.Errorf("start the shaper: %w", err), shaper.Close())
 	}
 	for _, loop := range shaper.loops {
-		shaper.running.Go(loop.run)
+		shaper.running.Go(func() {
+			if placement.Packed(s) {
+				outrankAll()
+			}
+			loop.run()
+		})
 	}
 	return shaper, nil
 }

@@ -1,0 +1,3 @@
+package shaper
+
+func outrankAll() {}
