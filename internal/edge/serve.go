@@ -148,9 +148,6 @@ func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
 		return
 	}
 	for _, s := range slots {
-		if s.defersToSpeaker(now) {
-			continue
-		}
 		if s.standIn && s.playing != protocol.Low && s.entry(now, protocol.Low) == nil {
 			s.source.askKeyframe(now, protocol.Low)
 		}
