@@ -11,6 +11,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Moving a tree that still flows](moving-a-tree.md)
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)
 - [Which part of a split region goes on, and who moves](split-regions.md)
+- [Links are keyed by three signed hellos](link-handshake.md)
 - [Repairing loss on a trunk](trunk-repair.md)
 - [The bandwidth estimate](bandwidth-estimate.md)
 - [Thin links that show no queue](thin-links.md)
@@ -21,6 +22,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 - [Fan-out: slots that pull, padded runs, and parked loops](edge-fan-out.md)
 - [Starting a slot: replay, wait, or stand in](edge-starting-a-slot.md)
+- [After a move, ask the source's home](asking-the-home.md)
+- [VP8's colour space travels with its keyframes](colour-space.md)
 - [SRTP is our own code; SDP, STUN and DTLS are pion's](own-srtp.md)
 - [Sound beside video, and a floor that follows it](sound.md)
 - [Clients on TCP, and encoders that do not listen](tcp-and-plain-clients.md)
@@ -52,6 +55,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [The cost of one relay](cost-of-one-relay.md)
 - [Fitting the all-hands on one machine](fitting-the-all-hands.md)
 - [Relays on a busy machine](a-busy-machine.md)
+- [Work that waits out a switch](waiting-out-a-switch.md)
 - [The baseline](baseline.md)
 
 ## The lab
@@ -69,4 +73,5 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [A simulator made of the lab's own parts](simulator.md)
 - [The fault matrix](fault-matrix.md)
 - [The known pitfalls: where each is handled, and what shows it](pitfalls.md)
-- [An independent check](independent-check.md)
+- [An independent check](independent-check.md), and [a third](third-check.md)
+- [Are the tests still as strict?](review-of-tests.md)
