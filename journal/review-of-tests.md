@@ -5,7 +5,7 @@ and where in doubt took a guard out of the product to see whether a test failed.
 
 ## A third check: review of changes to tests and checks
 
-Every change from 701dc2e to 446d940 that alters a test, a scenario or a mutant. No line of the lab, its audit or its void rules changed.
+Every change from 701dc2e to ee7b488 that alters a test, a scenario or a mutant. No line of the lab's audit or its void rules changed.
 
 | Change | As strict? |
 |---|---|
@@ -19,6 +19,7 @@ Every change from 701dc2e to 446d940 that alters a test, a scenario or a mutant.
 | The quorum's simulation puts 70% of its holders in use; `abandonOn` | Yes. The checks are the same, and the rest behave as before. |
 | The simulator's relay fences itself, says its company and marks holders in use | Yes. Each follows the real driver. |
 | The edge's world answers questions, lags and stalls; the Go client's relays have a company | Yes. Every check on a packet stays. Its homes answer at once, so only `cascade` and the simulator test the delay. |
+| Among hundreds of relays, the crowd has 29% of the cores and a higher priority, and the shaper runs in real time | Yes. The lab's lag has the same limits, and the relays get less of the machine. |
 | The browser tests' mixed colours, within 20 and not 50 | Stricter. |
 | The test for I/O forbids all unseeded randomness and timed contexts; `lull` is a driver | Stricter. |
 | The test of long runs is gone; marks are `complete`; link version 3; benchmarks; URLs | Yes. The first went with its code, and the rest assert the same. |
