@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is `ba52ad0`: the first commit on which seed 1 of the full-size all-hands was valid on one machine and broke nothing.
+The baseline is `ba52ad0`: the first commit on which seed 1 of the full-size all-hands was valid on one machine and broke nothing.
 Later versions are measured against it. [The manual](../docs/figures.md) has today's figures.
 
 ```sh
@@ -38,7 +38,22 @@ The asked-layer share was 0.985, so by the lab's rule these speed figures do not
 
 ## The head against the baseline
 
-Whole runs, alternately, on two other 32-core machines that ran nothing else. Their hosts withheld cores by very different amounts, and that decides the figures.
+Whole runs, alternately, on a 32-core machine that ran nothing else. All six were valid.
+
+| Seed | Commit | Core-seconds withheld | Violations | Switch excess p50, p99 | Switches missed | Frozen share p99 | Ack excess p99 | Worst resume | Relays' cores |
+|---|---|---|---|---|---|---|---|---|---|
+| 1 | baseline | 95 | 679 | 403, miss | 15,188 | 0.404 | 502 | 4,351 | 16.1 |
+| 1 | ee7b488 | 3 | 1 | 164, 1,328 | 578 | 0.174 | 722 | 2,484 | 15.9 |
+| 2 | baseline | 2 | 1 | 188, 918 | 274 | 0.122 | 343 | 2,018 | 15.6 |
+| 2 | ee7b488 | 1 | 0 | 130, 844 | 65 | 0.097 | 708 | 1,946 | 15.2 |
+| 3 | baseline | 1 | 2 | 157, 740 | 1 | 0.076 | 341 | 2,421 | 15.0 |
+| 3 | ee7b488 | 1 | 0 | 139, 640 | 0 | 0.070 | 708 | 1,812 | 15.1 |
+
+The first pair is unfair to the baseline. In the other two the p50 is 11 and 31% lower and the p99 8 and 14%, which is less than seeds differ, and acknowledgements take twice as long.
+
+### Earlier heads
+
+On the baseline's own machine `9e4beb0` gave a p99 of 455 ms with seed 2, and 542 in a void run of seed 1. The rest are whole runs, alternately, on two other 32-core machines that ran nothing else. Their hosts withheld cores by very different amounts, and that decides the figures.
 **No gain or loss is shown.** A miss is a p99 that fell on a missed switch.
 
 | Seed | Commit | Core-seconds withheld | Valid | Violations | Switch excess p50, p99 | Frozen share p99 | Relays' cores |

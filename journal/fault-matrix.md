@@ -99,7 +99,7 @@ Several fixes also broke other seeds, which only the next sweep showed.
 Traced and left:
 
 - **An ended source is listed again** (4724, 106220, 118240) by a relay that a partition or a lost region kept from hearing of its end, to a client that could not
-  name it in `gone`. Hiding every source that is out of reach would make clients drop senders that are merely failing over.
+  name it in `gone`. Hiding every source that is out of reach would make clients drop senders that are merely failing over. [Fixed later](asking-the-home.md).
 - **A client is judged where it last lands** (3829, 25474). It had no path for most of the 3 s, and was told so, but then moved to a relay that had one.
 - **Sides that fall into fragments** (7421, 28529, 31152). A relay cannot know which is the greatest, and clients go different ways.
 - **Far from home** (6829). A sender moved to a relay 370 ms away, and needs six round trips.
@@ -108,10 +108,10 @@ Traced and left:
 
 ## Still failing
 
-- In the last real round, base packets overflowed a trunk once in `link-shallow-queue`, and in `last-miles` an attendee twice lacked a base layer for a second. In the round before,
-  `squeeze-swings` overflowed once. None was traced. The slowest resume was 2,996 ms.
-- The simulator's seeds, in [its manual](../docs/simulator.md#what-still-fails). Of the new ranges only some were traced: those above, and two of `one_link`.
-  In 209358 the packet that closed a link was lost. In 205034 both ends of a trunk split.
+- Nothing on real processes: at `9d5a6de` all 45 scenarios and 50 newly generated ones (seeds 600001 to 600050, `--crowd 8`) were valid and held, each run once, seven at a time.
+  The slowest resume was 2,997 ms. In earlier rounds `link-shallow-queue`, `last-miles` and `squeeze-swings` had broken `base_last`; [thin links](thin-links.md) has the fixes.
+- The simulator's seeds, in [its manual](../docs/simulator.md#what-still-fails). Unseen ranges failed in 35 of 20,480 at `701dc2e`, and in 18 of 40,960 at `ee7b488`.
+  Only some of those were traced.
 - Not measured again since `f637f4a`: random loss of 8% on a trunk and 5% on last miles gave an asked-layer share of 0.989, probably from freezes,
   and a line of 1,500 kbps with a 1 s queue had its base layers about 95% of the time.
 - [Congestion](../docs/congestion.md#limits) has the limits of thin links.

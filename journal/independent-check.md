@@ -165,4 +165,4 @@ Every change from bced69d to 19fad32 that removes or alters a line of a test, th
 | The test for I/O covers every package that is no driver | Stricter. |
 | Tests of the shaper, faults and lab on several hosts; `BenchmarkScale`; hands; punctuality; renames | Yes. The assertions stay. |
 | The TURN test sets up all six relays | Yes. The viewer may still use only TURN. |
-| The browser tests' pure colours | For whose picture is shown, yes. For its colour, **no**: primaries clip, so the real shift that failed 3 of 8 runs no longer shows. [The manual](../docs/browser.md#limits) lists it, and it is not fixed. |
+| The browser tests' pure colours | For whose picture is shown, yes. For its colour, **no**: primaries clip, so the real shift that failed 3 of 8 runs no longer shows. It was [fixed later](colour-space.md). |
