@@ -43,3 +43,6 @@ The audit counts both seeds as breaches of `acks_survive`, and was left as it is
 |---|---|---|
 | 2165 of the lag test | One relay is down with an empty disk when the other loses its own. | **No**: several relays are out together, and each refusal is explicit. The audit is stricter than its definition here. It counts a relay that is down as a part of one, so it never sees both of two as out. |
 | 231627 | One returns with an empty disk. The other loses its own 272 ms later, 96 ms after their trunk came up, at a round trip of 88 ms. | **Yes, to the letter**, since they are never down together. So it is a breach, and [a listed limit](../docs/sessions.md#what-a-cell-survives). The first had not yet merged. |
+
+The reviewer's own changes were reviewed in turn. All were as strict but the demo's test, which had been the only one to show that a client stays on a near relay.
+`web/test/nearest.test.js` now holds that.

@@ -185,7 +185,7 @@ func startDemo(t *testing.T) string {
 func (p *tab) findRelaysNear() *tab {
 	p.do(`import('./src/line.js').then(({ Line: { prototype: line } }) => {
 		const { ping } = line;
-		line.ping = function () { return ping.call(this).then(() => 0); };
+		line.ping = function () { return ping.call(this).then((ms) => (ms === Infinity ? ms : 0)); };
 	})`)
 	return p
 }
