@@ -38,7 +38,7 @@ The asked-layer share was 0.985, so by the lab's rule these speed figures do not
 
 ## The head against the baseline
 
-Whole runs, alternately, on a 32-core machine that ran nothing else. All six were valid.
+Whole runs, alternately, on a 32-core machine that ran nothing else; seeds 4 to 6 on a second one, whose host withheld more. Three runs were void.
 
 | Seed | Commit | Core-seconds withheld | Violations | Switch excess p50, p99 | Switches missed | Frozen share p99 | Ack excess p99 | Worst resume | Relays' cores |
 |---|---|---|---|---|---|---|---|---|---|
@@ -48,8 +48,18 @@ Whole runs, alternately, on a 32-core machine that ran nothing else. All six wer
 | 2 | ee7b488 | 1 | 0 | 130, 844 | 65 | 0.097 | 708 | 1,946 | 15.2 |
 | 3 | baseline | 1 | 2 | 157, 740 | 1 | 0.076 | 341 | 2,421 | 15.0 |
 | 3 | ee7b488 | 1 | 0 | 139, 640 | 0 | 0.070 | 708 | 1,812 | 15.1 |
+| 4 | baseline, void | 578 | 76,493 | miss, miss | 324,157 | 0.748 | 2,008 | never | 15.5 |
+| 4 | ee7b488, void | 131 | 210 | 340, miss | 22,348 | 0.458 | 756 | 6,287 | 16.5 |
+| 5 | baseline | 31 | 97 | 228, 1,760 | 2,949 | 0.235 | 387 | 2,847 | 15.7 |
+| 5 | ee7b488, void | 70 | 178,020 | 730, miss | 155,848 | 0.691 | 1,680 | never | 16.9 |
+| 6 | baseline | 32 | 155 | 225, 1,560 | 628 | 0.153 | 326 | 3,428 | 15.6 |
+| 6 | ee7b488 | 7 | 4 | 164, 1,396 | 1,247 | 0.133 | 718 | 1,985 | 15.6 |
 
-The first pair is unfair to the baseline. In the other two the p50 is 11 and 31% lower and the p99 8 and 14%, which is less than seeds differ, and acknowledgements take twice as long.
+Only the pairs of seeds 2 and 3 had equal machines. There the p50 is 31 and 11% lower and the p99 8 and 14%, which is less than seeds differ, and acknowledgements take twice as long.
+
+Each commit collapsed once, and the head did so with less withheld. Its 178,020 are mostly `resume_3s` and `explicit_refusal`, but **78 are `ordered_once`, and are not traced**. In the example that we have, an
+attendee was sent a high layer from 47 packets back. The clients' sockets dropped packets in that run. One guess: a relay forgets a client's position in a stream after 10 s, and relays may have lagged by more.
+The baseline's collapse also broke `acks_survive` 396 times and `one_copy` 40 times; the head's broke neither.
 
 ### Earlier heads
 
