@@ -27,8 +27,7 @@ const (
 	// questionRetry is added to the round trip before a question counts as lost with a link.
 	questionRetry = 200 * time.Millisecond
 	// maxTries is how many sendings of one question are remembered.
-	maxTries    = 128
-	maxPostHops = wire.MaxRegions * (wire.MaxHops + 1)
+	maxTries = 128
 )
 
 // vouching is the questions that this relay has open, and those that it has yet to answer.
@@ -126,7 +125,7 @@ func (s *source) questionGap() time.Duration {
 
 // letter begins a message for a relay that need not be a neighbour. Its second byte is the hops that it has left.
 func (s *source) letter(kind byte, to *mesh.Relay, ticket uint32) pack.Writer {
-	return pack.Writer{kind, maxPostHops}.Uint32(uint32(to.ID)).Uint16(s.key.Meeting).Uint32(uint32(s.key.ID)).Uint32(ticket)
+	return pack.Writer{kind, wire.MaxPathHops}.Uint32(uint32(to.ID)).Uint16(s.key.Meeting).Uint32(uint32(s.key.ID)).Uint32(ticket)
 }
 
 func (n *Node) post(to *mesh.Relay, letter []byte) {

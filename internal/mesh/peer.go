@@ -206,11 +206,10 @@ func (h *handler) Datagram(now mono.Time, datagram []byte) {
 
 // SendDatagram sends a payload of up to 1,200 bytes to any relay, with no promise that it arrives.
 func (m *Mesh) SendDatagram(now mono.Time, to cluster.RelayID, payload []byte) {
-	const maxHops = wire.MaxRegions * (wire.MaxHops + 1)
 	if relay := m.Relay(to); relay != nil && !m.Reachable(relay) && m.Joined(now) && m.config.Undeliverable != nil {
 		m.config.Undeliverable(to)
 	}
-	m.route(now, m.self.ID, to, maxHops, payload)
+	m.route(now, m.self.ID, to, wire.MaxPathHops, payload)
 }
 
 func (m *Mesh) route(now mono.Time, from, to cluster.RelayID, hopsLeft byte, payload []byte) {

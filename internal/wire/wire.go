@@ -44,6 +44,9 @@ const (
 	IncarnationMask    = 1<<12 - 1
 )
 
+// MaxPathHops is the longest way between two relays: through every region, and over a trunk out of each.
+const MaxPathHops = MaxRegions * (MaxHops + 1)
+
 // Type says what a packet carries.
 type Type uint8
 
