@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"trunkline/internal/clientcore"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -9,7 +9,7 @@ import (
 	"trunkline/client"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -9,8 +9,8 @@ import (
 	"net/url"
 	"strings"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore"
-	"trunkline/internal/media"
 	"trunkline/protocol"
 )
 

@@ -12,8 +12,8 @@ import (
 	"github.com/coder/websocket"
 
 	"trunkline/internal/clientcore"
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 

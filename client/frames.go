@@ -6,9 +6,9 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore/receive"
-	"trunkline/internal/codec"
-	"trunkline/internal/media"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 

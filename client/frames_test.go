@@ -6,9 +6,9 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore"
 	"trunkline/internal/clientcore/receive"
-	"trunkline/internal/media"
 	"trunkline/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 )
 
 func join(t *testing.T, config client.Config) *client.Client {

@@ -9,9 +9,9 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"trunkline/internal/clientcore"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

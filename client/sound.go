@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore/receive"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

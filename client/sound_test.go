@@ -10,7 +10,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

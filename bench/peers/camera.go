@@ -13,10 +13,10 @@ import (
 	"github.com/pion/sdp/v3"
 	"github.com/pion/webrtc/v4"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 	"github.com/coder/websocket"
 
 	"trunkline/internal/lab/fleet"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

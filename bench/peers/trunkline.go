@@ -14,7 +14,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

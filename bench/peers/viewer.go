@@ -10,7 +10,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"trunkline/internal/lab/synth"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

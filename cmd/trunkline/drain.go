@@ -9,7 +9,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 )
 
 type drainCommand struct {

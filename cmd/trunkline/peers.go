@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
-	"trunkline/internal/cluster"
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/config"
-	"trunkline/internal/link"
-	"trunkline/internal/wire"
+	"trunkline/internal/config/cluster"
 )
 
 // A relay gets knocks tries to answer on its link port, each for knockPatience.

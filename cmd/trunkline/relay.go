@@ -8,10 +8,10 @@ import (
 	"syscall"
 
 	"trunkline/internal/config"
-	"trunkline/internal/hugepages"
-	"trunkline/internal/logs"
-	"trunkline/internal/lull"
+	"trunkline/internal/ops/logs"
 	"trunkline/internal/relay"
+	"trunkline/internal/sys/hugepages"
+	"trunkline/internal/sys/lull"
 )
 
 // relayHugeBytes is the heap of a relay with some hundreds of attendees.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"time"
 
-	"trunkline/internal/admin"
 	"trunkline/internal/config"
-	"trunkline/internal/token"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/signal/token"
 )
 
 // statusPatience is how long one relay gets before the next is asked.

@@ -7,10 +7,10 @@ import (
 	"io"
 	"time"
 
-	"trunkline/internal/cluster"
+	"trunkline/internal/base/units"
 	"trunkline/internal/config"
-	"trunkline/internal/token"
-	"trunkline/internal/units"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/token"
 )
 
 type tokenCommand struct {

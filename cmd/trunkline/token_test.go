@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 )
 
 const sampleCluster = "../../internal/config/testdata/cluster.yaml"

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io"
 
-	"trunkline/internal/version"
+	"trunkline/internal/ops/version"
 )
 
 type versionCommand struct{}

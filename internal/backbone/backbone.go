@@ -12,14 +12,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"trunkline/internal/cascade"
-	"trunkline/internal/cluster"
-	"trunkline/internal/feed"
-	"trunkline/internal/link"
-	"trunkline/internal/mesh"
-	"trunkline/internal/mono"
-	"trunkline/internal/pressure"
-	"trunkline/internal/udp"
+	"trunkline/internal/backbone/cascade"
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/pressure"
+	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 

@@ -1,10 +1,10 @@
 package backbone
 
 import (
-	"trunkline/internal/cascade"
-	"trunkline/internal/cluster"
-	"trunkline/internal/inspect"
-	"trunkline/internal/mono"
+	"trunkline/internal/backbone/cascade"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/sys/mono"
 )
 
 // read runs a function on the backbone's goroutine. The result is zero once the backbone is closed.

@@ -3,7 +3,7 @@ package clientcore
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // When one home after another goes silent, the cluster is more likely overloaded than failing, and

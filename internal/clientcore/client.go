@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/clientcore/send"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

@@ -12,7 +12,7 @@ import (
 
 	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/clientcore/send"
-	"trunkline/internal/rtc"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

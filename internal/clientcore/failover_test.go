@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/clientcore/receive"
-	"trunkline/internal/rtc"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

@@ -1,8 +1,8 @@
 package clientcore
 
 import (
-	"trunkline/internal/prefetch"
-	"trunkline/internal/rtc"
+	"trunkline/internal/sys/prefetch"
+	"trunkline/internal/webrtc/rtc"
 )
 
 // Footprint adds the memory that receiving media uses now, for a driver of many clients to prefetch.

@@ -3,8 +3,8 @@ package clientcore
 import (
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

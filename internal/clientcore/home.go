@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"trunkline/internal/clientcore/receive"
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

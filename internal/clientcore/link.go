@@ -1,9 +1,9 @@
 package clientcore
 
 import (
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+	"trunkline/internal/webrtc/rtc"
 )
 
 // Link is what a client uses of an rtc.Conn.

@@ -6,9 +6,9 @@ import (
 
 	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/clientcore/send"
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

@@ -3,7 +3,7 @@ package clientcore
 import (
 	"slices"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

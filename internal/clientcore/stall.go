@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

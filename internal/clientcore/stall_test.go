@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"trunkline/internal/strictyaml"
+	"trunkline/internal/config/strictyaml"
 )
 
 // fillAddresses checks a relay's addresses, and gives the advertised ones their defaults.

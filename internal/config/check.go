@@ -5,10 +5,10 @@ import (
 	"regexp"
 	"slices"
 
-	"trunkline/internal/cluster"
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/units"
-	"trunkline/internal/wire"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/units"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/config/strictyaml"
 )
 
 // validName keeps names safe to put in logs, URLs and file names.

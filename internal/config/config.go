@@ -11,9 +11,9 @@ import (
 
 	"github.com/goccy/go-yaml"
 
-	"trunkline/internal/cluster"
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/config/strictyaml"
 	"trunkline/protocol"
 )
 

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/cluster"
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/wire"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/config/strictyaml"
 )
 
 const samplePath = "testdata/cluster.yaml"

@@ -10,7 +10,7 @@ import (
 	"time"
 	"unicode"
 
-	"trunkline/internal/strictyaml"
+	"trunkline/internal/config/strictyaml"
 	"trunkline/protocol"
 )
 

@@ -8,8 +8,8 @@ import (
 	"os"
 	"strings"
 
-	"trunkline/internal/cluster"
-	"trunkline/internal/strictyaml"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/config/strictyaml"
 )
 
 // NewKey returns a random cluster key, as File.Key holds it.

@@ -1,6 +1,6 @@
 package config
 
-import "trunkline/internal/strictyaml"
+import "trunkline/internal/config/strictyaml"
 
 // Limits bound what one relay accepts. In a File, zero means the default.
 type Limits struct {

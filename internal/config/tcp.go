@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strconv"
 
-	"trunkline/internal/strictyaml"
+	"trunkline/internal/config/strictyaml"
 )
 
 // MediaTCP is ICE-TCP, for clients whose UDP is blocked. In a Cluster it is off if Advertise is empty.

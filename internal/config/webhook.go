@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"trunkline/internal/strictyaml"
+	"trunkline/internal/config/strictyaml"
 )
 
 // leastSecret is the Standard Webhooks specification's, in bytes.

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 	"slices"
 
-	"trunkline/internal/media"
-	"trunkline/internal/units"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/protocol"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"trunkline/internal/media"
-	"trunkline/internal/units"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 )
 
 const (

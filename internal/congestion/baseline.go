@@ -3,7 +3,7 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // baselineHalf is half of the time over which the least delay is remembered. The whole is longer

@@ -1,8 +1,8 @@
 package congestion
 
 import (
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 const (

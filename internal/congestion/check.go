@@ -3,8 +3,8 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // A sign of a thin link that is too faint to shed a layer for is checked by a train. Until that is

@@ -1,6 +1,6 @@
 package congestion
 
-import "trunkline/internal/units"
+import "trunkline/internal/base/units"
 
 // A collapse is a loss of collapseLoss or more, in collapseRuns runs or more, over at least
 // collapseSpan of sending. An outage is one run.

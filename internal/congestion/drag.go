@@ -1,8 +1,8 @@
 package congestion
 
 import (
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // Where jitter or a queue hides how long a link takes over any one large packet, it still shows in their sum.

@@ -10,8 +10,8 @@ import (
 	"cmp"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -3,8 +3,8 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/prefetch"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
 )
 
 // micros is a time in microseconds. Instants wrap, so only differences between them mean anything.

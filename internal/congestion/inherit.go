@@ -1,6 +1,6 @@
 package congestion
 
-import "trunkline/internal/mono"
+import "trunkline/internal/sys/mono"
 
 // wideRate is a load that would fill a link's queue for seconds while a survey holds it back.
 const wideRate = 8 * holdRate

@@ -3,8 +3,8 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // judge looks for a bottleneck in the newest window.

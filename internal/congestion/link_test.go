@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

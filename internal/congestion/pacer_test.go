@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 func TestPacerKeepsItsRateAndSavesLittle(t *testing.T) {

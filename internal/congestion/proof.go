@@ -1,8 +1,8 @@
 package congestion
 
 import (
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // readProbe raises the estimate to what the latest train has proved, once it has been reported.

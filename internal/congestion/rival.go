@@ -3,8 +3,8 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // rivalRoom is by how much the pace exceeds the base layers, when they need over half of a shared link.

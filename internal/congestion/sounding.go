@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // A link that has become thin under a light load shows no queue and no loss, and the next rise in

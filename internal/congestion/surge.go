@@ -1,6 +1,6 @@
 package congestion
 
-import "trunkline/internal/units"
+import "trunkline/internal/base/units"
 
 const (
 	// A surge lasts at least surgeSpan and surgePackets, and adds surgeRise or more to the delay.

@@ -3,8 +3,8 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // A survey is a short train and then, unless that proved releaseRate or came spaced out, one three times as long.

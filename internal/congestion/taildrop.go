@@ -3,7 +3,7 @@ package congestion
 import (
 	"slices"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // The test's weights are log-likelihood ratios. By chance, 35% of losses follow a packet that is among

@@ -3,7 +3,7 @@ package congestion
 import (
 	"math"
 
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
 )
 
 const (

@@ -3,7 +3,7 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // allowance is a token bucket that counts in time: it holds the instant by which all that was

@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/prefetch"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
 )
 
 // Transport-wide feedback (draft-holmer-rmcat-transport-wide-cc-extensions-01, section 3.1).

@@ -3,7 +3,7 @@ package edge
 import (
 	"slices"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

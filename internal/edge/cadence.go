@@ -3,7 +3,7 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // DefaultTileHold is just over one frame at 30 a second, so that tiles leave with the stage.

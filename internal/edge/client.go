@@ -3,9 +3,9 @@ package edge
 import (
 	"slices"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

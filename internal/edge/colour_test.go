@@ -7,8 +7,8 @@ import (
 
 	"github.com/pion/rtp"
 
-	"trunkline/internal/codec"
-	"trunkline/internal/media"
+	"trunkline/internal/base/media"
+	"trunkline/internal/webrtc/codec"
 )
 
 // The sender's and each viewer's id for the extension are their own.

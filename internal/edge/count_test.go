@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feed"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )

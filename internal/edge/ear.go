@@ -5,8 +5,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

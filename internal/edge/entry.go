@@ -3,9 +3,9 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/feedback"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/mono"
-	"trunkline/internal/prefetch"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

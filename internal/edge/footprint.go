@@ -1,6 +1,6 @@
 package edge
 
-import "trunkline/internal/prefetch"
+import "trunkline/internal/sys/prefetch"
 
 // usualVisit is about how many packets a visit with tiles sends.
 const usualVisit = 20

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feed"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )

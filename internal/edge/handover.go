@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/mono"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -6,12 +6,12 @@ import (
 
 	"github.com/pion/rtp"
 
-	"trunkline/internal/codec"
-	"trunkline/internal/feed"
-	"trunkline/internal/feedback"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

@@ -1,7 +1,7 @@
 package edge
 
 import (
-	"trunkline/internal/inspect"
+	"trunkline/internal/ops/inspect"
 	"trunkline/protocol"
 )
 

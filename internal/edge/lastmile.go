@@ -3,9 +3,9 @@ package edge
 import (
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 )
 
 const (

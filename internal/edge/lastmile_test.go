@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feedback"
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/units"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

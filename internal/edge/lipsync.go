@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

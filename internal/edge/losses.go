@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 func TestOnlyAFewJumpsASecondAreFollowed(t *testing.T) {

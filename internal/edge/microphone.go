@@ -6,10 +6,10 @@ import (
 
 	"github.com/pion/rtp"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -3,9 +3,9 @@ package edge
 import (
 	"encoding/binary"
 
-	"trunkline/internal/codec"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 )
 
 const (

@@ -3,10 +3,10 @@ package edge
 import (
 	"time"
 
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

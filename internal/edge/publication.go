@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feed"
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

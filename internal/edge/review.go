@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

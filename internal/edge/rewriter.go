@@ -4,9 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"trunkline/internal/codec"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // RTCP packet types and feedback formats (RFC 3550, RFC 4585, RFC 5104).

@@ -3,8 +3,8 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/feedback"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/feedback"
 )
 
 const (

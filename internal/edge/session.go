@@ -3,8 +3,8 @@ package edge
 import (
 	"encoding/json"
 
-	"trunkline/internal/media"
-	"trunkline/internal/prefetch"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
 

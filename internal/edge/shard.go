@@ -15,11 +15,11 @@ import (
 
 	"github.com/pion/rtp"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
-	"trunkline/internal/feed"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/prefetch"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
 )
 
 // pollBatch is how many viewers one Poll serves. Between batches the driver reads its clock and its

@@ -1,8 +1,8 @@
 package edge
 
 import (
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

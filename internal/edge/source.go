@@ -3,10 +3,10 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

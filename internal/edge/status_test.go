@@ -4,7 +4,7 @@ import (
 	"slices"
 	"testing"
 
-	"trunkline/internal/media"
+	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 

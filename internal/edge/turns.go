@@ -3,7 +3,7 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feed"
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/media"
 	"trunkline/protocol"
 )
 

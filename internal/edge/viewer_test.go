@@ -11,9 +11,9 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
-	"trunkline/internal/feedback"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

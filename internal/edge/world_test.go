@@ -10,10 +10,10 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
-	"trunkline/internal/feed"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/prefetch"
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
 

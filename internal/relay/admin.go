@@ -1,10 +1,10 @@
 package relay
 
 import (
-	"trunkline/internal/admin"
-	"trunkline/internal/cluster"
 	"trunkline/internal/config"
-	"trunkline/internal/webhook"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/webhook"
 )
 
 // startAdmin comes last, since it reads all the other parts. Until then other relays' questions are ignored.

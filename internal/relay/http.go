@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"time"
 
-	"trunkline/internal/logs"
-	"trunkline/internal/whip"
+	"trunkline/internal/ops/logs"
+	"trunkline/internal/signal/whip"
 	"trunkline/protocol"
 	"trunkline/web"
 	"trunkline/web/console"

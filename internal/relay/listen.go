@@ -6,9 +6,9 @@ import (
 	"net"
 	"net/netip"
 
-	"trunkline/internal/certs"
 	"trunkline/internal/config"
-	"trunkline/internal/icetcp"
+	"trunkline/internal/config/certs"
+	"trunkline/internal/webrtc/icetcp"
 )
 
 // openDoors puts ICE-TCP and TLS, as far as they are wanted, in front of the HTTP server's listener.

@@ -12,8 +12,8 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/relay"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/rtc"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

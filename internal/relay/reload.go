@@ -7,8 +7,8 @@ import (
 	"reflect"
 	"slices"
 
-	"trunkline/internal/cluster"
 	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
 )
 
 // Reload takes a changed cluster file while the relay serves on. After an error nothing has changed.

@@ -6,7 +6,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

@@ -1,6 +1,6 @@
 package receive
 
-import "trunkline/internal/prefetch"
+import "trunkline/internal/sys/prefetch"
 
 // Footprint adds the memory that a packet in order, and the feedback on it, use now.
 func (r *Receiver) Footprint(l *prefetch.List) {

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/codec"
-	"trunkline/internal/feedback"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

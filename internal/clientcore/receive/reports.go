@@ -4,9 +4,9 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/feedback"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/feedback"
 )
 
 // The rates of feedback are libwebrtc's. Its least interval is 50 ms, which in Chromium comes out as 60.

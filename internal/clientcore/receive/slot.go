@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"trunkline/internal/feedback"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/feedback"
 )
 
 const (

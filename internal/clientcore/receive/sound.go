@@ -1,9 +1,9 @@
 package receive
 
 import (
-	"trunkline/internal/codec"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 )
 
 // hear hands up an audio slot's packet at once. A missing one is neither asked for nor awaited: the

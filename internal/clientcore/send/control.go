@@ -6,10 +6,10 @@ import (
 
 	"github.com/pion/rtcp"
 
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -9,10 +9,10 @@ import (
 
 	"github.com/pion/rtp"
 
-	"trunkline/internal/feedback"
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/feedback"
+	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
 

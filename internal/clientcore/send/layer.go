@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"trunkline/internal/codec"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 

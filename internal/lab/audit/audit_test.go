@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 func TestMergedQuantilesMatchSorting(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // clockOffset turns this process's clock into the machine's.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

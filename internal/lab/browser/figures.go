@@ -7,7 +7,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -15,7 +15,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 	"trunkline/web"
 )

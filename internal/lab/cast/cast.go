@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 

@@ -1,6 +1,6 @@
 package crowd
 
-import "trunkline/internal/mono"
+import "trunkline/internal/sys/mono"
 
 // fanOut is how many children a place in the heap has. Four fill a cache line.
 const fanOut = 4

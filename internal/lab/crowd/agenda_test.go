@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 func TestTheAgendaAlwaysKnowsWhoIsFirst(t *testing.T) {

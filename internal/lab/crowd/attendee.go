@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

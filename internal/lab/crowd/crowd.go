@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"trunkline/internal/cluster"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/fleet"
@@ -23,7 +23,7 @@ import (
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/relay/relaytest"
-	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 

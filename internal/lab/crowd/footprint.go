@@ -1,6 +1,6 @@
 package crowd
 
-import "trunkline/internal/prefetch"
+import "trunkline/internal/sys/prefetch"
 
 const (
 	// surveyEvery is after how many plays a member's footprint is listed again. It moves with its view.

@@ -6,7 +6,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // readBoth offers the datagrams of a member's former and present connections, in the order in which

@@ -7,7 +7,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"trunkline/internal/hugepages"
+	"trunkline/internal/sys/hugepages"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -10,8 +10,8 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 )
 
 const (

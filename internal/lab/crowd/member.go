@@ -11,9 +11,9 @@ import (
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
-	"trunkline/internal/prefetch"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
 

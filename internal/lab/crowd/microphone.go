@@ -3,11 +3,11 @@ package crowd
 import (
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/synth"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -3,15 +3,15 @@ package crowd
 import (
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/polledws"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -10,7 +10,7 @@ import (
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // Status is the crowd at one moment. Its slices are by relay, in the order of Scenario.Relays.

@@ -3,7 +3,7 @@ package crowd
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // When a member's socket is read. Reading late shifts no measurement, only the member's answers; and

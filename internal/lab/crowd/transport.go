@@ -12,8 +12,8 @@ import (
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/polledws"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 

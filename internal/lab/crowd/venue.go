@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/cast"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
 

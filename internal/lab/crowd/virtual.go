@@ -11,8 +11,8 @@ import (
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
-	"trunkline/internal/rtc"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
 

@@ -14,7 +14,7 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/witness"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 	"trunkline/web"
 	"trunkline/web/console"
 )

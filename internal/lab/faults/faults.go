@@ -20,7 +20,7 @@ import (
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // drainTimeout is how long a drained relay may take to exit before it is killed, as a service

@@ -14,7 +14,7 @@ import (
 	"trunkline/internal/lab/hosts/hoststest"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // fakeRelay notes what is done to it.

@@ -15,11 +15,11 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/config"
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/ports"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/units"
 )
 
 const (

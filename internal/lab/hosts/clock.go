@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 func TestTheClockIsWithinItsDoubtOnALopsidedNetwork(t *testing.T) {

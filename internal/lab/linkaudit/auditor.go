@@ -9,11 +9,11 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

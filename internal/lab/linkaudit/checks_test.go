@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/media"
-	"trunkline/internal/wire"
 	"trunkline/protocol"
 )
 

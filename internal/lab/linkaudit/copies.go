@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // maxCopyShare is the part of a trunk's media bytes that may be copies in the 3 s after an event.

@@ -1,10 +1,10 @@
 package linkaudit
 
 import (
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
-	"trunkline/internal/wire"
+	"trunkline/internal/sys/mono"
 )
 
 // Outcome says what the path did with a packet.

@@ -3,8 +3,8 @@ package linkaudit
 import (
 	"slices"
 
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // askGrace is how long after a packet reaches a relay an attendee may ask for it and still be

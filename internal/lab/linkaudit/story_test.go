@@ -7,10 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

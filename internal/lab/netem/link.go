@@ -6,8 +6,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 // ReorderHold is how much longer a reordered packet takes, so that others pass it.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 )
 
 const ms = time.Millisecond

@@ -14,7 +14,7 @@ import (
 
 	"github.com/gobwas/ws"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // MessageLimit is the longest message that is read.

@@ -17,7 +17,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // connect dials a server of another library, which runs serve.

@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // writePatience bounds how long a full send buffer can stall the caller. The connection is then broken.

@@ -3,7 +3,7 @@ package polledws
 import (
 	"golang.org/x/sys/unix"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // The system does not stamp TCP, so bytes arrive when they are read.

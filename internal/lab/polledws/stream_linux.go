@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // These system calls never block, and are not announced to the runtime: that would wake its monitor thread.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/linkaudit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // slotLength keeps each list of crossings small, however far the audit falls behind. One list of them

@@ -6,11 +6,11 @@ import (
 	"time"
 	"unsafe"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 func TestALoopShowsOnlyInTheSightingsOfAllHosts(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/linkaudit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

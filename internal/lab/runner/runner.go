@@ -24,8 +24,8 @@ import (
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
-	"trunkline/internal/mono"
-	"trunkline/internal/version"
+	"trunkline/internal/ops/version"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -2,7 +2,7 @@ package runner
 
 import (
 	"trunkline/internal/lab/report"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // trunkLoad is each way's rate in the second up to an instant.

@@ -12,7 +12,7 @@ import (
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/report"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

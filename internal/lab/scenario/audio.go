@@ -1,8 +1,8 @@
 package scenario
 
 import (
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/config/strictyaml"
 	"trunkline/protocol"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strings"
 
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/units"
+	"trunkline/internal/base/units"
+	"trunkline/internal/config/strictyaml"
 )
 
 var resolvedVictims = []string{Random, Busiest, BusiestTransit, SpeakerHome, LastAck}

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/units"
 	"trunkline/internal/config"
+	"trunkline/internal/config/strictyaml"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/units"
-	"trunkline/internal/wire"
 )
 
 // The shapes that a file's keys are laid over.

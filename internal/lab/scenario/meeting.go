@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/config"
-	"trunkline/internal/strictyaml"
-	"trunkline/internal/units"
+	"trunkline/internal/config/strictyaml"
 	"trunkline/protocol"
 )
 

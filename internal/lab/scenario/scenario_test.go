@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 

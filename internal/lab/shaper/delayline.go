@@ -3,9 +3,9 @@ package shaper
 import (
 	"time"
 
-	"trunkline/internal/agenda"
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/lab/agenda"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 )
 
 // held is a packet on its way.

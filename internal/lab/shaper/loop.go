@@ -8,8 +8,8 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"time"
 
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 )
 
 // parcelHeader holds a parcel's fields in their order, and the packet's length.

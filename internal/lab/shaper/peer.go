@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"trunkline/internal/lab/hosts"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 const (

@@ -24,8 +24,8 @@ import (
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
-	"trunkline/internal/udp"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 )
 
 // coresPerLoop keeps the loops to a small part of the machine.

@@ -12,7 +12,7 @@ import (
 	"trunkline/internal/lab/hosts/hoststest"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // network is shapers with a plain socket in the place of each relay: a-1, a-2, b-1, b-2 and c-1.

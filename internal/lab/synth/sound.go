@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // SoundInterval is the length of one packet of sound.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

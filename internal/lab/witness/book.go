@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/media"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -2,7 +2,7 @@ package witness
 
 import (
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // Figures are the client-side fields of a report. Times are in milliseconds.

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 

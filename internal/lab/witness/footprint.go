@@ -1,6 +1,6 @@
 package witness
 
-import "trunkline/internal/prefetch"
+import "trunkline/internal/sys/prefetch"
 
 // Footprint adds the memory that HandUp and Tick use now.
 func (v *Viewer) Footprint(l *prefetch.List) {

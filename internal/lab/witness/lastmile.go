@@ -5,7 +5,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
-	"trunkline/internal/units"
+	"trunkline/internal/sys/mono"
 )
 
 // trunkRoom is how much more than its base layers a trunk must carry to have capacity left for

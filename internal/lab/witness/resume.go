@@ -7,7 +7,7 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // drainWatch is how long a slot is watched after a drain even if it plays: the relay serves on for

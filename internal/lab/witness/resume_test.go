@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/units"
 	"trunkline/protocol"
 )
 

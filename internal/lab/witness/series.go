@@ -3,7 +3,7 @@ package witness
 import (
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // BySecond adds up spans of time, in seconds, by the second of the run that they fall in.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 func TestFreezesAreSpreadOverTheirSeconds(t *testing.T) {

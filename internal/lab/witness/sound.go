@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 )
 
 // SoundRecords are what attendees heard of the speakers. All but Resume and Silences are of calm time.

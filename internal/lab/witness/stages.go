@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

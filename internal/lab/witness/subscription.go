@@ -7,7 +7,7 @@ import (
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

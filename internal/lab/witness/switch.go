@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/synth"
-	"trunkline/internal/mono"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 

@@ -2,7 +2,7 @@ package relaytest
 
 import (
 	"trunkline/internal/config"
-	"trunkline/internal/strictyaml"
+	"trunkline/internal/config/strictyaml"
 )
 
 // Amend changes the cluster file and loads it again, for the relays that start from then on.

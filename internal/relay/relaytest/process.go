@@ -17,7 +17,7 @@ import (
 	"sync"
 	"syscall"
 
-	"trunkline/internal/cascade"
+	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/config"
 	"trunkline/internal/relay"
 )

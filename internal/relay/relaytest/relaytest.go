@@ -11,7 +11,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/lab/ports"
 	"trunkline/internal/relay"
-	"trunkline/internal/token"
+	"trunkline/internal/signal/token"
 )
 
 // Patience is how long a test waits for something that should take a moment.

@@ -1,0 +1,245 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// wantLinger keeps the base layer flowing after the taps drop a source, in case it is wanted again at
+	// once. Higher layers cost too much: one that is wanted again goes on from the parent's cache.
+	wantLinger = 200 * time.Millisecond
+	// floorLinger keeps the last speaker flowing until the next one's keyframe has arrived.
+	floorLinger = 150 * time.Millisecond
+	// turnSlack is added to a trunk's round trip, for the time until a withdrawn demand has taken effect.
+	turnSlack = 30 * time.Millisecond
+)
+
+// demand is what one side of a link wants of a source. Any layer implies the base layer.
+type demand struct {
+	layers media.LayerSet
+	floor  media.LayerSet // also wanted while the source has the floor
+}
+
+func (d demand) plus(other demand) demand {
+	return demand{d.layers | other.layers, d.floor | other.floor}
+}
+
+// named is the layers that somebody watches.
+func (d demand) named(hasFloor bool) media.LayerSet {
+	if hasFloor {
+		return d.layers | d.floor
+	}
+	return d.layers
+}
+
+// carried is the layers that are to flow.
+func (d demand) carried(hasFloor bool) media.LayerSet {
+	layers := d.named(hasFloor)
+	if layers != 0 {
+		layers |= media.Only(protocol.Low)
+	}
+	return layers
+}
+
+// local is the demand of the taps.
+func (s *source) local() (local demand) {
+	for _, w := range s.wants {
+		local.layers |= w.layers
+	}
+	if s.entry != nil && s.entry.Kind != media.Microphone {
+		local.floor = s.entry.meeting.floorLayers()
+	}
+	return local
+}
+
+// combined is the demand of all that lies behind this relay. A parent's own demand is stale, and counts for nothing.
+func (s *source) combined() demand {
+	all := s.local()
+	if s.linger != 0 {
+		all.layers |= media.Only(protocol.Low)
+	}
+	for _, b := range s.branches {
+		if b.peer != s.parent {
+			all = all.plus(b.demand)
+		}
+	}
+	return all
+}
+
+func (n *Node) want(now mono.Time, tap Tap, request feed.Want) {
+	s := n.source(media.KeyOf(request.Meeting, request.Source))
+	if s.meeting == "" {
+		s.meeting = request.Meeting
+	}
+	if s.meeting == request.Meeting {
+		n.setWant(now, s, tap, request.Layers&media.AllLayers)
+	}
+}
+
+func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet) {
+	before := s.local().layers
+	s.wants = slices.DeleteFunc(s.wants, func(w want) bool { return w.tap == tap })
+	if layers != 0 {
+		s.wants = append(s.wants, want{tap, layers})
+	}
+	if before != 0 && s.local().layers == 0 {
+		s.linger = now.Add(wantLinger)
+	}
+	n.touch(s)
+}
+
+func (s *source) message(kind byte) pack.Writer {
+	return pack.Writer{kind}.Uint16(s.key.Meeting).Uint32(uint32(s.key.ID))
+}
+
+func readKey(r *pack.Reader) media.SourceKey {
+	return media.SourceKey{Meeting: r.Uint16(), ID: protocol.SourceID(r.Uint32())}
+}
+
+func readLayers(r *pack.Reader) media.LayerSet { return media.LayerSet(r.Byte()) & media.AllLayers }
+
+func (n *Node) receiveDemand(from *neighbour, r *pack.Reader) {
+	key, wanted := readKey(r), demand{readLayers(r), readLayers(r)}
+	if !r.OK() {
+		return
+	}
+	s := n.source(key)
+	n.touch(s)
+	if s.entry == nil && r.More() {
+		s.saidHome = n.Mesh.Relay(cluster.RelayID(r.Uint32()))
+	}
+	from.reallocate = from.reallocate || !from.roomy
+	switch b := s.branch(from); {
+	case wanted == demand{}:
+		s.prune(from)
+	case b != nil:
+		b.demand = wanted
+	case from.roomy:
+		s.branches = append(s.branches, &branch{peer: from, demand: wanted, allowed: media.AllLayers})
+	default:
+		s.branches = append(s.branches, &branch{peer: from, demand: wanted})
+	}
+}
+
+// reconcile brings a source's parent, its branches and the taps up to date with each other.
+func (n *Node) reconcile(now mono.Time, s *source) {
+	if parent := n.nextParent(now, s); parent != s.parent {
+		if s.parent != nil && s.parent.OnTrunk() && s.asked != (demand{}) {
+			s.former, s.formerUntil = s.parent, now.Add(s.parent.Link.RTT()+turnSlack)
+		}
+		s.ask(demand{})
+		s.parent, s.withheld, s.move.since = parent, 0, now
+		for layer := range s.streams {
+			s.streams[layer].reask(now)
+		}
+	}
+	before := s.asked.carried(s.hasFloor())
+	if s.move.emptying {
+		s.ask(demand{})
+	} else {
+		s.ask(s.combined())
+	}
+	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
+		if started.Has(layer) {
+			s.streams[layer].resume(now)
+		}
+		n.serveNeeds(now, s, layer)
+	}
+	s.shareWithheld()
+	n.announce(s)
+	if s.entry == nil && len(s.branches) == 0 && s.combined() == (demand{}) {
+		s.move = move{} // or finishMoves would bring it back
+		n.sources.Delete(s.key)
+	}
+}
+
+func (s *source) ask(wanted demand) {
+	if s.parent != nil && wanted != s.asked {
+		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
+		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.move.emptying
+		message := s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor))
+		if home := s.home(); s.asked == (demand{}) && home != nil {
+			message = message.Uint32(uint32(home.ID))
+		}
+		s.parent.Link.SendMessage(message, link.Urgency(urgent))
+		s.asked = wanted
+	}
+}
+
+// relist acts on a changed entry.
+func (n *Node) relist(now mono.Time, s *source) {
+	n.touch(s)
+	s.saidHome = nil
+	s.reallocate()
+	if s.incarnation != s.entry.Incarnation {
+		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
+		for _, b := range s.branches {
+			b.marks = [protocol.LayerCount]mark{}
+		}
+	}
+	n.announce(s)
+	early := s.early
+	s.early = nil
+	for i := range early {
+		n.receive(now, s, early[i].from, &early[i].header, early[i].payload)
+	}
+}
+
+// announce tells the taps how a source stands, if that has changed.
+func (n *Node) announce(s *source) {
+	e := s.entry
+	if e == nil {
+		return
+	}
+	var fresh feed.SourceChanged
+	if e.state != ended {
+		fresh = feed.SourceChanged{Source: e.Source, Withheld: s.withheld, Unreachable: e.state == lost || !n.Mesh.Reachable(e.home)}
+	}
+	if fresh == s.announced {
+		return
+	}
+	if s.announced = fresh; e.state == ended {
+		n.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID})
+	} else {
+		n.tell(e.meeting, fresh)
+	}
+}
+
+func (n *Node) tendSource(now mono.Time, s *source) {
+	if s.linger != 0 && now >= s.linger {
+		s.linger = 0
+		n.touch(s)
+	}
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		st := &s.streams[layer]
+		st.expire(now)
+		if !s.isMicrophone() && st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {
+			n.needKeyframe(now, s, layer, 0)
+		}
+	}
+	if s.lacksStandIn() {
+		n.needKeyframe(now, s, protocol.Low, 0)
+	}
+	if s.isMicrophone() && len(s.entry.meeting.watches) > 0 {
+		n.assembleSound(now, s)
+	}
+	if s.entry != nil && now >= s.entry.doubt.until {
+		n.trust(s.entry)
+	}
+	if s.former != nil && now >= s.formerUntil {
+		s.former = nil
+		n.touch(s)
+	}
+	if len(s.early) > 0 && now.Sub(s.early[0].at) > earlySpan {
+		s.early = nil
+	}
+}

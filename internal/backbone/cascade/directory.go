@@ -1,0 +1,233 @@
+package cascade
+
+import (
+	"cmp"
+	"time"
+
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+)
+
+// The directory is soft state. An entry is written only by its home, the newest wins, and it
+// expires unless its home renews it. It goes only to the relays that have an interest in it.
+const (
+	entryLife    = 20 * time.Second
+	entryRenewal = 6 * time.Second
+)
+
+type entryKind uint8
+
+const (
+	sourceEntry   entryKind = iota
+	presenceEntry           // a relay's clients; it stays in its region
+	tallyEntry              // a region's clients; any of its relays may become the home
+	listenerEntry           // see Listen
+)
+
+type entryKey struct {
+	kind entryKind
+	id   uint32 // of the source, the region or the relay
+}
+
+// keyOf names an entry that is not a source's.
+func keyOf(kind entryKind, home *mesh.Relay) entryKey {
+	if kind == tallyEntry {
+		return entryKey{kind, uint32(home.Region)}
+	}
+	return entryKey{kind, uint32(home.ID)}
+}
+
+type state uint8
+
+const (
+	live  state = iota
+	lost        // the sender's connection is gone, but it may resume
+	ended       // kept until it expires, so that an older copy cannot revive it
+)
+
+// listing is what an entry says.
+type listing struct {
+	feed.Source
+	state   state
+	floorAt uint64 // the version of its newest claim to the floor
+	clients int
+	pin     pin
+}
+
+// driftsTo reports whether next differs only in rates, and in none by more than half. Every keyframe
+// moves a rate a little, and nobody is waiting to hear of that.
+func (l listing) driftsTo(next listing) bool {
+	for layer, rate := range next.Rates {
+		if 2*max(rate, l.Rates[layer]) > 3*min(rate, l.Rates[layer]) {
+			return false
+		}
+	}
+	l.Rates = next.Rates
+	return l == next
+}
+
+type entry struct {
+	key     entryKey
+	meeting *meeting
+	listing
+	home    *mesh.Relay
+	version uint64
+	expires mono.Time
+	born    mono.Time // no packet of this incarnation can have come here sooner
+	// flooded says that its home lacks a link to some relay of its part. Then the whole region gets
+	// it, since any relay may have to pass it on, or carry its media.
+	flooded bool
+	// recalled says that the last version was flooded and this one is not. Its home tells the whole
+	// region once more, or a relay that does not follow the meeting would keep the last and never hear of its end.
+	recalled bool
+	heralded bool // see heralds
+	doubt    doubt
+
+	told    peerSet // who has this version
+	current peerSet // who has this listing, in any version and but for drift
+	source  *source
+	tap     Tap // which has the sender, at its home
+}
+
+func (e *entry) compare(other *entry) int {
+	return cmp.Or(cmp.Compare(e.Incarnation, other.Incarnation), cmp.Compare(e.version, other.version), cmp.Compare(e.home.ID, other.home.ID))
+}
+
+func (e *entry) untell(peer *neighbour) {
+	e.told.remove(peer)
+	e.current.remove(peer)
+}
+
+func (n *Node) ownEntry(key media.SourceKey) *entry {
+	if s := n.sources.Get(key); s != nil && s.entry != nil && s.entry.home == n.Mesh.Self() {
+		return s.entry
+	}
+	return nil
+}
+
+func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
+	m, key := n.meeting(described.Meeting), entryKey{id: uint32(described.ID)}
+	fresh := listing{Source: described}
+	old := m.entries.Get(key)
+	if old != nil && old.state != ended {
+		fresh.floorAt = old.floorAt
+	}
+	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
+	if e := n.originate(now, m, key, fresh); e != nil {
+		e.tap, e.heralded = tap, moved
+	}
+}
+
+func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
+	if e := n.ownEntry(request.Source); e != nil && e.Incarnation == request.Incarnation && e.state != ended {
+		last := e.listing
+		if last.state = lost; request.Ended {
+			last.state = ended
+		}
+		n.originate(now, e.meeting, e.key, last)
+		if request.Ended && e.meeting.pin.source == e.ID {
+			n.pinFloor(now, feed.PinFloor{Meeting: e.meeting.name})
+		}
+	} else if request.Ended && (e == nil || e.Incarnation < request.Incarnation) {
+		// It has ended before it sent anything here. The entry from its last home must end too.
+		last := feed.Source{Meeting: request.Meeting, ID: request.Source.ID, Incarnation: request.Incarnation}
+		n.originate(now, n.meeting(request.Meeting), entryKey{id: uint32(last.ID)}, listing{Source: last, state: ended})
+	}
+}
+
+// originate writes an entry of this relay's own. It returns nil if a later incarnation is known.
+func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) *entry {
+	var last uint64
+	if old := m.entries.Get(key); old != nil {
+		last = old.version
+	}
+	if !m.writes {
+		n.staleMeetings.Set(m.name, m)
+	}
+	return n.update(now, &entry{
+		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: n.Mesh.Version(now, last),
+		expires: now.Add(entryLife), born: now, flooded: n.flooding,
+	})
+}
+
+// update takes a version of an entry. It returns the entry, or nil if it has a newer version.
+func (n *Node) update(now mono.Time, fresh *entry) *entry {
+	m := fresh.meeting
+	e := m.entries.Get(fresh.key)
+	if e == nil {
+		e = &entry{key: fresh.key, meeting: m}
+		if e.key.kind == sourceEntry {
+			s := n.source(media.KeyOf(m.name, fresh.ID))
+			if s.entry != nil {
+				return nil // two meetings' sources share a key, and the first keeps it
+			}
+			if s.meeting != m.name {
+				s.wants = nil // of another meeting with the same key, which could never take them back
+			}
+			e.source, s.entry, s.meeting = s, e, m.name
+		}
+		m.entries.Set(e.key, e)
+		n.tended.Set(m.name, m)
+	} else if order := fresh.compare(e); order < 0 {
+		return nil
+	} else if order == 0 {
+		n.trust(e)
+		return e
+	}
+	e.doubt = doubt{}
+	if e.home == nil || e.Incarnation != fresh.Incarnation {
+		e.born = fresh.born
+	}
+	changed := e.listing != fresh.listing || e.home != fresh.home
+	if e.home != fresh.home || !e.driftsTo(fresh.listing) {
+		e.current = peerSet{}
+	}
+	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
+	e.recalled = (e.recalled || e.flooded) && !fresh.flooded && fresh.home == n.Mesh.Self()
+	e.flooded, e.heralded = fresh.flooded, fresh.heralded
+	n.staleEntries.Set(e, struct{}{})
+	if changed || e.key.kind == listenerEntry { // whose home may have restarted
+		n.noteListing(now, e)
+	}
+	return e
+}
+
+// noteListing acts on what an entry now says.
+func (n *Node) noteListing(now mono.Time, e *entry) {
+	switch m := e.meeting; e.key.kind {
+	case sourceEntry:
+		n.relist(now, e.source)
+		n.judgeFloor(now, m, e)
+	case tallyEntry:
+		if e.state == ended && e.home.Region == n.Mesh.Self().Region {
+			m.countAt = 0 // another relay takes it over
+		}
+	case listenerEntry:
+		if e.home != n.Mesh.Self() {
+			n.OnListener(m.name, e.home.ID, e.state == live)
+		}
+	case presenceEntry:
+	}
+}
+
+func (n *Node) tendEntry(now mono.Time, e *entry) {
+	if e.home == n.Mesh.Self() && e.state == live && e.expires.Sub(now) <= entryLife-entryRenewal {
+		n.originate(now, e.meeting, e.key, e.listing)
+	} else if now >= e.expires {
+		n.dropEntry(now, e)
+	}
+}
+
+func (n *Node) dropEntry(now mono.Time, e *entry) {
+	e.meeting.entries.Delete(e.key)
+	n.staleEntries.Delete(e)
+	e.state = ended
+	if n.noteListing(now, e); e.source != nil {
+		e.source.entry = nil
+	}
+	if e.home == n.Mesh.Self() {
+		n.staleMeetings.Set(e.meeting.name, e.meeting)
+	}
+}

@@ -1,0 +1,209 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/sys/mono"
+)
+
+// A relay that serves a meeting asks the next hop towards each of its other regions for the entries from
+// there, so they travel on the same trees as media, and only where they are wanted. For those of its
+// own region it asks every relay, and says that it writes some too. A gateway asks only the writers.
+
+// orphanSpan is how long what a lost link wanted is still wanted, so that other trunks see no change.
+const orphanSpan = 5 * time.Second
+
+// interest is what a neighbour and this relay have told each other of one meeting.
+type interest struct {
+	peer         *neighbour
+	theirs, mine statement // in this relay's numbers for regions
+	asSaid       statement // theirs, in the neighbour's numbers
+	askedAt      mono.Time // when their question last grew
+}
+
+type statement struct {
+	regions  mesh.RegionSet // whose entries its speaker wants
+	writes   bool           // its speaker is, or may soon be, the home of an entry
+	searched mesh.RegionSet // by a speaker that writes
+	answered mesh.RegionSet // of the listener's question
+	found    mesh.RegionSet // a statement that says nothing else has none
+}
+
+// translated is a neighbour's statement in this relay's numbers.
+func (s statement) translated(from *neighbour) statement {
+	ours := func(regions mesh.RegionSet) mesh.RegionSet { return mesh.RegionSet(from.Regions(uint32(regions))) }
+	return statement{ours(s.regions), s.writes, ours(s.searched), ours(s.answered), ours(s.found)}
+}
+
+func (m *meeting) interestOf(peer *neighbour) interest {
+	for _, i := range m.interests {
+		if i.peer == peer {
+			return i
+		}
+	}
+	return interest{peer: peer}
+}
+
+func (n *Node) setInterest(m *meeting, fresh interest) {
+	m.interests = slices.DeleteFunc(m.interests, func(i interest) bool { return i.peer == fresh.peer })
+	if fresh.mine != (statement{}) || fresh.asSaid != (statement{}) {
+		m.interests = append(m.interests, fresh)
+	} else if len(m.interests) == 0 {
+		n.tended.Set(m.name, m) // so that it is forgotten
+	}
+}
+
+// wanting is the neighbours that want the entries from a region.
+func (m *meeting) wanting(region int) (peers peerSet) {
+	for _, i := range m.interests {
+		if i.theirs.regions.Has(region) {
+			peers.add(i.peer)
+		}
+	}
+	return peers
+}
+
+// wantAWhile stands in for a neighbour that is about to ask for the entries from some regions.
+func (n *Node) wantAWhile(now mono.Time, m *meeting, regions mesh.RegionSet) {
+	m.orphaned, m.orphanedUntil, m.regions = m.orphaned|regions, now.Add(orphanSpan), m.regions|regions
+	n.tended.Set(m.name, m)
+	n.staleMeetings.Set(m.name, m)
+}
+
+// forgetInterest ends what a dead link stood for.
+func (n *Node) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
+	if lost := m.interestOf(peer); lost != (interest{peer: peer}) {
+		if regions := n.passedOn(lost); regions != 0 {
+			n.wantAWhile(now, m, regions)
+		}
+		n.setInterest(m, interest{peer: peer})
+		n.staleMeetings.Set(m.name, m)
+	}
+	for _, e := range m.entries.All() {
+		e.untell(peer)
+	}
+}
+
+func (n *Node) receiveInterest(now mono.Time, from *neighbour, r *pack.Reader) {
+	regions := func() mesh.RegionSet { return mesh.RegionSet(r.Uint()) }
+	if name, said := r.Text(), (statement{regions(), r.Bool(), regions(), regions(), regions()}); r.OK() {
+		m := n.meeting(name)
+		changed := m.interestOf(from)
+		changed.asSaid = said
+		n.noteInterest(now, m, changed)
+	}
+}
+
+func (n *Node) noteInterest(now mono.Time, m *meeting, changed interest) {
+	before := changed.theirs
+	if changed.theirs = changed.asSaid.translated(changed.peer); changed.theirs.question()&^before.question() != 0 {
+		changed.askedAt = now
+		n.tended.Set(m.name, m)
+	}
+	m.found |= changed.theirs.found
+	// It may have dropped the entries that it no longer wants, or that it was sent unasked.
+	for _, e := range m.entries.All() {
+		if (before.regions ^ changed.theirs.regions).Has(e.home.Region) {
+			e.untell(changed.peer)
+		}
+	}
+	n.setInterest(m, changed)
+	n.staleMeetings.Set(m.name, m)
+}
+
+// findLeads notes which regions each neighbour is the next hop to, and reports whether that has changed.
+func (n *Node) findLeads() (changed bool) {
+	for _, to := range n.neighbours {
+		var leads mesh.RegionSet
+		for region := range wire.MaxRegions {
+			if n.Mesh.LeadsTo(to.Peer, region) {
+				leads |= 1 << region
+			}
+		}
+		to.leads, changed = leads, changed || leads != to.leads
+	}
+	return changed
+}
+
+// shareInterest passes the combined interest on, and has every entry looked at again.
+func (n *Node) shareInterest(now mono.Time, m *meeting) {
+	n.noteWriting(now, m)
+	if m.regions = n.wantedBesides(m, nil); len(m.watches) > 0 {
+		m.regions = mesh.AllRegions
+	}
+	own := mesh.RegionSet(1) << n.Mesh.Self().Region
+	for _, to := range n.neighbours {
+		changed := m.interestOf(to)
+		mine := statement{writes: m.writes && !to.OnTrunk(), answered: n.answer(now, m, changed)}
+		if to.leads != 0 {
+			mine.regions = n.wantedBesides(m, to) & to.leads
+		}
+		if !to.OnTrunk() && (len(m.watches) > 0 || changed.theirs.writes) {
+			mine.regions |= m.regions & own
+		}
+		if mine.writes {
+			mine.searched = m.searched
+		}
+		if mine != (statement{}) {
+			mine.found = m.found
+		}
+		if mine != changed.mine {
+			n.state(m, changed, mine)
+		}
+	}
+	for _, e := range m.entries.All() {
+		if n.keeps(m, e) {
+			n.staleEntries.Set(e, struct{}{})
+		} else {
+			n.dropEntry(now, e)
+		}
+	}
+}
+
+func (n *Node) noteWriting(now mono.Time, m *meeting) {
+	wrote := m.writes
+	m.writes = len(m.watches) > 0
+	for _, e := range m.entries.All() {
+		m.writes = m.writes || e.home == n.Mesh.Self()
+	}
+	if m.writes && !wrote {
+		n.beginSearch(now, m)
+	}
+}
+
+// state tells a neighbour this relay's interest.
+func (n *Node) state(m *meeting, with interest, mine statement) {
+	gains := mine.regions&^with.mine.regions != 0 || mine.found&^with.mine.found != 0 || mine.writes && !with.mine.writes
+	message := pack.Writer{kindInterest}.Text(m.name).Uint(uint64(mine.regions)).Bool(mine.writes).
+		Uint(uint64(mine.searched)).Uint(uint64(mine.answered)).Uint(uint64(mine.found))
+	with.peer.Link.SendMessage(message, link.Urgency(gains))
+	with.mine = mine
+	n.setInterest(m, with)
+}
+
+// wantedBesides is the interest of the taps and of all neighbours but one.
+func (n *Node) wantedBesides(m *meeting, peer *neighbour) mesh.RegionSet {
+	regions := m.orphaned
+	if m.writes {
+		regions |= m.found | mesh.AllRegions&^m.searched
+	}
+	for _, i := range m.interests {
+		if i.peer != peer {
+			regions |= n.passedOn(i)
+		}
+	}
+	return regions
+}
+
+// passedOn is what this relay wants for a neighbour's sake. One of this region gets its entries from their homes.
+func (n *Node) passedOn(i interest) mesh.RegionSet {
+	if i.peer.OnTrunk() {
+		return i.theirs.regions
+	}
+	return i.theirs.regions &^ (1 << n.Mesh.Self().Region)
+}

@@ -1,0 +1,270 @@
+package cascade
+
+import (
+	"math/bits"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A relay can need two things of its parent, each beyond a Seq that it names: a keyframe, for a
+// newcomer or a broken chain; or the rest of a stream, after a change of parent. The nearest cache
+// answers. A relay that cannot passes one need on for all behind it, and at the source's home it
+// becomes a request to the gate. A need that a packet has already met dies on the way.
+const (
+	// askAgain is how long a need stands before the same one is passed on again.
+	askAgain = 200 * time.Millisecond
+	// resumeSpan is how long after its last packet a stream is worth going on with.
+	resumeSpan = 2 * feed.CacheSpan
+)
+
+// need is what a stream asks of its parent.
+type need struct {
+	keyframe      bool
+	keyframeAfter media.Seq
+	askedAfter    media.Seq
+	askedAt       mono.Time
+	rest          position
+}
+
+// mark is where a branch stands in one stream.
+type mark struct {
+	had           position  // from elsewhere
+	from          media.Seq // replayed packets from here on are of use to it; zero for none
+	needsRest     bool
+	needsKeyframe bool
+	keyframeAfter media.Seq
+	passed        bool // the need for a keyframe has gone on
+	replayedAt    mono.Time
+}
+
+func (st *stream) askKeyframe(after media.Seq) {
+	st.need.keyframe, st.need.keyframeAfter = true, max(st.need.keyframeAfter, after, st.keyframe)
+}
+
+func (st *stream) askRest(had position) { st.need.rest = st.need.rest.and(had) }
+
+// resume asks for what a stream has missed since it last flowed, if that was lately.
+func (st *stream) resume(now mono.Time) {
+	st.need.askedAt = 0 // the parent has dropped any need that came without demand
+	if now.Sub(st.newestAt) < resumeSpan {
+		st.askRest(st.position())
+	}
+}
+
+// reask puts a need that the last parent did not meet to the next.
+func (st *stream) reask(now mono.Time) {
+	st.need.keyframe = st.need.keyframe || now.Sub(st.need.askedAt) < feed.KeyframeInterval
+	st.need.askedAt = 0
+}
+
+func (n *Node) wantKeyframe(now mono.Time, request feed.WantKeyframe) {
+	if s := n.sources.Get(request.Source); s != nil && s.incarnation == request.Incarnation && request.Layer < protocol.LayerCount {
+		n.needKeyframe(now, s, request.Layer, request.After)
+	}
+}
+
+// needKeyframe asks on behalf of the taps, unless a keyframe that will do has just come or begun to.
+func (n *Node) needKeyframe(now mono.Time, s *source, layer protocol.Layer, after media.Seq) {
+	st := &s.streams[layer]
+	if key := st.at(st.keyframe); key != nil && key.Seq > after && now.Sub(key.at) < repairWait {
+		return
+	}
+	st.askKeyframe(after)
+	n.touch(s)
+}
+
+// lacksStandIn reports whether a watched layer has paused while the base layer comes but makes no frames, for want
+// of a keyframe. The taps see only frames, so they would take it for a still picture.
+func (s *source) lacksStandIn() bool {
+	base := &s.streams[protocol.Low]
+	for layer := protocol.Low + 1; layer < protocol.LayerCount; layer++ {
+		st := &s.streams[layer]
+		if st.cache.Len() > 0 && base.newestAt.Sub(st.newestAt) > repairWait && s.local().named(s.hasFloor()).Has(layer) {
+			return len(base.recent) == 0 || base.recent[len(base.recent)-1].Ready <= st.newestAt
+		}
+	}
+	return false
+}
+
+// openFloor starts a new speaker's layers with keyframes, before anybody has had to ask.
+func (n *Node) openFloor(s *source) {
+	for layer, wanted := protocol.Low, s.combined().floor; layer < protocol.LayerCount; layer++ {
+		if st := &s.streams[layer]; wanted.Has(layer) {
+			st.askKeyframe(st.newest)
+		}
+	}
+	n.touch(s)
+}
+
+func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
+	s := n.sources.Get(readKey(r))
+	incarnation, layer, rest, after := uint32(r.Uint()), protocol.Layer(r.Byte()), r.Bool(), media.Seq(r.Uint32())
+	had := position{after: after}
+	if r.More() {
+		had.missing = r.Uint()
+	}
+	if r.OK() && s != nil && s.entry == nil && s.incarnation == 0 {
+		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry
+	}
+	if !r.OK() || s == nil || s.incarnation != incarnation || layer >= protocol.LayerCount {
+		return
+	}
+	b := s.branch(from)
+	if b == nil {
+		return
+	}
+	if m := &b.marks[layer]; rest {
+		m.needsRest, m.had = true, had
+	} else {
+		m.needsKeyframe, m.keyframeAfter, m.passed = true, after, false
+	}
+	n.touch(s)
+}
+
+// serveNeeds answers the branches from the cache, and passes on what is left.
+func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
+	if s.isMicrophone() { // sound is never replayed
+		return
+	}
+	for _, b := range s.branches {
+		m := &b.marks[layer]
+		if s.feeds(b.peer) {
+			continue // one of the two has an old route: the need stands until that is settled
+		}
+		if !(b.carried(s.hasFloor()) & b.allowed).Has(layer) {
+			if s.entry == nil {
+				continue // its trunk has yet to decide
+			}
+			m.needsRest, m.needsKeyframe = false, false
+		}
+		if m.needsRest {
+			n.serveRest(now, s, layer, b)
+		}
+		if m.needsKeyframe {
+			n.serveKeyframe(now, s, layer, b)
+		}
+	}
+	n.passNeeds(now, s, layer)
+}
+
+func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *branch) {
+	st, m := &s.streams[layer], &b.marks[layer]
+	m.needsRest, m.from = false, m.had.after+1
+	for i := range media.Seq(bits.Len64(m.had.missing)) {
+		if c := st.at(m.had.after - i); c != nil && m.had.lacks(c.Seq) {
+			n.replayOne(now, s, b, c)
+		}
+	}
+	if st.at(st.keyframe) != nil {
+		m.from = max(m.from, st.keyframe)
+	}
+	covered := st.cache.Len() > 0 && st.cache.First() <= int64(m.from)
+	beyond, _ := s.beyondHandover(b.peer, layer, m.from)
+	switch {
+	case covered && m.from > st.newest && !s.mayHaveCrossed(now, b.peer):
+	case m.from > st.forgot && (beyond || s.mayReplay(now, b.peer, st.at(m.from))) && (covered || !n.isHome(s)):
+		n.replay(now, s, layer, b)
+		if !covered {
+			st.askRest(m.had)
+		}
+	case m.from > st.newest && now.Sub(st.newestAt) < askAgain:
+		// It is ahead of this relay, which is live.
+	default:
+		m.needsKeyframe, m.keyframeAfter, m.passed = true, m.had.after, false
+	}
+}
+
+func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *branch) {
+	st, m := &s.streams[layer], &b.marks[layer]
+	key := st.at(st.keyframe)
+	if key != nil && key.Seq > max(m.keyframeAfter, m.had.after) {
+		// One that was sent a while ago, and is still asked for, did not arrive whole.
+		onItsWay := key.sent.has(b.peer) && now.Sub(max(key.at, m.replayedAt)) < b.peer.Link.RTT()+askAgain
+		if onItsWay || !key.sent.has(b.peer) && s.mayReplay(now, b.peer, key) {
+			m.needsKeyframe, m.from = false, key.Seq
+			if !onItsWay {
+				m.replayedAt = now
+			}
+			n.replay(now, s, layer, b)
+			return
+		}
+	}
+	if !m.passed || st.keyframe > m.keyframeAfter {
+		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, m.had.after, st.keyframe)
+		st.askKeyframe(m.keyframeAfter)
+	}
+}
+
+// replay sends a branch what the cache has from its mark on, and has not sent it yet.
+func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch) {
+	st := &s.streams[layer]
+	for seq := max(b.marks[layer].from, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
+		if c := st.at(seq); c != nil {
+			n.replayOne(now, s, b, c)
+		}
+	}
+}
+
+func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
+	if s.mayReplay(now, b.peer, c) {
+		trail := c.trail
+		trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
+		n.send(now, b.peer, c, trail)
+	}
+}
+
+// mayHaveCrossed reports whether some cache may hold packets of s that an earlier link on a trunk carried.
+func (s *source) mayHaveCrossed(now mono.Time, to *neighbour) bool {
+	return to.OnTrunk() && now.Sub(to.FreshFrom) < resumeSpan && (s.entry == nil || s.entry.born <= to.FreshFrom)
+}
+
+// mayReplay reports whether a packet, or with nil any that is yet to be replayed to this relay, is sure not to be a copy.
+// A gateway that died may have carried on for up to a heartbeat after it was last heard.
+func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
+	if !s.mayHaveCrossed(now, to) {
+		return true
+	}
+	if c == nil {
+		return false
+	}
+	beyond, known := s.beyondHandover(to, c.Layer, c.Seq)
+	return beyond || !known && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
+}
+
+func (n *Node) isHome(s *source) bool { return s.entry != nil && s.entry.home == n.Mesh.Self() }
+
+func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
+	st := &s.streams[layer]
+	need, home := &st.need, n.isHome(s)
+	if st.keyframe > need.keyframeAfter {
+		need.keyframe = false
+	}
+	if !home && s.parent == nil {
+		return
+	}
+	ask := func(rest bool, had position) {
+		w := s.message(kindNeed).Uint(uint64(s.incarnation)).Byte(byte(layer)).Bool(rest).Uint32(uint32(had.after))
+		if had.missing != 0 {
+			w = w.Uint(had.missing)
+		}
+		s.parent.Link.SendMessage(w, link.Urgent)
+	}
+	if need.rest.after != 0 && !home {
+		ask(true, need.rest)
+	}
+	if need.keyframe && (need.keyframeAfter > need.askedAfter || now.Sub(need.askedAt) >= askAgain) {
+		need.askedAfter, need.askedAt = need.keyframeAfter, now
+		if home {
+			n.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter})
+		} else {
+			ask(false, position{after: need.keyframeAfter})
+		}
+	}
+	need.keyframe, need.rest = false, position{}
+}

@@ -1,0 +1,203 @@
+package cascade
+
+import (
+	"slices"
+
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// meeting is what a relay knows of one meeting that it serves, carries, or has in its region.
+type meeting struct {
+	name    string
+	watches []watch
+	entries ordered.Map[entryKey, *entry]
+
+	interests []interest
+	regions   mesh.RegionSet // whose entries this relay wants, for itself or for one behind it
+	writes    bool           // as its region has been told
+	found     mesh.RegionSet // have written for it; none is dropped while the meeting lasts
+	searched  mesh.RegionSet // have answered this relay's search, or that of a neighbour
+	searchAt  mono.Time      // when that search began
+
+	orphaned      mesh.RegionSet // see wantAWhile
+	orphanedUntil mono.Time
+
+	floor   protocol.SourceID
+	floorAt uint64 // the newest claim; a source that had the floor before never gets it back unasked
+	pin     pin
+	count   int
+	countAt mono.Time
+}
+
+type watch struct {
+	tap Tap
+	feed.Watch
+}
+
+// meeting finds or adds a meeting, and has it tended until it is idle.
+func (n *Node) meeting(name string) *meeting {
+	m := n.meetings.Get(name)
+	if m == nil {
+		m = &meeting{name: name}
+		n.meetings.Set(name, m)
+	}
+	n.tended.Set(name, m)
+	return m
+}
+
+func (m *meeting) floorLayers() (layers media.LayerSet) {
+	for _, w := range m.watches {
+		layers |= w.FloorLayers
+	}
+	return layers
+}
+
+func (m *meeting) clients() (clients int) {
+	for _, w := range m.watches {
+		clients += w.Clients
+	}
+	return clients
+}
+
+func (n *Node) tell(m *meeting, event feed.Event) {
+	for _, w := range m.watches {
+		n.emit(w.tap, event)
+	}
+}
+
+func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
+	m := n.meeting(request.Meeting)
+	before := m.floorLayers()
+	i := slices.IndexFunc(m.watches, func(w watch) bool { return w.tap == tap })
+	switch {
+	case request.Clients <= 0 && i >= 0:
+		m.watches = slices.Delete(m.watches, i, i+1)
+		n.staleMeetings.Set(m.name, m)
+		for _, s := range n.sources.All() {
+			if s.meeting == m.name {
+				n.setWant(now, s, tap, 0)
+			}
+		}
+	case i >= 0:
+		m.watches[i].Watch = request
+	case request.Clients > 0:
+		if len(m.watches) == 0 {
+			n.dropDoubtful(now, m)
+			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
+		}
+		n.greet(now, tap, m)
+		m.watches = append(m.watches, watch{tap, request})
+		n.staleMeetings.Set(m.name, m)
+	}
+	if m.floorLayers() != before {
+		for _, e := range m.entries.All() {
+			if e.source != nil {
+				n.touch(e.source)
+			}
+		}
+	}
+}
+
+// dropDoubtful forgets the sources that have left this region for one that this relay did not
+// follow, since they may have ended there.
+func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
+	for _, e := range m.entries.All() {
+		if m.regions != mesh.AllRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
+			spoke := e.ID == m.floor
+			if n.dropEntry(now, e); spoke {
+				n.rejudgeFloor(now, m) // the others may never have heard of its claim
+			}
+		}
+	}
+}
+
+// rejudgeFloor goes by the entries that are left, as a relay that is new to the meeting would.
+func (n *Node) rejudgeFloor(now mono.Time, m *meeting) {
+	m.floorAt = 0
+	for _, e := range m.entries.All() {
+		if e.source != nil {
+			n.judgeFloor(now, m, e)
+		}
+	}
+}
+
+// greet tells a new tap all that is known.
+func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
+	for _, e := range m.entries.All() {
+		if e.source == nil || e.state == ended {
+			continue
+		}
+		n.emit(tap, e.source.announced)
+		for layer := range protocol.Layer(protocol.LayerCount) {
+			n.assemble(now, e.source, layer)
+			if frames := e.source.frames(layer); len(frames.Recent) > 0 {
+				n.emit(tap, frames)
+			}
+		}
+	}
+	if m.floor != 0 {
+		n.emit(tap, m.floorEvent())
+	}
+	if m.count != 0 {
+		n.emit(tap, feed.CountChanged{Meeting: m.name, Count: m.count})
+	}
+}
+
+func (n *Node) tendMeeting(now mono.Time, m *meeting) {
+	n.holdPin(now, m)
+	asked := n.tendSearch(now, m)
+	if now.Sub(m.countAt) >= countEvery {
+		m.countAt = now
+		n.count(now, m)
+		for _, e := range m.entries.All() {
+			n.tendEntry(now, e)
+		}
+	}
+	if m.orphaned != 0 && now >= m.orphanedUntil {
+		m.orphaned = 0
+		n.shareInterest(now, m)
+	}
+	if len(m.watches) == 0 && m.entries.Len() == 0 && m.orphaned == 0 && !asked {
+		if n.tended.Delete(m.name); len(m.interests) == 0 {
+			n.meetings.Delete(m.name)
+		}
+	}
+}
+
+func (n *Node) takeFloor(now mono.Time, key media.SourceKey) {
+	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
+		claim := e.listing
+		claim.floorAt = n.Mesh.Version(now, e.meeting.floorAt)
+		n.originate(now, e.meeting, e.key, claim)
+	}
+}
+
+// judgeFloor takes a changed entry into account. The newest claim wins, then the highest id.
+func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
+	floor := m.floor
+	if e.floorAt > m.floorAt || e.floorAt == m.floorAt && e.floorAt != 0 && e.ID > floor {
+		m.floorAt, floor = e.floorAt, e.ID
+	}
+	if e.ID == floor && e.state == ended {
+		floor = 0
+	}
+	if floor == m.floor {
+		return
+	}
+	if old := n.sources.Get(media.KeyOf(m.name, m.floor)); old != nil {
+		old.floorUntil = now.Add(floorLinger)
+	}
+	m.floor = floor
+	n.tell(m, m.floorEvent())
+	for _, to := range n.neighbours {
+		to.reallocate = to.reallocate || !to.roomy
+	}
+	if floor != 0 && e.home == n.Mesh.Self() {
+		n.openFloor(e.source)
+	}
+}

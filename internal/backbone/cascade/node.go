@@ -1,0 +1,290 @@
+// Package cascade moves media between relays, as a state machine on top of package mesh. It keeps
+// the directory of sources, sends each source's combined demand towards its home, forwards packets
+// down the tree that this makes, and serves keyframes from its caches. Its taps, the shards of the
+// edge, talk to it in the terms of package feed.
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+)
+
+// tick paces expiry and the other periodic work.
+const tick = 100 * time.Millisecond
+
+// The first byte of a message says what it is.
+const (
+	kindInterest = mesh.FirstUpperKind + iota
+	kindEntry
+	kindDemand
+	kindWithheld
+	kindNeed
+	kindCrossed
+	kindQuestion
+	kindAnswer
+)
+
+// Tap numbers a shard of the edge.
+type Tap int
+
+// Node is one relay's part of the cascade. After any input, to it or to its Mesh, call Advance.
+type Node struct {
+	// Mesh takes the packets from the link socket.
+	Mesh *mesh.Mesh
+	// OnListener tells when another relay starts or stops to Listen to a meeting that this one serves
+	// or carries. It must not call back.
+	OnListener func(meeting string, relay cluster.RelayID, listens bool)
+	emit       func(Tap, feed.Event)
+
+	neighbours []*neighbour
+	meetings   ordered.Map[string, *meeting]
+	tended     ordered.Map[string, *meeting] // all but those that are nothing but interest
+	sources    ordered.Map[media.SourceKey, *source]
+
+	cutSince mono.Time // when this relay was first seen to lack a link within its part, or zero
+	flooding bool
+	bearings bearings
+
+	handovers ordered.Map[string, *handover] // by the far region
+	vouching  vouching
+
+	// What Advance has to look at.
+	staleMeetings ordered.Map[string, *meeting]
+	staleEntries  ordered.Map[*entry, struct{}]
+	staleSources  ordered.Map[media.SourceKey, *source]
+
+	moving   []*source // see move
+	nextTick mono.Time
+	packets  media.Slab[media.Packet]
+	pointers media.Slab[*media.Packet]
+	frames   media.Slab[media.Frame]
+	wants    []congestion.Want
+	granted  []grant
+}
+
+// neighbour is a link that may carry media.
+type neighbour struct {
+	*mesh.Peer
+	bit        peerSet
+	leads      mesh.RegionSet // it is the next hop to these
+	roomy      bool           // all that is asked for may cross
+	reallocate bool
+	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
+}
+
+// peerSet is a set of the relays of this region, and of its trunks.
+type peerSet struct {
+	local  uint64
+	trunks uint32
+}
+
+func (s peerSet) has(n *neighbour) bool {
+	return s.local&n.bit.local != 0 || s.trunks&n.bit.trunks != 0
+}
+
+func (s *peerSet) add(n *neighbour) { s.merge(n.bit) }
+
+func (s *peerSet) merge(other peerSet) {
+	s.local, s.trunks = s.local|other.local, s.trunks|other.trunks
+}
+
+func (s *peerSet) remove(n *neighbour) {
+	s.local, s.trunks = s.local&^n.bit.local, s.trunks&^n.bit.trunks
+}
+
+// New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
+func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
+	n := &Node{emit: emit, OnListener: func(string, cluster.RelayID, bool) {}}
+	n.Mesh = mesh.New(now, config, (*upper)(n))
+	return n
+}
+
+// Request takes what a tap sends.
+func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
+	switch r := request.(type) {
+	case *media.Packet:
+		n.ingest(now, r)
+	case feed.Watch:
+		n.watch(now, tap, r)
+	case feed.Want:
+		n.want(now, tap, r)
+	case feed.WantKeyframe:
+		n.wantKeyframe(now, r)
+	case feed.AskHome:
+		n.askHome(r)
+	case feed.Publish:
+		n.publish(now, tap, r.Source)
+	case feed.Unpublish:
+		n.unpublish(now, r)
+	case feed.TakeFloor:
+		n.takeFloor(now, r.Source)
+	case feed.PinFloor:
+		n.pinFloor(now, r)
+	}
+}
+
+// Advance acts on the inputs so far and on the time. It returns when it must next be called.
+func (n *Node) Advance(now mono.Time) mono.Time {
+	n.Mesh.Settle(now)
+	if now >= n.nextTick {
+		n.nextTick = now - now%mono.Time(tick) + mono.Time(tick)
+		n.tick(now)
+	}
+	for _, m := range n.staleMeetings.Drain() {
+		n.shareInterest(now, m)
+	}
+	for e := range n.staleEntries.Drain() {
+		n.shareEntry(now, e)
+	}
+	for _, to := range n.neighbours {
+		if to.OnTrunk() && (to.reallocate || to.Link.BudgetChanged()) {
+			n.allocate(to)
+		}
+	}
+	n.finishMoves(now)
+	for _, s := range n.staleSources.Drain() {
+		n.reconcile(now, s)
+	}
+	return min(n.nextTick, n.nextMove(), n.advanceVouching(now), n.Mesh.Flush(now))
+}
+
+func (n *Node) tick(now mono.Time) {
+	n.tendFlooding(now)
+	n.takeBearings(now)
+	for _, m := range n.tended.All() {
+		n.tendMeeting(now, m)
+	}
+	for _, s := range n.sources.All() {
+		n.tendSource(now, s)
+	}
+	for _, to := range n.neighbours {
+		to.reallocate = true
+	}
+	n.tendHandovers(now)
+}
+
+// Census counts what a node holds. All but Neighbours return to zero when its meetings are over.
+type Census struct{ Neighbours, Meetings, Entries, Sources, Branches, Packets int }
+
+// Census counts what n holds.
+func (n *Node) Census() Census {
+	census := Census{Neighbours: len(n.neighbours), Meetings: n.meetings.Len(), Sources: n.sources.Len()}
+	for _, m := range n.tended.All() {
+		census.Entries += m.entries.Len()
+	}
+	for _, s := range n.sources.All() {
+		census.Branches += len(s.branches)
+		for layer := range s.streams {
+			census.Packets += s.streams[layer].cache.Len()
+		}
+	}
+	return census
+}
+
+func (n *Node) neighbour(peer *mesh.Peer) *neighbour {
+	for _, candidate := range n.neighbours {
+		if candidate.Peer == peer {
+			return candidate
+		}
+	}
+	return nil
+}
+
+func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
+	for name, m := range meetings.All() {
+		n.staleMeetings.Set(name, m)
+	}
+}
+
+// upper is a Node as its mesh sees it.
+type upper Node
+
+func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
+	up := &neighbour{Peer: peer, roomy: true, reallocate: true}
+	if peer.OnTrunk() {
+		up.bit.trunks = 1 << peer.Region
+		(*Node)(u).takeOver(up)
+	} else {
+		up.bit.local = 1 << peer.Place
+		(*Node)(u).restale(&u.tended)
+	}
+	u.neighbours = append(u.neighbours, up)
+}
+
+func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
+	down := (*Node)(u).neighbour(peer)
+	u.neighbours = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == down })
+	if down.Stopped() {
+		(*Node)(u).handOver(now, down)
+	}
+	for _, m := range u.meetings.All() {
+		(*Node)(u).forgetInterest(now, m, down)
+	}
+	for _, s := range u.sources.All() {
+		s.forget(down)
+	}
+}
+
+func (u *upper) PeerReloaded(peer *mesh.Peer) {
+	n := (*Node)(u)
+	reloaded := n.neighbour(peer)
+	listed := n.Mesh.Listed()
+	for _, m := range n.meetings.All() {
+		m.searched &= listed                                  // the number of a region that has gone may be given to another
+		n.noteInterest(n.nextTick, m, m.interestOf(reloaded)) // a question is never taken for older than it is
+		for _, e := range m.entries.All() {
+			e.untell(reloaded)
+		}
+	}
+}
+
+func (u *upper) RoutesChanged(now mono.Time) {
+	n := (*Node)(u)
+	n.tendFlooding(now)
+	if n.findLeads() {
+		n.restale(&n.meetings)
+	}
+	for _, m := range n.tended.All() {
+		for _, e := range m.entries.All() {
+			if e.source != nil && e.state != ended && e.home != n.Mesh.Self() {
+				e.doubt.noteReach(now, n.Mesh.Reachable(e.home))
+			}
+			if e.home.Region == n.Mesh.Self().Region && (e.flooded || !n.Mesh.Reachable(e.home)) {
+				n.staleEntries.Set(e, struct{}{}) // see owes
+			}
+		}
+	}
+	for key, s := range u.sources.All() {
+		u.staleSources.Set(key, s)
+	}
+}
+
+func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
+	n, r := (*Node)(u), pack.NewReader(message)
+	from := n.neighbour(peer)
+	switch r.Byte() {
+	case kindInterest:
+		n.receiveInterest(now, from, &r)
+	case kindEntry:
+		n.receiveEntry(now, &r)
+	case kindDemand:
+		n.receiveDemand(from, &r)
+	case kindWithheld:
+		n.receiveWithheld(from, &r)
+	case kindNeed:
+		n.receiveNeed(from, &r)
+	case kindCrossed:
+		n.receiveCrossed(now, &r)
+	case kindQuestion, kindAnswer:
+		n.receiveLetter(message)
+	}
+}

@@ -1,0 +1,58 @@
+package cascade
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// pin is a host's choice of speaker; the newest wins. Every relay with clients in the meeting repeats
+// it in its count of them, so it outlives the host's relay and ends with the meeting.
+//
+// The floor still moves only by claims: the pinned source's home makes one, and the others make none.
+type pin struct {
+	at     uint64
+	source protocol.SourceID // zero for a floor that is free
+}
+
+func (p pin) after(q pin) bool { return p.at > q.at || p.at == q.at && p.source > q.source }
+
+func (m *meeting) floorEvent() feed.FloorChanged {
+	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor != 0 && m.floor == m.pin.source}
+}
+
+// pinnedAgainst reports whether another source, which is live and in reach, has been pinned.
+func (n *Node) pinnedAgainst(e *entry) bool {
+	m := e.meeting
+	pinned := m.entries.Get(entryKey{id: uint32(m.pin.source)})
+	return pinned != nil && pinned != e && pinned.state != ended && n.Mesh.Reachable(pinned.home)
+}
+
+func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
+	if m := n.meetings.Get(request.Meeting); m != nil {
+		n.adoptPin(now, m, pin{n.Mesh.Version(now, m.pin.at), request.Source})
+		if m.clients() > 0 {
+			n.writeTally(now, m)
+		}
+	}
+}
+
+func (n *Node) adoptPin(now mono.Time, m *meeting, fresh pin) {
+	if !fresh.after(m.pin) {
+		return
+	}
+	before := m.floorEvent()
+	if m.pin = fresh; m.floorEvent() != before {
+		n.tell(m, m.floorEvent())
+	}
+	n.count(now, m)
+	n.holdPin(now, m)
+}
+
+// holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere.
+func (n *Node) holdPin(now mono.Time, m *meeting) {
+	if m.pin.source != 0 && m.pin.source != m.floor {
+		n.takeFloor(now, media.KeyOf(m.name, m.pin.source))
+	}
+}

@@ -1,0 +1,83 @@
+package cascade
+
+import (
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/congestion"
+)
+
+// grant ties a branch to its place in an allocation.
+type grant struct {
+	source *source
+	branch *branch
+}
+
+// allocate decides which streams cross a trunk. Whole streams are shed, and the far side is told.
+func (n *Node) allocate(to *neighbour) {
+	n.wants, n.granted = n.wants[:0], n.granted[:0]
+	for _, s := range n.sources.All() {
+		b := s.branch(to)
+		if b == nil || s.entry == nil {
+			continue
+		}
+		want := congestion.Want{
+			Meeting: uint32(s.key.Meeting), Rank: 1, Audio: s.entry.Kind == media.Microphone, Rates: s.entry.Rates,
+			Wanted: b.carried(s.hasFloor()) &^ s.withheld, Flowing: b.flowing,
+		}
+		if s.hasFloor() {
+			want.Rank = 0
+		}
+		if s.entry.state != live || s.parent == to {
+			want.Wanted = 0
+		}
+		n.wants, n.granted = append(n.wants, want), append(n.granted, grant{s, b})
+	}
+	to.Link.SetRival(to.MayHaveRival(to.Link.LastHeard()))
+	to.roomy, to.reallocate = to.Link.Allocate(n.wants), false
+	for i, g := range n.granted {
+		allowed := n.wants[i].Granted
+		g.branch.flowing = allowed & n.wants[i].Wanted
+		if to.roomy {
+			allowed = media.AllLayers
+		}
+		if g.branch.allowed = allowed; g.source.withheldFrom(g.branch) != g.branch.withheld {
+			n.touch(g.source)
+		}
+	}
+	clear(n.granted)
+}
+
+// withheldFrom is the live layers that a branch will not get for want of capacity, here or further up.
+func (s *source) withheldFrom(b *branch) media.LayerSet {
+	shed := b.carried(s.hasFloor()) &^ b.allowed
+	if s.entry == nil || s.entry.state != live {
+		return 0
+	}
+	for layer, rate := range s.entry.Rates {
+		if rate == 0 {
+			shed &^= 1 << layer
+		}
+	}
+	return shed | s.withheld
+}
+
+// shareWithheld tells a new branch too, since a notice to an earlier one may still be on its way.
+func (s *source) shareWithheld() {
+	for _, b := range s.branches {
+		if withheld := s.withheldFrom(b); withheld != b.withheld || !b.briefed {
+			b.peer.Link.SendMessage(s.message(kindWithheld).Byte(byte(withheld)), link.Urgency(withheld != b.withheld))
+			b.withheld, b.briefed = withheld, true
+		}
+	}
+}
+
+func (n *Node) receiveWithheld(from *neighbour, r *pack.Reader) {
+	s, withheld := n.sources.Get(readKey(r)), readLayers(r)
+	if !r.OK() || s == nil || s.parent != from || s.withheld == withheld {
+		return
+	}
+	s.withheld = withheld
+	n.touch(s)
+	s.reallocate()
+}

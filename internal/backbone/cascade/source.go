@@ -1,0 +1,114 @@
+package cascade
+
+import (
+	"slices"
+
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// source is this relay's place in one source's tree.
+type source struct {
+	key     media.SourceKey
+	meeting string // empty until a tap or an entry names it
+	entry   *entry // nil while demand has come ahead of it
+	// saidHome is the home that such demand names, so that it can go on without waiting for the entry.
+	saidHome *mesh.Relay
+
+	wants    []want
+	linger   mono.Time // until when the base layer is kept
+	branches []*branch
+	parent   *neighbour
+	asked    demand // of the parent
+	// former is the last parent, until all that it sent across its trunk has arrived. If the tree
+	// turned round sooner, the same packet could cross both ways at once.
+	former      *neighbour
+	formerUntil mono.Time
+	move        move
+	withheld    media.LayerSet // by a trunk on the way here
+
+	incarnation uint32
+	streams     [protocol.LayerCount]stream
+	early       []earlyPacket
+	floorUntil  mono.Time
+	announced   feed.SourceChanged // to the taps; zero for nothing
+}
+
+type want struct {
+	tap    Tap
+	layers media.LayerSet
+}
+
+// branch is a neighbour that wants a source from this relay.
+type branch struct {
+	peer *neighbour
+	demand
+	allowed  media.LayerSet // by the link's capacity
+	flowing  media.LayerSet // at the last allocation
+	withheld media.LayerSet // as it was last told
+	briefed  bool           // it has been told that
+	marks    [protocol.LayerCount]mark
+}
+
+func (n *Node) source(key media.SourceKey) *source {
+	s := n.sources.Get(key)
+	if s == nil {
+		s = &source{key: key}
+		n.sources.Set(key, s)
+	}
+	return s
+}
+
+func (n *Node) touch(s *source) { n.staleSources.Set(s.key, s) }
+
+func (s *source) hasFloor() bool { return s.entry != nil && s.entry.meeting.floor == s.key.ID }
+
+// home is where demand is to go, or nil if the source does not send.
+func (s *source) home() *mesh.Relay {
+	switch {
+	case s.entry == nil:
+		return s.saidHome
+	case s.entry.state == live:
+		return s.entry.home
+	}
+	return nil
+}
+
+// feeds reports whether media may be coming from a neighbour, which so is sent none.
+func (s *source) feeds(peer *neighbour) bool { return peer == s.parent || peer == s.former }
+
+func (s *source) branch(peer *neighbour) *branch {
+	for _, b := range s.branches {
+		if b.peer == peer {
+			return b
+		}
+	}
+	return nil
+}
+
+// reallocate has each thin trunk that carries the source choose its layers again.
+func (s *source) reallocate() {
+	for _, b := range s.branches {
+		b.peer.reallocate = b.peer.reallocate || !b.peer.roomy
+	}
+}
+
+func (s *source) prune(peer *neighbour) {
+	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool { return b.peer == peer })
+}
+
+// forget ends what a dead link stood for. What was sent on it inside the region may not have arrived.
+func (s *source) forget(peer *neighbour) {
+	s.prune(peer)
+	if s.parent == peer {
+		s.parent, s.asked, s.withheld = nil, demand{}, 0
+	}
+	for layer := range s.streams {
+		for cache, seq := &s.streams[layer].cache, s.streams[layer].cache.First(); !peer.OnTrunk() && seq < cache.End(); seq++ {
+			cache.At(seq).sent.remove(peer)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package cascade
+
+import (
+	"time"
+
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/window"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// maxCached is the most sequence numbers that one stream's cache spans.
+	maxCached = 8192
+	// repairWait is how long a missing packet holds a stream up before a keyframe is asked for as
+	// well. It covers two tries on a long trunk.
+	repairWait = 400 * time.Millisecond
+)
+
+// stream is one layer of one incarnation. Its cache is at once the record of what has been seen
+// and sent, the store for replays, and the buffer that restores order for all attendees.
+type stream struct {
+	cache    window.Window[cached]
+	forgot   media.Seq // the highest that has left the cache; none up to it is taken again
+	newest   media.Seq
+	newestAt mono.Time
+	keyframe media.Seq // where the newest one starts
+
+	next      media.Seq // where the next frame starts; zero before the first keyframe
+	recent    []*media.Frame
+	previous  media.Seq
+	hole      media.Seq
+	holeSince mono.Time
+
+	need need
+}
+
+type cached struct {
+	*media.Packet // nil for one that has not come
+	trail         wire.Trail
+	at            mono.Time
+	from, sent    peerSet
+}
+
+func (st *stream) at(seq media.Seq) *cached {
+	if c := st.cache.At(int64(seq)); c != nil && c.Packet != nil {
+		return c
+	}
+	return nil
+}
+
+// add returns nil for a packet that has been here before, or may have been.
+func (st *stream) add(arrival cached) *cached {
+	seq := arrival.Seq
+	if seq <= st.forgot || int64(seq) <= int64(st.newest)-maxCached || st.at(seq) != nil {
+		return nil
+	}
+	if first := int64(seq) - maxCached; st.cache.Len() > 0 && first > st.cache.First() {
+		st.forgot = max(st.forgot, media.Seq(min(first, st.cache.End())-1))
+		st.cache.DropBefore(first)
+	}
+	if seq > st.newest {
+		st.newest, st.newestAt = seq, arrival.at
+	}
+	if arrival.First && arrival.Key {
+		st.keyframe = max(st.keyframe, seq)
+	}
+	c := st.cache.Cover(int64(seq))
+	*c = arrival
+	return c
+}
+
+func (st *stream) expire(now mono.Time) {
+	for seq := st.cache.First(); seq < st.cache.End(); seq++ {
+		c := st.cache.At(seq)
+		if c.Packet == nil {
+			continue
+		}
+		if now.Sub(c.at) <= feed.CacheSpan {
+			break
+		}
+		st.forgot = c.Seq
+		st.cache.DropBefore(seq + 1)
+	}
+	if st.cache.Len() == 0 {
+		st.cache = window.Window[cached]{}
+	}
+	for len(st.recent) > 0 && now.Sub(st.recent[0].Ready) > feed.FrameSpan {
+		st.recent = st.recent[1:]
+	}
+	if len(st.recent) == 0 {
+		st.recent = nil
+	}
+}
+
+// stuck reports whether one missing packet has held the frames up for repairWait.
+func (st *stream) stuck(now mono.Time) bool {
+	hole := st.next
+	for st.at(hole) != nil {
+		hole++
+	}
+	if st.next == 0 || hole > st.newest || st.cache.Len() == 0 {
+		hole = 0
+	}
+	if hole != st.hole {
+		st.hole, st.holeSince = hole, now
+	}
+	return hole != 0 && now.Sub(st.holeSince) >= repairWait-tick
+}
+
+func (s *source) frames(layer protocol.Layer) *feed.Frames {
+	return &feed.Frames{Source: s.key, Incarnation: s.incarnation, Layer: layer, Recent: s.streams[layer].recent}
+}
+
+// assemble hands the taps every frame that has become whole, in order. It waits for a missing
+// packet until a later keyframe is whole, and then goes on from there.
+func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
+	if s.isMicrophone() {
+		n.assembleSound(now, s)
+		return
+	}
+	st := &s.streams[layer]
+	for {
+		for c := st.at(st.next); c != nil && isPadding(c.Packet); c = st.at(st.next) {
+			st.next++
+		}
+		start := st.next
+		end := st.frameEnd(start)
+		if end == 0 {
+			if start, end = st.keyframe, st.frameEnd(st.keyframe); start <= st.next || end == 0 {
+				return
+			}
+			st.previous = 0
+		}
+		frame := &n.frames.Take(1, 32)[0]
+		*frame = media.Frame{Packets: n.pointers.Take(int(end-start), 256)[:0], Ready: now, Previous: st.previous}
+		for seq := start; seq < end; seq++ {
+			if packet := st.at(seq).Packet; !isPadding(packet) {
+				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)
+			}
+		}
+		st.next, st.previous, st.recent = end, frame.LastSeq(), append(st.recent, frame)
+		n.tell(s.entry.meeting, s.frames(layer))
+	}
+}
+
+func isPadding(packet *media.Packet) bool {
+	return len(packet.Payload) == 0 && !packet.First && !packet.Last
+}
+
+// frameEnd returns one more than the last Seq of the frame that begins at start, or zero if it is not whole.
+func (st *stream) frameEnd(start media.Seq) media.Seq {
+	first := st.at(start)
+	for seq := start; ; seq++ {
+		switch c := st.at(seq); {
+		case c == nil:
+			return 0
+		case !isPadding(c.Packet) && c.Timestamp != first.Timestamp: // its sender set no marker
+			return seq
+		case c.Last:
+			return seq + 1
+		}
+	}
+}

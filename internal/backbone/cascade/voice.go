@@ -1,0 +1,58 @@
+package cascade
+
+import (
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// soundWait is how long a missing packet holds a voice up. It covers a trunk's parity, and not a round trip.
+	soundWait = 35 * time.Millisecond
+	// soundStale is the age at which a packet is no longer worth playing.
+	soundStale = 2*tick + soundWait
+)
+
+func (s *source) isMicrophone() bool { return s.entry != nil && s.entry.Kind == media.Microphone }
+
+// assembleSound hands the taps a microphone's packets in order, each as a frame. The next packet or
+// the next tick ends the wait for a missing one.
+func (n *Node) assembleSound(now mono.Time, s *source) {
+	st := &s.streams[protocol.Low]
+	for seq := max(st.next, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
+		c := st.at(seq)
+		if c == nil {
+			continue
+		}
+		waited := now.Sub(c.at)
+		if seq != st.next && !c.Key && waited < soundWait {
+			return
+		}
+		if st.next = seq + 1; waited > soundStale {
+			continue
+		}
+		frame := &n.frames.Take(1, 32)[0]
+		*frame = media.Frame{Packets: append(n.pointers.Take(1, 256)[:0], c.Packet), Bytes: len(c.Payload), Ready: now}
+		n.tell(s.entry.meeting, &feed.Frames{Source: s.key, Incarnation: s.incarnation, Recent: []*media.Frame{frame}})
+	}
+}
+
+func appendVoice(w pack.Writer, voice *feed.Voice) pack.Writer {
+	w = w.Byte(voice.Loudness).Uint32(uint32(voice.Camera)).Byte(byte(voice.Timed)).Uint32(voice.Timestamp)
+	for _, timestamp := range voice.CameraTimestamps {
+		w = w.Uint32(timestamp)
+	}
+	return w
+}
+
+func readVoice(r *pack.Reader) feed.Voice {
+	voice := feed.Voice{Loudness: r.Byte(), Camera: protocol.SourceID(r.Uint32()), Timed: readLayers(r), Timestamp: r.Uint32()}
+	for layer := range voice.CameraTimestamps {
+		voice.CameraTimestamps[layer] = r.Uint32()
+	}
+	return voice
+}

@@ -1,0 +1,195 @@
+package cascade
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// Entries and packets can be any time on their way, so a relay cannot tell whether they are newer than
+// what a client had from its last relay. It asks the source's home. The answer was given after the
+// question was sent, however long either took: that dates it on the asker's own clock.
+const (
+	// questionPace is how often open questions are looked at.
+	questionPace = 20 * time.Millisecond
+	// A crowd that moves shares questions: those for one source are this far apart, if it is watched here or not.
+	watchedGap, unwatchedGap = 100 * time.Millisecond, 700 * time.Millisecond
+	// questionRetry is added to the round trip before a question counts as lost with a link.
+	questionRetry = 200 * time.Millisecond
+	// maxTries is how many sendings of one question are remembered.
+	maxTries = 128
+)
+
+// vouching is the questions that this relay has open, and those that it has yet to answer.
+type vouching struct {
+	open ordered.Map[media.SourceKey, *question]
+	owed []owedAnswer
+	due  mono.Time
+}
+
+type question struct {
+	since    mono.Time
+	answered bool // it is kept only to space the next
+	tries    []mono.Time
+	// As of the last try.
+	via         *neighbour
+	incarnation uint32
+}
+
+type owedAnswer struct {
+	to     *mesh.Relay
+	source media.SourceKey
+	ticket uint32
+}
+
+// ticketOf names a try. A process is not likely to have the tickets of the one before it.
+func ticketOf(try mono.Time) uint32 { return uint32(try / mono.Time(time.Microsecond)) }
+
+func (n *Node) askHome(request feed.AskHome) {
+	q := n.vouching.open.Get(request.Source)
+	if q == nil {
+		q = new(question)
+		n.vouching.open.Set(request.Source, q)
+	}
+	q.since, q.answered, n.vouching.due = max(q.since, request.Since), false, 0
+}
+
+// advanceVouching returns when it must next be called. Answers wait for it because its time was read after
+// their questions came: on an earlier reading, a relay that had stalled would make its keyframes too young.
+func (n *Node) advanceVouching(now mono.Time) mono.Time {
+	v := &n.vouching
+	for _, owed := range v.owed {
+		if e := n.ownEntry(owed.source); e != nil && e.state == live {
+			n.post(owed.to, e.source.appendStanding(now, e.source.letter(kindAnswer, owed.to, owed.ticket)))
+		}
+	}
+	if v.owed = nil; v.open.Len() == 0 {
+		return mono.Never
+	}
+	if now < v.due {
+		return v.due
+	}
+	v.due = now.Add(questionPace)
+	for key, q := range v.open.All() {
+		switch s := n.sources.Get(key); {
+		case s == nil || s.entry == nil || s.entry.state == ended || len(s.entry.meeting.watches) == 0:
+			v.open.Delete(key)
+		case q.answered:
+			if len(q.tries) == 0 || now.Sub(q.tries[len(q.tries)-1]) >= s.questionGap() {
+				v.open.Delete(key)
+			}
+		case s.entry.state == lost || now < q.since:
+		case s.entry.home == n.Mesh.Self():
+			n.vouch(s, q, now, new(pack.NewReader(s.appendStanding(now, nil))))
+		default:
+			n.tryQuestion(now, s, q)
+		}
+	}
+	return v.due
+}
+
+func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
+	home := s.entry.home
+	via, delay := n.neighbour(n.Mesh.NextHop(home)), n.Mesh.Delay(home)
+	if len(q.tries) > 0 && via == q.via && s.incarnation == q.incarnation {
+		last, wait := q.tries[len(q.tries)-1], 2*delay+questionRetry
+		if last < q.since {
+			wait = delay
+		}
+		if now.Sub(last) < max(wait, s.questionGap()) {
+			return
+		}
+	}
+	if q.via, q.incarnation = via, s.incarnation; via != nil {
+		q.tries = append(q.tries[max(0, len(q.tries)+1-maxTries):], now)
+		n.post(home, s.letter(kindQuestion, home, ticketOf(now)).Uint32(uint32(n.Mesh.Self().ID)))
+	}
+}
+
+func (s *source) questionGap() time.Duration {
+	if len(s.wants) > 0 || s.hasFloor() {
+		return watchedGap
+	}
+	return unwatchedGap
+}
+
+// letter begins a message for a relay that need not be a neighbour. Its second byte is the hops that it has left.
+func (s *source) letter(kind byte, to *mesh.Relay, ticket uint32) pack.Writer {
+	return pack.Writer{kind, wire.MaxPathHops}.Uint32(uint32(to.ID)).Uint16(s.key.Meeting).Uint32(uint32(s.key.ID)).Uint32(ticket)
+}
+
+func (n *Node) post(to *mesh.Relay, letter []byte) {
+	if next := n.Mesh.NextHop(to); next != nil && letter[1] > 0 {
+		letter[1]--
+		next.Link.SendMessage(letter, link.Urgent)
+	}
+}
+
+func (n *Node) receiveLetter(letter []byte) {
+	r := pack.NewReader(letter)
+	kind, _, to, key, ticket := r.Byte(), r.Byte(), n.Mesh.Relay(cluster.RelayID(r.Uint32())), readKey(&r), r.Uint32()
+	switch {
+	case !r.OK():
+	case to != n.Mesh.Self():
+		n.post(to, slices.Clone(letter))
+	case kind == kindQuestion:
+		if from := n.Mesh.Relay(cluster.RelayID(r.Uint32())); r.OK() && from != nil {
+			n.vouching.owed = append(n.vouching.owed, owedAnswer{from, key, ticket})
+		}
+	default:
+		s, q := n.sources.Get(key), n.vouching.open.Get(key)
+		if s == nil || q == nil {
+			return
+		}
+		if i := slices.IndexFunc(q.tries, func(try mono.Time) bool { return ticketOf(try) == ticket }); i >= 0 {
+			n.vouch(s, q, q.tries[i], &r)
+		}
+	}
+}
+
+// appendStanding says how far each stream has got at its home, and how old its last keyframe is.
+func (s *source) appendStanding(now mono.Time, w pack.Writer) pack.Writer {
+	w = w.Uint(uint64(s.incarnation))
+	for layer := range s.streams {
+		st := &s.streams[layer]
+		key := st.at(st.keyframe)
+		if w = w.Uint32(uint32(st.newest)).Bool(key != nil); key == nil {
+			continue
+		}
+		first := key.at // a later packet may have overtaken it
+		for seq := key.Seq; seq <= st.newest; seq++ {
+			if c := st.at(seq); c != nil {
+				first = min(first, c.at)
+			}
+		}
+		w = w.Uint(uint64(st.newest - key.Seq)).Uint(uint64(now.Sub(first)/time.Millisecond + 1))
+	}
+	return w
+}
+
+// vouch passes on a standing that its home gave after asked.
+func (n *Node) vouch(s *source, q *question, asked mono.Time, r *pack.Reader) {
+	event, incarnation := feed.Vouched{Source: s.key, Asked: asked}, uint32(r.Uint())
+	for layer := range protocol.LayerCount {
+		newest := media.Seq(r.Uint32())
+		if event.Datings[layer][1] = (feed.Dating{From: newest + 1, After: asked}); r.Bool() {
+			from, age := newest-media.Seq(r.Uint()), time.Duration(uint32(r.Uint()))*time.Millisecond
+			event.Datings[layer][0] = feed.Dating{From: from, After: asked.Add(-age)}
+		}
+	}
+	if !r.OK() || s.entry == nil || s.entry.state != live || incarnation != s.incarnation {
+		return
+	}
+	n.tell(s.entry.meeting, event)
+	q.answered = q.answered || asked >= q.since
+}

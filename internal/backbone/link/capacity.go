@@ -1,0 +1,175 @@
+package link
+
+import (
+	"time"
+
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/base/units"
+	"trunkline/internal/base/window"
+	"trunkline/internal/congestion"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	arrivalUnit = 50 * time.Microsecond
+	// reorderSlack is how long a packet may be overtaken before it is reported lost.
+	reorderSlack = 12 * time.Millisecond
+	// maxArrivalBytes leaves half of a control packet for its other sections.
+	maxArrivalBytes = maxBody / 2
+	// earlyReport is the number of packets that are reported without waiting for a heartbeat.
+	earlyReport = 400
+	// headerShare is what link, UDP and IP headers add to a typical payload.
+	headerShare = 0.08
+	// blindAfter is longer than any pause that a link survives.
+	blindAfter = Lease + trunkHeartbeat
+	blindSpan  = 1500 * time.Millisecond
+	// spareRoom holds a new speaker's layers.
+	spareRoom = 3 * units.Mbps
+	// A report of heavyLosses or more, and a quarter of its packets, may itself be lost to a full queue.
+	// The next reportRepeats say its last repeatedArrivals again.
+	heavyLosses, reportRepeats, repeatedArrivals = 4, 3, 64
+)
+
+// arrivals holds, by packet counter, the arrival times that the peer has not been told yet.
+type arrivals struct {
+	times    window.Window[mono.Time]
+	reported int64
+	repeats  int // reports still to begin where the last one did
+}
+
+func (a *arrivals) record(counter int64, at mono.Time) {
+	if counter < a.times.First() && counter < a.reported {
+		return
+	}
+	if counter-a.reported > replayWindow {
+		a.reported = counter - replayWindow
+		a.times.DropBefore(a.reported)
+	}
+	a.times.Cover(a.reported)
+	*a.times.Cover(counter) = at
+}
+
+// report appends the first counter and then, for each packet, 1 if it was lost or else twice the
+// time since the one before; then -1.
+func (a *arrivals) report(now mono.Time, w pack.Writer) pack.Writer {
+	// A gap is held back while the packet that overtook it is fresh.
+	end, overtaken := a.times.End(), false
+	for counter := end - 1; counter >= a.times.First(); counter-- {
+		if at := *a.times.At(counter); at != 0 {
+			if overtaken = now.Sub(at) < reorderSlack; !overtaken {
+				break
+			}
+		} else if overtaken {
+			end = counter
+		}
+	}
+	if end <= a.times.First() {
+		return w
+	}
+	limit, counter, lost := len(w)+maxArrivalBytes, a.times.First(), int64(0)
+	w = w.Uint16(uint16(counter))
+	for previous := int64(0); counter < end && len(w) < limit; counter++ {
+		at := int64(*a.times.At(counter)) / int64(arrivalUnit)
+		if at == 0 {
+			if w = w.Int(1); counter >= a.reported {
+				lost++
+			}
+			continue
+		}
+		w, previous = w.Int(2*(at-previous)), at
+	}
+	if a.repeats--; lost >= heavyLosses && 4*lost >= counter-a.reported {
+		a.repeats = reportRepeats
+	}
+	if a.reported = max(a.reported, counter); a.repeats > 0 {
+		counter -= repeatedArrivals
+	}
+	a.times.DropBefore(counter)
+	return w.Int(-1)
+}
+
+func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
+	var at int64
+	first := r.Uint16()
+	for counter := first; l.trunk; counter++ {
+		step := r.Int()
+		if step == -1 || !r.OK() {
+			l.budgetNew = l.estimator.Update(now) || l.budgetNew
+			l.guard.observe(int(counter-first), l.estimator.Loss())
+			l.pacer.SetRate(l.estimator.PacingRate())
+			l.pacer.SetQueue(l.estimator.Queue())
+			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
+			return
+		}
+		if step == 1 {
+			l.estimator.Lost(counter)
+			continue
+		}
+		at += step / 2
+		l.estimator.Arrived(counter, time.Duration(at)*arrivalUnit)
+	}
+}
+
+// BudgetChanged reports whether a trunk's estimate has moved since the last Allocate.
+func (l *Link) BudgetChanged() bool { return l.budgetNew }
+
+// Allocate decides which of wants a trunk carries. Their rates are of payload; it adds the link's own costs.
+// It reports whether the trunk has so much room to spare that a new stream may start unasked.
+func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
+	cost := 1 + headerShare + l.guard.strength()*leanShare
+	for i := range wants {
+		for layer, rate := range wants[i].Rates {
+			wants[i].Rates[layer] = rate.Times(cost)
+		}
+	}
+	l.estimator.Survey()
+	budget := l.estimator.Budget()
+	if budget.Reserve = max(budget.Reserve, l.strain.present()); l.blind() {
+		budget.Reserve = 1
+	}
+	demand := congestion.Allocate(budget, congestion.Trunk, wants)
+	l.estimator.SetDemand(demand)
+	l.pacer.SetRate(l.estimator.PacingRate())
+	l.budgetNew = false
+	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)
+	l.wakeAt(l.estimator.NextProbe())
+	return budget.Higher().Raise > demand.Full.Times(1+fullShare)+spareRoom
+}
+
+// blind reports whether the peer is heard, but its reports are far behind. A trunk that is flooded both ways
+// delays and drops the very reports that would show it. A longer route looks the same, so it lasts blindSpan at most.
+func (l *Link) blind() bool {
+	if l.estimator.Unreported(l.heard) < l.LeastRTT()+blindAfter {
+		l.sightedAt = l.heard
+		return false
+	}
+	return l.heard.Sub(l.sightedAt) < blindSpan
+}
+
+// Survey has a trunk's link measure the trunk now, and not only at its first Allocate.
+func (l *Link) Survey() {
+	l.estimator.Survey()
+	l.wakeAt(l.estimator.NextProbe())
+}
+
+// SetRival says, before Allocate, whether another link may be using the trunk too.
+func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
+
+// Wide reports whether a trunk's link carries a heavy load, and has shown no limit.
+func (l *Link) Wide() bool { return l.estimator.Wide() }
+
+// Inherit tells a trunk's link that the one before it was Wide, so that it takes the load at once.
+func (l *Link) Inherit(now mono.Time) { l.estimator.Inherit(now) }
+
+var padding [maxBody]byte
+
+func (l *Link) flushProbe(now mono.Time) {
+	if now >= l.estimator.NextProbe() {
+		packets, size := l.estimator.Probe(now)
+		for range packets {
+			l.transmit(now, l.begin(wire.Probe), padding[:min(maxBody, max(0, size-ipOverhead-wire.PrefixSize-wire.TagSize))])
+		}
+	}
+	l.wakeAt(l.estimator.NextProbe())
+}

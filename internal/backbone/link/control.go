@@ -1,0 +1,157 @@
+package link
+
+import (
+	"time"
+
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/base/window"
+	"trunkline/internal/sys/mono"
+)
+
+// A control packet never waits behind media. Its body is
+//
+//	flags | stamp | echo | message bytes received | next link seq | arrivals | losses | message bytes
+//
+// and each of the last three is there only with its flag.
+const (
+	flagClose = 1 << iota
+	flagPing  // asks for a control packet at once
+	flagArrivals
+	flagLosses
+	flagMessages
+)
+
+const (
+	// A trunk's heartbeats also carry the feedback for its estimate.
+	trunkHeartbeat = 50 * time.Millisecond
+	// LocalHeartbeat is the longest silence of a healthy link inside a region.
+	LocalHeartbeat = 100 * time.Millisecond
+	// After suspectAfter of silence a link pings every pingEvery, so that a few lost heartbeats do not end it.
+	suspectAfter = 170 * time.Millisecond
+	pingEvery    = 25 * time.Millisecond
+	// ackDelay lets one packet acknowledge several messages.
+	ackDelay = 10 * time.Millisecond
+	// The least round trip is taken over one to two of these, so that a queue does not count as distance.
+	leastRTTSpan = 3 * time.Second
+	maxBody      = wire.MaxDatagram - wire.PrefixSize - wire.TagSize
+)
+
+// pulse times the control packets, and measures the round trip with them.
+type pulse struct {
+	next, last mono.Time // of sending
+	skew       uint32    // added to this clock, it gives the peer's stamp as it would arrive now
+	echoing    bool
+	rtt        time.Duration
+	least      [2]time.Duration
+	leastSince mono.Time
+}
+
+func stampOf(t mono.Time) uint32 { return uint32(t / mono.Time(time.Microsecond)) }
+
+// RTT is the smoothed round trip, or zero before the first sample.
+func (l *Link) RTT() time.Duration { return l.pulse.rtt }
+
+// LeastRTT is the round trip of the last few seconds without its queues, or zero before the first sample.
+func (l *Link) LeastRTT() time.Duration { return min(l.pulse.least[0], l.pulse.least[1]) }
+
+func (p *pulse) measure(now mono.Time, sample time.Duration) {
+	if p.rtt == 0 {
+		p.rtt, p.least, p.leastSince = sample, [2]time.Duration{sample, sample}, now
+	}
+	if now.Sub(p.leastSince) > leastRTTSpan {
+		p.least, p.leastSince = [2]time.Duration{sample, p.least[0]}, now
+	}
+	p.rtt += (sample - p.rtt) / 4
+	p.least[0] = min(p.least[0], sample)
+}
+
+func (l *Link) controlBy(at mono.Time) {
+	l.pulse.next = min(l.pulse.next, at)
+	l.wakeAt(at)
+}
+
+func (l *Link) flushControl(now mono.Time) {
+	for now >= l.controlDue() {
+		if l.confirm != nil {
+			l.handler.Transmit(l.confirm)
+		}
+		l.sendControl(now)
+	}
+	l.wakeAt(l.controlDue())
+}
+
+func (l *Link) controlDue() mono.Time {
+	due := min(l.pulse.next, l.outbox.due(), l.nextAsk())
+	if l.heard != 0 {
+		due = min(due, max(l.heard.Add(suspectAfter), l.pulse.last.Add(pingEvery)))
+	}
+	return due
+}
+
+func (l *Link) sendControl(now mono.Time) {
+	var flags byte
+	var echo uint32
+	if l.heard != 0 && now.Sub(l.heard) >= suspectAfter {
+		flags |= flagPing
+	}
+	if l.pulse.echoing {
+		echo = stampOf(now) + l.pulse.skew
+	}
+	w := pack.Writer(l.scratch.body[:1]).Uint32(stampOf(now)).Uint32(echo).
+		Uint(uint64(l.inbox.received)).Uint16(uint16(l.sent.End()))
+	// Each section appends nothing if it has nothing to say.
+	mark := func(flag byte, longer pack.Writer) {
+		if len(longer) > len(w) {
+			flags, w = flags|flag, longer
+		}
+	}
+	mark(flagArrivals, l.arrivals.report(now, w))
+	mark(flagLosses, l.reportLosses(now, w))
+	mark(flagMessages, l.outbox.appendChunk(now, w, l.RTT()))
+	w[0] = flags
+	l.transmit(now, l.begin(wire.Control), w)
+
+	// All of a relay's links beat together, so that it wakes once for them.
+	beat := mono.Time(LocalHeartbeat)
+	if l.trunk {
+		beat = mono.Time(trunkHeartbeat)
+	}
+	l.pulse.last, l.pulse.next = now, now-now%beat+beat
+	l.sent.expire(now)
+	l.decoder.Expire(now, decoderSpan)
+}
+
+func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
+	r := pack.NewReader(body)
+	flags := r.Byte()
+	if flags&flagClose != 0 {
+		l.expires = now
+		return
+	}
+	stamp, echo, acked, end := r.Uint32(), r.Uint32(), r.Uint(), r.Uint16()
+	if !r.OK() {
+		return
+	}
+	if flags&flagPing != 0 || !l.pulse.echoing {
+		l.controlBy(now)
+	}
+	l.pulse.skew, l.pulse.echoing = stamp-stampOf(arrived), true
+	if echo != 0 {
+		l.pulse.measure(now, time.Duration(max(1, int32(stampOf(arrived)-echo)))*time.Microsecond)
+	}
+	if l.outbox.acknowledge(now, int64(acked), l.RTT()) {
+		l.wakeAt(now)
+	}
+	l.expect(now, window.Nearest(l.decoder.End(), uint32(end), 16))
+	if flags&flagArrivals != 0 {
+		l.receiveArrivals(now, &r)
+	}
+	if flags&flagLosses != 0 {
+		l.receiveLosses(now, &r)
+	}
+	if flags&flagMessages != 0 {
+		l.controlBy(now.Add(ackDelay))
+		l.inbox.receive(int64(r.Uint()), r.Rest(), func(message []byte) { l.handler.Message(now, message) })
+	}
+}

@@ -1,0 +1,137 @@
+package link
+
+import (
+	"time"
+
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+)
+
+// The guard decides how much parity a trunk sends ahead of any loss. Every row covers all recent
+// packets, so rows sent for one stream protect the others too. It earns an allowance from the media
+// that it sends, and spends it on the speaker's keyframes first, then on the speaker's other frames
+// and on audio, then on the rest. All of it scales with the measured loss.
+const (
+	// The allowance, as a share of media bytes: on a trunk with room, and on one that is short of it.
+	fullShare = 0.17
+	leanShare = 0.06
+	// maxAllowance, in bytes, can pay for two keyframes.
+	maxAllowance = 48 << 10
+
+	// Rows for each packet of a speaker's keyframe, and of their other frames.
+	keyframeRows = 0.45
+	speakerRows  = 0.34
+	// A new speaker's frames count as keyframes for openingSpan, since a freeze then is the worst.
+	openingSpan = 550 * time.Millisecond
+	// A frame's rows follow its last packet, or this long after any other.
+	frameWait = 3 * time.Millisecond
+	// Other packets get a row for every backgroundRun of them, and a last one after idleWait.
+	backgroundRun = 6
+	idleWait      = 8 * time.Millisecond
+
+	// Parity starts at a loss of faintLoss, and is at full strength from fullLoss.
+	faintLoss = 0.001
+	fullLoss  = 0.003
+	// Beyond heavyLoss the allowance grows with the loss.
+	heavyLoss = 0.025
+	// The loss is averaged over some lossBlocks blocks of packets.
+	lossBlock  = 200
+	lossBlocks = 16
+)
+
+type guard struct {
+	lean bool
+
+	loss          float64
+	seen, blocks  int
+	allowance     float64
+	keyframeStamp uint32          // the RTP timestamp of the speaker's last keyframe
+	opener        media.SourceKey // whose it was
+	openedAt      mono.Time       // when that speaker's first one left
+
+	keyframe, speaker float64 // rows owed
+	owedAt            mono.Time
+	bare              int // packets since the last row
+	bareSince         mono.Time
+}
+
+// newGuard assumes some loss, until the trunk has shown itself clean.
+func newGuard() guard { return guard{loss: fullLoss, blocks: 1, allowance: maxAllowance / 2} }
+
+// observe takes the estimator's figure for the random loss, after a report on so many packets. That
+// figure has a short memory, and bursts on a thin trunk are many seconds apart.
+func (g *guard) observe(packets int, loss float64) {
+	for g.seen += packets; g.seen >= lossBlock; g.seen -= lossBlock {
+		g.blocks = min(g.blocks+1, lossBlocks)
+		g.loss += (loss - g.loss) / float64(g.blocks)
+	}
+}
+
+// strength is from 0 on a clean trunk to 1 on a lossy one.
+func (g *guard) strength() float64 { return min(1, max(0, (g.loss-faintLoss)/(fullLoss-faintLoss))) }
+
+// protect notes a media packet that was sent.
+func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
+	strength := g.strength()
+	if strength == 0 {
+		return
+	}
+	share := leanShare
+	if !g.lean {
+		share = fullShare + min(fullShare, 2*max(0, g.loss-heavyLoss))
+	}
+	g.allowance = min(maxAllowance, g.allowance+strength*share*float64(size))
+	if g.bare++; g.bare == 1 {
+		g.bareSince = now
+	}
+	if !header.Floor && header.Kind != media.Microphone {
+		return
+	}
+	if header.Key && header.Kind != media.Microphone {
+		if g.keyframeStamp = header.Timestamp; header.Source != g.opener {
+			g.opener, g.openedAt = header.Source, now
+		}
+	}
+	if header.Timestamp == g.keyframeStamp || header.Source == g.opener && now.Sub(g.openedAt) < openingSpan {
+		g.keyframe += strength * keyframeRows
+	} else {
+		g.speaker += strength * speakerRows
+	}
+	g.owedAt = now.Add(frameWait)
+	if header.Last {
+		g.owedAt = now
+	}
+}
+
+// due is when the next row is wanted.
+func (g *guard) due() mono.Time {
+	if g.allowance <= 0 {
+		g.keyframe = 0
+	}
+	if g.allowance <= maxAllowance*0.45 {
+		g.speaker = 0
+	}
+	switch {
+	case g.keyframe >= 1 || g.speaker >= 1:
+		return g.owedAt
+	case g.bare == 0 || g.allowance <= maxAllowance*0.6:
+		return mono.Never
+	case g.bare >= backgroundRun:
+		return g.bareSince
+	}
+	return g.bareSince.Add(idleWait)
+}
+
+func (g *guard) wantsRow(now mono.Time) bool { return now >= g.due() }
+
+// spend notes a row that was sent.
+func (g *guard) spend(size int) {
+	g.allowance -= float64(size)
+	g.bare = 0
+	if g.keyframe >= 1 {
+		g.keyframe--
+	} else {
+		g.speaker = max(0, g.speaker-1)
+	}
+}

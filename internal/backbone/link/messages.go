@@ -1,0 +1,179 @@
+package link
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+)
+
+// Messages are a reliable stream of bytes, each message after its length.
+const (
+	// messageWindow is the most bytes in sending.
+	messageWindow = 32 << 10
+	// While urgent bytes await their acknowledgement, and are no more than maxRepeated, every
+	// control packet repeats them. On a trunk urgentRepeats extra packets follow the first,
+	// urgentGap apart, so that a loss costs milliseconds and not a round trip. Of more bytes they repeat the last.
+	maxRepeated   = 600
+	urgentRepeats = 3
+	urgentGap     = 4 * time.Millisecond
+	// Repeats may run repeatBurst ahead of repeatRate. So a flurry of messages is sent once, and a
+	// trunk's worst second of control hardly depends on how many attendees caused it.
+	repeatRate  = 48 * units.Kbps
+	repeatBurst = time.Second
+	// resendSlack is added to the round trip before bytes count as lost.
+	resendSlack = 3 * ackDelay
+)
+
+// Urgency says how soon a message leaves.
+type Urgency bool
+
+// Lazy messages ride with the next heartbeat. Order is kept, so an Urgent one hurries those before it.
+const (
+	Lazy   Urgency = false
+	Urgent Urgency = true
+)
+
+// SendMessage queues a copy of message.
+func (l *Link) SendMessage(message []byte, urgency Urgency) {
+	o := &l.outbox
+	o.unacked = pack.Writer(o.unacked).Bytes(message)
+	if urgency == Urgent {
+		o.urgentEnd = o.end()
+		if l.trunk {
+			o.repeats = urgentRepeats + 1
+		}
+		l.due = 0
+	}
+}
+
+type outbox struct {
+	unacked   []byte
+	acked     int64 // the offset of unacked in the stream
+	sent      int64
+	urgentEnd int64
+	repeats   int
+	repeatAt  mono.Time
+	resendAt  mono.Time
+	paidUntil mono.Time // when the repeats so far have been earned
+	overdrawn bool
+	sendings  []sending // oldest first
+}
+
+// sending says when the bytes up to an offset were sent.
+type sending struct {
+	end int64
+	at  mono.Time
+}
+
+func (o *outbox) end() int64 { return o.acked + int64(len(o.unacked)) }
+
+func (o *outbox) repeating() bool {
+	return o.acked < o.urgentEnd && !o.overdrawn && (len(o.unacked) <= maxRepeated || o.repeats > 0)
+}
+
+// due is when the outbox needs a control packet of its own.
+func (o *outbox) due() mono.Time {
+	switch {
+	case o.sent-o.acked < messageWindow && (o.sent < o.urgentEnd || o.end()-o.sent > maxRepeated):
+		return 0
+	case o.sent == o.acked:
+		return mono.Never
+	case o.repeating() && o.repeats > 0:
+		return min(o.repeatAt, o.resendAt)
+	}
+	return o.resendAt
+}
+
+// appendChunk appends an offset and as many bytes as the packet has room for, if any are to be sent.
+func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pack.Writer {
+	if o.sent == o.acked || now >= o.resendAt {
+		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
+	}
+	from := o.sent
+	if o.overdrawn = o.paidUntil > now.Add(repeatBurst); o.repeating() {
+		from = max(o.acked, min(o.sent, o.end()-maxRepeated))
+		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
+		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
+	}
+	end := min(o.end(), o.acked+messageWindow, from+int64(maxBody-len(w)-binary.MaxVarintLen64))
+	if end <= from {
+		return w
+	}
+	if end > o.sent {
+		o.sent, o.sendings = end, append(o.sendings, sending{end, now})
+	}
+	return append(w.Uint(uint64(from)), o.unacked[from-o.acked:end-o.acked]...)
+}
+
+// acknowledge reports whether it made room for bytes that are waiting.
+func (o *outbox) acknowledge(now mono.Time, received int64, rtt time.Duration) bool {
+	if received <= o.acked || received > o.end() {
+		return false
+	}
+	o.unacked = o.unacked[received-o.acked:]
+	o.acked, o.sent = received, max(o.sent, received)
+	// The next bytes' round trip began when they left, and not with this acknowledgement. But while
+	// acknowledgements keep coming, those bytes are more likely queued than lost.
+	if o.sendings = slices.DeleteFunc(o.sendings, func(f sending) bool { return f.end <= received }); len(o.sendings) > 0 {
+		o.resendAt = max(o.sendings[0].at.Add(resendAfter(rtt)), now.Add(resendSlack))
+	}
+	return o.sent < o.end()
+}
+
+func resendAfter(rtt time.Duration) time.Duration {
+	if rtt == 0 {
+		return LocalHeartbeat
+	}
+	return rtt + resendSlack
+}
+
+type inbox struct {
+	received int64
+	partial  []byte  // the start of a message
+	ahead    []chunk // beyond a gap, by offset
+}
+
+type chunk struct {
+	offset int64
+	data   []byte
+}
+
+func (in *inbox) receive(offset int64, data []byte, deliver func([]byte)) {
+	if offset < 0 || offset > in.received+messageWindow {
+		return
+	}
+	if offset > in.received {
+		i, found := slices.BinarySearchFunc(in.ahead, offset, func(c chunk, offset int64) int { return int(c.offset - offset) })
+		if !found {
+			in.ahead = slices.Insert(in.ahead, i, chunk{offset, slices.Clone(data)})
+		}
+		return
+	}
+	in.take(chunk{offset, data})
+	for len(in.ahead) > 0 && in.ahead[0].offset <= in.received {
+		in.take(in.ahead[0])
+		in.ahead = slices.Delete(in.ahead, 0, 1)
+	}
+	rest := in.partial
+	for {
+		r := pack.NewReader(rest)
+		message := r.Bytes()
+		if !r.OK() {
+			break
+		}
+		rest = r.Rest()
+		deliver(message)
+	}
+	in.partial = append(in.partial[:0], rest...)
+}
+
+func (in *inbox) take(c chunk) {
+	if known := in.received - c.offset; known < int64(len(c.data)) {
+		in.partial = append(in.partial, c.data[known:]...)
+		in.received += int64(len(c.data)) - known
+	}
+}

@@ -1,0 +1,170 @@
+package link
+
+import (
+	"encoding/binary"
+	"time"
+
+	"trunkline/internal/backbone/parity"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/base/window"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// class is a packet's priority; the lowest goes first.
+type class uint8
+
+const (
+	classAudio class = iota
+	classBase
+	classBaseReplay // a newcomer's second of backlog must not hold up the streams that play
+	classSpeaker
+	classOther
+	classCount
+)
+
+const (
+	// A packet that has waited this long is no use to anybody.
+	maxQueueWait = 700 * time.Millisecond
+	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
+	// all else that it does with a packet.
+	tileBeat = mono.Time(16 * time.Millisecond)
+	// Padding never takes a packet beyond wire.MaxDatagram.
+	padLengthSize = 2
+	mostPadded    = wire.MaxDatagram - wire.MediaStart - wire.MediaHeaderSize - padLengthSize - wire.TagSize
+)
+
+func classOf(header *wire.MediaHeader) class {
+	switch {
+	case header.Kind == media.Microphone:
+		return classAudio
+	case header.Layer == protocol.Low && header.Replay:
+		return classBaseReplay
+	case header.Layer == protocol.Low:
+		return classBase
+	case header.Floor:
+		return classSpeaker
+	}
+	return classOther
+}
+
+// queued is a media packet, or else a row of parity over repair.
+type queued struct {
+	header  wire.MediaHeader
+	payload []byte
+	repair  run
+	at      mono.Time
+}
+
+// run is a range of link seqs.
+type run struct{ first, end int64 }
+
+// queue holds what the pacer has not let out, so that the relay and not the trunk picks what waits.
+type queue [classCount]window.Window[queued]
+
+func (q *queue) push(c class, item queued) { *q[c].Cover(q[c].End()) = item }
+
+func (q *queue) pop() (item queued, ok bool) {
+	for c := range q {
+		if line := &q[c]; line.Len() > 0 {
+			item = *line.At(line.First())
+			line.DropBefore(line.First() + 1)
+			return item, true
+		}
+	}
+	return item, false
+}
+
+// SendMedia queues a packet. The payload must not change afterwards.
+func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte) {
+	l.queue.push(classOf(header), queued{header: *header, payload: payload, at: now})
+	// A keyframe that waited could reach a relay after a client that has had it, and be taken for new.
+	if l.trunk || header.Key || header.Floor || header.Replay || header.Layer == protocol.High || header.Kind != media.Camera {
+		l.wakeAt(l.pacer.Next())
+	} else {
+		l.wakeAt(now - now%tileBeat + tileBeat)
+	}
+}
+
+// Hurry sends the media that is queued without waiting for company.
+func (l *Link) Hurry() { l.wakeAt(l.pacer.Next()) }
+
+// Flushed reports whether all media that was given to the link has left.
+func (l *Link) Flushed() bool { return l.queueDue() == mono.Never }
+
+func (l *Link) queueDue() mono.Time {
+	for c := range l.queue {
+		if l.queue[c].Len() > 0 {
+			return l.pacer.Next()
+		}
+	}
+	return mono.Never
+}
+
+// longest is the size of the longest payload that waits.
+func (q *queue) longest() (size int) {
+	for c := range q {
+		for i := q[c].First(); i < q[c].End(); i++ {
+			size = max(size, len(q[c].At(i).payload))
+		}
+	}
+	return size
+}
+
+func (l *Link) flushMedia(now mono.Time) {
+	padTo := 0
+	if !l.trunk {
+		padTo = l.queue.longest()
+	}
+	for l.pacer.Ready(now) {
+		if l.guard.wantsRow(now) {
+			l.sendParity(now, l.sent.recent(now), true)
+			continue
+		}
+		item, ok := l.queue.pop()
+		if !ok {
+			break
+		}
+		l.header = item.header
+		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
+			l.budgetNew = true
+		}
+		switch waited := now.Sub(item.at); {
+		case waited > maxQueueWait:
+		case item.repair != run{}:
+			l.sendParity(now, item.repair, false)
+		case waited == 0 || l.handler.Carries(&l.header):
+			l.sendMedia(now, &l.header, item.payload, padTo)
+		}
+	}
+	l.pacer.SetBacklog(l.queueDue() != mono.Never)
+	l.wakeAt(max(l.pacer.Next(), min(l.queueDue(), l.guard.due())))
+}
+
+// Inside a region bandwidth is cheap and sends are not. So packets that leave together are padded to
+// one size, which makes them one segmented send. Each ends in the length of its padding.
+func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte, padTo int) {
+	seq := l.sent.End()
+	packet := header.Append(append(l.begin(wire.Media), byte(seq>>8), byte(seq)))
+	*l.sent.Cover(seq) = sentPacket{
+		Symbol: parity.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
+		at:     now,
+	}
+	l.sent.owed = max(0, l.sent.owed-1)
+	if l.trunk {
+		l.guard.protect(now, header, l.transmit(now, packet, payload))
+		return
+	}
+	pad := max(0, min(padTo, mostPadded)-len(payload))
+	l.transmit(now, packet, pack.Writer(append(append(l.scratch.body[:0], payload...), padding[:pad]...)).Uint16(uint16(pad)))
+}
+
+func unpad(padded []byte) (payload []byte, ok bool) {
+	end := len(padded) - padLengthSize
+	if end >= 0 {
+		end -= int(binary.BigEndian.Uint16(padded[end:]))
+	}
+	return padded[:max(0, end)], end >= 0
+}

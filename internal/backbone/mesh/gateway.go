@@ -1,0 +1,220 @@
+package mesh
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/sys/mono"
+)
+
+// One pair of relays runs each trunk.
+//
+// A few relays on each side keep idle links across it, and tell their region about them. From
+// those reports every relay picks the best pair by the same rule, and the one that finds itself
+// in it offers to its peer. A link is active when both ends have offered.
+//
+// A relay offers only while no other of its part does, and takes an offer back only by closing the
+// link. So a second link needs both ends of the first to have closed it, or to be cut off from
+// their regions. No term is stored, and an empty disk changes nothing.
+
+// A link that becomes active within inheritSpan of a wide one need not measure the trunk first.
+const inheritSpan = time.Second
+
+type trunk struct {
+	far        int      // the other region
+	leads      bool     // this side's offers settle a disagreement
+	ranked     []*Relay // the far relays, best first
+	byName     []*Relay
+	rank       map[*Relay]uint64
+	pairs      []pair
+	gateway    *Relay    // this side's end of the active link
+	lastUsed   mono.Time // the latest that an earlier link may have sent media
+	chosen     *Peer     // this relay's link, if it is in the best pair
+	handedOver mono.Time // when this relay last did that
+	farGateway *Relay    // the other end of the active link, or of the last
+	// lostAt is when a gateway last fell silent, and lostWith is the relay that it was linked with.
+	lostAt     mono.Time
+	lostWith   *Relay
+	contested  bool      // see noteOtherLinks
+	farSplitAt mono.Time // when the far part last lacked some of its region
+	farWholeAt mono.Time // and when every link last said that it had all
+	spurns     bool      // the far side last said that it favours another part
+	spurnsNow  bool      // a live link says so
+	mergedAt   mono.Time // when a part at either end last grew
+	merging    bool      // see noteMerging
+	hopeUntil  mono.Time // see noteHope
+	wideAt     mono.Time // when an active link was last reported to be wide
+	dialled    int
+	cost       cost
+	reached    places // the greatest far part that this part has links with
+	reachedAt  mono.Time
+}
+
+// pair is a live link across a trunk, at any relay of this part.
+type pair struct {
+	near *Relay
+	crossing
+	draining bool
+}
+
+// weight is zero unless the link is active. Of two that are, the one that joined more relays stays.
+func (p *pair) weight() uint64 {
+	if p.offered && p.accepted {
+		return 1 + p.joins
+	}
+	return 0
+}
+
+// rank orders the relays at both ends of a trunk.
+func (m *Mesh) rank(t *trunk) {
+	near, far, names := m.self.Region, t.far, m.roster.names
+	t.leads, t.byName, t.rank = names[near] < names[far], m.roster.regions[far], map[*Relay]uint64{}
+	// A rendezvous hash spreads a region's trunks over its relays.
+	for _, ends := range [][2]int{{near, far}, {far, near}} {
+		for _, relay := range m.roster.regions[ends[0]] {
+			hash := sha256.Sum256(pack.Writer(nil).Text(relay.Name).Text(names[ends[1]]))
+			t.rank[relay] = binary.BigEndian.Uint64(hash[:])
+		}
+	}
+	t.ranked = slices.SortedFunc(slices.Values(m.roster.regions[far]), func(a, b *Relay) int { return cmp.Compare(t.rank[a], t.rank[b]) })
+}
+
+func (m *Mesh) trunkTo(region int) *trunk {
+	for _, t := range m.trunks {
+		if t.far == region {
+			return t
+		}
+	}
+	return nil
+}
+
+func (m *Mesh) activate(now mono.Time, peer *Peer) {
+	if peer.mine.offer && peer.theirs.offer && !peer.carrying {
+		m.carry(now, peer)
+	}
+}
+
+// elect makes and withdraws this relay's offer on one trunk.
+func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
+	best := t.best()
+	outranked = outranked || m.hasGreaterTwin(t, best)
+	var preferred *Peer
+	if best != nil && best.near == m.self {
+		preferred = m.peerOf(best.far)
+	}
+	if t.chosen = preferred; outranked {
+		t.chosen = nil
+	} else if leaver := m.leaver(now, t, best, preferred); leaver != nil {
+		t.chosen = leaver
+	}
+	if t.chosen != nil && t.chosen.theirs.yields {
+		t.chosen = nil // an advert would make the far part's last one seem true
+	}
+	heard, _ := m.links(now, m.self.Region)
+	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
+	t.noteHope(now, best != nil && !outranked)
+	kept := m.standbyLinks(t)
+	for _, peer := range slices.Clone(m.peers) {
+		if peer.trunk != t {
+			continue
+		}
+		withdrawn := peer.mine.offer && peer != t.chosen
+		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard, parting: peer.parting}
+		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
+		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
+		if !t.merging {
+			peer.joins = uint64(m.part.count() + peer.theirs.part.count())
+		}
+		mine.others, mine.spurns = t.rivalsOf(peer, best)
+		if mine != peer.mine && (!withdrawn || mine.spurns) {
+			mine.offer = mine.offer || withdrawn // only the close takes it back
+			peer.mine, m.changed = mine, true
+			m.sendGreeting(peer)
+			m.activate(now, peer)
+		}
+		if withdrawn && mine.spurns {
+			peer.Link.Flush(now) // or that part would keep its other trunks until it had dialled again
+		}
+		if withdrawn {
+			m.hangUp(now, peer)
+			m.farewells = append(m.farewells, farewell{peer.Link, firstRepeat, now.Add(firstRepeat)})
+		}
+	}
+}
+
+// gatherPairs reads the part's reports, and notes when a gateway stops.
+func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
+	wasUp, previous, farPrevious, actives := len(t.pairs) > 0, t.gateway, t.farGateway, 0
+	before := slices.Clone(t.pairs)
+	t.pairs, t.gateway = t.pairs[:0], nil
+	for near := range m.roster.each(m.self.Region, m.part) {
+		status := m.statusOf(near)
+		for _, c := range status.crossings {
+			if c.far.Region != t.far {
+				continue
+			}
+			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
+			if !c.offered || !c.accepted {
+				continue
+			}
+			if c.wide {
+				t.wideAt = now
+			}
+			if actives++; t.gateway != m.self {
+				t.gateway, t.farGateway = near, c.far
+			}
+		}
+	}
+	switch {
+	case previous == nil || previous == m.self || previous == t.gateway:
+	case m.part.has(previous):
+		t.lastUsed = now
+	default: // it has been silent for a lease
+		t.lastUsed, t.lostAt = max(t.lastUsed, now.Add(-link.Lease)), now
+		t.lostWith = farPrevious
+	}
+	m.noteOtherLinks(now, t, actives)
+	if wasUp && len(t.pairs) == 0 {
+		t.cost.wentDown(now)
+	} else if !wasUp && len(t.pairs) > 0 {
+		t.cost.cameUp(now)
+	}
+	t.noteReached(now)
+	t.noteMerging(now, before)
+}
+
+// best is the pair that should run the trunk, or nil. Both sides reach the same answer.
+func (t *trunk) best() *pair {
+	var best *pair
+	for i := range t.pairs {
+		p := &t.pairs[i]
+		outnumbered := !t.merging && slices.ContainsFunc(t.pairs, func(q pair) bool {
+			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.claimant().beats(p.claimant(), t.byName)
+		})
+		if !outnumbered && (best == nil || slices.Compare(t.merit(p), t.merit(best)) < 0) {
+			best = p
+		}
+	}
+	return best
+}
+
+// merit sorts the better pair first: one that stays, the incumbent, the leading side's offer, the other's, then by rank.
+func (t *trunk) merit(p *pair) []uint64 {
+	unless := func(good bool) uint64 {
+		if good {
+			return 0
+		}
+		return 1
+	}
+	leader, follower, proposed := p.near, p.far, p.offered
+	if !t.leads {
+		leader, follower, proposed = p.far, p.near, p.accepted
+	}
+	return []uint64{unless(!p.draining), math.MaxUint64 - p.weight(), unless(proposed), unless(p.offered || p.accepted), t.rank[leader], t.rank[follower]}
+}

@@ -1,0 +1,222 @@
+// Package mesh is one relay's view of the cluster, as a state machine. It keeps links to the rest of
+// its region, elects one gateway pair for each trunk, shares link state, and answers one question
+// for the layer above: which link leads towards a given relay. It knows nothing of meetings.
+package mesh
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// tick paces dialling and the other periodic work.
+	tick = 100 * time.Millisecond
+	// warmUp keeps a relay that has just started, or woken, off the trunks until it has met its
+	// region. Otherwise it would look like a part that has split off.
+	warmUp = 300 * time.Millisecond
+)
+
+// Config is what a Mesh needs.
+type Config struct {
+	Layout *cluster.Layout
+	Self   cluster.RelayID
+	// Keys are all accepted. The first opens links.
+	Keys []cluster.Key
+	// Random must be unpredictable, except in a simulation.
+	Random *rand.ChaCha8
+	// WallOffset, added to a mono.Time, gives Unix time. It only seeds versions, so it may be wrong.
+	WallOffset time.Duration
+	// Transmit sends a packet, and must not keep it.
+	Transmit func(to cluster.RelayID, packet []byte)
+	// Datagram delivers what another relay gave to SendDatagram. It must not keep the payload.
+	Datagram func(from cluster.RelayID, payload []byte)
+	// Undeliverable, unless nil, tells that a datagram was dropped because no path leads to its relay.
+	Undeliverable func(to cluster.RelayID)
+	Log           *slog.Logger
+}
+
+// Upper is the layer above. It sees only the links that may carry media: those inside the region,
+// and the one active link of each trunk.
+type Upper interface {
+	PeerUp(now mono.Time, peer *Peer)
+	PeerDown(now mono.Time, peer *Peer)
+	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
+	// and the peer may have ignored what named relays that it did not know.
+	PeerReloaded(peer *Peer)
+	// RoutesChanged says that NextHop, Reachable or Hears may have new answers.
+	RoutesChanged(now mono.Time)
+	// Message delivers a message whose first byte is FirstUpperKind or more.
+	Message(now mono.Time, from *Peer, message []byte)
+	Media(now mono.Time, from *Peer, header *wire.MediaHeader, payload []byte)
+	// Carries is link.Handler's method of that name.
+	Carries(to *Peer, header *wire.MediaHeader) bool
+}
+
+// Mesh is the state machine. After any input, call Settle and then Flush.
+type Mesh struct {
+	config  Config
+	upper   Upper
+	roster  roster
+	digest  uint32 // of the layout
+	self    *Relay
+	scratch link.Scratch
+
+	peers     []*Peer
+	farewells []farewell
+	byLinkID  map[uint16]*Peer
+	halves    map[cluster.RelayID]link.Half // ready for the next handshake
+
+	records  ordered.Map[recordKey, *record]
+	numbered int    // the records that there have ever been
+	part     places // the relays of this region that can be reached inside it, this one included
+	trunks   []*trunk
+	routes   routes
+
+	draining   bool
+	awake      mono.Time // since when this relay has been running without a pause
+	warm       bool
+	lastSettle mono.Time
+	nextTick   mono.Time
+	changed    bool      // links or records, since the last Settle
+	connected  []int     // the regions that trunks join to this one, itself included
+	whole      bool      // every relay of those can be reached
+	greatest   bool      // no other company of relays can be greater
+	fence      mono.Time // see Fence
+	minority   mono.Time // since when too few can, or zero
+	warned     mono.Time
+	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
+	unknown    bool      // see shunned
+
+	company        protocol.Company
+	reach          reach // of the part
+	partSince      mono.Time
+	outrankedUntil mono.Time // it lapses when the part changes
+}
+
+// New returns the mesh of a relay that has just started.
+func New(now mono.Time, config Config, upper Upper) *Mesh {
+	m := &Mesh{
+		config: config, upper: upper,
+		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]link.Half{},
+		awake: now, lastSettle: now, fence: mono.Never, changed: true,
+	}
+	m.roster.load(config.Layout)
+	m.self = m.roster.byID[config.Self]
+	m.part = m.self.only()
+	m.routes.due = mono.Never
+	m.loadLayout(now, config.Layout)
+	return m
+}
+
+// Self is this relay.
+func (m *Mesh) Self() *Relay { return m.self }
+
+// Relay returns a relay of the cluster, or nil.
+func (m *Mesh) Relay(id cluster.RelayID) *Relay { return m.roster.byID[id] }
+
+// RegionName names the region with this number.
+func (m *Mesh) RegionName(region int) string { return m.roster.names[region] }
+
+// Version returns a version above last. One from after a restart is above those from before, if the clock is right.
+func (m *Mesh) Version(now mono.Time, last uint64) uint64 {
+	return max(last+1, uint64(max(0, now.Add(m.config.WallOffset)))/uint64(time.Millisecond))
+}
+
+// Receive takes a packet from the link socket, and may change it. arrived is when the system got it.
+func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
+	prefix, err := wire.ParsePrefix(packet)
+	switch {
+	case err != nil:
+		m.warn(now, packet, err)
+	case prefix.Type == wire.Hello:
+		m.receiveHello(now, packet)
+	default:
+		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
+			peer.Link.Receive(now, arrived, prefix, packet)
+		}
+	}
+}
+
+// Settle ends dead links, and brings gateways and routes up to date.
+func (m *Mesh) Settle(now mono.Time) {
+	if now.Sub(m.lastSettle) > link.Lease {
+		m.awake, m.warm, m.minority = now, false, 0
+	}
+	m.lastSettle = now
+	for i := len(m.peers) - 1; i >= 0; i-- {
+		if peer := m.peers[i]; !peer.Link.Alive(now) {
+			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
+		} else if peer.partingSince != 0 {
+			m.advanceParting(now, peer)
+		}
+	}
+	ticked := now >= m.nextTick
+	if ticked {
+		m.nextTick = now - now%mono.Time(tick) + mono.Time(tick)
+		m.reconsider(now)
+		m.dial(now)
+		m.compareFiles(now)
+	}
+	rerouted := false
+	for m.changed {
+		m.changed, rerouted = false, true
+		m.reconsider(now)
+	}
+	if now >= m.routes.due {
+		m.findPaths()
+		rerouted = true
+	}
+	if rerouted {
+		m.findHops()
+		m.judgeStanding(now)
+		m.upper.RoutesChanged(now)
+	}
+	if rerouted || ticked {
+		m.spread(now, rerouted)
+	}
+}
+
+func (m *Mesh) reconsider(now mono.Time) {
+	m.findPart(now)
+	m.warm = m.warm || m.part == m.roster.whole(m.self.Region) || now.Sub(m.awake) >= warmUp
+	if m.unknown = m.shunned(); m.unknown {
+		m.leaveTrunks(now)
+	}
+	for _, t := range m.trunks {
+		m.gatherPairs(now, t)
+	}
+	m.reach = m.ownReach(now)
+	outranked := m.outranked(now)
+	for _, t := range m.trunks {
+		m.elect(now, t, outranked)
+	}
+	m.originate(now)
+}
+
+// Flush sends what is due, and returns when Settle must next be called.
+func (m *Mesh) Flush(now mono.Time) mono.Time {
+	deadline := min(m.nextTick, m.routes.due, m.repeatCloses(now))
+	for _, peer := range m.peers {
+		peer.Link.Flush(now)
+		deadline = min(deadline, peer.Link.Deadline())
+		if peer.partingSince != 0 {
+			deadline = min(deadline, now.Add(partingPoll))
+		}
+	}
+	return deadline
+}
+
+// Close ends every link, so that the neighbours need not wait out their leases.
+func (m *Mesh) Close(now mono.Time) {
+	for len(m.peers) > 0 {
+		m.hangUp(now, m.peers[0])
+	}
+}

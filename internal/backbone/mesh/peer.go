@@ -1,0 +1,222 @@
+package mesh
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// The first byte of a message says what it is.
+const (
+	kindGreeting = iota
+	kindStatus
+	kindAdvert
+	kindLegend
+	// FirstUpperKind and above belong to the Upper layer.
+	FirstUpperKind = 16
+)
+
+var errStranger = errors.New("hello is between relays that this cluster file does not link")
+
+// Peer is one link to a neighbour. The next link to that neighbour is another Peer.
+type Peer struct {
+	*Relay
+	Link *link.Link
+	// FreshFrom is set on a trunk: what this relay had before then may have crossed on another link.
+	FreshFrom mono.Time
+
+	mesh     *Mesh
+	linkID   uint16
+	trunk    *trunk // nil inside the region
+	since    mono.Time
+	carrying bool
+	told     []uint64 // the versions that it has, by the records' numbers
+	legend   *legend
+	glossary glossary
+
+	// On a trunk:
+	mine, theirs            greeting
+	greeted                 bool
+	greeting                []byte // theirs, as it came
+	joins                   uint64 // see crossing
+	parting                 parting
+	partingSince, stoppedAt mono.Time
+}
+
+// OnTrunk reports whether the neighbour is in another region.
+func (p *Peer) OnTrunk() bool { return p.trunk != nil }
+
+func (m *Mesh) peerOf(relay *Relay) *Peer {
+	for _, peer := range m.peers {
+		if peer.Relay == relay {
+			return peer
+		}
+	}
+	return nil
+}
+
+func (m *Mesh) half(relay *Relay) link.Half {
+	half, ok := m.halves[relay.ID]
+	if !ok || m.byLinkID[half.LinkID] != nil {
+		binary.BigEndian.PutUint64(half.Nonce[:], m.config.Random.Uint64())
+		binary.BigEndian.PutUint64(half.Nonce[8:], m.config.Random.Uint64())
+		half.LinkID = uint16(m.config.Random.Uint64())
+		m.halves[relay.ID] = half
+		return m.half(relay)
+	}
+	return half
+}
+
+func (m *Mesh) dial(now mono.Time) {
+	for _, relay := range m.roster.regions[m.self.Region] {
+		if relay != m.self && m.peerOf(relay) == nil {
+			m.open(relay)
+		}
+	}
+	for _, t := range m.trunks {
+		m.tendStandbys(now, t)
+	}
+}
+
+func (m *Mesh) open(relay *Relay) {
+	m.config.Transmit(relay.ID, link.Open(m.config.Keys[0], m.self.ID, relay.ID, m.half(relay)))
+}
+
+func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
+	hello, err := link.ParseHello(packet, m.config.Keys)
+	if err != nil {
+		m.warn(now, packet, err)
+		return
+	}
+	relay := m.roster.byID[hello.From]
+	if relay == nil || relay == m.self || hello.To != m.self.ID || relay.Region != m.self.Region && m.trunkTo(relay.Region) == nil {
+		m.warn(now, packet, errStranger)
+		return
+	}
+	t := m.trunkTo(relay.Region)
+	if t != nil && (!m.warm || m.unknown || now.Sub(m.lastSettle) > link.Lease) {
+		return
+	}
+	half := m.half(relay)
+	reply, secrets := hello.Respond(half)
+	if reply != nil {
+		m.config.Transmit(relay.ID, reply)
+	}
+	if secrets == nil {
+		return
+	}
+	delete(m.halves, relay.ID)
+	if old := m.peerOf(relay); old != nil {
+		m.remove(now, old)
+		m.doubt(relay)
+	}
+	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now}
+	peer.Link = link.New(now, secrets, t != nil, (*handler)(peer), &m.scratch)
+	m.peers, m.byLinkID[half.LinkID] = append(m.peers, peer), peer
+	m.sendLegend(peer)
+	m.changed = m.changed || t != nil // so that the greeting goes with the confirm
+}
+
+func (m *Mesh) carry(now mono.Time, peer *Peer) {
+	peer.carrying, m.changed = true, true
+	if peer.trunk != nil {
+		peer.FreshFrom = peer.trunk.lastUsed
+		if now.Sub(peer.trunk.wideAt) < inheritSpan {
+			peer.Link.Inherit(now)
+		}
+		m.config.Log.Info("trunk taken", "peer", peer.Name)
+	}
+	m.upper.PeerUp(now, peer)
+}
+
+func (m *Mesh) hangUp(now mono.Time, peer *Peer) {
+	peer.Link.Close(now)
+	m.remove(now, peer)
+}
+
+func (m *Mesh) remove(now mono.Time, peer *Peer) {
+	m.peers = slices.DeleteFunc(m.peers, func(p *Peer) bool { return p == peer })
+	delete(m.byLinkID, peer.linkID)
+	m.changed = true
+	if !peer.carrying {
+		return
+	}
+	peer.carrying = false
+	if peer.trunk != nil {
+		peer.trunk.lastUsed = now
+	}
+	if peer.Stopped() {
+		peer.trunk.handedOver = now
+		m.config.Log.Info("trunk handed over", "peer", peer.Name)
+	} else {
+		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
+	}
+	m.upper.PeerDown(now, peer)
+}
+
+// handler is a Peer as its link sees it.
+type handler Peer
+
+func (h *handler) Transmit(packet []byte) { h.mesh.config.Transmit(h.ID, packet) }
+
+func (h *handler) Heard(now mono.Time) {
+	if h.trunk == nil {
+		h.mesh.carry(now, (*Peer)(h))
+	}
+}
+
+func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte) {
+	if h.carrying {
+		(*Peer)(h).translateTrail(&header.Trail)
+		h.mesh.upper.Media(now, (*Peer)(h), header, payload)
+	}
+}
+
+func (h *handler) Carries(header *wire.MediaHeader) bool {
+	return h.carrying && h.mesh.upper.Carries((*Peer)(h), header)
+}
+
+func (h *handler) Message(now mono.Time, message []byte) {
+	peer, r := (*Peer)(h), pack.NewReader(message)
+	switch kind := r.Byte(); {
+	case !r.OK():
+	case kind == kindGreeting && h.trunk != nil:
+		h.mesh.receiveGreeting(now, peer, r.Rest())
+	case kind == kindLegend:
+		h.mesh.receiveLegend(peer, &r)
+	case kind == kindStatus || kind == kindAdvert:
+		h.mesh.receiveRecord(now, peer, kind, &r)
+	case kind >= FirstUpperKind && h.carrying:
+		h.mesh.upper.Message(now, peer, message)
+	}
+}
+
+func (h *handler) Datagram(now mono.Time, datagram []byte) {
+	r := pack.NewReader(datagram)
+	if from, to, hops := cluster.RelayID(r.Uint32()), cluster.RelayID(r.Uint32()), r.Byte(); r.OK() {
+		h.mesh.route(now, from, to, hops, r.Rest())
+	}
+}
+
+// SendDatagram sends a payload of up to 1,200 bytes to any relay, with no promise that it arrives.
+func (m *Mesh) SendDatagram(now mono.Time, to cluster.RelayID, payload []byte) {
+	if relay := m.Relay(to); relay != nil && !m.Reachable(relay) && m.Joined(now) && m.config.Undeliverable != nil {
+		m.config.Undeliverable(to)
+	}
+	m.route(now, m.self.ID, to, wire.MaxPathHops, payload)
+}
+
+func (m *Mesh) route(now mono.Time, from, to cluster.RelayID, hopsLeft byte, payload []byte) {
+	if to == m.self.ID {
+		m.config.Datagram(from, payload)
+	} else if next := m.NextHop(m.Relay(to)); next != nil && hopsLeft > 0 {
+		header := make(pack.Writer, 0, 9+len(payload)).Uint32(uint32(from)).Uint32(uint32(to)).Byte(hopsLeft - 1)
+		next.Link.SendDatagram(now, append(header, payload...))
+	}
+}

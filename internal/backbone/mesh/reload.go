@@ -1,0 +1,80 @@
+package mesh
+
+import (
+	"slices"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// Reload takes a changed cluster file, which must have this relay in the same region as before.
+// Links that it still allows carry on.
+func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key) {
+	m.config.Keys = keys
+	for _, peer := range m.peers {
+		peer.Link.SetKeys(keys)
+	}
+	for _, relay := range m.roster.load(layout) {
+		relay.awaited = true
+	}
+	m.loadLayout(now, layout)
+	for _, peer := range slices.Clone(m.peers) {
+		if peer.gone || peer.trunk != nil && !slices.Contains(m.trunks, peer.trunk) {
+			m.hangUp(now, peer)
+		}
+	}
+	// What others have said may name relays that were not known then, or no longer are.
+	for key, record := range m.records.All() {
+		if key.origin.gone {
+			m.records.Delete(key)
+			continue
+		}
+		doubted := record.status.doubted
+		m.parse(key, record)
+		record.status.doubted = doubted
+	}
+	for _, peer := range m.peers {
+		if peer.greeted {
+			peer.theirs, _ = m.parseGreeting(peer, peer.greeting)
+		}
+		m.sendLegend(peer)
+		m.reacquaint(peer)
+	}
+	m.part &= m.roster.whole(m.self.Region)
+	m.changed, m.routes.due = true, now
+}
+
+// loadLayout makes the trunks those of a layout that the roster has loaded.
+func (m *Mesh) loadLayout(now mono.Time, layout *cluster.Layout) {
+	m.config.Layout, m.digest = layout, layout.Digest()
+	number := func(index int) int { return m.roster.number(layout.Regions[index].Name) }
+	var trunks []*trunk
+	for _, stated := range layout.Trunks {
+		ends := []int{number(stated.Between[0]), number(stated.Between[1])}
+		if end := slices.Index(ends, m.self.Region); end >= 0 {
+			far := ends[1-end]
+			t := m.trunkTo(far)
+			if t == nil {
+				t = &trunk{far: far, lastUsed: now}
+			}
+			m.rank(t)
+			trunks = append(trunks, t)
+		}
+	}
+	m.trunks, m.connected = trunks, nil
+	own := slices.IndexFunc(layout.Regions, func(r cluster.Region) bool { return r.Name == m.RegionName(m.self.Region) })
+	for _, index := range layout.Nearest(own) {
+		m.connected = append(m.connected, number(index))
+	}
+}
+
+// shunned reports whether a relay of this part does not have this one in its file. That relay cannot
+// see this one's trunks, and would open second links on them.
+func (m *Mesh) shunned() bool {
+	for relay := range m.roster.each(m.self.Region, m.part&^m.self.only()) {
+		if record := m.records.Get(recordKey{kindStatus, relay}); record != nil && !record.status.knows.has(m.self) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,218 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/sys/mono"
+)
+
+// The parts of a split region cannot exchange media, since no packet may come back to a region. So
+// one part gets all the trunks, and the clients of the others move there. Each part states its
+// reach, and every far side that has links with several favours the same one.
+const (
+	// outrankedSpan covers a new handshake, since taking an offer back closes the link that brought the news.
+	outrankedSpan = 700 * time.Millisecond
+	// relentSpan is what is left of that once the same far side has said otherwise.
+	relentSpan = 150 * time.Millisecond
+	// A link across a trunk is made within dialSpan and dialDelays one-way delays.
+	dialSpan, dialDelays = 250 * time.Millisecond, 4
+)
+
+// reach says what a part would join together. From the highest bits down it counts the regions
+// behind its trunks, the relays at both ends of them, and a tie-break that is the same at both ends.
+// It is zero for a whole region, and for a part that is too new to know.
+type reach uint64
+
+const reachRegion, reachRelay reach = 1 << 48, 1 << 34
+
+// claimant is one part of a region.
+type claimant struct {
+	part  places
+	reach reach
+}
+
+func (c claimant) beats(other claimant, byName []*Relay) bool {
+	if c.reach == other.reach || c.reach == 0 || other.reach == 0 {
+		return c.part.beats(other.part, byName)
+	}
+	return c.reach > other.reach
+}
+
+func (t *trunk) dialTime() time.Duration { return dialSpan + dialDelays*t.cost.delay }
+
+// noteReached keeps t.reached up to date. A far part outlasts its last link by the time to make
+// another, or the links that an election closes would change its outcome.
+func (t *trunk) noteReached(now mono.Time) {
+	var greatest places
+	for _, p := range t.pairs {
+		if p.farPart.beats(greatest, t.byName) {
+			greatest = p.farPart
+		}
+	}
+	if greatest&t.reached != 0 || greatest.beats(t.reached, t.byName) || now.Sub(t.reachedAt) > t.dialTime() {
+		t.reached, t.reachedAt = greatest, now
+	}
+}
+
+func (m *Mesh) ownReach(now mono.Time) (total reach) {
+	dialling := slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now.Sub(m.partSince) < t.dialTime() })
+	if dialling || m.part == m.roster.whole(m.self.Region) {
+		return 0
+	}
+	count := func(region int, set places) {
+		for i, relay := range m.roster.regions[region] {
+			if set.has(relay) {
+				// Squares favour low names, and keep {a-1, b-2} from a tie with {a-2, b-1}.
+				rank := reach(m.roster.namedFrom[region] - i)
+				total += reachRelay + rank*rank
+			}
+		}
+	}
+	count(m.self.Region, m.part)
+	var behind RegionSet
+	for _, t := range m.trunks {
+		if count(t.far, t.reached); t.reached != 0 {
+			behind |= m.roster.joined(t.far, AllRegions&^onlyRegion(m.self.Region))
+		}
+	}
+	return total + reach(behind.count())*reachRegion
+}
+
+// rivalsOf returns the other parts of a peer's region that this side has links with, and whether the best pair is with one.
+func (t *trunk) rivalsOf(peer *Peer, best *pair) (others claimant, favoured bool) {
+	for _, p := range t.pairs {
+		if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
+			others = claimant{others.part | p.farPart, max(others.reach, p.farReach)}
+			favoured = favoured || best != nil && p.far == best.far && !t.merging
+		}
+	}
+	return others, favoured
+}
+
+// outranked reports whether the far side of some trunk favours another part of this region. Then
+// this part gives up all trunks, so that its clients move there.
+func (m *Mesh) outranked(now mono.Time) bool {
+	var beaten, winning bool
+	for _, t := range m.trunks {
+		spurns := false
+		for _, p := range t.pairs {
+			if p.others.part == 0 || p.others.part&m.part != 0 {
+				continue
+			}
+			loses := m.losesTo(p.others)
+			spurns, winning = spurns || loses && p.spurned, winning || !loses && !p.spurned
+		}
+		if t.spurns && !spurns && len(t.pairs) > 0 && m.outrankedUntil != 0 {
+			m.outrankedUntil = min(m.outrankedUntil, now.Add(relentSpan))
+		}
+		t.spurnsNow = spurns
+		t.spurns, beaten = spurns || t.spurns && len(t.pairs) == 0, beaten || spurns
+	}
+	if beaten {
+		m.giveWay(now)
+	} else if m.outrankedUntil != 0 && (winning || now >= m.outrankedUntil) {
+		m.outrankedUntil, m.changed = 0, true
+	}
+	return m.outrankedUntil != 0
+}
+
+func (m *Mesh) losesTo(other claimant) bool {
+	return other.part&m.part == 0 && other.beats(claimant{m.part, m.reach}, m.roster.regions[m.self.Region])
+}
+
+func (m *Mesh) giveWay(now mono.Time) {
+	if m.outrankedUntil == 0 {
+		m.changed = true
+		m.config.Log.Info("the region is split, and another part gets its trunks")
+	}
+	m.outrankedUntil = now.Add(outrankedSpan)
+}
+
+// noteOtherLinks moves t.lastUsed on when another part's link may be carrying the trunk's media: it is
+// not known to have died, or it is seen beside this part's as a split heals.
+func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
+	contested := actives > 1
+	for _, p := range t.pairs {
+		contested = contested || t.gateway == nil && p.others.part&^m.part != 0
+		if p.farPart != m.roster.whole(t.far) {
+			t.farSplitAt = now
+		}
+		// Two gateways that fall silent together are more likely cut off than dead.
+		if t.lostWith != nil && !p.farPart.has(t.lostWith) {
+			t.lostWith = nil
+			t.mayHaveCarried(max(t.lastUsed, t.lostAt))
+		}
+	}
+	if len(t.pairs) > 0 && t.farSplitAt != now {
+		t.farWholeAt = now
+	}
+	if contested || t.contested {
+		t.mayHaveCarried(now)
+	}
+	if t.contested = contested; t.gateway != nil && now.Sub(t.lostAt) > meetCluster {
+		t.lostWith = nil
+	}
+}
+
+// noteMerge is told that relays have joined this part. Where the far region was split too, they may
+// have had a link of their own, and have closed it before any report of it could arrive.
+func (m *Mesh) noteMerge(now mono.Time) {
+	for _, t := range m.trunks {
+		if t.mergedAt = now; now.Sub(t.farSplitAt) < link.Lease {
+			t.mayHaveCarried(now)
+		}
+	}
+}
+
+// noteMerging suspends the choice between far parts while they may be one again. As a split heals, the two
+// ends of a trunk learn of it at different moments, and each would close the link that the other keeps.
+func (t *trunk) noteMerging(now mono.Time, before []pair) {
+	for _, p := range t.pairs {
+		if slices.ContainsFunc(before, func(q pair) bool { return q.far == p.far && q.near == p.near && p.farPart&^q.farPart != 0 }) {
+			t.mergedAt = now
+		}
+	}
+	t.merging = now.Sub(t.mergedAt) < tick+2*t.cost.delay
+}
+
+func (t *trunk) mayHaveCarried(until mono.Time) {
+	if t.lastUsed = until; t.chosen != nil {
+		t.chosen.FreshFrom = until
+	}
+}
+
+// mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the
+// other two parts may have a link too, and only a third region can tell which pair is to give way.
+func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
+	t, far := peer.trunk, peer.theirs.part&^peer.theirs.unheard
+	if m.part == m.roster.whole(m.self.Region) || far == m.roster.whole(t.far) {
+		return false
+	}
+	mayCarryOn := t.farGateway != nil && !far.has(t.farGateway) && now.Sub(t.lostAt) < meetCluster
+	if !mayCarryOn && 2*(m.part.count()+far.count()) > len(m.roster.regions[m.self.Region])+len(t.ranked) {
+		return false
+	}
+	since := now.Sub(min(m.partSince, t.farWholeAt))
+	return slices.ContainsFunc(m.trunks, func(other *trunk) bool { return other != t && since < other.dialTime() })
+}
+
+// otherParts returns the other parts of this region that are joined to this one through other regions,
+// and whether one of them is greater. No far side need have links with both.
+func (m *Mesh) otherParts() (all places, greater bool) {
+	if m.part == m.roster.whole(m.self.Region) {
+		return 0, false
+	}
+	for _, t := range m.trunks {
+		for _, p := range t.pairs {
+			all |= p.others.part
+		}
+		for _, far := range t.ranked {
+			if near, _ := m.otherLink(far); near != 0 {
+				all, greater = all|near, greater || near.beats(m.part, m.roster.regions[m.self.Region])
+			}
+		}
+	}
+	return all, greater
+}

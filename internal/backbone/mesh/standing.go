@@ -1,0 +1,157 @@
+package mesh
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// strandedAfter is how long a relay must be cut off before it says so. It outlasts the healing of a crash next door.
+	strandedAfter = 250 * time.Millisecond
+	// strandedBy is how long it may put that off while trunks are changing hands.
+	strandedBy = time.Second
+	// meetCluster is how long a relay that has started or woken gets to find the others.
+	meetCluster = 1200 * time.Millisecond
+)
+
+// Stranded reports whether this relay's clients would be better off elsewhere: another part of its
+// region has the trunks, or more relays may be together without it and it is alone or lacks some of its region.
+func (m *Mesh) Stranded(now mono.Time) bool {
+	waited := now.Sub(m.minority)
+	if m.minority == 0 || waited < strandedAfter || now.Sub(m.awake) < meetCluster {
+		return false
+	}
+	if waited >= strandedBy {
+		return true
+	}
+	if m.outrankedUntil != 0 { // the far side may have spoken of a link that was about to end
+		return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.spurnsNow })
+	}
+	wait := strandedAfter
+	if slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 }) {
+		for _, t := range m.trunks { // one trunk works, so the others get the time to be taken and advertised
+			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
+		}
+	}
+	return waited >= wait && !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now < t.hopeUntil })
+}
+
+// noteHope moves t.hopeUntil on while a pair is about to take the trunk.
+func (t *trunk) noteHope(now mono.Time, usable bool) {
+	if usable && t.gateway == nil {
+		t.hopeUntil = now.Add(tick + 2*t.cost.delay + pathDelay)
+	}
+}
+
+// Apart reports whether more relays may be together without this one. It may still keep its clients.
+func (m *Mesh) Apart() bool { return !m.greatest }
+
+// Company is what this relay reaches.
+func (m *Mesh) Company() protocol.Company { return m.company }
+
+// Joined reports whether this relay has found its place in the cluster, or has had the time to.
+func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >= meetCluster }
+
+// company is some relays that are, or may be, in reach of each other.
+type company struct {
+	size   int
+	lowest string // name
+}
+
+func (c *company) add(other company) {
+	if c.size == 0 || other.size > 0 && other.lowest < c.lowest {
+		c.lowest = other.lowest
+	}
+	c.size += other.size
+}
+
+// beats is told how many more relays c has than the other in the regions that they split between them.
+func (c company) beats(other company, lead int) bool {
+	return cmp.Or(cmp.Compare(c.size, other.size), lead, cmp.Compare(other.lowest, c.lowest)) > 0
+}
+
+// shutOut reports whether some trunk has links that carry nothing. If that lasts, its far side has given way to a part that this one cannot reach.
+func (m *Mesh) shutOut() bool {
+	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 && t.gateway == nil })
+}
+
+// leavingRegions are the neighbours whose last relay is draining. What only they lead to is as good as lost.
+func (m *Mesh) leavingRegions() (leaving RegionSet) {
+	for _, t := range m.trunks {
+		if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return !p.farDraining || p.farPart.count() > 1 }) {
+			leaving |= onlyRegion(t.far)
+		}
+	}
+	return leaving
+}
+
+func (m *Mesh) judgeStanding(now mono.Time) {
+	var own company
+	var missing [wire.MaxRegions]company
+	var present [wire.MaxRegions]int
+	var reached, lacking RegionSet
+	var region places
+	leaving := m.leavingRegions()
+	lasting := m.roster.joined(m.self.Region, AllRegions&^leaving)
+	for _, number := range m.connected {
+		if leaving&onlyRegion(number) != 0 {
+			continue
+		}
+		for _, relay := range m.roster.regions[number] {
+			reachable := m.Reachable(relay)
+			if relay.awaited = relay.awaited && !reachable; relay.awaited {
+				continue // it may not have been started yet
+			}
+			if number == m.self.Region {
+				region |= relay.only()
+			}
+			if reachable && lasting&onlyRegion(number) != 0 {
+				own.add(company{1, relay.Name})
+				present[number]++
+				reached |= onlyRegion(number)
+			} else {
+				missing[number].add(company{1, relay.Name})
+				lacking |= onlyRegion(number)
+			}
+		}
+	}
+	m.whole, m.company = lacking == 0, protocol.Company{Relays: own.size, Regions: reached.count()}
+	// The relays that are out of reach can be together only as far as trunks join their regions.
+	keeps := true
+	m.greatest = true
+	for lacking != 0 {
+		rival, lead := company{}, 0
+		joined := m.roster.joined(lacking.first(), lacking)
+		for number := range joined.each {
+			if rival.add(missing[number]); present[number] > 0 {
+				lead += present[number] - missing[number].size
+			}
+		}
+		// Clients that moved between equals would lose the other regions that they have.
+		even := own.size == rival.size && own.size > present[m.self.Region]
+		keeps = keeps && (even || own.beats(rival, lead))
+		m.greatest = m.greatest && keeps && (own.size > rival.size || joined.count() == 1)
+		lacking &^= joined
+	}
+	switch {
+	case m.holdsClients(keeps, own.size, region):
+		m.minority = 0
+	case m.minority == 0:
+		m.minority = now
+	}
+}
+
+// holdsClients is told whether the relay's company holds its own against the rest, its size, and the region's started relays.
+func (m *Mesh) holdsClients(keeps bool, size int, region places) bool {
+	others, greater := m.otherParts()
+	if m.outrankedUntil != 0 || greater {
+		return false
+	}
+	gathered := m.part | others
+	return keeps || (size > 1 || gathered.count() > 1) && gathered&region == region && !m.shutOut()
+}

@@ -1,0 +1,46 @@
+package mesh
+
+import (
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// warnEvery is rare enough that a flood of stray packets costs nothing.
+	warnEvery = 10 * time.Second
+	// reloadSpan is how long an operator gets to reload every relay.
+	reloadSpan = 3 * time.Second
+)
+
+// warn logs a stray packet. A hello names its sender, though nothing proves that name.
+func (m *Mesh) warn(now mono.Time, packet []byte, err error) {
+	if now.Sub(m.warned) <= warnEvery {
+		return
+	}
+	m.warned = now
+	from := "unknown"
+	if relay := m.Relay(link.ClaimedSender(packet)); relay != nil {
+		from = relay.Name
+	}
+	m.config.Log.Warn("ignoring a packet on the link port", "from", from, "cause", err)
+}
+
+// compareFiles logs a neighbour whose cluster file has long been another than this relay's.
+func (m *Mesh) compareFiles(now mono.Time) {
+	for _, peer := range m.peers {
+		if peer.legend == nil || peer.legend.digest == m.digest {
+			continue
+		}
+		if m.disagreeAt == 0 {
+			m.disagreeAt = now.Add(reloadSpan)
+		} else if now >= m.disagreeAt {
+			m.disagreeAt = now.Add(warnEvery)
+			m.config.Log.Warn("a neighbour's cluster file has other relays, regions or trunks: give all the same file, and reload",
+				"peer", peer.Name, "peer_epoch", peer.legend.epoch, "epoch", m.config.Layout.Epoch)
+		}
+		return
+	}
+	m.disagreeAt = 0
+}

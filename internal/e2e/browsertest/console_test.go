@@ -1,0 +1,97 @@
+package browsertest
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"trunkline/client"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+func openConsole(open opener, site string) *tab {
+	p := open(site + "/console")
+	p.do(helpers)
+	return p
+}
+
+func (p *tab) signIn(bearer string) {
+	p.await("button('Open the console')")
+	p.do("visible('#token')[0].value = %s", bearer)
+	p.press("Open the console")
+}
+
+func TestTheConsoleSeesFilesThatDifferWithinOneEpoch(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	p := openConsole(open, c.url("west-1"))
+	p.signIn(must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(t))
+	p.await("says('All is well')")
+
+	trunkless, _, _ := bytes.Cut(must(os.ReadFile(c.fleet.ClusterFile()))(t), []byte("trunks:"))
+	c.process("west-2").Kill()
+	if err := errors.Join(os.WriteFile(c.fleet.ClusterFile(), trunkless, 0o600), c.process("west-2").Start()); err != nil {
+		t.Fatal(err)
+	}
+	p.await("says('cluster files differ')")
+}
+
+func TestTheConsoleNeedsATokenAndKeepsTextAsText(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	person := func(name string, role token.Role, relay string) client.Config {
+		return client.Config{Relays: []string{c.url(relay)}, Token: c.token(name, role)}
+	}
+	speaker := must(relaytest.Speak(t.Context(), person(hostileName, token.Speaker, "east-1")))(t)
+	defer speaker.Close()
+	watcher := person(hostileName+"/?#", token.Audience, "west-2")
+	watcher.Slots, watcher.View = 1, &protocol.View{Stage: &protocol.Tile{Source: speaker.ID, Layer: protocol.Medium}}
+	defer must(relaytest.Watch(t.Context(), watcher))(t).Close()
+
+	p := openConsole(open, c.url("west-1"))
+	p.signIn(c.token("host", token.Host))
+	p.await("says('is not an admin token') && !says('east')")
+	p.screenshot("console-sign-in")
+	p.signIn(must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(t))
+	p.await("says('6 of 6') && says('How ' + %s + ' flows from east-1') && visible('#map .hop.medium').length", hostileName)
+	p.press(hostileName + "/?#")
+	p.await("/medium\\s+east-1 .*⇒ .*west-2/.test(visible('.slot')[0]?.innerText)")
+	p.expect(0, "document.querySelectorAll('img').length + visible('.demo').length")
+	p.expect(404, "(await fetch('../demo/kill', {method: 'POST'})).status")
+
+	c.process("east-2").Kill()
+	p.await("says('west-1 cannot reach east-2') && visible('#map .relay.bad').length === 1")
+	p.act(chromedp.EmulateViewport(360, 700, chromedp.EmulateMobile))
+	p.screenshot("console-phone")
+	p.expect(true, "document.documentElement.scrollWidth <= 360")
+	c.process("west-1").Kill()
+	p.await("says('This relay does not answer')")
+	p.press("Sign out")
+	p.await("button('Open the console') && !says('east')")
+}
+
+func TestTheDemosButtonsShowTreesHealAndLayersShed(t *testing.T) {
+	p := openConsole(startChromium(t), strings.TrimSuffix(startDemo(t), "/"))
+	p.act(chromedp.EmulateViewport(1400, 1000))
+	p.await("says('of 7') && visible('#map .hop').length >= 3 && says('held')")
+
+	p.do("visible('#victim')[0].value = 'europe-1'")
+	p.press("Kill relay")
+	const relay = "visible('#map .relay').find((node) => node.textContent.startsWith('europe-1'))"
+	const hops = "visible('#map .hop').map((node) => node.textContent).join()"
+	p.await(relay + ".matches('.bad') && /→ europe-2/.test(" + hops + ") && !" + hops + ".includes('europe-1')")
+	p.await(relay + ".matches('.good')")
+
+	for _, trunk := range []string{"0", "1", "2"} { // so that every attendee is behind one, for some speaker
+		p.do("visible('#squeezed')[0].value = %s", trunk)
+		p.press("Squeeze trunk")
+	}
+	p.do("visible('#attendees button')[0].click()")
+	p.await("visible('#map .tag.warning').length && visible('#map .hop.shed').length && /The trunk from .* has no room/.test(visible('#attendee')[0].innerText)")
+	p.screenshot("console")
+}

@@ -1,0 +1,228 @@
+package browsertest
+
+import (
+	"bufio"
+	"os/exec"
+	"regexp"
+	"syscall"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
+
+	"trunkline/internal/signal/token"
+)
+
+// hostileName would load a picture and run a script if it were taken for markup.
+const hostileName = `<img src=x onerror=alert(1)>&amp;`
+
+// helpers see the page as a person does: by what is visible, and by the names of things.
+const helpers = `void Object.assign(window, {
+	visible: (selector) => [...document.querySelectorAll(selector)].filter((node) => node.checkVisibility()),
+	button: (name, within = "body") => visible(within + " button").find((node) => (node.ariaLabel ?? node.innerText) === name),
+	says: (text) => document.body.innerText.includes(text),
+	names: (selector) => visible(selector + " bdi").map((node) => node.textContent),
+	picture: (selector) => visible(selector + ".playing canvas")[0]?.toDataURL(),
+})`
+
+func (open opener) page(url string) *tab {
+	p := open(url)
+	p.do(helpers)
+	p.await("button('Join')")
+	return p
+}
+
+func (p *tab) press(name string) {
+	p.t.Helper()
+	p.await("button(%s)", name)
+	p.do("button(%s).click()", name)
+}
+
+func (p *tab) enter() *tab {
+	p.t.Helper()
+	p.press("Join")
+	p.await("button('Leave the meeting')")
+	return p
+}
+
+// stageMoves waits until the stage has a name and a picture that changes.
+func (p *tab) stageMoves(name string) {
+	p.t.Helper()
+	p.await("names('#stage')[0] === %s && (window.before = picture('#stage .tile'))", name)
+	p.await("names('#stage')[0] === %s && (picture('#stage .tile') ?? before) !== before", name)
+}
+
+func (c *cluster) invitation(name string, role token.Role, relay string) string {
+	return c.url(relay) + "/#token=" + c.token(name, role)
+}
+
+func TestAMeetingOnThePage(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	ada := open.page(c.invitation("Ada Okafor", token.Speaker, "east-1"))
+	ada.await("says('You join as Ada Okafor') && visible('video')[0]?.videoWidth && visible('select[name=camera]')[0]?.length === 3")
+	ada.expect("", "location.hash")
+	ada.screenshot("lobby")
+	// The second of Chromium's fake cameras films depth, which no encoder takes.
+	ada.do("(() => { const [list] = visible('select[name=camera]'); list.selectedIndex = 2; window.chosen = list.value; list.onchange(); })()")
+	ada.await("visible('video')[0].srcObject?.getTracks()[0].getSettings().deviceId === chosen")
+	ada.enter()
+
+	other := open.page(c.invitation(hostileName, token.Speaker, "west-1"))
+	other.press("Turn camera off")
+	other.await("button('Turn camera on')")
+	other.enter()
+	other.stageMoves("Ada Okafor")
+	ada.await("names('#stage')[0] === %s && says('2 people')", hostileName)
+	ada.expect(0, "document.querySelectorAll('#room img').length")
+	other.screenshot("speaker")
+
+	t.Log("by keyboard")
+	ada.act(chromedp.KeyEvent("m"))
+	other.await("visible('#stage [aria-label=muted]').length")
+	ada.act(chromedp.KeyEvent("m"))
+	other.await("!visible('#stage [aria-label=muted]').length")
+	ada.act(chromedp.KeyEvent("v"))
+	other.await("names('#stage')[0] === 'Ada Okafor' && !picture('#stage .tile')")
+	ada.act(chromedp.KeyEvent("v"))
+	other.stageMoves("Ada Okafor")
+	ada.act(chromedp.KeyEvent("s"))
+	other.stageMoves("Ada Okafor’s screen")
+	other.screenshot("screen")
+	for tabs := 0; eval[string](other, "document.activeElement.ariaLabel ?? ''") != "Pin Ada Okafor"; tabs++ {
+		if other.act(chromedp.KeyEvent(kb.Tab)); tabs > 20 {
+			t.Fatal("the tab key does not reach the pin")
+		}
+	}
+	other.act(chromedp.KeyEvent(kb.Enter))
+	other.stageMoves("Ada Okafor")
+	other.expect("Unpin Ada Okafor", "document.activeElement.ariaLabel")
+	ada.press("Stop sharing your screen")
+	other.await("!says('screen')")
+
+	t.Log("the relay that served the page is killed")
+	other.do("new MutationObserver(() => (window.warned ||= says('Reconnecting…'))).observe(document.body, {subtree: true, childList: true})")
+	c.process("west-1").Kill()
+	other.await("window.warned && says('via ') && !says('via west-1')")
+	other.stageMoves("Ada Okafor")
+
+	ada.press("Leave the meeting")
+	ada.await("says('You have left')")
+	other.await("!says('Ada Okafor')")
+	ada.press("Join again")
+	ada.enter()
+	other.await("says('Ada Okafor')")
+}
+
+func TestAHostRunsTheMeeting(t *testing.T) {
+	open, c := startBrowser(t), startCluster(t)
+	host := open.page(c.invitation("Hana", token.Host, "east-1"))
+	host.press("Turn camera off")
+	host.enter()
+	guest := open.page(c.invitation("Gil", token.Audience, "west-1")).enter()
+	guest.expect(true, "!button('Unmute') && !button('Host controls')")
+
+	guest.press("Raise your hand")
+	host.await("says('Gil has raised a hand')")
+	host.press("Host controls")
+	host.press("Bring on stage: Gil")
+	guest.await("says('You are on stage') && button('Raise your hand')")
+	guest.press("Turn camera on")
+	guest.press("Unmute")
+	host.stageMoves("Gil")
+
+	host.press("Mute: Gil")
+	guest.await("says('A host has muted you') && button('Unmute')")
+	host.await("says('On stage, muted')")
+	host.screenshot("host")
+	guest.press("Unmute")
+	guest.await("says('A host has not allowed that') && button('Unmute')")
+	host.press("Allow to unmute: Gil")
+	guest.await("says('You may unmute again')")
+	guest.press("Unmute")
+	host.await("button('Mute: Gil') && !says('On stage, muted')")
+
+	host.press("Remove: Gil")
+	guest.await("says('A host has removed you')")
+	host.await("!names('#pictures').includes('Gil')")
+	c.process("west-1").Kill()
+	guest = open.page(c.invitation("Gil", token.Audience, "west-2"))
+	guest.press("Join")
+	guest.await("says('A host has removed you')")
+
+	other := open.page(c.invitation("Olu", token.Audience, "west-3")).enter()
+	host.press("End the meeting")
+	host.press("Really end it for everyone?")
+	host.await("says('The meeting is over')")
+	other.await("says('The meeting is over')")
+}
+
+func TestThePageSaysWhyItCannotJoin(t *testing.T) {
+	open, c := startBrowser(t), startCluster(t)
+	p := open.page(c.url("east-1"))
+	p.expect(404, "(await fetch('tickets', {method: 'POST'})).status")
+	p.press("Join")
+	p.await("says('not an invitation link')")
+	p.do("(() => { const [field] = visible('input'); field.value = %s; field.oninput(); })()", c.invitation("Eve", token.Audience, "east-1")+"x")
+	p.press("Join")
+	p.await("says('This invitation is not valid')")
+}
+
+// startDemo returns the link that the demo prints.
+func startDemo(t *testing.T) string {
+	command := exec.Command(must(build())(t), "demo", "--listen", "127.0.0.1:0", "--for", "5m")
+	output := must(command.StdoutPipe())(t)
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		_ = command.Process.Signal(syscall.SIGTERM)
+		_ = command.Wait() // on a busy machine its run is void
+	})
+	return regexp.MustCompile(`http://\S+`).FindString(must(bufio.NewReader(output).ReadString('\n'))(t))
+}
+
+// findRelaysNear has every round trip read as zero. On a busy machine one takes so long that the client looks for a nearer region.
+func (p *tab) findRelaysNear() *tab {
+	p.do(`import('./src/line.js').then(({ Line: { prototype: line } }) => {
+		const { ping } = line;
+		line.ping = function () { return ping.call(this).then((ms) => (ms === Infinity ? ms : 0)); };
+	})`)
+	return p
+}
+
+func TestTwoTabsMeetInTheDemo(t *testing.T) {
+	open := startBrowser(t)
+	link := startDemo(t)
+	first, second := open.page(link).findRelaysNear().enter(), open.page(link).findRelaysNear().enter()
+	const region = "(await import('./page/main.js')).meeting.relay.region"
+	if here, there := eval[string](first, region), eval[string](second, region); here == there {
+		t.Errorf("both tabs are in %s", here)
+	}
+	first.stageMoves("Guest 2")
+	second.stageMoves("Guest 1")
+	first.screenshot("demo")
+}
+
+func TestTheCrowdFitsAPhone(t *testing.T) {
+	open := startChromium(t)
+	p := open.page(startDemo(t))
+	p.act(chromedp.EmulateViewport(340, 600, chromedp.EmulateMobile, chromedp.EmulateScale(2)))
+	const fits = "document.documentElement.scrollWidth <= 340 && visible('button').every((node) => node.getBoundingClientRect().right <= 340)"
+	p.screenshot("phone-lobby")
+	p.expect(true, fits)
+	p.do("(() => { const [list] = visible('#room-choice'); list.selectedIndex = 1; list.onchange(); })()")
+	p.enter()
+	p.await("/4\\d people/.test(document.body.innerText) && picture('#stage .tile') && !button('Mute') && !button('Unmute')")
+	p.await("names('#stage')[0] !== %s && picture('#stage .tile')", eval[string](p, "names('#stage')[0]"))
+	p.screenshot("phone")
+	p.expect(true, fits)
+
+	p.await("says('1 of 2') && visible('#tiles .playing').length === 2")
+	before := eval[[]string](p, "names('#tiles')")
+	p.press("Next page")
+	p.await("says('2 of 2') && visible('#tiles .playing').length === 2 && !names('#tiles').some((name) => %s.includes(name))", before)
+	p.act(chromedp.EmulateViewport(1280, 720))
+	p.press("Show the gallery")
+	p.await("visible('.tile').length === 4 && visible('#tiles .playing').length === 4")
+	p.screenshot("gallery")
+}

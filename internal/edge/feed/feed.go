@@ -1,0 +1,143 @@
+// Package feed is the boundary between a relay's cascade and the shards of its edge. Each shard
+// is one tap on the cascade: it sends Requests and gets Events, both reliably and in order.
+// Values are not changed after they are sent.
+package feed
+
+import (
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/protocol"
+)
+
+// KeyframeInterval is the least time between two keyframe requests to one layer of a sender:
+// a second, and a margin for the jitter of the sender's last mile.
+const KeyframeInterval = 1080 * time.Millisecond
+
+// CacheSpan is how long relays keep packets and frames. It is longer than KeyframeInterval, so
+// either the cache has a keyframe or the sender can be asked for one.
+const CacheSpan = 1300 * time.Millisecond
+
+// FrameSpan is how long whole frames are kept. It gives a replay from the oldest keyframe time to catch up.
+const FrameSpan = CacheSpan + 600*time.Millisecond
+
+// Request is what a shard sends: Watch, Want, WantKeyframe, AskHome, Publish, Unpublish, TakeFloor, PinFloor,
+// or a *media.Packet of a published source, in any order and as soon as it arrives.
+type Request any
+
+// Event is what a shard gets: SourceChanged, SourceGone, FloorChanged, CountChanged,
+// KeyframeWanted, Vouched or *Frames.
+type Event any
+
+// Watch states a shard's part in a meeting. The first one is answered with the meeting's sources,
+// floor and count as far as they are known; changes follow.
+type Watch struct {
+	Meeting string
+	// Clients is how many the shard has in the meeting. Zero ends the watch and all its Wants.
+	Clients int
+	// FloorLayers are wanted of whoever has the floor. They flow, starting with a keyframe,
+	// with no further request.
+	FloorLayers media.LayerSet
+}
+
+// Want states all the layers that a shard wants of a source in a watched meeting. The source need
+// not be known yet. The base layer comes with any other, and lingers briefly after the last.
+// Keep wanting a layer that is Withheld, along with its stand-in, or it will not come back.
+type Want struct {
+	Meeting string
+	Source  protocol.SourceID
+	Layers  media.LayerSet
+}
+
+// WantKeyframe says that somebody waits for a keyframe of a wanted layer that begins beyond After,
+// because the last Frames held none that would do. Send one per stream, not per attendee, and
+// repeat it every 300 ms or so while the wait lasts. When the cascade itself loses a stream's
+// chain, it asks for the keyframe by itself.
+type WantKeyframe struct {
+	Source      media.SourceKey
+	Incarnation uint32
+	Layer       protocol.Layer
+	After       media.Seq
+}
+
+// Source is a directory entry.
+type Source struct {
+	Meeting     string
+	ID          protocol.SourceID
+	Incarnation uint32
+	Kind        media.Kind
+	Codec       media.Codec
+	Participant string
+	Name        string
+	// Rates is each layer's mean payload rate, or zero for a layer that is not live.
+	Rates [protocol.LayerCount]units.Rate
+	// Voice is set for a microphone.
+	Voice Voice
+}
+
+// Publish announces a source of a watched meeting, when its first media arrives, and again when a
+// layer starts or stops or its rate moves by more than a tenth. The highest incarnation wins.
+type Publish struct{ Source }
+
+// Unpublish withdraws an incarnation. It never affects a later one.
+type Unpublish struct {
+	Meeting     string
+	Source      media.SourceKey
+	Incarnation uint32
+	// Ended is false when the connection was lost, and the sender may yet resume elsewhere.
+	Ended bool
+}
+
+// TakeFloor gives the floor to a source that this shard publishes.
+type TakeFloor struct{ Source media.SourceKey }
+
+// SourceChanged tells of a new or changed source. Incarnations only rise.
+type SourceChanged struct {
+	Source
+	// Withheld are the layers that a congested trunk on the way here does not carry.
+	Withheld media.LayerSet
+	// Unreachable says that there is no path to the sender just now.
+	Unreachable bool
+}
+
+// SourceGone tells that a source has ended or expired. A later incarnation may still follow.
+type SourceGone struct {
+	Meeting string
+	ID      protocol.SourceID
+}
+
+// FloorChanged tells who speaks. Source is zero when nobody does.
+type FloorChanged struct {
+	Meeting string
+	Source  protocol.SourceID
+	Pinned  bool
+}
+
+// CountChanged tells how many clients a meeting has on all relays, at most every second or two.
+type CountChanged struct {
+	Meeting string
+	Count   int
+}
+
+// KeyframeWanted tells a source's shard that somebody waits for a keyframe beyond After.
+// The shard is the gate: it defers the request, and drops it when such a keyframe arrives.
+type KeyframeWanted struct {
+	Source      media.SourceKey
+	Incarnation uint32
+	Layer       protocol.Layer
+	After       media.Seq
+}
+
+// Frames delivers one new frame of a stream, the last in Recent. A shard gets it for every stream
+// that reaches the relay in a meeting that it watches, wanted or not, and once for each cached
+// stream when the watch begins. It follows the SourceChanged of its incarnation.
+type Frames struct {
+	Source      media.SourceKey
+	Incarnation uint32
+	Layer       protocol.Layer
+	// Recent is the relay's cache of the stream, oldest first: the frames of the last FrameSpan.
+	// Each is a keyframe or follows the one before it; the first may be neither.
+	// A microphone has no cache: Recent is one frame of one packet, which holds a media.Sound.
+	Recent []*media.Frame
+}

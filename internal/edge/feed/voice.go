@@ -1,0 +1,25 @@
+package feed
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
+)
+
+// Voice is what a microphone's home says of it.
+type Voice struct {
+	// Loudness is how far its holder's speech is above media.Silence, in decibels. It is zero while they do not speak.
+	Loudness uint8
+	// Camera is the one that shares its connection, or zero.
+	Camera protocol.SourceID
+	// Timestamp and CameraTimestamps are one instant of capture, on the RTP clocks of the microphone
+	// and of those layers of the camera that are Timed.
+	Timestamp        uint32
+	CameraTimestamps [protocol.LayerCount]uint32
+	Timed            media.LayerSet
+}
+
+// PinFloor keeps the floor with a source of a watched meeting, wherever its home is. Zero frees it.
+type PinFloor struct {
+	Meeting string
+	Source  protocol.SourceID
+}

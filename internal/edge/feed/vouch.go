@@ -1,0 +1,29 @@
+package feed
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// AskHome asks for a Vouched of a listed source, whose Asked is no earlier than Since. The cascade
+// keeps asking until the home of the present incarnation answers.
+type AskHome struct {
+	Source media.SourceKey
+	Since  mono.Time
+}
+
+// Vouched tells that a source was live at its home after Asked. It follows the SourceChanged of its incarnation.
+type Vouched struct {
+	Source media.SourceKey
+	Asked  mono.Time
+	// Datings are, for each layer, of its last keyframe and of what is yet to come.
+	Datings [protocol.LayerCount][2]Dating
+}
+
+// Dating says that no relay had any packet of a stream from From on, until after After.
+// The zero Dating says nothing.
+type Dating struct {
+	From  media.Seq
+	After mono.Time
+}

@@ -1,0 +1,237 @@
+package shard
+
+import (
+	"time"
+
+	"trunkline/internal/edge"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
+	"trunkline/internal/sys/udp"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// silentFor is how long a connected client may send nothing. Browsers check their path every few seconds.
+const silentFor = 15 * time.Second
+
+// Attachment is a negotiated client. Its functions are called on a shard's goroutine, and must not block.
+type Attachment struct {
+	Meeting     string
+	Participant string
+	Name        string
+	// Resumed says that the client may have had media from another relay, up to its Marks if it has any.
+	Resumed bool
+	Marks   []protocol.Mark
+	// Gone and Overlap are edge.Session's.
+	Gone    []protocol.SourceID
+	Overlap bool
+	Peer    *rtc.Session
+
+	// Notify is given each message for the client.
+	Notify func(*edge.Notice)
+	// Connected, if set, is called once SRTP is keyed.
+	Connected func()
+	// Lost, if set, is called at most once, when the handshake fails or the path has been silent for
+	// too long. The caller then calls Detach.
+	Lost func(reason protocol.Reason, detail string)
+}
+
+// Client is an attached client. Its methods never block, and take effect in the order of the calls.
+type Client struct {
+	loop  *loop
+	ufrag string
+
+	// The loop's goroutine owns the rest.
+	conn      *rtc.Conn // nil once detached
+	edge      *edge.Client
+	connected bool
+	onConnect func()
+	onLost    func(protocol.Reason, string)
+	link      link
+	streams   []*stream
+	footprint prefetch.List // what a report reads
+
+	paths []udp.Path // that lead here; the port owns this
+}
+
+// Attach admits a client, and tells it the meeting's sources, floor and count. Call it before the
+// client is sent its answer.
+func (p *Pool) Attach(a Attachment) *Client {
+	l := p.place()
+	c := &Client{loop: l, ufrag: a.Peer.Local.Ufrag, onConnect: a.Connected, onLost: a.Lost}
+	session := SessionOf(a)
+	l.post(func(now mono.Time) {
+		c.edge = l.shard.Attach(now, session)
+		c.conn = rtc.NewConn(a.Peer, rtc.Config{
+			Identity: p.config.Identity,
+			Send:     c.sendControl,
+			Wake:     func() { l.post(c.poll) },
+		})
+		c.link = link{conn: c.conn, writer: l.writer, socket: p.socket, edge: c.edge}
+		l.attached[c] = struct{}{}
+		c.poll(now)
+	})
+	p.first.post(func(mono.Time) { p.first.port.add(c) })
+	return c
+}
+
+// SetView replaces the view, unless its version is lower than the present one. Do not change it afterwards.
+func (c *Client) SetView(view protocol.View) {
+	c.loop.post(func(now mono.Time) { c.edge.SetView(now, view) })
+}
+
+// HandOver is edge.Client's. done is called on the shard's goroutine, and must not block.
+func (c *Client) HandOver(done func([]protocol.Mark)) {
+	c.loop.post(func(now mono.Time) { done(c.edge.HandOver(now)) })
+}
+
+// TakeOver is edge.Client's. Do not change the marks afterwards.
+func (c *Client) TakeOver(marks []protocol.Mark) {
+	c.loop.post(func(now mono.Time) { c.edge.TakeOver(now, marks) })
+}
+
+// Publish states all that the client sends, with Source and Incarnation filled in. Do not change it afterwards.
+func (c *Client) Publish(publications []protocol.Publication) {
+	c.loop.post(func(mono.Time) { c.edge.Publish(publications) })
+}
+
+// TakeFloor gives the floor to one of the client's sources; zero means its camera.
+func (c *Client) TakeFloor(id protocol.SourceID) {
+	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id) })
+}
+
+// PinFloor keeps the floor with a camera or a screen, or with zero frees it. done is told, on the
+// shard's goroutine, whether the meeting has that source.
+func (c *Client) PinFloor(id protocol.SourceID, done func(found bool)) {
+	c.loop.post(func(mono.Time) { done(c.edge.PinFloor(id)) })
+}
+
+// Detach ends the client. ended says that its sources will not resume elsewhere.
+func (c *Client) Detach(ended bool) {
+	c.loop.post(func(mono.Time) { c.detach(ended) })
+}
+
+func (c *Client) detach(ended bool) {
+	if c.conn == nil {
+		return
+	}
+	c.edge.Detach(ended)
+	c.conn.Close()
+	c.conn, c.link = nil, link{}
+	for _, s := range c.streams {
+		s.Close()
+	}
+	delete(c.loop.attached, c)
+	c.loop.clients.Add(-1)
+	first := c.loop.pool.first
+	first.post(func(mono.Time) { first.port.remove(c) })
+}
+
+// poll moves the handshake on, and notices how it ends.
+func (c *Client) poll(now mono.Time) {
+	if c.conn == nil {
+		return
+	}
+	c.conn.Poll(now)
+	switch {
+	case c.conn.Err() != nil:
+		c.lose(c.conn.Err().Error())
+	case !c.connected && c.conn.Ready():
+		c.connected = true
+		c.edge.Connect(now, &c.link)
+		if c.onConnect != nil {
+			c.onConnect()
+		}
+	case c.connected && now.Sub(c.conn.Heard()) > silentFor:
+		c.lose("no packet came on the media connection for " + silentFor.String())
+	}
+}
+
+func (c *Client) lose(detail string) {
+	if onLost := c.onLost; onLost != nil {
+		c.onLost = nil
+		onLost(protocol.TimedOut, detail)
+	}
+}
+
+// deliver gives packets to their clients, whose state it fetches a few packets ahead.
+func deliver(packets []addressed) {
+	for i, packet := range packets {
+		ahead := packets[i:]
+		if len(ahead) > 3 {
+			prefetch.Now(ahead[3].client)
+		}
+		if len(ahead) > 2 {
+			prefetch.Slice(ahead[2].client.footprint)
+		}
+		if len(ahead) > 1 {
+			ahead[1].client.footprint.Fetch()
+		}
+		packet.client.receive(packet.Packet)
+	}
+}
+
+func (c *Client) receive(packet udp.Packet) {
+	if c.conn == nil {
+		return
+	}
+	kind, plain := c.conn.Receive(packet.At, packet.Path, packet.Data)
+	if len(c.streams) > 0 || c.link.overTCP {
+		c.choosePath(packet.At)
+	}
+	if !c.connected {
+		c.poll(packet.At)
+	}
+	switch kind {
+	case rtc.RTP:
+		c.edge.ReceiveRTP(packet.At, plain)
+	case rtc.RTCP:
+		if c.edge.ReceiveRTCP(c.loop.now, plain); c.footprint == nil {
+			prefetch.Add(&c.footprint, c.edge)
+			c.conn.FeedbackFootprint(&c.footprint)
+		}
+	case rtc.Checked:
+		if s := c.streamOn(packet.Path); s != nil {
+			s.proven = true
+		} else {
+			c.loop.pool.first.bind(c, packet.Path)
+		}
+	case rtc.Ignored, rtc.Control, rtc.Replayed:
+	}
+}
+
+// link protects a client's packets where they were built, in its shard's send queue.
+type link struct {
+	conn   *rtc.Conn
+	writer *udp.Writer
+	socket *udp.Socket
+
+	overTCP bool
+	stream  *stream // nil if that has closed
+	edge    *edge.Client
+}
+
+func (k *link) send(packet []byte) {
+	if !k.overTCP {
+		k.writer.Send(k.socket, k.conn.Path(), packet)
+	} else if k.stream != nil && k.stream.Send(packet) {
+		k.edge.Clog()
+	}
+}
+
+func (k *link) Buffer() []byte { return k.writer.Buffer() }
+
+func (k *link) Overhead() int { return k.conn.Overhead() }
+
+func (k *link) Footprint(list *prefetch.List) {
+	prefetch.Add(list, k)
+	k.conn.SendingFootprint(list)
+}
+
+func (k *link) SendRTP(packet []byte, headerLen int) {
+	k.send(k.conn.ProtectRTP(packet[:0], packet[:headerLen], packet[headerLen:]))
+}
+
+func (k *link) SendRTCP(packet []byte) {
+	k.send(k.conn.ProtectRTCP(packet[:0], packet))
+}

@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"context"
+
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// read runs a function on a loop's goroutine. A loop that has stopped runs nothing, so ctx must end.
+func read[T any](ctx context.Context, l *loop, function func() T) (result T, err error) {
+	results := make(chan T, 1)
+	l.post(func(mono.Time) { results <- function() })
+	select {
+	case result = <-results:
+		return result, nil
+	case <-ctx.Done():
+		return result, ctx.Err()
+	}
+}
+
+// Inspect says what the client is sent. Unlike its other methods, it waits for the shard.
+func (c *Client) Inspect(ctx context.Context) (inspect.Reception, error) {
+	return read(ctx, c.loop, func() inspect.Reception { return c.edge.Inspect() })
+}
+
+// Tally counts the slots of all shards, one shard after another.
+func (p *Pool) Tally(ctx context.Context) (inspect.Tally, error) {
+	p.mu.Lock()
+	loops := p.loops
+	p.mu.Unlock()
+	tally := &inspect.Tally{Degraded: map[protocol.Reason]int{}}
+	for _, l := range loops {
+		if _, err := read(ctx, l, func() bool { l.shard.Tally(tally); return true }); err != nil {
+			return inspect.Tally{}, err
+		}
+	}
+	return *tally, nil
+}
+
+// Losses counts what the media socket has lost.
+func (p *Pool) Losses() inspect.Socket {
+	return inspect.Socket{Dropped: p.socket.Drops(), Unsent: p.socket.Unsent()}
+}

@@ -1,0 +1,110 @@
+package sim_test
+
+import (
+	"bytes"
+	"testing"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/sim"
+	"trunkline/protocol"
+)
+
+// lowerings counts the notices in a run's log that say that a link is congested.
+type lowerings int
+
+func (count *lowerings) Write(line []byte) (int, error) {
+	if bytes.Contains(line, []byte(protocol.TrunkCongested)) || bytes.Contains(line, []byte(protocol.LastMileCongested)) {
+		*count++
+	}
+	return len(line), nil
+}
+
+// runFault runs a scenario of the fault matrix with a few attendees. It must keep every promise.
+func runFault(t *testing.T, name string, edit func(*scenario.Scenario)) (*sim.Result, lowerings) {
+	t.Helper()
+	s, err := scenario.Load("../../../scenarios/faults/" + name + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.ScaleAudience(0.05); edit != nil {
+		edit(s)
+	}
+	var count lowerings
+	result := sim.Run(s, sim.Options{Log: &count})
+	if failure := result.Failure(); failure != "" {
+		t.Error(failure)
+	}
+	return result, count
+}
+
+func TestFullQualityIsBackWithinFiveSeconds(t *testing.T) {
+	for _, name := range []string{"squeeze-below-base", "squeeze-swings"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			result, _ := runFault(t, name, nil)
+			if took := result.Clients.SqueezeRecover; took.Max == nil || *took.Max > 5000 {
+				t.Errorf("recovery took %+v ms", took)
+			}
+		})
+	}
+}
+
+func TestMeetingsShareAThinTrunkFairly(t *testing.T) {
+	t.Parallel()
+	result, _ := runFault(t, "squeeze-fair-shares", nil)
+	for _, view := range result.Clients.Views {
+		// The large meeting gets one of the five high layers that it asks for, and the small ones their one.
+		if share := *view.AskedLayerShare; share < 0.99 && (view.Name != "large/large" || share < 0.19) {
+			t.Errorf("%s has what it asked for %.3f of the time", view.Name, share)
+		}
+	}
+}
+
+func TestAThinTrunkDoesNotFlap(t *testing.T) {
+	t.Parallel()
+	oneSpeaker := func(s *scenario.Scenario) {
+		for i := range s.Meetings {
+			s.Meetings[i].Speaker.Every = 10 * s.Duration
+		}
+	}
+	_, short := runFault(t, "squeeze-fair-shares", func(s *scenario.Scenario) { oneSpeaker(s); s.Duration /= 4 })
+	_, long := runFault(t, "squeeze-fair-shares", oneSpeaker)
+	if short == 0 || long > short {
+		t.Errorf("%d notices of congestion in the first quarter, and %d in all", short, long)
+	}
+}
+
+func TestRandomLossLowersNobody(t *testing.T) {
+	t.Parallel()
+	if _, count := runFault(t, "link-random-loss", nil); count > 0 {
+		t.Errorf("%d notices of congestion", count)
+	}
+}
+
+func TestSeedsThatOnceBrokeBaseLast(t *testing.T) {
+	for name, c := range map[string]struct {
+		thin  bool
+		seeds []uint64
+	}{
+		"a paused relay catches up into a shallow queue": {false, []uint64{5549, 7887, 13708}},
+		"a train shows a thin trunk and is not believed": {false, []uint64{11875, 15313, 18535}},
+		"load rises while a train is on its way":         {false, []uint64{7450}},
+		"a survey drowns in another link's traffic":      {false, []uint64{13071}},
+		"a survey's train costs a message":               {false, []uint64{6209}},
+		"jitter hides a thin trunk":                      {true, []uint64{755, 2602, 4385}},
+		"a last mile holds its first burst":              {true, []uint64{389, 1145}},
+		"a last mile's estimate is a little high":        {true, []uint64{317, 1117}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			for _, seed := range c.seeds {
+				result := run(invented(t, seed, invent.Size{Thin: c.thin}))
+				if tally := result.Promises[audit.BaseLast]; tally.Violations > 0 || tally.Checked == 0 {
+					t.Errorf("seed %d: base_last was checked %d times\n%s", seed, tally.Checked, result.Failure())
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,48 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/sim"
+)
+
+func TestThoseWhoLeaveADrainingRelayKeepTheirPictures(t *testing.T) {
+	const target = 300 // ms
+	s, err := scenario.Load("../../../scenarios/faults/rolling-restart.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.ScaleAudience(0.4)
+	result := run(s)
+	if failure := result.Failure(); failure != "" {
+		t.Error(failure)
+	}
+	if gaps := result.Clients.DrainGapDisplaced; gaps.Count < 100 || gaps.P99 == nil || *gaps.P99 > target {
+		text, _ := json.Marshal(gaps)
+		t.Errorf("gaps in ms: %s", text)
+	}
+}
+
+func TestARelayThatADrainWillCutOffSaysSoBeforeItEnds(t *testing.T) {
+	for cluster, want := range map[string]bool{
+		"regions: {a: 1, b: 1, c: 2}\ntrunks: [{between: [a, b], delay: 20ms}, {between: [b, c], delay: 20ms}]": true,
+		"regions: {a: 1, b: 1}\ntrunks: [{between: [a, b], delay: 20ms}]":                                       false,
+	} {
+		s, err := scenario.Parse("drain", []byte(cluster+`
+duration: 5s
+meetings: [{name: main, senders: {b: 3}, attendees: {b: 3}, join_over: 500ms}]
+events: [{at: 1500ms, drain: b-1}]`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var log strings.Builder
+		sim.Run(s, sim.Options{Log: &log})
+		before, _, drained := strings.Cut(log.String(), "b-1 has drained")
+		if said := strings.Contains(before, "a-1 stranded: true"); !drained || said != want {
+			t.Errorf("%s\ndrained: %t; stranded before that: %t", cluster, drained, said)
+		}
+	}
+}

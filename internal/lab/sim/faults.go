@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"slices"
+
+	"trunkline/internal/lab/faults"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/store/quorum"
+)
+
+// fault is one of the scenario's events, from its planning to its end.
+type fault struct {
+	*faults.Fault
+	world    *world
+	oldDisks [][][]byte // by relay
+	paused   *process
+}
+
+func (w *world) planFaults() {
+	for index := range w.scenario.Events {
+		f := &fault{Fault: faults.Plan(w.scenario, index), world: w}
+		if f.Disk == scenario.OldDisk {
+			w.after(f.Due/2, f.copyDisks)
+		}
+		w.after(f.Due, f.begin)
+	}
+}
+
+func (f *fault) copyDisks() {
+	for _, h := range f.world.hosts {
+		f.oldDisks = append(f.oldDisks, h.disk)
+	}
+}
+
+func (w *world) rank(victim string) (ranks []int64) {
+	if victim != scenario.BusiestTransit {
+		return w.crowd.Status().Rank(victim)
+	}
+	for _, h := range w.hosts {
+		ranks = append(ranks, h.trunkBytes)
+	}
+	return ranks
+}
+
+func (f *fault) begin() {
+	w := f.world
+	f.Resolve(faults.Census{Rank: w.rank, Running: func(relay int) bool { return w.hosts[relay].running() }})
+	f.Record.Start = w.now
+	w.inForce = append(w.inForce, f.Fault)
+	switch h := w.hosts[f.Relay]; {
+	case h.process == nil:
+	case f.Kind == scenario.Crash:
+		h.kill()
+	case f.Kind == scenario.Drain:
+		h.process.post(h.process.drain)
+	case f.Kind == scenario.Pause:
+		f.paused = h.process
+		f.paused.pauses++
+	}
+	if f.announce(); f.Lasts > 0 {
+		w.after(f.Lasts, f.end)
+	}
+}
+
+func (f *fault) end() {
+	w := f.world
+	switch h := w.hosts[f.Relay]; {
+	case f.paused != nil:
+		f.paused.pauses--
+		f.paused.wakeSoon()
+	case f.Kind == scenario.Drain && h.process != nil && h.process.drainingSince != 0:
+		w.after(auditEvery, f.end)
+		return
+	case (f.Kind == scenario.Crash || f.Kind == scenario.Drain) && h.process == nil:
+		// The store discards a copy of its log when no other relay can bring it up to date.
+		cell := quorum.CellOf(w.layout, h.ID)
+		if f.Disk == scenario.OldDisk && len(cell.Members()) > 1 {
+			h.disk = f.oldDisks[h.index]
+		} else if f.Disk != scenario.KeptDisk {
+			h.disk = nil
+		}
+		h.start()
+	}
+	f.Record.End = w.now
+	w.inForce = slices.DeleteFunc(w.inForce, func(other *faults.Fault) bool { return other == f.Fault })
+	f.announce()
+}
+
+func (f *fault) announce() {
+	w := f.world
+	w.logf("%v", f.Fault)
+	w.network.set(faults.Conditions(w.scenario, w.inForce))
+	if w.watch.auditor != nil {
+		w.timeline = w.timeline.With(f.Record)
+		w.crowd.SetTimeline(w.timeline)
+		w.watch.networkChanged()
+	}
+}

@@ -1,0 +1,125 @@
+package sim
+
+import (
+	"encoding/binary"
+	"time"
+
+	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/lab/shaper"
+	"trunkline/internal/sys/mono"
+)
+
+// wireDelay is what even the shortest path takes.
+const wireDelay = 50 * time.Microsecond
+
+// network carries the packets between relays.
+type network struct {
+	*world
+	conditions *shaper.Conditions
+	paths      []*path // by the relays that it leads from and to
+	trunks     map[[2]int]*path
+	spare      []*packet
+}
+
+// path is one way between two relays of a region, or one way of a trunk.
+type path struct {
+	*netem.Link
+	trunk int // in Scenario.Trunks, or -1
+}
+
+// packet is on its way to a host, or waits in its socket.
+type packet struct {
+	to      *host
+	data    []byte
+	arrived mono.Time
+}
+
+func newNetwork(w *world) *network {
+	n := &network{
+		world: w, conditions: shaper.NormalConditions(w.scenario),
+		paths: make([]*path, len(w.hosts)*len(w.hosts)), trunks: map[[2]int]*path{},
+	}
+	for index, trunk := range w.scenario.Trunks {
+		for end, from := range trunk.Between {
+			link := netem.NewLink(trunk.Shape, w.scenario.Seed, uint64(len(n.paths)+2*index+end))
+			n.trunks[[2]int{from, trunk.Between[1-end]}] = &path{link, index}
+		}
+	}
+	return n
+}
+
+// path is nil between regions that no trunk joins.
+func (n *network) path(from, to *host) *path {
+	pair := from.index*len(n.hosts) + to.index
+	if n.paths[pair] == nil {
+		if n.paths[pair] = n.trunks[[2]int{from.Region, to.Region}]; from.Region == to.Region {
+			n.paths[pair] = &path{netem.NewLink(n.scenario.LAN, n.scenario.Seed, uint64(pair)), -1}
+		}
+	}
+	return n.paths[pair]
+}
+
+func (n *network) set(conditions *shaper.Conditions) {
+	n.conditions = conditions
+	for _, way := range n.trunks {
+		way.SetShape(conditions.Trunks[way.trunk])
+	}
+}
+
+// open reports whether anything gets from one relay to another.
+func (n *network) open(from, to *host) bool {
+	way := n.path(from, to)
+	return way != nil && way.Shape().Loss < 1 && !n.conditions.Cut[[2]int{from.index, to.index}]
+}
+
+func (n *network) send(from, to *host, data []byte) {
+	way := n.path(from, to)
+	if way == nil {
+		n.violate(KeepsRunning, "%s sent to %s, and no trunk joins their regions", from.Name, to.Name)
+		return
+	}
+	// A packet ends in a tag over all of it.
+	n.result.trace(binary.BigEndian.Uint64(data[len(data)-8:]) ^ uint64(n.now))
+	crossing := linkaudit.Crossing{
+		At: n.now, Arrives: n.now.Add(way.Shape().Delay), From: uint16(from.index), To: uint16(to.index), Outcome: linkaudit.Cut,
+	}
+	if n.open(from, to) {
+		switch fate := way.Send(n.now, len(data)); fate.Outcome {
+		case netem.Lost:
+			crossing.Outcome = linkaudit.Lost
+		case netem.Overflowed:
+			crossing.Outcome = linkaudit.Overflowed
+		case netem.Delivered:
+			crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At.Add(wireDelay)
+			if n.deliver(crossing.Arrives, to, data); fate.Twice {
+				n.deliver(crossing.Arrives, to, data)
+			}
+		}
+	}
+	crossing.Read(data)
+	if h := &crossing.Header; n.Log != nil && h.First && h.Key {
+		n.logf("%s>%s keyframe %d.%d %v #%d", from.Name, to.Name, h.Source.ID, h.Incarnation, h.Layer, h.Seq)
+	}
+	n.count(from, data, way.trunk >= 0)
+	n.watch.see(&crossing, way.trunk)
+}
+
+func (n *network) deliver(at mono.Time, to *host, data []byte) {
+	var p *packet
+	if last := len(n.spare) - 1; last >= 0 {
+		p, n.spare = n.spare[last], n.spare[:last]
+	} else {
+		p = new(packet)
+	}
+	p.to, p.data, p.arrived = to, append(p.data[:0], data...), at
+	n.agenda.Add(at, p)
+}
+
+func (p *packet) happen() {
+	if process := p.to.process; process == nil || !process.queue(p) {
+		p.release()
+	}
+}
+
+func (p *packet) release() { p.to.network.spare = append(p.to.network.spare, p) }

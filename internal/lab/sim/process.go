@@ -1,0 +1,257 @@
+package sim
+
+import (
+	"bytes"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/cascade"
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/relay"
+	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// turnTime is how long a process takes to act on an input.
+	turnTime = 50 * time.Microsecond
+	// socketPackets is what a socket holds for a process that does not read it.
+	socketPackets = 2048
+	// maxSpins is how many turns in a row a process may ask for with no input and no wait.
+	maxSpins = 2000
+	// wallSkew is how far apart the relays' wall clocks may be.
+	wallSkew = 20 * time.Millisecond
+	// shards is enough for a relay's taps to want different things.
+	shards = 2
+	// handoverLimit is how long a draining relay waits for others to take its trunks.
+	handoverLimit = 2 * time.Second
+)
+
+// date is the wall clock at the origin.
+var date = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// process is one life of a relay. It does in turns what the drivers' goroutines do.
+type process struct {
+	host   *host
+	offset time.Duration // from the world's clock to its own
+	pauses int
+
+	cascade  *cascade.Node
+	shards   [shards]*edge.Shard
+	sessions *quorum.Node
+	saving   *quorum.Commit
+	conns    []*conn
+	joins    int
+
+	// What waits for the next turn.
+	packets  []*packet
+	tasks    []func(mono.Time)
+	requests []request
+	events   []notice
+	wakeAt   mono.Time
+	spins    int
+
+	joined, stranded bool
+	company          protocol.Company
+	drainingSince    mono.Time
+}
+
+type request struct {
+	tap cascade.Tap
+	feed.Request
+}
+
+type notice struct {
+	tap cascade.Tap
+	feed.Event
+}
+
+func newProcess(h *host) *process {
+	p := &process{host: h, offset: mono.Time(time.Hour).Sub(h.now), wakeAt: mono.Never}
+	wall := date.Add(h.within(wallSkew) - p.offset - time.Duration(origin))
+	random := func() *rand.Rand { return rand.New(rand.NewPCG(h.random.Uint64(), h.random.Uint64())) }
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], h.random.Uint64())
+	p.cascade = cascade.New(p.now(), mesh.Config{
+		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}}, Random: rand.NewChaCha8(seed),
+		WallOffset: time.Duration(wall.UnixNano()), Log: h.logger(), Datagram: p.receiveDatagram,
+		Undeliverable: func(to cluster.RelayID) { p.post(func(now mono.Time) { p.sessions.Undeliverable(now, to) }) },
+		Transmit:      func(to cluster.RelayID, packet []byte) { h.network.send(h, h.byID[to], packet) },
+	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
+	for tap := range cascade.Tap(shards) {
+		p.shards[tap] = edge.NewShard(edge.Config{
+			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
+		})
+	}
+	var err error
+	p.sessions, err = quorum.New(p.now(), quorum.Config{
+		Layout: h.layout, Self: h.ID, Random: random(), Save: p.save,
+		Send: func(to cluster.RelayID, packet []byte) {
+			p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, packet) })
+		},
+	}, h.disk)
+	if err != nil {
+		panic(err) // the disk holds only what a node wrote
+	}
+	p.wakeSoon()
+	return p
+}
+
+func (p *process) now() mono.Time { return p.host.now.Add(p.offset) }
+
+func (p *process) receiveDatagram(from cluster.RelayID, payload []byte) {
+	payload = bytes.Clone(payload)
+	p.post(func(now mono.Time) {
+		if err := p.sessions.Receive(now, from, payload); err != nil {
+			p.host.violate(KeepsRunning, "%s got a bad session datagram: %v", p.host.Name, err)
+		}
+	})
+}
+
+// queue reports false if the link socket is full.
+func (p *process) queue(arrived *packet) bool {
+	if len(p.packets) == socketPackets {
+		return false
+	}
+	p.packets = append(p.packets, arrived)
+	p.wakeSoon()
+	return true
+}
+
+func (p *process) post(task func(now mono.Time)) {
+	p.tasks = append(p.tasks, task)
+	p.wakeSoon()
+}
+
+func (p *process) wakeSoon() { p.wakeBy(0) }
+
+func (p *process) wakeBy(at mono.Time) {
+	if at = max(at, p.host.now.Add(turnTime)); at < p.wakeAt {
+		p.wakeAt = at
+		p.host.agenda.Add(at, p)
+	}
+}
+
+// happen takes a turn, unless this waking has been overtaken.
+func (p *process) happen() {
+	h := p.host
+	if h.process != p || p.wakeAt != h.now {
+		return
+	}
+	if p.wakeAt = mono.Never; p.pauses > 0 {
+		return
+	}
+	idle := len(p.packets)+len(p.tasks) == 0
+	deadline := p.turn(p.now())
+	if p.spins++; !idle || deadline > p.now() {
+		p.spins = 0
+	} else if p.spins == maxSpins {
+		h.violate(KeepsRunning, "%s asked for %d turns in a row with nothing to wait for", h.Name, maxSpins)
+	}
+	p.wakeBy(deadline.Add(-p.offset))
+	p.standDown()
+}
+
+func (p *process) turn(now mono.Time) mono.Time {
+	p.cascade.Mesh.Fence(now)
+	defer p.cascade.Mesh.Fence(now)
+	for _, arrived := range p.packets {
+		p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
+		arrived.release()
+	}
+	p.packets = p.packets[:0]
+	tasks := len(p.tasks)
+	for _, task := range p.tasks[:tasks] {
+		task(now)
+	}
+	p.tasks = slices.Delete(p.tasks, 0, tasks)
+	for _, r := range p.requests {
+		p.cascade.Request(now, r.tap, r.Request)
+	}
+	p.requests = p.requests[:0]
+	deadline := min(p.cascade.Advance(now), p.sessions.Poll(now))
+	for _, n := range p.events {
+		p.shards[n.tap].Handle(now, n.Event)
+	}
+	p.events = p.events[:0]
+	for _, shard := range p.shards {
+		deadline = min(deadline, shard.Poll(now))
+	}
+	p.joined = p.joined || p.cascade.Mesh.Joined(now)
+	p.tellStanding(now)
+	if len(p.requests) > 0 {
+		return now
+	}
+	return deadline
+}
+
+func (p *process) tellStanding(now mono.Time) {
+	stranded, company := p.cascade.Mesh.Stranded(now), p.cascade.Mesh.Company()
+	if stranded != p.stranded {
+		p.host.logf("%s stranded: %t", p.host.Name, stranded)
+	}
+	switch {
+	case p.drainingSince != 0:
+	case stranded && (!p.stranded || company != p.company):
+		p.tellAll(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded, Company: company})
+	case !stranded && p.stranded:
+		p.tellAll(protocol.Message{Type: protocol.Stay})
+	}
+	p.stranded, p.company = stranded, company
+}
+
+func (p *process) drain(now mono.Time) {
+	if p.drainingSince == 0 {
+		p.drainingSince = now
+		p.cascade.Mesh.Drain()
+		p.tellAll(protocol.Message{Type: protocol.Move, Reason: protocol.Draining})
+	}
+}
+
+// standDown ends a draining process once its clients and its trunks have gone, or have had their time.
+func (p *process) standDown() {
+	if p.drainingSince == 0 {
+		return
+	}
+	waited := p.now().Sub(p.drainingSince)
+	if waited < relay.DrainTimeout && slices.ContainsFunc(p.conns, func(c *conn) bool { return c.seat != nil }) ||
+		waited < handoverLimit && !p.cascade.Mesh.Drained() {
+		return
+	}
+	for len(p.conns) > 0 {
+		p.conns[0].close(protocol.Draining)
+	}
+	p.turn(p.now())
+	p.cascade.Mesh.Close(p.now())
+	p.host.logf("%s has drained", p.host.Name)
+	p.host.kill()
+}
+
+// logger writes the relay's own log into the run's.
+func (h *host) logger() *slog.Logger {
+	if h.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(h, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attr slog.Attr) slog.Attr {
+			if attr.Key == slog.TimeKey || attr.Key == slog.LevelKey {
+				return slog.Attr{}
+			}
+			return attr
+		},
+	}))
+}
+
+// Write takes one line of the relay's log.
+func (h *host) Write(line []byte) (int, error) {
+	h.logf("%s %s", h.Name, bytes.TrimSpace(line))
+	return len(line), nil
+}

@@ -1,0 +1,213 @@
+// Package sim runs a lab scenario on virtual time, in one goroutine. The relays are the real
+// cascade, edge and session state machines, and the clients and the checks are the lab's own. Only
+// the drivers are models: sockets, disks, the WebSocket desk and the DTLS handshake. A scenario
+// always gives the same run. docs/simulator.md says how to use it.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"runtime/debug"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/agenda"
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/crowd"
+	"trunkline/internal/lab/faults"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// origin is when a run begins. It is not where any relay's clock begins.
+	origin = mono.Time(24 * time.Hour)
+	// Relays start at random within startSpread.
+	startSpread = 200 * time.Millisecond
+	// readyLimit bounds the wait for a cluster to come up, and joinLimit that for the first joins after the last is due.
+	readyLimit = 10 * time.Second
+	joinLimit  = 30 * time.Second
+	// emptyLimit is how long relays may hold anything of meetings that are over. It covers the
+	// life of a directory entry, after a client's last try to leave.
+	emptyLimit = 35 * time.Second
+)
+
+// Options say how to run a scenario.
+type Options struct {
+	// Log, if set, gets the faults, the relays' logs, the keyframes on links and the clients' signalling.
+	Log io.Writer
+}
+
+// world is one run.
+type world struct {
+	Options
+	scenario *scenario.Scenario
+	layout   *cluster.Layout
+	random   *rand.Rand
+	now      mono.Time
+	agenda   agenda.Agenda[event]
+
+	hosts   []*host // in the order of Scenario.Relays
+	byID    map[cluster.RelayID]*host
+	network *network
+	crowd   *crowd.Virtual
+	tickets []ticket // every resume token that was issued
+
+	timeline audit.Timeline
+	inForce  []*faults.Fault
+	watch    *watch
+	result   Result
+}
+
+// Run runs a scenario, has everybody leave, and waits for the relays to forget them.
+func Run(s *scenario.Scenario, options Options) (result *Result) {
+	w := &world{
+		Options: options, scenario: s, layout: layoutOf(s), random: rand.New(rand.NewPCG(s.Seed, 0)), now: origin,
+		byID: map[cluster.RelayID]*host{}, result: Result{Promises: newPromises()},
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			w.violate(KeepsRunning, "panic: %v\n%s", cause, debug.Stack())
+		}
+		result = &w.result
+	}()
+	var urls []string
+	for index, relay := range w.layout.Relays() {
+		h := &host{world: w, Relay: relay, index: index}
+		w.hosts, w.byID[relay.ID], urls = append(w.hosts, h), h, append(urls, relay.Name)
+		w.after(w.within(startSpread), h.start)
+	}
+	w.network, w.watch = newNetwork(w), newWatch(w)
+	w.crowd = crowd.NewVirtual(crowd.Config{Scenario: s, URLs: urls}, w)
+	if err := w.play(); err != nil {
+		w.violate(KeepsRunning, "%v", err)
+	}
+	return nil
+}
+
+func (w *world) play() error {
+	if !w.await(readyLimit, 10*time.Millisecond, w.ready) {
+		return errors.New("the cluster did not come up")
+	}
+	w.result.ColdStart = w.now.Sub(origin)
+	w.timeline.Launch = w.now
+	w.crowd.SetTimeline(w.timeline)
+	w.watch.begin()
+	if !w.await(w.scenario.JoinOver()+joinLimit, 50*time.Millisecond, func() bool { return w.crowd.Status().Unanswered == 0 }) {
+		return errors.New("the first joins were not all answered")
+	}
+	w.timeline.Start = w.now
+	w.crowd.SetTimeline(w.timeline)
+	w.planFaults()
+	w.runUntil(w.now.Add(w.scenario.Duration))
+
+	var promises audit.Promises
+	w.result.Clients, promises = w.crowd.Finish(w.now)
+	w.result.Promises.Merge(promises)
+	w.watch.finish()
+
+	w.await(emptyLimit, time.Second, func() bool { return w.leftovers() == "" })
+	w.result.Promises[NothingLeft].Checked++
+	if left := w.leftovers(); left != "" {
+		w.violate(NothingLeft, "%v after everybody left, %s", emptyLimit, left)
+	}
+	return nil
+}
+
+func (w *world) runUntil(end mono.Time) {
+	for {
+		planned, due := w.agenda.Next(), w.crowd.Deadline()
+		if min(planned, due) > end {
+			w.now = end
+			return
+		}
+		w.result.Steps++
+		if w.now = max(w.now, min(planned, due)); planned <= due {
+			w.agenda.Take().happen()
+		} else {
+			w.crowd.Step(w.now)
+		}
+	}
+}
+
+// await runs until a condition holds, which it tests every so often, or for limit.
+func (w *world) await(limit, every time.Duration, holds func() bool) bool {
+	for end := w.now.Add(limit); w.now < end; {
+		if w.runUntil(w.now.Add(every)); holds() {
+			return true
+		}
+	}
+	return false
+}
+
+// ready reports whether every relay would pass its readiness check.
+func (w *world) ready() bool {
+	for _, h := range w.hosts {
+		if p := h.process; p == nil || p.stranded || !p.cascade.Mesh.Joined(p.now()) || !p.sessions.Ready() {
+			return false
+		}
+	}
+	return true
+}
+
+// leftovers names a running relay that holds something of a meeting, or is empty.
+func (w *world) leftovers() string {
+	for _, h := range w.hosts {
+		if !h.running() {
+			continue
+		}
+		census := h.process.cascade.Census()
+		held, _ := h.process.sessions.Size()
+		if census.Meetings+census.Sources+census.Branches+census.Packets+held > 0 {
+			return fmt.Sprintf("%s has %+v and holds %d sessions", h.Name, census, held)
+		}
+	}
+	return ""
+}
+
+// event is something that is due at an instant.
+type event interface{ happen() }
+
+type call func()
+
+func (c call) happen() { c() }
+
+func (w *world) after(wait time.Duration, do func()) { w.agenda.Add(w.now.Add(wait), call(do)) }
+
+func (w *world) within(limit time.Duration) time.Duration {
+	return time.Duration(w.random.Int64N(int64(limit) + 1))
+}
+
+func (w *world) stamp(at mono.Time) string {
+	if w.timeline.Launch == 0 {
+		return fmt.Sprintf("starting+%.3fs", at.Sub(origin).Seconds())
+	}
+	return w.timeline.Stamp(at)
+}
+
+func (w *world) logf(format string, args ...any) {
+	if w.Log != nil {
+		fmt.Fprintln(w.Log, w.stamp(w.now), fmt.Sprintf(format, args...))
+	}
+}
+
+func (w *world) violate(promise, format string, args ...any) {
+	w.result.Promises[promise].Violate("%s: %s", w.stamp(w.now), fmt.Sprintf(format, args...))
+}
+
+func layoutOf(s *scenario.Scenario) *cluster.Layout {
+	layout := &cluster.Layout{}
+	for _, region := range s.Regions {
+		layout.Regions = append(layout.Regions, cluster.Region{Name: region.Name})
+	}
+	for _, relay := range s.Relays() {
+		region := &layout.Regions[relay.Region]
+		region.Relays = append(region.Relays, cluster.Relay{ID: cluster.IDOf(relay.Name), Name: relay.Name, Region: relay.Region})
+	}
+	for _, trunk := range s.Trunks {
+		layout.Trunks = append(layout.Trunks, cluster.Trunk{Between: trunk.Between, Delay: trunk.Shape.Delay})
+	}
+	return layout
+}

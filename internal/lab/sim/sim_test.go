@@ -1,0 +1,158 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/sim"
+)
+
+var (
+	seeds  = flag.String("seeds", "", "the seeds to run, as N or FIRST-LAST; the default suits the machine")
+	relays = flag.Int("relays", 0, "how many relays each seed has; the default draws a small cluster")
+	file   = flag.String("scenario", "", "a scenario file for TestScenario")
+	sound  = flag.Bool("sound", false, "give every invented meeting sound")
+	thin   = flag.Bool("thin", false, "draw scenarios about congestion, not faults")
+	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
+)
+
+// seedsPerCore take about a minute under the race detector.
+const seedsPerCore = 8
+
+func invented(t testing.TB, seed uint64, size invent.Size) *scenario.Scenario {
+	t.Helper()
+	text := invent.Scenario(seed, size)
+	if *story {
+		fmt.Print(text)
+	}
+	s, err := scenario.Parse("invented", []byte(text))
+	if err != nil {
+		t.Fatalf("seed %d: %v\n%s", seed, err, text)
+	}
+	for i := 0; *sound && i < len(s.Meetings); i++ {
+		s.Meetings[i].Audio = scenario.Audio{Rate: 32 * units.Kbps, Voices: 3, Murmur: 0.1}
+	}
+	return s
+}
+
+func run(s *scenario.Scenario) *sim.Result {
+	if *story {
+		return sim.Run(s, sim.Options{Log: os.Stdout})
+	}
+	return sim.Run(s, sim.Options{})
+}
+
+func seedRange(t *testing.T) (first, last uint64) {
+	if *seeds == "" {
+		return 1, uint64(seedsPerCore * runtime.GOMAXPROCS(0))
+	}
+	switch count, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); {
+	case count == 1:
+		last = first
+	case count == 0 || last < first:
+		t.Fatalf("-seeds %q: use N or FIRST-LAST", *seeds)
+	}
+	return first, last
+}
+
+// totals add up the runs of many seeds.
+type totals struct {
+	sync.Mutex
+	runs, failed, withCopies int
+	copies, steps            int64
+	promises                 map[string]audit.Tally
+}
+
+func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
+	all.Lock()
+	defer all.Unlock()
+	all.runs, all.steps = all.runs+1, all.steps+result.Steps
+	for name, tally := range result.Promises {
+		all.promises[name] = audit.Tally{Checked: all.promises[name].Checked + tally.Checked, Violations: all.promises[name].Violations + min(1, tally.Violations)}
+	}
+	if copies := result.Links.CopiesInFaults; copies > 0 {
+		all.withCopies, all.copies = all.withCopies+1, all.copies+copies
+		t.Logf("seed %d: %d copies on trunks while trees were rebuilt", seed, copies)
+	}
+	if again := result.Links.SecondArrivals; again > 0 {
+		t.Logf("seed %d: %d packets reached a relay that had sent them on", seed, again)
+	}
+	if failure := result.Failure(); failure != "" {
+		all.failed++
+		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -story\n%s", seed, seed, *relays, *sound, *thin, failure)
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	first, last := seedRange(t)
+	all := totals{promises: map[string]audit.Tally{}}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
+				all.add(t, seed, run(invented(t, seed, invent.Size{Relays: *relays, Thin: *thin})))
+			}
+		})
+	}
+	workers.Wait()
+	t.Logf("%d seeds, %d steps, %d failed; %d copies on trunks while trees were rebuilt, in %d seeds", all.runs, all.steps, all.failed, all.copies, all.withCopies)
+	for _, name := range sim.PromiseNames {
+		tally := all.promises[name]
+		t.Logf("%-16s checked %11d times, broken in %d seeds", name, tally.Checked, tally.Violations)
+		if tally.Checked == 0 && *seeds == "" && name != sim.KeepsRunning {
+			t.Errorf("no seed exercised %s", name)
+		}
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	seen := map[uint64]bool{}
+	for seed := range uint64(4) {
+		first, again := run(invented(t, seed, invent.Size{})), run(invented(t, seed, invent.Size{}))
+		if first.Trace != again.Trace || first.Steps != again.Steps || first.Failure() != again.Failure() {
+			t.Errorf("seed %d: trace %x of %d steps, then %x of %d", seed, first.Trace, first.Steps, again.Trace, again.Steps)
+		}
+		if seen[first.Trace] {
+			t.Errorf("seed %d has the trace of another", seed)
+		}
+		seen[first.Trace] = true
+	}
+}
+
+func TestScenario(t *testing.T) {
+	if *file == "" {
+		t.Skip("no -scenario is given")
+	}
+	runFile(t, *file)
+}
+
+func runFile(t *testing.T, path string) {
+	t.Helper()
+	s, err := scenario.Load(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := run(s)
+	if failure := result.Failure(); failure != "" {
+		t.Error(failure)
+	}
+	if gaps := result.Clients.DrainGapSurviving; gaps.Count > 0 {
+		stayed, _ := json.Marshal(gaps)
+		moved, _ := json.Marshal(result.Clients.DrainGapDisplaced)
+		t.Logf("gaps at a drain, ms: on surviving relays %s, when displaced %s", stayed, moved)
+	}
+	if copies := result.Links.CopiesInFaults; copies > 0 {
+		t.Errorf("copies (%d in all) entered trunks while trees were rebuilt", copies)
+	}
+}

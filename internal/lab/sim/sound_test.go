@@ -1,0 +1,26 @@
+package sim_test
+
+import (
+	"fmt"
+	"testing"
+
+	"trunkline/internal/lab/scenario"
+)
+
+func TestSoundKeepsThePromises(t *testing.T) {
+	s, err := scenario.Load("../../../scenarios/sound.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	result := run(s)
+	if failure := result.Failure(); failure != "" {
+		t.Error(failure)
+	}
+	sound := result.Clients.Sound
+	figures := fmt.Sprintf("delay excess p50 %.1f ms, p99 %.1f ms; lost share %.4f; %d of %d turns clipped; back in %.0f ms; %d silent packets on trunks",
+		*sound.DelayExcess.P50, *sound.DelayExcess.P99, *sound.LostShare, sound.TurnsClipped, sound.Turns, *sound.Resume.Max, result.Links.SilentPackets)
+	// The trunks lose 1% each, which must be mended in time.
+	if t.Log(figures); result.Links.SilentPackets > 0 || sound.Turns < 100 || sound.TurnsClipped > 0 || *sound.LostShare > 0.002 || *sound.DelayExcess.P99 > 45 {
+		t.Error("that is not good enough")
+	}
+}

@@ -1,0 +1,190 @@
+// Package admin is what an operator sees of a cluster: the HTTP API, the metrics and the profiles.
+// The relay that is asked puts one question to every other, and merges their answers. Nothing is
+// gathered or kept between requests. docs/api.md describes the API.
+package admin
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"trunkline/internal/backbone"
+	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/shard"
+	"trunkline/internal/ops/inquiry"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/ops/version"
+	"trunkline/internal/signal/desk"
+	"trunkline/internal/store/moderation"
+)
+
+// patience is how long a relay gets to answer. It allows a few tries across the world.
+const patience = 1500 * time.Millisecond
+
+// Config names the parts of a running relay.
+type Config struct {
+	Cluster    func() *config.Cluster
+	Name       string
+	Backbone   *backbone.Backbone
+	Shards     *shard.Pool
+	Desk       *desk.Desk
+	Moderation *moderation.Store
+	// Unready says why the relay is not ready, or is empty.
+	Unready func() string
+	// Drain returns when the relay has drained, and has it exit.
+	Drain func()
+	// Send offers a datagram to the HandleDatagram of another relay.
+	Send func(to cluster.RelayID, payload []byte)
+	Log  *slog.Logger
+}
+
+// Service answers operators, and the Services of other relays.
+type Service struct {
+	Config
+	exchange *inquiry.Exchange
+	started  time.Time
+}
+
+// New returns a Service. It runs only while it is asked something.
+func New(config Config) *Service {
+	s := &Service{Config: config, started: time.Now()}
+	s.exchange = inquiry.New(config.Send, s.answerPeer)
+	return s
+}
+
+// HandleDatagram takes what another relay's Service sent. It does not block.
+func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
+	s.exchange.Handle(from, payload)
+}
+
+// topics is a set of things to ask a relay about.
+type topics uint8
+
+const (
+	aboutHealth    topics = 1 << iota // and its trunks
+	aboutMeetings                     // all, or only Meeting
+	aboutHops                         // of Meeting
+	aboutAttendees                    // of Meeting: a page of those that start with Participant
+	aboutReception                    // of Participant in Meeting
+)
+
+// question is JSON between relays, so that releases which know different fields understand each other.
+type question struct {
+	About       topics `json:"about"`
+	Meeting     string `json:"meeting,omitempty"`
+	Participant string `json:"participant,omitempty"`
+	After       string `json:"after,omitempty"`
+	Limit       int    `json:"limit,omitempty"`
+}
+
+type answer struct {
+	Health      *inspect.Health    `json:"health,omitempty"`
+	Ways        []inspect.Way      `json:"ways,omitempty"`
+	Presences   []inspect.Presence `json:"presences,omitempty"`
+	Hops        []inspect.Hop      `json:"hops,omitempty"`
+	Attendees   []inspect.Attendee `json:"attendees,omitempty"`
+	Connections []Connection       `json:"connections,omitempty"`
+
+	relay cluster.Relay
+}
+
+// Coverage is part of every reply.
+type Coverage struct {
+	// AnsweredBy is the relay that was asked.
+	AnsweredBy string `json:"answered_by"`
+	// Unreached are the relays that it has no path to, or that did not answer in time. What is on them is left out.
+	Unreached []string `json:"unreached"`
+}
+
+// askAll returns the answers that came, in the order of the layout.
+func (s *Service) askAll(ctx context.Context, q question) ([]*answer, Coverage) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(q) // it is plain data
+
+	relays, reachable := s.Cluster().Layout.Relays(), s.Backbone.Reachable()
+	answers := make([]*answer, len(relays))
+	var asking sync.WaitGroup
+	for i, relay := range relays {
+		if relay.Name == s.Name {
+			asking.Go(func() { answers[i] = s.answer(ctx, q) })
+		} else if slices.ContainsFunc(reachable, func(r cluster.Relay) bool { return r.ID == relay.ID }) {
+			asking.Go(func() {
+				if text, err := s.exchange.Ask(ctx, relay.ID, encoded.Bytes()); err != nil || json.Unmarshal(text, &answers[i]) != nil {
+					answers[i] = nil
+				}
+			})
+		}
+	}
+	asking.Wait()
+	coverage := Coverage{AnsweredBy: s.Name, Unreached: []string{}}
+	for i, relay := range relays {
+		if answers[i] == nil {
+			coverage.Unreached = append(coverage.Unreached, relay.Name)
+		} else {
+			answers[i].relay = relay
+		}
+	}
+	return slices.DeleteFunc(answers, func(a *answer) bool { return a == nil }), coverage
+}
+
+func (s *Service) answerPeer(ctx context.Context, _ cluster.RelayID, text []byte) []byte {
+	var q question
+	if json.Unmarshal(text, &q) != nil {
+		return nil
+	}
+	text, _ = json.Marshal(s.answer(ctx, q)) // nothing counts as no answer
+	return text
+}
+
+// answer returns nil if a shard does not respond.
+func (s *Service) answer(ctx context.Context, q question) *answer {
+	a := new(answer)
+	if q.About&aboutHealth != 0 {
+		a.Health, a.Ways = new(s.health()), s.Backbone.Ways()
+	}
+	if q.About&aboutMeetings != 0 {
+		a.Presences = slices.DeleteFunc(s.Backbone.Presences(), func(p inspect.Presence) bool { return q.Meeting != "" && p.Meeting != q.Meeting })
+	}
+	if q.About&aboutHops != 0 {
+		a.Hops = s.Backbone.Hops(q.Meeting)
+	}
+	if q.About&aboutAttendees != 0 {
+		onPage := func(participant string) bool {
+			return participant > q.After && strings.HasPrefix(participant, q.Participant)
+		}
+		for _, seat := range s.Desk.Seats(q.Meeting, onPage, q.Limit) {
+			a.Attendees = append(a.Attendees, seat.Attendee)
+		}
+	}
+	if q.About&aboutReception != 0 {
+		for _, seat := range s.Desk.Seats(q.Meeting, func(participant string) bool { return participant == q.Participant }, 1) {
+			reception, err := seat.Media.Inspect(ctx)
+			if err != nil {
+				return nil
+			}
+			a.Connections = append(a.Connections, Connection{seat.Attendee, reception})
+		}
+	}
+	return a
+}
+
+func (s *Service) health() inspect.Health {
+	layout := s.Cluster().Layout
+	h := inspect.Health{
+		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: digestOf(layout),
+		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
+	}
+	h.Ready = h.Trouble == ""
+	h.Attendees, h.Senders, h.Connecting = s.Desk.Counts()
+	return h
+}

@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/inspect"
+)
+
+// Relay is one member of the cluster.
+type Relay struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	URL    string `json:"url"`
+	// Health is nil for one that was not reached.
+	Health *inspect.Health `json:"health,omitempty"`
+}
+
+// Trunk is one that the cluster file names.
+type Trunk struct {
+	Between [2]string `json:"between"`
+	// Ways has an item for each gateway that answered: two when all is well.
+	Ways []inspect.Way `json:"ways"`
+}
+
+// Status is the whole cluster at a glance.
+type Status struct {
+	Coverage
+	Relays   []Relay   `json:"relays"`
+	Trunks   []Trunk   `json:"trunks"`
+	Meetings []Summary `json:"meetings"`
+
+	expected string // the digest of the asker's own cluster file, if it has one
+}
+
+// Expect makes it a trouble if no relay runs with this layout.
+func (s *Status) Expect(layout *cluster.Layout) { s.expected = digestOf(layout) }
+
+func digestOf(layout *cluster.Layout) string { return fmt.Sprintf("%08x", layout.Digest()) }
+
+func (s *Service) status(ctx context.Context, about topics) *Status {
+	answers, coverage := s.askAll(ctx, question{About: about})
+	status := &Status{Coverage: coverage, Trunks: []Trunk{}, Meetings: []Summary{}}
+	file := s.Cluster()
+	layout := file.Layout
+	for i, member := range layout.Relays() {
+		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL}
+		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay.ID == member.ID }); found >= 0 {
+			relay.Health = answers[found].Health
+		}
+		status.Relays = append(status.Relays, relay)
+	}
+	for _, stated := range layout.Trunks {
+		trunk := Trunk{Between: [2]string{layout.Regions[stated.Between[0]].Name, layout.Regions[stated.Between[1]].Name}, Ways: []inspect.Way{}}
+		for end, from := range trunk.Between {
+			for _, a := range answers {
+				for _, way := range a.Ways {
+					if way.From == from && way.To == trunk.Between[1-end] {
+						trunk.Ways = append(trunk.Ways, way)
+					}
+				}
+			}
+		}
+		status.Trunks = append(status.Trunks, trunk)
+	}
+	for _, meeting := range mergeMeetings(answers) {
+		status.Meetings = append(status.Meetings, Summary{
+			Name: meeting.Name, Clients: meeting.Clients, Sources: len(meeting.Sources), Relays: len(meeting.Relays),
+		})
+	}
+	return status
+}

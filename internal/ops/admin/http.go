@@ -1,0 +1,207 @@
+package admin
+
+import (
+	"cmp"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strconv"
+	"strings"
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
+)
+
+// Prefix is where the API is served.
+const Prefix = "/api/v1"
+
+// How many participants a page has.
+const (
+	usualPage = 100
+	maxPage   = 1000
+)
+
+//go:embed openapi.yaml
+var openAPI []byte
+
+// Problem is the body of every reply that is not a success.
+type Problem struct {
+	Message string `json:"error"`
+	// Unreached are relays that may have what was not found.
+	Unreached []string `json:"unreached,omitempty"`
+
+	code int
+}
+
+// route is one operation of the API. Its handler returns a reply, a *Problem, or nil for no content.
+type route struct {
+	method, path string
+	handle       func(*Service, *http.Request) any
+}
+
+var routes = []route{
+	{"GET", "/status", func(s *Service, r *http.Request) any { return s.status(r.Context(), aboutHealth|aboutMeetings) }},
+	{"GET", "/relays", (*Service).getRelays},
+	{"POST", "/relays/{relay}/drain", (*Service).drain},
+	{"GET", "/trunks", (*Service).getTrunks},
+	{"GET", "/meetings", (*Service).getMeetings},
+	{"GET", "/meetings/{meeting}", (*Service).getMeeting},
+	{"GET", "/meetings/{meeting}/attendees", (*Service).getAttendees},
+	{"GET", "/meetings/{meeting}/attendees/{participant}", (*Service).getParticipant},
+	{"DELETE", "/meetings/{meeting}", func(s *Service, r *http.Request) any {
+		return s.ruled("end a meeting", r, s.Moderation.End(r.Context(), r.PathValue("meeting")))
+	}},
+	{"DELETE", "/meetings/{meeting}/attendees/{participant}", func(s *Service, r *http.Request) any {
+		return s.ruled("remove", r, s.Moderation.Remove(r.Context(), r.PathValue("meeting"), r.PathValue("participant")))
+	}},
+	{"POST", "/meetings/{meeting}/attendees/{participant}/readmit", func(s *Service, r *http.Request) any {
+		return s.ruled("readmit", r, s.Moderation.Readmit(r.Context(), r.PathValue("meeting"), r.PathValue("participant")))
+	}},
+}
+
+// Register adds the API, /metrics and /debug/pprof/. All of them need an admin token.
+func (s *Service) Register(mux *http.ServeMux) {
+	for _, route := range routes {
+		needed := token.Admin
+		if route.method == http.MethodGet {
+			needed = token.Read
+		}
+		mux.Handle(route.method+" "+Prefix+route.path, s.guard(needed, func(w http.ResponseWriter, r *http.Request) {
+			if problem := checkNames(r); problem != nil {
+				reply(w, problem)
+			} else {
+				reply(w, route.handle(s, r))
+			}
+		}))
+	}
+	mux.Handle("GET "+Prefix+"/openapi.yaml", s.guard(token.Read, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/yaml")
+		_, _ = w.Write(openAPI) // fails only when the reader has gone
+	}))
+	mux.Handle(Prefix+"/", s.guard(token.Read, func(w http.ResponseWriter, _ *http.Request) {
+		reply(w, &Problem{code: http.StatusNotFound, Message: "no such method and path: see " + Prefix + "/openapi.yaml"})
+	}))
+	mux.Handle("GET /metrics", s.guard(token.Read, s.metricsHandler()))
+	for name, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+		mux.Handle("GET /debug/pprof/"+name, s.guard(token.Admin, handler))
+	}
+}
+
+// guard takes the token from a header alone. No browser adds that by itself, and no log has it.
+func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Cache-Control", "no-store")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+		scope, err := token.UnderAny(token.VerifyAdmin, s.Cluster().Keys(), given, time.Now())
+		if !strings.EqualFold(scheme, "Bearer") {
+			err = errors.New("send \"Authorization: Bearer TOKEN\", with a token from `trunkline token --admin`")
+		}
+		switch {
+		case err != nil:
+			w.Header().Set("WWW-Authenticate", "Bearer")
+			reply(w, &Problem{code: http.StatusUnauthorized, Message: err.Error()})
+		case !scope.Allows(needed):
+			reply(w, &Problem{code: http.StatusForbidden, Message: "this token may only read"})
+		default:
+			next(w, r)
+		}
+	}
+}
+
+// drain wants the relay's own name, so that a load balancer or a wrong URL cannot stop another.
+func (s *Service) drain(r *http.Request) any {
+	if r.PathValue("relay") != s.Name {
+		return &Problem{code: http.StatusNotFound, Message: "this is " + s.Name + ": a relay drains only itself"}
+	}
+	s.Drain()
+	return nil
+}
+
+func reply(w http.ResponseWriter, body any) {
+	if body == nil {
+		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	w.Header().Set("Content-Type", "application/json")
+	if problem, failed := body.(*Problem); failed {
+		w.WriteHeader(problem.code)
+	}
+	_ = json.NewEncoder(w).Encode(body) // fails only when the reader has gone
+}
+
+// checkNames refuses what no token could say, which also keeps every question within one datagram.
+func checkNames(r *http.Request) *Problem {
+	query := r.URL.Query()
+	for _, name := range []string{"meeting", "participant", "prefix", "after"} {
+		if err := token.CheckText(name, cmp.Or(r.PathValue(name), query.Get(name))); err != nil {
+			return &Problem{code: http.StatusBadRequest, Message: err.Error()}
+		}
+	}
+	return nil
+}
+
+func (s *Service) getRelays(r *http.Request) any {
+	status := s.status(r.Context(), aboutHealth)
+	return struct {
+		Coverage
+		Relays []Relay `json:"relays"`
+	}{status.Coverage, status.Relays}
+}
+
+func (s *Service) getTrunks(r *http.Request) any {
+	status := s.status(r.Context(), aboutHealth)
+	return struct {
+		Coverage
+		Trunks []Trunk `json:"trunks"`
+	}{status.Coverage, status.Trunks}
+}
+
+func (s *Service) getMeetings(r *http.Request) any {
+	status := s.status(r.Context(), aboutMeetings)
+	return struct {
+		Coverage
+		Meetings []Summary `json:"meetings"`
+	}{status.Coverage, status.Meetings}
+}
+
+func (s *Service) getMeeting(r *http.Request) any {
+	trees := s.trees(r.Context(), r.PathValue("meeting"))
+	if trees.Name == "" {
+		return &Problem{"nobody is in this meeting", trees.Unreached, http.StatusNotFound}
+	}
+	return trees
+}
+
+func (s *Service) getAttendees(r *http.Request) any {
+	query := r.URL.Query()
+	limit, err := strconv.Atoi(cmp.Or(query.Get("limit"), strconv.Itoa(usualPage)))
+	if err != nil || limit < 1 || limit > maxPage {
+		return &Problem{code: http.StatusBadRequest, Message: fmt.Sprintf("the limit is a number from 1 to %d", maxPage)}
+	}
+	return s.attendees(r.Context(), r.PathValue("meeting"), query.Get("prefix"), query.Get("after"), limit)
+}
+
+func (s *Service) getParticipant(r *http.Request) any {
+	found := s.participant(r.Context(), r.PathValue("meeting"), r.PathValue("participant"))
+	if len(found.Connections) == 0 {
+		return &Problem{"this participant is not in this meeting", found.Unreached, http.StatusNotFound}
+	}
+	return found
+}
+
+// ruled logs a change, and turns its outcome into a reply.
+func (s *Service) ruled(what string, r *http.Request, err error) any {
+	s.Log.Info("admin request", "to", what, "meeting", r.PathValue("meeting"), "participant", r.PathValue("participant"), "saved", err == nil)
+	switch {
+	case errors.Is(err, moderation.ErrInvalid):
+		return &Problem{code: http.StatusBadRequest, Message: err.Error()}
+	case err != nil:
+		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"trunkline/internal/ops/inspect"
+)
+
+// Troubles says what keeps the cluster from being whole. Shedding is not among them: it is how a thin trunk works.
+func (s *Status) Troubles() (troubles []string) {
+	if len(s.Unreached) > 0 {
+		troubles = append(troubles, fmt.Sprintf("%s could not reach %s", s.AnsweredBy, strings.Join(s.Unreached, ", ")))
+	}
+	epochs, layouts := map[uint32]bool{}, map[string][]string{}
+	for _, relay := range s.Relays {
+		if relay.Health == nil {
+			continue
+		}
+		layouts[relay.Health.Layout] = append(layouts[relay.Health.Layout], relay.Name)
+		if epochs[relay.Health.Epoch] = true; !relay.Health.Ready {
+			troubles = append(troubles, fmt.Sprintf("%s is not ready: %s", relay.Name, relay.Health.Trouble))
+		}
+	}
+	if len(epochs) > 1 {
+		troubles = append(troubles, "the relays' cluster files are of different epochs")
+	}
+	if len(layouts) > 1 {
+		var groups []string
+		for _, names := range layouts {
+			groups = append(groups, strings.Join(names, ", "))
+		}
+		slices.Sort(groups)
+		troubles = append(troubles, "the relays' cluster files disagree: one is on "+strings.Join(groups, "; another on "))
+	}
+	if s.expected != "" && len(layouts) > 0 && layouts[s.expected] == nil {
+		troubles = append(troubles, "no relay runs with the epoch, relays and trunks of this cluster file: copy it to each, and send them SIGHUP")
+	}
+	for _, trunk := range s.Trunks {
+		if len(trunk.Ways) < 2 {
+			troubles = append(troubles, fmt.Sprintf("the trunk between %s and %s is not known to be up", trunk.Between[0], trunk.Between[1]))
+		}
+	}
+	return troubles
+}
+
+// Table returns the status for a person to read.
+func (s *Status) Table() string {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
+	line := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
+	line("RELAY\tREGION\tSTATE\tATTENDEES\tSENDERS\tLOAD\tUP FOR\tEPOCH\tVERSION")
+	for _, relay := range s.Relays {
+		if h := relay.Health; h == nil {
+			line("%s\t%s\tunreached\t-\t-\t-\t-\t-\t-", relay.Name, relay.Region)
+		} else {
+			line("%s\t%s\t%s\t%d\t%d\t%.0f%%\t%v\t%d\t%s", relay.Name, relay.Region, cmp.Or(h.Trouble, "ready"),
+				h.Attendees, h.Senders, 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version)
+		}
+	}
+	if len(s.Trunks) > 0 {
+		line("\nTRUNK\tGATEWAY\tMBPS\tLIMIT\tLOSS\tRTT\tSTREAMS\tSHED")
+	}
+	for _, trunk := range s.Trunks {
+		for _, way := range trunk.Ways {
+			limit := "-"
+			if way.Capacity > 0 {
+				limit = fmt.Sprintf("%.1f", float64(way.Capacity)/1e6)
+			}
+			line("%s > %s\t%s\t%.1f\t%s\t%.1f%%\t%.0f ms\t%s\t%s", way.From, way.To, way.Gateway,
+				float64(way.Rate)/1e6, limit, 100*way.Loss, way.RTT, streams(way.Carried), streams(way.Shed))
+		}
+	}
+	if len(s.Meetings) > 0 {
+		line("\nMEETING\tCLIENTS\tSOURCES\tRELAYS")
+	}
+	for _, meeting := range s.Meetings {
+		line("%q\t%d\t%d\t%d", meeting.Name, meeting.Clients, meeting.Sources, meeting.Relays)
+	}
+	troubles := s.Troubles()
+	if line(""); len(troubles) == 0 {
+		line("All is well, says %s.", s.AnsweredBy)
+	}
+	for _, trouble := range troubles {
+		line("TROUBLE: %s", trouble)
+	}
+	_ = table.Flush() // a strings.Builder never fails
+	return text.String()
+}
+
+func streams(counts inspect.PerLayer) string {
+	if counts == (inspect.PerLayer{}) {
+		return "-"
+	}
+	return fmt.Sprintf("%d low, %d medium, %d high", counts.Low, counts.Medium, counts.High)
+}

@@ -1,0 +1,78 @@
+package inquiry
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"trunkline/internal/config/cluster"
+)
+
+// pair joins relays 1 and 2 by a path that loses, repeats and reorders. It returns the first.
+func pair(t *testing.T, loss float64, answer func(question []byte) []byte) *Exchange {
+	var mu sync.Mutex
+	var ends [3]*Exchange
+	random := rand.New(rand.NewPCG(1, 2))
+	for self := cluster.RelayID(1); self <= 2; self++ {
+		ends[self] = New(func(to cluster.RelayID, datagram []byte) {
+			if len(datagram) >= 1200 {
+				t.Errorf("a datagram of %d bytes", len(datagram))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for copies := 1 + random.IntN(10)/9; copies > 0 && random.Float64() >= loss; copies-- {
+				time.AfterFunc(time.Duration(50+random.IntN(20))*time.Millisecond, func() { ends[to].Handle(self, datagram) })
+			}
+		}, func(_ context.Context, _ cluster.RelayID, question []byte) []byte { return answer(question) })
+	}
+	return ends[1]
+}
+
+func TestAnswersArriveWholeAndAreMadeOnce(t *testing.T) {
+	for _, size := range []int{0, 1, pieceBytes, window * pieceBytes, 60_000} {
+		synctest.Test(t, func(t *testing.T) {
+			want := make([]byte, size)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+			var made atomic.Int32
+			asker := pair(t, 0.05, func(question []byte) []byte { made.Add(1); return append(question, want...) })
+			ctx, cancel := context.WithTimeout(t.Context(), keepFor)
+			defer cancel()
+			question := bytes.Repeat([]byte("?"), MaxQuestion)
+			if got, err := asker.Ask(ctx, 2, question); err != nil || !bytes.Equal(got, append(question, want...)) || made.Load() != 1 {
+				t.Errorf("%d bytes: got %d, made %d times: %v", size, len(got), made.Load(), err)
+			}
+		})
+	}
+}
+
+func TestSilenceEndsWithTheContext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asker := pair(t, 1, nil)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := asker.Ask(ctx, 2, nil); !errors.Is(err, context.DeadlineExceeded) || len(asker.asking) != 0 {
+			t.Errorf("got %v, with %d calls left", err, len(asker.asking))
+		}
+	})
+}
+
+func FuzzHandle(f *testing.F) {
+	f.Add([]byte{kindRequest, 7, 0, '?'})
+	f.Add([]byte{kindPiece, 7, 0, 1, '!'})
+	f.Fuzz(func(t *testing.T, datagram []byte) {
+		e := New(func(cluster.RelayID, []byte) {}, func(context.Context, cluster.RelayID, []byte) []byte { return nil })
+		arrivals := make(chan piece, 1)
+		e.asking[key{1, 7}] = arrivals
+		if e.Handle(1, datagram); len(arrivals) > 0 {
+			if arrived := <-arrivals; arrived.index >= arrived.count || arrived.count > maxPieces {
+				t.Errorf("piece %d of %d was let through", arrived.index, arrived.count)
+			}
+		}
+	})
+}

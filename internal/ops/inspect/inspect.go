@@ -1,0 +1,142 @@
+// Package inspect is what the parts of a relay tell an operator about themselves. It is plain data,
+// in the form that the HTTP API gives it. Each part fills it in when asked, from the state that it
+// keeps anyway.
+package inspect
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
+)
+
+// Health is one relay as it sees itself.
+type Health struct {
+	Ready bool `json:"ready"`
+	// Trouble says why it is not ready.
+	Trouble string `json:"trouble,omitempty"`
+	Version string `json:"version"`
+	Epoch   uint32 `json:"epoch"`
+	// Layout is the same on relays whose files have the same epoch, relays, regions and trunks.
+	Layout string `json:"layout"`
+	Uptime int64  `json:"uptime_s"`
+	// Attendees receive. Senders only send, and Connecting have no media connection yet.
+	Attendees  int `json:"attendees"`
+	Senders    int `json:"senders"`
+	Connecting int `json:"connecting"`
+	// Load is how busy its shards are, as a share of the cores that they may use.
+	Load float64 `json:"load"`
+}
+
+// Way is one direction of a trunk, as the gateway that sends into it sees it.
+type Way struct {
+	From       string `json:"from"`
+	To         string `json:"to"`
+	Gateway    string `json:"gateway"`
+	FarGateway string `json:"far_gateway"`
+	// Rate is all that was sent in the last half second or so, with headers, in bits per second.
+	Rate int64 `json:"rate_bps"`
+	// Capacity is zero until the trunk has shown a limit.
+	Capacity int64   `json:"capacity_bps,omitempty"`
+	Loss     float64 `json:"loss"`
+	RTT      float64 `json:"rtt_ms"`
+	// Carried streams cross it. Shed ones are wanted, and have no room on this trunk.
+	Carried PerLayer `json:"carried"`
+	Shed    PerLayer `json:"shed"`
+}
+
+// PerLayer counts streams.
+type PerLayer struct {
+	Low    int `json:"low"`
+	Medium int `json:"medium"`
+	High   int `json:"high"`
+}
+
+// Add counts one stream of each layer in a set.
+func (p *PerLayer) Add(layers media.LayerSet) {
+	for layer, count := range []*int{&p.Low, &p.Medium, &p.High} {
+		*count += int(layers >> layer & 1)
+	}
+}
+
+// Layers lists a set, lowest first. It is never nil.
+func Layers(set media.LayerSet) []protocol.Layer {
+	layers := []protocol.Layer{}
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		if set.Has(layer) {
+			layers = append(layers, layer)
+		}
+	}
+	return layers
+}
+
+// Presence is one relay's part of a meeting.
+type Presence struct {
+	Meeting string `json:"meeting"`
+	Clients int    `json:"clients"`
+	// Sources are those whose home it is.
+	Sources []Source `json:"sources"`
+}
+
+// Source is one camera, microphone or screen.
+type Source struct {
+	ID          protocol.SourceID `json:"id"`
+	Incarnation uint32            `json:"incarnation"`
+	Kind        protocol.Kind     `json:"kind"`
+	Participant string            `json:"participant"`
+	Name        string            `json:"name,omitempty"`
+	Home        string            `json:"home"`
+	Layers      []protocol.Layer  `json:"layers"`
+	HasFloor    bool              `json:"has_floor"`
+	// Lost says that its sender's connection is gone, and that it may yet resume.
+	Lost bool `json:"lost"`
+}
+
+// Hop is one link of a source's tree, as the relay that it leads to sees it.
+type Hop struct {
+	Source protocol.SourceID `json:"source"`
+	From   string            `json:"from"`
+	To     string            `json:"to"`
+	Trunk  bool              `json:"trunk"`
+	Layers []protocol.Layer  `json:"layers"`
+	// Withheld are wanted, but shed by this trunk or by one further up.
+	Withheld []protocol.Layer `json:"withheld"`
+}
+
+// Attendee is one connection. A participant may have several.
+type Attendee struct {
+	Participant string        `json:"participant"`
+	Name        string        `json:"name,omitempty"`
+	Role        protocol.Role `json:"role"`
+	Relay       string        `json:"relay"`
+}
+
+// Reception is what one connection is sent.
+type Reception struct {
+	Connected bool `json:"connected"`
+	// Rate is what its layers need, and Capacity is zero until its last mile has shown a limit.
+	// Both are in bits per second.
+	Rate     int64   `json:"rate_bps"`
+	Capacity int64   `json:"capacity_bps,omitempty"`
+	Loss     float64 `json:"loss"`
+	Slots    []Slot  `json:"slots"`
+}
+
+// Slot is one source in a connection's view.
+type Slot struct {
+	Source  protocol.SourceID `json:"source"`
+	Stage   bool              `json:"stage"`
+	Asked   protocol.Layer    `json:"asked"`
+	Playing *protocol.Layer   `json:"playing,omitempty"`
+	// Reason says why it is not as asked. It is the one that the client is told.
+	Reason protocol.Reason `json:"reason,omitempty"`
+	// Path leads from the source's home to the connection's relay, as far as it is known.
+	Path []Hop `json:"path"`
+}
+
+// Tally counts a relay's slots.
+type Tally struct {
+	Playing  PerLayer
+	Degraded map[protocol.Reason]int
+}
+
+// Socket counts the packets that a UDP socket has lost since it opened.
+type Socket struct{ Dropped, Unsent uint64 }

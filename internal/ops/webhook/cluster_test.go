@@ -1,0 +1,102 @@
+package webhook_test
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+
+	"trunkline/client"
+	"trunkline/internal/config"
+	"trunkline/internal/ops/webhook"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+var secret = []byte("the secret of a test's own receiver")
+
+// receiver is an application that checks signatures, and knows a repeat by its id.
+type receiver struct {
+	t *testing.T
+
+	mu       sync.Mutex
+	refusing bool
+	tried    []string // ids, each once
+	taken    []string
+	story    []string
+}
+
+func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	mac, id := hmac.New(sha256.New, secret), request.Header.Get("Webhook-Id")
+	_, _ = fmt.Fprintf(mac, "%s.%s.%s", id, request.Header.Get("Webhook-Timestamp"), body)
+	var event webhook.Event
+	if json.Unmarshal(body, &event) != nil || event.ID != id || request.URL.Path != "/hook" ||
+		request.Header.Get("Webhook-Signature") != "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)) {
+		r.t.Errorf("a wrong request to %s: %v %s", request.URL, request.Header, body)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !slices.Contains(r.tried, id) {
+		r.tried = append(r.tried, id)
+	}
+	if r.refusing {
+		http.Redirect(w, request, "/elsewhere", http.StatusTemporaryRedirect)
+	} else if !slices.Contains(r.taken, id) {
+		if r.taken, r.story = append(r.taken, id), append(r.story, event.Type); event.Source != nil {
+			r.story = append(r.story, event.Source.Participant)
+		}
+	}
+}
+
+func (r *receiver) await(what string, done func() bool) {
+	r.t.Helper()
+	relaytest.Await(r.t, what, func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return done()
+	})
+}
+
+func TestEventsKeepTheirIDsAsReportersGoAndComeBack(t *testing.T) {
+	app := &receiver{t: t, refusing: true}
+	server := httptest.NewServer(app)
+	t.Cleanup(server.Close)
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2}, relaytest.Region{Name: "west", Relays: 3})
+	c.Config.Webhook = &config.WebhookTarget{URL: server.URL + "/hook", Secret: secret}
+	c.StartAll()
+	speaker, err := relaytest.Speak(t.Context(), client.Config{Relays: []string{c.URL("west-1")}, Token: c.Token("ada", token.Speaker)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer speaker.Close()
+	app.await("a first try", func() bool { return len(app.tried) > 0 })
+
+	for _, name := range []string{"east-1", "west-1"} { // the reporter, and the sender's home
+		if err := c.Relays[name].Close(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	app.await("the receiver to recover", func() bool { app.refusing = false; return true })
+	app.await("both starts", func() bool { return len(app.taken) >= 2 })
+	c.Restart("east-1")
+	c.Restart("west-1")
+	relaytest.Await(t, "the first relay", c.Relays["east-1"].Ready)
+	if err := speaker.Leave(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	app.await("the end", func() bool { return slices.Contains(app.story, webhook.MeetingEnded) })
+
+	app.mu.Lock()
+	defer app.mu.Unlock()
+	if got := fmt.Sprint(app.story); got != "[meeting.started source.started ada source.ended ada meeting.ended]" || !slices.Equal(app.tried, app.taken) {
+		t.Errorf("the story is %s; tried %v, taken %v", got, app.tried, app.taken)
+	}
+}

@@ -1,0 +1,154 @@
+package desk
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"trunkline/internal/store/session"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// maxMarks allows for every layer of the sources that a client has seen lately.
+const maxMarks = 4 * rtc.MaxSlots * protocol.LayerCount
+
+// handle acts on a request at once. It is acknowledged when that is safe.
+func (s *seat) handle(m *protocol.Message) *refusal {
+	if s.leaving {
+		return &refusal{protocol.Ended, "the session is leaving"}
+	}
+	if s.superseded && m.Type != protocol.HandOver {
+		return storeRefusal(session.ErrSuperseded)
+	}
+	switch m.Type {
+	case protocol.HandOver:
+		s.handOver(m.ID)
+	case protocol.TakeOver:
+		return s.takeOver(m)
+	case protocol.SetView:
+		return s.setView(m)
+	case protocol.Publish:
+		if why := s.checkPublications(m.Publish); why != nil {
+			return why
+		}
+		s.publish(m.Publish)
+		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)})
+	case protocol.TakeFloor:
+		return s.takeFloor(m)
+	case protocol.PinFloor, protocol.UnpinFloor:
+		return s.pinFloor(m)
+	case protocol.Recall:
+		id := m.ID
+		s.session.Recall(func(held session.State, err error) {
+			s.conn.reply(&protocol.Message{Type: protocol.Ack, ID: id, View: &held.View}, err)
+		})
+	case protocol.Leave:
+		s.leave(m.ID)
+	case protocol.SetHand:
+		s.setHand(m.Raised)
+		s.conn.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+	case protocol.Renew:
+		return s.renew(m)
+	case protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting:
+		return s.rule(m)
+	default:
+		return badRequest("unknown request type %q", m.Type)
+	}
+	return nil
+}
+
+func (s *seat) setView(m *protocol.Message) *refusal {
+	if m.View == nil {
+		return badRequest("a view request needs a view")
+	}
+	if why := checkView(m.View, s.conn.desk.Cluster().Limits.MaxSlots); why != nil {
+		return why
+	}
+	switch {
+	case replaces(m.View, &s.state.View):
+		s.show(*m.View)
+	case !sameView(m.View, &s.state.View):
+		return &refusal{protocol.Superseded, fmt.Sprintf("the session already has view %d", s.state.View.Version)}
+	}
+	s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+	return nil
+}
+
+func (s *seat) takeFloor(m *protocol.Message) *refusal {
+	if !s.standing.Role.MaySend() {
+		return &refusal{protocol.Forbidden, "this token's role may not take the floor"}
+	}
+	wanted := func(p protocol.Publication) bool {
+		return p.Source == m.Source || (m.Source == 0 && p.Kind == protocol.Camera)
+	}
+	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
+		return badRequest("publish a camera, or name a source of this session, to take the floor")
+	}
+	s.media.TakeFloor(m.Source)
+	s.conn.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+	return nil
+}
+
+func (s *seat) leave(id uint64) {
+	s.leaving = true
+	s.media.Detach(true)
+	s.session.End(func(err error) {
+		s.conn.reply(&protocol.Message{Type: protocol.Ack, ID: id}, err)
+		s.conn.close(nil)
+	})
+}
+
+func checkView(view *protocol.View, maxTiles int) *refusal {
+	if len(view.Tiles) > maxTiles {
+		return badRequest("the view has %d tiles, and the limit is %d", len(view.Tiles), maxTiles)
+	}
+	if slices.ContainsFunc(view.Tiles, func(tile protocol.Tile) bool { return tile.Source == 0 }) {
+		return badRequest("each tile needs a source")
+	}
+	return nil
+}
+
+// replaces reports whether view is later than held. Any view replaces having none.
+func replaces(view, held *protocol.View) bool {
+	return view.Version > held.Version || sameView(held, &protocol.View{})
+}
+
+func sameView(a, b *protocol.View) bool {
+	sameStage := a.Stage == b.Stage || (a.Stage != nil && b.Stage != nil && *a.Stage == *b.Stage)
+	return a.Version == b.Version && sameStage && slices.Equal(a.Tiles, b.Tiles)
+}
+
+func (s *seat) checkPublications(publications []protocol.Publication) *refusal {
+	// Whoever was sent back may still state them, so that a failover does not shut them out.
+	if len(publications) > 0 && !s.standing.Role.MaySend() && !s.standing.SentBack && !s.standby {
+		return &refusal{protocol.Forbidden, "this token's role may not send media"}
+	}
+	for i, p := range publications {
+		uplink := slices.IndexFunc(s.uplinks, func(section rtc.Section) bool { return section.MID == p.MID })
+		switch {
+		case p.Kind != protocol.Camera && p.Kind != protocol.Screen && p.Kind != protocol.Microphone:
+			return badRequest("unknown kind %q: use camera, screen or microphone", p.Kind)
+		case uplink < 0:
+			return badRequest("mid %q is not a sending section of the offer with VP8, H.264 or Opus", p.MID)
+		case s.uplinks[uplink].Audio != (p.Kind == protocol.Microphone):
+			return badRequest("mid %q has the wrong media for a %s", p.MID, p.Kind)
+		case slices.ContainsFunc(publications[:i], func(q protocol.Publication) bool { return q.MID == p.MID || q.Kind == p.Kind }):
+			return badRequest("two publications have the same mid or kind")
+		}
+	}
+	return nil
+}
+
+// identify fills in ids that need no quorum. A source's id is the same on every connection of its
+// session, and its incarnation is the connection's.
+func (s *seat) identify(publications []protocol.Publication) []protocol.Publication {
+	identified, id := slices.Clone(publications), s.session.ID()
+	for i, p := range identified {
+		hash := sha256.Sum256(append(id[:], p.Kind...))
+		identified[i].Source = protocol.SourceID(max(1, binary.BigEndian.Uint32(hash[:])))
+		identified[i].Incarnation = s.session.Incarnation()
+	}
+	return identified
+}

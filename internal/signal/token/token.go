@@ -1,0 +1,168 @@
+// Package token issues and checks entry tokens: JWTs signed with HS256, under a key derived from
+// the cluster key.
+package token
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/protocol"
+)
+
+const (
+	// keyLabel sets the signing key apart from the cluster key's other uses.
+	keyLabel = "trunkline entry token v1"
+	// maxText bounds, in bytes, the names that relays store and pass on.
+	maxText = 128
+	// maxToken bounds the work done for a stranger, in bytes.
+	maxToken = 4096
+	// clockSkew is how far the issuer's clock may be from a relay's.
+	clockSkew = 5 * time.Second
+)
+
+// Why a token is refused. The errors never quote it.
+var (
+	ErrMalformed = errors.New("the token is malformed")
+	ErrSignature = errors.New("the token was not signed with this cluster's key")
+	ErrExpired   = errors.New("the token has expired")
+	ErrTooEarly  = errors.New("the token is not valid yet")
+)
+
+// Role is what a token's holder may do.
+type Role = protocol.Role
+
+// The roles.
+const (
+	Host     = protocol.Host
+	Speaker  = protocol.Speaker
+	Audience = protocol.Audience
+)
+
+// Claims is what a token says.
+type Claims struct {
+	Meeting string
+	Subject string // who holds it, in the operator's terms
+	Name    string // shown to others; may be empty
+	Role    Role
+	Expires time.Time
+	// Issued tells the tokens of a meeting that was ended from those of the next under its name.
+	// Issue takes zero to mean now, and Verify gives zero for a token that does not say.
+	Issued time.Time
+}
+
+func (c Claims) check() error {
+	for _, text := range []struct {
+		name, value string
+		optional    bool
+	}{{"meeting", c.Meeting, false}, {"subject", c.Subject, false}, {"name", c.Name, true}} {
+		if strings.TrimSpace(text.value) == "" && !text.optional {
+			return fmt.Errorf("the %s is empty", text.name)
+		}
+		if err := CheckText(text.name, text.value); err != nil {
+			return err
+		}
+	}
+	if c.Role != Audience && !c.Role.MaySend() {
+		return errors.New("the role must be host, speaker or audience")
+	}
+	if c.Expires.IsZero() {
+		return errors.New("the expiry is missing")
+	}
+	return nil
+}
+
+// CheckText says why no token can hold a text, if none can. what names it in the error.
+func CheckText(what, text string) error {
+	switch {
+	case len(text) > maxText:
+		return fmt.Errorf("the %s is longer than %d bytes", what, maxText)
+	case !utf8.ValidString(text) || strings.ContainsFunc(text, unicode.IsControl):
+		return fmt.Errorf("the %s has a control character, or is not UTF-8", what)
+	}
+	return nil
+}
+
+type payload struct {
+	Meeting string `json:"meeting"`
+	Name    string `json:"name,omitempty"`
+	Role    Role   `json:"role"`
+	jwt.RegisteredClaims
+}
+
+// SigningKey is the HS256 key. A service that holds it can issue tokens, and nothing else.
+func SigningKey(key cluster.Key) []byte { return derive(key, keyLabel) }
+
+func derive(key cluster.Key, label string) []byte {
+	mac := hmac.New(sha256.New, key[:])
+	mac.Write([]byte(label))
+	return mac.Sum(nil)
+}
+
+// Issue returns a signed token.
+func Issue(key cluster.Key, claims Claims) (string, error) {
+	if err := claims.check(); err != nil {
+		return "", err
+	}
+	if claims.Issued.IsZero() {
+		claims.Issued = time.Now()
+	}
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
+		Meeting: claims.Meeting,
+		Name:    claims.Name,
+		Role:    claims.Role,
+		RegisteredClaims: jwt.RegisteredClaims{
+			Subject: claims.Subject, ExpiresAt: jwt.NewNumericDate(claims.Expires), IssuedAt: jwt.NewNumericDate(claims.Issued),
+		},
+	}).SignedString(SigningKey(key))
+}
+
+// Verify returns what a token says. With ErrExpired the claims are returned too, and are genuine,
+// so that a session which began in time can resume. With any other error they are empty.
+func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
+	if len(token) > maxToken {
+		return Claims{}, ErrMalformed
+	}
+	var read payload
+	_, err := jwt.ParseWithClaims(token, &read, func(*jwt.Token) (any, error) { return SigningKey(key), nil },
+		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
+	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
+		return Claims{}, ErrSignature
+	} else if err != nil {
+		return Claims{}, ErrMalformed
+	}
+	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role}
+	if read.ExpiresAt != nil {
+		claims.Expires = read.ExpiresAt.Time
+	}
+	if read.IssuedAt != nil {
+		claims.Issued = read.IssuedAt.Time
+	}
+	if err := claims.check(); err != nil {
+		return Claims{}, fmt.Errorf("%w: %w", ErrMalformed, err)
+	}
+	if read.NotBefore != nil && now.Add(clockSkew).Before(read.NotBefore.Time) {
+		return Claims{}, ErrTooEarly
+	}
+	if now.Add(-clockSkew).After(claims.Expires) {
+		return claims, ErrExpired
+	}
+	return claims, nil
+}
+
+// UnderAny verifies a token under the first of keys that signed it. verify is Verify or VerifyAdmin.
+func UnderAny[T any](verify func(cluster.Key, string, time.Time) (T, error), keys []cluster.Key, token string, now time.Time) (says T, err error) {
+	err = ErrSignature
+	for i := 0; i < len(keys) && errors.Is(err, ErrSignature); i++ {
+		says, err = verify(keys[i], token, now)
+	}
+	return says, err
+}

@@ -1,0 +1,246 @@
+// Package whip serves WHIP (RFC 9725) for encoders and WHEP for players. docs/whip.md describes both.
+package whip
+
+import (
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"strconv"
+	"strings"
+	"sync"
+
+	"trunkline/internal/signal/desk"
+	"trunkline/protocol"
+)
+
+const (
+	sdpType      = "application/sdp"
+	fragmentType = "application/trickle-ice-sdpfrag"
+)
+
+// server holds a relay's WHIP and WHEP sessions.
+type server struct {
+	desk    *desk.Desk
+	maxBody int64
+
+	mu     sync.Mutex
+	guests map[string]*desk.Guest // by the random last part of the session's URL
+}
+
+// Register serves /whip/MEETING, /whep/MEETING and the sessions under them.
+func Register(mux *http.ServeMux, d *desk.Desk, maxBody int) {
+	s := &server{desk: d, maxBody: int64(maxBody), guests: map[string]*desk.Guest{}}
+	for _, root := range []string{"/whip", "/whep"} {
+		mux.Handle(root+"/{meeting}", resource("POST", func(w http.ResponseWriter, r *http.Request) { s.create(w, r, root == "/whep") }))
+		mux.Handle(root+"/{meeting}/{session}", resource("PATCH, DELETE", s.change))
+	}
+}
+
+// resource answers what all of them have in common. Any origin may ask: entry depends on a token, never on a cookie.
+func resource(methods string, serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Location, Link, Accept-Post, Accept-Patch, Retry-After")
+		header.Set("Cache-Control", "no-store")
+		header.Set("Allow", "OPTIONS, GET, HEAD, "+methods)
+		if methods == http.MethodPost {
+			header.Set("Accept-Post", sdpType)
+		} else {
+			header.Set("Accept-Patch", fragmentType)
+		}
+		switch r.Method {
+		case http.MethodOptions:
+			header.Set("Access-Control-Allow-Methods", header.Get("Allow"))
+			header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+			header.Set("Access-Control-Max-Age", "7200")
+		case http.MethodGet, http.MethodHead:
+			w.WriteHeader(http.StatusNoContent)
+		default:
+			for method := range strings.SplitSeq(methods, ", ") {
+				if method == r.Method {
+					serve(w, r)
+					return
+				}
+			}
+			problem(w, http.StatusMethodNotAllowed, "use "+methods)
+		}
+	}
+}
+
+func (s *server) create(w http.ResponseWriter, r *http.Request, watches bool) {
+	id := rand.Text()
+	request := desk.GuestRequest{Meeting: r.PathValue("meeting"), Token: bearer(r), Closed: func() { s.forget(id) }}
+	if request.Token == "" {
+		refuse(w, protocol.BadToken, "send a token, as Authorization: Bearer TOKEN")
+		return
+	}
+	var err error
+	if watches {
+		if request.Stage, err = stageOf(r.URL.Query()); err != nil {
+			problem(w, http.StatusBadRequest, err.Error())
+			return
+		}
+	}
+	var ok bool
+	if request.Offer, ok = s.body(w, r, sdpType); !ok {
+		return
+	}
+	s.mu.Lock()
+	s.guests[id] = nil // so that it is noticed if the guest ends before Admit returns
+	s.mu.Unlock()
+	guest, err := s.desk.Admit(request)
+	if err != nil {
+		s.forget(id)
+		refuse(w, desk.Reason(err), err.Error())
+		return
+	}
+	s.mu.Lock()
+	if _, live := s.guests[id]; live {
+		s.guests[id] = guest
+	}
+	s.mu.Unlock()
+
+	for _, server := range guest.ICEServers {
+		for _, address := range server.URLs {
+			w.Header().Add("Link", link(address, server))
+		}
+	}
+	// It names this relay, since a load balancer may have chosen it, and ffmpeg needs a whole URL.
+	root, _, _ := strings.Cut(r.URL.Path[1:], "/")
+	w.Header().Set("Location", fmt.Sprintf("%s/%s/%s/%s", s.desk.URL(), root, url.PathEscape(request.Meeting), id))
+	w.Header().Set("Content-Type", sdpType)
+	w.Header().Set("Content-Length", strconv.Itoa(len(guest.Answer)))
+	w.WriteHeader(http.StatusCreated)
+	_, _ = io.WriteString(w, guest.Answer)
+}
+
+func (s *server) forget(id string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.guests, id)
+}
+
+// stageOf reads ?layer= and ?source=. The default is whoever has the floor, at the best layer that fits.
+func stageOf(query url.Values) (*protocol.Tile, error) {
+	stage := &protocol.Tile{Layer: protocol.High}
+	if query.Has("source") {
+		id, err := strconv.ParseUint(query.Get("source"), 10, 32)
+		if stage.Source = protocol.SourceID(id); err != nil {
+			return nil, errors.New("source must be a source's id, in decimal")
+		}
+	}
+	if query.Has("layer") && stage.Layer.UnmarshalText([]byte(query.Get("layer"))) != nil {
+		return nil, errors.New("layer must be low, medium or high")
+	}
+	return stage, nil
+}
+
+func (s *server) change(w http.ResponseWriter, r *http.Request) {
+	s.mu.Lock()
+	guest := s.guests[r.PathValue("session")]
+	s.mu.Unlock()
+	switch {
+	case guest == nil:
+		problem(w, http.StatusNotFound, "this session has ended, or is not of this relay")
+	case !guest.HeldBy(bearer(r)):
+		refuse(w, protocol.BadToken, "send a token of the participant who started this session")
+	case r.Method == http.MethodDelete:
+		guest.Close()
+	default:
+		if fragment, ok := s.body(w, r, fragmentType); ok {
+			patch(w, r, guest, fragment)
+		}
+	}
+}
+
+// patch takes trickled candidates, which an ICE-lite relay has no use for, and refuses a restart.
+func patch(w http.ResponseWriter, r *http.Request, guest *desk.Guest, fragment string) {
+	restart, err := restarts(fragment, guest.Remote.Ufrag, guest.Remote.Password)
+	switch match := r.Header.Get("If-Match"); {
+	case err != nil:
+		problem(w, http.StatusBadRequest, err.Error())
+	case restart:
+		problem(w, http.StatusUnprocessableEntity, "ICE restarts are not supported: start a new session")
+	case match != "" && match != "*":
+		problem(w, http.StatusPreconditionFailed, "this session has no entity tag")
+	default:
+		w.WriteHeader(http.StatusNoContent)
+	}
+}
+
+// restarts reports whether an SDP fragment (RFC 8840) has other ICE credentials than the session.
+func restarts(fragment, ufrag, password string) (restart bool, err error) {
+	lines := strings.FieldsFunc(fragment, func(r rune) bool { return r == '\r' || r == '\n' })
+	if len(lines) == 0 {
+		return false, errors.New("the SDP fragment is empty")
+	}
+	for _, line := range lines {
+		if len(line) < 3 || line[1] != '=' {
+			return false, errors.New("the body is not an SDP fragment")
+		}
+		name, value, _ := strings.Cut(strings.TrimSpace(line), ":")
+		restart = restart || name == "a=ice-ufrag" && value != ufrag || name == "a=ice-pwd" && value != password
+	}
+	return restart, nil
+}
+
+func bearer(r *http.Request) string {
+	if scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
+		return strings.TrimSpace(token)
+	}
+	return ""
+}
+
+// body reads a request of one type, or else answers it.
+func (s *server) body(w http.ResponseWriter, r *http.Request, want string) (string, bool) {
+	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != want {
+		problem(w, http.StatusUnsupportedMediaType, "the Content-Type must be "+want)
+		return "", false
+	}
+	text, err := io.ReadAll(http.MaxBytesReader(w, r.Body, s.maxBody))
+	if _, long := errors.AsType[*http.MaxBytesError](err); long {
+		problem(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is longer than %d bytes", s.maxBody))
+	} else if err != nil {
+		problem(w, http.StatusBadRequest, "the body was cut short")
+	}
+	return string(text), err == nil
+}
+
+var quoted = strings.NewReplacer(`\`, `\\`, `"`, `\"`)
+
+func link(address string, server protocol.ICEServer) string {
+	value := "<" + address + `>; rel="ice-server"`
+	if server.Username != "" {
+		value += `; username="` + quoted.Replace(server.Username) + `"; credential="` + quoted.Replace(server.Credential) + `"`
+	}
+	return value
+}
+
+func refuse(w http.ResponseWriter, reason protocol.Reason, detail string) {
+	status := http.StatusServiceUnavailable
+	switch reason {
+	case protocol.BadRequest:
+		status = http.StatusBadRequest
+	case protocol.BadToken:
+		status = http.StatusUnauthorized
+		w.Header().Set("WWW-Authenticate", "Bearer")
+	case protocol.Forbidden, protocol.Removed, protocol.MeetingEnded:
+		status = http.StatusForbidden
+	default:
+		w.Header().Set("Retry-After", "1")
+	}
+	problem(w, status, detail)
+}
+
+// problem answers as in RFC 9457.
+func problem(w http.ResponseWriter, status int, detail string) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]any{"status": status, "title": http.StatusText(status), "detail": detail})
+}

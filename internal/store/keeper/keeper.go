@@ -1,0 +1,102 @@
+// Package keeper runs a state machine that has a log on disk, as those of sessions and of hosts'
+// rulings do. One goroutine gives it its turns, and another waits for the disk.
+package keeper
+
+import (
+	"log/slog"
+	"sync"
+	"time"
+
+	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/mono"
+)
+
+// Log is what a Keeper uses of a disklog.Log.
+type Log interface {
+	Save(data []byte, snapshot bool) error
+	Close() error
+}
+
+// Config is what a Keeper needs.
+type Config struct {
+	Log      Log
+	Logger   *slog.Logger
+	Contents string // what the log holds, as a plural noun for the operator
+	// Turn is called at the start, after each Wake, and at the instant that it last returned.
+	Turn func() mono.Time
+	// Saved gives the outcome of each Save. It is called on the disk's goroutine.
+	Saved func(error)
+}
+
+// Keeper owns the two goroutines and the log.
+type Keeper struct {
+	config     Config
+	wake, stop chan struct{}
+	commits    chan quorum.Commit
+	running    sync.WaitGroup
+	close      func() error
+}
+
+// New returns a Keeper that does nothing until Start.
+func New(config Config) *Keeper {
+	k := &Keeper{config: config, wake: make(chan struct{}, 1), stop: make(chan struct{}), commits: make(chan quorum.Commit, 1)}
+	k.close = sync.OnceValue(func() error {
+		close(k.stop)
+		k.running.Wait()
+		return config.Log.Close()
+	})
+	return k
+}
+
+// Start begins the turns.
+func (k *Keeper) Start() {
+	k.running.Go(k.run)
+	k.running.Go(k.save)
+}
+
+// Wake asks for a turn. It does not block.
+func (k *Keeper) Wake() {
+	select {
+	case k.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Save writes a commit to the log. Call it during a turn, and not again until Saved.
+func (k *Keeper) Save(commit quorum.Commit) { k.commits <- commit }
+
+// Stopping is closed when Close is called.
+func (k *Keeper) Stopping() <-chan struct{} { return k.stop }
+
+// Close finishes the turn and the write that are under way, and closes the log. It may be called again.
+func (k *Keeper) Close() error { return k.close() }
+
+func (k *Keeper) run() {
+	defer close(k.commits)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-k.stop:
+			return
+		case <-k.wake:
+		case <-timer.C:
+		}
+		next := k.config.Turn()
+		timer.Reset(next.Sub(mono.Now()))
+	}
+}
+
+func (k *Keeper) save() {
+	failing := false
+	for commit := range k.commits {
+		err := k.config.Log.Save(commit.Data, commit.Snapshot)
+		if err != nil && !failing {
+			k.config.Logger.Error(k.config.Contents+" cannot be saved on this relay", "error", err)
+		} else if err == nil && failing {
+			k.config.Logger.Info(k.config.Contents + " are being saved on this relay again")
+		}
+		failing = err != nil
+		k.config.Saved(err)
+	}
+}

@@ -1,0 +1,149 @@
+package moderation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// stageSpan is how long a place on stage or a mute counts for somebody who joins. A meeting that
+// nobody ended does not hand them down to the next under its name.
+const stageSpan = 24 * time.Hour
+
+// Why a ruling fails. Test with errors.Is.
+var (
+	ErrNoQuorum = ledger.ErrNoQuorum
+	ErrInvalid  = errors.New("not a valid ruling")
+)
+
+var muteTopics = []struct {
+	kind  protocol.Kind
+	topic ledger.Topic
+}{{protocol.Microphone, ledger.MicrophoneMuted}, {protocol.Camera, ledger.CameraMuted}, {protocol.Screen, ledger.ScreenMuted}}
+
+// Standing is what a token is good for, given the rulings.
+type Standing struct {
+	// Barred is protocol.Removed, protocol.MeetingEnded or empty.
+	Barred protocol.Reason
+	Role   protocol.Role
+	// SentBack says that a host has taken the holder off the stage.
+	SentBack bool
+	Muted    []protocol.Kind
+}
+
+// Standing judges a genuine token from this relay's memory. An ending bars the tokens issued up to
+// then, and sets aside all earlier rulings for those issued later.
+func (s *Store) Standing(claims token.Claims) Standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	standing := Standing{Role: claims.Role}
+	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
+	find := func(topic ledger.Topic, since ledger.Date) (yes, found bool) {
+		ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: claims.Subject, Topic: topic})
+		found = ruling.At > max(since, ended.At)
+		return found && ruling.Yes, found
+	}
+	if ended.Yes && ledger.DateOf(claims.Issued) <= ended.At {
+		standing.Barred = protocol.MeetingEnded
+	} else if removed, _ := find(ledger.Removed, 0); removed {
+		standing.Barred = protocol.Removed
+	}
+	recent := ledger.DateOf(time.Now().Add(-stageSpan))
+	if onStage, found := find(ledger.OnStage, recent); found && claims.Role != protocol.Host {
+		if standing.Role, standing.SentBack = protocol.Speaker, !onStage; !onStage {
+			standing.Role = protocol.Audience
+		}
+	}
+	for _, mute := range muteTopics {
+		if muted, _ := find(mute.topic, recent); muted {
+			standing.Muted = append(standing.Muted, mute.kind)
+		}
+	}
+	return standing
+}
+
+// Submit starts a host's request, on the caller's authority. Unless it returns ErrInvalid, done is
+// called within 2.5 s, with nil or ErrNoQuorum.
+func (s *Store) Submit(meeting string, request *protocol.Message, done func(error)) error {
+	question, yes, err := interpret(meeting, request)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	s.do(func(now mono.Time) {
+		if !s.ledger.HasRoom(question) {
+			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
+			return
+		}
+		s.ledger.Rule(now, question, yes, func(refused error) { s.calls = append(s.calls, func() { done(refused) }) })
+	})
+	return err
+}
+
+func interpret(meeting string, request *protocol.Message) (q ledger.Question, yes bool, err error) {
+	q = ledger.Question{Meeting: meeting, Participant: request.Participant}
+	switch {
+	case meeting == "" || len(meeting) > ledger.MaxText:
+		return q, false, fmt.Errorf("a meeting's name has 1 to %d bytes", ledger.MaxText)
+	case request.Type == protocol.EndMeeting:
+		return ledger.Question{Meeting: meeting, Topic: ledger.Ended}, true, nil
+	case q.Participant == "" || len(q.Participant) > ledger.MaxText:
+		return q, false, fmt.Errorf("name a participant, in 1 to %d bytes", ledger.MaxText)
+	}
+	switch request.Type {
+	case protocol.Remove, protocol.Readmit:
+		q.Topic = ledger.Removed
+		return q, request.Type == protocol.Remove, nil
+	case protocol.SetRole:
+		if q.Topic = ledger.OnStage; request.Role != protocol.Speaker && request.Role != protocol.Audience {
+			err = errors.New("the role must be speaker or audience; only a token makes a host")
+		}
+		return q, request.Role == protocol.Speaker, err
+	case protocol.Mute, protocol.Unmute:
+		for _, mute := range muteTopics {
+			if request.Kind == mute.kind || request.Kind == "" {
+				q.Topic = mute.topic
+				return q, request.Type == protocol.Mute, nil
+			}
+		}
+		return q, false, errors.New("the kind must be microphone, camera or screen")
+	default:
+		return q, false, errors.New("only a host's request can be a ruling")
+	}
+}
+
+// Rule is Submit, and waits for the outcome.
+func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) error {
+	result := make(chan error, 1)
+	if err := s.Submit(meeting, request, func(err error) { result <- err }); err != nil {
+		return err
+	}
+	select {
+	case err := <-result:
+		return err
+	case <-s.keeper.Stopping():
+		return ErrNoQuorum
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// Remove puts a participant out of a meeting, on every relay, and keeps them out.
+func (s *Store) Remove(ctx context.Context, meeting, participant string) error {
+	return s.Rule(ctx, meeting, &protocol.Message{Type: protocol.Remove, Participant: participant})
+}
+
+// Readmit undoes Remove.
+func (s *Store) Readmit(ctx context.Context, meeting, participant string) error {
+	return s.Rule(ctx, meeting, &protocol.Message{Type: protocol.Readmit, Participant: participant})
+}
+
+// End closes a meeting on every relay, and voids the tokens issued for it so far.
+func (s *Store) End(ctx context.Context, meeting string) error {
+	return s.Rule(ctx, meeting, &protocol.Message{Type: protocol.EndMeeting})
+}

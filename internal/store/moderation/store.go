@@ -1,0 +1,180 @@
+// Package moderation holds what hosts have decided, and who has a hand raised, for the whole cluster.
+// It is the thin driver of packages ledger and hands. docs/moderation.md says what holds when.
+//
+// Every method may be called from any goroutine. Callbacks run one at a time on the store's
+// goroutine, and may call the store.
+package moderation
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/disklog"
+	"trunkline/internal/store/keeper"
+	"trunkline/internal/store/moderation/hands"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// logPath is where rulings are kept, within a relay's data directory.
+const logPath = "moderation/rulings.log"
+
+// Config is what a Store needs.
+type Config struct {
+	Layout *cluster.Layout
+	Self   cluster.RelayID
+	Dir    string // this relay's data directory
+	// SendRulings and SendHands offer datagrams to HandleRulings and HandleHands on another relay. They must not block.
+	SendRulings, SendHands func(to cluster.RelayID, payload []byte)
+	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
+	Listen func(meeting string, listens bool)
+	Log    *slog.Logger
+}
+
+// Watcher is told of changes.
+type Watcher interface {
+	// Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
+	Ruled(meeting, participant string)
+	// HandsChanged gives the raised hands of a meeting that has a host here.
+	HandsChanged(meeting string, listed []protocol.Hand, count int)
+}
+
+// Store is one relay's copy.
+type Store struct {
+	logger   *slog.Logger
+	keeper   *keeper.Keeper
+	current  chan struct{}
+	announce func() // closes current, once
+
+	mu      sync.Mutex
+	ledger  *ledger.Node
+	hands   *hands.Board
+	watcher Watcher
+	calls   []func() // to make without the lock
+	lastKey uint64
+}
+
+// Open reads the relay's rulings, and starts to catch up with the other relays.
+func Open(config Config) (*Store, error) {
+	log, contents, err := disklog.Open(filepath.Join(config.Dir, logPath))
+	if err != nil {
+		return nil, err
+	}
+	s := &Store{logger: cmp.Or(config.Log, slog.Default()), current: make(chan struct{})}
+	s.announce = sync.OnceFunc(func() { close(s.current) })
+	s.keeper = keeper.New(keeper.Config{
+		Log: log, Logger: s.logger, Contents: "hosts' rulings", Turn: s.turn,
+		Saved: func(err error) { s.do(func(now mono.Time) { s.ledger.Saved(now, err) }) },
+	})
+	if contents.Corrupt {
+		s.logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
+	}
+	date := func(mono.Time) ledger.Date { return ledger.DateOf(time.Now()) }
+	s.ledger, err = ledger.New(mono.Now(), ledger.Config{
+		Layout: config.Layout, Self: config.Self, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Date: date,
+		Send: config.SendRulings, Save: s.keeper.Save,
+		Changed: func(r ledger.Ruling) { s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) }) },
+	}, contents.Frames)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), log.Close())
+	}
+	s.hands = hands.New(hands.Config{
+		Listen: config.Listen, Send: config.SendHands, Date: func(now mono.Time) uint64 { return uint64(date(now)) },
+		Changed: func(meeting string, listed []protocol.Hand, count int) {
+			s.tell(func(w Watcher) { w.HandsChanged(meeting, listed, count) })
+		},
+	})
+	s.keeper.Start()
+	return s, nil
+}
+
+// Reload takes a changed layout.
+func (s *Store) Reload(layout *cluster.Layout) {
+	s.do(func(mono.Time) { s.ledger.Reload(layout) })
+}
+
+// SetWatcher names the one Watcher.
+func (s *Store) SetWatcher(watcher Watcher) { s.do(func(mono.Time) { s.watcher = watcher }) }
+
+func (s *Store) tell(call func(Watcher)) {
+	if watcher := s.watcher; watcher != nil {
+		s.calls = append(s.calls, func() { call(watcher) })
+	}
+}
+
+// Current is closed once the relay has caught up with the others after its start, or has given up
+// waiting for them. Admit nobody before that.
+func (s *Store) Current() <-chan struct{} { return s.current }
+
+// HandleRulings takes what another relay gave to SendRulings. It does not keep payload.
+func (s *Store) HandleRulings(from cluster.RelayID, payload []byte) {
+	s.do(func(now mono.Time) { s.noteBad(from, s.ledger.Receive(now, from, payload)) })
+}
+
+// HandleHands takes what another relay gave to SendHands. It does not keep payload.
+func (s *Store) HandleHands(from cluster.RelayID, payload []byte) {
+	s.do(func(now mono.Time) { s.noteBad(from, s.hands.Receive(now, from, payload)) })
+}
+
+// SetListener takes what another relay gave to Listen.
+func (s *Store) SetListener(meeting string, relay cluster.RelayID, listens bool) {
+	s.do(func(now mono.Time) { s.hands.SetListener(now, meeting, relay, listens) })
+}
+
+func (s *Store) noteBad(from cluster.RelayID, err error) {
+	if err != nil {
+		s.logger.Debug("bad moderation datagram", "from", from, "error", err)
+	}
+}
+
+// RaiseHand shows a hand to the meeting's hosts until lower is called.
+func (s *Store) RaiseHand(meeting string, who protocol.Hand) (lower func()) {
+	var key uint64
+	s.do(func(now mono.Time) {
+		s.lastKey++
+		key = s.lastKey
+		s.hands.Raise(now, meeting, key, who)
+	})
+	return func() { s.do(func(mono.Time) { s.hands.Lower(meeting, key) }) }
+}
+
+// WatchHands has the Watcher told of a meeting's hands, soon and then on each change, until stop is called, once.
+func (s *Store) WatchHands(meeting string) (stop func()) {
+	s.do(func(mono.Time) { s.hands.Watch(meeting, +1) })
+	return func() { s.do(func(mono.Time) { s.hands.Watch(meeting, -1) }) }
+}
+
+// Close stops the store. No callback runs after it.
+func (s *Store) Close() error { return s.keeper.Close() }
+
+func (s *Store) do(task func(mono.Time)) {
+	s.mu.Lock()
+	task(mono.Now())
+	s.mu.Unlock()
+	s.keeper.Wake()
+}
+
+// turn polls both state machines, makes the calls that they have left, and returns when the next turn is due.
+func (s *Store) turn() mono.Time {
+	s.mu.Lock()
+	now := mono.Now()
+	next := min(s.ledger.Poll(now), s.hands.Poll(now))
+	calls, current := s.calls, s.ledger.Current()
+	s.calls = nil
+	s.mu.Unlock()
+	for _, call := range calls {
+		call()
+	}
+	if current {
+		s.announce()
+	}
+	return next
+}

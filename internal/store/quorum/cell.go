@@ -1,0 +1,94 @@
+package quorum
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+)
+
+const (
+	// minCell is the least that keeps a majority through a crash.
+	minCell = 3
+	// MaxCell keeps a majority through two.
+	MaxCell = 5
+)
+
+// Cell is the set of relays that store one record. It lists its members, so it keeps its meaning
+// when the cluster changes.
+type Cell struct {
+	Membership uint32 // the epoch of the layout that it was drawn from
+	size       uint8
+	members    [MaxCell]cluster.RelayID
+}
+
+// CellOf returns the cell for records that home creates: home and the relays that follow it in its
+// region, filled up to three from the nearest regions. It is empty if home is not in the layout.
+func CellOf(layout *cluster.Layout, home cluster.RelayID) Cell {
+	cell := Cell{Membership: layout.Epoch}
+	own := slices.IndexFunc(layout.Regions, func(region cluster.Region) bool {
+		return slices.ContainsFunc(region.Relays, func(relay cluster.Relay) bool { return relay.ID == home })
+	})
+	if own < 0 {
+		return cell
+	}
+	cell.fill(layout.Regions[own], home, MaxCell)
+	if cell.size < minCell {
+		for _, region := range layout.Nearest(own)[1:] {
+			cell.fill(layout.Regions[region], home, minCell)
+		}
+	}
+	return cell
+}
+
+// fill adds the region's relays up to size, going round the ring of ids from start.
+func (c *Cell) fill(region cluster.Region, start cluster.RelayID, size uint8) {
+	ring := slices.SortedFunc(slices.Values(region.Relays), func(a, b cluster.Relay) int {
+		return cmp.Compare(a.ID-start, b.ID-start)
+	})
+	for _, relay := range ring {
+		if c.size < size {
+			c.members[c.size] = relay.ID
+			c.size++
+		}
+	}
+}
+
+// Members lists the cell's relays.
+func (c *Cell) Members() []cluster.RelayID { return c.members[:c.size] }
+
+func (c *Cell) has(relay cluster.RelayID) bool { return slices.Contains(c.Members(), relay) }
+
+func (c *Cell) majority() int { return int(c.size)/2 + 1 }
+
+// mergeSources is how many others a restarted member must hear out: enough to include one more
+// member of every majority that it was part of.
+func (c *Cell) mergeSources() int { return min(int(c.size)-c.majority()+1, int(c.size)-1) }
+
+// Append appends c to w.
+func (c *Cell) Append(w pack.Writer) pack.Writer {
+	w = w.Uint(uint64(c.Membership)).Byte(c.size)
+	for _, member := range c.Members() {
+		w = w.Uint32(uint32(member))
+	}
+	return w
+}
+
+// ReadCell reads what Append wrote.
+func ReadCell(r *pack.Reader) Cell {
+	cell := Cell{Membership: uint32(r.UintUpTo(math.MaxUint32))}
+	for range r.UintUpTo(MaxCell) {
+		member := cluster.RelayID(r.Uint32())
+		if cell.has(member) {
+			r.Fail()
+		}
+		cell.members[cell.size] = member
+		cell.size++
+	}
+	if cell.size == 0 {
+		r.Fail()
+	}
+	return cell
+}

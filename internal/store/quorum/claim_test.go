@@ -1,0 +1,124 @@
+package quorum
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"testing"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// abandonOn leaves the promise of a resume with a high bid on one relay alone, which stays cut off.
+func (c *client) abandonOn(r *relay) {
+	c.w.isolate(r)
+	abandoned, _ := c.resumeOn(r)
+	abandoned.begin(func(n *Node, now mono.Time, _ Done) {
+		abandoned.holder.entry.epoch.bid = math.MaxInt64
+		n.startClaim(now, abandoned.holder)
+	})
+	c.w.run(50 * time.Millisecond)
+	abandoned.detach()
+}
+
+func (c *client) connect() { c.begin(func(*Node, mono.Time, Done) { c.holder.InUse() }) }
+
+func TestAnAbandonedResumeCostsNoVote(t *testing.T) {
+	w := runningWorld(t, 3)
+	first := w.join(w.relays[0], "view")
+	first.abandonOn(w.relays[1])
+	live, resume := first.resumeOn(w.relays[2])
+	live.connect()
+	resume.gives("view")
+	w.isolate()
+	w.run(5 * time.Second)
+	w.crash(w.relays[0])
+	live.write(1, "next").gives("next")
+	live.readOn(w.relays[1]).gives("next")
+}
+
+func TestAbandonedResumesOnAMajorityDoNotEndOneThatHasWaited(t *testing.T) {
+	w := runningWorld(t, 3)
+	first := w.join(w.relays[0], "view")
+	first.abandonOn(w.relays[0])
+	first.abandonOn(w.relays[1])
+	w.isolate(w.relays[2])
+	live, resume := first.resumeOn(w.relays[2])
+	live.connect()
+	resume.fails(ErrNoQuorum)
+	w.run(2 * Timeout)
+	w.isolate()
+	live.recall().gives("view")
+}
+
+func TestAHolderInUseYieldsToARivalThatHasWritten(t *testing.T) {
+	w := runningWorld(t, 3)
+	first := w.join(w.relays[0], "view")
+	old, resume := first.resumeOn(w.relays[0])
+	old.connect()
+	resume.gives("view")
+	w.cut = func(from, to *relay) bool { return from != w.relays[2] && to != w.relays[2] && from != to }
+	again, resume := first.resumeOn(w.relays[1])
+	again.connect()
+	resume.gives("view")
+	old.write(1, "stale").fails(ErrSuperseded)
+	again.write(1, "next").gives("next")
+}
+
+func TestAHolderWhoseLeaseHasLapsedDoesNotOverwriteARival(t *testing.T) {
+	w := runningWorld(t, 3)
+	first := w.join(w.relays[0], "view")
+	old, resume := first.resumeOn(w.relays[0])
+	old.connect()
+	resume.gives("view")
+	w.isolate(w.relays[0])
+	again, resume := first.resumeOn(w.relays[1])
+	resume.gives("view")
+	again.write(0, "next").gives("next")
+	w.run(2 * Lease)
+	w.isolate(w.relays[1])
+	w.run(5 * time.Second)
+	w.isolate()
+	again.readOn(w.relays[2]).gives("next")
+}
+
+// A relay may read a join only after its client has hung up and resumed again. Bids are random, so each case has many tries.
+func TestAResumeThatWasGivenUpDoesNotEndALaterOne(t *testing.T) {
+	for name, relay := range map[string]int{"same relay": 1, "other relay": 2} {
+		for _, late := range []time.Duration{0, time.Millisecond, 50 * time.Millisecond} {
+			t.Run(fmt.Sprint(name, " ", late), func(t *testing.T) {
+				w := runningWorld(t, 3)
+				for range 20 {
+					first := w.join(w.relays[0], "view")
+					live, resume := first.resumeOn(w.relays[1])
+					w.run(late)
+					abandoned, _ := first.resumeOn(w.relays[relay])
+					w.run(100 * time.Millisecond)
+					abandoned.detach()
+					resume.gives("view")
+					live.write(1, "next").gives("next")
+				}
+			})
+		}
+	}
+}
+
+func TestASecondUseOfATokenWinsOnceItsClientIsThere(t *testing.T) {
+	for name, relay := range map[string]int{"same relay": 1, "other relay": 2} {
+		t.Run(name, func(t *testing.T) {
+			w := runningWorld(t, 3)
+			first := w.join(w.relays[0], "view")
+			old, resume := first.resumeOn(w.relays[1])
+			resume.gives("view")
+			old.write(1, "next").gives("next")
+			again, resume := first.resumeOn(w.relays[relay])
+			w.run(20 * time.Millisecond)
+			again.connect()
+			if w.run(50 * time.Millisecond); !resume.answered || !errors.Is(old.fenced, ErrSuperseded) {
+				t.Fatalf("answered: %v; the old holder was told %v", resume.answered, old.fenced)
+			}
+			resume.gives("next")
+		})
+	}
+}

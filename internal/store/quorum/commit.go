@@ -1,0 +1,147 @@
+package quorum
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// commitInterval gathers a burst of writes into few fsyncs. The first goes at once.
+	commitInterval = 8 * time.Millisecond
+	// A slow commit shows a busy disk or machine. The next waits for slowFactor times as long, up to slowInterval.
+	slowFactor   = 3
+	slowInterval = 40 * time.Millisecond
+	// brokenInterval is how often a disk that has failed is tried again.
+	brokenInterval = 500 * time.Millisecond
+	// maxHeld bounds the answers to one peer that wait for a hung disk. Their requests will be repeated.
+	maxHeld = 4096
+
+	// A log in use is compacted at busyGrowth times the size of its records, and an idle one at twice.
+	busyGrowth = 16
+	// compactSlack keeps a small log from being compacted at every sweep.
+	compactSlack = 16 << 10
+)
+
+// Commit is one write to the disk, which is done when it is synced.
+type Commit struct {
+	Data     []byte // the relay's age, then records
+	Snapshot bool   // it replaces all earlier commits; so does the first, and any after a failure
+}
+
+// disk tracks what is saved. Commits are numbered from 1.
+type disk struct {
+	dirty                []*replica
+	started, saved       uint64
+	saving               bool
+	startedAt, notBefore mono.Time
+
+	appendable, compact, tick bool // the log can be added to; a snapshot is due; a commit is due
+	size, sizeAtSweep         int
+}
+
+// covering returns the commit after which all that is now in memory is on disk.
+func (d *disk) covering() uint64 {
+	if len(d.dirty) > 0 || !d.appendable {
+		return d.started + 1
+	}
+	return d.started
+}
+
+func (d *disk) clean() bool { return d.saved >= d.covering() }
+
+// whenSaved sends an answer once all that it may reflect is on disk.
+func (d *disk) whenSaved(to *peer, answer *message) {
+	if d.clean() {
+		to.outbox.add(answer)
+	} else if held := &to.held[d.covering()%2]; len(held.ends) < maxHeld {
+		held.add(answer)
+	}
+}
+
+// tidy decides on compaction, at a sweep so that relays do not all compact in the same burst.
+// After records are forgotten the age is saved, so that a restart forgets them again.
+func (d *disk) tidy(liveSize int, forgot bool) {
+	growth := busyGrowth
+	if d.size == d.sizeAtSweep {
+		growth = 2
+	}
+	d.compact = d.size > growth*liveSize+compactSlack || forgot && liveSize == 0
+	d.tick, d.sizeAtSweep = forgot, d.size
+}
+
+// commit starts a commit if one is due, and returns when to call it again.
+func (n *Node) commit(now mono.Time) mono.Time {
+	d := &n.disk
+	if d.saving || d.clean() && !d.compact && !d.tick {
+		return mono.Never
+	}
+	if now < d.notBefore {
+		return d.notBefore
+	}
+	commit := Commit{Snapshot: d.compact || !d.appendable}
+	replicas := d.dirty
+	if commit.Snapshot {
+		replicas, d.size = slices.Collect(n.replica.all()), 0
+	}
+	commit.Data = make(pack.Writer, 0, sizeOf(replicas)).Uint(uint64(n.age(now)))
+	for _, rep := range replicas {
+		commit.Data, rep.dirty = rep.append(commit.Data), false
+	}
+	d.size += len(commit.Data)
+	d.started++
+	clear(d.dirty)
+	d.dirty, d.saving, d.appendable, d.compact, d.tick = d.dirty[:0], true, true, false, false
+	d.startedAt, d.notBefore = now, now.Add(commitInterval)
+	n.config.Save(commit)
+	return mono.Never
+}
+
+func sizeOf(replicas []*replica) int {
+	size := binary.MaxVarintLen64
+	for _, rep := range replicas {
+		size += rep.size()
+	}
+	return size
+}
+
+// Saved reports how the commit that was started last has gone. After a failure nothing is
+// acknowledged here until a whole snapshot has been saved.
+func (n *Node) Saved(now mono.Time, err error) {
+	d := &n.disk
+	d.saving = false
+	if err != nil {
+		d.appendable, d.notBefore = false, now.Add(brokenInterval)
+	} else {
+		d.saved = d.started
+		d.notBefore = max(d.notBefore, d.startedAt.Add(min(slowFactor*now.Sub(d.startedAt), slowInterval)))
+	}
+	for _, p := range n.peers {
+		if held := &p.held[d.started%2]; err != nil {
+			held.reset()
+		} else {
+			p.outbox.take(held)
+		}
+	}
+}
+
+func (n *Node) load(now mono.Time, saved [][]byte) error {
+	for i, data := range saved {
+		r := pack.NewReader(data)
+		n.ageZero = min(n.ageZero, now.Add(-age(r.UintUpTo(maxAge)).duration()))
+		for r.More() {
+			if rec := readRecord(&r); r.Err() == nil && rec.cell.has(n.config.Self) {
+				n.store(now, &rec)
+			}
+		}
+		if r.Err() != nil {
+			return fmt.Errorf("commit %d: %w", i+1, r.Err())
+		}
+	}
+	n.forget(now)
+	return nil
+}

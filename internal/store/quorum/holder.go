@@ -1,0 +1,221 @@
+package quorum
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// Timeout is when an operation that no majority has confirmed is refused.
+const Timeout = 2300 * time.Millisecond
+
+// How an operation can fail. After ErrNoQuorum a write may yet take effect, and after ErrSuperseded
+// it may have.
+var (
+	ErrNoQuorum   = errors.New("most of the relays that store this session are out of reach")
+	ErrSuperseded = errors.New("the session has resumed elsewhere")
+	ErrEnded      = errors.New("the session has ended")
+	ErrTooLarge   = fmt.Errorf("the session's state is larger than %d bytes", MaxValue)
+	// ErrOutranked is an ErrSuperseded that leaves the holder in place.
+	ErrOutranked error = outranked{}
+)
+
+type outranked struct{}
+
+func (outranked) Error() string { return "the session has a newer view" }
+func (outranked) Unwrap() error { return ErrSuperseded }
+
+// Done is told how an operation went, exactly once. Operations on one holder finish in order.
+type Done func(Value, error)
+
+// Events tell a holder's user what it did not ask. Both must be set.
+type Events struct {
+	// Found gives the newest value that a resume has reached so far. It is not confirmed.
+	Found func(Value)
+	// Fenced says that the holder is finished, with ErrSuperseded or ErrEnded.
+	Fenced func(error)
+}
+
+// Holder is the right to write one record, for one epoch.
+type Holder struct {
+	key    Key
+	cell   Cell
+	events Events
+	born   ticket // when the key was created, if that was here
+
+	// entry has the holder's epoch and its latest write. Its version is zero until there is one.
+	entry      entry
+	claim      *claim // set until a majority has promised the epoch
+	round      round
+	operations []operation
+	confirmed  mono.Time // a majority still accepted the epoch after this
+	saved      Value     // the last one acknowledged, if established
+
+	seated, active, established, inUse, detached, leaving bool
+	closed                                                error
+}
+
+type verb uint8
+
+const (
+	read verb = iota
+	write
+	end
+)
+
+// operation waits until a majority has answered a request sent after it began. Such a request
+// carries its write or a later one.
+type operation struct {
+	verb    verb
+	since   ticket
+	began   mono.Time
+	written bool // value is set: the holder had written by then
+	value   Value
+	err     error // the outcome, if a majority confirms it
+	done    Done
+}
+
+// Create makes a holder for a key that has never been used, with a first value. That is saved by the
+// first operation or renewal.
+func (n *Node) Create(now mono.Time, key Key, first Value, events Events) *Holder {
+	return n.CreateIn(now, key, n.cell, first, events)
+}
+
+// CreateIn is Create in a cell that Cell has returned, now or earlier.
+func (n *Node) CreateIn(now mono.Time, key Key, cell Cell, first Value, events Events) *Holder {
+	h := newHolder(now, key, cell, epoch{counter: 1}, events)
+	n.seat(h)
+	h.born, h.entry.version, h.entry.value = n.newTicket(now), 1, first
+	return h
+}
+
+// Resume takes a record over and reads it. The counter must be above that of the holder before:
+// a lower one is refused, and of two equal ones the later wins, unless it is detached first. If the record
+// is not found, it has ended. After ErrNoQuorum the holder goes on trying.
+func (n *Node) Resume(now mono.Time, key Key, cell Cell, counter uint32, events Events, done Done) *Holder {
+	h := newHolder(now, key, cell, n.outbid(epoch{counter: counter}), events)
+	n.startClaim(now, h)
+	h.claim.outbidUntil = now.Add(Timeout)
+	if old := n.holders.get(key); old != nil && old.entry.epoch.counter == counter && !old.detached {
+		n.standBackFor(now, h, old.entry.epoch)
+	} else {
+		n.seat(h)
+	}
+	n.Recall(now, h, done)
+	return h
+}
+
+func newHolder(now mono.Time, key Key, cell Cell, e epoch, events Events) *Holder {
+	return &Holder{key: key, cell: cell, events: events, entry: entry{epoch: e}, confirmed: now}
+}
+
+// seat makes h this relay's one holder of its key, or closes it. Only a seated holder talks to its cell.
+func (n *Node) seat(h *Holder) {
+	if old := n.holders.get(h.key); old != nil && old != h {
+		if old.entry.epoch.counter > h.entry.epoch.counter {
+			n.close(h, ErrSuperseded)
+			return
+		}
+		n.close(old, ErrSuperseded)
+	}
+	if !h.seated {
+		h.seated = true
+		n.holders.insert(h.key, h)
+	}
+}
+
+// Write replaces the record's value. After ErrNoQuorum it is still saved once a majority is back.
+func (n *Node) Write(now mono.Time, h *Holder, value Value, done Done) {
+	n.WriteAsked(now, now, h, value, done)
+}
+
+// WriteAsked is Write, for one that has waited since asked. Its time runs from then.
+func (n *Node) WriteAsked(now, asked mono.Time, h *Holder, value Value, done Done) {
+	op := operation{verb: write, began: asked, done: done}
+	switch {
+	case len(value.Data) > MaxValue:
+		op.err = ErrTooLarge
+	case value.Rank < h.entry.value.Rank:
+		op.err = ErrOutranked
+	case !h.entry.ended:
+		h.entry.value = value
+		h.entry.version++
+	}
+	n.submit(now, h, op)
+}
+
+// Recall reads the record's value, and has a majority confirm that it is on disk.
+func (n *Node) Recall(now mono.Time, h *Holder, done Done) {
+	n.submit(now, h, operation{verb: read, done: done})
+}
+
+// End ends the record for good.
+func (n *Node) End(now mono.Time, h *Holder, done Done) {
+	h.leaving, h.entry.ended, h.entry.value = true, true, Value{}
+	h.entry.version++
+	n.submit(now, h, operation{verb: end, done: done})
+}
+
+// Detach gives a holder up. What it has written is still saved, and then its lease runs down.
+func (n *Node) Detach(h *Holder) {
+	h.detached = true
+	// A claim that nobody wants any more could only fence the rightful holder.
+	if !h.active || h.claim != nil && !h.leaving {
+		n.close(h, ErrNoQuorum)
+	}
+}
+
+func (n *Node) submit(now mono.Time, h *Holder, op operation) {
+	if h.closed != nil {
+		op.done(Value{}, h.closed)
+		return
+	}
+	if h.entry.ended && op.verb != end {
+		op.err = ErrEnded
+	}
+	op.began, op.written, op.value = cmp.Or(op.began, now), h.entry.version > 0, h.entry.value
+	if h.claim == nil {
+		n.ask(now, h)
+		op.since = h.round.since
+	}
+	h.operations = append(h.operations, op)
+	n.driveBy(now)
+}
+
+// finish answers the oldest operation.
+func (h *Holder) finish(value Value, err error) {
+	done := h.operations[0].done
+	h.operations = slices.Delete(h.operations, 0, 1)
+	if err != nil {
+		value = Value{}
+	}
+	done(value, err)
+}
+
+func (n *Node) close(h *Holder, why error) {
+	if h.closed != nil {
+		return
+	}
+	if h.closed = why; h.seated {
+		n.holders.remove(h.key)
+	}
+	for len(h.operations) > 0 {
+		h.finish(Value{}, why)
+	}
+	if !h.detached && !h.leaving {
+		h.events.Fenced(why)
+	}
+}
+
+// renew extends the leases that were granted at least this long ago.
+func (n *Node) renew(now mono.Time, ago time.Duration) {
+	for h := range n.holders.all() {
+		if !h.active && now.Sub(h.confirmed) >= ago {
+			n.ask(now, h)
+		}
+	}
+}

@@ -1,0 +1,240 @@
+// Package quorum replicates small records, each with one writer at a time, with no leader. It is a
+// state machine: it has no clock, socket, disk, goroutine or lock.
+//
+// Each record is a Paxos register in a Cell. Its holder writes under an epoch, and a write is done
+// when a majority has it on disk. A new holder first has a majority promise a higher epoch, which
+// fences the old one and reveals the newest write. A Node plays both parts: holder (holder.go) and
+// member (member.go).
+//
+// Disks are not trusted to be current, so a member counts only once it has merged from others
+// (recovery.go). Records whose holder stops renewing them expire, and are then forgotten.
+package quorum
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// Lease is how long a record outlives its holder's last renewal.
+	Lease = 2 * time.Minute
+	// Retention is how long a member remembers a record after its last write or promise. A fenced
+	// holder may go on renewing a minority for one lease, and that copy lasts another; a tombstone
+	// must outlast both.
+	Retention  = 3 * Lease
+	renewAfter = 20 * time.Second
+	// sweepInterval groups renewals and expiries, so that they share packets and commits.
+	sweepInterval = 5 * time.Second
+	// sendInterval gathers a burst of writes into full packets. The first goes at once.
+	sendInterval = 8 * time.Millisecond
+)
+
+// Config connects a Node to the world. Its functions are called only from Poll, must not call the
+// Node, and own what they are given.
+type Config struct {
+	Layout *cluster.Layout
+	Self   cluster.RelayID
+	Random *rand.Rand
+	// Send offers a datagram of at most MaxPacket bytes. It may be lost, repeated or overtaken.
+	Send func(to cluster.RelayID, packet []byte)
+	// Save starts a commit. There is no other until Node.Saved reports on it.
+	Save func(Commit)
+}
+
+// Node is one relay's part. After any call, call Poll. The callbacks given to it must not call it.
+type Node struct {
+	config   Config
+	cell     Cell // for the records created here
+	nextCell Cell // which the layout gives; see changeCell
+	boot     uint32
+
+	ticketZero, lastTicket ticket
+	ageZero                mono.Time // when the age was zero
+	disturbed              mono.Time // the start, or the latest start of a recovery served here
+
+	peers    []*peer // in order of first contact
+	peerByID map[cluster.RelayID]*peer
+	loopback outbox // the messages from this relay to itself that are being handled
+
+	holders table[Holder]
+	active  []*Holder // those that are waiting for their cell
+	replica table[replica]
+	disk    disk
+
+	lastDrive, nextDrive, nextSweep mono.Time
+
+	// Tests break the protocol through these, to show that their checks notice.
+	votesNeeded   func(*Cell) int
+	sourcesNeeded func(*Cell) int
+}
+
+// New starts a node from the Data of the commits on its disk, oldest first.
+func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
+	n := &Node{
+		config:        config,
+		cell:          CellOf(config.Layout, config.Self),
+		boot:          config.Random.Uint32() | 1,
+		ticketZero:    ticket(config.Random.Uint64() >> 1),
+		ageZero:       now,
+		disturbed:     now,
+		peerByID:      map[cluster.RelayID]*peer{},
+		nextSweep:     now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
+		votesNeeded:   (*Cell).majority,
+		sourcesNeeded: (*Cell).mergeSources,
+	}
+	if n.cell.size == 0 {
+		return nil, errors.New("this relay is not in the cluster")
+	}
+	if err := n.load(now, saved); err != nil {
+		return nil, err
+	}
+	n.Reload(now, config.Layout)
+	return n, nil
+}
+
+// Cell returns the cell that records created here live in.
+func (n *Node) Cell() Cell { return n.cell }
+
+// Ready reports whether a majority of this relay's cell has been heard, so that new records can be saved.
+func (n *Node) Ready() bool { return n.heard(&n.cell) >= n.cell.majority() }
+
+func (n *Node) heard(cell *Cell) (heard int) {
+	for _, member := range cell.Members() {
+		if member == n.config.Self || n.peerByID[member].bootSeen != 0 {
+			heard++
+		}
+	}
+	return heard
+}
+
+// Size returns how many records this relay holds for clients, and how many it stores as a member.
+func (n *Node) Size() (held, stored int) { return n.holders.size, n.replica.size }
+
+// Receive handles a datagram from another relay. It does not keep packet.
+func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
+	h, body, err := parsePacket(packet)
+	if err != nil {
+		return err
+	}
+	p := n.peer(now, from)
+	if h.pieces > 0 {
+		body = p.assembler.add(&h, body)
+	}
+	return n.deliver(now, p, &h, body)
+}
+
+// Undeliverable says that a datagram was dropped because no path leads to its relay.
+func (n *Node) Undeliverable(now mono.Time, to cluster.RelayID) {
+	if p := n.peerByID[to]; p != nil {
+		p.cutOffAt = now
+		n.driveBy(now)
+	}
+}
+
+func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
+	if p.boot != h.boot {
+		p.boot, p.bootSeen = h.boot, n.newTicket(now)
+	}
+	p.ageZero, p.unanswered, p.cutOffAt = now.Add(-h.age.duration()), 0, 0
+	if leap := n.ageZero.Sub(p.ageZero); p.merge != nil && leap > 0 {
+		if n.ageZero = p.ageZero; leap > renewAfter {
+			n.renew(now, 0) // the leases granted before the leap may have run out with it
+		}
+	}
+	for r := pack.NewReader(body); r.More(); {
+		m := readMessage(&r)
+		if r.Err() != nil {
+			return r.Err()
+		}
+		switch m.kind {
+		case kindPrepare, kindAccept:
+			n.onRequest(now, p, h, &m)
+		case kindPromised, kindAccepted:
+			n.onAnswer(now, p, h, &m)
+		case kindRefused:
+			n.onRefused(now, p, &m)
+		case kindPull:
+			n.onPull(now, p, h, &m)
+		case kindPage:
+			n.onPage(now, p, &m)
+		}
+	}
+	return nil
+}
+
+// Poll sends and saves what is due, and returns when to call it again.
+func (n *Node) Poll(now mono.Time) mono.Time {
+	n.changeCell()
+	if now >= n.nextSweep {
+		n.nextSweep = now.Add(sweepInterval)
+		n.renew(now, renewAfter)
+		n.forget(now)
+		for _, p := range n.peers {
+			p.trim()
+		}
+	}
+	if now >= n.nextDrive {
+		n.lastDrive, n.nextDrive = now, mono.Never
+		n.driveBy(min(n.driveHolders(now), n.driveMerges(now)))
+	}
+	n.flush(now)
+	return min(n.commit(now), n.nextDrive, n.nextSweep)
+}
+
+// driveBy has requests and deadlines looked at by then, or as soon after as batching allows.
+func (n *Node) driveBy(then mono.Time) {
+	n.nextDrive = min(n.nextDrive, max(then, n.lastDrive.Add(sendInterval)))
+}
+
+func (n *Node) flush(now mono.Time) {
+	for self := n.peer(now, n.config.Self); len(self.outbox.ends) > 0; {
+		h := n.headerFor(now, self)
+		n.loopback, self.outbox = self.outbox, n.loopback
+		_ = n.deliver(now, self, &h, n.loopback.data) // what was just encoded parses
+		n.loopback.reset()
+	}
+	for _, p := range n.peers {
+		for body := range p.outbox.bodies {
+			n.sendBody(p, n.headerFor(now, p), body)
+		}
+		p.outbox.reset()
+	}
+}
+
+func (n *Node) headerFor(now mono.Time, p *peer) header {
+	return header{boot: n.boot, yourBoot: p.boot, age: n.age(now), settled: ageOf(now.Sub(n.disturbed))}
+}
+
+func (n *Node) peer(now mono.Time, id cluster.RelayID) *peer {
+	p := n.peerByID[id]
+	if p == nil {
+		p = &peer{id: id, ageZero: now}
+		if id == n.config.Self {
+			p.boot, p.bootSeen, p.ageZero = n.boot, n.newTicket(now), n.ageZero
+		}
+		n.peerByID[id] = p
+		n.peers = append(n.peers, p)
+	}
+	return p
+}
+
+func (n *Node) age(now mono.Time) age { return ageOf(now.Sub(n.ageZero)) }
+
+func (n *Node) ticketAt(t mono.Time) ticket { return n.ticketZero + ticket(max(t, 0)) }
+
+func (n *Node) timeOf(t ticket) mono.Time { return mono.Time(t - n.ticketZero) }
+
+func (n *Node) newTicket(now mono.Time) ticket {
+	n.lastTicket = max(n.lastTicket+1, n.ticketAt(now))
+	return n.lastTicket
+}
+
+// issued reports whether t is one of this process's tickets, and not before since.
+func (n *Node) issued(t, since ticket) bool {
+	return t >= max(since, n.ticketZero) && t <= n.lastTicket
+}

@@ -1,0 +1,121 @@
+package quorum
+
+import (
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// firstTimeout is used until a round trip has been measured.
+	firstTimeout = 100 * time.Millisecond
+	// minTimeout is above a usual fsync, which is part of the round trip.
+	minTimeout = 25 * time.Millisecond
+	// maxTimeout gives every operation several tries, even where the round trip is longer.
+	maxTimeout = 250 * time.Millisecond
+
+	// burst is how many requests a peer gets in one sendInterval: about 40 kB.
+	burst = 256
+	// A peer that has not answered for silence gets only a packet of requests every probeInterval.
+	silence       = 1500 * time.Millisecond
+	probeBurst    = 8
+	probeInterval = 100 * time.Millisecond
+)
+
+// ticket stamps a request with the instant that it was sent. Tickets rise strictly and start at
+// random, so an answer cannot pass for that to a later request, or to another process's.
+type ticket uint64
+
+// peer is another relay, or this one as a member of its own cells.
+type peer struct {
+	id       cluster.RelayID
+	boot     uint32
+	bootSeen ticket    // when boot last changed; zero if the peer was never heard
+	ageZero  mono.Time // when its age was zero
+	pulledBy uint32    // the boot whose recovery was served last
+	merge    *merge    // nil unless it shares a cell with this relay
+
+	rtt, rttSpread time.Duration
+	unanswered     mono.Time // the first request since it was last heard
+	cutOffAt       mono.Time // when no path last led to it, or zero if it has been heard since
+	refill         mono.Time
+	allowance      int
+
+	outbox    outbox
+	held      [2]outbox // answers that wait for a commit, by whether its number is even or odd
+	assembler assembler
+}
+
+func (p *peer) ageAt(now mono.Time) age { return ageOf(now.Sub(p.ageZero)) }
+
+// trim frees the buffers that are idle, which a burst may have made large.
+func (p *peer) trim() {
+	for _, box := range []*outbox{&p.outbox, &p.held[0], &p.held[1]} {
+		if len(box.ends) == 0 {
+			*box = outbox{}
+		}
+	}
+}
+
+// measure smooths round trips as in RFC 6298.
+func (p *peer) measure(rtt time.Duration) {
+	rtt = min(max(rtt, time.Microsecond), silence)
+	if p.rtt == 0 {
+		p.rtt, p.rttSpread = rtt, rtt/2
+		return
+	}
+	p.rttSpread += ((p.rtt - rtt).Abs() - p.rttSpread) / 4
+	p.rtt += (rtt - p.rtt) / 8
+}
+
+// timeout is how long to wait for an answer after this many fruitless tries.
+func (p *peer) timeout(tries int) time.Duration {
+	timeout := firstTimeout
+	if p.rtt != 0 {
+		timeout = max(p.rtt+max(4*p.rttSpread, p.rtt/4), minTimeout)
+	}
+	return min(timeout<<min(tries, 4), maxTimeout)
+}
+
+// admit reports whether one more request may go now. If not, p.refill is when to ask again.
+func (p *peer) admit(now mono.Time) bool {
+	if now >= p.refill {
+		p.allowance, p.refill = burst, now.Add(sendInterval)
+		if p.unanswered != 0 && now.Sub(p.unanswered) > silence {
+			p.allowance, p.refill = probeBurst, now.Add(probeInterval)
+		}
+	}
+	if p.allowance == 0 {
+		return false
+	}
+	p.allowance--
+	if p.unanswered == 0 {
+		p.unanswered = now
+	}
+	return true
+}
+
+// retry times the repeats of one request.
+type retry struct {
+	due   mono.Time
+	tries int
+}
+
+// ready reports whether the request should go to p now, and if so counts it as sent.
+func (r *retry) ready(now mono.Time, p *peer) bool {
+	if now < r.due || !p.admit(now) {
+		return false
+	}
+	r.due = now.Add(p.timeout(r.tries))
+	r.tries++
+	return true
+}
+
+// next is when to call ready again.
+func (r *retry) next(p *peer) mono.Time {
+	if p.allowance == 0 {
+		return max(r.due, p.refill)
+	}
+	return r.due
+}

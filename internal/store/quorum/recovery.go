@@ -1,0 +1,138 @@
+package quorum
+
+import (
+	"trunkline/internal/sys/mono"
+)
+
+// A relay cannot know that its disk is old, so after every start it pulls the records that it shares
+// with each fellow member. It counts in a cell once it has heard out enough of that cell, and goes
+// on with the rest. That also restores the copies that a lost disk held.
+
+const (
+	// lanes is how many ranges of keys are pulled from one peer at a time, a packet each.
+	lanes = 32
+	// laneWidth is how many values of a key's first byte are in one lane.
+	laneWidth = 256 / lanes
+	// pageRoom is what a page's records may take, unless it has only one.
+	pageRoom       = maxBody - 32
+	maxPageRecords = 64
+)
+
+// merge is the progress of pulling from one peer.
+type merge struct {
+	lanes  []lane // those that are unfinished
+	commit uint64 // the one that holds all that was pulled
+}
+
+type lane struct {
+	next  Key
+	since ticket // pages asked for earlier are of another position
+	retry retry
+}
+
+func laneOf(key Key) byte { return key[0] / laneWidth }
+
+// join starts pulling from those members of a cell of ours that are new. A cell may be of an
+// earlier membership, and so not in the layout.
+func (n *Node) join(now mono.Time, cell *Cell) {
+	for _, member := range cell.Members() {
+		if member == n.config.Self {
+			continue
+		}
+		if p := n.peer(now, member); p.merge == nil {
+			p.merge = &merge{lanes: make([]lane, lanes)}
+			for i := range p.merge.lanes {
+				p.merge.lanes[i].next[0] = byte(i * laneWidth)
+			}
+			n.driveBy(now)
+		}
+	}
+}
+
+func (n *Node) recovered(cell *Cell) bool {
+	merged := 0
+	for _, member := range cell.Members() {
+		if merge := n.peerByID[member].merge; merge != nil && len(merge.lanes) == 0 {
+			merged++
+		}
+	}
+	return merged >= n.sourcesNeeded(cell)
+}
+
+// Recovered reports whether all that every fellow member holds has been merged and saved.
+func (n *Node) Recovered() bool {
+	for _, p := range n.peers {
+		if p.merge != nil && (len(p.merge.lanes) > 0 || p.merge.commit > n.disk.saved) {
+			return false
+		}
+	}
+	return n.disk.saved > 0
+}
+
+func (n *Node) driveMerges(now mono.Time) mono.Time {
+	next := mono.Never
+	for _, p := range n.peers {
+		if p.merge == nil {
+			continue
+		}
+		for i := range p.merge.lanes {
+			lane := &p.merge.lanes[i]
+			if lane.retry.ready(now, p) {
+				p.outbox.add(&message{kind: kindPull, key: lane.next, ticket: n.newTicket(now)})
+			}
+			next = min(next, lane.retry.next(p))
+		}
+	}
+	return next
+}
+
+// onPull answers whether or not this relay has recovered itself; else a cold start would never end.
+func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
+	if p.pulledBy != h.boot {
+		// What p acknowledged before its restart may reach us only after this page has left. Then it
+		// has lost a write that it was counted for, so holders must ask it again: see onAnswer.
+		p.pulledBy, n.disturbed = h.boot, now
+	}
+	page := message{kind: kindPage, key: m.key, ticket: m.ticket, last: true}
+	var encoded []byte
+	for rep := range n.replica.from(m.key) {
+		if laneOf(rep.key) != laneOf(m.key) {
+			break
+		}
+		if !rep.cell.has(p.id) {
+			continue
+		}
+		if encoded = rep.append(encoded); len(encoded) > pageRoom && len(page.records) > 0 {
+			page.key, page.last = rep.key, false
+			break
+		}
+		page.records = append(page.records, rep.record)
+	}
+	p.outbox.add(&page)
+}
+
+func (n *Node) onPage(now mono.Time, p *peer, m *message) {
+	if p.merge == nil {
+		return
+	}
+	for i := range p.merge.lanes {
+		current := &p.merge.lanes[i]
+		if laneOf(current.next) != laneOf(m.key) || !n.issued(m.ticket, current.since) {
+			continue
+		}
+		p.measure(now.Sub(n.timeOf(m.ticket)))
+		for j := range m.records {
+			if rec := &m.records[j]; rec.cell.has(n.config.Self) && rec.keep >= n.age(now) {
+				n.store(now, rec)
+			}
+		}
+		p.merge.commit = n.disk.covering()
+		if m.last {
+			p.merge.lanes = append(p.merge.lanes[:i], p.merge.lanes[i+1:]...)
+		} else {
+			*current = lane{next: m.key, since: n.newTicket(now)}
+			n.driveBy(now)
+		}
+		return
+	}
+}

@@ -1,0 +1,214 @@
+package quorum
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// aloneAfter is when one member of a pair answers a read without the other.
+const aloneAfter = 500 * time.Millisecond
+
+// round is a holder's exchange with its cell in one phase.
+type round struct {
+	began      ticket    // answers to earlier requests belong to another phase
+	since      ticket    // the holder is at rest once a majority has answered a request from then on
+	floor      ticket    // answers to earlier requests may have been forgotten by a restart
+	rivals     uint8     // a bit for each member that has promised a higher epoch
+	rival      epoch     // the highest of those
+	waitsSince mono.Time // when the holder last had something to send after a rest, or met a new rival
+	votes      [MaxCell]vote
+}
+
+type vote struct {
+	sent, answered ticket
+	retry          retry
+}
+
+// reached returns the latest ticket that this many members have answered, or zero.
+func (r *round) reached(members int) ticket {
+	var answered [MaxCell]ticket
+	for i, vote := range r.votes {
+		if vote.answered >= r.floor {
+			answered[i] = vote.answered
+		}
+	}
+	slices.Sort(answered[:])
+	return answered[MaxCell-members]
+}
+
+// ask has the holder's present state sent to its cell.
+func (n *Node) ask(now mono.Time, h *Holder) {
+	h.round.since = n.newTicket(now)
+	if h.round.began == 0 {
+		h.round.began = h.round.since
+	}
+	if !h.active {
+		h.active, h.round.waitsSince = true, now
+		n.active = append(n.active, h)
+	}
+	n.driveBy(now)
+}
+
+func (h *Holder) resting(votes int) bool {
+	return h.claim == nil && h.round.reached(votes) >= h.round.since
+}
+
+func (n *Node) driveHolders(now mono.Time) mono.Time {
+	next := mono.Never
+	n.active = slices.DeleteFunc(n.active, func(h *Holder) bool {
+		if h.closed != nil || h.resting(n.votesNeeded(&h.cell)) {
+			h.active = false
+			if h.detached {
+				n.close(h, ErrNoQuorum)
+			}
+			return true
+		}
+		next = min(next, n.expire(now, h))
+		if h.closed == nil && h.seated {
+			next = min(next, n.request(now, h))
+		}
+		return false
+	})
+	if len(n.active) == 0 {
+		n.active = nil
+	}
+	return next
+}
+
+// expire does what is due by the clock, and returns when more will be.
+func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
+	next := min(n.contest(now, h), n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
+	for len(h.operations) > 0 {
+		if deadline := h.operations[0].began.Add(n.patience(h)); now < deadline {
+			next = min(next, deadline)
+			break
+		}
+		h.finish(Value{}, ErrNoQuorum) // a rival on a minority may have been abandoned, and proves nothing
+	}
+	// After a whole lease with no majority, the record may have ended and been forgotten. Writing
+	// would revive it, so the holder reads first.
+	if lapsed := now.Sub(h.confirmed) > Lease; lapsed && len(h.operations) == 0 && (h.detached || h.leaving) {
+		n.close(h, ErrNoQuorum)
+	} else if lapsed && h.claim == nil {
+		n.startClaim(now, h)
+	}
+	if h.claim != nil && h.closed == nil {
+		if guess := h.claim.began.Add(guessAfter); now < guess {
+			return min(next, guess)
+		}
+		h.offer()
+	}
+	return next
+}
+
+// answerAlone serves reads in a cell of two with one member out. Both have every acknowledged write,
+// so either knows the last one, or a later one.
+func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
+	for h.cell.size == 2 && len(h.operations) > 0 && h.operations[0].verb == read {
+		op := &h.operations[0]
+		if due := op.began.Add(aloneAfter); now < due {
+			return due
+		}
+		value, known := h.saved, h.established
+		if h.claim != nil {
+			value, known = h.claim.value(), h.claim.best.liveAt(h.claim.age)
+		}
+		if !known || h.entry.ended || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
+			break
+		}
+		h.finish(value, nil)
+	}
+	return mono.Never
+}
+
+// request sends what is due to the members that have not answered, and returns when more will be.
+func (n *Node) request(now mono.Time, h *Holder) mono.Time {
+	next, wanted := mono.Never, max(h.round.since, h.round.floor)
+	for i, member := range h.cell.Members() {
+		vote, p := &h.round.votes[i], n.peer(now, member)
+		if vote.answered >= wanted {
+			continue
+		}
+		if vote.sent < wanted {
+			vote.retry = retry{}
+		}
+		if vote.retry.ready(now, p) {
+			vote.sent = n.newTicket(now)
+			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, epoch: h.entry.epoch}
+			if h.claim == nil {
+				m.kind, m.entry, m.fresh = kindAccept, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
+				m.entry.expires = n.ageOfPeer(now, p) + ageOf(Lease)
+			}
+			p.outbox.add(&m)
+		}
+		next = min(next, vote.retry.next(p))
+	}
+	return next
+}
+
+// ageOfPeer estimates a peer's age. A fellow member's is at least ours, once it has our packet.
+func (n *Node) ageOfPeer(now mono.Time, p *peer) age {
+	if p.merge != nil || p.id == n.config.Self {
+		return n.age(now)
+	}
+	return p.ageAt(now)
+}
+
+func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
+	if !n.issued(m.ticket, 0) {
+		return
+	}
+	p.measure(now.Sub(n.timeOf(m.ticket)))
+	h := n.holders.get(m.key)
+	if h == nil || !h.active || m.ticket < h.round.began || (m.kind == kindPromised) != (h.claim != nil) {
+		return
+	}
+	member := slices.Index(h.cell.Members(), p.id)
+	if member < 0 {
+		return
+	}
+	if c := h.claim; c != nil {
+		c.best.absorb(&m.entry)
+		c.age = max(c.age, from.age)
+		n.driveBy(c.began.Add(guessAfter))
+	}
+	if !m.counts {
+		return
+	}
+	// A member that answered, restarted, and recovered from p before p had the request, has forgotten
+	// it. So only requests count that were sent after p last served a recovery. Halving allows for
+	// clocks that run at different rates.
+	if floor := n.ticketAt(now.Add(-from.settled.duration() / 2)); floor > h.round.floor {
+		h.round.floor = floor
+		if floor > h.round.since {
+			n.driveBy(now)
+		}
+	}
+	vote := &h.round.votes[member]
+	vote.answered = max(vote.answered, m.ticket)
+	if reached := h.round.reached(n.votesNeeded(&h.cell)); reached != 0 {
+		n.confirm(now, h, reached)
+	}
+}
+
+// confirm acts on a majority's answers to requests from reached on.
+func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
+	h.confirmed = max(h.confirmed, n.timeOf(reached))
+	if h.claim != nil {
+		n.adopt(now, h)
+		return
+	}
+	for len(h.operations) > 0 && h.operations[0].since <= reached {
+		h.saved, h.established = h.operations[0].value, true
+		h.finish(h.saved, h.operations[0].err)
+	}
+	if reached < h.round.since {
+		return
+	}
+	if h.entry.ended {
+		n.close(h, ErrEnded)
+	}
+	n.driveBy(now)
+}

@@ -1,0 +1,190 @@
+// Package session keeps attendees' sessions on the disks of several relays. It is the thin driver
+// of package quorum, which holds the protocol, and of package disklog. docs/sessions.md says what
+// it survives.
+//
+// Every method may be called from any goroutine, and none but Open and Close blocks. Callbacks run
+// one at a time on the store's goroutine, in the order of the calls on each session, and must not
+// block. Until the store is closed, each done callback is called exactly once, within 2.5 s.
+// Any callback may be nil.
+package session
+
+import (
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// ID names a session. It is random, and stays the same when the session resumes.
+type ID = quorum.Key
+
+// Why a call failed. Test with errors.Is.
+var (
+	// ErrNoQuorum leaves the session usable, and a refused write is still saved when it can be.
+	ErrNoQuorum   = quorum.ErrNoQuorum
+	ErrSuperseded = quorum.ErrSuperseded
+	ErrEnded      = quorum.ErrEnded
+	ErrTooLarge   = quorum.ErrTooLarge
+	ErrBadToken   = errors.New("the resume token was not issued by this cluster for this meeting")
+)
+
+// Reason is what to tell a client of an error from this package.
+func Reason(err error) protocol.Reason {
+	switch {
+	case errors.Is(err, ErrSuperseded):
+		return protocol.Superseded
+	case errors.Is(err, ErrEnded):
+		return protocol.Ended
+	case errors.Is(err, ErrTooLarge):
+		return protocol.BadRequest
+	case errors.Is(err, ErrBadToken):
+		return protocol.BadToken
+	default:
+		return protocol.NoQuorum
+	}
+}
+
+// Events are what a session's holder is told unasked.
+type Events struct {
+	// Found gives a resumed session's newest reachable state, so that media need not wait for the
+	// acknowledgement. It comes before a resume succeeds, may come again with a newer state, and may
+	// come after ErrNoQuorum.
+	Found func(State)
+	// Fenced says that the session has resumed elsewhere (ErrSuperseded) or is over (ErrEnded).
+	// It does not come after End or Detach has taken effect.
+	Fenced func(error)
+	// Moved says that the session is now saved in another cell. Its client must get the new Token
+	// before the outcome of any call that finishes later.
+	Moved func()
+}
+
+func (e Events) forQuorum() quorum.Events {
+	return quorum.Events{
+		Found: func(value quorum.Value) {
+			if state, err := StateOf(value); err == nil && e.Found != nil {
+				e.Found(state)
+			}
+		},
+		Fenced: func(err error) {
+			if e.Fenced != nil {
+				e.Fenced(err)
+			}
+		},
+	}
+}
+
+// Session is one connection's hold on a session. It must be given up with Detach.
+type Session struct {
+	store   *Store
+	events  Events
+	written atomic.Bool
+
+	mu     sync.Mutex // guards the record and cell of claims, which only the store's goroutine changes
+	claims claims
+
+	// These belong to the store's goroutine.
+	holder *quorum.Holder
+	move   move
+}
+
+// Create starts a session. Its join is acknowledged by its first Write.
+func (s *Store) Create(meeting string, events Events) *Session {
+	session := &Session{store: s, events: events, claims: claims{counter: 1, cell: *s.cell.Load(), meeting: meeting}}
+	_, _ = rand.Read(session.claims.id[:]) // it cannot fail
+	session.claims.record = session.claims.id
+	first := (&State{Meeting: meeting}).Value()
+	s.do(func(now mono.Time) {
+		session.holder = s.node.CreateIn(now, session.claims.id, session.claims.cell, first, events.forQuorum())
+		s.held[session] = struct{}{}
+	})
+	return session
+}
+
+// Resume takes over the session that a token names, which fences its old home. It fails at once only
+// with ErrBadToken. The session can be used before done is called.
+func (s *Store) Resume(token, meeting string, events Events, done func(State, error)) (*Session, error) {
+	c, err := s.keys.Load().verify(token)
+	if err != nil || c.meeting != meeting {
+		return nil, ErrBadToken
+	}
+	c.counter++
+	session := &Session{store: s, events: events, claims: c}
+	s.do(func(now mono.Time) {
+		session.holder = s.node.Resume(now, c.record, c.cell, c.counter, events.forQuorum(), withState(done))
+		s.held[session] = struct{}{}
+	})
+	return session, nil
+}
+
+// ID returns the session's id.
+func (s *Session) ID() ID { return s.claims.id }
+
+// Token returns the resume token for this connection's Answer.
+func (s *Session) Token() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.store.keys.Load().sign(&s.claims)
+}
+
+// Incarnation is 1 for a new session, and otherwise one more than that of the token that resumed it.
+func (s *Session) Incarnation() uint32 { return s.claims.counter }
+
+// Write saves the session's whole state. One whose view has a lower version than the saved one is
+// refused with ErrSuperseded, and the session goes on.
+func (s *Session) Write(state State, done func(error)) {
+	value, asked := state.Value(), mono.Now()
+	write := func(now mono.Time) { s.store.node.WriteAsked(now, asked, s.holder, value, withoutState(done)) }
+	if s.written.Swap(true) {
+		s.store.doLater(write)
+	} else {
+		s.store.do(write) // a join waits for it
+	}
+}
+
+// Recall gives the state that a majority has on disk.
+func (s *Session) Recall(done func(State, error)) {
+	s.store.do(func(now mono.Time) { s.store.node.Recall(now, s.holder, withState(done)) })
+}
+
+// InUse says that the client is known to have had the Token, so its earlier tries to resume were given up.
+func (s *Session) InUse() { s.store.do(func(mono.Time) { s.holder.InUse() }) }
+
+// End ends the session for good.
+func (s *Session) End(done func(error)) {
+	s.store.do(func(now mono.Time) {
+		s.release(now, true)
+		s.store.node.End(now, s.holder, withoutState(done))
+	})
+}
+
+// Detach says that the connection is gone. The session can resume until its lease runs out.
+func (s *Session) Detach() {
+	s.store.do(func(now mono.Time) {
+		s.release(now, false)
+		s.store.node.Detach(s.holder)
+	})
+}
+
+func withState(done func(State, error)) quorum.Done {
+	return func(value quorum.Value, err error) {
+		switch {
+		case done == nil:
+		case err != nil:
+			done(State{}, err)
+		default:
+			done(StateOf(value))
+		}
+	}
+}
+
+func withoutState(done func(error)) quorum.Done {
+	return func(_ quorum.Value, err error) {
+		if done != nil {
+			done(err)
+		}
+	}
+}

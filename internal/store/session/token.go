@@ -1,0 +1,83 @@
+package session
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"math"
+	"slices"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/quorum"
+)
+
+const (
+	tokenVersion = 1
+	tokenTagSize = 16
+	// maxToken is well above any real token. It bounds the work done before the signature is checked.
+	maxToken = 1024
+)
+
+// claims is what a resume token says. The token is, in unpadded base64url:
+//
+//	version:8 | id | counter | cell | meeting | [record] | tag
+type claims struct {
+	id      ID
+	record  quorum.Key // where it is saved: its id, until it moves to another cell
+	counter uint32     // how many Answers the session has had
+	cell    quorum.Cell
+	meeting string
+}
+
+// tokenKeys are derived from the cluster keys. The first signs, and any verifies.
+type tokenKeys [][]byte
+
+func deriveTokenKeys(keys []cluster.Key) (derived tokenKeys) {
+	for _, key := range keys {
+		derived = append(derived, mac(key[:], []byte("trunkline resume token")))
+	}
+	return derived
+}
+
+func mac(key, data []byte) []byte {
+	hash := hmac.New(sha256.New, key)
+	hash.Write(data)
+	return hash.Sum(nil)
+}
+
+func (keys tokenKeys) sign(c *claims) string {
+	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
+	if c.record != c.id {
+		body = body.Fixed(c.record[:])
+	}
+	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
+}
+
+func (keys tokenKeys) verify(token string) (claims, error) {
+	if len(token) > maxToken {
+		return claims{}, ErrBadToken
+	}
+	raw, err := base64.RawURLEncoding.Strict().DecodeString(token)
+	if err != nil || len(raw) <= tokenTagSize || raw[0] != tokenVersion {
+		return claims{}, ErrBadToken
+	}
+	body, tag := raw[:len(raw)-tokenTagSize], raw[len(raw)-tokenTagSize:]
+	if !slices.ContainsFunc(keys, func(key []byte) bool { return hmac.Equal(tag, mac(key, body)[:tokenTagSize]) }) {
+		return claims{}, ErrBadToken
+	}
+	r := pack.NewReader(body[1:])
+	c := claims{
+		id:      ID(r.Fixed(len(ID{}))),
+		counter: uint32(r.UintUpTo(math.MaxUint32 - 1)),
+		cell:    quorum.ReadCell(&r),
+		meeting: r.Text(),
+	}
+	if c.record = c.id; r.More() {
+		c.record = quorum.Key(r.Fixed(len(c.record)))
+	}
+	if !r.OK() {
+		return claims{}, ErrBadToken
+	}
+	return c, nil
+}

@@ -1,0 +1,102 @@
+package udp
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// The states of a Waiter.
+const (
+	running int32 = iota
+	sleeping
+	woken
+)
+
+// longestSleep keeps far deadlines within what the system calls take.
+const longestSleep = time.Hour
+
+// Waiter blocks a loop until it has something to do. One goroutine owns it, but any may call Wake.
+type Waiter struct {
+	state  atomic.Int32
+	poller poller
+	ready  []int
+
+	mu     sync.Mutex // keeps a late Wake from writing to a descriptor that has been reused
+	closed bool
+}
+
+// NewWaiter returns a Waiter that watches no socket yet.
+func NewWaiter() (*Waiter, error) {
+	w := new(Waiter)
+	if err := w.poller.open(); err != nil {
+		return nil, fmt.Errorf("create a socket waiter: %w", err)
+	}
+	return w, nil
+}
+
+// NewParkedWaiter returns a Waiter for a loop that often sleeps briefly, in a process with other work.
+// It gives its thread back to Go's scheduler while it waits. A loop that waits in the kernel instead
+// keeps the runtime's monitor thread polling, at about a tenth of a core for each process.
+func NewParkedWaiter() (*Waiter, error) {
+	w, err := NewWaiter()
+	if err != nil {
+		return nil, err
+	}
+	if err := w.poller.park(); err != nil {
+		_ = w.Close()
+		return nil, fmt.Errorf("create a socket waiter: %w", err)
+	}
+	return w, nil
+}
+
+// Add watches s. Wait reports it by id, which is from 0 to math.MaxInt32.
+func (w *Waiter) Add(s *Socket, id int) error { return w.AddDescriptor(s.fd, id) }
+
+// AddDescriptor is Add for any other socket.
+func (w *Waiter) AddDescriptor(fd, id int) error { return w.poller.add(fd, id) }
+
+// Remove stops watching s. Call it before closing s.
+func (w *Waiter) Remove(s *Socket) { w.RemoveDescriptor(s.fd) }
+
+// RemoveDescriptor is Remove for any other socket.
+func (w *Waiter) RemoveDescriptor(fd int) { w.poller.remove(fd) }
+
+// Wait blocks until a socket has packets, the deadline comes, or Wake is called; it may also return
+// early. It returns the ids of sockets that have packets, valid until the next Wait.
+func (w *Waiter) Wait(deadline mono.Time) []int {
+	var timeout time.Duration
+	if now := mono.Now(); deadline > now && w.state.CompareAndSwap(running, sleeping) {
+		timeout = min(deadline.Sub(now), longestSleep)
+	}
+	w.ready = w.poller.wait(timeout, w.ready[:0])
+	w.state.Swap(running)
+	return w.ready
+}
+
+// Wake ends the current Wait, or else the next. Queue the work first, and have the loop look at
+// the queue after each Wait. Wake makes a system call only when the loop is asleep.
+func (w *Waiter) Wake() {
+	if w.state.Swap(woken) != sleeping {
+		return
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !w.closed {
+		w.poller.wake()
+	}
+}
+
+// Close releases the Waiter, once its loop has stopped. Wake may still be called.
+func (w *Waiter) Close() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.closed {
+		return nil
+	}
+	w.closed = true
+	return w.poller.close()
+}

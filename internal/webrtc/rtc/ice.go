@@ -1,0 +1,173 @@
+package rtc
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/pion/stun/v4"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+)
+
+const (
+	// maxPaths covers a client with several interfaces in both families.
+	maxPaths = 8
+	// checkInterval is the time between a client's first checks. They are small, and a join waits for them.
+	checkInterval = 100 * time.Millisecond
+	// checkPriority is that of a peer-reflexive candidate. An ICE-lite peer does not use it.
+	checkPriority = 110<<24 | 65535<<8 | 255
+)
+
+// checker is the client's state for its checks. A transaction id is a random prefix and a count.
+type checker struct {
+	prefix         [8]byte
+	sent, answered uint32
+	retry          mono.Time
+	hello          []byte // DTLS that was sent before any check was answered
+}
+
+var messages = sync.Pool{New: func() any { return stun.New() }}
+
+// Ufrag returns the user name of the session that an ICE check is for, to compare with
+// Session.Local.Ufrag. Nothing is authenticated yet. It is false for any other packet.
+func Ufrag(packet []byte) (string, bool) {
+	if !stun.IsMessage(packet) {
+		return "", false
+	}
+	m := messages.Get().(*stun.Message)
+	defer messages.Put(m)
+	if stun.Decode(packet, m) != nil || m.Type != stun.BindingRequest {
+		return "", false
+	}
+	username, _ := m.Get(stun.AttrUsername)
+	local, _, ok := bytes.Cut(username, []byte(":"))
+	return string(local), ok
+}
+
+func (c *Conn) receiveSTUN(now mono.Time, path udp.Path, packet []byte) Kind {
+	m := messages.Get().(*stun.Message)
+	defer messages.Put(m)
+	switch {
+	case stun.Decode(packet, m) != nil:
+		return Ignored
+	case m.Type == stun.BindingRequest && !c.session.Controlling && c.answerCheck(path, m):
+		c.begin(now)
+		c.startHandshake()
+	case m.Type == stun.BindingSuccess && c.session.Controlling && c.acceptResponse(path, m):
+	default:
+		return Ignored
+	}
+	c.heard = now
+	return Checked
+}
+
+func (c *Conn) answerCheck(path udp.Path, m *stun.Message) bool {
+	username, _ := m.Get(stun.AttrUsername)
+	local, remote, _ := bytes.Cut(username, []byte(":"))
+	integrity := stun.NewShortTermIntegrity(c.session.Local.Password)
+	if string(local) != c.session.Local.Ufrag || string(remote) != c.session.Remote.Ufrag || integrity.Check(m) != nil {
+		return false
+	}
+	if c.Ready() && path != c.path && c.seen.has(m.TransactionID) {
+		return false
+	}
+	c.seen.add(m.TransactionID)
+	if len(c.checked) == 0 || nominates(m) {
+		c.path = path
+	}
+	if !slices.Contains(c.checked, path) {
+		if len(c.checked) == maxPaths {
+			oldest := slices.IndexFunc(c.checked, func(p udp.Path) bool { return p != c.path })
+			c.checked = slices.Delete(c.checked, oldest, oldest+1)
+		}
+		c.checked = append(c.checked, path)
+	}
+	mapped := stun.XORMappedAddress{IP: path.Remote.Addr().AsSlice(), Port: int(path.Remote.Port())}
+	if m.Build(stun.NewTransactionIDSetter(m.TransactionID), stun.BindingSuccess, &mapped, integrity, stun.Fingerprint) == nil {
+		c.config.Send(path, m.Raw)
+	}
+	return true
+}
+
+// nominates looks for USE-CANDIDATE among the attributes that the integrity check covers.
+func nominates(m *stun.Message) bool {
+	for _, attribute := range m.Attributes {
+		if attribute.Type == stun.AttrUseCandidate || attribute.Type == stun.AttrMessageIntegrity {
+			return attribute.Type == stun.AttrUseCandidate
+		}
+	}
+	return false
+}
+
+func (c *Conn) acceptResponse(path udp.Path, m *stun.Message) bool {
+	count := binary.BigEndian.Uint32(m.TransactionID[8:])
+	if [8]byte(m.TransactionID[:]) != c.checks.prefix || count <= c.checks.answered || count > c.checks.sent ||
+		!c.knows(path) || stun.NewShortTermIntegrity(c.session.Remote.Password).Check(m) != nil {
+		return false
+	}
+	c.checks.answered, c.checks.hello = count, nil
+	if len(c.checked) == 0 {
+		c.path, c.checked = path, []udp.Path{path}
+	}
+	return true
+}
+
+// Check sends an ICE check, from a client. The response counts as Heard, and the check moves the
+// relay to the client's new address if a NAT has changed it. Send one every few seconds at least.
+func (c *Conn) Check(mono.Time) {
+	if c.checks.sent == 0 {
+		_, _ = rand.Read(c.checks.prefix[:])
+	}
+	c.checks.sent++
+	m := messages.Get().(*stun.Message)
+	defer messages.Put(m)
+	var id [stun.TransactionIDSize]byte
+	binary.BigEndian.PutUint32(id[copy(id[:], c.checks.prefix[:]):], c.checks.sent)
+	err := m.Build(stun.NewTransactionIDSetter(id), stun.BindingRequest,
+		stun.NewUsername(c.session.Remote.Ufrag+":"+c.session.Local.Ufrag),
+		stun.RawAttribute{Type: stun.AttrICEControlling, Value: c.checks.prefix[:]},
+		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, checkPriority)},
+		stun.RawAttribute{Type: stun.AttrUseCandidate},
+		stun.NewShortTermIntegrity(c.session.Remote.Password), stun.Fingerprint)
+	if err == nil {
+		c.send(m.Raw)
+	}
+}
+
+// retryCheck repeats a client's first check. The DTLS hello follows each, and does not wait a round
+// trip for the response.
+func (c *Conn) retryCheck(now mono.Time) mono.Time {
+	if now >= c.checks.retry {
+		c.checks.retry = now.Add(checkInterval)
+		c.Check(now)
+		if c.checks.hello != nil {
+			c.send(c.checks.hello)
+		}
+		c.startHandshake()
+	}
+	return c.checks.retry
+}
+
+func (c *Conn) sendFlight(packet []byte) {
+	if len(c.checked) == 0 {
+		c.checks.hello = packet
+	}
+	c.send(packet)
+}
+
+// send uses the path, or every candidate while there is none.
+func (c *Conn) send(packet []byte) {
+	if len(c.checked) > 0 {
+		c.config.Send(c.path, packet)
+		return
+	}
+	c.path = udp.Path{Remote: c.session.Candidates[0]}
+	for _, candidate := range c.session.Candidates {
+		c.config.Send(udp.Path{Remote: candidate}, packet)
+	}
+}

@@ -1,0 +1,280 @@
+package rtc
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/pion/sdp/v3"
+
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
+)
+
+const (
+	sendOnly = "sendonly"
+	recvOnly = "recvonly"
+	sendRecv = "sendrecv"
+	inactive = "inactive"
+
+	// maxTag is the longest MID or RID that a one-byte header extension holds.
+	maxTag = 16
+	// maxFormats bounds the payload types kept for a section. Chromium offers about six that we know.
+	maxFormats = 16
+)
+
+// description is what we use of an offer or an answer.
+type description struct {
+	credentials Credentials
+	fingerprint Fingerprint
+	setup       string
+	candidates  []netip.AddrPort
+	sections    []mediaSection
+
+	// Only an answer that is being written has these.
+	tcpCandidates []netip.AddrPort
+	use           Use
+}
+
+// mediaSection is a Section and what else its lines say.
+type mediaSection struct {
+	Section
+	name       sdp.MediaName
+	direction  string
+	rejected   bool
+	parameters map[uint8]string // a=fmtp, by payload type
+}
+
+// byURI lists the header extensions that we know, in a fixed order.
+func (e *Extensions) byURI() []extensionID {
+	return []extensionID{
+		{sdp.SDESMidURI, &e.MID},
+		{sdp.SDESRTPStreamIDURI, &e.RID},
+		{sdp.SDESRepairRTPStreamIDURI, &e.RepairedRID},
+		{sdp.TransportCCURI, &e.TransportCC},
+		{sdp.AudioLevelURI, &e.AudioLevel},
+		{protocol.OriginExtension, &e.Origin},
+		{"http://www.webrtc.org/experiments/rtp-hdrext/color-space", &e.Colour},
+	}
+}
+
+type extensionID struct {
+	uri string
+	id  *uint8
+}
+
+// readDescription parses SDP. Strings that outlive the exchange are cloned, so the text can be freed.
+func readDescription(text string) (*description, error) {
+	var parsed sdp.SessionDescription
+	if err := parsed.UnmarshalString(text); err != nil {
+		return nil, fmt.Errorf("not valid SDP: %w", err)
+	}
+	if len(parsed.MediaDescriptions) > MaxSlots+MaxUplinks {
+		return nil, fmt.Errorf("more than %d media sections", MaxSlots+MaxUplinks)
+	}
+	d := new(description)
+	var transport *sdp.MediaDescription // the first section in use speaks for the bundle
+	bundle := bundledMIDs(&parsed)
+	for _, lines := range parsed.MediaDescriptions {
+		section := readSection(lines)
+		_, muxed := lines.Attribute("rtcp-mux")
+		switch {
+		case !validTag(section.MID):
+			return nil, fmt.Errorf("each media section needs an a=mid of 1 to %d letters, digits, - or _", maxTag)
+		case slices.ContainsFunc(d.sections, func(s mediaSection) bool { return s.MID == section.MID }):
+			return nil, fmt.Errorf("two media sections have the mid %q", section.MID)
+		case section.rejected:
+		case len(parsed.MediaDescriptions) > 1 && !slices.Contains(bundle, section.MID):
+			return nil, fmt.Errorf("media section %q is not in the BUNDLE group", section.MID)
+		case transport == nil && !muxed:
+			return nil, errors.New("a=rtcp-mux is missing")
+		case transport == nil:
+			transport = lines
+		}
+		if n := len(d.sections); n > 0 && slices.Equal(section.Formats, d.sections[n-1].Formats) {
+			section.Formats = d.sections[n-1].Formats
+		}
+		d.sections = append(d.sections, section)
+	}
+	if transport == nil {
+		return nil, errors.New("no media section has VP8, H.264 (packetization-mode=1) or Opus")
+	}
+	return d, d.readTransport(&parsed, transport)
+}
+
+func bundledMIDs(parsed *sdp.SessionDescription) []string {
+	for _, attribute := range parsed.Attributes {
+		if mids, ok := strings.CutPrefix(attribute.Value, "BUNDLE "); ok && attribute.Key == "group" {
+			return strings.Fields(mids)
+		}
+	}
+	return nil
+}
+
+func (d *description) readTransport(parsed *sdp.SessionDescription, lines *sdp.MediaDescription) (err error) {
+	lookup := func(key string) string {
+		value, ok := lines.Attribute(key)
+		if !ok {
+			value, _ = parsed.Attribute(key)
+		}
+		return strings.Clone(value)
+	}
+	d.setup = lookup("setup")
+	d.credentials = Credentials{Ufrag: lookup("ice-ufrag"), Password: lookup("ice-pwd")}
+	const longest = 256 // RFC 8839
+	for _, value := range []string{d.credentials.Ufrag, d.credentials.Password} {
+		if value == "" || len(value) > longest {
+			return errors.New("a=ice-ufrag or a=ice-pwd is missing or too long")
+		}
+	}
+	for _, attribute := range lines.Attributes {
+		if attribute.Key != "candidate" {
+			continue
+		}
+		// foundation, component, transport, priority, address, port
+		if f := strings.Fields(attribute.Value); len(f) >= 6 && f[1] == "1" && strings.EqualFold(f[2], "udp") {
+			addr, addrErr := netip.ParseAddr(f[4])
+			if port, err := strconv.ParseUint(f[5], 10, 16); err == nil && addrErr == nil {
+				d.candidates = append(d.candidates, netip.AddrPortFrom(addr.Unmap(), uint16(port)))
+			}
+		}
+	}
+	d.fingerprint, err = parseFingerprint(lookup("fingerprint"))
+	return err
+}
+
+func readSection(lines *sdp.MediaDescription) mediaSection {
+	s := mediaSection{name: lines.MediaName, direction: sendRecv, parameters: make(map[uint8]string)}
+	s.Audio = s.name.Media == "audio"
+	encodings := make(map[uint8]string)
+	bundleOnly := false
+	for _, attribute := range lines.Attributes {
+		first, rest, _ := strings.Cut(attribute.Value, " ")
+		switch attribute.Key {
+		case sendOnly, recvOnly, sendRecv, inactive:
+			s.direction = attribute.Key
+		case "bundle-only":
+			bundleOnly = true
+		case "mid":
+			s.MID = strings.Clone(attribute.Value)
+		case "rtpmap":
+			encodings[payloadType(first)] = strings.ToLower(rest)
+		case "fmtp":
+			s.parameters[payloadType(first)] = rest
+		case "extmap":
+			s.readExtension(first, rest)
+		case "ssrc":
+			if s.SSRC == 0 {
+				s.SSRC = number(first)
+			}
+		case "ssrc-group":
+			if primary, repair, ok := strings.Cut(rest, " "); ok && first == "FID" && s.RTXSSRC == 0 {
+				s.SSRC, s.RTXSSRC = number(primary), number(repair)
+			}
+		case "simulcast":
+			s.RIDs = readRIDs(rest)
+		}
+	}
+	if len(s.RIDs) > 0 {
+		s.SSRC, s.RTXSSRC = 0, 0
+	}
+	s.readFormats(encodings)
+	s.rejected = len(s.Formats) == 0 || (s.name.Port.Value == 0 && !bundleOnly)
+	return s
+}
+
+func (s *mediaSection) readExtension(idAndDirection, rest string) {
+	const highestOneByteID = 14
+	digits, _, _ := strings.Cut(idAndDirection, "/")
+	uri, _, _ := strings.Cut(rest, " ")
+	for _, known := range s.Extensions.byURI() {
+		if id := number(digits); known.uri == uri && id <= highestOneByteID {
+			*known.id = uint8(id)
+		}
+	}
+}
+
+func (s *mediaSection) readFormats(encodings map[uint8]string) {
+	video := s.name.Media == "video"
+	var seen [128]bool
+	for _, field := range s.name.Formats {
+		format := Format{PayloadType: payloadType(field)}
+		if seen[format.PayloadType] {
+			continue
+		}
+		seen[format.PayloadType] = true
+		switch encoding := encodings[format.PayloadType]; {
+		case format.PayloadType == 0 || len(s.Formats) == maxFormats:
+			continue
+		case video && encoding == "vp8/90000":
+			format.Codec = media.VP8
+		case video && encoding == "h264/90000" && parameter(s.parameters[format.PayloadType], "packetization-mode") == "1":
+			format.Codec = media.H264
+		case s.Audio && encoding == "opus/48000/2":
+			format.Codec = media.Opus
+		default:
+			continue
+		}
+		for repair, encoding := range encodings {
+			if encoding == "rtx/90000" && parameter(s.parameters[repair], "apt") == field {
+				format.RTX = max(format.RTX, repair)
+			}
+		}
+		s.Formats = append(s.Formats, format)
+	}
+}
+
+// ridRanks orders the layer names in common use, which senders list in either order.
+var ridRanks = map[string]int{"low": 1, "l": 1, "q": 1, "medium": 2, "mid": 2, "m": 2, "h": 3, "high": 4, "f": 4}
+
+// readRIDs reads the list of a=simulcast. Names that are not all in ridRanks count as lowest first.
+func readRIDs(list string) []string {
+	list, _, _ = strings.Cut(list, " ")
+	var rids []string
+	ranked := true
+	for alternatives := range strings.SplitSeq(list, ";") {
+		rid, _, _ := strings.Cut(strings.TrimPrefix(alternatives, "~"), ",")
+		if validTag(rid) && !slices.Contains(rids, rid) && len(rids) < protocol.LayerCount {
+			rids = append(rids, strings.Clone(rid))
+			ranked = ranked && ridRanks[rid] != 0
+		}
+	}
+	if ranked {
+		slices.SortStableFunc(rids, func(a, b string) int { return ridRanks[a] - ridRanks[b] })
+	}
+	return rids
+}
+
+func validTag(tag string) bool {
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_"
+	return tag != "" && len(tag) <= maxTag && strings.Trim(tag, allowed) == ""
+}
+
+func parameter(list, key string) string {
+	for pair := range strings.SplitSeq(list, ";") {
+		if name, value, _ := strings.Cut(strings.TrimSpace(pair), "="); name == key {
+			return value
+		}
+	}
+	return ""
+}
+
+// number is zero for anything but a 32-bit decimal number.
+func number(digits string) uint32 {
+	n, err := strconv.ParseUint(digits, 10, 32)
+	if err != nil {
+		return 0
+	}
+	return uint32(n)
+}
+
+// payloadType is zero for one that is invalid, or would be taken for RTCP (RFC 5761).
+func payloadType(digits string) uint8 {
+	if n := number(digits); n < 64 || (n >= 96 && n < 128) {
+		return uint8(n)
+	}
+	return 0
+}

@@ -1,0 +1,143 @@
+package rtc
+
+import (
+	"fmt"
+	"strings"
+
+	"trunkline/internal/base/media"
+)
+
+var encodingNames = [...]string{media.VP8: "VP8/90000", media.H264: "H264/90000", media.Opus: "opus/48000/2"}
+
+// sdpWriter builds SDP text.
+type sdpWriter struct{ strings.Builder }
+
+func (w *sdpWriter) line(format string, args ...any) {
+	_, _ = fmt.Fprintf(w, format, args...)
+	_, _ = w.WriteString("\r\n")
+}
+
+// write renders the description. The end that has candidates is the relay.
+func (d *description) write() string {
+	var w sdpWriter
+	w.line("v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0")
+	var bundle []string
+	for _, section := range d.sections {
+		if !section.rejected {
+			bundle = append(bundle, section.MID)
+		}
+	}
+	w.line("a=group:BUNDLE %s", strings.Join(bundle, " "))
+	if len(d.candidates) > 0 {
+		w.line("a=ice-lite")
+	}
+	transport := fmt.Sprintf("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\na=setup:%s\r\na=rtcp-mux\r\na=rtcp-rsize",
+		d.credentials.Ufrag, d.credentials.Password, d.fingerprint, d.setup)
+	if d.use != Signalled {
+		transport += "\r\na=rtcp-mux-only"
+	}
+	oneStream := d.use == WHEP || d.sendsOnePair()
+	for i := range d.sections {
+		section := &d.sections[i]
+		w.mediaLine(section)
+		if section.rejected {
+			continue
+		}
+		w.line("%s\r\na=%s", transport, section.direction)
+		if section.MID == bundle[0] {
+			d.writeCandidates(&w)
+		}
+		w.formats(section)
+		w.streams(section, d.credentials.Ufrag, oneStream)
+	}
+	return w.String()
+}
+
+// sendsOnePair reports whether this end sends one picture and one sound. A browser keeps the two in
+// step when they share a stream, but can do so for no more than a pair.
+func (d *description) sendsOnePair() bool {
+	sent := map[bool]int{}
+	for i := range d.sections {
+		if s := &d.sections[i]; !s.rejected && s.direction == sendOnly {
+			sent[s.Audio]++
+		}
+	}
+	return sent[true] == 1 && sent[false] == 1
+}
+
+func (d *description) writeCandidates(w *sdpWriter) {
+	const hostPriority = 126<<24 | 65535<<8 | 255
+	for i, addr := range d.candidates {
+		w.line("a=candidate:%d 1 udp %d %s %d typ host", i+1, hostPriority-i<<8, addr.Addr(), addr.Port())
+	}
+	const tcpPriority = 90<<24 | (4<<13|8191)<<8 | 255 // below UDP, with RFC 6544's preference for passive
+	for i, addr := range d.tcpCandidates {
+		w.line("a=candidate:%d 1 tcp %d %s %d typ host tcptype passive", len(d.candidates)+i+1, tcpPriority-i<<8, addr.Addr(), addr.Port())
+	}
+	w.line("a=end-of-candidates")
+}
+
+func (w *sdpWriter) mediaLine(s *mediaSection) {
+	port, formats := 9, []byte(nil)
+	for _, format := range s.Formats {
+		formats = fmt.Appendf(formats, " %d", format.PayloadType)
+		if format.RTX != 0 {
+			formats = fmt.Appendf(formats, " %d", format.RTX)
+		}
+	}
+	if s.rejected {
+		port, formats = 0, []byte(" "+strings.Join(s.name.Formats, " "))
+	}
+	w.line("m=%s %d %s%s\r\nc=IN IP4 0.0.0.0\r\na=mid:%s", s.name.Media, port, strings.Join(s.name.Protos, "/"), formats, s.MID)
+}
+
+func (w *sdpWriter) formats(s *mediaSection) {
+	for _, extension := range s.Extensions.byURI() {
+		if *extension.id != 0 {
+			w.line("a=extmap:%d %s", *extension.id, extension.uri)
+		}
+	}
+	for _, format := range s.Formats {
+		w.line("a=rtpmap:%d %s", format.PayloadType, encodingNames[format.Codec])
+		if parameters := s.parameters[format.PayloadType]; parameters != "" {
+			w.line("a=fmtp:%d %s", format.PayloadType, parameters)
+		}
+		if s.Extensions.TransportCC != 0 {
+			w.line("a=rtcp-fb:%d transport-cc", format.PayloadType)
+		}
+		if !s.Audio {
+			w.line("a=rtcp-fb:%d nack\r\na=rtcp-fb:%[1]d nack pli\r\na=rtcp-fb:%[1]d ccm fir", format.PayloadType)
+		}
+		if format.RTX != 0 {
+			w.line("a=rtpmap:%d rtx/90000\r\na=fmtp:%[1]d apt=%d", format.RTX, format.PayloadType)
+		}
+	}
+}
+
+// streams names the section's layers, and its SSRCs if this end sends on it.
+func (w *sdpWriter) streams(s *mediaSection, cname string, oneStream bool) {
+	if len(s.RIDs) > 0 {
+		way := strings.TrimSuffix(s.direction, "only")
+		for _, rid := range s.RIDs {
+			w.line("a=rid:%s %s", rid, way)
+		}
+		w.line("a=simulcast:%s %s", way, strings.Join(s.RIDs, ";"))
+	}
+	if s.direction != sendOnly {
+		return
+	}
+	// Each section is a stream of its own, so that a browser does not hold one back to match another.
+	stream := s.MID
+	if oneStream {
+		stream = "stage"
+	}
+	w.line("a=msid:stream-%s track-%s", stream, s.MID)
+	if s.RTXSSRC != 0 {
+		w.line("a=ssrc-group:FID %d %d", s.SSRC, s.RTXSSRC)
+	}
+	for _, ssrc := range []uint32{s.SSRC, s.RTXSSRC} {
+		if ssrc != 0 {
+			w.line("a=ssrc:%d cname:%s", ssrc, cname)
+		}
+	}
+}
