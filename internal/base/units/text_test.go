@@ -50,6 +50,11 @@ func TestRates(t *testing.T) {
 	}, "", "400", "400MBps", "400MB/s", "1,400kbps", "1 400kbps", "-1Mbps", "1e3kbps", "999999999Gbps", "Mbps")
 }
 
+func TestSizes(t *testing.T) {
+	check(t, map[string]Size{"30kB": 30_000, "30 KB": 30_000, "1.5MB": 1_500_000, "64KiB": 65_536, "1500 B": 1500, "none": 0},
+		"", "30", "30k", "30kb", "30kbit", "1,5MB", "-1kB", "kB", "9999999999GB")
+}
+
 func TestShares(t *testing.T) {
 	check(t, map[string]Share{"0.3%": 0.003, "65 %": 0.65, "100%": 1, "0": 0, ".5%": 0.005},
 		"", "1", "0.3", "0,3%", "101%", "-1%", "%", "NaN%")
@@ -68,6 +73,7 @@ func FuzzText(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, written string) {
 		roundTrip[Rate](t, written)
+		roundTrip[Size](t, written)
 		roundTrip[Share](t, written)
 		roundTrip[Duration](t, written)
 	})

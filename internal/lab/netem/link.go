@@ -20,6 +20,7 @@ const HeaderBytes = 28
 type Shape struct {
 	Capacity  units.Rate    // zero: no limit
 	Queue     time.Duration // a packet that would wait longer for the capacity is dropped
+	Policer   units.Size    // unless zero, the capacity is a token bucket this deep, and there is no queue
 	Delay     time.Duration
 	Jitter    time.Duration // up to this much extra delay, keeping the order
 	Loss      float64       // share of packets
@@ -30,7 +31,7 @@ type Shape struct {
 
 // Transparent reports whether s passes every packet at once.
 func (s Shape) Transparent() bool {
-	s.Queue, s.Burst = 0, 0
+	s.Queue, s.Policer, s.Burst = 0, 0, 0
 	return s == Shape{}
 }
 
@@ -41,7 +42,7 @@ type Outcome uint8
 const (
 	Delivered  Outcome = iota
 	Lost               // at random, or because the path is cut
-	Overflowed         // the queue was full
+	Overflowed         // the queue was full, or the policer had no tokens
 )
 
 // Fate is what becomes of one packet.
@@ -57,6 +58,8 @@ type Link struct {
 	shape       Shape
 	random      rand.PCG
 	busyUntil   mono.Time // when the queue will be empty
+	refilled    mono.Time // when the policer's tokens were last counted
+	spent       float64   // the bytes that its bucket then lacked
 	lastArrival mono.Time // of the packets that keep their order
 	losing      bool      // the last packet was lost
 }
@@ -80,7 +83,16 @@ func (l *Link) SetShape(shape Shape) { l.shape = shape }
 func (l *Link) Send(now mono.Time, bytes int) Fate {
 	var fate Fate
 	sent := now
-	if l.shape.Capacity > 0 {
+	switch {
+	case l.shape.Capacity == 0:
+	case l.shape.Policer > 0:
+		l.refill(now)
+		spent := l.spent + float64(bytes+HeaderBytes)
+		if spent > float64(l.shape.Policer) {
+			return Fate{Outcome: Overflowed}
+		}
+		l.spent = spent
+	default:
 		fate.Queued = max(0, l.busyUntil.Sub(now))
 		if fate.Queued > l.shape.Queue {
 			fate.Outcome = Overflowed
@@ -104,6 +116,12 @@ func (l *Link) Send(now mono.Time, bytes int) Fate {
 	}
 	fate.Twice = l.chance(l.shape.Duplicate)
 	return fate
+}
+
+// refill adds the tokens earned up to now. A bucket that has shrunk is at worst empty.
+func (l *Link) refill(now mono.Time) {
+	earned := max(0, now.Sub(l.refilled).Seconds()) * float64(l.shape.Capacity) / 8
+	l.spent, l.refilled = max(0, min(l.spent, float64(l.shape.Policer))-earned), max(l.refilled, now)
 }
 
 // lossChance is a two-state Gilbert model with the shape's loss and mean burst. Independent losses

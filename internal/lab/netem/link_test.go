@@ -32,6 +32,33 @@ func TestQueueFillsThenDropsTheTail(t *testing.T) {
 	}
 }
 
+func TestPolicerPassesItsBucketThenItsRateAndNeverDelays(t *testing.T) {
+	link := NewLink(Shape{Capacity: 8 * units.Mbps, Queue: 50 * ms, Policer: 30_000, Delay: 30 * ms}, 1, 1)
+	for _, phase := range []struct {
+		from, gap    time.Duration
+		sent, passed int
+	}{
+		{0, 0, 100, 30},                // a full bucket
+		{ms / 4, ms / 4, 4002, 1000},   // four times the rate, for a second
+		{10 * time.Second, 0, 100, 30}, // a long silence earns one bucket, no more
+	} {
+		passed := 0
+		for i := range phase.sent {
+			at := mono.Time(phase.from + time.Duration(i)*phase.gap)
+			switch fate := link.Send(at, 1000-HeaderBytes); fate {
+			case Fate{At: at.Add(30 * ms)}:
+				passed++
+			case Fate{Outcome: Overflowed}:
+			default:
+				t.Fatalf("at %v: %+v", at, fate)
+			}
+		}
+		if passed != phase.passed {
+			t.Errorf("%+v: %d passed", phase, passed)
+		}
+	}
+}
+
 func TestLossHasItsShareAndBurst(t *testing.T) {
 	for _, want := range []struct{ loss, burst, run float64 }{{0.01, 1, 1.01}, {0.01, 3, 3}, {0.3, 8, 8}, {0.8, 2, 5}} {
 		var lost, runs float64

@@ -22,6 +22,8 @@ var (
 // maxPathTime bounds a path's delay, jitter and queue, and so the packets that the lab holds.
 const maxPathTime = 10 * time.Second
 
+const leastPolicer units.Size = 1500
+
 type file struct {
 	Name     string              `yaml:"name"`
 	Seed     uint64              `yaml:"seed"`
@@ -44,6 +46,7 @@ type trunkKeys struct {
 
 type shapeKeys struct {
 	Capacity  *units.Rate     `yaml:"capacity"`
+	Policer   *units.Size     `yaml:"policer"`
 	Queue     *units.Duration `yaml:"queue"`
 	Delay     *units.Duration `yaml:"delay"`
 	Jitter    *units.Duration `yaml:"jitter"`
@@ -104,7 +107,7 @@ func (f *file) build(root strictyaml.Place) (*Scenario, error) {
 	if b.addRegions(root.At("regions"), f.Regions); b.err != nil {
 		return nil, b.err
 	}
-	b.LAN = b.shape(root.At("lan"), f.LAN).Apply(defaultPath)
+	b.LAN = b.path(root.At("lan"), f.LAN, defaultPath)
 	trunkDefaults := b.shape(root.At("trunk_defaults"), f.TrunkDefaults).Apply(defaultTrunk)
 	for i, trunk := range f.Trunks {
 		b.addTrunk(root.At("trunks", i), trunk, trunkDefaults)
@@ -149,12 +152,19 @@ func (b *builder) addTrunk(at strictyaml.Place, keys trunkKeys, defaults netem.S
 	x, y := b.region(between.At(0), keys.Between[0]), b.region(between.At(1), keys.Between[1])
 	b.require(x != y, between, "a trunk joins two different regions")
 	b.require(b.TrunkBetween(x, y) < 0, between, "there is already a trunk between %s and %s", keys.Between[0], keys.Between[1])
-	b.Trunks = append(b.Trunks, Trunk{Between: [2]int{x, y}, Shape: b.shape(at, keys.Shape).Apply(defaults)})
+	b.Trunks = append(b.Trunks, Trunk{Between: [2]int{x, y}, Shape: b.path(at, keys.Shape, defaults)})
+}
+
+// path lays a path's keys over its defaults.
+func (b *builder) path(at strictyaml.Place, keys shapeKeys, defaults netem.Shape) netem.Shape {
+	shape := b.shape(at, keys).Apply(defaults)
+	b.require(keys.Policer == nil || shape.Policer == 0 || shape.Capacity > 0, at.At("policer"), "needs a capacity, which is the rate that it allows")
+	return shape
 }
 
 func (b *builder) shape(at strictyaml.Place, keys shapeKeys) ShapeChange {
 	change := ShapeChange{
-		Capacity: keys.Capacity, Burst: keys.Burst,
+		Capacity: keys.Capacity, Policer: keys.Policer, Burst: keys.Burst,
 		Queue: b.pathTime(at.At("queue"), keys.Queue), Delay: b.pathTime(at.At("delay"), keys.Delay), Jitter: b.pathTime(at.At("jitter"), keys.Jitter),
 		Loss: (*float64)(keys.Loss), Reorder: (*float64)(keys.Reorder), Duplicate: (*float64)(keys.Duplicate),
 	}
@@ -164,6 +174,8 @@ func (b *builder) shape(at strictyaml.Place, keys shapeKeys) ShapeChange {
 			change.Capacity = new(units.Rate)
 		}
 	}
+	b.require(keys.Policer == nil || *keys.Policer == 0 || *keys.Policer >= leastPolicer, at.At("policer"),
+		"must hold a whole packet, so at least %v; or write none", leastPolicer)
 	b.require(keys.Burst == nil || *keys.Burst >= 1, at.At("burst"), "is the mean length of a run of lost packets, so at least 1")
 	return change
 }

@@ -105,7 +105,7 @@ func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
 		Audio:            b.audio(at.At("audio"), keys.Audio),
 		Speaker:          Speaker{Every: b.period(at.At("speaker", "every"), keys.Speaker.Every), Skew: b.skew(at.At("speaker", "skew"), keys.Speaker.Skew)},
 		Views:            b.views(at.At("views"), keys.Views),
-		SenderAccess:     b.shape(at.At("sender_access"), keys.SenderAccess).Apply(defaultPath),
+		SenderAccess:     b.path(at.At("sender_access"), keys.SenderAccess, defaultPath),
 	}
 	b.require(slices.Max(meeting.Attendees)+slices.Max(meeting.Senders) > 0, at, "the meeting has neither attendees nor senders")
 	if !b.require(keys.Copies >= 1 && keys.Copies <= maxCopies, at.At("copies"), "must be from 1 to %d", maxCopies) {
@@ -185,7 +185,7 @@ func (b *builder) view(at strictyaml.Place, keys viewKeys) View {
 		Follow: keys.Mode == "follow", Gallery: keys.Stage == "none",
 		Tiles: keys.Tiles, TileLayer: keys.TileLayer, TileSkew: b.skew(at.At("tile_skew"), keys.TileSkew),
 		PageEvery:        b.period(at.At("page_every"), keys.PageEvery),
-		Access:           b.shape(at.At("access"), keys.Access).Apply(defaultPath),
+		Access:           b.path(at.At("access"), keys.Access, defaultPath),
 		KeyframeRequests: b.period(at.At("keyframe_requests"), keys.KeyframeRequests),
 	}
 	b.require(view.Follow || keys.Mode == "explicit", at.At("mode"), "unknown mode %q: use explicit or follow", keys.Mode)

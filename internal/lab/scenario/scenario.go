@@ -138,6 +138,7 @@ type Event struct {
 // ShapeChange holds the keys of a shape that a file states. The others are nil.
 type ShapeChange struct {
 	Capacity                        *units.Rate
+	Policer                         *units.Size
 	Queue, Delay, Jitter            *time.Duration
 	Loss, Burst, Reorder, Duplicate *float64
 }
@@ -145,6 +146,7 @@ type ShapeChange struct {
 // Apply returns shape with the stated keys changed.
 func (c ShapeChange) Apply(shape netem.Shape) netem.Shape {
 	override(&shape.Capacity, c.Capacity)
+	override(&shape.Policer, c.Policer)
 	override(&shape.Queue, c.Queue)
 	override(&shape.Delay, c.Delay)
 	override(&shape.Jitter, c.Jitter)
@@ -158,7 +160,8 @@ func (c ShapeChange) Apply(shape netem.Shape) netem.Shape {
 // String writes the stated keys as a file would.
 func (c ShapeChange) String() string {
 	return strings.Join(slices.Concat(
-		stated("capacity", c.Capacity), stated("queue", c.Queue), stated("delay", c.Delay), stated("jitter", c.Jitter),
+		stated("capacity", c.Capacity), stated("policer", c.Policer),
+		stated("queue", c.Queue), stated("delay", c.Delay), stated("jitter", c.Jitter),
 		stated("loss", (*units.Share)(c.Loss)), stated("burst", c.Burst),
 		stated("reorder", (*units.Share)(c.Reorder)), stated("duplicate", (*units.Share)(c.Duplicate)),
 	), ", ")

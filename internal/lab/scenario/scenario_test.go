@@ -20,7 +20,7 @@ lan: {delay: 1ms, loss: 0%}
 relay: {max_attendees: 90}
 trunk_defaults: {capacity: 300Mbps, loss: 2%}
 trunks:
-  - {between: [east, west], delay: 31ms, jitter: 2ms, burst: 3, reorder: 4%, duplicate: 5%, queue: 60ms}
+  - {between: [east, west], delay: 31ms, jitter: 2ms, burst: 3, reorder: 4%, duplicate: 5%, queue: 60ms, policer: none}
 meetings:
   - name: all-hands
     copies: 2
@@ -35,7 +35,7 @@ meetings:
     views:
       - {share: 75%}
       - {share: 25%, mode: follow, stage: none, tiles: 3, tile_layer: medium, tile_skew: 0, page_every: 5s, access: {delay: 9ms}, keyframe_requests: 100ms}
-    sender_access: {capacity: 20Mbps}
+    sender_access: {capacity: 20Mbps, policer: 30 kB}
 events:
   - {at: 10s, within: 2s, crash: east-1, restart_after: 5s, disk: old}
   - {at: 20s, pause: last-ack, for: 4s}
@@ -62,7 +62,7 @@ func TestEveryKeyIsRead(t *testing.T) {
 				Access: netem.Shape{Delay: 9 * ms, Queue: 50 * ms, Burst: 1}, KeyframeRequests: 100 * ms,
 			},
 		},
-		SenderAccess: netem.Shape{Capacity: 20 * units.Mbps, Queue: 50 * ms, Burst: 1},
+		SenderAccess: netem.Shape{Capacity: 20 * units.Mbps, Policer: 30_000, Queue: 50 * ms, Burst: 1},
 	}
 	second := first
 	second.Name = "all-hands-2"
@@ -110,6 +110,9 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"75%", "70%", "", "add up to 95%"},
 		{"mode: follow", "mode: auto", ":23:", "explicit or follow"},
 		{"stage: none", "stage: top", ":23:", "high or none"},
+		{"30 kB", "30kb", ":24:", "not a size"},
+		{"30 kB", "1kB", ":24:", "at least 1.5kB"},
+		{"capacity: 20Mbps, ", "", ":24:", "needs a capacity"},
 		{"crash: east-1", "crash: east-4", ":26:", `no relay "east-4"`},
 		{"disk: old", "disk: new", ":26:", "kept, empty or old"},
 		{"restart_after: 5s", "for: 5s", ":26:", "does not go with crash"},
