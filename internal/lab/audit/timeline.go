@@ -22,6 +22,7 @@ type Event struct {
 	Kind  scenario.EventKind
 	Relay string     // the victim of a crash, pause, isolation or drain
 	Sides [][]string // of a partition: names of relays, with victims resolved
+	What  string     // in words, as it started
 	Start mono.Time
 	End   mono.Time // the restart, or the end of the fault; zero while it lasts
 
@@ -45,6 +46,7 @@ type Timeline struct {
 	Launch mono.Time // when the first client began to join
 	Start  mono.Time // when every first join was answered; zero until then
 	Events []Event   // in the order that they started
+	Stops  []Stop    // known only when the run is over
 }
 
 // With returns the timeline with event added, or replacing the one with the same Index.
@@ -93,3 +95,12 @@ func (l Timeline) Stamp(t mono.Time) string {
 }
 
 func overlaps(from, to, start, until mono.Time) bool { return from < until && to >= start }
+
+// Span is the time from one instant up to another.
+type Span struct{ From, To mono.Time }
+
+// Stop is a time in which a throttled relay was stopped, because it had used its whole quota.
+type Stop struct {
+	Relay int // its place in Scenario.Relays
+	Span
+}

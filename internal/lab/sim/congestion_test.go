@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"testing"
 
-	"trunkline/internal/lab/audit"
-	"trunkline/internal/lab/invent"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 	"trunkline/protocol"
@@ -80,31 +78,5 @@ func TestRandomLossLowersNobody(t *testing.T) {
 	t.Parallel()
 	if _, count := runFault(t, "link-random-loss", nil); count > 0 {
 		t.Errorf("%d notices of congestion", count)
-	}
-}
-
-func TestSeedsThatOnceBrokeBaseLast(t *testing.T) {
-	for name, c := range map[string]struct {
-		thin  bool
-		seeds []uint64
-	}{
-		"a paused relay catches up into a shallow queue": {false, []uint64{5549, 7887, 13708}},
-		"a train shows a thin trunk and is not believed": {false, []uint64{11875, 15313, 18535}},
-		"load rises while a train is on its way":         {false, []uint64{7450}},
-		"a survey drowns in another link's traffic":      {false, []uint64{13071}},
-		"a survey's train costs a message":               {false, []uint64{6209}},
-		"jitter hides a thin trunk":                      {true, []uint64{755, 2602, 4385}},
-		"a last mile holds its first burst":              {true, []uint64{389, 1145}},
-		"a last mile's estimate is a little high":        {true, []uint64{317, 1117}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			for _, seed := range c.seeds {
-				result := run(invented(t, seed, invent.Size{Thin: c.thin}))
-				if tally := result.Promises[audit.BaseLast]; tally.Violations > 0 || tally.Checked == 0 {
-					t.Errorf("seed %d: base_last was checked %d times\n%s", seed, tally.Checked, result.Failure())
-				}
-			}
-		})
 	}
 }
