@@ -87,6 +87,7 @@ type Message struct {
 	Pinned  bool       `json:"pinned,omitempty"`
 
 	Participant string `json:"participant,omitempty"` // the subject of a token
+	Name        string `json:"name,omitempty"`        // in a ruling: how hosts see the participant listed
 	Role        Role   `json:"role,omitempty"`
 	Kind        Kind   `json:"kind,omitempty"`
 	Muted       []Kind `json:"muted,omitempty"`
