@@ -12,6 +12,9 @@ import (
 // Share is a part of a whole, from 0 to 1. People write it as a percentage: "0.3%".
 type Share float64
 
+// Factor is a percentage that may pass 100%: "140%" is 1.4.
+type Factor float64
+
 // Duration is a time.Duration that is not negative, written "30ms", "30 ms", "1m30s" or "never".
 type Duration time.Duration
 
@@ -74,15 +77,22 @@ func (r Rate) String() string {
 func (r Rate) MarshalText() ([]byte, error) { return []byte(r.String()), nil }
 
 // UnmarshalText reads a percentage from 0% to 100%. Only zero may lack the sign: "1" has two readings.
-func (s *Share) UnmarshalText(text []byte) error {
+func (s *Share) UnmarshalText(text []byte) error { return readPercentage((*float64)(s), text, 100) }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (f *Factor) UnmarshalText(text []byte) error {
+	return readPercentage((*float64)(f), text, 100_000)
+}
+
+func readPercentage(into *float64, text []byte, most int) error {
 	number, unit, ok := split(text)
 	if bareZero := number == 0 && unit == ""; !ok || unit != "%" && !bareZero {
 		return fmt.Errorf("%q is not a percentage: write it like 0.3%% or 65%%", text)
 	}
-	if number > 100 {
-		return fmt.Errorf("%q is more than 100%%", text)
+	if number > float64(most) {
+		return fmt.Errorf("%q is more than %d%%", text, most)
 	}
-	*s = Share(number / 100)
+	*into = number / 100
 	return nil
 }
 

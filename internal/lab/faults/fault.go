@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
@@ -74,6 +75,13 @@ func (f *Fault) Resolve(census Census) {
 		}
 		f.Record.Sides = append(f.Record.Sides, names)
 	}
+	if f.Kind == scenario.Throttle {
+		f.Record.Sides = [][]string{f.Group}
+		if f.Victim != "" {
+			f.Record.Sides[0] = []string{f.Record.Relay}
+		}
+	}
+	f.Record.What = f.String()
 }
 
 // pick finds a relay by its name or its rank. It prefers those that are running and not yet taken,
@@ -98,6 +106,14 @@ func (f *Fault) pick(victim string, taken []int, census Census) int {
 	return best
 }
 
+// NextStutter draws how long a stutter's victim is stopped next, and how long it then runs.
+func (f *Fault) NextStutter() (stop, run time.Duration) {
+	draw := func(most time.Duration) time.Duration {
+		return most - time.Duration(0.75*f.random.Float64()*float64(most))
+	}
+	return draw(f.Stop), draw(f.Run)
+}
+
 // String says in words what has just started or ended.
 func (f *Fault) String() string {
 	var what string
@@ -113,10 +129,10 @@ func (f *Fault) String() string {
 	case scenario.SetTrunk:
 		between, regions := f.scenario.Trunks[f.Trunk].Between, f.scenario.Regions
 		what = fmt.Sprintf("trunk between %s and %s: %v", regions[between[0]].Name, regions[between[1]].Name, f.Set)
+	case scenario.Throttle:
+		what = fmt.Sprintf("throttle %s to %v", f.victims(), units.Share(f.Share))
 	default:
-		if what = fmt.Sprintf("%s %s", f.Kind, f.Record.Relay); f.Victim != f.Record.Relay {
-			what += " (" + f.Victim + ")"
-		}
+		what = fmt.Sprintf("%s %s", f.Kind, f.victims())
 	}
 	switch {
 	case f.Record.End == 0:
@@ -125,6 +141,18 @@ func (f *Fault) String() string {
 		return fmt.Sprintf("restart %s, disk %s", f.Record.Relay, f.Disk)
 	}
 	return "end of " + what
+}
+
+func (f *Fault) victims() string {
+	switch {
+	case len(f.Group) == len(f.names):
+		return "all"
+	case f.Group != nil:
+		return f.scenario.Regions[f.names[f.named(f.Group[0])].Region].Name
+	case f.Victim != f.Record.Relay:
+		return f.Record.Relay + " (" + f.Victim + ")"
+	}
+	return f.Victim
 }
 
 // Conditions lays the faults in force over the normal network, the latest on top.

@@ -34,6 +34,7 @@ type Relay interface {
 	Kill()
 	Drain() <-chan struct{}
 	Pause() (resume func())
+	Throttle(ctx context.Context, share, phase float64)
 	CopyDisk(label string) error
 	RestoreDisk(label string) error
 	EmptyDisk() error
@@ -65,7 +66,7 @@ type director struct {
 }
 
 // Run carries out the events, counting from timeline.Start. It returns when all are over and no more can come, or when
-// ctx ends, which leaves those in force as they are.
+// ctx ends. That stops throttles and stutters, and leaves the other faults in force as they are.
 func Run(ctx context.Context, stage Stage, timeline audit.Timeline) error {
 	d := &director{Stage: stage, timeline: timeline}
 	group, ctx := errgroup.WithContext(ctx)
@@ -111,6 +112,9 @@ func (d *director) play(ctx context.Context, f *Fault, start mono.Time) error {
 	if err := d.mark(ctx, f, &f.Record.Start, func() error { undo = d.hit(ctx, f); return nil }); err != nil {
 		return err
 	}
+	if f.Lasts == 0 && (f.Kind == scenario.Throttle || f.Kind == scenario.Stutter) {
+		<-ctx.Done() // they take work for as long as they last
+	}
 	if f.Lasts == 0 || !sleepUntil(ctx, f.Record.Start.Add(f.Lasts)) {
 		return nil
 	}
@@ -137,10 +141,14 @@ func (d *director) mark(ctx context.Context, f *Fault, instant *mono.Time, act f
 	}
 	if d.actor(f) != d.Placement.Self {
 		instants, err := hosts.Share(ctx, d.Hosts, topic, mono.Time(0))
-		if err == nil {
-			d.apply(f, instant, instants[d.actor(f)])
+		if err != nil {
+			return err
 		}
-		return err
+		d.apply(f, instant, instants[d.actor(f)])
+		if f.Group != nil { // which has relays on any host
+			return act()
+		}
+		return nil
 	}
 	d.apply(f, instant, 0)
 	var telling errgroup.Group
@@ -160,9 +168,41 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 		return d.Relays[f.Relay].Start
 	case scenario.Pause:
 		resume = d.Relays[f.Relay].Pause()
+	case scenario.Stutter:
+		resume = inBackground(ctx, func(ctx context.Context) { stutter(ctx, f, d.Relays[f.Relay]) })
+	case scenario.Throttle:
+		var throttles []func(context.Context)
+		for _, name := range f.Record.Sides[0] {
+			relay, phase := f.named(name), f.random.Float64() // the periods of different machines do not line up
+			if d.Placement.Here(relay) {
+				throttles = append(throttles, func(ctx context.Context) { d.Relays[relay].Throttle(ctx, f.Share, phase) })
+			}
+		}
+		resume = inBackground(ctx, throttles...)
 	default:
 	}
 	return func() error { resume(); return nil }
+}
+
+// inBackground runs jobs until ctx ends or stop is called, which waits for them.
+func inBackground(ctx context.Context, jobs ...func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	for _, job := range jobs {
+		running.Go(func() { job(ctx) })
+	}
+	return func() { cancel(); running.Wait() }
+}
+
+// stutter stops and continues a relay in turn, and leaves it running when ctx ends.
+func stutter(ctx context.Context, f *Fault, relay Relay) {
+	for ctx.Err() == nil {
+		stop, run := f.NextStutter()
+		resume := relay.Pause()
+		sleepUntil(ctx, audit.Now().Add(stop))
+		resume()
+		sleepUntil(ctx, audit.Now().Add(run))
+	}
 }
 
 // copyDisks copies the disk of every relay that the event may hit.

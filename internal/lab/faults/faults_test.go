@@ -1,12 +1,14 @@
 package faults
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"reflect"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/fleet"
@@ -57,6 +59,12 @@ func (r *fakeRelay) Pause() func() {
 	return func() { _ = r.do("resume", fleet.Running) }
 }
 
+func (r *fakeRelay) Throttle(ctx context.Context, share, _ float64) {
+	_ = r.do(fmt.Sprint("throttle ", share), "")
+	<-ctx.Done()
+	_ = r.do("release", "")
+}
+
 // play runs events on a-1, a-2 and b-1, each on a host of its own. The last ranks highest but is down.
 // Of the others a-2 leads, though a-1's host sees it otherwise. It returns what the first host
 // recorded, once it has checked that the others agree.
@@ -99,11 +107,42 @@ func TestProcessFaults(t *testing.T) {
 		"crash: last-ack, restart_after: 0s, disk: old": {"copy", "kill", "restore", "start"},
 		"drain: a-2, restart_after: 1ms, disk: empty":   {"drain", "empty", "start"},
 		"pause: speaker-home, for: 1ms":                 {"pause", "resume"},
+		"throttle: busiest, to: 140%, for: 1ms":         {"throttle 1.4", "release"},
 	} {
 		done, timeline, _ := play(t, "{at: 1ms, "+event+"}")
 		if got := timeline.Events[0]; !slices.Equal(done, want) || got.Relay != "a-2" || (got.End == 0) != (len(want) == 1) {
 			t.Errorf("%s: did %v, recorded %+v", event, done, got)
 		}
+	}
+}
+
+func TestEachHostThrottlesItsOwnRelaysOfAGroup(t *testing.T) {
+	for group, want := range map[string][]string{"all": {"throttle 0.5", "release"}, "a": {"throttle 0.5", "release"}, "b": nil} {
+		done, timeline, _ := play(t, "{at: 0s, to: 50%, for: 1ms, throttle: "+group+"}")
+		if got := timeline.Events[0]; !slices.Equal(done, want) || got.Relay != "" || got.End == 0 {
+			t.Errorf("%s: did %v, recorded %+v", group, done, got)
+		}
+	}
+}
+
+func TestAStutterTakesTurnsAndLeavesTheRelayRunning(t *testing.T) {
+	done, _, _ := play(t, "{at: 0s, stutter: a-2, stop: 2ms, run: 1ms, for: 300ms}")
+	if len(done) < 4 || !slices.Equal(done, slices.Repeat([]string{"pause", "resume"}, len(done)/2)) {
+		t.Errorf("did %v", done)
+	}
+}
+
+func TestAStutterDrawsFromAQuarterToAllOfEachTime(t *testing.T) {
+	const ms = time.Millisecond
+	f := Plan(&scenario.Scenario{Events: []scenario.Event{{Kind: scenario.Stutter, Stop: 400 * ms, Run: 40 * ms}}}, 0)
+	var stops, runs []time.Duration
+	for range 2000 {
+		stop, run := f.NextStutter()
+		stops, runs = append(stops, stop.Round(4*ms)), append(runs, run.Round(ms))
+	}
+	got := []time.Duration{slices.Min(stops), slices.Max(stops), slices.Min(runs), slices.Max(runs)}
+	if !slices.Equal(got, []time.Duration{100 * ms, 400 * ms, 10 * ms, 40 * ms}) {
+		t.Errorf("the ranges are %v", got)
 	}
 }
 

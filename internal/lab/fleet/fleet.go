@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,13 +60,19 @@ type Fleet struct {
 	dir      string
 	guard    *guard
 	cores    Cores
+	closing  context.CancelFunc // ends trackNeeds
 }
 
 // New reserves ports and a directory. Close releases them.
 func New(s *scenario.Scenario, options Options) (*Fleet, error) {
 	f := &Fleet{scenario: s, options: options, Roster: Roster{config.NewKey(), map[int]netip.AddrPort{}}}
+	var open context.Context
+	open, f.closing = context.WithCancel(context.Background())
 	if err := f.prepare(); err != nil {
 		return nil, errors.Join(err, f.Close())
+	}
+	if slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.Throttle }) {
+		go f.trackNeeds(open)
 	}
 	return f, nil
 }
@@ -224,6 +231,7 @@ func (f *Fleet) Failures() []string {
 
 // Close kills every relay, and removes the directory unless it is to be kept.
 func (f *Fleet) Close() error {
+	f.closing()
 	var killing sync.WaitGroup
 	for _, relay := range f.Relays {
 		killing.Go(relay.Kill)

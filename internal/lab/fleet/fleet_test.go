@@ -10,7 +10,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -42,6 +44,13 @@ func standInForRelay(file, name string) {
 	if name == "doomed-1" {
 		panic("as planned")
 	}
+	if strings.HasPrefix(name, "busy-") {
+		go func() {
+			for {
+				runtime.Gosched()
+			}
+		}()
+	}
 	relay := must(must(config.Load(file)).Relay(name))
 	must(must(os.OpenFile(filepath.Join(relay.DataDir, "lives"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)).WriteString("x"))
 	server := http.Server{Addr: relay.HTTP.Listen.String(), Handler: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), ReadHeaderTimeout: time.Second}
@@ -55,8 +64,8 @@ func standInForLab() {
 	time.Sleep(time.Minute)
 }
 
-func start(ctx context.Context, region string) (*Fleet, error) {
-	f := must(New(&scenario.Scenario{Regions: []scenario.Region{{Name: region, Relays: 2}}}, Options{}))
+func start(ctx context.Context, region string, events ...scenario.Event) (*Fleet, error) {
+	f := must(New(&scenario.Scenario{Regions: []scenario.Region{{Name: region, Relays: 2}}, Events: events}, Options{}))
 	_, err := f.Start(ctx, func(relay int) netip.AddrPort { return f.LinkAddresses()[relay] })
 	return f, err
 }
@@ -99,6 +108,35 @@ func TestRestartsFindTheirDiskAndAddUpTheirUsage(t *testing.T) {
 	if failures := f.Failures(); len(failures) > 0 {
 		t.Error(failures)
 	}
+}
+
+func TestAThrottleKeepsARelayWithinItsShare(t *testing.T) {
+	f, err := start(t.Context(), "busy", scenario.Event{Kind: scenario.Throttle})
+	defer func() { _ = f.Close() }()
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.Relays[1].Kill()
+	relay := f.Relays[0]
+	eventually(t, "it has shown its need", func() bool { return relay.Usage().CPU > 500*time.Millisecond })
+	const share = 0.2
+	cores, before := share*relay.need(), relay.used()
+	ctx, cancel := context.WithCancel(t.Context())
+	var throttling sync.WaitGroup
+	throttling.Go(func() { relay.Throttle(ctx, share, 0.5) })
+	eventually(t, "it has been stopped often", func() bool {
+		if state := relay.State(); state != Running {
+			t.Fatalf("a throttled relay is %s", state)
+		}
+		return len(relay.Stops()) >= 15
+	})
+	after := relay.used()
+	cancel()
+	throttling.Wait()
+	if got := float64(after.cpu-before.cpu) / float64(after.at.Sub(before.at)); got > 1.5*cores || got < cores/2 {
+		t.Errorf("it used %.3f cores, and was allowed %.3f", got, cores)
+	}
+	eventually(t, "it runs again", func() bool { return relay.Usage().CPU > after.cpu+200*time.Millisecond })
 }
 
 func TestARelayThatDiesIsReportedWithItsLastWords(t *testing.T) {

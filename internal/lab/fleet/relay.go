@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/ports"
 )
 
@@ -36,12 +37,15 @@ type Relay struct {
 	life     *life // nil while it is down
 	past     Usage // of the lives that have ended; its PeakRSS is of all
 	failures []string
+	recent   []reading // of its CPU, oldest first
+	stops    []audit.Span
 }
 
 // life is one process.
 type life struct {
 	process *os.Process
 	cpu     time.Duration // when it was last read
+	holds   int           // pauses, and stops by a throttle
 	pauses  int
 	told    bool // to end
 	ended   chan struct{}
@@ -141,19 +145,23 @@ func (r *Relay) end(signal syscall.Signal) <-chan struct{} {
 }
 
 // Pause sends SIGSTOP. The process goes on when every pause has been resumed.
-func (r *Relay) Pause() (resume func()) {
+func (r *Relay) Pause() (resume func()) { return r.hold(1) }
+
+// hold stops the process until it is released, and counts as so many pauses.
+func (r *Relay) hold(pauses int) (release func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	life := r.life
 	if life == nil {
 		return func() {}
 	}
-	life.pauses++
+	life.holds, life.pauses = life.holds+1, life.pauses+pauses
 	_ = life.process.Signal(syscall.SIGSTOP)
 	return func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		if life.pauses--; life.pauses == 0 {
+		life.holds, life.pauses = life.holds-1, life.pauses-pauses
+		if life.holds == 0 {
 			_ = life.process.Signal(syscall.SIGCONT)
 		}
 	}

@@ -20,3 +20,8 @@ func UsageOf(pid int) (Usage, error) {
 	}
 	return Usage{CPU: time.Duration((minutes*60 + seconds) * float64(time.Second)), PeakRSS: kilobytes << 10}, nil
 }
+
+func cpuOf(pid int) (time.Duration, error) {
+	usage, err := UsageOf(pid)
+	return usage.CPU, err
+}

@@ -9,12 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// UsageOf reads the usage of a running process.
-func UsageOf(pid int) (Usage, error) {
+func cpuOf(pid int) (time.Duration, error) {
 	// This is the id that clock_getcpuclockid(3) gives. Unlike /proc/PID/stat, it counts nanoseconds.
 	const schedulerClock = 2
 	var cpu unix.Timespec
-	if err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpu); err != nil {
+	err := unix.ClockGettime(int32(^pid<<3|schedulerClock), &cpu)
+	return time.Duration(cpu.Nano()), err
+}
+
+// UsageOf reads the usage of a running process.
+func UsageOf(pid int) (Usage, error) {
+	cpu, err := cpuOf(pid)
+	if err != nil {
 		return Usage{}, err
 	}
 	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
@@ -26,5 +32,5 @@ func UsageOf(pid int) (Usage, error) {
 	if _, err := fmt.Sscan(string(peak), &kilobytes); err != nil {
 		return Usage{}, err
 	}
-	return Usage{CPU: time.Duration(cpu.Nano()), PeakRSS: kilobytes << 10}, nil
+	return Usage{CPU: cpu, PeakRSS: kilobytes << 10}, nil
 }

@@ -38,6 +38,7 @@ type Report struct {
 	LabCPUCores      float64       `json:"lab_cpu_cores"`
 	ShaperCPUCores   float64       `json:"shaper_cpu_cores"` // with the audit of links; part of the lab's
 	ShaperLag        audit.Summary `json:"shaper_lag_ms"`
+	LANDelay         audit.Summary `json:"lan_delay_ms"`     // what a real LAN added between hosts
 	NoTrunkPackets   int64         `json:"no_trunk_packets"` // sent between regions that no trunk joins
 	RelayDetail      []Relay       `json:"relay_detail"`
 	Hosts            []Host        `json:"hosts,omitempty"`

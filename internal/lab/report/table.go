@@ -123,6 +123,7 @@ func (r *Report) writeDistributions(t table) {
 		{"Gap at a drain on surviving relays, ms", r.DrainGapSurviving, 1},
 		{"Gap at a drain when displaced, ms", r.DrainGapDisplaced, 1},
 		{"Squeeze recovery, ms", r.SqueezeRecover, 1},
+		{"Delay of the real LAN, ms", r.LANDelay, 2},
 		{"The shaper's own lag, ms", r.ShaperLag, 2},
 		{"The senders' own lag, ms", r.Lab.SenderLag, 2},
 		{"The attendees' own lag, ms", r.Lab.Lag, 2},

@@ -41,6 +41,7 @@ func Merge(records []*Record) (*report.Report, error) {
 	result.Promises.Merge(first.LinkPromises)
 	result.Promises.Merge(result.Clients.Promises)
 	result.ShaperLag, result.NoTrunkPackets = health.Lag.Summary(), health.NoTrunk
+	result.LANDelay = health.LANDelay.Summary()
 	if result.RelayCPUCores > 0 {
 		result.AttendeesPerCore = float64(result.Attendees) / result.RelayCPUCores
 	}

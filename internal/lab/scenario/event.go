@@ -3,10 +3,14 @@ package scenario
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"trunkline/internal/base/units"
 	"trunkline/internal/config/strictyaml"
 )
+
+// everyRelay is what a throttle may name in place of a victim or a region.
+const everyRelay = "all"
 
 var resolvedVictims = []string{Random, Busiest, BusiestTransit, SpeakerHome, LastAck}
 
@@ -21,6 +25,8 @@ var eventOptions = []struct {
 	{Isolate, []string{"for"}},
 	{Partition, []string{"for", "one_way"}},
 	{SetTrunk, []string{"for", "set"}},
+	{Throttle, []string{"for", "to"}},
+	{Stutter, []string{"for", "stop", "run"}},
 }
 
 type eventKeys struct {
@@ -30,12 +36,17 @@ type eventKeys struct {
 	Drain        string          `yaml:"drain"`
 	Pause        string          `yaml:"pause"`
 	Isolate      string          `yaml:"isolate"`
+	Throttle     string          `yaml:"throttle"`
+	Stutter      string          `yaml:"stutter"`
 	Partition    [][]string      `yaml:"partition"`
 	Trunk        [2]string       `yaml:"trunk"`
 	RestartAfter *units.Duration `yaml:"restart_after"`
 	For          *units.Duration `yaml:"for"`
 	Disk         *Disk           `yaml:"disk"`
 	OneWay       bool            `yaml:"one_way"`
+	To           units.Factor    `yaml:"to"`
+	Stop         units.Duration  `yaml:"stop"`
+	Run          units.Duration  `yaml:"run"`
 	Set          shapeKeys       `yaml:"set"`
 }
 
@@ -61,12 +72,44 @@ func (b *builder) addEvent(at strictyaml.Place, keys *eventKeys) {
 		b.require(event.Trunk >= 0, own, "there is no trunk between %s and %s", keys.Trunk[0], keys.Trunk[1])
 		event.Set = b.shape(at.At("set"), keys.Set)
 		b.require(event.Set != ShapeChange{}, at.At("set"), "say what changes, like set: {capacity: 12Mbps}")
+	case Throttle:
+		event.Victim, event.Group = b.throttled(own, keys.Throttle)
+		event.Share = float64(keys.To)
+		b.require(event.Share > 0, at.At("to"), "say what share of its CPU a relay keeps, like to: 50%%; a pause leaves it none")
+	case Stutter:
+		event.Victim = b.victim(own, keys.Stutter)
+		event.Stop, event.Run = b.stutterTime(at.At("stop"), keys.Stop), b.stutterTime(at.At("run"), keys.Run)
 	default:
-		event.Victim = keys.Crash + keys.Drain + keys.Pause + keys.Isolate // only one is there
-		b.require(b.isVictim(event.Victim), own, "there is no relay %q: name one, like %s, or use %s",
-			event.Victim, relayName(b.Regions[0].Name, 1), strings.Join(resolvedVictims, ", "))
+		event.Victim = b.victim(own, keys.Crash+keys.Drain+keys.Pause+keys.Isolate) // only one is there
 	}
 	b.Events = append(b.Events, event)
+}
+
+func (b *builder) victim(at strictyaml.Place, name string) string {
+	b.require(b.isVictim(name), at, "there is no relay %q: name one, like %s, or use %s",
+		name, relayName(b.Regions[0].Name, 1), strings.Join(resolvedVictims, ", "))
+	return name
+}
+
+// throttled returns either one victim, or the relays of a region or of all.
+func (b *builder) throttled(at strictyaml.Place, name string) (victim string, group []string) {
+	if name == everyRelay {
+		for _, relay := range b.Relays() {
+			b.require(len(b.Regions) == 1 || b.Regions[relay.Region].Name != name, at, "%q could be a region or every relay: rename the region", name)
+			group = append(group, relay.Name)
+		}
+		return "", group
+	}
+	group = b.members(at, name)
+	if b.isVictim(name) {
+		return name, nil
+	}
+	return "", group
+}
+
+func (b *builder) stutterTime(at strictyaml.Place, value units.Duration) time.Duration {
+	b.require(value.Std() >= time.Millisecond, at, "a stutter needs two times of at least 1ms, like stop: 390ms, run: 10ms")
+	return b.finite(at, value)
 }
 
 // eventKind finds the one fault that an event names, and refuses the keys of other faults.
@@ -79,7 +122,7 @@ func (b *builder) eventKind(at strictyaml.Place) EventKind {
 			kind, allowed = option.kind, option.keys
 		}
 	}
-	b.require(kind != "", at, "an event needs one of crash, drain, pause, isolate, partition or trunk")
+	b.require(kind != "", at, "an event needs one of crash, drain, pause, isolate, partition, trunk, throttle or stutter")
 	for _, option := range eventOptions {
 		for _, key := range option.keys {
 			b.require(!at.At(key).Present() || slices.Contains(allowed, key), at.At(key),

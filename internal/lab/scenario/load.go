@@ -29,8 +29,11 @@ type file struct {
 	Seed     uint64              `yaml:"seed"`
 	Duration units.Duration      `yaml:"duration"`
 	Regions  strictyaml.Map[int] `yaml:"regions,required"`
-	LAN      shapeKeys           `yaml:"lan"`
-	Relay    struct {
+	LAN      struct {
+		Real  bool      `yaml:"real"`
+		Shape shapeKeys `yaml:",inline"`
+	} `yaml:"lan"`
+	Relay struct {
 		MaxAttendees int `yaml:"max_attendees"`
 	} `yaml:"relay"`
 	TrunkDefaults shapeKeys     `yaml:"trunk_defaults"`
@@ -107,7 +110,7 @@ func (f *file) build(root strictyaml.Place) (*Scenario, error) {
 	if b.addRegions(root.At("regions"), f.Regions); b.err != nil {
 		return nil, b.err
 	}
-	b.LAN = b.path(root.At("lan"), f.LAN, defaultPath)
+	b.LAN, b.RealLAN = b.path(root.At("lan"), f.LAN.Shape, defaultPath), f.LAN.Real
 	trunkDefaults := b.shape(root.At("trunk_defaults"), f.TrunkDefaults).Apply(defaultTrunk)
 	for i, trunk := range f.Trunks {
 		b.addTrunk(root.At("trunks", i), trunk, trunkDefaults)

@@ -30,7 +30,7 @@ type meetingKeys struct {
 	Attendees        strictyaml.Map[int] `yaml:"attendees"`
 	RelaySkew        float64             `yaml:"relay_skew"`
 	JoinOver         units.Duration      `yaml:"join_over"`
-	AttendeeTurnover turnover            `yaml:"attendee_turnover"`
+	AttendeeTurnover units.Factor        `yaml:"attendee_turnover"`
 	Senders          strictyaml.Map[int] `yaml:"senders"`
 	SenderTurnover   units.Duration      `yaml:"sender_turnover"`
 	Media            mediaKeys           `yaml:"media"`
@@ -49,21 +49,6 @@ func (k *meetingKeys) SetDefaults() {
 	k.Media = mediaKeys{FrameVariation: 0.3, KeyframeRatio: 6, KeyframeEvery: units.Never}
 	k.Audio = defaultAudioKeys()
 	k.Speaker.Every, k.Speaker.Skew = units.Duration(2*time.Second), 1
-}
-
-// turnover is a share per minute, which unlike other shares may pass 100%.
-type turnover float64
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (t *turnover) UnmarshalText(text []byte) error {
-	var share units.Share
-	err := share.UnmarshalText(text)
-	var percent float64
-	if _, scanErr := fmt.Sscanf(string(text), "%f%%\n", &percent); err != nil && scanErr == nil && percent > 100 && percent <= 100_000 {
-		share, err = units.Share(percent/100), nil
-	}
-	*t = turnover(share)
-	return err
 }
 
 type mediaKeys struct {

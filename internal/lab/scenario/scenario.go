@@ -21,7 +21,8 @@ type Scenario struct {
 
 	Regions      []Region // in the file's order; everything else names a region by its index here
 	LAN          netem.Shape
-	MaxAttendees int // per relay; zero is the product's default
+	RealLAN      bool // the hosts' own network is part of the LAN, and its delay is not the lab's lag
+	MaxAttendees int  // per relay; zero is the product's default
 	Trunks       []Trunk
 	Meetings     []Meeting // one for each copy
 	Events       []Event
@@ -96,6 +97,8 @@ const (
 	Partition EventKind = "partition"
 	SetTrunk  EventKind = "trunk"
 	Drain     EventKind = "drain"
+	Throttle  EventKind = "throttle"
+	Stutter   EventKind = "stutter"
 )
 
 // Victims that are resolved when their event fires.
@@ -125,8 +128,13 @@ type Event struct {
 	// Lasts is the time until the restart, or until the fault is undone. Zero is for good.
 	Lasts time.Duration
 
-	Victim string // of a crash, pause, isolation or drain: a relay's name, or one to resolve
+	Victim string // of a fault that hits one relay: its name, or one to resolve
 	Disk   Disk
+
+	Group []string // the relays of a throttle that names a region or all, in place of a victim
+	Share float64  // of a throttle: of the CPU that each used just before; it may pass 1
+
+	Stop, Run time.Duration // of a stutter: the longest of each
 
 	Sides  [][]string // of a partition: names of relays, or victims to resolve
 	OneWay bool       // only what a side sends to the sides after it is lost

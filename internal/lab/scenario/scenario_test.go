@@ -16,7 +16,7 @@ const everyKey = `name: example
 seed: 7
 duration: 60s
 regions: {east: 3, west: 2}
-lan: {delay: 1ms, loss: 0%}
+lan: {delay: 1ms, loss: 0%, real: true}
 relay: {max_attendees: 90}
 trunk_defaults: {capacity: 300Mbps, loss: 2%}
 trunks:
@@ -43,6 +43,10 @@ events:
   - {at: 32s, partition: [[east-1], [west, busiest]], one_way: true, for: 5s}
   - {at: 40s, trunk: [west, east], set: {loss: 0%}, for: 8s}
   - {at: 50s, drain: west-1, restart_after: 0s}
+  - {at: 51s, throttle: all, to: 50%, for: 3s}
+  - {at: 52s, throttle: west, to: 140 %}
+  - {at: 53s, throttle: busiest, to: 0.5%}
+  - {at: 54s, stutter: east-1, stop: 390ms, run: 10ms, for: 8s}
 `
 
 func TestEveryKeyIsRead(t *testing.T) {
@@ -68,7 +72,7 @@ func TestEveryKeyIsRead(t *testing.T) {
 	second.Name = "all-hands-2"
 	want := &Scenario{
 		Name: "example", Seed: 7, Duration: 60 * s, Regions: []Region{{"east", 3}, {"west", 2}},
-		LAN: netem.Shape{Delay: ms, Queue: 50 * ms, Burst: 1}, MaxAttendees: 90,
+		LAN: netem.Shape{Delay: ms, Queue: 50 * ms, Burst: 1}, RealLAN: true, MaxAttendees: 90,
 		Trunks: []Trunk{{Between: [2]int{0, 1}, Shape: netem.Shape{
 			Capacity: 300 * units.Mbps, Queue: 60 * ms, Delay: 31 * ms, Jitter: 2 * ms, Loss: 0.02, Burst: 3, Reorder: 0.04, Duplicate: 0.05,
 		}}},
@@ -80,6 +84,10 @@ func TestEveryKeyIsRead(t *testing.T) {
 			{Kind: Partition, At: 32 * s, Lasts: 5 * s, Sides: [][]string{{"east-1"}, {"west-1", "west-2", Busiest}}, OneWay: true, Disk: KeptDisk},
 			{Kind: SetTrunk, At: 40 * s, Lasts: 8 * s, Set: ShapeChange{Loss: new(0.0)}, Disk: KeptDisk},
 			{Kind: Drain, At: 50 * s, Lasts: 1, Victim: "west-1", Disk: KeptDisk},
+			{Kind: Throttle, At: 51 * s, Lasts: 3 * s, Group: []string{"east-1", "east-2", "east-3", "west-1", "west-2"}, Share: 0.5, Disk: KeptDisk},
+			{Kind: Throttle, At: 52 * s, Group: []string{"west-1", "west-2"}, Share: 1.4, Disk: KeptDisk},
+			{Kind: Throttle, At: 53 * s, Victim: Busiest, Share: 0.005, Disk: KeptDisk},
+			{Kind: Stutter, At: 54 * s, Lasts: 8 * s, Victim: "east-1", Stop: 390 * ms, Run: 10 * ms, Disk: KeptDisk},
 		},
 	}
 	if !reflect.DeepEqual(got, want) {
@@ -121,6 +129,11 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		{"[west, busiest]", "[east]", ":29:", "east-1 is already on another side"},
 		{"set: {loss: 0%}, ", "", ":30:", "what changes"},
 		{"at: 50s", "at: 60s", ":31:", "before the run ends"},
+		{"to: 50%, ", "", ":32:", "like to: 50%"},
+		{"to: 50%", "to: 0.5", ":32:", "percentage"},
+		{"throttle: west", "throttle: north", ":33:", `no relay or region "north"`},
+		{"stutter: east-1", "stutter: east", ":35:", `no relay "east"`},
+		{"run: 10ms, ", "", ":35:", "two times"},
 	} {
 		_, err := Parse("every.yaml", []byte(strings.Replace(everyKey, mistake.right, mistake.wrong, 1)))
 		if err == nil || !strings.Contains(err.Error(), mistake.line) || !strings.Contains(err.Error(), mistake.cause) {

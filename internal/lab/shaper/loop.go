@@ -17,6 +17,9 @@ const (
 	tick = mono.Time(100 * time.Microsecond)
 	// readBatch bounds how long reading one socket can keep due packets waiting.
 	readBatch = 32
+	// lanPoll is how often a loop looks at other hosts' sockets when their network is the LAN. A packet
+	// counts as having come at the last look that found none, so any doubt is the lab's own lag.
+	lanPoll = 200 * time.Microsecond
 )
 
 // loop receives for some regions, and owns the paths into them. A packet enters its path at the
@@ -33,6 +36,7 @@ type loop struct {
 	due      []mono.Time // of the packets in the writer
 	seen     []linkaudit.Crossing
 	fed      []*peer // that have parcels of this loop waiting
+	watched  []*peer // whose sockets this loop reads
 	parcels  []byte  // the inbox before this one
 
 	handed []linkaudit.Crossing // only collect uses it
@@ -41,6 +45,7 @@ type loop struct {
 	inbox     []byte     // parcels from other hosts
 	collected []linkaudit.Crossing
 	lag       audit.Distribution
+	lanDelay  audit.Distribution
 	worstAt   mono.Time
 	noTrunk   int64
 }
@@ -66,11 +71,20 @@ func newLoop(shaper *Shaper) (*loop, error) {
 
 func (l *loop) run() {
 	for !l.shaper.stopping.Load() {
-		deadline := min(l.inFlight.next(), l.flushPeers())
+		deadline, before := min(l.inFlight.next(), l.flushPeers()), audit.Now()
+		if l.shaper.scenario.RealLAN && len(l.watched) > 0 {
+			deadline = min(deadline, before.Add(lanPoll))
+		}
 		if deadline != mono.Never {
 			deadline = audit.ToMono(deadline + tick - 1 - (deadline+tick-1)%tick)
 		}
-		for _, id := range l.waiter.Wait(deadline) {
+		ready := l.waiter.Wait(deadline)
+		for _, p := range l.watched {
+			if !slices.Contains(ready, len(l.shaper.relays)+p.host) {
+				p.emptyAt = before
+			}
+		}
+		for _, id := range ready {
 			if relays := len(l.shaper.relays); id < relays {
 				l.readRelays(id)
 			} else {
@@ -96,6 +110,7 @@ func (l *loop) readPeer(from *peer) {
 	err := from.read(len(l.shaper.relays), func(p parcel) {
 		switch owner := l.shaper.loopInto(int(p.to)); {
 		case p.shaped:
+			p.at = p.at.Add(l.noteLANDelay(p, from.emptyAt))
 			l.deliver(p)
 		case owner == l:
 			l.enter(p)
@@ -107,6 +122,18 @@ func (l *loop) readPeer(from *peer) {
 		l.waiter.RemoveDescriptor(from.socket)
 		from.lose(from.host, err)
 	}
+}
+
+// noteLANDelay returns what the hosts' own network is known to have added to a packet, if that network is its LAN.
+func (l *loop) noteLANDelay(p parcel, cameAfter mono.Time) time.Duration {
+	if s := l.shaper; !s.scenario.RealLAN || s.relays[p.from].Region != s.relays[p.to].Region {
+		return 0
+	}
+	delay := max(0, cameAfter.Sub(p.written))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lanDelay.AddDuration(delay)
+	return delay
 }
 
 // post has the loop enter a parcel that another has read.
@@ -259,11 +286,11 @@ func (l *loop) collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 func (l *loop) addHealth(health *Health) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	health.Merge(&Health{Lag: l.lag, WorstAt: l.worstAt, NoTrunk: l.noTrunk})
+	health.Merge(&Health{Lag: l.lag, LANDelay: l.lanDelay, WorstAt: l.worstAt, NoTrunk: l.noTrunk})
 }
 
 func (l *loop) reset() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.collected, l.lag, l.noTrunk = nil, audit.Distribution{}, 0
+	l.collected, l.lag, l.lanDelay, l.noTrunk = nil, audit.Distribution{}, audit.Distribution{}, 0
 }

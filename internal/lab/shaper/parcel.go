@@ -10,10 +10,11 @@ import (
 )
 
 // parcelHeader holds a parcel's fields in their order, and the packet's length.
-const parcelHeader = 8 + 8 + 2 + 2 + 1 + 2
+const parcelHeader = 8 + 8 + 8 + 2 + 2 + 1 + 2
 
 // parcel is a packet between the shapers of two hosts.
 type parcel struct {
+	written  mono.Time     // when its host handed it to the network
 	at       mono.Time     // on the clock of audit.Now: when it entered its path or, if shaped, when it is due
 	late     time.Duration // how much of that is the lab's own lag
 	from, to uint16
@@ -22,6 +23,7 @@ type parcel struct {
 }
 
 func (p parcel) append(stream []byte) []byte {
+	stream = binary.BigEndian.AppendUint64(stream, uint64(p.written))
 	stream = binary.BigEndian.AppendUint64(stream, uint64(p.at))
 	stream = binary.BigEndian.AppendUint64(stream, uint64(p.late))
 	stream = binary.BigEndian.AppendUint16(stream, p.from)
@@ -34,6 +36,17 @@ func (p parcel) append(stream []byte) []byte {
 	return append(stream, p.packet...)
 }
 
+func parcelSize(header []byte) int {
+	return parcelHeader + int(binary.BigEndian.Uint16(header[parcelHeader-2:]))
+}
+
+// markWritten sets that field of each parcel in a stream of whole ones.
+func markWritten(stream []byte, now mono.Time) {
+	for ; len(stream) > 0; stream = stream[parcelSize(stream):] {
+		binary.BigEndian.PutUint64(stream, uint64(now))
+	}
+}
+
 var errBadParcel = errors.New("it sent a malformed packet")
 
 // parseParcel reads the first parcel of a stream between so many relays. Its size is zero until it is whole.
@@ -42,11 +55,12 @@ func parseParcel(stream []byte, relays int) (p parcel, size int, err error) {
 		return p, 0, nil
 	}
 	p = parcel{
-		at: mono.Time(binary.BigEndian.Uint64(stream)), late: time.Duration(binary.BigEndian.Uint64(stream[8:])),
-		from: binary.BigEndian.Uint16(stream[16:]), to: binary.BigEndian.Uint16(stream[18:]), shaped: stream[20] == 1,
+		written: mono.Time(binary.BigEndian.Uint64(stream)), at: mono.Time(binary.BigEndian.Uint64(stream[8:])),
+		late: time.Duration(binary.BigEndian.Uint64(stream[16:])),
+		from: binary.BigEndian.Uint16(stream[24:]), to: binary.BigEndian.Uint16(stream[26:]), shaped: stream[28] == 1,
 	}
-	switch size = parcelHeader + int(binary.BigEndian.Uint16(stream[21:])); {
-	case int(max(p.from, p.to)) >= relays || stream[20] > 1 || size > parcelHeader+udp.MaxPacket:
+	switch size = parcelSize(stream); {
+	case int(max(p.from, p.to)) >= relays || stream[28] > 1 || size > parcelHeader+udp.MaxPacket:
 		return p, 0, errBadParcel
 	case size > len(stream):
 		return p, 0, nil

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/sys/mono"
 )
@@ -33,10 +34,14 @@ type peer struct {
 	socket  int // never blocks
 	lose    func(host int, err error)
 	dropped atomic.Uint64
-	unread  []byte // the start of a parcel; only the loop that watches the socket uses it
+
+	// Only the loop that watches the socket uses these.
+	unread  []byte    // the start of a parcel
+	emptyAt mono.Time // nothing that is still to be read had come by then
 
 	mutex   sync.Mutex // guards what follows
 	backlog bytes.Buffer
+	fresh   int // bytes at its end that have not yet been offered to the socket
 	writeAt mono.Time
 }
 
@@ -80,7 +85,9 @@ func (s *Shaper) connect(ctx context.Context, group *hosts.Group) error {
 		}
 		s.peers[host] = p
 		hastenResends(p.socket)
-		if err := s.loops[host%len(s.loops)].waiter.AddDescriptor(p.socket, len(s.relays)+host); err != nil {
+		watcher := s.loops[host%len(s.loops)]
+		watcher.watched = append(watcher.watched, p)
+		if err := watcher.waiter.AddDescriptor(p.socket, len(s.relays)+host); err != nil {
 			return err
 		}
 	}
@@ -107,7 +114,8 @@ func (p *peer) queue(parcel parcel) {
 		p.dropped.Add(1)
 		return
 	}
-	p.backlog.Write(parcel.append(p.backlog.AvailableBuffer()))
+	size, _ := p.backlog.Write(parcel.append(p.backlog.AvailableBuffer()))
+	p.fresh += size
 }
 
 // flush writes as much as the socket takes, unless it has just done so. It returns when to call it again.
@@ -115,6 +123,8 @@ func (p *peer) flush(now mono.Time) mono.Time {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.backlog.Len() > 0 && now >= p.writeAt {
+		markWritten(p.backlog.Bytes()[p.backlog.Len()-p.fresh:], audit.Now())
+		p.fresh = 0
 		written, err := unix.Write(p.socket, p.backlog.Bytes())
 		if err != nil && !mayRetry(err) {
 			p.lose(p.host, err)
@@ -133,6 +143,7 @@ func mayRetry(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(
 
 // read passes on each whole parcel that has come. Its packet is valid during that call.
 func (p *peer) read(relays int, take func(parcel)) error {
+	before := audit.Now()
 	count, err := unix.Read(p.socket, p.unread[len(p.unread):cap(p.unread)])
 	switch {
 	case mayRetry(err):
@@ -141,6 +152,9 @@ func (p *peer) read(relays int, take func(parcel)) error {
 		return err
 	case count == 0:
 		return io.EOF
+	}
+	if len(p.unread)+count < cap(p.unread) {
+		defer func() { p.emptyAt = before }()
 	}
 	for stream := p.unread[:len(p.unread)+count]; ; {
 		parcel, size, err := parseParcel(stream, relays)

@@ -3,6 +3,7 @@ package shaper
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -41,8 +42,39 @@ func TestABurstBetweenHostsArrivesWholeAndInOrder(t *testing.T) {
 	}
 }
 
+// crossSlowly has a packet reach its host two minutes after another wrote it, which that one did a minute late.
+func crossSlowly(t *testing.T, lan string, from, to int) *Health {
+	t.Helper()
+	n := startNetwork(t, apart, "delay: 0ms", "lan: "+lan)
+	n.send(from, to, "prompt")
+	n.expect(from, to, "prompt")
+	written := audit.Now().Add(-2 * time.Minute)
+	slow := parcel{written: written, at: written.Add(-time.Minute), from: uint16(from), to: uint16(to), shaped: true, packet: []byte("slow")}
+	if _, err := unix.Write(n.shapers[apart[from]].peers[apart[to]].socket, slow.append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	n.expect(from, to, "slow")
+	for n.health().Lag.Summary().Count < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	return n.health()
+}
+
+func TestOnlyWhatARealLANAddsInsideARegionIsNoLag(t *testing.T) {
+	for _, c := range []struct {
+		lan           string
+		from, to      int
+		lag, lanDelay float64 // in minutes
+	}{{"{real: true}", 0, 1, 1, 2}, {"{}", 0, 1, 3, 0}, {"{real: true}", 0, 2, 3, 0}} {
+		health, minute := crossSlowly(t, c.lan, c.from, c.to), audit.Millis(time.Minute)
+		if math.Round(health.Lag.Max/minute) != c.lag || math.Round(health.LANDelay.Max/minute) != c.lanDelay {
+			t.Errorf("%+v: the lag was %v ms, and the LAN's delay %v ms", c, health.Lag.Max, health.LANDelay.Max)
+		}
+	}
+}
+
 func FuzzParcel(f *testing.F) {
-	f.Add(parcel{at: 7, late: 1, from: 1, to: 4, shaped: true, packet: []byte("packet")}.append(nil))
+	f.Add(parcel{written: 8, at: 7, late: 1, from: 1, to: 4, shaped: true, packet: []byte("packet")}.append(nil))
 	f.Fuzz(func(t *testing.T, stream []byte) {
 		p, size, err := parseParcel(stream, 5)
 		if size > 0 && (err != nil || max(p.from, p.to) >= 5 || !bytes.Equal(p.append(nil), stream[:size])) {

@@ -3,7 +3,8 @@
 // advertised address to B's own, so each relay sees only advertised addresses.
 //
 // Each host of a run has a shaper, with advertised addresses of its own for every relay. The shapers
-// carry packets between hosts, and the time that this takes comes out of the path's delay.
+// carry packets between hosts, and the time that this takes comes out of the path's delay. Inside a
+// region with a real LAN, it is added instead.
 package shaper
 
 import (
@@ -156,10 +157,11 @@ func (s *Shaper) Collect(crossings []linkaudit.Crossing) []linkaudit.Crossing {
 
 // Health says how faithfully the shaper did its work.
 type Health struct {
-	Lag     audit.Distribution // how late each packet went on, in ms
-	WorstAt mono.Time          // when the latest of them did
-	Dropped uint64             // by the shaper's own sockets
-	NoTrunk int64              // packets sent between regions that no trunk joins
+	Lag      audit.Distribution // how late each packet went on, in ms
+	WorstAt  mono.Time          // when the latest of them did
+	LANDelay audit.Distribution // what a real LAN added to each packet between hosts, in ms
+	Dropped  uint64             // by the shaper's own sockets
+	NoTrunk  int64              // packets sent between regions that no trunk joins
 }
 
 // CatchUp waits until the shaper is through what piled up while hundreds of relays started together,
@@ -210,6 +212,7 @@ func (h *Health) Merge(other *Health) {
 		h.WorstAt = other.WorstAt
 	}
 	h.Lag.Merge(&other.Lag)
+	h.LANDelay.Merge(&other.LANDelay)
 	h.Dropped += other.Dropped
 	h.NoTrunk += other.NoTrunk
 }

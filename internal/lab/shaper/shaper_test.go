@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -32,8 +33,8 @@ func eitherWay(t *testing.T, trunk string, test func(*testing.T, *network)) {
 	t.Run("apart", func(t *testing.T) { test(t, startNetwork(t, apart, trunk)) })
 }
 
-func startNetwork(t *testing.T, homes []int, trunk string) *network {
-	plan, err := scenario.Parse("test.yaml", []byte(`{regions: {a: 2, b: 2, c: 1}, meetings: [{name: m, senders: {a: 1}}], trunks: [{between: [a, b], `+trunk+`}]}`))
+func startNetwork(t *testing.T, homes []int, trunk string, keys ...string) *network {
+	plan, err := scenario.Parse("test.yaml", []byte(`{`+strings.Join(append(keys, ""), ", ")+`regions: {a: 2, b: 2, c: 1}, meetings: [{name: m, senders: {a: 1}}], trunks: [{between: [a, b], `+trunk+`}]}`))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -48,26 +48,54 @@ func (f *fault) begin() {
 	f.Record.Start = w.now
 	w.inForce = append(w.inForce, f.Fault)
 	switch h := w.hosts[f.Relay]; {
+	case f.Kind == scenario.Stutter:
+		f.stutter()
+	case f.Kind == scenario.Throttle:
+		w.violate(KeepsRunning, "the simulator has no model of CPU, so it cannot %v", f.Fault)
 	case h.process == nil:
 	case f.Kind == scenario.Crash:
 		h.kill()
 	case f.Kind == scenario.Drain:
 		h.process.post(h.process.drain)
 	case f.Kind == scenario.Pause:
-		f.paused = h.process
-		f.paused.pauses++
+		f.pause()
 	}
 	if f.announce(); f.Lasts > 0 {
 		w.after(f.Lasts, f.end)
 	}
 }
 
-func (f *fault) end() {
-	w := f.world
-	switch h := w.hosts[f.Relay]; {
-	case f.paused != nil:
+func (f *fault) pause() {
+	f.paused = f.world.hosts[f.Relay].process
+	if f.paused != nil {
+		f.paused.pauses++
+	}
+}
+
+func (f *fault) resume() {
+	if f.paused != nil {
 		f.paused.pauses--
 		f.paused.wakeSoon()
+		f.paused = nil
+	}
+}
+
+// stutter plays one stop and one run, and plans the next. Like a real one, it is over when the run is.
+func (f *fault) stutter() {
+	w := f.world
+	if f.Record.End != 0 || w.now >= w.timeline.Start.Add(w.scenario.Duration) {
+		return
+	}
+	stop, run := f.NextStutter()
+	f.pause()
+	w.after(stop, f.resume)
+	w.after(stop+run, f.stutter)
+}
+
+func (f *fault) end() {
+	w := f.world
+	f.resume()
+	switch h := w.hosts[f.Relay]; {
 	case f.Kind == scenario.Drain && h.process != nil && h.process.drainingSince != 0:
 		w.after(auditEvery, f.end)
 		return
