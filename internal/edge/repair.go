@@ -50,17 +50,24 @@ func (c *Client) findSent(s *slot, seq uint16) (*record, uint16) {
 	return r, number
 }
 
-// resend answers a NACK for one packet.
+// resend answers a NACK for one packet: with the packet, or else with a keyframe.
 func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	if c.clogged || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
 		return
 	}
 	c.mile.resting, c.mile.restFrom = false, now.Add(restAfterLoss)
 	r, number := c.findSent(s, seq)
-	if r == nil || r.flags/oneResend >= mostResends || c.mile.limited && s.hasShed(r.packet) {
+	if r != nil && c.mile.limited && s.hasShed(r.packet) {
+		return
+	}
+	if r == nil || r.flags/oneResend >= mostResends {
+		c.giveUp(now, s, seq)
 		return
 	}
 	if !c.mile.mayRepair(now, c.wire.size(r)) {
+		if now.Sub(r.at) > historySpan { // repairs have fallen behind what the history holds
+			c.giveUp(now, s, seq)
+		}
 		return
 	}
 	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
@@ -72,6 +79,13 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 		return
 	}
 	c.resendRecord(now, s, r, number)
+}
+
+// giveUp replaces a packet that cannot be resent with a keyframe, unless one has been sent since.
+func (c *Client) giveUp(now mono.Time, s *slot, seq uint16) {
+	if back := int16(s.seq - seq); back > 0 && uint32(back) <= s.packets-s.keyFrom {
+		c.requestKeyframe(now, s)
+	}
 }
 
 // resendOwed sends the resends that the pacer has held up, as far as it now allows. It drops those above top.

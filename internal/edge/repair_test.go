@@ -1,10 +1,13 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"trunkline/internal/lab/netem"
+	"trunkline/internal/webrtc/feedback"
+	"trunkline/protocol"
 )
 
 func TestRememberedFailuresHideNoPacket(t *testing.T) {
@@ -49,5 +52,48 @@ func TestAClientThatAsksOnAfterRTXGetsThePacketItself(t *testing.T) {
 	w.run(300 * ms)
 	if ask() {
 		t.Error("a copy on RTX is confirmed, and another was sent")
+	}
+}
+
+func TestASlotsLostFirstPacketIsRepairedAtOnce(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.run(100 * ms)
+	v := w.addViewer(viewerSession(1), netem.Shape{Delay: 10 * ms})
+	v.watch(1)
+	first := -1
+	for ; first < 0; first = slices.IndexFunc(v.inFlight, func(p timed) bool { return len(p.packet.Payload) > 0 }) {
+		w.run(ms)
+	}
+	v.inFlight = slices.Delete(v.inFlight, first, first+1)
+	if w.run(100 * ms); len(v.played) == 0 || v.resent == 0 {
+		t.Errorf("%d frames played after %d resends", len(v.played), v.resent)
+	}
+}
+
+func TestANACKThatComesTooLateBringsOneKeyframe(t *testing.T) {
+	w := newWorld(t)
+	high := &w.addCamera(1, 1).layers[protocol.High]
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(2 * time.Second)
+	s := &v.client.slots[0]
+	lost, asked := s.seq-1, len(high.asked)
+	w.run(3 * time.Second)
+	ask := func(seq uint16) {
+		v.sendRTCP(feedback.AppendNACK(nil, 1, firstSlotSSRC, []uint16{seq}))
+		w.run(100 * ms)
+	}
+	if ask(s.seq + 5); len(high.asked) != asked {
+		t.Fatal("a NACK for a packet that was never sent brought a keyframe")
+	}
+	if ask(lost); len(high.asked) != asked+1 {
+		t.Fatal("no keyframe was asked for")
+	}
+	for range 30 {
+		ask(lost)
+	}
+	if len(high.asked) != asked+1 {
+		t.Errorf("%d keyframes for one packet", len(high.asked)-asked)
 	}
 }

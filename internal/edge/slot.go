@@ -42,6 +42,7 @@ type slot struct {
 	keyWanted  bool
 	keyGranted bool
 	keyAt      mono.Time // when it was last sent one
+	keyFrom    uint32    // how many packets it had been sent before that
 	keyAsks    allowance
 
 	forgotten uint32 // how many of its packets are known to have left the history
@@ -157,8 +158,11 @@ func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
 func (s *slot) commit(now mono.Time) {
 	packets := s.frame.Packets
 	s.progress[s.playing] = position{origin: originOf(packets[len(packets)-1]), at: now}
-	if packets[0].Key {
-		s.keyWanted, s.keyAt = false, now
-	}
 	s.nextFrame(now, packets[0], s.switched)
+	if s.packets == 0 { // a browser asks only for what is missing after the first packet that it got
+		s.client.send(now, s, &record{packet: packets[0], timestamp: s.timestamp, padding: 1, flags: empty}, 0)
+	}
+	if packets[0].Key {
+		s.keyWanted, s.keyAt, s.keyFrom = false, now, s.packets
+	}
 }

@@ -152,8 +152,8 @@ func identify(packet *rtp.Packet) (streamID, protocol.Origin) {
 }
 
 func (v *viewer) checkFirstTransmission(s *testSlot, packet *rtp.Packet) {
-	begun := s.sent != nil
-	if !begun {
+	begun := s.vp8.Payload != nil
+	if s.sent == nil {
 		s.sent = map[uint16][]byte{}
 	} else if packet.SequenceNumber != s.seq+1 {
 		v.Fatalf("sequence number %d follows %d", packet.SequenceNumber, s.seq)
