@@ -19,10 +19,12 @@ type labInventCommand struct {
 	Seed   uint64 `required:"" placeholder:"N" help:"Which scenario to draw."`
 	Relays uint8  `placeholder:"N" help:"How many relays it has. The default draws up to about twenty."`
 	Crowd  uint8  `default:"1" placeholder:"N" help:"Multiply the attendees, of whom there are a few in each region."`
+	Thin   bool   `help:"Draw a small scenario about congestion alone."`
+	Harsh  bool   `help:"Add relays that stutter, and policers."`
 }
 
 func (c *labInventCommand) Run(stdout io.Writer) error {
-	_, err := io.WriteString(stdout, invent.Scenario(c.Seed, invent.Size{Relays: int(c.Relays), Crowd: int(c.Crowd)}))
+	_, err := io.WriteString(stdout, invent.Scenario(c.Seed, invent.Size{Relays: int(c.Relays), Crowd: int(c.Crowd), Thin: c.Thin, Harsh: c.Harsh}))
 	return err
 }
 

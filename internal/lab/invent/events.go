@@ -26,6 +26,9 @@ func (a *author) writeEvents() time.Duration {
 	if len(a.trunks) > 0 {
 		kinds = append(kinds, (*episode).cut, (*episode).flap, (*episode).squeeze, (*episode).squeeze, (*episode).weather)
 	}
+	if a.Harsh {
+		kinds = append(kinds, slices.Repeat([]func(*episode){(*episode).stutter}, len(kinds)/2)...)
+	}
 	a.linef("events:")
 	at := a.millis(1000, 3000)
 	for range a.between(2, 3) {
@@ -59,6 +62,16 @@ func (e *episode) crash() { e.event(0, "crash: "+e.victim()+e.disk(), "restart_a
 func (e *episode) drain() { e.event(0, "drain: "+e.victim()+e.disk(), "restart_after", e.length()) }
 
 func (e *episode) pause() { e.event(0, "pause: "+e.victim(), "for", e.length()) }
+
+// stutter stops a relay for times on either side of a failure timeout. Now and then another crashes meanwhile.
+func (e *episode) stutter() {
+	stop, run := oneOf(e.author, e.millis(20, 200), e.millis(200, 600), e.millis(600, 2000)), oneOf(e.author, e.millis(1, 20), e.millis(20, 400))
+	length := e.millis(1500, 7000)
+	e.event(0, fmt.Sprintf("stutter: %s, stop: %v, run: %v", e.victim(), stop, run), "for", length)
+	if e.chance(0.15) {
+		e.event(e.millis(0, int(length.Milliseconds())), "crash: "+e.victim(), "restart_after", e.length())
+	}
+}
 
 func (e *episode) isolate() { e.event(0, "isolate: "+e.victim(), "for", e.length()) }
 
@@ -156,7 +169,7 @@ func (e *episode) flap() {
 // squeeze leaves from half of what all base layers need to three times that.
 func (e *episode) squeeze() {
 	capacity := max(300, e.baseKbps*e.between(5, 30)/10)
-	e.setTrunk(oneOf(e.author, e.trunks...), 0, fmt.Sprintf("capacity: %dkbps", capacity), e.millis(2000, 6000))
+	e.setTrunk(oneOf(e.author, e.trunks...), 0, e.limit(capacity), e.millis(2000, 6000))
 }
 
 func (e *episode) weather() {

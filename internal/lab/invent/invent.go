@@ -18,6 +18,8 @@ type Size struct {
 	Crowd int
 	// Thin draws a small scenario about congestion, whatever the other two say.
 	Thin bool
+	// Harsh adds relays that stutter, and makes policers of many limits.
+	Harsh bool
 }
 
 // author writes one scenario.
@@ -133,13 +135,22 @@ func (a *author) writeTrunks(shared bool) {
 		}
 		keys := a.quality()
 		if shared {
-			keys += fmt.Sprintf(", capacity: %dkbps", a.baseKbps*a.between(15, 30)/10)
+			keys += ", " + a.limit(a.baseKbps*a.between(15, 30)/10)
 		}
 		a.linef("  - {between: %s, delay: %v%s}", between(trunk), delay, keys)
 	}
 }
 
 func between(trunk [2]int) string { return list([]string{regionName(trunk[0]), regionName(trunk[1])}) }
+
+// limit writes a capacity. A policer's bucket holds from 50 ms to 2 s of it, and at least a small keyframe.
+func (a *author) limit(kbps int) string {
+	if !a.Harsh || a.chance(0.4) {
+		return fmt.Sprintf("capacity: %dkbps", kbps)
+	}
+	depth := oneOf(a, a.millis(50, 300), a.millis(300, 2000))
+	return fmt.Sprintf("capacity: %dkbps, policer: %dkB", kbps, max(15, int(depth.Seconds()*float64(kbps)/8)))
+}
 
 // quality draws what a trunk does to packets on a normal day.
 func (a *author) quality() (keys string) {

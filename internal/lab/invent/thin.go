@@ -36,7 +36,7 @@ func (a *author) writeThin() {
 
 // thinTrunk draws a capacity from half of what all base layers need to 20 times that.
 func (a *author) thinTrunk() string {
-	return fmt.Sprintf("capacity: %dkbps", max(300, a.baseKbps*oneOf(a, a.between(5, 30), a.between(30, 200))/10))
+	return a.limit(max(300, a.baseKbps*oneOf(a, a.between(5, 30), a.between(30, 200))/10))
 }
 
 func (a *author) writeThinMeetings() {
@@ -68,6 +68,6 @@ func (a *author) writeThinMeetings() {
 }
 
 func (a *author) thinLastMile() string {
-	return fmt.Sprintf("{capacity: %dkbps, queue: %s, delay: %v, jitter: %v, loss: %s}", oneOf(a, a.between(600, 3000), a.between(3000, 25000)),
+	return fmt.Sprintf("{%s, queue: %s, delay: %v, jitter: %v, loss: %s}", a.limit(oneOf(a, a.between(600, 3000), a.between(3000, 25000))),
 		oneOf(a, "30ms", "50ms", "50ms", "150ms", "500ms"), a.millis(2, 40), a.millis(0, 10), oneOf(a, "0%", "0.3%", "1%", "2%"))
 }

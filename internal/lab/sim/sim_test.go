@@ -23,6 +23,7 @@ var (
 	file   = flag.String("scenario", "", "a scenario file for TestScenario")
 	sound  = flag.Bool("sound", false, "give every invented meeting sound")
 	thin   = flag.Bool("thin", false, "draw scenarios about congestion, not faults")
+	harsh  = flag.Bool("harsh", false, "add stutters and policers")
 	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
 )
 
@@ -31,6 +32,7 @@ const seedsPerCore = 8
 
 func invented(t testing.TB, seed uint64, size invent.Size) *scenario.Scenario {
 	t.Helper()
+	size.Harsh = size.Harsh || *harsh
 	text := invent.Scenario(seed, size)
 	if *story {
 		fmt.Print(text)
@@ -89,7 +91,7 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 	}
 	if failure := result.Failure(); failure != "" {
 		all.failed++
-		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -story\n%s", seed, seed, *relays, *sound, *thin, failure)
+		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -harsh=%t -story\n%s", seed, seed, *relays, *sound, *thin, *harsh, failure)
 	}
 }
 
