@@ -12,6 +12,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)
 - [Which part of a split region goes on, and who moves](split-regions.md)
 - [Links are keyed by three signed hellos](link-handshake.md)
+- [Messages have tagged fields](tagged-fields.md)
 - [Repairing loss on a trunk](trunk-repair.md)
 - [The bandwidth estimate](bandwidth-estimate.md)
 - [Thin links that show no queue](thin-links.md)

@@ -40,11 +40,27 @@ Opens are repeated every 100 ms. Standby gateways [keep idle links](gateway-elec
 The same change added the **knock** for `trunkline check --peers`: a hello that starts no link. It alone is answered to wherever it came from,
 with a packet of the same size.
 
+## Forward secrecy
+
+At first there was no key exchange, so whoever learnt the cluster key could read every recorded link. Link version 4 runs
+`Noise_NNpsk0_25519_AESGCM_SHA256` from `flynn/noise` inside the same three hellos.
+
+| Option | Why not |
+|---|---|
+| An X25519 share in each half, hashed into the keys | The least code, but a construction of our own. |
+| Noise, with whoever dials as the initiator | Two opens that cross give two different sessions, and a tie to break. |
+| Noise, with only the lesser id allowed to dial | The other end must first ask to be dialled: a fourth flight before a takeover. |
+| **Noise, with the lesser id as the initiator, whoever dials** | Chosen. Its message rides in all its hellos, and the reply in the other's answer or confirm. |
+
+Only the last was built. A responder keeps no state for an open: its ephemeral key is derived from its half's seed and the message that it answers.
+So it can work the session out again when the confirm comes, and no ephemeral key meets two different messages. Each half remembers its last
+step, since opens are repeated every 100 ms to a relay that is down. Packet keys are still mixed with the cluster key, so retiring that key cuts off
+whoever has only it. A link's keys last as long as the link: one who takes a running relay's memory reads its present links from their start.
+
 ## What it does not give
 
-- **Forward secrecy.** There is no key exchange. Whoever learns the cluster key can read recorded links.
 - **An identity for each relay.** Any holder of the key can speak as any relay.
 - **Privacy of traffic.** An onlooker sees which sources flow, their layers, and who has the floor.
 
-`TestHandshakeNeedsTheKeyAndAFreshNonce` and `FuzzHello` in `internal/link` hold the rule for halves. `internal/guard` sends changed and replayed
+`TestHandshakeNeedsTheKeyAndAFreshNonce` and `FuzzHello` in `internal/backbone/link` hold the rule for halves. `internal/e2e/guard` sends changed and replayed
 packets, and another cluster's relay, at real relays.

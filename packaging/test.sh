@@ -27,7 +27,7 @@ demo() {
 arch=$(go env GOARCH)
 TARGETS=linux/$arch "$checkout/packaging/release.sh" 0.0.0 dist
 tar -xf dist/*.tar.gz
-[[ $(trunkline_*/trunkline version) == "trunkline 0.0.0" ]]
+[[ $(trunkline_*/trunkline version | sed -n 1p) == "trunkline 0.0.0" ]]
 demo trunkline_*/trunkline
 
 dpkg-deb --extract dist/*.deb root

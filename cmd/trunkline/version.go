@@ -4,12 +4,13 @@ import (
 	"fmt"
 	"io"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/ops/version"
 )
 
 type versionCommand struct{}
 
 func (versionCommand) Run(stdout io.Writer) error {
-	_, err := fmt.Fprintln(stdout, "trunkline", version.String())
+	_, err := fmt.Fprintf(stdout, "trunkline %s\nlink version %d\n", version.String(), wire.Version)
 	return err
 }

@@ -50,6 +50,19 @@ func (b *Backbone) Reachable() []cluster.Relay {
 	})
 }
 
+// OtherVersions has, by name, the link version of each relay that cannot link to this one because of it.
+func (b *Backbone) OtherVersions() map[string]int {
+	return read(b, func(now mono.Time) map[string]int {
+		versions := map[string]int{}
+		for _, relay := range b.config.Layout.Relays() {
+			if version := b.node.Mesh.OtherVersion(now, relay.ID); version != 0 {
+				versions[relay.Name] = version
+			}
+		}
+		return versions
+	})
+}
+
 // Losses counts what the link socket has lost.
 func (b *Backbone) Losses() inspect.Socket {
 	return inspect.Socket{Dropped: b.socket.Drops(), Unsent: b.socket.Unsent()}

@@ -6,7 +6,7 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -97,25 +97,12 @@ func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet)
 	n.touch(s)
 }
 
-func (s *source) message(kind byte) pack.Writer {
-	return pack.Writer{kind}.Uint16(s.key.Meeting).Uint32(uint32(s.key.ID))
-}
-
-func readKey(r *pack.Reader) media.SourceKey {
-	return media.SourceKey{Meeting: r.Uint16(), ID: protocol.SourceID(r.Uint32())}
-}
-
-func readLayers(r *pack.Reader) media.LayerSet { return media.LayerSet(r.Byte()) & media.AllLayers }
-
-func (n *Node) receiveDemand(from *neighbour, r *pack.Reader) {
-	key, wanted := readKey(r), demand{readLayers(r), readLayers(r)}
-	if !r.OK() {
-		return
-	}
+func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
+	key, wanted := readKey(f), demand{readLayers(f, demandLayers), readLayers(f, demandFloor)}
 	s := n.source(key)
 	n.touch(s)
-	if s.entry == nil && r.More() {
-		s.saidHome = n.Mesh.Relay(cluster.RelayID(r.Uint32()))
+	if s.entry == nil && f.Has(demandHome) {
+		s.saidHome = n.Mesh.Relay(cluster.RelayID(f.Uint32(demandHome)))
 	}
 	from.reallocate = from.reallocate || !from.roomy
 	switch b := s.branch(from); {
@@ -166,9 +153,9 @@ func (s *source) ask(wanted demand) {
 	if s.parent != nil && wanted != s.asked {
 		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
 		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.move.emptying
-		message := s.message(kindDemand).Byte(byte(wanted.layers)).Byte(byte(wanted.floor))
+		message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor))
 		if home := s.home(); s.asked == (demand{}) && home != nil {
-			message = message.Uint32(uint32(home.ID))
+			message = message.Uint32(demandHome, uint32(home.ID))
 		}
 		s.parent.Link.SendMessage(message, link.Urgency(urgent))
 		s.asked = wanted

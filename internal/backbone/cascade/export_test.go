@@ -2,7 +2,7 @@ package cascade
 
 import (
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -19,8 +19,8 @@ func (n *Node) neighbourOf(id cluster.RelayID) *neighbour {
 
 // StaleDemand acts as if a neighbour with other routes had asked for the base layer of a source.
 func (n *Node) StaleDemand(key media.SourceKey, from cluster.RelayID) {
-	r := pack.NewReader(pack.Writer(nil).Uint16(key.Meeting).Uint32(uint32(key.ID)).Byte(byte(media.Only(protocol.Low))).Byte(0))
-	n.receiveDemand(n.neighbourOf(from), &r)
+	f, _ := tagged.Parse(writeKey(nil, key).Uint(demandLayers, uint64(media.Only(protocol.Low))))
+	n.receiveDemand(n.neighbourOf(from), &f)
 }
 
 // ReplayNewest offers a neighbour the newest cached packet of a source's base layer.

@@ -7,6 +7,7 @@ import (
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/protocol"
 )
@@ -18,26 +19,32 @@ func FuzzMessages(f *testing.F) {
 	const greeting, status, advert, interest, entry, demand, withheld, need = 0, 1, 2, 16, 17, 18, 19, 20
 	const question, answer = 22, 23
 	id := func(name string) uint32 { return uint32(cluster.IDOf(name)) }
-	about := func(kind byte) pack.Writer {
-		return pack.Writer{kind}.Uint16(media.KeyOf(meeting, 1).Meeting).Uint32(1)
+	ids := func(name string) []byte { return pack.Writer(nil).Uint32(id(name)) }
+	about := func(start ...byte) tagged.Writer {
+		return tagged.Writer(start).Uint(1, uint64(media.KeyOf(meeting, 1).Meeting)).Uint32(2, 1)
 	}
-	listing := pack.Writer{entry}.Text(meeting).Uint32(id("a1")).Uint(1 << 60).Byte(200).Byte(0)
-	seeds := []pack.Writer{
-		pack.Writer{greeting}.Uint(1).Uint32(id("a0")).Bool(true).Bool(true).Bool(true).Uint(1).Uint32(id("b0")).
-			Bool(true).Byte(0).Uint(1).Uint(2).Bool(true).Uint(1).Uint32(id("a1")),
-		pack.Writer{status}.Uint32(id("a1")).Uint(1 << 60).Uint(1).Uint32(id("a0")).Bool(false).
-			Uint(1).Uint32(id("b0")).Uint(1).Uint32(id("b0")).Bool(false).Bool(true).Bool(true).Uint(0).Bool(false).Uint(2).
-			Uint(0).Uint(1).Uint(1).Bool(true),
-		pack.Writer{advert}.Uint32(id("b0")).Uint(1 << 60).Uint(1).Uint32(id("b0")).Uint32(id("a1")).Uint(1).Uint32(id("a1")).Uint(9),
-		pack.Writer{interest}.Text(meeting).Uint(3).Bool(true).Uint(1).Uint(2).Uint(1),
-		pack.Writer(nil).Fixed(listing).Byte(1).Bool(true).Bool(false).Uint(5),
-		pack.Writer(nil).Fixed(listing).Byte(2).Bool(false).Bool(false).Uint(5).Uint(9).Uint32(1),
-		pack.Writer(nil).Fixed(listing).Byte(0).Bool(false).Bool(true).Uint32(1).Uint(2).Byte(0).Byte(0).Text("ada").Text("Ada").Uint(7).Uint(0).Uint(1).Uint(2).Uint(3),
-		about(demand).Byte(7).Byte(4),
-		about(withheld).Byte(6),
-		pack.Writer{question, 9}.Uint32(id("a0")).Fixed(about(0)[1:]).Uint32(7).Uint32(id("b0")),
-		pack.Writer{answer, 9}.Uint32(id("b0")).Fixed(about(0)[1:]).Uint32(7).Uint(1).Uint32(9).Bool(true).Uint(2).Uint(40),
-		about(need).Uint(1).Byte(0).Bool(true).Uint32(uint32(media.FirstCycle)),
+	record := func(kind byte, origin string, body []byte) tagged.Writer {
+		return tagged.Writer{kind}.Uint32(1, id(origin)).Uint(2, 1<<60).Bytes(3, body)
+	}
+	far := func(name string) tagged.Writer { return tagged.Writer(nil).Uint32(1, id(name)).Bytes(2, ids(name)) }
+	listing := func(kind uint64) tagged.Writer {
+		return tagged.Writer{entry}.Text(1, meeting).Uint32(2, id("a1")).Uint(3, 1<<60).Uint(4, 200).Uint(6, kind)
+	}
+	standing := tagged.Writer(nil).Uint(1, 9).Uint(2, 2).Uint(3, 40)
+	seeds := []tagged.Writer{
+		tagged.Writer{greeting}.Bytes(1, ids("a0")).Uint(2, 1).Bool(3, true).Bool(4, true).Bool(5, true).Bytes(6, ids("a1")).
+			Bool(7, true).Bytes(8, ids("b0")).Uint(9, 2).Bool(10, true),
+		record(status, "a1", tagged.Writer(nil).Bytes(1, ids("a0")).Item(4, far("b0").Uint(3, 1).Bool(5, true).Bool(6, true).Uint(10, 2).Bool(11, true))),
+		record(advert, "b0", tagged.Writer(nil).Bytes(1, ids("b0")).Item(2, far("a1").Uint(12, 9))),
+		tagged.Writer{interest}.Text(1, meeting).Uint(2, 3).Bool(3, true).Uint(4, 1).Uint(5, 2).Uint(6, 1),
+		listing(1).Bool(7, true).Uint(9, 5),
+		listing(2).Uint(9, 5).Uint(10, 9).Uint32(11, 1),
+		listing(0).Bool(8, true).Bytes(12, tagged.Writer(nil).Uint32(1, 1).Uint(2, 2).Text(5, "ada").Text(6, "Ada").Uint(7, 7).Uint(9, 1).Uint(10, 2).Uint(11, 3)),
+		about(demand).Uint(3, 7).Uint(4, 4),
+		about(withheld).Uint(3, 6),
+		about(question, 9).Uint32(3, id("a0")).Uint32(4, 7).Uint32(5, id("b0")),
+		about(answer, 9).Uint32(3, id("b0")).Uint32(4, 7).Uint(6, 1).Item(7, standing).Item(7, standing).Item(7, nil),
+		about(need).Uint(3, 1).Bool(5, true).Uint(6, uint64(media.FirstCycle)),
 	}
 	for i, seed := range seeds {
 		for way := range byte(4) {

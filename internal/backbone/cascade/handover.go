@@ -5,7 +5,7 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -36,25 +36,25 @@ func (n *Node) handOver(now mono.Time, old *neighbour) {
 	if now.Sub(old.FreshFrom) < resumeSpan {
 		return // the link before it may have carried more
 	}
-	var messages []pack.Writer
+	var messages []tagged.Writer
 	count := 0
 	for key, s := range n.sources.All() {
 		if s.entry == nil || s.isMicrophone() {
 			continue
 		}
 		if count%crossedPerMessage == 0 {
-			messages = append(messages, pack.Writer{kindCrossed}.Text(n.Mesh.RegionName(old.Region)))
+			messages = append(messages, tagged.Writer{kindCrossed}.Text(crossedRegion, n.Mesh.RegionName(old.Region)))
 		}
 		count++
-		w := &messages[len(messages)-1]
-		*w = w.Uint16(key.Meeting).Uint32(uint32(key.ID)).Uint(uint64(s.incarnation))
-		for layer := range s.streams {
+		w := writeKey(nil, key).Uint(crossedIncarnation, uint64(s.incarnation))
+		for layer := range tagged.Tag(protocol.LayerCount) {
 			p := s.streams[layer].crossed(old)
-			*w = w.Uint32(uint32(p.after)).Uint(p.missing)
+			w = w.Uint(crossedAfter+layer, uint64(p.after)).Uint(crossedMissing+layer, p.missing)
 		}
+		messages[len(messages)-1] = messages[len(messages)-1].Item(crossedSource, w)
 	}
 	for _, message := range messages {
-		own := pack.NewReader(message[1:])
+		own, _ := tagged.Parse(message[1:])
 		n.receiveCrossed(now, &own)
 		for _, to := range n.neighbours {
 			if !to.OnTrunk() {
@@ -85,21 +85,20 @@ func (st *stream) lastSent(to *neighbour) media.Seq {
 	return st.forgot
 }
 
-func (n *Node) receiveCrossed(now mono.Time, r *pack.Reader) {
-	far := r.Text()
+func (n *Node) receiveCrossed(now mono.Time, f *tagged.Fields) {
+	far := f.Text(crossedRegion)
 	h := n.handovers.Get(far)
 	if h == nil || now.Sub(h.at) > handoverSlack {
 		h = &handover{sources: map[media.SourceKey]crossed{}}
 		n.handovers.Set(far, h)
 	}
-	for h.at = now; r.More(); {
-		key, c := readKey(r), crossed{incarnation: uint32(r.Uint())}
-		for layer := range c.layers {
-			c.layers[layer] = position{media.Seq(r.Uint32()), r.Uint()}
+	h.at = now
+	for item := range f.Messages(crossedSource) {
+		c := crossed{incarnation: uint32(item.Uint(crossedIncarnation))}
+		for layer := range tagged.Tag(protocol.LayerCount) {
+			c.layers[layer] = position{media.Seq(item.Uint(crossedAfter + layer)), item.Uint(crossedMissing + layer)}
 		}
-		if r.OK() {
-			h.sources[key] = c
-		}
+		h.sources[readKey(&item)] = c
 	}
 }
 

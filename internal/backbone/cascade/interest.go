@@ -7,7 +7,7 @@ import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/backbone/wire"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/sys/mono"
 )
 
@@ -89,14 +89,12 @@ func (n *Node) forgetInterest(now mono.Time, m *meeting, peer *neighbour) {
 	}
 }
 
-func (n *Node) receiveInterest(now mono.Time, from *neighbour, r *pack.Reader) {
-	regions := func() mesh.RegionSet { return mesh.RegionSet(r.Uint()) }
-	if name, said := r.Text(), (statement{regions(), r.Bool(), regions(), regions(), regions()}); r.OK() {
-		m := n.meeting(name)
-		changed := m.interestOf(from)
-		changed.asSaid = said
-		n.noteInterest(now, m, changed)
-	}
+func (n *Node) receiveInterest(now mono.Time, from *neighbour, f *tagged.Fields) {
+	regions := func(tag tagged.Tag) mesh.RegionSet { return mesh.RegionSet(f.Uint(tag)) }
+	m := n.meeting(f.Text(interestMeeting))
+	changed := m.interestOf(from)
+	changed.asSaid = statement{regions(interestRegions), f.Bool(interestWrites), regions(interestSearched), regions(interestAnswered), regions(interestFound)}
+	n.noteInterest(now, m, changed)
 }
 
 func (n *Node) noteInterest(now mono.Time, m *meeting, changed interest) {
@@ -179,8 +177,8 @@ func (n *Node) noteWriting(now mono.Time, m *meeting) {
 // state tells a neighbour this relay's interest.
 func (n *Node) state(m *meeting, with interest, mine statement) {
 	gains := mine.regions&^with.mine.regions != 0 || mine.found&^with.mine.found != 0 || mine.writes && !with.mine.writes
-	message := pack.Writer{kindInterest}.Text(m.name).Uint(uint64(mine.regions)).Bool(mine.writes).
-		Uint(uint64(mine.searched)).Uint(uint64(mine.answered)).Uint(uint64(mine.found))
+	message := tagged.Writer{kindInterest}.Text(interestMeeting, m.name).Uint(interestRegions, uint64(mine.regions)).Bool(interestWrites, mine.writes).
+		Uint(interestSearched, uint64(mine.searched)).Uint(interestAnswered, uint64(mine.answered)).Uint(interestFound, uint64(mine.found))
 	with.peer.Link.SendMessage(message, link.Urgency(gains))
 	with.mine = mine
 	n.setInterest(m, with)

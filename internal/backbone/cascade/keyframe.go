@@ -6,7 +6,7 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -102,17 +102,14 @@ func (n *Node) openFloor(s *source) {
 	n.touch(s)
 }
 
-func (n *Node) receiveNeed(from *neighbour, r *pack.Reader) {
-	s := n.sources.Get(readKey(r))
-	incarnation, layer, rest, after := uint32(r.Uint()), protocol.Layer(r.Byte()), r.Bool(), media.Seq(r.Uint32())
-	had := position{after: after}
-	if r.More() {
-		had.missing = r.Uint()
-	}
-	if r.OK() && s != nil && s.entry == nil && s.incarnation == 0 {
+func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
+	s := n.sources.Get(readKey(f))
+	incarnation, layer, rest, after := uint32(f.Uint(needIncarnation)), protocol.Layer(f.Uint(needLayer)), f.Bool(needRest), media.Seq(f.Uint(needAfter))
+	had := position{after, f.Uint(needMissing)}
+	if s != nil && s.entry == nil && s.incarnation == 0 {
 		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry
 	}
-	if !r.OK() || s == nil || s.incarnation != incarnation || layer >= protocol.LayerCount {
+	if s == nil || s.incarnation != incarnation || layer >= protocol.LayerCount {
 		return
 	}
 	b := s.branch(from)
@@ -249,10 +246,8 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 		return
 	}
 	ask := func(rest bool, had position) {
-		w := s.message(kindNeed).Uint(uint64(s.incarnation)).Byte(byte(layer)).Bool(rest).Uint32(uint32(had.after))
-		if had.missing != 0 {
-			w = w.Uint(had.missing)
-		}
+		w := s.message(kindNeed).Uint(needIncarnation, uint64(s.incarnation)).Uint(needLayer, uint64(layer)).
+			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing)
 		s.parent.Link.SendMessage(w, link.Urgent)
 	}
 	if need.rest.after != 0 && !home {

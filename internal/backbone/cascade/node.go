@@ -11,7 +11,7 @@ import (
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/feed"
@@ -20,18 +20,6 @@ import (
 
 // tick paces expiry and the other periodic work.
 const tick = 100 * time.Millisecond
-
-// The first byte of a message says what it is.
-const (
-	kindInterest = mesh.FirstUpperKind + iota
-	kindEntry
-	kindDemand
-	kindWithheld
-	kindNeed
-	kindCrossed
-	kindQuestion
-	kindAnswer
-)
 
 // Tap numbers a shard of the edge.
 type Tap int
@@ -269,22 +257,27 @@ func (u *upper) RoutesChanged(now mono.Time) {
 }
 
 func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
-	n, r := (*Node)(u), pack.NewReader(message)
-	from := n.neighbour(peer)
-	switch r.Byte() {
-	case kindInterest:
-		n.receiveInterest(now, from, &r)
-	case kindEntry:
-		n.receiveEntry(now, &r)
-	case kindDemand:
-		n.receiveDemand(from, &r)
-	case kindWithheld:
-		n.receiveWithheld(from, &r)
-	case kindNeed:
-		n.receiveNeed(from, &r)
-	case kindCrossed:
-		n.receiveCrossed(now, &r)
-	case kindQuestion, kindAnswer:
+	n, kind := (*Node)(u), message[0]
+	if kind == kindQuestion || kind == kindAnswer {
 		n.receiveLetter(message)
+		return
+	}
+	f, ok := tagged.Parse(message[1:])
+	if !ok {
+		return
+	}
+	switch from := n.neighbour(peer); kind {
+	case kindInterest:
+		n.receiveInterest(now, from, &f)
+	case kindEntry:
+		n.receiveEntry(now, &f)
+	case kindDemand:
+		n.receiveDemand(from, &f)
+	case kindWithheld:
+		n.receiveWithheld(from, &f)
+	case kindNeed:
+		n.receiveNeed(from, &f)
+	case kindCrossed:
+		n.receiveCrossed(now, &f)
 	}
 }

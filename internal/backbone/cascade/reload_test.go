@@ -157,10 +157,19 @@ func TestTheKeyRotatesAndNoLinkEnds(t *testing.T) {
 
 func TestAnotherLinkVersionIsNamed(t *testing.T) {
 	w := newWorld(t, []int{2})
-	hello := link.Open(cluster.Key{1}, cluster.IDOf("a1"), cluster.IDOf("a0"), link.Half{})
+	hello := link.Open(cluster.Key{1}, cluster.IDOf("a1"), cluster.IDOf("a0"), new(link.Half))
 	hello[0] = hello[0]&31 | (wire.Version+1)<<5
 	w.relays["a0"].Mesh.Receive(w.now, w.now, hello)
-	if len(w.logged(`from=a1 cause="link packet has another protocol version: 4, and this relay speaks 3"`)) != 1 {
+	if len(w.logged(`from=a1 cause="link packet has another protocol version: 5, and this relay speaks 4"`)) != 1 {
 		t.Errorf("it logged %s", w.relays["a0"].log.String())
+	}
+	a0, a1 := w.relays["a0"].Mesh, cluster.IDOf("a1")
+	if got := a0.OtherVersion(w.now, a1); got != 0 {
+		t.Errorf("a linked relay is said to speak %d", got)
+	}
+	w.relays["a1"].down = true
+	w.run(time.Second)
+	if got := a0.OtherVersion(w.now, a1); got != wire.Version+1 {
+		t.Errorf("a relay that is apart is said to speak %d", got)
 	}
 }

@@ -5,7 +5,7 @@ import (
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
@@ -42,7 +42,7 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 	if e.home == n.Mesh.Self() && e.meeting.searched != 0 {
 		e.heralded = false // its region is known
 	}
-	var message pack.Writer
+	var message tagged.Writer
 	for _, to := range n.neighbours {
 		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to) || n.heralds(e, to)) && !n.holdsBack(now, e, to)
 		if !owed && (!e.recalled || to.OnTrunk()) {
@@ -92,49 +92,51 @@ func (n *Node) dropOlder(now mono.Time, m *meeting, fresh *entry) {
 	}
 }
 
-func (e *entry) marshal(now mono.Time) pack.Writer {
-	w := pack.Writer{kindEntry}.Text(e.meeting.name).Uint32(uint32(e.home.ID)).Uint(e.version).
-		Byte(byte(max(0, e.expires.Sub(now)) / tick)).Byte(byte(e.state)).Byte(byte(e.key.kind)).Bool(e.flooded).Bool(e.heralded)
+func (e *entry) marshal(now mono.Time) tagged.Writer {
+	w := tagged.Writer{kindEntry}.Text(entryMeeting, e.meeting.name).Uint32(entryHome, uint32(e.home.ID)).Uint(entryVersion, e.version).
+		Uint(entryTicksLeft, uint64(max(0, e.expires.Sub(now))/tick)).Uint(entryState, uint64(e.state)).Uint(entryKindOf, uint64(e.key.kind)).
+		Bool(entryFlooded, e.flooded).Bool(entryHeralded, e.heralded)
 	if e.key.kind != sourceEntry {
-		if w = w.Uint(uint64(e.clients)); e.pin.at != 0 {
-			w = w.Uint(e.pin.at).Uint32(uint32(e.pin.source))
-		}
-		return w
+		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source))
 	}
-	w = w.Uint32(uint32(e.ID)).Uint(uint64(e.Incarnation)).Byte(byte(e.Kind)).Byte(byte(e.Codec)).
-		Text(e.Participant).Text(e.Name).Uint(e.floorAt).Uint(uint64(min(now.Sub(e.born), entryLife) / time.Millisecond))
-	for _, rate := range e.Rates {
-		w = w.Uint(uint64(rate))
+	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
+		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
+		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond))
+	for layer, rate := range e.Rates {
+		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
-	if e.Kind == media.Microphone {
-		w = appendVoice(w, &e.Voice)
-	}
-	return w
+	return w.Bytes(entrySource, listing.Bytes(listingVoice, writeVoice(&e.Voice)))
 }
 
-func (n *Node) receiveEntry(now mono.Time, r *pack.Reader) {
-	name := r.Text()
-	fresh := entry{home: n.Mesh.Relay(cluster.RelayID(r.Uint32())), version: r.Uint(), expires: now.Add(time.Duration(r.Byte()) * tick)}
-	fresh.state, fresh.key.kind, fresh.flooded, fresh.heralded = state(r.Byte()), entryKind(r.UintUpTo(uint64(listenerEntry))), r.Bool(), r.Bool()
-	if fresh.key.kind != sourceEntry {
-		if fresh.clients = int(uint32(r.Uint())); len(r.Rest()) > 0 {
-			fresh.pin = pin{r.Uint(), protocol.SourceID(r.Uint32())}
-		}
-	} else {
-		fresh.Source = feed.Source{
-			Meeting: name, ID: protocol.SourceID(r.Uint32()), Incarnation: uint32(r.Uint()),
-			Kind: media.Kind(r.Byte()), Codec: media.Codec(r.Byte()), Participant: r.Text(), Name: r.Text(),
-		}
-		fresh.floorAt, fresh.born = r.Uint(), now.Add(-time.Duration(uint16(r.Uint()))*time.Millisecond)
-		for layer := range fresh.Rates {
-			fresh.Rates[layer] = units.Rate(uint32(r.Uint()))
-		}
-		if fresh.Kind == media.Microphone {
-			fresh.Voice = readVoice(r)
-		}
+// readListing fills in what only a source's entry has.
+func (e *entry) readListing(now mono.Time, meeting string, listing []byte) bool {
+	f, ok := tagged.Parse(listing)
+	e.Source = feed.Source{
+		Meeting: meeting, ID: protocol.SourceID(f.Uint32(listingID)), Incarnation: uint32(f.Uint(listingIncarnation)),
+		Kind: media.Kind(f.Uint(listingKind)), Codec: media.Codec(f.Uint(listingCodec)),
+		Participant: f.Text(listingParticipant), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
+	}
+	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
+	for layer := range e.Rates {
+		e.Rates[layer] = units.Rate(uint32(f.Uint(listingRate + tagged.Tag(layer))))
+	}
+	return ok
+}
+
+func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
+	name := f.Text(entryMeeting)
+	fresh := entry{
+		home: n.Mesh.Relay(cluster.RelayID(f.Uint32(entryHome))), version: f.Uint(entryVersion),
+		expires: now.Add(time.Duration(uint8(f.Uint(entryTicksLeft))) * tick), flooded: f.Bool(entryFlooded), heralded: f.Bool(entryHeralded),
+	}
+	fresh.state, fresh.key.kind = state(f.Uint(entryState)), entryKind(f.Uint(entryKindOf))
+	fresh.clients, fresh.pin = int(uint32(f.Uint(entryClients))), pin{f.Uint(entryPinAt), protocol.SourceID(f.Uint32(entryPinSource))}
+	known := f.Uint(entryKindOf) <= uint64(listenerEntry)
+	if known && fresh.key.kind == sourceEntry {
+		known = fresh.readListing(now, name, f.Bytes(entrySource))
 	}
 	// An entry of this relay's own can only be from before it restarted.
-	if !r.OK() || fresh.home == nil || fresh.home == n.Mesh.Self() {
+	if !known || fresh.home == nil || fresh.home == n.Mesh.Self() {
 		return
 	}
 	if fresh.key.id = uint32(fresh.ID); fresh.key.kind != sourceEntry {

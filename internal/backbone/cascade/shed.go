@@ -3,7 +3,7 @@ package cascade
 import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/congestion"
 )
 
@@ -66,15 +66,15 @@ func (s *source) withheldFrom(b *branch) media.LayerSet {
 func (s *source) shareWithheld() {
 	for _, b := range s.branches {
 		if withheld := s.withheldFrom(b); withheld != b.withheld || !b.briefed {
-			b.peer.Link.SendMessage(s.message(kindWithheld).Byte(byte(withheld)), link.Urgency(withheld != b.withheld))
+			b.peer.Link.SendMessage(s.message(kindWithheld).Uint(withheldLayers, uint64(withheld)), link.Urgency(withheld != b.withheld))
 			b.withheld, b.briefed = withheld, true
 		}
 	}
 }
 
-func (n *Node) receiveWithheld(from *neighbour, r *pack.Reader) {
-	s, withheld := n.sources.Get(readKey(r)), readLayers(r)
-	if !r.OK() || s == nil || s.parent != from || s.withheld == withheld {
+func (n *Node) receiveWithheld(from *neighbour, f *tagged.Fields) {
+	s, withheld := n.sources.Get(readKey(f)), readLayers(f, withheldLayers)
+	if s == nil || s.parent != from || s.withheld == withheld {
 		return
 	}
 	s.withheld = withheld

@@ -39,6 +39,8 @@ func TestRefreshingAdvertsCostsARelayNoMoreInALargerCluster(t *testing.T) {
 func TestARegionDoesNotRepeatTheLinkStateThatALostGatewayHadPassedOn(t *testing.T) {
 	spent := func(others int) int {
 		w := newRing(t, 12, others)
+		w.shape("ab", 0, 0) // or a lost hello decides how many standby links the two sizes have
+		w.run(time.Second)
 		w.gateway("a", "b").down = true
 		return w.inland(0)[0].spentIn(time.Second)
 	}

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -41,18 +41,23 @@ func (n *Node) assembleSound(now mono.Time, s *source) {
 	}
 }
 
-func appendVoice(w pack.Writer, voice *feed.Voice) pack.Writer {
-	w = w.Byte(voice.Loudness).Uint32(uint32(voice.Camera)).Byte(byte(voice.Timed)).Uint32(voice.Timestamp)
-	for _, timestamp := range voice.CameraTimestamps {
-		w = w.Uint32(timestamp)
+func writeVoice(voice *feed.Voice) []byte {
+	w := tagged.Writer(nil).Uint(voiceLoudness, uint64(voice.Loudness)).Uint32(voiceCamera, uint32(voice.Camera)).
+		Uint(voiceTimed, uint64(voice.Timed)).Uint32(voiceTimestamp, voice.Timestamp)
+	for layer, timestamp := range voice.CameraTimestamps {
+		w = w.Uint32(voiceCameraTimestamp+tagged.Tag(layer), timestamp)
 	}
 	return w
 }
 
-func readVoice(r *pack.Reader) feed.Voice {
-	voice := feed.Voice{Loudness: r.Byte(), Camera: protocol.SourceID(r.Uint32()), Timed: readLayers(r), Timestamp: r.Uint32()}
+func readVoice(message []byte) feed.Voice {
+	f, _ := tagged.Parse(message)
+	voice := feed.Voice{
+		Loudness: uint8(f.Uint(voiceLoudness)), Camera: protocol.SourceID(f.Uint32(voiceCamera)),
+		Timed: readLayers(&f, voiceTimed), Timestamp: f.Uint32(voiceTimestamp),
+	}
 	for layer := range voice.CameraTimestamps {
-		voice.CameraTimestamps[layer] = r.Uint32()
+		voice.CameraTimestamps[layer] = f.Uint32(voiceCameraTimestamp + tagged.Tag(layer))
 	}
 	return voice
 }

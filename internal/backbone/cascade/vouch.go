@@ -9,7 +9,7 @@ import (
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/ordered"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -90,7 +90,8 @@ func (n *Node) advanceVouching(now mono.Time) mono.Time {
 			}
 		case s.entry.state == lost || now < q.since:
 		case s.entry.home == n.Mesh.Self():
-			n.vouch(s, q, now, new(pack.NewReader(s.appendStanding(now, nil))))
+			own, _ := tagged.Parse(s.appendStanding(now, nil))
+			n.vouch(s, q, now, &own)
 		default:
 			n.tryQuestion(now, s, q)
 		}
@@ -112,7 +113,7 @@ func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
 	}
 	if q.via, q.incarnation = via, s.incarnation; via != nil {
 		q.tries = append(q.tries[max(0, len(q.tries)+1-maxTries):], now)
-		n.post(home, s.letter(kindQuestion, home, ticketOf(now)).Uint32(uint32(n.Mesh.Self().ID)))
+		n.post(home, s.letter(kindQuestion, home, ticketOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
 	}
 }
 
@@ -124,8 +125,8 @@ func (s *source) questionGap() time.Duration {
 }
 
 // letter begins a message for a relay that need not be a neighbour. Its second byte is the hops that it has left.
-func (s *source) letter(kind byte, to *mesh.Relay, ticket uint32) pack.Writer {
-	return pack.Writer{kind, wire.MaxPathHops}.Uint32(uint32(to.ID)).Uint16(s.key.Meeting).Uint32(uint32(s.key.ID)).Uint32(ticket)
+func (s *source) letter(kind byte, to *mesh.Relay, ticket uint32) tagged.Writer {
+	return writeKey(tagged.Writer{kind, wire.MaxPathHops}, s.key).Uint32(letterTo, uint32(to.ID)).Uint32(letterTicket, ticket)
 }
 
 func (n *Node) post(to *mesh.Relay, letter []byte) {
@@ -136,14 +137,14 @@ func (n *Node) post(to *mesh.Relay, letter []byte) {
 }
 
 func (n *Node) receiveLetter(letter []byte) {
-	r := pack.NewReader(letter)
-	kind, _, to, key, ticket := r.Byte(), r.Byte(), n.Mesh.Relay(cluster.RelayID(r.Uint32())), readKey(&r), r.Uint32()
+	f, _ := tagged.Parse(letter[min(2, len(letter)):])
+	kind, to, key, ticket := letter[0], n.Mesh.Relay(cluster.RelayID(f.Uint32(letterTo))), readKey(&f), f.Uint32(letterTicket)
 	switch {
-	case !r.OK():
+	case to == nil:
 	case to != n.Mesh.Self():
 		n.post(to, slices.Clone(letter))
 	case kind == kindQuestion:
-		if from := n.Mesh.Relay(cluster.RelayID(r.Uint32())); r.OK() && from != nil {
+		if from := n.Mesh.Relay(cluster.RelayID(f.Uint32(letterFrom))); from != nil {
 			n.vouching.owed = append(n.vouching.owed, owedAnswer{from, key, ticket})
 		}
 	default:
@@ -152,18 +153,20 @@ func (n *Node) receiveLetter(letter []byte) {
 			return
 		}
 		if i := slices.IndexFunc(q.tries, func(try mono.Time) bool { return ticketOf(try) == ticket }); i >= 0 {
-			n.vouch(s, q, q.tries[i], &r)
+			n.vouch(s, q, q.tries[i], &f)
 		}
 	}
 }
 
 // appendStanding says how far each stream has got at its home, and how old its last keyframe is.
-func (s *source) appendStanding(now mono.Time, w pack.Writer) pack.Writer {
-	w = w.Uint(uint64(s.incarnation))
+func (s *source) appendStanding(now mono.Time, w tagged.Writer) tagged.Writer {
+	w = w.Uint(letterIncarnation, uint64(s.incarnation))
 	for layer := range s.streams {
 		st := &s.streams[layer]
 		key := st.at(st.keyframe)
-		if w = w.Uint32(uint32(st.newest)).Bool(key != nil); key == nil {
+		standing := tagged.Writer(nil).Uint(standingNewest, uint64(st.newest))
+		if key == nil {
+			w = w.Item(letterStanding, standing)
 			continue
 		}
 		first := key.at // a later packet may have overtaken it
@@ -172,22 +175,24 @@ func (s *source) appendStanding(now mono.Time, w pack.Writer) pack.Writer {
 				first = min(first, c.at)
 			}
 		}
-		w = w.Uint(uint64(st.newest - key.Seq)).Uint(uint64(now.Sub(first)/time.Millisecond + 1))
+		w = w.Item(letterStanding, standing.Uint(standingSinceKeyframe, uint64(st.newest-key.Seq)).
+			Uint(standingKeyframeAgeMs, uint64(now.Sub(first)/time.Millisecond+1)))
 	}
 	return w
 }
 
 // vouch passes on a standing that its home gave after asked.
-func (n *Node) vouch(s *source, q *question, asked mono.Time, r *pack.Reader) {
-	event, incarnation := feed.Vouched{Source: s.key, Asked: asked}, uint32(r.Uint())
-	for layer := range protocol.LayerCount {
-		newest := media.Seq(r.Uint32())
-		if event.Datings[layer][1] = (feed.Dating{From: newest + 1, After: asked}); r.Bool() {
-			from, age := newest-media.Seq(r.Uint()), time.Duration(uint32(r.Uint()))*time.Millisecond
-			event.Datings[layer][0] = feed.Dating{From: from, After: asked.Add(-age)}
+func (n *Node) vouch(s *source, q *question, asked mono.Time, f *tagged.Fields) {
+	event, incarnation := feed.Vouched{Source: s.key, Asked: asked}, uint32(f.Uint(letterIncarnation))
+	standings := slices.Collect(f.Messages(letterStanding))
+	for layer, standing := range standings[:min(len(standings), protocol.LayerCount)] {
+		newest := media.Seq(standing.Uint(standingNewest))
+		event.Datings[layer][1] = feed.Dating{From: newest + 1, After: asked}
+		if age := time.Duration(uint32(standing.Uint(standingKeyframeAgeMs))) * time.Millisecond; age != 0 {
+			event.Datings[layer][0] = feed.Dating{From: newest - media.Seq(standing.Uint(standingSinceKeyframe)), After: asked.Add(-age)}
 		}
 	}
-	if !r.OK() || s.entry == nil || s.entry.state != live || incarnation != s.incarnation {
+	if len(standings) < protocol.LayerCount || s.entry == nil || s.entry.state != live || incarnation != s.incarnation {
 		return
 	}
 	n.tell(s.entry.meeting, event)

@@ -5,21 +5,23 @@ import (
 
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/window"
 	"trunkline/internal/sys/mono"
 )
 
-// A control packet never waits behind media. Its body is
-//
-//	flags | stamp | echo | message bytes received | next link seq | arrivals | losses | message bytes
-//
-// and each of the last three is there only with its flag.
+// A control packet never waits behind media. These are the fields of its body.
 const (
-	flagClose = 1 << iota
-	flagPing  // asks for a control packet at once
-	flagArrivals
-	flagLosses
-	flagMessages
+	controlClose tagged.Tag = iota + 1
+	controlPing             // asks for a control packet at once
+	controlStamp
+	controlEcho
+	controlReceived // bytes of messages
+	controlNextSeq
+	controlArrivals
+	controlLosses
+	controlChunkOffset
+	controlChunk // of the stream of messages
 )
 
 const (
@@ -90,26 +92,17 @@ func (l *Link) controlDue() mono.Time {
 }
 
 func (l *Link) sendControl(now mono.Time) {
-	var flags byte
 	var echo uint32
-	if l.heard != 0 && now.Sub(l.heard) >= suspectAfter {
-		flags |= flagPing
-	}
 	if l.pulse.echoing {
 		echo = stampOf(now) + l.pulse.skew
 	}
-	w := pack.Writer(l.scratch.body[:1]).Uint32(stampOf(now)).Uint32(echo).
-		Uint(uint64(l.inbox.received)).Uint16(uint16(l.sent.End()))
-	// Each section appends nothing if it has nothing to say.
-	mark := func(flag byte, longer pack.Writer) {
-		if len(longer) > len(w) {
-			flags, w = flags|flag, longer
-		}
-	}
-	mark(flagArrivals, l.arrivals.report(now, w))
-	mark(flagLosses, l.reportLosses(now, w))
-	mark(flagMessages, l.outbox.appendChunk(now, w, l.RTT()))
-	w[0] = flags
+	w := tagged.Writer(l.scratch.body[:0]).Bool(controlPing, l.heard != 0 && now.Sub(l.heard) >= suspectAfter).
+		Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
+		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
+	section := l.scratch.packet[:0] // free until the packet begins
+	w = w.Bytes(controlArrivals, l.arrivals.report(now, section))
+	w = w.Bytes(controlLosses, l.reportLosses(now, section))
+	w = l.outbox.appendChunk(now, w, l.RTT())
 	l.transmit(now, l.begin(wire.Control), w)
 
 	// All of a relay's links beat together, so that it wakes once for them.
@@ -123,17 +116,16 @@ func (l *Link) sendControl(now mono.Time) {
 }
 
 func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
-	r := pack.NewReader(body)
-	flags := r.Byte()
-	if flags&flagClose != 0 {
+	f, ok := tagged.Parse(body)
+	if !ok {
+		return
+	}
+	if f.Bool(controlClose) {
 		l.expires = now
 		return
 	}
-	stamp, echo, acked, end := r.Uint32(), r.Uint32(), r.Uint(), r.Uint16()
-	if !r.OK() {
-		return
-	}
-	if flags&flagPing != 0 || !l.pulse.echoing {
+	stamp, echo, acked, end := f.Uint32(controlStamp), f.Uint32(controlEcho), f.Uint(controlReceived), uint16(f.Uint(controlNextSeq))
+	if f.Bool(controlPing) || !l.pulse.echoing {
 		l.controlBy(now)
 	}
 	l.pulse.skew, l.pulse.echoing = stamp-stampOf(arrived), true
@@ -144,14 +136,14 @@ func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
 		l.wakeAt(now)
 	}
 	l.expect(now, window.Nearest(l.decoder.End(), uint32(end), 16))
-	if flags&flagArrivals != 0 {
-		l.receiveArrivals(now, &r)
+	if f.Has(controlArrivals) {
+		l.receiveArrivals(now, new(pack.NewReader(f.Bytes(controlArrivals))))
 	}
-	if flags&flagLosses != 0 {
-		l.receiveLosses(now, &r)
+	if f.Has(controlLosses) {
+		l.receiveLosses(now, new(pack.NewReader(f.Bytes(controlLosses))))
 	}
-	if flags&flagMessages != 0 {
+	if f.Has(controlChunk) {
 		l.controlBy(now.Add(ackDelay))
-		l.inbox.receive(int64(r.Uint()), r.Rest(), func(message []byte) { l.handler.Message(now, message) })
+		l.inbox.receive(int64(f.Uint(controlChunkOffset)), f.Bytes(controlChunk), func(message []byte) { l.handler.Message(now, message) })
 	}
 }

@@ -4,9 +4,11 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
+	"math/rand/v2"
 
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 )
 
@@ -17,7 +19,7 @@ import (
 //	confirm  both nonces, repeated until the peer is heard
 //
 // A link starts only on a hello that echoes a nonce which has not been used yet, so a replayed
-// hello changes nothing. Two opens that cross end in the same link.
+// hello changes nothing. Two opens that cross end in the same link. The hellos carry the key exchange.
 type stage uint8
 
 const (
@@ -33,10 +35,33 @@ const macSize = 16
 // ErrForeignKey says that a hello is not signed with a key of this cluster.
 var ErrForeignKey = errors.New("hello is not signed with this cluster's key")
 
-// Half is one relay's contribution to a link. It must be random, and used for one link only.
-type Half struct {
+// The fields of a hello, after its first byte, its stage and the two relays' ids.
+const (
+	helloNonce tagged.Tag = iota + 1
+	helloLinkID
+	helloEchoNonce
+	helloEchoLinkID
+	helloExchange
+)
+
+// offer is the public part of a Half.
+type offer struct {
 	Nonce  [16]byte
 	LinkID uint16
+}
+
+// Half is one relay's contribution to a link with one neighbour. It is used for one link only.
+type Half struct {
+	offer
+	exchange exchange
+}
+
+// NewHalf draws a half. random must be unpredictable, except in a simulation.
+func NewHalf(random *rand.ChaCha8) *Half {
+	half := &Half{offer: offer{LinkID: uint16(random.Uint64())}}
+	_, _ = random.Read(half.Nonce[:]) // it never fails
+	_, _ = random.Read(half.exchange.seed[:])
+	return half
 }
 
 // Hello is a handshake packet whose signature has been checked.
@@ -45,33 +70,40 @@ type Hello struct {
 	stage        stage
 	key          cluster.Key
 	keys         []cluster.Key // all that the receiver accepts
-	sender, echo Half
+	sender, echo offer
+	exchange     []byte
 }
 
 // Open returns the packet that starts a handshake.
-func Open(key cluster.Key, from, to cluster.RelayID, mine Half) []byte {
-	return Hello{From: from, To: to, key: key, sender: mine}.marshal()
+func Open(key cluster.Key, from, to cluster.RelayID, mine *Half) []byte {
+	message, _ := mine.exchange.step(key, from, to, nil)
+	return Hello{From: from, To: to, key: key, sender: mine.offer, exchange: message}.marshal()
 }
 
 // Respond takes the next step with the half that this relay holds ready for h's sender. It returns
 // a packet to send back, or the secrets of a new link, which use that half up, or neither.
-func (h Hello) Respond(mine Half) (reply []byte, secrets *Secrets) {
-	next := Hello{From: h.To, To: h.From, stage: min(h.stage+1, stageConfirm), key: h.key, sender: mine, echo: h.sender}
+func (h Hello) Respond(mine *Half) (reply []byte, secrets *Secrets) {
+	if h.stage != stageOpen && h.echo != mine.offer {
+		return nil, nil
+	}
+	message, agreed := mine.exchange.step(h.key, h.To, h.From, h.exchange)
+	next := Hello{From: h.To, To: h.From, stage: min(h.stage+1, stageConfirm), key: h.key, sender: mine.offer, echo: h.sender, exchange: message}
 	switch {
 	case h.stage == stageOpen:
 		return next.marshal(), nil
-	case h.echo == mine:
-		return nil, &Secrets{key: h.key, keys: h.keys, mine: mine, theirs: h.sender, confirm: next.marshal()}
+	case agreed == nil:
+		return nil, nil
 	}
-	return nil, nil
+	return nil, &Secrets{key: h.key, keys: h.keys, agreed: *agreed, theirLinkID: h.sender.LinkID, confirm: next.marshal()}
 }
 
 // Secrets are the outcome of a handshake.
 type Secrets struct {
-	key          cluster.Key
-	keys         []cluster.Key
-	mine, theirs Half
-	confirm      []byte
+	key         cluster.Key
+	keys        []cluster.Key
+	agreed      agreedKeys
+	theirLinkID uint16
+	confirm     []byte
 }
 
 // ParseHello reads a packet of type wire.Hello, and checks it against each of keys.
@@ -86,13 +118,13 @@ func ParseHello(packet []byte, keys []cluster.Key) (Hello, error) {
 		}
 		r := pack.NewReader(body[1:])
 		h := Hello{key: key, keys: keys, stage: stage(r.Byte()), From: cluster.RelayID(r.Uint32()), To: cluster.RelayID(r.Uint32())}
-		for _, half := range []*Half{&h.sender, &h.echo} {
-			copy(half.Nonce[:], r.Bytes())
-			half.LinkID = r.Uint16()
-		}
-		if !r.OK() {
+		f, ok := tagged.Parse(r.Rest())
+		if !ok || !r.OK() {
 			return Hello{}, wire.ErrShort
 		}
+		copy(h.sender.Nonce[:], f.Bytes(helloNonce))
+		copy(h.echo.Nonce[:], f.Bytes(helloEchoNonce))
+		h.sender.LinkID, h.echo.LinkID, h.exchange = uint16(f.Uint(helloLinkID)), uint16(f.Uint(helloEchoLinkID)), f.Bytes(helloExchange)
 		return h, nil
 	}
 	return Hello{}, ErrForeignKey
@@ -101,9 +133,8 @@ func ParseHello(packet []byte, keys []cluster.Key) (Hello, error) {
 func (h Hello) marshal() []byte {
 	w := pack.Writer(wire.Prefix{Type: wire.Hello, KeyID: keyID(h.key)}.Append(nil)[:1])
 	w = w.Byte(byte(h.stage)).Uint32(uint32(h.From)).Uint32(uint32(h.To))
-	for _, half := range []Half{h.sender, h.echo} {
-		w = w.Bytes(half.Nonce[:]).Uint16(half.LinkID)
-	}
+	w = w.Fixed(tagged.Writer(nil).Bytes(helloNonce, h.sender.Nonce[:]).Uint(helloLinkID, uint64(h.sender.LinkID)).
+		Bytes(helloEchoNonce, h.echo.Nonce[:]).Uint(helloEchoLinkID, uint64(h.echo.LinkID)).Bytes(helloExchange, h.exchange))
 	return append(w, derive(h.key, "hello", w)[:macSize]...)
 }
 

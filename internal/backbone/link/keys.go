@@ -12,7 +12,7 @@ import (
 // A link outlives the cluster key that it was made with. Each end opens packets under any key that
 // it has, and seals under its first once it has been given a new first or has seen its peer use that.
 
-// ciphers are what one cluster key gives on one link.
+// ciphers are what one cluster key gives, together with the keys that one link has agreed.
 type ciphers struct {
 	key     cluster.Key
 	id      uint8
@@ -20,8 +20,8 @@ type ciphers struct {
 }
 
 func (s *sealer) ciphersOf(key cluster.Key) ciphers {
-	direction := func(from, to Half) cipher.AEAD {
-		block, err := aes.NewCipher(derive(key, "packets", append(from.Nonce[:], to.Nonce[:]...))[:16])
+	direction := func(agreed [32]byte) cipher.AEAD {
+		block, err := aes.NewCipher(derive(key, "packets", agreed[:])[:16])
 		if err != nil {
 			panic(err) // the key's size is fixed
 		}
@@ -31,7 +31,7 @@ func (s *sealer) ciphersOf(key cluster.Key) ciphers {
 		}
 		return aead
 	}
-	return ciphers{key, keyID(key), direction(s.mine, s.theirs), direction(s.theirs, s.mine)}
+	return ciphers{key, keyID(key), direction(s.agreed.out), direction(s.agreed.in)}
 }
 
 // SetKeys replaces the cluster keys, of which there is at least one.

@@ -17,7 +17,7 @@ func Knock(key cluster.Key, to cluster.RelayID) []byte {
 
 // AnswerKnock returns nil for any packet but a knock for this relay.
 func AnswerKnock(packet []byte, keys []cluster.Key, self cluster.RelayID) []byte {
-	if len(packet) < 2 || wire.Type(packet[0]&7) != wire.Hello || stage(packet[1]) != stageKnock || packet[0]>>5 != wire.Version {
+	if len(packet) < 2 || wire.Type(packet[0]&7) != wire.Hello || stage(packet[1]) != stageKnock || wire.VersionOf(packet) != wire.Version {
 		return nil
 	}
 	knock, err := ParseHello(packet, keys)

@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/backbone/parity"
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )
@@ -165,7 +166,7 @@ func (l *Link) SendDatagram(now mono.Time, datagram []byte) {
 func (l *Link) Close(now mono.Time) {
 	const tries = 3
 	for range tries {
-		l.transmit(now, l.begin(wire.Control), []byte{flagClose})
+		l.transmit(now, l.begin(wire.Control), tagged.Writer(nil).Bool(controlClose, true))
 	}
 	l.expires = now
 }

@@ -10,6 +10,7 @@ import (
 
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/netem"
 )
@@ -144,14 +145,15 @@ func TestHandshakeNeedsTheKeyAndAFreshNonce(t *testing.T) {
 		t.Errorf("under another key: %v", err)
 	}
 	replayed, err := ParseHello(opener.confirm, []cluster.Key{testKey})
-	if reply, secrets := replayed.Respond(Half{Nonce: [16]byte{3}}); err != nil || reply != nil || secrets != nil {
+	if reply, secrets := replayed.Respond(testHalf(3)); err != nil || reply != nil || secrets != nil {
 		t.Errorf("a replayed confirm was acted on (%v)", err)
 	}
 }
 
 // FuzzBodies seals what it is given, so that it reaches the parsers behind the cipher.
 func FuzzBodies(f *testing.F) {
-	f.Add(byte(wire.Control), []byte{flagArrivals | flagLosses | flagMessages, 0, 0, 0, 1, 0, 0, 0, 1, 0, 0, 9, 0, 0, 2, 1, 1, 0, 0, 0, 0, 1, 'x'})
+	f.Add(byte(wire.Control), []byte(tagged.Writer(nil).Uint32(controlStamp, 1).Uint32(controlEcho, 1).Uint(controlNextSeq, 9).
+		Bytes(controlArrivals, []byte{0, 0, 2, 1}).Bytes(controlLosses, []byte{1, 0, 0, 0}).Bytes(controlChunk, []byte{1, 'x'})))
 	f.Add(byte(wire.Parity), []byte{0, 0, 2, 1, 7, 7, 7})
 	f.Add(byte(wire.Media), make([]byte, 40))
 	f.Fuzz(func(t *testing.T, kind byte, body []byte) {

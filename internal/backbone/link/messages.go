@@ -1,11 +1,11 @@
 package link
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
 )
@@ -24,6 +24,8 @@ const (
 	// trunk's worst second of control hardly depends on how many attendees caused it.
 	repeatRate  = 48 * units.Kbps
 	repeatBurst = time.Second
+	// chunkOverhead has room for two tags, an offset and a length.
+	chunkOverhead = 14
 	// resendSlack is added to the round trip before bytes count as lost.
 	resendSlack = 3 * ackDelay
 )
@@ -89,7 +91,7 @@ func (o *outbox) due() mono.Time {
 }
 
 // appendChunk appends an offset and as many bytes as the packet has room for, if any are to be sent.
-func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pack.Writer {
+func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) tagged.Writer {
 	if o.sent == o.acked || now >= o.resendAt {
 		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
 	}
@@ -99,14 +101,14 @@ func (o *outbox) appendChunk(now mono.Time, w pack.Writer, rtt time.Duration) pa
 		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
 	}
-	end := min(o.end(), o.acked+messageWindow, from+int64(maxBody-len(w)-binary.MaxVarintLen64))
+	end := min(o.end(), o.acked+messageWindow, from+int64(maxBody-len(w)-chunkOverhead))
 	if end <= from {
 		return w
 	}
 	if end > o.sent {
 		o.sent, o.sendings = end, append(o.sendings, sending{end, now})
 	}
-	return append(w.Uint(uint64(from)), o.unacked[from-o.acked:end-o.acked]...)
+	return w.Uint(controlChunkOffset, uint64(from)).Bytes(controlChunk, o.unacked[from-o.acked:end-o.acked])
 }
 
 // acknowledge reports whether it made room for bytes that are waiting.

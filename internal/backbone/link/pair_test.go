@@ -42,8 +42,8 @@ type end struct {
 }
 
 func handshake(t testing.TB) (opener, answerer *Secrets) {
-	a, b := Half{Nonce: [16]byte{1}, LinkID: 1}, Half{Nonce: [16]byte{2}, LinkID: 2}
-	step := func(packet []byte, mine Half) ([]byte, *Secrets) {
+	a, b := testHalf(1), testHalf(2)
+	step := func(packet []byte, mine *Half) ([]byte, *Secrets) {
 		hello, err := ParseHello(packet, []cluster.Key{{9}, testKey})
 		if err != nil {
 			t.Fatal(err)

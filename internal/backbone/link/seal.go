@@ -12,10 +12,10 @@ const replayWindow = 2048
 
 // sealer encrypts one link with AES-128-GCM, under a key for each direction. The nonce is the packet's counter.
 type sealer struct {
-	mine, theirs Half
-	keys         []ciphers
-	sealing      ciphers
-	spare        []byte
+	agreed  agreedKeys
+	keys    []ciphers
+	sealing ciphers
+	spare   []byte
 
 	prefix wire.Prefix
 	next   int64 // the counter of the next packet sent
@@ -25,7 +25,7 @@ type sealer struct {
 }
 
 func newSealer(secrets *Secrets) sealer {
-	s := sealer{mine: secrets.mine, theirs: secrets.theirs, prefix: wire.Prefix{LinkID: secrets.theirs.LinkID}}
+	s := sealer{agreed: secrets.agreed, prefix: wire.Prefix{LinkID: secrets.theirLinkID}}
 	s.load(secrets.keys)
 	s.sealing = s.ciphersOf(secrets.key)
 	return s

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -115,49 +115,21 @@ func (m *Mesh) ownStatus() status {
 
 // originate publishes this relay's status and advert, if they have changed or are due.
 func (m *Mesh) originate(now mono.Time) {
-	own := m.ownStatus()
-	w := m.roster.write(nil, m.self.Region, own.hears).Bool(own.draining).Uint(uint64(len(own.crossings)))
-	for _, c := range own.crossings {
-		w = m.writeFar(w, c.far, c.farPart).Bool(c.farDraining).Bool(c.offered).Bool(c.accepted)
-		w = m.roster.write(w, m.self.Region, c.others.part).Bool(c.spurned).Uint(c.joins)
-	}
-	w = m.roster.write(w, m.self.Region, m.roster.whole(m.self.Region)&^own.hears&^m.self.only())
-	for _, c := range own.crossings {
-		w = w.Uint(uint64(c.farReach)).Uint(uint64(c.others.reach))
-	}
-	for _, c := range own.crossings {
-		w = w.Bool(c.wide)
-	}
-	m.publish(now, kindStatus, w, statusRefresh)
+	m.publish(now, kindStatus, m.writeStatus(m.ownStatus()), statusRefresh)
 
-	var ends pack.Writer
+	var own advert
 	for _, t := range m.trunks {
 		if t.chosen == nil {
 			continue
 		}
 		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
-			ends = m.writeFar(ends, t.chosen.Relay, t.chosen.theirs.part).Uint(uint64(delay / time.Microsecond))
+			own.part, own.ends = m.part, append(own.ends, trunkEnd{t.chosen.Relay, t.chosen.theirs.part, delay})
 		}
 	}
-	advertRefresh := max(leastAdvertRefresh, advertRefreshPerTrunk*time.Duration(len(m.config.Layout.Trunks)))
-	if len(ends) > 0 {
-		m.publish(now, kindAdvert, append(m.roster.write(nil, m.self.Region, m.part), ends...), advertRefresh)
-	} else if m.records.Get(recordKey{kindAdvert, m.self}) != nil {
-		m.publish(now, kindAdvert, pack.Writer{0}, advertRefresh)
+	if len(own.ends) > 0 || m.records.Get(recordKey{kindAdvert, m.self}) != nil {
+		refresh := max(leastAdvertRefresh, advertRefreshPerTrunk*time.Duration(len(m.config.Layout.Trunks)))
+		m.publish(now, kindAdvert, m.writeAdvert(own), refresh)
 	}
-}
-
-func (m *Mesh) writeFar(w pack.Writer, far *Relay, part places) pack.Writer {
-	return m.roster.write(w.Uint32(uint32(far.ID)), far.Region, part)
-}
-
-// readFar returns a nil relay if it is not known.
-func (m *Mesh) readFar(r *pack.Reader) (*Relay, places) {
-	far, region := m.Relay(cluster.RelayID(r.Uint32())), -1
-	if far != nil {
-		region = far.Region
-	}
-	return far, m.roster.read(r, region)
 }
 
 func (m *Mesh) publish(now mono.Time, kind byte, body []byte, refresh time.Duration) {
@@ -172,15 +144,16 @@ func (m *Mesh) publish(now mono.Time, kind byte, body []byte, refresh time.Durat
 	m.store(now, key, &record{version: m.Version(now, last), body: body, at: now})
 }
 
-func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, r *pack.Reader) {
-	key, version := recordKey{kind, m.Relay(cluster.RelayID(r.Uint32()))}, r.Uint()
-	if !r.OK() || key.origin == nil || kind == kindStatus && key.origin.Region != m.self.Region {
+func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, message []byte) {
+	f, _ := tagged.Parse(message)
+	key, version := recordKey{kind, m.Relay(cluster.RelayID(f.Uint32(recordOrigin)))}, f.Uint(recordVersion)
+	if key.origin == nil || kind == kindStatus && key.origin.Region != m.self.Region {
 		return
 	}
 	// A record of this relay's own, from before a restart, is kept with no time, so it is outbid at once.
 	switch old := m.records.Get(key); {
 	case old == nil || version > old.version:
-		m.store(now, key, &record{version: version, body: slices.Clone(r.Rest()), via: from})
+		m.store(now, key, &record{version: version, body: slices.Clone(f.Bytes(recordBody)), via: from})
 		m.changed = m.changed || key.origin == m.self
 	case version == old.version && old.status.doubted && from.Relay == key.origin:
 		old.status.doubted, m.changed = false, true
@@ -192,32 +165,13 @@ func (m *Mesh) receiveRecord(now mono.Time, from *Peer, kind byte, r *pack.Reade
 
 // parse reads a record's body, and reports whether that is well formed.
 func (m *Mesh) parse(key recordKey, fresh *record) bool {
-	r := pack.NewReader(fresh.body)
-	region := key.origin.Region
+	f, ok := tagged.Parse(fresh.body)
 	if key.kind == kindStatus {
-		fresh.status = status{hears: m.roster.read(&r, region), draining: r.Bool()}
-		for range r.Count() {
-			far, part := m.readFar(&r)
-			fresh.status.crossings = append(fresh.status.crossings, crossing{far, part, 0, r.Bool(), r.Bool(), r.Bool(), claimant{part: m.roster.read(&r, region)}, r.Bool(), r.Uint(), false})
-		}
-		fresh.status.knows = fresh.status.hears | m.roster.read(&r, region)
-		for i := range fresh.status.crossings {
-			c := &fresh.status.crossings[i]
-			c.farReach, c.others.reach = reach(r.Uint()), reach(r.Uint())
-		}
-		for i := range fresh.status.crossings {
-			fresh.status.crossings[i].wide = r.Bool()
-		}
-		fresh.status.crossings = slices.DeleteFunc(fresh.status.crossings, func(c crossing) bool { return c.far == nil })
+		fresh.status = m.readStatus(key.origin.Region, &f)
 	} else {
-		for fresh.advert = (advert{part: m.roster.read(&r, region)}); len(r.Rest()) > 0; {
-			far, part := m.readFar(&r)
-			if end := (trunkEnd{far, part, time.Duration(uint32(r.Uint())) * time.Microsecond}); far != nil {
-				fresh.advert.ends = append(fresh.advert.ends, end)
-			}
-		}
+		fresh.advert = m.readAdvert(key.origin.Region, &f)
 	}
-	return r.OK()
+	return ok
 }
 
 func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
@@ -296,8 +250,8 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 			if told >= record.version {
 				continue
 			}
-			message := pack.Writer{key.kind}.Uint32(uint32(key.origin.ID)).Uint(record.version)
-			peer.Link.SendMessage(append(message, record.body...), link.Urgency(told < record.changed))
+			message := tagged.Writer{key.kind}.Uint32(recordOrigin, uint32(key.origin.ID)).Uint(recordVersion, record.version)
+			peer.Link.SendMessage(message.Bytes(recordBody, record.body), link.Urgency(told < record.changed))
 			peer.noteTold(record, record.version)
 		}
 	}

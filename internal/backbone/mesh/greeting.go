@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/link"
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/sys/mono"
 )
 
@@ -22,12 +22,29 @@ type greeting struct {
 	parting parting
 }
 
+// The fields of a greeting.
+const (
+	greetingPart tagged.Tag = iota + 1
+	greetingReach
+	greetingDraining
+	greetingKeep
+	greetingOffer
+	greetingUnheard
+	greetingYields
+	greetingOthersPart
+	greetingOthersReach
+	greetingSpurns
+	greetingParting
+)
+
 func (m *Mesh) sendGreeting(peer *Peer) {
-	mine := &peer.mine
-	w := m.roster.write(pack.Writer{kindGreeting}, m.self.Region, mine.part).Bool(mine.draining).Bool(mine.keep).Bool(mine.offer)
-	w = m.roster.write(w, peer.Region, mine.others.part).Bool(mine.spurns).Byte(byte(mine.parting))
-	w = w.Uint(uint64(mine.reach)).Uint(uint64(mine.others.reach)).Bool(mine.yields)
-	peer.Link.SendMessage(m.roster.write(w, m.self.Region, mine.unheard), link.Urgent)
+	g, here := &peer.mine, m.self.Region
+	peer.Link.SendMessage(tagged.Writer{kindGreeting}.
+		Bytes(greetingPart, m.roster.write(here, g.part)).Uint(greetingReach, uint64(g.reach)).
+		Bool(greetingDraining, g.draining).Bool(greetingKeep, g.keep).Bool(greetingOffer, g.offer).
+		Bytes(greetingUnheard, m.roster.write(here, g.unheard)).Bool(greetingYields, g.yields).
+		Bytes(greetingOthersPart, m.roster.write(peer.Region, g.others.part)).Uint(greetingOthersReach, uint64(g.others.reach)).
+		Bool(greetingSpurns, g.spurns).Uint(greetingParting, uint64(g.parting)), link.Urgent)
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
@@ -45,11 +62,16 @@ func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
 }
 
 func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
-	r := pack.NewReader(message)
-	theirs := greeting{claimant: claimant{part: m.roster.read(&r, peer.Region)}, draining: r.Bool(), keep: r.Bool(), offer: r.Bool()}
-	theirs.others.part, theirs.spurns = m.roster.read(&r, m.self.Region), r.Bool()
-	theirs.parting = parting(r.Byte())
-	theirs.reach, theirs.others.reach = reach(r.Uint()), reach(r.Uint())
-	theirs.yields, theirs.unheard = r.Bool(), m.roster.read(&r, peer.Region)
-	return theirs, r.OK()
+	f, ok := tagged.Parse(message)
+	return greeting{
+		claimant: claimant{m.roster.read(peer.Region, f.Bytes(greetingPart)), reach(f.Uint(greetingReach))},
+		draining: f.Bool(greetingDraining),
+		keep:     f.Bool(greetingKeep),
+		offer:    f.Bool(greetingOffer),
+		unheard:  m.roster.read(peer.Region, f.Bytes(greetingUnheard)),
+		yields:   f.Bool(greetingYields),
+		others:   claimant{m.roster.read(m.self.Region, f.Bytes(greetingOthersPart)), reach(f.Uint(greetingOthersReach))},
+		spurns:   f.Bool(greetingSpurns),
+		parting:  parting(f.Uint(greetingParting)),
+	}, ok
 }

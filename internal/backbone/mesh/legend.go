@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 )
 
@@ -24,32 +25,42 @@ type glossary struct {
 	places  [wire.MaxRelaysPerRegion]uint8 // this relay's own for one that is not known here
 }
 
+// The fields of a legend.
+const (
+	legendEpoch tagged.Tag = iota + 1
+	legendDigest
+	legendRegion // a list
+	legendRelays
+)
+
 func (m *Mesh) sendLegend(peer *Peer) {
-	w := pack.Writer{kindLegend}.Uint32(m.config.Layout.Epoch).Uint32(m.digest).Uint(uint64(len(m.roster.names)))
+	w := tagged.Writer{kindLegend}.Uint(legendEpoch, uint64(m.config.Layout.Epoch)).Uint32(legendDigest, m.digest)
 	for _, name := range m.roster.names {
-		w = w.Text(name)
+		w = w.Item(legendRegion, []byte(name))
 	}
+	var ids pack.Writer
 	if peer.trunk == nil {
 		for _, relay := range m.roster.byPlace[m.self.Region] {
 			var id cluster.RelayID
 			if relay != nil {
 				id = relay.ID
 			}
-			w = w.Uint32(uint32(id))
+			ids = ids.Uint32(uint32(id))
 		}
 	}
-	peer.Link.SendMessage(w, link.Urgent)
+	peer.Link.SendMessage(w.Bytes(legendRelays, ids), link.Urgent)
 }
 
-func (m *Mesh) receiveLegend(peer *Peer, r *pack.Reader) {
-	fresh := &legend{epoch: r.Uint32(), digest: r.Uint32()}
-	for range r.Count() {
-		fresh.regions = append(fresh.regions, r.Text())
+func (m *Mesh) receiveLegend(peer *Peer, message []byte) {
+	f, ok := tagged.Parse(message)
+	fresh := &legend{epoch: uint32(f.Uint(legendEpoch)), digest: f.Uint32(legendDigest)}
+	for name := range f.Items(legendRegion) {
+		fresh.regions = append(fresh.regions, string(name))
 	}
-	for r.OK() && len(r.Rest()) > 0 {
-		fresh.relays = append(fresh.relays, cluster.RelayID(r.Uint32()))
+	for ids := pack.NewReader(f.Bytes(legendRelays)); ids.More(); {
+		fresh.relays = append(fresh.relays, cluster.RelayID(ids.Uint32()))
 	}
-	if !r.OK() || len(fresh.regions) > wire.MaxRegions || len(fresh.relays) > wire.MaxRelaysPerRegion {
+	if !ok || len(fresh.regions) > wire.MaxRegions || len(fresh.relays) > wire.MaxRelaysPerRegion {
 		return
 	}
 	first := peer.legend == nil

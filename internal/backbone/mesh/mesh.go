@@ -72,7 +72,7 @@ type Mesh struct {
 	peers     []*Peer
 	farewells []farewell
 	byLinkID  map[uint16]*Peer
-	halves    map[cluster.RelayID]link.Half // ready for the next handshake
+	halves    map[cluster.RelayID]*link.Half // ready for the next handshake
 
 	records  ordered.Map[recordKey, *record]
 	numbered int    // the records that there have ever been
@@ -92,6 +92,7 @@ type Mesh struct {
 	fence      mono.Time // see Fence
 	minority   mono.Time // since when too few can, or zero
 	warned     mono.Time
+	foreign    map[cluster.RelayID]foreignHello
 	disagreeAt mono.Time // when to say that a neighbour has another file, or zero
 	unknown    bool      // see shunned
 
@@ -105,8 +106,9 @@ type Mesh struct {
 func New(now mono.Time, config Config, upper Upper) *Mesh {
 	m := &Mesh{
 		config: config, upper: upper,
-		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]link.Half{},
-		awake: now, lastSettle: now, fence: mono.Never, changed: true,
+		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]*link.Half{},
+		foreign: map[cluster.RelayID]foreignHello{},
+		awake:   now, lastSettle: now, fence: mono.Never, changed: true,
 	}
 	m.roster.load(config.Layout)
 	m.self = m.roster.byID[config.Self]
@@ -135,6 +137,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 	prefix, err := wire.ParsePrefix(packet)
 	switch {
 	case err != nil:
+		m.noteVersion(now, packet)
 		m.warn(now, packet, err)
 	case prefix.Type == wire.Hello:
 		m.receiveHello(now, packet)

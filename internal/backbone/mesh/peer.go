@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -12,7 +11,7 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// The first byte of a message says what it is.
+// The first byte of a message says what it is, and tagged fields follow. An unknown kind is ignored.
 const (
 	kindGreeting = iota
 	kindStatus
@@ -61,16 +60,11 @@ func (m *Mesh) peerOf(relay *Relay) *Peer {
 	return nil
 }
 
-func (m *Mesh) half(relay *Relay) link.Half {
-	half, ok := m.halves[relay.ID]
-	if !ok || m.byLinkID[half.LinkID] != nil {
-		binary.BigEndian.PutUint64(half.Nonce[:], m.config.Random.Uint64())
-		binary.BigEndian.PutUint64(half.Nonce[8:], m.config.Random.Uint64())
-		half.LinkID = uint16(m.config.Random.Uint64())
-		m.halves[relay.ID] = half
-		return m.half(relay)
+func (m *Mesh) half(relay *Relay) *link.Half {
+	for m.halves[relay.ID] == nil || m.byLinkID[m.halves[relay.ID].LinkID] != nil {
+		m.halves[relay.ID] = link.NewHalf(m.config.Random)
 	}
-	return half
+	return m.halves[relay.ID]
 }
 
 func (m *Mesh) dial(now mono.Time) {
@@ -189,9 +183,9 @@ func (h *handler) Message(now mono.Time, message []byte) {
 	case kind == kindGreeting && h.trunk != nil:
 		h.mesh.receiveGreeting(now, peer, r.Rest())
 	case kind == kindLegend:
-		h.mesh.receiveLegend(peer, &r)
+		h.mesh.receiveLegend(peer, r.Rest())
 	case kind == kindStatus || kind == kindAdvert:
-		h.mesh.receiveRecord(now, peer, kind, &r)
+		h.mesh.receiveRecord(now, peer, kind, r.Rest())
 	case kind >= FirstUpperKind && h.carrying:
 		h.mesh.upper.Message(now, peer, message)
 	}

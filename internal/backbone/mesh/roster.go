@@ -180,17 +180,17 @@ func (r *roster) each(region int, set places) iter.Seq[*Relay] {
 }
 
 // write names a set by ids, so that it means the same to a relay whose cluster file is older or newer.
-func (r *roster) write(w pack.Writer, region int, set places) pack.Writer {
-	w = w.Uint(uint64(set.count()))
+func (r *roster) write(region int, set places) []byte {
+	var ids pack.Writer
 	for relay := range r.each(region, set) {
-		w = w.Uint32(uint32(relay.ID))
+		ids = ids.Uint32(uint32(relay.ID))
 	}
-	return w
+	return ids
 }
 
 // read leaves out the relays that are not known to be in region.
-func (r *roster) read(from *pack.Reader, region int) (set places) {
-	for range from.Count() {
+func (r *roster) read(region int, ids []byte) (set places) {
+	for from := pack.NewReader(ids); from.More(); {
 		if relay := r.byID[cluster.RelayID(from.Uint32())]; relay != nil && relay.Region == region {
 			set |= relay.only()
 		}

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -43,4 +45,24 @@ func (m *Mesh) compareFiles(now mono.Time) {
 		return
 	}
 	m.disagreeAt = 0
+}
+
+// foreignHello is the last hello of another link version that named a relay as its sender.
+type foreignHello struct {
+	version int
+	at      mono.Time
+}
+
+func (m *Mesh) noteVersion(now mono.Time, packet []byte) {
+	if relay := m.Relay(link.ClaimedSender(packet)); relay != nil && wire.VersionOf(packet) != wire.Version {
+		m.foreign[relay.ID] = foreignHello{wire.VersionOf(packet), now}
+	}
+}
+
+// OtherVersion is the link version in which a relay has lately dialled this one in vain, or zero.
+func (m *Mesh) OtherVersion(now mono.Time, id cluster.RelayID) int {
+	if hello := m.foreign[id]; now.Sub(hello.at) < warnEvery && !m.Reachable(m.Relay(id)) {
+		return hello.version
+	}
+	return 0
 }

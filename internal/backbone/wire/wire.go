@@ -22,8 +22,11 @@ import (
 	"trunkline/protocol"
 )
 
-// Version is the link protocol's version.
-const Version = 3
+// Version is the link protocol's version. Messages have tagged fields, so an addition needs no new one.
+const Version = 4
+
+// VersionOf reads the version of a packet that is not empty.
+func VersionOf(packet []byte) int { return int(packet[0] >> 5) }
 
 // Sizes, in bytes.
 const (
@@ -95,8 +98,8 @@ func ParsePrefix(packet []byte) (Prefix, error) {
 	if len(packet) < PrefixSize+TagSize {
 		return Prefix{}, ErrShort
 	}
-	if packet[0]>>5 != Version {
-		return Prefix{}, versionError(packet[0] >> 5)
+	if VersionOf(packet) != Version {
+		return Prefix{}, versionError(VersionOf(packet))
 	}
 	return Prefix{
 		Type:    Type(packet[0] & 7),

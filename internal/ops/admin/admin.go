@@ -84,12 +84,14 @@ type question struct {
 }
 
 type answer struct {
-	Health      *inspect.Health    `json:"health,omitempty"`
-	Ways        []inspect.Way      `json:"ways,omitempty"`
-	Presences   []inspect.Presence `json:"presences,omitempty"`
-	Hops        []inspect.Hop      `json:"hops,omitempty"`
-	Attendees   []inspect.Attendee `json:"attendees,omitempty"`
-	Connections []Connection       `json:"connections,omitempty"`
+	Health *inspect.Health `json:"health,omitempty"`
+	Ways   []inspect.Way   `json:"ways,omitempty"`
+	// OtherVersions are the link versions of the relays that dial this one in vain.
+	OtherVersions map[string]int     `json:"other_versions,omitempty"`
+	Presences     []inspect.Presence `json:"presences,omitempty"`
+	Hops          []inspect.Hop      `json:"hops,omitempty"`
+	Attendees     []inspect.Attendee `json:"attendees,omitempty"`
+	Connections   []Connection       `json:"connections,omitempty"`
 
 	relay cluster.Relay
 }
@@ -150,7 +152,7 @@ func (s *Service) answerPeer(ctx context.Context, _ cluster.RelayID, text []byte
 func (s *Service) answer(ctx context.Context, q question) *answer {
 	a := new(answer)
 	if q.About&aboutHealth != 0 {
-		a.Health, a.Ways = new(s.health()), s.Backbone.Ways()
+		a.Health, a.Ways, a.OtherVersions = new(s.health()), s.Backbone.Ways(), s.Backbone.OtherVersions()
 	}
 	if q.About&aboutMeetings != 0 {
 		a.Presences = slices.DeleteFunc(s.Backbone.Presences(), func(p inspect.Presence) bool { return q.Meeting != "" && p.Meeting != q.Meeting })

@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
 )
@@ -14,6 +16,8 @@ type Relay struct {
 	Name   string `json:"name"`
 	Region string `json:"region"`
 	URL    string `json:"url"`
+	// LinkVersion is zero for one that was neither reached nor heard.
+	LinkVersion int `json:"link_version,omitempty"`
 	// Health is nil for one that was not reached.
 	Health *inspect.Health `json:"health,omitempty"`
 }
@@ -48,7 +52,10 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 	for i, member := range layout.Relays() {
 		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL}
 		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay.ID == member.ID }); found >= 0 {
-			relay.Health = answers[found].Health
+			relay.Health, relay.LinkVersion = answers[found].Health, wire.Version
+		}
+		for _, a := range answers {
+			relay.LinkVersion = cmp.Or(relay.LinkVersion, a.OtherVersions[member.Name])
 		}
 		status.Relays = append(status.Relays, relay)
 	}

@@ -178,6 +178,7 @@ components:
         name: {type: string}
         region: {type: string}
         url: {type: string}
+        link_version: {type: integer, description: "Of the protocol between relays. Absent for a relay that was neither reached nor heard"}
         health: {$ref: "#/components/schemas/Health"}
     Health:
       type: object

@@ -3,18 +3,37 @@ package admin
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/ops/inspect"
 )
 
 // Troubles says what keeps the cluster from being whole. Shedding is not among them: it is how a thin trunk works.
 func (s *Status) Troubles() (troubles []string) {
-	if len(s.Unreached) > 0 {
-		troubles = append(troubles, fmt.Sprintf("%s could not reach %s", s.AnsweredBy, strings.Join(s.Unreached, ", ")))
+	own, unreached, apart := 0, slices.Clone(s.Unreached), map[int][]string{}
+	for _, relay := range s.Relays {
+		if relay.Name == s.AnsweredBy {
+			own = relay.LinkVersion
+		} else if relay.apartByVersion() {
+			apart[relay.LinkVersion] = append(apart[relay.LinkVersion], relay.Name)
+			unreached = slices.DeleteFunc(unreached, func(name string) bool { return name == relay.Name })
+		}
+	}
+	for _, version := range slices.Sorted(maps.Keys(apart)) {
+		troubles = append(troubles, fmt.Sprintf("link version %d keeps %s apart from %s, which speaks %d: upgrade them to one release",
+			version, strings.Join(apart[version], ", "), s.AnsweredBy, own))
+	}
+	if len(unreached) > 0 {
+		trouble := fmt.Sprintf("%s could not reach %s", s.AnsweredBy, strings.Join(unreached, ", "))
+		if own != wire.Version {
+			trouble += fmt.Sprintf("; it does not speak link version %d, as relays of this release do", wire.Version)
+		}
+		troubles = append(troubles, trouble)
 	}
 	epochs, layouts := map[uint32]bool{}, map[string][]string{}
 	for _, relay := range s.Relays {
@@ -48,18 +67,23 @@ func (s *Status) Troubles() (troubles []string) {
 	return troubles
 }
 
+func (r Relay) apartByVersion() bool { return r.Health == nil && r.LinkVersion != 0 }
+
 // Table returns the status for a person to read.
 func (s *Status) Table() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 3, ' ', 0)
 	line := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) }
-	line("RELAY\tREGION\tSTATE\tATTENDEES\tSENDERS\tLOAD\tUP FOR\tEPOCH\tVERSION")
+	line("RELAY\tREGION\tSTATE\tATTENDEES\tSENDERS\tLOAD\tUP FOR\tEPOCH\tVERSION\tLINK")
 	for _, relay := range s.Relays {
-		if h := relay.Health; h == nil {
-			line("%s\t%s\tunreached\t-\t-\t-\t-\t-\t-", relay.Name, relay.Region)
-		} else {
-			line("%s\t%s\t%s\t%d\t%d\t%.0f%%\t%v\t%d\t%s", relay.Name, relay.Region, cmp.Or(h.Trouble, "ready"),
-				h.Attendees, h.Senders, 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version)
+		switch h := relay.Health; {
+		case relay.apartByVersion():
+			line("%s\t%s\tother link version\t-\t-\t-\t-\t-\t-\t%d", relay.Name, relay.Region, relay.LinkVersion)
+		case h == nil:
+			line("%s\t%s\tunreached\t-\t-\t-\t-\t-\t-\t-", relay.Name, relay.Region)
+		default:
+			line("%s\t%s\t%s\t%d\t%d\t%.0f%%\t%v\t%d\t%s\t%d", relay.Name, relay.Region, cmp.Or(h.Trouble, "ready"),
+				h.Attendees, h.Senders, 100*h.Load, time.Duration(h.Uptime)*time.Second, h.Epoch, h.Version, relay.LinkVersion)
 		}
 	}
 	if len(s.Trunks) > 0 {

@@ -1,0 +1,128 @@
+package cascade
+
+import (
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/tagged"
+	"trunkline/protocol"
+)
+
+// A message is one byte of its kind, and then tagged fields. Add kinds and fields at the ends of these lists only.
+const (
+	kindInterest = mesh.FirstUpperKind + iota
+	kindEntry
+	kindDemand
+	kindWithheld
+	kindNeed
+	kindCrossed
+	kindQuestion
+	kindAnswer
+)
+
+// Whatever is about one source begins with these fields.
+const (
+	keyMeeting tagged.Tag = iota + 1
+	keySource
+	afterKey
+)
+
+const (
+	interestMeeting tagged.Tag = iota + 1
+	interestRegions
+	interestWrites
+	interestSearched
+	interestAnswered
+	interestFound
+)
+
+const (
+	entryMeeting tagged.Tag = iota + 1
+	entryHome
+	entryVersion
+	entryTicksLeft
+	entryState
+	entryKindOf
+	entryFlooded
+	entryHeralded
+	entryClients
+	entryPinAt
+	entryPinSource
+	entrySource // a listing
+)
+
+const (
+	listingID tagged.Tag = iota + 1
+	listingIncarnation
+	listingKind
+	listingCodec
+	listingParticipant
+	listingName
+	listingFloorAt
+	listingAgeMs
+	listingRate  // one tag for each layer
+	listingVoice = listingRate + protocol.LayerCount
+)
+
+const (
+	voiceLoudness tagged.Tag = iota + 1
+	voiceCamera
+	voiceTimed
+	voiceTimestamp
+	voiceCameraTimestamp // one tag for each layer
+)
+
+const (
+	demandLayers = afterKey + iota
+	demandFloor
+	demandHome
+)
+
+const withheldLayers = afterKey
+
+const (
+	needIncarnation = afterKey + iota
+	needLayer
+	needRest
+	needAfter
+	needMissing
+)
+
+const (
+	crossedRegion tagged.Tag = iota + 1
+	crossedSource            // a list
+)
+
+const (
+	crossedIncarnation = afterKey + iota
+	crossedAfter                                            // one tag for each layer
+	crossedMissing     = crossedAfter + protocol.LayerCount // likewise
+)
+
+// A letter is a question or an answer.
+const (
+	letterTo = afterKey + iota
+	letterTicket
+	letterFrom
+	letterIncarnation
+	letterStanding // a list, by layer
+)
+
+const (
+	standingNewest tagged.Tag = iota + 1
+	standingSinceKeyframe
+	standingKeyframeAgeMs // zero without a keyframe
+)
+
+func writeKey(w tagged.Writer, key media.SourceKey) tagged.Writer {
+	return w.Uint(keyMeeting, uint64(key.Meeting)).Uint32(keySource, uint32(key.ID))
+}
+
+func readKey(f *tagged.Fields) media.SourceKey {
+	return media.SourceKey{Meeting: uint16(f.Uint(keyMeeting)), ID: protocol.SourceID(f.Uint32(keySource))}
+}
+
+func (s *source) message(kind byte) tagged.Writer { return writeKey(tagged.Writer{kind}, s.key) }
+
+func readLayers(f *tagged.Fields, tag tagged.Tag) media.LayerSet {
+	return media.LayerSet(f.Uint(tag)) & media.AllLayers
+}

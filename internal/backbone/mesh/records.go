@@ -1,0 +1,105 @@
+package mesh
+
+import (
+	"time"
+
+	"trunkline/internal/base/tagged"
+	"trunkline/internal/config/cluster"
+)
+
+// The fields of a flooded record. Its body is passed on as it came, with any fields that are not known here.
+const (
+	recordOrigin tagged.Tag = iota + 1
+	recordVersion
+	recordBody
+)
+
+// The fields of a status.
+const (
+	statusHears tagged.Tag = iota + 1
+	statusUnheard
+	statusDraining
+	statusCrossing // a list
+)
+
+// The fields of an advert.
+const (
+	advertPart tagged.Tag = iota + 1
+	advertEnd             // a list
+)
+
+// The fields of a crossing, and of a trunk's end.
+const (
+	farRelay tagged.Tag = iota + 1
+	farPart
+	farReach
+	farDraining
+	farOffered
+	farAccepted
+	farOthersPart
+	farOthersReach
+	farSpurned
+	farJoins
+	farWide
+	farDelay // in microseconds
+)
+
+func (m *Mesh) writeStatus(own status) []byte {
+	here := m.self.Region
+	w := tagged.Writer(nil).Bytes(statusHears, m.roster.write(here, own.hears)).
+		Bytes(statusUnheard, m.roster.write(here, m.roster.whole(here)&^own.hears&^m.self.only())).Bool(statusDraining, own.draining)
+	for _, c := range own.crossings {
+		w = w.Item(statusCrossing, m.writeFar(c.far, c.farPart).Uint(farReach, uint64(c.farReach)).
+			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
+			Bytes(farOthersPart, m.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
+			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide))
+	}
+	return w
+}
+
+func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
+	read := status{hears: m.roster.read(region, f.Bytes(statusHears)), draining: f.Bool(statusDraining)}
+	read.knows = read.hears | m.roster.read(region, f.Bytes(statusUnheard))
+	for c := range f.Messages(statusCrossing) {
+		if far, part := m.readFar(&c); far != nil {
+			read.crossings = append(read.crossings, crossing{
+				far: far, farPart: part, farReach: reach(c.Uint(farReach)),
+				farDraining: c.Bool(farDraining), offered: c.Bool(farOffered), accepted: c.Bool(farAccepted),
+				others:  claimant{m.roster.read(region, c.Bytes(farOthersPart)), reach(c.Uint(farOthersReach))},
+				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide),
+			})
+		}
+	}
+	return read
+}
+
+func (m *Mesh) writeAdvert(own advert) []byte {
+	w := tagged.Writer(nil).Bytes(advertPart, m.roster.write(m.self.Region, own.part))
+	for _, end := range own.ends {
+		w = w.Item(advertEnd, m.writeFar(end.far, end.farPart).Uint(farDelay, uint64(end.delay/time.Microsecond)))
+	}
+	return w
+}
+
+func (m *Mesh) readAdvert(region int, f *tagged.Fields) advert {
+	read := advert{part: m.roster.read(region, f.Bytes(advertPart))}
+	for end := range f.Messages(advertEnd) {
+		if far, part := m.readFar(&end); far != nil {
+			read.ends = append(read.ends, trunkEnd{far, part, time.Duration(uint32(end.Uint(farDelay))) * time.Microsecond})
+		}
+	}
+	return read
+}
+
+func (m *Mesh) writeFar(far *Relay, part places) tagged.Writer {
+	return tagged.Writer(nil).Uint32(farRelay, uint32(far.ID)).Bytes(farPart, m.roster.write(far.Region, part))
+}
+
+// readFar returns a nil relay if it is not known.
+func (m *Mesh) readFar(f *tagged.Fields) (*Relay, places) {
+	far := m.Relay(cluster.RelayID(f.Uint32(farRelay)))
+	if far == nil {
+		return nil, 0
+	}
+	return far, m.roster.read(far.Region, f.Bytes(farPart))
+}
