@@ -21,7 +21,7 @@ type gate struct {
 	after media.Seq // the wanted keyframe begins beyond this
 
 	key   media.Seq // the newest keyframe
-	keyAt mono.Time
+	keyAt mono.Time // when a packet of it last came
 }
 
 // shut keeps the gate closed for one interval, because another relay may just have asked.

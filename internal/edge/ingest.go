@@ -230,7 +230,11 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 		c.wakeSender(now)
 	}
 	if header.Key {
+		u.losses.forgetBefore(u.gate.key) // the one before this, which may yet turn out broken
 		u.gate.keyframe(now, header.Seq)
+	}
+	if u.startKey && header.Timestamp == u.startTimestamp {
+		u.gate.keyAt = now
 	}
 	u.meter.add(now, bytes, u.startKey && !info.Whole)
 	u.heardAt, u.framesThen = now, t.frames

@@ -89,6 +89,11 @@ func (l *losses) awaitBefore(now mono.Time, seq media.Seq) bool {
 	return true
 }
 
+// forgetBefore stops waiting for packets that a keyframe has made needless.
+func (l *losses) forgetBefore(seq media.Seq) {
+	l.missing = slices.DeleteFunc(l.missing, func(m missing) bool { return m.seq < seq })
+}
+
 func (l *losses) found(now mono.Time, seq media.Seq) bool {
 	i := slices.IndexFunc(l.missing, func(m missing) bool { return m.seq == seq })
 	if i < 0 {
@@ -102,9 +107,10 @@ func (l *losses) found(now mono.Time, seq media.Seq) bool {
 	return true
 }
 
-// due appends the numbers to ask for now, and returns when to call again.
-func (l *losses) due(now mono.Time, numbers []uint16) ([]uint16, mono.Time) {
-	l.missing = slices.DeleteFunc(l.missing, func(m missing) bool { return now.Sub(m.since) > missingSpan })
+// due appends the numbers to ask for now, and returns when to call again. A resend may be queued behind
+// a keyframe on the sender's line, so the wait counts from keyAt, when a packet of one last came.
+func (l *losses) due(now, keyAt mono.Time, numbers []uint16) ([]uint16, mono.Time) {
+	l.missing = slices.DeleteFunc(l.missing, func(m missing) bool { return now.Sub(max(m.since, keyAt)) > missingSpan })
 	next := mono.Never
 	for i := range l.missing {
 		m := &l.missing[i]

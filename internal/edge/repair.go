@@ -126,7 +126,8 @@ func (c *Client) hasRTX(s *slot, format media.Codec) bool {
 
 // requestKeyframe answers a PLI or FIR. The slot plays on, in case the client can still use it.
 func (c *Client) requestKeyframe(now mono.Time, s *slot) {
-	if s.playing != noLayer && !s.keyWanted && now.Sub(s.keyAt) > keyInFlight {
+	sending := s.frame != nil && s.frame.Key()
+	if s.playing != noLayer && !s.keyWanted && !sending && now.Sub(s.keyAt) > keyInFlight {
 		s.keyWanted, s.keyGranted = true, false
 		c.wake(now)
 	}

@@ -55,7 +55,7 @@ func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
 		c.link.SendRTCP(feedback.AppendPLI(c.link.Buffer(), relaySSRC, u.SSRC))
 	}
 	var space [maxMissing]uint16
-	due, next := u.losses.due(now, space[:0])
+	due, next := u.losses.due(now, u.gate.keyAt, space[:0])
 	allowed := 0
 	for allowed < len(due) && c.sender.nacks.take(now, nackCost, nackBurst) {
 		allowed++

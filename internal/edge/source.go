@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -103,10 +104,12 @@ func (src *source) reviewViewers(now mono.Time) {
 	}
 }
 
-// dropStale lets go of a cache that no frame has renewed, since it would pin its packets for ever.
+// dropStale lets go of a cache that no frame has renewed and no slot has yet to play, since it would pin its packets for ever.
 func (src *source) dropStale(now mono.Time) {
-	for i := range src.streams {
-		if st := &src.streams[i]; len(st.recent) > 0 && now.Sub(st.recent[len(st.recent)-1].Ready) > feed.CacheSpan {
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		st := &src.streams[layer]
+		behind := func(s seat) bool { return s.slot.playing == layer && s.slot.frame != nil }
+		if len(st.recent) > 0 && now.Sub(st.recent[len(st.recent)-1].Ready) > feed.CacheSpan && !slices.ContainsFunc(src.seats, behind) {
 			st.recent = nil
 		}
 	}

@@ -59,6 +59,7 @@ type relay struct {
 	floor   protocol.SourceID
 	pinned  bool
 	sound   []*media.Frame
+	recent  []*media.Frame // in the last Frames
 	count   int
 	vouched []feed.Vouched
 	frames  [protocol.LayerCount][]*media.Frame
@@ -201,7 +202,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.key[e.Layer] = true
 	case *feed.Frames:
 		frame, before := e.Recent[len(e.Recent)-1], r.frames[e.Layer]
-		if frame.Packets[0].Kind == media.Microphone {
+		if r.recent = e.Recent; frame.Packets[0].Kind == media.Microphone {
 			r.sound = append(r.sound, frame)
 		}
 		if e.Source.ID == 1 && !r.world.misled {

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
 	"trunkline/internal/base/window"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -17,6 +18,9 @@ const (
 	// repairWait is how long a missing packet holds a stream up before a keyframe is asked for as
 	// well. It covers two tries on a long trunk.
 	repairWait = 400 * time.Millisecond
+	// A frame may take as long as it would at slowestLine to reach a viewer, and at most longestFrame on any line.
+	slowestLine  = 200 * units.Kbps
+	longestFrame = 30 * time.Second
 )
 
 // stream is one layer of one incarnation. Its cache is at once the record of what has been seen
@@ -27,6 +31,9 @@ type stream struct {
 	newest   media.Seq
 	newestAt mono.Time
 	keyframe media.Seq // where the newest one starts
+	// keyframeAt is when a packet of that last came. A large one takes seconds on a sender's line.
+	keyframeAt    mono.Time
+	keyframeBytes int // of the last that was whole
 
 	next      media.Seq // where the next frame starts; zero before the first keyframe
 	recent    []*media.Frame
@@ -69,30 +76,60 @@ func (st *stream) add(arrival cached) *cached {
 	}
 	c := st.cache.Cover(int64(seq))
 	*c = arrival
+	if key := st.at(st.keyframe); key != nil && key.Timestamp == c.Timestamp && !isPadding(c.Packet) {
+		st.keyframeAt = c.at
+	}
 	return c
 }
 
+// expire lets go of each frame's packets together, once the latest of them is old.
 func (st *stream) expire(now mono.Time) {
 	for seq := st.cache.First(); seq < st.cache.End(); seq++ {
 		c := st.cache.At(seq)
 		if c.Packet == nil {
 			continue
 		}
-		if now.Sub(c.at) <= feed.CacheSpan {
+		last, at := st.latestOfFrame(c)
+		if now.Sub(at) <= feed.CacheSpan && now.Sub(c.at) <= longestFrame {
 			break
 		}
-		st.forgot = c.Seq
+		st.forgot, seq = last, int64(last)
 		st.cache.DropBefore(seq + 1)
 	}
 	if st.cache.Len() == 0 {
 		st.cache = window.Window[cached]{}
 	}
-	for len(st.recent) > 0 && now.Sub(st.recent[0].Ready) > feed.FrameSpan {
-		st.recent = st.recent[1:]
+	st.expireFrames(now)
+}
+
+// latestOfFrame returns the highest Seq that has come of the frame that first is in, and when its latest packet came.
+func (st *stream) latestOfFrame(first *cached) (last media.Seq, at mono.Time) {
+	last, at = first.Seq, first.at
+	for seq, ended := last+1, first.Last || isPadding(first.Packet); !ended && int64(seq) < st.cache.End(); seq++ {
+		if c := st.at(seq); c != nil && !isPadding(c.Packet) {
+			if c.Timestamp != first.Timestamp {
+				break
+			}
+			last, at, ended = seq, max(at, c.at), c.Last
+		}
 	}
-	if len(st.recent) == 0 {
-		st.recent = nil
+	return last, at
+}
+
+// expireFrames keeps the frames of the last FrameSpan, or as many bytes as the last keyframe had. No more than
+// that comes while the keyframe crosses a viewer's line, if the line can carry the stream at all.
+func (st *stream) expireFrames(now mono.Time) {
+	later, longest := 0, min(slowestLine.Time(st.keyframeBytes), longestFrame)
+	for _, frame := range st.recent {
+		later += frame.Bytes
 	}
+	for ; len(st.recent) > 0; st.recent = st.recent[1:] {
+		later -= st.recent[0].Bytes
+		if age := now.Sub(st.recent[0].Ready); age <= feed.FrameSpan || age <= longest && later < st.keyframeBytes {
+			return
+		}
+	}
+	st.recent = nil
 }
 
 // stuck reports whether one missing packet has held the frames up for repairWait.
@@ -107,7 +144,7 @@ func (st *stream) stuck(now mono.Time) bool {
 	if hole != st.hole {
 		st.hole, st.holeSince = hole, now
 	}
-	return hole != 0 && now.Sub(st.holeSince) >= repairWait-tick
+	return hole != 0 && now.Sub(max(st.holeSince, st.keyframeAt)) >= repairWait-tick
 }
 
 func (s *source) frames(layer protocol.Layer) *feed.Frames {
@@ -140,6 +177,9 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 			if packet := st.at(seq).Packet; !isPadding(packet) {
 				frame.Packets, frame.Bytes = append(frame.Packets, packet), frame.Bytes+len(packet.Payload)
 			}
+		}
+		if frame.Key() {
+			st.keyframeBytes = frame.Bytes
 		}
 		st.next, st.previous, st.recent = end, frame.LastSeq(), append(st.recent, frame)
 		n.tell(s.entry.meeting, s.frames(layer))

@@ -136,7 +136,8 @@ type Frames struct {
 	Source      media.SourceKey
 	Incarnation uint32
 	Layer       protocol.Layer
-	// Recent is the relay's cache of the stream, oldest first: the frames of the last FrameSpan.
+	// Recent is the relay's cache of the stream, oldest first: the frames of the last FrameSpan,
+	// and more after a large keyframe.
 	// Each is a keyframe or follows the one before it; the first may be neither.
 	// A microphone has no cache: Recent is one frame of one packet, which holds a media.Sound.
 	Recent []*media.Frame
