@@ -72,7 +72,7 @@ func (n *Node) wantKeyframe(now mono.Time, request feed.WantKeyframe) {
 // needKeyframe asks on behalf of the taps, unless a keyframe that will do has just come or begun to.
 func (n *Node) needKeyframe(now mono.Time, s *source, layer protocol.Layer, after media.Seq) {
 	st := &s.streams[layer]
-	if key := st.at(st.keyframe); key != nil && key.Seq > after && now.Sub(key.at) < repairWait {
+	if key := st.at(st.keyframe); key != nil && key.Seq > after && now.Sub(st.keyframeAt) < repairWait {
 		return
 	}
 	st.askKeyframe(after)
