@@ -80,7 +80,7 @@ func (s *Store) Submit(meeting string, request *protocol.Message, done func(erro
 			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
 			return
 		}
-		s.ledger.Rule(now, question, yes, func(refused error) { s.calls = append(s.calls, func() { done(refused) }) })
+		s.ledger.Rule(now, question, yes, request.Name, func(refused error) { s.calls = append(s.calls, func() { done(refused) }) })
 	})
 	return err
 }
@@ -90,6 +90,8 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 	switch {
 	case meeting == "" || len(meeting) > ledger.MaxText:
 		return q, false, fmt.Errorf("a meeting's name has 1 to %d bytes", ledger.MaxText)
+	case len(request.Name) > ledger.MaxText:
+		return q, false, fmt.Errorf("a participant's name has at most %d bytes", ledger.MaxText)
 	case request.Type == protocol.EndMeeting:
 		return ledger.Question{Meeting: meeting, Topic: ledger.Ended}, true, nil
 	case q.Participant == "" || len(q.Participant) > ledger.MaxText:

@@ -78,9 +78,9 @@ func Open(config Config) (*Store, error) {
 		s.logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
 	}
 	date := func(mono.Time) ledger.Date { return ledger.DateOf(time.Now()) }
-	s.ledger, err = ledger.New(mono.Now(), ledger.Config{
+	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Date: date,
-		Send: config.SendRulings, Save: s.keeper.Save,
+		Send: config.SendRulings, Save: s.keeper.Save, Past: pastOf(contents),
 		Changed: func(r ledger.Ruling) { s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) }) },
 	}, contents.Frames)
 	if err != nil {
@@ -94,6 +94,16 @@ func Open(config Config) (*Store, error) {
 	})
 	s.keeper.Start()
 	return s, nil
+}
+
+func pastOf(log disklog.Contents) ledger.Past {
+	switch {
+	case log.Corrupt || log.Copied:
+		return ledger.Lost
+	case len(log.Frames) == 0:
+		return ledger.Blank
+	}
+	return ledger.Kept
 }
 
 // Reload takes a changed layout.
@@ -110,8 +120,8 @@ func (s *Store) tell(call func(Watcher)) {
 	}
 }
 
-// Current is closed once the relay has caught up with the others after its start, or has given up
-// waiting for them. Admit nobody before that.
+// Current is closed once the relay has caught up with the others after its start, however long that takes.
+// Admit nobody before that.
 func (s *Store) Current() <-chan struct{} { return s.current }
 
 // HandleRulings takes what another relay gave to SendRulings. It does not keep payload.

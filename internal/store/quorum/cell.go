@@ -63,9 +63,12 @@ func (c *Cell) has(relay cluster.RelayID) bool { return slices.Contains(c.Member
 
 func (c *Cell) majority() int { return int(c.size)/2 + 1 }
 
+// Witnesses is how many members it takes to include one of every majority.
+func (c *Cell) Witnesses() int { return int(c.size) - c.majority() + 1 }
+
 // mergeSources is how many others a restarted member must hear out: enough to include one more
 // member of every majority that it was part of.
-func (c *Cell) mergeSources() int { return min(int(c.size)-c.majority()+1, int(c.size)-1) }
+func (c *Cell) mergeSources() int { return min(c.Witnesses(), int(c.size)-1) }
 
 // Append appends c to w.
 func (c *Cell) Append(w pack.Writer) pack.Writer {

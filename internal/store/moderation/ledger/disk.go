@@ -39,10 +39,34 @@ func (d *disk) owe(r receipt) {
 	}
 }
 
+// appendSaved writes a ruling for the log. Format 1 has no field for a name, so that follows as a ruling of
+// its own that decides nothing: an ending, which has no participant, with the name in that place.
+func appendSaved(w pack.Writer, r *Ruling) pack.Writer {
+	w = r.append(w)
+	if r.Name == "" {
+		return w
+	}
+	return (&Ruling{Question: Question{Meeting: r.Meeting, Participant: r.Name, Topic: Ended}, At: r.At}).append(w)
+}
+
+func readCommit(data []byte) (rulings []Ruling, err error) {
+	r := pack.NewReader(data)
+	for r.More() {
+		ruling, last := readRuling(&r), len(rulings)-1
+		switch {
+		case ruling.Topic != Ended || ruling.Participant == "":
+			rulings = append(rulings, ruling)
+		case last >= 0 && rulings[last].Meeting == ruling.Meeting && rulings[last].At == ruling.At:
+			rulings[last].Name = ruling.Participant
+		}
+	}
+	return rulings, r.Err()
+}
+
 func (n *Node) commit(now mono.Time) mono.Time {
 	d := &n.disk
 	switch {
-	case d.busy || len(d.unsaved)+len(d.owed) == 0:
+	case d.busy || !n.Current() || len(d.unsaved)+len(d.owed) == 0:
 		return mono.Never
 	case now < d.retryAt:
 		return d.retryAt
@@ -52,7 +76,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	if commit.Snapshot {
 		commit.Data = nil
 		for _, l := range n.book.lines {
-			commit.Data = l.append(commit.Data)
+			commit.Data = appendSaved(commit.Data, &l.Ruling)
 		}
 		d.room = len(commit.Data) + rewriteSlack
 	} else if len(commit.Data) == 0 {
@@ -80,7 +104,7 @@ func (n *Node) Saved(now mono.Time, err error) {
 		if r.to == n.config.Self {
 			n.onHave(r.to, r.hash)
 		} else {
-			n.config.Send(r.to, pack.Writer{kindHave}.Uint64(r.hash))
+			n.send(r.to, message{kind: kindHave, hash: r.hash})
 		}
 	}
 }

@@ -42,6 +42,7 @@ type relay struct {
 	node       *Node // nil while it is down
 	disk       [][]byte
 	cut, full  bool
+	copied     bool // its disk is a backup
 	clockAhead Date
 }
 
@@ -50,7 +51,7 @@ func newWorld(t *testing.T, seed uint64, regions, size int) *world {
 	for region := range regions {
 		w.layout.Regions = append(w.layout.Regions, cluster.Region{})
 		for range size {
-			member := cluster.Relay{ID: cluster.RelayID(len(w.relays) + 1), Region: region}
+			member := cluster.Relay{ID: cluster.RelayID(len(w.relays) + 1), Name: fmt.Sprint("relay-", len(w.relays)), Region: region}
 			w.layout.Regions[region].Relays, w.relays = append(w.layout.Regions[region].Relays, member), append(w.relays, &relay{Relay: member})
 		}
 		if region > 0 {
@@ -65,7 +66,14 @@ func newWorld(t *testing.T, seed uint64, regions, size int) *world {
 
 func (w *world) start(r *relay) {
 	var node *Node
-	node, err := New(w.now, Config{
+	past := Kept
+	if r.copied {
+		past = Lost
+	} else if len(r.disk) == 0 {
+		past = Blank
+	}
+	node, err := New(Config{
+		Past:   past,
 		Layout: w.layout, Self: r.ID, Random: w.random, Changed: func(Ruling) {},
 		Date: func(now mono.Time) Date { return someDay + r.clockAhead + Date(time.Duration(now).Milliseconds()) },
 		Send: func(to cluster.RelayID, packet []byte) { w.send(r, w.relays[to-1], packet) },
@@ -77,7 +85,7 @@ func (w *world) start(r *relay) {
 					node.Saved(w.now, errors.New("the disk is full"))
 				default:
 					if commit.Snapshot {
-						r.disk = nil
+						r.disk, r.copied = nil, false
 					}
 					r.disk = append(r.disk, commit.Data)
 					node.Saved(w.now, nil)
@@ -153,7 +161,7 @@ func removal(who any) Question { return Question{"all-hands", fmt.Sprint(who), R
 func (w *world) rule(r *relay, question Question, yes bool) (outcome error) {
 	w.t.Helper()
 	answered := false
-	r.node.Rule(w.now, question, yes, func(err error) { answered, outcome = true, err })
+	r.node.Rule(w.now, question, yes, "", func(err error) { answered, outcome = true, err })
 	if w.until(quorum.Timeout+2*quickRepeat, func() bool { return answered }) < 0 {
 		w.t.Fatal("a ruling had no answer")
 	}
@@ -178,14 +186,19 @@ func TestAnAcknowledgedRulingIsEverywhereInReach(t *testing.T) {
 		if err := w.rule(w.relays[0], removal(i), true); err != nil || !w.allSay(removal(i), true)() {
 			t.Errorf("acknowledged with %v, and not on every relay", err)
 		}
+		if got := w.relays[0].node.Unreached(removal(i)); len(got) != i || i == 1 && got[0] != absent.Name {
+			t.Errorf("with %d out of reach, the host is told of %v", i, got)
+		}
 		t.Logf("acknowledged with %d out of reach: %v", i, w.now.Sub(began))
 	}
 	w.relays[30].cut = false
 	w.within(time.Second, "reaching a relay that is back", w.allSay(removal(1), true))
+	w.within(2*time.Second, "knowing that", func() bool { return w.relays[0].node.Unreached(removal(1)) == nil })
 }
 
 func TestARulingOutlivesItsIssuer(t *testing.T) {
 	w := newWorld(t, 2, 4, 12)
+	w.within(time.Second, "the first start", w.allCurrent)
 	for _, r := range w.relays[12:] {
 		r.cut = true
 	}
@@ -216,7 +229,7 @@ func TestAnEmptyDiskIsFilledBeforeItsRelayIsCurrent(t *testing.T) {
 	w := newWorld(t, 4, 1, 3)
 	for i := range count {
 		for _, r := range w.relays[1:] {
-			r.node.learn(Ruling{removal(i), true, someDay + Date(i/7)})
+			r.node.learn(Ruling{Question: removal(i), Yes: true, At: someDay + Date(i/7)})
 		}
 	}
 	w.start(w.relays[0])
@@ -224,9 +237,6 @@ func TestAnEmptyDiskIsFilledBeforeItsRelayIsCurrent(t *testing.T) {
 	if got := len(w.relays[0].node.book.lines); got != count {
 		t.Errorf("current with %d rulings of %d", got, count)
 	}
-	w.relays[0].cut = true
-	w.start(w.relays[0])
-	w.within(startPatience+2*step, "starting with nobody in reach", w.relays[0].node.Current)
 }
 
 func TestALaterRulingWinsWhateverTheClocks(t *testing.T) {
@@ -278,8 +288,9 @@ func TestNoAcknowledgedRulingIsLost(t *testing.T) {
 }
 
 func FuzzReceive(f *testing.F) {
-	f.Add([]byte((&Ruling{removal("ada"), true, someDay}).append([]byte{kindPush})))
-	f.Add(append([]byte{kindPull}, make([]byte, 25)...))
+	for _, golden := range goldens {
+		f.Add(golden.message.encode())
+	}
 	f.Fuzz(func(t *testing.T, packet []byte) {
 		w := newWorld(t, 0, 1, 2)
 		_ = w.relays[0].node.Receive(w.now, 2, packet)

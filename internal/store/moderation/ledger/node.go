@@ -9,9 +9,9 @@ package ledger
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
-	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
@@ -19,14 +19,6 @@ import (
 
 // Retention is how long a ruling is kept. It is forgotten at the midnight after, so that books stay alike.
 const Retention = 90 * 24 * time.Hour
-
-// The first byte of a datagram.
-const (
-	kindPush byte = iota // ruling
-	kindHave             // hash: that ruling, or a later one, is on my disk
-	kindPull             // nonce, position, digest: what do you have before it, if that differs from mine?
-	kindPage             // nonce, last, current, rulings, newest first
-)
 
 // Config connects a Node to the world. Its functions must not call the Node, and own what they are given.
 type Config struct {
@@ -38,8 +30,10 @@ type Config struct {
 	Send func(to cluster.RelayID, packet []byte)
 	// Save starts a commit. There is no other until Node.Saved reports on it.
 	Save func(quorum.Commit)
-	// Changed tells of each ruling that is news.
+	// Changed tells of each ruling that is news, and again when one that was Unreached is so no longer.
 	Changed func(Ruling)
+	// Past is Lost, Blank or Kept, by what was found on the disk.
+	Past Past
 }
 
 // Node is one relay's part. After any call but Lookup, call Poll.
@@ -48,7 +42,7 @@ type Node struct {
 	book   book
 	disk   disk
 	cell   quorum.Cell
-	others []cluster.RelayID
+	others []cluster.RelayID // the nearest first
 	near   []cluster.RelayID // the others of this region
 
 	pushes []*push
@@ -59,23 +53,23 @@ type Node struct {
 }
 
 // New starts a node from the Data of the commits on its disk, oldest first.
-func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
+func New(config Config, saved [][]byte) (*Node, error) {
 	n := &Node{config: config, book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}}
-	self, found := config.Layout.Find(config.Self)
-	if !found {
+	if _, found := config.Layout.Find(config.Self); !found {
 		return nil, errors.New("this relay is not in the cluster")
 	}
 	n.Reload(config.Layout)
 	for _, data := range saved {
-		for r := pack.NewReader(data); r.More(); {
-			ruling := readRuling(&r)
-			if !r.OK() {
-				return nil, r.Err()
-			}
+		rulings, err := readCommit(data)
+		if err != nil {
+			return nil, err
+		}
+		for _, ruling := range rulings {
 			n.book.add(ruling)
 		}
 	}
-	n.catchUp(now, self.Region)
+	n.start = catchUp{past: config.Past, heard: map[cluster.RelayID]Past{}}
+	n.hear(config.Self, config.Past)
 	return n, nil
 }
 
@@ -84,14 +78,29 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 func (n *Node) Reload(layout *cluster.Layout) {
 	n.config.Layout, n.cell, n.others, n.near = layout, quorum.CellOf(layout, n.config.Self), nil, nil
 	self, _ := layout.Find(n.config.Self)
-	for _, relay := range layout.Relays() {
-		if relay.ID == self.ID {
-			continue
-		}
-		if n.others = append(n.others, relay.ID); relay.Region == self.Region {
-			n.near = append(n.near, relay.ID)
+	for _, region := range layout.Nearest(self.Region) {
+		for _, relay := range layout.Regions[region].Relays {
+			if relay.ID == self.ID {
+				continue
+			}
+			n.others = append(n.others, relay.ID)
+			if region == self.Region {
+				n.near = append(n.near, relay.ID)
+			}
 		}
 	}
+}
+
+// Rulings returns those that stand in a meeting, oldest first.
+func (n *Node) Rulings(meeting string) []Ruling {
+	rulings := make([]Ruling, 0, n.book.perMeeting[meeting])
+	for i := len(n.book.lines) - 1; len(rulings) < n.book.perMeeting[meeting]; i-- {
+		if l := n.book.lines[i]; l.Meeting == meeting {
+			rulings = append(rulings, l.Ruling)
+		}
+	}
+	slices.Reverse(rulings)
+	return rulings
 }
 
 // Lookup returns the ruling that stands on a question. Its At is zero if there is none.
@@ -102,36 +111,32 @@ func (n *Node) Lookup(question Question) Ruling {
 	return Ruling{Question: question}
 }
 
-func (n *Node) learn(ruling Ruling) bool {
-	if !n.book.add(ruling) {
-		return false
+func (n *Node) learn(ruling Ruling) {
+	if n.book.add(ruling) {
+		n.disk.unsaved = appendSaved(n.disk.unsaved, &ruling)
+		n.config.Changed(ruling)
 	}
-	n.disk.unsaved = ruling.append(n.disk.unsaved)
-	n.config.Changed(ruling)
-	return true
 }
+
+func (n *Node) send(to cluster.RelayID, m message) { n.config.Send(to, m.encode()) }
 
 // Receive handles a datagram from another relay. It does not keep packet.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
-	r := pack.NewReader(packet)
-	switch r.Byte() {
+	m, err := decode(packet)
+	switch m.kind {
 	case kindPush:
-		if ruling := readRuling(&r); r.OK() {
+		for _, ruling := range m.rulings {
 			n.learn(ruling)
 			n.disk.owe(receipt{from, ruling.position().hash})
 		}
 	case kindHave:
-		if hash := r.Uint64(); r.OK() {
-			n.onHave(from, hash)
-		}
+		n.onHave(from, m.hash)
 	case kindPull:
-		n.onPull(from, &r)
+		n.onPull(from, &m)
 	case kindPage:
-		n.onPage(now, from, &r)
-	default:
-		r.Fail()
+		n.onPage(now, from, &m)
 	}
-	return r.Err()
+	return err
 }
 
 // Poll sends and saves what is due, and returns when to call it again.
@@ -141,5 +146,5 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		n.book.forgetBefore(max(n.config.Date(now)/day*day, kept) - kept)
 		n.gossip(now)
 	}
-	return min(n.commit(now), n.drivePushes(now), n.drivePulls(now), n.gossipAt)
+	return min(n.commit(now), n.drivePushes(now), n.askAround(now), n.drivePulls(now), n.gossipAt)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
@@ -15,14 +14,11 @@ const (
 	// farGossips of each region also compare with any relay, so that a trunk's load does not grow with its regions.
 	gossipInterval = time.Second
 	farGossips     = 4
-	// A starting relay asks startSources relays of its region and one from each of as many near
-	// regions, every startRetry, since its links are only coming up. It holds joins back for at most
-	// startPatience after the last news.
-	startSources  = 3
-	startRetry    = 50 * time.Millisecond
-	startPatience = time.Second
-	startSpan     = 10 * time.Second
-	pullRetry     = 400 * time.Millisecond
+	pullRetry      = 400 * time.Millisecond
+	// pullPatience ends a pull that gets no page. It is above any round trip that a link survives.
+	pullPatience = 10 * time.Second
+	// pageRoom is what a page's rulings may take.
+	pageRoom = quorum.MaxPacket - 16
 )
 
 // pull walks another relay's book from the newest ruling back, until what is left is the same in both.
@@ -31,35 +27,9 @@ type pull struct {
 	from     cluster.RelayID
 	nonce    uint64
 	before   position
-	starting bool
+	past     Past // of the other's book, when the walk began
 	sendAt   mono.Time
 	giveUpAt mono.Time
-}
-
-// catchUp is the state of a relay that has started, and does not trust its disk.
-type catchUp struct {
-	over    bool
-	pending int
-	until   mono.Time
-}
-
-// Current reports whether the relay has caught up since it started, or has waited long enough.
-func (n *Node) Current() bool { return n.start.over }
-
-func (n *Node) catchUp(now mono.Time, home int) {
-	var sources []cluster.RelayID
-	for _, i := range n.config.Random.Perm(len(n.near))[:min(len(n.near), startSources)] {
-		sources = append(sources, n.near[i])
-	}
-	regions := n.config.Layout.Nearest(home)[1:]
-	for _, region := range regions[:min(len(regions), startSources)] {
-		relays := n.config.Layout.Regions[region].Relays
-		sources = append(sources, relays[n.config.Random.IntN(len(relays))].ID)
-	}
-	for _, source := range sources {
-		n.pulls = append(n.pulls, &pull{from: source, nonce: n.config.Random.Uint64(), before: pastTheEnd, starting: true, giveUpAt: now.Add(startSpan)})
-	}
-	n.start = catchUp{over: len(sources) == 0, pending: len(sources), until: now.Add(startPatience)}
 }
 
 func (n *Node) gossip(now mono.Time) {
@@ -69,17 +39,31 @@ func (n *Node) gossip(now mono.Time) {
 		far = nil
 	}
 	for _, among := range [...][]cluster.RelayID{n.near, far} {
-		if len(among) == 0 {
-			continue
-		}
-		if from := among[n.config.Random.IntN(len(among))]; n.pullFrom(from) < 0 {
-			n.pulls = append(n.pulls, &pull{from: from, nonce: n.config.Random.Uint64(), before: pastTheEnd, giveUpAt: n.gossipAt})
+		if len(among) > 0 {
+			n.pullFrom(now, among[n.config.Random.IntN(len(among))])
 		}
 	}
 }
 
-func (n *Node) pullFrom(from cluster.RelayID) int {
+func (n *Node) findPull(from cluster.RelayID) int {
 	return slices.IndexFunc(n.pulls, func(p *pull) bool { return p.from == from })
+}
+
+// pullFrom starts a pull from a relay, unless one is under way.
+func (n *Node) pullFrom(now mono.Time, from cluster.RelayID) *pull {
+	if i := n.findPull(from); i >= 0 {
+		return n.pulls[i]
+	}
+	p := &pull{from: from, nonce: n.config.Random.Uint64(), before: pastTheEnd, giveUpAt: n.pullDeadline(now)}
+	n.pulls = append(n.pulls, p)
+	return p
+}
+
+func (n *Node) pullDeadline(now mono.Time) mono.Time {
+	if n.Current() {
+		return now.Add(gossipInterval)
+	}
+	return now.Add(pullPatience)
 }
 
 func (n *Node) drivePulls(now mono.Time) mono.Time {
@@ -87,59 +71,45 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 	n.pulls = slices.DeleteFunc(n.pulls, func(p *pull) bool { return now >= p.giveUpAt })
 	for _, p := range n.pulls {
 		if now >= p.sendAt {
-			digest := n.book.digestOf(n.book.search(p.before))
-			n.config.Send(p.from, pack.Writer{kindPull}.Uint64(p.nonce).Uint(uint64(p.before.at)).Uint64(p.before.hash).Uint64(digest))
-			if p.sendAt = now.Add(pullRetry); p.starting && !n.start.over {
-				p.sendAt = now.Add(startRetry)
-			}
+			n.send(p.from, message{kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(n.book.search(p.before))})
+			p.sendAt = now.Add(pullRetry)
 		}
 		next = min(next, p.sendAt)
-	}
-	if n.start.over = n.start.over || now >= n.start.until; !n.start.over {
-		next = min(next, n.start.until)
 	}
 	return next
 }
 
-func (n *Node) onPull(from cluster.RelayID, r *pack.Reader) {
-	nonce, before, digest := r.Uint64(), position{Date(r.Uint()), r.Uint64()}, r.Uint64()
-	if !r.OK() {
-		return
-	}
-	left := n.book.search(before)
-	if n.book.digestOf(left) == digest {
+func (n *Node) onPull(from cluster.RelayID, m *message) {
+	left := n.book.search(m.before)
+	if n.book.digestOf(left) == m.digest {
 		left = 0
 	}
-	const header, longestRuling = 11, 2*MaxText + 16
-	var rulings pack.Writer
-	for ; left > 0 && header+len(rulings)+longestRuling <= quorum.MaxPacket; left-- {
-		rulings = n.book.lines[left-1].append(rulings)
+	page := message{kind: kindPage, nonce: m.nonce, past: n.start.past}
+	for room := pageRoom; left > 0 && n.book.lines[left-1].encodedSize() <= room; left-- {
+		ruling := n.book.lines[left-1].Ruling
+		page.rulings, room = append(page.rulings, ruling), room-ruling.encodedSize()
 	}
-	n.config.Send(from, pack.Writer{kindPage}.Uint64(nonce).Bool(left == 0).Bool(n.start.over).Fixed(rulings))
+	page.last = left == 0
+	n.send(from, page)
 }
 
-func (n *Node) onPage(now mono.Time, from cluster.RelayID, r *pack.Reader) {
-	nonce, last, current := r.Uint64(), r.Bool(), r.Bool()
-	i := n.pullFrom(from)
-	if !r.OK() || i < 0 || n.pulls[i].nonce != nonce {
+func (n *Node) onPage(now mono.Time, from cluster.RelayID, m *message) {
+	i := n.findPull(from)
+	if i < 0 || n.pulls[i].nonce != m.nonce {
 		return
 	}
 	p := n.pulls[i]
-	for r.More() {
-		ruling := readRuling(r)
-		if !r.OK() {
-			return
-		}
-		if p.before = ruling.position(); n.learn(ruling) {
-			n.start.until = now.Add(startPatience)
-		}
+	if p.before == pastTheEnd {
+		p.past = m.past
 	}
-	p.nonce, p.sendAt, p.giveUpAt = nonce+1, now, max(p.giveUpAt, now.Add(gossipInterval))
-	if !last {
-		return
+	for _, ruling := range m.rulings {
+		p.before = ruling.position()
+		n.learn(ruling)
 	}
-	if n.pulls = slices.Delete(n.pulls, i, i+1); p.starting {
-		n.start.pending--
+	// The other relay may have caught up, or restarted, since the first page. Its word holds only for the pages after that.
+	p.past, p.nonce, p.sendAt, p.giveUpAt = min(p.past, m.past), m.nonce+1, now, n.pullDeadline(now)
+	if m.last {
+		n.pulls = slices.Delete(n.pulls, i, i+1)
+		n.hear(from, p.past)
 	}
-	n.start.over = n.start.over || current || n.start.pending == 0
 }

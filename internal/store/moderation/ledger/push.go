@@ -1,11 +1,11 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
 
-	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
@@ -27,7 +27,7 @@ var ErrNoQuorum = errors.New("too few relays are in reach to save this, so a cra
 
 // push is a ruling on its way from its issuer to every relay.
 type push struct {
-	packet  []byte
+	ruling  Ruling
 	hash    uint64
 	missing []cluster.RelayID
 	cell    quorum.Cell // of when it began
@@ -38,17 +38,35 @@ type push struct {
 
 // Rule answers a question, overruling all that this relay knows of it. done is called once, within
 // quorum.Timeout and from Poll. It gets nil when a majority of this relay's cell has the ruling on
-// disk, and every other relay has it too or has had reachWait to say so.
-func (n *Node) Rule(now mono.Time, question Question, yes bool, done func(error)) {
-	ending := n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
-	ruling := Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), n.Lookup(question).At+1, ending.At+1)}
+// disk, and every other relay has it too or has had reachWait to say so: see Unreached.
+// With no name, that of the ruling which it replaces is kept.
+func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(error)) {
+	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
+	ruling := Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}
 	n.learn(ruling)
 	p := &push{
-		packet: ruling.append(pack.Writer{kindPush}), hash: ruling.position().hash,
+		ruling: ruling, hash: ruling.position().hash,
 		missing: append(slices.Clone(n.others), n.config.Self), cell: n.cell, began: now, done: done,
 	}
 	n.pushes = append(n.pushes, p)
 	n.disk.owe(receipt{n.config.Self, p.hash})
+}
+
+// Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay
+// that issued it knows of them, and only while it pushes.
+func (n *Node) Unreached(question Question) (names []string) {
+	standing := n.Lookup(question)
+	for _, p := range n.pushes {
+		if p.ruling != standing {
+			continue
+		}
+		for _, id := range p.missing {
+			if relay, found := n.config.Layout.Find(id); found && id != n.config.Self {
+				names = append(names, relay.Name)
+			}
+		}
+	}
+	return names
 }
 
 func (n *Node) onHave(from cluster.RelayID, hash uint64) {
@@ -72,7 +90,7 @@ func (p *push) safe() bool {
 func (n *Node) drivePushes(now mono.Time) mono.Time {
 	next := mono.Never
 	n.pushes = slices.DeleteFunc(n.pushes, func(p *push) bool {
-		age := now.Sub(p.began)
+		age, answered := now.Sub(p.began), p.done == nil
 		switch done := p.done; {
 		case done == nil:
 		case len(p.missing) == 0 || age >= reachWait && p.safe():
@@ -83,12 +101,15 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 			done(ErrNoQuorum)
 		}
 		if len(p.missing) == 0 || age > pushSpan {
+			if answered {
+				n.config.Changed(p.ruling)
+			}
 			return true
 		}
 		if now >= p.sendAt {
 			for _, to := range p.missing {
 				if to != n.config.Self {
-					n.config.Send(to, slices.Clone(p.packet))
+					n.send(to, message{kind: kindPush, rulings: []Ruling{p.ruling}})
 				}
 			}
 			if p.sendAt = now.Add(quickRepeat); p.done == nil {

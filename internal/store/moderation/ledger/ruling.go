@@ -23,7 +23,13 @@ const (
 	MicrophoneMuted
 	CameraMuted
 	ScreenMuted
-	lastTopic = ScreenMuted
+)
+
+const (
+	// maxTopic leaves room for later releases' topics, whose rulings are kept and passed on.
+	maxTopic = 127
+	// lastDate leaves room to add to it.
+	lastDate = 1 << 48
 )
 
 // Question is what at most one ruling stands on.
@@ -37,6 +43,8 @@ type Ruling struct {
 	Question
 	Yes bool
 	At  Date
+	// Name is what the participant was called, if the host said.
+	Name string
 }
 
 // Date is milliseconds since 1970.
@@ -45,15 +53,15 @@ type Date uint64
 // DateOf takes any time before 1970 as 1970.
 func DateOf(t time.Time) Date { return Date(max(0, t.UnixMilli())) }
 
+// append writes all but the name. A ruling's hash is of these bytes on every release.
 func (r *Ruling) append(w pack.Writer) pack.Writer {
 	return w.Text(r.Meeting).Text(r.Participant).Byte(byte(r.Topic)).Bool(r.Yes).Uint(uint64(r.At))
 }
 
 func readRuling(r *pack.Reader) Ruling {
-	const lastDate = 1 << 48 // leaves room to add to it
 	return Ruling{
 		Question: Question{
-			Meeting: string(r.BytesUpTo(MaxText)), Participant: string(r.BytesUpTo(MaxText)), Topic: Topic(r.UintUpTo(uint64(lastTopic))),
+			Meeting: string(r.BytesUpTo(MaxText)), Participant: string(r.BytesUpTo(MaxText)), Topic: Topic(r.UintUpTo(maxTopic)),
 		},
 		Yes: r.Bool(), At: Date(r.UintUpTo(lastDate)),
 	}

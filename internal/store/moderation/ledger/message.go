@@ -1,0 +1,86 @@
+package ledger
+
+import (
+	"errors"
+
+	"trunkline/internal/base/tagged"
+)
+
+var errMalformed = errors.New("a malformed message about rulings")
+
+// kind says which fields a message uses. A relay ignores a kind that it does not know.
+type kind uint64
+
+const (
+	kindPush kind = iota + 1 // rulings: save these
+	kindHave                 // hash: that ruling, or a later one, is on my disk
+	kindPull                 // nonce, before, digest: what do you have before it, if that differs from mine?
+	kindPage                 // nonce, last, past, rulings, newest first
+)
+
+// message is one datagram.
+type message struct {
+	kind                kind
+	nonce, digest, hash uint64
+	before              position
+	last                bool
+	past                Past
+	rulings             []Ruling
+}
+
+// The tags of a message, and then of a ruling.
+const (
+	tagKind = iota + 1
+	tagNonce
+	tagDigest
+	tagHash
+	tagBeforeDate
+	tagBeforeHash
+	tagLast
+	tagPast
+	tagRuling
+)
+
+const (
+	tagMeeting = iota + 1
+	tagParticipant
+	tagTopic
+	tagYes
+	tagDate
+	tagName
+)
+
+func (m *message) encode() []byte {
+	w := tagged.Writer{}.Uint(tagKind, uint64(m.kind)).Uint64(tagNonce, m.nonce).Uint64(tagDigest, m.digest).Uint64(tagHash, m.hash)
+	w = w.Uint(tagBeforeDate, uint64(m.before.at)).Uint64(tagBeforeHash, m.before.hash).Bool(tagLast, m.last).Uint(tagPast, uint64(m.past))
+	for _, r := range m.rulings {
+		item := tagged.Writer{}.Text(tagMeeting, r.Meeting).Text(tagParticipant, r.Participant).Uint(tagTopic, uint64(r.Topic))
+		w = w.Item(tagRuling, item.Bool(tagYes, r.Yes).Uint(tagDate, uint64(r.At)).Text(tagName, r.Name))
+	}
+	return w
+}
+
+// encodedSize is at least what a ruling takes in a message.
+func (r *Ruling) encodedSize() int { return 24 + len(r.Meeting) + len(r.Participant) + len(r.Name) }
+
+func decode(packet []byte) (message, error) {
+	f, whole := tagged.Parse(packet)
+	if !whole {
+		return message{}, errMalformed
+	}
+	m := message{
+		kind: kind(f.Uint(tagKind)), nonce: f.Uint64(tagNonce), digest: f.Uint64(tagDigest), hash: f.Uint64(tagHash),
+		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast)),
+	}
+	for item := range f.Messages(tagRuling) {
+		r := Ruling{
+			Question: Question{Meeting: item.Text(tagMeeting), Participant: item.Text(tagParticipant), Topic: Topic(item.Uint(tagTopic))},
+			Yes:      item.Bool(tagYes), At: Date(item.Uint(tagDate)), Name: item.Text(tagName),
+		}
+		if r.Meeting == "" || max(len(r.Meeting), len(r.Participant), len(r.Name)) > MaxText || item.Uint(tagTopic) > maxTopic || r.At > lastDate {
+			return message{}, errMalformed
+		}
+		m.rulings = append(m.rulings, r)
+	}
+	return m, nil
+}
