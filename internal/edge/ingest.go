@@ -28,6 +28,7 @@ const (
 // sender is the part of a client that sends media.
 type sender struct {
 	participant, name string
+	encoder           bool
 	tracks            []*track
 
 	formats Formats
@@ -67,7 +68,7 @@ func (u *uplink) restart() {
 
 // newSender shuts its gates, since a sender whose session was lost may just have been asked by another relay.
 func newSender(now mono.Time, session *Session) *sender {
-	s := &sender{participant: session.Participant, name: session.Name, formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never}
+	s := &sender{participant: session.Participant, name: session.Name, encoder: session.Encoder, formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never}
 	for _, section := range session.Tracks {
 		t := &track{mid: section.MID, layers: make([]uplink, min(max(len(section.Layers), 1), protocol.LayerCount))}
 		for i := range min(len(section.Layers), len(t.layers)) {

@@ -59,7 +59,7 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		t.key = media.KeyOf(c.meeting.name, p.Source)
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
-			Participant: c.sender.participant, Name: c.sender.name,
+			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
 		}
 	}
 }

@@ -19,6 +19,8 @@ type Session struct {
 	Marks   []protocol.Mark
 	// Overlap holds its media back until TakeOver.
 	Overlap bool
+	// Encoder says that it cannot ask for the floor.
+	Encoder bool
 	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
 

@@ -236,8 +236,12 @@ func (r *relay) watch(layer protocol.Layer) {
 
 // publish sends 30 frames a second, of 1, 2 and 6 packets.
 func (r *relay) publish(id protocol.SourceID, incarnation uint32) {
+	r.publishAs(feed.Source{Meeting: meeting, ID: id, Incarnation: incarnation})
+}
+
+func (r *relay) publishAs(source feed.Source) {
+	id, incarnation := source.ID, source.Incarnation
 	sizes, seqs := [protocol.LayerCount]int{1, 2, 6}, [protocol.LayerCount]media.Seq{}
-	source := feed.Source{Meeting: meeting, ID: id, Incarnation: incarnation}
 	for layer, packets := range sizes {
 		source.Rates[layer], r.key[layer] = units.RateOf(30*1000*packets, time.Second), true
 	}

@@ -52,6 +52,7 @@ type listing struct {
 	feed.Source
 	state   state
 	floorAt uint64 // the version of its newest claim to the floor
+	yields  bool   // an encoder that is silent, or whose home drains
 	clients int
 	pin     pin
 }
@@ -112,7 +113,7 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	fresh := listing{Source: described}
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
-		fresh.floorAt = old.floorAt
+		fresh.floorAt, fresh.yields = old.floorAt, old.yields
 	}
 	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {

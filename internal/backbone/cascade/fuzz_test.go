@@ -39,7 +39,7 @@ func FuzzMessages(f *testing.F) {
 		tagged.Writer{interest}.Text(1, meeting).Uint(2, 3).Bool(3, true).Uint(4, 1).Uint(5, 2).Uint(6, 1),
 		listing(1).Bool(7, true).Uint(9, 5),
 		listing(2).Uint(9, 5).Uint(10, 9).Uint32(11, 1),
-		listing(0).Bool(8, true).Bytes(12, tagged.Writer(nil).Uint32(1, 1).Uint(2, 2).Text(5, "ada").Text(6, "Ada").Uint(7, 7).Uint(9, 1).Uint(10, 2).Uint(11, 3)),
+		listing(0).Bool(8, true).Bytes(12, tagged.Writer(nil).Uint32(1, 1).Uint(2, 2).Text(5, "ada").Text(6, "Ada").Uint(7, 7).Bool(9, true).Uint(11, 1).Uint(12, 2).Uint(13, 3)),
 		about(demand).Uint(3, 7).Uint(4, 4),
 		about(withheld).Uint(3, 6),
 		about(question, 9).Uint32(3, id("a0")).Uint32(4, 7).Uint32(5, id("b0")),

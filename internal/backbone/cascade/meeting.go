@@ -150,6 +150,11 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 
 func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	n.holdPin(now, m)
+	for _, e := range m.entries.All() {
+		if e.Encoder && e.state == live && e.home == n.Mesh.Self() {
+			n.tendEncoder(now, e)
+		}
+	}
 	asked := n.tendSearch(now, m)
 	if now.Sub(m.countAt) >= countEvery {
 		m.countAt = now
@@ -169,10 +174,13 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	}
 }
 
-func (n *Node) takeFloor(now mono.Time, key media.SourceKey) {
+func (n *Node) takeFloor(now mono.Time, key media.SourceKey) { n.claimFloor(now, now, key) }
+
+// claimFloor makes a claim that beats all that are known here, and any other from before dated.
+func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
 	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
 		claim := e.listing
-		claim.floorAt = n.Mesh.Version(now, e.meeting.floorAt)
+		claim.floorAt = n.Mesh.Version(dated, e.meeting.floorAt)
 		n.originate(now, e.meeting, e.key, claim)
 	}
 }

@@ -59,6 +59,8 @@ const (
 	listingName
 	listingFloorAt
 	listingAgeMs
+	listingEncoder
+	listingYields
 	listingRate  // one tag for each layer
 	listingVoice = listingRate + protocol.LayerCount
 )

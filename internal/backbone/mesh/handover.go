@@ -83,6 +83,9 @@ func (m *Mesh) advanceParting(now mono.Time, peer *Peer) {
 // Drain makes this relay give its trunks to others, where there are any.
 func (m *Mesh) Drain() { m.draining, m.changed = true, true }
 
+// Draining reports whether Drain has been called.
+func (m *Mesh) Draining() bool { return m.draining }
+
 // Drained reports whether no trunk is left that another relay could take over.
 func (m *Mesh) Drained() bool {
 	return m.part.count() == 1 || !slices.ContainsFunc(m.trunks, func(t *trunk) bool {

@@ -70,6 +70,8 @@ type Source struct {
 	Codec       media.Codec
 	Participant string
 	Name        string
+	// Encoder is set for a camera whose sender cannot ask for the floor. Its home gives it the floor when that is free.
+	Encoder bool
 	// Rates is each layer's mean payload rate, or zero for a layer that is not live.
 	Rates [protocol.LayerCount]units.Rate
 	// Voice is set for a microphone.

@@ -25,7 +25,9 @@ type Attachment struct {
 	// Gone and Overlap are edge.Session's.
 	Gone    []protocol.SourceID
 	Overlap bool
-	Peer    *rtc.Session
+	// Guest says that the client has no signalling. It cannot ask for the floor, and hears of its end by DTLS.
+	Guest bool
+	Peer  *rtc.Session
 
 	// Notify is given each message for the client.
 	Notify func(*edge.Notice)
@@ -40,6 +42,7 @@ type Attachment struct {
 type Client struct {
 	loop  *loop
 	ufrag string
+	guest bool
 
 	// The loop's goroutine owns the rest.
 	conn      *rtc.Conn // nil once detached
@@ -58,7 +61,7 @@ type Client struct {
 // client is sent its answer.
 func (p *Pool) Attach(a Attachment) *Client {
 	l := p.place()
-	c := &Client{loop: l, ufrag: a.Peer.Local.Ufrag, onConnect: a.Connected, onLost: a.Lost}
+	c := &Client{loop: l, ufrag: a.Peer.Local.Ufrag, guest: a.Guest, onConnect: a.Connected, onLost: a.Lost}
 	session := SessionOf(a)
 	l.post(func(now mono.Time) {
 		c.edge = l.shard.Attach(now, session)
@@ -116,6 +119,9 @@ func (c *Client) detach(ended bool) {
 		return
 	}
 	c.edge.Detach(ended)
+	if c.guest {
+		c.conn.NotifyClose()
+	}
 	c.conn.Close()
 	c.conn, c.link = nil, link{}
 	for _, s := range c.streams {

@@ -144,6 +144,7 @@ func (l *loop) run() {
 	for c := range l.attached {
 		c.detach(false)
 	}
+	l.writer.Flush()
 	l.tellCascade()
 	l.mail.close()
 	_ = l.waiter.Close()

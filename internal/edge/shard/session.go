@@ -11,7 +11,7 @@ import (
 func SessionOf(a Attachment) edge.Session {
 	session := edge.Session{
 		Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Notify: a.Notify,
-		Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, Overlap: a.Overlap,
+		Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, Overlap: a.Overlap, Encoder: a.Guest,
 	}
 	for _, section := range a.Peer.Slots {
 		if section.Audio {

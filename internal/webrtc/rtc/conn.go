@@ -3,6 +3,7 @@ package rtc
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -49,7 +50,8 @@ type Conn struct {
 	session   *Session
 	config    Config
 	handshake *handshake
-	checked   []udp.Path // oldest first
+	farewell  atomic.Pointer[[]byte] // a sealed close_notify, which the handshake leaves behind
+	checked   []udp.Path             // oldest first
 	checks    checker
 	seen      seenChecks
 	deadline  mono.Time // for connecting
@@ -172,7 +174,7 @@ func (c *Conn) begin(now mono.Time) {
 // startHandshake starts DTLS, the first time that it is called.
 func (c *Conn) startHandshake() {
 	if c.handshake == nil && c.srtp == nil {
-		c.handshake = startHandshake(c.session, c.config)
+		c.handshake = startHandshake(c.session, c.config, &c.farewell)
 	}
 }
 
@@ -208,7 +210,17 @@ func (c *Conn) fail(err error) {
 	c.dropHandshake()
 }
 
-// Close ends the handshake if it still runs. It tells the peer nothing; signalling does that.
+// NotifyClose sends a DTLS close_notify to a peer that has sent media. It is repeated, since nothing acknowledges it.
+func (c *Conn) NotifyClose() {
+	const copies = 3
+	if alert := c.farewell.Load(); alert != nil && c.err == nil {
+		for range copies {
+			c.config.Send(c.path, *alert)
+		}
+	}
+}
+
+// Close ends the handshake if it still runs. It tells the peer nothing.
 func (c *Conn) Close() {
 	if c.err == nil {
 		c.fail(errors.New("the media connection is closed"))

@@ -9,9 +9,11 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/dtls/v3"
+	"github.com/pion/dtls/v3/pkg/protocol"
 	"github.com/pion/logging"
 	"github.com/pion/transport/v5/deadline"
 
@@ -35,7 +37,8 @@ type handshake struct {
 	inbox        chan []byte
 	readDeadline *deadline.Deadline
 	ctx          context.Context
-	stop         context.CancelFunc // also mutes it: a close_notify would make the peer hang up
+	stop         context.CancelFunc // its close_notify is then kept in farewell, and not sent
+	farewell     *atomic.Pointer[[]byte]
 	wake         func()
 
 	mu     sync.Mutex
@@ -44,8 +47,8 @@ type handshake struct {
 	err    error
 }
 
-func startHandshake(session *Session, config Config) *handshake {
-	h := &handshake{inbox: make(chan []byte, maxQueued), readDeadline: deadline.New(), wake: config.Wake}
+func startHandshake(session *Session, config Config, farewell *atomic.Pointer[[]byte]) *handshake {
+	h := &handshake{inbox: make(chan []byte, maxQueued), readDeadline: deadline.New(), farewell: farewell, wake: config.Wake}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	go h.run(session, config.Identity)
 	return h
@@ -144,6 +147,8 @@ func (h *handshake) WriteTo(packet []byte, _ net.Addr) (int, error) {
 		}
 		h.mu.Unlock()
 		h.wake()
+	} else if len(packet) > 0 && protocol.ContentType(packet[0]) == protocol.ContentTypeAlert {
+		h.farewell.CompareAndSwap(nil, new(slices.Clone(packet)))
 	}
 	return len(packet), nil
 }
