@@ -13,6 +13,12 @@ type Limits struct {
 	MaxSources           int `yaml:"max_sources,omitempty"`             // of one meeting
 }
 
+// WithDefaults replaces each zero with its default. No limit may be negative.
+func (l Limits) WithDefaults() Limits {
+	_ = l.fill(strictyaml.Place{})
+	return l
+}
+
 // fill sets the defaults, which are well above real use.
 func (l *Limits) fill(at strictyaml.Place) error {
 	for _, limit := range []struct {

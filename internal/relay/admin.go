@@ -11,7 +11,7 @@ import (
 func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	b := r.backbone.Load()
 	service := admin.New(admin.Config{
-		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Desk: r.desk, Moderation: r.moderation,
+		Cluster: r.cluster.Load, Name: name, Backbone: b, Shards: r.shards, Signalling: r.signalling, Moderation: r.moderation,
 		Unready: r.unready, Drain: r.drainAndExit, Send: r.sender(adminChannel), Log: r.log,
 	})
 	r.admin.Store(service)

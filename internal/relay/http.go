@@ -23,8 +23,8 @@ const (
 func (r *Relay) newServer() *http.Server {
 	mux := http.NewServeMux()
 	web.Site{Relays: func() []string { return r.cluster.Load().URLs() }}.Register(mux)
-	mux.Handle("GET "+protocol.Path, r.desk)
-	whip.Register(mux, r.desk, r.desk.Cluster().Limits.MaxMessageBytes)
+	mux.Handle("GET "+protocol.Path, r.signalling)
+	whip.Register(mux, r.signalling, r.cluster.Load().Limits.MaxMessageBytes)
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if why := r.unready(); why != "" {
@@ -40,7 +40,7 @@ func (r *Relay) newServer() *http.Server {
 		ReadHeaderTimeout: httpTimeout,
 		ReadTimeout:       httpTimeout,
 		WriteTimeout:      writeTimeout,
-		ConnState:         newLobby(r.desk.Cluster().Limits.MaxHandshakes).track,
+		ConnState:         newLobby(r.cluster.Load().Limits.MaxHandshakes).track,
 		IdleTimeout:       httpTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(logs.Writer{Log: r.log, Message: "HTTP error"}, "", 0),
@@ -52,7 +52,7 @@ func (r *Relay) Ready() bool { return r.unready() == "" }
 
 // unready is empty for a relay that is ready. A full one is: it must stay reachable for its clients.
 func (r *Relay) unready() string {
-	switch reason := r.desk.Obstacle(); {
+	switch reason := r.signalling.Obstacle(); {
 	case reason == protocol.Draining || reason == protocol.Stranded:
 		return string(reason)
 	case !isClosed(r.backbone.Load().Ready()):

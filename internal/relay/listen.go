@@ -20,7 +20,7 @@ func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listene
 			return nil, err
 		}
 	}
-	maxSilent := r.desk.Cluster().Limits.MaxHandshakes
+	maxSilent := r.cluster.Load().Limits.MaxHandshakes
 	switch tcp := self.Media.TCP; {
 	case len(tcp.Advertise) == 0:
 	case tcp.Listen == self.HTTP.Listen:

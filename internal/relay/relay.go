@@ -1,4 +1,4 @@
-// Package relay assembles one relay: its backbone, session store, shards and desk.
+// Package relay assembles one relay: its backbone, session store, shards and signalling.
 package relay
 
 import (
@@ -21,7 +21,8 @@ import (
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/webhook"
-	"trunkline/internal/signal/desk"
+	"trunkline/internal/signal/server"
+	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/lull"
@@ -55,9 +56,9 @@ type Relay struct {
 	release    func() error  // the part of close that lets another process take this relay's place
 	drained    chan struct{} // an operator has had it drain
 
-	mu       sync.Mutex // the backbone reports on stranding before there is a desk to tell
-	desk     *desk.Desk
-	stranded bool
+	mu         sync.Mutex // the backbone reports on stranding before signalling has started
+	signalling *server.Server
+	stranded   bool
 }
 
 // Start opens the sockets and data directory of the named relay, and serves until Close.
@@ -136,21 +137,28 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.desk = desk.New(desk.Config{
-		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Sessions: r.sessions, Shards: r.shards, Log: r.log,
-		Joined: b.Ready(), Apart: b.Apart, Company: b.Company, Moderation: r.moderation, Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
-	})
-	r.desk.SetStranded(r.stranded)
-	r.moderation.SetWatcher(r.desk)
+	r.signalling = server.Start(signalling.Config{
+		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, Log: r.log,
+		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
+	}, r.sessions, r.shards, r.moderation)
+	r.signalling.SetStranded(r.stranded)
 	return nil
+}
+
+func (r *Relay) reach() signalling.Reach {
+	b := r.backbone.Load()
+	if !isClosed(b.Ready()) {
+		return signalling.Reach{Starting: true, Company: b.Company()}
+	}
+	return signalling.Reach{Apart: b.Apart(), Company: b.Company()}
 }
 
 func (r *Relay) setStranded(stranded bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.stranded = stranded
-	if r.desk != nil {
-		r.desk.SetStranded(stranded)
+	if r.signalling != nil {
+		r.signalling.SetStranded(stranded)
 	}
 }
 
@@ -186,7 +194,7 @@ func (r *Relay) Drain() {
 	ctx, cancel := context.WithTimeout(context.Background(), DrainTimeout)
 	defer cancel()
 	var both sync.WaitGroup
-	both.Go(func() { r.desk.Drain(ctx) })
+	both.Go(func() { r.signalling.Drain(ctx) })
 	both.Go(r.backbone.Load().Drain)
 	both.Wait()
 }
@@ -214,7 +222,9 @@ func (r *Relay) stopParts() (err error) {
 	}
 	if r.server != nil {
 		_ = r.doors.Close() // the server may have
-		r.desk.Close()
+	}
+	if r.signalling != nil {
+		r.signalling.Close()
 	}
 	if r.mediaTCP != nil {
 		err = errors.Join(err, r.mediaTCP.Close())

@@ -23,7 +23,7 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 	r.backbone.Load().Reload(c.Layout, c.Keys(), linkAddresses(c))
 	r.sessions.Reload(c.Layout, c.Keys())
 	r.moderation.Reload(c.Layout)
-	r.desk.Reload()
+	r.signalling.Reload()
 	r.log.Info("reloaded", "epoch", c.Layout.Epoch, "regions", len(c.Layout.Regions), "relays", len(c.Relays),
 		"trunks", len(c.Layout.Trunks), "keys", len(c.Keys()))
 	if len(deferred) > 0 {

@@ -19,7 +19,7 @@ var drivers = strings.Fields(`
 	edge/shard
 	ops/admin ops/inquiry ops/logs ops/webhook
 	relay relay/relaytest
-	signal/desk signal/token signal/whip
+	signal/server signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session
 	sys/hugepages sys/lull sys/mono sys/udp
 	webrtc/icetcp`)
@@ -27,10 +27,16 @@ var drivers = strings.Fields(`
 // labLogic is the part of the lab that is held to the same rule.
 var labLogic = strings.Fields("lab/agenda lab/netem")
 
-// lent is what protocol logic may name of a driver: types and constants alone.
+// lent is what protocol logic may name of a driver: types, constants, and functions that do no I/O.
 var lent = map[string][]string{
 	"mono": {"Time", "Never"},
 	"udp":  {"Path"},
+
+	"config":     {"Cluster"},
+	"moderation": {"Standing"},
+	"session":    strings.Fields("ID State Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
+	"shard":      {"Attachment"},
+	"token":      strings.Fields("Claims Verify UnderAny ErrExpired"),
 }
 
 // excused has, by file, exactly the impurities that are meant.
@@ -65,10 +71,12 @@ func importPath(spec *ast.ImportSpec) string { return strings.Trim(spec.Path.Val
 
 // impurities lists, sorted, what would keep a file from being simulated.
 func impurities(file *ast.File) (found []string) {
+	borrowed := map[string][]string{} // the part of lent that the file imports
 	ast.Inspect(file, func(node ast.Node) bool {
 		switch node := node.(type) {
 		case *ast.ImportSpec:
 			name, internal := internalName(importPath(node))
+			borrowed[path.Base(name)] = lent[path.Base(name)]
 			if slices.Contains(forbiddenImports, name) || internal && isDriver(name) && lent[path.Base(name)] == nil {
 				found = append(found, "imports "+name)
 			}
@@ -81,7 +89,7 @@ func impurities(file *ast.File) (found []string) {
 			if !ok {
 				break
 			}
-			name, allowed := left.Name+"."+node.Sel.Name, lent[left.Name]
+			name, allowed := left.Name+"."+node.Sel.Name, borrowed[left.Name]
 			if left.Name == "rand" {
 				allowed = seeded
 			}
@@ -117,13 +125,13 @@ func TestProtocolLogicDoesNoIO(t *testing.T) {
 
 func TestImpuritiesAreFound(t *testing.T) {
 	const source = `package p
-		import ("os"; "trunkline/internal/sys/mono"; "trunkline/internal/edge/shard"; "trunkline/internal/backbone/wire")
-		func f(mono.Time, chan int) { go g(time.Now, mono.Now, rand.New, rand.Int64N) }`
+		import ("os"; "trunkline/internal/sys/mono"; "trunkline/internal/edge/shard"; "trunkline/internal/store/keeper"; "trunkline/internal/backbone/wire")
+		func f(mono.Time, chan int) { go g(time.Now, mono.Now, rand.New, rand.Int64N, shard.Start, shard.Attachment{}) }`
 	file, err := parser.ParseFile(token.NewFileSet(), "", source, 0)
 	if err != nil {
 		t.Fatal(err)
 	}
-	want := []string{"has a channel", "imports edge/shard", "imports os", "starts a goroutine", "uses mono.Now", "uses rand.Int64N", "uses time.Now"}
+	want := []string{"has a channel", "imports os", "imports store/keeper", "starts a goroutine", "uses mono.Now", "uses rand.Int64N", "uses shard.Start", "uses time.Now"}
 	if got := impurities(file); !slices.Equal(got, want) {
 		t.Errorf("got %q, want %q", got, want)
 	}

@@ -2,21 +2,28 @@ package sim
 
 import (
 	"bytes"
-	"encoding/json"
+	"cmp"
 	"slices"
+	"strings"
 
+	"trunkline/internal/edge"
 	"trunkline/internal/lab/crowd"
+	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
-// conn is a relay's end of one client's connection. With seat, it is the model of package desk.
+// conn is a relay's end of one client's WebSocket and media path, as a crowd.Line.
 type conn struct {
 	process   *process // nil if none was listening
 	client    crowd.Line
-	seat      *seat // nil until a join is accepted
-	connected bool  // its media is
+	signalled *signalling.Conn
 	closed    bool
+
+	// These are set when a join is accepted.
+	name      string
+	media     *edge.Client
+	onConnect func() // nil once media has connected
 }
 
 // Accept implements crowd.World. The system accepts for a process that is paused.
@@ -28,47 +35,8 @@ func (w *world) Accept(relay int, client crowd.Line) crowd.Line {
 		return c
 	}
 	p.conns = append(p.conns, c)
-	c.post(func(mono.Time) {
-		hello := p.host.hello()
-		hello.Reason, hello.Starting, hello.Apart = p.obstacle(false), !p.joined, p.joined && p.cascade.Mesh.Apart()
-		hello.Company = p.cascade.Mesh.Company()
-		c.send(hello)
-	})
+	c.post(func(now mono.Time) { c.signalled = p.signalling.Open(now, socket{c}) })
 	return c
-}
-
-func (h *host) hello() *protocol.Message {
-	describe := func(h *host) protocol.Relay {
-		return protocol.Relay{Name: h.Name, Region: h.layout.Regions[h.Region].Name, URL: h.Name}
-	}
-	const perRegion, regions = 8, 5
-	hello, nearest := &protocol.Message{Type: protocol.Hello, Relay: new(describe(h))}, h.layout.Nearest(h.Region)
-	for _, region := range nearest[:min(regions, len(nearest))] {
-		members := h.layout.Regions[region].Relays
-		for i := range min(perRegion, len(members)) {
-			hello.Relays = append(hello.Relays, describe(h.byID[members[(h.index+i)%len(members)].ID]))
-		}
-	}
-	return hello
-}
-
-// obstacle says why a join would be refused, or is empty.
-func (p *process) obstacle(lastResort bool) protocol.Reason {
-	switch {
-	case p.drainingSince != 0:
-		return protocol.Draining
-	case p.stranded && !lastResort:
-		return protocol.Stranded
-	}
-	return ""
-}
-
-func (p *process) tellAll(message protocol.Message) {
-	for _, c := range p.conns {
-		if c.seat != nil {
-			c.send(new(message))
-		}
-	}
 }
 
 // post has the process do something for the connection in its next turn, if that is still open.
@@ -82,67 +50,38 @@ func (c *conn) post(task func(now mono.Time)) {
 	}
 }
 
-// Message implements crowd.Line.
 func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 	c.post(func(now mono.Time) {
-		switch c.log("from", m); {
-		case m.Type == protocol.Ping:
-			c.send(&protocol.Message{Type: protocol.Pong})
-		case c.seat == nil:
-			c.join(now, m)
-		default:
-			c.seat.handle(now, m)
-		}
+		c.log("from", m)
+		c.process.reading = c
+		c.signalled.Receive(now, signalling.Input{Message: m})
 	})
 }
 
-// Datagram implements crowd.Line.
 func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 	packet = bytes.Clone(packet)
 	c.post(func(now mono.Time) {
 		switch {
 		case isFlight(packet):
-			if c.sendDatagram(packet); packet[0] == lastFlight && !c.connected {
-				c.connected = true
-				c.seat.holder.InUse()
-				c.seat.media.Connect(now, &downlink{conn: c})
+			c.sendDatagram(packet)
+			if packet[0] == lastFlight && c.onConnect != nil {
+				c.media.Connect(now, &downlink{conn: c})
+				c.onConnect()
+				c.onConnect = nil
 			}
 		case isRTCP(packet):
-			c.seat.media.ReceiveRTCP(now, packet)
+			c.media.ReceiveRTCP(now, packet)
 		default:
-			c.seat.media.ReceiveRTP(arrived.Add(c.process.offset), packet)
+			c.media.ReceiveRTP(arrived.Add(c.process.offset), packet)
 		}
 	})
 }
 
-// Close implements crowd.Line.
 func (c *conn) Close(mono.Time, error) {
-	if c.seat != nil && !c.closed {
-		c.process.host.logf("%s hangs up on %s", c.seat.name, c.process.host.Name)
+	if c.media != nil && !c.closed {
+		c.process.host.logf("%s hangs up on %s", c.name, c.process.host.Name)
 	}
-	c.post(func(mono.Time) { c.close("") })
-}
-
-func (c *conn) close(why protocol.Reason) {
-	if c.closed {
-		return
-	}
-	if c.seat != nil {
-		c.seat.vacate(why)
-	}
-	if why != "" {
-		c.send(&protocol.Message{Type: protocol.Closed, Reason: why})
-	}
-	p := c.process
-	c.closed, p.conns = true, slices.DeleteFunc(p.conns, func(other *conn) bool { return other == c })
-	c.client.Close(p.host.now, errClosed)
-}
-
-func (c *conn) send(m *protocol.Message) {
-	if !c.closed {
-		c.log("to", m)
-		c.client.Message(c.process.host.now, m)
-	}
+	c.post(func(mono.Time) { c.signalled.Disconnected() })
 }
 
 func (c *conn) sendDatagram(packet []byte) {
@@ -151,17 +90,29 @@ func (c *conn) sendDatagram(packet []byte) {
 	c.client.Datagram(w.now, packet)
 }
 
-func (c *conn) refuse(id uint64, why protocol.Reason) {
-	c.send(&protocol.Message{Type: protocol.Refused, ID: id, Reason: why})
-}
-
 func (c *conn) log(way string, m *protocol.Message) {
 	h := c.process.host
-	if h.Log == nil || c.seat == nil || m.Type == protocol.Ping || m.Type == protocol.Pong || m.Type == protocol.Count {
+	if h.Log == nil || m.Type == protocol.Ping || m.Type == protocol.Pong || m.Type == protocol.Count || m.Type == protocol.Hello {
 		return
 	}
 	brief := *m
 	brief.Token, brief.Offer, brief.SDP = "", "", ""
-	text, _ := json.Marshal(brief) // a Message holds nothing that can fail to encode
-	h.logf("%s %s %s %s", h.Name, way, c.seat.name, text)
+	brief.Resume, _, _ = strings.Cut(m.Resume, "~") // the rest has the real date
+	h.logf("%s %s %s %s", h.Name, way, cmp.Or(c.name, "a newcomer"), signalling.Encode(&brief))
+}
+
+// socket is a conn as a signalling.Socket.
+type socket struct{ *conn }
+
+func (s socket) Send(m *protocol.Message, _ []byte) {
+	if !s.closed {
+		s.log("to", m)
+		s.client.Message(s.process.host.now, m)
+	}
+}
+
+func (s socket) Close() {
+	p := s.process
+	s.closed, p.conns = true, slices.DeleteFunc(p.conns, func(other *conn) bool { return other == s.conn })
+	s.client.Close(p.host.now, errClosed)
 }

@@ -14,6 +14,7 @@ import (
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/relay"
+	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -43,12 +44,14 @@ type process struct {
 	offset time.Duration // from the world's clock to its own
 	pauses int
 
-	cascade  *cascade.Node
-	shards   [shards]*edge.Shard
-	sessions *quorum.Node
-	saving   *quorum.Commit
-	conns    []*conn
-	joins    int
+	cascade    *cascade.Node
+	shards     [shards]*edge.Shard
+	sessions   *quorum.Node
+	saving     *quorum.Commit
+	signalling *signalling.Node
+	conns      []*conn
+	reading    *conn // whose message signalling is handling
+	joins      int
 
 	// What waits for the next turn.
 	packets  []*packet
@@ -100,6 +103,7 @@ func newProcess(h *host) *process {
 	if err != nil {
 		panic(err) // the disk holds only what a node wrote
 	}
+	p.startSignalling(random())
 	p.wakeSoon()
 	return p
 }
@@ -172,11 +176,12 @@ func (p *process) turn(now mono.Time) mono.Time {
 		task(now)
 	}
 	p.tasks = slices.Delete(p.tasks, 0, tasks)
+	p.signalling.Poll(now)
 	for _, r := range p.requests {
 		p.cascade.Request(now, r.tap, r.Request)
 	}
 	p.requests = p.requests[:0]
-	deadline := min(p.cascade.Advance(now), p.sessions.Poll(now))
+	deadline := min(p.cascade.Advance(now), p.sessions.Poll(now), p.signalling.Deadline())
 	for _, n := range p.events {
 		p.shards[n.tap].Handle(now, n.Event)
 	}
@@ -197,12 +202,8 @@ func (p *process) tellStanding(now mono.Time) {
 	if stranded != p.stranded {
 		p.host.logf("%s stranded: %t", p.host.Name, stranded)
 	}
-	switch {
-	case p.drainingSince != 0:
-	case stranded && (!p.stranded || company != p.company):
-		p.tellAll(protocol.Message{Type: protocol.Move, Reason: protocol.Stranded, Company: company})
-	case !stranded && p.stranded:
-		p.tellAll(protocol.Message{Type: protocol.Stay})
+	if stranded != p.stranded || stranded && company != p.company {
+		p.signalling.SetStranded(stranded)
 	}
 	p.stranded, p.company = stranded, company
 }
@@ -211,7 +212,7 @@ func (p *process) drain(now mono.Time) {
 	if p.drainingSince == 0 {
 		p.drainingSince = now
 		p.cascade.Mesh.Drain()
-		p.tellAll(protocol.Message{Type: protocol.Move, Reason: protocol.Draining})
+		p.signalling.Drain()
 	}
 }
 
@@ -221,13 +222,11 @@ func (p *process) standDown() {
 		return
 	}
 	waited := p.now().Sub(p.drainingSince)
-	if waited < relay.DrainTimeout && slices.ContainsFunc(p.conns, func(c *conn) bool { return c.seat != nil }) ||
+	if waited < relay.DrainTimeout && !p.signalling.Drained() ||
 		waited < handoverLimit && !p.cascade.Mesh.Drained() {
 		return
 	}
-	for len(p.conns) > 0 {
-		p.conns[0].close(protocol.Draining)
-	}
+	p.signalling.Close()
 	p.turn(p.now())
 	p.cascade.Mesh.Close(p.now())
 	p.host.logf("%s has drained", p.host.Name)

@@ -1,6 +1,6 @@
 // Package sim runs a lab scenario on virtual time, in one goroutine. The relays are the real
-// cascade, edge and session state machines, and the clients and the checks are the lab's own. Only
-// the drivers are models: sockets, disks, the WebSocket desk and the DTLS handshake. A scenario
+// cascade, edge, signalling and session state machines, and the clients and the checks are the lab's own. Only
+// the drivers are models: sockets, disks and the DTLS handshake. A scenario
 // always gives the same run. docs/simulator.md says how to use it.
 package sim
 
@@ -12,6 +12,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/agenda"
 	"trunkline/internal/lab/audit"
@@ -19,6 +20,7 @@ import (
 	"trunkline/internal/lab/faults"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -45,6 +47,8 @@ type world struct {
 	Options
 	scenario *scenario.Scenario
 	layout   *cluster.Layout
+	cluster  *config.Cluster
+	began    time.Time // the real date, by which the crowd issues its tokens
 	random   *rand.Rand
 	now      mono.Time
 	agenda   agenda.Agenda[event]
@@ -73,10 +77,13 @@ func Run(s *scenario.Scenario, options Options) (result *Result) {
 		}
 		result = &w.result
 	}()
+	w.cluster = &config.Cluster{Layout: w.layout, Limits: config.Limits{MaxAttendees: s.MaxAttendees}.WithDefaults()}
+	w.began = time.Now()
 	var urls []string
 	for index, relay := range w.layout.Relays() {
 		h := &host{world: w, Relay: relay, index: index}
-		w.hosts, w.byID[relay.ID], urls = append(w.hosts, h), h, append(urls, relay.Name)
+		w.hosts, w.byID[relay.ID], urls = append(w.hosts, h), h, append(urls, "ws://"+relay.Name+protocol.Path)
+		w.cluster.Relays = append(w.cluster.Relays, config.Relay{Name: relay.Name, HTTP: config.HTTP{URL: "http://" + relay.Name}})
 		w.after(w.within(startSpread), h.start)
 	}
 	w.network, w.watch = newNetwork(w), newWatch(w)

@@ -20,7 +20,7 @@ import (
 	"trunkline/internal/ops/inquiry"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/version"
-	"trunkline/internal/signal/desk"
+	"trunkline/internal/signal/server"
 	"trunkline/internal/store/moderation"
 )
 
@@ -33,7 +33,7 @@ type Config struct {
 	Name       string
 	Backbone   *backbone.Backbone
 	Shards     *shard.Pool
-	Desk       *desk.Desk
+	Signalling *server.Server
 	Moderation *moderation.Store
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
@@ -164,12 +164,12 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 		onPage := func(participant string) bool {
 			return participant > q.After && strings.HasPrefix(participant, q.Participant)
 		}
-		for _, seat := range s.Desk.Seats(q.Meeting, onPage, q.Limit) {
+		for _, seat := range s.Signalling.Attendees(q.Meeting, onPage, q.Limit) {
 			a.Attendees = append(a.Attendees, seat.Attendee)
 		}
 	}
 	if q.About&aboutReception != 0 {
-		for _, seat := range s.Desk.Seats(q.Meeting, func(participant string) bool { return participant == q.Participant }, 1) {
+		for _, seat := range s.Signalling.Attendees(q.Meeting, func(participant string) bool { return participant == q.Participant }, 1) {
 			reception, err := seat.Media.Inspect(ctx)
 			if err != nil {
 				return nil
@@ -187,6 +187,6 @@ func (s *Service) health() inspect.Health {
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready = h.Trouble == ""
-	h.Attendees, h.Senders, h.Connecting = s.Desk.Counts()
+	h.Attendees, h.Senders, h.Connecting = s.Signalling.Counts()
 	return h
 }

@@ -120,7 +120,7 @@ func (c collector) collectClients(s scrape) {
 	}
 	s.gauge("meetings", "Meetings with a client or a source on this relay.", float64(len(presences)))
 	s.gauge("sources", "Sources whose home this relay is.", float64(sources))
-	refusals := c.Desk.Refusals()
+	refusals := c.Signalling.Refusals()
 	for _, reason := range refusalReasons {
 		s.counter("refusals_total", "Clients' requests that were refused.", float64(refusals[reason]), "reason", string(reason))
 	}

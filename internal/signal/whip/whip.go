@@ -14,7 +14,8 @@ import (
 	"strings"
 	"sync"
 
-	"trunkline/internal/signal/desk"
+	"trunkline/internal/signal/server"
+	"trunkline/internal/signal/signalling"
 	"trunkline/protocol"
 )
 
@@ -23,18 +24,18 @@ const (
 	fragmentType = "application/trickle-ice-sdpfrag"
 )
 
-// server holds a relay's WHIP and WHEP sessions.
-type server struct {
-	desk    *desk.Desk
+// sessions holds a relay's WHIP and WHEP sessions.
+type sessions struct {
+	relay   *server.Server
 	maxBody int64
 
 	mu     sync.Mutex
-	guests map[string]*desk.Guest // by the random last part of the session's URL
+	guests map[string]*server.Guest // by the random last part of the session's URL
 }
 
 // Register serves /whip/MEETING, /whep/MEETING and the sessions under them.
-func Register(mux *http.ServeMux, d *desk.Desk, maxBody int) {
-	s := &server{desk: d, maxBody: int64(maxBody), guests: map[string]*desk.Guest{}}
+func Register(mux *http.ServeMux, relay *server.Server, maxBody int) {
+	s := &sessions{relay: relay, maxBody: int64(maxBody), guests: map[string]*server.Guest{}}
 	for _, root := range []string{"/whip", "/whep"} {
 		mux.Handle(root+"/{meeting}", resource("POST", func(w http.ResponseWriter, r *http.Request) { s.create(w, r, root == "/whep") }))
 		mux.Handle(root+"/{meeting}/{session}", resource("PATCH, DELETE", s.change))
@@ -73,9 +74,9 @@ func resource(methods string, serve http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
-func (s *server) create(w http.ResponseWriter, r *http.Request, watches bool) {
+func (s *sessions) create(w http.ResponseWriter, r *http.Request, watches bool) {
 	id := rand.Text()
-	request := desk.GuestRequest{Meeting: r.PathValue("meeting"), Token: bearer(r), Closed: func() { s.forget(id) }}
+	request := signalling.GuestRequest{Meeting: r.PathValue("meeting"), Token: bearer(r), Closed: func() { s.forget(id) }}
 	if request.Token == "" {
 		refuse(w, protocol.BadToken, "send a token, as Authorization: Bearer TOKEN")
 		return
@@ -94,10 +95,10 @@ func (s *server) create(w http.ResponseWriter, r *http.Request, watches bool) {
 	s.mu.Lock()
 	s.guests[id] = nil // so that it is noticed if the guest ends before Admit returns
 	s.mu.Unlock()
-	guest, err := s.desk.Admit(request)
+	guest, err := s.relay.Admit(request)
 	if err != nil {
 		s.forget(id)
-		refuse(w, desk.Reason(err), err.Error())
+		refuse(w, signalling.Reason(err), err.Error())
 		return
 	}
 	s.mu.Lock()
@@ -106,21 +107,21 @@ func (s *server) create(w http.ResponseWriter, r *http.Request, watches bool) {
 	}
 	s.mu.Unlock()
 
-	for _, server := range guest.ICEServers {
-		for _, address := range server.URLs {
-			w.Header().Add("Link", link(address, server))
+	for _, ice := range guest.ICEServers {
+		for _, address := range ice.URLs {
+			w.Header().Add("Link", link(address, ice))
 		}
 	}
 	// It names this relay, since a load balancer may have chosen it, and ffmpeg needs a whole URL.
 	root, _, _ := strings.Cut(r.URL.Path[1:], "/")
-	w.Header().Set("Location", fmt.Sprintf("%s/%s/%s/%s", s.desk.URL(), root, url.PathEscape(request.Meeting), id))
+	w.Header().Set("Location", fmt.Sprintf("%s/%s/%s/%s", s.relay.URL(), root, url.PathEscape(request.Meeting), id))
 	w.Header().Set("Content-Type", sdpType)
 	w.Header().Set("Content-Length", strconv.Itoa(len(guest.Answer)))
 	w.WriteHeader(http.StatusCreated)
 	_, _ = io.WriteString(w, guest.Answer)
 }
 
-func (s *server) forget(id string) {
+func (s *sessions) forget(id string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.guests, id)
@@ -141,7 +142,7 @@ func stageOf(query url.Values) (*protocol.Tile, error) {
 	return stage, nil
 }
 
-func (s *server) change(w http.ResponseWriter, r *http.Request) {
+func (s *sessions) change(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	guest := s.guests[r.PathValue("session")]
 	s.mu.Unlock()
@@ -160,7 +161,7 @@ func (s *server) change(w http.ResponseWriter, r *http.Request) {
 }
 
 // patch takes trickled candidates, which an ICE-lite relay has no use for, and refuses a restart.
-func patch(w http.ResponseWriter, r *http.Request, guest *desk.Guest, fragment string) {
+func patch(w http.ResponseWriter, r *http.Request, guest *server.Guest, fragment string) {
 	restart, err := restarts(fragment, guest.Remote.Ufrag, guest.Remote.Password)
 	switch match := r.Header.Get("If-Match"); {
 	case err != nil:
@@ -198,7 +199,7 @@ func bearer(r *http.Request) string {
 }
 
 // body reads a request of one type, or else answers it.
-func (s *server) body(w http.ResponseWriter, r *http.Request, want string) (string, bool) {
+func (s *sessions) body(w http.ResponseWriter, r *http.Request, want string) (string, bool) {
 	if given, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type")); given != want {
 		problem(w, http.StatusUnsupportedMediaType, "the Content-Type must be "+want)
 		return "", false

@@ -1,4 +1,4 @@
-package desk
+package signalling
 
 import (
 	"crypto/hmac"
@@ -19,8 +19,8 @@ const (
 	sealSize      = 16
 )
 
-func (d *Desk) sealResume(storeToken string, holder token.Claims) string {
-	return seal(d.Cluster().Key, storeToken, holder)
+func (n *Node) sealResume(storeToken string, holder token.Claims) string {
+	return seal(n.config.Cluster().Key, storeToken, holder)
 }
 
 func seal(key cluster.Key, storeToken string, holder token.Claims) string {
@@ -30,9 +30,9 @@ func seal(key cluster.Key, storeToken string, holder token.Claims) string {
 }
 
 // openResume returns the store's token, unchecked, and whether it was sealed for this holder.
-func (d *Desk) openResume(resume string, holder token.Claims) (storeToken string, sameHolder bool) {
+func (n *Node) openResume(resume string, holder token.Claims) (storeToken string, sameHolder bool) {
 	storeToken, _, sealed := strings.Cut(resume, sealSeparator)
-	return storeToken, sealed && slices.ContainsFunc(d.Cluster().Keys(), func(key cluster.Key) bool {
+	return storeToken, sealed && slices.ContainsFunc(n.config.Cluster().Keys(), func(key cluster.Key) bool {
 		return hmac.Equal([]byte(resume), []byte(seal(key, storeToken, holder)))
 	})
 }

@@ -1,14 +1,13 @@
-package desk
+package server
 
 import (
 	"context"
-	"encoding/json"
-	"net"
 	"sync"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"trunkline/internal/signal/signalling"
 	"trunkline/protocol"
 )
 
@@ -19,28 +18,24 @@ const (
 	closeGrace = time.Second
 )
 
-// outbox writes a connection's messages in order. Its methods never block.
+// outbox is a signalling.Socket. A goroutine runs for it only while there is something to write.
 type outbox struct {
+	server *Server
 	socket *websocket.Conn
-	tcp    net.Conn // under socket
+	tcp    *stream // under socket
 
 	mu      sync.Mutex
 	queue   [][]byte
 	bytes   int
-	writing bool
-	held    bool
+	writing bool // the goroutine runs, or will when this turn ends
 	closing bool
 }
 
-func encode(message *protocol.Message) []byte {
-	text, _ := json.Marshal(message) // a Message holds nothing that can fail to encode
-	return text
-}
-
-func (o *outbox) send(message *protocol.Message) { o.push(encode(message)) }
-
-// push queues text, which may be shared. A client that has fallen too far behind is cut off.
-func (o *outbox) push(text []byte) {
+// Send cuts off a client that has fallen too far behind.
+func (o *outbox) Send(message *protocol.Message, text []byte) {
+	if text == nil {
+		text = signalling.Encode(message)
+	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
@@ -51,17 +46,16 @@ func (o *outbox) push(text []byte) {
 	default:
 		o.queue = append(o.queue, text)
 		o.bytes += min(len(text), maxQueuedBytes/4) // a large meeting's directory alone is no backlog
-		o.startWriting()
+		o.writeAfterTurn()
 	}
 }
 
-// close ends the WebSocket after what is queued.
-func (o *outbox) close() {
+func (o *outbox) Close() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if !o.closing {
 		o.closing = true
-		o.startWriting()
+		o.writeAfterTurn()
 		time.AfterFunc(closeGrace, o.abort)
 	}
 }
@@ -69,24 +63,10 @@ func (o *outbox) close() {
 // abort fails every read and write, also one that is stuck. The reader then closes the connection.
 func (o *outbox) abort() { _ = o.tcp.SetDeadline(time.Unix(1, 0)) }
 
-// hold keeps what is queued from being written, until release.
-func (o *outbox) hold() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.held = true
-}
-
-func (o *outbox) release() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.held = false
-	o.startWriting()
-}
-
-func (o *outbox) startWriting() {
-	if !o.writing && !o.held {
+func (o *outbox) writeAfterTurn() {
+	if !o.writing {
 		o.writing = true
-		go o.write()
+		o.server.filled = append(o.server.filled, o)
 	}
 }
 
@@ -102,11 +82,13 @@ func (o *outbox) write() {
 			}
 			return
 		}
-		for _, text := range batch {
-			if o.socket.Write(context.Background(), websocket.MessageText, text) != nil {
-				o.abort()
-				break
+		err := o.tcp.gather(func() {
+			for _, text := range batch {
+				_ = o.socket.Write(context.Background(), websocket.MessageText, text) // it fails only once closed
 			}
+		})
+		if err != nil {
+			o.abort()
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package desk
+package signalling
 
 import (
 	"crypto/sha256"
@@ -15,7 +15,8 @@ import (
 const maxMarks = 4 * rtc.MaxSlots * protocol.LayerCount
 
 // handle acts on a request at once. It is acknowledged when that is safe.
-func (s *seat) handle(m *protocol.Message) *refusal {
+func (s *clientSession) handle(r request) *refusal {
+	m := r.Message
 	if s.leaving {
 		return &refusal{protocol.Ended, "the session is leaving"}
 	}
@@ -24,31 +25,32 @@ func (s *seat) handle(m *protocol.Message) *refusal {
 	}
 	switch m.Type {
 	case protocol.HandOver:
-		s.handOver(m.ID)
+		s.media.HandOver(later(s.node, func(marks []protocol.Mark) {
+			s.conn.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, Marks: marks})
+		}))
 	case protocol.TakeOver:
 		return s.takeOver(m)
 	case protocol.SetView:
-		return s.setView(m)
+		return s.setView(r)
 	case protocol.Publish:
 		if why := s.checkPublications(m.Publish); why != nil {
 			return why
 		}
 		s.publish(m.Publish)
-		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)})
+		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)}, r.due)
 	case protocol.TakeFloor:
 		return s.takeFloor(m)
 	case protocol.PinFloor, protocol.UnpinFloor:
 		return s.pinFloor(m)
 	case protocol.Recall:
-		id := m.ID
-		s.session.Recall(func(held session.State, err error) {
-			s.conn.reply(&protocol.Message{Type: protocol.Ack, ID: id, View: &held.View}, err)
-		})
+		s.record.Recall(laterPair(s.node, func(held session.State, err error) {
+			s.conn.reply(&protocol.Message{Type: protocol.Ack, ID: m.ID, View: &held.View}, err)
+		}))
 	case protocol.Leave:
 		s.leave(m.ID)
 	case protocol.SetHand:
 		s.setHand(m.Raised)
-		s.conn.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+		s.conn.ack(m.ID)
 	case protocol.Renew:
 		return s.renew(m)
 	case protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting:
@@ -59,11 +61,11 @@ func (s *seat) handle(m *protocol.Message) *refusal {
 	return nil
 }
 
-func (s *seat) setView(m *protocol.Message) *refusal {
+func (s *clientSession) setView(m request) *refusal {
 	if m.View == nil {
 		return badRequest("a view request needs a view")
 	}
-	if why := checkView(m.View, s.conn.desk.Cluster().Limits.MaxSlots); why != nil {
+	if why := checkView(m.View, s.node.config.Cluster().Limits.MaxSlots); why != nil {
 		return why
 	}
 	switch {
@@ -72,11 +74,11 @@ func (s *seat) setView(m *protocol.Message) *refusal {
 	case !sameView(m.View, &s.state.View):
 		return &refusal{protocol.Superseded, fmt.Sprintf("the session already has view %d", s.state.View.Version)}
 	}
-	s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+	s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID}, m.due)
 	return nil
 }
 
-func (s *seat) takeFloor(m *protocol.Message) *refusal {
+func (s *clientSession) takeFloor(m *protocol.Message) *refusal {
 	if !s.standing.Role.MaySend() {
 		return &refusal{protocol.Forbidden, "this token's role may not take the floor"}
 	}
@@ -87,17 +89,47 @@ func (s *seat) takeFloor(m *protocol.Message) *refusal {
 		return badRequest("publish a camera, or name a source of this session, to take the floor")
 	}
 	s.media.TakeFloor(m.Source)
-	s.conn.outbox.send(&protocol.Message{Type: protocol.Ack, ID: m.ID})
+	s.conn.ack(m.ID)
 	return nil
 }
 
-func (s *seat) leave(id uint64) {
+// pinFloor takes a host's PinFloor or UnpinFloor.
+func (s *clientSession) pinFloor(m *protocol.Message) *refusal {
+	source := m.Source
+	switch {
+	case s.standing.Role != protocol.Host:
+		return &refusal{protocol.Forbidden, "only a host may pin or unpin the floor"}
+	case m.Type == protocol.UnpinFloor:
+		source = 0
+	case source == 0:
+		return badRequest("name the source to pin")
+	}
+	s.media.PinFloor(source, later(s.node, func(found bool) {
+		if found {
+			s.conn.ack(m.ID)
+		} else {
+			s.conn.refuse(m.ID, badRequest("the meeting has no camera or screen with source %d", source))
+		}
+	}))
+	return nil
+}
+
+func (s *clientSession) takeOver(m *protocol.Message) *refusal {
+	if len(m.Marks) > maxMarks {
+		return badRequest("more than %d marks", maxMarks)
+	}
+	s.media.TakeOver(m.Marks)
+	s.conn.ack(m.ID)
+	return nil
+}
+
+func (s *clientSession) leave(id uint64) {
 	s.leaving = true
 	s.media.Detach(true)
-	s.session.End(func(err error) {
+	s.record.End(later(s.node, func(err error) {
 		s.conn.reply(&protocol.Message{Type: protocol.Ack, ID: id}, err)
 		s.conn.close(nil)
-	})
+	}))
 }
 
 func checkView(view *protocol.View, maxTiles int) *refusal {
@@ -120,7 +152,7 @@ func sameView(a, b *protocol.View) bool {
 	return a.Version == b.Version && sameStage && slices.Equal(a.Tiles, b.Tiles)
 }
 
-func (s *seat) checkPublications(publications []protocol.Publication) *refusal {
+func (s *clientSession) checkPublications(publications []protocol.Publication) *refusal {
 	// Whoever was sent back may still state them, so that a failover does not shut them out.
 	if len(publications) > 0 && !s.standing.Role.MaySend() && !s.standing.SentBack && !s.standby {
 		return &refusal{protocol.Forbidden, "this token's role may not send media"}
@@ -143,12 +175,12 @@ func (s *seat) checkPublications(publications []protocol.Publication) *refusal {
 
 // identify fills in ids that need no quorum. A source's id is the same on every connection of its
 // session, and its incarnation is the connection's.
-func (s *seat) identify(publications []protocol.Publication) []protocol.Publication {
-	identified, id := slices.Clone(publications), s.session.ID()
+func (s *clientSession) identify(publications []protocol.Publication) []protocol.Publication {
+	identified, id := slices.Clone(publications), s.record.ID()
 	for i, p := range identified {
 		hash := sha256.Sum256(append(id[:], p.Kind...))
 		identified[i].Source = protocol.SourceID(max(1, binary.BigEndian.Uint32(hash[:])))
-		identified[i].Incarnation = s.session.Incarnation()
+		identified[i].Incarnation = s.record.Incarnation()
 	}
 	return identified
 }

@@ -1,4 +1,4 @@
-package desk_test
+package server_test
 
 import (
 	"net/http"

@@ -1,4 +1,4 @@
-package desk
+package signalling
 
 import (
 	"fmt"
@@ -33,11 +33,12 @@ func TestFailoverListIsOwnRegionThenTheNearest(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"type":"view","id":1,"view":{"version":2,"stage":{"layer":"high"},"tiles":[{"source":3,"layer":"low"}]}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		message, why := decode(text)
+		in := Decode(text, 1<<16)
+		message, why := in.Message, in.flaw
 		if why != nil && (why.detail == "" || len(why.detail) > maxDetail) {
 			t.Errorf("detail: %q", why.detail)
 		}
-		if why == nil && len(encode(message)) == 0 {
+		if why == nil && len(Encode(message)) == 0 {
 			t.Errorf("cannot encode %+v", message)
 		}
 	})

@@ -1,4 +1,4 @@
-package desk
+package signalling
 
 import (
 	"slices"
@@ -17,12 +17,11 @@ const (
 )
 
 // Reload gives the clients their failover list again, if the cluster file has changed that.
-func (d *Desk) Reload() {
-	hello := greeting(d.Cluster(), d.Name)
-	if old := d.hello.Swap(&hello); old != nil && !slices.Equal(old.Relays, hello.Relays) {
-		d.mu.Lock()
-		defer d.mu.Unlock()
-		d.tellAll(&protocol.Message{Type: protocol.RelayList, Relay: hello.Relay, Relays: hello.Relays})
+func (n *Node) Reload() {
+	old := n.hello.Relays
+	n.hello = greeting(n.config.Cluster(), n.config.Name)
+	if !slices.Equal(old, n.hello.Relays) {
+		n.tellAll(&protocol.Message{Type: protocol.RelayList, Relay: n.hello.Relay, Relays: n.hello.Relays})
 	}
 }
 

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"sync"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/edge"
+	"trunkline/internal/edge/shard"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/signal/signalling"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+var (
+	// An answer needs a certificate and an address. Nothing uses them.
+	identity   = sync.OnceValues(rtc.NewIdentity)
+	candidates = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:1")}
+)
+
+func (p *process) startSignalling(random *rand.Rand) {
+	h := p.host
+	p.signalling = signalling.New(signalling.Config{
+		Cluster: func() *config.Cluster { return h.cluster }, Name: h.Name, Candidates: candidates, Identity: must(identity()),
+		Reach: func() signalling.Reach {
+			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company()}
+		},
+		Sessions: sessionStore{p}, Shards: shardPool{p}, Rulings: noRulings{},
+		Post: p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
+	})
+	p.signalling.SetRulingsCurrent(p.now())
+}
+
+// shardPool stands in for shard.Pool, the driver of the process's edge.Shards. CPU is free.
+type shardPool struct{ *process }
+
+func (shardPool) Load() float64 { return 0 }
+
+func (p shardPool) Attach(a shard.Attachment) signalling.Media {
+	p.joins++
+	c := p.reading
+	c.name, c.onConnect = a.Participant, a.Connected
+	c.media = p.shards[p.joins%shards].Attach(p.now(), shard.SessionOf(a))
+	return shardClient{c.media, p.process}
+}
+
+// shardClient stands in for shard.Client.
+type shardClient struct {
+	*edge.Client
+	process *process
+}
+
+func (c shardClient) SetView(view protocol.View)     { c.Client.SetView(c.process.now(), view) }
+func (c shardClient) TakeOver(marks []protocol.Mark) { c.Client.TakeOver(c.process.now(), marks) }
+
+func (c shardClient) HandOver(done func([]protocol.Mark)) { done(c.Client.HandOver(c.process.now())) }
+
+func (c shardClient) PinFloor(id protocol.SourceID, done func(bool)) { done(c.Client.PinFloor(id)) }
+
+func (c shardClient) Inspect(context.Context) (inspect.Reception, error) {
+	return c.Client.Inspect(), nil
+}
+
+// noRulings is moderation in a cluster whose hosts do nothing.
+type noRulings struct{}
+
+func (noRulings) Standing(claims token.Claims) moderation.Standing {
+	return moderation.Standing{Role: claims.Role}
+}
+
+func (noRulings) Submit(string, *protocol.Message, func(error)) error { return errors.ErrUnsupported }
+func (noRulings) RaiseHand(string, protocol.Hand) func()              { return func() {} }
+func (noRulings) WatchHands(string) func()                            { return func() {} }

@@ -1,0 +1,134 @@
+package signalling
+
+import (
+	"container/list"
+	"slices"
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// maxLoad is the shards' load beyond which new sessions are refused. What is left is for
+	// keyframes, and for clients that come from a failed relay.
+	maxLoad = 0.8
+	// joinBurst is how many seconds' worth of new sessions may come at once.
+	joinBurst = 10
+	// strangerGrace is how long a connection with no join keeps its place from a newcomer.
+	strangerGrace = time.Second
+)
+
+// holder is one participant of one meeting.
+type holder struct{ meeting, participant string }
+
+// place is what a client has been counted as.
+type place struct {
+	opened           mono.Time
+	listed, stranger *list.Element // listed is nil unless it is counted at all
+	halfOpen         bool
+	count            *int // watchers or senders, once it has joined
+	holder
+}
+
+func (p *place) counted() *place { return p }
+
+// enter counts a new connection, if there is room.
+func (n *Node) enter(c client) *refusal {
+	limit := n.config.Cluster().Limits.MaxHandshakes
+	if n.halfOpen >= limit {
+		n.evictStranger()
+	}
+	switch {
+	case n.closed:
+		return refusedDraining
+	case n.halfOpen >= limit:
+		return &refusal{protocol.Overloaded, "too many clients are connecting at once"}
+	}
+	*c.counted() = place{opened: n.now, listed: n.clients.PushBack(c), stranger: n.strangers.PushBack(c), halfOpen: true}
+	n.halfOpen++
+	return nil
+}
+
+// evictStranger makes room for a handshake, so that those without a token cannot shut the relay by sitting still.
+func (n *Node) evictStranger() {
+	oldest := n.strangers.Front()
+	if oldest == nil {
+		return
+	}
+	if c := oldest.Value.(client); n.now.Sub(c.counted().opened) >= strangerGrace {
+		c.close(&refusal{protocol.TimedOut, "no join came, and others are waiting"})
+	}
+}
+
+func (n *Node) obstacle(count *int, lastResort bool) *refusal {
+	switch {
+	case n.draining:
+		return refusedDraining
+	case n.stranded && !lastResort:
+		return refusedStranded
+	case *count >= n.config.Cluster().Limits.MaxAttendees:
+		return refusedFull
+	}
+	return nil
+}
+
+// Obstacle says why a new attendee would be refused now, or is empty.
+func (n *Node) Obstacle() protocol.Reason {
+	if why := n.obstacle(&n.watchers, false); why != nil {
+		return why.reason
+	}
+	return ""
+}
+
+// admit counts a join at the moment that it is accepted.
+func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watches bool) *refusal {
+	if join.Resume == "" && n.config.Shards.Load() > maxLoad {
+		return &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
+	}
+	count, who := &n.senders, holder{claims.Meeting, claims.Subject}
+	if watches {
+		count = &n.watchers
+	}
+	if why := n.obstacle(count, join.LastResort); why != nil {
+		return why
+	}
+	if join.Resume == "" && !n.allow(n.joins) {
+		return &refusal{protocol.Overloaded, "too many sessions are beginning at once"}
+	}
+	*count++
+	p := c.counted()
+	p.count, p.holder = count, who
+	n.strangers.Remove(p.stranger)
+	n.joined[who] = append(n.joined[who], c)
+	return nil
+}
+
+// endHandshake notes that a client's media is up, or never will be.
+func (n *Node) endHandshake(c client) {
+	if p := c.counted(); p.halfOpen {
+		p.halfOpen = false
+		n.halfOpen--
+	}
+}
+
+// release gives back all that a client was counted as.
+func (n *Node) release(c client) {
+	p := c.counted()
+	if p.listed == nil {
+		return
+	}
+	n.endHandshake(c)
+	n.clients.Remove(p.listed)
+	n.strangers.Remove(p.stranger)
+	p.listed = nil
+	if p.count == nil {
+		return
+	}
+	*p.count--
+	n.joined[p.holder] = slices.DeleteFunc(n.joined[p.holder], func(other client) bool { return other == c })
+	if len(n.joined[p.holder]) == 0 {
+		delete(n.joined, p.holder)
+	}
+}

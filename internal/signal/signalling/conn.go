@@ -1,0 +1,218 @@
+package signalling
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// joinTimeout is how long a connection may stay open without a join.
+	joinTimeout = 10 * time.Second
+	// replyTimeout bounds all that a request waits for: rulings, a resume and a write. Every request
+	// must be answered within 3 s, round trip and TCP repairs included.
+	replyTimeout = 2350 * time.Millisecond
+)
+
+// Conn is one WebSocket.
+type Conn struct {
+	place
+	node    *Node
+	socket  Socket
+	session *clientSession // nil until a join is accepted
+	closed  bool
+
+	limiter *rate.Limiter
+	excess  int // messages over the rate, less those within it since
+	// held are the requests that came before the relay had its rulings.
+	held []request
+}
+
+// Input is one message from a client.
+type Input struct {
+	Message *protocol.Message
+	flaw    *refusal // if set, Message has only its ID, if that could be read
+}
+
+// request is a message that is to be answered by due.
+type request struct {
+	*protocol.Message
+	due mono.Time
+}
+
+// Decode reads a client's message, which may have up to limit bytes. It needs no Node, and does not keep text.
+func Decode(text []byte, limit int) Input {
+	message := new(protocol.Message)
+	if len(text) > limit {
+		return Input{message, badRequest("a message is longer than %d bytes", limit)}
+	}
+	if err := json.Unmarshal(text, message); err != nil {
+		var numbered struct{ ID uint64 }
+		_ = json.Unmarshal(text, &numbered)
+		return Input{&protocol.Message{ID: numbered.ID}, badRequest("%v", err)}
+	}
+	if message.ID == 0 && message.Type != protocol.Ping {
+		return Input{message, badRequest("a request needs an id above zero")}
+	}
+	return Input{Message: message}
+}
+
+// Open takes a new WebSocket, and greets it.
+func (n *Node) Open(now mono.Time, socket Socket) *Conn {
+	n.now = now
+	perSecond := n.config.Cluster().Limits.MaxMessagesPerSecond
+	c := &Conn{node: n, socket: socket, limiter: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)}
+	hello, reach, turnedAway := n.hello, n.config.Reach(), n.enter(c)
+	hello.Starting, hello.Apart, hello.Company = reach.Starting || !n.rulingsCurrent, reach.Apart, reach.Company
+	if warning := cmp.Or(turnedAway, n.obstacle(&n.watchers, false)); warning != nil {
+		hello.Reason, hello.Detail = warning.reason, warning.detail
+	}
+	c.send(&hello)
+	if turnedAway != nil {
+		c.close(turnedAway)
+	}
+	n.sweepBy(now.Add(joinTimeout))
+	return c
+}
+
+// Receive takes the client's next message, and keeps it.
+func (c *Conn) Receive(now mono.Time, in Input) {
+	n, m := c.node, in.Message
+	n.now = now
+	switch why := cmp.Or(c.meter(), in.flaw); {
+	case m.Type == protocol.Ping: // also when closed, since a host may be waiting for a last reply
+		if why == nil {
+			c.send(&protocol.Message{Type: protocol.Pong, ID: m.ID})
+		}
+	case c.closed:
+	case why != nil && m.ID == 0:
+		c.close(why)
+	case why != nil:
+		c.refuse(m.ID, why)
+	case n.rulingsCurrent:
+		c.serve(request{m, now.Add(replyTimeout)})
+	default:
+		c.held = append(c.held, request{m, now.Add(replyTimeout)})
+		n.sweepBy(c.held[0].due)
+	}
+}
+
+// ReceiveControl counts a WebSocket ping or pong as a message, and reports whether to answer it.
+func (c *Conn) ReceiveControl(now mono.Time) bool {
+	c.node.now = now
+	return c.meter() == nil
+}
+
+// Disconnected says that the WebSocket has ended.
+func (c *Conn) Disconnected() { c.close(nil) }
+
+// meter counts one message, and refuses it if it is over the rate. It closes a connection that goes on so.
+func (c *Conn) meter() *refusal {
+	if c.node.allow(c.limiter) {
+		c.excess = max(0, c.excess-1)
+		return nil
+	}
+	why := &refusal{protocol.RateLimited, fmt.Sprintf("more than %v messages a second", c.limiter.Limit())}
+	c.excess++
+	if c.excess > c.limiter.Burst() {
+		c.close(why)
+	}
+	return why
+}
+
+func (c *Conn) releaseHeld() {
+	held := c.held
+	c.held = nil
+	for _, r := range held {
+		if !c.closed {
+			c.serve(r)
+		}
+	}
+}
+
+func (c *Conn) serve(r request) {
+	if why := c.handle(r); why != nil {
+		c.refuse(r.ID, why)
+	}
+}
+
+// handle starts a request. Unless it returns a refusal, the request's answer is on its way.
+func (c *Conn) handle(r request) *refusal {
+	switch {
+	case r.Type == protocol.Join && c.session == nil:
+		return c.join(r)
+	case r.Type == protocol.Join:
+		return badRequest("this connection has already joined")
+	case r.Type == protocol.GetICEServers:
+		return c.tellICEServers(r.Message)
+	case c.session == nil:
+		return badRequest("the first request must be a join, not %q", r.Type)
+	}
+	return c.session.handle(r)
+}
+
+func (c *Conn) sweep() mono.Time {
+	if c.session != nil {
+		return c.session.sweep()
+	}
+	now, joinBy := c.node.now, c.opened.Add(joinTimeout)
+	for len(c.held) > 0 && now >= c.held[0].due {
+		c.refuse(c.held[0].ID, refusedUnruled)
+		c.held = c.held[1:]
+	}
+	switch {
+	case len(c.held) > 0 && now < joinBy:
+		return min(joinBy, c.held[0].due)
+	case now < joinBy:
+		return joinBy
+	}
+	c.close(&refusal{protocol.TimedOut, "no join came"})
+	return mono.Never
+}
+
+func (c *Conn) send(message *protocol.Message) { c.socket.Send(message, nil) }
+
+func (c *Conn) ack(id uint64) { c.send(&protocol.Message{Type: protocol.Ack, ID: id}) }
+
+func (c *Conn) refuse(id uint64, why *refusal) {
+	c.node.refusals[why.reason]++
+	c.send(&protocol.Message{Type: protocol.Refused, ID: id, Reason: why.reason, Detail: why.detail})
+}
+
+// reply sends ack, or a refusal in its place if the store gave an error.
+func (c *Conn) reply(ack *protocol.Message, err error) {
+	if err != nil {
+		c.refuse(ack.ID, storeRefusal(err))
+		return
+	}
+	c.send(ack)
+}
+
+// close ends the connection and its media, and tells the client why, if there is a reason.
+func (c *Conn) close(why *refusal) {
+	if c.closed {
+		return
+	}
+	c.closed = true
+	if c.session != nil {
+		c.session.vacate(why)
+	}
+	c.node.release(c)
+	if c.session == nil || c.session.rulings == 0 {
+		c.hangUp(why)
+	}
+}
+
+func (c *Conn) hangUp(why *refusal) {
+	if why != nil {
+		c.node.config.Log.Debug("closing a client's connection", "reason", why.reason, "detail", why.detail)
+		c.send(&protocol.Message{Type: protocol.Closed, Reason: why.reason, Detail: why.detail})
+	}
+	c.socket.Close()
+}

@@ -1,0 +1,107 @@
+package signalling
+
+import (
+	"errors"
+
+	"trunkline/internal/edge"
+	"trunkline/internal/edge/shard"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/session"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// join answers at once, and starts media. The acknowledgement follows when the session is saved.
+func (c *Conn) join(r request) *refusal {
+	n, m := c.node, r.Message
+	claims, storeToken, why := n.authenticate(m)
+	if why != nil {
+		return why
+	}
+	standing := n.config.Rulings.Standing(claims)
+	if why := barred(standing); why != nil {
+		return why
+	}
+	agreed, answer, err := n.answerer().Answer(m.Offer)
+	if err != nil {
+		return badRequest("%v", err)
+	}
+	s := &clientSession{
+		node: n, conn: c, claims: claims, standing: standing, standby: m.Standby, linger: m.Linger,
+		uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting},
+	}
+	if why := s.checkJoin(m, agreed); why != nil {
+		return why
+	}
+	if why := n.admit(c, claims, m, len(agreed.Slots) > 0); why != nil {
+		return why
+	}
+
+	events := session.Events{Found: later(n, s.adopt), Fenced: later(n, s.fenced), Moved: func() { n.post(s.moved) }}
+	if m.Resume == "" {
+		s.record = n.config.Sessions.Create(claims.Meeting, events)
+	} else {
+		s.record, err = n.config.Sessions.Resume(storeToken, claims.Meeting, events, laterPair(n, s.resumed))
+	}
+	if err != nil {
+		why = &refusal{protocol.BadToken, "the resume token is not of this cluster and meeting"}
+		c.refuse(m.ID, why)
+		c.close(why)
+		return nil
+	}
+	c.session = s
+
+	// The shard must know the session before the client's first check arrives.
+	s.media = n.config.Shards.Attach(shard.Attachment{
+		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
+		Resumed: m.Resume != "", Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap,
+		Notify:    later(n, func(notice *edge.Notice) { c.socket.Send(&notice.Message, notice.JSON) }),
+		Peer:      agreed,
+		Connected: func() { n.post(s.connected) },
+		Lost:      n.onLost(c),
+	})
+	c.send(&protocol.Message{
+		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
+		Resume: n.sealResume(s.record.Token(), claims), Publish: s.identify(m.Publish),
+	})
+	s.setHand(m.Raised)
+	s.tellStanding()
+	s.begin(r)
+	return nil
+}
+
+func (n *Node) onLost(c client) func(protocol.Reason, string) {
+	return laterPair(n, func(reason protocol.Reason, detail string) { c.close(&refusal{reason, detail}) })
+}
+
+// authenticate checks a join's entry token, and returns the store's part of its resume token.
+func (n *Node) authenticate(m *protocol.Message) (token.Claims, string, *refusal) {
+	claims, err := n.verify(m.Token)
+	storeToken, sameHolder := n.openResume(m.Resume, claims)
+	if errors.Is(err, token.ErrExpired) && sameHolder {
+		err = nil // a session that began in time may fail over
+	}
+	if err != nil {
+		return claims, "", &refusal{protocol.BadToken, err.Error()}
+	}
+	return claims, storeToken, nil
+}
+
+func (s *clientSession) checkJoin(m *protocol.Message, agreed *rtc.Session) *refusal {
+	limit := s.node.config.Cluster().Limits.MaxSlots
+	if len(agreed.Slots) > limit {
+		return badRequest("the offer has %d receiving sections, and the limit is %d", len(agreed.Slots), limit)
+	}
+	if len(m.Gone) > protocol.MaxGone {
+		return badRequest("more than %d sources in gone", protocol.MaxGone)
+	}
+	if len(m.Marks) > maxMarks {
+		return badRequest("more than %d marks", maxMarks)
+	}
+	if m.View != nil {
+		if why := checkView(m.View, limit); why != nil {
+			return why
+		}
+	}
+	return s.checkPublications(m.Publish)
+}

@@ -1,0 +1,171 @@
+// Package signalling is a relay's side of the client protocol, which docs/protocol.md describes. It
+// admits clients, hands their media to the shards, and acknowledges their requests once the session
+// store has saved them. It is a state machine: package server drives it, and so does the simulator.
+//
+// A request is acted on in the call that brings it. What the stores and shards answer comes back in a
+// later turn, so a driver can take many answers and then write to each client once.
+package signalling
+
+import (
+	"container/list"
+	"encoding/json"
+	"iter"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// sweepInterval is the least time between two looks at all clients' deadlines.
+const sweepInterval = 20 * time.Millisecond
+
+// Node is one relay's signalling. After any call on it, its Conns or its Guests, Deadline may be earlier.
+type Node struct {
+	config Config
+	hello  protocol.Message
+	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
+	joins    *rate.Limiter
+	refusals map[protocol.Reason]int
+
+	now, lastSweep, nextSweep mono.Time
+
+	// These hold clients, oldest first. Strangers have not joined yet, and so have shown no token.
+	clients, strangers list.List
+	joined             map[holder][]client
+	hosts              []*Conn // those who are told of hands
+	halfOpen           int
+	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
+	watchers, senders int
+
+	rulingsCurrent, stranded, draining, closed bool
+}
+
+// client is a Conn or a Guest.
+type client interface {
+	counted() *place
+	// review applies the rulings about its holder.
+	review()
+	// sweep does what is due, and returns its next deadline.
+	sweep() mono.Time
+	close(why *refusal)
+	// describe is only for one that has joined.
+	describe() Attendee
+}
+
+// New returns a Node that holds joins back until SetRulingsCurrent.
+func New(config Config) *Node {
+	perSecond := config.Cluster().Limits.MaxJoinsPerSecond
+	return &Node{
+		config:    config,
+		hello:     greeting(config.Cluster(), config.Name),
+		joins:     rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
+		refusals:  map[protocol.Reason]int{},
+		joined:    map[holder][]client{},
+		nextSweep: mono.Never,
+	}
+}
+
+// Deadline is when to call Poll.
+func (n *Node) Deadline() mono.Time { return n.nextSweep }
+
+// Poll does what is due.
+func (n *Node) Poll(now mono.Time) {
+	if n.now = now; now < n.nextSweep {
+		return
+	}
+	n.lastSweep, n.nextSweep = now, mono.Never
+	for c := range n.all() {
+		n.sweepBy(c.sweep())
+	}
+}
+
+func (n *Node) sweepBy(then mono.Time) {
+	n.nextSweep = min(n.nextSweep, max(then, n.lastSweep.Add(sweepInterval)))
+}
+
+// all yields every open client. The loop's body may close the one that it is given.
+func (n *Node) all() iter.Seq[client] {
+	return func(yield func(client) bool) {
+		for next := n.clients.Front(); next != nil; {
+			c := next.Value.(client)
+			if next = next.Next(); !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// allow takes one event from a limiter, on the Node's clock.
+func (n *Node) allow(limiter *rate.Limiter) bool {
+	return limiter.AllowN(time.Unix(0, int64(n.now)), 1)
+}
+
+func (n *Node) date() time.Time { return n.config.Date(n.now) }
+
+func (n *Node) answerer() rtc.Answerer {
+	return rtc.Answerer{Identity: n.config.Identity, UDP: n.config.Candidates, TCP: n.config.TCPCandidates}
+}
+
+// SetRulingsCurrent says that the relay knows who is removed, so it may admit clients.
+func (n *Node) SetRulingsCurrent(now mono.Time) {
+	n.now, n.rulingsCurrent = now, true
+	for c := range n.all() {
+		if conn, signalled := c.(*Conn); signalled {
+			conn.releaseHeld()
+		}
+	}
+}
+
+// SetStranded tells whether the relay is cut off, and again when its company changes. While it is,
+// clients are sent elsewhere.
+func (n *Node) SetStranded(stranded bool) {
+	switch {
+	case n.draining:
+	case stranded:
+		n.moveAll(refusedStranded)
+	case n.stranded:
+		n.tellAll(&protocol.Message{Type: protocol.Stay})
+	}
+	n.stranded = stranded
+}
+
+// Drain refuses joins from now on, and asks every client to move.
+func (n *Node) Drain() {
+	if !n.draining {
+		n.draining = true
+		n.moveAll(refusedDraining)
+	}
+}
+
+// Drained reports whether the last client of a draining relay has gone.
+func (n *Node) Drained() bool { return n.draining && n.watchers+n.senders == 0 }
+
+// Close ends every connection, and takes no more. Sessions stay resumable.
+func (n *Node) Close() {
+	n.closed = true
+	for c := range n.all() {
+		c.close(refusedDraining)
+	}
+}
+
+func (n *Node) moveAll(why *refusal) {
+	n.tellAll(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail, Company: n.config.Reach().Company})
+}
+
+func (n *Node) tellAll(message *protocol.Message) {
+	text := Encode(message)
+	for c := range n.all() {
+		if conn, signalled := c.(*Conn); signalled && conn.session != nil {
+			conn.socket.Send(message, text)
+		}
+	}
+}
+
+// Encode returns the text of a message.
+func Encode(message *protocol.Message) []byte {
+	text, _ := json.Marshal(message) // a Message holds nothing that can fail to encode
+	return text
+}

@@ -1,0 +1,118 @@
+package signalling
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/edge/shard"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/session"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// Config connects a Node to the rest of its relay. Nothing in it may block, or call the Node.
+// The callbacks that the Node hands out do nothing but Post, so they may be called at any time.
+type Config struct {
+	// Cluster gives the present cluster file. Call Reload after it changes.
+	Cluster func() *config.Cluster
+	Name    string // of this relay
+	// Candidates are the addresses at which clients reach the shards.
+	Candidates, TCPCandidates []netip.AddrPort
+	Identity                  *rtc.Identity
+	Reach                     func() Reach
+
+	Sessions Sessions
+	Shards   Shards
+	Rulings  Rulings
+
+	// Post has the driver run a task in a later turn, after those posted before it.
+	Post func(task func(mono.Time))
+	// Date is the wall clock, which only tokens depend on.
+	Date   func(mono.Time) time.Time
+	Random *rand.Rand
+	Log    *slog.Logger
+}
+
+// Reach is how much of the cluster a relay reaches, as a hello tells it.
+type Reach struct {
+	Starting, Apart bool
+	Company         protocol.Company
+}
+
+// Socket is one client's WebSocket. A driver may write all that one turn has sent at once.
+type Socket interface {
+	// Send queues a message, which nobody changes afterwards. text is its JSON if that is shared, or else nil.
+	Send(message *protocol.Message, text []byte)
+	// Close ends the WebSocket after what is queued. Later messages are dropped.
+	Close()
+}
+
+// Sessions is a session.Store.
+type Sessions interface {
+	Create(meeting string, events session.Events) Session
+	Resume(token, meeting string, events session.Events, done func(session.State, error)) (Session, error)
+}
+
+// Session is a session.Session.
+type Session interface {
+	ID() session.ID
+	Token() string
+	Incarnation() uint32
+	Write(state session.State, done func(error))
+	Recall(done func(session.State, error))
+	InUse()
+	End(done func(error))
+	Detach()
+}
+
+// Shards is a shard.Pool.
+type Shards interface {
+	Attach(shard.Attachment) Media
+	Load() float64
+}
+
+// Media is a shard.Client. The Node never calls Inspect, which waits.
+type Media interface {
+	SetView(protocol.View)
+	Publish([]protocol.Publication)
+	TakeFloor(protocol.SourceID)
+	PinFloor(id protocol.SourceID, done func(found bool))
+	HandOver(done func([]protocol.Mark))
+	TakeOver([]protocol.Mark)
+	Detach(ended bool)
+	Inspect(context.Context) (inspect.Reception, error)
+}
+
+// Rulings is a moderation.Store.
+type Rulings interface {
+	Standing(token.Claims) moderation.Standing
+	Submit(meeting string, request *protocol.Message, done func(error)) error
+	RaiseHand(meeting string, who protocol.Hand) (lower func())
+	WatchHands(meeting string) (stop func())
+}
+
+// post runs a task in a later turn. Unlike the Node's other methods, any goroutine may call it.
+func (n *Node) post(task func()) {
+	n.config.Post(func(now mono.Time) {
+		n.now = now
+		task()
+	})
+}
+
+// later makes a callback that runs task in a later turn.
+func later[T any](n *Node, task func(T)) func(T) {
+	return func(value T) { n.post(func() { task(value) }) }
+}
+
+// laterPair is later, for a callback with two arguments.
+func laterPair[A, B any](n *Node, task func(A, B)) func(A, B) {
+	return func(a A, b B) { n.post(func() { task(a, b) }) }
+}

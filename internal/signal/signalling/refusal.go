@@ -1,0 +1,43 @@
+package signalling
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"trunkline/internal/store/session"
+	"trunkline/protocol"
+)
+
+// maxDetail keeps a refusal small when it quotes what the client sent.
+const maxDetail = 240
+
+// refusal is why a request or a connection is not served.
+type refusal struct {
+	reason protocol.Reason
+	detail string
+}
+
+var (
+	refusedDraining = &refusal{protocol.Draining, "this relay is shutting down"}
+	refusedStranded = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster"}
+	refusedFull     = &refusal{protocol.Full, "this relay has as many clients as it may"}
+	refusedUnruled  = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
+)
+
+func (r *refusal) Error() string { return r.detail }
+
+// Reason is the cause of an error from Admit.
+func Reason(err error) protocol.Reason {
+	if why, ok := errors.AsType[*refusal](err); ok {
+		return why.reason
+	}
+	return protocol.BadRequest
+}
+
+func badRequest(format string, args ...any) *refusal {
+	detail := fmt.Sprintf(format, args...)
+	return &refusal{protocol.BadRequest, strings.ToValidUTF8(detail[:min(len(detail), maxDetail)], "")}
+}
+
+func storeRefusal(err error) *refusal { return &refusal{session.Reason(err), err.Error()} }

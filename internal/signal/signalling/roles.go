@@ -1,0 +1,155 @@
+package signalling
+
+import (
+	"errors"
+	"slices"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
+	"trunkline/protocol"
+)
+
+var barredDetails = map[protocol.Reason]string{
+	protocol.Removed:      "a host has removed you from this meeting",
+	protocol.MeetingEnded: "a host has ended this meeting",
+}
+
+func barred(standing moderation.Standing) *refusal {
+	if standing.Barred == "" {
+		return nil
+	}
+	return &refusal{standing.Barred, barredDetails[standing.Barred]}
+}
+
+// allowed leaves out the publications that a standing withholds.
+func allowed(standing moderation.Standing, publications []protocol.Publication) []protocol.Publication {
+	return slices.DeleteFunc(slices.Clone(publications), func(p protocol.Publication) bool {
+		return !standing.Role.MaySend() || slices.Contains(standing.Muted, p.Kind)
+	})
+}
+
+// Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
+func (n *Node) Ruled(meeting, participant string) {
+	concerned := slices.Clone(n.joined[holder{meeting, participant}])
+	if participant == "" {
+		concerned = slices.DeleteFunc(slices.Collect(n.all()), func(c client) bool { return c.counted().meeting != meeting })
+	}
+	for _, c := range concerned {
+		c.review()
+	}
+}
+
+// HandsChanged tells a meeting's hosts of its raised hands.
+func (n *Node) HandsChanged(meeting string, listed []protocol.Hand, count int) {
+	message := &protocol.Message{Type: protocol.Hands, Hands: listed, Count: count}
+	text := Encode(message)
+	for _, c := range n.hosts {
+		if c.meeting == meeting {
+			c.socket.Send(message, text)
+		}
+	}
+}
+
+// review tells the client of its standing, if that has changed.
+func (c *Conn) review() {
+	s := c.session
+	if s.leaving {
+		return
+	}
+	before, now := s.standing, s.node.config.Rulings.Standing(s.claims)
+	s.standing = now
+	if why := barred(now); why != nil {
+		s.conn.close(why)
+		return
+	}
+	if now.Role == before.Role && slices.Equal(now.Muted, before.Muted) {
+		return
+	}
+	s.tellStanding()
+	s.media.Publish(allowed(now, s.identify(s.state.Publications)))
+	if now.Role.MaySend() && !before.Role.MaySend() {
+		s.setHand(false)
+	}
+}
+
+func (s *clientSession) tellStanding() {
+	s.conn.send(&protocol.Message{Type: protocol.Standing, Participant: s.claims.Subject, Role: s.standing.Role, Muted: s.standing.Muted})
+	s.watchHands(s.standing.Role == protocol.Host)
+}
+
+func (s *clientSession) watchHands(watch bool) {
+	n := s.node
+	if watch && s.hideHands == nil {
+		n.hosts = append(n.hosts, s.conn)
+		s.hideHands = n.config.Rulings.WatchHands(s.claims.Meeting)
+	} else if !watch && s.hideHands != nil {
+		n.hosts = slices.DeleteFunc(n.hosts, func(c *Conn) bool { return c == s.conn })
+		s.hideHands()
+		s.hideHands = nil
+	}
+}
+
+func (s *clientSession) setHand(raised bool) {
+	if raised && s.lowerHand == nil {
+		s.lowerHand = s.node.config.Rulings.RaiseHand(s.claims.Meeting, protocol.Hand{Participant: s.claims.Subject, Name: s.claims.Name})
+	} else if !raised && s.lowerHand != nil {
+		s.lowerHand()
+		s.lowerHand = nil
+	}
+}
+
+// rule passes a host's request on. A host whom it bars, as an ending does, is closed only after the reply.
+func (s *clientSession) rule(m *protocol.Message) *refusal {
+	if s.standing.Role != protocol.Host {
+		return &refusal{protocol.Forbidden, "only a host may do that"}
+	}
+	c, id := s.conn, m.ID
+	err := c.node.config.Rulings.Submit(s.claims.Meeting, m, later(s.node, func(err error) {
+		if err != nil {
+			c.refuse(id, &refusal{protocol.NoQuorum, err.Error()})
+		} else {
+			c.ack(id)
+		}
+		s.rulings--
+		if c.closed && s.rulings == 0 {
+			c.hangUp(s.farewell)
+		}
+	}))
+	if err != nil {
+		return badRequest("%v", err)
+	}
+	s.rulings++
+	return nil
+}
+
+// renew replaces the session's token with a later one of the same holder, which may have another role.
+func (s *clientSession) renew(m *protocol.Message) *refusal {
+	n := s.node
+	claims, err := n.verify(m.Token)
+	if err == nil && (claims.Meeting != s.claims.Meeting || claims.Subject != s.claims.Subject) {
+		err = errors.New("the token is for another meeting or participant")
+	}
+	if err != nil {
+		return &refusal{protocol.BadToken, err.Error()}
+	}
+	s.claims = claims
+	s.conn.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, Resume: n.sealResume(s.record.Token(), claims)})
+	s.conn.review()
+	return nil
+}
+
+func (n *Node) verify(signed string) (token.Claims, error) {
+	return token.UnderAny(token.Verify, n.config.Cluster().Keys(), signed, n.date())
+}
+
+// tellICEServers answers before a join too, since a browser needs them for its offer.
+func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
+	claims, _, why := c.node.authenticate(m)
+	if why == nil {
+		why = barred(c.node.config.Rulings.Standing(claims))
+	}
+	if why == nil {
+		c.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, ICEServers: c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())})
+	}
+	return why
+}

@@ -1,0 +1,185 @@
+package signalling
+
+import (
+	"errors"
+	"slices"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/session"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+// clientSession is a connection's hold on its session.
+type clientSession struct {
+	node    *Node
+	conn    *Conn
+	record  Session
+	media   Media
+	uplinks []rtc.Section
+
+	claims               token.Claims
+	standing             moderation.Standing
+	standby              bool   // it may state publications while in the audience
+	lowerHand, hideHands func() // nil unless its hand is raised, or it is told of hands
+	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
+	rulings  int
+	farewell *refusal
+
+	// state is what the client has asked for, saved or not. Its publications have no ids.
+	state session.State
+	// whole says that state was restated or has taken in what the session held, so saving it loses nothing.
+	whole bool
+	// published says that this connection has stated its publications.
+	published bool
+	// unsaved marks a new session of which nothing has been acknowledged. Its sources end with its connection.
+	unsaved  bool
+	resuming bool
+	leaving  bool
+	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain.
+	linger, superseded bool
+	// waiting are the acknowledgements that depend on the store, oldest first.
+	waiting []request
+	joinAck *protocol.Message
+}
+
+// begin applies what a join states.
+func (s *clientSession) begin(join request) {
+	if join.View != nil {
+		s.show(*join.View)
+	}
+	if len(join.Publish) > 0 {
+		s.publish(join.Publish)
+	}
+	s.whole = join.Resume == "" || (join.View != nil && (s.published || len(s.uplinks) == 0))
+	s.resuming, s.unsaved = join.Resume != "", join.Resume == ""
+	s.joinAck = &protocol.Message{Type: protocol.Ack, ID: join.ID}
+	s.save(s.joinAck, join.due)
+}
+
+func (s *clientSession) show(view protocol.View) {
+	s.state.View = view
+	s.media.SetView(view)
+}
+
+func (s *clientSession) publish(publications []protocol.Publication) {
+	s.published, s.state.Publications = true, nil
+	for _, p := range publications {
+		s.state.Publications = append(s.state.Publications, protocol.Publication{MID: p.MID, Kind: p.Kind})
+	}
+	s.media.Publish(allowed(s.standing, s.identify(publications)))
+}
+
+// save sends ack once the present state is on a majority's disks, or else a refusal by due.
+func (s *clientSession) save(ack *protocol.Message, due mono.Time) {
+	s.waiting = append(s.waiting, request{ack, due})
+	s.node.sweepBy(due)
+	switch {
+	case s.resuming:
+	case s.whole:
+		s.record.Write(s.state, later(s.node, func(err error) { s.settle(ack, err) }))
+	default:
+		s.settle(ack, session.ErrNoQuorum)
+	}
+}
+
+// adopt starts media from a state that the session held, which a majority may not have confirmed yet.
+func (s *clientSession) adopt(held session.State) {
+	s.whole = true
+	if s.conn.closed || s.leaving {
+		return
+	}
+	if replaces(&held.View, &s.state.View) && !sameView(&held.View, &s.state.View) {
+		s.show(held.View)
+	}
+	if !s.published && len(held.Publications) > 0 && s.checkPublications(held.Publications) == nil {
+		s.publish(held.Publications)
+		s.published = false // a newer state may yet be found
+	}
+}
+
+// resumed is the outcome of a resume. The requests that waited for it need a write only if they
+// changed something.
+func (s *clientSession) resumed(held session.State, err error) {
+	if errors.Is(err, session.ErrEnded) || errors.Is(err, session.ErrSuperseded) {
+		s.fenced(err)
+	}
+	s.resuming = false
+	waiting := slices.Clone(s.waiting)
+	settle := func(err error) {
+		for _, ack := range waiting {
+			s.settle(ack.Message, err)
+		}
+	}
+	if err == nil && !s.conn.closed {
+		s.adopt(held)
+		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
+		if !s.leaving && (!sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications)) {
+			s.record.Write(s.state, later(s.node, settle))
+			return
+		}
+	}
+	settle(err)
+}
+
+func (s *clientSession) indexOf(ack *protocol.Message) int {
+	return slices.IndexFunc(s.waiting, func(r request) bool { return r.Message == ack })
+}
+
+// settle tells the outcome of a save, unless the request has had its reply.
+func (s *clientSession) settle(ack *protocol.Message, err error) {
+	if i := s.indexOf(ack); i >= 0 {
+		s.waiting = slices.Delete(s.waiting, i, i+1)
+		s.unsaved = s.unsaved && err != nil
+		s.conn.reply(ack, err)
+	}
+}
+
+func (s *clientSession) sweep() mono.Time {
+	for len(s.waiting) > 0 {
+		if due := s.waiting[0].due; s.node.now < due {
+			return due
+		}
+		s.settle(s.waiting[0].Message, session.ErrNoQuorum)
+	}
+	return mono.Never
+}
+
+// connected is told when media is up, which shows that the client has had its answer.
+func (s *clientSession) connected() {
+	s.record.InUse()
+	s.node.endHandshake(s.conn)
+}
+
+// moved gives the client the token of its session's new cell, ahead of any acknowledgement from there.
+func (s *clientSession) moved() {
+	s.conn.send(&protocol.Message{Type: protocol.ResumeToken, Resume: s.node.sealResume(s.record.Token(), s.claims)})
+}
+
+// fenced ends a connection whose session has ended, or has resumed elsewhere. One that lingers keeps
+// its media, so that its client can hand over, and the drain bounds how long.
+func (s *clientSession) fenced(err error) {
+	s.superseded = s.linger && s.node.draining && errors.Is(err, session.ErrSuperseded)
+	if !s.leaving && !s.superseded {
+		s.conn.close(storeRefusal(err))
+	}
+}
+
+// vacate lets go of media and of the session, when the connection closes. A join that it cuts short
+// is refused, with all that came after it.
+func (s *clientSession) vacate(why *refusal) {
+	if why != nil && s.indexOf(s.joinAck) >= 0 {
+		for _, ack := range s.waiting {
+			s.conn.refuse(ack.ID, why)
+		}
+	}
+	s.waiting, s.farewell = nil, why
+	s.setHand(false)
+	s.watchHands(false)
+	if !s.leaving {
+		s.media.Detach(s.unsaved || s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
+	}
+	s.record.Detach()
+}
