@@ -6,6 +6,7 @@ import (
 	"embed"
 	"fmt"
 	"net/http"
+	"path"
 )
 
 // Path is where the console is served.
@@ -27,6 +28,10 @@ func Register(mux *http.ServeMux, demo bool) {
 		header.Set("Referrer-Policy", "no-referrer")
 		header.Set("Cache-Control", "no-cache")
 		pages.ServeHTTP(w, r)
+	})
+	mux.HandleFunc("GET "+path.Clean(Path), func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Location", "."+Path) // relative, unlike http.Redirect's, since a proxy may add a folder
+		w.WriteHeader(http.StatusFound)
 	})
 	mux.HandleFunc("GET "+Path+"site.json", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")

@@ -1,6 +1,7 @@
 import { Emitter } from "../src/async.js";
 import { dress, element, setChildren } from "./dom.js";
-import { deviceWords } from "./words.js";
+import { memory, remember } from "./memory.js";
+import { deviceWords, forbiddenWords } from "./words.js";
 
 /** @import { Kind } from "../src/index.js" */
 
@@ -17,16 +18,40 @@ const choices = /** @type {const} */ ([
 export class Devices extends Emitter {
   /** @type {Map<Kind, MediaStreamTrack>} */
   tracks = new Map();
-  /** Device ids. */
-  chosen = { camera: "", microphone: "", output: "" };
+  /** Whether the person may turn a kind on. @type {(kind: Kind) => boolean} */
+  allowed = () => false;
   /** The latest request for each kind. An earlier one that is granted late is dropped. @type {Map<Kind, object>} */
   #requests = new Map();
+
+  /**
+   * Turns a kind on or off, also for after a reload.
+   * @param {Kind} kind
+   * @param {boolean} on
+   */
+  async set(kind, on) {
+    if (on && !this.allowed(kind)) return this.emit("problem", forbiddenWords);
+    if (kind !== "screen") remember({ [kind]: on });
+    await this.#switch(kind, on);
+  }
+
+  /** Puts the camera and the microphone as the person last had them, as far as that is allowed. */
+  restore() {
+    for (const kind of /** @type {const} */ (["camera", "microphone"])) void this.#switch(kind, memory[kind] && this.allowed(kind));
+  }
+
+  /** Turns off what is not allowed. It stays off when it is allowed again. */
+  dropForbidden() {
+    for (const kind of /** @type {const} */ (["camera", "microphone", "screen"])) {
+      const on = kind === "screen" ? this.tracks.has(kind) : memory[kind];
+      if (on && !this.allowed(kind)) void this.set(kind, false);
+    }
+  }
 
   /**
    * @param {Kind} kind
    * @param {boolean} on
    */
-  async set(kind, on) {
+  async #switch(kind, on) {
     const request = {};
     this.#requests.set(kind, request);
     this.tracks.get(kind)?.stop(); // a phone opens one camera at a time
@@ -53,7 +78,7 @@ export class Devices extends Emitter {
   }
 
   stop() {
-    for (const kind of this.#requests.keys()) void this.set(kind, false);
+    for (const kind of this.#requests.keys()) void this.#switch(kind, false);
   }
 
   /**
@@ -63,7 +88,11 @@ export class Devices extends Emitter {
    */
   bindButton(button, kind) {
     const [turnOff, turnOn] = kind === "camera" ? ["Turn camera off", "Turn camera on"] : ["Mute", "Unmute"];
-    const draw = () => (this.tracks.has(kind) ? dress(button, kind, turnOff) : dress(button, `${kind}-off`, turnOn, "off"));
+    const draw = () => {
+      if (this.tracks.has(kind)) dress(button, kind, turnOff);
+      else dress(button, `${kind}-off`, turnOn, "off");
+      button.toggleAttribute("data-repeats", this.tracks.has(kind)); // any click may turn it off
+    };
     button.onclick = () => this.toggle(kind);
     this.on("track", draw);
     draw();
@@ -81,7 +110,7 @@ export class Devices extends Emitter {
     const draw = async () => {
       const all = (await navigator.mediaDevices?.enumerateDevices()) ?? [];
       for (const { name, type, select } of fields) {
-        const current = (name !== "output" && this.tracks.get(name)?.getSettings().deviceId) || this.chosen[name];
+        const current = (name !== "output" && this.tracks.get(name)?.getSettings().deviceId) || memory.chosen[name];
         const found = all.filter(({ kind, deviceId }) => kind === type && deviceId);
         select.replaceChildren(...found.map(({ label, deviceId }, index) => new Option(label || `Device ${index + 1}`, deviceId, false, deviceId === current)));
       }
@@ -98,7 +127,7 @@ export class Devices extends Emitter {
    * @param {string} deviceId
    */
   #choose(name, deviceId) {
-    this.chosen[name] = deviceId;
+    remember({ chosen: { ...memory.chosen, [name]: deviceId } });
     if (name === "output") this.emit("output", deviceId);
     else if (this.tracks.has(name)) void this.set(name, true);
   }
@@ -106,7 +135,7 @@ export class Devices extends Emitter {
   /** @param {Kind} kind */
   #open(kind) {
     if (kind === "screen") return navigator.mediaDevices.getDisplayMedia({ video: { width: { max: 1920 }, height: { max: 1200 }, frameRate: { max: 15 } } });
-    const deviceId = this.chosen[kind] ? { exact: this.chosen[kind] } : undefined;
+    const deviceId = memory.chosen[kind] ? { exact: memory.chosen[kind] } : undefined;
     return navigator.mediaDevices.getUserMedia(kind === "camera" ? { video: { deviceId, width: 1280, height: 720, frameRate: 30 } } : { audio: { deviceId } });
   }
 }

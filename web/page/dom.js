@@ -92,7 +92,7 @@ export function setChildren(parent, children) {
   children.forEach((child, index) => parent.children[index] === child || parent.insertBefore(child, parent.children[index] ?? null));
 }
 
-/** @param {"lobby" | "room" | "farewell"} id */
+/** @param {"lobby" | "returning" | "room" | "farewell"} id */
 export function showScreen(id) {
-  for (const screen of ["lobby", "room", "farewell"]) byId(screen).hidden = screen !== id;
+  for (const screen of ["lobby", "returning", "room", "farewell"]) byId(screen).hidden = screen !== id;
 }

@@ -1,5 +1,7 @@
 // How this page gets a person into a meeting: with the token of an invitation link, or one that the demo hands out.
 
+import { memory, remember } from "./memory.js";
+
 /**
  * What the page's server says of itself.
  * @typedef {object} Site
@@ -8,7 +10,8 @@
 
 /** @typedef {{relays: string[], token: string}} Entry */
 
-const storageKey = "trunkline-token";
+/** The relay that has served this page, under whatever folder a proxy has put it. */
+export const ownRelay = new URL(".", location.href).href;
 
 /** @returns {Promise<Site>} */
 export const fetchSite = () => fetch("site.json").then((response) => response.json());
@@ -17,26 +20,21 @@ export const fetchSite = () => fetch("site.json").then((response) => response.js
 export const tokenIn = (text) => /#token=([^&\s]*)/.exec(text)?.[1] ?? text.trim();
 
 /**
- * The token of this tab's invitation. It leaves the address bar, where a shared screen would show
- * it, and stays with the tab for a reload.
+ * Takes in the invitation of the page's address, if it has one. It leaves the address bar, where a
+ * shared screen would show it, unless the tab cannot remember it.
  */
-export function invitation() {
-  const linked = location.hash.startsWith("#token=") ? tokenIn(location.hash) : "";
-  try {
-    if (!linked) return sessionStorage.getItem(storageKey) ?? "";
-    sessionStorage.setItem(storageKey, linked);
-    history.replaceState(null, "", location.pathname + location.search);
-  } catch {
-    // Storage is blocked, so the token stays in the address.
-  }
-  return linked;
+export function takeInvitation() {
+  if (!location.hash.startsWith("#token=")) return;
+  const token = tokenIn(location.hash);
+  const kept = remember(token === memory.token ? {} : { token, inside: null, raisedAs: "" });
+  if (kept) history.replaceState(null, "", location.pathname + location.search);
 }
 
 /**
  * @param {string} token
  * @returns {Entry}
  */
-export const invitedEntry = (token) => ({ relays: [new URL("v1/signal", location.href).href], token });
+export const invitedEntry = (token) => ({ relays: [ownRelay], token });
 
 /**
  * @param {string} room

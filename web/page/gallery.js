@@ -92,7 +92,13 @@ export class Gallery {
     const seats = seatsOf([...meeting.sources.values()].filter((source) => !meeting.owns(source)));
     if (!me || meeting.role === "audience") return seats;
     const { participant, name } = me;
-    return [{ key: "own", participant, name: name || participant, own: true, track: meeting.published("camera"), muted: !meeting.published("microphone") }, ...seats];
+    const own = { participant, name: name || participant, own: true };
+    const screen = meeting.published("screen");
+    return [
+      { ...own, key: "own", track: meeting.published("camera"), muted: !meeting.published("microphone") },
+      ...(screen ? [{ ...own, key: "own screen", screen: true, track: screen, muted: false }] : []),
+      ...seats,
+    ];
   }
 
   /** @param {Seat | undefined} seat */

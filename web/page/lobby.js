@@ -1,20 +1,25 @@
-import { readToken } from "../src/index.js";
+import { checkToken, readToken } from "../src/index.js";
 import { byId, setText, showScreen } from "./dom.js";
-import { demoEntry, invitation, invitedEntry, tokenIn } from "./entry.js";
-import { failureWords } from "./words.js";
+import { demoEntry, invitedEntry, ownRelay, tokenIn } from "./entry.js";
+import { memory, remember } from "./memory.js";
+import { bars, failureWords } from "./words.js";
 
+/** @import { Kind } from "../src/index.js" */
 /** @import { Devices } from "./devices.js" */
 /** @import { Entry, Site } from "./entry.js" */
 
 const levelEvery = 80;
 
-/** Where a person checks their camera and microphone before they join. */
+/** Where a person checks their camera and microphone before they join. No device starts until the invitation has been checked. */
 export class Lobby {
   #devices;
   #demo;
   #token = byId("token", HTMLInputElement);
+  #name = byId("name", HTMLInputElement);
   #rooms = byId("room-choice", HTMLSelectElement);
-  #previewing = false;
+  /** Whether the invitation is worth a try, once its relay has said. */
+  #usable = Promise.resolve(false);
+  #refused = false;
   #stopLevel = () => {};
 
   /**
@@ -25,30 +30,39 @@ export class Lobby {
   constructor({ demo }, devices, join) {
     this.#devices = devices;
     this.#demo = demo;
-    this.#token.value = invitation();
     devices.bindButton(byId("lobby-camera"), "camera");
     devices.bindButton(byId("lobby-microphone"), "microphone");
     devices.bindChoices(byId("lobby-devices"));
     devices.on("track", (kind) => this.#preview(kind));
     devices.on("problem", (words) => setText(byId("lobby-problem"), words));
 
-    byId("token-field").hidden = Boolean(demo || this.#claims());
     for (const id of ["name-field", "room-field", "status-link"]) byId(id).hidden = !demo;
     byId("status-link", HTMLAnchorElement).href = demo?.status ?? "";
-    this.#rooms.append(...(demo?.rooms ?? []).map(({ name, title }) => new Option(title, name)));
-    this.#token.oninput = this.#rooms.onchange = () => this.#draw();
-    addEventListener("hashchange", () => location.reload());
+    this.#token.value = memory.token;
+    this.#name.value = memory.name;
+    this.#rooms.append(...(demo?.rooms ?? []).map(({ name, title }) => new Option(title, name, false, name === memory.room)));
+    this.#name.oninput = () => this.#keepFields();
+    this.#token.oninput = this.#rooms.onchange = () => {
+      this.#keepFields();
+      this.#review();
+    };
     byId("entry").onsubmit = (event) => {
       event.preventDefault();
       void this.#submit(join);
     };
   }
 
-  open() {
+  /** @param {unknown} [failure] Why the person is here and not in the meeting. */
+  open(failure) {
     showScreen("lobby");
-    this.#previewing = false;
-    this.#draw();
+    byId("token-field").hidden = Boolean(this.#demo || this.#claims());
+    this.#review();
+    if (failure) setText(byId("lobby-problem"), failureWords(failure));
     byId(this.#demo ? "name" : this.#claims() ? "join" : "token").focus();
+  }
+
+  #keepFields() {
+    remember({ token: tokenIn(this.#token.value), name: this.#name.value, room: this.#rooms.value });
   }
 
   #claims() {
@@ -59,20 +73,55 @@ export class Lobby {
     }
   }
 
-  #draw() {
+  /** Finds out what the person may do, and shows it. */
+  #review() {
+    setText(byId("lobby-problem"), "");
+    setText(byId("lobby-title"), (!this.#demo && this.#claims()?.meeting) || "Join a meeting");
+    if (this.#demo) {
+      const sends = !this.#demo.rooms[this.#rooms.selectedIndex]?.watch_only;
+      this.#offer("Open this page in a second tab to meet yourself from another region.", () => sends);
+      this.#usable = Promise.resolve(true);
+    } else {
+      this.#usable = this.#checkInvitation();
+    }
+  }
+
+  async #checkInvitation() {
+    const token = tokenIn(this.#token.value);
     const claims = this.#claims();
-    const sends = this.#demo ? !this.#demo.rooms[this.#rooms.selectedIndex]?.watch_only : Boolean(claims && claims.role !== "audience");
-    let note = "Open the link in your invitation, or paste it here.";
-    if (this.#demo) note = "Open this page in a second tab to meet yourself from another region.";
-    else if (claims) note = `You join as ${claims.name || claims.participant}${sends ? "" : ", to watch and listen"}.`;
-    setText(byId("lobby-title"), claims && !this.#demo ? claims.meeting : "Join a meeting");
+    if (!claims) return this.#refuse(token && "That invitation is cut short or damaged. Copy the whole link, or ask for a new one.");
+    this.#refused = false;
+    this.#offer("Checking your invitation…");
+    const outcome = await checkToken(ownRelay, token).catch((error) => ({ error }));
+    if (token !== tokenIn(this.#token.value)) return false;
+    if ("error" in outcome && bars(outcome.error)) return this.#refuse(failureWords(outcome.error));
+    // A relay that cannot tell leaves it to the join, which tries others too.
+    const { role, muted } = "error" in outcome ? { role: claims.role, muted: /** @type {Kind[]} */ ([]) } : outcome;
+    const sends = role !== "audience";
+    const manner = !sends ? ", to watch and listen" : muted.includes("microphone") ? ". A host has muted you" : "";
+    this.#offer(`You join as ${claims.name || claims.participant}${manner}.`, (kind) => sends && !muted.includes(kind));
+    return true;
+  }
+
+  /** @param {string} words */
+  #refuse(words) {
+    this.#refused = true;
+    this.#offer("Open the link in your invitation, or paste it here.");
+    byId("token-field").hidden = false;
+    setText(byId("lobby-problem"), words);
+    return false;
+  }
+
+  /**
+   * @param {string} note
+   * @param {(kind: Kind) => boolean} [allowed]
+   */
+  #offer(note, allowed = () => false) {
     setText(byId("lobby-note"), note);
-    byId("preview").hidden = !sends;
-    if (sends === this.#previewing) return;
-    this.#previewing = sends;
     setText(byId("preview-note"), "Starting your camera…");
-    void this.#devices.set("camera", sends);
-    void this.#devices.set("microphone", sends);
+    byId("preview").hidden = !allowed("camera") && !allowed("microphone");
+    this.#devices.allowed = allowed;
+    this.#devices.restore();
   }
 
   /** @param {string} kind */
@@ -94,16 +143,20 @@ export class Lobby {
   async #submit(join) {
     const button = byId("join");
     if (button.ariaDisabled === "true") return;
+    if (!this.#demo && !this.#claims()) return setText(byId("lobby-problem"), "That is not an invitation link or a token.");
+    if (this.#refused) return this.#review(); // a host may have let the person back in, who has yet to see their preview
     button.ariaDisabled = "true"; // a disabled button would lose the focus
     setText(button, "Joining…");
     setText(byId("lobby-problem"), "");
     try {
-      if (!this.#demo && !this.#claims()) return setText(byId("lobby-problem"), "That is not an invitation link or a token.");
-      await join(this.#demo ? await demoEntry(this.#rooms.value, byId("name", HTMLInputElement).value) : invitedEntry(tokenIn(this.#token.value)));
+      if (!(await this.#usable)) return;
+      this.#keepFields();
+      await join(this.#demo ? await demoEntry(memory.room, memory.name) : invitedEntry(memory.token));
       this.#preview("camera");
       this.#preview("microphone");
     } catch (error) {
-      setText(byId("lobby-problem"), failureWords(error));
+      if (bars(error) && !this.#demo) this.#refuse(failureWords(error));
+      else setText(byId("lobby-problem"), failureWords(error));
     } finally {
       button.ariaDisabled = null;
       setText(button, "Join");

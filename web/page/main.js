@@ -1,12 +1,14 @@
 // The meeting page: the lobby, then the room, then why it is over.
 
 import { Meeting, MeetingError } from "../src/index.js";
+import { ignoreSecondClicks } from "./clicks.js";
 import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
-import { fetchSite } from "./entry.js";
+import { fetchSite, takeInvitation } from "./entry.js";
 import { Lobby } from "./lobby.js";
+import { memory, remember } from "./memory.js";
 import { Room } from "./room.js";
-import { failureWords } from "./words.js";
+import { bars, failureWords } from "./words.js";
 
 /** @import { Entry } from "./entry.js" */
 
@@ -14,6 +16,8 @@ import { failureWords } from "./words.js";
 export let meeting;
 
 const devices = new Devices();
+/** The page is being closed or reloaded, which is not the person's wish to leave. */
+let unloading = false;
 
 /** @param {Entry} entry */
 async function join(entry) {
@@ -30,21 +34,49 @@ async function join(entry) {
     if (!room) return; // the lobby says why
     room.close();
     devices.stop();
+    if (unloading) return;
+    remember({ inside: null, raisedAs: "" });
     const reason = cause instanceof MeetingError ? cause.reason : "";
-    if (reason === "left") farewell("You have left the meeting", "");
-    else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause));
+    if (reason === "left") farewell("You have left the meeting", "", true);
+    else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause), !bars(cause));
   });
-  for (const [kind, track] of devices.tracks) await joining.publish(kind, track);
-  await joining.setAudioOutput(devices.chosen.output);
+  const publishAll = () => Promise.all([...devices.tracks].map(([kind, track]) => joining.mayPublish(kind) && attempt(joining.publish(kind, track))));
+  await publishAll();
+  await joining.setAudioOutput(memory.chosen.output);
   await joining.join();
+  remember({ inside: entry });
   room = new Room(joining, devices);
+  void publishAll(); // a host may have allowed more than the token does
+}
+
+/**
+ * Goes back in after a reload. The devices start only then, when it is known what hosts allow.
+ * A tab that is copied or reopened waits in the lobby, since nobody expects that to start a camera.
+ * @param {Lobby} lobby
+ */
+async function begin(lobby) {
+  const [arrival] = /** @type {PerformanceNavigationTiming[]} */ (performance.getEntriesByType("navigation"));
+  try {
+    if (memory.inside && arrival?.type === "reload") {
+      showScreen("returning");
+      await join(memory.inside);
+      return devices.restore();
+    }
+    remember({ inside: null, raisedAs: "" });
+    lobby.open();
+  } catch (error) {
+    if (bars(error)) remember({ inside: null, raisedAs: "" });
+    lobby.open(error);
+  }
 }
 
 /**
  * @param {string} title
  * @param {string} note
+ * @param {boolean} mayReturn
  */
-function farewell(title, note) {
+function farewell(title, note, mayReturn) {
+  byId("rejoin").hidden = !mayReturn;
   setText(byId("farewell-title"), title);
   setText(byId("farewell-note"), note);
   showScreen("farewell");
@@ -52,14 +84,20 @@ function farewell(title, note) {
 }
 
 if ("RTCPeerConnection" in window && "requestVideoFrameCallback" in HTMLVideoElement.prototype) {
+  takeInvitation();
+  ignoreSecondClicks();
   const lobby = new Lobby(await fetchSite(), devices, join);
   devices.bindButton(byId("camera"), "camera");
   devices.bindButton(byId("microphone"), "microphone");
   devices.bindChoices(byId("room-devices"));
   byId("rejoin").onclick = () => lobby.open();
-  addEventListener("pagehide", () => meeting?.leave());
-  lobby.open();
+  addEventListener("hashchange", () => location.reload());
+  addEventListener("pageshow", ({ persisted }) => persisted && location.replace(location.pathname + location.search));
+  addEventListener("pagehide", () => {
+    unloading = true;
+    void meeting?.leave();
+  });
+  void begin(lobby);
 } else {
-  byId("rejoin").hidden = true;
-  farewell("This browser cannot join", "It is too old, or has WebRTC turned off. Use a current Chrome, Edge or Firefox.");
+  farewell("This browser cannot join", "It is too old, or has WebRTC turned off. Use a current Chrome, Edge or Firefox.", false);
 }

@@ -1,3 +1,4 @@
+import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { failureWords } from "./words.js";
 
@@ -9,6 +10,9 @@ import { failureWords } from "./words.js";
  * stay listed here, where it can be undone.
  * @typedef {{name: string, muted?: boolean, staged?: boolean, removed?: boolean}} Ruling
  */
+
+/** @param {string} name */
+const removal = (name) => ({ question: `Remove ${name}?`, consequence: "They cannot join again until a host lets them back in.", yes: "Remove" });
 
 /** The host's list of raised hands and of those on stage, with what can be done to each. */
 export class People {
@@ -29,15 +33,9 @@ export class People {
   constructor(meeting, tell) {
     this.#meeting = meeting;
     this.#tell = tell;
-    const end = byId("end");
-    let sure = false;
-    const ask = (/** @type {boolean} */ again) => {
-      sure = again;
-      setText(end, sure ? "Really end it for everyone?" : "End the meeting");
-    };
-    end.onclick = () => (sure ? this.#act(meeting.host.endMeeting()) : ask(true));
+    const ending = { question: "End the meeting for everyone?", consequence: "Everybody is put out, and their links stop working. This cannot be undone.", yes: "End it for everyone" };
+    byId("end").onclick = () => confirmThen(ending, () => this.#act(meeting.host.endMeeting()));
     byId("open-people").onclick = () => {
-      ask(false);
       setText(byId("people-problem"), "");
       byId("people", HTMLDialogElement).showModal();
     };
@@ -93,7 +91,7 @@ export class People {
           stage: [staged ? "Move to audience" : "Bring on stage", () => rule(host.setRole(participant, staged ? "audience" : "speaker"), { staged: !staged })],
           mute: staged && [muted ? "Allow to unmute" : "Mute", () => rule(host.setMuted(participant, !muted), { staged: true, muted: !muted })],
           floor: video && [spotlit ? "End spotlight" : "Spotlight", () => this.#act(host.pinFloor(spotlit ? null : video.id))],
-          remove: ["Remove", () => rule(host.remove(participant), { removed: true })],
+          remove: ["Remove", () => confirmThen(removal(name), () => rule(host.remove(participant), { removed: true }))],
         };
     const state = ruling.removed ? "Removed" : asks ? "Hand raised" : !staged ? "In the audience" : microphone ? "On stage" : "On stage, muted";
     this.#rows.get(participant)?.draw(name, state, actions);
@@ -101,6 +99,7 @@ export class People {
 
   /** @param {Promise<unknown>} action */
   #act(action) {
+    rest(byId("people-list"));
     setText(byId("people-problem"), "");
     action.then(() => this.draw(this.#seats), (error) => setText(byId("people-problem"), failureWords(error)));
   }

@@ -1,9 +1,11 @@
 import { byId, dress, setText, showScreen } from "./dom.js";
 import { Gallery } from "./gallery.js";
+import { memory, remember } from "./memory.js";
 import { People } from "./people.js";
+import { lastingWords, passingWords, standingIn } from "./standing.js";
 import { failureWords, peopleWords } from "./words.js";
 
-/** @import { Kind, Meeting } from "../src/index.js" */
+/** @import { Meeting } from "../src/index.js" */
 /** @import { Devices } from "./devices.js" */
 
 /** How long a passing notice stays, and how often the frame around those who speak is moved, in milliseconds. */
@@ -20,7 +22,6 @@ export class Room {
   #gallery;
   #people;
   #notice = "";
-  /** What the person was last allowed. */
   #standing;
   #noticeTimer = 0;
   #closing = new AbortController();
@@ -34,12 +35,14 @@ export class Room {
     this.#devices = devices;
     this.#gallery = new Gallery(meeting, this.#draw);
     this.#people = new People(meeting, (words) => this.tell(words));
-    this.#standing = { role: meeting.role, maySpeak: meeting.mayPublish("microphone") };
+    this.#standing = standingIn(meeting);
+    devices.allowed = (kind) => meeting.mayPublish(kind);
+    if (memory.raisedAs === meeting.role) this.attempt(meeting.raiseHand(true));
     const { signal } = this.#closing;
     const speaking = setInterval(() => this.#gallery.markSpeaking(meeting.speaking().map(({ participant }) => participant)), speakingEvery);
     signal.addEventListener("abort", () => clearInterval(speaking));
     signal.addEventListener("abort", meeting.on("change", () => this.#heedHosts()));
-    signal.addEventListener("abort", devices.on("track", (kind) => this.#releaseIfForbidden(kind)));
+    signal.addEventListener("abort", devices.on("track", () => devices.dropForbidden()));
     signal.addEventListener("abort", devices.on("problem", (words) => this.tell(words)));
     addEventListener("resize", this.#draw, { signal });
     addEventListener("keydown", (event) => this.#press(event), { signal });
@@ -51,6 +54,9 @@ export class Room {
     byId("layout").onclick = () => this.#gallery.toggleLayout();
     byId("open-settings").onclick = () => byId("settings", HTMLDialogElement).showModal();
     byId("leave").onclick = () => meeting.leave();
+    const keys = byId("shortcuts", HTMLInputElement);
+    keys.checked = memory.shortcuts;
+    keys.onchange = () => remember({ shortcuts: keys.checked });
     showScreen("room");
     this.#heedHosts();
     byId("title").focus();
@@ -78,25 +84,22 @@ export class Room {
 
   /** Turns off what a host has forbidden, and tells the person. No host can turn anything on. */
   #heedHosts() {
+    const meeting = this.#meeting;
     const before = this.#standing;
-    const { role, maySpeak } = (this.#standing = { role: this.#meeting.role, maySpeak: this.#meeting.mayPublish("microphone") });
-    for (const kind of this.#devices.tracks.keys()) this.#releaseIfForbidden(kind);
-    if (role !== before.role) {
-      this.tell(role === "audience" ? "A host has moved you to the audience." : "You are on stage. Turn on your microphone and camera when you are ready.");
-    } else if (maySpeak !== before.maySpeak) {
-      this.tell(maySpeak ? "You may unmute again." : "A host has muted you.");
-    }
+    const now = (this.#standing = standingIn(meeting));
+    this.#devices.dropForbidden();
+    const passing = passingWords(before, now);
+    if (passing || before.onStage !== now.onStage || now.forbidden.length > before.forbidden.length) this.tell(passing);
+    const mayUnmuteAgain = before.forbidden.includes("microphone") && meeting.mayPublish("microphone");
+    if (mayUnmuteAgain && meeting.handRaised) this.attempt(meeting.raiseHand(false));
+    const raisedAs = meeting.handRaised ? (meeting.role ?? "") : "";
+    if (raisedAs !== memory.raisedAs) remember({ raisedAs });
     this.#draw();
-  }
-
-  /** @param {Kind} kind */
-  #releaseIfForbidden(kind) {
-    if (this.#devices.tracks.has(kind) && !this.#meeting.mayPublish(kind)) void this.#devices.set(kind, false);
   }
 
   #draw = () => {
     if (this.#closing.signal.aborted) return;
-    const { state, me, role, relay, count, handRaised } = this.#meeting;
+    const { state, me, role, relay, count, handRaised, soundBlocked } = this.#meeting;
     const sharing = this.#devices.tracks.has("screen");
     const watches = role === "audience";
     byId("room").dataset.state = state;
@@ -104,6 +107,8 @@ export class Room {
     setText(byId("title"), me?.meeting ?? "");
     setText(byId("count"), peopleWords(count));
     setText(byId("relay"), state === "connected" ? `via ${relay?.name}` : "Reconnecting");
+    setText(byId("standing"), lastingWords(this.#standing));
+    byId("play-sound").hidden = !soundBlocked; // any click starts it
     setText(byId("notice"), state === "reconnecting" ? "Connection lost. Reconnecting…" : this.#notice);
     byId("microphone").hidden = byId("camera").hidden = watches;
     byId("screen").hidden = watches || !navigator.mediaDevices?.getDisplayMedia;
@@ -118,7 +123,7 @@ export class Room {
   /** @param {KeyboardEvent} event */
   #press(event) {
     const busy = event.ctrlKey || event.metaKey || event.altKey || event.repeat || document.querySelector("dialog[open]");
-    if (busy || !byId("shortcuts", HTMLInputElement).checked) return;
+    if (busy || !memory.shortcuts) return;
     const id = shortcuts[event.key.toLowerCase()];
     if (id && !byId(id).hidden) byId(id).click();
   }

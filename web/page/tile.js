@@ -47,12 +47,12 @@ export class Tile {
 
     const { name = "", video } = seat ?? {};
     const status = video && meeting.status(video.id);
-    const title = seat?.screen ? `${name}’s screen` : seat?.own ? `${name} (you)` : name;
+    const title = seat?.own ? (seat.screen ? "Your screen" : `${name} (you)`) : seat?.screen ? `${name}’s screen` : name;
     const looks = {
       vacant: !seat,
       playing: seat?.track || (video && meeting.showing(this.canvas) === video.id),
       stale: status && !status.layer,
-      mirrored: seat?.own,
+      mirrored: seat?.own && !seat.screen,
     };
     for (const [look, applies] of Object.entries(looks)) this.root.classList.toggle(look, Boolean(applies));
     this.canvas.hidden = !wish;

@@ -12,6 +12,7 @@ const statuses = {
   source_stalled: ["Waiting for a sharper picture", "Waiting for their video"],
   source_unreachable: ["", "Their connection is interrupted"],
   source_unknown: ["", "Their video has ended"],
+  not_arriving: ["", "Waiting for their video"],
   no_slot: ["", "Too many pictures at once"],
 };
 
@@ -25,12 +26,13 @@ export function statusWords(status, source) {
   return statuses[status.reason]?.[status.layer ? 0 : 1] || "Their video is not available";
 }
 
+export const forbiddenWords = "A host has not allowed that.";
 const busy = "The meeting's servers are busy. Try again in a moment.";
 
 /** @type {Record<string, string>} */
 const failures = {
   bad_token: "This invitation is not valid, or has expired. Ask for a new link.",
-  forbidden: "A host has not allowed that.",
+  forbidden: forbiddenWords,
   removed: "A host has removed you from this meeting.",
   meeting_ended: "A host has ended this meeting.",
   superseded: "You have joined this meeting somewhere else.",
@@ -44,6 +46,9 @@ const failures = {
   no_quorum: busy,
   timed_out: busy,
 };
+
+/** Whether an error says that an invitation is of no use, at any relay. @param {unknown} error */
+export const bars = (error) => error instanceof MeetingError && ["bad_token", "removed", "meeting_ended"].includes(error.reason);
 
 /** @param {unknown} error */
 export function failureWords(error) {

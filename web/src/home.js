@@ -1,6 +1,7 @@
 import { Deferred } from "./async.js";
-import { checkEvery, Liveness } from "./liveness.js";
+import { Arrivals, checkEvery, Liveness } from "./liveness.js";
 import { MeetingError, reasonOf } from "./protocol.js";
+import { Slowness } from "./slowness.js";
 
 /** @import { Message } from "./protocol.js" */
 /** @import { Door } from "./relays.js" */
@@ -18,18 +19,28 @@ export class Home {
   cause;
   /** The client needs a new connection. This one serves on. */
   leaving = false;
+  /** It was serving when the client began to leave it, by its own wish or for a drain. */
+  parting = false;
   /** Why the relay wants the client elsewhere, if it does. It serves on, and may take that back. */
   moveReason = "";
   /** What the relay reached when it last said so. */
   company = { relays: 0, regions: 0 };
   /** It does not answer. That may pass. */
   silent = false;
+  /** It answers late, and is to be compared with another. */
+  slow = false;
   connected = false;
   /** Once it has answered the join, it takes requests. */
   answered = false;
 
   #onchange;
   #liveness;
+  #slowness = new Slowness();
+  #arrivals = new Arrivals(() => this.transport.received());
+  /** It has been silent for too long to keep that from the person. */
+  #lost = false;
+  /** It follows a home that was left in good order, so that nothing has been lost while it connects. @type {boolean} */
+  #planned;
   #timer = setInterval(() => this.#check(), checkEvery);
   #frameAt = 0;
   #madeAt = performance.now();
@@ -47,12 +58,13 @@ export class Home {
    */
   constructor(door, transport, previous, onmessage, onchange) {
     this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
+    this.#planned = Boolean(previous?.parting);
     this.#liveness = new Liveness(this.#silences);
     this.door = door;
     this.transport = transport;
     this.#onchange = onchange;
     this.#noteStanding(door.hello); // from a last resort the search goes on
-    void door.line.ping();
+    void this.#ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {
       if (message.type === "move" || message.type === "stay") {
@@ -68,7 +80,21 @@ export class Home {
   }
 
   get healthy() {
-    return !this.cause && !this.leaving && !this.moveReason && !this.silent;
+    return !this.#mustLeave && !this.silent && !this.slow;
+  }
+
+  /** It is slow, and not to be left unless another relay does better. */
+  get onTrial() {
+    return this.slow && !this.#mustLeave;
+  }
+
+  get #mustLeave() {
+    return Boolean(this.cause || this.leaving || this.moveReason);
+  }
+
+  /** Whether the person is in the meeting, as far as they need to know. */
+  get serving() {
+    return (this.connected || this.#planned) && !this.cause && !this.#lost;
   }
 
   /** It serves, and its only fault is that it is cut off. */
@@ -98,9 +124,21 @@ export class Home {
     }
   }
 
+  /** A request that is made while the join is under way waits for its answer. @param {{type: string} & Record<string, unknown>} request */
+  async request(request) {
+    if (!this.answered) await Promise.race([this.#answer.promise, this.door.line.closed.promise]);
+    return this.door.line.request(request);
+  }
+
   /** Counts a frame as a sign of life. */
   noteFrame() {
     this.#frameAt = performance.now();
+  }
+
+  /** No other relay has done better, so the delay is on the client's own line. */
+  acquit() {
+    this.slow = false;
+    this.#slowness.clear(performance.now());
   }
 
   leave() {
@@ -134,16 +172,26 @@ export class Home {
     this.company = company ?? this.company;
   }
 
+  async #ping() {
+    const roundTrip = await this.door.line.ping();
+    if (!this.#slowness.note(performance.now(), roundTrip) || !this.connected || this.slow) return;
+    this.slow = true;
+    this.#onchange();
+  }
+
   #check() {
     const { line } = this.door;
     if (this.connected && this.transport.broken) return this.close(blocked());
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
-    const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt), roundTrip);
-    if (verdict === "ping") void line.ping();
-    if (verdict === "silent" && !this.connected) return this.close(new MeetingError("unreachable", "the relay has gone silent"));
-    if (this.silent !== (verdict === "silent")) {
-      this.silent = !this.silent;
+    const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
+    const [silent, lost] = [verdict === "silent" || verdict === "lost", verdict === "lost"];
+    if (verdict === "ping") void this.#ping();
+    else if (verdict !== "alive" && this.connected) void this.#arrivals.look(performance.now());
+    if (silent && !this.connected) return this.close(new MeetingError("unreachable", "the relay has gone silent"));
+    if (this.silent !== silent || this.#lost !== lost) {
+      this.silent = silent;
+      this.#lost = lost;
       this.#onchange();
     }
   }

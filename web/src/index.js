@@ -1,3 +1,4 @@
+export { checkToken } from "./check.js";
 export { Meeting } from "./meeting.js";
 export { MeetingError } from "./protocol.js";
 export { readToken } from "./tokens.js";

@@ -5,6 +5,7 @@ import { Pictures } from "./pictures.js";
 import { MeetingError } from "./protocol.js";
 import { Relays } from "./relays.js";
 import { Session } from "./session.js";
+import { Stalls } from "./stalls.js";
 import { readToken, Tokens } from "./tokens.js";
 import { kinds } from "./transport.js";
 import { Voices } from "./voices.js";
@@ -38,7 +39,8 @@ import { Voices } from "./voices.js";
 export class Meeting extends Emitter {
   #directory = new Directory(() => this.#changeSoon());
   #pictures = new Pictures(this.#directory, () => this.#changeSoon());
-  #voices = new Voices();
+  #stalls = new Stalls(() => this.#changeSoon());
+  #voices = new Voices(() => this.#changeSoon());
   /** @type {Map<Kind, MediaStreamTrack>} */
   #tracks = new Map();
   #tokens;
@@ -60,6 +62,7 @@ export class Meeting extends Emitter {
       tracks: this.#tracks,
       onmessage: (message) => this.#receive(message),
       onframe: (frame) => {
+        this.#stalls.noteFrame(frame.source);
         this.#pictures.draw(frame);
         this.emit("frame", frame);
       },
@@ -74,7 +77,7 @@ export class Meeting extends Emitter {
     const { home, established } = this.#session;
     if (this.#ended) return "ended";
     if (!established) return this.#started ? "joining" : "new";
-    return home?.connected && !home.cause && !home.silent ? "connected" : "reconnecting";
+    return home?.serving ? "connected" : "reconnecting";
   }
 
   /** Who this client is, once it has a token. */
@@ -94,6 +97,11 @@ export class Meeting extends Emitter {
    */
   mayPublish(kind) {
     return this.role !== "audience" && !this.#directory.standing.muted.includes(kind);
+  }
+
+  /** Whether the browser holds the meeting's sound back until the person clicks or presses a key. */
+  get soundBlocked() {
+    return this.#voices.blocked;
   }
 
   get handRaised() {
@@ -169,7 +177,8 @@ export class Meeting extends Emitter {
    * @returns {Status | undefined}
    */
   status(source) {
-    return this.#directory.statuses.get(source);
+    const told = this.#directory.statuses.get(source);
+    return this.#stalls.has(source) && (!told || told.layer) ? { reason: "not_arriving" } : told;
   }
 
   /** The microphones that are heard just now. Ask a few times a second: no event tells. */
@@ -240,6 +249,12 @@ export class Meeting extends Emitter {
     for (const kind of this.#tracks.keys()) if (!this.mayPublish(kind)) void this.publish(kind, null);
   }
 
+  /** A screen may be still, and a status with no layer says that nothing is sent. @param {number} source */
+  #expectsFrames(source) {
+    const told = this.#directory.statuses.get(source);
+    return this.sources.get(source)?.kind === "camera" && (!told || Boolean(told.layer));
+  }
+
   /** Gathers the changes of one task into one view and one event. */
   #changeSoon() {
     if (this.#changing || this.#ended) return;
@@ -252,6 +267,7 @@ export class Meeting extends Emitter {
       const own = [...this.#session.sourceIds.values()];
       this.#directory.keepStatuses((source) => this.#watched.includes(source) || own.includes(source));
       this.#session.setView(view);
+      this.#stalls.expect(this.#ended ? [] : this.#watched.flatMap((id) => (id && this.#expectsFrames(id) ? id : [])));
     });
   }
 

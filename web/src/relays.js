@@ -18,13 +18,14 @@ const shunFor = 10_000;
 const longestRoundTrip = 1000;
 
 /**
- * Turns a relay's address, such as https://east.example.com, into that of its WebSocket.
+ * Turns a relay's address, such as https://east.example.com or https://example.com/meet, into that of its WebSocket.
  * @param {string} address
  */
 export function signalURL(address) {
   if (!/^(http|ws)s?:\/\//.test(address)) throw new TypeError(`a relay's address starts with https:// or wss://, unlike "${address}"`);
   const url = new URL(address.replace(/^http/, "ws"));
-  if (url.pathname === "/") url.pathname = signalPath;
+  const folder = url.pathname.replace(/\/+$/, "");
+  url.pathname = folder.endsWith(signalPath) ? folder : folder + signalPath;
   url.hash = "";
   return url.href;
 }

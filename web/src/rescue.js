@@ -28,7 +28,7 @@ export class Rescue {
   async admit(hello) {
     const { company, stranded, door } = this.#home;
     const near = hello.relay?.region === door.relay.region;
-    const lead = hello.company ? hello.company.relays - company.relays : 0; // older relays give no count
+    const lead = (hello.company?.relays ?? 0) - company.relays;
     if (hello.reason && hello.reason !== "stranded") this.#refused = true;
     if (hello.reason && !(hello.reason === "stranded" && lead > 0)) throw refusalOf(hello);
     if (!stranded) return; // any relay is better than a home that has failed since

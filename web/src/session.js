@@ -4,6 +4,7 @@ import { Handover } from "./handover.js";
 import { Home } from "./home.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Rescue } from "./rescue.js";
+import { outruns } from "./slowness.js";
 import { Transport } from "./transport.js";
 
 /** @import { Kind, Message, View } from "./protocol.js" */
@@ -132,24 +133,28 @@ export class Session {
 
   /** @param {{type: string} & Record<string, unknown>} request */
   async request(request) {
-    if (!this.home?.answered) throw new MeetingError("disconnected", "there is no relay just now");
-    return this.home.door.line.request(request);
+    if (!this.home?.answered && !this.home?.serving) throw new MeetingError("disconnected", "there is no relay just now");
+    return this.home.request(request);
   }
 
   /** Joins another relay, unless the present one answers again first. */
   async #move() {
-    if (this.home?.healthy) return;
-    if (this.home?.silent) this.#relays.shun(this.home.door);
+    const { home } = this;
+    if (home?.healthy) return;
+    if (home?.silent || home?.slow) this.#relays.shun(home.door);
     const { signal } = (this.#search = new AbortController());
-    const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
-    const door = await this.#relays.find(signal, rescue).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
-    if (signal.aborted) door?.line.close();
-    else if (door) await this.#join(door);
+    const rescue = home?.stranded ? new Rescue(home) : undefined;
+    const door = await this.#relays.find(signal, rescue).catch((error) => (signal.aborted || home?.onTrial ? undefined : Promise.reject(error)));
+    const better = door && (!home?.onTrial || (await outruns(door.line, home.door.line)));
+    if (better && !signal.aborted) return this.#join(door);
+    door?.line.close();
+    if (home?.slow) home.acquit();
   }
 
   /** Ends the home's part as a join begins. A draining relay plays on, and the result is its handover. */
   #stepAside() {
     const { home } = this;
+    if (home) home.parting = home.serving && !home.silent && (home.leaving || home.moveReason === "draining");
     if (this.#handover?.asked || this.#handover?.former.cause) {
       this.#handover.former.close();
       this.#handover = undefined;

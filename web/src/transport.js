@@ -104,6 +104,12 @@ export class Transport {
     return Promise.race([this.#connection.getStats(), this.#closed.promise]);
   }
 
+  /** How many bytes have come from the relay. */
+  async received() {
+    const all = await this.stats().catch(() => undefined); // it may have closed
+    return [...(all?.values() ?? [])].reduce((sum, { type, bytesReceived = 0 }) => sum + (type === "candidate-pair" ? bytesReceived : 0), 0);
+  }
+
   close() {
     for (const slot of this.slots) slot.close();
     this.#connection.close();

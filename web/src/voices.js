@@ -9,6 +9,14 @@ export class Voices {
   /** @type {HTMLAudioElement[]} */
   #players = [];
   #output = "";
+  #onchange;
+  /** The browser plays nothing until the person clicks or presses a key. */
+  blocked = false;
+
+  /** @param {() => void} onchange Called when `blocked` changes. */
+  constructor(onchange) {
+    this.#onchange = onchange;
+  }
 
   /** @param {RTCRtpReceiver[]} receivers Replace those that it played before. */
   play(receivers) {
@@ -35,10 +43,16 @@ export class Voices {
     });
   }
 
-  /** A browser may refuse sound until the page is clicked. */
   #start = () => {
-    for (const player of this.#players) {
-      player.play().catch((error) => error.name === "NotAllowedError" && addEventListener("click", this.#start, { once: true }));
-    }
+    this.#setBlocked(false);
+    for (const player of this.#players) player.play().catch((error) => error.name === "NotAllowedError" && this.#setBlocked(true));
   };
+
+  /** @param {boolean} blocked */
+  #setBlocked(blocked) {
+    if (blocked === this.blocked) return;
+    this.blocked = blocked;
+    for (const gesture of ["click", "keydown"]) (blocked ? addEventListener : removeEventListener)(gesture, this.#start);
+    this.#onchange();
+  }
 }

@@ -16,7 +16,7 @@ async function rescue(standing, hellos, meanwhile = () => {}) {
   globalThis.WebSocket = class {
     constructor(url) {
       const name = new URL(url).host;
-      setTimeout(() => this.onmessage?.({ data: JSON.stringify({ type: "hello", relay: relay(name), ...hellos[name] }) }));
+      setTimeout(() => this.onmessage?.({ data: JSON.stringify({ type: "hello", relay: relay(name), ...reaching(1), ...hellos[name] }) }));
     }
     close() {}
   };
@@ -35,7 +35,7 @@ test("clients gather on the greatest fragment", async () => {
   const chosen = async (reason, count) => rescue(reaching(2), { "east-2": { reason, ...reaching(count) } });
   assert.deepEqual([await chosen("stranded", 2), await chosen("stranded", 3)], ["", "east-2"]);
   assert.deepEqual([await chosen(undefined, 1), await chosen(undefined, 2)], ["", "east-2"]);
-  assert.equal(await rescue(reaching(2), { "east-2": {} }), "east-2");
+  assert.equal(await rescue(reaching(2), { "east-2": {} }), "");
 });
 
 test("a relay that is starting is no refuge, unless the home has failed", async () => {

@@ -20,6 +20,7 @@ const hostileName = `<img src=x onerror=alert(1)>&amp;`
 const helpers = `void Object.assign(window, {
 	visible: (selector) => [...document.querySelectorAll(selector)].filter((node) => node.checkVisibility()),
 	button: (name, within = "body") => visible(within + " button").find((node) => (node.ariaLabel ?? node.innerText) === name),
+	ready: (name) => [button(name, "#confirm") ?? button(name)].find((node) => node && !node.closest("[data-resting]")),
 	says: (text) => document.body.innerText.includes(text),
 	names: (selector) => visible(selector + " bdi").map((node) => node.textContent),
 	picture: (selector) => visible(selector + ".playing canvas")[0]?.toDataURL(),
@@ -34,8 +35,8 @@ func (open opener) page(url string) *tab {
 
 func (p *tab) press(name string) {
 	p.t.Helper()
-	p.await("button(%s)", name)
-	p.do("button(%s).click()", name)
+	p.await("ready(%s)", name)
+	p.do("ready(%s).click()", name)
 }
 
 func (p *tab) enter() *tab {
@@ -96,6 +97,8 @@ func TestAMeetingOnThePage(t *testing.T) {
 	other.act(chromedp.KeyEvent(kb.Enter))
 	other.stageMoves("Ada Okafor")
 	other.expect("Unpin Ada Okafor", "document.activeElement.ariaLabel")
+	ada.await("visible('#tiles [aria-label=\"Your screen\"] video')[0]?.videoWidth")
+	ada.screenshot("sharer")
 	ada.press("Stop sharing your screen")
 	other.await("!says('screen')")
 
@@ -142,6 +145,7 @@ func TestAHostRunsTheMeeting(t *testing.T) {
 	host.await("button('Mute: Gil') && !says('On stage, muted')")
 
 	host.press("Remove: Gil")
+	host.press("Remove")
 	guest.await("says('A host has removed you')")
 	host.await("!names('#pictures').includes('Gil')")
 	c.process("west-1").Kill()
@@ -151,7 +155,7 @@ func TestAHostRunsTheMeeting(t *testing.T) {
 
 	other := open.page(c.invitation("Olu", token.Audience, "west-3")).enter()
 	host.press("End the meeting")
-	host.press("Really end it for everyone?")
+	host.press("End it for everyone")
 	host.await("says('The meeting is over')")
 	other.await("says('The meeting is over')")
 }

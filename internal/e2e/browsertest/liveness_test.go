@@ -1,0 +1,75 @@
+package browsertest
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"trunkline/internal/signal/token"
+)
+
+// stutter lets a relay run for only a moment at a time, until the test ends.
+func (c *cluster) stutter(name string) {
+	var stuttering sync.WaitGroup
+	c.t.Cleanup(stuttering.Wait)
+	stuttering.Go(func() {
+		for ; c.t.Context().Err() == nil; time.Sleep(2 * time.Millisecond) {
+			resume := c.process(name).Pause()
+			time.Sleep(370 * time.Millisecond)
+			resume()
+		}
+	})
+}
+
+// watching has a viewer in the west play a speaker in the east.
+func (w *world) watching() *tab {
+	w.speaker("red", "east-1").do("meeting.takeFloor()")
+	viewer := w.person()
+	viewer.do(fullQueue)
+	viewer.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("viewer", token.Audience))
+	viewer.do("watch('stage', %s)", small)
+	viewer.plays("stage", "red", 0)
+	return viewer
+}
+
+func TestARelayThatStuttersIsLeft(t *testing.T) {
+	w := newWorld(t, startBrowser(t))
+	viewer := w.watching()
+	home, began := viewer.relay(), time.Now()
+	w.stutter(home)
+	viewer.do("window.queued = 1") // no whole frame, as from a relay with a crowd to serve in each moment
+	viewer.await("meeting.state === 'connected' && meeting.relay.name !== %s", home)
+	t.Logf("left after %v", time.Since(began))
+	viewer.do("window.queued = 0")
+	viewer.plays("stage", "red", 0)
+}
+
+// fullQueue stands in for a line that a download fills. While window.queued is set, every relay's messages come that
+// much later, a hello after several such trips. Media packets arrive, but make no frame, as when a loss awaits repair.
+const fullQueue = `(() => {
+	window.WebSocket = class extends WebSocket {
+		line = Promise.resolve();
+		set onmessage(listener) {
+			super.onmessage = listener && ((event) => {
+				const due = performance.now() + (window.queued ?? 0) * (event.data.includes('"hello"') ? 2.5 : 1);
+				this.line = this.line.then(() => new Promise((pass) => setTimeout(pass, due - performance.now()))).then(() => super.onmessage && listener(event));
+			});
+		}
+	};
+	const { prototype } = HTMLVideoElement, { requestVideoFrameCallback: request } = prototype;
+	prototype.requestVideoFrameCallback = function (callback) {
+		return request.call(this, (...frame) => (window.queued ? this.requestVideoFrameCallback(callback) : callback(...frame)));
+	};
+})()`
+
+func TestAFullQueueCausesANoticeAndNoFailover(t *testing.T) {
+	w := newWorld(t, startBrowser(t))
+	viewer := w.watching()
+	home := viewer.relay()
+	viewer.do("(states.length = 0, window.queued = 1000)")
+	viewer.await("meeting.status(meeting.floor.id)?.reason === 'not_arriving'")
+	time.Sleep(7 * time.Second) // in which the home is compared with another
+	viewer.do("window.queued = 0")
+	viewer.plays("stage", "red", 0)
+	viewer.expect([]any{home, []string{"connected"}, nil}, "[meeting.relay.name, states, meeting.status(meeting.floor.id)]")
+}

@@ -1,0 +1,46 @@
+// Keeps a double click from doing a second thing.
+
+import { byId, setText } from "./dom.js";
+
+/** The usual longest time between the two clicks of a double click, in milliseconds. */
+const doubleClickSpan = 500;
+
+/** By the second click a button may mean the opposite, or another may be in its place. Only those marked `data-repeats` take it. */
+export function ignoreSecondClicks() {
+  const filter = (/** @type {MouseEvent} */ event) => {
+    const button = event.target instanceof Element && event.target.closest("button");
+    if (!button || button.hasAttribute("data-repeats") || (event.detail < 2 && !button.closest("[data-resting]"))) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener("click", filter, { capture: true });
+}
+
+/** @type {WeakMap<HTMLElement, number>} */
+const restTimers = new WeakMap();
+
+/**
+ * Has a part of the page take no click for a moment. That covers taps and keys, which a browser does not count in pairs.
+ * @param {HTMLElement} part
+ */
+export function rest(part) {
+  clearTimeout(restTimers.get(part));
+  part.toggleAttribute("data-resting", true);
+  restTimers.set(part, setTimeout(() => part.removeAttribute("data-resting"), doubleClickSpan));
+}
+
+/**
+ * Asks before something that cannot be taken back. The focus starts on "Cancel".
+ * @param {{question: string, consequence: string, yes: string}} words
+ * @param {() => void} act
+ */
+export function confirmThen({ question, consequence, yes }, act) {
+  const dialog = byId("confirm", HTMLDialogElement);
+  if (dialog.open) return;
+  setText(byId("confirm-question"), question);
+  setText(byId("confirm-consequence"), consequence);
+  setText(byId("confirm-yes"), yes);
+  byId("confirm-yes").onclick = act;
+  rest(dialog);
+  dialog.showModal();
+}

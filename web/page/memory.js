@@ -1,0 +1,46 @@
+// What this tab keeps across a reload. Where storage is blocked, it lasts only as long as the page.
+
+/**
+ * @typedef {object} Memory
+ * @property {string} token The invitation, linked or pasted.
+ * @property {string} name In the demo.
+ * @property {string} room In the demo.
+ * @property {import("./entry.js").Entry | null} inside How the person came in, until they leave or are put out.
+ * @property {string} raisedAs The role in which their hand is up, if it is.
+ * @property {boolean} camera
+ * @property {boolean} microphone
+ * @property {{camera: string, microphone: string, output: string}} chosen Device ids.
+ * @property {boolean} shortcuts
+ */
+
+/** Several clusters may share an origin, each under a folder. */
+const storageKey = `trunkline:${location.pathname}`;
+
+/** @type {Readonly<Memory>} */
+export const memory = {
+  token: "", name: "", room: "", inside: null, raisedAs: "", camera: true, microphone: true, shortcuts: true,
+  chosen: { camera: "", microphone: "", output: "" },
+  ...recall(),
+};
+
+function recall() {
+  try {
+    return JSON.parse(sessionStorage.getItem(storageKey) ?? "{}");
+  } catch {
+    return {};
+  }
+}
+
+/**
+ * @param {Partial<Memory>} change
+ * @returns {boolean} Whether it will outlast a reload.
+ */
+export function remember(change) {
+  Object.assign(memory, change);
+  try {
+    sessionStorage.setItem(storageKey, JSON.stringify(memory));
+    return true;
+  } catch {
+    return false;
+  }
+}

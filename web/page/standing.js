@@ -1,0 +1,54 @@
+// What hosts have done to this person, in words. Nothing here touches the page.
+
+/** @import { Kind, Meeting } from "../src/index.js" */
+
+/** @type {[Kind, string, string][]} The words while a kind is forbidden, and when it is allowed again. */
+const bans = [
+  ["microphone", "A host has muted you.", "You may unmute again."],
+  ["camera", "A host has turned off your camera.", "You may turn on your camera again."],
+  ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
+];
+
+const movedToAudience = "A host has moved you to the audience.";
+
+/** @typedef {{onStage: boolean, invitedToSpeak: boolean, forbidden: Kind[], spotlit: boolean, sends: boolean}} Standing */
+
+/**
+ * @param {Meeting} meeting
+ * @returns {Standing}
+ */
+export function standingIn(meeting) {
+  const onStage = meeting.role !== "audience";
+  return {
+    onStage,
+    invitedToSpeak: meeting.me?.role !== "audience",
+    forbidden: bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind)),
+    spotlit: meeting.floorPinned && meeting.floor?.participant === meeting.me?.participant,
+    sends: bans.some(([kind]) => meeting.published(kind)),
+  };
+}
+
+/** What is said for as long as it holds. @param {Standing} standing */
+export function lastingWords({ onStage, invitedToSpeak, forbidden, spotlit, sends }) {
+  const sentences = [
+    !onStage && invitedToSpeak && movedToAudience,
+    onStage && !invitedToSpeak && "You are on stage.",
+    onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
+    spotlit && "You are in the spotlight, for everybody.",
+    ...bans.map(([kind, words]) => forbidden.includes(kind) && words),
+  ];
+  return sentences.filter(Boolean).join(" ");
+}
+
+/**
+ * What is said once, when a host has put something back as the invitation had it.
+ * @param {Standing} before
+ * @param {Standing} now
+ */
+export function passingWords(before, now) {
+  if (before.onStage === now.onStage) {
+    return bans.flatMap(([kind, , words]) => (before.forbidden.includes(kind) && !now.forbidden.includes(kind) ? words : [])).join(" ");
+  }
+  if (now.onStage !== now.invitedToSpeak) return "";
+  return now.onStage ? "You are on stage again. Turn on your microphone and camera when you are ready." : movedToAudience;
+}
