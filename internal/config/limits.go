@@ -11,6 +11,8 @@ type Limits struct {
 	MaxHandshakes        int `yaml:"max_handshakes,omitempty"`          // connections that are still being set up
 	MaxJoinsPerSecond    int `yaml:"max_joins_per_second,omitempty"`    // new sessions on one relay
 	MaxSources           int `yaml:"max_sources,omitempty"`             // of one meeting
+
+	MaxConnectionsPerSubject int `yaml:"max_connections_per_subject,omitempty"` // to one meeting, on one relay
 }
 
 // WithDefaults replaces each zero with its default. No limit may be negative.
@@ -33,6 +35,7 @@ func (l *Limits) fill(at strictyaml.Place) error {
 		{"max_handshakes", &l.MaxHandshakes, 4096},
 		{"max_joins_per_second", &l.MaxJoinsPerSecond, 1000},
 		{"max_sources", &l.MaxSources, 1000},
+		{"max_connections_per_subject", &l.MaxConnectionsPerSubject, 16},
 	} {
 		if *limit.value < 0 {
 			return at.At(limit.key).Errorf("must not be negative; 0 is the default, %d", limit.fallback)

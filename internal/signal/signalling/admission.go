@@ -2,6 +2,7 @@ package signalling
 
 import (
 	"container/list"
+	"fmt"
 	"slices"
 	"time"
 
@@ -93,6 +94,9 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	}
 	if why := n.obstacle(count, join.LastResort); why != nil {
 		return why
+	}
+	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit {
+		return &refusal{protocol.Full, fmt.Sprintf("this token's subject has %d connections to the meeting on this relay, which is the limit", limit)}
 	}
 	if join.Resume == "" && !n.allow(n.joins) {
 		return &refusal{protocol.Overloaded, "too many sessions are beginning at once"}

@@ -1,11 +1,8 @@
 package signalling
 
 import (
-	"errors"
-
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -14,10 +11,11 @@ import (
 // join answers at once, and starts media. The acknowledgement follows when the session is saved.
 func (c *Conn) join(r request) *refusal {
 	n, m := c.node, r.Message
-	claims, storeToken, why := n.authenticate(m)
+	shown, why := n.authenticate(m)
 	if why != nil {
 		return why
 	}
+	claims := shown.claims
 	standing := n.config.Rulings.Standing(claims)
 	if why := barred(standing); why != nil {
 		return why
@@ -37,11 +35,11 @@ func (c *Conn) join(r request) *refusal {
 		return why
 	}
 
-	events := session.Events{Found: later(n, s.adopt), Fenced: later(n, s.fenced), Moved: func() { n.post(s.moved) }}
+	events := session.Events{Found: later(n, s.adopt), Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) }}
 	if m.Resume == "" {
 		s.record = n.config.Sessions.Create(claims.Meeting, events)
 	} else {
-		s.record, err = n.config.Sessions.Resume(storeToken, claims.Meeting, events, laterPair(n, s.resumed))
+		s.record, err = n.config.Sessions.Resume(shown.storeToken, claims.Meeting, events, laterPair(n, s.resumed))
 	}
 	if err != nil {
 		why = &refusal{protocol.BadToken, "the resume token is not of this cluster and meeting"}
@@ -50,6 +48,7 @@ func (c *Conn) join(r request) *refusal {
 		return nil
 	}
 	c.session = s
+	s.setEntitled(shown.entitled)
 
 	// The shard must know the session before the client's first check arrives.
 	s.media = n.config.Shards.Attach(shard.Attachment{
@@ -62,7 +61,7 @@ func (c *Conn) join(r request) *refusal {
 	})
 	c.send(&protocol.Message{
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
-		Resume: n.sealResume(s.record.Token(), claims), Publish: s.identify(m.Publish),
+		Resume: s.resumeToken(), Publish: s.identify(m.Publish),
 	})
 	s.setHand(m.Raised)
 	s.tellStanding()
@@ -72,19 +71,6 @@ func (c *Conn) join(r request) *refusal {
 
 func (n *Node) onLost(c client) func(protocol.Reason, string) {
 	return laterPair(n, func(reason protocol.Reason, detail string) { c.close(&refusal{reason, detail}) })
-}
-
-// authenticate checks a join's entry token, and returns the store's part of its resume token.
-func (n *Node) authenticate(m *protocol.Message) (token.Claims, string, *refusal) {
-	claims, err := n.verify(m.Token)
-	storeToken, sameHolder := n.openResume(m.Resume, claims)
-	if errors.Is(err, token.ErrExpired) && sameHolder {
-		err = nil // a session that began in time may fail over
-	}
-	if err != nil {
-		return claims, "", &refusal{protocol.BadToken, err.Error()}
-	}
-	return claims, storeToken, nil
 }
 
 func (s *clientSession) checkJoin(m *protocol.Message, agreed *rtc.Session) *refusal {

@@ -133,7 +133,8 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 		return &refusal{protocol.BadToken, err.Error()}
 	}
 	s.claims = claims
-	s.conn.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, Resume: n.sealResume(s.record.Token(), claims)})
+	s.setEntitled(n.date())
+	s.conn.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, Resume: s.resumeToken()})
 	s.conn.review()
 	return nil
 }
@@ -144,7 +145,8 @@ func (n *Node) verify(signed string) (token.Claims, error) {
 
 // tellICEServers answers before a join too, since a browser needs them for its offer.
 func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
-	claims, _, why := c.node.authenticate(m)
+	shown, why := c.node.authenticate(m)
+	claims := shown.claims
 	if why == nil {
 		why = barred(c.node.config.Rulings.Standing(claims))
 	}

@@ -3,6 +3,7 @@ package signalling
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
@@ -27,6 +28,10 @@ type clientSession struct {
 	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
 	rulings  int
 	farewell *refusal
+
+	// entitled is the date of its resume tokens.
+	entitled  time.Time
+	restateAt mono.Time
 
 	// state is what the client has asked for, saved or not. Its publications have no ids.
 	state session.State
@@ -107,6 +112,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 		s.fenced(err)
 	}
 	s.resuming = false
+	s.node.sweepBy(s.restateAt)
 	waiting := slices.Clone(s.waiting)
 	settle := func(err error) {
 		for _, ack := range waiting {
@@ -140,22 +146,17 @@ func (s *clientSession) settle(ack *protocol.Message, err error) {
 func (s *clientSession) sweep() mono.Time {
 	for len(s.waiting) > 0 {
 		if due := s.waiting[0].due; s.node.now < due {
-			return due
+			return min(due, s.restate())
 		}
 		s.settle(s.waiting[0].Message, session.ErrNoQuorum)
 	}
-	return mono.Never
+	return s.restate()
 }
 
 // connected is told when media is up, which shows that the client has had its answer.
 func (s *clientSession) connected() {
 	s.record.InUse()
 	s.node.endHandshake(s.conn)
-}
-
-// moved gives the client the token of its session's new cell, ahead of any acknowledgement from there.
-func (s *clientSession) moved() {
-	s.conn.send(&protocol.Message{Type: protocol.ResumeToken, Resume: s.node.sealResume(s.record.Token(), s.claims)})
 }
 
 // fenced ends a connection whose session has ended, or has resumed elsewhere. One that lingers keeps
