@@ -31,7 +31,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 ## Sessions and signalling
 
-- [What a connection costs, and what its replies wait for](desk.md)
+- [What a connection costs, and what its replies wait for](desk.md), [signalling as a state machine](signalling-as-state-machine.md), and [expired tokens](expired-tokens.md)
 - [Sessions: a quorum with no leader, on disks that may be old](sessions-without-a-leader.md)
 - [Keeping a removal on every relay](rulings-on-every-relay.md)
 
