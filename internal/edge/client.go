@@ -44,6 +44,7 @@ type Client struct {
 	arrivedAt   mono.Time // from another relay; zero for a new client
 	connectedAt mono.Time
 
+	cname    string
 	meeting  *meeting
 	sender   *sender
 	hearing  *hearing // nil without audio slots
@@ -56,7 +57,7 @@ type Client struct {
 // Attach admits a client, and tells it of the meeting. Media starts after Connect.
 func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	c := &Client{
-		shard: s, notify: session.Notify, resumed: session.Resumed,
+		shard: s, notify: session.Notify, resumed: session.Resumed, cname: session.CNAME,
 		wire: newWireFormat(session.Down), progress: map[protocol.SourceID]*progress{},
 		slots: make([]slot, min(len(session.Slots), MaxSlots)),
 	}

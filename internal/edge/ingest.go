@@ -55,6 +55,9 @@ type uplink struct {
 	heardAt    mono.Time // when it last had media
 	framesThen int       // the track's count of frames at that time
 
+	orientation byte
+	orientedAt  media.Seq
+
 	// The newest frame whose start has been seen.
 	start          media.Seq
 	startTimestamp uint32
@@ -214,8 +217,21 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		header.Last = packet.Marker || info.Whole
 		c.noteMedia(now, t, u, &header, info, len(payload))
 	}
-	payload = codec.AttachColour(format, payload, extension(packet, c.sender.formats.Colour))
+	payload = u.notesOf(seq, packet, &c.sender.formats).Attach(format, payload)
 	c.shard.request(c.shard.arena.Packet(header, payload))
+}
+
+// notesOf returns what a packet must say of its picture. A sender may state the orientation only when it changes.
+func (u *uplink) notesOf(seq media.Seq, packet *rtp.Packet, formats *Formats) codec.Notes {
+	notes := codec.Notes{Colour: extension(packet, formats.Colour)}
+	if stated := extension(packet, formats.Orientation); len(stated) > 0 {
+		if notes.Orientation = stated[0]; seq > u.orientedAt {
+			u.orientation, u.orientedAt = stated[0], seq
+		}
+	} else if packet.Marker {
+		notes.Orientation = u.orientation
+	}
+	return notes
 }
 
 // noteMedia sets a packet's First and Key, and counts it towards its layer's life and rate.

@@ -13,14 +13,15 @@ const (
 	maxDatagram = 1232
 	maxPadding  = 255
 
-	fixedHeader      = 16 // with one CSRC
-	rtpVersion       = 0x80
-	rtpPadding       = 0x20
-	rtpExtension     = 0x10
-	rtpMarker        = 0x80
-	oneByteExtension = 0xbede
-	colourElement    = 8 // the colour-space extension, padded to whole words
-	codecCount       = int(media.Opus) + 1
+	fixedHeader        = 16 // with one CSRC
+	rtpVersion         = 0x80
+	rtpPadding         = 0x20
+	rtpExtension       = 0x10
+	rtpMarker          = 0x80
+	oneByteExtension   = 0xbede
+	colourElement      = 8 // the colour-space extension, padded to whole words
+	orientationElement = 4
+	codecCount         = int(media.Opus) + 1
 )
 
 var zeros [maxPadding]byte
@@ -30,13 +31,13 @@ type wireFormat struct {
 	formats             [codecCount]Format
 	carried             [codecCount]bool
 	transportCC, origin uint8
-	colour              uint8
+	colour, orientation uint8
 	headerLen           int // of a packet of media
 	overhead            int // of SRTP
 }
 
 func newWireFormat(down Formats) wireFormat {
-	w := wireFormat{transportCC: down.TransportCC, origin: down.Origin, colour: down.Colour, headerLen: fixedHeader}
+	w := wireFormat{transportCC: down.TransportCC, origin: down.Origin, colour: down.Colour, orientation: down.Orientation, headerLen: fixedHeader}
 	for _, format := range down.Codecs {
 		if format.Codec < media.Opus && !w.carried[format.Codec] {
 			w.formats[format.Codec], w.carried[format.Codec] = format, true
@@ -44,7 +45,7 @@ func newWireFormat(down Formats) wireFormat {
 	}
 	if w.origin != 0 {
 		w.headerLen += 12
-	} else if w.transportCC != 0 || w.colour != 0 {
+	} else if w.transportCC|w.colour|w.orientation != 0 {
 		w.headerLen += 8
 	}
 	return w
@@ -56,10 +57,13 @@ func (w *wireFormat) carries(format media.Codec) bool {
 
 // size is the length of a record's packet of media on the wire, before any padding.
 func (w *wireFormat) size(r *record) int {
-	payload, colour := codec.DetachColour(r.packet)
+	payload, notes := codec.Detach(r.packet)
 	size := w.headerLen + len(payload) + r.descriptor.Growth() + w.overhead
-	if colour != nil && w.colour != 0 {
+	if notes.Colour != nil && w.colour != 0 {
 		size += colourElement
+	}
+	if notes.Orientation != 0 && w.orientation != 0 {
+		size += orientationElement
 	}
 	return size
 }
@@ -91,7 +95,7 @@ func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
 func (c *Client) write(s *slot, r *record, number, original uint16) int {
 	w, format := &c.wire, c.wire.formats[r.packet.Codec]
 	hasMedia := r.flags&empty == 0
-	payload, colour := codec.DetachColour(r.packet)
+	payload, notes := codec.Detach(r.packet)
 	packet := c.link.Buffer()[:fixedHeader]
 	packet[0], packet[1] = rtpVersion|1, format.PayloadType
 	ssrc := s.SSRC
@@ -106,7 +110,7 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 	binary.BigEndian.PutUint32(packet[8:], ssrc)
 	binary.BigEndian.PutUint32(packet[12:], uint32(r.packet.Source.ID))
 
-	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC != 0 || w.colour != 0 {
+	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC|w.colour|w.orientation != 0 {
 		packet[0] |= rtpExtension
 		packet = append(packet, oneByteExtension>>8, oneByteExtension&0xff, 0, 0)
 		if w.transportCC != 0 && r.flags&unnumbered == 0 {
@@ -118,8 +122,11 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 		for len(packet)%4 != 0 || len(packet) == fixedHeader+4 {
 			packet = append(packet, 0)
 		}
-		if hasMedia && colour != nil && w.colour != 0 {
-			packet = append(append(packet, 0, 0, 0, w.colour<<4|(codec.ColourSize-1)), colour...)
+		if hasMedia && notes.Colour != nil && w.colour != 0 {
+			packet = append(append(packet, 0, 0, 0, w.colour<<4|(codec.ColourSize-1)), notes.Colour...)
+		}
+		if hasMedia && notes.Orientation != 0 && w.orientation != 0 {
+			packet = append(packet, 0, 0, w.orientation<<4, notes.Orientation)
 		}
 		packet[fixedHeader+3] = byte((len(packet)-fixedHeader)/4 - 1)
 	}

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -10,6 +11,7 @@ import (
 // RTCP packet types and feedback formats (RFC 3550, RFC 4585, RFC 5104).
 const (
 	typeSenderReport    = 200
+	typeDescription     = 202
 	typeTransport       = 205
 	typePayloadSpecific = 206
 
@@ -20,6 +22,9 @@ const (
 
 	feedbackHeader  = 12
 	senderReportLen = 28
+	itemCNAME       = 1
+	// mostReports fit one datagram, each with its CNAME.
+	mostReports = 24
 )
 
 const (
@@ -89,16 +94,28 @@ func (c *Client) sendReports(now mono.Time) {
 		if !s.begun {
 			continue
 		}
-		if len(reports)+2*senderReportLen > maxDatagram {
-			c.link.SendRTCP(reports)
+		if len(reports) == mostReports*senderReportLen {
+			c.sendNamed(reports)
 			reports = c.link.Buffer()
 		}
 		reports = appendSenderReport(reports, s.SSRC, ntp, s.clock(now), s.packets, s.octets)
 	}
-	if len(reports) > 0 {
-		c.link.SendRTCP(reports)
-	}
+	c.sendNamed(reports)
 	if c.hearing != nil {
 		c.reportSound(now, ntp)
 	}
+}
+
+// sendNamed sends sender reports, if there are any, with the CNAME by which a player knows that their clocks are one.
+func (c *Client) sendNamed(reports []byte) {
+	if len(reports) == 0 {
+		return
+	}
+	compound := append(reports, rtpVersion|byte(len(reports)/senderReportLen), typeDescription, 0, 0) //nolint:gocritic // reports is still read
+	for report := range slices.Chunk(reports, senderReportLen) {
+		compound = append(append(append(compound, report[4:8]...), itemCNAME, byte(len(c.cname))), c.cname...)
+		compound = append(compound, zeros[:4-len(compound)%4]...)
+	}
+	binary.BigEndian.PutUint16(compound[len(reports)+2:], uint16((len(compound)-len(reports))/4-1))
+	c.link.SendRTCP(compound)
 }

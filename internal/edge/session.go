@@ -24,6 +24,8 @@ type Session struct {
 	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
 
+	// CNAME is what the answer calls the relay's streams.
+	CNAME string
 	// Slots are where the client receives, in the formats of Down. At most MaxSlots are used.
 	Slots []SlotTrack
 	Down  Formats
@@ -73,7 +75,7 @@ type Format struct {
 
 // Extensions are the ids of the RTP header extensions, from 1 to 14, or zero where not negotiated.
 type Extensions struct {
-	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin, Colour uint8
+	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin, Colour, Orientation uint8
 }
 
 // Link takes a client's packets in the clear, protects them and sends them in order.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"maps"
+	"reflect"
 	"slices"
+	"testing"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -64,10 +66,12 @@ type played struct {
 	at, captured mono.Time
 }
 
+const testCNAME = "twelve bytes"
+
 const firstSlotSSRC, firstRTXSSRC = 1000, 2000
 
 func viewerSession(slots int) Session {
-	session := Session{Meeting: room, Down: testFormats}
+	session := Session{Meeting: room, Down: testFormats, CNAME: testCNAME}
 	for i := range uint32(slots) {
 		session.Slots = append(session.Slots, SlotTrack{SSRC: firstSlotSSRC + i, RTX: firstRTXSSRC + i})
 	}
@@ -105,12 +109,24 @@ func (v *viewer) sentRTCP(compound []byte) {
 	if err != nil {
 		v.Fatal(err)
 	}
-	for _, packet := range packets {
+	checkNames(v, compound, packets)
+	for _, packet := range packets[:len(packets)-1] {
 		report, ok := packet.(*rtcp.SenderReport)
 		if !ok || int32(report.RTPTime-v.slots[report.SSRC-firstSlotSSRC].timestamp) < -2*mostLead {
 			v.Errorf("%v is not a sender report in step with its slot", packet)
 		}
 		v.senderReports++
+	}
+}
+
+// checkNames fails unless the last of the packets gives the CNAME of all the others.
+func checkNames(tb testing.TB, compound []byte, packets []rtcp.Packet) {
+	var want rtcp.SourceDescription
+	for _, report := range packets[:len(packets)-1] {
+		want.Chunks = append(want.Chunks, rtcp.NewCNAMESourceDescription(report.DestinationSSRC()[0], testCNAME).Chunks...)
+	}
+	if !reflect.DeepEqual(packets[len(packets)-1], &want) || len(compound)+tagLen+4 > maxDatagram {
+		tb.Fatalf("%d bytes of reports end with %v", len(compound), packets[len(packets)-1])
 	}
 }
 

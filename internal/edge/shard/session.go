@@ -11,7 +11,7 @@ import (
 func SessionOf(a Attachment) edge.Session {
 	session := edge.Session{
 		Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Notify: a.Notify,
-		Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, Overlap: a.Overlap, Encoder: a.Guest,
+		Resumed: a.Resumed, Marks: a.Marks, Gone: a.Gone, Overlap: a.Overlap, Encoder: a.Guest, CNAME: a.Peer.Local.Ufrag,
 	}
 	for _, section := range a.Peer.Slots {
 		if section.Audio {
@@ -53,5 +53,6 @@ func addFormats(formats *edge.Formats, section rtc.Section) {
 		AudioLevel:  cmp.Or(have.AudioLevel, more.AudioLevel),
 		Origin:      cmp.Or(have.Origin, more.Origin),
 		Colour:      cmp.Or(have.Colour, more.Colour),
+		Orientation: cmp.Or(have.Orientation, more.Orientation),
 	}
 }

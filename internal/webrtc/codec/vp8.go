@@ -76,7 +76,9 @@ func (d VP8) Rewrite(dst, payload []byte, pictureID uint16, tl0 uint8) []byte {
 	}
 	dst = append(dst, payload[d.afterID:]...)
 	if d.Len != 0 {
-		dst[start] &^= vp8Coloured
+		dst[start] &^= vp8Noted
+	} else if len(payload) > 0 {
+		dst[start] &^= h264Noted
 	}
 	if d.tl0At != 0 {
 		dst[start+int(d.tl0At)+d.Growth()] = tl0

@@ -4,6 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
+
+	"trunkline/internal/base/media"
 )
 
 // Use says which protocol an offer came by.
@@ -53,6 +56,7 @@ func (a Answerer) Answer(offer string) (*Session, string, error) {
 		case section.direction == recvOnly:
 			section.direction, section.RIDs = sendOnly, nil
 			section.Extensions.RID, section.Extensions.RepairedRID = 0, 0
+			section.stateFragments()
 			ssrcs.assign(&section.Section)
 			session.Slots = append(session.Slots, section.Section)
 		case len(section.RIDs) > 0 && (section.Extensions.MID == 0 || section.Extensions.RID == 0):
@@ -83,8 +87,8 @@ func (d *description) restrict(use Use) error {
 	taken := map[bool]bool{}
 	for i := range d.sections {
 		switch section := &d.sections[i]; {
-		case section.rejected && use == WHIP:
-			return fmt.Errorf("section %q has no VP8, H.264 (packetization-mode=1) or Opus", section.MID)
+		case len(section.Formats) == 0 && use == WHIP && section.name.Media != "application":
+			return fmt.Errorf("section %q has no VP8, H.264 or Opus", section.MID)
 		case section.rejected:
 		case section.direction != way && section.direction != sendRecv:
 			return fmt.Errorf("section %q is %s, and must be %s", section.MID, section.direction, way)
@@ -95,4 +99,13 @@ func (d *description) restrict(use Use) error {
 		}
 	}
 	return nil
+}
+
+// stateFragments says that H.264 will come in mode 1, where the offer named no mode.
+func (s *mediaSection) stateFragments() {
+	for _, f := range s.Formats {
+		if f.Codec == media.H264 && s.mode(f) == "" {
+			s.parameters[f.PayloadType] = strings.TrimSuffix("packetization-mode=1;"+s.parameters[f.PayloadType], ";")
+		}
+	}
 }

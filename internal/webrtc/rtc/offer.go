@@ -55,7 +55,7 @@ func NewOffer(identity *Identity, shape Shape) (*Offer, error) {
 	if min(shape.VideoSlots, shape.AudioSlots) < 0 || slots > MaxSlots || len(shape.Uplinks) > MaxUplinks || slots+len(shape.Uplinks) == 0 {
 		return nil, fmt.Errorf("an offer needs a slot or an uplink, and has at most %d slots and %d uplinks", MaxSlots, MaxUplinks)
 	}
-	d := description{credentials: newCredentials(), fingerprint: identity.fingerprint, setup: "actpass"}
+	d := description{credentials: newCredentials(), fingerprint: identity.fingerprint, setup: "actpass", bundled: true, reducedSize: true}
 	offer := &Offer{credentials: d.credentials}
 	for range shape.VideoSlots {
 		d.addSection(recvOnly, offeredFormats[:media.Opus])
@@ -86,6 +86,9 @@ func (d *description) addSection(direction string, formats []Format) *Section {
 		name:       sdp.MediaName{Media: "video", Protos: []string{"UDP", "TLS", "RTP", "SAVPF"}},
 		direction:  direction,
 		parameters: offeredParameters,
+	}
+	for _, kind := range feedbackTypes {
+		section.readFeedback("*", kind)
 	}
 	if section.Audio = formats[0].Codec == media.Opus; section.Audio {
 		section.name.Media = "audio"

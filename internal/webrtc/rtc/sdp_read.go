@@ -26,6 +26,11 @@ const (
 	maxFormats = 16
 )
 
+// feedbackTypes are those that we know. A set of them has a bit for each.
+var feedbackTypes = []string{"transport-cc", "nack", "nack pli", "ccm fir"}
+
+const transportFeedback = 1
+
 // description is what we use of an offer or an answer.
 type description struct {
 	credentials Credentials
@@ -33,6 +38,8 @@ type description struct {
 	setup       string
 	candidates  []netip.AddrPort
 	sections    []mediaSection
+	bundled     bool
+	reducedSize bool // RTCP need not be compound
 
 	// Only an answer that is being written has these.
 	tcpCandidates []netip.AddrPort
@@ -45,7 +52,14 @@ type mediaSection struct {
 	name       sdp.MediaName
 	direction  string
 	rejected   bool
-	parameters map[uint8]string // a=fmtp, by payload type
+	bundleOnly bool
+	// kept says that the answer makes the section inactive in place of rejecting it. Stacks lose the
+	// bundle's transport with its first section, and GStreamer stops when a bundle-only one is rejected.
+	kept bool
+	// By payload type.
+	encodings  map[uint8]string // a=rtpmap
+	parameters map[uint8]string // a=fmtp
+	feedback   [128]uint8       // a=rtcp-fb
 }
 
 // byURI lists the header extensions that we know, in a fixed order.
@@ -58,6 +72,7 @@ func (e *Extensions) byURI() []extensionID {
 		{sdp.AudioLevelURI, &e.AudioLevel},
 		{protocol.OriginExtension, &e.Origin},
 		{"http://www.webrtc.org/experiments/rtp-hdrext/color-space", &e.Colour},
+		{"urn:3gpp:video-orientation", &e.Orientation},
 	}
 }
 
@@ -75,15 +90,18 @@ func readDescription(text string) (*description, error) {
 	if len(parsed.MediaDescriptions) > MaxSlots+MaxUplinks {
 		return nil, fmt.Errorf("more than %d media sections", MaxSlots+MaxUplinks)
 	}
-	d := new(description)
 	var transport *sdp.MediaDescription // the first section in use speaks for the bundle
 	bundle := bundledMIDs(&parsed)
+	d := &description{bundled: bundle != nil}
+	defaults := readSection(&mediaSection{direction: sendRecv}, &sdp.MediaDescription{Attributes: parsed.Attributes})
 	for _, lines := range parsed.MediaDescriptions {
-		section := readSection(lines)
+		section := readSection(&defaults, lines)
+		place := slices.Index(bundle, section.MID)
+		section.kept = place == 0 && section.name.Port.Value != 0 || place > 0 && section.bundleOnly
 		_, muxed := lines.Attribute("rtcp-mux")
 		switch {
 		case !validTag(section.MID):
-			return nil, fmt.Errorf("each media section needs an a=mid of 1 to %d letters, digits, - or _", maxTag)
+			return nil, fmt.Errorf("each media section needs an a=mid of 1 to %d letters, digits or signs such as - _ .", maxTag)
 		case slices.ContainsFunc(d.sections, func(s mediaSection) bool { return s.MID == section.MID }):
 			return nil, fmt.Errorf("two media sections have the mid %q", section.MID)
 		case section.rejected:
@@ -100,7 +118,7 @@ func readDescription(text string) (*description, error) {
 		d.sections = append(d.sections, section)
 	}
 	if transport == nil {
-		return nil, errors.New("no media section has VP8, H.264 (packetization-mode=1) or Opus")
+		return nil, errors.New("no media section has VP8, H.264 or Opus")
 	}
 	return d, d.readTransport(&parsed, transport)
 }
@@ -123,6 +141,7 @@ func (d *description) readTransport(parsed *sdp.SessionDescription, lines *sdp.M
 		return strings.Clone(value)
 	}
 	d.setup = lookup("setup")
+	_, d.reducedSize = lines.Attribute("rtcp-rsize")
 	d.credentials = Credentials{Ufrag: lookup("ice-ufrag"), Password: lookup("ice-pwd")}
 	const longest = 256 // RFC 8839
 	for _, value := range []string{d.credentials.Ufrag, d.credentials.Password} {
@@ -146,24 +165,25 @@ func (d *description) readTransport(parsed *sdp.SessionDescription, lines *sdp.M
 	return err
 }
 
-func readSection(lines *sdp.MediaDescription) mediaSection {
-	s := mediaSection{name: lines.MediaName, direction: sendRecv, parameters: make(map[uint8]string)}
-	s.Audio = s.name.Media == "audio"
-	encodings := make(map[uint8]string)
-	bundleOnly := false
+// readSection takes the direction and the header extensions from defaults, unless the lines state them.
+func readSection(defaults *mediaSection, lines *sdp.MediaDescription) mediaSection {
+	s := mediaSection{name: lines.MediaName, direction: defaults.direction, encodings: map[uint8]string{}, parameters: map[uint8]string{}}
+	s.Audio, s.Extensions = s.name.Media == "audio", defaults.Extensions
 	for _, attribute := range lines.Attributes {
 		first, rest, _ := strings.Cut(attribute.Value, " ")
 		switch attribute.Key {
 		case sendOnly, recvOnly, sendRecv, inactive:
 			s.direction = attribute.Key
 		case "bundle-only":
-			bundleOnly = true
+			s.bundleOnly = true
 		case "mid":
 			s.MID = strings.Clone(attribute.Value)
 		case "rtpmap":
-			encodings[payloadType(first)] = strings.ToLower(rest)
+			s.encodings[payloadType(first)] = strings.TrimSpace(rest)
 		case "fmtp":
 			s.parameters[payloadType(first)] = rest
+		case "rtcp-fb":
+			s.readFeedback(first, rest)
 		case "extmap":
 			s.readExtension(first, rest)
 		case "ssrc":
@@ -181,9 +201,25 @@ func readSection(lines *sdp.MediaDescription) mediaSection {
 	if len(s.RIDs) > 0 {
 		s.SSRC, s.RTXSSRC = 0, 0
 	}
-	s.readFormats(encodings)
-	s.rejected = len(s.Formats) == 0 || (s.name.Port.Value == 0 && !bundleOnly)
+	s.readFormats()
+	if len(s.Formats) > 0 && !slices.ContainsFunc(s.Formats, func(f Format) bool { return s.feedback[f.PayloadType]&transportFeedback != 0 }) {
+		s.Extensions.TransportCC = 0 // it would number packets that nobody reports
+	}
+	s.rejected = len(s.Formats) == 0 || (s.name.Port.Value == 0 && !s.bundleOnly)
 	return s
+}
+
+func (s *mediaSection) readFeedback(format, kind string) {
+	bit := slices.Index(feedbackTypes, strings.TrimSpace(kind))
+	switch {
+	case bit < 0:
+	case format == "*":
+		for i := range s.feedback {
+			s.feedback[i] |= 1 << bit
+		}
+	default:
+		s.feedback[payloadType(format)] |= 1 << bit
+	}
 }
 
 func (s *mediaSection) readExtension(idAndDirection, rest string) {
@@ -197,7 +233,7 @@ func (s *mediaSection) readExtension(idAndDirection, rest string) {
 	}
 }
 
-func (s *mediaSection) readFormats(encodings map[uint8]string) {
+func (s *mediaSection) readFormats() {
 	video := s.name.Media == "video"
 	var seen [128]bool
 	for _, field := range s.name.Formats {
@@ -206,25 +242,39 @@ func (s *mediaSection) readFormats(encodings map[uint8]string) {
 			continue
 		}
 		seen[format.PayloadType] = true
-		switch encoding := encodings[format.PayloadType]; {
+		switch encoding := strings.ToLower(s.encodings[format.PayloadType]); {
 		case format.PayloadType == 0 || len(s.Formats) == maxFormats:
 			continue
 		case video && encoding == "vp8/90000":
 			format.Codec = media.VP8
-		case video && encoding == "h264/90000" && parameter(s.parameters[format.PayloadType], "packetization-mode") == "1":
+		case video && encoding == "h264/90000" && s.takesH264(format):
 			format.Codec = media.H264
-		case s.Audio && encoding == "opus/48000/2":
+		case s.Audio && (encoding == "opus/48000/2" || encoding == "opus/48000"):
 			format.Codec = media.Opus
 		default:
 			continue
 		}
-		for repair, encoding := range encodings {
-			if encoding == "rtx/90000" && parameter(s.parameters[repair], "apt") == field {
+		for repair, encoding := range s.encodings {
+			if strings.EqualFold(encoding, "rtx/90000") && parameter(s.parameters[repair], "apt") == field {
 				format.RTX = max(format.RTX, repair)
 			}
 		}
 		s.Formats = append(s.Formats, format)
 	}
+	if slices.ContainsFunc(s.Formats, func(f Format) bool { return f.Codec == media.H264 && s.mode(f) == "1" }) {
+		s.Formats = slices.DeleteFunc(s.Formats, func(f Format) bool { return f.Codec == media.H264 && s.mode(f) != "1" })
+	}
+}
+
+func (s *mediaSection) mode(f Format) string {
+	return parameter(s.parameters[f.PayloadType], "packetization-mode")
+}
+
+// takesH264 reports whether a format can carry the fragments that relays pass on. A stack that names
+// no mode has only left it out. One that asks for mode 0 may send, since that is a part of mode 1.
+func (s *mediaSection) takesH264(f Format) bool {
+	mode := s.mode(f)
+	return mode == "1" || mode == "" || mode == "0" && s.direction == sendOnly
 }
 
 // ridRanks orders the layer names in common use, which senders list in either order.
@@ -249,13 +299,13 @@ func readRIDs(list string) []string {
 }
 
 func validTag(tag string) bool {
-	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_"
+	const allowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_.+!#$%&'*^`{|}~" // a token of RFC 8866
 	return tag != "" && len(tag) <= maxTag && strings.Trim(tag, allowed) == ""
 }
 
 func parameter(list, key string) string {
 	for pair := range strings.SplitSeq(list, ";") {
-		if name, value, _ := strings.Cut(strings.TrimSpace(pair), "="); name == key {
+		if name, value, _ := strings.Cut(strings.TrimSpace(pair), "="); strings.EqualFold(name, key) {
 			return value
 		}
 	}

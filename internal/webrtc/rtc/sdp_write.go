@@ -23,16 +23,21 @@ func (d *description) write() string {
 	w.line("v=0\r\no=- 1 1 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0")
 	var bundle []string
 	for _, section := range d.sections {
-		if !section.rejected {
+		if section.kept || !section.rejected {
 			bundle = append(bundle, section.MID)
 		}
 	}
-	w.line("a=group:BUNDLE %s", strings.Join(bundle, " "))
+	if d.bundled {
+		w.line("a=group:BUNDLE %s", strings.Join(bundle, " "))
+	}
 	if len(d.candidates) > 0 {
 		w.line("a=ice-lite")
 	}
-	transport := fmt.Sprintf("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\na=setup:%s\r\na=rtcp-mux\r\na=rtcp-rsize",
+	transport := fmt.Sprintf("a=ice-ufrag:%s\r\na=ice-pwd:%s\r\na=fingerprint:%s\r\na=setup:%s\r\na=rtcp-mux",
 		d.credentials.Ufrag, d.credentials.Password, d.fingerprint, d.setup)
+	if d.reducedSize {
+		transport += "\r\na=rtcp-rsize"
+	}
 	if d.use != Signalled {
 		transport += "\r\na=rtcp-mux-only"
 	}
@@ -40,13 +45,15 @@ func (d *description) write() string {
 	for i := range d.sections {
 		section := &d.sections[i]
 		w.mediaLine(section)
-		if section.rejected {
-			continue
-		}
-		w.line("%s\r\na=%s", transport, section.direction)
+		w.line("%s", transport) // GStreamer refuses an answer in which any section lacks it
 		if section.MID == bundle[0] {
 			d.writeCandidates(&w)
 		}
+		if section.rejected {
+			w.unusedFormat(section)
+			continue
+		}
+		w.line("a=%s", section.direction)
 		w.formats(section)
 		w.streams(section, d.credentials.Ufrag, oneStream)
 	}
@@ -86,9 +93,31 @@ func (w *sdpWriter) mediaLine(s *mediaSection) {
 		}
 	}
 	if s.rejected {
-		port, formats = 0, []byte(" "+strings.Join(s.name.Formats, " "))
+		formats = []byte(" " + s.firstOffered())
+	}
+	if s.rejected && !s.kept {
+		port = 0
 	}
 	w.line("m=%s %d %s%s\r\nc=IN IP4 0.0.0.0\r\na=mid:%s", s.name.Media, port, strings.Join(s.name.Protos, "/"), formats, s.MID)
+}
+
+func (s *mediaSection) firstOffered() string {
+	if len(s.name.Formats) == 0 {
+		return "0"
+	}
+	return s.name.Formats[0]
+}
+
+// unusedFormat ends a section that carries nothing. Stacks still want its one format described.
+func (w *sdpWriter) unusedFormat(s *mediaSection) {
+	w.line("a=%s", inactive)
+	format := s.firstOffered()
+	if encoding := s.encodings[payloadType(format)]; encoding != "" && payloadType(format) != 0 {
+		w.line("a=rtpmap:%s %s", format, encoding)
+		if parameters := s.parameters[payloadType(format)]; parameters != "" {
+			w.line("a=fmtp:%s %s", format, parameters)
+		}
+	}
 }
 
 func (w *sdpWriter) formats(s *mediaSection) {
@@ -102,11 +131,14 @@ func (w *sdpWriter) formats(s *mediaSection) {
 		if parameters := s.parameters[format.PayloadType]; parameters != "" {
 			w.line("a=fmtp:%d %s", format.PayloadType, parameters)
 		}
-		if s.Extensions.TransportCC != 0 {
-			w.line("a=rtcp-fb:%d transport-cc", format.PayloadType)
-		}
-		if !s.Audio {
-			w.line("a=rtcp-fb:%d nack\r\na=rtcp-fb:%[1]d nack pli\r\na=rtcp-fb:%[1]d ccm fir", format.PayloadType)
+		for bit, kind := range feedbackTypes {
+			served := !s.Audio
+			if 1<<bit == transportFeedback {
+				served = s.Extensions.TransportCC != 0
+			}
+			if served && s.feedback[format.PayloadType]>>bit&1 != 0 {
+				w.line("a=rtcp-fb:%d %s", format.PayloadType, kind)
+			}
 		}
 		if format.RTX != 0 {
 			w.line("a=rtpmap:%d rtx/90000\r\na=fmtp:%[1]d apt=%d", format.RTX, format.PayloadType)

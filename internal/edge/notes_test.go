@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/lab/netem"
 	"trunkline/internal/webrtc/codec"
+	"trunkline/protocol"
 )
 
 // The sender's and each viewer's id for the extension are their own.
@@ -49,6 +52,38 @@ func TestAColourSpaceReachesTheViewersThatAskForIt(t *testing.T) {
 			if err := got.Unmarshal(written); err != nil || !bytes.Equal(got.Payload, frame) ||
 				!bytes.Equal(extension(&got, extensions.Colour), want) || len(written)+tagLen != c.wire.size(&r) {
 				t.Errorf("%x with %+v became %x, reckoned as %d bytes (%v)", sent, extensions, written, c.wire.size(&r)-tagLen, err)
+			}
+		}
+	}
+}
+
+func TestARotationStatedOnceGoesWithEveryPicture(t *testing.T) {
+	const sendersID, viewersID, quarterTurn = 8, 9, 1
+	w := newWorld(t)
+	camera := w.addCamera(1, 1)
+	camera.client.sender.formats.Orientation = sendersID
+	session := viewerSession(1)
+	session.Down.Orientation = viewersID
+	v := w.addViewer(session, netem.Shape{Delay: time.Second})
+	v.watch(1)
+	for _, turn := range []byte{quarterTurn, 0} {
+		w.run(200 * ms)
+		e := &camera.layers[protocol.High]
+		camera.loss = 1
+		camera.encode(e, int(protocol.High))
+		camera.loss = 0
+		last := e.sent[e.seq-1]
+		_ = last.SetExtension(sendersID, []byte{turn})
+		camera.send(last, testFormats.RID)
+		w.run(100 * ms)
+		before := len(v.inFlight)
+		w.run(100 * ms)
+		if len(v.inFlight) == before {
+			t.Fatal("nothing was sent")
+		}
+		for _, sent := range v.inFlight[before:] {
+			if got := append(sent.packet.GetExtension(viewersID), 0)[0]; sent.packet.Marker && got != turn {
+				t.Fatalf("a picture is turned by %d, not %d", got, turn)
 			}
 		}
 	}

@@ -1,0 +1,70 @@
+package codec
+
+import (
+	"slices"
+
+	"trunkline/internal/base/media"
+)
+
+// Notes are what a sender says of a picture in the header extensions of its last packet. Between relays
+// they follow that packet's payload, and a bit that the payload's first byte reserves says so.
+type Notes struct {
+	Colour      []byte // ColourSize bytes, or nil
+	Orientation byte   // camera, flip and rotation (3GPP TS 26.114); zero for an upright picture
+}
+
+const (
+	// ColourSize is that of a colour space's primaries, transfer, matrix and range.
+	ColourSize = 4
+
+	vp8Noted  = 0x40
+	h264Noted = 0x80
+
+	// The last byte of the notes.
+	afterColour     = 0x80
+	orientationMask = 0x0f
+)
+
+func notedBit(format media.Codec) byte {
+	if format == media.VP8 {
+		return vp8Noted
+	}
+	return h264Noted
+}
+
+// Attach returns a payload of video as relays carry it. It does not change payload.
+func (n Notes) Attach(format media.Codec, payload []byte) []byte {
+	var colour []byte
+	last := n.Orientation & orientationMask
+	if len(n.Colour) >= ColourSize {
+		colour, last = n.Colour[:ColourSize], last|afterColour
+	}
+	switch bit := notedBit(format); {
+	case len(payload) == 0:
+	case last != 0 && len(payload)+len(colour) < media.MaxPayload:
+		payload = slices.Concat(payload, colour, []byte{last})
+		payload[0] |= bit
+	case payload[0]&bit != 0:
+		payload = slices.Clone(payload)
+		payload[0] &^= bit
+	}
+	return payload
+}
+
+// Detach splits what Attach has joined. VP8.Rewrite clears the bit.
+func Detach(packet *media.Packet) ([]byte, Notes) {
+	payload := packet.Payload
+	if len(payload) == 0 || payload[0]&notedBit(packet.Codec) == 0 {
+		return payload, Notes{}
+	}
+	end := len(payload) - 1
+	notes := Notes{Orientation: payload[end] & orientationMask}
+	if payload[end]&afterColour != 0 && end > ColourSize {
+		end -= ColourSize
+		notes.Colour = payload[end:][:ColourSize]
+	}
+	if _, ok := Inspect(packet.Codec, payload[:end]); !ok {
+		return payload, Notes{}
+	}
+	return payload[:end], notes
+}
