@@ -226,7 +226,6 @@ func (b *Backbone) run() {
 		} else if gauge.Pressed(now) {
 			tick = pressedTick
 		}
-		b.writer.Expiry = b.node.Mesh.Fence(now)
 		readAt := b.intake.Read(now, tick, onBeat, b.receive)
 		b.mutex.Lock()
 		inputs, b.inbox = b.inbox, inputs[:0]
@@ -242,7 +241,6 @@ func (b *Backbone) run() {
 		clear(inputs)
 		deadline := min(b.node.Advance(now), readAt)
 		b.writer.Flush()
-		b.writer.Expiry = b.node.Mesh.Fence(mono.Now())
 		b.report(now)
 		if b.intake.Ticking() {
 			deadline = readAt

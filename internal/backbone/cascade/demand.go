@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
@@ -19,18 +20,17 @@ const (
 	wantLinger = 200 * time.Millisecond
 	// floorLinger keeps the last speaker flowing until the next one's keyframe has arrived.
 	floorLinger = 150 * time.Millisecond
-	// turnSlack is added to a trunk's round trip, for the time until a withdrawn demand has taken effect.
-	turnSlack = 30 * time.Millisecond
 )
 
 // demand is what one side of a link wants of a source. Any layer implies the base layer.
 type demand struct {
 	layers media.LayerSet
 	floor  media.LayerSet // also wanted while the source has the floor
+	claims mesh.Tickets   // the regions and relays that want them
 }
 
 func (d demand) plus(other demand) demand {
-	return demand{d.layers | other.layers, d.floor | other.floor}
+	return demand{d.layers | other.layers, d.floor | other.floor, d.claims.Or(other.claims)}
 }
 
 // named is the layers that somebody watches.
@@ -98,7 +98,11 @@ func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet)
 }
 
 func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
-	key, wanted := readKey(f), demand{readLayers(f, demandLayers), readLayers(f, demandFloor)}
+	key, wanted := readKey(f), demand{layers: readLayers(f, demandLayers), floor: readLayers(f, demandFloor)}
+	if wanted != (demand{}) {
+		behind := mesh.Tickets{Regions: mesh.RegionSet(f.Uint(demandRegions)), Relays: f.Uint(demandRelays)}
+		wanted.claims = from.Claims(behind).And(n.Mesh.Issue()).Or(from.Ticket())
+	}
 	s := n.source(key)
 	n.touch(s)
 	if s.entry == nil && f.Has(demandHome) {
@@ -119,47 +123,45 @@ func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
 
 // reconcile brings a source's parent, its branches and the taps up to date with each other.
 func (n *Node) reconcile(now mono.Time, s *source) {
-	if parent := n.nextParent(now, s); parent != s.parent {
-		if s.parent != nil && s.parent.OnTrunk() && s.asked != (demand{}) {
-			s.former, s.formerUntil = s.parent, now.Add(s.parent.Link.RTT()+turnSlack)
-		}
-		s.ask(demand{})
-		s.parent, s.withheld, s.move.since = parent, 0, now
-		for layer := range s.streams {
-			s.streams[layer].reask(now)
-		}
-	}
+	n.turn(now, s)
 	before := s.asked.carried(s.hasFloor())
-	if s.move.emptying {
-		s.ask(demand{})
-	} else {
-		s.ask(s.combined())
-	}
+	s.ask(s.combined())
 	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
-		if started.Has(layer) {
-			s.streams[layer].resume(now)
+		if st := &s.streams[layer]; started.Has(layer) {
+			st.resume(now, s.bridged(now, st))
 		}
 		n.serveNeeds(now, s, layer)
 	}
 	s.shareWithheld()
 	n.announce(s)
 	if s.entry == nil && len(s.branches) == 0 && s.combined() == (demand{}) {
-		s.move = move{} // or finishMoves would bring it back
+		s.leaveFormer()
 		n.sources.Delete(s.key)
 	}
 }
 
 func (s *source) ask(wanted demand) {
-	if s.parent != nil && wanted != s.asked {
+	if s.parent == nil {
+		return
+	}
+	if s.parent.OnTrunk() {
+		wanted.claims.Relays = 0
+	}
+	if wanted != s.asked {
+		gains := wanted.layers&^s.asked.layers != 0 || wanted.floor&^s.asked.floor != 0
 		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
-		urgent := wanted.plus(s.asked) != s.asked || dropsHigh || s.parent == s.former || s.move.emptying
-		message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor))
-		if home := s.home(); s.asked == (demand{}) && home != nil {
-			message = message.Uint32(demandHome, uint32(home.ID))
-		}
-		s.parent.Link.SendMessage(message, link.Urgency(urgent))
+		s.sendDemand(s.parent, wanted, gains || dropsHigh)
 		s.asked = wanted
 	}
+}
+
+func (s *source) sendDemand(to *neighbour, wanted demand, urgent bool) {
+	message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor)).
+		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays)
+	if home := s.home(); s.asked == (demand{}) && home != nil {
+		message = message.Uint32(demandHome, uint32(home.ID))
+	}
+	to.Link.SendMessage(message, link.Urgency(urgent))
 }
 
 // relist acts on a changed entry.
@@ -177,7 +179,7 @@ func (n *Node) relist(now mono.Time, s *source) {
 	early := s.early
 	s.early = nil
 	for i := range early {
-		n.receive(now, s, early[i].from, &early[i].header, early[i].payload)
+		n.receive(now, s, &early[i].header, early[i].tickets, early[i].payload)
 	}
 }
 
@@ -223,8 +225,7 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 		n.trust(s.entry)
 	}
 	if s.former != nil && now >= s.formerUntil {
-		s.former = nil
-		n.touch(s)
+		s.leaveFormer()
 	}
 	if len(s.early) > 0 && now.Sub(s.early[0].at) > earlySpan {
 		s.early = nil

@@ -27,5 +27,5 @@ func (n *Node) StaleDemand(key media.SourceKey, from cluster.RelayID) {
 func (n *Node) ReplayNewest(now mono.Time, key media.SourceKey, to cluster.RelayID) {
 	st := &n.sources.Get(key).streams[protocol.Low]
 	c := st.at(st.newest)
-	n.send(now, n.neighbourOf(to), c, c.trail)
+	n.send(now, n.neighbourOf(to), c, c.trail, n.Mesh.Issue())
 }

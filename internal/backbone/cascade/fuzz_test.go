@@ -17,7 +17,7 @@ import (
 // is that no relay panics or hangs, and that the links stay within their MTU.
 func FuzzMessages(f *testing.F) {
 	const greeting, status, advert, interest, entry, demand, withheld, need = 0, 1, 2, 16, 17, 18, 19, 20
-	const question, answer = 22, 23
+	const question, answer = 21, 22
 	id := func(name string) uint32 { return uint32(cluster.IDOf(name)) }
 	ids := func(name string) []byte { return pack.Writer(nil).Uint32(id(name)) }
 	about := func(start ...byte) tagged.Writer {
@@ -40,7 +40,7 @@ func FuzzMessages(f *testing.F) {
 		listing(1).Bool(7, true).Uint(9, 5),
 		listing(2).Uint(9, 5).Uint(10, 9).Uint32(11, 1),
 		listing(0).Bool(8, true).Bytes(12, tagged.Writer(nil).Uint32(1, 1).Uint(2, 2).Text(5, "ada").Text(6, "Ada").Uint(7, 7).Bool(9, true).Uint(11, 1).Uint(12, 2).Uint(13, 3)),
-		about(demand).Uint(3, 7).Uint(4, 4),
+		about(demand).Uint(3, 7).Uint(4, 4).Uint(6, 1<<30|6).Uint(7, 1<<63|3),
 		about(withheld).Uint(3, 6),
 		about(question, 9).Uint32(3, id("a0")).Uint32(4, 7).Uint32(5, id("b0")),
 		about(answer, 9).Uint32(3, id("b0")).Uint32(4, 7).Uint(6, 1).Item(7, standing).Item(7, standing).Item(7, nil),

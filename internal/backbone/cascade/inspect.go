@@ -17,7 +17,7 @@ func (n *Node) Ways(now mono.Time) (ways []inspect.Way) {
 		way.From, way.To = n.Mesh.RegionName(self.Region), n.Mesh.RegionName(to.Region)
 		way.Gateway, way.FarGateway = self.Name, to.Name
 		for _, s := range n.sources.All() {
-			if b := s.branch(to); b != nil && !s.feeds(to) {
+			if b := s.branch(to); b != nil && to != s.parent {
 				wanted := b.carried(s.hasFloor()) & s.sending() &^ s.withheld
 				way.Carried.Add(wanted & b.allowed)
 				way.Shed.Add(wanted &^ b.allowed)

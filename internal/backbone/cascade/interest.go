@@ -108,6 +108,9 @@ func (n *Node) noteInterest(now mono.Time, m *meeting, changed interest) {
 	for _, e := range m.entries.All() {
 		if (before.regions ^ changed.theirs.regions).Has(e.home.Region) {
 			e.untell(changed.peer)
+			if before.regions.Has(e.home.Region) && e.source != nil && e.source.branch(changed.peer) != nil {
+				n.wantAWhile(now, m, 1<<e.home.Region) // it has a new way, and this one is still to bring the last packets
+			}
 		}
 	}
 	n.setInterest(m, changed)

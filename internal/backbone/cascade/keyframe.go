@@ -30,6 +30,7 @@ type need struct {
 	askedAfter    media.Seq
 	askedAt       mono.Time
 	rest          position
+	bridged       bool // as in mark
 }
 
 // mark is where a branch stands in one stream.
@@ -37,6 +38,7 @@ type mark struct {
 	had           position  // from elsewhere
 	from          media.Seq // replayed packets from here on are of use to it; zero for none
 	needsRest     bool
+	bridged       bool // its old way still brings the stream, so what lacks a ticket here is not lost
 	needsKeyframe bool
 	keyframeAfter media.Seq
 	passed        bool // the need for a keyframe has gone on
@@ -47,13 +49,16 @@ func (st *stream) askKeyframe(after media.Seq) {
 	st.need.keyframe, st.need.keyframeAfter = true, max(st.need.keyframeAfter, after, st.keyframe)
 }
 
-func (st *stream) askRest(had position) { st.need.rest = st.need.rest.and(had) }
+func (st *stream) askRest(had position, bridged bool) {
+	st.need.bridged = bridged && (st.need.bridged || st.need.rest.after == 0)
+	st.need.rest = st.need.rest.and(had)
+}
 
 // resume asks for what a stream has missed since it last flowed, if that was lately.
-func (st *stream) resume(now mono.Time) {
+func (st *stream) resume(now mono.Time, bridged bool) {
 	st.need.askedAt = 0 // the parent has dropped any need that came without demand
 	if now.Sub(st.newestAt) < resumeSpan {
-		st.askRest(st.position())
+		st.askRest(st.position(), bridged)
 	}
 }
 
@@ -117,7 +122,7 @@ func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
 		return
 	}
 	if m := &b.marks[layer]; rest {
-		m.needsRest, m.had = true, had
+		m.needsRest, m.had, m.bridged = true, had, f.Bool(needBridged)
 	} else {
 		m.needsKeyframe, m.keyframeAfter, m.passed = true, after, false
 	}
@@ -131,7 +136,7 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	}
 	for _, b := range s.branches {
 		m := &b.marks[layer]
-		if s.feeds(b.peer) {
+		if b.peer == s.parent {
 			continue // one of the two has an old route: the need stands until that is settled
 		}
 		if !(b.carried(s.hasFloor()) & b.allowed).Has(layer) {
@@ -162,19 +167,30 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 		m.from = max(m.from, st.keyframe)
 	}
 	covered := st.cache.Len() > 0 && st.cache.First() <= int64(m.from)
-	beyond, _ := s.beyondHandover(b.peer, layer, m.from)
+	first := st.firstFrom(m.from)
+	spent := first != nil && !first.reaches(b) && !m.bridged
 	switch {
-	case covered && m.from > st.newest && !s.mayHaveCrossed(now, b.peer):
-	case m.from > st.forgot && (beyond || s.mayReplay(now, b.peer, st.at(m.from))) && (covered || !n.isHome(s)):
+	case covered && m.from > st.newest:
+	case m.from > st.forgot && !spent && (covered || !n.isHome(s)):
 		n.replay(now, s, layer, b)
 		if !covered {
-			st.askRest(m.had)
+			st.askRest(m.had, m.bridged)
 		}
-	case m.from > st.newest && now.Sub(st.newestAt) < askAgain:
-		// It is ahead of this relay, which is live.
+	case m.bridged, m.from > st.newest && now.Sub(st.newestAt) < askAgain:
+		// It gets the gap by its old way, or is ahead of this relay, which is live.
 	default:
 		m.needsKeyframe, m.keyframeAfter, m.passed = true, m.had.after, false
 	}
+}
+
+// firstFrom returns the first cached packet that is not before seq, or nil.
+func (st *stream) firstFrom(seq media.Seq) *cached {
+	for next := max(int64(seq), st.cache.First()); next < st.cache.End(); next++ {
+		if c := st.at(media.Seq(next)); c != nil {
+			return c
+		}
+	}
+	return nil
 }
 
 func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *branch) {
@@ -182,8 +198,8 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 	key := st.at(st.keyframe)
 	if key != nil && key.Seq > max(m.keyframeAfter, m.had.after) {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
-		onItsWay := key.sent.has(b.peer) && now.Sub(max(key.at, m.replayedAt)) < b.peer.Link.RTT()+askAgain
-		if onItsWay || !key.sent.has(b.peer) && s.mayReplay(now, b.peer, key) {
+		onItsWay := key.sent.has(b.peer) && now.Sub(max(st.keyframeAt, m.replayedAt)) < b.peer.Link.RTT()+askAgain
+		if onItsWay || !key.sent.has(b.peer) && key.reaches(b) {
 			m.needsKeyframe, m.from = false, key.Seq
 			if !onItsWay {
 				m.replayedAt = now
@@ -209,29 +225,9 @@ func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch)
 }
 
 func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
-	if s.mayReplay(now, b.peer, c) {
-		trail := c.trail
-		trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
-		n.send(now, b.peer, c, trail)
-	}
-}
-
-// mayHaveCrossed reports whether some cache may hold packets of s that an earlier link on a trunk carried.
-func (s *source) mayHaveCrossed(now mono.Time, to *neighbour) bool {
-	return to.OnTrunk() && now.Sub(to.FreshFrom) < resumeSpan && (s.entry == nil || s.entry.born <= to.FreshFrom)
-}
-
-// mayReplay reports whether a packet, or with nil any that is yet to be replayed to this relay, is sure not to be a copy.
-// A gateway that died may have carried on for up to a heartbeat after it was last heard.
-func (s *source) mayReplay(now mono.Time, to *neighbour, c *cached) bool {
-	if !s.mayHaveCrossed(now, to) {
-		return true
-	}
-	if c == nil {
-		return false
-	}
-	beyond, known := s.beyondHandover(to, c.Layer, c.Seq)
-	return beyond || !known && !c.trail.Replay && c.at > to.FreshFrom.Add(link.LocalHeartbeat)
+	trail := c.trail
+	trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
+	n.send(now, b.peer, c, trail, b.claims.Or(b.peer.Ways))
 }
 
 func (n *Node) isHome(s *source) bool { return s.entry != nil && s.entry.home == n.Mesh.Self() }
@@ -247,7 +243,7 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	}
 	ask := func(rest bool, had position) {
 		w := s.message(kindNeed).Uint(needIncarnation, uint64(s.incarnation)).Uint(needLayer, uint64(layer)).
-			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing)
+			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing).Bool(needBridged, rest && need.bridged)
 		s.parent.Link.SendMessage(w, link.Urgent)
 	}
 	if need.rest.after != 0 && !home {

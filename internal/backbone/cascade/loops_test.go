@@ -10,8 +10,7 @@ import (
 	"trunkline/protocol"
 )
 
-// Trees wait before they move, so that routes alone seldom ask for a loop. These tests plant the
-// stale demand, each where only one guard stands in its way.
+// Routes alone seldom ask for a loop, so these tests plant the stale demand.
 
 var firstSource = media.KeyOf(meeting, 1)
 

@@ -14,7 +14,6 @@ const (
 	kindDemand
 	kindWithheld
 	kindNeed
-	kindCrossed
 	kindQuestion
 	kindAnswer
 )
@@ -77,6 +76,8 @@ const (
 	demandLayers = afterKey + iota
 	demandFloor
 	demandHome
+	demandRegions
+	demandRelays
 )
 
 const withheldLayers = afterKey
@@ -87,17 +88,7 @@ const (
 	needRest
 	needAfter
 	needMissing
-)
-
-const (
-	crossedRegion tagged.Tag = iota + 1
-	crossedSource            // a list
-)
-
-const (
-	crossedIncarnation = afterKey + iota
-	crossedAfter                                            // one tag for each layer
-	crossedMissing     = crossedAfter + protocol.LayerCount // likewise
+	needBridged
 )
 
 // A letter is a question or an answer.

@@ -42,52 +42,38 @@ type Node struct {
 	flooding bool
 	bearings bearings
 
-	handovers ordered.Map[string, *handover] // by the far region
-	vouching  vouching
+	vouching vouching
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]
 	staleEntries  ordered.Map[*entry, struct{}]
 	staleSources  ordered.Map[media.SourceKey, *source]
 
-	moving   []*source // see move
 	nextTick mono.Time
 	packets  media.Slab[media.Packet]
 	pointers media.Slab[*media.Packet]
 	frames   media.Slab[media.Frame]
 	wants    []congestion.Want
 	granted  []grant
+	takers   []*branch
 }
 
 // neighbour is a link that may carry media.
 type neighbour struct {
 	*mesh.Peer
-	bit        peerSet
 	leads      mesh.RegionSet // it is the next hop to these
 	roomy      bool           // all that is asked for may cross
 	reallocate bool
-	crossed    map[media.SourceKey]crossed // on the link before it, if that was handed over
 }
 
-// peerSet is a set of the relays of this region, and of its trunks.
-type peerSet struct {
-	local  uint64
-	trunks uint32
-}
+// peerSet is a set of the relays of this region, and of its trunks. Each is named by its ticket.
+type peerSet struct{ mesh.Tickets }
 
-func (s peerSet) has(n *neighbour) bool {
-	return s.local&n.bit.local != 0 || s.trunks&n.bit.trunks != 0
-}
+func (s peerSet) has(n *neighbour) bool { return s.Has(n.Ticket()) }
 
-func (s *peerSet) add(n *neighbour) { s.merge(n.bit) }
+func (s *peerSet) add(n *neighbour) { s.Tickets = s.Or(n.Ticket()) }
 
-func (s *peerSet) merge(other peerSet) {
-	s.local, s.trunks = s.local|other.local, s.trunks|other.trunks
-}
-
-func (s *peerSet) remove(n *neighbour) {
-	s.local, s.trunks = s.local&^n.bit.local, s.trunks&^n.bit.trunks
-}
+func (s *peerSet) remove(n *neighbour) { s.Tickets = s.Without(n.Ticket()) }
 
 // New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
 func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
@@ -138,11 +124,10 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 			n.allocate(to)
 		}
 	}
-	n.finishMoves(now)
 	for _, s := range n.staleSources.Drain() {
 		n.reconcile(now, s)
 	}
-	return min(n.nextTick, n.nextMove(), n.advanceVouching(now), n.Mesh.Flush(now))
+	return min(n.nextTick, n.advanceVouching(now), n.Mesh.Flush(now))
 }
 
 func (n *Node) tick(now mono.Time) {
@@ -157,7 +142,6 @@ func (n *Node) tick(now mono.Time) {
 	for _, to := range n.neighbours {
 		to.reallocate = true
 	}
-	n.tendHandovers(now)
 }
 
 // Census counts what a node holds. All but Neighbours return to zero when its meetings are over.
@@ -197,28 +181,28 @@ func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
 type upper Node
 
 func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
-	up := &neighbour{Peer: peer, roomy: true, reallocate: true}
-	if peer.OnTrunk() {
-		up.bit.trunks = 1 << peer.Region
-		(*Node)(u).takeOver(up)
-	} else {
-		up.bit.local = 1 << peer.Place
+	u.neighbours = append(u.neighbours, &neighbour{Peer: peer, roomy: true, reallocate: true})
+	if !peer.OnTrunk() {
 		(*Node)(u).restale(&u.tended)
 	}
-	u.neighbours = append(u.neighbours, up)
+}
+
+// PeerRetired leaves the link's branches as they are, and they alone refer to it from then on.
+func (u *upper) PeerRetired(now mono.Time, peer *mesh.Peer) {
+	gone := (*Node)(u).neighbour(peer)
+	if gone == nil {
+		return
+	}
+	u.neighbours = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == gone })
+	for _, m := range u.meetings.All() {
+		(*Node)(u).forgetInterest(now, m, gone)
+	}
 }
 
 func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
-	down := (*Node)(u).neighbour(peer)
-	u.neighbours = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == down })
-	if down.Stopped() {
-		(*Node)(u).handOver(now, down)
-	}
-	for _, m := range u.meetings.All() {
-		(*Node)(u).forgetInterest(now, m, down)
-	}
+	u.PeerRetired(now, peer)
 	for _, s := range u.sources.All() {
-		s.forget(down)
+		s.forget(peer)
 	}
 }
 
@@ -277,7 +261,5 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveWithheld(from, &f)
 	case kindNeed:
 		n.receiveNeed(from, &f)
-	case kindCrossed:
-		n.receiveCrossed(now, &f)
 	}
 }

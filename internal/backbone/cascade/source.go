@@ -23,11 +23,9 @@ type source struct {
 	branches []*branch
 	parent   *neighbour
 	asked    demand // of the parent
-	// former is the last parent, until all that it sent across its trunk has arrived. If the tree
-	// turned round sooner, the same packet could cross both ways at once.
+	// former is the last parent, while this relay's demand still stands there. See turn.
 	former      *neighbour
 	formerUntil mono.Time
-	move        move
 	withheld    media.LayerSet // by a trunk on the way here
 
 	incarnation uint32
@@ -77,9 +75,6 @@ func (s *source) home() *mesh.Relay {
 	return nil
 }
 
-// feeds reports whether media may be coming from a neighbour, which so is sent none.
-func (s *source) feeds(peer *neighbour) bool { return peer == s.parent || peer == s.former }
-
 func (s *source) branch(peer *neighbour) *branch {
 	for _, b := range s.branches {
 		if b.peer == peer {
@@ -100,15 +95,23 @@ func (s *source) prune(peer *neighbour) {
 	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool { return b.peer == peer })
 }
 
-// forget ends what a dead link stood for. What was sent on it inside the region may not have arrived.
-func (s *source) forget(peer *neighbour) {
-	s.prune(peer)
-	if s.parent == peer {
+// forget ends what a dead link stood for. What was sent on it may not have arrived.
+func (s *source) forget(peer *mesh.Peer) {
+	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool { return b.peer.Peer == peer })
+	if s.parent != nil && s.parent.Peer == peer {
 		s.parent, s.asked, s.withheld = nil, demand{}, 0
 	}
+	if s.former != nil && s.former.Peer == peer {
+		s.former = nil
+	}
+	s.eachCached(func(c *cached) { c.sent.Tickets = c.sent.Without(peer.Ticket()) })
+}
+
+func (s *source) eachCached(visit func(*cached)) {
 	for layer := range s.streams {
-		for cache, seq := &s.streams[layer].cache, s.streams[layer].cache.First(); !peer.OnTrunk() && seq < cache.End(); seq++ {
-			cache.At(seq).sent.remove(peer)
+		cache := &s.streams[layer].cache
+		for seq := cache.First(); seq < cache.End(); seq++ {
+			visit(cache.At(seq))
 		}
 	}
 }

@@ -3,6 +3,7 @@ package cascade
 import (
 	"time"
 
+	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
@@ -48,7 +49,8 @@ type cached struct {
 	*media.Packet // nil for one that has not come
 	trail         wire.Trail
 	at            mono.Time
-	from, sent    peerSet
+	tickets       mesh.Tickets // that have not been dealt
+	sent          peerSet      // on links that still live
 }
 
 func (st *stream) at(seq media.Seq) *cached {

@@ -70,24 +70,3 @@ func TestANewGatewayPassesDemandOnBeforeItHasTheEntry(t *testing.T) {
 		}
 	})
 }
-
-// A stall between reading and sending renews a gateway's leases, but not its neighbours'.
-func TestAGatewayThatHasHeardButNotSpokenForALeaseLeavesItsTrunk(t *testing.T) {
-	for silence, keeps := range map[time.Duration]bool{link.Lease - link.LocalHeartbeat - time.Millisecond: true, link.Lease: false} {
-		w := newWorld(t, []int{2, 1}, "ab")
-		gateway := w.relays["a0"]
-		if len(gateway.Ways(w.now)) == 0 {
-			gateway = w.relays["a1"]
-		}
-		fence := gateway.Mesh.Fence(w.now)
-		gateway.stalled = true
-		w.run(silence)
-		if mayFlush := w.now < fence; mayFlush != keeps {
-			t.Errorf("after %v, sending is allowed: %v", silence, mayFlush)
-		}
-		gateway.Mesh.Fence(w.now)
-		if has := len(gateway.Ways(w.now)) > 0; has != keeps {
-			t.Errorf("after %v, it has the trunk: %v", silence, has)
-		}
-	}
-}

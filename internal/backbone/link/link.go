@@ -55,7 +55,6 @@ type Link struct {
 	trunk   bool
 	confirm []byte // repeated until the peer is heard
 	heard   mono.Time
-	spoke   mono.Time
 	expires mono.Time
 	due     mono.Time // when Flush next has work
 	now     mono.Time // of the Receive in progress
@@ -82,7 +81,7 @@ type Link struct {
 func New(now mono.Time, secrets *Secrets, trunk bool, handler Handler, scratch *Scratch) *Link {
 	l := &Link{
 		handler: handler, scratch: scratch, sealer: newSealer(secrets), trunk: trunk,
-		confirm: secrets.confirm, spoke: now, expires: now.Add(firstLease), guard: newGuard(),
+		confirm: secrets.confirm, expires: now.Add(firstLease), guard: newGuard(),
 	}
 	if trunk {
 		l.estimator = new(congestion.Estimator)
@@ -95,9 +94,6 @@ func (l *Link) Alive(now mono.Time) bool { return now < l.expires }
 
 // LastHeard is when the peer's last packet came, or zero.
 func (l *Link) LastHeard() mono.Time { return l.heard }
-
-// SpeakBy is when the peer may end the link, unless it is sent another packet.
-func (l *Link) SpeakBy() mono.Time { return l.spoke.Add(Lease) }
 
 // Deadline is when Flush must next be called, or Alive may turn false. It may be in the past.
 func (l *Link) Deadline() mono.Time { return min(l.due, l.expires) }
@@ -183,7 +179,6 @@ func (l *Link) transmit(now mono.Time, readable, secret []byte) int {
 		l.estimator.Sent(now, uint16(counter), len(packet)+ipOverhead)
 		l.pacer.Spend(now, len(packet)+ipOverhead)
 	}
-	l.spoke = now
 	l.handler.Transmit(packet)
 	return len(packet)
 }

@@ -91,9 +91,6 @@ func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 // Hurry sends the media that is queued without waiting for company.
 func (l *Link) Hurry() { l.wakeAt(l.pacer.Next()) }
 
-// Flushed reports whether all media that was given to the link has left.
-func (l *Link) Flushed() bool { return l.queueDue() == mono.Never }
-
 func (l *Link) queueDue() mono.Time {
 	for c := range l.queue {
 		if l.queue[c].Len() > 0 {
@@ -128,11 +125,12 @@ func (l *Link) flushMedia(now mono.Time) {
 			break
 		}
 		l.header = item.header
+		l.header.Late += now.Sub(item.at)
 		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
 			l.budgetNew = true
 		}
 		switch waited := now.Sub(item.at); {
-		case waited > maxQueueWait:
+		case waited > maxQueueWait || l.header.Late > wire.MaxLate:
 		case item.repair != run{}:
 			l.sendParity(now, item.repair, false)
 		case waited == 0 || l.handler.Carries(&l.header):

@@ -217,8 +217,3 @@ func (l *Link) queueRepair(now mono.Time, part, lost run, priority class) {
 	}
 	l.wakeAt(l.pacer.Next())
 }
-
-// Complete reports whether this end has all the media that it knows to have been sent, and still hopes for.
-func (l *Link) Complete() bool {
-	return !slices.ContainsFunc(l.losses, func(lost loss) bool { return l.decoder.Missing(lost.seq) })
-}

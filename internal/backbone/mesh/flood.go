@@ -103,7 +103,7 @@ func (m *Mesh) doubt(relay *Relay) {
 func (m *Mesh) ownStatus() status {
 	own := status{draining: m.draining}
 	for _, peer := range m.peers {
-		if peer.greeted {
+		if peer.greeted && !peer.mine.retired {
 			theirs := &peer.theirs
 			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide()})
 		} else if peer.carrying {

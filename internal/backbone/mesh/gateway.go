@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/sys/mono"
 )
@@ -34,16 +33,10 @@ type trunk struct {
 	rank       map[*Relay]uint64
 	pairs      []pair
 	gateway    *Relay    // this side's end of the active link
-	lastUsed   mono.Time // the latest that an earlier link may have sent media
 	chosen     *Peer     // this relay's link, if it is in the best pair
-	handedOver mono.Time // when this relay last did that
 	farGateway *Relay    // the other end of the active link, or of the last
-	// lostAt is when a gateway last fell silent, and lostWith is the relay that it was linked with.
-	lostAt     mono.Time
-	lostWith   *Relay
-	contested  bool      // see noteOtherLinks
-	farSplitAt mono.Time // when the far part last lacked some of its region
-	farWholeAt mono.Time // and when every link last said that it had all
+	lostAt     mono.Time // when a gateway last fell silent
+	farWholeAt mono.Time // when every link last said that the far part is its whole region
 	spurns     bool      // the far side last said that it favours another part
 	spurnsNow  bool      // a live link says so
 	mergedAt   mono.Time // when a part at either end last grew
@@ -95,7 +88,7 @@ func (m *Mesh) trunkTo(region int) *trunk {
 }
 
 func (m *Mesh) activate(now mono.Time, peer *Peer) {
-	if peer.mine.offer && peer.theirs.offer && !peer.carrying {
+	if peer.mine.offer && peer.theirs.offer && !peer.carrying && !peer.mine.retired {
 		m.carry(now, peer)
 	}
 }
@@ -121,11 +114,11 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	t.noteHope(now, best != nil && !outranked)
 	kept := m.standbyLinks(t)
 	for _, peer := range slices.Clone(m.peers) {
-		if peer.trunk != t {
+		if peer.trunk != t || peer.mine.retired {
 			continue
 		}
 		withdrawn := peer.mine.offer && peer != t.chosen
-		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard, parting: peer.parting}
+		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		if !t.merging {
@@ -150,7 +143,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 
 // gatherPairs reads the part's reports, and notes when a gateway stops.
 func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
-	wasUp, previous, farPrevious, actives := len(t.pairs) > 0, t.gateway, t.farGateway, 0
+	wasUp, previous := len(t.pairs) > 0, t.gateway
 	before := slices.Clone(t.pairs)
 	t.pairs, t.gateway = t.pairs[:0], nil
 	for near := range m.roster.each(m.self.Region, m.part) {
@@ -166,24 +159,19 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 			if c.wide {
 				t.wideAt = now
 			}
-			if actives++; t.gateway != m.self {
+			if t.gateway != m.self {
 				t.gateway, t.farGateway = near, c.far
 			}
 		}
 	}
-	switch {
-	case previous == nil || previous == m.self || previous == t.gateway:
-	case m.part.has(previous):
-		t.lastUsed = now
-	default: // it has been silent for a lease
-		t.lastUsed, t.lostAt = max(t.lastUsed, now.Add(-link.Lease)), now
-		t.lostWith = farPrevious
+	if previous != nil && !m.part.has(previous) {
+		t.lostAt = now
 	}
-	m.noteOtherLinks(now, t, actives)
+	if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.farPart != m.roster.whole(t.far) }) {
+		t.farWholeAt = now
+	}
 	if wasUp && len(t.pairs) == 0 {
 		t.cost.wentDown(now)
-	} else if !wasUp && len(t.pairs) > 0 {
-		t.cost.cameUp(now)
 	}
 	t.noteReached(now)
 	t.noteMerging(now, before)

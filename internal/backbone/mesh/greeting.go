@@ -19,7 +19,7 @@ type greeting struct {
 	// others are the other parts of the other end's region that this side has links with, and their greatest reach.
 	others  claimant
 	spurns  bool // the trunk is for one of those
-	parting parting
+	retired bool // see Drain
 }
 
 // The fields of a greeting.
@@ -34,7 +34,7 @@ const (
 	greetingOthersPart
 	greetingOthersReach
 	greetingSpurns
-	greetingParting
+	greetingRetired
 )
 
 func (m *Mesh) sendGreeting(peer *Peer) {
@@ -44,15 +44,12 @@ func (m *Mesh) sendGreeting(peer *Peer) {
 		Bool(greetingDraining, g.draining).Bool(greetingKeep, g.keep).Bool(greetingOffer, g.offer).
 		Bytes(greetingUnheard, m.roster.write(here, g.unheard)).Bool(greetingYields, g.yields).
 		Bytes(greetingOthersPart, m.roster.write(peer.Region, g.others.part)).Uint(greetingOthersReach, uint64(g.others.reach)).
-		Bool(greetingSpurns, g.spurns).Uint(greetingParting, uint64(g.parting)), link.Urgent)
+		Bool(greetingSpurns, g.spurns).Bool(greetingRetired, g.retired), link.Urgent)
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
 	if theirs, ok := m.parseGreeting(peer, message); ok {
 		peer.theirs, peer.greeting, peer.greeted, m.changed = theirs, slices.Clone(message), true, true
-		if peer.trunk.gateway == nil && theirs.others.part&^m.part != 0 {
-			peer.trunk.lastUsed = now // the next greeting may come before noteOtherLinks has seen this one
-		}
 		if theirs.spurns && m.losesTo(theirs.others) {
 			peer.trunk.spurns = true
 			m.giveWay(now) // the link may close before the part is next looked at
@@ -72,6 +69,6 @@ func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 		yields:   f.Bool(greetingYields),
 		others:   claimant{m.roster.read(m.self.Region, f.Bytes(greetingOthersPart)), reach(f.Uint(greetingOthersReach))},
 		spurns:   f.Bool(greetingSpurns),
-		parting:  parting(f.Uint(greetingParting)),
+		retired:  f.Bool(greetingRetired),
 	}, ok
 }

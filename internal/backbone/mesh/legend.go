@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"math/bits"
+	"slices"
 
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/wire"
@@ -11,18 +12,33 @@ import (
 )
 
 // legend says what a relay's numbers for regions and places stand for. Each end of a link sends its
-// own first, and again after a reload. Until it has come, the numbers are taken to be the same.
+// own first, and again when it has given more. A number keeps its meaning while the link lives, and a ticket
+// whose number has yet to be explained is dropped. So no ticket is ever taken for another's.
 type legend struct {
 	epoch, digest uint32
 	regions       []string
 	relays        []cluster.RelayID // of its region, by place; not sent across a trunk
 }
 
-// glossary turns a neighbour's numbers into this relay's. The zero value changes nothing.
+// glossary turns a neighbour's numbers into this relay's.
 type glossary struct {
+	known   Tickets // in the neighbour's numbers: those whose owners have a number here too
 	differs bool
-	regions [wire.MaxRegions]uint32        // a bit, or zero for a region that is not known here
-	places  [wire.MaxRelaysPerRegion]uint8 // this relay's own for one that is not known here
+	regions [wire.MaxRegions]uint8
+	places  [wire.MaxRelaysPerRegion]uint8
+}
+
+func (g *glossary) translate(theirs Tickets) (mine Tickets) {
+	if theirs = theirs.And(g.known); !g.differs {
+		return theirs
+	}
+	for region := range theirs.Regions.each {
+		mine.Regions |= onlyRegion(int(g.regions[region]))
+	}
+	for rest := theirs.Relays; rest != 0; rest &= rest - 1 {
+		mine.Relays |= 1 << g.places[bits.TrailingZeros64(rest)]
+	}
+	return mine
 }
 
 // The fields of a legend.
@@ -35,16 +51,12 @@ const (
 
 func (m *Mesh) sendLegend(peer *Peer) {
 	w := tagged.Writer{kindLegend}.Uint(legendEpoch, uint64(m.config.Layout.Epoch)).Uint32(legendDigest, m.digest)
-	for _, name := range m.roster.names {
+	for _, name := range m.roster.regionOwners {
 		w = w.Item(legendRegion, []byte(name))
 	}
 	var ids pack.Writer
 	if peer.trunk == nil {
-		for _, relay := range m.roster.byPlace[m.self.Region] {
-			var id cluster.RelayID
-			if relay != nil {
-				id = relay.ID
-			}
+		for _, id := range m.roster.placeOwners[m.self.Region] {
 			ids = ids.Uint32(uint32(id))
 		}
 	}
@@ -86,34 +98,46 @@ func (m *Mesh) translate(peer *Peer) {
 	}
 	var g glossary
 	for theirs, name := range peer.legend.regions {
-		if mine := m.roster.number(name); mine >= 0 {
-			g.regions[theirs] = 1 << mine
+		if mine := slices.Index(m.roster.regionOwners, name); mine >= 0 && name != "" {
+			g.known.Regions, g.regions[theirs], g.differs = g.known.Regions|onlyRegion(theirs), uint8(mine), g.differs || mine != theirs
 		}
-		g.differs = g.differs || g.regions[theirs] != 1<<theirs
 	}
 	for theirs, id := range peer.legend.relays {
-		place := m.self.Place
-		if relay := m.Relay(id); relay != nil && relay.Region == m.self.Region {
-			place = relay.Place
+		if mine := slices.Index(m.roster.placeOwners[m.self.Region], id); mine >= 0 && id != 0 {
+			g.known.Relays, g.places[theirs], g.differs = g.known.Relays|1<<theirs, uint8(mine), g.differs || mine != theirs
 		}
-		g.places[theirs], g.differs = uint8(place), g.differs || place != theirs
 	}
 	peer.glossary = g
 }
 
 // Regions turns a set of regions, as the neighbour numbers them, into this relay's numbers.
 func (p *Peer) Regions(theirs uint32) (mine uint32) {
-	if !p.glossary.differs {
-		return theirs
-	}
-	for theirs &= 1<<wire.MaxRegions - 1; theirs != 0; theirs &= theirs - 1 {
-		mine |= p.glossary.regions[bits.TrailingZeros32(theirs)]
-	}
-	return mine
+	return uint32(p.glossary.translate(Tickets{Regions: RegionSet(theirs)}).Regions)
 }
 
-func (p *Peer) translateTrail(trail *wire.Trail) {
-	if p.glossary.differs {
-		trail.Regions, trail.Entry = p.Regions(trail.Regions), p.glossary.places[trail.Entry]
+// Claims turns the tickets that the neighbour asks for into this relay's numbers. An owner that this relay's
+// cluster file lacks is given a number, so that it does not starve while files differ.
+func (p *Peer) Claims(theirs Tickets) Tickets {
+	m, strangers := p.mesh, theirs.Without(p.glossary.known)
+	if strangers == (Tickets{}) || p.legend == nil {
+		return p.glossary.translate(theirs)
 	}
+	known, places := p.glossary.known, &m.roster.placeOwners[m.self.Region]
+	for number, name := range p.legend.regions {
+		if strangers.Regions.Has(number) {
+			m.roster.regionOwners = admit(m.roster.regionOwners, name, wire.MaxRegions)
+		}
+	}
+	for place, id := range p.legend.relays {
+		if strangers.Relays>>place&1 != 0 {
+			*places = admit(*places, id, wire.MaxRelaysPerRegion)
+		}
+	}
+	if m.translate(p); p.glossary.known != known {
+		for _, peer := range m.peers {
+			m.translate(peer)
+			m.sendLegend(peer)
+		}
+	}
+	return p.glossary.translate(theirs)
 }

@@ -6,6 +6,7 @@ package mesh
 import (
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"trunkline/internal/backbone/link"
@@ -47,7 +48,11 @@ type Config struct {
 // and the one active link of each trunk.
 type Upper interface {
 	PeerUp(now mono.Time, peer *Peer)
+	// PeerRetired says that a link now carries only the media that is already asked of it. PeerDown follows.
+	PeerRetired(now mono.Time, peer *Peer)
 	PeerDown(now mono.Time, peer *Peer)
+	// Renumbered says that all Tickets from before are void. Every link has ended.
+	Renumbered()
 	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
 	// and the peer may have ignored what named relays that it did not know.
 	PeerReloaded(peer *Peer)
@@ -55,7 +60,7 @@ type Upper interface {
 	RoutesChanged(now mono.Time)
 	// Message delivers a message whose first byte is FirstUpperKind or more.
 	Message(now mono.Time, from *Peer, message []byte)
-	Media(now mono.Time, from *Peer, header *wire.MediaHeader, payload []byte)
+	Media(now mono.Time, header *wire.MediaHeader, tickets Tickets, payload []byte)
 	// Carries is link.Handler's method of that name.
 	Carries(to *Peer, header *wire.MediaHeader) bool
 }
@@ -68,6 +73,7 @@ type Mesh struct {
 	digest  uint32 // of the layout
 	self    *Relay
 	scratch link.Scratch
+	unread  time.Duration // how long the packet that is being received lay in the socket
 
 	peers     []*Peer
 	farewells []farewell
@@ -89,7 +95,6 @@ type Mesh struct {
 	connected  []int     // the regions that trunks join to this one, itself included
 	whole      bool      // every relay of those can be reached
 	greatest   bool      // no other company of relays can be greater
-	fence      mono.Time // see Fence
 	minority   mono.Time // since when too few can, or zero
 	warned     mono.Time
 	foreign    map[cluster.RelayID]foreignHello
@@ -108,13 +113,13 @@ func New(now mono.Time, config Config, upper Upper) *Mesh {
 		config: config, upper: upper,
 		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]*link.Half{},
 		foreign: map[cluster.RelayID]foreignHello{},
-		awake:   now, lastSettle: now, fence: mono.Never, changed: true,
+		awake:   now, lastSettle: now, changed: true,
 	}
-	m.roster.load(config.Layout)
+	m.roster.load(config.Layout, config.Self)
 	m.self = m.roster.byID[config.Self]
 	m.part = m.self.only()
 	m.routes.due = mono.Never
-	m.loadLayout(now, config.Layout)
+	m.loadLayout(config.Layout)
 	return m
 }
 
@@ -143,6 +148,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 		m.receiveHello(now, packet)
 	default:
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
+			m.unread = max(0, now.Sub(arrived))
 			peer.Link.Receive(now, arrived, prefix, packet)
 		}
 	}
@@ -179,6 +185,7 @@ func (m *Mesh) Settle(now mono.Time) {
 	}
 	if rerouted {
 		m.findHops()
+		m.findWays()
 		m.judgeStanding(now)
 		m.upper.RoutesChanged(now)
 	}
@@ -215,6 +222,14 @@ func (m *Mesh) Flush(now mono.Time) mono.Time {
 		}
 	}
 	return deadline
+}
+
+func (m *Mesh) leaveTrunks(now mono.Time) {
+	for _, peer := range slices.Clone(m.peers) {
+		if peer.OnTrunk() {
+			m.hangUp(now, peer)
+		}
+	}
 }
 
 // Close ends every link, so that the neighbours need not wait out their leases.

@@ -27,8 +27,8 @@ var errStranger = errors.New("hello is between relays that this cluster file doe
 type Peer struct {
 	*Relay
 	Link *link.Link
-	// FreshFrom is set on a trunk: what this relay had before then may have crossed on another link.
-	FreshFrom mono.Time
+	// Ways is the regions and relays that this link is the next hop to.
+	Ways Tickets
 
 	mesh     *Mesh
 	linkID   uint16
@@ -40,12 +40,11 @@ type Peer struct {
 	glossary glossary
 
 	// On a trunk:
-	mine, theirs            greeting
-	greeted                 bool
-	greeting                []byte // theirs, as it came
-	joins                   uint64 // see crossing
-	parting                 parting
-	partingSince, stoppedAt mono.Time
+	mine, theirs greeting
+	greeted      bool
+	greeting     []byte    // theirs, as it came
+	joins        uint64    // see crossing
+	partingSince mono.Time // when the present step of a handover began
 }
 
 // OnTrunk reports whether the neighbour is in another region.
@@ -120,7 +119,6 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 func (m *Mesh) carry(now mono.Time, peer *Peer) {
 	peer.carrying, m.changed = true, true
 	if peer.trunk != nil {
-		peer.FreshFrom = peer.trunk.lastUsed
 		if now.Sub(peer.trunk.wideAt) < inheritSpan {
 			peer.Link.Inherit(now)
 		}
@@ -138,20 +136,13 @@ func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	m.peers = slices.DeleteFunc(m.peers, func(p *Peer) bool { return p == peer })
 	delete(m.byLinkID, peer.linkID)
 	m.changed = true
-	if !peer.carrying {
-		return
-	}
-	peer.carrying = false
-	if peer.trunk != nil {
-		peer.trunk.lastUsed = now
-	}
-	if peer.Stopped() {
-		peer.trunk.handedOver = now
-		m.config.Log.Info("trunk handed over", "peer", peer.Name)
-	} else {
+	if peer.carrying {
 		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
 	}
-	m.upper.PeerDown(now, peer)
+	if peer.carrying || peer.mine.retired {
+		peer.carrying = false
+		m.upper.PeerDown(now, peer)
+	}
 }
 
 // handler is a Peer as its link sees it.
@@ -165,15 +156,8 @@ func (h *handler) Heard(now mono.Time) {
 	}
 }
 
-func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte) {
-	if h.carrying {
-		(*Peer)(h).translateTrail(&header.Trail)
-		h.mesh.upper.Media(now, (*Peer)(h), header, payload)
-	}
-}
-
 func (h *handler) Carries(header *wire.MediaHeader) bool {
-	return h.carrying && h.mesh.upper.Carries((*Peer)(h), header)
+	return h.mine.retired || h.carrying && h.mesh.upper.Carries((*Peer)(h), header)
 }
 
 func (h *handler) Message(now mono.Time, message []byte) {

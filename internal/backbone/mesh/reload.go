@@ -14,10 +14,15 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 	for _, peer := range m.peers {
 		peer.Link.SetKeys(keys)
 	}
-	for _, relay := range m.roster.load(layout) {
+	added, reused := m.roster.load(layout, m.self.ID)
+	for _, relay := range added {
 		relay.awaited = true
 	}
-	m.loadLayout(now, layout)
+	if reused { // a ticket that is under way could be taken for another's
+		m.Close(now)
+		m.upper.Renumbered()
+	}
+	m.loadLayout(layout)
 	for _, peer := range slices.Clone(m.peers) {
 		if peer.gone || peer.trunk != nil && !slices.Contains(m.trunks, peer.trunk) {
 			m.hangUp(now, peer)
@@ -45,7 +50,7 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 }
 
 // loadLayout makes the trunks those of a layout that the roster has loaded.
-func (m *Mesh) loadLayout(now mono.Time, layout *cluster.Layout) {
+func (m *Mesh) loadLayout(layout *cluster.Layout) {
 	m.config.Layout, m.digest = layout, layout.Digest()
 	number := func(index int) int { return m.roster.number(layout.Regions[index].Name) }
 	var trunks []*trunk
@@ -55,7 +60,7 @@ func (m *Mesh) loadLayout(now mono.Time, layout *cluster.Layout) {
 			far := ends[1-end]
 			t := m.trunkTo(far)
 			if t == nil {
-				t = &trunk{far: far, lastUsed: now}
+				t = &trunk{far: far}
 			}
 			m.rank(t)
 			trunks = append(trunks, t)

@@ -61,10 +61,13 @@ func (s RegionSet) each(yield func(int) bool) {
 	}
 }
 
-// roster numbers regions and places. A number stays for as long as its owner is in the file, so two
-// relays that have read different files may number differently: see legend.
+// roster numbers regions and places. A number stays with its owner for as long as there are others to give, even
+// if the owner is not in the file. So two relays may number differently: see legend.
 type roster struct {
-	names    []string                  // by number; empty for one that is free
+	regionOwners []string                           // by number
+	placeOwners  [wire.MaxRegions][]cluster.RelayID // by region and place
+
+	names    []string                  // by number; empty for one that is not in the file
 	regions  [wire.MaxRegions][]*Relay // by name
 	byPlace  [wire.MaxRegions][]*Relay // nil for a place that is free
 	byID     map[cluster.RelayID]*Relay
@@ -73,14 +76,20 @@ type roster struct {
 	namedFrom [wire.MaxRegions]int
 }
 
-// load makes the roster that of a layout, and returns the relays that are new to it.
-func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
+// load makes the roster that of a layout. It returns the relays that are new to it, and whether
+// a region's number, or a place in the region of self, has changed its owner.
+func (r *roster) load(layout *cluster.Layout, self cluster.RelayID) (added []*Relay, reused bool) {
 	old := *r
 	var names []string
 	for _, region := range layout.Regions {
 		names = append(names, region.Name)
 	}
-	*r = roster{names: renumber(old.names, names, wire.MaxRegions), byID: map[cluster.RelayID]*Relay{}}
+	*r = roster{placeOwners: old.placeOwners, byID: map[cluster.RelayID]*Relay{}}
+	r.regionOwners, reused = renumber(old.regionOwners, names, wire.MaxRegions)
+	r.names = make([]string, len(r.regionOwners))
+	for _, name := range names {
+		r.names[slices.Index(r.regionOwners, name)] = name
+	}
 	for _, region := range layout.Regions {
 		number := r.number(region.Name)
 		for _, stated := range region.Relays {
@@ -92,11 +101,16 @@ func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
 			r.regions[number], r.byID[relay.ID] = append(r.regions[number], relay), relay
 		}
 		slices.SortFunc(r.regions[number], func(a, b *Relay) int { return strings.Compare(a.Name, b.Name) })
-		r.byPlace[number] = renumber(old.byPlace[number], r.regions[number], wire.MaxRelaysPerRegion)
-		for place, relay := range r.byPlace[number] {
-			if relay != nil {
-				relay.Place = place
-			}
+		var ids []cluster.RelayID
+		for _, relay := range r.regions[number] {
+			ids = append(ids, relay.ID)
+		}
+		owners, crowded := renumber(r.placeOwners[number], ids, wire.MaxRelaysPerRegion)
+		r.placeOwners[number], r.byPlace[number] = owners, make([]*Relay, len(owners))
+		reused = reused || crowded && slices.Contains(ids, self)
+		for _, relay := range r.regions[number] {
+			relay.Place = slices.Index(owners, relay.ID)
+			r.byPlace[number][relay.Place] = relay
 		}
 	}
 	for _, trunk := range layout.Trunks {
@@ -111,37 +125,37 @@ func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
 	for id, relay := range old.byID {
 		relay.gone = r.byID[id] != relay
 	}
-	return added
+	return added, reused
 }
 
-// renumber keeps the items that stay at their index. A new one gets an index that was free already,
-// or only at the limit one that has just been freed.
-func renumber[T comparable](before, items []T, limit int) []T {
-	var free T
-	after := slices.Clone(before)
-	for i, item := range after {
-		if !slices.Contains(items, item) {
-			after[i] = free
-		}
-	}
+// renumber gives a number to each item that has none. If they run out, it frees those of all other owners.
+func renumber[T comparable](before, items []T, limit int) (owners []T, reused bool) {
+	owners = slices.Clone(before)
 	for _, item := range items {
-		if slices.Contains(after, item) {
+		if owners = admit(owners, item, limit); slices.Contains(owners, item) {
 			continue
 		}
-		i := 0
-		for i < len(after) && (after[i] != free || before[i] != free) {
-			i++
+		for i, owner := range owners {
+			if !slices.Contains(items, owner) {
+				clear(owners[i : i+1])
+			}
 		}
-		switch {
-		case i < len(after):
-			after[i] = item
-		case len(after) < limit:
-			after = append(after, item)
-		default:
-			after[slices.Index(after, free)] = item
-		}
+		owners, reused = admit(owners, item, limit), true
 	}
-	return after
+	return owners, reused
+}
+
+// admit gives an item a free number, if it has none and there is one.
+func admit[T comparable](owners []T, item T, limit int) []T {
+	var nobody T
+	switch free := slices.Index(owners, nobody); {
+	case slices.Contains(owners, item):
+	case free >= 0:
+		owners[free] = item
+	case len(owners) < limit:
+		owners = append(owners, item)
+	}
+	return owners
 }
 
 // number is -1 for a region that is not known.

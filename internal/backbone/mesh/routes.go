@@ -54,24 +54,6 @@ func (m *Mesh) LeadsTo(peer *Peer, region int) bool {
 	return slices.ContainsFunc(m.routes.paths[region], func(p path) bool { return m.routes.exits[p.exit] == peer })
 }
 
-// Entrance is the trunk by which a relay's packets enter this region.
-type Entrance struct {
-	// Region is at its far end. It is this one for a relay of this region, and for one with no path.
-	Region int
-	// RoundTrip is as advertised, and zero where there is no trunk.
-	RoundTrip time.Duration
-}
-
-// Entrance returns the way in from a relay.
-func (m *Mesh) Entrance(from *Relay) Entrance {
-	if path := m.pathTo(from); path != nil {
-		if t := m.trunkTo(path.exit); t != nil {
-			return Entrance{t.far, 2 * t.cost.delay}
-		}
-	}
-	return Entrance{Region: m.self.Region}
-}
-
 // Reachable reports whether there is a path to a relay.
 func (m *Mesh) Reachable(relay *Relay) bool {
 	if relay.Region == m.self.Region {
@@ -125,17 +107,10 @@ func (m *Mesh) findPart(now mono.Time) {
 	for gone := range m.roster.each(m.self.Region, m.part&^part) {
 		m.doubt(gone)
 	}
-	if (part &^ m.part).count() >= m.part.count() {
-		// This relay has been apart from most of them, and cannot know what their trunks carried.
-		for _, t := range m.trunks {
-			t.lastUsed = now
-		}
-	}
-	if part&^m.part != 0 {
-		m.noteMerge(now)
-	}
 	for _, t := range m.trunks {
-		t.reached = 0
+		if t.reached = 0; part&^m.part != 0 {
+			t.mergedAt = now
+		}
 	}
 	m.part, m.partSince, m.changed, m.outrankedUntil = part, now, true, 0
 	m.routes.reconsider(now)
@@ -165,6 +140,32 @@ func (m *Mesh) findHops() {
 			m.routes.exits[t.far] = t.chosen
 		default:
 			m.routes.exits[t.far] = m.routes.local[t.gateway.Place]
+		}
+	}
+}
+
+// findWays gives each region and relay to the link that leads there, or to the greatest part of a split region.
+// While a trunk changes hands, that is the link to its next gateway, whose cache will then have the tickets.
+func (m *Mesh) findWays() {
+	for _, peer := range m.peers {
+		peer.Ways = Tickets{}
+	}
+	for place, peer := range m.routes.local {
+		if peer != nil {
+			peer.Ways.Relays |= 1 << place
+		}
+	}
+	for region, paths := range m.routes.paths {
+		if len(paths) == 0 {
+			continue
+		}
+		exit := slices.MaxFunc(paths, func(a, b path) int { return cmp.Compare(a.part.count(), b.part.count()) }).exit
+		peer := m.routes.exits[exit]
+		if t := m.trunkTo(exit); peer == nil && t != nil && t.best() != nil {
+			peer = m.routes.local[t.best().near.Place]
+		}
+		if peer != nil {
+			peer.Ways.Regions |= onlyRegion(region)
 		}
 	}
 }
@@ -220,13 +221,13 @@ func (m *Mesh) findPaths() {
 			m.routes.paths[from.Region] = append(m.routes.paths[from.Region], path{from.part, from.exit, from.delay})
 		}
 		for _, to := range stops {
-			from.relax(to, m.roster.names)
+			from.relax(to, &m.roster)
 		}
 	}
 }
 
-func (s *stop) relax(to *stop, names []string) {
-	delay, exit := s.delay, s.exit
+func (s *stop) relax(to *stop, roster *roster) {
+	delay, exit, names := s.delay, s.exit, roster.names
 	if to.Region == s.Region {
 		if exit < 0 || !s.part.has(to.Relay) || !to.part.has(s.Relay) {
 			return
@@ -236,7 +237,8 @@ func (s *stop) relax(to *stop, names []string) {
 		if out == nil || back == nil || s.passed&(1<<to.Region) != 0 {
 			return
 		}
-		delay += (out.delay+back.delay)/2 + hopCost
+		// Some nanoseconds that are the same both ways break ties, so that tickets mostly go the way that demand comes.
+		delay += (out.delay+back.delay)/2 + hopCost + time.Duration(roster.namedFrom[s.Region]*roster.namedFrom[to.Region]%499)
 		if exit < 0 {
 			exit = to.Region
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/link"
 	"trunkline/internal/sys/mono"
 )
 
@@ -130,42 +129,6 @@ func (m *Mesh) giveWay(now mono.Time) {
 	m.outrankedUntil = now.Add(outrankedSpan)
 }
 
-// noteOtherLinks moves t.lastUsed on when another part's link may be carrying the trunk's media: it is
-// not known to have died, or it is seen beside this part's as a split heals.
-func (m *Mesh) noteOtherLinks(now mono.Time, t *trunk, actives int) {
-	contested := actives > 1
-	for _, p := range t.pairs {
-		contested = contested || t.gateway == nil && p.others.part&^m.part != 0
-		if p.farPart != m.roster.whole(t.far) {
-			t.farSplitAt = now
-		}
-		// Two gateways that fall silent together are more likely cut off than dead.
-		if t.lostWith != nil && !p.farPart.has(t.lostWith) {
-			t.lostWith = nil
-			t.mayHaveCarried(max(t.lastUsed, t.lostAt))
-		}
-	}
-	if len(t.pairs) > 0 && t.farSplitAt != now {
-		t.farWholeAt = now
-	}
-	if contested || t.contested {
-		t.mayHaveCarried(now)
-	}
-	if t.contested = contested; t.gateway != nil && now.Sub(t.lostAt) > meetCluster {
-		t.lostWith = nil
-	}
-}
-
-// noteMerge is told that relays have joined this part. Where the far region was split too, they may
-// have had a link of their own, and have closed it before any report of it could arrive.
-func (m *Mesh) noteMerge(now mono.Time) {
-	for _, t := range m.trunks {
-		if t.mergedAt = now; now.Sub(t.farSplitAt) < link.Lease {
-			t.mayHaveCarried(now)
-		}
-	}
-}
-
 // noteMerging suspends the choice between far parts while they may be one again. As a split heals, the two
 // ends of a trunk learn of it at different moments, and each would close the link that the other keeps.
 func (t *trunk) noteMerging(now mono.Time, before []pair) {
@@ -175,12 +138,6 @@ func (t *trunk) noteMerging(now mono.Time, before []pair) {
 		}
 	}
 	t.merging = now.Sub(t.mergedAt) < tick+2*t.cost.delay
-}
-
-func (t *trunk) mayHaveCarried(until mono.Time) {
-	if t.lastUsed = until; t.chosen != nil {
-		t.chosen.FreshFrom = until
-	}
 }
 
 // mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the

@@ -63,7 +63,7 @@ func (m *Mesh) links(now mono.Time, region int) (heard, quiet places) {
 // tendStandbys closes spare links, and dials one far relay that would make a better standby.
 func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 	for _, peer := range slices.Clone(m.peers) {
-		if peer.trunk == t && !peer.mine.keep && !peer.theirs.keep && now.Sub(peer.since) > spareLife {
+		if peer.trunk == t && !peer.mine.retired && !peer.mine.keep && !peer.theirs.keep && now.Sub(peer.since) > spareLife {
 			m.hangUp(now, peer)
 		}
 	}

@@ -6,17 +6,19 @@
 //	others        sealed body | tag
 //
 //	media header  meeting:16 source:32 | incarnation:12 layer:2 kind:2 codec:3 first last key floor replay |
-//	              seq:32 | timestamp:32 | regions passed:24 | entry relay:6 hops:2
+//	              seq:32 | timestamp:32 | region tickets:24 | detour:1 late:7
 //
-// Inside a region a sealed payload is followed by padding, and by the length of that in 16 bits.
+// Inside a region a sealed payload is followed by relay tickets:64 if it is on a detour, then by padding,
+// and by the length of that in 16 bits.
 // The readable bytes are authenticated along with the sealed ones. A hello has only the first byte
-// of this layout. With a 1,188-byte payload, the largest packet is 1,232 bytes.
+// of this layout. With a 1,188-byte payload, the largest packet is 1,232 bytes, or 1,240 on a detour.
 package wire
 
 import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/protocol"
@@ -35,6 +37,7 @@ const (
 	MediaStart       = PrefixSize + 2 // where the media header begins
 	ParityHeaderSize = 4
 	TagSize          = 12
+	DetourSize       = 8
 	// MaxDatagram fits a 1,280-byte IPv6 path.
 	MaxDatagram = 1232
 )
@@ -43,12 +46,16 @@ const (
 const (
 	MaxRegions         = 24
 	MaxRelaysPerRegion = 64
-	MaxHops            = 3
 	IncarnationMask    = 1<<12 - 1
 )
 
-// MaxPathHops is the longest way between two relays: through every region, and over a trunk out of each.
-const MaxPathHops = MaxRegions * (MaxHops + 1)
+// MaxPathHops bounds the way of a routed message: through every region, with four links for each.
+const MaxPathHops = 4 * MaxRegions
+
+// MaxLate is the longest that a packet may have waited in relays, in all. Then it is of no use, and is dropped.
+const MaxLate = 1500 * time.Millisecond
+
+const lateUnit = 16 * time.Millisecond
 
 // Type says what a packet carries.
 type Type uint8
@@ -109,13 +116,14 @@ func ParsePrefix(packet []byte) (Prefix, error) {
 	}, nil
 }
 
-// Trail is what a packet gathers on its way, and what forwarding is guarded by.
+// Trail is what differs between the copies of a packet.
 type Trail struct {
-	Regions uint32 // a bit for each region that it has left, as the sending relay numbers them
-	Entry   uint8  // the relay at which it entered this region, by its place in the region
-	Hops    uint8  // links crossed within this region
+	Regions uint32 // a bit for each region that only this copy may enter, as the sending relay numbers them
+	Detour  bool   // it has tickets for relays of this region too, after its payload
 	Floor   bool   // its source had the floor
 	Replay  bool   // it comes from a cache
+	// Late is how long it has waited in sockets and queues. Each relay adds its share, by its own clock.
+	Late time.Duration
 }
 
 // MediaHeader is the readable part of a media packet.
@@ -138,7 +146,11 @@ func (h *MediaHeader) Append(b []byte) []byte {
 	b = append(b, flags)
 	b = binary.BigEndian.AppendUint32(b, uint32(h.Seq))
 	b = binary.BigEndian.AppendUint32(b, h.Timestamp)
-	return binary.BigEndian.AppendUint32(b, h.Regions<<8|uint32(h.Entry)<<2|uint32(h.Hops))
+	trail := h.Regions<<8 | uint32(min((h.Late+lateUnit/2)/lateUnit, 127))
+	if h.Detour {
+		trail |= 128
+	}
+	return binary.BigEndian.AppendUint32(b, trail)
 }
 
 // ParseMediaHeader reads the header at the start of b, which in a Media packet is packet[MediaStart:].
@@ -167,8 +179,8 @@ func ParseMediaHeader(b []byte) (MediaHeader, error) {
 			Floor:   flags&2 != 0,
 			Replay:  flags&1 != 0,
 			Regions: trail >> 8,
-			Entry:   uint8(trail) >> 2,
-			Hops:    uint8(trail) & 3,
+			Detour:  trail&128 != 0,
+			Late:    time.Duration(trail&127) * lateUnit,
 		},
 	}, nil
 }

@@ -43,6 +43,7 @@ type process struct {
 	host   *host
 	offset time.Duration // from the world's clock to its own
 	pauses int
+	stall  stall
 
 	cascade    *cascade.Node
 	shards     [shards]*edge.Shard
@@ -86,7 +87,7 @@ func newProcess(h *host) *process {
 		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}}, Random: rand.NewChaCha8(seed),
 		WallOffset: time.Duration(wall.UnixNano()), Log: h.logger(), Datagram: p.receiveDatagram,
 		Undeliverable: func(to cluster.RelayID) { p.post(func(now mono.Time) { p.sessions.Undeliverable(now, to) }) },
-		Transmit:      func(to cluster.RelayID, packet []byte) { h.network.send(h, h.byID[to], packet) },
+		Transmit:      p.transmit,
 	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
@@ -164,24 +165,19 @@ func (p *process) happen() {
 }
 
 func (p *process) turn(now mono.Time) mono.Time {
-	p.cascade.Mesh.Fence(now)
-	defer p.cascade.Mesh.Fence(now)
-	for _, arrived := range p.packets {
-		p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
-		arrived.release()
+	if p.read(now); p.stallsAt(afterReading) {
+		return mono.Never
 	}
-	p.packets = p.packets[:0]
 	tasks := len(p.tasks)
 	for _, task := range p.tasks[:tasks] {
 		task(now)
 	}
 	p.tasks = slices.Delete(p.tasks, 0, tasks)
 	p.signalling.Poll(now)
-	for _, r := range p.requests {
-		p.cascade.Request(now, r.tap, r.Request)
+	deadline := min(p.advanceBackbone(now), p.sessions.Poll(now), p.signalling.Deadline())
+	if p.stallsAt(beforeShards) {
+		return mono.Never
 	}
-	p.requests = p.requests[:0]
-	deadline := min(p.cascade.Advance(now), p.sessions.Poll(now), p.signalling.Deadline())
 	for _, n := range p.events {
 		p.shards[n.tap].Handle(now, n.Event)
 	}
@@ -191,10 +187,32 @@ func (p *process) turn(now mono.Time) mono.Time {
 	}
 	p.joined = p.joined || p.cascade.Mesh.Joined(now)
 	p.tellStanding(now)
-	if len(p.requests) > 0 {
+	if len(p.requests) > 0 && !p.stall.backbone {
 		return now
 	}
 	return deadline
+}
+
+func (p *process) read(now mono.Time) {
+	if p.stall.backbone {
+		return
+	}
+	for _, arrived := range p.packets {
+		p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
+		arrived.release()
+	}
+	p.packets = p.packets[:0]
+}
+
+func (p *process) advanceBackbone(now mono.Time) mono.Time {
+	if p.stall.backbone {
+		return mono.Never
+	}
+	for _, r := range p.requests {
+		p.cascade.Request(now, r.tap, r.Request)
+	}
+	p.requests = p.requests[:0]
+	return p.cascade.Advance(now)
 }
 
 func (p *process) tellStanding(now mono.Time) {

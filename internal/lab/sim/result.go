@@ -13,7 +13,9 @@ import (
 
 // What a simulation checks besides the lab's promises.
 const (
-	// OneLink: a trunk never has two links that carry media, unless the network keeps them apart.
+	// EntersOnce: no packet is ever sent to a region or a relay a second time, or back to one.
+	EntersOnce = "enters_once"
+	// OneLink: a trunk never has two links that carry media, unless one drains or the network keeps them apart.
 	OneLink = "one_link"
 	// NothingLeft: when everybody has left, no relay holds a meeting, source, branch, packet or session.
 	NothingLeft = "nothing_left"
@@ -22,7 +24,7 @@ const (
 )
 
 // PromiseNames lists all that is checked.
-var PromiseNames = append(slices.Clone(audit.PromiseNames), OneLink, NothingLeft, KeepsRunning)
+var PromiseNames = append(slices.Clone(audit.PromiseNames), EntersOnce, OneLink, NothingLeft, KeepsRunning)
 
 // Result is what a run showed.
 type Result struct {

@@ -40,6 +40,8 @@ const (
 type Options struct {
 	// Log, if set, gets the faults, the relays' logs, the keyframes on links and the clients' signalling.
 	Log io.Writer
+	// StallEvery, if set, is the mean time between the stalls of each relay. See stall.
+	StallEvery time.Duration
 }
 
 // world is one run.

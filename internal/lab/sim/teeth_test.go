@@ -15,30 +15,21 @@ import (
 // edit replaces text in one file of the product, whose path is from internal.
 type edit struct{ file, old, new string }
 
-// loopGuards takes out what keeps a packet from going back while routes are wrong.
-var loopGuards = []edit{
-	{"backbone/cascade/forward.go", " || c.from.has(to)", ""},
-	{"backbone/cascade/forward.go", "trail.Regions |= 1 << n.Mesh.Self().Region", ""},
-	{"backbone/cascade/source.go", "return peer == s.parent || peer == s.former", "return false"},
-}
-
 // mutants are the product with one protection taken out. Each must break a promise in a scenario
 // that the product itself passes.
 var mutants = []struct {
 	name, scenario, breaks string
 	edits                  []edit
 }{
-	{"a link remembers what it has sent", "gateway-crash", audit.OneCopy, []edit{
-		{"backbone/cascade/forward.go", "c.sent.add(to)", ""},
+	{"a copy takes its tickets with it", "gateway-crash", audit.OneCopy, []edit{
+		{"backbone/cascade/tickets.go", "c.tickets = c.tickets.Without(share)", ""},
 	}},
-	{"a new link starts at the live edge", "both-gateways", "copies", []edit{
-		{"backbone/mesh/peer.go", "peer.FreshFrom = peer.trunk.lastUsed", ""},
-		{"backbone/mesh/split.go", "t.chosen.FreshFrom = until", ""},
+	{"a copy gets only its own share of the tickets", "both-gateways", "copies", []edit{
+		{"backbone/cascade/tickets.go", "share.Without(to.Ticket())", "n.Mesh.Issue().Without(to.Ticket())"},
 	}},
-	{"a tree waits before it moves, and has guards", "ring", audit.NoLoops, []edit{
-		loopGuards[0], loopGuards[1], loopGuards[2],
-		{"backbone/cascade/move.go", "m.due == 0 && s.underWay(now)", "false"},
-		{"backbone/mesh/cost.go", "now.Add(returnSpan)", "now"},
+	{"a hop needs a ticket", "ring", audit.NoLoops, []edit{
+		{"backbone/cascade/tickets.go", "!share.Has(to.Ticket())", "c.sent.has(to)"},
+		{"backbone/cascade/forward.go", " && c.tickets.Has(b.peer.Ticket())", ""},
 	}},
 	{"a link has a lease", "gateway-crash", audit.Resume3s, []edit{
 		{"backbone/link/link.go", "now, now, now.Add(Lease)", "now, now, now.Add(time.Hour)"},
@@ -72,19 +63,6 @@ func TestTheScenariosOfMutantsPass(t *testing.T) {
 func TestMutantsAreCaught(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it compiles the product once for each mutant")
-	}
-	// Scenarios seldom get past the waits before a tree moves, so package cascade's tests hold the guards.
-	for name, edits := range map[string][]edit{
-		"at all": loopGuards, "to its sender": loopGuards[:1], "to a region": loopGuards[1:2], "up the tree": loopGuards[2:],
-	} {
-		t.Run("a packet never goes back "+name, func(t *testing.T) {
-			t.Parallel()
-			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", overlay(t, edits),
-				"-run", "^TestAPacketNeverGoesBack", "../../backbone/cascade").CombinedOutput()
-			if err == nil || !strings.Contains(string(output), "a packet went back") {
-				t.Errorf("without it, no packet goes back:\n%s", output)
-			}
-		})
 	}
 	for _, mutant := range mutants {
 		t.Run(mutant.name, func(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/sys/mono"
 )
@@ -22,12 +23,19 @@ type watch struct {
 	crossings []linkaudit.Crossing
 	carriers  [][]carrier // by trunk, the latest last
 	eras      []era
+	visits    map[visit]uint64 // the relays that have had it, by their order in the region
 }
 
 // carrier is a link that has carried media across a trunk.
 type carrier struct {
 	ends [2]uint16 // the lower first
 	last mono.Time
+}
+
+// visit is a packet's stay in one region.
+type visit struct {
+	media.Header
+	region int
 }
 
 // era is a time in which the network stays the same.
@@ -37,7 +45,7 @@ type era struct {
 }
 
 func newWatch(w *world) *watch {
-	return &watch{world: w, carriers: make([][]carrier, len(w.scenario.Trunks))}
+	return &watch{world: w, carriers: make([][]carrier, len(w.scenario.Trunks)), visits: map[visit]uint64{}}
 }
 
 func (w *watch) begin() {
@@ -73,6 +81,9 @@ func (w *watch) finish() {
 
 // see takes a packet that enters a trunk, or with -1 a path inside a region.
 func (w *watch) see(c *linkaudit.Crossing, trunk int) {
+	if c.Class == linkaudit.Media {
+		w.checkVisit(c.Header, w.hosts[c.From], w.hosts[c.To])
+	}
 	if w.auditor == nil {
 		return
 	}
@@ -82,9 +93,26 @@ func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 	if trunk >= 0 && c.Class == linkaudit.Media && c.Outcome != linkaudit.Cut {
 		w.hosts[c.From].trunkBytes += int64(c.Bytes)
 		w.hosts[c.To].trunkBytes += int64(c.Bytes)
-		w.checkCarrier(&w.carriers[trunk], [2]uint16{min(c.From, c.To), max(c.From, c.To)})
+		if !w.hosts[c.From].draining() && !w.hosts[c.To].draining() { // a handover overlaps two links on purpose
+			w.checkCarrier(&w.carriers[trunk], [2]uint16{min(c.From, c.To), max(c.From, c.To)})
+		}
 	}
 }
+
+// checkVisit finds a packet that is sent to a region or relay which it has been in, or been sent to. It forgets
+// nothing, and excuses neither a fault nor the loss of the first copy.
+func (w *watch) checkVisit(packet media.Header, from, to *host) {
+	bit := func(h *host) uint64 { return 1 << (h.index - w.byID[w.layout.Regions[h.Region].Relays[0].ID].index) }
+	w.result.Promises[EntersOnce].Checked++
+	w.visits[visit{packet, from.Region}] |= bit(from)
+	there := visit{packet, to.Region}
+	if had := w.visits[there]; had&bit(to) != 0 || had != 0 && from.Region != to.Region {
+		w.violate(EntersOnce, "%s sent %s source %d.%d %v #%d, which has been there", from.Name, to.Name, packet.Source.ID, packet.Incarnation, packet.Layer, packet.Seq)
+	}
+	w.visits[there] |= bit(to)
+}
+
+func (h *host) draining() bool { return h.process != nil && h.process.drainingSince != 0 }
 
 // checkCarrier finds two links that are active together: one carries media, then another, and then
 // the first again, too soon for the trunk to have changed hands twice.

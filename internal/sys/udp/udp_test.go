@@ -115,22 +115,6 @@ func TestOneWriterServesManySocketsAndSkipsBadPaths(t *testing.T) {
 	}
 }
 
-func TestAnExpiredWriterSendsNothingEvenWhenItIsFull(t *testing.T) {
-	from, to := listen(t, "127.0.0.1:0", Options{}), listen(t, "127.0.0.1:0", Options{})
-	writer := NewWriter()
-	writer.Expiry = mono.Now()
-	for range 2 * writerBytes / 1000 {
-		writer.Send(from, Path{Remote: to.Addr()}, make([]byte, 1000))
-	}
-	writer.Flush()
-	writer.Expiry = mono.Now().Add(time.Hour)
-	writer.Send(from, Path{Remote: to.Addr()}, []byte("fresh"))
-	writer.Flush()
-	if first := receive(t, to, 1)[0].Data; string(first) != "fresh" {
-		t.Errorf("the first packet has %d bytes", len(first))
-	}
-}
-
 func TestWaiter(t *testing.T)       { testWaiter(t, NewWaiter) }
 func TestParkedWaiter(t *testing.T) { testWaiter(t, NewParkedWaiter) }
 

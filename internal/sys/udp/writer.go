@@ -1,7 +1,5 @@
 package udp
 
-import "trunkline/internal/sys/mono"
-
 const (
 	// A Writer flushes by itself at these sizes, and between two runs from hotBytes on, so that
 	// packets are still in the core's nearest cache when the kernel copies them.
@@ -24,9 +22,6 @@ type run struct {
 // same size, and one shorter packet after them, leave as one segmented send, which is several
 // times cheaper. One goroutine owns a Writer.
 type Writer struct {
-	// Expiry is when queued packets start to be dropped instead of sent. It is mono.Never at first.
-	Expiry mono.Time
-
 	socket *Socket
 	buffer []byte
 	used   int
@@ -36,7 +31,7 @@ type Writer struct {
 
 // NewWriter returns an empty Writer.
 func NewWriter() *Writer {
-	return &Writer{Expiry: mono.Never, buffer: make([]byte, writerBytes), runs: make([]run, 0, writerRuns)}
+	return &Writer{buffer: make([]byte, writerBytes), runs: make([]run, 0, writerRuns)}
 }
 
 // Buffer returns an empty slice with room for MaxPacket bytes. A packet that is built in it and
@@ -72,7 +67,7 @@ func (w *Writer) Send(s *Socket, path Path, packet []byte) {
 
 // Flush sends all that is queued. What the kernel refuses is counted in the socket's Unsent.
 func (w *Writer) Flush() {
-	if len(w.runs) > 0 && (w.Expiry == mono.Never || mono.Now() < w.Expiry) {
+	if len(w.runs) > 0 {
 		w.sender.send(w.socket, w.buffer, w.runs)
 	}
 	w.runs, w.used = w.runs[:0], 0

@@ -1,0 +1,56 @@
+package cascade
+
+import (
+	"slices"
+
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/sys/mono"
+)
+
+// Every copy of a packet holds tickets: the regions, and the relays of this region, that it alone may enter.
+//
+//   - The home makes one for each other region, once: its cache takes no Seq twice.
+//   - The relay at which the packet starts, or enters a region, makes one for each other relay there.
+//   - send moves tickets from the cached copy to the new one, and spends the neighbour's own.
+//   - A link delivers what it is given at most once, also when parity rebuilds it.
+//
+// So each ticket exists once and is spent once, and a packet is sent to no region or relay twice, nor back to one
+// that had it. That needs no clock and no right route. A ticket that is lost with a link or a relay is never made
+// again: the stream goes on there from its next keyframe.
+//
+// So that nobody starves, demand claims the tickets of all that lies behind it. The unclaimed ones follow
+// the routes for as far as the packet goes, and wait in that cache for a newcomer.
+
+// deal sends a packet that has just come to each branch that takes it. Of two that claim a
+// ticket, the one on the route gets it, or else the newer.
+func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
+	var claimed, routed mesh.Tickets
+	for _, b := range takers {
+		claimed, routed = claimed.Or(b.claims), routed.Or(b.claims.And(b.peer.Ways))
+	}
+	for _, b := range slices.Backward(takers) {
+		share := b.claims.And(b.peer.Ways).Or(b.claims.Without(routed)).Or(b.peer.Ways.Without(claimed))
+		n.send(now, b.peer, c, c.trail, share)
+	}
+}
+
+// send is the only way by which media reaches a link. The copy gets those of share that c still holds.
+func (n *Node) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail, share mesh.Tickets) {
+	if share = share.And(c.tickets); !share.Has(to.Ticket()) {
+		return
+	}
+	c.tickets = c.tickets.Without(share)
+	c.sent.add(to)
+	to.SendMedia(now, &wire.MediaHeader{Header: c.Header, Trail: trail}, share.Without(to.Ticket()), c.Payload)
+}
+
+// reaches reports whether a cached packet has gone to a branch, or can still go to all that lies behind it.
+func (c *cached) reaches(b *branch) bool { return c.sent.has(b.peer) || c.tickets.Has(b.claims) }
+
+func (u *upper) Renumbered() {
+	for _, s := range u.sources.All() {
+		s.early = nil
+		s.eachCached(func(c *cached) { c.tickets = mesh.Tickets{} })
+	}
+}

@@ -1,0 +1,51 @@
+package cascade
+
+import (
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// A tree makes its new way before it breaks the old. A relay that changes parent leaves its demand with the
+// last one for a while. Where the two ways fork, each packet's tickets go down just one of them, so the stream
+// moves between two packets, with no gap and no copy. The spans here only save bytes and keyframes.
+const (
+	// formerLinger lets the new demand reach the fork, and the old way's last packets arrive.
+	formerLinger = time.Second
+	// flowSpan is longer than the gap between two frames, and much shorter than a link's lease.
+	flowSpan = 150 * time.Millisecond
+)
+
+// turn takes the parent that the routes now give, which may be none.
+func (n *Node) turn(now mono.Time, s *source) {
+	home := s.home()
+	parent := n.neighbour(n.Mesh.NextHop(home))
+	if parent == s.parent {
+		return
+	}
+	if home == nil {
+		s.ask(demand{})
+	}
+	if s.asked != (demand{}) {
+		s.leaveFormer()
+		s.former, s.formerUntil = s.parent, now.Add(formerLinger)
+	} else if parent == s.former {
+		s.leaveFormer()
+	}
+	s.parent, s.asked, s.withheld = parent, demand{}, 0
+	for layer := range s.streams {
+		s.streams[layer].reask(now)
+	}
+}
+
+func (s *source) leaveFormer() {
+	if s.former != nil {
+		s.sendDemand(s.former, demand{}, true)
+		s.former = nil
+	}
+}
+
+// bridged reports whether the old way still brings a stream.
+func (s *source) bridged(now mono.Time, st *stream) bool {
+	return s.former != nil && now.Sub(st.newestAt) < flowSpan
+}

@@ -1,0 +1,98 @@
+package sim_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/sim"
+)
+
+// TestStallsCostTimeButNoRightAnswer stops every relay now and then, for any time and at any step, on top of
+// a seed's faults. It takes -seeds.
+func TestStallsCostTimeButNoRightAnswer(t *testing.T) {
+	holdUnderStalls(t, sim.EntersOnce, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate)
+}
+
+// TestStallsMakeNoCopy is the part of that which no constant of the backbone can change.
+func TestStallsMakeNoCopy(t *testing.T) {
+	if *seeds == "" {
+		t.Skip("TestNoTimeoutIsTooShortForOneCopy runs it")
+	}
+	holdUnderStalls(t, sim.EntersOnce, audit.NoLoops)
+}
+
+func holdUnderStalls(t *testing.T, promises ...string) {
+	t.Helper()
+	first, last := seedRange(t)
+	if *seeds == "" {
+		last /= 4
+	}
+	checked := make(chan int64, last-first+1)
+	t.Run("seed", func(t *testing.T) {
+		for seed := first; seed <= last; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				options := sim.Options{StallEvery: []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second}[seed%3]}
+				if *story {
+					options.Log = os.Stdout
+				}
+				result := sim.Run(invented(t, seed, invent.Size{}), options)
+				for _, promise := range append([]string{sim.KeepsRunning}, promises...) {
+					if tally := result.Promises[promise]; tally.Violations > 0 {
+						t.Errorf("%s (%d in all): %v", promise, tally.Violations, tally.Examples[0])
+					}
+				}
+				checked <- result.Promises[sim.EntersOnce].Checked
+			})
+		}
+	})
+	var hops int64
+	for len(checked) > 0 {
+		hops += <-checked
+	}
+	if t.Logf("%d hops", hops); hops == 0 {
+		t.Error("no media crossed a link")
+	}
+}
+
+// hasty makes the backbone give up on a link within a trunk's delay, wait for nothing, and forget nearly at once.
+var hasty = []edit{
+	{"backbone/link/link.go", "Lease = 400 * time.Millisecond", "Lease = 25 * time.Millisecond"},
+	{"backbone/link/control.go", "trunkHeartbeat = 50 * time.Millisecond", "trunkHeartbeat = 5 * time.Millisecond"},
+	{"backbone/link/control.go", "LocalHeartbeat = 100 * time.Millisecond", "LocalHeartbeat = 5 * time.Millisecond"},
+	{"backbone/link/repair.go", "decoderSpan = 2 * repairSpan", "decoderSpan = repairSpan / 100"},
+	{"backbone/mesh/mesh.go", "warmUp = 300 * time.Millisecond", "warmUp = time.Millisecond"},
+	{"backbone/mesh/routes.go", "pathDelay = 20 * time.Millisecond", "pathDelay = time.Microsecond"},
+	{"backbone/mesh/cost.go", "flapSpan = 10 * time.Second", "flapSpan = time.Millisecond"},
+	{"backbone/mesh/handover.go", "3, 150 * time.Millisecond", "0, time.Millisecond"},
+	{"backbone/mesh/split.go", "outrankedSpan = 700 * time.Millisecond", "outrankedSpan = time.Millisecond"},
+	{"backbone/mesh/split.go", "250 * time.Millisecond, 4", "time.Millisecond, 0"},
+	{"backbone/cascade/turn.go", "formerLinger = time.Second", "formerLinger = time.Millisecond"},
+	{"backbone/cascade/keyframe.go", "askAgain = 200 * time.Millisecond", "askAgain = time.Millisecond"},
+	{"backbone/cascade/stream.go", "now.Sub(at) <= feed.CacheSpan", "now.Sub(at) <= feed.CacheSpan/10"},
+	{"backbone/cascade/interest.go", "orphanSpan = 5 * time.Second", "orphanSpan = time.Millisecond"},
+	{"backbone/cascade/directory.go", "20 * time.Second", "2 * time.Second"},
+	{"backbone/cascade/directory.go", "6 * time.Second", "time.Second"},
+}
+
+// TestNoTimeoutIsTooShortForOneCopy takes -seeds.
+func TestNoTimeoutIsTooShortForOneCopy(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it compiles the product again")
+	}
+	t.Parallel()
+	some := *seeds
+	if some == "" {
+		some = "1-6"
+	}
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-timeout", "0", "-overlay", overlay(t, hasty),
+		"-run", "^TestStallsMakeNoCopy$", ".", "-seeds", some).CombinedOutput()
+	if err != nil {
+		t.Errorf("%v:\n%s", err, output)
+	}
+}
