@@ -54,6 +54,7 @@ type guard struct {
 	owedAt            mono.Time
 	bare              int // packets since the last row
 	bareSince         mono.Time
+	sounds            int // the packets of sound that were last sent, with no other packet or row among them
 }
 
 // newGuard assumes some loss, until the trunk has shown itself clean.
@@ -84,6 +85,9 @@ func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 	g.allowance = min(maxAllowance, g.allowance+strength*share*float64(size))
 	if g.bare++; g.bare == 1 {
 		g.bareSince = now
+	}
+	if g.sounds++; header.Kind != media.Microphone {
+		g.sounds = 0
 	}
 	if !header.Floor && header.Kind != media.Microphone {
 		return
@@ -125,10 +129,14 @@ func (g *guard) due() mono.Time {
 
 func (g *guard) wantsRow(now mono.Time) bool { return now >= g.due() }
 
+// wantsSoundRow reports whether the last two packets are to get a row of their own. A voice cannot wait for
+// a round trip, and a row is only as long as its longest packet, so a quiet trunk can afford these.
+func (g *guard) wantsSoundRow() bool { return g.sounds >= 2 && g.allowance > maxAllowance/4 }
+
 // spend notes a row that was sent.
 func (g *guard) spend(size int) {
 	g.allowance -= float64(size)
-	g.bare = 0
+	g.bare, g.sounds = 0, 0
 	if g.keyframe >= 1 {
 		g.keyframe--
 	} else {

@@ -120,6 +120,10 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.sendParity(now, l.sent.recent(now), true)
 			continue
 		}
+		if l.guard.wantsSoundRow() {
+			l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, true)
+			continue
+		}
 		item, ok := l.queue.pop()
 		if !ok {
 			break
