@@ -81,6 +81,52 @@ func TestNoFalseAlarms(t *testing.T) {
 	})
 }
 
+func TestAQueueOnTheClientsOwnLineCausesNoFailover(t *testing.T) {
+	for _, queue := range []time.Duration{time.Second, 1800 * time.Millisecond} {
+		simulate(t, twoRegions, Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			for range 5 { // a download fills it at once, and ends
+				w.queue = queue
+				w.run(4 * time.Second)
+				w.queue = 0
+				w.run(4 * time.Second)
+			}
+			if joins := w.take(protocol.Join); len(joins) != 1 || len(w.conns) != 1 {
+				t.Errorf("behind %v it joined %d times, and has %d connections", queue, len(joins), len(w.conns))
+			}
+			w.relay("east-1").paused = true
+			if w.wantHome(time.Second, "east"); w.home == "east-1" {
+				t.Error("it has learned to bear with a silent home")
+			}
+		})
+	}
+}
+
+func TestASilentHomeIsLeftForAStrandedRelayOrANewConnectionToItself(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-1").paused, w.relay("east-2").greeting = true, protocol.Stranded
+		w.wantHome(time.Second, "east-2")
+	})
+	simulate(t, "east-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.conns[w.client.home.id].relay = &fakeRelay{paused: true} // as when the client's address changes
+		if w.wantHome(time.Second, "east-1"); len(w.take(protocol.Join)) != 2 {
+			t.Error("it has kept the dead connection")
+		}
+	})
+}
+
+func TestASilentHomeWithNoRivalIsGivenUpWithinThreeSeconds(t *testing.T) {
+	simulate(t, "east-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-1").paused = true
+		if w.run(2500 * time.Millisecond); w.home != "" {
+			t.Error("the application has not been told")
+		}
+	})
+}
+
 func TestLosingOnlyUDPMoves(t *testing.T) {
 	simulate(t, "east-1 east-2", Config{}, func(w *world) {
 		w.wantHome(soon, "east-1")

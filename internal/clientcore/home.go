@@ -52,7 +52,8 @@ type home struct {
 	resumes     bool   // the Join named a session
 	joinSettled bool
 	settled     bool             // the search that found it is over
-	moveWanted  bool             // the relay said Move before that
+	rivalled    bool             // it is silent, and the search runs as if it were gone
+	moveWanted  bool             // the relay has said Move
 	stranded    bool             // that was its reason, the last time
 	company     protocol.Company // and what it reached then
 	draining    bool             // or this
@@ -72,6 +73,10 @@ func (h *home) deadline() mono.Time {
 // From a stranded home the search goes on.
 func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message, now mono.Time) {
 	stranded := hello.Reason == protocol.Stranded
+	if c.home != nil && c.home.rivalled {
+		c.backoff.strike(now)
+		c.leaveHome(errSilent, now)
+	}
 	overlap := c.stepAside(now)
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
@@ -136,8 +141,8 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		return
 	case protocol.Move:
 		h.draining, h.company = message.Reason == protocol.Draining, message.Company
-		if h.stranded = message.Reason == protocol.Stranded; !h.settled {
-			h.moveWanted = true
+		h.moveWanted, h.stranded = true, message.Reason == protocol.Stranded
+		if !h.settled {
 			c.settle(h, now)
 		} else if !c.search.running {
 			c.startSearch(h.relay, now)
@@ -227,6 +232,7 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 			c.backoff.strike(now)
 			c.loseHome(err, now)
 		}
+		c.followSilence(now)
 	}
 }
 
@@ -236,9 +242,11 @@ func (c *Client) loseHome(why error, now mono.Time) {
 	if c.leaveHome(why, now); c.ended {
 		return
 	}
-	if h.settled {
+	switch {
+	case h.rivalled && h.silent(): // the search is under way
+	case h.settled:
 		c.startSearch(h.relay, now)
-	} else {
+	default:
 		c.search.running = true
 		c.search.noteFailure(h.relay, why, now)
 	}

@@ -15,6 +15,8 @@ const (
 	// repair. Before media is up it gets twice that, since only TCP can answer and a handshake is work.
 	pongPatience = 300 * time.Millisecond
 	pongTrips    = 2
+	// If no other relay answers either, it is given up this much later, so that the application knows within 3 s.
+	lostAfter = 1500 * time.Millisecond
 	// Patience is spent in steps, and a step counts for at most maxStep. So time in which this
 	// process did not run, and could not have heard an answer, is not held against the relay.
 	step    = 50 * time.Millisecond
@@ -33,7 +35,8 @@ var (
 	errUDPSilent = errors.New("UDP from the relay has stopped")
 )
 
-// liveness decides when a home has gone silent.
+// liveness decides when a home has gone silent. Silence only starts a search. If the cause is a queue on the
+// client's own line, another relay's Hello has to cross that several times, and the home is heard again first.
 type liveness struct {
 	heard      mono.Time
 	steppedAt  mono.Time // zero unless a probe waits for its answer
@@ -47,19 +50,26 @@ type liveness struct {
 
 func (l *liveness) hear(at mono.Time) { l.heard, l.steppedAt = max(l.heard, at), 0 }
 
+// silent reports whether a probe has had its time, and nothing has come since.
+func (l *liveness) silent() bool { return l.steppedAt != 0 && l.patience <= 0 }
+
 func (l *liveness) deadline() mono.Time {
+	if l.silent() {
+		return l.steppedAt.Add(step)
+	}
 	if l.steppedAt != 0 {
 		return l.steppedAt.Add(min(step, l.patience))
 	}
 	return l.heard.Add(pingAfter)
 }
 
-// watch probes a quiet home, and returns an error when it is time to leave it.
+// watch probes a quiet home, and returns an error when it is time to hang up, with or without another relay.
 func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error {
 	switch {
 	case h.steppedAt != 0:
 		h.patience -= min(now.Sub(h.steppedAt), maxStep)
-		if h.steppedAt = now; h.patience <= 0 || len(h.requests) > 0 && now.Sub(h.requests[0].at) >= replyLimit {
+		h.steppedAt = now
+		if h.patience <= -lostAfter || h.silent() && !h.settled || len(h.requests) > 0 && now.Sub(h.requests[0].at) >= replyLimit {
 			return errSilent
 		}
 		if now.Sub(h.checkAt) >= roundTrip+2*step {
@@ -83,6 +93,23 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 	}
 	return nil
 }
+
+// followSilence looks for another relay for as long as the home is silent.
+func (c *Client) followSilence(now mono.Time) {
+	h := c.home
+	if h == nil || h.silent() == h.rivalled {
+		return
+	}
+	h.rivalled = h.silent()
+	c.stopSearch(errStaying)
+	c.search = search{}
+	if h.rivalled || h.moveWanted {
+		c.startSearch(h.relay, now)
+	}
+}
+
+// served reports whether the client has a home that it does not take for lost.
+func (c *Client) served() bool { return c.home != nil && !c.home.rivalled }
 
 func (h *home) check(now mono.Time) {
 	if h.connected && h.checkAt != now {

@@ -88,7 +88,7 @@ func (c *Client) markBusyRelays() {
 	for _, pending := range s.attempts {
 		s.tried = append(s.tried, pending.relay.URL)
 	}
-	if c.home != nil {
+	if c.served() {
 		s.tried = append(s.tried, c.home.relay.URL)
 	}
 }
@@ -126,7 +126,7 @@ func (c *Client) advanceSearch(now mono.Time) {
 		if !c.established { // the round trip is unknown, and the first relay named is the one wanted
 			s.nextDial = now.Add(roundGrace)
 		}
-		if c.established && c.home == nil && s.knockAt == 0 && !c.relays.isNear(relay) {
+		if c.established && !c.served() && s.knockAt == 0 && !c.relays.isNear(relay) {
 			s.knockAt = now.Add(knockEvery)
 		}
 		c.transport.Dial(c.lastConn, relay)
@@ -150,7 +150,7 @@ func (c *Client) knock(now mono.Time) {
 
 func (c *Client) endRound(now mono.Time) {
 	s := &c.search
-	lastResort := s.stranded && !s.lastResort && c.home == nil
+	lastResort := s.stranded && !s.lastResort && !c.served()
 	if !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
 		switch {
 		case len(s.attempts) > 0:
@@ -231,8 +231,7 @@ func (c *Client) putOff(index int, relay protocol.Relay, now mono.Time) {
 // regions their senders stay where they are, so the client keeps to its region unless that has no room.
 func (c *Client) homeOutdoes(relay protocol.Relay, company protocol.Company) bool {
 	h := c.home
-	lesser := company.Relays != 0 && company.Relays < h.company.Relays // older relays give no count
-	return lesser || h.company.Regions > 1 && relay.Region != h.relay.Region && c.search.refusal == nil
+	return company.Relays < h.company.Relays || h.company.Regions > 1 && relay.Region != h.relay.Region && c.search.refusal == nil
 }
 
 // isOnlyChoice reports whether this round has nothing else left than the home that was just lost.
@@ -245,6 +244,7 @@ func (c *Client) isOnlyChoice(conn ConnID) bool {
 
 // handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
 func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.Time) bool {
+	c.followSilence(now)
 	s := &c.search
 	index := s.find(conn)
 	if index < 0 {
@@ -256,10 +256,10 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.tried = append(s.tried, winner.relay.URL)
 		c.relays.learn(hello, s.attempts[index].relay.URL, c.random)
 	}
-	if hello.Reason == protocol.Stranded && c.home == nil && c.established && c.isOnlyChoice(conn) {
+	if hello.Reason == protocol.Stranded && !c.served() && c.established && c.isOnlyChoice(conn) {
 		s.lastResort = true
 	}
-	rescue := c.home != nil && c.home.stranded
+	rescue := c.served() && c.home.stranded
 	// A relay that is full of attendees counts those who only send apart.
 	waived := hello.Reason == protocol.Stranded && (s.lastResort || rescue && hello.Company.Relays > c.home.company.Relays) || hello.Reason == protocol.Full && c.config.Slots == 0
 	switch {

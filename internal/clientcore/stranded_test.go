@@ -28,7 +28,7 @@ func TestClientsGatherOnTheGreatestFragment(t *testing.T) {
 }
 
 func TestAStrandedHomeIsNotLeftForALesserFragment(t *testing.T) {
-	for relays, want := range map[int]string{0: "east-2", 1: "east-1", 2: "east-2"} {
+	for relays, want := range map[int]string{0: "east-1", 1: "east-1", 2: "east-2"} {
 		simulate(t, "east-1 east-2", Config{}, func(w *world) {
 			w.wantHome(soon, "east-1")
 			w.relay("east-2").company.Relays = relays

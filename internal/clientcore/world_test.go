@@ -36,6 +36,8 @@ type world struct {
 	events []event
 	// asleep keeps the client's process from running.
 	asleep bool
+	// queue holds up all that any relay sends to the client.
+	queue time.Duration
 
 	held    *protocol.View // what the session has on disk
 	floor   protocol.SourceID
@@ -151,7 +153,7 @@ func (w *world) crash(name string) {
 
 func (w *world) tell(id ConnID, message protocol.Message) {
 	if conn := w.conns[id]; conn != nil && !conn.relay.down && !conn.relay.paused {
-		w.after(oneWay+conn.relay.stall, func() { w.client.HandleMessage(id, &message, w.now) })
+		w.after(oneWay+w.queue+conn.relay.stall, func() { w.client.HandleMessage(id, &message, w.now) })
 	}
 }
 
@@ -198,7 +200,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 			}
 		}
 	}
-	w.after(3*oneWay, func() { w.tell(id, hello) })
+	w.after(3*oneWay+w.queue, func() { w.tell(id, hello) })
 }
 
 func (w *world) SendMessage(id ConnID, message *protocol.Message) {
@@ -249,7 +251,7 @@ func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 	}
 	conn.link = rtc.NewConn(session, rtc.Config{Identity: certificate, Wake: func() {}, Send: func(_ udp.Path, packet []byte) {
 		packet = slices.Clone(packet)
-		w.after(oneWay, func() { w.client.HandleDatagram(id, packet, w.now, w.now) })
+		w.after(oneWay+w.queue, func() { w.client.HandleDatagram(id, packet, w.now, w.now) })
 	}})
 	published := slices.Clone(join.Publish)
 	for i := range published {

@@ -43,3 +43,14 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestRelaysAreListedWithTheirSubPaths(t *testing.T) {
+	c := &config.Cluster{Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{Name: "a"}, {Name: "b"}}}}}}
+	for _, name := range []string{"a", "b"} {
+		c.Relays = append(c.Relays, config.Relay{Name: name, HTTP: config.HTTP{URL: "https://example.com/video/" + name}})
+	}
+	hello := greeting(c, "a")
+	if own, other := hello.Relay.URL, hello.Relays[0].URL; own != "wss://example.com/video/a/v1/signal" || other != "wss://example.com/video/b/v1/signal" {
+		t.Errorf("%s lists %s", own, other)
+	}
+}
