@@ -34,9 +34,7 @@ type playback struct {
 }
 
 func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
-	if help, _ := exec.Command("ffmpeg", "-hide_banner", "-h", "muxer=whip").Output(); !bytes.Contains(help, []byte("-authorization")) {
-		t.Skip("skipped: no ffmpeg with WHIP (version 8 or later) on the PATH")
-	}
+	needFFmpeg(t)
 	browser := openWHEPPage(t)
 	cluster := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 2})
 	cluster.Amend(func(file *config.File) { file.ICEServers = []config.ICEServer{startTURN(t)} })
@@ -44,7 +42,7 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	observer := must(client.Join(t.Context(), client.Config{Relays: []string{cluster.HTTP("west-2")}, Token: cluster.Token("host", token.Host)}))
 	t.Cleanup(observer.Close)
 
-	encoder := startFFmpeg(t, cluster, 640)
+	encoder := startFFmpeg(t, cluster, "east-1", "studio", 640)
 	relaytest.Await(t, "the lone sender to have the floor", func() bool { return observer.Floor() != 0 })
 	var now playback
 	defer func() { t.Logf("at the end: %+v", now) }()
@@ -69,7 +67,7 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	// An encoder that crashes and comes back takes over from itself, before its old session has timed out.
 	first := observer.Floor()
 	check(encoder.Process.Kill())
-	encoder = startFFmpeg(t, cluster, 320)
+	encoder = startFFmpeg(t, cluster, "east-1", "studio", 320)
 	plays(320)
 	relaytest.Await(t, "the floor to move", func() bool { return observer.Floor() != first })
 	check(encoder.Process.Signal(os.Interrupt))
@@ -79,10 +77,16 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	}
 }
 
-func startFFmpeg(t *testing.T, cluster *relaytest.Cluster, width int) *exec.Cmd {
+func needFFmpeg(t *testing.T) {
+	if help, _ := exec.Command("ffmpeg", "-hide_banner", "-h", "muxer=whip").Output(); !bytes.Contains(help, []byte("-authorization")) {
+		t.Skip("skipped: no ffmpeg with WHIP (version 8 or later) on the PATH")
+	}
+}
+
+func startFFmpeg(t *testing.T, cluster *relaytest.Cluster, relay, subject string, width int) *exec.Cmd {
 	arguments := fmt.Sprintf(`-hide_banner -nostdin -loglevel warning -re -f lavfi -i testsrc2=size=%dx%d:rate=30 -re -f lavfi -i sine=sample_rate=48000
 		-t 120 -pix_fmt yuv420p -c:v libx264 -threads 1 -profile:v baseline -preset ultrafast -tune zerolatency -b:v 1M -g 30 -c:a libopus -ac 2
-		-authorization %s -f whip %s/whip/%s`, width, width*9/16, cluster.Token("studio", token.Speaker), cluster.HTTP("east-1"), relaytest.Meeting)
+		-authorization %s -f whip %s/whip/%s`, width, width*9/16, cluster.Token(subject, token.Speaker), cluster.HTTP(relay), relaytest.Meeting)
 	command := exec.CommandContext(t.Context(), "ffmpeg", strings.Fields(arguments)...)
 	command.Stderr = t.Output()
 	check(command.Start())

@@ -188,5 +188,6 @@ func (s *Service) health() inspect.Health {
 	}
 	h.Ready = h.Trouble == ""
 	h.Attendees, h.Senders, h.Connecting = s.Signalling.Counts()
+	h.Encoders = s.Signalling.Encoders()
 	return h
 }

@@ -193,6 +193,7 @@ components:
         uptime_s: {type: integer}
         attendees: {type: integer, description: Clients that receive}
         senders: {type: integer, description: Clients that only send}
+        encoders: {type: integer, description: "Senders that came by WHIP, and cannot move"}
         connecting: {type: integer, description: Connections with no media yet}
         load: {type: number, description: The busy share of the cores that forward media}
     Trunk:

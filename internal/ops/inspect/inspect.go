@@ -22,6 +22,8 @@ type Health struct {
 	Attendees  int `json:"attendees"`
 	Senders    int `json:"senders"`
 	Connecting int `json:"connecting"`
+	// Encoders are the senders that came by WHIP. They cannot move to another relay.
+	Encoders int `json:"encoders"`
 	// Load is how busy its shards are, as a share of the cores that they may use.
 	Load float64 `json:"load"`
 }

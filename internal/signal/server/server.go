@@ -167,6 +167,12 @@ func (s *Server) Counts() (watchers, senders, connecting int) {
 	return watchers, senders, connecting
 }
 
+// Encoders is the Node's.
+func (s *Server) Encoders() (count int) {
+	s.turn(func(mono.Time) { count = s.node.Encoders() })
+	return count
+}
+
 // Attendees is the Node's.
 func (s *Server) Attendees(meeting string, match func(participant string) bool, participants int) (attendees []signalling.Attendee) {
 	s.turn(func(mono.Time) { attendees = s.node.Attendees(meeting, match, participants) })

@@ -34,9 +34,6 @@ type Guest struct {
 	onClosed     func()
 	media        Media
 	closed       bool
-
-	floor       floorSeeker
-	takeFloorAt mono.Time // zero unless the floor looks vacant
 }
 
 // Admit answers a guest's offer, and starts its media.
@@ -59,7 +56,8 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	}
 	g.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: g.claims.Meeting, Participant: g.claims.Subject, Name: g.claims.Name, Peer: agreed,
-		Notify:    later(n, g.notice),
+		Guest:     true,
+		Notify:    func(*edge.Notice) {},
 		Connected: func() { n.post(func() { n.endHandshake(g) }) },
 		Lost:      n.onLost(g),
 	})
@@ -96,7 +94,7 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	for _, uplink := range agreed.Uplinks {
 		p := protocol.Publication{MID: uplink.MID, Kind: protocol.Microphone, Source: protocol.SourceID(max(1, n.config.Random.Uint32())), Incarnation: 1}
 		if !uplink.Audio {
-			p.Kind, g.floor = protocol.Camera, floorSeeker{own: p.Source, participant: g.claims.Subject}
+			p.Kind = protocol.Camera
 		}
 		g.publications = append(g.publications, p)
 	}
@@ -118,27 +116,16 @@ func (g *Guest) review() {
 	}
 }
 
-// notice has a sender take the floor once that has been vacant for floorGrace.
-func (g *Guest) notice(notice *edge.Notice) {
-	was := g.floor.mayTake()
-	g.floor.note(&notice.Message)
-	if !g.floor.mayTake() {
-		g.takeFloorAt = 0
-	} else if !was {
-		g.takeFloorAt = g.node.now.Add(floorGrace)
-		g.node.sweepBy(g.takeFloorAt)
-	}
-}
+func (g *Guest) sweep() mono.Time { return mono.Never }
 
-func (g *Guest) sweep() mono.Time {
-	if g.takeFloorAt > g.node.now {
-		return g.takeFloorAt
+// Encoders counts the guests that send.
+func (n *Node) Encoders() (count int) {
+	for c := range n.all() {
+		if g, isGuest := c.(*Guest); isGuest && len(g.publications) > 0 {
+			count++
+		}
 	}
-	if g.takeFloorAt != 0 {
-		g.takeFloorAt = 0
-		g.media.TakeFloor(g.floor.own)
-	}
-	return mono.Never
+	return count
 }
 
 // Close ends the guest and its sources.

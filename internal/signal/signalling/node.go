@@ -137,6 +137,9 @@ func (n *Node) Drain() {
 	if !n.draining {
 		n.draining = true
 		n.moveAll(refusedDraining)
+		if count := n.Encoders(); count > 0 {
+			n.config.Log.Warn("this drain will end WHIP sessions, which cannot move", "encoders", count)
+		}
 	}
 }
 
