@@ -3,7 +3,7 @@ package cascade
 import (
 	"time"
 
-	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/backbone/link"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 )
@@ -12,63 +12,111 @@ import (
 // reports their sum to the other regions. So a relay hears from its own region's relays and from one
 // of each other region, however large the meeting is.
 
-// countEvery limits how often a relay reports, and how often the total changes.
-const countEvery = 2 * time.Second
+const (
+	// countEvery limits how often a relay reports, and how often the total changes.
+	countEvery = 2 * time.Second
+	// lookEvery outlasts the time for which a dead relay seems to be in reach.
+	lookEvery = link.Lease + 2*tick
+	// movingSpan covers the resumes of a lost relay's clients, and their new relays' next reports.
+	movingSpan = 2*time.Second + countEvery
+)
 
-// count reports this relay's clients, and its region's if it is the one to, and adds up the total.
-func (n *Node) count(now mono.Time, m *meeting) {
-	self, clients := n.Mesh.Self(), m.clients()
-	n.report(now, m, presenceEntry, clients)
-	total, first := n.regionCount(m)
-	tally := m.entries.Get(keyOf(tallyEntry, self))
-	held := tally != nil && tally.state == live && n.Mesh.Reachable(tally.home)
-	if held && tally.home == self || !held && first == self {
-		n.writeTally(now, m)
-	}
+// headCount is a relay's part in counting one meeting.
+//
+// A crash moves people and changes no count. But they are first reported by both their old relay and their
+// new one, and then for a while by neither. So a region's number rises only to what two looks in a row
+// have found, and does not fall while the clients of a lost relay are on their way.
+type headCount struct {
+	region, found int // what is believed, and what the last look found
+	total         int // as told
+	lookedAt      mono.Time
+	movingUntil   mono.Time
+	talliedAt     mono.Time
+	toldAt        mono.Time
+}
+
+// lookAtCounts takes in the other relays' reports, and passes on what has changed.
+func (n *Node) lookAtCounts(now mono.Time, m *meeting) {
+	h, self := &m.heads, n.Mesh.Self()
+	found, elsewhere := m.clients(), 0
 	for key, e := range m.entries.All() {
-		if key.kind == tallyEntry && e.home.Region != self.Region && n.Mesh.Reachable(e.home) {
-			total += e.clients
+		if e.clients == 0 || e.home == self {
+			continue
+		}
+		n.noteReachOfCount(now, e)
+		if key.kind == presenceEntry && e.lostAt == 0 {
+			found += e.clients
+		} else if key.kind == tallyEntry && e.home.Region != self.Region && (e.lostAt == 0 || now.Sub(e.lostAt) < movingSpan) {
+			elsewhere += e.clients
 		}
 	}
-	if total != m.count {
-		m.count = total
+	if h.region == 0 || found < h.region && now >= h.movingUntil {
+		h.region = found
+	}
+	h.region, h.found, h.lookedAt = max(h.region, min(found, h.found)), found, now
+	if now.Sub(h.talliedAt) >= countEvery && n.reportsRegion(m) {
+		n.writeTally(now, m)
+	}
+	if total := h.region + elsewhere; total != h.total && now.Sub(h.toldAt) >= countEvery {
+		h.total, h.toldAt = total, now
 		n.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
 	}
 }
 
-// regionCount adds up the clients in this relay's part, and names the relay with the lowest id that has any.
-func (n *Node) regionCount(m *meeting) (clients int, first *mesh.Relay) {
-	for key, e := range m.entries.All() {
-		if key.kind == presenceEntry && e.clients > 0 && n.Mesh.Reachable(e.home) {
-			if clients += e.clients; first == nil || e.home.ID < first.ID {
-				first = e.home
-			}
+// noteReachOfCount sets a report aside once its home has been out of reach, since that may come back from a
+// restart with no clients. A home that was only cut off has lost this relay too, and each then reports anew.
+func (n *Node) noteReachOfCount(now mono.Time, e *entry) {
+	m, self, reachable := e.meeting, n.Mesh.Self(), n.Mesh.Reachable(e.home)
+	if !reachable && e.lostAt == 0 {
+		e.lostAt = now
+		if e.key.kind == presenceEntry {
+			m.heads.movingUntil = now.Add(movingSpan)
 		}
 	}
-	return clients, first
+	if own := m.entries.Get(keyOf(e.key.kind, self)); reachable && e.outOfReach && own != nil && own.home == self && own.state == live {
+		n.originate(now, m, own.key, own.listing)
+	}
+	e.outOfReach = !reachable
+}
+
+// reportsRegion reports whether this relay writes its region's tally: it does so already, or nobody
+// does and it has the lowest id of those with clients.
+func (n *Node) reportsRegion(m *meeting) bool {
+	self := n.Mesh.Self()
+	if tally := m.entries.Get(keyOf(tallyEntry, self)); tally != nil && tally.state == live && tally.lostAt == 0 {
+		return tally.home == self
+	}
+	for key, e := range m.entries.All() {
+		if key.kind == presenceEntry && e.clients > 0 && e.lostAt == 0 && e.home.ID < self.ID {
+			return false
+		}
+	}
+	return m.clients() > 0
 }
 
 // writeTally ends the tally if this relay has no client, since it then no longer hears of the others'.
 func (n *Node) writeTally(now mono.Time, m *meeting) {
 	var clients int
 	if m.clients() > 0 {
-		clients, _ = n.regionCount(m)
+		clients = max(m.heads.region, m.clients())
 	}
-	n.report(now, m, tallyEntry, clients)
+	if n.report(now, m, tallyEntry, clients) {
+		m.heads.talliedAt = now
+	}
 }
 
 // report writes a count with the pin, unless the directory says that already.
-func (n *Node) report(now mono.Time, m *meeting, kind entryKind, clients int) {
+func (n *Node) report(now mono.Time, m *meeting, kind entryKind, clients int) (written bool) {
 	key := keyOf(kind, n.Mesh.Self())
 	var reported listing
 	if old := m.entries.Get(key); old != nil && old.home == n.Mesh.Self() {
 		reported = old.listing
 	}
 	if clients == 0 && reported.clients > 0 {
-		n.originate(now, m, key, listing{state: ended, pin: m.pin})
-	} else if fresh := (listing{clients: clients, pin: m.pin}); clients > 0 && fresh != reported {
-		n.originate(now, m, key, fresh)
+		return n.originate(now, m, key, listing{state: ended, pin: m.pin}) != nil
 	}
+	fresh := listing{clients: clients, pin: m.pin}
+	return clients > 0 && fresh != reported && n.originate(now, m, key, fresh) != nil
 }
 
 // Listen tells the relays that serve a meeting whether this one wants to hear from them, through

@@ -85,6 +85,9 @@ type entry struct {
 	recalled bool
 	heralded bool // see heralds
 	doubt    doubt
+	// Of a count: when this version's home was first found out of reach, and whether it was at the last look.
+	lostAt     mono.Time
+	outOfReach bool
 
 	told    peerSet // who has this version
 	current peerSet // who has this listing, in any version and but for drift
@@ -177,7 +180,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		n.trust(e)
 		return e
 	}
-	e.doubt = doubt{}
+	e.doubt, e.lostAt = doubt{}, 0
 	if e.home == nil || e.Incarnation != fresh.Incarnation {
 		e.born = fresh.born
 	}
@@ -201,15 +204,11 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 	case sourceEntry:
 		n.relist(now, e.source)
 		n.judgeFloor(now, m, e)
-	case tallyEntry:
-		if e.state == ended && e.home.Region == n.Mesh.Self().Region {
-			m.countAt = 0 // another relay takes it over
-		}
 	case listenerEntry:
 		if e.home != n.Mesh.Self() {
 			n.OnListener(m.name, e.home.ID, e.state == live)
 		}
-	case presenceEntry:
+	case presenceEntry, tallyEntry:
 	}
 }
 

@@ -30,8 +30,8 @@ type meeting struct {
 	floor   protocol.SourceID
 	floorAt uint64 // the newest claim; a source that had the floor before never gets it back unasked
 	pin     pin
-	count   int
-	countAt mono.Time
+	heads   headCount
+	countAt mono.Time // of this relay's last report
 }
 
 type watch struct {
@@ -89,6 +89,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
 			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
+			m.heads = headCount{lookedAt: now.Add(tick - lookEvery)}
 		}
 		n.greet(now, tap, m)
 		m.watches = append(m.watches, watch{tap, request})
@@ -143,8 +144,8 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 	if m.floor != 0 {
 		n.emit(tap, m.floorEvent())
 	}
-	if m.count != 0 {
-		n.emit(tap, feed.CountChanged{Meeting: m.name, Count: m.count})
+	if m.heads.total != 0 {
+		n.emit(tap, feed.CountChanged{Meeting: m.name, Count: m.heads.total})
 	}
 }
 
@@ -158,10 +159,13 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	asked := n.tendSearch(now, m)
 	if now.Sub(m.countAt) >= countEvery {
 		m.countAt = now
-		n.count(now, m)
+		n.report(now, m, presenceEntry, m.clients())
 		for _, e := range m.entries.All() {
 			n.tendEntry(now, e)
 		}
+	}
+	if now.Sub(m.heads.lookedAt) >= lookEvery {
+		n.lookAtCounts(now, m)
 	}
 	if m.orphaned != 0 && now >= m.orphanedUntil {
 		m.orphaned = 0

@@ -46,7 +46,10 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh pin) {
 	if m.pin = fresh; m.floorEvent() != before {
 		n.tell(m, m.floorEvent())
 	}
-	n.count(now, m)
+	n.report(now, m, presenceEntry, m.clients())
+	if n.reportsRegion(m) {
+		n.writeTally(now, m)
+	}
 	n.holdPin(now, m)
 }
 
