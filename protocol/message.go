@@ -92,9 +92,13 @@ type Message struct {
 	Kind        Kind   `json:"kind,omitempty"`
 	Muted       []Kind `json:"muted,omitempty"`
 	// Standby lets the audience state publications in a Join. They start when a host brings it on stage.
-	Standby bool   `json:"standby,omitempty"`
-	Raised  bool   `json:"raised,omitempty"` // also in a Join, since a hand drops with its connection
-	Hands   []Hand `json:"hands,omitempty"`
+	Standby bool     `json:"standby,omitempty"`
+	Raised  bool     `json:"raised,omitempty"` // also in a Join, since a hand drops with its connection
+	Hands   []Hand   `json:"hands,omitempty"`
+	People  []Person `json:"people,omitempty"`
+
+	// Unreached, in the Ack of a ruling, names the relays that do not have it yet.
+	Unreached []string `json:"unreached,omitempty"`
 
 	// HasICEServers, in a Hello, says that GetICEServers would return some.
 	HasICEServers bool        `json:"has_ice_servers,omitempty"`

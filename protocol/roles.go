@@ -17,7 +17,7 @@ func (r Role) MaySend() bool { return r == Host || r == Speaker }
 const (
 	SetHand       Type = "hand"        // Raised
 	Renew         Type = "renew"       // Token; the Ack has Resume
-	GetICEServers Type = "ice_servers" // Token, maybe Resume; it may come before the Join. The Ack has ICEServers
+	GetICEServers Type = "ice_servers" // Token, maybe Resume; it may come before the Join. The Ack has ICEServers, Role and Muted
 )
 
 // What only a host may send. The Ack says that it holds on every relay, and across a crash.
@@ -43,6 +43,8 @@ const (
 	Standing Type = "standing"
 	// Hands goes to hosts: the Hands that have been raised longest, and the Count of all.
 	Hands Type = "hands"
+	// People goes to hosts: the People whom a host may want to act on. Without Full, there are more.
+	People Type = "people"
 )
 
 // Reasons for Refused and Closed. Every relay says the same.
@@ -55,6 +57,20 @@ const (
 type Hand struct {
 	Participant string `json:"participant"`
 	Name        string `json:"name,omitempty"`
+}
+
+// Person is a row of the hosts' list: somebody who is on stage or has raised a hand, or on whom a ruling stands.
+type Person struct {
+	Participant string `json:"participant"`
+	Name        string `json:"name,omitempty"`
+	Present     bool   `json:"present,omitempty"`
+	// Role is empty for somebody who is not present, unless a ruling gives it.
+	Role    Role   `json:"role,omitempty"`
+	Raised  bool   `json:"raised,omitempty"`
+	Muted   []Kind `json:"muted,omitempty"`
+	Removed bool   `json:"removed,omitempty"`
+	// Unconfirmed says that some relay may not have a ruling on them yet. Only the relay at which it was made knows.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
 // ICEServer is one of the operator's STUN or TURN servers, in the form that RTCPeerConnection takes.

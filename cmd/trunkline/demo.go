@@ -42,5 +42,6 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 	_, err = fmt.Fprintf(stdout, "Meet at http://%s/ (open it in two tabs)\nWatch the cluster at http://%[1]s%s\nCtrl-C stops it and prints the audit.\n",
 		listener.Addr(), console.Path)
 	options := runner.Options{OpenEnded: true, GuestMeeting: demo.GuestMeeting, OnReady: site.Open, OnStatus: site.Show, Unplanned: site.Faults()}
+	options.Fleet.OnKilled = func(name string) { go site.Killed(ctx, name) }
 	return errors.Join(err, runScenario(ctx, s, options, reportFlags{}, stdout))
 }

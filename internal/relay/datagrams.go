@@ -8,7 +8,7 @@ type channel byte
 const (
 	sessionChannel channel = iota
 	rulingChannel
-	handChannel
+	attendanceChannel
 	adminChannel
 	webhookChannel
 )
@@ -32,8 +32,8 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		r.sessions.HandleDatagram(from, payload)
 	case rulingChannel:
 		r.moderation.HandleRulings(from, payload)
-	case handChannel:
-		r.moderation.HandleHands(from, payload)
+	case attendanceChannel:
+		r.moderation.HandleAttendance(from, payload)
 	case adminChannel:
 		if service := r.admin.Load(); service != nil {
 			service.HandleDatagram(from, payload)

@@ -111,7 +111,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 	r.moderation, err = moderation.Open(moderation.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
-		SendRulings: r.sender(rulingChannel), SendHands: r.sender(handChannel),
+		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel),
 		Listen: func(meeting string, listens bool) { r.backbone.Load().Listen(meeting, listens) }, // no host comes before the backbone
 	})
 	if err != nil {

@@ -15,7 +15,7 @@ export class Gallery {
   /** Whether all tiles are alike, with no stage. */
   even = false;
   /** @type {Seat[]} */
-  seats = [];
+  #seats = [];
   #meeting;
   #onchange;
   #stage;
@@ -56,7 +56,7 @@ export class Gallery {
   draw() {
     const { floor } = this.#meeting;
     if (floor && floor.kind !== "screen" && !this.#meeting.owns(floor)) this.#speaker = keyOf(floor);
-    const seats = (this.seats = this.#listSeats());
+    const seats = (this.#seats = this.#listSeats());
     const staged = !this.even || seats.length === 0;
     const onStage = staged ? stageOf(seats, this.#pinned, this.#speaker) : undefined;
     // A stage that changes with each speaker leaves the tiles alone, unless that would only show someone twice.
@@ -109,7 +109,7 @@ export class Gallery {
     // Following the floor saves a round trip at each switch. The last speaker stays until the next one plays.
     const follows = source && source === meeting.floor?.id && !pinned;
     const showing = follows && !meeting.status(source) ? meeting.showing(this.#stage.canvas) : 0;
-    const shown = this.seats.find(({ video }) => video?.id === showing) ?? seat;
+    const shown = this.#seats.find(({ video }) => video?.id === showing) ?? seat;
     this.#stage.draw(shown, follows ? {} : source ? { source, stage: true } : undefined, pinned);
   }
 

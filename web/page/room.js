@@ -117,7 +117,7 @@ export class Room {
     byId("hand").hidden = role === "host";
     dress(byId("hand"), "hand", handRaised ? "Lower your hand" : "Raise your hand", handRaised ? "on" : "");
     this.#gallery.draw();
-    this.#people.draw(this.#gallery.seats);
+    this.#people.draw();
   };
 
   /** @param {KeyboardEvent} event */

@@ -1,4 +1,4 @@
-/** @import { Hand, Kind, Message, Role, Source, Status } from "./protocol.js" */
+/** @import { Hand, Kind, Message, Person, Role, Source, Status } from "./protocol.js" */
 
 /** A relay that is new to a meeting learns its sources within this many milliseconds. */
 const settleTime = 2000;
@@ -16,6 +16,8 @@ export class Directory {
   standing = { muted: [] };
   /** @type {{listed: Hand[], count: number}} */
   hands = { listed: [], count: 0 };
+  /** @type {{listed: Person[], full: boolean}} */
+  people = { listed: [], full: false };
 
   #onchange;
   /** Sources that only the last relay has named. They stay a moment, so that tiles do not blink. @type {Set<number>} */
@@ -33,7 +35,6 @@ export class Directory {
     switch (message.type) {
       case "answer":
         this.statuses.clear();
-        this.hands = { listed: [], count: 0 };
         break;
       case "sources":
         this.#list(message);
@@ -44,9 +45,15 @@ export class Directory {
         break;
       case "standing":
         this.standing = { role: message.role, muted: message.muted ?? [] };
+        if (message.role === "host") break; // whose new relay replaces both lists
+        this.hands = { listed: [], count: 0 };
+        this.people = { listed: [], full: false };
         break;
       case "hands":
         this.hands = { listed: message.hands ?? [], count: message.count ?? 0 };
+        break;
+      case "people":
+        this.people = { listed: message.people ?? [], full: message.full ?? false };
         break;
       case "count":
         this.count = message.count ?? 0;

@@ -23,13 +23,18 @@ export class HostControls {
     return this.#directory.hands;
   }
 
+  /** Who is on stage or has raised a hand, and then those on whom a ruling stands. Without `full`, there are more. */
+  get people() {
+    return this.#directory.people;
+  }
+
   /**
    * Brings someone on stage, or sends them back.
    * @param {string} participant
    * @param {"speaker" | "audience"} role
    */
   async setRole(participant, role) {
-    await this.#request({ type: "set_role", participant, role });
+    await this.#rule(participant, { type: "set_role", role });
   }
 
   /**
@@ -39,17 +44,17 @@ export class HostControls {
    * @param {Kind} [kind]
    */
   async setMuted(participant, muted, kind = "microphone") {
-    await this.#request({ type: muted ? "mute" : "unmute", participant, kind });
+    await this.#rule(participant, { type: muted ? "mute" : "unmute", kind });
   }
 
   /** Bars someone, whatever token they hold. @param {string} participant */
   async remove(participant) {
-    await this.#request({ type: "remove", participant });
+    await this.#rule(participant, { type: "remove" });
   }
 
   /** @param {string} participant */
   async readmit(participant) {
-    await this.#request({ type: "readmit", participant });
+    await this.#rule(participant, { type: "readmit" });
   }
 
   /** Keeps the floor with a source, or with null lets it follow who speaks. @param {number | null} source */
@@ -60,5 +65,15 @@ export class HostControls {
   /** Ends the meeting for everybody. */
   async endMeeting() {
     await this.#request({ type: "end_meeting" });
+  }
+
+  /**
+   * The name goes with a ruling, for the list to show when its bearer has gone.
+   * @param {string} participant
+   * @param {{type: string} & Record<string, unknown>} ruling
+   */
+  #rule(participant, ruling) {
+    const name = this.people.listed.find((person) => person.participant === participant)?.name;
+    return this.#request({ ...ruling, participant, name });
   }
 }

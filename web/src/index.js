@@ -9,6 +9,7 @@ export { readToken } from "./tokens.js";
 /** @typedef {import("./protocol.js").Hand} Hand */
 /** @typedef {import("./protocol.js").Kind} Kind */
 /** @typedef {import("./protocol.js").Layer} Layer */
+/** @typedef {import("./protocol.js").Person} Person */
 /** @typedef {import("./protocol.js").Relay} Relay */
 /** @typedef {import("./protocol.js").Role} Role */
 /** @typedef {import("./protocol.js").Source} Source */

@@ -11,6 +11,19 @@
 /** @typedef {{participant: string, name?: string}} Hand */
 
 /**
+ * A row of the hosts' list.
+ * @typedef {object} Person
+ * @property {string} participant
+ * @property {string} [name] Untrusted text.
+ * @property {boolean} [present]
+ * @property {Role} [role] Of somebody who is not present, only if a host has set it.
+ * @property {boolean} [raised]
+ * @property {Kind[]} [muted]
+ * @property {boolean} [removed]
+ * @property {boolean} [unconfirmed] Some relay may not have a ruling on them yet.
+ */
+
+/**
  * Something that can be watched or heard.
  * @typedef {object} Source
  * @property {number} id
@@ -54,6 +67,7 @@
  * @property {Role} [role]
  * @property {Kind[]} [muted]
  * @property {Hand[]} [hands]
+ * @property {Person[]} [people]
  * @property {boolean} [has_ice_servers]
  * @property {RTCIceServer[]} [ice_servers]
  */

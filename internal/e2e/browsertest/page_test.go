@@ -142,7 +142,7 @@ func TestAHostRunsTheMeeting(t *testing.T) {
 	host.press("Allow to unmute: Gil")
 	guest.await("says('You may unmute again')")
 	guest.press("Unmute")
-	host.await("button('Mute: Gil') && !says('On stage, muted')")
+	host.await("button('Mute: Gil') && !says('On stage, ')")
 
 	host.press("Remove: Gil")
 	host.press("Remove")
@@ -173,6 +173,11 @@ func TestThePageSaysWhyItCannotJoin(t *testing.T) {
 
 // startDemo returns the link that the demo prints.
 func startDemo(t *testing.T) string {
+	link, _ := startDemoProcess(t)
+	return link
+}
+
+func startDemoProcess(t *testing.T) (link string, pid int) {
 	command := exec.Command(must(build())(t), "demo", "--listen", "127.0.0.1:0", "--for", "5m")
 	output := must(command.StdoutPipe())(t)
 	if err := command.Start(); err != nil {
@@ -182,7 +187,7 @@ func startDemo(t *testing.T) string {
 		_ = command.Process.Signal(syscall.SIGTERM)
 		_ = command.Wait() // on a busy machine its run is void
 	})
-	return regexp.MustCompile(`http://\S+`).FindString(must(bufio.NewReader(output).ReadString('\n'))(t))
+	return regexp.MustCompile(`http://\S+`).FindString(must(bufio.NewReader(output).ReadString('\n'))(t)), command.Process.Pid
 }
 
 // findRelaysNear has every round trip read as zero. On a busy machine one takes so long that the client looks for a nearer region.

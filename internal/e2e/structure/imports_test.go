@@ -33,7 +33,7 @@ var lent = map[string][]string{
 	"udp":  {"Path"},
 
 	"config":     {"Cluster"},
-	"moderation": {"Standing"},
+	"moderation": {"Standing", "HostList"},
 	"session":    strings.Fields("ID State Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
 	"token":      strings.Fields("Claims Verify UnderAny ErrExpired"),

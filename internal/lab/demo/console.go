@@ -103,7 +103,7 @@ func (o operator) kill(name string) (scenario.Event, string) {
 	if !slices.ContainsFunc(relays, func(relay report.Relay) bool { return relay.Name == name && relay.State == string(fleet.Running) }) {
 		return scenario.Event{}, "That relay is not running."
 	}
-	return scenario.Event{Kind: scenario.Crash, Victim: name, Lasts: killedFor, Disk: scenario.KeptDisk}, ""
+	return crashOf(name), ""
 }
 
 func (o operator) squeeze(index string) (scenario.Event, string) {

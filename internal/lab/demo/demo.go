@@ -3,6 +3,7 @@
 package demo
 
 import (
+	"context"
 	_ "embed"
 	"net/http"
 	"sync/atomic"
@@ -65,8 +66,20 @@ func NewSite() *Site {
 	return site
 }
 
-// Faults brings those that the console's buttons ask for.
+// Faults brings those that the console's buttons ask for, and those of Killed.
 func (s *Site) Faults() <-chan scenario.Event { return s.faults }
+
+// Killed enters a relay that somebody has killed from a shell as a crash, after which it is started again.
+func (s *Site) Killed(ctx context.Context, relay string) {
+	select {
+	case s.faults <- crashOf(relay):
+	case <-ctx.Done():
+	}
+}
+
+func crashOf(relay string) scenario.Event {
+	return scenario.Event{Kind: scenario.Crash, Victim: relay, Lasts: killedFor, Disk: scenario.KeptDisk}
+}
 
 // Show replaces what the page shows. The status must not be changed afterwards.
 func (s *Site) Show(status *runner.Status) { s.status.Store(status) }

@@ -39,6 +39,8 @@ type Options struct {
 	Binary  string // takes `relay --config FILE --name NAME`; the default is this program
 	Keep    string // a directory for logs and data, left in place; the default is a temporary one
 	Threads int    // each relay's GOMAXPROCS; the default follows from its share of the crowd
+	// OnKilled, if set, is told of a relay that a signal from outside has ended, which is then no failure. It must not block.
+	OnKilled func(name string)
 
 	Placement hosts.Placement
 	Address   netip.Addr // at which clients reach this host's relays; the default is loopback

@@ -88,7 +88,9 @@ func (r *Relay) await(command *exec.Cmd, life *life) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.past.CPU += state.UserTime() + state.SystemTime()
-	if !life.told || state.ExitCode() > 0 {
+	if onKilled := r.fleet.options.OnKilled; onKilled != nil && !life.told && state.ExitCode() <= 0 {
+		onKilled(r.Name)
+	} else if !life.told || state.ExitCode() > 0 {
 		r.failures = append(r.failures, fmt.Sprintf("relay %s failed (%v): %s", r.Name, state, r.lastWords()))
 	}
 	r.life = nil

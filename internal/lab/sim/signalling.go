@@ -15,6 +15,7 @@ import (
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -77,5 +78,5 @@ func (noRulings) Standing(claims token.Claims) moderation.Standing {
 }
 
 func (noRulings) Submit(string, *protocol.Message, func(error)) error { return errors.ErrUnsupported }
-func (noRulings) RaiseHand(string, protocol.Hand) func()              { return func() {} }
-func (noRulings) WatchHands(string) func()                            { return func() {} }
+func (noRulings) Attend(string, attendance.Attendee) func()           { return func() {} }
+func (noRulings) WatchList(string) func()                             { return func() {} }

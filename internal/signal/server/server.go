@@ -118,9 +118,9 @@ func (s *Server) Ruled(meeting, participant string) {
 	s.post(func(mono.Time) { s.node.Ruled(meeting, participant) })
 }
 
-// HandsChanged implements moderation.Watcher.
-func (s *Server) HandsChanged(meeting string, listed []protocol.Hand, count int) {
-	s.post(func(mono.Time) { s.node.HandsChanged(meeting, listed, count) })
+// ListChanged implements moderation.Watcher.
+func (s *Server) ListChanged(meeting string, list moderation.HostList) {
+	s.post(func(mono.Time) { s.node.ListChanged(meeting, list) })
 }
 
 // SetStranded is the Node's. It does not block.

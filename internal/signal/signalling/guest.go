@@ -33,6 +33,7 @@ type Guest struct {
 	publications []protocol.Publication
 	onClosed     func()
 	media        Media
+	listing      listing
 	closed       bool
 }
 
@@ -113,6 +114,9 @@ func (g *Guest) review() {
 		g.close(barred(standing))
 	} else {
 		g.media.Publish(allowed(standing, g.publications))
+		if len(g.publications) > 0 {
+			g.listing.show(g.node.config.Rulings, g.claims.Meeting, standing.Attendee(g.claims, false))
+		}
 	}
 }
 
@@ -138,6 +142,7 @@ func (g *Guest) close(why *refusal) {
 	g.closed = true
 	g.node.config.Log.Debug("closing a WHIP or WHEP session", "reason", why.reason, "detail", why.detail)
 	g.media.Detach(true)
+	g.listing.hide()
 	g.node.release(g)
 	g.onClosed()
 }

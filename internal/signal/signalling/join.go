@@ -63,7 +63,7 @@ func (c *Conn) join(r request) *refusal {
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
 		Resume: s.resumeToken(), Publish: s.identify(m.Publish),
 	})
-	s.setHand(m.Raised)
+	s.list(m.Raised)
 	s.tellStanding()
 	s.begin(r)
 	return nil

@@ -35,7 +35,7 @@ type Node struct {
 	// These hold clients, oldest first. Strangers have not joined yet, and so have shown no token.
 	clients, strangers list.List
 	joined             map[holder][]client
-	hosts              []*Conn // those who are told of hands
+	hosts              []*Conn // those who are told of their meeting's list
 	halfOpen           int
 	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
 	watchers, senders int

@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
@@ -95,8 +96,8 @@ type Media interface {
 type Rulings interface {
 	Standing(token.Claims) moderation.Standing
 	Submit(meeting string, request *protocol.Message, done func(error)) error
-	RaiseHand(meeting string, who protocol.Hand) (lower func())
-	WatchHands(meeting string) (stop func())
+	Attend(meeting string, who attendance.Attendee) (leave func())
+	WatchList(meeting string) (stop func())
 }
 
 // post runs a task in a later turn. Unlike the Node's other methods, any goroutine may call it.

@@ -39,17 +39,6 @@ func (n *Node) Ruled(meeting, participant string) {
 	}
 }
 
-// HandsChanged tells a meeting's hosts of its raised hands.
-func (n *Node) HandsChanged(meeting string, listed []protocol.Hand, count int) {
-	message := &protocol.Message{Type: protocol.Hands, Hands: listed, Count: count}
-	text := Encode(message)
-	for _, c := range n.hosts {
-		if c.meeting == meeting {
-			c.socket.Send(message, text)
-		}
-	}
-}
-
 // review tells the client of its standing, if that has changed.
 func (c *Conn) review() {
 	s := c.session
@@ -62,40 +51,18 @@ func (c *Conn) review() {
 		s.conn.close(why)
 		return
 	}
+	broughtOnStage := now.Role.MaySend() && !before.Role.MaySend()
+	s.list(s.listing.shown.Raised && !broughtOnStage)
 	if now.Role == before.Role && slices.Equal(now.Muted, before.Muted) {
 		return
 	}
 	s.tellStanding()
 	s.media.Publish(allowed(now, s.identify(s.state.Publications)))
-	if now.Role.MaySend() && !before.Role.MaySend() {
-		s.setHand(false)
-	}
 }
 
 func (s *clientSession) tellStanding() {
 	s.conn.send(&protocol.Message{Type: protocol.Standing, Participant: s.claims.Subject, Role: s.standing.Role, Muted: s.standing.Muted})
-	s.watchHands(s.standing.Role == protocol.Host)
-}
-
-func (s *clientSession) watchHands(watch bool) {
-	n := s.node
-	if watch && s.hideHands == nil {
-		n.hosts = append(n.hosts, s.conn)
-		s.hideHands = n.config.Rulings.WatchHands(s.claims.Meeting)
-	} else if !watch && s.hideHands != nil {
-		n.hosts = slices.DeleteFunc(n.hosts, func(c *Conn) bool { return c == s.conn })
-		s.hideHands()
-		s.hideHands = nil
-	}
-}
-
-func (s *clientSession) setHand(raised bool) {
-	if raised && s.lowerHand == nil {
-		s.lowerHand = s.node.config.Rulings.RaiseHand(s.claims.Meeting, protocol.Hand{Participant: s.claims.Subject, Name: s.claims.Name})
-	} else if !raised && s.lowerHand != nil {
-		s.lowerHand()
-		s.lowerHand = nil
-	}
+	s.watchList(s.standing.Role == protocol.Host)
 }
 
 // rule passes a host's request on. A host whom it bars, as an ending does, is closed only after the reply.
@@ -143,15 +110,17 @@ func (n *Node) verify(signed string) (token.Claims, error) {
 	return token.UnderAny(token.Verify, n.config.Cluster().Keys(), signed, n.date())
 }
 
-// tellICEServers answers before a join too, since a browser needs them for its offer.
+// tellICEServers answers before a join too, since a browser needs them for its offer, and a lobby the token's standing.
 func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
 	shown, why := c.node.authenticate(m)
 	claims := shown.claims
-	if why == nil {
-		why = barred(c.node.config.Rulings.Standing(claims))
+	if why != nil {
+		return why
 	}
-	if why == nil {
-		c.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, ICEServers: c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())})
+	standing := c.node.config.Rulings.Standing(claims)
+	if standing.Barred == "" {
+		servers := c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())
+		c.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, ICEServers: servers, Role: standing.Role, Muted: standing.Muted})
 	}
-	return why
+	return barred(standing)
 }

@@ -21,10 +21,11 @@ type clientSession struct {
 	media   Media
 	uplinks []rtc.Section
 
-	claims               token.Claims
-	standing             moderation.Standing
-	standby              bool   // it may state publications while in the audience
-	lowerHand, hideHands func() // nil unless its hand is raised, or it is told of hands
+	claims   token.Claims
+	standing moderation.Standing
+	standby  bool // it may state publications while in the audience
+	listing  listing
+	hosting  hosting
 	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
 	rulings  int
 	farewell *refusal
@@ -177,8 +178,8 @@ func (s *clientSession) vacate(why *refusal) {
 		}
 	}
 	s.waiting, s.farewell = nil, why
-	s.setHand(false)
-	s.watchHands(false)
+	s.listing.hide()
+	s.watchList(false)
 	if !s.leaving {
 		s.media.Detach(s.unsaved || s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
 	}

@@ -1,5 +1,5 @@
-// Package moderation holds what hosts have decided, and who has a hand raised, for the whole cluster.
-// It is the thin driver of packages ledger and hands. docs/moderation.md says what holds when.
+// Package moderation holds what hosts have decided, and who is on stage or has a hand raised, for the whole cluster.
+// It is the thin driver of packages ledger and attendance. docs/moderation.md says what holds when.
 //
 // Every method may be called from any goroutine. Callbacks run one at a time on the store's
 // goroutine, and may call the store.
@@ -18,10 +18,9 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/keeper"
-	"trunkline/internal/store/moderation/hands"
+	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 // logPath is where rulings are kept, within a relay's data directory.
@@ -32,8 +31,8 @@ type Config struct {
 	Layout *cluster.Layout
 	Self   cluster.RelayID
 	Dir    string // this relay's data directory
-	// SendRulings and SendHands offer datagrams to HandleRulings and HandleHands on another relay. They must not block.
-	SendRulings, SendHands func(to cluster.RelayID, payload []byte)
+	// SendRulings and SendAttendance offer datagrams to HandleRulings and HandleAttendance on another relay. They must not block.
+	SendRulings, SendAttendance func(to cluster.RelayID, payload []byte)
 	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
 	Listen func(meeting string, listens bool)
 	Log    *slog.Logger
@@ -43,8 +42,8 @@ type Config struct {
 type Watcher interface {
 	// Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
 	Ruled(meeting, participant string)
-	// HandsChanged gives the raised hands of a meeting that has a host here.
-	HandsChanged(meeting string, listed []protocol.Hand, count int)
+	// ListChanged gives the list of a meeting that has a host here.
+	ListChanged(meeting string, list HostList)
 }
 
 // Store is one relay's copy.
@@ -56,7 +55,7 @@ type Store struct {
 
 	mu      sync.Mutex
 	ledger  *ledger.Node
-	hands   *hands.Board
+	board   *attendance.Board
 	watcher Watcher
 	calls   []func() // to make without the lock
 	lastKey uint64
@@ -78,20 +77,23 @@ func Open(config Config) (*Store, error) {
 		s.logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
 	}
 	date := func(mono.Time) ledger.Date { return ledger.DateOf(time.Now()) }
+	s.board = attendance.New(attendance.Config{
+		Listen: config.Listen, Send: config.SendAttendance, Date: func(now mono.Time) uint64 { return uint64(date(now)) },
+		Changed: func(meeting string, roll attendance.Roll) {
+			s.tell(func(w Watcher) { w.ListChanged(meeting, s.hostList(meeting, roll)) })
+		},
+	})
 	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Date: date,
 		Send: config.SendRulings, Save: s.keeper.Save, Past: pastOf(contents),
-		Changed: func(r ledger.Ruling) { s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) }) },
+		Changed: func(r ledger.Ruling) {
+			s.board.Touch(r.Meeting)
+			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
+		},
 	}, contents.Frames)
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), log.Close())
 	}
-	s.hands = hands.New(hands.Config{
-		Listen: config.Listen, Send: config.SendHands, Date: func(now mono.Time) uint64 { return uint64(date(now)) },
-		Changed: func(meeting string, listed []protocol.Hand, count int) {
-			s.tell(func(w Watcher) { w.HandsChanged(meeting, listed, count) })
-		},
-	})
 	s.keeper.Start()
 	return s, nil
 }
@@ -129,37 +131,20 @@ func (s *Store) HandleRulings(from cluster.RelayID, payload []byte) {
 	s.do(func(now mono.Time) { s.noteBad(from, s.ledger.Receive(now, from, payload)) })
 }
 
-// HandleHands takes what another relay gave to SendHands. It does not keep payload.
-func (s *Store) HandleHands(from cluster.RelayID, payload []byte) {
-	s.do(func(now mono.Time) { s.noteBad(from, s.hands.Receive(now, from, payload)) })
+// HandleAttendance takes what another relay gave to SendAttendance. It does not keep payload.
+func (s *Store) HandleAttendance(from cluster.RelayID, payload []byte) {
+	s.do(func(now mono.Time) { s.noteBad(from, s.board.Receive(now, from, payload)) })
 }
 
 // SetListener takes what another relay gave to Listen.
 func (s *Store) SetListener(meeting string, relay cluster.RelayID, listens bool) {
-	s.do(func(now mono.Time) { s.hands.SetListener(now, meeting, relay, listens) })
+	s.do(func(mono.Time) { s.board.SetListener(meeting, relay, listens) })
 }
 
 func (s *Store) noteBad(from cluster.RelayID, err error) {
 	if err != nil {
 		s.logger.Debug("bad moderation datagram", "from", from, "error", err)
 	}
-}
-
-// RaiseHand shows a hand to the meeting's hosts until lower is called.
-func (s *Store) RaiseHand(meeting string, who protocol.Hand) (lower func()) {
-	var key uint64
-	s.do(func(now mono.Time) {
-		s.lastKey++
-		key = s.lastKey
-		s.hands.Raise(now, meeting, key, who)
-	})
-	return func() { s.do(func(mono.Time) { s.hands.Lower(meeting, key) }) }
-}
-
-// WatchHands has the Watcher told of a meeting's hands, soon and then on each change, until stop is called, once.
-func (s *Store) WatchHands(meeting string) (stop func()) {
-	s.do(func(mono.Time) { s.hands.Watch(meeting, +1) })
-	return func() { s.do(func(mono.Time) { s.hands.Watch(meeting, -1) }) }
 }
 
 // Close stops the store. No callback runs after it.
@@ -176,7 +161,7 @@ func (s *Store) do(task func(mono.Time)) {
 func (s *Store) turn() mono.Time {
 	s.mu.Lock()
 	now := mono.Now()
-	next := min(s.ledger.Poll(now), s.hands.Poll(now))
+	next := min(s.ledger.Poll(now), s.board.Poll(now))
 	calls, current := s.calls, s.ledger.Current()
 	s.calls = nil
 	s.mu.Unlock()

@@ -1,0 +1,292 @@
+// Package attendance tells hosts who is on stage and whose hand is raised, on whichever relay. It is a state machine.
+//
+// A relay with a host says so in the meeting's directory, and each other relay states its own people to it
+// whole. A statement names only the first few hands. So a show of hands by a whole audience costs no more
+// than a few hands on each relay, and a relay hears nothing of the meetings that it does not serve.
+package attendance
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// MaxHands is how many hands a host is told of by name.
+	MaxHands = 100
+	// MaxPresent is how many people a host is told of, with or without a hand.
+	MaxPresent = 500
+	// handPages is how much of a statement the audience's hands may fill.
+	handPages = 2
+	// restateInterval is how often a relay's people are stated, changed or not.
+	restateInterval = time.Second
+	// lease is how long another relay's statement outlives its last repeat.
+	lease = 3*restateInterval + restateInterval/2
+	// tick gathers changes. Each is sent on repeats ticks, against loss.
+	tick    = 200 * time.Millisecond
+	repeats = 2
+)
+
+// Attendee is somebody whom hosts should know of.
+type Attendee struct {
+	Participant, Name string
+	Role              protocol.Role
+	Raised            bool
+}
+
+// Roll is what a meeting's hosts are told.
+type Roll struct {
+	// Present is the same on every relay. Raised hands come first, the longest raised first, and then the rest by name.
+	Present []Attendee
+	// Hands has more of this relay's own than Present may, and HandCount counts all.
+	Hands     []protocol.Hand
+	HandCount int
+}
+
+// Config connects a Board to the world. Its functions must not call the Board.
+type Config struct {
+	// Date is milliseconds since 1970. It orders hands, and one relay's statements.
+	Date func(mono.Time) uint64
+	Send func(to cluster.RelayID, packet []byte)
+	// Listen tells the relays that serve a meeting, through SetListener, whether this one has a host of it.
+	Listen func(meeting string, listens bool)
+	// Changed gives the roll of a watched meeting.
+	Changed func(meeting string, roll Roll)
+}
+
+// Board is one relay's part. After any call, call Poll.
+type Board struct {
+	config    Config
+	meetings  ordered.Map[string, *meeting]
+	tickAt    mono.Time
+	restateAt mono.Time
+}
+
+type entry struct {
+	Attendee
+	raisedAt, since uint64 // dates
+	key             uint64 // tells this relay's connections apart
+}
+
+// report is what another relay has said.
+type report struct {
+	statement
+	binder  binder
+	expires mono.Time
+}
+
+type meeting struct {
+	own       []entry // oldest first
+	stated    statement
+	stale     bool // own has changed since it was stated
+	hosts     int
+	listeners ordered.Map[cluster.RelayID, struct{}]
+	reports   ordered.Map[cluster.RelayID, *report]
+	sends     int // of stated, still to make
+	tell      bool
+}
+
+// New returns an empty Board.
+func New(config Config) *Board { return &Board{config: config} }
+
+func (b *Board) meeting(name string) *meeting {
+	m := b.meetings.Get(name)
+	if m == nil {
+		m = new(meeting)
+		b.meetings.Set(name, m)
+	}
+	return m
+}
+
+// Add lists the connection that key names.
+func (b *Board) Add(now mono.Time, name string, key uint64, who Attendee) {
+	m, e := b.meeting(name), entry{Attendee: who, since: b.config.Date(now), key: key}
+	if who.Raised {
+		e.raisedAt = max(1, e.since)
+	}
+	m.own, m.stale = append(m.own, e), true
+}
+
+// Remove undoes Add.
+func (b *Board) Remove(name string, key uint64) {
+	m := b.meeting(name)
+	m.own, m.stale = slices.DeleteFunc(m.own, func(e entry) bool { return e.key == key }), true
+}
+
+// Watch counts a host in, with +1, or out. A newcomer causes a call of Changed.
+func (b *Board) Watch(name string, change int) {
+	m := b.meeting(name)
+	had := m.hosts > 0
+	m.hosts, m.tell = m.hosts+change, m.tell || change > 0
+	if had != (m.hosts > 0) {
+		b.config.Listen(name, !had)
+	}
+}
+
+// Touch causes a call of Changed, if the meeting is watched.
+func (b *Board) Touch(name string) {
+	if m := b.meetings.Get(name); m != nil {
+		m.tell = true
+	}
+}
+
+// SetListener takes what another relay has given to Listen. It may be repeated.
+func (b *Board) SetListener(name string, relay cluster.RelayID, listens bool) {
+	m := b.meeting(name)
+	if !listens {
+		m.listeners.Delete(relay)
+		return
+	}
+	m.listeners.Set(relay, struct{}{})
+	if len(m.stated.entries) > 0 {
+		b.send(relay, m.stated.pages(name))
+	}
+}
+
+func (b *Board) send(to cluster.RelayID, pages [][]byte) {
+	for _, packet := range pages {
+		b.config.Send(to, packet)
+	}
+}
+
+// Receive handles a datagram from another relay. It does not keep packet.
+func (b *Board) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
+	p, err := parsePage(packet)
+	if err != nil {
+		return err
+	}
+	m := b.meetings.Get(p.meeting)
+	if m == nil {
+		return nil
+	}
+	r := cmp.Or(m.reports.Get(from), &report{expires: now.Add(lease)})
+	m.reports.Set(from, r)
+	if whole := r.binder.add(p); whole != nil {
+		m.tell = m.tell || whole.version != r.version
+		r.statement, r.expires = *whole, now.Add(lease)
+	}
+	return nil
+}
+
+// Poll sends and tells what is due, and returns when to call it again.
+func (b *Board) Poll(now mono.Time) mono.Time {
+	if b.meetings.Len() == 0 {
+		return mono.Never
+	}
+	if now < b.tickAt {
+		return b.tickAt
+	}
+	b.tickAt = now.Add(tick)
+	restate := now >= b.restateAt
+	if restate {
+		b.restateAt = now.Add(restateInterval)
+	}
+	for name, m := range b.meetings.All() {
+		b.tend(now, name, m, restate)
+	}
+	return b.tickAt
+}
+
+func (b *Board) tend(now mono.Time, name string, m *meeting, restate bool) {
+	if m.stale {
+		m.stated, m.sends, m.tell = state(m.own, max(m.stated.version+1, b.config.Date(now))), repeats, true
+	}
+	if m.listeners.Len() > 0 && (m.sends > 0 || restate && len(m.own) > 0) {
+		pages := m.stated.pages(name)
+		for relay := range m.listeners.All() {
+			b.send(relay, pages)
+		}
+	}
+	for relay, r := range m.reports.All() {
+		if now >= r.expires {
+			m.reports.Delete(relay)
+			m.tell = m.tell || len(r.entries) > 0
+		}
+	}
+	if m.tell && m.hosts > 0 {
+		b.config.Changed(name, m.roll())
+	}
+	m.sends, m.tell, m.stale = max(0, m.sends-1), false, false
+	if m.hosts+len(m.own)+m.listeners.Len() == 0 {
+		b.meetings.Delete(name)
+	}
+}
+
+// state names the first hands from the audience, and everybody else.
+func state(own []entry, version uint64) statement {
+	s, handBytes := statement{version: version}, 0
+	for _, e := range own {
+		onlyHand := e.Raised && !e.Role.MaySend()
+		if e.Raised {
+			s.hands++
+		}
+		if onlyHand {
+			handBytes += e.size()
+		}
+		if !onlyHand || handBytes <= handPages*pageBytes {
+			e.key = 0
+			s.entries = append(s.entries, e)
+		}
+	}
+	slices.SortFunc(s.entries, inOrder)
+	s.entries = s.entries[:min(len(s.entries), MaxPresent)]
+	return s
+}
+
+func inOrder(a, b entry) int {
+	// A hand that is down wraps round to the last place.
+	return cmp.Or(cmp.Compare(a.raisedAt-1, b.raisedAt-1), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Participant, b.Participant))
+}
+
+func (m *meeting) roll() Roll {
+	var others []entry
+	roll := Roll{HandCount: m.stated.hands}
+	for _, r := range m.reports.All() {
+		others, roll.HandCount = append(others, r.entries...), roll.HandCount+r.hands
+	}
+	for _, e := range onceEach(slices.Concat(m.stated.entries, others)) {
+		if len(roll.Present) < MaxPresent {
+			roll.Present = append(roll.Present, e.Attendee)
+		}
+	}
+	all := slices.Concat(m.own, others)
+	merged := onceEach(all)
+	roll.HandCount -= countRaised(all) - countRaised(merged)
+	for _, e := range merged[:min(countRaised(merged), MaxHands)] {
+		roll.Hands = append(roll.Hands, protocol.Hand{Participant: e.Participant, Name: e.Name})
+	}
+	return roll
+}
+
+// onceEach sorts entries, and merges those of one participant, who may have two connections or have just left a dead
+// relay. The newest gives the name and the role, and the oldest raised hand counts.
+func onceEach(all []entry) []entry {
+	all = slices.SortedFunc(slices.Values(all), func(a, b entry) int {
+		return cmp.Or(cmp.Compare(a.Participant, b.Participant), cmp.Compare(b.since, a.since), inOrder(a, b), cmp.Compare(a.Role, b.Role))
+	})
+	var merged []entry
+	for _, e := range all {
+		last := len(merged) - 1
+		if last < 0 || merged[last].Participant != e.Participant {
+			merged = append(merged, e)
+		} else if e.Raised {
+			merged[last].Raised, merged[last].raisedAt = true, e.raisedAt
+		}
+	}
+	slices.SortFunc(merged, inOrder)
+	return merged
+}
+
+func countRaised(entries []entry) (count int) {
+	for _, e := range entries {
+		if e.Raised {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,109 @@
+package moderation
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// maxAbsent is how many people a host is told of who are known only from rulings. The latest count.
+const maxAbsent = 500
+
+// HostList is what a meeting's hosts are told.
+type HostList struct {
+	// People has those who are present, and then by name those on whom a ruling stands. With Full, nobody is left out but hands.
+	People    []protocol.Person
+	Full      bool
+	Hands     []protocol.Hand
+	HandCount int
+}
+
+// Attendee is how hosts see a connection with this standing. It is zero for the plain audience, whom they are not told of.
+func (s Standing) Attendee(claims token.Claims, raised bool) attendance.Attendee {
+	if !raised && !s.Role.MaySend() && !s.SentBack && len(s.Muted) == 0 {
+		return attendance.Attendee{}
+	}
+	return attendance.Attendee{Participant: claims.Subject, Name: claims.Name, Role: s.Role, Raised: raised}
+}
+
+// Attend shows somebody to the meeting's hosts until leave is called.
+func (s *Store) Attend(meeting string, who attendance.Attendee) (leave func()) {
+	var key uint64
+	s.do(func(now mono.Time) {
+		s.lastKey++
+		key = s.lastKey
+		s.board.Add(now, meeting, key, who)
+	})
+	return func() { s.do(func(mono.Time) { s.board.Remove(meeting, key) }) }
+}
+
+// WatchList has the Watcher told of a meeting's HostList, soon and then on each change, until stop is called, once.
+func (s *Store) WatchList(meeting string) (stop func()) {
+	s.do(func(mono.Time) { s.board.Watch(meeting, +1) })
+	return func() { s.do(func(mono.Time) { s.board.Watch(meeting, -1) }) }
+}
+
+// hostList joins who is present with what has been ruled.
+func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
+	s.mu.Lock()
+	rulings, ended := s.ledger.Rulings(meeting), s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Ended})
+	s.mu.Unlock()
+	// Whoever is in the meeting has a token from after its last ending.
+	claims := token.Claims{Meeting: meeting, Issued: time.UnixMilli(int64(ended.At) + 1)}
+	describe := func(who attendance.Attendee, present bool) protocol.Person {
+		claims.Subject, claims.Role = who.Participant, who.Role
+		standing := s.Standing(claims)
+		removed := standing.Barred == protocol.Removed
+		return protocol.Person{
+			Participant: who.Participant, Name: who.Name, Present: present && !removed, Role: standing.Role, Raised: who.Raised && !removed,
+			Muted: standing.Muted, Removed: removed, Unconfirmed: s.unconfirmed(meeting, who.Participant),
+		}
+	}
+
+	list := HostList{Full: len(roll.Present) < attendance.MaxPresent, Hands: roll.Hands, HandCount: roll.HandCount}
+	listed := map[string]bool{"": true}
+	for _, who := range roll.Present {
+		list.People, listed[who.Participant] = append(list.People, describe(who, true)), true
+	}
+	names := map[string]string{}
+	for _, ruling := range rulings {
+		names[ruling.Participant] = cmp.Or(ruling.Name, names[ruling.Participant])
+	}
+	var absent []protocol.Person
+	for _, ruling := range slices.Backward(rulings) {
+		if listed[ruling.Participant] || !ruling.Yes {
+			continue
+		}
+		if len(absent) == maxAbsent {
+			list.Full = false
+			break
+		}
+		listed[ruling.Participant] = true
+		person := describe(attendance.Attendee{Participant: ruling.Participant, Name: names[ruling.Participant]}, false)
+		if person.Removed || person.Role.MaySend() || len(person.Muted) > 0 {
+			absent = append(absent, person)
+		}
+	}
+	slices.SortFunc(absent, func(a, b protocol.Person) int {
+		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Participant, b.Participant))
+	})
+	list.People = append(list.People, absent...)
+	return list
+}
+
+func (s *Store) unconfirmed(meeting, participant string) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for topic := ledger.Removed; topic <= ledger.ScreenMuted; topic++ {
+		if len(s.ledger.Unreached(ledger.Question{Meeting: meeting, Participant: participant, Topic: topic})) > 0 {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,61 @@
+// What the hosts' list says of a person, and offers to do. Nothing here touches the page.
+
+/** @import { Kind, Person } from "../src/index.js" */
+
+/** @type {Record<Kind, [string, string]>} The words for a ban, and for lifting it. */
+const bans = {
+  microphone: ["muted by a host", "Allow to unmute"],
+  camera: ["camera turned off by a host", "Allow camera"],
+  screen: ["screen sharing stopped by a host", "Allow screen sharing"],
+};
+
+/**
+ * What is known of a person beside their row.
+ * @typedef {object} Context
+ * @property {boolean} self
+ * @property {boolean} hasMicrophone
+ * @property {boolean} hasVideo
+ * @property {boolean} spotlit
+ * @property {boolean} full Whether the list has everybody who is present.
+ */
+
+/** @typedef {"stage" | Kind | "floor" | "remove"} Action */
+
+/** In the order of their buttons. @type {Action[]} */
+export const actions = ["stage", "microphone", "camera", "screen", "floor", "remove"];
+
+/**
+ * @param {Person} person
+ * @param {Context} context
+ */
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, spotlit, full }) {
+  if (removed) return "Removed";
+  const onStage = role !== undefined && role !== "audience";
+  const place = role === "host" ? "Host" : onStage ? "On stage" : "In the audience";
+  const words = [
+    present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
+    !present && onStage && "may speak",
+    raised && "hand raised",
+    spotlit && "in the spotlight",
+    present && onStage && !hasMicrophone && !muted.includes("microphone") && "microphone off",
+    ...muted.map((kind) => bans[kind]?.[0]),
+  ];
+  return words.filter(Boolean).join(", ");
+}
+
+/**
+ * The label of each action that would change something.
+ * @param {Person} person
+ * @param {Context} context
+ * @returns {Partial<Record<Action, string | false>>}
+ */
+export function actionLabels({ present, role, muted = [], removed }, { self, hasVideo, spotlit }) {
+  if (removed) return { remove: "Let back in" };
+  return {
+    stage: role === "speaker" ? "Move to audience" : role === "audience" && "Bring on stage",
+    microphone: Boolean(present) && role !== "audience" && !self && "Mute",
+    ...Object.fromEntries(muted.map((kind) => [kind, bans[kind]?.[1]])),
+    floor: spotlit ? "End spotlight" : hasVideo && "Spotlight",
+    remove: !self && "Remove",
+  };
+}
