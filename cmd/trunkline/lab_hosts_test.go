@@ -103,7 +103,7 @@ func TestLabAcrossHosts(t *testing.T) {
 		starved := witness.Starved{Relay: 4, Asked: protocol.Low}
 		editRecord(t, records[3], func(r *runner.Record) {
 			starved.From = r.Timeline.Start
-			r.Clients.Records.Track(4, 0).Played[protocol.Low] = witness.Spans{{From: starved.From, To: r.Clients.End}}
+			r.Clients.Records.Track(4, 0).Played[protocol.Low] = audit.Spans{{From: starved.From, To: r.Clients.End}}
 		})
 		editRecord(t, records[0], func(r *runner.Record) { r.Clients.Records.Starved = []witness.Starved{starved} })
 		before := result.Promises[audit.BaseLast].Violations

@@ -14,6 +14,8 @@ const (
 	Settling = 3 * time.Second
 	// TrunkSettling is how long after a trunk event ends the run is not calm.
 	TrunkSettling = 5 * time.Second
+	// PlayAge is how much older than the floor allows a frame is when it no longer plays.
+	PlayAge = 1500 * time.Millisecond
 )
 
 // Event is a scenario's event as it really happened.
@@ -95,9 +97,6 @@ func (l Timeline) Stamp(t mono.Time) string {
 }
 
 func overlaps(from, to, start, until mono.Time) bool { return from < until && to >= start }
-
-// Span is the time from one instant up to another.
-type Span struct{ From, To mono.Time }
 
 // Stop is a time in which a throttled relay was stopped, because it had used its whole quota.
 type Stop struct {

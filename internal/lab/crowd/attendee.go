@@ -57,7 +57,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 	a.viewer.NewSession()
 	a.stated = nil
 	config.Slots = max(1, a.choice.slots())
-	config.Media = receive.Hooks{Packet: a.handUp, Arrival: a.arrival, NACK: a.nacked, Sound: a.sound}
+	config.Media = receive.Hooks{Packet: a.handUp, NACK: a.nacked, Sound: a.sound}
 	config.Voices = a.choice.meeting.Audio.Voices
 	return token.Audience
 }
@@ -72,6 +72,7 @@ func (a *attendee) joining(c *call) {
 }
 
 func (a *attendee) connected(c *call) {
+	c.witness.Connected(a.clock)
 	a.ears.Home(a.clock, c.Relay)
 	if !a.admitted {
 		a.admitted = true
@@ -96,20 +97,10 @@ func (a *attendee) handUp(packet *receive.Packet) {
 	}
 }
 
-// arrival sees the original sequence number of a repair, which only decrypting reveals.
-func (a *attendee) arrival(packet *receive.Packet) {
-	if !packet.Repair || packet.Padding {
-		return
-	}
-	if c, ssrc := a.slotOf(packet.Slot); c != nil {
-		c.witness.Resent(a.clock, ssrc, packet.Seq)
-	}
-}
-
 func (a *attendee) nacked(slot int, seq uint16) {
 	a.nacking = true
 	if c, ssrc := a.slotOf(slot); c != nil {
-		c.witness.NACKed(ssrc, seq)
+		c.witness.NACKed(a.clock, ssrc, seq)
 	}
 }
 
@@ -132,6 +123,7 @@ func (a *attendee) hear(message *protocol.Message) {
 		if sender := a.choice.sender(message.Source); sender != cast.Nobody {
 			a.viewer.Notice(a.clock, sender, message.Reason)
 		}
+		a.ears.Notice(a.clock, message.Source, message.Reason)
 		return
 	default:
 		return
@@ -186,8 +178,12 @@ func (a *attendee) answerAhead(message *protocol.Message) {
 	a.state(view)
 }
 
-func (a *attendee) signalled(bytes int)        { a.viewer.Signalled(bytes) }
-func (a *attendee) afterEnd(event audit.Event) { a.viewer.EventEnded(event) }
+func (a *attendee) signalled(bytes int) { a.viewer.Signalled(bytes) }
+
+func (a *attendee) afterEnd(event audit.Event) {
+	a.viewer.EventEnded(event)
+	a.ears.EventEnded(event)
+}
 
 func (a *attendee) afterStart(event audit.Event) {
 	a.viewer.EventStarted(event)
@@ -200,6 +196,9 @@ func (a *attendee) retire() {
 	a.viewer.Close(a.clock)
 	a.ears.Close(a.clock)
 	for _, c := range a.calls {
+		if c.witness != nil && !c.hungUp {
+			c.witness.HungUp(a.clock, c.layout.ssrcs())
+		}
 		c.witness = nil
 	}
 }

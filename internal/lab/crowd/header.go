@@ -14,6 +14,7 @@ import (
 const (
 	rtpHeaderSize    = 12
 	rtpVersion2      = 0x80
+	rtpHasPadding    = 0x20
 	rtpHasExtension  = 0x10
 	oneByteExtension = 0xBEDE
 	firstRTCPType    = 192
@@ -23,9 +24,16 @@ const (
 // layout is what an answer says about the packets that will follow it. The lab reads their headers
 // by itself, so that it also sees those that the last mile drops.
 type layout struct {
-	slots    []uint32 // SSRCs, in order
-	repairs  []uint32
-	originID byte
+	slots              []uint32 // SSRCs, in order
+	repairs            []uint32
+	originID, numberID byte
+}
+
+func (l *layout) ssrcs() []uint32 { return slices.Concat(l.slots, l.repairs) }
+
+// has reports whether an SSRC is the connection's.
+func (l *layout) has(ssrc uint32) bool {
+	return slices.Contains(l.slots, ssrc) || slices.Contains(l.repairs, ssrc)
 }
 
 func readLayout(answer string) layout {
@@ -43,9 +51,13 @@ func readLayout(answer string) layout {
 				ssrcs = append(ssrcs, number(fields[0]))
 			case name == "a=ssrc-group" && len(fields) == 3 && fields[0] == "FID":
 				l.repairs = append(l.repairs, number(fields[2]))
-			case name == "a=extmap" && len(fields) > 1 && fields[1] == protocol.OriginExtension:
+			case name == "a=extmap" && len(fields) > 1:
 				id, _, _ := strings.Cut(fields[0], "/")
-				l.originID = byte(number(id))
+				if fields[1] == protocol.OriginExtension {
+					l.originID = byte(number(id))
+				} else if strings.Contains(fields[1], "transport-wide-cc") {
+					l.numberID = byte(number(id))
+				}
 			}
 		}
 		if i := slices.IndexFunc(ssrcs, func(ssrc uint32) bool { return !slices.Contains(l.repairs, ssrc) }); i >= 0 {
@@ -61,7 +73,7 @@ func (l *layout) describe(offer *witness.Offer, packet []byte) {
 		return
 	}
 	offer.RTP, offer.Seq, offer.SSRC = true, binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
-	offer.Repair = slices.Contains(l.repairs, offer.SSRC)
+	offer.Repair, offer.Padded = slices.Contains(l.repairs, offer.SSRC), packet[0]&rtpHasPadding != 0
 	start := rtpHeaderSize + 4*int(packet[0]&0xf)
 	if start == rtpHeaderSize || packet[0]&rtpHasExtension == 0 || len(packet) < start+4 ||
 		binary.BigEndian.Uint16(packet[start:]) != oneByteExtension {
@@ -76,7 +88,8 @@ func (l *layout) describe(offer *witness.Offer, packet []byte) {
 		case id == l.originID && size == 4 && at+size < end:
 			offer.Source = protocol.SourceID(binary.BigEndian.Uint32(packet[rtpHeaderSize:]))
 			offer.Origin = protocol.Origin(binary.BigEndian.Uint32(packet[at+1:]))
-			return
+		case id == l.numberID && size == 2 && at+size < end:
+			offer.Numbered, offer.Number = true, binary.BigEndian.Uint16(packet[at+1:])
 		}
 		at += 1 + size
 	}

@@ -92,6 +92,7 @@ type member struct {
 	sends, bare bool
 	phase       phase
 	answered    bool // its first join has been
+	refused     bool // with a refusal
 	resume      string
 
 	rejoinAt, checkAt mono.Time
@@ -279,7 +280,8 @@ func (m *member) ended(why error) {
 	m.client, m.home = nil, nil
 	switch {
 	case !m.answered:
-		if m.answered = true; why != nil {
+		m.answered, m.refused = true, why != nil
+		if m.refused {
 			m.session.FirstAnswer(false)
 		}
 		m.retire()

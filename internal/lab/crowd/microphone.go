@@ -80,5 +80,8 @@ func (s *sender) sound() {
 	level += media.Level(s.random.IntN(levelSpread))
 	if s.client.WriteSound(sent.Timestamp, level, m.tag.Payload(s.meeting.Audio.Rate.Bytes(synth.SoundInterval)), s.clock) {
 		s.camera.Sent(s.client.Publication(protocol.Microphone).Source, sent)
+		if s.speaking {
+			s.camera.Spoke(s.clock)
+		}
 	}
 }

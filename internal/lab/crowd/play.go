@@ -84,10 +84,16 @@ func (m *member) play(now mono.Time) {
 
 // offer puts a datagram from the relay on the last mile.
 func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
-	fate := m.down.send(at, packet)
-	if c.witness != nil && !c.hungUp {
-		offer := witness.Offer{At: at, Bytes: len(packet), Outcome: fate.Outcome}
+	offer, watched := witness.Offer{At: at, Bytes: len(packet), Passable: m.down.shape.Reorder > 0}, c.witness != nil && !c.hungUp
+	if watched {
 		c.layout.describe(&offer, packet)
+	}
+	if offer.RTP && !c.layout.has(offer.SSRC) { // not of this connection, so it has no place on this last mile
+		c.witness.Stray(at, offer.SSRC)
+		return
+	}
+	fate := m.down.send(at, packet)
+	if offer.Outcome = fate.Outcome; watched {
 		c.witness.Offered(&offer)
 	}
 	if fate.Outcome != netem.Delivered || fate.Queued > longQueue {

@@ -162,6 +162,12 @@ func (s *sender) count(status *Status, relay int) {
 	}
 }
 
+func (s *sender) retire() {
+	if s.refused {
+		s.camera.Refused(s.clock)
+	}
+}
+
 // A sender has no use for these.
 func (*sender) joining(*call)          {}
 func (*sender) disconnected()          {}
@@ -170,6 +176,5 @@ func (*sender) signalled(int)          {}
 func (*sender) tick()                  {}
 func (*sender) afterStart(audit.Event) {}
 func (*sender) afterEnd(audit.Event)   {}
-func (*sender) retire()                {}
 
 func (s *sender) answerAhead(*protocol.Message) {}

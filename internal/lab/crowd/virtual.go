@@ -112,14 +112,15 @@ func (v *Virtual) emit(now mono.Time, m *member, p parcel) {
 	}
 }
 
-// Finish judges the run. Then every other client leaves, and the rest hang up without a word.
-func (v *Virtual) Finish(now mono.Time) (witness.Figures, audit.Promises) {
+// Finish judges the run, and calls finishLinks once Facts are complete. Then every other client leaves, and the rest hang up without a word.
+func (v *Virtual) Finish(now mono.Time, finishLinks func() linkaudit.Evidence) (witness.Figures, audit.Promises) {
 	l := v.loop
 	for _, m := range l.members {
 		m.play(now)
 		m.retire()
 	}
 	records, promises := l.book.Close(), audit.NewPromises()
+	records.Learn(finishLinks())
 	figures := witness.Judge(l.cast, l.timeline, now, records)
 	promises.Merge(records.Promises)
 	for i, m := range l.members {

@@ -40,6 +40,7 @@ type Auditor struct {
 	ordered []*source // the same, oldest first
 	frames  []*frame  // by capture
 	spare   []path
+	strays  map[media.Header]*path // of the packets that match no frame, so that they too are seen to loop
 
 	trunks   []trunk
 	ways     [][]*way // by the regions that it leads from and to; nil with no trunk
@@ -48,6 +49,7 @@ type Auditor struct {
 	switches []*SwitchTrace
 	speaking map[string]*SwitchTrace // by meeting
 	figures  Figures
+	evidence Evidence
 }
 
 // New returns an Auditor for a run that begins at launch.
@@ -57,8 +59,9 @@ func New(s *scenario.Scenario, launch mono.Time) *Auditor {
 		timeline: audit.Timeline{Launch: launch}, promises: audit.NewPromises(),
 		now: launch, sliceEnds: launch.Add(sliceLength),
 		sources: map[media.SourceKey]*source{}, cutAt: map[[2]int]mono.Time{}, speaking: map[string]*SwitchTrace{},
-		trunks: make([]trunk, len(s.Trunks)),
+		trunks: make([]trunk, len(s.Trunks)), strays: map[media.Header]*path{},
 	}
+	a.evidence.Higher = make([]audit.Spans, len(a.relays))
 	for range s.Regions {
 		a.ways = append(a.ways, make([]*way, len(s.Regions)))
 	}
@@ -72,7 +75,7 @@ func New(s *scenario.Scenario, launch mono.Time) *Auditor {
 	return a
 }
 
-// longestHold is an upper estimate of how long pauses and slow paths can keep a packet.
+// longestHold is an upper estimate of how long stopped relays and slow paths can keep a packet.
 func longestHold(s *scenario.Scenario) time.Duration {
 	hold := func(shape netem.Shape) time.Duration { return shape.Delay + shape.Jitter + shape.Queue }
 	var pause, access, trunks time.Duration
@@ -83,7 +86,8 @@ func longestHold(s *scenario.Scenario) time.Duration {
 		trunks += hold(trunk.Shape)
 	}
 	for _, event := range s.Events {
-		if trunks = max(trunks, hold(event.Set.Apply(netem.Shape{}))); event.Kind == scenario.Pause {
+		trunks = max(trunks, hold(event.Set.Apply(netem.Shape{})))
+		if event.Kind == scenario.Pause || event.Kind == scenario.Stutter || event.Kind == scenario.Throttle {
 			pause = max(pause, event.Lasts)
 		}
 	}
@@ -140,6 +144,9 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 		}
 		return
 	}
+	if c.Header.Layer != protocol.Low {
+		a.evidence.Higher[c.From].Add(audit.Span{From: c.At, To: c.At.Add(sliceLength)})
+	}
 	var f *frame
 	var place int
 	if s := a.sources[c.Header.Source]; s != nil {
@@ -154,6 +161,10 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 			a.promises[audit.OneCopy].Violate("%s: %s carried %s (timestamp %d, first %t, last %t, key %t), which no sender sent in the last %v",
 				a.stamp(c.At), a.pair(c.From, c.To), describe(&c.Header), c.Header.Timestamp, c.Header.First, c.Header.Last, c.Header.Key, a.memory)
 		}
+		if a.strays[c.Header] == nil {
+			a.strays[c.Header] = new(path)
+		}
+		a.follow(c, w, a.strays[c.Header])
 		return
 	}
 	p := &f.paths[place]
@@ -165,8 +176,13 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 		}
 	}
 	a.follow(c, w, p)
-	if f.Layer == protocol.Low && c.Outcome.reaches() {
-		f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0 || f.Sound != 0)
+	floor := a.delays[a.relays[f.Relay].Region][a.relays[c.To].Region]
+	if f.Layer == protocol.Low && c.Outcome.reaches() && c.Arrives.Sub(f.At)-floor < audit.PlayAge {
+		over := f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0 || f.Sound != 0)
+		a.endStretch(f.source, int(c.To), over)
+		if f.Key && place == 0 {
+			a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{f.Source, int(c.To), c.Arrives})
+		}
 	}
 }
 
@@ -183,11 +199,14 @@ func (a *Auditor) endSlice() {
 	a.judgeBaseLast()
 	a.closeFaultWindows(a.now)
 	a.retire(a.now.Add(-a.memory))
+	for i := range a.trunks {
+		t := &a.trunks[i]
+		a.judgeParity(&t.ways[0])
+		a.judgeParity(&t.ways[1])
+		t.endSlice()
+	}
 	a.slice++
 	a.sliceEnds = a.sliceEnds.Add(sliceLength)
-	for i := range a.trunks {
-		a.trunks[i].endSlice()
-	}
 }
 
 func (a *Auditor) applyFacts(now mono.Time) {
@@ -233,11 +252,15 @@ func (a *Auditor) addFrame(sent SentFrame) {
 	stream.frames[sent.Timestamp] = f
 	a.frames = append(a.frames, f)
 	if sent.Relay != s.home {
+		a.endStretch(s, s.home, s.sending)
 		s.home, s.sending = sent.Relay, stretch{}
 	}
 	s.regions[a.relays[sent.Relay].Region].last = sent.At
+	if sent.Layer == protocol.Low && sent.Key {
+		a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{sent.Source, sent.Relay, sent.At})
+	}
 	if sent.Layer == protocol.Low && sent.owed() {
-		s.sending.extend(sent.At)
+		a.endStretch(s, s.home, s.sending.extend(sent.At))
 	}
 }
 
@@ -258,13 +281,7 @@ func (a *Auditor) retire(before mono.Time) {
 			}
 		}
 	}
-	a.ordered = slices.DeleteFunc(a.ordered, func(s *source) bool {
-		unused := s.lastUsed < before && !s.anyoneAsks()
-		if unused {
-			delete(a.sources, s.key)
-		}
-		return unused
-	})
+	a.forget(func(s *source) bool { return s.lastUsed < before && !s.anyoneAsks() })
 }
 
 func (s *source) anyoneAsks() bool {
@@ -284,6 +301,7 @@ func (a *Auditor) Finish(end mono.Time) *Figures {
 	a.Advance(end)
 	a.closeFaultWindows(mono.Never)
 	a.retire(mono.Never)
+	a.forget(func(*source) bool { return true })
 	return a.sumUp()
 }
 

@@ -30,11 +30,13 @@ type inflow struct {
 // stretch is a time with no stall in it.
 type stretch struct{ since, last mono.Time }
 
-func (s *stretch) extend(at mono.Time) {
+// extend returns the stretch that a stall has ended, or an empty one.
+func (s *stretch) extend(at mono.Time) (over stretch) {
 	if at.Sub(s.last) > maxStall {
-		s.since = at
+		over, s.since = *s, at
 	}
 	s.last = max(s.last, at)
+	return over
 }
 
 func (s *stretch) covers(from, to mono.Time) bool {
@@ -57,7 +59,8 @@ func (s *source) chainAt(relay int) *chain {
 	return s.chains[relay]
 }
 
-func (c *chain) add(at mono.Time, number int64, startsKeyframe bool) {
+// add returns what extend does.
+func (c *chain) add(at mono.Time, number int64, startsKeyframe bool) (over stretch) {
 	if number > c.newest {
 		c.arrived, c.newest = c.arrived<<(number-c.newest), number
 	}
@@ -70,8 +73,9 @@ func (c *chain) add(at mono.Time, number int64, startsKeyframe bool) {
 		c.next++
 	}
 	if c.next > was {
-		c.extend(at)
+		return c.extend(at)
 	}
+	return stretch{}
 }
 
 // judgeBaseLast judges the second that ends now, on each way of each trunk. These seconds overlap,

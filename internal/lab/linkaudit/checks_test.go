@@ -106,8 +106,14 @@ func TestNoLoops(t *testing.T) {
 		{"two copies that pass each other", "", func(s *story, h media.Header) {
 			s.route(0, h, a1, b1, c1)
 			s.route(0, h, a1, c1)
+			s.route(25*ms, h, c1, b1)
+		}},
+		{"back from a relay that had another copy first", "back to relay b-1: b-1>c-1 at 0.020s, c-1>b-1 at 0.040s", func(s *story, h media.Header) {
+			s.route(0, h, a1, b1, c1)
+			s.route(0, h, a1, c1)
 			s.route(40*ms, h, c1, b1)
 		}},
+		{"long after its capture", "back to relay a-2", func(s *story, h media.Header) { s.route(time.Minute, h, a2, a3, a2) }},
 		{"to a restarted relay", "", func(s *story, h media.Header) {
 			s.events = crash(100*ms, 200*ms)
 			s.route(0, h, a1, a2, a3)

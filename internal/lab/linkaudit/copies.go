@@ -49,7 +49,7 @@ func (a *Auditor) checkCopy(c *Crossing, w *way, p path) {
 	}
 	example := func() string {
 		return fmt.Sprintf("%s: %s entered the trunk again, by %s; an earlier copy got through: %v",
-			a.stamp(c.At), describe(&c.Header), a.pair(c.From, c.To), lineage{a, p, passed})
+			a.stamp(c.At), describe(&c.Header), a.pair(c.From, c.To), trace{a, p.lineage(passed)})
 	}
 	steady := true
 	for _, window := range a.windows {

@@ -71,43 +71,73 @@ func (a *Auditor) follow(c *Crossing, w *way, p *path) {
 	}
 	h := hop{at: c.At, arrives: c.Arrives, from: a.processAt(c.From, c.At), to: a.processAt(c.To, c.Arrives), bytes: c.Bytes, outcome: c.Outcome}
 	h.parent = p.parentOf(h.from, c.At)
-	if h.outcome == Delivered && slices.ContainsFunc(*p, func(earlier hop) bool { return earlier.from == h.to }) {
-		a.figures.SecondArrivals++
-	}
+	sentItOn := func(earlier hop) bool { return earlier.from == h.to }
+	leftRegion := func(earlier hop) bool { return w != nil && a.relays[earlier.from.relay].Region == w.to }
 	*p = append(*p, h)
-
 	tally := a.promises[audit.NoLoops]
 	tally.Checked++
-	for i := int32(len(*p) - 1); i >= 0; i = (*p)[i].parent {
-		switch earlier := (*p)[i].from; {
-		case earlier == h.to:
-			tally.Violate("%s: %s came back to relay %s: %v", a.stamp(c.At), describe(&c.Header), a.relays[c.To].Name, lineage{a, *p, len(*p) - 1})
-			return
-		case w != nil && a.relays[earlier.relay].Region == w.to:
-			tally.Violate("%s: %s came back to region %s: %v", a.stamp(c.At), describe(&c.Header), w.To, lineage{a, *p, len(*p) - 1})
-			return
-		}
+	if h.outcome == Delivered && slices.ContainsFunc(*p, sentItOn) {
+		a.figures.SecondArrivals++
+	}
+	if way := p.wayBack(sentItOn); way != nil {
+		tally.Violate("%s: %s came back to relay %s: %v", a.stamp(c.At), describe(&c.Header), a.relays[c.To].Name, trace{a, way})
+	} else if way := p.wayBack(leftRegion); way != nil {
+		tally.Violate("%s: %s came back to region %s: %v", a.stamp(c.At), describe(&c.Header), w.To, trace{a, way})
 	}
 }
 
-// lineage writes out how a copy got to the end of a hop. It costs nothing unless it is printed.
-type lineage struct {
-	auditor *Auditor
-	path    path
-	last    int
+// wayBack returns hops that lead from one which matches to the last, or nil. A relay may have sent on
+// any copy that it had by then, not only its first.
+func (p path) wayBack(matches func(hop) bool) path {
+	if !slices.ContainsFunc(p, matches) {
+		return nil
+	}
+	seen := make([]bool, len(p))
+	var search func(last int) path
+	search = func(last int) path {
+		h := p[last]
+		if matches(h) {
+			return path{h}
+		}
+		for i, earlier := range p[:last] {
+			had := earlier.to == h.from && earlier.outcome == Delivered && earlier.arrives <= h.at
+			if seen[i] || !had && int32(i) != h.parent {
+				continue
+			}
+			seen[i] = true
+			if way := search(i); way != nil {
+				return append(way, h)
+			}
+		}
+		return nil
+	}
+	return search(len(p) - 1)
 }
 
-func (l lineage) String() string {
+// lineage returns the hops by which a copy got to the end of one.
+func (p path) lineage(last int) (way path) {
+	for i := int32(last); i >= 0; i = p[i].parent {
+		way = append(way, p[i])
+	}
+	slices.Reverse(way)
+	return way
+}
+
+// trace writes out some hops. It costs nothing unless it is printed.
+type trace struct {
+	auditor *Auditor
+	hops    path
+}
+
+func (t trace) String() string {
 	var steps []string
-	for i := int32(l.last); i >= 0; i = l.path[i].parent {
-		h := &l.path[i]
-		step := fmt.Sprintf("%s at %s", l.auditor.pair(h.from.relay, h.to.relay), l.auditor.stamp(h.at))
+	for _, h := range t.hops {
+		step := fmt.Sprintf("%s at %s", t.auditor.pair(h.from.relay, h.to.relay), t.auditor.stamp(h.at))
 		if h.outcome != Delivered {
 			step += " (dropped)"
 		}
 		steps = append(steps, step)
 	}
-	slices.Reverse(steps)
 	return strings.Join(steps, ", ")
 }
 

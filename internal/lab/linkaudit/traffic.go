@@ -24,6 +24,8 @@ type Figures struct {
 	SecondArrivals       int64   `json:"second_arrivals"`
 	CopyShareInFaultsMax float64 `json:"trunk_copy_share_in_faults_max"`
 	ControlKbpsMax       float64 `json:"trunk_control_kbps_max"` // both ways together
+	// ParityBudgetUsedMax is the most that any way spent of the parity that one_copy allows.
+	ParityBudgetUsedMax float64 `json:"trunk_parity_budget_used_max"`
 	// SilentPackets are those of microphones, far from any sound, that entered a trunk.
 	SilentPackets int64 `json:"trunk_silent_packets"`
 	// UnmatchedPackets are media on any link, also inside regions, that no sender sent.
@@ -77,12 +79,16 @@ type way struct {
 
 	judged     bool // for base_last, in the second that ends now
 	violatedAt mono.Time
+
+	budget      parityBudget
+	overspentAt mono.Time
 }
 
 // traffic is what was offered to a way in some time.
 type traffic struct {
 	bytes, controlBytes                     int64
 	delivered, base, baseOverflowed, higher int64 // packets
+	parityBytes
 }
 
 func (w *way) count(c *Crossing) {
@@ -90,6 +96,9 @@ func (w *way) count(c *Crossing) {
 	w.Packets++
 	w.Bytes += bytes
 	now.bytes += bytes
+	if c.Outcome != Delivered {
+		now.dropped += bytes
+	}
 	*[...]*int64{Delivered: &now.delivered, Lost: &w.Lost, Overflowed: &w.Overflowed, Cut: &w.Cut}[c.Outcome]++
 	if from, to := int(c.From), int(c.To); c.Outcome == Cut {
 		w.severed = w.severed || from == w.near && to == w.far
@@ -104,9 +113,11 @@ func (w *way) count(c *Crossing) {
 		w.ProbeBytes += bytes
 	case Media:
 		w.MediaBytes[c.Header.Layer] += bytes
+		now.media += bytes
 		w.countMedia(c, now)
 	default:
 		w.ParityBytes += bytes
+		now.parity += bytes
 	}
 }
 

@@ -30,7 +30,7 @@ func (r *Report) WriteHTML(path string) error {
 	var plots []*plot
 	for _, p := range []*plot{r.plotSwitches(), r.plotTrunks(), r.plotFreezes()} {
 		if len(p.Series) > 0 {
-			plots = append(plots, p.finish(r.Seconds, r.Events))
+			plots = append(plots, p.finish(r.Seconds, r.Timeline))
 		}
 	}
 	var text bytes.Buffer

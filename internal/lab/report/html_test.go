@@ -27,7 +27,7 @@ func pageOf(t *testing.T, r *Report) string {
 
 func TestThePagePlotsTheRunAndKeepsTextAsText(t *testing.T) {
 	r := &Report{
-		Scenario: "<script>", Seconds: 10, Valid: true, Promises: audit.NewPromises(), Events: []Event{{5, "crash <script>"}},
+		Scenario: "<script>", Seconds: 10, Valid: true, Promises: audit.NewPromises(), Timeline: []Event{{5, "crash <script>"}},
 		TrunkLoad: []Load{{0, []float64{0}}, {10, []float64{40}}},
 	}
 	r.Ways, r.FrozenStreams = []linkaudit.WayFigures{{From: "east", To: "west"}}, witness.BySecond{0, 2}

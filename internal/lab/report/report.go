@@ -30,7 +30,7 @@ type Report struct {
 	Relays        int     `json:"relays"`
 
 	Promises audit.Promises `json:"promises"`
-	Events   []Event        `json:"events"`
+	Timeline []Event        `json:"timeline"`
 
 	RelayCPUCores    float64       `json:"relay_cpu_cores"`
 	RelayRSSMBMax    float64       `json:"relay_rss_mb_max"`
@@ -108,10 +108,10 @@ const (
 	ExitVoid   = 2 // the scenario is bad, or the run is void
 )
 
-// ExitCode is zero when the run is valid and no promise broke.
+// ExitCode is zero when the run is valid and no promise broke. No fault of the lab excuses a relay that ended unasked.
 func (r *Report) ExitCode() int {
 	switch {
-	case !r.Valid:
+	case !r.Valid && r.Promises[audit.KeepsRunning].Violations == 0:
 		return ExitVoid
 	case r.Promises.Violations() > 0:
 		return ExitBroken
@@ -140,7 +140,7 @@ func (r *Report) Objections() []string {
 	object(r.Overhead != nil && *r.Overhead > maxOverhead, "trunk overhead is above %v", maxOverhead)
 	object(r.UnneededShare != nil && *r.UnneededShare > maxUnneeded, "the unneeded share is above %v", maxUnneeded)
 	object(r.AskedLayerShare != nil && *r.AskedLayerShare < minAskedLayer, "the asked-layer share is below %v", minAskedLayer)
-	object(r.BaseServedOtherShare != nil && *r.BaseServedOtherShare < minAskedLayer, "thin last miles lacked base layers that fit")
+	object(r.BaseServedFittingShare != nil && *r.BaseServedFittingShare < minAskedLayer, "thin last miles lacked base layers that fit")
 	return objections
 }
 

@@ -110,6 +110,7 @@ func (r *Report) writeDistributions(t table) {
 		{"  wait", r.SwitchWait, 1},
 		{"  floor", r.SwitchFloor, 1},
 		{"  wait, other samples", r.SwitchOtherWait, 1},
+		{"Switch excess in the whole run, ms", r.SwitchAllExcess, 1},
 		{"Stage delay excess, ms", r.StageDelay, 1},
 		{"Tile delay excess, ms", r.TileDelay, 1},
 		{"Frozen share", r.FrozenShare, 4},
@@ -142,6 +143,11 @@ func (r *Report) writeDistributions(t table) {
 func (r *Report) writeFigures(t table) {
 	t.line("\nAttendees\t%.2f Gbps delivered, overhead %.3f, asked-layer share %s, %d switches missed, %d joins refused",
 		r.DeliveredGbps, r.ClientOverhead, number(r.AskedLayerShare, 4, "-"), r.SwitchMisses, r.Refused)
+	t.line("Whole run\t%.2f s frozen, stage share %s, asked-layer share %s, load spread %s and then %s", r.FrozenSeconds,
+		number(r.StageAllShare, 4, "-"), number(r.AskedLayerAllShare, 4, "-"), number(r.LoadSpreadStart, 2, "-"), number(r.LoadSpreadEnd, 2, "-"))
+	for _, event := range r.Events {
+		t.line("  at %.1f s\t%.2f s frozen, stage share %s: %s", event.At, event.FrozenSeconds, number(event.StageAllShare, 4, "-"), event.What)
+	}
 	t.line("Senders\tkeyframe requests at least %s ms apart, at most %d NACKs a second", number(r.KeyframeMinGap, 0, "-"), r.NACKsPerSecond)
 	if sound := r.Sound; sound != nil {
 		t.line("Sound\tdelay excess p50 %s and p99 %s ms, lost share %s, %d of %d turns clipped, back in at most %s ms, %d silent packets on trunks",

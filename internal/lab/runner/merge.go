@@ -27,17 +27,20 @@ func Merge(records []*Record) (*report.Report, error) {
 	first := records[hosts.First]
 	result := &report.Report{
 		Scenario: first.Scenario.Name, Seed: first.Scenario.Seed, Seconds: first.Seconds, Valid: true, Relays: len(first.Scenario.Relays()),
-		Promises: audit.NewPromises(), Events: first.Events, Links: *first.Links, TrunkLoad: first.TrunkLoad, Browsers: first.Browsers,
+		Promises: audit.NewPromises(), Timeline: first.Events, Links: *first.Links, TrunkLoad: first.TrunkLoad, Browsers: first.Browsers,
 	}
 	var outcomes []*crowd.Outcome
 	var health shaper.Health
+	timeline := first.Timeline
 	for _, record := range records {
+		timeline.Stops = append(timeline.Stops, record.Stops...)
+		addFailures(result.Promises, len(record.Relays), record.Failures)
 		outcomes = append(outcomes, record.Clients)
 		health.Merge(record.Shaper)
 		addHost(result, record)
 	}
 	addRelays(result, records)
-	result.Clients = *crowd.Judge(cast.New(first.Scenario), first.Timeline, outcomes...)
+	result.Clients = *crowd.Judge(cast.New(first.Scenario), timeline, outcomes...)
 	result.Promises.Merge(first.LinkPromises)
 	result.Promises.Merge(result.Clients.Promises)
 	result.ShaperLag, result.NoTrunkPackets = health.Lag.Summary(), health.NoTrunk
@@ -76,6 +79,15 @@ func inOrder(records []*Record) ([]*Record, error) {
 		return nil, fmt.Errorf("the record of %s is missing", members.Name(missing))
 	}
 	return sorted, nil
+}
+
+// addFailures judges whether some relays kept running.
+func addFailures(promises audit.Promises, relays int, failures []string) {
+	tally := promises[audit.KeepsRunning]
+	tally.Checked += int64(relays)
+	for _, failure := range failures {
+		tally.Violate("%s", failure)
+	}
 }
 
 func addHost(result *report.Report, record *Record) {

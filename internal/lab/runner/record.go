@@ -22,7 +22,7 @@ import (
 )
 
 // recordFormat rises when a record's meaning changes.
-const recordFormat = 1
+const recordFormat = 2
 
 // Record is what one host saw of a run. Nothing in it is a verdict on the whole: see Merge.
 type Record struct {
@@ -32,7 +32,9 @@ type Record struct {
 	Timeline audit.Timeline
 	Events   []report.Event
 	Seconds  float64
-	Void     string // why this host's part was cut short
+	Void     string       // why this host's part was cut short
+	Failures []string     // of its relays that ended unasked
+	Stops    []audit.Stop // of its relays
 
 	Cores                       int
 	ClockError                  float64 // in ms
@@ -58,12 +60,19 @@ func (r *run) record(ctx context.Context, first, last *sample, health *shaper.He
 		ShaperCPUCores: last.cores(first, last.ownCPU-first.ownCPU),
 		LabCPUCores:    last.cores(first, last.ownCPU+last.crowdCPU-first.ownCPU-first.crowdCPU),
 	}
+	record.Failures = r.fleet.Failures()
+	for number, relay := range r.fleet.Relays {
+		for _, stop := range relay.Stops() {
+			record.Stops = append(record.Stops, audit.Stop{Relay: number, Span: stop})
+		}
+	}
 	record.Relays, _ = r.describeRelays(first, last, crowd.Status{})
 	if record.Links, err = r.links.finish(last.at); err != nil {
 		return nil, err
 	}
 	if record.Links != nil {
 		record.LinkPromises, record.TrunkLoad = r.links.auditor.Promises(), r.trunkSeries(record.Timeline.Start)
+		clients.Records.Learn(r.links.auditor.Evidence())
 	}
 	if r.browsers != nil && record.Timeline.Start != 0 {
 		record.Browsers = r.browsers.Finish(record.Timeline, last.at)

@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -87,14 +86,10 @@ func cpuOf(pid int) time.Duration {
 	return usage.CPU
 }
 
-// takeSample fails when a relay or a worker has died by itself, or a host has gone: the run is no
-// longer the scenario's.
+// takeSample fails when a worker has died or a host has gone: the run is no longer the scenario's.
 func (r *run) takeSample() error {
 	if err := r.group.Err(); err != nil {
 		return err
-	}
-	if failures := r.fleet.Failures(); len(failures) > 0 {
-		return errors.New(failures[0])
 	}
 	status, err := r.crowd.Status()
 	if err != nil {
@@ -129,6 +124,7 @@ func (r *run) status(earlier, now *sample, timeline audit.Timeline, events []rep
 		status.SpeakerHome = r.fleet.Relays[slices.Index(now.crowd.Audience, most)].Name
 	}
 	status.Promises.Merge(links.promises)
+	addFailures(status.Promises, len(status.Relays), r.fleet.Failures())
 	status.Promises.Merge(now.crowd.Promises)
 	return status
 }

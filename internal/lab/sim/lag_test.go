@@ -49,8 +49,8 @@ func TestLagCostsTimeButNoRightAnswer(t *testing.T) {
 			t.Parallel()
 			result := run(lagging(t, seed))
 			for _, promise := range []string{audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate} {
-				if tally := result.Promises[promise]; tally.Violations > 0 {
-					t.Errorf("%s (%d in all): %v", promise, tally.Violations, tally.Examples[0])
+				if wrong := result.WrongAnswers(promise); wrong > 0 {
+					t.Errorf("%s (%d in all): %v", promise, wrong, result.Promises[promise].Examples)
 				}
 			}
 		})

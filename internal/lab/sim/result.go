@@ -20,11 +20,11 @@ const (
 	// NothingLeft: when everybody has left, no relay holds a meeting, source, branch, packet or session.
 	NothingLeft = "nothing_left"
 	// KeepsRunning: the cluster comes up, and no relay panics or spins.
-	KeepsRunning = "keeps_running"
+	KeepsRunning = audit.KeepsRunning
 )
 
 // PromiseNames lists all that is checked.
-var PromiseNames = append(slices.Clone(audit.PromiseNames), EntersOnce, OneLink, NothingLeft, KeepsRunning)
+var PromiseNames = append(slices.Clone(audit.PromiseNames), EntersOnce, OneLink, NothingLeft)
 
 // Result is what a run showed.
 type Result struct {
@@ -46,6 +46,14 @@ func newPromises() audit.Promises {
 		promises[name] = &audit.Tally{}
 	}
 	return promises
+}
+
+// WrongAnswers counts a promise's violations, but for the refusals that a slow enough relay cannot avoid.
+func (r *Result) WrongAnswers(promise string) int64 {
+	if promise == audit.AcksSurvive {
+		return r.Promises[promise].Violations - r.Clients.SessionsOutOfReach
+	}
+	return r.Promises[promise].Violations
 }
 
 // Failure describes the first few violations of each promise that broke. It is empty if none did.

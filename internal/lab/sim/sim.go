@@ -113,9 +113,8 @@ func (w *world) play() error {
 	w.runUntil(w.now.Add(w.scenario.Duration))
 
 	var promises audit.Promises
-	w.result.Clients, promises = w.crowd.Finish(w.now)
+	w.result.Clients, promises = w.crowd.Finish(w.now, w.watch.finish)
 	w.result.Promises.Merge(promises)
-	w.watch.finish()
 
 	w.await(emptyLimit, time.Second, func() bool { return w.leftovers() == "" })
 	w.result.Promises[NothingLeft].Checked++

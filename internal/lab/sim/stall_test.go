@@ -43,8 +43,8 @@ func holdUnderStalls(t *testing.T, promises ...string) {
 				}
 				result := sim.Run(invented(t, seed, invent.Size{}), options)
 				for _, promise := range append([]string{sim.KeepsRunning}, promises...) {
-					if tally := result.Promises[promise]; tally.Violations > 0 {
-						t.Errorf("%s (%d in all): %v", promise, tally.Violations, tally.Examples[0])
+					if wrong := result.WrongAnswers(promise); wrong > 0 {
+						t.Errorf("%s (%d in all): %v", promise, wrong, result.Promises[promise].Examples)
 					}
 				}
 				checked <- result.Promises[sim.EntersOnce].Checked

@@ -72,11 +72,13 @@ func (w *watch) feed(until mono.Time) {
 	w.auditor.Advance(until)
 }
 
-func (w *watch) finish() {
+func (w *watch) finish() linkaudit.Evidence {
 	w.feed(w.now)
 	w.result.Links = *w.auditor.Finish(w.now)
 	w.result.Promises.Merge(w.auditor.Promises())
+	evidence := w.auditor.Evidence()
 	w.auditor = nil
+	return evidence
 }
 
 // see takes a packet that enters a trunk, or with -1 a path inside a region.

@@ -8,7 +8,6 @@ import (
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/linkaudit"
-	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -27,14 +26,13 @@ const Nowhere = -1
 // Book is shared by the checkers of one goroutine, and gathers their records. Each checker must be
 // given its observations in the order of their instants.
 type Book struct {
-	cast     *cast.Cast
-	timeline audit.Timeline
-	unquiet  Spans // the time that is not calm
-	records  *Records
-	facts    linkaudit.Facts // not yet taken
-	tracks   map[trackKey]*track
-	order    *audit.Tally // counted for every packet, so looked up once
-	delays   audit.Batch
+	cast *cast.Cast
+	chronicle
+	records *Records
+	facts   linkaudit.Facts // not yet taken
+	tracks  map[trackKey]*track
+	order   *audit.Tally // counted for every packet, so looked up once
+	delays  audit.Batch
 }
 
 // track is a Track that is being written, with how many of the relay's attendees need each layer.
@@ -54,24 +52,9 @@ type trackKey struct {
 // NewBook returns an empty book.
 func NewBook(c *cast.Cast) *Book {
 	records := NewRecords(c)
-	return &Book{cast: c, records: records, tracks: map[trackKey]*track{}, order: records.Promises[audit.OrderedOnce]}
-}
-
-// SetTimeline tells the book what has happened so far.
-func (b *Book) SetTimeline(timeline audit.Timeline) {
-	b.timeline, b.unquiet = timeline, nil
-	for _, event := range timeline.Events {
-		b.unquiet = append(b.unquiet, Span{event.Start, event.Start.Add(audit.Settling)})
-		switch trunk := event.Kind == scenario.SetTrunk; {
-		case trunk && event.End == 0:
-			b.unquiet = append(b.unquiet, Span{event.Start, mono.Never})
-		case trunk:
-			b.unquiet = append(b.unquiet, Span{event.Start, event.End.Add(audit.TrunkSettling)})
-		case event.End != 0:
-			b.unquiet = append(b.unquiet, Span{event.End, event.End.Add(audit.Settling)})
-		}
-	}
-	b.unquiet = union(b.unquiet)
+	b := &Book{cast: c, records: records, tracks: map[trackKey]*track{}, order: records.Promises[audit.OrderedOnce]}
+	b.SetTimeline(audit.Timeline{})
+	return b
 }
 
 // Counts returns the totals so far.
@@ -94,6 +77,9 @@ func (b *Book) Close() *Records {
 		b.records.Tracks = append(b.records.Tracks, track.Track)
 	}
 	b.records.Tracks = mergeTracks(b.records.Tracks)
+	for relay, spans := range b.records.Higher {
+		b.records.Higher[relay] = spans.Union()
+	}
 	return b.records
 }
 
@@ -113,11 +99,6 @@ func (b *Book) describe(sender int) string {
 	person := &b.cast.Senders[sender]
 	return fmt.Sprintf("%s (%s)", person.Name, b.cast.Scenario.Regions[person.Region].Name)
 }
-
-// calmTime returns how much of the time from one instant to another is calm.
-func (b *Book) calmTime(from, to mono.Time) time.Duration { return b.unquiet.outside(from, to) }
-
-func (b *Book) calm(from, to mono.Time) bool { return b.calmTime(from, to) == max(0, to.Sub(from)) }
 
 // instant converts an offset into the run. Before the run starts, everything is yet to come.
 func (b *Book) instant(offset time.Duration) mono.Time {

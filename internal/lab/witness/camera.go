@@ -43,6 +43,9 @@ func (c *Camera) Home(at mono.Time, relay int) {
 	c.book.records.Homes = append(c.book.records.Homes, Home{Sender: c.sender.Number, Relay: relay, From: at})
 }
 
+// Refused says that the sender gives up, because its first join was refused.
+func (c *Camera) Refused(at mono.Time) { c.Home(at, Nowhere) }
+
 // TookFloor records the sender's part in a switch of its meeting.
 func (c *Camera) TookFloor(at mono.Time, index int, id protocol.SourceID) {
 	if c.relay != Nowhere {

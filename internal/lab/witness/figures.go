@@ -17,6 +17,14 @@ type Figures struct {
 	ClientOverhead   float64 `json:"client_overhead"`
 	// UnaskedPackets reached attendees in explicit mode that had not asked for their source.
 	UnaskedPackets int64 `json:"unasked_packets"`
+	// StrayPackets were sent to a port that another attendee had by then.
+	StrayPackets int64 `json:"stray_packets"`
+	// SessionsOutOfReach are the violations of acks_survive that are needless refusals, and no wrong answers.
+	SessionsOutOfReach int64 `json:"sessions_out_of_reach"`
+
+	LoadSpreadStart *float64       `json:"load_spread_start"`
+	LoadSpreadEnd   *float64       `json:"load_spread_end"`
+	Events          []EventFigures `json:"events"`
 
 	KeyframeMinGap     *float64 `json:"keyframe_min_gap_ms"`
 	KeyframesPerSecond int      `json:"keyframes_per_s_max"`
@@ -72,22 +80,30 @@ type Experience struct {
 	DrainGapDisplaced audit.Summary `json:"drain_gap_displaced_ms"`
 
 	// These shares are nil when there was no such time. BaseServedOtherShare is the time at any
-	// layer, for the other attendees whose last mile has room for their base layers.
-	AskedLayerShare      *float64 `json:"asked_layer_share"`
-	AskedLayerOtherShare *float64 `json:"asked_layer_other_share"`
-	BaseServedOtherShare *float64 `json:"base_served_other_share"`
+	// layer, and BaseServedFittingShare the same for those whose last mile has room for their base layers.
+	AskedLayerShare        *float64 `json:"asked_layer_share"`
+	AskedLayerOtherShare   *float64 `json:"asked_layer_other_share"`
+	BaseServedOtherShare   *float64 `json:"base_served_other_share"`
+	BaseServedFittingShare *float64 `json:"base_served_fitting_share"`
+
+	// These are over the whole run, faults and squeezes included. FrozenSeconds is over all attendees.
+	SwitchAllExcess    audit.Summary `json:"switch_all_excess_ms"`
+	AskedLayerAllShare *float64      `json:"asked_layer_all_share"`
+	StageAllShare      *float64      `json:"stage_all_share"`
+	FrozenSeconds      float64       `json:"frozen_seconds"`
 }
 
 // switchGroup holds the switch samples of some attendees.
-type switchGroup struct{ excess, wait, floor, other audit.Distribution }
+type switchGroup struct{ excess, wait, floor, other, all audit.Distribution }
 
 func (j *judge) figures(end mono.Time) Figures {
 	counts, gate := j.records.Counts, j.records.Gate
 	f := Figures{
 		Attendees: counts.Attendees, Senders: counts.Senders, Refused: counts.Refused,
 		DeliveredPackets: counts.Packets, UnaskedPackets: counts.UnaskedPackets,
-		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond, Sound: j.sound(),
-		FrozenStreams: j.records.Freezes,
+		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond, Sound: j.sound(end),
+		FrozenStreams: j.records.Freezes, StrayPackets: counts.StrayPackets, Events: j.events(), SessionsOutOfReach: j.unanswered,
+		LoadSpreadStart: j.loadSpread(j.records.Seated[0], j.timeline.Start), LoadSpreadEnd: j.loadSpread(j.records.Seated[1], end),
 	}
 	if j.timeline.Start != 0 && end > j.timeline.Start {
 		f.DeliveredGbps = float64(counts.Bytes) * 8 / 1e9 / end.Sub(j.timeline.Start).Seconds()
@@ -126,6 +142,7 @@ func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
 		s.excess.Merge(&switches[index].excess)
 		s.wait.Merge(&switches[index].wait)
 		s.floor.Merge(&switches[index].floor)
+		s.all.Merge(&switches[index].all)
 		s.other.Merge(&switches[index].other)
 	}
 	return Experience{
@@ -142,7 +159,9 @@ func (j *judge) experience(switches []switchGroup, groups ...int) Experience {
 		ResumeSurviving: all.Surviving.Summary(), ResumeDisplaced: all.Displaced.Summary(),
 		AskedLayerShare:      share(roomy.AsAsked, roomy.Subscribed),
 		AskedLayerOtherShare: share(other.AsAsked, other.Subscribed),
-		BaseServedOtherShare: share(fits.Playing, fits.Subscribed),
+		BaseServedOtherShare: share(other.Playing, other.Subscribed), BaseServedFittingShare: share(fits.Playing, fits.Subscribed),
+		SwitchAllExcess: s.all.Summary(), AskedLayerAllShare: share(roomy.AllAsAsked, roomy.AllSubscribed),
+		StageAllShare: roomy.Whole.stageShare(), FrozenSeconds: all.Whole.Frozen / float64(max(1, all.Founders)),
 	}
 }
 

@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/lab/audit"
@@ -16,8 +17,9 @@ const (
 	// keyframeWait is how long a source must have been wanted before its relay can surely decode it:
 	// the keyframe limit, and the request's way to the sender and back.
 	keyframeWait = keyframeGap + 500*time.Millisecond
-	// nackMemory is how many sequence numbers back a NACK is remembered.
-	nackMemory = 1 << 12
+	// A second is judged every fifth of a second, so that a bad one cannot hide across a boundary.
+	slicesPerSecond = 5
+	sliceLength     = time.Second / slicesPerSecond
 )
 
 // Offer is one datagram that a relay sent to an attendee, seen before the last mile.
@@ -25,6 +27,8 @@ type Offer struct {
 	At      mono.Time
 	Bytes   int
 	Outcome netem.Outcome
+	// Passable says that later datagrams may arrive first.
+	Passable bool
 
 	RTP    bool
 	Repair bool // on a retransmission SSRC
@@ -32,6 +36,10 @@ type Offer struct {
 	Seq    uint16
 	Source protocol.SourceID // zero unless it carries media and states its Origin
 	Origin protocol.Origin
+
+	Padded   bool
+	Numbered bool // for transport-wide feedback
+	Number   uint16
 }
 
 // LastMile checks what one relay sends to an attendee on one connection.
@@ -43,14 +51,20 @@ type LastMile struct {
 	// While a draining relay plays on, these link its connection and the next.
 	former, next *LastMile
 
-	second                   mono.Time // start of the present one; zero until the first RTP packet
-	base, overflowed, higher int
+	judgedFrom mono.Time // a second after it connected; zero until then
+	sliceEnds  mono.Time
+	slices     [slicesPerSecond]offered // the last is still being filled
+	overflowAt mono.Time                // the end of the last second in which too many overflowed
+	resends    resends
+	strays     []uint32 // SSRCs
 }
 
+// offered counts packets.
+type offered struct{ base, overflowed, higher int32 }
+
 type slotOrder struct {
-	ssrc   uint32
-	seq    uint16 // the highest so far
-	nacked map[uint16]bool
+	ssrc uint32
+	seq  uint16 // the highest so far
 }
 
 type sourceOrder struct {
@@ -60,6 +74,8 @@ type sourceOrder struct {
 	began   [protocol.LayerCount]bool // on this connection, with first
 	first   [protocol.LayerCount]protocol.Origin
 	offered mono.Time
+	layer   protocol.Layer // that was offered then
+	starved mono.Time      // the end of the last second in which it was
 }
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
@@ -91,6 +107,29 @@ func (m *LastMile) inherit() {
 // Signalled counts bytes of signalling that an attendee was sent.
 func (v *Viewer) Signalled(bytes int) { v.book.records.Counts.OfferedBytes += int64(bytes) }
 
+// Connected starts the second in which a relay may still misjudge the last mile. So does a first RTP packet.
+func (m *LastMile) Connected(at mono.Time) {
+	if m.judgedFrom == 0 {
+		m.judgedFrom, m.sliceEnds = at.Add(time.Second), at.Add(sliceLength)
+	}
+}
+
+// HungUp says that the client has closed the connection, which had these SSRCs.
+func (m *LastMile) HungUp(at mono.Time, ssrcs []uint32) {
+	records := m.viewer.book.records
+	records.Hangups = append(records.Hangups, Hangup{at, ssrcs})
+}
+
+// Stray records an RTP packet that is of none of the connection's SSRCs.
+func (m *LastMile) Stray(at mono.Time, ssrc uint32) {
+	records := m.viewer.book.records
+	records.Counts.StrayPackets++
+	if !slices.Contains(m.strays, ssrc) {
+		m.strays = append(m.strays, ssrc)
+		records.Strays = append(records.Strays, Stray{m.viewer.attendee.Number, m.relay, ssrc, at})
+	}
+}
+
 // Offered records a datagram.
 func (m *LastMile) Offered(offer *Offer) {
 	book := m.viewer.book
@@ -98,21 +137,23 @@ func (m *LastMile) Offered(offer *Offer) {
 	if !offer.RTP {
 		return
 	}
-	if m.second == 0 {
-		m.second = offer.At.Add(time.Second)
-	}
-	for offer.At.Sub(m.second) >= time.Second {
-		m.endSecond()
+	m.Connected(offer.At)
+	for offer.At >= m.sliceEnds {
+		m.endSlice()
 	}
 	first := !offer.Repair && m.inSequence(offer)
+	if !first && (!offer.Repair || offer.Source != 0 || !offer.Padded) {
+		m.checkResend(offer)
+	}
+	if offer.Outcome != netem.Delivered || offer.Passable {
+		m.resends.remember(offer)
+	}
 	if offer.Source == 0 {
 		return
 	}
 	order, layer := m.source(offer.Source), offer.Origin.Layer()
-	order.offered = offer.At
-	if offer.At >= m.second {
-		m.tally(layer, offer.Outcome)
-	}
+	order.offered, order.layer = offer.At, layer
+	m.tally(layer, offer.Outcome)
 	if !first || layer >= protocol.LayerCount {
 		return
 	}
@@ -150,67 +191,77 @@ func (m *LastMile) inSequence(offer *Offer) bool {
 		return true
 	}
 	if int16(offer.Seq-slot.seq) <= 0 {
-		m.Resent(offer.At, offer.SSRC, offer.Seq)
 		return false
 	}
 	slot.seq = offer.Seq
 	return true
 }
 
-// NACKed records that the client asked for a packet of a slot again.
-func (m *LastMile) NACKed(ssrc uint32, seq uint16) {
-	slot := m.slot(ssrc)
-	if slot == nil {
-		return
-	}
-	if slot.nacked == nil {
-		slot.nacked = map[uint16]bool{}
-	}
-	slot.nacked[seq] = true
-}
-
-// Resent records that the relay sent an older packet of a slot, which the client must have asked for.
-func (m *LastMile) Resent(at mono.Time, ssrc uint32, seq uint16) {
+// checkResend wants a report of its own for each older packet, whether or not the last mile then drops it.
+func (m *LastMile) checkResend(offer *Offer) {
 	m.viewer.book.order.Checked++
-	if slot := m.slot(ssrc); slot == nil || !slot.nacked[seq] {
-		m.violate(audit.OrderedOnce, at, "was sent packet %d of SSRC %d late or again, without having asked for it", seq, ssrc)
+	if !m.resends.spend(offer) {
+		m.violate(audit.OrderedOnce, offer.At, "was sent packet %d of SSRC %d (%s, origin %#x) late or again, without having asked for it",
+			offer.Seq, offer.SSRC, m.describe(offer.Source), uint32(offer.Origin))
 	}
 }
 
 func (m *LastMile) tally(layer protocol.Layer, outcome netem.Outcome) {
+	now := &m.slices[slicesPerSecond-1]
 	if layer != protocol.Low {
-		m.higher++
+		now.higher++
 		return
 	}
-	m.base++
+	now.base++
 	if outcome == netem.Overflowed {
-		m.overflowed++
+		now.overflowed++
 	}
 }
 
-func (m *LastMile) endSecond() {
+func (m *LastMile) endSlice() {
 	v := m.viewer
-	if m.higher > 0 && v.relay == m.relay {
-		v.book.check(audit.BaseLast)
-		if m.overflowed > overflowPackets && float64(m.overflowed) > overflowShare*float64(m.base) {
-			m.violate(audit.BaseLast, m.second, "its last mile was offered %d packets of higher layers in a second in which %d of %d base packets overflowed",
-				m.higher, m.overflowed, m.base)
-		}
-		for _, s := range v.watched {
-			if offered := m.source(s.id).offered; m.second.Sub(max(s.began, s.listed)) > keyframeWait && offered < m.second {
-				v.book.records.Starved = append(v.book.records.Starved, Starved{
-					Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, From: m.second,
-					Asked: s.layer, AskedAt: s.since, Had: s.lastLayer, HadAt: offered, Notice: s.notice,
-				})
-			}
-		}
+	if m.slices[slicesPerSecond-1].higher > 0 {
+		v.book.records.Higher[m.relay].Add(audit.Span{From: m.sliceEnds.Add(-sliceLength), To: m.sliceEnds})
 	}
-	m.second, m.base, m.overflowed, m.higher = m.second.Add(time.Second), 0, 0, 0
-	for _, slot := range m.slots {
-		for seq := range slot.nacked {
-			if int16(slot.seq-seq) > nackMemory {
-				delete(slot.nacked, seq)
-			}
+	if from := m.sliceEnds.Add(-time.Second); from >= m.judgedFrom && v.relay == m.relay {
+		m.judgeSecond(from)
+	}
+	m.resends.forget(m.sliceEnds)
+	copy(m.slices[:], m.slices[1:])
+	m.slices[slicesPerSecond-1], m.sliceEnds = offered{}, m.sliceEnds.Add(sliceLength)
+}
+
+// judgeSecond judges the one that ends now. These seconds overlap, so one that breaks the promise is
+// counted only if it shares nothing with the last that did.
+func (m *LastMile) judgeSecond(from mono.Time) {
+	v := m.viewer
+	var sum offered
+	for _, slice := range &m.slices {
+		sum = offered{sum.base + slice.base, sum.overflowed + slice.overflowed, sum.higher + slice.higher}
+	}
+	if sum.higher == 0 {
+		return
+	}
+	if from.Sub(m.judgedFrom)%time.Second == 0 {
+		v.book.check(audit.BaseLast)
+	}
+	if m.overflowAt <= from && sum.overflowed > overflowPackets && float64(sum.overflowed) > overflowShare*float64(sum.base) {
+		m.overflowAt = m.sliceEnds
+		m.violate(audit.BaseLast, from, "its last mile was offered %d packets of higher layers in a second in which %d of %d base packets overflowed",
+			sum.higher, sum.overflowed, sum.base)
+	}
+	// Higher layers at an edge of the second may only mean that all media has just stopped or started.
+	if m.slices[slicesPerSecond/2].higher == 0 {
+		return
+	}
+	for _, s := range v.watched {
+		order := m.source(s.id)
+		if order.offered < from && order.starved <= from && from.Sub(max(s.began, s.listed)) > keyframeWait {
+			order.starved = m.sliceEnds
+			v.book.records.Starved = append(v.book.records.Starved, Starved{
+				Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, Source: v.book.sourceKey(s.sender, s.id), From: from,
+				Asked: s.layer, AskedAt: s.since, Had: order.layer, HadAt: order.offered, Notice: s.notice,
+			})
 		}
 	}
 }

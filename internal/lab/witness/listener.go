@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,12 +22,14 @@ type Listener struct {
 	since    mono.Time
 	listens  bool
 	voices   []*heardVoice
-	silences []Silence // that have not ended
+	first    mono.Time // when it first had media
+	speech   slot
 }
 
 type heardVoice struct {
 	id     protocol.SourceID
 	listed bool
+	notice protocol.Reason
 	origin protocol.Origin
 	last   synth.Sound // its Seq is zero before the first
 }
@@ -89,11 +92,27 @@ func (l *Listener) Home(at mono.Time, relay int) {
 	for _, v := range l.voices {
 		l.ask(at, v, +1)
 	}
-	for i := range l.silences {
-		if s := &l.silences[i]; at.Sub(s.From) <= deadline {
-			s.Relays[1] = relay
-		}
+	if l.first == 0 && l.book.cast.Meetings[l.attendee.Meeting].Seats > 0 {
+		l.first, l.speech.since = at, at
+		l.book.check(audit.Resume3s)
 	}
+	l.revise(at)
+}
+
+// Notice records what the relay said of a source, if that is a voice.
+func (l *Listener) Notice(at mono.Time, id protocol.SourceID, reason protocol.Reason) {
+	if l != nil && slices.ContainsFunc(l.voices, func(v *heardVoice) bool { return v.id == id }) {
+		l.voice(id).notice = reason
+		l.revise(at)
+	}
+}
+
+func (l *Listener) revise(at mono.Time) {
+	state := Shown{From: at, Sender: cast.Nobody, Relay: l.relay}
+	for _, v := range l.voices {
+		state.Notice = cmp.Or(state.Notice, v.notice)
+	}
+	l.speech.show(state)
 }
 
 // Brief tells the check of a new connection what may not come again.
@@ -130,20 +149,21 @@ func (l *Listener) Hear(at mono.Time, id protocol.SourceID, origin protocol.Orig
 
 func (l *Listener) hearSpeech(at mono.Time, sound, previous synth.Sound) {
 	b, records := l.book, &l.book.records.Sound
-	l.silences = slices.DeleteFunc(l.silences, func(s Silence) bool {
-		if sound.Captured > s.From {
-			s.Until = at
-			l.endSilence(s)
-		}
-		return sound.Captured > s.From
-	})
+	excess := at.Sub(sound.Captured) - b.cast.Floor(sound.Sender, l.attendee)
+	if l.first == 0 || excess >= audit.PlayAge {
+		return
+	}
+	l.recordStandstill(l.speech.play(at, sound.Captured, l.recordProbe))
+	first, last := l.ticks()
+	if tick := b.tickOf(sound.Captured); first <= tick && tick <= last {
+		records.speech(l.attendee.Meeting, tick).Heard++
+	}
 	missed := min(sound.Spoken, sound.Seq-previous.Seq) - 1
 	from := sound.Captured.Add(-time.Duration(missed) * synth.SoundInterval)
 	if from < l.since || from < b.instant(0) || !b.calm(from, at) {
 		return
 	}
-	records.Delay.AddDuration(at.Sub(sound.Captured) - b.cast.Floor(sound.Sender, l.attendee))
-	records.Heard, records.Missed = records.Heard+1, records.Missed+int64(missed)
+	records.Delay.AddDuration(excess)
 	if sound.Spoken == missed+1 {
 		if records.Turns++; missed > 0 {
 			records.Clipped++
@@ -151,34 +171,52 @@ func (l *Listener) hearSpeech(at mono.Time, sound, previous synth.Sound) {
 	}
 }
 
+// ticks returns the first and the last whose speech the attendee is there for.
+func (l *Listener) ticks() (first, last int) {
+	stays := cmp.Or(l.attendee.Leaves, l.book.cast.Scenario.Duration)
+	return l.book.tickOf(l.first) + 1, int((stays-speechTail)/speechTick) - 1
+}
+
 // EventStarted starts the wait for sound after a fault.
 func (l *Listener) EventStarted(event audit.Event) {
-	if l == nil || l.relay == Nowhere || l.book.cast.Meetings[l.attendee.Meeting].Seats == 0 {
-		return
-	}
-	if interrupts(event.Stated(l.book.cast.Scenario)) {
-		l.silences = append(l.silences, Silence{Attendee: l.attendee.Number, Relays: [2]int{l.relay, l.relay}, From: event.Start})
+	l.await(event, probe{Interruption: Interruption{At: event.Start}, measured: true})
+}
+
+// EventEnded does the same.
+func (l *Listener) EventEnded(event audit.Event) {
+	l.await(event, probe{Interruption: Interruption{At: event.End}})
+}
+
+func (l *Listener) await(event audit.Event, p probe) {
+	if l != nil && l.first != 0 && interrupts(event.Stated(l.book.cast.Scenario)) {
+		l.speech.await(p)
 	}
 }
 
-func (l *Listener) endSilence(s Silence) {
-	if l.book.check(audit.Resume3s); s.Until.Sub(s.From) > deadline {
-		l.book.records.Sound.Silences = append(l.book.records.Sound.Silences, s)
-	} else {
-		l.book.records.Sound.Resume.AddDuration(s.Until.Sub(s.From))
+func (l *Listener) recordProbe(p *probe) {
+	l.book.check(audit.Resume3s)
+	if took := p.resumed.Sub(p.At); p.measured && p.resumed != 0 && took <= deadline {
+		l.book.records.Sound.Resume.AddDuration(took)
+	}
+}
+
+func (l *Listener) recordStandstill(still *Standstill) {
+	if still != nil {
+		still.Attendee, still.Of = l.attendee.Number, Sound
+		l.book.records.Standstills = append(l.book.records.Standstills, *still)
 	}
 }
 
 // Close ends the attendee's records.
 func (l *Listener) Close(at mono.Time) {
-	if l == nil {
+	l.Home(at, Nowhere)
+	if l == nil || l.first == 0 {
 		return
 	}
-	l.Home(at, Nowhere)
-	for _, s := range l.silences {
-		if s.Until = at; at.Sub(s.From) > deadline {
-			l.endSilence(s)
-		}
+	l.recordStandstill(l.speech.close(at, l.recordProbe))
+	first, last := l.ticks()
+	for tick := first; tick <= min(last, l.book.tickOf(at)); tick++ {
+		l.book.records.Sound.speech(l.attendee.Meeting, tick).Listeners++
 	}
-	l.silences = nil
+	l.first = 0
 }

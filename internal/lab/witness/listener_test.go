@@ -45,10 +45,17 @@ func TestSoundThatIsRepeatedOrDamagedIsCaught(t *testing.T) {
 
 func TestSoundFigures(t *testing.T) {
 	r, l := listen(t)
+	camera := NewCamera(r.book, &r.cast.Senders[0])
+	for number := range uint32(20) {
+		camera.Spoke(speech(number + 1).Captured)
+	}
 	hear(l, 2, 3, 5, 6, 7, 8, 9, 10)
+	late := speech(11) // and the rest of the turn never comes
+	l.Hear(late.Captured.Add(trunkDelay+audit.PlayAge), idOf(0), protocol.Origin(late.Seq), late.Payload(80))
+	l.Close(at(20 * time.Second))
 	sound := r.finish(20 * time.Second).Sound
 	r.near("the delay excess", sound.DelayExcess.P50, 5)
-	if r.near("the lost share", sound.LostShare, 0.2); sound.Turns != 1 || sound.TurnsClipped != 1 {
+	if r.near("the lost share", sound.LostShare, 0.6); sound.Turns != 1 || sound.TurnsClipped != 1 {
 		t.Errorf("%d of %d turns were clipped", sound.TurnsClipped, sound.Turns)
 	}
 }
@@ -63,14 +70,15 @@ func TestSoundMustComeBackWhereThereIsAPath(t *testing.T) {
 	}{
 		{crash, []uint32{1, 140}, nil},
 		{crash, []uint32{1, 160}, []string{"heard no speaker for 3.2"}},
-		{crash, nil, []string{"heard no speaker for 19s"}},
-		{split, nil, nil},
+		{crash, []uint32{1}, []string{"heard no speaker for 4s"}},
+		{crash, []uint32{1, 5}, []string{"heard no speaker for 3.885s"}},
+		{split, []uint32{1}, nil},
 	} {
 		r, l := listen(t, c.event)
 		l.EventStarted(r.strike(0))
 		hear(l, c.heard...)
-		l.Close(at(20 * time.Second))
-		r.finish(20 * time.Second)
+		l.Close(at(5 * time.Second))
+		r.finish(5 * time.Second)
 		r.expect(audit.Resume3s, c.words...)
 	}
 }

@@ -49,6 +49,9 @@ type onlookerJudge struct {
 func JudgeOnlookers(c *cast.Cast, timeline audit.Timeline, end mono.Time, onlookers []Onlooker) OnlookerFigures {
 	j := onlookerJudge{cast: c, timeline: timeline, end: end}
 	for _, onlooker := range onlookers {
+		onlooker.Frames = slices.DeleteFunc(slices.Clone(onlooker.Frames), func(frame Sighting) bool {
+			return frame.At.Sub(frame.Captured)-j.floor(frame.Sender, onlooker) >= audit.PlayAge
+		})
 		j.judgeSwitches(onlooker)
 		var frozen, calm time.Duration
 		for _, slot := range j.slots(onlooker) {
@@ -89,9 +92,13 @@ func (j *onlookerJudge) judgeSwitches(o Onlooker) {
 			j.switches.excess.Miss()
 		} else {
 			j.switches.wait.AddDuration(wait)
-			j.switches.excess.AddDuration(wait - j.cast.Floor(change.Sender, &cast.Attendee{Person: cast.Person{Region: o.Region}, View: &scenario.View{}}))
+			j.switches.excess.AddDuration(wait - j.floor(change.Sender, o))
 		}
 	}
+}
+
+func (j *onlookerJudge) floor(sender int, o Onlooker) time.Duration {
+	return j.cast.Floor(sender, &cast.Attendee{Person: cast.Person{Region: o.Region}, View: &scenario.View{}})
 }
 
 // slots returns the frames of each tile, and then those of the stage: all that are not a tile's own.
@@ -139,7 +146,7 @@ func (j *onlookerJudge) judgeResume(slot []Sighting, event audit.Event) {
 	for _, frame := range slot[after:] {
 		if p.frame(frame.At, frame.Captured) {
 			if p.froze {
-				resumes.AddDuration(p.Resumed.Sub(event.Start))
+				resumes.AddDuration(p.resumed.Sub(event.Start))
 			}
 			return
 		}

@@ -36,16 +36,22 @@ func offer(offset time.Duration, stream Want, seq uint16, origin uint32) *Offer 
 	}
 }
 
+func repair(origin uint32) *Offer {
+	o := offer(0, stage, 1, origin)
+	o.Repair, o.SSRC = true, 77
+	return o
+}
+
 func TestFirstTransmissionsAreInOrder(t *testing.T) {
 	for name, test := range map[string]struct {
 		plant func(*LastMile)
 		words []string
 	}{
 		"the next, past a wrap": {func(m *LastMile) { m.Offered(offer(0, stage, 0, 1001)) }, nil},
-		"a resend asked for":    {func(m *LastMile) { m.NACKed(0, 65534); m.Offered(offer(0, stage, 65534, 999)) }, nil},
-		"a repair asked for":    {func(m *LastMile) { m.NACKed(0, 65534); m.Resent(at(0), 0, 65534) }, nil},
+		"a resend asked for":    {func(m *LastMile) { m.NACKed(at(0), 0, 65534); m.Offered(offer(0, stage, 65534, 999)) }, nil},
+		"a repair asked for":    {func(m *LastMile) { m.NACKed(at(0), 0, 65534); m.Offered(repair(999)) }, nil},
 		"a resend unasked":      {func(m *LastMile) { m.Offered(offer(0, stage, 65535, 1000)) }, []string{"without having asked"}},
-		"a repair unasked":      {func(m *LastMile) { m.NACKed(0, 7); m.Resent(at(0), 0, 65534) }, []string{"without having asked"}},
+		"a repair unasked":      {func(m *LastMile) { m.Offered(repair(999)) }, []string{"without having asked"}},
 		"old, renumbered":       {func(m *LastMile) { m.Offered(offer(0, stage, 0, 1000)) }, []string{"sender-0 (east) high", "as new"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -102,7 +108,7 @@ func TestBaseLastOnALastMile(t *testing.T) {
 	}{
 		"all is sent":                 {},
 		"three overflow":              {overflows: 3},
-		"four overflow":               {overflows: 4, words: []string{"3.000s attendee-0 on west-1", "4 of 20 base packets"}},
+		"four overflow":               {overflows: 4, words: []string{"2.200s attendee-0 on west-1", "4 of 20 base packets"}},
 		"overflow with base alone":    {overflows: 10, noHigher: true},
 		"withheld":                    {withheld: true, words: []string{"nothing of sender-1"}},
 		"withheld with base alone":    {withheld: true, noHigher: true},
@@ -111,10 +117,10 @@ func TestBaseLastOnALastMile(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, nil)
 			m, neighbour := NewLastMile(r.watch(stage, tile), west1), r.watch(Want{-1, 0}, tile)
-			for i := range 100 {
+			for i := range 140 {
 				now := time.Duration(i) * frameTime
 				troubled := now >= trouble && now < trouble+time.Second
-				if !troubled || !test.noHigher {
+				if !test.noHigher || now < trouble-time.Second || now > trouble+2*time.Second {
 					m.Offered(offer(now, stage, uint16(i), uint32(i)))
 				}
 				base := offer(now, tile, uint16(i), uint32(i))
@@ -128,7 +134,7 @@ func TestBaseLastOnALastMile(t *testing.T) {
 					handUp(neighbour, now, r.frame(tile, now, true)...)
 				}
 			}
-			r.finish(5 * time.Second)
+			r.finish(7 * time.Second)
 			r.expect(audit.BaseLast, test.words...)
 		})
 	}

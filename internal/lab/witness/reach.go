@@ -19,12 +19,16 @@ const trunkRoom = 1.25 * 1.2
 // network is what the scenario and its events leave of the cluster at one instant.
 type network struct {
 	cast   *cast.Cast
-	down   []bool // by relay: crashed, paused or drained
+	down   []bool // by relay: crashed, paused, drained, or stopped for most of a stutter
 	cutOff []bool // by relay: isolated
 	splits [][]int
 	trunks []netem.Shape
-	part   []int // by relay: the lowest relay that it is connected to
-	size   []int // by part
+
+	// These are known once connect has been called.
+	part   []int  // by relay: the lowest relay that it is connected to
+	size   []int  // by part
+	open   []bool // by trunk: some relays can use it
+	served map[[2]int]bool
 }
 
 func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
@@ -42,17 +46,20 @@ func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
 		case scenario.Partition:
 			n.split(event.Sides)
 		case scenario.Isolate:
-			n.cutOff[n.number(event.Relay)] = true
-		default:
-			n.down[n.number(event.Relay)] = true
+			n.cutOff[relayNumber(c, event.Relay)] = true
+		case scenario.Crash, scenario.Pause, scenario.Drain:
+			n.down[relayNumber(c, event.Relay)] = true
+		case scenario.Stutter:
+			victim := relayNumber(c, event.Relay)
+			n.down[victim] = n.down[victim] || stated.Stop > stated.Run
+		case scenario.Throttle:
 		}
 	}
-	n.connect()
 	return n
 }
 
-func (n *network) number(relay string) int {
-	return slices.IndexFunc(n.cast.Relays, func(r scenario.Relay) bool { return r.Name == relay })
+func relayNumber(c *cast.Cast, relay string) int {
+	return slices.IndexFunc(c.Relays, func(r scenario.Relay) bool { return r.Name == relay })
 }
 
 // split notes each relay's side of a partition, from 1. A link needs both ways, so one way is as bad.
@@ -60,31 +67,51 @@ func (n *network) split(sides [][]string) {
 	sideOf := make([]int, len(n.cast.Relays))
 	for side, relays := range sides {
 		for _, relay := range relays {
-			sideOf[n.number(relay)] = side + 1
+			sideOf[relayNumber(n.cast, relay)] = side + 1
 		}
 	}
 	n.splits = append(n.splits, sideOf)
 }
 
 func (n *network) linked(a, b int) bool {
-	if n.down[a] || n.down[b] || n.cutOff[a] || n.cutOff[b] {
-		return false
+	return !n.down[a] && !n.down[b] && n.delay(a, b) < scenario.NoPath
+}
+
+// nearest is the least delay from a relay to another, whether that runs or not.
+func (n *network) nearest(relay int) time.Duration {
+	least := scenario.NoPath
+	for step := 1; step < len(n.down) && least > 0; step++ {
+		least = min(least, n.delay(relay, (relay+step)%len(n.down)))
 	}
-	for _, side := range n.splits {
-		if side[a] != 0 && side[b] != 0 && side[a] != side[b] {
-			return false
-		}
+	return least
+}
+
+// delay is that of the direct way between two relays, or NoPath.
+func (n *network) delay(a, b int) time.Duration {
+	if n.cutOff[a] || n.cutOff[b] || n.divided(a, b) {
+		return scenario.NoPath
 	}
 	from, to := n.cast.Relays[a].Region, n.cast.Relays[b].Region
 	if from == to {
-		return true
+		return n.cast.Scenario.LAN.Delay
 	}
 	trunk := n.cast.Scenario.TrunkBetween(from, to)
-	return trunk >= 0 && n.trunks[trunk].Loss < 1
+	if trunk < 0 || n.trunks[trunk].Loss >= 1 {
+		return scenario.NoPath
+	}
+	return n.trunks[trunk].Delay
 }
 
 func (n *network) connect() {
 	n.part, n.size = slices.Repeat([]int{-1}, len(n.down)), make([]int, len(n.down))
+	n.open, n.served = make([]bool, len(n.trunks)), map[[2]int]bool{}
+	for a, near := range n.cast.Relays {
+		for b, far := range n.cast.Relays[:a] {
+			if near.Region != far.Region && n.linked(a, b) {
+				n.open[n.cast.Scenario.TrunkBetween(near.Region, far.Region)] = true
+			}
+		}
+	}
 	for first := range n.part {
 		if n.part[first] >= 0 {
 			continue
@@ -101,11 +128,15 @@ func (n *network) connect() {
 	}
 }
 
-// anyUp reports whether a client has some relay in reach.
-func (n *network) anyUp() bool { return slices.Contains(n.down, false) }
+// whole reports whether all relays are connected.
+func (n *network) whole() bool { return n.size[0] == len(n.size) }
 
-// whole reports whether at most one relay is out, and all the others are connected.
-func (n *network) whole() bool { return slices.Max(n.size) >= len(n.size)-1 }
+// near reports whether two relays are connected, and on the same side of every partition.
+func (n *network) near(a, b int) bool { return n.part[a] == n.part[b] && !n.divided(a, b) }
+
+func (n *network) divided(a, b int) bool {
+	return slices.ContainsFunc(n.splits, func(side []int) bool { return side[a] != 0 && side[b] != 0 && side[a] != side[b] })
+}
 
 // homes returns the relays on which a client that was on one relay can be expected to end up. It
 // stays, unless its relay is out or its region has a larger part; then it may be on any of the
@@ -116,7 +147,7 @@ func (n *network) homes(was, moved int) []int {
 		if relay == Nowhere {
 			continue
 		}
-		best := n.largest(func(r int) bool { return n.cast.Relays[r].Region == n.cast.Relays[relay].Region && !n.cutOff[r] })
+		best := n.bestBeside(relay)
 		if slices.Contains(best, relay) {
 			return []int{relay}
 		} else if len(best) > 0 {
@@ -124,6 +155,11 @@ func (n *network) homes(was, moved int) []int {
 		}
 	}
 	return n.largest(func(int) bool { return true })
+}
+
+// bestBeside returns the best-connected relays of one's region.
+func (n *network) bestBeside(relay int) []int {
+	return n.largest(func(r int) bool { return n.cast.Relays[r].Region == n.cast.Relays[relay].Region && !n.cutOff[r] })
 }
 
 func (n *network) largest(among func(relay int) bool) []int {
@@ -141,16 +177,31 @@ func (n *network) largest(among func(relay int) bool) []int {
 	return best
 }
 
-// serves reports whether a path with capacity for base layers is left between all of these relays.
+// serves reports whether a path is left between all of these relays that has capacity for base layers, and
+// brings them in time to play.
 func (n *network) serves(senders, attendees []int) bool {
 	if !n.joins(senders, attendees) {
 		return false
 	}
-	path := n.route(n.cast.Relays[senders[0]].Region, n.cast.Relays[attendees[0]].Region)
-	return !slices.ContainsFunc(path, func(h hop) bool {
-		capacity := n.trunks[h.trunk].Capacity
-		return capacity != 0 && capacity < n.baseLoad(h).Times(trunkRoom)
-	})
+	ends := [2]int{n.cast.Relays[senders[0]].Region, n.cast.Relays[attendees[0]].Region}
+	served, known := n.served[ends]
+	if !known {
+		served = n.carries(ends[0], ends[1])
+		n.served[ends] = served
+	}
+	return served
+}
+
+func (n *network) carries(from, to int) bool {
+	var delay time.Duration
+	for _, h := range n.route(from, to) {
+		shape := n.trunks[h.trunk]
+		if shape.Capacity != 0 && shape.Capacity < n.baseLoad(h).Times(trunkRoom) {
+			return false
+		}
+		delay += shape.Delay
+	}
+	return delay-n.cast.Delays[from][to] < audit.PlayAge
 }
 
 // joins reports whether there is a path, however thin.
@@ -177,7 +228,7 @@ func (n *network) route(from, to int) []hop {
 		for index, trunk := range n.cast.Scenario.Trunks {
 			for end, near := range trunk.Between {
 				far, shape := trunk.Between[1-end], n.trunks[index]
-				if through := delay[near] + shape.Delay + 1; shape.Loss < 1 && through < delay[far] {
+				if through := delay[near] + shape.Delay + 1; n.open[index] && through < delay[far] {
 					delay[far], via[far] = through, hop{index, near}
 				}
 			}

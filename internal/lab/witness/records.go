@@ -5,11 +5,12 @@
 package witness
 
 import (
-	"slices"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -28,9 +29,17 @@ type Records struct {
 	Samples []SwitchSample
 	Freezes BySecond
 
-	LateSlots    []LateSlot
+	Events  []Exposure // by the event's index
+	Seated  [2][]int64 // attendees by relay, when the run starts and when it ends
+	Hangups []Hangup
+	// With what the links showed, Higher has the higher layers sent to attendees.
+	linkaudit.Evidence
+
+	Standstills  []Standstill
 	LostSessions []LostSession
+	HastyAcks    []HastyAck
 	Starved      []Starved
+	Strays       []Stray
 }
 
 // Counts are totals over clients.
@@ -41,6 +50,7 @@ type Counts struct {
 	AllBytes           int64 // media handed up at any time
 	OfferedBytes       int64 // datagrams and signalling sent to attendees at any time
 	UnaskedPackets     int64 // handed up to attendees in explicit mode that had not asked for them
+	StrayPackets       int64 // that reached an attendee's port and were not of its connection
 }
 
 // Group holds the samples of one view group.
@@ -52,6 +62,10 @@ type Group struct {
 	Surviving, Displaced, Recovery   audit.Distribution
 	// Subscribed is calm time past each subscription's first second. AsAsked and Playing are parts of it.
 	Subscribed, AsAsked, Playing float64 // seconds
+	// AllSubscribed and AllAsAsked are the same over the scenario's duration, calm or not.
+	AllSubscribed, AllAsAsked float64
+	Whole                     Exposure
+	Founders                  int64 // that were let in
 }
 
 // Delays has each frame in one of two parts. Rest is keyframes and each subscription's first second.
@@ -75,7 +89,7 @@ type GateFigures struct {
 // Track is when some attendee of one relay was playing one sender.
 type Track struct {
 	Relay, Sender int
-	Played        [protocol.LayerCount]Spans // when some attendee played that layer or a lower one
+	Played        [protocol.LayerCount]audit.Spans // when some attendee played that layer or a lower one
 }
 
 // Home says that a sender was on a relay from an instant until its next Home.
@@ -98,22 +112,41 @@ const Never time.Duration = -1
 // SwitchSample is a switch as one attendee saw it. Its offsets count from the switch.
 type SwitchSample struct {
 	Attendee, Switch int32
+	Relays           [2]int32      // the attendee's last, at this switch and the next
 	Notice           time.Duration // the relay said who speaks
 	FirstPacket      time.Duration // of the speaker at the layer asked for
 	FirstFrame       time.Duration // decodable, at that layer, and captured after the switch
 	Wait             time.Duration // the same, with no freeze after it; Never for a miss
 	AnyWait          time.Duration // Wait at whatever layer came first
+	AnyFrame         time.Duration // FirstFrame at any layer
 	Lowered          protocol.Reason
+	Partial          bool // its attendee left too soon for any but AnyFrame to count
 }
 
-// LateSlot is a slot that did not play within 3 s of an event.
-type LateSlot struct {
-	Attendee, Relay int
-	Event           int // index in Scenario.Events
-	Displaced       bool
-	History         []Shown   // from the event until it played
-	Resumed         mono.Time // zero if it never did
-	Left            mono.Time // when its attendee left, if it had not played by then
+// SlotKind says what a slot is for.
+type SlotKind string
+
+// The kinds. All of an attendee's sound counts as one slot.
+const (
+	Stage SlotKind = "stage"
+	Tile  SlotKind = "tile"
+	Sound SlotKind = "sound"
+)
+
+// Standstill is over 3 s in which a slot did not play, or played nothing captured after a fault.
+type Standstill struct {
+	audit.Span
+	Attendee int
+	Of       SlotKind
+	Resumed  bool           // or else its attendee left, or the run ended
+	History  []Shown        // at least one
+	After    []Interruption // the faults from which it took over 3 s
+}
+
+// Interruption is a fault as one attendee met it.
+type Interruption struct {
+	At        mono.Time
+	Displaced bool
 }
 
 // Shown is the state of a slot from an instant until its next one.
@@ -124,33 +157,45 @@ type Shown struct {
 	Notice protocol.Reason // that stood for the sender
 }
 
-// during returns the states that the slot had from one instant to another. There is at least one.
-func (l *LateSlot) during(from, to mono.Time) []Shown {
-	history := l.History
-	for len(history) > 1 && history[len(history)-1].From > to {
-		history = history[:len(history)-1]
-	}
-	// A slot that is empty throughout is judged by how it came to be.
-	shows := func(state Shown) bool { return state.Sender != cast.Nobody }
-	for len(history) > 1 && history[1].From < from && slices.ContainsFunc(history[1:], shows) {
-		history = history[1:]
-	}
-	return history
+// Exchange is a request and its answer, from the earliest that it can have reached a relay to the
+// latest that the answer can have left.
+type Exchange struct {
+	audit.Span
+	Client  string
+	Relay   int
+	Request protocol.Type
 }
 
-// LostSession is a live session that a relay said it did not know.
+// LostSession is a live session that a relay could not find.
 type LostSession struct {
-	Client string
-	Relay  int
-	At     mono.Time
+	Exchange
 	Reason protocol.Reason
+	Began  mono.Time // when it was first acknowledged
+	Homes  []int     // the relays that it has joined
+}
+
+// HastyAck is a change that seemed to be acknowledged before it was saved.
+type HastyAck = Exchange
+
+// Stray is the first packet on a connection of an SSRC that its answer did not name.
+type Stray struct {
+	Attendee, Relay int
+	SSRC            uint32
+	At              mono.Time
+}
+
+// Hangup is the end of an attendee's connection.
+type Hangup struct {
+	At    mono.Time
+	SSRCs []uint32
 }
 
 // Starved is a second in which a last mile was offered higher layers, and nothing of a wanted source.
 type Starved struct {
 	Attendee, Relay, Sender int
+	Source                  media.SourceKey
 	From                    mono.Time
-	// For the example: the layer asked for, the one last played, and when. HadAt is zero for never.
+	// The layer asked for, the one last offered, and when. HadAt is zero for never.
 	Asked, Had     protocol.Layer
 	AskedAt, HadAt mono.Time
 	Notice         protocol.Reason
@@ -158,7 +203,11 @@ type Starved struct {
 
 // NewRecords returns empty records for a cast.
 func NewRecords(c *cast.Cast) *Records {
-	return &Records{Promises: audit.NewPromises(), Groups: make([]Group, len(c.Groups))}
+	relays := len(c.Relays)
+	return &Records{
+		Promises: audit.NewPromises(), Groups: make([]Group, len(c.Groups)),
+		Seated: [2][]int64{make([]int64, relays), make([]int64, relays)}, Evidence: linkaudit.Evidence{Higher: make([]audit.Spans, relays)},
+	}
 }
 
 // Merge adds other, which is of the same cast, to r.
@@ -175,9 +224,30 @@ func (r *Records) Merge(other *Records) {
 	r.Homes = append(r.Homes, other.Homes...)
 	r.Turns = append(r.Turns, other.Turns...)
 	r.Samples = append(r.Samples, other.Samples...)
-	r.LateSlots = append(r.LateSlots, other.LateSlots...)
+	for index, exposure := range other.Events {
+		r.event(index).add(exposure, 1)
+	}
+	for when, seated := range other.Seated {
+		for relay, attendees := range seated {
+			r.Seated[when][relay] += attendees
+		}
+	}
+	r.Learn(other.Evidence)
+	r.Hangups = append(r.Hangups, other.Hangups...)
+	r.Standstills = append(r.Standstills, other.Standstills...)
+	r.HastyAcks = append(r.HastyAcks, other.HastyAcks...)
+	r.Strays = append(r.Strays, other.Strays...)
 	r.LostSessions = append(r.LostSessions, other.LostSessions...)
 	r.Starved = append(r.Starved, other.Starved...)
+}
+
+// Learn adds what the links showed.
+func (r *Records) Learn(evidence linkaudit.Evidence) {
+	r.Decodable = append(r.Decodable, evidence.Decodable...)
+	r.Keyframes = append(r.Keyframes, evidence.Keyframes...)
+	for relay, spans := range evidence.Higher {
+		r.Higher[relay] = append(r.Higher[relay], spans...).Union()
+	}
 }
 
 func (c *Counts) merge(other Counts) {
@@ -189,6 +259,7 @@ func (c *Counts) merge(other Counts) {
 	c.AllBytes += other.AllBytes
 	c.OfferedBytes += other.OfferedBytes
 	c.UnaskedPackets += other.UnaskedPackets
+	c.StrayPackets += other.StrayPackets
 }
 
 func (g *Group) distributions() []*audit.Distribution {
@@ -207,6 +278,10 @@ func (g *Group) merge(other *Group) {
 	g.Subscribed += other.Subscribed
 	g.AsAsked += other.AsAsked
 	g.Playing += other.Playing
+	g.AllSubscribed += other.AllSubscribed
+	g.AllAsAsked += other.AllAsAsked
+	g.Founders += other.Founders
+	g.Whole.add(other.Whole, 1)
 }
 
 func (g *GateFigures) merge(other GateFigures) {

@@ -1,157 +1,250 @@
 package witness
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
-// drainWatch is how long a slot is watched after a drain even if it plays: the relay serves on for
-// a while, so the freeze may come later.
-const drainWatch = 2 * time.Second
+// deepThrottle is the share of its CPU below which a relay may stop a stage or sound.
+const deepThrottle = 0.5
 
-// strikeTime is how long after its stated instant a fault has surely struck. A frame captured
-// sooner may have slipped through ahead of it, and proves nothing.
-const strikeTime = 20 * time.Millisecond
-
-// probe waits for one slot to play after one event.
-type probe struct {
-	LateSlot
-	slot      int
-	start     mono.Time
-	settles   mono.Time // frames before this do not end the probe
-	lastFrame mono.Time
-	froze     bool
-	longest   time.Duration // between two frames
+// window is 3 s of a standstill.
+type window struct {
+	audit.Span
+	attendee *cast.Attendee
+	of       SlotKind
+	states   []Shown // at least one
+	relays   [2]int  // the attendee's, at its start and its end
 }
 
-func newProbe(event audit.Event) probe {
-	p := probe{start: event.Start, lastFrame: event.Start}
-	if event.Kind == scenario.Drain {
-		p.settles = event.Start.Add(drainWatch)
+// standstill breaks resume_3s unless every 3 s of it have a cause that the lab can see.
+func (j *judge) standstill(still *Standstill) {
+	attendee := &j.cast.Attendees[still.Attendee]
+	for _, fault := range still.After {
+		j.measureResume(still, fault)
 	}
-	return p
-}
-
-// frame is told of one of the slot's, and reports whether the wait is over.
-func (p *probe) frame(at, captured mono.Time) bool {
-	if at.Sub(p.lastFrame) > freeze {
-		p.froze, p.Resumed = true, 0
-	}
-	p.longest, p.lastFrame = max(p.longest, at.Sub(p.lastFrame)), at
-	if p.Resumed == 0 && captured > p.start.Add(strikeTime) {
-		p.Resumed = at
-	}
-	return p.Resumed != 0 && at >= p.settles
-}
-
-// interrupts reports whether an event is a crash, pause, cut or drain.
-func interrupts(event *scenario.Event) bool {
-	return event.Kind != scenario.SetTrunk || event.Set.Loss != nil && *event.Set.Loss >= 1
-}
-
-// EventStarted makes every slot due to play again, if the event is one that may interrupt it.
-func (v *Viewer) EventStarted(event audit.Event) {
-	if !interrupts(event.Stated(v.book.cast.Scenario)) {
-		return
-	}
-	for slot, want := range v.wants {
-		if want.Sender == cast.Nobody {
-			continue
+	for _, start := range j.turningPoints(still) {
+		if w := j.window(still, start); w.To < still.To && !j.excused(w) {
+			j.violate(audit.Resume3s, start, attendee.Name, w.relays[0], "%s", j.explain(still, w))
+			return
 		}
-		p := newProbe(event)
-		p.slot, p.LateSlot = slot, LateSlot{
-			Attendee: v.attendee.Number, Relay: v.relay, Event: event.Index,
-			Displaced: v.relay == Nowhere || v.book.cast.Relays[v.relay].Name == event.Relay,
-		}
-		if s := v.source(want.Sender); s.playing(event.Start) {
-			p.lastFrame = s.lastFrame
-		}
-		v.probes = append(v.probes, p)
 	}
-	v.reviseProbes(event.Start)
 }
 
-// reviseProbes notes what each waiting slot shows, and what the attendee has been told of it.
-func (v *Viewer) reviseProbes(now mono.Time) {
-	for i := range v.probes {
-		p := &v.probes[i]
-		var last Shown
-		state := Shown{Sender: v.wants[p.slot].Sender, Relay: v.relay}
-		if len(p.History) > 0 {
-			last = p.History[len(p.History)-1]
-			if state.From = last.From; state.Relay == Nowhere {
-				state.Relay = last.Relay
+// measureResume adds a resume that took over 3 s to the figures, unless it had a cause.
+func (j *judge) measureResume(still *Standstill, fault Interruption) {
+	resumes := j.records.Groups[j.cast.Attendees[still.Attendee].Group].resumes(fault.Displaced)
+	if still.Of == Sound {
+		resumes = &j.records.Sound.Resume
+	}
+	start := j.inReach(fault.At)
+	late := still.To.Sub(start) > deadline
+	switch {
+	case start >= still.To, late && j.excused(j.window(still, start)):
+	case still.Resumed:
+		resumes.AddDuration(still.To.Sub(start))
+	case late:
+		resumes.Miss()
+	}
+}
+
+// turningPoints returns the start of a standstill, and each later instant at which a cause may have ended.
+func (j *judge) turningPoints(still *Standstill) []mono.Time {
+	meeting := &j.cast.Meetings[j.cast.Attendees[still.Attendee].Meeting]
+	points := j.changes(still.From, still.To)
+	add := func(at mono.Time) {
+		if still.From < at && at < still.To {
+			points = append(points, at)
+		}
+	}
+	for _, shown := range still.History {
+		add(shown.From)
+	}
+	for _, change := range meeting.Switches {
+		add(j.instant(change.At))
+	}
+	for _, homes := range j.homes[meeting.FirstSender:][:meeting.SenderCount] {
+		for _, home := range homes {
+			add(home.From)
+		}
+	}
+	for _, spent := range slices.Concat(j.spent...) {
+		add(spent.To + 1)
+	}
+	slices.Sort(points)
+	return slices.Compact(points)
+}
+
+func (j *judge) window(still *Standstill, start mono.Time) window {
+	w := window{Span: audit.Span{From: start, To: start.Add(deadline)}, attendee: &j.cast.Attendees[still.Attendee], of: still.Of, states: still.History}
+	for len(w.states) > 1 && w.states[len(w.states)-1].From > w.To {
+		w.states = w.states[:len(w.states)-1]
+	}
+	for len(w.states) > 1 && w.states[1].From <= w.From {
+		w.states = w.states[1:]
+	}
+	w.relays = [2]int{w.states[0].Relay, w.states[len(w.states)-1].Relay}
+	return w
+}
+
+func (j *judge) excused(w window) bool {
+	if j.outOfReach.Touches(w.From+1, w.To) {
+		return true
+	}
+	return slices.ContainsFunc(w.states, func(shown Shown) bool {
+		switch {
+		case w.of == Sound:
+			return slices.ContainsFunc(j.speakers(w), func(sender int) bool {
+				return j.absent(sender, w) || j.cutOff(sender, w, (*network).joins) || shown.Notice != "" && j.throttled(sender, w)
+			})
+		case shown.Sender == cast.Nobody:
+			return j.seatUnfilled(w)
+		case shown.Notice == protocol.LastMileCongested && !j.cast.Groups[w.attendee.Group].CarriesBase:
+			return true
+		}
+		return shown.Notice != "" && (j.unavailable(shown.Sender, w) || j.throttled(shown.Sender, w))
+	})
+}
+
+// absent reports whether a sender had yet to connect, was not let in, or ended.
+func (j *judge) absent(sender int, w window) bool {
+	return j.homeOf(sender, w.From) == Nowhere || j.homeOf(sender, w.To) == Nowhere || j.ending(sender) <= w.To
+}
+
+// unavailable reports whether a sender's picture had no way to the attendee at some instant.
+func (j *judge) unavailable(sender int, w window) bool {
+	meeting := &j.cast.Meetings[w.attendee.Meeting]
+	var sent units.Rate
+	for _, rate := range meeting.Media.Layers {
+		sent += rate
+	}
+	uplink := meeting.SenderAccess.Capacity
+	return uplink != 0 && uplink < sent || j.absent(sender, w) || j.cutOff(sender, w, (*network).serves)
+}
+
+// cutOff reports whether the network failed a test at some instant, between the relays on which a sender
+// and the attendee can be expected. A client whose region has had no relay is not expected back there.
+func (j *judge) cutOff(sender int, w window, passes func(n *network, senders, attendees []int) bool) bool {
+	ends := [2][2]int{{j.homeOf(sender, w.From), j.homeOf(sender, w.To)}, w.relays}
+	for _, at := range j.changes(w.From, w.To) {
+		n := j.network(at)
+		if !passes(n, n.homes(ends[0][0], ends[0][1]), n.homes(ends[1][0], ends[1][1])) {
+			return true
+		}
+		for i, relays := range ends {
+			if relays[0] != Nowhere && len(n.bestBeside(relays[0])) == 0 {
+				ends[i][0] = relays[1]
 			}
 		}
-		if state.Sender != cast.Nobody {
-			state.Notice = v.source(state.Sender).notice
-		}
-		if len(p.History) == 0 || state != last {
-			state.From = now
-			p.History = append(p.History, state)
-		}
 	}
+	return false
 }
 
-// resolveProbes is told of a decodable frame.
-func (v *Viewer) resolveProbes(s *source, at, captured mono.Time) {
-	for i := len(v.probes) - 1; i >= 0; i-- {
-		p := &v.probes[i]
-		if v.wants[p.slot].Sender == s.sender && p.frame(at, captured) {
-			v.recordProbe(p)
-			v.probes = slices.Delete(v.probes, i, i+1)
-		}
+// seatUnfilled reports whether the attendee could have had fewer senders than the meeting has seats.
+// A slot empties only when the attendee is told that its source has gone.
+func (j *judge) seatUnfilled(w window) bool {
+	meeting := &j.cast.Meetings[w.attendee.Meeting]
+	filled := make([]bool, meeting.Seats)
+	for _, sender := range j.cast.Senders[meeting.FirstSender:][:meeting.SenderCount] {
+		filled[sender.Seat] = filled[sender.Seat] || !j.absent(sender.Number, w) && !j.cutOff(sender.Number, w, (*network).joins)
 	}
+	return slices.Contains(filled, false)
 }
 
-func (v *Viewer) recordProbe(p *probe) {
-	v.book.check(audit.Resume3s)
-	if p.settles != 0 {
-		v.group.noteDrain(p)
+// speakers returns those who had the floor.
+func (j *judge) speakers(w window) []int {
+	meeting := &j.cast.Meetings[w.attendee.Meeting]
+	speakers := []int{meeting.Opening}
+	for _, next := range meeting.Switches {
+		if at := j.instant(next.At); at <= w.From {
+			speakers[0] = next.Sender
+		} else if at <= w.To {
+			speakers = append(speakers, next.Sender)
+		}
 	}
-	took := p.Resumed.Sub(p.start)
+	return speakers
+}
+
+// throttled reports whether the attendee's relay, or the sender's, had the throttle's excuse for a slot.
+func (j *judge) throttled(sender int, w window) bool {
+	for _, relay := range []int{w.relays[0], w.relays[1], j.homeOf(sender, w.From)} {
+		if relay == Nowhere || !j.spent[relay].Touches(w.From, w.To) {
+			continue
+		}
+		deep := slices.ContainsFunc(j.timeline.Events, func(e audit.Event) bool {
+			return e.Kind == scenario.Throttle && e.Stated(j.cast.Scenario).Share < deepThrottle &&
+				slices.Contains(slices.Concat(e.Sides...), j.cast.Relays[relay].Name) && e.Start <= w.To && (e.End == 0 || e.End > w.From)
+		})
+		if deep || w.of == Tile {
+			return true
+		}
+	}
+	return false
+}
+
+// spentTimes returns, by relay, when it was stopped for having used its whole quota and had sent no
+// higher layer for a second.
+func (j *judge) spentTimes() []audit.Spans {
+	spent := make([]audit.Spans, len(j.cast.Relays))
+	for _, stop := range j.timeline.Stops {
+		if !j.records.Higher[stop.Relay].Touches(stop.To.Add(-time.Second), stop.To) {
+			spent[stop.Relay].Add(audit.Span{From: stop.From.Add(-freeze), To: stop.To})
+		}
+	}
+	for relay := range spent {
+		spent[relay] = spent[relay].Union()
+	}
+	return spent
+}
+
+func (j *judge) explain(still *Standstill, w window) string {
+	var text strings.Builder
+	if event := j.lastChange(w.From.Add(freeze)); event != "" {
+		fmt.Fprintf(&text, "after %s ", event)
+	}
+	took := still.To.Sub(w.From).Round(time.Millisecond)
 	switch {
-	case p.Resumed == 0 || took > deadline:
-		v.book.records.LateSlots = append(v.book.records.LateSlots, p.LateSlot)
-	case p.froze:
-		v.group.resumes(p.Displaced).AddDuration(took)
+	case still.Of == Sound:
+		fmt.Fprintf(&text, "it heard no speaker for %v", took)
+		return text.String()
+	case still.Resumed:
+		fmt.Fprintf(&text, "a %s played again only after %v", still.Of, took)
+	default:
+		fmt.Fprintf(&text, "a %s never played again, in %v", still.Of, took)
 	}
-}
-
-// closeProbes gives up on the slots that have had their time, and on a squeeze recovery.
-func (v *Viewer) closeProbes(at mono.Time) {
-	for i := range v.probes {
-		if p := &v.probes[i]; at.Sub(p.start) > deadline {
-			p.Resumed, p.Left = 0, at
-			v.recordProbe(p)
+	var shown []string
+	for _, state := range w.states {
+		if state.Sender == cast.Nobody {
+			shown = append(shown, "nobody")
+		} else {
+			shown = append(shown, fmt.Sprintf("%s with %s", j.describe(state.Sender), cmp.Or(string(state.Notice), "no notice")))
 		}
 	}
-	v.probes = nil
-	if v.squeezed != 0 && at.Sub(v.squeezed) > audit.TrunkSettling {
-		v.group.Recovery.Miss()
-	}
+	fmt.Fprintf(&text, "; it showed %s", strings.Join(slices.Compact(shown), ", then "))
+	return text.String()
 }
 
-func (g *Group) resumes(displaced bool) *audit.Distribution {
-	if displaced {
-		return &g.Displaced
+// lastChange names the last start or end of an event up to an instant.
+func (j *judge) lastChange(until mono.Time) (name string) {
+	var latest mono.Time
+	for _, event := range j.timeline.Events {
+		what := strings.TrimSpace(fmt.Sprint(event.Kind, " ", event.Relay))
+		if latest <= event.Start && event.Start <= until {
+			latest, name = event.Start, what
+		}
+		if event.End != 0 && latest <= event.End && event.End <= until {
+			latest, name = event.End, "the end of "+what
+		}
 	}
-	return &g.Surviving
-}
-
-func (g *Group) noteDrain(p *probe) {
-	gaps := &g.DrainStayed
-	if p.Displaced {
-		gaps = &g.DrainMoved
-	}
-	if p.Resumed == 0 {
-		gaps.Miss()
-	} else {
-		gaps.AddDuration(p.longest)
-	}
+	return name
 }

@@ -46,7 +46,7 @@ func TestResume(t *testing.T) {
 		"a partition with a notice":   {events(split([]string{"east-1", "east-2"}, []string{"west-1", "west-2"})), never, protocol.SourceUnreachable, nil},
 		"no capacity, with a notice":  {events(crash("east-1", 0), squeeze), never, protocol.TrunkCongested, nil},
 		"from when a relay is back":   {all, back + 2950*ms, "", nil},
-		"late after a relay was back": {all, back + 3050*ms, "", late},
+		"late after a relay was back": {all, back + 3050*ms, "", []string{"7.000s attendee-0 on west-1", "sender-0 (east)"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, test.edit)
@@ -71,6 +71,7 @@ func TestResumeIsExcusedByTheEndOfItsSource(t *testing.T) {
 	r := newRig(t, events(crash("east-1", 0)))
 	r.cast.Senders[0].Leaves = fault + time.Second
 	v := r.watch(stage)
+	r.play(v, 0, fault, stage)
 	r.strike(0)
 	v.Listed(at(fault+1100*ms), 0, idOf(0), false)
 	r.finish(10 * time.Second)

@@ -24,6 +24,9 @@ type Session struct {
 	joined  bool                     // a join has been acknowledged
 	leaving bool                     // a leave has been sent, and so may have been saved
 	left    bool                     // a leave has been acknowledged
+	stated  uint64                   // the highest version sent
+	began   mono.Time                // when its first join was acknowledged
+	homes   []int                    // the relays that it has asked to join
 }
 
 // Call is one signalling connection.
@@ -40,6 +43,7 @@ type request struct {
 	version uint64 // of the view that it carried
 	acked   uint64 // the session's, when it was sent
 	resumes bool
+	changes bool // no relay can have saved before what it asks for
 }
 
 // NewAttendeeSession starts on an attendee's signalling.
@@ -64,11 +68,16 @@ func (s *Session) Sent(at mono.Time, call *Call, message *protocol.Message) {
 	}
 	r := request{call: call, id: message.ID, kind: message.Type, at: at, acked: s.acked, resumes: message.Resume != ""}
 	if message.Type == protocol.Join && !r.resumes {
-		s.acked, s.joined, s.leaving = 0, false, false // a new session owes nothing
+		s.acked, s.joined, s.leaving, s.homes = 0, false, false, nil // a new session owes nothing
+		r.changes = true
+	}
+	if message.Type == protocol.Join && !slices.Contains(s.homes, call.Relay) {
+		s.homes = append(s.homes, call.Relay)
 	}
 	s.leaving = s.leaving || message.Type == protocol.Leave
 	if view := message.View; view != nil {
-		r.version = view.Version
+		r.version, r.changes = view.Version, r.changes || view.Version > s.stated
+		s.stated = max(s.stated, view.Version)
 		s.views[view.Version] = cloneView(view)
 	}
 	s.pending = append(s.pending, r)
@@ -103,7 +112,12 @@ func (s *Session) acknowledged(at mono.Time, r request, held *protocol.View) {
 	if r.resumes && s.joined || r.kind == protocol.Recall {
 		s.checkHeld(at, r, held)
 	}
-	s.joined = s.joined || r.kind == protocol.Join
+	if r.kind == protocol.Join && !s.joined {
+		s.joined, s.began = true, at
+	}
+	if r.changes {
+		s.checkSaved(at, r)
+	}
 	s.left = s.left || r.kind == protocol.Leave
 	s.acked = max(s.acked, r.version)
 	if r.kind == protocol.SetView && s.group != nil && s.book.calm(r.at, at) {
@@ -113,6 +127,18 @@ func (s *Session) acknowledged(at mono.Time, r request, held *protocol.View) {
 	if len(s.pending) == 0 {
 		maps.DeleteFunc(s.views, func(version uint64, _ protocol.View) bool { return version < s.acked })
 	}
+}
+
+func (s *Session) checkSaved(at mono.Time, r request) {
+	s.book.check(audit.AcksSurvive)
+	if ack := s.exchange(at, r); s.book.hasty(ack) {
+		s.book.records.HastyAcks = append(s.book.records.HastyAcks, ack)
+	}
+}
+
+func (s *Session) exchange(answered mono.Time, r request) Exchange {
+	way := r.call.RoundTrip / 2
+	return Exchange{audit.Span{From: r.at.Add(way), To: max(r.at.Add(way), answered.Add(-way))}, s.person.Name, r.call.Relay, r.kind}
 }
 
 // checkHeld wants the session to hold the view last acknowledged before the request, or a later one.
@@ -132,15 +158,16 @@ func (s *Session) checkHeld(at mono.Time, r request, held *protocol.View) {
 
 func (s *Session) refused(at mono.Time, r request, reason protocol.Reason) {
 	forgotten := reason == protocol.Ended || reason == protocol.BadToken
+	unfound := reason == protocol.NoQuorum && (r.resumes || r.kind == protocol.Recall)
 	switch {
 	case reason == "":
 		s.violate(audit.ExplicitRefusal, at, r, "%s was refused with no reason", r.kind)
 	case r.resumes && s.left && forgotten:
 		s.book.check(audit.AcksSurvive)
 	case s.leaving && reason == protocol.Ended:
-	case forgotten && s.joined && !s.left:
+	case (forgotten || unfound) && s.joined && !s.left:
 		s.book.check(audit.AcksSurvive)
-		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{s.person.Name, r.call.Relay, at, reason})
+		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{s.exchange(at, r), reason, s.began, slices.Clone(s.homes)})
 	}
 }
 
@@ -168,6 +195,7 @@ func (s *Session) FirstAnswer(admitted bool) {
 		counts.Refused++
 	case s.person.Founder && s.group != nil:
 		counts.Attendees++
+		s.group.Founders++
 	case s.person.Founder:
 		counts.Senders++
 	}

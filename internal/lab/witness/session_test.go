@@ -21,9 +21,10 @@ func exchange(s *Session, offset time.Duration, call *Call, request, answer prot
 }
 
 var (
-	ack    = protocol.Message{Type: protocol.Ack}
-	resume = protocol.Message{Type: protocol.Join, Resume: "secret"}
-	ended  = protocol.Message{Type: protocol.Refused, Reason: protocol.Ended}
+	ack      = protocol.Message{Type: protocol.Ack}
+	resume   = protocol.Message{Type: protocol.Join, Resume: "secret"}
+	ended    = protocol.Message{Type: protocol.Refused, Reason: protocol.Ended}
+	noQuorum = protocol.Message{Type: protocol.Refused, Reason: protocol.NoQuorum}
 )
 
 // joined returns a session that has views 1 and 2 acknowledged, and 3 sent, when its connection dies.
@@ -44,16 +45,18 @@ func TestAcksSurvive(t *testing.T) {
 		request, answer protocol.Message
 		words           []string
 	}{
-		"the acknowledged view": {one, resume, holds(view(2)), nil},
-		"a later one":           {one, resume, holds(view(3)), nil},
-		"an older one":          {one, resume, holds(view(1)), []string{"attendee-0 on west-2", "found view 1, but view 2"}},
-		"none":                  {one, resume, ack, []string{"found view 0"}},
-		"an invented one":       {one, resume, holds(view(4)), []string{"never sent"}},
-		"an altered one":        {one, resume, holds(&protocol.View{Version: 2}), []string{"never sent"}},
-		"an older one recalled": {one, protocol.Message{Type: protocol.Recall}, holds(view(1)), []string{"recall found view 1"}},
-		"forgotten":             {one, resume, ended, []string{"refused as ended"}},
-		"refused with two out":  {append(one, crash("east-1", 0)), resume, ended, nil},
-		"wrong with two out":    {append(one, crash("east-1", 0)), resume, holds(view(1)), []string{"found view 1"}},
+		"the acknowledged view":  {one, resume, holds(view(2)), nil},
+		"a later one":            {one, resume, holds(view(3)), nil},
+		"an older one":           {one, resume, holds(view(1)), []string{"attendee-0 on west-2", "found view 1, but view 2"}},
+		"none":                   {one, resume, ack, []string{"found view 0"}},
+		"an invented one":        {one, resume, holds(view(4)), []string{"never sent"}},
+		"an altered one":         {one, resume, holds(&protocol.View{Version: 2}), []string{"never sent"}},
+		"an older one recalled":  {one, protocol.Message{Type: protocol.Recall}, holds(view(1)), []string{"recall found view 1"}},
+		"forgotten":              {one, resume, ended, []string{"refused as ended"}},
+		"refused with two out":   {append(one, crash("east-1", 0)), resume, noQuorum, nil},
+		"refused with one out":   {one, resume, noQuorum, []string{"refused as no_quorum"}},
+		"forgotten with two out": {append(one, crash("east-1", 0)), resume, ended, []string{"refused as ended"}},
+		"wrong with two out":     {append(one, crash("east-1", 0)), resume, holds(view(1)), []string{"found view 1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, events(test.events...))

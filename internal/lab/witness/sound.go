@@ -1,26 +1,30 @@
 package witness
 
 import (
-	"slices"
 	"time"
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/sys/mono"
 )
 
-// SoundRecords are what attendees heard of the speakers. All but Resume and Silences are of calm time.
+const (
+	// speechTick is the unit of time in which packets of speech are counted, by their capture.
+	speechTick = 100 * time.Millisecond
+	// speechTail is the end of an attendee's stay, in which speech may still be on its way.
+	speechTail = 2 * audit.PlayAge
+)
+
+// SoundRecords are what attendees heard of the speakers. Delay, Turns and Clipped are of calm time.
 type SoundRecords struct {
 	Delay, Resume  audit.Distribution
-	Heard, Missed  int64 // packets
-	Turns, Clipped int64 // of a speaker, for each attendee; clipped ones lost their first packet
-	Silences       []Silence
+	Turns, Clipped int64      // of a speaker, for each attendee; clipped ones lost their first packet
+	Speech         [][]Speech // by meeting, and by tick from the run's start
 }
 
-// Silence is a time from a fault on in which an attendee heard no new speech.
-type Silence struct {
-	Attendee    int
-	Relays      [2]int // the attendee's at the fault, and 3 s later
-	From, Until mono.Time
+// Speech counts what a meeting's speakers said in one tick.
+type Speech struct {
+	Spoken, Listeners int64
+	Heard             int64 // in time to play, by all listeners
 }
 
 // SoundFigures are a report's fields about sound.
@@ -32,53 +36,62 @@ type SoundFigures struct {
 	TurnsClipped int64         `json:"turns_clipped"`
 }
 
+func (r *SoundRecords) speech(meeting, tick int) *Speech {
+	for len(r.Speech) <= meeting {
+		r.Speech = append(r.Speech, nil)
+	}
+	for len(r.Speech[meeting]) <= tick {
+		r.Speech[meeting] = append(r.Speech[meeting], Speech{})
+	}
+	return &r.Speech[meeting][tick]
+}
+
+// tickOf is negative before the run's start.
+func (b *Book) tickOf(at mono.Time) int {
+	if at < b.instant(0) {
+		return -1
+	}
+	return int(at.Sub(b.instant(0)) / speechTick)
+}
+
+// Spoke records a packet of sound that the sender sent while it was the speaker.
+func (c *Camera) Spoke(at mono.Time) {
+	if tick := c.book.tickOf(at); tick >= 0 {
+		c.book.records.Sound.speech(c.sender.Meeting, tick).Spoken++
+	}
+}
+
 func (r *SoundRecords) merge(other *SoundRecords) {
 	r.Delay.Merge(&other.Delay)
 	r.Resume.Merge(&other.Resume)
-	r.Heard, r.Missed = r.Heard+other.Heard, r.Missed+other.Missed
 	r.Turns, r.Clipped = r.Turns+other.Turns, r.Clipped+other.Clipped
-	r.Silences = append(r.Silences, other.Silences...)
+	for meeting, ticks := range other.Speech {
+		for tick, theirs := range ticks {
+			ours := r.speech(meeting, tick)
+			*ours = Speech{ours.Spoken + theirs.Spoken, ours.Listeners + theirs.Listeners, ours.Heard + theirs.Heard}
+		}
+	}
 }
 
-// sound judges the long silences, and returns nil for a run with no sound in it.
-func (j *judge) sound() *SoundFigures {
+// sound returns nil for a run with no sound in it.
+func (j *judge) sound(end mono.Time) *SoundFigures {
 	r := &j.records.Sound
-	for _, s := range r.Silences {
-		start := j.inReach(s.From)
-		if start != mono.Never && s.Until.Sub(start) > deadline && j.couldHear(s, start) {
-			r.Resume.AddDuration(s.Until.Sub(start))
-			j.violate(audit.Resume3s, s.From, j.cast.Attendees[s.Attendee].Name, s.Relays[0], "after this fault it heard no speaker for %v",
-				s.Until.Sub(start).Round(time.Millisecond))
+	var due, heard int64
+	for _, ticks := range r.Speech {
+		for tick, speech := range ticks {
+			from := j.instant(time.Duration(tick) * speechTick)
+			if until := from.Add(speechTick + audit.PlayAge); until <= end && j.calm(from, until) {
+				due, heard = due+speech.Spoken*speech.Listeners, heard+speech.Heard
+			}
 		}
 	}
 	for _, meeting := range j.cast.Meetings {
 		if meeting.Audio.Voices > 0 {
 			return &SoundFigures{
-				DelayExcess: r.Delay.Summary(), Resume: r.Resume.Summary(), LostShare: share(float64(r.Missed), float64(r.Missed+r.Heard)),
+				DelayExcess: r.Delay.Summary(), Resume: r.Resume.Summary(), LostShare: share(float64(due-heard), float64(due)),
 				Turns: r.Turns, TurnsClipped: r.Clipped,
 			}
 		}
 	}
 	return nil
-}
-
-// couldHear reports whether everybody who spoke in the 3 s from start stayed, with a path to the attendee.
-// Sound goes first, so a thin trunk is no excuse.
-func (j *judge) couldHear(s Silence, start mono.Time) bool {
-	meeting, until := &j.cast.Meetings[j.cast.Attendees[s.Attendee].Meeting], start.Add(deadline)
-	speakers := []int{meeting.Opening}
-	for _, next := range meeting.Switches {
-		if at := j.instant(next.At); at <= start {
-			speakers[0] = next.Sender
-		} else if at <= until {
-			speakers = append(speakers, next.Sender)
-		}
-	}
-	return !slices.ContainsFunc(speakers, func(sender int) bool {
-		was, moved := j.records.HomeOf(sender, start), j.records.HomeOf(sender, until)
-		return j.ending(sender) <= until || slices.ContainsFunc(j.changes(start, until), func(at mono.Time) bool {
-			n := j.network(at)
-			return !n.joins(n.homes(was, moved), n.homes(s.Relays[0], s.Relays[1]))
-		})
-	})
 }

@@ -103,6 +103,7 @@ func (j *judge) switches(f *Figures, end mono.Time) []switchGroup {
 			key := [2]int{number, index}
 			detail := j.detail(change.Sender, at, until, turns[key])
 			detail.Meeting, detail.Calm = meeting.Name, j.timeline.Calm(at, until)
+			j.everySwitch(change.Sender, audit.Span{From: at, To: until}, bySwitch[key], groups)
 			counted = append(counted, j.oneSwitch(&detail, change.Sender, bySwitch[key], groups)...)
 			f.Switches = append(f.Switches, detail)
 		}
@@ -121,7 +122,7 @@ func (j *judge) detail(sender int, at, until mono.Time, turn Turn) SwitchDetail 
 		return new(audit.Millis(instant.Sub(at)))
 	}
 	detail := SwitchDetail{At: at.Sub(j.timeline.Start).Seconds(), Speaker: j.describe(sender), TookFloor: offset(turn.At)}
-	if home := j.records.HomeOf(sender, at); home != Nowhere {
+	if home := j.homeOf(sender, at); home != Nowhere {
 		detail.Home = j.cast.Relays[home].Name
 	}
 	for layer := range protocol.LayerCount {
@@ -130,11 +131,25 @@ func (j *judge) detail(sender int, at, until mono.Time, turn Turn) SwitchDetail 
 	return detail
 }
 
+// everySwitch adds a switch's samples to the figure of the whole run. One with no frame is left out if no path was left.
+func (j *judge) everySwitch(sender int, turn audit.Span, samples []*SwitchSample, groups []switchGroup) {
+	for _, sample := range samples {
+		attendee := &j.cast.Attendees[sample.Attendee]
+		w := window{Span: turn, attendee: attendee, relays: [2]int{int(sample.Relays[0]), int(sample.Relays[1])}}
+		if j.cast.Groups[attendee.Group].Roomy && (sample.AnyFrame != Never || !j.cutOff(sender, w, (*network).joins)) {
+			addWait(&groups[attendee.Group].all, sample.AnyFrame, j.cast.Floor(sender, attendee))
+		}
+	}
+}
+
 // oneSwitch adds a switch's samples to their groups, and returns those that count for switch excess.
 func (j *judge) oneSwitch(detail *SwitchDetail, sender int, samples []*SwitchSample, groups []switchGroup) []judged {
 	var counted []judged
 	regions := make([][]judged, len(j.cast.Scenario.Regions))
 	for _, sample := range samples {
+		if sample.Partial {
+			continue
+		}
 		attendee := &j.cast.Attendees[sample.Attendee]
 		group, roomy := &groups[attendee.Group], j.cast.Groups[attendee.Group].Roomy
 		s := judged{SwitchSample: sample, floor: j.cast.Floor(sender, attendee)}

@@ -28,6 +28,25 @@ type subscription struct {
 	lastPacket            mono.Time
 	asAsked               mono.Time // when it last was not lowered
 	unexplained           bool      // it has been reported
+	awaited               bool      // a slot must be told of its next frame
+
+	frame            uint32 // the number of the last that played
+	packetLayer      protocol.Layer
+	skipped, thinned mono.Time // when frames were last left out, and since when that has kept happening
+}
+
+// skip notes that whole frames of the layer that is sent were left out, before the packet at an instant.
+func (s *subscription) skip(at mono.Time) {
+	if s.lastPacket.Sub(s.skipped) >= steadyPlay {
+		s.thinned = at
+	}
+	s.skipped = at
+}
+
+// vacancy is a time in which a slot has nobody to ask for.
+type vacancy struct {
+	since  mono.Time // zero while it has somebody
+	frozen mono.Time // from when it counts as frozen
 }
 
 func (v *Viewer) subscribe(s *source, layer protocol.Layer, stage bool, at mono.Time) {
@@ -83,7 +102,7 @@ func (v *Viewer) withdraw(s *source, at mono.Time) {
 func (s *source) endStretch() {
 	if s.playedFrom != 0 {
 		for layer := s.lastLayer; layer < protocol.LayerCount; layer++ {
-			s.track.Played[layer].add(Span{s.playedFrom, s.lastFrame})
+			s.track.Played[layer].Add(audit.Span{From: s.playedFrom, To: s.lastFrame})
 		}
 		s.playedFrom = 0
 	}
@@ -104,7 +123,7 @@ func (v *Viewer) standIn(s *source, layer protocol.Layer, at mono.Time) {
 
 // play records a decodable frame of a watched source.
 func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
-	v.creditPlay(s, at)
+	v.creditPlay(s, at, tag.Layer != s.lastLayer || tag.Frame == s.frame+1)
 	v.endGap(s, at)
 	if s.firstFrame == 0 {
 		s.firstFrame = at
@@ -113,7 +132,7 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 		s.lastFrame = at // so that the two stretches meet
 		s.endStretch()
 	}
-	s.lastFrame, s.lastLayer = at, tag.Layer
+	s.lastFrame, s.lastLayer, s.frame = at, tag.Layer, tag.Frame
 	if tag.Layer >= s.layer {
 		s.asAsked = at
 	}
@@ -140,46 +159,67 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 	}
 }
 
-// creditPlay counts the time since the last frame as played, unless it was a freeze.
-func (v *Viewer) creditPlay(s *source, until mono.Time) {
+// creditPlay counts the time since the last frame as played, unless it was a freeze. It is not at the
+// layer asked for if frames were left out.
+func (v *Viewer) creditPlay(s *source, until mono.Time, fullRate bool) {
 	if !s.playing(until) {
 		return
 	}
-	played := v.book.calmTime(max(s.lastFrame, s.since.Add(settleIn)), until).Seconds()
+	from := max(s.lastFrame, s.since.Add(settleIn))
+	played := v.book.calmTime(from, until).Seconds()
 	v.group.Playing += played
-	if s.lastLayer == s.layer {
+	if s.lastLayer == s.layer && fullRate {
 		v.group.AsAsked += played
+		v.group.AllAsAsked += v.book.duration().Overlap(from, until).Seconds()
 	}
 }
 
 func (v *Viewer) endGap(s *source, at mono.Time) {
-	if s.lastFrame != 0 && !s.playing(at) {
+	switch {
+	case s.lastFrame == 0:
+		v.expose(Exposure{Frozen: 1}, s.began.Add(settleIn), at)
+	case !s.playing(at):
 		v.frozen += v.book.calmTime(s.lastFrame, at)
-		v.book.records.Freezes.add(v.book.timeline.Start, s.lastFrame, at)
+		v.expose(Exposure{Frozen: 1}, s.lastFrame, at)
 		s.endStretch()
 	}
 }
 
 func (v *Viewer) endLayer(s *source, at mono.Time) {
-	v.creditPlay(s, at)
-	v.group.Subscribed += v.book.calmTime(s.since.Add(settleIn), at).Seconds()
+	v.creditPlay(s, at, true)
+	v.countSubscribed(s.since.Add(settleIn), at)
 }
 
-// trackVacancies counts the time for which a slot had nobody to ask for as not at its layer. The
-// cast has a sender for every slot, so a relay gains nothing by leaving one off its list.
+func (v *Viewer) countSubscribed(from, to mono.Time) {
+	v.group.Subscribed += v.book.calmTime(from, to).Seconds()
+	v.group.AllSubscribed += v.book.duration().Overlap(from, to).Seconds()
+}
+
+// trackVacancies counts the time for which a slot had nobody to ask for as frozen, and not at its
+// layer. The cast has a sender for every slot, so a relay gains nothing by leaving one off its list.
 func (v *Viewer) trackVacancies(at mono.Time, wants []Want) {
-	if v.vacant == nil {
-		v.vacant = make([]mono.Time, len(wants))
-	}
 	for slot, want := range wants {
-		switch since := v.vacant[slot]; {
-		case want.Sender == cast.Nobody && since == 0:
-			v.vacant[slot] = at
-		case want.Sender != cast.Nobody && since != 0:
-			if v.vacant[slot] = 0; v.admitted != 0 && v.meeting.Seats > 0 {
-				v.group.Subscribed += v.book.calmTime(max(since, v.admitted).Add(settleIn), at).Seconds()
-			}
+		switch was := v.wants[slot].Sender; {
+		case want.Sender != cast.Nobody:
+			v.endVacancy(slot, at)
+		case v.vacant[slot].since != 0:
+		case was == cast.Nobody || v.book.ending(was) <= at:
+			v.vacant[slot] = vacancy{at, at.Add(settleIn)}
+		default:
+			v.vacant[slot] = vacancy{at, at}
 		}
+	}
+}
+
+func (v *Viewer) endVacancy(slot int, at mono.Time) {
+	empty := v.vacant[slot]
+	v.vacant[slot] = vacancy{}
+	if empty.since == 0 || v.meeting.Seats == 0 {
+		return
+	}
+	v.expose(Exposure{Frozen: 1}, empty.frozen, at)
+	if v.admitted != 0 {
+		v.countSubscribed(max(empty.since, v.admitted).Add(settleIn), at)
 	}
 }
 
@@ -187,33 +227,32 @@ func (s *source) playing(now mono.Time) bool {
 	return s.lastFrame != 0 && now.Sub(s.lastFrame) <= freeze
 }
 
-// checkExplained wants a notice for a subscription that has been silent or lowered for 3 s. A
-// change of layer takes a while too, so being lowered has the same limit.
+// checkExplained wants a notice for a subscription that has been silent or lowered for 3 s, on however
+// many relays. A change of layer takes a while too, so being lowered has the same limit.
 func (v *Viewer) checkExplained(s *source, now mono.Time) {
-	silent := now.Sub(s.lastPacket) > deadline
-	lowered := s.playing(now) && s.lastLayer < s.layer && now.Sub(s.asAsked) > deadline
-	if !silent && !lowered {
-		s.unexplained = s.unexplained && now.Sub(s.asAsked) > deadline
+	var since mono.Time
+	var what string
+	switch {
+	case now.Sub(s.lastPacket) > deadline:
+		since, what = s.lastPacket, "no media of %[1]s %[2]s for 3 s, and no notice"
+	case s.playing(now) && s.lastLayer < s.layer && now.Sub(s.asAsked) > deadline:
+		since, what = s.asAsked, "%[1]s has played at %[3]s instead of %[2]s for 3 s, with no notice"
+	case s.skipped.Sub(s.thinned) > deadline && now.Sub(s.skipped) < steadyPlay:
+		since, what = s.thinned, "%[1]s %[3]s has had frames left out for 3 s, with no notice"
+	default:
+		s.unexplained = s.unexplained && (now.Sub(s.asAsked) > deadline || s.lastPacket.Sub(s.skipped) < steadyPlay)
 		return
 	}
-	since := s.asAsked
-	if silent {
-		since = s.lastPacket
-	}
-	if s.unexplained || s.notice != "" || s.noticed >= since || v.relay == Nowhere {
+	if s.unexplained || s.notice != "" || s.noticed >= since || now.Sub(v.book.inReach(since)) <= deadline {
 		return
 	}
 	s.unexplained = true
-	if silent {
-		v.violate(audit.ExplicitRefusal, now, "no media of %s %s for 3 s, and no notice", v.book.describe(s.sender), s.layer)
-	} else {
-		v.violate(audit.ExplicitRefusal, now, "%s has played at %s instead of %s for 3 s, with no notice", v.book.describe(s.sender), s.lastLayer, s.layer)
-	}
+	v.violate(audit.ExplicitRefusal, now, what, v.book.describe(s.sender), s.layer, s.lastLayer)
 }
 
-// EventEnded starts the squeeze recovery, if the event held down a trunk's capacity and the
+// awaitRecovery starts the squeeze recovery, if the event held down a trunk's capacity and the
 // attendee is behind it: it lacks a layer that it has asked for long enough, or been told about.
-func (v *Viewer) EventEnded(event audit.Event) {
+func (v *Viewer) awaitRecovery(event audit.Event) {
 	if event.Kind != scenario.SetTrunk || event.Stated(v.book.cast.Scenario).Set.Capacity == nil ||
 		!v.book.cast.Groups[v.attendee.Group].Roomy || v.squeezed != 0 {
 		return

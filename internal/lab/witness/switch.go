@@ -10,10 +10,12 @@ import (
 
 // switchWatch takes one attendee's sample of each switch.
 type switchWatch struct {
-	next    int       // index of the switch to come
-	at      mono.Time // of the present one; zero before the first
-	speaker int
-	layer   protocol.Layer
+	next      int       // index of the switch to come
+	at        mono.Time // of the present one; zero before the first
+	speaker   int
+	previous  int    // speaker
+	lastFrame uint32 // the number of its last at the layer asked for
+	layer     protocol.Layer
 
 	sampling     bool
 	sample       SwitchSample
@@ -54,11 +56,11 @@ func (w *switchWatch) advance(v *Viewer, now mono.Time) {
 		}
 		w.finish(v, at, true)
 		*w = switchWatch{
-			next: w.next + 1, at: at, speaker: coming.Sender, layer: v.meeting.Layer(v.attendee.View.Stage),
+			next: w.next + 1, at: at, speaker: coming.Sender, previous: w.speaker, layer: v.meeting.Layer(v.attendee.View.Stage),
 			sampling: !v.attendee.View.Gallery && v.admitted != 0 && v.admitted <= at,
 			sample: SwitchSample{
-				Attendee: int32(v.attendee.Number), Switch: int32(w.next),
-				Notice: Never, FirstPacket: Never, FirstFrame: Never,
+				Attendee: int32(v.attendee.Number), Switch: int32(w.next), Relays: [2]int32{int32(v.lastRelay)},
+				Notice: Never, FirstPacket: Never, FirstFrame: Never, AnyFrame: Never,
 			},
 		}
 	}
@@ -66,8 +68,10 @@ func (w *switchWatch) advance(v *Viewer, now mono.Time) {
 
 // finish records the present sample. One that is cut short by leaving counts only if it was served.
 func (w *switchWatch) finish(v *Viewer, end mono.Time, whole bool) {
-	if w.sampling && (whole || w.asked.held) {
+	w.sample.Partial = !whole && !w.asked.held
+	if w.sampling && (whole || w.sample.AnyFrame != Never) {
 		w.sample.Wait, w.sample.AnyWait = w.asked.wait(w.at, end), w.every.wait(w.at, end)
+		w.sample.Relays[1] = int32(v.lastRelay)
 		if w.sample.Lowered != "" {
 			w.sample.Wait = Never
 		}
@@ -97,10 +101,15 @@ func (w *switchWatch) frame(v *Viewer, at mono.Time, tag *synth.Tag) {
 		return
 	}
 	w.every.frame(at)
+	w.mark(&w.sample.AnyFrame, at)
 	// In explicit mode, what a relay sends before it is asked does not serve the switch.
 	s := v.source(tag.Sender)
 	if tag.Layer == w.layer && (v.follows || s.watching && s.layer == w.layer) {
 		w.mark(&w.sample.FirstFrame, at)
+		if tag.Frame != w.lastFrame+1 && !w.asked.held { // a lower frame rate is not the layer asked for
+			w.asked = run{}
+		}
+		w.lastFrame = tag.Frame
 		w.asked.frame(at)
 	}
 }

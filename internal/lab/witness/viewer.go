@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/lab/audit"
@@ -32,23 +33,26 @@ type Viewer struct {
 	meeting  *cast.Meeting
 	group    *Group
 
-	relay   int
-	homedAt mono.Time   // since when
-	follows bool        // its view does; every frame of the speaker needs that
-	unheard bool        // its relay may not know its view yet
-	sources []*source   // by sender, from the meeting's first; made when first needed
-	unused  []source    // room for more of them
-	wants   []Want      // by slot; the stage, if there is one, is first
-	watched []*source   // those in wants, each once
-	vacant  []mono.Time // by slot: since when it has been empty, or zero
-	tag     synth.Tag
+	relay     int
+	lastRelay int       // that it has had
+	homedAt   mono.Time // since when
+	follows   bool      // its view does; every frame of the speaker needs that
+	unheard   bool      // its relay may not know its view yet
+	sources   []*source // by sender, from the meeting's first; made when first needed
+	unused    []source  // room for more of them
+	wants     []Want    // by slot; the stage, if there is one, is first
+	watched   []*source // those in wants, each once
+	slots     []slot    // as wants
+	vacant    []vacancy // likewise
+	tag       synth.Tag
 
 	knocked, admitted mono.Time // zero once the join is measured
 	roundTrip         time.Duration
 
 	subscribed, frozen time.Duration // calm time
 	switches           switchWatch
-	probes             []probe
+	arrived            mono.Time // its first connection attempt
+	stagePlayed        mono.Time
 	squeezed           mono.Time // when capacity came back, until it has recovered
 }
 
@@ -73,6 +77,7 @@ type chain struct {
 	seq    uint32
 	id     protocol.SourceID // of the packet with that seq; a sender's new session is a new source
 	origin protocol.Origin
+	frame  uint32
 	intact bool // all came since a keyframe began
 }
 
@@ -81,13 +86,15 @@ func NewViewer(book *Book, attendee *cast.Attendee, at mono.Time) *Viewer {
 	meeting := &book.cast.Meetings[attendee.Meeting]
 	return &Viewer{
 		book: book, attendee: attendee, meeting: meeting, group: &book.records.Groups[attendee.Group],
-		relay: Nowhere, sources: make([]*source, meeting.SenderCount), knocked: at, follows: attendee.View.Follow,
+		relay: Nowhere, lastRelay: Nowhere, sources: make([]*source, meeting.SenderCount), knocked: at, follows: attendee.View.Follow,
+		arrived: at, stagePlayed: at.Add(settleIn), switches: switchWatch{speaker: meeting.Opening, previous: cast.Nobody},
 	}
 }
 
 // Admitted says that the first join was answered, on a connection with this least round trip.
 func (v *Viewer) Admitted(at mono.Time, roundTrip time.Duration) {
 	v.admitted, v.roundTrip = at, roundTrip
+	v.reviseSlots(at)
 }
 
 // NewSession says that a new client has taken over, because the last one's session was refused.
@@ -106,14 +113,15 @@ func (v *Viewer) Home(at mono.Time, relay int) {
 		return
 	}
 	v.Tick(at)
+	v.countSeat(at)
 	v.relay, v.homedAt = relay, at
-	v.reviseProbes(at)
+	if relay != Nowhere {
+		v.lastRelay = relay
+	}
+	v.reviseSlots(at)
 	for _, s := range v.watched {
 		v.withdraw(s, at)
 		v.ask(s, at)
-		if relay != Nowhere {
-			s.lastPacket, s.asAsked = at, at // a new relay has its own 3 s to explain itself
-		}
 	}
 }
 
@@ -136,8 +144,13 @@ func (v *Viewer) Heard(at mono.Time) {
 // Want says what the slots show from now on.
 func (v *Viewer) Want(at mono.Time, wants []Want) {
 	v.Tick(at)
+	if v.slots == nil {
+		v.slots, v.vacant = make([]slot, len(wants)), make([]vacancy, len(wants))
+		v.wants = slices.Repeat([]Want{{Sender: cast.Nobody}}, len(wants))
+	}
+	v.catchUp()
 	v.trackVacancies(at, wants)
-	v.wants = append(v.wants[:0], wants...)
+	copy(v.wants, wants)
 	kept := v.watched[:0]
 	for _, s := range v.watched {
 		if _, wanted := v.slotOf(s.sender); wanted {
@@ -152,7 +165,10 @@ func (v *Viewer) Want(at mono.Time, wants []Want) {
 			v.subscribe(v.source(want.Sender), want.Layer, slot == 0 && !v.attendee.View.Gallery, at)
 		}
 	}
-	v.reviseProbes(at)
+	for _, s := range v.watched {
+		s.awaited = true // it may be new to a slot
+	}
+	v.reviseSlots(at)
 }
 
 // Notice records what the relay said of a source: a reason, or none when all is as asked.
@@ -166,7 +182,7 @@ func (v *Viewer) Notice(at mono.Time, sender int, reason protocol.Reason) {
 	if reason != "" {
 		v.switches.lowered(sender, reason)
 	}
-	v.reviseProbes(at)
+	v.reviseSlots(at)
 }
 
 // Listed records that the relay lists a source as present, or says that it has gone.
@@ -214,14 +230,18 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 		return
 	}
 	c.intact = tag.Key && tag.Index == 0 || c.intact && tag.Seq == c.seq+1
-	c.seq, c.id, c.origin = tag.Seq, id, origin
-	s.lastPacket = at
+	if tag.Frame > c.frame+1 && s.watching && tag.Layer == s.packetLayer {
+		s.skip(at)
+	}
+	c.seq, c.id, c.origin, c.frame = tag.Seq, id, origin, tag.Frame
+	s.lastPacket, s.packetLayer = at, tag.Layer
 	v.count(s, at, len(payload))
 	v.switches.packet(v, at, tag)
-	if c.intact && tag.Last() {
+	if c.intact && tag.Last() && at.Sub(tag.Captured)-s.floor < audit.PlayAge {
 		v.switches.frame(v, at, tag)
+		v.playStage(s.sender, at)
 		if s.watching {
-			v.resolveProbes(s, at, tag.Captured)
+			v.playSlots(s, at, tag.Captured)
 			v.play(s, at, tag)
 			v.checkJoined(at)
 		}
@@ -254,8 +274,18 @@ func (v *Viewer) Tick(now mono.Time) {
 func (v *Viewer) Close(at mono.Time) {
 	v.Tick(at)
 	v.switches.finish(v, at, at >= v.book.instant(v.book.cast.Scenario.Duration))
-	v.closeProbes(at)
-	v.trackVacancies(at, make([]Want, len(v.wants)))
+	v.closeSlots(at)
+	v.closeStage(at)
+	v.countSeat(at)
+	if stays := v.attendee.Leaves == 0 || at < v.book.instant(v.attendee.Leaves); stays && v.relay != Nowhere {
+		v.book.records.Seated[1][v.relay]++
+	}
+	if v.squeezed != 0 && at.Sub(v.squeezed) > audit.TrunkSettling {
+		v.group.Recovery.Miss()
+	}
+	for slot := range v.vacant {
+		v.endVacancy(slot, at)
+	}
 	for _, s := range v.watched {
 		v.unsubscribe(s, at)
 	}

@@ -1,0 +1,127 @@
+package witness
+
+import (
+	"maps"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// reportMemory is how long a lost packet, and a report of one, is remembered.
+const reportMemory = 30 * time.Second
+
+// resends holds what a relay may send a second time on one connection: one packet for each report
+// that names it. A client can miss only what its last mile drops or reorders, and what never left the
+// relay, so only the former are remembered.
+type resends struct {
+	bySeq    map[slotSeq]lostPacket
+	byNumber map[uint16]lostPacket
+	allowed  map[packetName]allowance
+	sweptAt  mono.Time
+}
+
+type slotSeq struct {
+	ssrc uint32
+	seq  uint16
+}
+
+// packetName is a packet's source and origin. Padding goes by its place in its slot, and so does a
+// packet that the lab did not see.
+type packetName struct {
+	source protocol.SourceID
+	origin protocol.Origin
+	slotSeq
+	unseen bool
+}
+
+type lostPacket struct {
+	packetName
+	at mono.Time
+}
+
+type allowance struct {
+	count int
+	at    mono.Time
+}
+
+func nameOf(offer *Offer) packetName {
+	if offer.Source == 0 {
+		return packetName{slotSeq: slotSeq{offer.SSRC, offer.Seq}}
+	}
+	return packetName{source: offer.Source, origin: offer.Origin}
+}
+
+func (r *resends) remember(offer *Offer) {
+	if r.bySeq == nil {
+		r.bySeq, r.byNumber = map[slotSeq]lostPacket{}, map[uint16]lostPacket{}
+	}
+	lost := lostPacket{nameOf(offer), offer.At}
+	if !offer.Repair {
+		r.bySeq[slotSeq{offer.SSRC, offer.Seq}] = lost
+	}
+	if offer.Numbered {
+		r.byNumber[offer.Number] = lost
+	}
+}
+
+func (r *resends) allow(at mono.Time, name packetName) {
+	if r.allowed == nil {
+		r.allowed = map[packetName]allowance{}
+	}
+	r.allowed[name] = allowance{r.allowed[name].count + 1, at}
+}
+
+// spend uses up a report of an offer's packet, if there is one.
+func (r *resends) spend(offer *Offer) bool {
+	if r.take(nameOf(offer)) {
+		return true
+	}
+	if !offer.Repair {
+		return r.take(packetName{slotSeq: slotSeq{offer.SSRC, offer.Seq}, unseen: true})
+	}
+	// A repair's place in its slot is encrypted, so it may be any packet that the lab did not see.
+	for name := range r.allowed {
+		if name.unseen {
+			return r.take(name)
+		}
+	}
+	return false
+}
+
+func (r *resends) take(name packetName) bool {
+	left, allowed := r.allowed[name]
+	if left.count > 1 {
+		r.allowed[name] = allowance{left.count - 1, left.at}
+	} else {
+		delete(r.allowed, name)
+	}
+	return allowed
+}
+
+func (r *resends) forget(now mono.Time) {
+	oldest := now.Add(-reportMemory)
+	if now.Sub(r.sweptAt) < reportMemory/4 {
+		return
+	}
+	r.sweptAt = now
+	maps.DeleteFunc(r.bySeq, func(_ slotSeq, lost lostPacket) bool { return lost.at < oldest })
+	maps.DeleteFunc(r.byNumber, func(_ uint16, lost lostPacket) bool { return lost.at < oldest })
+	maps.DeleteFunc(r.allowed, func(_ packetName, left allowance) bool { return left.at < oldest })
+}
+
+// NACKed records that the client asked for a packet of a slot again.
+func (m *LastMile) NACKed(at mono.Time, ssrc uint32, seq uint16) {
+	name := packetName{slotSeq: slotSeq{ssrc, seq}, unseen: true}
+	if lost, seen := m.resends.bySeq[name.slotSeq]; seen {
+		name = lost.packetName
+	}
+	m.resends.allow(at, name)
+}
+
+// Missed records that the client's transport-wide feedback named a number as not received.
+func (m *LastMile) Missed(at mono.Time, number uint16) {
+	if lost, seen := m.resends.byNumber[number]; seen {
+		m.resends.allow(at, lost.packetName)
+	}
+}
