@@ -63,6 +63,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 - [Auditing the links while the run goes on](auditing-links.md)
 - [What the client-side audit takes as evidence](auditing-clients.md)
+- [The lab's client beside Chromium](client-beside-chromium.md)
+- [Policers, CPU quotas and a real LAN](quotas-and-a-real-lan.md)
 - [Keeping the shaper on time](shaper-timing.md)
 - [Each lab client runs on its own clock](crowd-on-its-own-clock.md)
 - [One loop to a core](one-loop-to-a-core.md)

@@ -207,9 +207,9 @@ func (c *Client) end(err error) {
 func (c *Client) Resume() string { return c.resume }
 
 // RequestKeyframes sends a PLI for every slot that has played.
-func (c *Client) RequestKeyframes(mono.Time) {
+func (c *Client) RequestKeyframes(now mono.Time) {
 	if h := c.home; h != nil && h.connected {
-		h.receiver.RequestKeyframes()
+		h.receiver.RequestKeyframes(now)
 	}
 }
 

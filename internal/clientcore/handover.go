@@ -86,7 +86,7 @@ func (c *Client) handleFormerMessage(f *former, message *protocol.Message, now m
 func (c *Client) handleFormerDatagram(f *former, packet []byte, arrived, now mono.Time) {
 	switch kind, plain := f.link.Receive(arrived, f.path, packet); kind {
 	case rtc.RTP, rtc.Replayed:
-		f.receiver.HandleRTP(plain, len(packet), kind == rtc.Replayed, arrived, now)
+		f.receiver.HandleRTP(plain, kind == rtc.Replayed, arrived, now)
 	case rtc.RTCP:
 		f.receiver.HandleRTCP(plain, arrived)
 	case rtc.Checked, rtc.Ignored, rtc.Control:

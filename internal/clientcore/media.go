@@ -50,9 +50,9 @@ func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Ti
 	switch kind {
 	case rtc.RTP:
 		h.hear(arrived)
-		h.receiver.HandleRTP(plain, len(packet), false, arrived, now)
+		h.receiver.HandleRTP(plain, false, arrived, now)
 	case rtc.Replayed:
-		h.receiver.HandleRTP(plain, len(packet), true, arrived, now)
+		h.receiver.HandleRTP(plain, true, arrived, now)
 	case rtc.RTCP:
 		h.hear(arrived)
 		h.receiver.HandleRTCP(plain, arrived)
@@ -116,7 +116,7 @@ func (c *Client) pollLink(h *home, now mono.Time) {
 func (c *Client) connect(h *home, now mono.Time) {
 	h.connected, h.reviewAt = true, now.Add(checkInterval)
 	h.hear(now)
-	config := receive.Config{SSRC: c.random.Uint32(), RoundTrip: c.roundTrip, Send: h.SendRTCP}
+	config := receive.Config{SSRC: c.random.Uint32(), Send: h.SendRTCP}
 	for _, section := range h.session.Slots {
 		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC, Audio: section.Audio})
 		config.LevelID = max(config.LevelID, section.Extensions.AudioLevel)

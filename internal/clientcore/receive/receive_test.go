@@ -19,7 +19,6 @@ const (
 	slotSSRC, rtxSSRC  = 10, 11
 	originID, twccID   = 6, 4
 	vp8Type, rtxType   = 96, 97
-	testRoundTrip      = 24 * time.Millisecond
 	start              = mono.Time(time.Hour)
 	source, otherFace  = protocol.SourceID(7), protocol.SourceID(8)
 	keyByte, deltaByte = 0, 1
@@ -55,7 +54,7 @@ func (r *rig) connect() {
 	r.seq, r.sent = r.seq+65530, map[uint16]*rtp.Packet{}
 	r.receiver = NewReceiver(Config{
 		Slots: []Slot{{SSRC: slotSSRC, RTXSSRC: rtxSSRC}}, Formats: []Format{{media.VP8, vp8Type, rtxType}},
-		OriginID: originID, TransportSeqID: twccID, RoundTrip: testRoundTrip,
+		OriginID: originID, TransportSeqID: twccID,
 		Send: func(data []byte) {
 			packets, err := rtcp.Unmarshal(data)
 			if err != nil {
@@ -103,7 +102,7 @@ func (r *rig) encode(packet *rtp.Packet) []byte {
 func (r *rig) deliver(packets ...*rtp.Packet) {
 	for _, packet := range packets {
 		data := r.encode(packet)
-		r.receiver.HandleRTP(data, len(data), false, r.now, r.now)
+		r.receiver.HandleRTP(data, false, r.now, r.now)
 	}
 }
 
@@ -159,10 +158,10 @@ func TestGapIsAskedForAtOnceAndAgain(t *testing.T) {
 	if got := r.nacked(); !slices.Equal(got, lost) {
 		t.Fatalf("NACKed %v, want %v", got, lost)
 	}
-	if r.wait(testRoundTrip); len(r.nacked()) > 0 {
-		t.Fatal("asked again before the repair could have come")
+	if r.wait(retryAfter - time.Millisecond); len(r.nacked()) > 0 {
+		t.Fatal("asked again sooner than a browser")
 	}
-	if r.wait(testRoundTrip); !slices.Equal(r.nacked(), lost) {
+	if r.wait(retryTick); !slices.Equal(r.nacked(), lost) {
 		t.Fatal("did not ask again")
 	}
 	r.wantFrames()
@@ -175,10 +174,10 @@ func TestBrokenChainAsksForKeyframe(t *testing.T) {
 	r.deliver(r.frame(source, keyByte, 1)...)
 	r.frame(source, deltaByte, 1)
 	r.deliver(r.frame(source, deltaByte, 1)...)
-	if r.wait(minPatience - time.Millisecond); len(take[*rtcp.PictureLossIndication](r)) > 0 {
+	if r.wait(framePatience - time.Millisecond); len(take[*rtcp.PictureLossIndication](r)) > 0 {
 		t.Fatal("asked for a keyframe while a repair could still come")
 	}
-	r.wait(2 * testRoundTrip)
+	r.wait(retryTick)
 	r.deliver(r.frame(source, deltaByte, 1)...)
 	if got := len(take[*rtcp.PictureLossIndication](r)); got != 1 {
 		t.Fatalf("%d keyframe requests, want 1", got)
@@ -198,22 +197,52 @@ func TestKeyframeAndLostPaddingDoNotWait(t *testing.T) {
 	r.deliver(r.frame(source, deltaByte, 2)[0])
 	r.origins[otherFace] = 100
 	r.deliver(r.frame(otherFace, keyByte, 1)...)
-	if r.wantFrames(1, 2, 101); len(r.nacked()) > 0 {
-		t.Error("asked for packets that are of no use")
+	if r.wantFrames(1, 2, 101); len(r.nacked()) != 2 {
+		t.Error("each gap is asked for once, before it is known to be of no use")
+	}
+	if r.wait(time.Second); len(r.nacked()) > 0 {
+		t.Error("asked again for packets that are of no use")
 	}
 }
 
-func TestLostStartOfSlotIsRepaired(t *testing.T) {
-	r := newRig(t)
-	r.deliver(r.frame(source, keyByte, 3*lookBack)[2*lookBack+1:]...)
-	for seqs := r.nacked(); len(seqs) > 0; seqs = r.nacked() {
-		for _, seq := range seqs {
-			if packet := r.sent[seq]; packet != nil {
-				r.deliver(asRepair(packet))
-			}
+func TestLostStartOfSlotIsAskedForOnlyAfterAnEarlierPacket(t *testing.T) {
+	for padded, want := range map[bool]int{false: 0, true: 2} {
+		r := newRig(t)
+		if padded {
+			r.deliver(r.padding())
 		}
+		key := r.frame(source, keyByte, 3)
+		r.deliver(key[2])
+		if got := r.nacked(); len(got) != want {
+			t.Errorf("padded: %t; asked for %v", padded, got)
+		}
+		r.deliver(key[1], key[0])
+		r.wantFrames(3)
 	}
-	r.wantFrames(3 * lookBack)
+}
+
+func TestALateRepairStillMendsAGap(t *testing.T) {
+	r := newRig(t)
+	r.deliver(r.frame(source, keyByte, 1)...)
+	lost := r.frame(source, deltaByte, 1)[0]
+	r.deliver(r.frame(source, deltaByte, 1)...)
+	r.wait(framePatience + time.Second)
+	r.deliver(asRepair(lost))
+	r.wantFrames(1, 2, 3)
+}
+
+func TestAGapTooLongToRepairAsksForAKeyframe(t *testing.T) {
+	for _, lost := range []int{mostMissing + 1, maxWindow + 1} {
+		r := newRig(t)
+		r.deliver(r.frame(source, keyByte, 1)...)
+		r.frame(source, deltaByte, lost)
+		r.deliver(r.frame(source, deltaByte, 1)...)
+		if nacked, plis := r.nacked(), take[*rtcp.PictureLossIndication](r); len(nacked) > 0 || len(plis) == 0 {
+			t.Errorf("%d lost: asked for %d packets and %d keyframes", lost, len(nacked), len(plis))
+		}
+		r.deliver(r.frame(source, keyByte, 1)...)
+		r.wantFrames(1, protocol.Origin(lost+3))
+	}
 }
 
 func TestTheMarksOfAnInheritedSessionAreCompleteOnlyAfterAWhile(t *testing.T) {
@@ -262,6 +291,7 @@ func TestLossyPathLosesNothing(t *testing.T) {
 			switch {
 			case ms%interval != 0:
 			case ms == 0:
+				r.deliver(r.padding())
 				sending = r.frame(source, keyByte, 30)
 			case ms < frames*interval:
 				sending = r.frame(source, deltaByte, 1+random.IntN(6))
@@ -287,7 +317,7 @@ func TestLossyPathLosesNothing(t *testing.T) {
 				t.Fatalf("seed %d: packet %d was handed up in place of %d", seed, origin, i+1)
 			}
 		}
-		if plis := take[*rtcp.PictureLossIndication](r); len(r.frames) != frames || len(plis) > 0 {
+		if plis := take[*rtcp.PictureLossIndication](r); len(r.frames) != frames || len(plis) > 1 { // one if a later frame is whole before the first
 			t.Fatalf("seed %d: %d frames of %d, and %d keyframe requests", seed, len(r.frames), frames, len(plis))
 		}
 	}
@@ -297,7 +327,7 @@ func TestFeedbackRates(t *testing.T) {
 	for _, test := range []struct {
 		frameEvery time.Duration
 		want       int
-	}{{10 * time.Millisecond, 167}, {100 * time.Millisecond, 75}} { // 800 and 80 kbps, for 10 s
+	}{{10 * time.Millisecond, 167}, {100 * time.Millisecond, 100}} { // for 10 s; with no news there is no feedback
 		r := newRig(t)
 		for r.now.Sub(start) < 10*time.Second {
 			r.deliver(r.frame(source, keyByte, 1)...)
@@ -309,7 +339,7 @@ func TestFeedbackRates(t *testing.T) {
 		if got := len(take[*rtcp.ReceiverReport](r)); got < 8 || got > 10 {
 			t.Errorf("%d receiver reports, want one a second", got)
 		}
-		if r.wait(time.Second); r.receiver.Deadline() != mono.Never {
+		if r.wait(reportSilence + time.Second); r.receiver.Deadline() != mono.Never {
 			t.Error("an idle receiver still has a deadline")
 		}
 	}
@@ -323,7 +353,7 @@ func steadyStream(t testing.TB) func() {
 	data := r.encode(r.frame(source, keyByte, 1)[0])
 	const seqAt, originAt, transportSeqAt = 2, 21, 26
 	return func() {
-		r.receiver.HandleRTP(data, len(data), false, r.now, r.now)
+		r.receiver.HandleRTP(data, false, r.now, r.now)
 		r.wait(2500 * time.Microsecond)
 		binary.BigEndian.PutUint16(data[seqAt:], binary.BigEndian.Uint16(data[seqAt:])+1)
 		binary.BigEndian.PutUint32(data[originAt:], (binary.BigEndian.Uint32(data[originAt:])+1)&0xffffff)
@@ -366,9 +396,9 @@ func FuzzReceiver(f *testing.F) {
 			last[stream] = p.Origin
 		}
 		for _, data := range [][]byte{a, b, c, a} {
-			r.receiver.HandleRTP(data, len(data), false, r.now, r.now)
+			r.receiver.HandleRTP(data, false, r.now, r.now)
 			r.receiver.HandleRTCP(data, r.now)
-			r.wait(testRoundTrip)
+			r.wait(keyPatience)
 		}
 		r.receiver.Flush(r.now)
 	})

@@ -3,7 +3,6 @@ package receive
 import (
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
@@ -32,8 +31,6 @@ type Config struct {
 	OriginID, TransportSeqID, LevelID uint8
 	// SSRC is the client's own, in RTCP.
 	SSRC uint32
-	// RoundTrip is a first guess. Repairs refine it.
-	RoundTrip time.Duration
 	// Send takes plain RTCP, which is valid only during the call.
 	Send func(rtcp []byte)
 }
@@ -46,13 +43,9 @@ type Receiver struct {
 	slots   []slot
 	retired bool
 
-	arrivals      feedback.Arrivals
-	bytes         int // since feedbackFrom
-	feedbackFrom  mono.Time
-	feedbackEvery time.Duration
-	feedbackDue   mono.Time
-	repairDue     mono.Time
-	roundTrip     time.Duration
+	arrivals    feedback.Arrivals
+	feedbackDue mono.Time
+	recoveryDue mono.Time
 
 	rtcp []byte
 	seqs []uint16
@@ -61,8 +54,8 @@ type Receiver struct {
 // NewReceiver returns a Receiver that hands up through playout.
 func NewReceiver(config Config, playout *Playout) *Receiver {
 	r := &Receiver{
-		config: config, playout: playout, slots: make([]slot, len(config.Slots)), roundTrip: config.RoundTrip,
-		feedbackEvery: minFeedbackInterval, feedbackDue: mono.Never, repairDue: mono.Never,
+		config: config, playout: playout, slots: make([]slot, len(config.Slots)),
+		feedbackDue: mono.Never, recoveryDue: mono.Never,
 	}
 	for i := range r.slots {
 		r.slots[i].index, r.slots[i].ssrc = i, config.Slots[i].SSRC
@@ -71,14 +64,14 @@ func NewReceiver(config Config, playout *Playout) *Receiver {
 }
 
 // Deadline is when Advance is next needed.
-func (r *Receiver) Deadline() mono.Time { return min(r.feedbackDue, r.repairDue) }
+func (r *Receiver) Deadline() mono.Time { return min(r.feedbackDue, r.recoveryDue) }
 
-// Advance sends the feedback and the retries that are due, and gives up on packets that are too late.
+// Advance sends the feedback and the requests that are due.
 func (r *Receiver) Advance(now mono.Time) {
-	if now >= r.repairDue {
-		r.repairDue = mono.Never
+	if now >= r.recoveryDue {
+		r.recoveryDue = mono.Never
 		for i := range r.slots {
-			r.repair(&r.slots[i], now)
+			r.askAgain(&r.slots[i], now)
 		}
 	}
 	if now >= r.feedbackDue {
@@ -86,15 +79,15 @@ func (r *Receiver) Advance(now mono.Time) {
 	}
 }
 
-// HandleRTP takes a decrypted packet that came in a datagram of size bytes. One that SRTP calls
+// HandleRTP takes a decrypted packet. One that SRTP calls
 // replayed may only fill a gap: it can be a plain resend from before SRTP's window.
-func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now mono.Time) {
+func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time) {
 	view := rtpView{levelID: r.config.LevelID}
 	if !view.parse(data, r.config.OriginID, r.config.TransportSeqID) {
 		return
 	}
-	if r.bytes += size; r.feedbackDue == mono.Never {
-		r.feedbackFrom, r.feedbackDue = arrived, arrived.Add(r.feedbackEvery)
+	if r.feedbackDue == mono.Never {
+		r.feedbackDue = arrived.Add(feedbackInterval)
 	}
 	if view.hasTransportSeq && !replayed {
 		r.arrivals.Record(view.transportSeq, arrived)
@@ -118,12 +111,13 @@ func (r *Receiver) HandleRTP(data []byte, size int, replayed bool, arrived, now 
 	}
 	packet.Padding = probe || !r.describe(packet, &view)
 	if !repair && !replayed {
-		s.reception.Record(view.seq, view.timestamp, codec.ClockRate(packet.Codec), arrived)
+		s.record(&view, packet)
 	}
 	if hook := r.playout.hooks.Arrival; hook != nil {
 		hook(packet)
 	}
 	if !probe && (!replayed || int(packet.Seq-s.next) < len(s.window)) {
+		r.noteArrival(s, packet, now)
 		r.accept(s, packet, now)
 	}
 }

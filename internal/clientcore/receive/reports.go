@@ -4,24 +4,21 @@ import (
 	"encoding/binary"
 	"time"
 
-	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"
 )
 
-// The rates of feedback are libwebrtc's. Its least interval is 50 ms, which in Chromium comes out as 60.
 const (
-	minFeedbackInterval = 60 * time.Millisecond
-	maxFeedbackInterval = 250 * time.Millisecond
-	feedbackShare       = 0.05 // of the bitrate
-	feedbackBytes       = 68   // a typical report on the wire
-	reportInterval      = time.Second
+	// feedbackInterval is 50 ms in libwebrtc, and comes out longer in Chromium. It follows the rate at which
+	// the browser may send, so it is the same however little a viewer receives.
+	feedbackInterval = 60 * time.Millisecond
+	reportInterval   = time.Second
+	// reportSilence is how long a slot is reported on after its last packet.
+	reportSilence = 8 * time.Second
 	// mostReportBytes leaves a datagram room for the longest transport-wide feedback.
 	mostReportBytes = 256
 )
-
-// pliInterval leaves the relay time to answer: it can ask a sender only once a second.
-const pliInterval = 700 * time.Millisecond
 
 func (r *Receiver) send(rtcp []byte) {
 	r.rtcp = rtcp
@@ -30,49 +27,53 @@ func (r *Receiver) send(rtcp []byte) {
 
 // sendFeedback sends transport-wide feedback, behind the slots' reports that are due.
 func (r *Receiver) sendFeedback(now mono.Time) {
-	compound := r.rtcp[:0]
+	compound, active := r.rtcp[:0], r.arrivals.Pending()
 	for i := range r.slots {
 		s := &r.slots[i]
 		if s.reportDue == 0 { // spread the slots over the interval
 			s.reportDue = now.Add(reportInterval * time.Duration(i+1) / time.Duration(len(r.slots)))
 		}
-		if now >= s.reportDue && s.reception.Pending() && len(compound) < mostReportBytes {
-			s.reportDue = now.Add(reportInterval)
-			compound = s.reception.Append(compound, r.config.SSRC, r.config.Slots[i].SSRC, now)
+		active = active || now < s.reportUntil
+		if now >= s.reportDue && len(compound) < mostReportBytes {
+			compound = r.appendReport(compound, s, now)
 		}
 	}
 	for ; len(compound) > 0 || r.arrivals.Pending() && len(r.slots) > 0; compound = r.rtcp[:0] {
 		r.send(r.arrivals.Append(compound, r.config.SSRC, r.config.Slots[0].SSRC))
 	}
-	if r.bytes == 0 {
-		r.feedbackDue = mono.Never
-		return
-	}
-	allowed := max(1, units.RateOf(r.bytes, now.Sub(r.feedbackFrom)).Times(feedbackShare))
-	r.feedbackEvery = min(max(allowed.Time(feedbackBytes), minFeedbackInterval), maxFeedbackInterval)
 	// Counting from the deadline keeps the rate when the driver is a little late.
-	r.feedbackDue = max(r.feedbackDue.Add(r.feedbackEvery), now.Add(r.feedbackEvery/2))
-	r.bytes, r.feedbackFrom = 0, now
+	r.feedbackDue = max(r.feedbackDue.Add(feedbackInterval), now.Add(feedbackInterval/2))
+	if !active {
+		r.feedbackDue = mono.Never
+	}
 }
 
-func (r *Receiver) askIfBroken(s *slot, now mono.Time) {
-	if s.broken && now.Sub(s.pliAt) >= pliInterval+r.roundTrip {
-		s.broken, s.pliAt = false, now
-		r.sendPLI(s)
+// record counts a first transmission towards the slot's next report.
+func (s *slot) record(view *rtpView, packet *Packet) {
+	s.reception.Record(view.seq, view.timestamp, codec.ClockRate(packet.Codec), packet.At)
+	s.reportUntil = packet.At.Add(reportSilence)
+}
+
+// appendReport appends a slot's receiver report, if it has lately had a packet. One also leads each request.
+func (r *Receiver) appendReport(compound []byte, s *slot, now mono.Time) []byte {
+	if now >= s.reportUntil {
+		return compound
 	}
+	s.reportDue = now.Add(reportInterval)
+	return s.reception.Append(compound, r.config.SSRC, s.ssrc, now)
 }
 
 // RequestKeyframes asks for a keyframe in every slot that has played.
-func (r *Receiver) RequestKeyframes() {
+func (r *Receiver) RequestKeyframes(now mono.Time) {
 	for i := range r.slots {
 		if r.slots[i].stream != nil {
-			r.sendPLI(&r.slots[i])
+			r.sendPLI(&r.slots[i], now)
 		}
 	}
 }
 
-func (r *Receiver) sendPLI(s *slot) {
-	r.send(feedback.AppendPLI(r.rtcp[:0], r.config.SSRC, s.ssrc))
+func (r *Receiver) sendPLI(s *slot, now mono.Time) {
+	r.send(feedback.AppendPLI(r.appendReport(r.rtcp[:0], s, now), r.config.SSRC, s.ssrc))
 }
 
 // HandleRTCP takes a decrypted compound packet, for its sender reports.

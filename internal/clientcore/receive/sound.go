@@ -3,7 +3,6 @@ package receive
 import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/webrtc/codec"
 )
 
 // hear hands up an audio slot's packet at once. A missing one is neither asked for nor awaited: the
@@ -12,7 +11,7 @@ func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Tim
 	if !r.describe(packet, view) || packet.Codec != media.Opus {
 		return
 	}
-	s.reception.Record(view.seq, view.timestamp, codec.ClockRate(media.Opus), arrived)
+	s.record(view, packet)
 	packet.Level, packet.Decodable = media.Level(view.level)&media.Silence, true
 	p := r.playout
 	voice := p.streamOf(packet)
