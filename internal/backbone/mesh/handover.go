@@ -58,7 +58,9 @@ func (m *Mesh) Drain() { m.draining, m.changed = true, true }
 // Draining reports whether Drain has been called.
 func (m *Mesh) Draining() bool { return m.draining }
 
-// Drained reports whether no trunk is left that another relay could take over.
+// Drained reports whether no trunk is left that another relay could take over. A region's last relay
+// keeps its trunks until a neighbour that its exit will cut off has had the time to say so.
 func (m *Mesh) Drained() bool {
-	return m.part.count() == 1 || !slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.OnTrunk() && (p.carrying || p.mine.retired) })
+	waited := m.part.count() == 1 && m.lastSettle.Sub(m.lastStayed) >= strandedBy
+	return waited || !slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.OnTrunk() && (p.carrying || p.mine.retired) })
 }

@@ -90,6 +90,7 @@ type Mesh struct {
 	awake      mono.Time // since when this relay has been running without a pause
 	warm       bool
 	lastSettle mono.Time
+	lastStayed mono.Time // the last settling before it began to drain
 	nextTick   mono.Time
 	changed    bool      // links or records, since the last Settle
 	connected  []int     // the regions that trunks join to this one, itself included
@@ -160,6 +161,9 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.awake, m.warm, m.minority = now, false, 0
 	}
 	m.lastSettle = now
+	if !m.draining {
+		m.lastStayed = now
+	}
 	for i := len(m.peers) - 1; i >= 0; i-- {
 		if peer := m.peers[i]; !peer.Link.Alive(now) {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
