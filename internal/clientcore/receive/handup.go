@@ -51,4 +51,6 @@ type Hooks struct {
 	Sound func(*Packet)
 	// NACK sees each request for a slot's packet, retries included.
 	NACK func(slot int, seq uint16)
+	// Missed sees each number that transport-wide feedback names as not received. slot is the connection's first.
+	Missed func(slot int, number uint16)
 }

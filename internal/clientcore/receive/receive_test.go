@@ -323,6 +323,19 @@ func TestLossyPathLosesNothing(t *testing.T) {
 	}
 }
 
+func TestFeedbackTellsWhatItReportsMissing(t *testing.T) {
+	r := newRig(t)
+	var missed []uint16
+	r.playout.hooks.Missed = func(_ int, number uint16) { missed = append(missed, number) }
+	key := r.frame(source, keyByte, 3)
+	r.deliver(key[0])
+	r.encode(key[1])
+	r.deliver(key[2])
+	if r.wait(time.Second); !slices.Equal(missed, []uint16{2}) {
+		t.Errorf("missed %v", missed)
+	}
+}
+
 func TestFeedbackRates(t *testing.T) {
 	for _, test := range []struct {
 		frameEvery time.Duration

@@ -60,6 +60,11 @@ func NewReceiver(config Config, playout *Playout) *Receiver {
 	for i := range r.slots {
 		r.slots[i].index, r.slots[i].ssrc = i, config.Slots[i].SSRC
 	}
+	r.arrivals.Missed = func(number uint16) {
+		if hook := playout.hooks.Missed; hook != nil {
+			hook(r.slots[0].index, number)
+		}
+	}
 	return r
 }
 

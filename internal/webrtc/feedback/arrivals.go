@@ -27,6 +27,9 @@ const (
 // Arrivals collects arrival times for transport-wide congestion feedback
 // (draft-holmer-rmcat-transport-wide-cc-extensions-01). The zero value is ready.
 type Arrivals struct {
+	// Missed, unless nil, is told each number that a report names as not received.
+	Missed func(seq uint16)
+
 	ticks   []int64 // of the packets from base on; zero for one that has not come
 	base    uint16
 	reports uint8
@@ -74,6 +77,9 @@ func (a *Arrivals) Append(dst []byte, from, about uint32) []byte {
 	previous := reference * ticksReference
 	for _, at := range a.ticks[:min(len(a.ticks), maxReported)] {
 		if at == 0 {
+			if a.Missed != nil {
+				a.Missed(a.base + uint16(len(symbols)))
+			}
 			symbols = append(symbols, notReceived)
 			continue
 		}
