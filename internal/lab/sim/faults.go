@@ -5,30 +5,19 @@ import (
 
 	"trunkline/internal/lab/faults"
 	"trunkline/internal/lab/scenario"
-	"trunkline/internal/store/quorum"
 )
 
 // fault is one of the scenario's events, from its planning to its end.
 type fault struct {
 	*faults.Fault
-	world    *world
-	oldDisks [][][]byte // by relay
-	paused   *process
+	world  *world
+	paused *process
 }
 
 func (w *world) planFaults() {
 	for index := range w.scenario.Events {
 		f := &fault{Fault: faults.Plan(w.scenario, index), world: w}
-		if f.Disk == scenario.OldDisk {
-			w.after(f.Due/2, f.copyDisks)
-		}
 		w.after(f.Due, f.begin)
-	}
-}
-
-func (f *fault) copyDisks() {
-	for _, h := range f.world.hosts {
-		f.oldDisks = append(f.oldDisks, h.disk)
 	}
 }
 
@@ -100,11 +89,7 @@ func (f *fault) end() {
 		w.after(auditEvery, f.end)
 		return
 	case (f.Kind == scenario.Crash || f.Kind == scenario.Drain) && h.process == nil:
-		// The store discards a copy of its log when no other relay can bring it up to date.
-		cell := quorum.CellOf(w.layout, h.ID)
-		if f.Disk == scenario.OldDisk && len(cell.Members()) > 1 {
-			h.disk = f.oldDisks[h.index]
-		} else if f.Disk != scenario.KeptDisk {
+		if f.Disk != scenario.KeptDisk { // an old disk is a copy, which the store discards
 			h.disk = nil
 		}
 		h.start()

@@ -7,7 +7,6 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
-	"trunkline/internal/sys/mono"
 )
 
 // A commit reaches the disk in leastSync and up to syncSpread more.
@@ -72,7 +71,7 @@ func (p *process) save(commit quorum.Commit) {
 		if h.process == p {
 			h.write(&commit)
 			p.saving = nil
-			p.post(func(now mono.Time) { p.sessions.Saved(now, nil) })
+			p.sessions.Saved(nil)
 		}
 	})
 }

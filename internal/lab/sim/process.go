@@ -47,7 +47,7 @@ type process struct {
 
 	cascade    *cascade.Node
 	shards     [shards]*edge.Shard
-	sessions   *quorum.Node
+	sessions   sessions
 	saving     *quorum.Commit
 	signalling *signalling.Node
 	conns      []*conn
@@ -86,7 +86,7 @@ func newProcess(h *host) *process {
 	p.cascade = cascade.New(p.now(), mesh.Config{
 		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}}, Random: rand.NewChaCha8(seed),
 		WallOffset: time.Duration(wall.UnixNano()), Log: h.logger(), Datagram: p.receiveDatagram,
-		Undeliverable: func(to cluster.RelayID) { p.post(func(now mono.Time) { p.sessions.Undeliverable(now, to) }) },
+		Undeliverable: func(to cluster.RelayID) { p.sessions.HandleUndeliverable(to) },
 		Transmit:      p.transmit,
 	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
 	for tap := range cascade.Tap(shards) {
@@ -94,16 +94,8 @@ func newProcess(h *host) *process {
 			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
 		})
 	}
-	var err error
-	p.sessions, err = quorum.New(p.now(), quorum.Config{
-		Layout: h.layout, Self: h.ID, Random: random(), Save: p.save,
-		Send: func(to cluster.RelayID, packet []byte) {
-			p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, packet) })
-		},
-	}, h.disk)
-	if err != nil {
-		panic(err) // the disk holds only what a node wrote
-	}
+	binary.BigEndian.PutUint64(seed[:], h.random.Uint64())
+	p.startSessions(rand.NewChaCha8(seed))
 	p.startSignalling(random())
 	p.wakeSoon()
 	return p
@@ -112,12 +104,7 @@ func newProcess(h *host) *process {
 func (p *process) now() mono.Time { return p.host.now.Add(p.offset) }
 
 func (p *process) receiveDatagram(from cluster.RelayID, payload []byte) {
-	payload = bytes.Clone(payload)
-	p.post(func(now mono.Time) {
-		if err := p.sessions.Receive(now, from, payload); err != nil {
-			p.host.violate(KeepsRunning, "%s got a bad session datagram: %v", p.host.Name, err)
-		}
-	})
+	p.sessions.HandleDatagram(from, payload)
 }
 
 // queue reports false if the link socket is full.
@@ -174,7 +161,7 @@ func (p *process) turn(now mono.Time) mono.Time {
 	}
 	p.tasks = slices.Delete(p.tasks, 0, tasks)
 	p.signalling.Poll(now)
-	deadline := min(p.advanceBackbone(now), p.sessions.Poll(now), p.signalling.Deadline())
+	deadline := min(p.advanceBackbone(now), p.sessions.Turn(), p.signalling.Deadline())
 	if p.stallsAt(beforeShards) {
 		return mono.Never
 	}

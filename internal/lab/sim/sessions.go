@@ -1,77 +1,52 @@
 package sim
 
 import (
-	"encoding/binary"
-	"strconv"
+	"io"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/signalling"
-	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"
+	"trunkline/internal/sys/mono"
 )
 
-// sessionStore stands in for session.Store, the driver of the process's quorum.Node.
+func (p *process) startSessions(random io.Reader) {
+	h := p.host
+	config := session.Config{
+		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}},
+		Send: func(to cluster.RelayID, packet []byte) {
+			p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, packet) })
+		},
+	}
+	p.sessions.Store = must(session.New(config, session.Driver{
+		Now: p.now, Random: random, Wake: p.wakeSoon, Save: p.save,
+		Malformed: func(_ cluster.RelayID, err error) {
+			h.violate(KeepsRunning, "%s got a bad session datagram: %v", h.Name, err)
+		},
+	}, h.disk))
+}
+
+// sessions is a store as the world looks at it, between turns.
+type sessions struct{ *session.Store }
+
+type ticket struct{}
+
+func (s sessions) Ready() bool {
+	select {
+	case <-s.Store.Ready():
+		return true
+	default:
+		return false
+	}
+}
+
 type sessionStore struct{ *process }
 
-// ticket is what a resume token stands for. The token is its index in world.tickets.
-type ticket struct {
-	key     quorum.Key
-	counter uint32
-	cell    quorum.Cell
+func (s sessionStore) Create(meeting string, events session.Events) signalling.Session {
+	return s.sessions.Create(meeting, events)
 }
 
-// heldSession stands in for session.Session.
-type heldSession struct {
-	*process
-	ticket
-	token  string
-	holder *quorum.Holder
-}
-
-func (p sessionStore) Create(meeting string, events session.Events) signalling.Session {
-	t := ticket{counter: 1, cell: p.sessions.Cell()}
-	binary.BigEndian.PutUint64(t.key[:], p.host.random.Uint64())
-	return p.hold(t, p.sessions.Create(p.now(), t.key, (&session.State{Meeting: meeting}).Value(), forQuorum(events)))
-}
-
-func (p sessionStore) Resume(token, _ string, events session.Events, done func(session.State, error)) (signalling.Session, error) {
-	t := p.host.tickets[must(strconv.Atoi(token))]
-	t.counter++
-	return p.hold(t, p.sessions.Resume(p.now(), t.key, t.cell, t.counter, forQuorum(events), withState(done))), nil
-}
-
-func (p sessionStore) hold(t ticket, holder *quorum.Holder) *heldSession {
-	w := p.host.world
-	w.tickets = append(w.tickets, t)
-	return &heldSession{p.process, t, strconv.Itoa(len(w.tickets) - 1), holder}
-}
-
-func (s *heldSession) ID() session.ID      { return s.key }
-func (s *heldSession) Token() string       { return s.token }
-func (s *heldSession) Incarnation() uint32 { return s.counter }
-func (s *heldSession) InUse()              { s.holder.InUse() }
-func (s *heldSession) Detach()             { s.sessions.Detach(s.holder) }
-
-func (s *heldSession) Write(state session.State, done func(error)) {
-	s.sessions.Write(s.now(), s.holder, state.Value(), func(_ quorum.Value, err error) { done(err) })
-}
-
-func (s *heldSession) Recall(done func(session.State, error)) {
-	s.sessions.Recall(s.now(), s.holder, withState(done))
-}
-
-func (s *heldSession) End(done func(error)) {
-	s.sessions.End(s.now(), s.holder, func(_ quorum.Value, err error) { done(err) })
-}
-
-func forQuorum(events session.Events) quorum.Events {
-	return quorum.Events{Found: func(value quorum.Value) { events.Found(must(session.StateOf(value))) }, Fenced: events.Fenced}
-}
-
-func withState(done func(session.State, error)) quorum.Done {
-	return func(value quorum.Value, err error) {
-		held, _ := session.StateOf(value) // a failure has no value
-		done(held, err)
-	}
+func (s sessionStore) Resume(token, meeting string, events session.Events, done func(session.State, error)) (signalling.Session, error) {
+	return s.sessions.Resume(token, meeting, events, done)
 }
 
 func must[T any](value T, err error) T {

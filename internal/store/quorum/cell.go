@@ -50,10 +50,19 @@ func (c *Cell) fill(region cluster.Region, start cluster.RelayID, size uint8) {
 	})
 	for _, relay := range ring {
 		if c.size < size {
-			c.members[c.size] = relay.ID
-			c.size++
+			c.add(relay.ID)
 		}
 	}
+}
+
+// add reports false if the relay is a member already.
+func (c *Cell) add(relay cluster.RelayID) bool {
+	if c.has(relay) {
+		return false
+	}
+	c.members[c.size] = relay
+	c.size++
+	return true
 }
 
 // Members lists the cell's relays.
@@ -83,12 +92,9 @@ func (c *Cell) Append(w pack.Writer) pack.Writer {
 func ReadCell(r *pack.Reader) Cell {
 	cell := Cell{Membership: uint32(r.UintUpTo(math.MaxUint32))}
 	for range r.UintUpTo(MaxCell) {
-		member := cluster.RelayID(r.Uint32())
-		if cell.has(member) {
+		if !cell.add(cluster.RelayID(r.Uint32())) {
 			r.Fail()
 		}
-		cell.members[cell.size] = member
-		cell.size++
 	}
 	if cell.size == 0 {
 		r.Fail()

@@ -18,7 +18,7 @@ const blindTimeout = time.Second
 
 func (n *Node) patience(h *Holder) time.Duration {
 	c := h.claim
-	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) {
+	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) || c.rival != (epoch{}) {
 		return Timeout
 	}
 	for _, member := range h.cell.Members() {
@@ -31,22 +31,16 @@ func (n *Node) patience(h *Holder) time.Duration {
 
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
-	began       mono.Time
-	outbidUntil mono.Time // a rival with the same counter is outbid only while the client is waiting
-	held        epoch     // under which the holder has written, if this is not its first claim
-	contestAt   mono.Time // set while the holder stands back
-	rival       epoch     // for whom
-	best        entry
-	age         age // the highest among those who answered
-	offered     entry
+	began   mono.Time
+	held    epoch // under which the holder has written, if this is not its first claim
+	rival   epoch // for whom the holder stands back, if it does
+	best    entry
+	age     age // the highest among those who answered
+	offered entry
 }
 
 // value copies the best value, which a better one would overwrite.
 func (c *claim) value() Value { return Value{c.best.value.Rank, bytes.Clone(c.best.value.Data)} }
-
-func (n *Node) outbid(rival epoch) epoch {
-	return epoch{counter: rival.counter, bid: (rival.bid>>32+1)<<32 | uint64(n.config.Random.Uint32())}
-}
 
 func (n *Node) startClaim(now mono.Time, h *Holder) {
 	h.claim, h.round = &claim{began: now}, round{}
@@ -68,16 +62,23 @@ func (h *Holder) offer() {
 // adopt ends a claim. What was found is written back under the new epoch before it is reported, so
 // that no later holder finds less. If nothing was found, a tombstone is, for the same reason.
 func (n *Node) adopt(now mono.Time, h *Holder) {
-	if c := h.claim; c.held != (epoch{}) && c.best.epoch.compare(c.held) > 0 {
-		n.close(h, ErrSuperseded) // the rival has written, so it was not given up
+	c, gone := h.claim, ErrEnded
+	switch {
+	case c.best.void():
+		gone = ErrLost
+	case c.held != (epoch{}) && c.best.epoch.displaces(c.held):
+		n.close(h, ErrSuperseded) // the rival has written
+		return
+	case c.held == (epoch{}) && h.entry.epoch.yieldsTo(c.best.epoch):
+		n.standBackFor(now, c, c.best.epoch) // a merge has carried this bid to a member that had promised the rival
 		return
 	}
 	h.offer()
-	found, live := h.claim.best.value, h.claim.best.liveAt(h.claim.age)
+	found, live := c.best.value, c.best.liveAt(c.age)
 	switch {
 	case !live:
 		h.entry.ended, h.entry.value = true, Value{}
-	case !h.entry.ended && (h.entry.version == 0 || h.entry.value.Rank < found.Rank):
+	case !h.entry.ended && (!h.wrote || h.entry.value.Rank < found.Rank):
 		h.entry.value = found
 	}
 	h.entry.version++
@@ -89,7 +90,7 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		switch {
 		case op.verb == end || op.err != nil:
 		case !live:
-			op.err = ErrEnded
+			op.err = gone
 		case op.written && op.value.Rank >= found.Rank:
 		case op.verb == write:
 			op.value, op.err = found, ErrOutranked
@@ -104,55 +105,23 @@ func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 	if h == nil {
 		return
 	}
-	yields := h.claim != nil && h.entry.epoch.yieldsTo(m.epoch)
-	if !yields && m.epoch.compare(h.entry.epoch) <= 0 {
-		return
-	}
-	member := slices.Index(h.cell.Members(), p.id)
-	switch {
-	case member < 0:
-	case m.epoch.counter > h.entry.epoch.counter:
+	rival, member := m.promised, slices.Index(h.cell.Members(), p.id)
+	yields := h.claim != nil && h.entry.epoch.yieldsTo(rival)
+	switch r := &h.round; {
+	case member < 0 || !yields && rival.compare(h.entry.epoch) <= 0:
+	case rival.counter > h.entry.epoch.counter:
 		n.close(h, ErrSuperseded)
-	case h.claim != nil && (now < h.claim.outbidUntil || h.inUse && !h.established):
-		if yields {
-			n.standBackFor(now, h, m.epoch)
-			return
-		}
-		h.entry.epoch, h.round = n.outbid(m.epoch), round{}
-		n.ask(now, h)
+	case h.claim != nil && (yields || !h.established):
+		n.standBackFor(now, h.claim, rival)
 	default:
-		// The rival may be an attempt that its client gave up, and that reached only a minority.
-		r := &h.round
 		if r.rivals&(1<<member) == 0 {
 			r.rivals, r.waitsSince = r.rivals|1<<member, now
 		}
-		if m.epoch.compare(r.rival) > 0 {
-			r.rival = m.epoch
+		if rival.compare(r.rival) > 0 {
+			r.rival = rival
 		}
-		if int(h.cell.size)-bits.OnesCount8(r.rivals) < h.cell.majority() {
+		if r.rival.displaces(h.entry.epoch) && int(h.cell.size)-bits.OnesCount8(r.rivals) < h.cell.majority() {
 			n.close(h, ErrSuperseded)
 		}
 	}
-}
-
-// InUse says that the holder's client has the token that leads to the next counter. So a rival with
-// this one was given up before, and the holder may outbid it at any time.
-func (h *Holder) InUse() { h.inUse = true }
-
-// reclaim outbids a rival's promises once the other members have not made a majority for guessAfter.
-// It returns when it must next be called.
-func (n *Node) reclaim(now mono.Time, h *Holder) mono.Time {
-	if !h.inUse || h.round.rivals == 0 || h.detached && !h.leaving {
-		return mono.Never
-	}
-	if due := max(h.round.waitsSince, h.confirmed).Add(guessAfter); now < due {
-		return due
-	}
-	higher := n.outbid(h.round.rival)
-	if h.claim == nil {
-		n.startClaim(now, h)
-	}
-	h.entry.epoch, h.round = higher, round{}
-	n.ask(now, h)
-	return mono.Never
 }

@@ -22,7 +22,7 @@ func (c *client) abandonOn(r *relay) {
 	abandoned.detach()
 }
 
-func (c *client) connect() { c.begin(func(*Node, mono.Time, Done) { c.holder.InUse() }) }
+func (c *client) connect() { c.begin(func(n *Node, now mono.Time, _ Done) { n.InUse(now, c.holder) }) }
 
 func TestAnAbandonedResumeCostsNoVote(t *testing.T) {
 	w := runningWorld(t, 3)
@@ -74,6 +74,7 @@ func TestAHolderWhoseLeaseHasLapsedDoesNotOverwriteARival(t *testing.T) {
 	resume.gives("view")
 	w.isolate(w.relays[0])
 	again, resume := first.resumeOn(w.relays[1])
+	again.connect()
 	resume.gives("view")
 	again.write(0, "next").gives("next")
 	w.run(2 * Lease)
@@ -95,13 +96,49 @@ func TestAResumeThatWasGivenUpDoesNotEndALaterOne(t *testing.T) {
 					w.run(late)
 					abandoned, _ := first.resumeOn(w.relays[relay])
 					w.run(100 * time.Millisecond)
-					abandoned.detach()
+					live.connect()
 					resume.gives("view")
 					live.write(1, "next").gives("next")
+					w.run(2 * Timeout) // and its relay sees no hang-up
+					live.write(2, "last").gives("last")
+					abandoned.detach()
 				}
 			})
 		}
 	}
+}
+
+func TestAMergeDoesNotGiveAnAbandonedResumeAMajority(t *testing.T) {
+	for _, hangsUp := range []bool{true, false} {
+		w := runningWorld(t, 3)
+		first := w.join(w.relays[0], "view")
+		w.isolate(w.relays[2])
+		live, resume := first.resumeOn(w.relays[0])
+		resume.gives("view")
+		abandoned, _ := first.resumeOn(w.relays[2])
+		abandoned.begin(func(n *Node, now mono.Time, _ Done) {
+			abandoned.holder.entry.epoch.bid = 2<<32 - 1
+			n.startClaim(now, abandoned.holder)
+		})
+		if w.run(50 * time.Millisecond); hangsUp {
+			abandoned.detach()
+		}
+		w.isolate()
+		w.restart(w.relays[1], w.relays[1].disk)
+		w.run(time.Second)
+		write := live.write(1, "next")
+		w.run(time.Second)
+		live.connect()
+		write.gives("next")
+	}
+}
+
+func TestALeaveNeedsNoMediaToDisplaceARival(t *testing.T) {
+	w := runningWorld(t, 3)
+	first := w.join(w.relays[0], "view")
+	first.readOn(w.relays[1]).gives("view")
+	again, _ := first.resumeOn(w.relays[2])
+	again.end().gives("")
 }
 
 func TestASecondUseOfATokenWinsOnceItsClientIsThere(t *testing.T) {

@@ -14,6 +14,7 @@ type client struct {
 	holder *Holder
 	found  []string
 	fenced error
+	lost   bool
 }
 
 type outcome struct {
@@ -26,6 +27,7 @@ type outcome struct {
 func (c *client) events() Events {
 	return Events{
 		Found:  func(value Value) { c.found = append(c.found, string(value.Data)) },
+		Lost:   func() { c.lost = true },
 		Fenced: func(err error) { c.fenced = err },
 	}
 }

@@ -44,6 +44,14 @@ type disk struct {
 	size, sizeAtSweep         int
 }
 
+// mark has a record saved by the next commit, unless it is in doubt.
+func (d *disk) mark(rep *replica) {
+	if !rep.dirty && rep.doubt == nil {
+		rep.dirty = true
+		d.dirty = append(d.dirty, rep)
+	}
+}
+
 // covering returns the commit after which all that is now in memory is on disk.
 func (d *disk) covering() uint64 {
 	if len(d.dirty) > 0 || !d.appendable {
@@ -70,7 +78,7 @@ func (d *disk) tidy(liveSize int, forgot bool) {
 	if d.size == d.sizeAtSweep {
 		growth = 2
 	}
-	d.compact = d.size > growth*liveSize+compactSlack || forgot && liveSize == 0
+	d.compact = d.compact || d.size > growth*liveSize+compactSlack || forgot && liveSize == 0
 	d.tick, d.sizeAtSweep = forgot, d.size
 }
 
@@ -86,7 +94,10 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	commit := Commit{Snapshot: d.compact || !d.appendable}
 	replicas := d.dirty
 	if commit.Snapshot {
-		replicas, d.size = slices.Collect(n.replica.all()), 0
+		replicas, d.size = slices.DeleteFunc(slices.Collect(n.replica.all()), func(rep *replica) bool { return rep.doubt != nil }), 0
+		if n.partial {
+			replicas = append(replicas, &replica{record: record{key: partialKey, cell: n.cell}})
+		}
 	}
 	commit.Data = make(pack.Writer, 0, sizeOf(replicas)).Uint(uint64(n.age(now)))
 	for _, rep := range replicas {
@@ -142,6 +153,8 @@ func (n *Node) load(now mono.Time, saved [][]byte) error {
 			return fmt.Errorf("commit %d: %w", i+1, r.Err())
 		}
 	}
+	n.partial = len(saved) == 0 || n.replica.get(partialKey) != nil
+	n.replica.remove(partialKey)
 	n.forget(now)
 	return nil
 }

@@ -1,50 +1,85 @@
 package quorum
 
-import (
-	"time"
+import "trunkline/internal/sys/mono"
 
-	"trunkline/internal/sys/mono"
-)
+// Resumes with one token have one counter, and the one that comes second may be the older: a relay can read a
+// join long after its client has hung up. A client keeps to the resume whose answer it has had, and from then on
+// uses the next counter. So only a holder that is InUse may displace another with its counter. Any other has a
+// first bid, which takes a record that nobody with its counter has, and else stands back for as long as it lives.
 
-// Two resumes with one token have one counter, and the one that comes second may be the older: a relay can
-// read a join after its client has hung up. So a first bid displaces nobody who has its counter. Its holder
-// stands back until its client shows itself, or for standBack, and one that was given up is detached by then.
-const (
-	standBack = 400 * time.Millisecond
-	// standBackPace is how often such a holder looks whether it is in use.
-	standBackPace = 10 * time.Millisecond
-)
+// first reports whether e is the bid of a holder that may have been given up.
+func (e epoch) first() bool { return e.bid>>32 == 1 }
 
 // yieldsTo reports whether e is a first bid, and other is another with its counter.
 func (e epoch) yieldsTo(other epoch) bool {
-	return e.bid>>32 == 1 && e.counter == other.counter && e != other
+	return e.first() && e.counter == other.counter && e != other
 }
 
-// standBackFor notes a rival that a first bid has met.
-func (n *Node) standBackFor(now mono.Time, h *Holder, rival epoch) {
-	c := h.claim
-	if c.contestAt == 0 {
-		c.contestAt = now.Add(standBack)
+// displaces reports whether e proves that the client of the holder with another epoch is now elsewhere.
+func (e epoch) displaces(other epoch) bool {
+	return e.counter > other.counter || e.compare(other) > 0 && !e.first()
+}
+
+func (n *Node) outbid(rival epoch) epoch {
+	return epoch{counter: rival.counter, bid: (rival.bid>>32+1)<<32 | uint64(n.config.Random.Uint32())}
+}
+
+// InUse says that the holder's client has had the token that leads to the next counter.
+func (n *Node) InUse(now mono.Time, h *Holder) {
+	if h.inUse = true; h.active {
+		n.driveBy(now)
 	}
+}
+
+// standBackFor notes a rival with its counter that a claim has met.
+func (n *Node) standBackFor(now mono.Time, c *claim, rival epoch) {
 	if rival.compare(c.rival) > 0 {
 		c.rival = rival
 	}
 	n.driveBy(now)
 }
 
-// contest outbids the rival of a holder that has stood back for long enough. It returns when it must next be called.
-func (n *Node) contest(now mono.Time, h *Holder) mono.Time {
-	c := h.claim
-	switch {
-	case c == nil || c.contestAt == 0:
-		return mono.Never
-	case now < c.contestAt && !h.inUse:
-		return min(c.contestAt, now.Add(standBackPace))
+// localRival returns the other holder on this relay that has h's key and counter, and is not given up.
+func (n *Node) localRival(h *Holder) *Holder {
+	if other := n.holders.get(h.key); other != nil && other != h && other.entry.epoch.counter == h.entry.epoch.counter && !other.detached {
+		return other
 	}
-	c.contestAt = 0
-	if n.seat(h); h.closed == nil {
-		h.entry.epoch, h.round = n.outbid(c.rival), round{}
+	return nil
+}
+
+// contest outbids the rival of a claim, once its holder is in use.
+func (n *Node) contest(now mono.Time, h *Holder) {
+	c := h.claim
+	if c == nil || c.rival == (epoch{}) {
+		return
+	}
+	if h.inUse || n.localRival(h) == nil {
+		n.seat(h)
+	}
+	if h.inUse && h.closed == nil {
+		h.entry.epoch, h.round, c.rival = n.outbid(c.rival), round{}, epoch{}
 		n.ask(now, h)
 	}
+}
+
+// reclaim claims again, above any rival, once the members that take the holder's writes have not made a majority
+// for guessAfter. It returns when it must next be called.
+func (n *Node) reclaim(now mono.Time, h *Holder) mono.Time {
+	r := &h.round
+	if !h.inUse || h.lost || r.rivals|r.strangers == 0 || h.detached && !h.leaving {
+		return mono.Never
+	}
+	if due := max(r.waitsSince, h.confirmed).Add(guessAfter); now < due {
+		return due
+	}
+	higher := n.outbid(h.entry.epoch)
+	if r.rivals != 0 {
+		higher = n.outbid(r.rival)
+	}
+	if h.claim == nil {
+		n.startClaim(now, h)
+	}
+	h.entry.epoch, h.round = higher, round{}
+	n.ask(now, h)
 	return mono.Never
 }

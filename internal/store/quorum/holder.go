@@ -19,6 +19,7 @@ var (
 	ErrNoQuorum   = errors.New("most of the relays that store this session are out of reach")
 	ErrSuperseded = errors.New("the session has resumed elsewhere")
 	ErrEnded      = errors.New("the session has ended")
+	ErrLost       = fmt.Errorf("%w, because most of the relays that stored it have lost their disks", ErrEnded)
 	ErrTooLarge   = fmt.Errorf("the session's state is larger than %d bytes", MaxValue)
 	// ErrOutranked is an ErrSuperseded that leaves the holder in place.
 	ErrOutranked error = outranked{}
@@ -32,12 +33,14 @@ func (outranked) Unwrap() error { return ErrSuperseded }
 // Done is told how an operation went, exactly once. Operations on one holder finish in order.
 type Done func(Value, error)
 
-// Events tell a holder's user what it did not ask. Both must be set.
+// Events tell a holder's user what it did not ask. All must be set.
 type Events struct {
 	// Found gives the newest value that a resume has reached so far. It is not confirmed.
 	Found func(Value)
 	// Fenced says that the holder is finished, with ErrSuperseded or ErrEnded.
 	Fenced func(error)
+	// Lost says that the record is void. Operations wait for a HandOver.
+	Lost func()
 }
 
 // Holder is the right to write one record, for one epoch.
@@ -55,8 +58,10 @@ type Holder struct {
 	confirmed  mono.Time // a majority still accepted the epoch after this
 	saved      Value     // the last one acknowledged, if established
 
-	seated, active, established, inUse, detached, leaving bool
-	closed                                                error
+	wrote bool // entry has a value of its own, not one that it found
+
+	seated, active, established, inUse, lost, detached, leaving bool
+	closed                                                      error
 }
 
 type verb uint8
@@ -89,19 +94,18 @@ func (n *Node) Create(now mono.Time, key Key, first Value, events Events) *Holde
 func (n *Node) CreateIn(now mono.Time, key Key, cell Cell, first Value, events Events) *Holder {
 	h := newHolder(now, key, cell, epoch{counter: 1}, events)
 	n.seat(h)
-	h.born, h.entry.version, h.entry.value = n.newTicket(now), 1, first
+	h.born, h.wrote, h.entry.version, h.entry.value = n.newTicket(now), true, 1, first
 	return h
 }
 
 // Resume takes a record over and reads it. The counter must be above that of the holder before:
-// a lower one is refused, and of two equal ones the later wins, unless it is detached first. If the record
-// is not found, it has ended. After ErrNoQuorum the holder goes on trying.
+// a lower one is refused, and an equal one waits until it is InUse. If the record is not found, it has ended.
+// After ErrNoQuorum the holder goes on trying.
 func (n *Node) Resume(now mono.Time, key Key, cell Cell, counter uint32, events Events, done Done) *Holder {
 	h := newHolder(now, key, cell, n.outbid(epoch{counter: counter}), events)
 	n.startClaim(now, h)
-	h.claim.outbidUntil = now.Add(Timeout)
-	if old := n.holders.get(key); old != nil && old.entry.epoch.counter == counter && !old.detached {
-		n.standBackFor(now, h, old.entry.epoch)
+	if old := n.localRival(h); old != nil {
+		n.standBackFor(now, h.claim, old.entry.epoch)
 	} else {
 		n.seat(h)
 	}
@@ -142,7 +146,7 @@ func (n *Node) WriteAsked(now, asked mono.Time, h *Holder, value Value, done Don
 	case value.Rank < h.entry.value.Rank:
 		op.err = ErrOutranked
 	case !h.entry.ended:
-		h.entry.value = value
+		h.entry.value, h.wrote = value, true
 		h.entry.version++
 	}
 	n.submit(now, h, op)
@@ -153,9 +157,9 @@ func (n *Node) Recall(now mono.Time, h *Holder, done Done) {
 	n.submit(now, h, operation{verb: read, done: done})
 }
 
-// End ends the record for good.
+// End ends the record for good. A client that asks for that has no use for any rival.
 func (n *Node) End(now mono.Time, h *Holder, done Done) {
-	h.leaving, h.entry.ended, h.entry.value = true, true, Value{}
+	h.leaving, h.inUse, h.lost, h.entry.ended, h.entry.value = true, true, false, true, Value{}
 	h.entry.version++
 	n.submit(now, h, operation{verb: end, done: done})
 }
@@ -164,7 +168,7 @@ func (n *Node) End(now mono.Time, h *Holder, done Done) {
 func (n *Node) Detach(h *Holder) {
 	h.detached = true
 	// A claim that nobody wants any more could only fence the rightful holder.
-	if !h.active || h.claim != nil && !h.leaving {
+	if !h.active || h.lost || h.claim != nil && !h.leaving {
 		n.close(h, ErrNoQuorum)
 	}
 }
@@ -177,7 +181,7 @@ func (n *Node) submit(now mono.Time, h *Holder, op operation) {
 	if h.entry.ended && op.verb != end {
 		op.err = ErrEnded
 	}
-	op.began, op.written, op.value = cmp.Or(op.began, now), h.entry.version > 0, h.entry.value
+	op.began, op.written, op.value = cmp.Or(op.began, now), h.wrote, h.entry.value
 	if h.claim == nil {
 		n.ask(now, h)
 		op.since = h.round.since

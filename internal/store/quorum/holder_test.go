@@ -45,8 +45,11 @@ func TestATokenMayBeUsedAgainUntilItsSuccessorIs(t *testing.T) {
 	w := runningWorld(t, 3)
 	first := w.join(w.relays[0], "view")
 	for range 5 {
-		first.readOn(w.relays[1]).gives("view")
-		first.readOn(w.relays[2]).gives("view")
+		for _, r := range w.relays[1:] {
+			again, resume := first.resumeOn(r)
+			again.connect()
+			resume.gives("view")
+		}
 	}
 	second, _ := first.resumeOn(w.relays[1])
 	third, resume := second.resumeOn(w.relays[2])

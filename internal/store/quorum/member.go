@@ -15,6 +15,7 @@ type replica struct {
 	record
 	home  cluster.RelayID // who asked last, to be told when it is fenced
 	dirty bool
+	doubt *doubt // nil if the member is sure that it has all that it acknowledged
 	// whole says that the key is younger than this process, which therefore has forgotten nothing
 	// of it. So a cell that cannot finish recovering still takes new records.
 	whole bool
@@ -25,35 +26,36 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	if !m.cell.has(n.config.Self) {
 		return
 	}
-	clock, asked := n.age(now), m.epoch
+	clock, asked := n.age(now), m.promised
 	if m.kind == kindAccept {
 		asked = m.entry.epoch
 	}
 	rep := n.replica.get(m.key)
 	if rep != nil && (asked.compare(rep.promised) < 0 || m.kind == kindPrepare && asked.yieldsTo(rep.promised)) {
-		p.outbox.add(&message{kind: kindRefused, key: m.key, epoch: rep.promised})
+		p.outbox.add(&message{kind: kindRefused, key: m.key, promised: rep.promised})
 		return
 	}
-	if m.kind == kindAccept && m.entry.expires < clock+ageOf(Lease/2) {
-		// Such a lease would not last. The request was held up, or its sender does not know our age
-		// yet; the answer's header tells it.
-		p.outbox.add(&message{kind: kindAccepted, key: m.key, ticket: m.ticket})
-		return
+	if m.kind == kindAccept {
+		if objection := n.objection(clock, p, h, m, rep); objection != 0 {
+			p.outbox.add(&message{kind: objection, key: m.key, ticket: m.ticket})
+			return
+		}
 	}
 	repeat := rep != nil && asked == rep.promised
 	if rep != nil && !repeat && rep.home != 0 && rep.home != p.id {
-		n.peer(now, rep.home).outbox.add(&message{kind: kindRefused, key: m.key, epoch: asked})
+		n.peer(now, rep.home).outbox.add(&message{kind: kindRefused, key: m.key, promised: asked})
 	}
 	m.entry.expires = min(m.entry.expires, clock+ageOf(Lease))
 	rep = n.store(now, &record{key: m.key, cell: m.cell, promised: asked, keep: clock + ageOf(Retention), entry: m.entry})
 	rep.home = p.id
 	rep.whole = rep.whole || m.fresh && h.yourBoot == n.boot
+	n.resolve(now, rep)
 
 	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket}
 	if m.kind == kindPrepare {
 		answer.kind, answer.entry = kindPromised, rep.entry
 	}
-	counts := rep.whole || n.recovered(&rep.cell)
+	counts := rep.doubt == nil && (rep.whole || n.recovered(&rep.cell))
 	if !counts || repeat && m.kind == kindPrepare && !n.disk.clean() {
 		p.outbox.add(&answer) // what we hold is of use at once, even if our word is not
 	}
@@ -62,11 +64,35 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	}
 }
 
+// objection gives the answer to a write that is not taken though its epoch is good, or zero. A kindAccepted that
+// does not count has the write sent again, by a holder that has then seen this relay's header.
+func (n *Node) objection(clock age, p *peer, h *header, m *message, rep *replica) kind {
+	switch {
+	case m.entry.expires < clock+ageOf(Lease/2):
+		return kindAccepted // such a lease would not last: the request was held up, or its sender does not know our age
+	case m.entry.ended:
+		return 0
+	case rep != nil && rep.entry.void():
+		return kindVoid
+	case rep != nil:
+		return 0
+	// The cell may have lost every copy, and with them later writes. A member that has run since before then has one.
+	case !m.cell.has(p.id):
+		return kindUnknown
+	case h.yourBoot != n.boot || p.pulledBy != 0 && p.pulledBy != h.boot:
+		return kindAccepted
+	}
+	return 0
+}
+
 // store merges news into the replica of its key, and has any change saved.
 func (n *Node) store(now mono.Time, news *record) *replica {
 	rep := n.replica.get(news.key)
 	if rep == nil {
 		rep = &replica{record: record{key: news.key, cell: news.cell}}
+		if n.partial {
+			rep.doubt = new(doubt)
+		}
 		n.replica.insert(news.key, rep)
 		n.join(now, &news.cell)
 	}
@@ -80,10 +106,7 @@ func (n *Node) store(now mono.Time, news *record) *replica {
 	}
 	rep.keep = max(rep.keep, news.keep)
 	rep.entry.absorb(&news.entry)
-	if !rep.dirty {
-		rep.dirty = true
-		n.disk.dirty = append(n.disk.dirty, rep)
-	}
+	n.disk.mark(rep)
 	return rep
 }
 

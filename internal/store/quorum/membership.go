@@ -7,15 +7,16 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A record never leaves its cell. When the cluster changes, its holder copies it to a new key in a
+// A record never leaves its cell. When the cluster changes or the record is void, its holder copies it to a new key in a
 // new cell, and hands over to the copy. Both are ordinary records, so there is no joint state to
 // recover. It is for the holder's user to tell its client the new key before any later outcome.
 
 // Reload takes a changed layout, which has this relay. New records go to its new cell once that has been heard.
 func (n *Node) Reload(now mono.Time, layout *cluster.Layout) {
-	n.config.Layout, n.nextCell = layout, CellOf(layout, n.config.Self)
+	n.config.Layout, n.nextCell, n.cells = layout, CellOf(layout, n.config.Self), nil
 	for _, relay := range layout.Relays() {
 		if cell := CellOf(layout, relay.ID); cell.has(n.config.Self) {
+			n.cells = append(n.cells, cell)
 			n.join(now, &cell)
 		}
 	}
@@ -47,7 +48,7 @@ func (n *Node) Outgrown(cell Cell) bool {
 
 // Settled returns the holder's latest write and its version, if the record is live and its value is known.
 func (h *Holder) Settled() (value Value, version uint64, ok bool) {
-	return h.entry.value, h.entry.version, h.established && !h.entry.ended && h.closed == nil && h.round.rivals == 0
+	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && (h.lost || h.established && h.round.rivals == 0)
 }
 
 // HandOver says that a copy of the holder's latest write is saved. Its waiting operations succeed by that.

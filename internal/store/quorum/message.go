@@ -1,77 +1,138 @@
 package quorum
 
-import "trunkline/internal/base/pack"
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
 
-// kind says what a message is, and so which fields it has.
-type kind uint8
+	"trunkline/internal/base/tagged"
+	"trunkline/internal/config/cluster"
+)
+
+var errMalformed = errors.New("a malformed message about sessions")
+
+// kind says what a message is, and so which fields it has. A relay ignores a kind that it does not know.
+type kind uint64
 
 const (
-	kindPrepare  kind = iota // key, ticket, cell, epoch: promise this epoch and tell what you hold
-	kindPromised             // key, ticket, counts, entry
-	kindAccept               // key, ticket, cell, fresh, entry: save this
-	kindAccepted             // key, ticket, counts
-	kindRefused              // key, epoch: this epoch has been promised instead
-	kindPull                 // key, ticket: send what we share, from this key to the end of its lane
-	kindPage                 // key, ticket, last, records: the answer; key is where to go on
-	lastKind     = kindPage
+	kindPrepare  kind = iota + 1 // key, ticket, cell, promised: promise this epoch and tell what you hold
+	kindPromised                 // key, ticket, counts, entry
+	kindAccept                   // key, ticket, cell, fresh, entry: save this
+	kindAccepted                 // key, ticket, counts
+	kindRefused                  // key, promised: this epoch has been promised instead
+	kindPull                     // key, ticket: send what we share, from this key to the end of its lane
+	kindPage                     // key, ticket, last, copies: the answer; key is where to go on
+	kindCopy                     // a whole record, unsure: one of a page, or with a ticket the answer to kindAsk
+	kindVoid                     // key, ticket: the record takes no more writes
+	kindUnknown                  // key, ticket: claim the record before you write it here
+	kindAsk                      // key, ticket, cell: are you sure of this record?
+	lastKind     = kindAsk
 )
 
 // message is the union of all kinds. A parsed one points into its packet.
 type message struct {
-	kind    kind
-	key     Key
-	ticket  ticket // a request's own, which its answer echoes
-	cell    Cell
-	epoch   epoch
-	entry   entry
-	counts  bool // the answer is on disk, and comes from a member that has forgotten nothing
-	fresh   bool // the key is younger than the receiver's process
-	last    bool
-	records []record
+	kind     kind
+	key      Key
+	cell     Cell
+	promised epoch
+	keep     age
+	entry    entry
+	ticket   ticket // a request's own, which its answer echoes
+	counts   bool   // the answer is on disk, and comes from a member that has forgotten nothing
+	fresh    bool   // the key is younger than the receiver's process
+	unsure   bool   // the sender may have forgotten some of the record
+	last     bool
+	copies   []message
 }
 
-func (m *message) append(w pack.Writer) pack.Writer {
-	w = w.Byte(byte(m.kind)).Fixed(m.key[:]).Uint64(uint64(m.ticket))
-	switch m.kind {
-	case kindPrepare:
-		w = m.epoch.append(m.cell.Append(w))
-	case kindPromised:
-		w = m.entry.append(w.Bool(m.counts))
-	case kindAccept:
-		w = m.entry.append(m.cell.Append(w).Bool(m.fresh))
-	case kindAccepted:
-		w = w.Bool(m.counts)
-	case kindRefused:
-		w = m.epoch.append(w)
-	case kindPull:
-	case kindPage:
-		w = w.Bool(m.last).Uint(uint64(len(m.records)))
-		for i := range m.records {
-			w = m.records[i].append(w)
-		}
+func copyOf(rep *replica) message {
+	return message{kind: kindCopy, key: rep.key, cell: rep.cell, promised: rep.promised, keep: rep.keep, entry: rep.entry, unsure: rep.doubt != nil}
+}
+
+func (m *message) record() *record { return &record{m.key, m.cell, m.promised, m.keep, m.entry} }
+
+// The tags of a message.
+const (
+	tagKind = iota + 1
+	tagKey
+	tagTicket
+	tagMembership
+	tagMembers // four bytes each, big-endian
+	tagPromisedCounter
+	tagPromisedBid
+	tagCounter
+	tagBid
+	tagVersion
+	tagExpires
+	tagRank
+	tagData
+	tagCounts
+	tagFresh
+	tagEnded
+	tagKeep
+	tagUnsure
+	tagLast
+	tagCopy
+)
+
+func (m *message) append(w tagged.Writer) tagged.Writer {
+	members := make([]byte, 0, 4*MaxCell)
+	for _, member := range m.cell.Members() {
+		members = binary.BigEndian.AppendUint32(members, uint32(member))
+	}
+	e := &m.entry
+	w = w.Uint(tagKind, uint64(m.kind)).Bytes(tagKey, m.key[:]).Uint64(tagTicket, uint64(m.ticket))
+	w = w.Uint(tagMembership, uint64(m.cell.Membership)).Bytes(tagMembers, members)
+	w = w.Uint(tagPromisedCounter, uint64(m.promised.counter)).Uint(tagPromisedBid, m.promised.bid)
+	w = w.Uint(tagCounter, uint64(e.epoch.counter)).Uint(tagBid, e.epoch.bid).Uint(tagVersion, e.version)
+	w = w.Uint(tagExpires, uint64(e.expires)).Uint(tagRank, e.value.Rank).Bytes(tagData, e.value.Data)
+	w = w.Bool(tagCounts, m.counts).Bool(tagFresh, m.fresh).Bool(tagEnded, e.ended)
+	w = w.Uint(tagKeep, uint64(m.keep)).Bool(tagUnsure, m.unsure).Bool(tagLast, m.last)
+	for i := range m.copies {
+		w = w.Item(tagCopy, m.copies[i].append(nil))
 	}
 	return w
 }
 
-func readMessage(r *pack.Reader) message {
-	m := message{kind: kind(r.UintUpTo(uint64(lastKind))), key: readKey(r), ticket: ticket(r.Uint64())}
-	switch m.kind {
-	case kindPrepare:
-		m.cell, m.epoch = ReadCell(r), readEpoch(r)
-	case kindPromised:
-		m.counts, m.entry = r.Bool(), readEntry(r)
-	case kindAccept:
-		m.cell, m.fresh, m.entry = ReadCell(r), r.Bool(), readEntry(r)
-	case kindAccepted:
-		m.counts = r.Bool()
-	case kindRefused:
-		m.epoch = readEpoch(r)
-	case kindPull:
-	case kindPage:
-		m.last = r.Bool()
-		for range r.UintUpTo(maxPageRecords) {
-			m.records = append(m.records, readRecord(r))
+// read fills in an empty message. One of an unknown kind gets only that.
+func (m *message) read(data []byte) error {
+	f, whole := tagged.Parse(data)
+	if m.kind = kind(f.Uint(tagKind)); m.kind > lastKind {
+		return nil
+	}
+	key, members := f.Bytes(tagKey), f.Bytes(tagMembers)
+	membership, promisedCounter, counter := f.Uint(tagMembership), f.Uint(tagPromisedCounter), f.Uint(tagCounter)
+	if !whole || len(key) != len(m.key) || len(members)%4 != 0 || len(members) > 4*MaxCell || max(membership, promisedCounter, counter) > math.MaxUint32 {
+		return errMalformed
+	}
+	m.key, m.ticket, m.cell.Membership = Key(key), ticket(f.Uint64(tagTicket)), uint32(membership)
+	for member := range slices.Chunk(members, 4) {
+		if !m.cell.add(cluster.RelayID(binary.BigEndian.Uint32(member))) {
+			return errMalformed
 		}
 	}
-	return m
+	m.promised, m.keep = epoch{uint32(promisedCounter), f.Uint(tagPromisedBid)}, age(f.Uint(tagKeep))
+	m.entry = entry{
+		epoch: epoch{uint32(counter), f.Uint(tagBid)}, version: f.Uint(tagVersion), expires: age(f.Uint(tagExpires)),
+		ended: f.Bool(tagEnded), value: Value{f.Uint(tagRank), f.Bytes(tagData)},
+	}
+	if max(m.keep, m.entry.expires) > maxAge || len(m.entry.value.Data) > MaxValue {
+		return errMalformed
+	}
+	m.counts, m.fresh, m.unsure, m.last = f.Bool(tagCounts), f.Bool(tagFresh), f.Bool(tagUnsure), f.Bool(tagLast)
+	if m.kind == kindPage {
+		return m.readCopies(&f)
+	}
+	return nil
+}
+
+func (m *message) readCopies(f *tagged.Fields) error {
+	for item := range f.Items(tagCopy) {
+		m.copies = append(m.copies, message{})
+		if err := m.copies[len(m.copies)-1].read(item); err != nil {
+			return err
+		}
+	}
+	return nil
 }

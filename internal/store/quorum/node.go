@@ -7,7 +7,8 @@
 // member (member.go).
 //
 // Disks are not trusted to be current, so a member counts only once it has merged from others
-// (recovery.go). Records whose holder stops renewing them expire, and are then forgotten.
+// (recovery.go). If too many are lost, their records can only end (loss.go).
+// Records whose holder stops renewing them expire, and are then forgotten.
 package quorum
 
 import (
@@ -15,7 +16,7 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -49,9 +50,11 @@ type Config struct {
 // Node is one relay's part. After any call, call Poll. The callbacks given to it must not call it.
 type Node struct {
 	config   Config
-	cell     Cell // for the records created here
-	nextCell Cell // which the layout gives; see changeCell
+	cell     Cell   // for the records created here
+	nextCell Cell   // which the layout gives; see changeCell
+	cells    []Cell // all of the layout's that have this relay
 	boot     uint32
+	partial  bool // it started with no log, and may still lack records that it had
 
 	ticketZero, lastTicket ticket
 	ageZero                mono.Time // when the age was zero
@@ -66,26 +69,29 @@ type Node struct {
 	replica table[replica]
 	disk    disk
 
-	lastDrive, nextDrive, nextSweep mono.Time
+	lastDrive, nextDrive, nextSweep, doubtsAt mono.Time
 
 	// Tests break the protocol through these, to show that their checks notice.
-	votesNeeded   func(*Cell) int
-	sourcesNeeded func(*Cell) int
+	votesNeeded    func(*Cell) int
+	sourcesNeeded  func(*Cell) int
+	vouchersNeeded func(*Cell) int
 }
 
-// New starts a node from the Data of the commits on its disk, oldest first.
+// New starts a node from the Data of the commits on its disk, oldest first. Give it none from a log that
+// is known to be a copy or damaged.
 func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 	n := &Node{
-		config:        config,
-		cell:          CellOf(config.Layout, config.Self),
-		boot:          config.Random.Uint32() | 1,
-		ticketZero:    ticket(config.Random.Uint64() >> 1),
-		ageZero:       now,
-		disturbed:     now,
-		peerByID:      map[cluster.RelayID]*peer{},
-		nextSweep:     now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
-		votesNeeded:   (*Cell).majority,
-		sourcesNeeded: (*Cell).mergeSources,
+		config:         config,
+		cell:           CellOf(config.Layout, config.Self),
+		boot:           config.Random.Uint32() | 1,
+		ticketZero:     ticket(config.Random.Uint64() >> 1),
+		ageZero:        now,
+		disturbed:      now,
+		peerByID:       map[cluster.RelayID]*peer{},
+		nextSweep:      now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
+		votesNeeded:    (*Cell).majority,
+		sourcesNeeded:  (*Cell).mergeSources,
+		vouchersNeeded: (*Cell).Witnesses,
 	}
 	if n.cell.size == 0 {
 		return nil, errors.New("this relay is not in the cluster")
@@ -94,6 +100,7 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 		return nil, err
 	}
 	n.Reload(now, config.Layout)
+	n.resolveAll(now)
 	return n, nil
 }
 
@@ -139,6 +146,9 @@ func (n *Node) Undeliverable(now mono.Time, to cluster.RelayID) {
 func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 	if p.boot != h.boot {
 		p.boot, p.bootSeen = h.boot, n.newTicket(now)
+		if h.partial {
+			n.renewWith(now, p)
+		}
 	}
 	p.ageZero, p.unanswered, p.cutOffAt = now.Add(-h.age.duration()), 0, 0
 	if leap := n.ageZero.Sub(p.ageZero); p.merge != nil && leap > 0 {
@@ -146,22 +156,32 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 			n.renew(now, 0) // the leases granted before the leap may have run out with it
 		}
 	}
-	for r := pack.NewReader(body); r.More(); {
-		m := readMessage(&r)
-		if r.Err() != nil {
-			return r.Err()
+	list, _ := tagged.Parse(body)
+	for item := range list.Items(tagMessage) {
+		var m message
+		if err := m.read(item); err != nil {
+			return err
 		}
 		switch m.kind {
 		case kindPrepare, kindAccept:
 			n.onRequest(now, p, h, &m)
-		case kindPromised, kindAccepted:
+		case kindPromised, kindAccepted, kindUnknown:
 			n.onAnswer(now, p, h, &m)
 		case kindRefused:
 			n.onRefused(now, p, &m)
 		case kindPull:
 			n.onPull(now, p, h, &m)
 		case kindPage:
-			n.onPage(now, p, &m)
+			n.onPage(now, p, h, &m)
+		case kindAsk:
+			n.onAsk(now, p, &m)
+		case kindCopy:
+			n.onCopy(now, p, &m)
+		case kindVoid:
+			if holder := n.holders.get(m.key); holder != nil {
+				holder.noteVoid()
+			}
+		default:
 		}
 	}
 	return nil
@@ -180,7 +200,7 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 	}
 	if now >= n.nextDrive {
 		n.lastDrive, n.nextDrive = now, mono.Never
-		n.driveBy(min(n.driveHolders(now), n.driveMerges(now)))
+		n.driveBy(min(n.driveHolders(now), n.driveMerges(now), n.driveDoubts(now)))
 	}
 	n.flush(now)
 	return min(n.commit(now), n.nextDrive, n.nextSweep)
@@ -207,7 +227,7 @@ func (n *Node) flush(now mono.Time) {
 }
 
 func (n *Node) headerFor(now mono.Time, p *peer) header {
-	return header{boot: n.boot, yourBoot: p.boot, age: n.age(now), settled: ageOf(now.Sub(n.disturbed))}
+	return header{boot: n.boot, yourBoot: p.boot, age: n.age(now), settled: ageOf(now.Sub(n.disturbed)), partial: n.partial}
 }
 
 func (n *Node) peer(now mono.Time, id cluster.RelayID) *peer {

@@ -4,18 +4,15 @@ import (
 	"bytes"
 	"slices"
 
-	"trunkline/internal/base/pack"
+	"trunkline/internal/base/tagged"
 )
 
-// A packet is a header, then whole messages or one piece of a message that is too large:
-//
-//	version:8 | boot:32 | receiver's boot:32 | age | settled | pieces | [piece | message id:32] | body
+// A packet has the fields of a header, and then whole messages or one piece of a message that is too large.
 const (
 	// MaxPacket is the most that the network carries in one datagram.
-	MaxPacket     = 1150
-	packetVersion = 1
-	maxHeader     = 32
-	maxBody       = MaxPacket - maxHeader
+	MaxPacket = 1150
+	maxHeader = 48
+	maxBody   = MaxPacket - maxHeader
 	// maxPieces holds the largest value, with the rest of its record and message.
 	maxPieces = (MaxValue+256)/maxBody + 1
 	// maxPartials is how many split messages from one peer may be incomplete at a time.
@@ -26,45 +23,58 @@ type header struct {
 	boot     uint32 // random for each start of the sender
 	yourBoot uint32 // the receiver's, as the sender last saw it
 	age      age
-	settled  age // how long ago the sender started, or began to serve a recovery
+	settled  age  // how long ago the sender started, or began to serve a recovery
+	partial  bool // the sender may lack records that it once had
 	pieces   uint8
 	piece    uint8
 	split    uint32 // the same in all pieces of one message
 }
 
-func (h *header) append(w pack.Writer) pack.Writer {
-	w = w.Byte(packetVersion).Uint32(h.boot).Uint32(h.yourBoot)
-	w = w.Uint(uint64(h.age)).Uint(uint64(h.settled)).Byte(h.pieces)
-	if h.pieces > 0 {
-		w = w.Byte(h.piece).Uint32(h.split)
-	}
-	return w
+// The tags of a packet.
+const (
+	tagMessage = iota + 1
+	tagBoot
+	tagYourBoot
+	tagAge
+	tagSettled
+	tagPartial
+	tagPieces
+	tagPiece
+	tagSplit
+	tagPieceData // together they are a list of one tagMessage
+)
+
+func (h *header) append(w tagged.Writer) tagged.Writer {
+	w = w.Uint32(tagBoot, h.boot).Uint32(tagYourBoot, h.yourBoot).Uint(tagAge, uint64(h.age)).Uint(tagSettled, uint64(h.settled))
+	return w.Bool(tagPartial, h.partial).Uint(tagPieces, uint64(h.pieces)).Uint(tagPiece, uint64(h.piece)).Uint32(tagSplit, h.split)
 }
 
+// parsePacket returns a piece, or else the packet as a list of messages.
 func parsePacket(packet []byte) (h header, body []byte, err error) {
-	r := pack.NewReader(packet)
-	if r.Byte() != packetVersion {
-		r.Fail()
-	}
+	f, whole := tagged.Parse(packet)
+	pieces, piece := f.Uint(tagPieces), f.Uint(tagPiece)
 	h = header{
-		boot: r.Uint32(), yourBoot: r.Uint32(),
-		age: age(r.UintUpTo(maxAge)), settled: age(r.UintUpTo(maxAge)),
-		pieces: uint8(r.UintUpTo(maxPieces)),
+		boot: f.Uint32(tagBoot), yourBoot: f.Uint32(tagYourBoot), age: age(f.Uint(tagAge)), settled: age(f.Uint(tagSettled)),
+		partial: f.Bool(tagPartial), pieces: uint8(pieces), piece: uint8(piece), split: f.Uint32(tagSplit),
 	}
-	if h.pieces > 0 {
-		h.piece, h.split = uint8(r.UintUpTo(uint64(h.pieces-1))), r.Uint32()
+	switch {
+	case !whole || h.boot == 0 || max(h.age, h.settled) > maxAge || pieces > maxPieces || piece >= max(pieces, 1):
+		return h, nil, errMalformed
+	case pieces > 0:
+		return h, f.Bytes(tagPieceData), nil
 	}
-	return h, r.Rest(), r.Err()
+	return h, packet, nil
 }
 
 // outbox gathers the messages for one peer into packet bodies.
 type outbox struct {
-	data []byte
-	ends []int // of each message in data
+	data, scratch tagged.Writer
+	ends          []int // of each message in data
 }
 
 func (o *outbox) add(m *message) {
-	o.data = m.append(o.data)
+	o.scratch = m.append(o.scratch[:0])
+	o.data = o.data.Item(tagMessage, o.scratch)
 	o.ends = append(o.ends, len(o.data))
 }
 
@@ -98,7 +108,13 @@ func (n *Node) sendBody(to *peer, h header, body []byte) {
 		h.pieces, h.split = uint8((len(body)+maxBody-1)/maxBody), n.config.Random.Uint32()
 	}
 	for part := range slices.Chunk(body, maxBody) {
-		n.config.Send(to.id, h.append(make([]byte, 0, maxHeader+len(part))).Fixed(part))
+		packet := h.append(make([]byte, 0, maxHeader+len(part)))
+		if h.pieces > 0 {
+			packet = packet.Bytes(tagPieceData, part)
+		} else {
+			packet = append(packet, part...)
+		}
+		n.config.Send(to.id, packet)
 		h.piece++
 	}
 }

@@ -14,14 +14,14 @@ const (
 	// laneWidth is how many values of a key's first byte are in one lane.
 	laneWidth = 256 / lanes
 	// pageRoom is what a page's records may take, unless it has only one.
-	pageRoom       = maxBody - 32
-	maxPageRecords = 64
+	pageRoom = maxBody - 48
 )
 
 // merge is the progress of pulling from one peer.
 type merge struct {
-	lanes  []lane // those that are unfinished
-	commit uint64 // the one that holds all that was pulled
+	lanes   []lane // those that are unfinished
+	commit  uint64 // the one that holds all that was pulled
+	partial bool   // the peer was, at some page
 }
 
 type lane struct {
@@ -47,6 +47,7 @@ func (n *Node) join(now mono.Time, cell *Cell) {
 			n.driveBy(now)
 		}
 	}
+	n.peer(now, n.config.Self)
 }
 
 func (n *Node) recovered(cell *Cell) bool {
@@ -66,7 +67,7 @@ func (n *Node) Recovered() bool {
 			return false
 		}
 	}
-	return n.disk.saved > 0
+	return n.disk.saved > 0 && !n.partial
 }
 
 func (n *Node) driveMerges(now mono.Time) mono.Time {
@@ -76,14 +77,18 @@ func (n *Node) driveMerges(now mono.Time) mono.Time {
 			continue
 		}
 		for i := range p.merge.lanes {
-			lane := &p.merge.lanes[i]
-			if lane.retry.ready(now, p) {
-				p.outbox.add(&message{kind: kindPull, key: lane.next, ticket: n.newTicket(now)})
-			}
-			next = min(next, lane.retry.next(p))
+			next = min(next, n.pull(now, p, &p.merge.lanes[i]))
 		}
 	}
 	return next
+}
+
+// pull asks for a lane's next page if that is due, and returns when it will be again.
+func (n *Node) pull(now mono.Time, p *peer, l *lane) mono.Time {
+	if l.retry.ready(now, p) {
+		p.outbox.add(&message{kind: kindPull, key: l.next, ticket: n.newTicket(now)})
+	}
+	return l.retry.next(p)
 }
 
 // onPull answers whether or not this relay has recovered itself; else a cold start would never end.
@@ -102,16 +107,18 @@ func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
 		if !rep.cell.has(p.id) {
 			continue
 		}
-		if encoded = rep.append(encoded); len(encoded) > pageRoom && len(page.records) > 0 {
+		copied := copyOf(rep)
+		encoded = copied.append(encoded)
+		if len(encoded)+4*len(page.copies) > pageRoom && len(page.copies) > 0 {
 			page.key, page.last = rep.key, false
 			break
 		}
-		page.records = append(page.records, rep.record)
+		page.copies = append(page.copies, copied)
 	}
 	p.outbox.add(&page)
 }
 
-func (n *Node) onPage(now mono.Time, p *peer, m *message) {
+func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
 	if p.merge == nil {
 		return
 	}
@@ -121,18 +128,20 @@ func (n *Node) onPage(now mono.Time, p *peer, m *message) {
 			continue
 		}
 		p.measure(now.Sub(n.timeOf(m.ticket)))
-		for j := range m.records {
-			if rec := &m.records[j]; rec.cell.has(n.config.Self) && rec.keep >= n.age(now) {
-				n.store(now, rec)
-			}
+		for j := range m.copies {
+			n.takeCopy(now, p, &m.copies[j])
 		}
-		p.merge.commit = n.disk.covering()
+		p.merge.partial = p.merge.partial || h.partial
 		if m.last {
 			p.merge.lanes = append(p.merge.lanes[:i], p.merge.lanes[i+1:]...)
 		} else {
 			*current = lane{next: m.key, since: n.newTicket(now)}
-			n.driveBy(now)
+			n.driveBy(n.pull(now, p, current))
 		}
+		if len(p.merge.lanes) == 0 {
+			n.resolveAll(now)
+		}
+		p.merge.commit = n.disk.covering()
 		return
 	}
 }

@@ -17,6 +17,7 @@ type round struct {
 	floor      ticket    // answers to earlier requests may have been forgotten by a restart
 	rivals     uint8     // a bit for each member that has promised a higher epoch
 	rival      epoch     // the highest of those
+	strangers  uint8     // a bit for each member that does not know the record
 	waitsSince mono.Time // when the holder last had something to send after a rest, or met a new rival
 	votes      [MaxCell]vote
 }
@@ -66,7 +67,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 			return true
 		}
 		next = min(next, n.expire(now, h))
-		if h.closed == nil && h.seated {
+		if h.closed == nil && h.seated && !h.lost {
 			next = min(next, n.request(now, h))
 		}
 		return false
@@ -79,7 +80,8 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 
 // expire does what is due by the clock, and returns when more will be.
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
-	next := min(n.contest(now, h), n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
+	n.contest(now, h)
+	next := min(n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
 	for len(h.operations) > 0 {
 		if deadline := h.operations[0].began.Add(n.patience(h)); now < deadline {
 			next = min(next, deadline)
@@ -136,9 +138,9 @@ func (n *Node) request(now mono.Time, h *Holder) mono.Time {
 		}
 		if vote.retry.ready(now, p) {
 			vote.sent = n.newTicket(now)
-			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, epoch: h.entry.epoch}
+			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, promised: h.entry.epoch}
 			if h.claim == nil {
-				m.kind, m.entry, m.fresh = kindAccept, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
+				m.kind, m.promised, m.entry, m.fresh = kindAccept, epoch{}, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
 				m.entry.expires = n.ageOfPeer(now, p) + ageOf(Lease)
 			}
 			p.outbox.add(&m)
@@ -168,6 +170,9 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 	member := slices.Index(h.cell.Members(), p.id)
 	if member < 0 {
 		return
+	}
+	if m.kind == kindUnknown {
+		h.round.strangers |= 1 << member
 	}
 	if c := h.claim; c != nil {
 		c.best.absorb(&m.entry)

@@ -29,7 +29,9 @@ const (
 // simulation is a world with random faults, and clients that record what they see.
 type simulation struct {
 	*world
+	storm
 	storming bool
+	whole    map[*relay]bool // see loseDisk
 	sessions []*session
 	counter  int // for values and for the order of calls
 	backups  map[*relay][][][]byte
@@ -42,6 +44,7 @@ type session struct {
 	cell    Cell
 	holders []*hold // the last is the client's; it goes on using some of the others, to test fencing
 	calls   []*call
+	doomed  bool // see loseDisk
 }
 
 type hold struct {
@@ -51,7 +54,7 @@ type hold struct {
 	counter uint32
 }
 
-var ignore = Events{Found: func(Value) {}, Fenced: func(error) {}}
+var ignore = Events{Found: func(Value) {}, Fenced: func(error) {}, Lost: func() {}}
 
 func (s *simulation) next() int {
 	s.counter++
@@ -97,7 +100,7 @@ func (s *simulation) create(r *relay) *session {
 	s.on(r, r.node, func(now mono.Time) {
 		c, done := s.begin(se, h, write)
 		value := s.valueFor(c)
-		h.holder = h.node.Create(now, se.key, value, ignore)
+		h.holder = h.node.Create(now, se.key, value, s.eventsOf(se, h))
 		h.node.Write(now, h.holder, value, done)
 	})
 	return se
@@ -106,7 +109,11 @@ func (s *simulation) create(r *relay) *session {
 func (s *simulation) resume(se *session, r *relay) *call {
 	last := se.holders[len(se.holders)-1]
 	h := &hold{relay: r, node: r.node, counter: last.counter + 1}
-	if s.storming && last.counter > 1 && se.cell.size > 2 && s.chance(0.2) {
+	if s.givenUp && s.storming {
+		for range s.random.IntN(3) {
+			s.giveUp(se, h.counter)
+		}
+	} else if s.storming && last.counter > 1 && se.cell.size > 2 && s.chance(0.2) {
 		h.counter-- // the last Answer never reached the client
 	}
 	if se.cell.size == 2 || s.chance(0.6) {
@@ -114,9 +121,13 @@ func (s *simulation) resume(se *session, r *relay) *call {
 	}
 	se.holders = append(se.holders, h)
 	c, done := s.begin(se, h, read)
-	s.on(r, r.node, func(now mono.Time) { h.holder = h.node.Resume(now, se.key, se.cell, h.counter, ignore, done) })
-	if s.chance(0.7) { // even if the token is then used again
-		s.on(r, r.node, func(mono.Time) { h.holder.InUse() })
+	s.on(r, r.node, func(now mono.Time) {
+		h.holder = h.node.Resume(now, se.key, se.cell, h.counter, s.eventsOf(se, h), done)
+	})
+	if s.givenUp {
+		s.after(s.upTo(time.Second), func() { s.on(r, h.node, func(now mono.Time) { h.node.InUse(now, h.holder) }) })
+	} else if s.chance(0.7) { // even if the token is then used again
+		s.on(r, r.node, func(now mono.Time) { h.node.InUse(now, h.holder) })
 	}
 	return c
 }
@@ -204,18 +215,24 @@ func (s *simulation) crashFor(r *relay, length time.Duration) {
 	if lost := s.lostDisk; lost != nil && lost.node != nil && lost.node.Recovered() {
 		s.lostDisk = nil
 	}
+	s.noteRecoveries()
 	s.crash(r)
-	if (s.lostDisk == nil || s.lostDisk == r) && len(s.relays) > 1 && s.chance(0.6) {
+	if (s.lostDisk == nil || s.lostDisk == r) && len(s.relays) > 1 && !s.disasters && s.chance(0.6) {
 		disks := append(slices.Clip(s.backups[r]), nil, nil)
 		s.lostDisk, r.disk = r, disks[s.random.IntN(len(disks))]
+		s.loseDisk(r)
 	}
 	s.after(length, func() { s.start(r) })
 }
 
 // simulate runs a storm and its aftermath, and returns the first broken promise.
 func simulate(t testing.TB, seed uint64, sabotage func(*Node)) (*simulation, error) {
-	s := &simulation{world: newWorld(t, seed, shapes[seed%uint64(len(shapes))]...), storming: true, backups: map[*relay][][][]byte{}}
-	s.sabotage, s.jitter, s.trunkDelay = sabotage, s.upTo(20*time.Millisecond), s.upTo(250*time.Millisecond)
+	return simulateStorm(t, seed, storm{sabotage: sabotage})
+}
+
+func simulateStorm(t testing.TB, seed uint64, kind storm) (*simulation, error) {
+	s := &simulation{storm: kind, whole: map[*relay]bool{}, world: newWorld(t, seed, shapes[seed%uint64(len(shapes))]...), storming: true, backups: map[*relay][][][]byte{}}
+	s.world.sabotage, s.jitter, s.trunkDelay = kind.sabotage, s.upTo(20*time.Millisecond), s.upTo(250*time.Millisecond)
 	s.loss, s.duplication, s.stragglers = s.random.Float64()/5, s.random.Float64()/10, s.random.Float64()/20
 	for _, r := range s.relays {
 		s.after(s.upTo(time.Second), func() { s.start(r) })
@@ -224,6 +241,9 @@ func simulate(t testing.TB, seed uint64, sabotage func(*Node)) (*simulation, err
 		s.client(nil)
 	}
 	s.after(time.Second, s.fault)
+	if s.disasters {
+		s.after(s.upTo(10*time.Second), s.disaster)
+	}
 	s.run(stormLength)
 
 	s.storming, s.cut, s.loss, s.stragglers = false, nil, 0, 0

@@ -1,7 +1,8 @@
 package session
 
 import (
-	"crypto/rand"
+	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,14 +12,14 @@ import (
 )
 
 const (
-	// reviewEvery is how often sessions are looked at for a cell that they have outgrown.
+	// reviewEvery is how often sessions are looked at for a cell that they have outgrown, or a void record.
 	reviewEvery = time.Second
 	// formerSpan is how long a session's former record is still held. A client that has not had its
 	// new token by then has lost its connection, and the record's lease is its time to resume.
 	formerSpan = 30 * time.Second
 )
 
-// move is a session's way from one cell to another. It belongs to the store's goroutine.
+// move is a session's way from one record to another. It belongs to the store's goroutine.
 type move struct {
 	copy    *quorum.Holder // while it is being saved
 	formers []former       // oldest first
@@ -36,20 +37,29 @@ func (s *Store) Reload(layout *cluster.Layout, keys []cluster.Key) {
 	s.do(func(now mono.Time) { s.node.Reload(now, layout) })
 }
 
-// review moves the sessions whose cells are no longer good enough.
+// review moves the sessions whose records are no longer good enough.
 func (s *Store) review(now mono.Time) {
 	outgrown := map[quorum.Cell]bool{}
+	var due []*Session
 	for session := range s.held {
 		cell := session.claims.cell
 		if _, judged := outgrown[cell]; !judged {
 			outgrown[cell] = s.node.Outgrown(cell)
 		}
+		if outgrown[cell] || session.holder.Lost() || len(session.move.formers) > 0 {
+			due = append(due, session)
+		}
+	}
+	slices.SortFunc(due, func(a, b *Session) int { // so that a simulation repeats itself
+		return cmp.Or(bytes.Compare(a.claims.record[:], b.claims.record[:]), cmp.Compare(a.claims.counter, b.claims.counter))
+	})
+	for _, session := range due {
 		m := &session.move
 		for len(m.formers) > 0 && now >= m.formers[0].until {
 			s.node.Detach(m.formers[0].holder)
 			m.formers = slices.Delete(m.formers, 0, 1)
 		}
-		if m.copy == nil && outgrown[cell] {
+		if m.copy == nil && (outgrown[session.claims.cell] || session.holder.Lost()) {
 			session.startMove(now)
 		}
 	}
@@ -61,9 +71,8 @@ func (s *Session) startMove(now mono.Time) {
 		return
 	}
 	target := s.claims
-	_, _ = rand.Read(target.record[:]) // it cannot fail
-	target.cell = s.store.node.Cell()
-	s.move.copy = s.store.node.Create(now, target.record, value, s.events.forQuorum())
+	target.record, target.cell = s.store.newKey(), s.store.node.Cell()
+	s.move.copy = s.store.node.Create(now, target.record, value, s.quorumEvents())
 	s.copyOver(now, target)
 }
 

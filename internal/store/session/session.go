@@ -1,6 +1,5 @@
-// Package session keeps attendees' sessions on the disks of several relays. It is the thin driver
-// of package quorum, which holds the protocol, and of package disklog. docs/sessions.md says what
-// it survives.
+// Package session keeps attendees' sessions on the disks of several relays. Package quorum holds
+// the protocol, and docs/sessions.md says what it survives.
 //
 // Every method may be called from any goroutine, and none but Open and Close blocks. Callbacks run
 // one at a time on the store's goroutine, in the order of the calls on each session, and must not
@@ -9,7 +8,6 @@
 package session
 
 import (
-	"crypto/rand"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -28,6 +26,7 @@ var (
 	ErrNoQuorum   = quorum.ErrNoQuorum
 	ErrSuperseded = quorum.ErrSuperseded
 	ErrEnded      = quorum.ErrEnded
+	ErrLost       = quorum.ErrLost // which is an ErrEnded
 	ErrTooLarge   = quorum.ErrTooLarge
 	ErrBadToken   = errors.New("the resume token was not issued by this cluster for this meeting")
 )
@@ -57,13 +56,15 @@ type Events struct {
 	// Fenced says that the session has resumed elsewhere (ErrSuperseded) or is over (ErrEnded).
 	// It does not come after End or Detach has taken effect.
 	Fenced func(error)
-	// Moved says that the session is now saved in another cell. Its client must get the new Token
+	// Moved says that the session is now saved in another record. Its client must get the new Token
 	// before the outcome of any call that finishes later.
 	Moved func()
 }
 
-func (e Events) forQuorum() quorum.Events {
+func (s *Session) quorumEvents() quorum.Events {
+	e := s.events
 	return quorum.Events{
+		Lost: func() { s.store.do(func(now mono.Time) { s.store.reviewAt = now }) },
 		Found: func(value quorum.Value) {
 			if state, err := StateOf(value); err == nil && e.Found != nil {
 				e.Found(state)
@@ -94,11 +95,11 @@ type Session struct {
 // Create starts a session. Its join is acknowledged by its first Write.
 func (s *Store) Create(meeting string, events Events) *Session {
 	session := &Session{store: s, events: events, claims: claims{counter: 1, cell: *s.cell.Load(), meeting: meeting}}
-	_, _ = rand.Read(session.claims.id[:]) // it cannot fail
+	session.claims.id = s.newKey()
 	session.claims.record = session.claims.id
 	first := (&State{Meeting: meeting}).Value()
 	s.do(func(now mono.Time) {
-		session.holder = s.node.CreateIn(now, session.claims.id, session.claims.cell, first, events.forQuorum())
+		session.holder = s.node.CreateIn(now, session.claims.id, session.claims.cell, first, session.quorumEvents())
 		s.held[session] = struct{}{}
 	})
 	return session
@@ -114,7 +115,7 @@ func (s *Store) Resume(token, meeting string, events Events, done func(State, er
 	c.counter++
 	session := &Session{store: s, events: events, claims: c}
 	s.do(func(now mono.Time) {
-		session.holder = s.node.Resume(now, c.record, c.cell, c.counter, events.forQuorum(), withState(done))
+		session.holder = s.node.Resume(now, c.record, c.cell, c.counter, session.quorumEvents(), withState(done))
 		s.held[session] = struct{}{}
 	})
 	return session, nil
@@ -136,7 +137,7 @@ func (s *Session) Incarnation() uint32 { return s.claims.counter }
 // Write saves the session's whole state. One whose view has a lower version than the saved one is
 // refused with ErrSuperseded, and the session goes on.
 func (s *Session) Write(state State, done func(error)) {
-	value, asked := state.Value(), mono.Now()
+	value, asked := state.Value(), s.store.driver.Now()
 	write := func(now mono.Time) { s.store.node.WriteAsked(now, asked, s.holder, value, withoutState(done)) }
 	if s.written.Swap(true) {
 		s.store.doLater(write)
@@ -151,7 +152,8 @@ func (s *Session) Recall(done func(State, error)) {
 }
 
 // InUse says that the client is known to have had the Token, so its earlier tries to resume were given up.
-func (s *Session) InUse() { s.store.do(func(mono.Time) { s.holder.InUse() }) }
+// Until then this one does not displace another that had the same token.
+func (s *Session) InUse() { s.store.do(func(now mono.Time) { s.store.node.InUse(now, s.holder) }) }
 
 // End ends the session for good.
 func (s *Session) End(done func(error)) {

@@ -2,25 +2,19 @@ package session
 
 import (
 	"bytes"
-	"cmp"
+	"encoding/binary"
 	"errors"
-	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/store/disklog"
-	"trunkline/internal/store/keeper"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
-
-// logName is where sessions are kept, within a relay's data directory.
-const logName = "sessions.log"
 
 // maxBacklog is the queue length beyond which datagrams are dropped. Their senders repeat them.
 const maxBacklog = 8192
@@ -38,13 +32,25 @@ type Config struct {
 	Logger   *slog.Logger // nil for the default
 }
 
-// Store is one relay's share of the cluster's sessions. It is the thin driver of package quorum.
+// Driver runs a Store. Open gives it the real one, and the simulator one on virtual time.
+type Driver struct {
+	Now    func() mono.Time
+	Random io.Reader // which cannot fail
+	// Wake asks for a Turn soon.
+	Wake func()
+	// Save starts a commit. There is no other until Store.Saved reports on it.
+	Save func(quorum.Commit)
+	// Malformed is told of a datagram that could not be read.
+	Malformed func(from cluster.RelayID, err error)
+	Close     func() error
+}
+
+// Store is one relay's share of the cluster's sessions.
 type Store struct {
 	keys     atomic.Pointer[tokenKeys]
 	cell     atomic.Pointer[quorum.Cell] // for new sessions
-	logger   *slog.Logger
 	postpone func() time.Duration
-	keeper   *keeper.Keeper
+	driver   Driver
 	ready    chan struct{}
 
 	// These belong to the protocol's goroutine.
@@ -59,46 +65,43 @@ type Store struct {
 	later postponed
 }
 
-// Open reads the relay's log and starts serving.
-func Open(config Config) (*Store, error) {
+// New starts a store from the commits on its disk, oldest first.
+func New(config Config, driver Driver, saved [][]byte) (*Store, error) {
 	if len(config.Keys) == 0 {
 		return nil, errors.New("sessions need a cluster key")
 	}
-	log, contents, err := disklog.Open(filepath.Join(config.Dir, logName))
-	if err != nil {
-		return nil, err
-	}
 	s := &Store{
 		held:     map[*Session]struct{}{},
-		logger:   cmp.Or(config.Logger, slog.Default()),
 		postpone: config.Postpone,
+		driver:   driver,
 		ready:    make(chan struct{}),
 	}
-	s.keeper = keeper.New(keeper.Config{
-		Log: log, Logger: s.logger, Contents: "sessions", Turn: s.turn,
-		Saved: func(err error) { s.enqueue(false, func(now mono.Time) { s.node.Saved(now, err) }) },
-	})
 	s.keys.Store(new(deriveTokenKeys(config.Keys)))
 	s.cell.Store(new(quorum.CellOf(config.Layout, config.Self)))
-	if contents.Corrupt {
-		s.logger.Warn("the session log is damaged, so it is discarded", "dir", config.Dir)
-	} else if contents.Copied && len(s.cell.Load().Members()) == 1 {
-		s.logger.Warn("the session log is a copy and no other relay can bring it up to date, so it is discarded", "dir", config.Dir)
-		contents.Frames = nil
-	}
-	s.node, err = quorum.New(mono.Now(), quorum.Config{
+	seed := s.newKey()
+	var err error
+	s.node, err = quorum.New(driver.Now(), quorum.Config{
 		Layout: config.Layout,
 		Self:   config.Self,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		Random: rand.New(rand.NewPCG(binary.BigEndian.Uint64(seed[:]), binary.BigEndian.Uint64(seed[8:]))),
 		Send:   config.Send,
-		Save:   s.keeper.Save,
-	}, contents.Frames)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), log.Close())
-	}
-	s.keeper.Start()
-	return s, nil
+		Save:   driver.Save,
+	}, saved)
+	return s, err
 }
+
+func (s *Store) newKey() (key quorum.Key) {
+	_, _ = io.ReadFull(s.driver.Random, key[:])
+	return key
+}
+
+// Saved takes the outcome of the last Driver.Save.
+func (s *Store) Saved(err error) {
+	s.enqueue(false, func(now mono.Time) { s.node.Saved(now, err) })
+}
+
+// Size counts the records that this relay holds for clients, and those that it stores. Only the Driver may ask, between turns.
+func (s *Store) Size() (held, stored int) { return s.node.Size() }
 
 // Ready is closed once enough relays have been heard for a new session to be saved.
 func (s *Store) Ready() <-chan struct{} { return s.ready }
@@ -108,7 +111,7 @@ func (s *Store) HandleDatagram(from cluster.RelayID, payload []byte) {
 	packet := bytes.Clone(payload)
 	s.enqueue(true, func(now mono.Time) {
 		if err := s.node.Receive(now, from, packet); err != nil {
-			s.logger.Debug("bad session datagram", "from", from, "error", err)
+			s.driver.Malformed(from, err)
 		}
 	})
 }
@@ -119,7 +122,7 @@ func (s *Store) HandleUndeliverable(to cluster.RelayID) {
 }
 
 // Close stops the store. What it has acknowledged is on disk already, and no callback runs after it.
-func (s *Store) Close() error { return s.keeper.Close() }
+func (s *Store) Close() error { return s.driver.Close() }
 
 // do has a task done after all that were asked for before it.
 func (s *Store) do(task func(mono.Time)) {
@@ -133,15 +136,15 @@ func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
 		s.queue = append(s.queue, task)
 	}
 	s.mu.Unlock()
-	s.keeper.Wake()
+	s.driver.Wake()
 }
 
-// turn does what is queued, and returns when the next turn is due.
-func (s *Store) turn() mono.Time {
+// Turn does what is queued, and returns when the next turn is due. It is for the Driver.
+func (s *Store) Turn() mono.Time {
 	s.mu.Lock()
 	s.tasks, s.queue = s.queue, s.tasks[:0]
 	s.mu.Unlock()
-	now := mono.Now()
+	now := s.driver.Now()
 	for _, task := range s.tasks {
 		task(now)
 	}
@@ -150,7 +153,7 @@ func (s *Store) turn() mono.Time {
 		s.reviewAt = now.Add(reviewEvery)
 		s.review(now)
 	}
-	next := min(s.node.Poll(mono.Now()), s.reviewAt)
+	next := min(s.node.Poll(s.driver.Now()), s.reviewAt)
 	if cell := s.node.Cell(); cell != *s.cell.Load() {
 		s.cell.Store(new(cell))
 	}

@@ -65,6 +65,9 @@ func TestNoSilenceMakesARelayCurrent(t *testing.T) {
 		if w.until(2*time.Minute, late.node.Current) >= 0 {
 			t.Errorf("with its disk %s, a relay that heard nobody is current", disk)
 		}
+		if got := w.relays[0].node.Unreached(removal("ada")); !slices.Equal(got, []string{late.Name}) {
+			t.Errorf("after two minutes the removal has not reached %v", got)
+		}
 		w.relays[3].cut, w.relays[5].cut, late.cut = true, true, false
 		w.within(time.Second, "catching up from another region", late.node.Current)
 		if !late.node.Lookup(removal("ada")).Yes {

@@ -15,8 +15,8 @@ const (
 	// reachWait is how long an acknowledgement waits for relays outside the majority. It covers the
 	// longest round trip and a few losses, so it is felt only while a relay is down.
 	reachWait = 700 * time.Millisecond
-	// A push is repeated every quickRepeat until it is answered for, and then every slowRepeat for
-	// pushSpan, so that a relay that was cut off hears of it as soon as it is back.
+	// A push is repeated every quickRepeat until it is answered for, and then every slowRepeat for pushSpan, so that
+	// a relay that was cut off hears of it as soon as it is back. Later repeats, a pushSpan apart, only fetch receipts.
 	quickRepeat = 100 * time.Millisecond
 	slowRepeat  = 500 * time.Millisecond
 	pushSpan    = time.Minute
@@ -53,7 +53,7 @@ func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, don
 }
 
 // Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay
-// that issued it knows of them, and only while it pushes.
+// that issued it knows of them, until it restarts.
 func (n *Node) Unreached(question Question) (names []string) {
 	standing := n.Lookup(question)
 	for _, p := range n.pushes {
@@ -91,6 +91,9 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 	next := mono.Never
 	n.pushes = slices.DeleteFunc(n.pushes, func(p *push) bool {
 		age, answered := now.Sub(p.began), p.done == nil
+		if answered && now >= p.sendAt { // a relay that has left the cluster will never answer
+			p.missing = slices.DeleteFunc(p.missing, func(id cluster.RelayID) bool { return id != n.config.Self && !slices.Contains(n.others, id) })
+		}
 		switch done := p.done; {
 		case done == nil:
 		case len(p.missing) == 0 || age >= reachWait && p.safe():
@@ -100,7 +103,7 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 			p.done = nil
 			done(ErrNoQuorum)
 		}
-		if len(p.missing) == 0 || age > pushSpan {
+		if len(p.missing) == 0 || answered && n.Lookup(p.ruling.Question) != p.ruling {
 			if answered {
 				n.config.Changed(p.ruling)
 			}
@@ -112,8 +115,13 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 					n.send(to, message{kind: kindPush, rulings: []Ruling{p.ruling}})
 				}
 			}
-			if p.sendAt = now.Add(quickRepeat); p.done == nil {
+			switch {
+			case p.done != nil:
+				p.sendAt = now.Add(quickRepeat)
+			case age < pushSpan:
 				p.sendAt = now.Add(slowRepeat)
+			default:
+				p.sendAt = now.Add(pushSpan)
 			}
 		}
 		next = min(next, p.sendAt)

@@ -1,0 +1,169 @@
+package quorum
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"trunkline/internal/sys/mono"
+)
+
+// A relay that starts with no log may have lost one. It is then partial: of each record it is unsure, and neither
+// counts nor saves it, until members that are sure have vouched for it, enough to include one of every majority.
+// If all members have been heard and too few are sure, an acknowledged write may be gone. The record is then
+// void: it can only end, so no resume finds an older value. A holder that is alive copies it to a new key.
+
+// voidEntry replaces any write.
+var voidEntry = entry{epoch: epoch{math.MaxUint32, math.MaxUint64}, ended: true}
+
+func (e *entry) void() bool { return e.epoch == voidEntry.epoch }
+
+// partialKey is that of the empty record which marks the log of a partial relay.
+var partialKey Key
+
+// doubt is what a partial relay knows of a record that it is unsure of.
+type doubt struct {
+	pulled   bool  // another member had it, so it may be older than the loss
+	declared bool  // this member has said that it is unsure, and others may act on that
+	sure     uint8 // a bit for each member that has shown a copy of which it is sure
+	unsure   uint8 // and for each that has declared that it is not
+}
+
+// takeCopy merges another member's copy of a record.
+func (n *Node) takeCopy(now mono.Time, from *peer, m *message) *replica {
+	member := slices.Index(m.cell.Members(), from.id)
+	if member < 0 || !m.cell.has(n.config.Self) || m.keep < n.age(now) {
+		return nil
+	}
+	rep := n.store(now, m.record())
+	if d := rep.doubt; d != nil {
+		d.pulled = true
+		if !m.unsure {
+			d.sure |= 1 << member
+		} else if m.ticket != 0 {
+			d.unsure |= 1 << member
+		}
+	}
+	return rep
+}
+
+// vouchers gives a bit for each member that is sure of all that it has or lacks, and reports whether all others have been merged.
+func (n *Node) vouchers(cell *Cell) (members uint8, allMerged bool) {
+	allMerged = true
+	for i, member := range cell.Members() {
+		switch m := n.peerByID[member].merge; {
+		case m == nil:
+		case len(m.lanes) > 0:
+			allMerged = false
+		case !m.partial:
+			members |= 1 << i
+		}
+	}
+	return members, allMerged
+}
+
+// resolve ends the doubt about a record, if that can be done yet.
+func (n *Node) resolve(now mono.Time, rep *replica) {
+	d := rep.doubt
+	if d == nil {
+		return
+	}
+	sure, allMerged := n.vouchers(&rep.cell)
+	sure |= d.sure
+	switch {
+	case rep.whole && !d.declared, allMerged && !d.pulled, bits.OnesCount8(sure) >= n.vouchersNeeded(&rep.cell):
+	case bits.OnesCount8(sure|d.unsure) == int(rep.cell.size)-1:
+		rep.entry, rep.keep = voidEntry, n.age(now)+ageOf(Retention)
+	default:
+		return
+	}
+	rep.doubt = nil
+	n.disk.mark(rep)
+}
+
+// driveDoubts asks about each record that the merges have left in doubt: a member may have become sure of it since its
+// page. It returns when it must next be called.
+func (n *Node) driveDoubts(now mono.Time) mono.Time {
+	if !n.partial {
+		return mono.Never
+	}
+	if now < n.doubtsAt {
+		return n.doubtsAt
+	}
+	n.doubtsAt = now.Add(firstTimeout)
+	n.resolveAll(now)
+	for rep := range n.replica.all() {
+		if rep.doubt == nil {
+			continue
+		}
+		sure, allMerged := n.vouchers(&rep.cell)
+		known := sure | rep.doubt.sure | rep.doubt.unsure
+		for i, member := range rep.cell.Members() {
+			if p := n.peerByID[member]; allMerged && member != n.config.Self && known&(1<<i) == 0 && p.admit(now) {
+				p.outbox.add(&message{kind: kindAsk, key: rep.key, ticket: n.newTicket(now), cell: rep.cell})
+			}
+		}
+	}
+	return n.doubtsAt
+}
+
+func (n *Node) onAsk(now mono.Time, p *peer, m *message) {
+	if !m.cell.has(n.config.Self) {
+		return
+	}
+	rep := n.store(now, &record{key: m.key, cell: m.cell, keep: n.age(now) + ageOf(Lease)})
+	if n.resolve(now, rep); rep.doubt != nil {
+		rep.doubt.pulled, rep.doubt.declared = true, true
+	}
+	answer := copyOf(rep)
+	answer.ticket = m.ticket
+	p.outbox.add(&answer)
+}
+
+func (n *Node) onCopy(now mono.Time, p *peer, m *message) {
+	if !n.issued(m.ticket, 0) {
+		return
+	}
+	if rep := n.takeCopy(now, p, m); rep != nil {
+		n.resolve(now, rep)
+	}
+}
+
+// resolveAll ends the doubts that can be ended. With none left, a record that the relay lacks is one that it never had.
+func (n *Node) resolveAll(now mono.Time) {
+	if !n.partial {
+		return
+	}
+	partial := false
+	for rep := range n.replica.all() {
+		n.resolve(now, rep)
+		partial = partial || rep.doubt != nil
+	}
+	for i := range n.cells {
+		sure, allMerged := n.vouchers(&n.cells[i])
+		partial = partial || !allMerged && bits.OnesCount8(sure) < n.vouchersNeeded(&n.cells[i])
+	}
+	if !partial {
+		n.partial, n.disk.compact = false, true
+	}
+}
+
+// Lost reports whether the holder's record is void. Its latest write is then only in its memory.
+func (h *Holder) Lost() bool { return h.lost }
+
+// noteVoid tells a holder, once, that its record is void. One that has not read it yet will find that out.
+func (h *Holder) noteVoid() {
+	if !h.lost && h.claim == nil && !h.entry.ended {
+		h.lost = true
+		h.events.Lost()
+	}
+}
+
+// renewWith has the holders of a member's records learn at once whether those are void.
+func (n *Node) renewWith(now mono.Time, member *peer) {
+	for h := range n.holders.all() {
+		if h.cell.has(member.id) && h.claim == nil {
+			n.ask(now, h)
+		}
+	}
+}

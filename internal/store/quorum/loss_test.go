@@ -1,0 +1,107 @@
+package quorum
+
+import (
+	"testing"
+	"time"
+)
+
+// loseDisks has relays down together, and then back with empty disks.
+func (w *world) loseDisks(relays ...*relay) {
+	for _, r := range relays {
+		w.crash(r)
+	}
+	for _, r := range relays {
+		w.restart(r, nil)
+	}
+	w.run(time.Second)
+}
+
+func TestAfterTooManyLostDisksNothingGoesBack(t *testing.T) {
+	for _, size := range []int{3, 4, 5} {
+		w := runningWorld(t, size)
+		lost, survivors := w.relays[:size/2+1], w.relays[size/2+1:]
+		changed, left := w.join(lost[0], "old"), w.join(lost[0], "old")
+		w.run(10 * time.Millisecond)
+		w.isolate(survivors...)
+		changed.write(1, "new").gives("new")
+		left.end().gives("")
+		w.loseDisks(lost...)
+		w.restart(lost[1], lost[1].disk) // its log must say that it is not whole
+		w.isolate()
+		w.run(time.Second)
+		changed.readOn(survivors[0]).fails(ErrLost)
+		left.readOn(survivors[0]).fails(ErrLost)
+		w.join(lost[0], "after").readOn(survivors[0]).gives("after")
+	}
+}
+
+func TestASecondLossBeforeTheFirstIsMadeGood(t *testing.T) {
+	w := runningWorld(t, 3)
+	first, second, third := w.relays[0], w.relays[1], w.relays[2]
+	c := w.join(first, "old")
+	w.run(10 * time.Millisecond)
+	w.isolate(third)
+	c.write(1, "new").gives("new")
+	w.isolate(second)
+	w.loseDisks(first)
+	w.isolate()
+	w.loseDisks(second)
+	c.readOn(third).fails(ErrLost)
+}
+
+func TestFiveSurviveTwoLostDisks(t *testing.T) {
+	w := runningWorld(t, 5)
+	c := w.join(w.relays[0], "old")
+	w.isolate(w.relays[3:]...)
+	c.write(1, "new").gives("new")
+	w.loseDisks(w.relays[:2]...)
+	w.isolate()
+	c.readOn(w.relays[4]).gives("new")
+}
+
+func TestARecordMadeBetweenTwoLossesIsFound(t *testing.T) {
+	w := runningWorld(t, 3)
+	first, second, third := w.relays[0], w.relays[1], w.relays[2]
+	w.crash(second)
+	w.loseDisks(first)
+	c := w.join(first, "view")
+	w.restart(first, first.disk)
+	w.loseDisks(second)
+	c.readOn(third).gives("view")
+}
+
+func TestALiveHolderHearsAtOnceThatItsRecordIsVoid(t *testing.T) {
+	w := runningWorld(t, 3)
+	c := w.join(w.relays[2], "view")
+	w.loseDisks(w.relays[:2]...)
+	if value, _, ok := c.holder.Settled(); !c.lost || !ok || string(value.Data) != "view" {
+		t.Fatalf("told: %v; it has %q to copy: %v", c.lost, value.Data, ok)
+	}
+	c.write(1, "next").fails(ErrNoQuorum)
+	c.end().gives("")
+}
+
+func TestAFencedHolderDoesNotRefillACellThatHasLostEverything(t *testing.T) {
+	w := runningWorld(t, 3, 1)
+	far := w.relays[3]
+	old, resume := w.join(w.relays[0], "old").resumeOn(far)
+	old.connect()
+	resume.gives("old")
+	w.isolate(far)
+	moved, _ := old.resumeOn(w.relays[0])
+	moved.write(1, "new").gives("new")
+	w.loseDisks(w.relays[:3]...)
+	w.isolate()
+	old.write(0, "stale").fails(ErrEnded)
+	moved.readOn(w.relays[1]).fails(ErrEnded)
+}
+
+func TestAHolderOutsideItsCellWinsTheVoteOfAMemberThatMissedEverything(t *testing.T) {
+	w := runningWorld(t, 3, 1)
+	w.isolate(w.relays[2])
+	c, resume := w.join(w.relays[0], "view").resumeOn(w.relays[3])
+	c.connect()
+	resume.gives("view")
+	w.isolate(w.relays[0])
+	c.write(1, "next").gives("next")
+}
