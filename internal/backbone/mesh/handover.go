@@ -23,7 +23,7 @@ func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair, preferred *Peer) *Pee
 		preferred.Link.Survey()
 	}
 	i := slices.IndexFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.carrying })
-	if i < 0 {
+	if i < 0 || m.stutter.since != 0 { // one that stutters would only hold the next pair up, so it just closes its link
 		return nil
 	}
 	peer := m.peers[i]
@@ -53,9 +53,9 @@ func (m *Mesh) advanceParting(now mono.Time, peer *Peer) {
 }
 
 // Drain makes this relay give its trunks to others, where there are any.
-func (m *Mesh) Drain() { m.draining, m.changed = true, true }
+func (m *Mesh) Drain() { m.shuttingDown, m.draining, m.changed = true, true, true }
 
-// Draining reports whether Drain has been called.
+// Draining reports whether Drain has been called, or the relay stutters.
 func (m *Mesh) Draining() bool { return m.draining }
 
 // Drained reports whether no trunk is left that another relay could take over. A region's last relay

@@ -86,7 +86,10 @@ type Mesh struct {
 	trunks   []*trunk
 	routes   routes
 
-	draining   bool
+	shuttingDown bool
+	stutter      stutter
+	draining     bool // it gives its trunks away, for either of those causes
+
 	awake      mono.Time // since when this relay has been running without a pause
 	warm       bool
 	lastSettle mono.Time
@@ -160,6 +163,7 @@ func (m *Mesh) Settle(now mono.Time) {
 	if now.Sub(m.lastSettle) > link.Lease {
 		m.awake, m.warm, m.minority = now, false, 0
 	}
+	m.watchStutter(now, now.Sub(m.lastSettle))
 	m.lastSettle = now
 	if !m.draining {
 		m.lastStayed = now

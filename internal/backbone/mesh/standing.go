@@ -19,9 +19,12 @@ const (
 	meetCluster = 1200 * time.Millisecond
 )
 
-// Stranded reports whether this relay's clients would be better off elsewhere: another part of its
+// Stranded reports whether this relay's clients would be better off elsewhere: it stutters, another part of its
 // region has the trunks, or more relays may be together without it and it is alone or lacks some of its region.
 func (m *Mesh) Stranded(now mono.Time) bool {
+	if m.stuttersAlone(now) {
+		return true
+	}
 	waited := now.Sub(m.minority)
 	if m.minority == 0 || waited < strandedAfter || now.Sub(m.awake) < meetCluster {
 		return false
@@ -51,8 +54,13 @@ func (t *trunk) noteHope(now mono.Time, usable bool) {
 // Apart reports whether more relays may be together without this one. It may still keep its clients.
 func (m *Mesh) Apart() bool { return !m.greatest }
 
-// Company is what this relay reaches.
-func (m *Mesh) Company() protocol.Company { return m.company }
+// Company is what this relay reaches. One that stutters is of no use as a way to others, and counts only itself.
+func (m *Mesh) Company() protocol.Company {
+	if m.stutter.since != 0 {
+		return protocol.Company{Relays: 1, Regions: 1}
+	}
+	return m.company
+}
 
 // Joined reports whether this relay has found its place in the cluster, or has had the time to.
 func (m *Mesh) Joined(now mono.Time) bool { return m.whole || now.Sub(m.awake) >= meetCluster }

@@ -1,0 +1,71 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/sys/mono"
+)
+
+// A relay stutters when its process is stopped again and again, for longer than it runs. Each stop may be too short
+// for its links or clients to give it up, while it serves them nothing of use. Only the relay itself can tell, so it
+// yields its trunks as a draining relay does, and sends its clients away as if it were stranded.
+const (
+	// stopGap is a gap between two turns that a running relay never has.
+	stopGap = tick * 3 / 2
+	// steadyAfter is how long it must run with no stop before it takes trunks and clients again.
+	steadyAfter = 3 * time.Second
+)
+
+// stutter follows the gaps between a relay's turns.
+type stutter struct {
+	// behind is how much longer it has lately been stopped than it has run. One stop alone never makes it a stutter.
+	behind          time.Duration
+	since, lastStop mono.Time // since is zero while it is steady
+}
+
+func (s *stutter) note(now mono.Time, gap time.Duration) {
+	if gap < stopGap {
+		s.behind = max(0, s.behind-gap)
+	} else {
+		s.behind, s.lastStop = min(s.behind+min(gap, link.Lease), steadyAfter), now
+	}
+	switch {
+	case now.Sub(s.lastStop) >= steadyAfter:
+		s.since = 0
+	case s.since == 0 && s.behind > link.Lease:
+		s.since = now
+	}
+}
+
+// watchStutter is told the time since the last turn.
+func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
+	was := m.stutter.since != 0
+	m.stutter.note(now, gap)
+	stutters := m.stutter.since != 0
+	if stutters == was {
+		return
+	}
+	m.draining, m.changed = m.shuttingDown || stutters, true
+	if stutters {
+		m.config.Log.Warn("this relay's process keeps being stopped, so others should take its clients and trunks: check its CPU and memory")
+	} else {
+		m.config.Log.Info("this relay's process runs steadily again")
+	}
+}
+
+// stuttersAlone reports whether the relay stutters, unless all its neighbours are no better, as on one overloaded
+// machine. They get a tick to say so.
+func (m *Mesh) stuttersAlone(now mono.Time) bool {
+	if m.stutter.since == 0 || now.Sub(m.stutter.since) < tick || len(m.roster.byID) == 1 {
+		return false
+	}
+	steady := func(p *Peer) bool {
+		if p.OnTrunk() {
+			return p.greeted && !p.theirs.draining
+		}
+		return p.report != nil && !p.report.status.draining
+	}
+	return len(m.peers) == 0 || slices.ContainsFunc(m.peers, steady)
+}
