@@ -44,6 +44,11 @@ func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
 	was := m.stutter.since != 0
 	m.stutter.note(now, gap)
 	stutters := m.stutter.since != 0
+	if stutters {
+		for _, t := range m.trunks { // trees go round those that it has to keep, as round one that flaps
+			t.cost.until = max(t.cost.until, m.stutter.lastStop.Add(steadyAfter))
+		}
+	}
 	if stutters == was {
 		return
 	}
