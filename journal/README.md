@@ -38,7 +38,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 ## Clients
 
 - [One client core for applications and for the lab](client-as-state-machine.md)
-- [How a client leaves a relay and finds the next](client-failover.md)
+- [How a client leaves a relay and finds the next](client-failover.md), and [silence and stutter](silence-and-stutter.md)
 - [Leaving a draining relay without a gap](leaving-a-draining-relay.md)
 - [Failover in a browser](failover-in-a-browser.md)
 - [The browser draws on canvases](pictures-on-canvases.md)
