@@ -57,7 +57,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 	a.viewer.NewSession()
 	a.stated = nil
 	config.Slots = max(1, a.choice.slots())
-	config.Media = receive.Hooks{Packet: a.handUp, NACK: a.nacked, Sound: a.sound}
+	config.Media = receive.Hooks{Packet: a.handUp, NACK: a.nacked, Missed: a.missed, Sound: a.sound}
 	config.Voices = a.choice.meeting.Audio.Voices
 	return token.Audience
 }
@@ -101,6 +101,12 @@ func (a *attendee) nacked(slot int, seq uint16) {
 	a.nacking = true
 	if c, ssrc := a.slotOf(slot); c != nil {
 		c.witness.NACKed(a.clock, ssrc, seq)
+	}
+}
+
+func (a *attendee) missed(slot int, number uint16) {
+	if c, _ := a.slotOf(slot); c != nil {
+		c.witness.Missed(a.clock, number)
 	}
 }
 

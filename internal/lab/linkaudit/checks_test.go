@@ -1,6 +1,7 @@
 package linkaudit
 
 import (
+	"maps"
 	"reflect"
 	"testing"
 	"time"
@@ -120,6 +121,46 @@ func TestNoLoops(t *testing.T) {
 			s.route(300*ms, h, a3, a2)
 		}},
 	})
+}
+
+func TestParityHasABudget(t *testing.T) {
+	// In each second, 20 kB of media cross with this much parity, and so much of something is lost.
+	load := func(parity, lost int) func(*story, media.Header) {
+		return func(s *story, _ media.Header) {
+			for when := time.Duration(0); when < 15*time.Second; when += 50 * ms {
+				s.cross(when, s.send(when, 3, protocol.Low), a1, b1, Delivered)
+				s.crossings = append(s.crossings,
+					Crossing{At: at(when), From: a1, To: b1, Bytes: uint16(parity / 20), Class: Parity},
+					Crossing{At: at(when), From: a1, To: b1, Bytes: uint16(lost / 20), Class: Probe, Outcome: Lost})
+			}
+		}
+	}
+	runPlanted(t, audit.OneCopy, []planted{
+		{"half the media, and the allowance", "", load(15_000, 0)},
+		{"more", "trunk a>b carried 148960 bytes of parity, for 196000 of media", load(15_200, 0)},
+		{"twice what was dropped besides", "", load(19_000, 2_000)},
+		{"more than that", "bytes of parity", load(19_200, 2_000)},
+	})
+}
+
+func TestEvidenceSaysWhereABaseLayerCouldBeDecoded(t *testing.T) {
+	s := &story{}
+	for when := time.Duration(0); when < 3*time.Second; when += 100 * ms {
+		h := s.send(when, 1, protocol.Low)
+		s.cross(when, h, a1, a2, Delivered)
+		s.cross(when+audit.PlayAge, h, a1, b2, Delivered)
+		if when != time.Second {
+			s.cross(when, h, a1, a3, Delivered)
+		}
+	}
+	s.audit(t)
+	until := map[int]time.Duration{}
+	for _, d := range s.evidence.Decodable {
+		until[d.Relay] = d.To.Sub(launch)
+	}
+	if want := (map[int]time.Duration{a1: 2900 * ms, a2: 2910 * ms, a3: 910 * ms}); !maps.Equal(until, want) {
+		t.Errorf("got %v, want %v", until, want)
+	}
 }
 
 // squeeze sends both layers of source 1 and the base layer of source 2 for 3 s, and leaves the

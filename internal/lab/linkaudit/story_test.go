@@ -43,6 +43,7 @@ type story struct {
 	facts     Facts
 	crossings []Crossing
 	events    []audit.Event
+	evidence  Evidence
 	sent      map[[2]int]media.Seq
 }
 
@@ -99,6 +100,7 @@ func (s *story) audit(t *testing.T) (audit.Promises, *Figures) {
 		auditor.Observe(&s.crossings[i])
 	}
 	figures := auditor.Finish(s.crossings[len(s.crossings)-1].At)
+	s.evidence = auditor.Evidence()
 	if len(auditor.frames) > 0 {
 		t.Errorf("%d frames were never retired", len(auditor.frames))
 	}

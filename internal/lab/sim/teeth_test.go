@@ -42,6 +42,24 @@ var mutants = []struct {
 	{"a write needs a majority", "last-ack", audit.AcksSurvive, []edit{
 		{"store/quorum/cell.go", "return int(c.size)/2 + 1", "return 1"},
 	}},
+	{"an acknowledgement waits for its save", "rejoin", audit.AcksSurvive, []edit{
+		{"signal/signalling/requests.go", "s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID}, m.due)", "s.conn.ack(m.ID); s.record.Write(s.state, func(error) {})"},
+	}},
+	{"a resume finds its session", "blip-then-crash", audit.AcksSurvive, []edit{
+		{"signal/signalling/session.go", "resumed(held session.State, err error) {", "resumed(held session.State, err error) { err = session.ErrEnded"},
+	}},
+	{"a relay starts from its log", "cluster-restart", audit.AcksSurvive, []edit{
+		{"store/quorum/node.go", "saved [][]byte) (*Node, error) {", "saved [][]byte) (*Node, error) { saved = nil"},
+	}},
+	{"a relay listens on when a peer rejoins", "rejoin", audit.Resume3s, []edit{
+		// It is deaf to media only. The clients of one that hears nothing move away in time.
+		{"backbone/mesh/mesh.go", "type Mesh struct {", "type Mesh struct { deafUntil mono.Time"},
+		{"backbone/mesh/mesh.go", "arrived mono.Time, packet []byte) {", "arrived mono.Time, packet []byte) { if prefix, _ := wire.ParsePrefix(packet); now < m.deafUntil && (prefix.Type == wire.Media || prefix.Type == wire.Parity) { return }"},
+		{"backbone/mesh/peer.go", "m.upper.PeerUp(now, peer)", "m.upper.PeerUp(now, peer); if !peer.OnTrunk() && m.deafUntil == 0 && now.Sub(m.awake) > 6e9 { m.deafUntil = now.Add(5e9) }"},
+	}},
+	{"parity follows loss, and not every packet", "rejoin", audit.OneCopy, []edit{
+		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, false)"},
+	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
 		{"edge/gate.go", "g.tries == 0 || now < g.opensAt", "g.tries == 0"},
 	}},

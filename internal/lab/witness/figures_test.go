@@ -150,3 +150,44 @@ func TestATokenAloneAsksNothingUntilItsRelayKnowsTheView(t *testing.T) {
 		t.Errorf("got %+v", asks)
 	}
 }
+
+func TestFiguresOfTheWholeRun(t *testing.T) {
+	const second = time.Second
+	r := newRig(t, func(s *scenario.Scenario) {
+		s.Duration = 11 * second
+		s.Events = []scenario.Event{crash("east-2", 5*second), {Kind: scenario.Pause, At: 6 * second, Victim: "west-2", Lasts: second}}
+	})
+	r.cast.Meetings[0].Opening, r.cast.Meetings[0].Switches = 0, []cast.Switch{{At: 6 * second, Sender: 2}}
+	v, lowered := r.watch(stage, tile), Want{2, protocol.Low}
+	r.play(v, 0, 2050*ms, stage) // the tile never starts
+	r.strike(0)
+	r.play(v, 3*second, 6*second, stage)
+	r.strike(1)
+	r.play(v, 6*second, 8*second, stage) // the last speaker is the stage for a second more
+	v.Want(at(8*second), []Want{{2, protocol.High}, tile})
+	v.Home(at(8*second), west2)
+	r.play(v, 8*second, 11*second, lowered)
+	f := r.finish(11 * second)
+
+	r.near("the switch's excess", f.SwitchAllExcess.Max, 1970)
+	r.near("the asked-layer share", f.AskedLayerAllShare, 6.0/(7+2+10))
+	r.near("the stage's share", f.StageAllShare, 1-(1+1.05)/10.1)
+	r.near("the frozen seconds", &f.FrozenSeconds, 1+10)
+	r.near("the crash's frozen seconds", &f.Events[0].FrozenSeconds, 1+3)
+	r.near("the crash's stage share", f.Events[0].StageAllShare, 2.0/3)
+	r.near("the pause's frozen seconds", &f.Events[1].FrozenSeconds, 4)
+	r.near("the pause's stage share", f.Events[1].StageAllShare, 1-1.05/4)
+	r.near("the load spread at the start", f.LoadSpreadStart, 2)
+	r.near("the load spread at the end", f.LoadSpreadEnd, 2)
+}
+
+func TestASwitchThatNeverComesIsAMissUnlessNoPathWasLeft(t *testing.T) {
+	for loss, samples := range map[float64]int64{0.5: 2, 1: 0} {
+		r := newRig(t, events(scenario.Event{Kind: scenario.SetTrunk, Set: scenario.ShapeChange{Loss: new(loss)}}))
+		r.strike(0)
+		switching(r)
+		if all := r.finish(20 * time.Second).SwitchAllExcess; all.Count != samples || all.P50 != nil {
+			t.Errorf("with a loss of %v: %+v", loss, all)
+		}
+	}
+}

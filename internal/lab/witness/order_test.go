@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/linkaudit"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )
@@ -180,4 +181,97 @@ func TestAnAttendeesNewSessionStartsAfresh(t *testing.T) {
 	r.expect(audit.OrderedOnce)
 	handUp(v, time.Second, packets[0])
 	r.expect(audit.OrderedOnce, "packet 1 of")
+}
+
+func TestEachReportAllowsOneResendOfItsPacket(t *testing.T) {
+	nack := func(m *LastMile) { m.NACKed(at(0), 0, 2) }
+	missed := func(number uint16) func(*LastMile) { return func(m *LastMile) { m.Missed(at(0), number) } }
+	unasked := []string{"without having asked"}
+	for name, test := range map[string]struct {
+		reports []func(*LastMile)
+		resends []*Offer
+		words   []string
+	}{
+		"after a NACK":                 {[]func(*LastMile){nack}, []*Offer{repair(2)}, nil},
+		"after feedback":               {[]func(*LastMile){missed(502)}, []*Offer{repair(2)}, nil},
+		"in its own stream":            {[]func(*LastMile){missed(502)}, []*Offer{offer(0, stage, 2, 2)}, nil},
+		"once for each":                {[]func(*LastMile){nack, missed(502)}, []*Offer{repair(2), repair(2)}, nil},
+		"twice for one":                {[]func(*LastMile){nack}, []*Offer{repair(2), repair(2)}, unasked},
+		"another packet":               {[]func(*LastMile){nack}, []*Offer{repair(1)}, unasked},
+		"another under its number":     {[]func(*LastMile){nack}, []*Offer{offer(0, stage, 2, 1)}, unasked},
+		"a number that was never sent": {[]func(*LastMile){missed(600)}, []*Offer{repair(2)}, unasked},
+		"a repair that hides its name": {nil, []*Offer{{At: at(0), RTP: true, Repair: true}}, unasked},
+		"padding":                      {nil, []*Offer{{At: at(0), RTP: true, Repair: true, Padded: true}}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m := NewLastMile(r.watch(stage), west1)
+			for seq := uint16(1); seq <= 3; seq++ {
+				sent := offer(0, stage, seq, uint32(seq))
+				sent.Numbered, sent.Number = true, 500+seq
+				if seq == 2 {
+					sent.Outcome = netem.Lost
+				}
+				m.Offered(sent)
+			}
+			for _, report := range test.reports {
+				report(m)
+			}
+			for _, resend := range test.resends {
+				resend.Outcome = netem.Lost // it is judged even so
+				m.Offered(resend)
+			}
+			r.expect(audit.OrderedOnce, test.words...)
+		})
+	}
+}
+
+func TestAStrayMustBeOfAConnectionThatHasHungUp(t *testing.T) {
+	for hangsUp, words := range map[time.Duration][]string{time.Second: nil, 2500 * ms: {"attendee-1 on west-1", "SSRC 7"}} {
+		r := newRig(t, nil)
+		owner, heir := NewLastMile(r.watch(), west1), NewLastMile(r.watch(), west1)
+		heir.Offered(offer(0, stage, 1, 1))
+		owner.HungUp(at(hangsUp), []uint32{7})
+		heir.Stray(at(2*time.Second), 7)
+		heir.Stray(at(2*time.Second), 7)
+		if strays := r.finish(3 * time.Second).StrayPackets; strays != 2 {
+			t.Errorf("%d strays", strays)
+		}
+		r.expect(audit.OrderedOnce, words...)
+	}
+}
+
+func TestTheLinksShowThatALoneViewersBaseLayerIsWithheld(t *testing.T) {
+	const stops = 3 * time.Second
+	withheld, high := []string{"nothing of sender-1"}, Want{tile.Sender, protocol.High}
+	for name, test := range map[string]struct {
+		had                    Want
+		gap, reached, keyframe time.Duration
+		words                  []string
+	}{
+		"it reached the relay":         {tile, 1400 * ms, time.Hour, 0, withheld},
+		"it did not":                   {tile, 1400 * ms, stops, 0, nil},
+		"it awaits a keyframe":         {high, 1400 * ms, time.Hour, 0, nil},
+		"its keyframe has come":        {high, 1400 * ms, time.Hour, stops - 10*ms, withheld},
+		"it never asks for a keyframe": {high, 3400 * ms, time.Hour, 0, withheld},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m := NewLastMile(r.watch(stage, tile), west1)
+			for i := range 160 {
+				now := time.Duration(i) * frameTime
+				m.Offered(offer(now, stage, uint16(i), uint32(i)))
+				if now < stops || now >= stops+test.gap {
+					m.Offered(offer(now, test.had, uint16(i), uint32(i)))
+				}
+			}
+			source := r.book.sourceKey(tile.Sender, idOf(tile.Sender))
+			r.book.records.Learn(linkaudit.Evidence{
+				Decodable: []linkaudit.Decodable{{Source: source, Relay: west1, Span: audit.Span{From: at(0), To: at(test.reached)}}},
+				Keyframes: []linkaudit.Keyframe{{Source: source, Relay: west1, At: at(test.keyframe)}},
+			})
+			r.finish(8 * time.Second)
+			r.expect(audit.BaseLast, test.words...)
+		})
+	}
 }

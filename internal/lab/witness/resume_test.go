@@ -182,3 +182,113 @@ func TestANoticeMustComeInTheThreeSecondsAfterARelayIsBack(t *testing.T) {
 		r.expect(audit.Resume3s, words...)
 	}
 }
+
+func TestASlotIsJudgedAtAllTimes(t *testing.T) {
+	const second = time.Second
+	cut := events(scenario.Event{Kind: scenario.SetTrunk, At: fault, Lasts: 5 * second, Set: scenario.ShapeChange{Loss: new(1.0)}})
+	for name, test := range map[string]struct {
+		edit         func(*scenario.Scenario)
+		stops, plays time.Duration
+		words        []string
+	}{
+		"a short stop with no fault": {nil, fault, fault + 2900*ms, nil},
+		"a long one":                 {nil, fault, fault + 3*second, []string{"1.950s", "only after 3.05s"}},
+		"long after it had resumed":  {events(crash("east-2", 5*second)), 8 * second, 12 * second, []string{"after the end of crash east-2"}},
+		"back soon after a cut":      {cut, fault, 9900 * ms, nil},
+		"back late after a cut":      {cut, fault, 10100 * ms, []string{"7.000s", "after the end of trunk", "source_unreachable"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, test.edit)
+			v := r.watch(stage)
+			r.play(v, 0, fault, stage)
+			for index := range r.cast.Scenario.Events {
+				r.strike(index)
+			}
+			r.play(v, fault, test.stops, stage)
+			v.Notice(at(test.stops+second), stage.Sender, protocol.SourceUnreachable)
+			r.play(v, test.plays, 15*second, stage)
+			r.finish(15 * second)
+			r.expect(audit.Resume3s, test.words...)
+		})
+	}
+}
+
+func TestAnOldFrameDoesNotPlay(t *testing.T) {
+	for age, words := range map[time.Duration][]string{audit.PlayAge - ms: nil, audit.PlayAge: {"never played"}} {
+		r := newRig(t, nil)
+		v := r.watch(stage)
+		for now := time.Duration(0); now < 5*time.Second; now += frameTime {
+			handUp(v, now, r.frame(stage, now-trunkDelay-age, now == 0)...)
+		}
+		frozen := r.finish(5 * time.Second).FrozenSeconds
+		r.expect(audit.Resume3s, words...)
+		r.near("the frozen seconds", &frozen, float64(4*len(words)))
+	}
+}
+
+func TestWhatAThrottleExcuses(t *testing.T) {
+	late := []string{"never played"}
+	for name, test := range map[string]struct {
+		stops         Want
+		share         float64
+		spent, higher bool
+		notice        protocol.Reason
+		words         []string
+	}{
+		"a tile":                     {tile, 0.8, true, false, protocol.Overloaded, nil},
+		"with no notice":             {tile, 0.8, true, false, "", late},
+		"with quota to spare":        {tile, 0.8, false, false, protocol.Overloaded, late},
+		"while it sends higher ones": {tile, 0.8, true, true, protocol.Overloaded, late},
+		"a stage at half":            {stage, 0.5, true, false, protocol.Overloaded, late},
+		"a stage below half":         {stage, 0.49, true, false, protocol.Overloaded, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			const end = 10 * time.Second
+			r := newRig(t, events(scenario.Event{Kind: scenario.Throttle, At: fault, Share: test.share, Sides: [][]string{{"west-1"}}}))
+			v := r.watch(stage, tile)
+			r.play(v, 0, fault, stage, tile)
+			r.strike(0)
+			v.Notice(at(fault), test.stops.Sender, test.notice)
+			r.play(v, fault, end, Want{1 - test.stops.Sender, protocol.Low})
+			for now := fault; test.spent && now < end; now += 100 * ms {
+				r.timeline.Stops = append(r.timeline.Stops, audit.Stop{Relay: west1, Span: audit.Span{From: at(now + 80*ms), To: at(now + 100*ms)}})
+			}
+			if test.higher {
+				m := NewLastMile(v, west1)
+				for i := range 200 {
+					m.Offered(offer(time.Duration(i)*frameTime, Want{2, protocol.High}, uint16(i), uint32(i)))
+				}
+			}
+			r.finish(end)
+			r.expect(audit.Resume3s, test.words...)
+		})
+	}
+}
+
+func TestAMoveDoesNotRestartTheWaitForANotice(t *testing.T) {
+	r := newRig(t, nil)
+	v := r.watch(stage)
+	r.play(v, 0, time.Second, stage)
+	v.Home(at(3*time.Second), west2)
+	v.Tick(at(4100 * ms))
+	r.expect(audit.ExplicitRefusal, "on west-2", "no media")
+}
+
+func TestALowerFrameRateIsLowered(t *testing.T) {
+	for notice, words := range map[protocol.Reason][]string{"": {"frames left out"}, protocol.TrunkCongested: nil} {
+		r := newRig(t, nil)
+		v := switching(r)
+		for now := 1100 * ms; now < 6*time.Second; now += 2 * frameTime {
+			handUp(v, now, r.frame(stage, now-trunkDelay, true)...)
+			r.frame(stage, now, false) // is left out
+			if now == 3100*ms {
+				v.Notice(at(now), stage.Sender, notice)
+			}
+		}
+		f := r.finish(6 * time.Second)
+		r.expect(audit.ExplicitRefusal, words...)
+		if *f.AskedLayerShare > 0.05 || *f.FrozenShare.Max > 0 || f.SwitchMisses != 1 {
+			t.Errorf("the asked-layer share is %v, the frozen share %v, and %d switches are missed", *f.AskedLayerShare, *f.FrozenShare.Max, f.SwitchMisses)
+		}
+	}
+}

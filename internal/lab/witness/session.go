@@ -68,7 +68,7 @@ func (s *Session) Sent(at mono.Time, call *Call, message *protocol.Message) {
 	}
 	r := request{call: call, id: message.ID, kind: message.Type, at: at, acked: s.acked, resumes: message.Resume != ""}
 	if message.Type == protocol.Join && !r.resumes {
-		s.acked, s.joined, s.leaving, s.homes = 0, false, false, nil // a new session owes nothing
+		s.acked, s.stated, s.joined, s.leaving, s.homes = 0, 0, false, false, nil // a new session owes nothing
 		r.changes = true
 	}
 	if message.Type == protocol.Join && !slices.Contains(s.homes, call.Relay) {

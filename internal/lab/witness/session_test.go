@@ -129,3 +129,62 @@ func TestOnlyItsOwnLeaveEndsASession(t *testing.T) {
 		r.expect(audit.AcksSurvive, words...)
 	}
 }
+
+func TestAnOutageExcusesOnlyTheSessionsThatItTouchesAndWhileItLasts(t *testing.T) {
+	const second = time.Second
+	wiped := func(relay string, at time.Duration) scenario.Event {
+		return scenario.Event{Kind: scenario.Crash, At: at, Victim: relay, Lasts: second, Disk: scenario.EmptyDisk}
+	}
+	refused := []string{"was refused as"}
+	for name, test := range map[string]struct {
+		events []scenario.Event
+		answer protocol.Message
+		words  []string
+	}{
+		"two of its region are out":  {[]scenario.Event{crash("west-1", 0), crash("west-3", 0)}, noQuorum, nil},
+		"two of another are":         {[]scenario.Event{crash("east-1", 0), crash("east-2", 0)}, noQuorum, refused},
+		"they are long back":         {[]scenario.Event{crash("west-1", second), crash("west-3", second)}, noQuorum, refused},
+		"two lost their disks":       {[]scenario.Event{wiped("west-1", fault), wiped("west-3", fault)}, ended, nil},
+		"one did":                    {[]scenario.Event{wiped("west-1", fault), crash("west-3", second)}, ended, refused},
+		"two did, one after another": {[]scenario.Event{wiped("west-1", fault), wiped("west-3", 7*second)}, ended, refused},
+		"two of another region did":  {[]scenario.Event{wiped("east-1", fault), wiped("east-2", fault)}, ended, refused},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, func(s *scenario.Scenario) { s.Regions[1].Relays, s.Events = 3, test.events })
+			s := joined(r)
+			for index := range test.events {
+				r.strike(index)
+			}
+			exchange(s, 12*second, &Call{Relay: west2}, resume, test.answer)
+			r.finish(15 * second)
+			r.expect(audit.AcksSurvive, test.words...)
+		})
+	}
+}
+
+func TestAnAcknowledgementCannotComeBeforeItsSave(t *testing.T) {
+	isolate := func(lasts time.Duration) func(*scenario.Scenario) {
+		return events(scenario.Event{Kind: scenario.Isolate, At: fault, Victim: "west-1", Lasts: lasts})
+	}
+	hasty := []string{"a view was acknowledged within 10ms"}
+	for name, test := range map[string]struct {
+		edit  func(*scenario.Scenario)
+		words []string
+	}{
+		"after a round trip":     {func(s *scenario.Scenario) { s.LAN.Delay = 5 * ms }, nil},
+		"within one":             {func(s *scenario.Scenario) { s.LAN.Delay = 6 * ms }, hasty},
+		"while cut off":          {isolate(0), hasty},
+		"just as the cut healed": {isolate(1005 * ms), nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, test.edit)
+			s := NewAttendeeSession(r.book, &r.cast.Attendees[0])
+			for index := range r.cast.Scenario.Events {
+				r.strike(index)
+			}
+			exchange(s, fault+time.Second, &Call{Relay: west1}, protocol.Message{Type: protocol.SetView, View: view(1)}, ack)
+			r.finish(5 * time.Second)
+			r.expect(audit.AcksSurvive, test.words...)
+		})
+	}
+}

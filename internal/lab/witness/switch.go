@@ -26,6 +26,7 @@ type switchWatch struct {
 type run struct {
 	first, last mono.Time
 	held        bool
+	thinned     bool // frames were left out just before it
 }
 
 func (r *run) frame(at mono.Time) {
@@ -40,7 +41,7 @@ func (r *run) frame(at mono.Time) {
 
 // wait is the run's offset from a switch. One that the next switch cuts short counts if it was playing.
 func (r *run) wait(from, end mono.Time) time.Duration {
-	if r.held || r.first != 0 && end.Sub(r.last) <= freeze {
+	if r.held || r.first != 0 && !r.thinned && end.Sub(r.last) <= freeze {
 		return r.first.Sub(from)
 	}
 	return Never
@@ -107,7 +108,7 @@ func (w *switchWatch) frame(v *Viewer, at mono.Time, tag *synth.Tag) {
 	if tag.Layer == w.layer && (v.follows || s.watching && s.layer == w.layer) {
 		w.mark(&w.sample.FirstFrame, at)
 		if tag.Frame != w.lastFrame+1 && !w.asked.held { // a lower frame rate is not the layer asked for
-			w.asked = run{}
+			w.asked = run{thinned: w.asked.first != 0 && at.Sub(w.asked.last) <= freeze}
 		}
 		w.lastFrame = tag.Frame
 		w.asked.frame(at)
