@@ -46,6 +46,7 @@ type state struct {
 	muted     []protocol.Kind
 	hands     []protocol.Hand
 	handCount int
+	unreached []string
 }
 
 // waiter is a call that waits for the reply to its request.

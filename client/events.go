@@ -89,6 +89,10 @@ func (c *Client) onMessage(message *protocol.Message) {
 		c.state.role, c.state.muted = message.Role, message.Muted
 	case protocol.Hands:
 		c.state.hands, c.state.handCount = message.Hands, message.Count
+	case protocol.Ack:
+		if len(message.Unreached) == 0 {
+			return
+		}
 	case protocol.Count, protocol.Status:
 	default:
 		return

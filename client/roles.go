@@ -33,6 +33,10 @@ func (c *Client) Renew(ctx context.Context, token string) error {
 
 // The rest are for hosts. Each returns once it holds on every relay in reach and across a crash.
 
+// Unreached names the relays that did not have the client's last ruling when it was acknowledged. One that is cut
+// off still admits a person whom that removes. Repeat the ruling to see which are left.
+func (c *Client) Unreached() []string { return slices.Clone(c.snapshot().unreached) }
+
 // SetRole brings a participant on stage, with protocol.Speaker, or sends them back, with protocol.Audience.
 func (c *Client) SetRole(ctx context.Context, participant string, role protocol.Role) error {
 	return c.order(ctx, protocol.Message{Type: protocol.SetRole, Participant: participant, Role: role})
@@ -66,13 +70,16 @@ func (c *Client) EndMeeting(ctx context.Context) error {
 func (c *Client) order(ctx context.Context, message protocol.Message) error {
 	result := make(chan error, 1)
 	c.driver.post(func(mono.Time) {
-		c.core.Order(message, func(refusal *clientcore.Refusal) {
+		c.core.Order(message, func(reply *protocol.Message, refusal *clientcore.Refusal) {
 			if refusal != nil {
 				result <- publicError(refusal)
 				return
 			}
 			c.mu.Lock()
 			c.state.resume = c.core.Resume()
+			if message.Type != protocol.SetHand && message.Type != protocol.Renew {
+				c.state.unreached = reply.Unreached
+			}
 			c.mu.Unlock()
 			result <- nil
 		})

@@ -10,12 +10,12 @@ import (
 // order is a request about roles. Each is safe to repeat, so it is sent to every home until one replies.
 type order struct {
 	message protocol.Message
-	done    func(*Refusal)
+	done    func(*protocol.Message, *Refusal)
 }
 
-// Order sends a SetHand, a Renew or a host's request. done is given nil for an acknowledgement. It is
+// Order sends a SetHand, a Renew or a host's request. done is given the reply, and nil for an acknowledgement. It is
 // not called if the client ends first.
-func (c *Client) Order(message protocol.Message, done func(*Refusal)) {
+func (c *Client) Order(message protocol.Message, done func(*protocol.Message, *Refusal)) {
 	if message.Type == protocol.SetHand {
 		c.wishes.handRaised = message.Raised
 	}
@@ -35,7 +35,7 @@ func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal
 	if o.message.Type == protocol.Renew && refusal == nil {
 		c.config.Token, c.resume = o.message.Token, reply.Resume
 	}
-	o.done(refusal)
+	o.done(reply, refusal)
 }
 
 // noteStanding lowers the hand of a client that has been brought on stage, as its relay does.

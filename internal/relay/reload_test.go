@@ -57,7 +57,7 @@ func TestALoneRelayGrowsIntoAClusterThatOutlivesIt(t *testing.T) {
 	c.Restart("east-3")
 	resume := s.Expect(protocol.ResumeToken).Resume
 	s.Must(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 7}})
-	if err := first.Moderation().Remove(t.Context(), relaytest.Meeting, "bob"); err != nil {
+	if _, err := first.Moderation().Rule(t.Context(), relaytest.Meeting, &protocol.Message{Type: protocol.Remove, Participant: "bob"}); err != nil {
 		t.Fatal(err)
 	}
 	if err := first.Close(); err != nil {

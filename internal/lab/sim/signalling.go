@@ -77,6 +77,8 @@ func (noRulings) Standing(claims token.Claims) moderation.Standing {
 	return moderation.Standing{Role: claims.Role}
 }
 
-func (noRulings) Submit(string, *protocol.Message, func(error)) error { return errors.ErrUnsupported }
-func (noRulings) Attend(string, attendance.Attendee) func()           { return func() {} }
-func (noRulings) WatchList(string) func()                             { return func() {} }
+func (noRulings) Submit(string, *protocol.Message, func([]string, error)) error {
+	return errors.ErrUnsupported
+}
+func (noRulings) Attend(string, attendance.Attendee) func() { return func() {} }
+func (noRulings) WatchList(string) func()                   { return func() {} }

@@ -132,6 +132,9 @@ func TestAnyRelayAnswersForAll(t *testing.T) {
 	if body := w.call("west-1", "GET", "/meetings/other", http.StatusNotFound); !strings.Contains(body, "east-1") {
 		t.Errorf("it does not say where the meeting could be: %s", body)
 	}
+	if body := w.call("west-1", "DELETE", meetingPath+"/attendees/ada", http.StatusAccepted); !strings.Contains(body, `"unreached":["east-1"]`) {
+		t.Errorf("it does not say where the removal is not in force: %s", body)
+	}
 }
 
 func TestAnAttendeesPathAndReasons(t *testing.T) {

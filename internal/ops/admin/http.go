@@ -14,6 +14,7 @@ import (
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
+	"trunkline/protocol"
 )
 
 // Prefix is where the API is served.
@@ -53,13 +54,13 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}/attendees", (*Service).getAttendees},
 	{"GET", "/meetings/{meeting}/attendees/{participant}", (*Service).getParticipant},
 	{"DELETE", "/meetings/{meeting}", func(s *Service, r *http.Request) any {
-		return s.ruled("end a meeting", r, s.Moderation.End(r.Context(), r.PathValue("meeting")))
+		return s.rule("end a meeting", r, protocol.EndMeeting)
 	}},
 	{"DELETE", "/meetings/{meeting}/attendees/{participant}", func(s *Service, r *http.Request) any {
-		return s.ruled("remove", r, s.Moderation.Remove(r.Context(), r.PathValue("meeting"), r.PathValue("participant")))
+		return s.rule("remove", r, protocol.Remove)
 	}},
 	{"POST", "/meetings/{meeting}/attendees/{participant}/readmit", func(s *Service, r *http.Request) any {
-		return s.ruled("readmit", r, s.Moderation.Readmit(r.Context(), r.PathValue("meeting"), r.PathValue("participant")))
+		return s.rule("readmit", r, protocol.Readmit)
 	}},
 }
 
@@ -128,8 +129,11 @@ func reply(w http.ResponseWriter, body any) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	if problem, failed := body.(*Problem); failed {
-		w.WriteHeader(problem.code)
+	switch body := body.(type) {
+	case *Problem:
+		w.WriteHeader(body.code)
+	case *Spreading:
+		w.WriteHeader(http.StatusAccepted)
 	}
 	_ = json.NewEncoder(w).Encode(body) // fails only when the reader has gone
 }
@@ -195,13 +199,21 @@ func (s *Service) getParticipant(r *http.Request) any {
 }
 
 // ruled logs a change, and turns its outcome into a reply.
-func (s *Service) ruled(what string, r *http.Request, err error) any {
-	s.Log.Info("admin request", "to", what, "meeting", r.PathValue("meeting"), "participant", r.PathValue("participant"), "saved", err == nil)
+// Spreading is the reply to a ruling that is saved, and not yet in force on every relay.
+type Spreading struct {
+	Unreached []string `json:"unreached"`
+}
+
+func (s *Service) rule(what string, r *http.Request, kind protocol.Type) any {
+	unreached, err := s.Moderation.Rule(r.Context(), r.PathValue("meeting"), &protocol.Message{Type: kind, Participant: r.PathValue("participant")})
+	s.Log.Info("admin request", "to", what, "meeting", r.PathValue("meeting"), "participant", r.PathValue("participant"), "saved", err == nil, "unreached", len(unreached))
 	switch {
 	case errors.Is(err, moderation.ErrInvalid):
 		return &Problem{code: http.StatusBadRequest, Message: err.Error()}
 	case err != nil:
 		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+	case len(unreached) > 0:
+		return &Spreading{unreached}
 	}
 	return nil
 }

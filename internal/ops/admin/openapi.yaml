@@ -50,7 +50,8 @@ paths:
       operationId: endMeeting
       summary: End a meeting, and void the tokens issued for it so far
       responses:
-        "204": {description: It is saved}
+        "204": {description: It is saved and in force on every relay}
+        "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/attendees:
     parameters: [{$ref: "#/components/parameters/meeting"}]
@@ -76,7 +77,8 @@ paths:
       operationId: removeAttendee
       summary: Put a participant out of a meeting, and keep them out
       responses:
-        "204": {description: It is saved}
+        "204": {description: It is saved and in force on every relay}
+        "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/attendees/{participant}/readmit:
     parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/participant"}]
@@ -84,7 +86,8 @@ paths:
       operationId: readmitAttendee
       summary: Undo a removal
       responses:
-        "204": {description: It is saved}
+        "204": {description: It is saved and in force on every relay}
+        "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
   /relays/{relay}/drain:
     parameters: [{name: relay, in: path, required: true, description: It must be the relay that is asked, schema: {type: string}}]
@@ -102,6 +105,15 @@ components:
     meeting: {name: meeting, in: path, required: true, schema: {type: string, maxLength: 128}}
     participant: {name: participant, in: path, required: true, description: A token's subject, schema: {type: string, maxLength: 128}}
   responses:
+    Spreading:
+      description: It is saved, but the relays named are down or cut off. Each will have it when it is back. Ask again to see which are left.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [unreached]
+            properties:
+              unreached: {type: array, items: {type: string}}
     Problem:
       description: >-
         400 for bad input, 401 without a valid token, 403 for a change with a read-only one, 404 for

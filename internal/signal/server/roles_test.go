@@ -90,8 +90,47 @@ func TestRemovalHoldsEverywhereAndAcrossRestarts(t *testing.T) {
 	c.StartAll()
 	wantBarredEverywhere(t, c, attendee(c, ""), protocol.Removed)
 
-	check(t, c.Relays["east-2"].Moderation().Readmit(t.Context(), relaytest.Meeting, "ada"))
+	must(c.Relays["east-2"].Moderation().Rule(t.Context(), relaytest.Meeting, &protocol.Message{Type: protocol.Readmit, Participant: "ada"}))
 	watch(t, as(c, "east-3", "ada", token.Audience))
+}
+
+func TestAHostIsToldWhereARemovalIsNotInForce(t *testing.T) {
+	c := start(t, 3, config.Limits{})
+	told := make(chan protocol.Message, 1)
+	settings := as(c, "east-1", "host", token.Host)
+	settings.OnNotice = func(m protocol.Message) {
+		if m.Type == protocol.Ack {
+			select {
+			case told <- m:
+			default:
+			}
+		}
+	}
+	host := must(client.Join(t.Context(), settings))
+	defer host.Close()
+	check(t, c.Relays["east-3"].Close())
+	check(t, host.Remove(t.Context(), "ada"))
+	if notice := <-told; notice.Participant != "ada" || !slices.Contains(notice.Unreached, "east-3") || !slices.Equal(host.Unreached(), notice.Unreached) {
+		t.Errorf("the host is told %+v, and %v", notice, host.Unreached())
+	}
+	c.Restart("east-3")
+	relaytest.Await(t, "the removal to be everywhere", func() bool { return host.Remove(t.Context(), "ada") == nil && host.Unreached() == nil })
+}
+
+func TestARelayThatStartsAloneAdmitsNobody(t *testing.T) {
+	c := start(t, 3, config.Limits{})
+	must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &protocol.Message{Type: protocol.Remove, Participant: "ada"}))
+	for _, relay := range c.Relays {
+		check(t, relay.Close())
+	}
+	check(t, os.RemoveAll(must(c.Config.Relay("east-3")).DataDir))
+	c.Restart("east-3")
+	join := attendee(c, "")
+	join.LastResort = true
+	wantReason(t, c.Dial("east-3").Ask(join), protocol.Overloaded)
+	c.Restart("east-1")
+	c.Restart("east-2")
+	wantBarredEverywhere(t, c, join, protocol.Removed)
 }
 
 func TestEndingVoidsOldTokensAndFreesTheName(t *testing.T) {

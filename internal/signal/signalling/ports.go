@@ -95,7 +95,7 @@ type Media interface {
 // Rulings is a moderation.Store.
 type Rulings interface {
 	Standing(token.Claims) moderation.Standing
-	Submit(meeting string, request *protocol.Message, done func(error)) error
+	Submit(meeting string, request *protocol.Message, done func(unreached []string, err error)) error
 	Attend(meeting string, who attendance.Attendee) (leave func())
 	WatchList(meeting string) (stop func())
 }

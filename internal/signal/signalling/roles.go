@@ -71,11 +71,11 @@ func (s *clientSession) rule(m *protocol.Message) *refusal {
 		return &refusal{protocol.Forbidden, "only a host may do that"}
 	}
 	c, id := s.conn, m.ID
-	err := c.node.config.Rulings.Submit(s.claims.Meeting, m, later(s.node, func(err error) {
+	err := c.node.config.Rulings.Submit(s.claims.Meeting, m, laterPair(s.node, func(unreached []string, err error) {
 		if err != nil {
 			c.refuse(id, &refusal{protocol.NoQuorum, err.Error()})
 		} else {
-			c.ack(id)
+			c.send(&protocol.Message{Type: protocol.Ack, ID: id, Participant: m.Participant, Unreached: unreached})
 		}
 		s.rulings--
 		if c.closed && s.rulings == 0 {

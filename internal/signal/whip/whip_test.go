@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
 )
 
 const sdp, fragment = "application/sdp", "application/trickle-ice-sdpfrag"
@@ -103,7 +104,7 @@ func TestEndpoints(t *testing.T) {
 	}
 
 	header, _ = exchange{"POST", whip, speaker, sdp, sending, 201}.do(t)
-	if err := c.Relays["east-1"].Moderation().Remove(t.Context(), relaytest.Meeting, "ada"); err != nil {
+	if _, err := c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &protocol.Message{Type: protocol.Remove, Participant: "ada"}); err != nil {
 		t.Fatal(err)
 	}
 	exchange{"DELETE", header.Get("Location"), speaker, "", "", 404}.do(t)

@@ -69,8 +69,8 @@ func (s *Store) Standing(claims token.Claims) Standing {
 }
 
 // Submit starts a host's request, on the caller's authority. Unless it returns ErrInvalid, done is
-// called within 2.5 s, with nil or ErrNoQuorum.
-func (s *Store) Submit(meeting string, request *protocol.Message, done func(error)) error {
+// called within 2.5 s, with nil or ErrNoQuorum, and the names of the relays that do not have the ruling yet.
+func (s *Store) Submit(meeting string, request *protocol.Message, done func(unreached []string, err error)) error {
 	question, yes, err := interpret(meeting, request)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -80,7 +80,9 @@ func (s *Store) Submit(meeting string, request *protocol.Message, done func(erro
 			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
 			return
 		}
-		s.ledger.Rule(now, question, yes, request.Name, func(refused error) { s.calls = append(s.calls, func() { done(refused) }) })
+		s.ledger.Rule(now, question, yes, request.Name, func(unreached []string, refused error) {
+			s.calls = append(s.calls, func() { done(unreached, refused) })
+		})
 	})
 	return err
 }
@@ -120,32 +122,21 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 }
 
 // Rule is Submit, and waits for the outcome.
-func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) error {
-	result := make(chan error, 1)
-	if err := s.Submit(meeting, request, func(err error) { result <- err }); err != nil {
-		return err
+func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) (unreached []string, err error) {
+	type outcome struct {
+		unreached []string
+		err       error
+	}
+	result := make(chan outcome, 1)
+	if err := s.Submit(meeting, request, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
+		return nil, err
 	}
 	select {
-	case err := <-result:
-		return err
+	case o := <-result:
+		return o.unreached, o.err
 	case <-s.keeper.Stopping():
-		return ErrNoQuorum
+		return nil, ErrNoQuorum
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
-}
-
-// Remove puts a participant out of a meeting, on every relay, and keeps them out.
-func (s *Store) Remove(ctx context.Context, meeting, participant string) error {
-	return s.Rule(ctx, meeting, &protocol.Message{Type: protocol.Remove, Participant: participant})
-}
-
-// Readmit undoes Remove.
-func (s *Store) Readmit(ctx context.Context, meeting, participant string) error {
-	return s.Rule(ctx, meeting, &protocol.Message{Type: protocol.Readmit, Participant: participant})
-}
-
-// End closes a meeting on every relay, and voids the tokens issued for it so far.
-func (s *Store) End(ctx context.Context, meeting string) error {
-	return s.Rule(ctx, meeting, &protocol.Message{Type: protocol.EndMeeting})
 }

@@ -18,7 +18,7 @@ type kind uint64
 const (
 	kindPrepare  kind = iota + 1 // key, ticket, cell, promised: promise this epoch and tell what you hold
 	kindPromised                 // key, ticket, counts, entry
-	kindAccept                   // key, ticket, cell, fresh, entry: save this
+	kindAccept                   // key, ticket, cell, fresh, claimed, entry: save this
 	kindAccepted                 // key, ticket, counts
 	kindRefused                  // key, promised: this epoch has been promised instead
 	kindPull                     // key, ticket: send what we share, from this key to the end of its lane
@@ -41,6 +41,7 @@ type message struct {
 	ticket   ticket // a request's own, which its answer echoes
 	counts   bool   // the answer is on disk, and comes from a member that has forgotten nothing
 	fresh    bool   // the key is younger than the receiver's process
+	claimed  bool   // the end of the sender's claim is, and the sender is no member
 	unsure   bool   // the sender may have forgotten some of the record
 	last     bool
 	copies   []message
@@ -74,6 +75,7 @@ const (
 	tagUnsure
 	tagLast
 	tagCopy
+	tagClaimed
 )
 
 func (m *message) append(w tagged.Writer) tagged.Writer {
@@ -88,7 +90,7 @@ func (m *message) append(w tagged.Writer) tagged.Writer {
 	w = w.Uint(tagCounter, uint64(e.epoch.counter)).Uint(tagBid, e.epoch.bid).Uint(tagVersion, e.version)
 	w = w.Uint(tagExpires, uint64(e.expires)).Uint(tagRank, e.value.Rank).Bytes(tagData, e.value.Data)
 	w = w.Bool(tagCounts, m.counts).Bool(tagFresh, m.fresh).Bool(tagEnded, e.ended)
-	w = w.Uint(tagKeep, uint64(m.keep)).Bool(tagUnsure, m.unsure).Bool(tagLast, m.last)
+	w = w.Uint(tagKeep, uint64(m.keep)).Bool(tagUnsure, m.unsure).Bool(tagLast, m.last).Bool(tagClaimed, m.claimed)
 	for i := range m.copies {
 		w = w.Item(tagCopy, m.copies[i].append(nil))
 	}
@@ -121,6 +123,7 @@ func (m *message) read(data []byte) error {
 		return errMalformed
 	}
 	m.counts, m.fresh, m.unsure, m.last = f.Bool(tagCounts), f.Bool(tagFresh), f.Bool(tagUnsure), f.Bool(tagLast)
+	m.claimed = f.Bool(tagClaimed)
 	if m.kind == kindPage {
 		return m.readCopies(&f)
 	}

@@ -23,9 +23,10 @@ func TestMessagesKeepTheirBytesAndSkipLaterFields(t *testing.T) {
 		"0805" + key + "30053806": {kind: kindRefused, promised: epoch{5, 6}},
 		"0806" + key:              {kind: kindPull},
 		"0807" + key + "980101a2012d0808" + key + "20022a0800000003000000043005380680010188010a900101": {kind: kindPage, last: true, copies: []message{copied}},
-		"0809" + key: {kind: kindVoid},
-		"080b" + key: {kind: kindAsk},
-		"080a" + key: {kind: kindUnknown},
+		"0809" + key:            {kind: kindVoid},
+		"080b" + key:            {kind: kindAsk},
+		"0803" + key + "a80101": {kind: kindAccept, claimed: true},
+		"080a" + key:            {kind: kindUnknown},
 	} {
 		m.key = Key{1}
 		encoded := m.append(nil)

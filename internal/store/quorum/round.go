@@ -141,6 +141,7 @@ func (n *Node) request(now mono.Time, h *Holder) mono.Time {
 			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, promised: h.entry.epoch}
 			if h.claim == nil {
 				m.kind, m.promised, m.entry, m.fresh = kindAccept, epoch{}, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
+				m.claimed = !h.cell.has(n.config.Self) && p.bootSeen < h.round.began
 				m.entry.expires = n.ageOfPeer(now, p) + ageOf(Lease)
 			}
 			p.outbox.add(&m)

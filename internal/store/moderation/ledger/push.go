@@ -33,14 +33,14 @@ type push struct {
 	cell    quorum.Cell // of when it began
 	began   mono.Time
 	sendAt  mono.Time
-	done    func(error) // nil once called
+	done    func([]string, error) // nil once called
 }
 
 // Rule answers a question, overruling all that this relay knows of it. done is called once, within
 // quorum.Timeout and from Poll. It gets nil when a majority of this relay's cell has the ruling on
-// disk, and every other relay has it too or has had reachWait to say so: see Unreached.
+// disk, and every other relay has it too or has had reachWait to say so.
 // With no name, that of the ruling which it replaces is kept.
-func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(error)) {
+func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error)) {
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
 	ruling := Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}
 	n.learn(ruling)
@@ -54,16 +54,18 @@ func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, don
 
 // Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay
 // that issued it knows of them, until it restarts.
-func (n *Node) Unreached(question Question) (names []string) {
+func (n *Node) Unreached(question Question) []string {
 	standing := n.Lookup(question)
-	for _, p := range n.pushes {
-		if p.ruling != standing {
-			continue
-		}
-		for _, id := range p.missing {
-			if relay, found := n.config.Layout.Find(id); found && id != n.config.Self {
-				names = append(names, relay.Name)
-			}
+	if i := slices.IndexFunc(n.pushes, func(p *push) bool { return p.ruling == standing }); i >= 0 {
+		return n.unreached(n.pushes[i])
+	}
+	return nil
+}
+
+func (n *Node) unreached(p *push) (names []string) {
+	for _, id := range p.missing {
+		if relay, found := n.config.Layout.Find(id); found && id != n.config.Self {
+			names = append(names, relay.Name)
 		}
 	}
 	return names
@@ -98,10 +100,10 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		case done == nil:
 		case len(p.missing) == 0 || age >= reachWait && p.safe():
 			p.done = nil
-			done(nil)
+			done(n.unreached(p), nil)
 		case age >= quorum.Timeout:
 			p.done = nil
-			done(ErrNoQuorum)
+			done(n.unreached(p), ErrNoQuorum)
 		}
 		if len(p.missing) == 0 || answered && n.Lookup(p.ruling.Question) != p.ruling {
 			if answered {
