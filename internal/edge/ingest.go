@@ -8,7 +8,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"
@@ -42,44 +41,21 @@ type sender struct {
 	wakeAt, feedbackAt, reportAt mono.Time
 }
 
-// uplink is one layer of a track.
-type uplink struct {
-	SendLayer
-	layer protocol.Layer
-	gate  gate
-
-	clock      senderClock
-	reception  feedback.Reception
-	losses     losses
-	meter      meter
-	heardAt    mono.Time // when it last had media
-	framesThen int       // the track's count of frames at that time
-
-	orientation byte
-	orientedAt  media.Seq
-
-	// The newest frame whose start has been seen.
-	start          media.Seq
-	startTimestamp uint32
-	startKey       bool
-}
-
-func (u *uplink) restart() {
-	u.gate.restart()
-	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate, losses: losses{before: max(u.losses.before, u.losses.highest)}}
-}
-
 // newSender shuts its gates, since a sender whose session was lost may just have been asked by another relay.
 func newSender(now mono.Time, session *Session) *sender {
 	s := &sender{participant: session.Participant, name: session.Name, encoder: session.Encoder, formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never}
 	for _, section := range session.Tracks {
-		t := &track{mid: section.MID, layers: make([]uplink, min(max(len(section.Layers), 1), protocol.LayerCount))}
-		for i := range min(len(section.Layers), len(t.layers)) {
-			t.layers[i] = uplink{SendLayer: section.Layers[i], layer: protocol.Layer(i)}
+		t := &track{mid: section.MID}
+		for i := range max(len(section.Layers), 1) {
+			u := new(uplink)
+			if i < len(section.Layers) {
+				u.SendLayer = section.Layers[i]
+			}
+			u.gate.shut(now)
+			u.framer.LearnFromSDP(section.ParameterSets)
+			t.uplinks = append(t.uplinks, u)
 		}
-		for i := range t.layers {
-			t.layers[i].gate.shut(now)
-		}
+		t.seat()
 		s.tracks = append(s.tracks, t)
 	}
 	return s
@@ -146,8 +122,8 @@ func (s *sender) route(packet *rtp.Packet, resent bool) (*track, *uplink) {
 		return &u.SSRC
 	}
 	for _, t := range s.tracks {
-		for i := range t.layers {
-			if u := &t.layers[i]; *ssrcOf(u) == packet.SSRC && packet.SSRC != 0 {
+		for _, u := range t.uplinks {
+			if *ssrcOf(u) == packet.SSRC && packet.SSRC != 0 {
 				return t, u
 			}
 		}
@@ -160,8 +136,8 @@ func (s *sender) route(packet *rtp.Packet, resent bool) (*track, *uplink) {
 		if t.mid != string(mid) && (mid != nil || len(s.tracks) > 1) {
 			continue
 		}
-		for i := range t.layers {
-			if u := &t.layers[i]; u.RID == string(rid) && *ssrcOf(u) == 0 {
+		for _, u := range t.uplinks {
+			if u.RID == string(rid) && *ssrcOf(u) == 0 {
 				*ssrcOf(u) = packet.SSRC
 				return t, u
 			}
@@ -181,7 +157,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	info, ok := codec.Inspect(format, payload)
 	if len(payload) == 0 || ok && info.Filler && !packet.Marker {
 		payload = nil
-	} else if !ok || len(payload) > media.MaxPayload {
+	} else if !ok || len(payload) > media.MaxPayload && format != media.H264 {
 		return
 	}
 	if !t.announced {
@@ -203,60 +179,24 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	}
 	header := media.Header{
 		Source: t.key, Incarnation: t.source.Incarnation, Seq: seq, Timestamp: packet.Timestamp,
-		Layer: u.layer, Kind: t.source.Kind, Codec: format,
+		Kind: t.source.Kind, Codec: format,
 	}
 	if !resent {
 		u.reception.Record(number, packet.Timestamp, codec.ClockRate(format), now)
 	}
 	if t.microphone != nil {
-		header.Layer = protocol.Low
+		header.Seq = t.layers[protocol.Low].number(t, seq)
 		c.ingestSound(now, t, header, packet, payload)
 		return
 	}
-	if payload != nil {
-		header.Last = packet.Marker || info.Whole
-		c.noteMedia(now, t, u, &header, info, len(payload))
-	}
-	payload = u.notesOf(seq, packet, &c.sender.formats).Attach(format, payload)
-	c.shard.request(c.shard.arena.Packet(header, payload))
-}
-
-// notesOf returns what a packet must say of its picture. A sender may state the orientation only when it changes.
-func (u *uplink) notesOf(seq media.Seq, packet *rtp.Packet, formats *Formats) codec.Notes {
-	notes := codec.Notes{Colour: extension(packet, formats.Colour)}
-	if stated := extension(packet, formats.Orientation); len(stated) > 0 {
-		if notes.Orientation = stated[0]; seq > u.orientedAt {
-			u.orientation, u.orientedAt = stated[0], seq
-		}
-	} else if packet.Marker {
-		notes.Orientation = u.orientation
-	}
-	return notes
-}
-
-// noteMedia sets a packet's First and Key, and counts it towards its layer's life and rate.
-func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Header, info codec.Info, bytes int) {
-	inNewest := u.start != 0 && header.Seq > u.start && header.Timestamp == u.startTimestamp
-	header.First = info.MayStart && (header.Codec != media.H264 || !inNewest)
-	header.Key = header.First && info.Key
-	if header.First && header.Seq > u.start {
-		u.start, u.startTimestamp, u.startKey = header.Seq, header.Timestamp, header.Key
-		t.frames++
-	}
-	if !header.First && u.losses.awaitBefore(now, header.Seq) {
-		c.wakeSender(now)
-	}
-	if header.Key {
-		u.losses.forgetBefore(u.gate.key) // the one before this, which may yet turn out broken
-		u.gate.keyframe(now, header.Seq)
-	}
-	if u.startKey && header.Timestamp == u.startTimestamp {
+	if payload != nil && u.startKey && packet.Timestamp == u.startTimestamp {
 		u.gate.keyAt = now
 	}
-	u.meter.add(now, bytes, u.startKey && !info.Whole)
-	u.heardAt, u.framesThen = now, t.frames
-	if t.source.Rates[u.layer] == 0 {
-		t.source.Rates[u.layer] = usualRates[u.layer]
-		c.shard.request(feed.Publish{Source: t.source})
+	header.Last = payload != nil && packet.Marker
+	a := arrival{Header: header, payload: payload, notes: u.notesOf(seq, packet, &c.sender.formats)}
+	if format == media.H264 {
+		c.ingestH264(now, t, u, a, info)
+	} else {
+		c.ingestVP8(now, t, u, a, info)
 	}
 }

@@ -31,8 +31,6 @@ type losses struct {
 	roundTrip time.Duration
 	behind    int
 	jumps     allowance
-	// before is the highest number of an earlier publication, which relays may still remember.
-	before media.Seq
 	// first is the first number that came, and lowest the lowest that has come or is awaited.
 	first, lowest media.Seq
 }
@@ -50,9 +48,6 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 			return 0, false
 		}
 		l.highest, l.roundTrip = media.FirstCycle+media.Seq(number)-1, firstUplink
-		if l.before != 0 {
-			l.highest = l.before + media.Seq(number-1-uint16(l.before))
-		}
 		l.first, l.lowest = l.highest+1, l.highest+1
 	}
 	ahead := int(int16(number - uint16(l.highest)))
@@ -81,12 +76,16 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 // awaitBefore is told of a packet that begins no frame, and reports whether that shows a loss: no lower one has come, so
 // there is no gap. The frame is the sender's opening keyframe, and the gate may hold a request for another for a second.
 func (l *losses) awaitBefore(now mono.Time, seq media.Seq) bool {
-	if seq != l.lowest || l.first-seq == mostBeforeFirst || seq-1 <= l.before {
+	if seq != l.lowest || l.first-seq == mostBeforeFirst {
 		return false
 	}
 	l.lowest--
 	l.missing = slices.Insert(l.missing, 0, missing{seq: l.lowest, since: now, askAt: now})
 	return true
+}
+
+func (l *losses) awaitsBefore(seq media.Seq) bool {
+	return len(l.missing) > 0 && l.missing[0].seq < seq
 }
 
 // forgetBefore stops waiting for packets that a keyframe has made needless.

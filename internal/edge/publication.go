@@ -27,16 +27,20 @@ var kindsByName = map[protocol.Kind]media.Kind{
 
 // track is one sending section, and the source that it is published as, if any.
 type track struct {
-	mid    string
-	layers []uplink
+	mid     string
+	uplinks []*uplink // smallest first
+	layers  []*uplink // those that are forwarded, by layer
+	// newest is the highest number of each layer, also in an earlier publication, which relays may still remember.
+	newest [protocol.LayerCount]media.Seq
 
-	source     feed.Source // its ID is zero while the track is not published
-	key        media.SourceKey
-	announced  bool
-	refusals   allowance
-	wantsFloor bool        // asked for before the source was announced
-	frames     int         // on all layers
-	microphone *microphone // once one is announced
+	source                 feed.Source // its ID is zero while the track is not published
+	key                    media.SourceKey
+	announced              bool
+	announcedAt, settledAt mono.Time
+	refusals               allowance
+	wantsFloor             bool        // asked for before the source was announced
+	frames                 int         // on all layers
+	microphone             *microphone // once one is announced
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
@@ -74,9 +78,9 @@ func (c *Client) unpublish(t *track, ended bool) {
 	if key := (incarnationKey{t.key, t.source.Incarnation}); c.shard.publishers[key] == c {
 		delete(c.shard.publishers, key)
 	}
-	*t = track{mid: t.mid, layers: t.layers}
-	for i := range t.layers {
-		t.layers[i].restart()
+	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers, newest: t.newest}
+	for _, u := range t.uplinks {
+		u.restart()
 	}
 }
 
@@ -111,7 +115,8 @@ func (c *Client) findsRoom(now mono.Time, t *track) bool {
 // announce publishes a track on its first packet. Every negotiated layer counts as live at first,
 // so that viewers do not settle on whichever happened to arrive first.
 func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
-	t.announced, t.source.Codec = true, format
+	t.announced, t.announcedAt, t.source.Codec = true, now, format
+	t.source.Absent = media.AllLayers &^ upTo(protocol.Layer(len(t.layers)-1))
 	for i := range t.layers {
 		t.source.Rates[i] = usualRates[i]
 		t.layers[i].heardAt = now
@@ -136,12 +141,12 @@ func (c *Client) measure(now mono.Time, t *track) {
 		return
 	}
 	rates := t.source.Rates
-	for i := range t.layers {
-		u := &t.layers[i]
+	for i, u := range t.layers {
 		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames {
 			rates[i], u.meter = 0, meter{}
 		} else if u.meter.ends != 0 {
-			if rate, ok := u.meter.rate(now); ok && max(rate-rates[i], rates[i]-rate) > rates[i]/10 {
+			rate, ok := u.meter.rate(now)
+			if u.peak = max(u.peak, rate); ok && max(rate-rates[i], rates[i]-rate) > rates[i]/10 {
 				rates[i] = rate
 			}
 		}
@@ -150,6 +155,7 @@ func (c *Client) measure(now mono.Time, t *track) {
 		t.source.Rates = rates
 		c.shard.request(feed.Publish{Source: t.source})
 	}
+	c.rank(now, t)
 }
 
 func (c *Client) keyframeWanted(now mono.Time, event feed.KeyframeWanted) {

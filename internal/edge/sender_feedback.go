@@ -31,8 +31,9 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 			next = min(next, c.tendMicrophone(now, t))
 			continue
 		}
-		for i := range t.layers {
-			if u := &t.layers[i]; u.losses.highest != 0 {
+		for _, u := range t.uplinks {
+			if u.losses.highest != 0 {
+				c.releaseH264(now, t, u)
 				next = min(next, c.requestRepairs(now, u))
 			}
 		}
@@ -70,8 +71,8 @@ func (c *Client) reportReception(now mono.Time) {
 	reports := c.link.Buffer()
 	for _, t := range c.sender.tracks {
 		c.measure(now, t)
-		for i := range t.layers {
-			if u := &t.layers[i]; u.reception.Pending() {
+		for _, u := range t.uplinks {
+			if u.reception.Pending() {
 				reports = u.reception.Append(reports, relaySSRC, u.SSRC, now)
 			}
 		}
@@ -83,8 +84,8 @@ func (c *Client) reportReception(now mono.Time) {
 
 func (s *sender) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64, timestamp uint32) {
 	for _, t := range s.tracks {
-		for i := range t.layers {
-			if u := &t.layers[i]; u.SSRC == ssrc {
+		for _, u := range t.uplinks {
+			if u.SSRC == ssrc {
 				u.reception.SenderReport(ntp, now)
 				u.clock = senderClock{ntp, timestamp}
 			}

@@ -49,7 +49,9 @@ type SlotTrack struct {
 // SendTrack is a section on which the client sends.
 type SendTrack struct {
 	MID string
-	// Layers are lowest first. Each is known by its RID or else by its SSRC. A lone layer with
+	// ParameterSets are those of H.264 that the offer has, as sprop-parameter-sets states them.
+	ParameterSets string
+	// Layers are lowest first, as far as the offer tells. Each is known by its RID or else by its SSRC. A lone layer with
 	// neither takes the first SSRC that comes with this MID.
 	Layers []SendLayer
 }

@@ -35,6 +35,9 @@ func (s *slot) tellAgain() {
 	}
 }
 
+// due is the layer that was asked for, or the best that the sender has.
+func (s *slot) due() protocol.Layer { return min(s.asked, highest(media.AllLayers&^s.source.Absent)) }
+
 // report tells the client if its subscription is not as asked, or is so again.
 func (s *slot) report(now mono.Time) {
 	current := s.status(now)
@@ -44,9 +47,9 @@ func (s *slot) report(now mono.Time) {
 	if current.reason != "" {
 		s.told = current
 		s.client.tell(s.source.key.ID, current)
-	} else if s.playing == s.asked && now.Sub(s.frameAt) < stalledAfter {
+	} else if s.playing == s.due() && now.Sub(s.frameAt) < stalledAfter {
 		s.told = current
-		s.client.tell(s.source.key.ID, status{layer: s.asked})
+		s.client.tell(s.source.key.ID, status{layer: s.playing})
 	}
 }
 
@@ -74,7 +77,7 @@ func (s *slot) status(now mono.Time) status {
 		return status{s.target, protocol.LastMileCongested}
 	case s.target != nearest:
 		return status{s.target, protocol.TrunkCongested}
-	case s.target != s.asked:
+	case s.target != s.due():
 		return status{s.target, protocol.LayerNotSent}
 	case s.playing < s.target && waited > stalledAfter:
 		return status{s.playing, protocol.SourceStalled}

@@ -74,6 +74,8 @@ type Source struct {
 	Encoder bool
 	// Rates is each layer's mean payload rate, or zero for a layer that is not live.
 	Rates [protocol.LayerCount]units.Rate
+	// Absent are the layers that its sender does not have at all, so nobody goes without them.
+	Absent media.LayerSet
 	// Voice is set for a microphone.
 	Voice Voice
 }

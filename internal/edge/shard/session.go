@@ -27,7 +27,7 @@ func SessionOf(a Attachment) edge.Session {
 	}
 	for _, section := range a.Peer.Uplinks {
 		addFormats(&session.Up, section)
-		track := edge.SendTrack{MID: section.MID}
+		track := edge.SendTrack{MID: section.MID, ParameterSets: section.ParameterSets}
 		for _, rid := range section.RIDs {
 			track.Layers = append(track.Layers, edge.SendLayer{RID: rid})
 		}

@@ -1,20 +1,26 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"iter"
+)
 
 // NAL unit types (H.264 table 7-1, RFC 6184 table 1).
 const (
-	nalSlice     = 1
-	nalIDR       = 5
-	nalSEI       = 6
-	nalSPS       = 7
-	nalPPS       = 8
-	nalDelimiter = 9
-	nalSTAPA     = 24
-	nalFUA       = 28
+	nalSlice         = 1
+	nalIDR           = 5
+	nalSEI           = 6
+	nalSPS           = 7
+	nalPPS           = 8
+	nalDelimiter     = 9
+	nalEndOfSequence = 10
+	nalEndOfStream   = 11
+	nalSTAPA         = 24
+	nalFUA           = 28
 
 	nalTypeMask   = 0x1f
 	fragmentStart = 0x80
+	fragmentEnd   = 0x40
 	// A slice opens with first_mb_in_slice, whose code for zero is a single one bit.
 	firstMacroblock = 0x80
 )
@@ -22,7 +28,8 @@ const (
 // inspectH264 reads packetization modes 0 and 1.
 func inspectH264(payload []byte) (Info, bool) {
 	if len(payload) < 2 {
-		return Info{}, false
+		ends := len(payload) == 1 && (payload[0]&nalTypeMask == nalEndOfSequence || payload[0]&nalTypeMask == nalEndOfStream)
+		return Info{Filler: ends}, ends
 	}
 	switch kind := payload[0] & nalTypeMask; kind {
 	case nalSTAPA:
@@ -37,22 +44,25 @@ func inspectH264(payload []byte) (Info, bool) {
 	}
 }
 
-func inspectAggregate(units []byte) (Info, bool) {
+func inspectAggregate(rest []byte) (Info, bool) {
 	all := Info{Filler: true}
-	for len(units) > 0 {
-		if len(units) < 2 {
+	for len(rest) > 0 {
+		if len(rest) < 2 {
 			return Info{}, false
 		}
-		end := 2 + int(binary.BigEndian.Uint16(units))
-		if end == 2 || end > len(units) {
+		end := 2 + int(binary.BigEndian.Uint16(rest))
+		if end == 2 || end > len(rest) {
 			return Info{}, false
 		}
-		unit := inspectUnit(units[2]&nalTypeMask, units[3:end])
+		if kind := rest[2] & nalTypeMask; kind == 0 || kind >= nalSTAPA {
+			return Info{}, false
+		}
+		unit := inspectUnit(rest[2]&nalTypeMask, rest[3:end])
 		if all.Filler {
 			all = unit
 		}
 		all.Key = all.MayStart && (all.Key || unit.Key)
-		units = units[end:]
+		rest = rest[end:]
 	}
 	return all, true
 }
@@ -68,5 +78,24 @@ func inspectUnit(kind byte, body []byte) Info {
 		return Info{MayStart: true}
 	default:
 		return Info{Filler: kind == nalDelimiter}
+	}
+}
+
+func isSlice(header byte) bool { return header&nalTypeMask >= nalSlice && header&nalTypeMask <= nalIDR }
+
+// units yields those of an aggregate that Inspect accepts, or else the payload itself.
+func units(payload []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		if payload[0]&nalTypeMask != nalSTAPA {
+			yield(payload)
+			return
+		}
+		for rest := payload[1:]; len(rest) > 0; {
+			end := 2 + int(binary.BigEndian.Uint16(rest))
+			if !yield(rest[2:end]) {
+				return
+			}
+			rest = rest[end:]
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package rtc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -24,6 +25,8 @@ const (
 	maxTag = 16
 	// maxFormats bounds the payload types kept for a section. Chromium offers about six that we know.
 	maxFormats = 16
+	// maxRIDs is the most layers that OBS sends, which stops unless all are accepted. The edge forwards three.
+	maxRIDs = 4
 )
 
 // feedbackTypes are those that we know. A set of them has a bit for each.
@@ -260,6 +263,7 @@ func (s *mediaSection) readFormats() {
 			}
 		}
 		s.Formats = append(s.Formats, format)
+		s.ParameterSets = cmp.Or(s.ParameterSets, strings.Clone(parameter(s.parameters[format.PayloadType], "sprop-parameter-sets")))
 	}
 	if slices.ContainsFunc(s.Formats, func(f Format) bool { return f.Codec == media.H264 && s.mode(f) == "1" }) {
 		s.Formats = slices.DeleteFunc(s.Formats, func(f Format) bool { return f.Codec == media.H264 && s.mode(f) != "1" })
@@ -280,14 +284,14 @@ func (s *mediaSection) takesH264(f Format) bool {
 // ridRanks orders the layer names in common use, which senders list in either order.
 var ridRanks = map[string]int{"low": 1, "l": 1, "q": 1, "medium": 2, "mid": 2, "m": 2, "h": 3, "high": 4, "f": 4}
 
-// readRIDs reads the list of a=simulcast. Names that are not all in ridRanks count as lowest first.
+// readRIDs reads the list of a=simulcast. Its order is only a first guess, which the edge corrects from the pictures.
 func readRIDs(list string) []string {
 	list, _, _ = strings.Cut(list, " ")
 	var rids []string
 	ranked := true
 	for alternatives := range strings.SplitSeq(list, ";") {
 		rid, _, _ := strings.Cut(strings.TrimPrefix(alternatives, "~"), ",")
-		if validTag(rid) && !slices.Contains(rids, rid) && len(rids) < protocol.LayerCount {
+		if validTag(rid) && !slices.Contains(rids, rid) && len(rids) < maxRIDs {
 			rids = append(rids, strings.Clone(rid))
 			ranked = ranked && ridRanks[rid] != 0
 		}

@@ -66,7 +66,7 @@ func TestLayersAreLowestFirst(t *testing.T) {
 	for list, want := range map[string][]string{
 		"f;h;q":            {"q", "h", "f"},
 		"high;~low;medium": {"low", "medium", "high"},
-		"c;b,x;a;extra":    {"c", "b", "a"},
+		"c;b,x;a;d;extra":  {"c", "b", "a", "d"},
 	} {
 		if got := readRIDs(list); !slices.Equal(got, want) {
 			t.Errorf("%s: %v", list, got)

@@ -51,8 +51,10 @@ type Section struct {
 	// SSRC and RTXSSRC are as the sending end announced them, or zero. A slot always has an SSRC, and
 	// has an RTXSSRC if any of its formats has RTX. An uplink with RIDs has neither.
 	SSRC, RTXSSRC uint32
-	// RIDs name an uplink's simulcast layers, lowest first. It is empty for a single layer.
+	// RIDs name an uplink's simulcast layers, lowest first as far as their names tell. It is empty for a single layer.
 	RIDs []string
+	// ParameterSets is the sprop-parameter-sets of its first format that has any.
+	ParameterSets string
 }
 
 // Format is a codec and its payload types.

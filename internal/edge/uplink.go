@@ -1,0 +1,135 @@
+package edge
+
+import (
+	"github.com/pion/rtp"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
+	"trunkline/internal/webrtc/feedback"
+	"trunkline/protocol"
+)
+
+// uplink is one RTP stream of a track.
+type uplink struct {
+	SendLayer
+	layer protocol.Layer // noLayer if the track has more uplinks than a source has layers
+	gate  gate
+
+	clock      senderClock
+	reception  feedback.Reception
+	losses     losses
+	meter      meter
+	heardAt    mono.Time // when it last had media
+	framesThen int       // the track's count of frames at that time
+	h264Order
+
+	// What it is ranked by.
+	area int // of its pictures; zero while that is not known
+	peak units.Rate
+
+	// shift leads from the sender's numbers to the layer's. Once rebased, those are beyond any that the layer has had.
+	shift   media.Seq
+	rebased bool
+
+	orientation byte
+	orientedAt  media.Seq
+
+	// The newest frame whose start has been forwarded.
+	start          media.Seq
+	startTimestamp uint32
+	startKey       bool
+	lastKey        media.Seq // where the newest keyframe starts, by the sender's numbers
+}
+
+// arrival is a packet of video under its sender's number. One with no payload only uses that up.
+type arrival struct {
+	media.Header
+	payload []byte
+	notes   codec.Notes
+}
+
+// restart forgets a publication. The encoder goes on, so its parameter sets still hold.
+func (u *uplink) restart() {
+	u.gate.restart()
+	sets := u.framer.ParameterSets
+	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate}
+	u.framer.ParameterSets = sets
+}
+
+// notesOf returns what a packet must say of its picture. A sender may state the orientation only when it changes.
+func (u *uplink) notesOf(seq media.Seq, packet *rtp.Packet, formats *Formats) codec.Notes {
+	notes := codec.Notes{Colour: extension(packet, formats.Colour)}
+	if stated := extension(packet, formats.Orientation); len(stated) > 0 {
+		if notes.Orientation = stated[0]; seq > u.orientedAt {
+			u.orientation, u.orientedAt = stated[0], seq
+		}
+	} else if packet.Marker {
+		notes.Orientation = u.orientation
+	}
+	return notes
+}
+
+func (c *Client) ingestVP8(now mono.Time, t *track, u *uplink, a arrival, info codec.Info) {
+	a.First, a.Key = info.MayStart, info.Key
+	if a.Key {
+		c.noteArea(now, t, u, codec.VP8Area(a.payload))
+	}
+	if a.payload != nil && !a.First && u.losses.awaitBefore(now, a.Seq) {
+		c.wakeSender(now)
+	}
+	c.forward(now, t, u, &a)
+}
+
+// forward gives a packet its layer and its number in that, and hands it to the cascade.
+func (c *Client) forward(now mono.Time, t *track, u *uplink, a *arrival) {
+	if a.payload != nil {
+		u.heardAt, u.framesThen = now, t.frames
+	}
+	if u.layer == noLayer {
+		return
+	}
+	header := a.Header
+	header.Layer, header.Seq = u.layer, u.number(t, a.Seq)
+	if header.Key {
+		u.losses.forgetBefore(u.lastKey) // not before this one, which may yet turn out broken
+		u.lastKey = max(u.lastKey, a.Seq)
+	}
+	if a.payload != nil {
+		c.noteMedia(now, t, u, &header, len(a.payload))
+	}
+	c.shard.request(c.shard.arena.Packet(header, a.notes.Attach(header.Codec, a.payload)))
+}
+
+// number turns one of the sender's numbers into the layer's.
+func (u *uplink) number(t *track, seq media.Seq) media.Seq {
+	newest := &t.newest[u.layer]
+	if !u.rebased && *newest != 0 {
+		if used := *newest + mostBeforeFirst + 1; seq+u.shift <= used {
+			u.shift += (used-seq-u.shift)&^0xffff + 1<<16 // whole cycles, which keep the sender's 16 bits
+		}
+		if seq != u.losses.first {
+			u.losses.forgetBefore(seq) // those were of its last layer
+		}
+	}
+	u.rebased, *newest = true, max(*newest, seq+u.shift)
+	return seq + u.shift
+}
+
+// noteMedia counts a packet towards its layer's life and rate.
+func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Header, bytes int) {
+	if header.First && header.Seq > u.start {
+		u.start, u.startTimestamp, u.startKey = header.Seq, header.Timestamp, header.Key
+		t.frames++
+	}
+	if header.Key {
+		u.gate.keyframe(now, header.Seq)
+	}
+	u.meter.add(now, bytes, u.startKey)
+	if t.source.Rates[u.layer] == 0 {
+		t.source.Rates[u.layer] = usualRates[u.layer]
+		c.shard.request(feed.Publish{Source: t.source})
+	}
+}

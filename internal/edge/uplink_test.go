@@ -1,0 +1,243 @@
+package edge
+
+import (
+	"encoding/binary"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/netem"
+	"trunkline/protocol"
+)
+
+// encoderRig is a sender whose packets a test writes. It keeps what the shard hands to the cascade.
+type encoderRig struct {
+	*world
+	client   *Client
+	seqs     []uint16
+	handed   []*media.Packet
+	rates    feed.Source
+	keyAsked int
+}
+
+func newEncoderRig(t *testing.T, format media.Codec, layers int, sets string) *encoderRig {
+	r := &encoderRig{world: newWorld(t), seqs: make([]uint16, layers)}
+	r.shard.request = func(request feed.Request) {
+		switch request := request.(type) {
+		case *media.Packet:
+			r.handed = append(r.handed, request)
+		case feed.Publish:
+			r.rates = request.Source
+		}
+	}
+	track := SendTrack{MID: "0", ParameterSets: sets}
+	for i := range layers {
+		track.Layers, r.seqs[i] = append(track.Layers, SendLayer{RID: strconv.Itoa(i), SSRC: uint32(100 + i)}), uint16(60000-20000*i)
+	}
+	r.client = r.shard.Attach(r.now, Session{
+		Meeting: room, Tracks: []SendTrack{track}, Notify: func(*Notice) {},
+		Up: Formats{Codecs: []Format{{Codec: format, PayloadType: testPayload}}},
+	})
+	r.client.Connect(r.now, &clearLink{rtcp: func(packet []byte) {
+		if packet[1] == typePayloadSpecific {
+			r.keyAsked++
+		}
+	}})
+	r.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1}})
+	return r
+}
+
+// frame numbers the payloads of one frame.
+func (r *encoderRig) frame(uplink int, payloads ...[]byte) (packets [][]byte) {
+	for i, payload := range payloads {
+		r.seqs[uplink]++
+		packet := rtp.Packet{Payload: payload, Header: rtp.Header{
+			Version: 2, PayloadType: testPayload, SequenceNumber: r.seqs[uplink], SSRC: uint32(100 + uplink),
+			Timestamp: uint32(time.Duration(r.now).Milliseconds()), Marker: i == len(payloads)-1,
+		}}
+		encoded, _ := packet.Marshal()
+		packets = append(packets, encoded)
+	}
+	return packets
+}
+
+func (r *encoderRig) deliver(packets ...[]byte) {
+	for _, packet := range packets {
+		r.client.ReceiveRTP(r.now, packet)
+	}
+}
+
+// look is what one uplink sends: square pictures, of so many bytes. One with no side sends nothing.
+type look struct{ side, bytes int }
+
+// film sends 20 frames a second of VP8, with a keyframe each second. A payload ends with its uplink's number.
+func (r *encoderRig) film(d time.Duration, looks ...look) {
+	for frame := range int(d / (50 * ms)) {
+		for uplink, l := range looks {
+			if l.side == 0 {
+				continue
+			}
+			payload := []byte{0x10, byte(min(frame%20, 1)), 0, 0, 0x9d, 1, 0x2a}
+			payload = binary.LittleEndian.AppendUint16(binary.LittleEndian.AppendUint16(payload, uint16(l.side)), uint16(l.side))
+			r.deliver(r.frame(uplink, append(append(payload, make([]byte, l.bytes)...), byte(uplink)))...)
+		}
+		r.run(50 * ms)
+	}
+}
+
+// carried lists for each layer the uplinks that it has had in turn. It fails if a layer's numbers do not show each change.
+func (r *encoderRig) carried() (turns [protocol.LayerCount][]int) {
+	var last [protocol.LayerCount]media.Seq
+	for _, packet := range r.handed {
+		uplink, had := int(packet.Payload[len(packet.Payload)-1]), turns[packet.Layer]
+		changed := len(had) == 0 || had[len(had)-1] != uplink
+		if packet.Seq <= last[packet.Layer] || changed == (packet.Seq == last[packet.Layer]+1) {
+			r.Fatalf("%v: packet %d of uplink %d follows %d", packet.Layer, packet.Seq, uplink, last[packet.Layer])
+		}
+		if last[packet.Layer] = packet.Seq; changed {
+			turns[packet.Layer] = append(had, uplink)
+		}
+	}
+	return turns
+}
+
+func TestLayersAreRankedByWhatTheyAre(t *testing.T) {
+	small, middle, large := look{200, 100}, look{400, 300}, look{800, 900}
+	for name, c := range map[string]struct {
+		looks []look
+		want  []int
+	}{
+		"smallest first":       {[]look{small, middle, large}, []int{0, 1, 2}},
+		"largest first":        {[]look{large, middle, small}, []int{2, 1, 0}},
+		"in no order":          {[]look{middle, small, large}, []int{1, 0, 2}},
+		"two":                  {[]look{large, small}, []int{1, 0}},
+		"four":                 {[]look{large, {600, 500}, middle, small}, []int{3, 2, 0}},
+		"of one size":          {[]look{{400, 300}, {400, 900}, {400, 100}}, []int{2, 0, 1}},
+		"a small one is heavy": {[]look{{200, 900}, middle, large}, []int{0, 1, 2}},
+	} {
+		r := newEncoderRig(t, media.VP8, len(c.looks), "")
+		r.film(3*time.Second, c.looks...)
+		turns := r.carried()
+		for layer, uplink := range c.want {
+			rate := r.rates.Rates[layer].Bytes(50 * ms)
+			if had := turns[layer]; had[len(had)-1] != uplink || rate < c.looks[uplink].bytes*3/4 || rate > c.looks[uplink].bytes*3/2 {
+				t.Errorf("%s: layer %d has had uplinks %v, and is listed with %d bytes a frame", name, layer, had, rate)
+			}
+		}
+	}
+}
+
+func TestLayersThatChangeSizeTogetherKeepTheirPlaces(t *testing.T) {
+	r := newEncoderRig(t, media.VP8, 3, "")
+	r.film(2*time.Second, look{100, 100}, look{200, 100}, look{400, 100})
+	r.film(2*time.Second, look{500, 100}, look{1000, 100}, look{2000, 100})
+	r.film(2*time.Second, look{3000, 100}, look{}, look{})
+	r.film(50*ms, look{}, look{1000, 100}, look{})
+	r.film(2*time.Second, look{500, 100}, look{1000, 100}, look{})
+	if turns := r.carried(); len(slices.Concat(turns[:]...)) != 3 || r.keyAsked > 0 {
+		t.Errorf("the layers have had uplinks %v, and %d keyframes were asked for", turns, r.keyAsked)
+	}
+}
+
+var (
+	testSPS, testPPS, testSEI = []byte{0x67, 0x42, 0, 0x1f, 0x80}, []byte{0x68, 0x80}, []byte{6, 1}
+	testIDR, testSlice        = []byte{0x65, 0x88}, []byte{0x41, 0x9a}
+)
+
+// outline has a letter for each packet that was handed on: K or F if it starts a keyframe or another frame, else a dot.
+// A gap in their numbers is a slash.
+func (r *encoderRig) outline() (outline string) {
+	for i, packet := range r.handed {
+		if i > 0 && packet.Seq != r.handed[i-1].Seq+1 {
+			outline += "/"
+		}
+		switch {
+		case packet.Key && packet.First:
+			outline += "K"
+		case packet.First:
+			outline += "F"
+		default:
+			outline += "."
+		}
+	}
+	return outline
+}
+
+func TestH264IsFramedInWhateverOrderItComes(t *testing.T) {
+	for lost := range 8 {
+		r := newEncoderRig(t, media.H264, 1, "")
+		var packets [][]byte
+		for _, frame := range [][][]byte{{testSPS, testPPS, testSEI, testIDR}, {testSlice}, {testSEI, testSlice}, {testSlice}} {
+			packets = append(packets, r.frame(0, frame...)...)
+			r.run(ms)
+		}
+		r.deliver(slices.Concat(packets[:lost], packets[lost+1:])...)
+		r.run(100 * ms)
+		r.deliver(packets[lost])
+		r.deliver(r.frame(0, testIDR)...)
+		if got := r.outline(); got != "K..FF.FK." {
+			t.Errorf("with packet %d late: %s", lost, got)
+		}
+	}
+}
+
+func TestH264GoesOnAfterALossThatIsNeverRepaired(t *testing.T) {
+	for name, keyframe := range map[string][][]byte{"sets in the SDP": {testIDR}, "sets with each keyframe": {testSPS, testPPS, testIDR}} {
+		r := newEncoderRig(t, media.H264, 1, "Z0IAH4A=,aIA=")
+		send := func(payloads ...[]byte) {
+			r.deliver(r.frame(0, payloads...)...)
+			r.run(300 * ms)
+		}
+		r.run(2 * time.Second)
+		send(keyframe...)
+		r.frame(0, testSlice)
+		for range 3 {
+			send(testSlice)
+		}
+		if r.keyAsked != 1 {
+			t.Errorf("%s: %d requests for a keyframe", name, r.keyAsked)
+		}
+		r.deliver(r.frame(0, keyframe...)...)
+		if got := r.outline(); got != "K./FFFK." {
+			t.Errorf("%s: %s", name, got)
+		}
+	}
+}
+
+func TestAResendMayWaitBehindASlowKeyframe(t *testing.T) {
+	r := newEncoderRig(t, media.VP8, 1, "")
+	packets := r.frame(0, append([][]byte{{0x10, 0}}, slices.Repeat([][]byte{{0, 0}}, 99)...)...)
+	for _, packet := range slices.Concat(packets[:5], packets[6:], packets[5:6]) {
+		r.deliver(packet)
+		r.run(30 * ms)
+	}
+	if len(r.handed) != len(packets) {
+		t.Errorf("%d of %d packets were handed on", len(r.handed), len(packets))
+	}
+}
+
+func TestAFeedWithOneLayerIsNotLowered(t *testing.T) {
+	w := newWorld(t)
+	camera := w.addCamera(1, 1)
+	camera.layers[protocol.Medium].off, camera.layers[protocol.High].off = true, true
+	track := camera.client.sender.tracks[0]
+	track.uplinks = track.uplinks[:1]
+	track.seat()
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(3 * time.Second)
+	if v.expect(1, protocol.Low, ""); len(v.statuses(1)) > 0 {
+		t.Errorf("it was told %+v", v.statuses(1))
+	}
+	w.stuck = media.AllLayers
+	w.run(3 * time.Second)
+	v.expect(1, noLayer, protocol.SourceStalled)
+	w.stuck = 0
+	w.run(3 * time.Second)
+	v.expect(1, protocol.Low, "")
+}

@@ -1,0 +1,119 @@
+package codec
+
+import (
+	"bytes"
+	"encoding/base64"
+	"encoding/hex"
+	"slices"
+	"testing"
+
+	"github.com/pion/rtp/codecs"
+
+	"trunkline/internal/base/media"
+)
+
+// The parameter sets are x264's, for 320 by 180 and 1280 by 720.
+var (
+	sps, _      = hex.DecodeString("6764000cacd941419f9f011000000300100000030320f1429960")
+	largeSPS, _ = hex.DecodeString("6764001facd9405005bb011000000300100000030320f1831960")
+	pps, _      = hex.DecodeString("68ebe3cb22c0")
+	secondPPS   = []byte{0x68, 0x5a, 1}
+	changedPPS  = []byte{0x68, 0x80, 2}
+	sei         = []byte{6, 1, 2}
+	delimiter   = []byte{9, 0xf0}
+	idr         = []byte{0x65, 0x88, 1}
+	moreIDR     = []byte{0x65, 0x08, 2}
+	slice       = []byte{0x41, 0x9a, 3}
+	hugeIDR     = append([]byte{0x65, 0x88}, bytes.Repeat([]byte{7}, 3000)...)
+)
+
+func aggregate(units ...[]byte) (payload []byte) {
+	for _, unit := range units {
+		payload = appendAggregated(payload, unit)
+	}
+	return payload
+}
+
+func TestAFrameIsJudgedWhole(t *testing.T) {
+	type frame = [][]byte
+	inSDP := base64.StdEncoding.EncodeToString(sps) + "," + base64.StdEncoding.EncodeToString(pps)
+	for name, c := range map[string]struct {
+		sdp  string
+		sent []frame // the last payload of each has the marker
+		want frame   // the units of the last that comes out
+		key  bool
+	}{
+		"SEI first":               {"", []frame{{delimiter, sei, sei, sps, pps, idr, moreIDR}}, frame{sps, pps, sei, sei, idr, moreIDR}, true},
+		"one aggregate":           {"", []frame{{aggregate(delimiter, sei, sps, pps, idr, moreIDR)}}, frame{sps, pps, sei, idr, moreIDR}, true},
+		"sets sent once":          {"", []frame{{sps, pps, secondPPS, idr}, {slice}, {sei, idr}}, frame{sps, pps, secondPPS, sei, idr}, true},
+		"sets in the SDP":         {inSDP, []frame{{idr}}, frame{sps, pps, idr}, true},
+		"sets as a frame":         {"", []frame{{sps}, {pps}, {idr}}, frame{sps, pps, idr}, true},
+		"a set in fragments":      {"", []frame{{append([]byte{0x7c, 0x87}, sps[1:5]...), append([]byte{0x7c, 0x47}, sps[5:]...), pps, idr}}, frame{sps, pps, idr}, true},
+		"a new size":              {inSDP, []frame{{secondPPS, idr}, {largeSPS, pps, idr}, {idr}}, frame{largeSPS, pps, idr}, true},
+		"no sets":                 {"", []frame{{idr}}, frame{idr}, false},
+		"sets before a P frame":   {"", []frame{{sps, pps, idr}, {sps, pps, slice}}, frame{slice}, false},
+		"a PPS changes":           {"", []frame{{sps, pps, idr}, {changedPPS, slice}}, frame{changedPPS, slice}, false},
+		"a packet is too large":   {inSDP, []frame{{hugeIDR}}, frame{sps, pps, hugeIDR}, true},
+		"filler has the marker":   {inSDP, []frame{{idr, {12, 0xff}}}, frame{sps, pps, idr, {12, 0xff}}, true},
+		"a large first aggregate": {inSDP, []frame{{aggregate(sei, hugeIDR, moreIDR)}}, frame{sps, pps, sei, hugeIDR, moreIDR}, true},
+	} {
+		var f Framer
+		var pieces []Piece
+		f.LearnFromSDP(c.sdp)
+		for timestamp, payloads := range c.sent {
+			pieces = nil
+			for i, payload := range payloads {
+				pieces = f.Take(pieces, payload, uint32(timestamp), i == len(payloads)-1)
+			}
+		}
+		var got, want []byte
+		var reader codecs.H264Packet
+		for i, piece := range pieces {
+			part, err := reader.Unmarshal(piece.Payload)
+			if got = append(got, part...); err != nil || piece.First != (i == 0) || piece.Key != (i == 0 && c.key) || len(piece.Payload) > media.MaxPayload {
+				t.Errorf("%s: piece %d is %+v (%v)", name, i, piece, err)
+			}
+		}
+		for _, unit := range c.want {
+			want = slices.Concat(want, []byte{0, 0, 0, 1}, unit)
+		}
+		if !bytes.Equal(got, want) {
+			t.Errorf("%s:\n got %x\nwant %x", name, got, want)
+		}
+	}
+}
+
+func TestAreas(t *testing.T) {
+	var sets ParameterSets
+	if sets.Learn(largeSPS); sets.Area != 1280*720 {
+		t.Errorf("H.264: %d pixels", sets.Area)
+	}
+	if area := VP8Area([]byte{0x10, 0, 0, 0, 0x9d, 1, 0x2a, 0x40, 0x41, 180, 0}); area != 320*180 {
+		t.Errorf("VP8: %d pixels", area)
+	}
+}
+
+// FuzzFramer takes a stream in which each payload follows a byte with its length and its marker.
+func FuzzFramer(f *testing.F) {
+	var stream []byte
+	for _, payload := range [][]byte{sei, aggregate(sps, pps), {0x7c, 0x86, 1}, {0x7c, 0x46, 1}, idr, {10}, slice} {
+		stream = append(append(stream, byte(len(payload)<<1|1)), payload...)
+	}
+	f.Add(stream, uint8(0))
+	f.Fuzz(func(t *testing.T, stream []byte, stretch uint8) {
+		var framer Framer
+		for len(stream) > 0 {
+			end := min(1+int(stream[0]>>1), len(stream))
+			payload, marker := append(bytes.Clone(stream[1:end]), make([]byte, 20*int(stretch))...), stream[0]&1 != 0
+			stream = stream[end:]
+			if _, ok := Inspect(media.H264, payload); !ok {
+				continue
+			}
+			for _, piece := range framer.Take(nil, payload, 0, marker) {
+				if _, ok := Inspect(media.H264, piece.Payload); !ok || len(piece.Payload) > largestPassed || piece.Key && !HasSPS(piece.Payload) {
+					t.Fatalf("%x became %+v", payload, piece)
+				}
+			}
+		}
+	})
+}
