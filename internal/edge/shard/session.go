@@ -54,5 +54,6 @@ func addFormats(formats *edge.Formats, section rtc.Section) {
 		Origin:      cmp.Or(have.Origin, more.Origin),
 		Colour:      cmp.Or(have.Colour, more.Colour),
 		Orientation: cmp.Or(have.Orientation, more.Orientation),
+		CaptureTime: cmp.Or(have.CaptureTime, more.CaptureTime),
 	}
 }

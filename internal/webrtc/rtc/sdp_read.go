@@ -76,6 +76,7 @@ func (e *Extensions) byURI() []extensionID {
 		{protocol.OriginExtension, &e.Origin},
 		{"http://www.webrtc.org/experiments/rtp-hdrext/color-space", &e.Colour},
 		{"urn:3gpp:video-orientation", &e.Orientation},
+		{"http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time", &e.CaptureTime},
 	}
 }
 
