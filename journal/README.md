@@ -45,6 +45,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 ## Operation
 
+- [One socket for everybody, on a stock kernel](one-socket-for-everybody.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [Inspection asks, and keeps nothing](inspection.md)
 - [Overload and bad input: what a critical reading found](overload-and-bad-input.md)

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"trunkline/internal/config"
+	"trunkline/internal/sys/udp"
 )
 
 type keyCommand struct{}
@@ -41,6 +42,13 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	}
 	if len(layout.Nearest(0)) < len(layout.Regions) {
 		report += "warning: trunks do not connect all regions, so a meeting cannot span them all\n"
+	}
+	advice, err := udp.BufferAdvice()
+	if err != nil {
+		return err
+	}
+	if advice != "" {
+		report += "warning: " + advice + "\n"
 	}
 	if _, err = io.WriteString(stdout, report); err != nil || !c.Peers {
 		return err

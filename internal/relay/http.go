@@ -55,6 +55,8 @@ func (r *Relay) unready() string {
 	switch reason := r.signalling.Obstacle(); {
 	case reason == protocol.Draining || reason == protocol.Stranded:
 		return string(reason)
+	case r.lacksCertificate():
+		return "fetching its TLS certificate"
 	case !isClosed(r.backbone.Load().Ready()):
 		return "connecting to other relays"
 	case !isClosed(r.sessions.Ready()):

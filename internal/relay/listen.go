@@ -1,7 +1,6 @@
 package relay
 
 import (
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -13,13 +12,6 @@ import (
 
 // openDoors puts ICE-TCP and TLS, as far as they are wanted, in front of the HTTP server's listener.
 func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listener, error) {
-	var secure *tls.Config
-	if self.HTTP.TLS.On() {
-		var err error
-		if secure, err = certs.Config(self, r.log); err != nil {
-			return nil, err
-		}
-	}
 	maxSilent := r.cluster.Load().Limits.MaxHandshakes
 	switch tcp := self.Media.TCP; {
 	case len(tcp.Advertise) == 0:
@@ -33,10 +25,15 @@ func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listene
 		r.mediaTCP = icetcp.Share(own, maxSilent, r.shards.ServeStream)
 		go turnAway(r.mediaTCP)
 	}
-	if secure != nil {
-		listener = tls.NewListener(listener, secure)
+	if self.HTTP.TLS.On() {
+		return certs.Listen(listener, self, r.log)
 	}
 	return listener, nil
+}
+
+func (r *Relay) lacksCertificate() bool {
+	secure, ok := r.doors.(*certs.Listener)
+	return ok && !secure.Certified()
 }
 
 func turnAway(listener net.Listener) {

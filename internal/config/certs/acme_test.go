@@ -90,11 +90,25 @@ func (a *authority) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func serve(t *testing.T, relay config.Relay) string {
-	listener := tls.NewListener(must(net.Listen("tcp", "127.0.0.1:0")), must(Config(relay, slog.Default())))
+// serve returns once the relay has its certificate, for which no client has asked.
+func serve(t *testing.T, a *authority, relay config.Relay) string {
+	a.mu.Lock()
+	listener := must(Listen(must(net.Listen("tcp", "127.0.0.1:0")), relay, slog.Default()))
+	a.relay = listener.Addr().String()
+	a.mu.Unlock()
 	server := &http.Server{Handler: http.NotFoundHandler()}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { _ = server.Close() })
+	for limit := time.Now().Add(time.Minute); !listener.Certified(); time.Sleep(time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("no certificate was fetched")
+		}
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.issued == nil {
+		t.Fatal("certified before any was issued")
+	}
 	return listener.Addr().String()
 }
 
@@ -102,11 +116,8 @@ func TestACMEAgainstALocalMock(t *testing.T) {
 	a := newAuthority(t)
 	relay := config.Relay{DataDir: t.TempDir(), HTTP: config.HTTP{URL: "https://" + host}}
 	relay.HTTP.TLS.ACME = config.ACME{Directory: a.URL, AcceptTerms: true}
-	address, roots := serve(t, relay), x509.NewCertPool()
+	address, roots := serve(t, a, relay), x509.NewCertPool()
 	roots.AddCert(a.root)
-	a.mu.Lock()
-	a.relay = address
-	a.mu.Unlock()
 	served := func(address, name string) []byte {
 		conn, err := tls.Dial("tcp", address, &tls.Config{ServerName: name, RootCAs: roots})
 		if err != nil {
@@ -121,7 +132,7 @@ func TestACMEAgainstALocalMock(t *testing.T) {
 		t.Fatal("the relay must have a certificate for its own name, and for no other")
 	}
 	a.Close()
-	if !bytes.Equal(served(serve(t, relay), host), first) {
+	if !bytes.Equal(served(serve(t, a, relay), host), first) {
 		t.Error("the certificate did not survive a restart")
 	}
 }

@@ -3,17 +3,16 @@ package certs
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
-	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"golang.org/x/crypto/acme"
-	"golang.org/x/crypto/acme/autocert"
 
 	"trunkline/internal/config"
 )
@@ -21,23 +20,38 @@ import (
 // rereadAfter is how old a reading of the files may be when a client connects.
 const rereadAfter = time.Second
 
-// Config returns what a relay with TLS serves. It offers HTTP/1.1 alone, which a WebSocket needs.
-func Config(relay config.Relay, log *slog.Logger) (*tls.Config, error) {
+// Listener serves TLS. It offers HTTP/1.1 alone, which a WebSocket needs.
+type Listener struct {
+	net.Listener
+	certified atomic.Bool
+	stop      context.CancelFunc
+}
+
+// Listen puts TLS in front of inner. With ACME it sets about getting a certificate, for which the
+// authority connects to it.
+func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener, error) {
 	wanted, served := relay.HTTP.TLS, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}}
+	l := &Listener{Listener: tls.NewListener(inner, served), stop: func() {}}
 	if wanted.CertFile == "" {
-		manager := &autocert.Manager{
-			Prompt: autocert.AcceptTOS, Email: wanted.ACME.Email, Client: &acme.Client{DirectoryURL: wanted.ACME.Directory},
-			HostPolicy: autocert.HostWhitelist(relay.HTTP.Host()), Cache: autocert.DirCache(filepath.Join(relay.DataDir, "acme")),
-		}
-		served.GetCertificate, served.NextProtos = manager.GetCertificate, append(served.NextProtos, acme.ALPNProto)
-		return served, nil
+		l.serveACME(served, relay, log)
+		return l, nil
 	}
 	f := &files{certPath: wanted.CertFile, keyPath: wanted.KeyFile, log: log}
 	if _, err := f.read(); err != nil {
 		return nil, fmt.Errorf("TLS certificate: %w", err)
 	}
 	served.GetCertificate = f.get
-	return served, nil
+	l.certified.Store(true)
+	return l, nil
+}
+
+// Certified reports whether a client that connects now is given a certificate at once.
+func (l *Listener) Certified() bool { return l.certified.Load() }
+
+// Close also ends the attempts to get a certificate.
+func (l *Listener) Close() error {
+	l.stop()
+	return l.Listener.Close()
 }
 
 // files serves the last pair that was good, so a renewal may replace one file before the other.

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"trunkline/internal/ops/inspect"
+	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 
@@ -110,6 +111,9 @@ func (c collector) collectRelay(s scrape) {
 	for socket, losses := range map[string]inspect.Socket{"link": c.Backbone.Losses(), "media": c.Shards.Losses()} {
 		s.counter("socket_dropped_packets_total", "Packets that overflowed a socket's receive buffer.", float64(losses.Dropped), "socket", socket)
 		s.counter("socket_unsent_packets_total", "Packets that the kernel refused to send.", float64(losses.Unsent), "socket", socket)
+	}
+	if drops, err := udp.QueueDrops(); err == nil {
+		s.counter("host_queue_dropped_packets_total", "Packets of any program that the queues of this host's interfaces dropped.", float64(drops))
 	}
 }
 

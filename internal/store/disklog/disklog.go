@@ -27,7 +27,7 @@ type Log struct {
 // Open locks a log's directory, creating it if need be, and reads the log.
 func Open(path string) (*Log, Contents, error) {
 	dir := filepath.Dir(path)
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := makeDirectory(dir); err != nil {
 		return nil, Contents{}, fmt.Errorf("data directory: %w", err)
 	}
 	handle, err := os.Open(dir)
@@ -45,6 +45,25 @@ func Open(path string) (*Log, Contents, error) {
 		return nil, Contents{}, errors.Join(fmt.Errorf("log %s: %w", log.path, err), log.Close())
 	}
 	return log, contents, nil
+}
+
+// makeDirectory is os.MkdirAll, but syncs each directory to which it adds one. Otherwise a loss of power
+// could take a new directory, and with it logs that were synced.
+func makeDirectory(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
+		return err
+	}
+	if err := makeDirectory(filepath.Dir(dir)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(dir, 0o700); err != nil { // another relay may be making it too
+		return err
+	}
+	parent, err := os.Open(filepath.Dir(dir))
+	if err != nil {
+		return err
+	}
+	return errors.Join(parent.Sync(), parent.Close())
 }
 
 func read(path string) (Contents, error) {

@@ -15,15 +15,32 @@ import (
 // smallestBuffer is where the search for a size within the system's limit gives up.
 const smallestBuffer = 64 << 10
 
-func (s *Socket) configure(options Options) error {
-	for _, option := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF} {
-		size := options.Buffer
-		for unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, option, size) != nil && size > smallestBuffer {
-			size /= 2
-		}
+// The system's limit counts its own records too.
+const (
+	bufferFactor                      = 1
+	bufferSetting, bufferSettingValue = "kern.ipc.maxsockbuf", 2 * defaultBuffer
+)
+
+// setBuffer gets about as much of size as the system's limit allows.
+func setBuffer(fd, option, size int) {
+	for unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, size) != nil && size > smallestBuffer {
+		size /= 2
 	}
+}
+
+func (s *Socket) configure(options Options) error {
+	setBuffer(s.fd, unix.SO_RCVBUF, options.Buffer)
+	setBuffer(s.fd, unix.SO_SNDBUF, options.Buffer)
 	return nil
 }
+
+// A Socket sends on its own descriptor: the system charges it for no packet that waits.
+type outlet struct{}
+
+func (s *Socket) closeOutlet() error { return nil }
+
+// QueueDrops is not known on this system.
+func QueueDrops() (uint64, error) { return 0, errors.ErrUnsupported }
 
 // Drops is always zero: the system keeps no count per socket.
 func (s *Socket) Drops() uint64 { return 0 }
@@ -62,7 +79,7 @@ type sender struct{}
 
 func (sender) send(s *Socket, buffer []byte, runs []run) {
 	for _, r := range runs {
-		if unix.Sendto(s.fd, buffer[r.start:r.end], 0, s.sockaddr(r.path.Remote)) != nil {
+		if unix.Sendto(s.fd, buffer[r.start:r.end], unix.MSG_DONTWAIT, s.sockaddr(r.path.Remote)) != nil {
 			s.unsent.Add(1)
 		}
 	}

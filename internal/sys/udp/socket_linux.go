@@ -24,20 +24,31 @@ type envelope struct {
 	name    [unix.SizeofSockaddrInet6]byte
 }
 
+// Linux doubles the size that it grants, for its own records.
+const (
+	bufferFactor                      = 2
+	bufferSetting, bufferSettingValue = "net.core.rmem_max", defaultBuffer
+)
+
+// setBuffer gets as much of size as the system's limit allows.
+func setBuffer(fd, option, size int) { _ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, option, size) }
+
 func (s *Socket) configure(options Options) error {
+	s.outlet.fd.Store(int32(s.fd))
 	// The forcing options pass the system's limit, but need privilege.
 	for _, option := range [][2]int{{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF}, {unix.SO_SNDBUFFORCE, unix.SO_SNDBUF}} {
 		if unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, option[0], options.Buffer) != nil {
-			_ = unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, option[1], options.Buffer)
+			setBuffer(s.fd, option[1], options.Buffer)
 		}
 	}
 	if options.GRO {
 		_ = unix.SetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_GRO, 1) // an old kernel delivers singly
 	}
 	if !options.NoOffload {
-		s.offload.Store(true)
-		if _, err := unix.GetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_SEGMENT); err != nil {
-			s.disableOffload(err)
+		_, err := unix.GetsockoptInt(s.fd, unix.SOL_UDP, unix.UDP_SEGMENT)
+		s.offload = err == nil
+		if err != nil {
+			s.log.Warn("UDP segmentation offload is off, so sending costs more CPU", "cause", err)
 		}
 	}
 	if options.Timestamps {
@@ -52,12 +63,6 @@ func (s *Socket) configure(options Options) error {
 		return unix.SetsockoptInt(s.fd, unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
 	}
 	return nil
-}
-
-func (s *Socket) disableOffload(cause error) {
-	if s.offload.Swap(false) {
-		s.log.Warn("UDP segmentation offload is off, so sending costs more CPU", "socket", s.addr, "cause", cause)
-	}
 }
 
 // Drops counts what the kernel threw away because the receive buffer was full. With GRO, a run of

@@ -7,12 +7,12 @@ package udp
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
 	"sync/atomic"
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -24,8 +24,6 @@ const (
 	MaxPacket = 2048
 	// defaultBuffer holds about 100 ms of a full trunk. The kernel only uses what is queued.
 	defaultBuffer = 8 << 20
-	// sendTimeout bounds how long a full send buffer can stall a loop.
-	sendTimeout = 20 * time.Millisecond
 )
 
 // Path is the two ends of a datagram. To reply, send on the Path that a packet came on.
@@ -49,29 +47,29 @@ type Options struct {
 	GRO bool
 	// Timestamps asks for the kernel's receive times.
 	Timestamps bool
-	// ReusePort lets several sockets share the address. Linux spreads peers over them by hash.
-	ReusePort bool
 	// NoOffload sends every packet by itself.
 	NoOffload bool
 	// Buffer is the size of each kernel buffer in bytes: 8 MiB by default, and within the system's
 	// limit for an unprivileged process.
 	Buffer int
-	// Log is told once if offload has to be turned off. The default is slog.Default.
+	// Log is told once of trouble with offload; the default is slog.Default. If given, it also gets BufferAdvice.
 	Log *slog.Logger
 }
 
 // Socket is a bound UDP socket.
 type Socket struct {
 	fd       int
+	outlet   outlet
+	options  Options
 	addr     netip.AddrPort
 	ipv6     bool
 	log      *slog.Logger
-	offload  atomic.Bool
+	offload  bool
 	closed   atomic.Bool
 	unsent   atomic.Uint64
 	wildcard bool
 
-	metNarrowPath atomic.Bool
+	offloadFailed atomic.Bool // on some path
 }
 
 // Listen binds a socket. Port 0 picks a free port, and [::] serves IPv4 as well as IPv6.
@@ -81,47 +79,47 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 	}
 	addr = netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
 	s := &Socket{
+		options:  options,
 		ipv6:     addr.Addr().Is6(),
 		wildcard: addr.Addr().IsUnspecified(),
 		log:      cmp.Or(options.Log, slog.Default()),
 	}
-	family := unix.AF_INET
-	if s.ipv6 {
-		family = unix.AF_INET6
-	}
-	var err error
-	syscall.ForkLock.RLock()
-	if s.fd, err = unix.Socket(family, unix.SOCK_DGRAM, 0); err == nil {
-		unix.CloseOnExec(s.fd)
-	}
-	syscall.ForkLock.RUnlock()
+	s.options.Buffer = cmp.Or(options.Buffer, defaultBuffer)
+	err := s.open()
 	if err == nil {
-		if err = s.bind(addr, options); err != nil {
-			_ = s.Close()
+		if err = s.bind(addr, s.options); err != nil {
+			_ = unix.Close(s.fd)
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("listen on UDP %s: %w", addr, err)
 	}
+	if advice := s.bufferAdvice(); advice != "" && options.Log != nil {
+		s.log.Warn(advice, "socket", s.addr)
+	}
 	return s, nil
 }
 
-func (s *Socket) bind(addr netip.AddrPort, options Options) error {
-	if options.ReusePort {
-		if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
-			return err
-		}
+func (s *Socket) open() (err error) {
+	family := unix.AF_INET
+	if s.ipv6 {
+		family = unix.AF_INET6
 	}
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
+	s.fd, err = unix.Socket(family, unix.SOCK_DGRAM, 0)
+	if err == nil {
+		unix.CloseOnExec(s.fd)
+	}
+	return err
+}
+
+func (s *Socket) bind(addr netip.AddrPort, options Options) error {
 	if s.ipv6 {
 		if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0); err != nil {
 			return err
 		}
 	}
-	timeout := unix.NsecToTimeval(int64(sendTimeout))
-	if err := unix.SetsockoptTimeval(s.fd, unix.SOL_SOCKET, unix.SO_SNDTIMEO, &timeout); err != nil {
-		return err
-	}
-	options.Buffer = cmp.Or(options.Buffer, defaultBuffer)
 	if err := s.configure(options); err != nil {
 		return err
 	}
@@ -144,7 +142,7 @@ func (s *Socket) Close() error {
 	if s.closed.Swap(true) {
 		return nil
 	}
-	return unix.Close(s.fd)
+	return errors.Join(s.closeOutlet(), unix.Close(s.fd))
 }
 
 // reaches reports whether the socket's family can address a peer.

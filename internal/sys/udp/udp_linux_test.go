@@ -23,8 +23,21 @@ func TestFailedOffloadLosesNothingAndIsReportedOnce(t *testing.T) {
 	for range 2 {
 		exchange(t, from, to, slices.Repeat([]int{100, 900, 900, 900, 40}, 4))
 	}
-	if warnings := strings.Count(log.String(), "offload is off"); warnings != 1 || from.offload.Load() || from.Unsent() != 0 {
-		t.Errorf("%d warnings, offload %v, %d unsent", warnings, from.offload.Load(), from.Unsent())
+	if warnings := strings.Count(log.String(), "offload fails"); warnings != 1 || from.Unsent() != 0 {
+		t.Errorf("%d warnings, %d unsent", warnings, from.Unsent())
+	}
+	// That was the error that older kernels give for a narrow path. Where there is none, runs still leave as one.
+	if err := unix.SetsockoptInt(from.fd, unix.SOL_SOCKET, unix.SO_NO_CHECK, 0); err != nil {
+		t.Fatal(err)
+	}
+	writer, whole := NewWriter(), listen(t, "127.0.0.1:0", Options{GRO: true})
+	for range 3 {
+		writer.Send(from, Path{Remote: whole.Addr()}, make([]byte, 900))
+	}
+	writer.Flush()
+	watch(t, whole).Wait(mono.Now().Add(patience))
+	if together := len(NewReader(1).Read(whole)); together != 3 {
+		t.Errorf("%d packets of 3 came as one", together)
 	}
 }
 
@@ -99,8 +112,9 @@ func TestMissingOffloadLosesNothingAndIsReportedOnce(t *testing.T) {
 	from.fd, local = local, from.fd
 	err = from.configure(Options{Buffer: defaultBuffer})
 	from.fd = local
+	from.outlet.fd.Store(int32(local))
 	exchange(t, from, listen(t, "127.0.0.1:0", Options{}), slices.Repeat([]int{100, 900, 900, 900, 40}, 4))
-	if warnings := strings.Count(log.String(), "offload is off"); err != nil || warnings != 1 || from.offload.Load() || from.Unsent() != 0 {
-		t.Errorf("error %v, %d warnings, offload %v, %d unsent", err, warnings, from.offload.Load(), from.Unsent())
+	if warnings := strings.Count(log.String(), "offload is off"); err != nil || warnings != 1 || from.offload || from.Unsent() != 0 {
+		t.Errorf("error %v, %d warnings, offload %v, %d unsent", err, warnings, from.offload, from.Unsent())
 	}
 }

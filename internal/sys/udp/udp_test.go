@@ -2,8 +2,10 @@ package udp
 
 import (
 	"bytes"
+	"log/slog"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -157,10 +159,16 @@ func testWaiter(t *testing.T, open func() (*Waiter, error)) {
 	}
 }
 
-func TestOnlyReusePortSharesAnAddress(t *testing.T) {
-	shared := listen(t, "127.0.0.1:0", Options{ReusePort: true})
-	listen(t, shared.Addr().String(), Options{ReusePort: true})
-	if _, err := Listen(shared.Addr(), Options{}); err == nil {
-		t.Error("bound an address that is in use")
+func TestAnAddressIsNotShared(t *testing.T) {
+	if _, err := Listen(listen(t, "127.0.0.1:0", Options{}).Addr(), Options{}); err == nil {
+		t.Error("two sockets share an address")
+	}
+}
+
+func TestASmallBufferComesWithAdvice(t *testing.T) {
+	var log strings.Builder
+	listen(t, "127.0.0.1:0", Options{Buffer: 208 << 10, Log: slog.New(slog.NewTextHandler(&log, nil))})
+	if text := log.String(); !strings.Contains(text, "208 KiB") || !strings.Contains(text, "sysctl -w "+bufferSetting+"=") {
+		t.Errorf("logged %q", text)
 	}
 }

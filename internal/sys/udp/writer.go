@@ -46,7 +46,7 @@ func (w *Writer) Send(s *Socket, path Path, packet []byte) {
 		return
 	}
 	last := len(w.runs) - 1
-	joins := s == w.socket && last >= 0 && w.runs[last].takes(path, size) && s.offload.Load()
+	joins := s == w.socket && last >= 0 && w.runs[last].takes(path, size) && s.offload
 	if s != w.socket || !joins && w.used >= hotBytes {
 		w.Flush()
 		w.socket = s

@@ -24,33 +24,28 @@ func (b *sender) send(s *Socket, buffer []byte, runs []run) {
 			continue
 		}
 		switch failed := &runs[next]; {
-		case errno == unix.EAGAIN: // the interface has stalled; waiting for each run would stall the loop
+		case errno == unix.EAGAIN: // there is no room, even in a fresh socket
 			for _, r := range runs[next:] {
 				s.unsent.Add(uint64((r.end - r.start + r.segment - 1) / r.segment))
 			}
 			return
 		case failed.end-failed.start == failed.segment:
 			s.unsent.Add(1)
-		case b.sendPlainly(next, s, buffer, *failed):
-			s.segmentingFailed(errno, failed.segment)
+		default:
+			// No error tells a narrow path or a tunnel from a host that cannot segment, so offload stays on.
+			left := b.sendPlainly(next, s, buffer, *failed)
+			if left {
+				s.noteOffloadFailure(errno, failed.segment)
+			}
 		}
 		next++
 	}
 }
 
-// narrowPayload fits every path of 1,280 bytes.
-const narrowPayload = 1232
-
-// segmentingFailed takes the error of a run whose packets then left singly. A device that cannot segment
-// turns offload off. One narrow path does not, or a single client would make all others dear.
-func (s *Socket) segmentingFailed(errno unix.Errno, segment int) {
-	switch {
-	case errno == unix.EMSGSIZE || errno == unix.EINVAL && segment > narrowPayload: // older kernels say the latter
-		if !s.metNarrowPath.Swap(true) {
-			s.log.Warn("a path is too narrow for UDP segmentation offload, so its widest packets leave singly", "socket", s.addr, "bytes", segment)
-		}
-	case errno == unix.EIO || errno == unix.EINVAL || errno == unix.EOPNOTSUPP:
-		s.disableOffload(errno)
+func (s *Socket) noteOffloadFailure(cause error, segment int) {
+	told := s.offloadFailed.Swap(true)
+	if !told {
+		s.log.Warn("UDP segmentation offload fails on a path, so its packets leave singly, which costs more CPU", "socket", s.addr, "bytes", segment, "cause", cause)
 	}
 }
 
@@ -67,18 +62,16 @@ func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r run) bool {
 	return all
 }
 
+// sendmmsg never waits, so the runtime need not hear of it. Telling it would wake its monitor thread.
 func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
-	// The runtime need hear of the call only if it has to wait. Telling it wakes its monitor thread.
-	n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
-		uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
-	if errno != unix.EAGAIN && errno != unix.EINTR {
-		return int(n), errno
-	}
-	for {
-		n, _, errno := unix.Syscall6(unix.SYS_SENDMMSG, uintptr(s.fd),
-			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), 0, 0, 0)
-		if errno != unix.EINTR {
+	for renewed := false; ; renewed = true {
+		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd.Load()),
+			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
+		if errno != unix.EAGAIN || renewed {
 			return int(n), errno
+		}
+		if err := s.renewOutlet(); err != nil {
+			return 0, errno
 		}
 	}
 }
