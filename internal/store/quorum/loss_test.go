@@ -84,7 +84,10 @@ func TestALiveHolderHearsAtOnceThatItsRecordIsVoid(t *testing.T) {
 func TestAFencedHolderDoesNotRefillACellThatHasLostEverything(t *testing.T) {
 	w := runningWorld(t, 3, 1)
 	far := w.relays[3]
-	old, resume := w.join(w.relays[0], "old").resumeOn(far)
+	first := w.join(w.relays[0], "old")
+	second, resume := first.resumeOn(w.relays[1])
+	resume.gives("old")
+	old, resume := second.resumeOn(far)
 	old.connect()
 	resume.gives("old")
 	w.isolate(far)
@@ -92,6 +95,7 @@ func TestAFencedHolderDoesNotRefillACellThatHasLostEverything(t *testing.T) {
 	moved.write(1, "new").gives("new")
 	w.loseDisks(w.relays[:3]...)
 	w.isolate()
+	first.readOn(w.relays[2]).fails(ErrEnded) // an older token leaves a tombstone, under a lower epoch
 	old.write(0, "stale").fails(ErrEnded)
 	moved.readOn(w.relays[1]).fails(ErrEnded)
 }

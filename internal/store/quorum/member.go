@@ -74,10 +74,10 @@ func (n *Node) objection(clock age, p *peer, h *header, m *message, rep *replica
 		return 0
 	case rep != nil && rep.entry.void():
 		return kindVoid
-	case rep != nil && rep.entry.version > 0:
+	case rep != nil && rep.entry.version > 0 && !rep.entry.ended:
 		return 0
-	// The cell may have lost every copy, and with them later writes. So a first write must come from a holder that
-	// has claimed the record here, or from a member that has run since before any loss, and so has shown its copy.
+	// The cell may have lost every copy, and with them later writes. So a write onto no value must come from a holder
+	// that has claimed the record here, or from a member that still runs, and so has shown its copy.
 	case !m.cell.has(p.id) && (rep == nil || rep.promised != m.entry.epoch || !m.claimed):
 		return kindUnknown
 	case h.yourBoot != n.boot || p.pulledBy != 0 && p.pulledBy != h.boot:
