@@ -81,6 +81,7 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 	case !h.entry.ended && (!h.wrote || h.entry.value.Rank < found.Rank):
 		h.entry.value = found
 	}
+	h.saved = found
 	h.entry.version++
 	h.claim, h.round = nil, round{}
 	n.ask(now, h)

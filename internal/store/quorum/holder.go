@@ -56,7 +56,7 @@ type Holder struct {
 	round      round
 	operations []operation
 	confirmed  mono.Time // a majority still accepted the epoch after this
-	saved      Value     // the last one acknowledged, if established
+	saved      Value     // the last one acknowledged, or found by a claim
 
 	wrote bool // entry has a value of its own, not one that it found
 

@@ -113,6 +113,17 @@ func TestOneOfAPairAnswersReadsButRefusesWrites(t *testing.T) {
 	c.recall().gives("next")
 }
 
+func TestOneOfAPairAnswersReadsWhenTheOtherDiesInTheMiddleOfAResume(t *testing.T) {
+	w := runningWorld(t, 2)
+	c, resume := w.join(w.relays[0], "view").resumeOn(w.relays[1])
+	for c.holder.claim != nil {
+		w.run(10 * time.Microsecond)
+	}
+	w.crash(w.relays[0])
+	resume.gives("view")
+	c.recall().gives("view")
+}
+
 func TestAFullDiskAcknowledgesNothingUntilItHasRoom(t *testing.T) {
 	w := runningWorld(t, 1)
 	only := w.relays[0]

@@ -113,7 +113,7 @@ func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
 		if due := op.began.Add(aloneAfter); now < due {
 			return due
 		}
-		value, known := h.saved, h.established
+		value, known := h.saved, h.established || h.born == 0
 		if h.claim != nil {
 			value, known = h.claim.value(), h.claim.best.liveAt(h.claim.age)
 		}
