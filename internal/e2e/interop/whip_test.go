@@ -35,7 +35,7 @@ type playback struct {
 
 func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	needFFmpeg(t)
-	browser := openWHEPPage(t)
+	browser := openPage(t, "whep.html")
 	cluster := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 2})
 	cluster.Amend(func(file *config.File) { file.ICEServers = []config.ICEServer{startTURN(t)} })
 	cluster.StartAll()
@@ -94,11 +94,11 @@ func startFFmpeg(t *testing.T, cluster *relaytest.Cluster, relay, subject string
 	return command
 }
 
-func openWHEPPage(t *testing.T) context.Context {
+func openPage(t *testing.T, name string) context.Context {
 	browser := openChromium(t)
 	site := httptest.NewServer(http.FileServer(http.Dir("testdata")))
 	t.Cleanup(site.Close)
-	check(chromedp.Do(browser, chromedp.Navigate(site.URL+"/whep.html")))
+	check(chromedp.Do(browser, chromedp.Navigate(site.URL+"/"+name)))
 	return browser
 }
 

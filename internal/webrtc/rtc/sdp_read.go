@@ -105,7 +105,7 @@ func readDescription(text string) (*description, error) {
 		_, muxed := lines.Attribute("rtcp-mux")
 		switch {
 		case !validTag(section.MID):
-			return nil, fmt.Errorf("each media section needs an a=mid of 1 to %d letters, digits or signs such as - _ .", maxTag)
+			return nil, fmt.Errorf("each media section needs an a=mid of 1 to %d characters that a token may have", maxTag)
 		case slices.ContainsFunc(d.sections, func(s mediaSection) bool { return s.MID == section.MID }):
 			return nil, fmt.Errorf("two media sections have the mid %q", section.MID)
 		case section.rejected:
