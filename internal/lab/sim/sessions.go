@@ -28,8 +28,6 @@ func (p *process) startSessions(random io.Reader) {
 // sessions is a store as the world looks at it, between turns.
 type sessions struct{ *session.Store }
 
-type ticket struct{}
-
 func (s sessions) Ready() bool {
 	select {
 	case <-s.Store.Ready():

@@ -59,7 +59,6 @@ type world struct {
 	byID    map[cluster.RelayID]*host
 	network *network
 	crowd   *crowd.Virtual
-	tickets []ticket // every resume token that was issued
 
 	timeline audit.Timeline
 	inForce  []*faults.Fault

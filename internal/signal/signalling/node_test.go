@@ -83,7 +83,7 @@ func TestAnIdleClientHearsFromItsRelayBeforeAProxyGivesUp(t *testing.T) {
 	w := readyWorld(t)
 	p := w.join(w.token("ada"), "")
 	w.run(10 * time.Minute)
-	times := append(p.gotAt, w.now)
+	times := append(slices.Clone(p.gotAt), w.now)
 	for i := range p.gotAt {
 		if gap := times[i+1].Sub(times[i]); gap >= 30*time.Second {
 			t.Fatalf("nothing was sent for %v", gap)
