@@ -24,6 +24,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Fan-out: slots that pull, padded runs, and parked loops](edge-fan-out.md)
 - [Starting a slot: replay, wait, or stand in](edge-starting-a-slot.md)
 - [After a move, ask the source's home](asking-the-home.md)
+- [Layers are ranked by their pictures](ranking-layers.md)
+- [Whole frames: H.264's keyframes, and keyframes that take seconds](whole-frames.md)
+- [Answers that other stacks accept](other-stacks.md)
 - [VP8's colour space travels with its keyframes](colour-space.md)
 - [SRTP is our own code; SDP, STUN and DTLS are pion's](own-srtp.md)
 - [Sound beside video, and a floor that follows it](sound.md)
