@@ -23,10 +23,11 @@ and `PacketBuffer`. Chromium 156, over 4.6 s:
 | Packets asked for before the first seen | 4 to 32 at a time | none | none |
 | Keyframe requests when the first packet is lost | after 0.5 s | 24, the first at the next whole frame | 24, likewise |
 | H.264 after lost padding | plays on | stops | stops |
+| Padding inside a frame, with nothing lost | plays on | stops | stops |
 | Receiver reports on a slot with a gap | 5 | 39 | 39 |
 | Transport-wide feedback on 40 kbps | 21 | 75 | every 60 ms |
 
-Frames decoded were equal in all twelve scripts.
+Frames decoded were equal in every script.
 
 ## What reading the source got wrong
 

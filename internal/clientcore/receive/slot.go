@@ -19,6 +19,7 @@ type slot struct {
 	started bool   // it is known where the slot's packets begin
 	// adjacent says that nothing has been given up since the last packet of stream.
 	adjacent bool
+	padded   bool // the last packet in order was padding
 	ssrc     uint32
 	index    int           // as hooks see it
 	stream   *stream       // of the last packet that was handed up
@@ -152,11 +153,16 @@ func (r *Receiver) release(s *slot, places int, at mono.Time) {
 }
 
 func (r *Receiver) handUp(s *slot, packet *Packet) {
+	padded := s.padded
+	s.padded = packet.Padding
 	if o := r.playout.overlap; packet.Padding || o != nil && !o.admits(r, packet.Source) {
 		return
 	}
 	if !s.stream.holds(packet) {
 		s.stream, s.adjacent = r.playout.streamOf(packet), false
+	}
+	if padded && s.adjacent && !packet.First && s.stream.continuedBy(packet) {
+		s.stream.decodable = false // a browser cannot assemble a frame that has padding inside it
 	}
 	s.adjacent = r.playout.play(s.stream, packet, s.adjacent)
 	// A frame that another slot or connection has played would have been decoded here too.

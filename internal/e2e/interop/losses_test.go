@@ -39,6 +39,7 @@ type step uint
 const (
 	pad       step = 1 << iota // a padding packet goes ahead of the frame
 	losePad                    // and is lost
+	padInside                  // a padding packet follows the frame's first
 	loseFirst                  // the frame's first packet is lost
 	resend                     // all that was lost is sent again
 	keyframe
@@ -55,6 +56,8 @@ var losses = []loss{
 	{name: "the first keyframe", steps: map[int]step{0: deltaFrame, 30: keyframe}, plays: true, wantsKey: true},
 	{name: "the source", stop: 15, wantsKey: true},
 	{name: "padding in VP8", steps: map[int]step{15: pad | losePad}, asks: true, plays: true},
+	{name: "nothing, with padding inside a frame", steps: map[int]step{15: padInside}, wantsKey: true},
+	{name: "nothing, with padding inside a keyframe", steps: map[int]step{15: padInside | keyframe}, wantsKey: true},
 	{name: "padding in H.264", codec: media.H264, steps: map[int]step{15: pad | losePad}, asks: true, wantsKey: true},
 	{name: "padding in H.264, resent", codec: media.H264, steps: map[int]step{15: pad | losePad, 40: resend}, asks: true, plays: true},
 	{name: "H.264, then a keyframe", codec: media.H264, steps: map[int]step{15: loseFirst, 40: keyframe}, asks: true, plays: true},
@@ -104,7 +107,7 @@ func (s *script) frame(number int) (arriving []*rtp.Packet) {
 		arriving = append(arriving, s.again(s.lost[0]))
 	}
 	if steps&pad != 0 {
-		send(&rtp.Packet{Header: rtp.Header{Padding: true, PaddingSize: 8}}, steps&losePad != 0)
+		send(padding(), steps&losePad != 0)
 	}
 	if steps&deltaFrame != 0 {
 		s.encode(true)
@@ -115,9 +118,14 @@ func (s *script) frame(number int) (arriving []*rtp.Packet) {
 		packet := &rtp.Packet{Header: rtp.Header{Marker: i == len(payloads)-1, CSRC: []uint32{uint32(s.source)}}, Payload: slices.Clone(payload)}
 		_ = packet.SetExtension(originID, binary.BigEndian.AppendUint32(nil, s.origin)) // the id is valid
 		send(packet, i == 0 && steps&loseFirst != 0)
+		if i == 0 && steps&padInside != 0 {
+			send(padding(), false)
+		}
 	}
 	return arriving
 }
+
+func padding() *rtp.Packet { return &rtp.Packet{Header: rtp.Header{Padding: true, PaddingSize: 8}} }
 
 // again resends as a relay does: media by RTX, and padding as it was.
 func (s *script) again(packet *rtp.Packet) *rtp.Packet {

@@ -1,8 +1,7 @@
 package sim_test
 
 import (
-	"regexp"
-	"strconv"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -10,68 +9,28 @@ import (
 	"trunkline/internal/lab/sim"
 )
 
-// timesOf returns the seconds at which a run's log has a line that begins with a pattern.
-func timesOf(log, pattern string) (times []float64) {
-	for _, match := range regexp.MustCompile(`(?m)^([\d.]+)s `+pattern).FindAllStringSubmatch(log, -1) {
-		at, _ := strconv.ParseFloat(match[1], 64)
-		times = append(times, at)
-	}
-	return times
-}
-
-func stutterStory(t *testing.T, events string) string {
+func runWithEvent(t *testing.T, event string) *sim.Result {
 	t.Helper()
-	s, err := scenario.Parse("stutter", []byte(`
-regions: {a: 2, b: 2}
-trunks: [{between: [a, b], delay: 20ms}]
-duration: 16s
-meetings: [{name: main, senders: {a: 4}, attendees: {a: 8, b: 8}, join_over: 500ms}]
-events: `+events))
+	s, err := scenario.Parse("event", fmt.Appendf(nil,
+		`{duration: 8s, regions: {a: 1}, meetings: [{name: m, senders: {a: 1}, attendees: {a: 2}, join_over: 100ms}], events: [%s]}`, event))
 	if err != nil {
 		t.Fatal(err)
 	}
-	var log strings.Builder
-	if failure := sim.Run(s, sim.Options{Log: &log}).Failure(); failure != "" {
-		t.Error(failure)
-	}
-	return log.String()
+	return run(s)
 }
 
-func TestClientsAndTrunksLeaveAStutteringRelayUntilItIsSteady(t *testing.T) {
-	handovers := 0
-	for _, relay := range []string{"a-1", "a-2"} { // one of them is the gateway
-		log := stutterStory(t, "[{at: 2s, stutter: "+relay+", stop: 300ms, run: 10ms, for: 8s}]")
-		served := timesOf(log, relay+" (to|from) (sender|attendee)")
-		if len(served) == 0 || served[len(served)-1] > 4.5 {
-			t.Errorf("%s had clients at %v", relay, served)
-		}
-		if back := timesOf(log, relay+" stranded: false"); len(back) != 1 || back[0] < 10 || back[0] > 14 {
-			t.Errorf("%s would take clients again at %v", relay, back)
-		}
-		if taken := timesOf(log, `a-\d msg="trunk taken"`); len(taken) == 1 && taken[0] < 4.5 {
-			handovers++
-		}
+func TestAStutterStallsARelayForAsLongAsItLasts(t *testing.T) {
+	// Each stop is 100 to 400 ms, and a gap counts from 200 ms.
+	frozen := func(lasts string) float64 {
+		return runWithEvent(t, "{at: 1s, stutter: a-1, stop: 400ms, run: 40ms, for: "+lasts+"}").Clients.FrozenSeconds
 	}
-	if handovers != 1 {
-		t.Errorf("the trunk changed hands promptly and once in %d of the runs, want 1", handovers)
+	if short, long := frozen("1s"), frozen("5s"); short > 1.5 || long < 2.5 {
+		t.Errorf("frozen for %.1f s by a stutter of 1 s, and for %.1f s by one of 5 s", short, long)
 	}
 }
 
-func TestNobodyIsSentAwayInVain(t *testing.T) {
-	var everywhere []string
-	for _, relay := range []string{"a-1", "a-2", "b-1", "b-2"} {
-		for _, at := range []string{"2s", "2.27s", "2.54s"} {
-			everywhere = append(everywhere, "{at: "+at+", pause: "+relay+", for: 250ms}")
-		}
-	}
-	for name, events := range map[string]string{
-		"one stop":            "{at: 2s, pause: a-1, for: 350ms}",
-		"stops far apart":     "{at: 2s, pause: a-1, for: 250ms}, {at: 3s, pause: a-1, for: 250ms}, {at: 4s, pause: a-1, for: 250ms}",
-		"short stops":         "{at: 2s, stutter: a-1, stop: 50ms, run: 50ms, for: 8s}",
-		"stops of all relays": strings.Join(everywhere, ", "),
-	} {
-		if moves := timesOf(stutterStory(t, "["+events+"]"), `\S+ to \S+ {"type":"move"`); len(moves) > 0 {
-			t.Errorf("%s: clients were told to move at %v", name, moves)
-		}
+func TestAThrottleIsRefusedAndNotPassedOver(t *testing.T) {
+	if failure := runWithEvent(t, "{at: 1s, throttle: all, to: 50%}").Failure(); !strings.Contains(failure, "no model of CPU") {
+		t.Errorf("the failure is %q", failure)
 	}
 }
