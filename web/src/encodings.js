@@ -8,7 +8,7 @@ const widestMedium = 800;
 /** Beyond two device pixels to a CSS pixel, nobody sees the difference in video. */
 const densest = 2;
 
-/** Each layer is half as wide as the next. The rids are among those that a relay ranks by name. */
+/** Each layer is half as wide as the next. */
 const layers = {
   camera: [
     { rid: "l", maxBitrate: 150_000, maxFramerate: 15 },
@@ -63,4 +63,14 @@ export function videoFormats(capabilities, first) {
   return (capabilities?.codecs ?? [])
     .filter((format) => named(format, "VP8") || named(format, "rtx") || (named(format, "H264") && baseline(format)))
     .sort((a, b) => Number(named(b, first)) - Number(named(a, first)));
+}
+
+/**
+ * Takes the orientation extension out of an answer's sections on which we send. A phone or tablet then
+ * turns its camera's pixels itself, which viewers in Firefox need, since that lacks the extension.
+ * @param {string} answer
+ */
+export function withoutSentOrientation(answer) {
+  const strip = (/** @type {string} */ section) => section.replace(/^a=extmap:\d+ urn:3gpp:video-orientation\r\n/m, "");
+  return answer.split(/^(?=m=)/m).map((section) => (section.includes("a=recvonly") ? strip(section) : section)).join("");
 }
