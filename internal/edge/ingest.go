@@ -8,6 +8,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"
@@ -29,6 +30,7 @@ type sender struct {
 	participant, name string
 	encoder           bool
 	tracks            []*track
+	doubts            []feed.SenderDoubted // that its next packet may settle
 
 	formats Formats
 
@@ -199,4 +201,11 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	} else {
 		c.ingestVP8(now, t, u, a, info)
 	}
+}
+
+// pass gives the cascade a copy of a sender's packet.
+func (s *Shard) pass(arrived mono.Time, header media.Header, payload []byte) {
+	packet := s.arena.Packet(header, payload)
+	packet.Arrived = arrived
+	s.request(packet)
 }

@@ -111,7 +111,7 @@ func (c *Client) ingestSound(now mono.Time, t *track, header media.Header, packe
 		// What the home has not had by now is not worth a listener's wait.
 		h.header.Key, h.sound.Opens, m.passed = h.header.Seq != m.passed+1, i == 0 && !wasOpen, h.header.Seq
 		c.shard.sound = h.sound.Append(c.shard.sound[:0])
-		c.shard.request(c.shard.arena.Packet(h.header, c.shard.sound))
+		c.shard.pass(now, h.header, c.shard.sound)
 	}
 	m.held = m.held[:0]
 	m.meter.add(now, len(opus), false)

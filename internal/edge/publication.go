@@ -166,3 +166,19 @@ func (c *Client) keyframeWanted(now mono.Time, event feed.KeyframeWanted) {
 		}
 	}
 }
+
+func (c *Client) senderDoubted(event feed.SenderDoubted) {
+	others := slices.DeleteFunc(c.sender.doubts, func(d feed.SenderDoubted) bool { return d.Source == event.Source })
+	c.sender.doubts = append(others, event)
+}
+
+// Heard takes the time at which the system got any authentic packet of the client's.
+func (c *Client) Heard(arrived mono.Time) {
+	if c.sender == nil || len(c.sender.doubts) == 0 {
+		return
+	}
+	for _, doubt := range c.sender.doubts {
+		c.shard.request(feed.SenderHeard{Source: doubt.Source, At: arrived})
+	}
+	c.sender.doubts = slices.DeleteFunc(c.sender.doubts, func(d feed.SenderDoubted) bool { return d.Since <= arrived })
+}

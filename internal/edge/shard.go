@@ -111,6 +111,10 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		if c := s.publishers[incarnationKey{e.Source, e.Incarnation}]; c != nil {
 			c.keyframeWanted(now, e)
 		}
+	case feed.SenderDoubted:
+		if c := s.publishers[incarnationKey{e.Source, e.Incarnation}]; c != nil {
+			c.senderDoubted(e)
+		}
 	case feed.FloorChanged:
 		if m := s.meetings[e.Meeting]; m != nil {
 			m.changeFloor(now, e.Source, e.Pinned)

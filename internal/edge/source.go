@@ -63,7 +63,9 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		return
 	}
 	if src.Kind == media.Microphone {
-		src.takeSound(now, event.Recent[0].Packets[0])
+		if frame := event.Recent[0]; now.Sub(frame.Ready) <= feed.CacheSpan { // or this shard has stalled
+			src.takeSound(now, frame.Packets[0])
+		}
 		return
 	}
 	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]

@@ -100,7 +100,7 @@ func (c *Client) forward(now mono.Time, t *track, u *uplink, a *arrival) {
 	if a.payload != nil {
 		c.noteMedia(now, t, u, &header, len(a.payload))
 	}
-	c.shard.request(c.shard.arena.Packet(header, a.notes.Attach(header.Codec, a.payload)))
+	c.shard.pass(now, header, a.notes.Attach(header.Codec, a.payload))
 }
 
 // number turns one of the sender's numbers into the layer's.

@@ -55,6 +55,7 @@ type relay struct {
 	down    bool
 	stalled bool // it reads, and takes no turn
 	due     mono.Time
+	behind  time.Duration // how long media is said to have lain unread
 	sources map[protocol.SourceID]feed.SourceChanged
 	floor   protocol.SourceID
 	pinned  bool
@@ -178,7 +179,11 @@ func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	if packet = slices.Clone(packet); fate.Outcome == netem.Delivered {
 		w.at(fate.At, func() {
 			if far := w.relays[to.Name]; far != nil && !far.down {
-				far.Mesh.Receive(w.now, w.now, packet)
+				arrived := w.now
+				if kind := wire.Type(packet[0] & 7); kind == wire.Media || kind == wire.Parity {
+					arrived = arrived.Add(-far.behind)
+				}
+				far.Mesh.Receive(w.now, arrived, packet)
 				far.advance()
 			}
 		})
@@ -197,6 +202,12 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.count = e.Count
 	case feed.Vouched:
 		r.vouched = append(r.vouched, e)
+	case feed.SenderDoubted:
+		r.world.at(r.world.now.Add(time.Millisecond), func() {
+			if !r.down && r.paused != media.AllLayers {
+				r.send(feed.SenderHeard{Source: e.Source, At: r.world.now})
+			}
+		})
 	case feed.KeyframeWanted:
 		r.asked[e.Layer]++
 		r.key[e.Layer] = true
@@ -216,6 +227,9 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 
 func (r *relay) send(requests ...feed.Request) {
 	for _, request := range requests {
+		if packet, ok := request.(*media.Packet); ok {
+			packet.Arrived = r.world.now.Add(-r.behind)
+		}
 		r.Request(r.world.now, 0, request)
 	}
 	r.advance()

@@ -179,6 +179,7 @@ func (n *Node) relist(now mono.Time, s *source) {
 	early := s.early
 	s.early = nil
 	for i := range early {
+		early[i].header.Late += now.Sub(early[i].at)
 		n.receive(now, s, &early[i].header, early[i].tickets, early[i].payload)
 	}
 }

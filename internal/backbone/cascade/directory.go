@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 )
@@ -44,7 +45,7 @@ type state uint8
 const (
 	live  state = iota
 	lost        // the sender's connection is gone, but it may resume
-	ended       // kept until it expires, so that an older copy cannot revive it
+	ended       // passed on until it expires; see meeting.gone
 )
 
 // listing is what an entry says.
@@ -76,7 +77,7 @@ type entry struct {
 	home    *mesh.Relay
 	version uint64
 	expires mono.Time
-	born    mono.Time // no packet of this incarnation can have come here sooner
+	born    mono.Time // about when this incarnation began
 	// flooded says that its home lacks a link to some relay of its part. Then the whole region gets
 	// it, since any relay may have to pass it on, or carry its media.
 	flooded bool
@@ -95,8 +96,17 @@ type entry struct {
 	tap     Tap // which has the sender, at its home
 }
 
-func (e *entry) compare(other *entry) int {
-	return cmp.Or(cmp.Compare(e.Incarnation, other.Incarnation), cmp.Compare(e.version, other.version), cmp.Compare(e.home.ID, other.home.ID))
+// edition orders the versions of an entry.
+type edition struct {
+	incarnation uint32
+	version     uint64
+	home        cluster.RelayID
+}
+
+func (e *entry) edition() edition { return edition{e.Incarnation, e.version, e.home.ID} }
+
+func (e *entry) compare(to edition) int {
+	return cmp.Or(cmp.Compare(e.Incarnation, to.incarnation), cmp.Compare(e.version, to.version), cmp.Compare(e.home.ID, to.home))
 }
 
 func (e *entry) untell(peer *neighbour) {
@@ -143,7 +153,7 @@ func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
 
 // originate writes an entry of this relay's own. It returns nil if a later incarnation is known.
 func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) *entry {
-	var last uint64
+	last := m.gone[key].version
 	if old := m.entries.Get(key); old != nil {
 		last = old.version
 	}
@@ -160,6 +170,9 @@ func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) 
 func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	m := fresh.meeting
 	e := m.entries.Get(fresh.key)
+	if last, gone := m.gone[fresh.key]; e == nil && gone && fresh.compare(last) <= 0 {
+		return nil
+	}
 	if e == nil {
 		e = &entry{key: fresh.key, meeting: m}
 		if e.key.kind == sourceEntry {
@@ -174,7 +187,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		}
 		m.entries.Set(e.key, e)
 		n.tended.Set(m.name, m)
-	} else if order := fresh.compare(e); order < 0 {
+	} else if order := fresh.compare(e.edition()); order < 0 {
 		return nil
 	} else if order == 0 {
 		n.trust(e)
@@ -216,6 +229,9 @@ func (n *Node) tendEntry(now mono.Time, e *entry) {
 	if e.home == n.Mesh.Self() && e.state == live && e.expires.Sub(now) <= entryLife-entryRenewal {
 		n.originate(now, e.meeting, e.key, e.listing)
 	} else if now >= e.expires {
+		if m := e.meeting; e.source != nil && len(m.watches) > 0 {
+			m.gone[e.key] = e.edition()
+		}
 		n.dropEntry(now, e)
 	}
 }

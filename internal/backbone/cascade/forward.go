@@ -29,7 +29,7 @@ type earlyPacket struct {
 func (n *Node) ingest(now mono.Time, packet *media.Packet) {
 	if e := n.ownEntry(packet.Source); e != nil && e.Incarnation == packet.Incarnation && len(packet.Payload) <= media.MaxPayload {
 		s := e.source
-		trail := wire.Trail{Floor: s.hasFloor() || now < s.floorUntil}
+		trail := wire.Trail{Floor: s.hasFloor() || now < s.floorUntil, Late: max(0, now.Sub(packet.Arrived))}
 		n.accept(now, s, cached{Packet: packet, trail: trail, tickets: n.Mesh.Issue(), at: now})
 	}
 }
@@ -53,8 +53,11 @@ func (n *Node) receive(now mono.Time, s *source, header *wire.MediaHeader, ticke
 	n.accept(now, s, cached{Packet: packet, trail: header.Trail, tickets: tickets, at: now})
 }
 
-// accept forwards a packet at once, in whatever order it came.
+// accept forwards a packet at once, in whatever order it came, unless it is too late to be of use.
 func (n *Node) accept(now mono.Time, s *source, arrival cached) {
+	if arrival.trail.Late > wire.MaxLate {
+		return
+	}
 	st := &s.streams[arrival.Layer]
 	c := st.add(arrival)
 	if c == nil {

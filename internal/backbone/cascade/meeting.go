@@ -16,6 +16,9 @@ type meeting struct {
 	name    string
 	watches []watch
 	entries ordered.Map[entryKey, *entry]
+	// gone is the last edition of each source that has expired while the meeting had clients here. It lasts as long as
+	// the meeting, so no older one can list the source to them again, however late it comes.
+	gone map[entryKey]edition
 
 	interests []interest
 	regions   mesh.RegionSet // whose entries this relay wants, for itself or for one behind it
@@ -43,7 +46,7 @@ type watch struct {
 func (n *Node) meeting(name string) *meeting {
 	m := n.meetings.Get(name)
 	if m == nil {
-		m = &meeting{name: name}
+		m = &meeting{name: name, gone: map[entryKey]edition{}}
 		n.meetings.Set(name, m)
 	}
 	n.tended.Set(name, m)

@@ -94,7 +94,7 @@ const (
 // A letter is a question or an answer.
 const (
 	letterTo = afterKey + iota
-	letterTicket
+	letterSerial
 	letterFrom
 	letterIncarnation
 	letterStanding // a list, by layer

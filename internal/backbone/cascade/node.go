@@ -95,6 +95,8 @@ func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
 		n.wantKeyframe(now, r)
 	case feed.AskHome:
 		n.askHome(r)
+	case feed.SenderHeard:
+		n.releaseAnswers(r)
 	case feed.Publish:
 		n.publish(now, tap, r.Source)
 	case feed.Unpublish:

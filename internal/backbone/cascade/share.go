@@ -87,7 +87,7 @@ func (n *Node) dropOlder(now mono.Time, m *meeting, fresh *entry) {
 	if m == nil {
 		return
 	}
-	if old := m.entries.Get(fresh.key); old != nil && old.home != n.Mesh.Self() && fresh.compare(old) > 0 {
+	if old := m.entries.Get(fresh.key); old != nil && old.home != n.Mesh.Self() && fresh.compare(old.edition()) > 0 {
 		n.dropEntry(now, old)
 	}
 }

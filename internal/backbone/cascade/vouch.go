@@ -18,7 +18,8 @@ import (
 
 // Entries and packets can be any time on their way, so a relay cannot tell whether they are newer than
 // what a client had from its last relay. It asks the source's home. The answer was given after the
-// question was sent, however long either took: that dates it on the asker's own clock.
+// question was sent, however long either took: that dates it on the asker's own clock. A home that is cut off may
+// have missed its sender's move, so it holds the answer until it has heard from the sender again.
 const (
 	// questionPace is how often open questions are looked at.
 	questionPace = 20 * time.Millisecond
@@ -28,12 +29,15 @@ const (
 	questionRetry = 200 * time.Millisecond
 	// maxTries is how many sendings of one question are remembered.
 	maxTries = 128
+	// answerLife is how long an answer waits for a word from the sender. Its question is repeated meanwhile.
+	answerLife = 3 * time.Second
 )
 
 // vouching is the questions that this relay has open, and those that it has yet to answer.
 type vouching struct {
 	open ordered.Map[media.SourceKey, *question]
 	owed []owedAnswer
+	held []heldAnswer // oldest first
 	due  mono.Time
 }
 
@@ -49,11 +53,17 @@ type question struct {
 type owedAnswer struct {
 	to     *mesh.Relay
 	source media.SourceKey
-	ticket uint32
+	serial uint32
 }
 
-// ticketOf names a try. A process is not likely to have the tickets of the one before it.
-func ticketOf(try mono.Time) uint32 { return uint32(try / mono.Time(time.Microsecond)) }
+type heldAnswer struct {
+	owedAnswer
+	letter []byte
+	since  mono.Time
+}
+
+// serialOf names a try. A process is not likely to have the serials of the one before it.
+func serialOf(try mono.Time) uint32 { return uint32(try / mono.Time(time.Microsecond)) }
 
 func (n *Node) askHome(request feed.AskHome) {
 	q := n.vouching.open.Get(request.Source)
@@ -68,12 +78,8 @@ func (n *Node) askHome(request feed.AskHome) {
 // their questions came: on an earlier reading, a relay that had stalled would make its keyframes too young.
 func (n *Node) advanceVouching(now mono.Time) mono.Time {
 	v := &n.vouching
-	for _, owed := range v.owed {
-		if e := n.ownEntry(owed.source); e != nil && e.state == live {
-			n.post(owed.to, e.source.appendStanding(now, e.source.letter(kindAnswer, owed.to, owed.ticket)))
-		}
-	}
-	if v.owed = nil; v.open.Len() == 0 {
+	defer n.holdAnswers(now)
+	if v.open.Len() == 0 {
 		return mono.Never
 	}
 	if now < v.due {
@@ -89,14 +95,37 @@ func (n *Node) advanceVouching(now mono.Time) mono.Time {
 				v.open.Delete(key)
 			}
 		case s.entry.state == lost || now < q.since:
-		case s.entry.home == n.Mesh.Self():
-			own, _ := tagged.Parse(s.appendStanding(now, nil))
-			n.vouch(s, q, now, &own)
 		default:
 			n.tryQuestion(now, s, q)
 		}
 	}
 	return v.due
+}
+
+func (n *Node) holdAnswers(now mono.Time) {
+	v := &n.vouching
+	for len(v.held) > 0 && now.Sub(v.held[0].since) > answerLife {
+		v.held = v.held[1:]
+	}
+	for _, owed := range v.owed {
+		if e := n.ownEntry(owed.source); e != nil && e.state == live {
+			v.held = append(v.held, heldAnswer{owed, e.source.appendStanding(now, e.source.letter(kindAnswer, owed.to, owed.serial)), now})
+			n.emit(e.tap, feed.SenderDoubted{Source: owed.source, Incarnation: e.Incarnation, Since: now})
+		}
+	}
+	v.owed = nil
+}
+
+func (n *Node) releaseAnswers(heard feed.SenderHeard) {
+	var kept []heldAnswer
+	for _, held := range n.vouching.held {
+		if held.source == heard.Source && held.since <= heard.At {
+			n.post(held.to, held.letter)
+		} else {
+			kept = append(kept, held)
+		}
+	}
+	n.vouching.held = kept
 }
 
 func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
@@ -111,9 +140,9 @@ func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
 			return
 		}
 	}
-	if q.via, q.incarnation = via, s.incarnation; via != nil {
+	if q.via, q.incarnation = via, s.incarnation; via != nil || home == n.Mesh.Self() {
 		q.tries = append(q.tries[max(0, len(q.tries)+1-maxTries):], now)
-		n.post(home, s.letter(kindQuestion, home, ticketOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
+		n.post(home, s.letter(kindQuestion, home, serialOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
 	}
 }
 
@@ -125,12 +154,14 @@ func (s *source) questionGap() time.Duration {
 }
 
 // letter begins a message for a relay that need not be a neighbour. Its second byte is the hops that it has left.
-func (s *source) letter(kind byte, to *mesh.Relay, ticket uint32) tagged.Writer {
-	return writeKey(tagged.Writer{kind, wire.MaxPathHops}, s.key).Uint32(letterTo, uint32(to.ID)).Uint32(letterTicket, ticket)
+func (s *source) letter(kind byte, to *mesh.Relay, serial uint32) tagged.Writer {
+	return writeKey(tagged.Writer{kind, wire.MaxPathHops}, s.key).Uint32(letterTo, uint32(to.ID)).Uint32(letterSerial, serial)
 }
 
 func (n *Node) post(to *mesh.Relay, letter []byte) {
-	if next := n.Mesh.NextHop(to); next != nil && letter[1] > 0 {
+	if to == n.Mesh.Self() {
+		n.receiveLetter(letter)
+	} else if next := n.Mesh.NextHop(to); next != nil && letter[1] > 0 {
 		letter[1]--
 		next.Link.SendMessage(letter, link.Urgent)
 	}
@@ -138,21 +169,21 @@ func (n *Node) post(to *mesh.Relay, letter []byte) {
 
 func (n *Node) receiveLetter(letter []byte) {
 	f, _ := tagged.Parse(letter[min(2, len(letter)):])
-	kind, to, key, ticket := letter[0], n.Mesh.Relay(cluster.RelayID(f.Uint32(letterTo))), readKey(&f), f.Uint32(letterTicket)
+	kind, to, key, serial := letter[0], n.Mesh.Relay(cluster.RelayID(f.Uint32(letterTo))), readKey(&f), f.Uint32(letterSerial)
 	switch {
 	case to == nil:
 	case to != n.Mesh.Self():
 		n.post(to, slices.Clone(letter))
 	case kind == kindQuestion:
 		if from := n.Mesh.Relay(cluster.RelayID(f.Uint32(letterFrom))); from != nil {
-			n.vouching.owed = append(n.vouching.owed, owedAnswer{from, key, ticket})
+			n.vouching.owed = append(n.vouching.owed, owedAnswer{from, key, serial})
 		}
 	default:
 		s, q := n.sources.Get(key), n.vouching.open.Get(key)
 		if s == nil || q == nil {
 			return
 		}
-		if i := slices.IndexFunc(q.tries, func(try mono.Time) bool { return ticketOf(try) == ticket }); i >= 0 {
+		if i := slices.IndexFunc(q.tries, func(try mono.Time) bool { return serialOf(try) == serial }); i >= 0 {
 			n.vouch(s, q, q.tries[i], &f)
 		}
 	}

@@ -103,3 +103,21 @@ func TestACrowdThatMovesSharesItsQuestions(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeDoesNotVouchForASenderThatItNoLongerHears(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	home, far := w.relays["a0"], w.relays["b0"]
+	home.publish(1, 1)
+	far.send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.run(time.Second)
+	home.paused = media.AllLayers
+	home.askHome()
+	far.askHome()
+	if w.run(5 * time.Second); len(home.vouched)+len(far.vouched) > 0 {
+		t.Fatal("it was vouched for")
+	}
+	home.paused = 0
+	if w.run(time.Second); len(home.vouched) == 0 || len(far.vouched) == 0 {
+		t.Error("it was not vouched for when it was heard again")
+	}
+}

@@ -63,7 +63,8 @@ func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte)
 	if h.trunk != nil {
 		tickets.Relays = h.mesh.Issue().Relays
 	}
-	if header.Late += h.mesh.unread; header.Late <= wire.MaxLate && (h.carrying || h.mine.retired) {
+	header.Late += h.mesh.unread
+	if h.carrying || h.mine.retired {
 		h.mesh.upper.Media(now, header, tickets, payload)
 	}
 }

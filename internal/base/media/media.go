@@ -96,6 +96,8 @@ type Header struct {
 type Packet struct {
 	Header
 	Payload []byte
+	// Arrived is set at a source's home: when the system got it from the sender.
+	Arrived mono.Time
 }
 
 // Frame is a whole frame whose chain back to a keyframe also arrived whole.

@@ -22,12 +22,12 @@ const CacheSpan = 1300 * time.Millisecond
 // FrameSpan is how long whole frames are kept. It gives a replay from the oldest keyframe time to catch up.
 const FrameSpan = CacheSpan + 600*time.Millisecond
 
-// Request is what a shard sends: Watch, Want, WantKeyframe, AskHome, Publish, Unpublish, TakeFloor, PinFloor,
+// Request is what a shard sends: Watch, Want, WantKeyframe, AskHome, SenderHeard, Publish, Unpublish, TakeFloor, PinFloor,
 // or a *media.Packet of a published source, in any order and as soon as it arrives.
 type Request any
 
 // Event is what a shard gets: SourceChanged, SourceGone, FloorChanged, CountChanged,
-// KeyframeWanted, Vouched or *Frames.
+// KeyframeWanted, SenderDoubted, Vouched or *Frames.
 type Event any
 
 // Watch states a shard's part in a meeting. The first one is answered with the meeting's sources,

@@ -21,6 +21,20 @@ type Vouched struct {
 	Datings [protocol.LayerCount][2]Dating
 }
 
+// SenderDoubted asks a source's shard for a SenderHeard at each packet of the sender's, up to one that came after Since.
+// A home cannot tell otherwise that a sender has not left it without a word.
+type SenderDoubted struct {
+	Source      media.SourceKey
+	Incarnation uint32
+	Since       mono.Time
+}
+
+// SenderHeard says when the system got a packet from a source's sender.
+type SenderHeard struct {
+	Source media.SourceKey
+	At     mono.Time
+}
+
 // Dating says that no relay had any packet of a stream from From on, until after After.
 // The zero Dating says nothing.
 type Dating struct {

@@ -188,6 +188,9 @@ func (c *Client) receive(packet udp.Packet) {
 	if !c.connected {
 		c.poll(packet.At)
 	}
+	if kind == rtc.RTP || kind == rtc.RTCP || kind == rtc.Checked {
+		c.edge.Heard(packet.At)
+	}
 	switch kind {
 	case rtc.RTP:
 		c.edge.ReceiveRTP(packet.At, plain)

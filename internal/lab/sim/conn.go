@@ -61,6 +61,9 @@ func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 	packet = bytes.Clone(packet)
 	c.post(func(now mono.Time) {
+		if c.media != nil {
+			c.media.Heard(arrived.Add(c.process.offset))
+		}
 		switch {
 		case isFlight(packet):
 			c.sendDatagram(packet)
