@@ -97,7 +97,7 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 		if step == -1 || !r.OK() {
 			l.budgetNew = l.estimator.Update(now) || l.budgetNew
 			l.guard.observe(int(counter-first), l.estimator.Loss())
-			l.pacer.SetRate(l.estimator.PacingRate())
+			l.setPace()
 			l.pacer.SetQueue(l.estimator.Queue())
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
@@ -130,7 +130,7 @@ func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
 	}
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(demand)
-	l.pacer.SetRate(l.estimator.PacingRate())
+	l.setPace()
 	l.budgetNew = false
 	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)
 	l.wakeAt(l.estimator.NextProbe())
@@ -147,11 +147,29 @@ func (l *Link) blind() bool {
 	return l.heard.Sub(l.sightedAt) < blindSpan
 }
 
-// Survey has a trunk's link measure the trunk now, and not only at its first Allocate.
-func (l *Link) Survey() {
-	l.estimator.Survey()
-	l.wakeAt(l.estimator.NextProbe())
+// Retire ends a trunk link's probes, and returns what it has found for the next link to Succeed it with.
+func (l *Link) Retire() congestion.Legacy {
+	l.retired = true
+	l.SetOverlap(true)
+	return l.estimator.Legacy()
 }
+
+// SetOverlap says whether the trunk has both a retired link and its successor. Each then takes half of any limit.
+func (l *Link) SetOverlap(overlap bool) {
+	l.overlap = overlap
+	l.setPace()
+}
+
+func (l *Link) setPace() {
+	rate := l.estimator.PacingRate()
+	if l.overlap && l.estimator.Legacy().Capacity != 0 {
+		rate /= 2
+	}
+	l.pacer.SetRate(rate)
+}
+
+// Succeed starts a trunk's link from what the one before it has measured.
+func (l *Link) Succeed(now mono.Time, legacy congestion.Legacy) { l.estimator.Succeed(now, legacy) }
 
 // SetRival says, before Allocate, whether another link may be using the trunk too.
 func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
@@ -165,6 +183,9 @@ func (l *Link) Inherit(now mono.Time) { l.estimator.Inherit(now) }
 var padding [maxBody]byte
 
 func (l *Link) flushProbe(now mono.Time) {
+	if l.retired {
+		return
+	}
 	if now >= l.estimator.NextProbe() {
 		packets, size := l.estimator.Probe(now)
 		for range packets {

@@ -73,6 +73,8 @@ type Link struct {
 	estimator *congestion.Estimator // on trunks
 	pacer     congestion.Pacer
 	budgetNew bool
+	retired   bool
+	overlap   bool
 	strain    strain
 	sightedAt mono.Time // when the reports were last up to date
 }

@@ -16,7 +16,7 @@ var thinTrunk = netem.Shape{Capacity: 2 * units.Mbps, Queue: 50 * time.Milliseco
 
 func measuredPair(t *testing.T, shape netem.Shape, seed uint64) *pair {
 	p := newPair(t, shape, seed, true)
-	p.a.Survey()
+	p.a.estimator.Survey()
 	p.run(2 * time.Second)
 	return p
 }

@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )
 
@@ -62,6 +63,8 @@ type crossing struct {
 	spurned           bool
 	joins             uint64 // the relays of both parts, as they were before any merge that is under way
 	wide              bool   // see link.Link.Wide
+	retired           bool
+	legacy            congestion.Legacy
 }
 
 func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} }
@@ -103,9 +106,9 @@ func (m *Mesh) doubt(relay *Relay) {
 func (m *Mesh) ownStatus() status {
 	own := status{draining: m.draining}
 	for _, peer := range m.peers {
-		if peer.greeted && !peer.mine.retired {
+		if peer.greeted {
 			theirs := &peer.theirs
-			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide()})
+			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide(), peer.mine.retired, peer.legacy})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/pack"
+	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )
 
@@ -32,17 +33,18 @@ type trunk struct {
 	byName     []*Relay
 	rank       map[*Relay]uint64
 	pairs      []pair
-	gateway    *Relay    // this side's end of the active link
-	chosen     *Peer     // this relay's link, if it is in the best pair
-	farGateway *Relay    // the other end of the active link, or of the last
-	lostAt     mono.Time // when a gateway last fell silent
-	farWholeAt mono.Time // when every link last said that the far part is its whole region
-	spurns     bool      // the far side last said that it favours another part
-	spurnsNow  bool      // a live link says so
-	mergedAt   mono.Time // when a part at either end last grew
-	merging    bool      // see noteMerging
-	hopeUntil  mono.Time // see noteHope
-	wideAt     mono.Time // when an active link was last reported to be wide
+	gateway    *Relay            // this side's end of the active link
+	chosen     *Peer             // this relay's link, if it is in the best pair
+	farGateway *Relay            // the other end of the active link, or of the last
+	lostAt     mono.Time         // when a gateway last fell silent
+	farWholeAt mono.Time         // when every link last said that the far part is its whole region
+	spurns     bool              // the far side last said that it favours another part
+	spurnsNow  bool              // a live link says so
+	mergedAt   mono.Time         // when a part at either end last grew
+	merging    bool              // see noteMerging
+	hopeUntil  mono.Time         // see noteHope
+	wideAt     mono.Time         // when an active link was last reported to be wide
+	legacy     congestion.Legacy // of a link that has retired, while that lives
 	dialled    int
 	cost       cost
 	reached    places // the greatest far part that this part has links with
@@ -103,8 +105,8 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	}
 	if t.chosen = preferred; outranked {
 		t.chosen = nil
-	} else if leaver := m.leaver(now, t, best, preferred); leaver != nil {
-		t.chosen = leaver
+	} else {
+		m.retireLeaver(now, t, best != nil && (preferred == nil || !preferred.carrying))
 	}
 	if t.chosen != nil && t.chosen.theirs.yields {
 		t.chosen = nil // an advert would make the far part's last one seem true
@@ -117,6 +119,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		if peer.trunk != t || peer.mine.retired {
 			continue
 		}
+		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
 		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
@@ -145,11 +148,15 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 	wasUp, previous := len(t.pairs) > 0, t.gateway
 	before := slices.Clone(t.pairs)
-	t.pairs, t.gateway = t.pairs[:0], nil
+	t.pairs, t.gateway, t.legacy = t.pairs[:0], nil, congestion.Legacy{}
 	for near := range m.roster.each(m.self.Region, m.part) {
 		status := m.statusOf(near)
 		for _, c := range status.crossings {
 			if c.far.Region != t.far {
+				continue
+			}
+			if c.retired {
+				t.legacy = c.legacy
 				continue
 			}
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})

@@ -169,10 +169,8 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.lastStayed = now
 	}
 	for i := len(m.peers) - 1; i >= 0; i-- {
-		if peer := m.peers[i]; !peer.Link.Alive(now) {
+		if peer := m.peers[i]; !peer.Link.Alive(now) || peer.mine.retired && now >= peer.closeAt {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
-		} else if peer.partingSince != 0 {
-			m.advanceParting(now, peer)
 		}
 	}
 	ticked := now >= m.nextTick
@@ -225,9 +223,6 @@ func (m *Mesh) Flush(now mono.Time) mono.Time {
 	for _, peer := range m.peers {
 		peer.Link.Flush(now)
 		deadline = min(deadline, peer.Link.Deadline())
-		if peer.partingSince != 0 {
-			deadline = min(deadline, now.Add(partingPoll))
-		}
 	}
 	return deadline
 }

@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )
 
@@ -42,9 +43,10 @@ type Peer struct {
 	// On a trunk:
 	mine, theirs greeting
 	greeted      bool
-	greeting     []byte    // theirs, as it came
-	joins        uint64    // see crossing
-	partingSince mono.Time // when the present step of a handover began
+	greeting     []byte            // theirs, as it came
+	joins        uint64            // see crossing
+	legacy       congestion.Legacy // once it has retired
+	closeAt      mono.Time         // likewise
 }
 
 // OnTrunk reports whether the neighbour is in another region.
@@ -119,7 +121,9 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 func (m *Mesh) carry(now mono.Time, peer *Peer) {
 	peer.carrying, m.changed = true, true
 	if peer.trunk != nil {
-		if now.Sub(peer.trunk.wideAt) < inheritSpan {
+		if peer.trunk.legacy.Measured {
+			peer.Link.Succeed(now, peer.trunk.legacy)
+		} else if now.Sub(peer.trunk.wideAt) < inheritSpan {
 			peer.Link.Inherit(now)
 		}
 		m.config.Log.Info("trunk taken", "peer", peer.Name)

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"trunkline/internal/base/tagged"
+	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
 )
 
 // The fields of a flooded record. Its body is passed on as it came, with any fields that are not known here.
@@ -42,6 +44,10 @@ const (
 	farJoins
 	farWide
 	farDelay // in microseconds
+	farRetired
+	farMeasured
+	farCapacity
+	farQueue // in microseconds
 )
 
 func (m *Mesh) writeStatus(own status) []byte {
@@ -52,7 +58,8 @@ func (m *Mesh) writeStatus(own status) []byte {
 		w = w.Item(statusCrossing, m.writeFar(c.far, c.farPart).Uint(farReach, uint64(c.farReach)).
 			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
 			Bytes(farOthersPart, m.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
-			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide))
+			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide).Bool(farRetired, c.retired).
+			Bool(farMeasured, c.legacy.Measured).Uint(farCapacity, uint64(c.legacy.Capacity)).Uint(farQueue, uint64(c.legacy.Queue/time.Microsecond)))
 	}
 	return w
 }
@@ -66,7 +73,11 @@ func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 				far: far, farPart: part, farReach: reach(c.Uint(farReach)),
 				farDraining: c.Bool(farDraining), offered: c.Bool(farOffered), accepted: c.Bool(farAccepted),
 				others:  claimant{m.roster.read(region, c.Bytes(farOthersPart)), reach(c.Uint(farOthersReach))},
-				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide),
+				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide), retired: c.Bool(farRetired),
+				legacy: congestion.Legacy{
+					Measured: c.Bool(farMeasured), Capacity: units.Rate(min(c.Uint(farCapacity), uint64(units.Unlimited))),
+					Queue: time.Duration(uint32(c.Uint(farQueue))) * time.Microsecond,
+				},
 			})
 		}
 	}
