@@ -60,6 +60,7 @@ const (
 	listingAgeMs
 	listingEncoder
 	listingYields
+	listingAbsent
 	listingRate  // one tag for each layer
 	listingVoice = listingRate + protocol.LayerCount
 )
