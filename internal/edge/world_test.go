@@ -176,7 +176,7 @@ func (w *world) change(id protocol.SourceID, edit func(*feed.SourceChanged)) {
 func (w *world) assemble(packet *media.Packet) {
 	if packet.Kind == media.Microphone {
 		w.onSound(packet)
-		w.shard.Handle(w.now, &feed.Frames{Source: packet.Source, Incarnation: packet.Incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}}}})
+		w.shard.Handle(w.now, &feed.Frames{Source: packet.Source, Incarnation: packet.Incarnation, Recent: []*media.Frame{{Packets: []*media.Packet{packet}, Ready: w.now}}})
 		return
 	}
 	id := streamID{packet.Source.ID, packet.Layer}
