@@ -16,6 +16,8 @@ const (
 	// The allowance, as a share of media bytes: on a trunk with room, and on one that is short of it.
 	fullShare = 0.17
 	leanShare = 0.06
+	// Sound earns an allowance of its own, which a keyframe cannot use up.
+	soundShare = 0.45
 	// maxAllowance, in bytes, can pay for two keyframes.
 	maxAllowance = 48 << 10
 
@@ -43,12 +45,13 @@ const (
 type guard struct {
 	lean bool
 
-	loss          float64
-	seen, blocks  int
-	allowance     float64
-	keyframeStamp uint32          // the RTP timestamp of the speaker's last keyframe
-	opener        media.SourceKey // whose it was
-	openedAt      mono.Time       // when that speaker's first one left
+	loss           float64
+	seen, blocks   int
+	allowance      float64
+	soundAllowance float64
+	keyframeStamp  uint32          // the RTP timestamp of the speaker's last keyframe
+	opener         media.SourceKey // whose it was
+	openedAt       mono.Time       // when that speaker's first one left
 
 	keyframe, speaker float64 // rows owed
 	owedAt            mono.Time
@@ -82,12 +85,13 @@ func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 	if !g.lean {
 		share = fullShare + min(fullShare, 2*max(0, g.loss-heavyLoss))
 	}
-	g.allowance = min(maxAllowance, g.allowance+strength*share*float64(size))
+	if header.Kind == media.Microphone {
+		g.sounds, g.soundAllowance = g.sounds+1, min(maxAllowance/4, g.soundAllowance+strength*soundShare*float64(size))
+	} else {
+		g.sounds, g.allowance = 0, min(maxAllowance, g.allowance+strength*share*float64(size))
+	}
 	if g.bare++; g.bare == 1 {
 		g.bareSince = now
-	}
-	if g.sounds++; header.Kind != media.Microphone {
-		g.sounds = 0
 	}
 	if !header.Floor && header.Kind != media.Microphone {
 		return
@@ -131,7 +135,11 @@ func (g *guard) wantsRow(now mono.Time) bool { return now >= g.due() }
 
 // wantsSoundRow reports whether the last two packets are to get a row of their own. A voice cannot wait for
 // a round trip, and a row is only as long as its longest packet, so a quiet trunk can afford these.
-func (g *guard) wantsSoundRow() bool { return g.sounds >= 2 && g.allowance > maxAllowance/4 }
+func (g *guard) wantsSoundRow() bool { return g.sounds >= 2 && g.soundAllowance > 0 }
+
+func (g *guard) spendOnSound(size int) {
+	g.sounds, g.soundAllowance = 0, g.soundAllowance-float64(size)
+}
 
 // spend notes a row that was sent.
 func (g *guard) spend(size int) {

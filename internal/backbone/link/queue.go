@@ -117,11 +117,11 @@ func (l *Link) flushMedia(now mono.Time) {
 	}
 	for l.pacer.Ready(now) {
 		if l.guard.wantsRow(now) {
-			l.sendParity(now, l.sent.recent(now), true)
+			l.guard.spend(l.sendParity(now, l.sent.recent(now)))
 			continue
 		}
 		if l.guard.wantsSoundRow() {
-			l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, true)
+			l.guard.spendOnSound(l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}))
 			continue
 		}
 		item, ok := l.queue.pop()
@@ -136,7 +136,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		switch waited := now.Sub(item.at); {
 		case waited > maxQueueWait || l.header.Late > wire.MaxLate:
 		case item.repair != run{}:
-			l.sendParity(now, item.repair, false)
+			l.sendParity(now, item.repair)
 		case waited == 0 || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
 		}

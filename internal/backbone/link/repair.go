@@ -64,8 +64,8 @@ func (h *history) recent(now mono.Time) run {
 	return run{first, h.End()}
 }
 
-func (l *Link) sendParity(now mono.Time, over run, ahead bool) {
-	size := 0
+// sendParity returns the size of the row, or zero if there is none to send.
+func (l *Link) sendParity(now mono.Time, over run) (size int) {
 	if over.end-over.first >= 2 && over.first >= l.sent.First() {
 		l.sent.row = (l.sent.row + 1) % parity.MaxRun
 		sum := l.scratch.body[:0]
@@ -75,9 +75,7 @@ func (l *Link) sendParity(now mono.Time, over run, ahead bool) {
 		header := wire.ParityHeader{First: uint16(over.first), Count: uint8(over.end - over.first), Row: l.sent.row}
 		size = l.transmit(now, header.Append(l.begin(wire.Parity)), sum)
 	}
-	if ahead {
-		l.guard.spend(size)
-	}
+	return size
 }
 
 // loss is a packet that this end awaits.
