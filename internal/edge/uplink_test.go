@@ -241,3 +241,22 @@ func TestAFeedWithOneLayerIsNotLowered(t *testing.T) {
 	w.run(3 * time.Second)
 	v.expect(1, protocol.Low, "")
 }
+
+func TestASlotInTheMiddleOfAKeyframeKeepsWhatFollows(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(500 * ms)
+	s, later := &v.client.slots[0], w.now.Add(5*time.Second)
+	cache := &s.source.streams[protocol.High]
+	s.frame, s.sent = cache.recent[0], 1
+	v.client.requestKeyframe(later, s)
+	if s.source.dropStale(later); s.keyWanted || cache.recent == nil {
+		t.Errorf("it wants another keyframe: %v; %d frames are kept", s.keyWanted, len(cache.recent))
+	}
+	s.frame = nil
+	if s.source.dropStale(later); cache.recent != nil {
+		t.Error("frames are kept that nobody will play")
+	}
+}
