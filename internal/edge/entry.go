@@ -19,9 +19,10 @@ const (
 	leastKeyframeWait = 100 * time.Millisecond
 	// skipAhead is how many frames a slot must be behind a keyframe to leave them out.
 	skipAhead = 4
-	// positionSpan is how long a position is remembered: far longer than any cache keeps a packet,
-	// and far shorter than an Origin takes to wrap.
+	// positionSpan is how long a position is remembered: far shorter than an Origin takes to wrap.
 	positionSpan = 10 * time.Second
+	// oldestEntry is younger than that, so a slot never starts at a frame that it has had and forgotten.
+	oldestEntry = positionSpan - feed.FrameSpan
 )
 
 // progress is how far a client has got in each layer of a source, in whatever slot and on whatever relay.
@@ -90,10 +91,15 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 	hasHad, backlog := had.known(now), 0
 	for i := len(recent) - 1; i >= 0; i-- {
 		frame := recent[i]
-		first := frame.Packets[0]
+		first, age := frame.Packets[0], now.Sub(frame.Ready)
 		switch {
-		case hasHad && !originOf(first).After(had.origin), now.Sub(frame.Ready) > feed.CacheSpan:
+		case hasHad && !originOf(first).After(had.origin), age > oldestEntry:
 			return nil
+		case age > feed.CacheSpan && (!frame.Key() || frame.Bytes <= backlog):
+			// Only a keyframe that outweighs all since is worth its age. A fresh one would hold up every viewer.
+			if frame.Key() {
+				return nil
+			}
 		case frame.Key():
 			if !hasHad && s.client.mayHaveHad(now, &s.source.streams[layer], first.Seq) ||
 				!s.worthReplaying(now, recent[i:], backlog) && (!hasHad || !had.intact && !had.elsewhere) {

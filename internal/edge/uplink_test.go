@@ -260,3 +260,27 @@ func TestASlotInTheMiddleOfAKeyframeKeepsWhatFollows(t *testing.T) {
 		t.Error("frames are kept that nobody will play")
 	}
 }
+
+func TestANewcomerStartsAtAnOldKeyframeOnlyIfThatOutweighsAllSince(t *testing.T) {
+	for _, c := range []struct {
+		keyBytes int
+		age      time.Duration
+		starts   bool
+	}{{400_000, 5 * time.Second, true}, {4000, 5 * time.Second, false}, {400_000, positionSpan, false}} {
+		w := newWorld(t)
+		w.addCameras(1)
+		v := w.addViewer(viewerSession(1), netem.Shape{})
+		v.watch(1)
+		w.run(100 * ms)
+		s := &v.client.slots[0]
+		var frames []*media.Frame
+		for at := w.now.Add(-c.age); at <= w.now; at = at.Add(200 * ms) {
+			packet := &media.Packet{Header: media.Header{Layer: protocol.Medium, Seq: media.FirstCycle + media.Seq(len(frames))}}
+			frames = append(frames, &media.Frame{Packets: []*media.Packet{packet}, Bytes: 300, Ready: at})
+		}
+		frames[0].Packets[0].Key, frames[0].Bytes, s.source.streams[protocol.Medium].recent = true, c.keyBytes, frames
+		if starts := s.entry(w.now, protocol.Medium) == frames[0]; starts != c.starts {
+			t.Errorf("%+v: starts: %v", c, starts)
+		}
+	}
+}
