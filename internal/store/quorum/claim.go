@@ -31,12 +31,13 @@ func (n *Node) patience(h *Holder) time.Duration {
 
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
-	began   mono.Time
-	held    epoch // under which the holder has written, if this is not its first claim
-	rival   epoch // for whom the holder stands back, if it does
-	best    entry
-	age     age // the highest among those who answered
-	offered entry
+	began    mono.Time
+	held     epoch // under which the holder has written, if this is not its first claim
+	rival    epoch // for whom the holder stands back, if it does
+	best     entry
+	age      age            // the highest among those who answered
+	promises [MaxCell]entry // what each member held, by its latest answer that counted
+	offered  entry
 }
 
 // value copies the best value, which a better one would overwrite.
@@ -63,6 +64,12 @@ func (h *Holder) offer() {
 // that no later holder finds less. If nothing was found, a tombstone is, for the same reason.
 func (n *Node) adopt(now mono.Time, h *Holder) {
 	c, gone := h.claim, ErrEnded
+	c.best = entry{} // an answer that no longer counts may be from before a loss of disks
+	for member, vote := range h.round.votes {
+		if vote.answered != 0 && vote.answered >= h.round.floor {
+			c.best.absorb(&c.promises[member])
+		}
+	}
 	switch {
 	case c.best.void():
 		gone = ErrLost

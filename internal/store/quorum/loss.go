@@ -24,7 +24,7 @@ var partialKey Key
 // doubt is what a partial relay knows of a record that it is unsure of.
 type doubt struct {
 	pulled   bool  // another member had it, so it may be older than the loss
-	declared bool  // this member has said that it is unsure, and others may act on that
+	declared bool  // this member has said that it is unsure
 	sure     uint8 // a bit for each member that has shown a copy of which it is sure
 	unsure   uint8 // and for each that has declared that it is not
 }
@@ -62,14 +62,23 @@ func (n *Node) vouchers(cell *Cell) (members uint8, allMerged bool) {
 	return members, allMerged
 }
 
+// vouchersOf is vouchers, for one record. Whoever was told that this member is unsure may void the record, so from
+// then on it goes only by what the others say anew.
+func (n *Node) vouchersOf(rep *replica) (members uint8, allMerged bool) {
+	members, allMerged = n.vouchers(&rep.cell)
+	if rep.doubt.declared {
+		members = 0
+	}
+	return members | rep.doubt.sure, allMerged
+}
+
 // resolve ends the doubt about a record, if that can be done yet.
 func (n *Node) resolve(now mono.Time, rep *replica) {
 	d := rep.doubt
 	if d == nil {
 		return
 	}
-	sure, allMerged := n.vouchers(&rep.cell)
-	sure |= d.sure
+	sure, allMerged := n.vouchersOf(rep)
 	switch {
 	case rep.whole && !d.declared, allMerged && !d.pulled, bits.OnesCount8(sure) >= n.vouchersNeeded(&rep.cell):
 	case bits.OnesCount8(sure|d.unsure) == int(rep.cell.size)-1:
@@ -96,10 +105,10 @@ func (n *Node) driveDoubts(now mono.Time) mono.Time {
 		if rep.doubt == nil {
 			continue
 		}
-		sure, allMerged := n.vouchers(&rep.cell)
-		known := sure | rep.doubt.sure | rep.doubt.unsure
+		sure, allMerged := n.vouchersOf(rep)
+		known, due := sure|rep.doubt.unsure, allMerged || rep.doubt.declared
 		for i, member := range rep.cell.Members() {
-			if p := n.peerByID[member]; allMerged && member != n.config.Self && known&(1<<i) == 0 && p.admit(now) {
+			if p := n.peerByID[member]; due && member != n.config.Self && known&(1<<i) == 0 && p.admit(now) {
 				p.outbox.add(&message{kind: kindAsk, key: rep.key, ticket: n.newTicket(now), cell: rep.cell})
 			}
 		}
@@ -112,8 +121,8 @@ func (n *Node) onAsk(now mono.Time, p *peer, m *message) {
 		return
 	}
 	rep := n.store(now, &record{key: m.key, cell: m.cell, keep: n.age(now) + ageOf(Lease)})
-	if n.resolve(now, rep); rep.doubt != nil {
-		rep.doubt.pulled, rep.doubt.declared = true, true
+	if n.resolve(now, rep); rep.doubt != nil && !rep.doubt.declared {
+		rep.doubt = &doubt{pulled: true, declared: true, unsure: rep.doubt.unsure}
 	}
 	answer := copyOf(rep)
 	answer.ticket = m.ticket

@@ -193,6 +193,10 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		}
 	}
 	vote := &h.round.votes[member]
+	if h.claim != nil && m.ticket > vote.answered {
+		h.claim.promises[member] = entry{}
+		h.claim.promises[member].absorb(&m.entry)
+	}
 	vote.answered = max(vote.answered, m.ticket)
 	if reached := h.round.reached(n.votesNeeded(&h.cell)); reached != 0 {
 		n.confirm(now, h, reached)
