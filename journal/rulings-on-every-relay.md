@@ -52,6 +52,26 @@ smoke.yaml killed and started 2 s later, media was back 2.86 s after the crash a
 2.45 and 2.79 s without the wait (one run each, on a shared machine). Answering joins at once and holding only their
 media would win some of that back, and has not been tried.
 
+### The second of silence was a hole
+
+A relay with an old or empty disk that heard nobody for that second let a removed person in. Silence proves nothing, so it now waits
+for evidence. The hard part is a start at which nobody is up to date yet.
+
+| Rule for a cold start | Outcome |
+|---|---|
+| Hear every relay | Safe, but one dead server keeps a restarted cluster shut. Kept as the last resort. |
+| Hear enough of every cell | The only rule that finds every acknowledged ruling, but one lost region shuts out all others. The host is told of unreached relays instead. |
+| Trust a disk that is not a copy | It has still missed all that was ruled while it was down. |
+| Enough kept disks of its own cell | **Chosen** for a restart. |
+| A majority of its cell with no logs, for a first start | A region on disks that do not outlive a power cut looks the same, and its own links come up before its trunks. |
+| A majority of the cluster with no logs | **Chosen** for a first start. One region of many can no longer open alone on the first day. |
+
+A relay writes nothing until it has caught up, so a second restart cannot pass an empty disk off as a kept one. That needed no new field.
+A participant's name did, and is saved as a ruling that decides nothing, so that the log stays format 1 for the release before.
+
+A host used to get the same acknowledgement whether or not a relay was cut off. It now names those relays. A refusal was rejected,
+because the ruling is saved and in force nearly everywhere, and existing clients would have reported failure.
+
 ## Ending a meeting whose name comes back
 
 "all-hands" is held again next month, so an ending cannot bar the name. It bars the tokens issued up to then, which is

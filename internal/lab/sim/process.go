@@ -16,6 +16,7 @@ import (
 	"trunkline/internal/relay"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/quorum"
+	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -47,7 +48,7 @@ type process struct {
 
 	cascade    *cascade.Node
 	shards     [shards]*edge.Shard
-	sessions   sessions
+	sessions   *session.Store
 	saving     *quorum.Commit
 	signalling *signalling.Node
 	conns      []*conn

@@ -17,7 +17,7 @@ func (p *process) startSessions(random io.Reader) {
 			p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, packet) })
 		},
 	}
-	p.sessions.Store = must(session.New(config, session.Driver{
+	p.sessions = must(session.New(config, session.Driver{
 		Now: p.now, Random: random, Wake: p.wakeSoon, Save: p.save,
 		Malformed: func(_ cluster.RelayID, err error) {
 			h.violate(KeepsRunning, "%s got a bad session datagram: %v", h.Name, err)
@@ -25,26 +25,23 @@ func (p *process) startSessions(random io.Reader) {
 	}, h.disk))
 }
 
-// sessions is a store as the world looks at it, between turns.
-type sessions struct{ *session.Store }
-
-func (s sessions) Ready() bool {
+func (p *process) sessionsReady() bool {
 	select {
-	case <-s.Store.Ready():
+	case <-p.sessions.Ready():
 		return true
 	default:
 		return false
 	}
 }
 
-type sessionStore struct{ *process }
+type sessionStore struct{ *session.Store }
 
 func (s sessionStore) Create(meeting string, events session.Events) signalling.Session {
-	return s.sessions.Create(meeting, events)
+	return s.Store.Create(meeting, events)
 }
 
 func (s sessionStore) Resume(token, meeting string, events session.Events, done func(session.State, error)) (signalling.Session, error) {
-	return s.sessions.Resume(token, meeting, events, done)
+	return s.Store.Resume(token, meeting, events, done)
 }
 
 func must[T any](value T, err error) T {

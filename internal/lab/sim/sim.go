@@ -152,7 +152,7 @@ func (w *world) await(limit, every time.Duration, holds func() bool) bool {
 // ready reports whether every relay would pass its readiness check.
 func (w *world) ready() bool {
 	for _, h := range w.hosts {
-		if p := h.process; p == nil || p.stranded || !p.cascade.Mesh.Joined(p.now()) || !p.sessions.Ready() {
+		if p := h.process; p == nil || p.stranded || !p.cascade.Mesh.Joined(p.now()) || !p.sessionsReady() {
 			return false
 		}
 	}
