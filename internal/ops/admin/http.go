@@ -198,12 +198,12 @@ func (s *Service) getParticipant(r *http.Request) any {
 	return found
 }
 
-// ruled logs a change, and turns its outcome into a reply.
 // Spreading is the reply to a ruling that is saved, and not yet in force on every relay.
 type Spreading struct {
 	Unreached []string `json:"unreached"`
 }
 
+// rule makes a ruling, logs it, and turns its outcome into a reply.
 func (s *Service) rule(what string, r *http.Request, kind protocol.Type) any {
 	unreached, err := s.Moderation.Rule(r.Context(), r.PathValue("meeting"), &protocol.Message{Type: kind, Participant: r.PathValue("participant")})
 	s.Log.Info("admin request", "to", what, "meeting", r.PathValue("meeting"), "participant", r.PathValue("participant"), "saved", err == nil, "unreached", len(unreached))

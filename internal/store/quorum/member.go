@@ -31,6 +31,9 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		asked = m.entry.epoch
 	}
 	rep := n.replica.get(m.key)
+	if rep != nil {
+		n.resolve(now, rep) // first, since a record that this voids must not take the write
+	}
 	if rep != nil && (asked.compare(rep.promised) < 0 || m.kind == kindPrepare && asked.yieldsTo(rep.promised)) {
 		p.outbox.add(&message{kind: kindRefused, key: m.key, promised: rep.promised})
 		return
