@@ -27,3 +27,6 @@ The sender stamps each packet as it writes. The hard part is to know when it arr
 - Plain UDP between the hosts, which has exact times. But a packet that is lost on the way would be one that the audit believes delivered.
 
 Instead the reader looks at its sockets every 200 µs, and takes a packet to have come at the last look that found none. That errs only against the lab.
+
+The first version counted only packets between two relays of a region. But a trunk is shaped on one of its region's hosts, and the others' packets cross the LAN
+to reach that one. They came later than its own, and the difference was counted as lag. That leg is now part of the LAN too.

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
 	"trunkline/internal/relay/relaytest"
@@ -23,20 +24,27 @@ func (n *network) listen(addr netip.Addr, options udp.Options) *udp.Socket {
 // What waits for a neighbour's hardware address is charged to the socket that sent it.
 func TestDeadPeersOnTheSameSubnetCostOthersNothing(t *testing.T) {
 	onNarrowNetworks(t, 0, func(t *testing.T, n *network) {
-		const rounds, deadPeers = 300, 12
+		const rounds, loops, deadPeers = 300, 4, 12
 		here := n.hosts[0].addr
 		n.addHost() // which gives the bridge a carrier
 		for _, bound := range []netip.Addr{here, netip.IPv6Unspecified()} {
 			relay, living := n.listen(bound, udp.Options{Buffer: stockBuffer}), n.listen(here, udp.Options{})
 			address := netip.AddrPortFrom(here, relay.Addr().Port())
-			writer, reader, arrived := udp.NewWriter(), udp.NewReader(64), 0
-			for range rounds {
-				for dead, i := n.hosts[1].addr.Next(), 0; i < deadPeers; dead, i = dead.Next(), i+1 {
-					writer.Send(relay, udp.Path{Remote: netip.AddrPortFrom(dead, 9)}, make([]byte, 1000))
-				}
-				writer.Send(relay, udp.Path{Remote: living.Addr()}, make([]byte, 1000))
-				writer.Flush()
+			var sending sync.WaitGroup
+			for range loops {
+				sending.Go(func() {
+					writer := udp.NewWriter()
+					for range rounds / loops {
+						for dead, i := n.hosts[1].addr.Next(), 0; i < deadPeers; dead, i = dead.Next(), i+1 {
+							writer.Send(relay, udp.Path{Remote: netip.AddrPortFrom(dead, 9)}, make([]byte, 1000))
+						}
+						writer.Send(relay, udp.Path{Remote: living.Addr()}, make([]byte, 1000))
+						writer.Flush()
+					}
+				})
 			}
+			sending.Wait()
+			writer, reader, arrived := udp.NewWriter(), udp.NewReader(64), 0
 			if unsent := relay.Unsent(); unsent > 0 {
 				t.Fatalf("on %v: %d packets of %d were not sent", bound, unsent, rounds*(deadPeers+1))
 			}

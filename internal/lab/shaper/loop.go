@@ -108,9 +108,9 @@ func (l *loop) readRelays(to int) {
 
 func (l *loop) readPeer(from *peer) {
 	err := from.read(len(l.shaper.relays), func(p parcel) {
+		p.at = p.at.Add(l.noteLANDelay(p, from.emptyAt))
 		switch owner := l.shaper.loopInto(int(p.to)); {
 		case p.shaped:
-			p.at = p.at.Add(l.noteLANDelay(p, from.emptyAt))
 			l.deliver(p)
 		case owner == l:
 			l.enter(p)
@@ -125,8 +125,9 @@ func (l *loop) readPeer(from *peer) {
 }
 
 // noteLANDelay returns what the hosts' own network is known to have added to a packet, if that network is its LAN.
+// One that is not yet shaped is still inside its region, on the way to the host that keeps its trunk.
 func (l *loop) noteLANDelay(p parcel, cameAfter mono.Time) time.Duration {
-	if s := l.shaper; !s.scenario.RealLAN || s.relays[p.from].Region != s.relays[p.to].Region {
+	if s := l.shaper; !s.scenario.RealLAN || p.shaped && s.relays[p.from].Region != s.relays[p.to].Region {
 		return 0
 	}
 	delay := max(0, cameAfter.Sub(p.written))

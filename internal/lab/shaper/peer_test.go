@@ -54,7 +54,12 @@ func crossSlowly(t *testing.T, lan string, from, to int) *Health {
 		t.Fatal(err)
 	}
 	n.expect(from, to, "slow")
-	for n.health().Lag.Summary().Count < 2 {
+	return n.settledHealth(2)
+}
+
+// settledHealth waits until so many packets are counted, which is just after they are sent.
+func (n *network) settledHealth(packets int64) *Health {
+	for n.health().Lag.Summary().Count < packets {
 		time.Sleep(time.Millisecond)
 	}
 	return n.health()
@@ -70,6 +75,21 @@ func TestOnlyWhatARealLANAddsInsideARegionIsNoLag(t *testing.T) {
 		if math.Round(health.Lag.Max/minute) != c.lag || math.Round(health.LANDelay.Max/minute) != c.lanDelay {
 			t.Errorf("%+v: the lag was %v ms, and the LAN's delay %v ms", c, health.Lag.Max, health.LANDelay.Max)
 		}
+	}
+}
+
+func TestTheWayToATrunksKeeperIsPartOfARealLAN(t *testing.T) {
+	n := startNetwork(t, apart, "delay: 0ms", "lan: {real: true}")
+	n.send(1, 2, "prompt")
+	n.expect(1, 2, "prompt")
+	written := audit.Now().Add(-2 * time.Minute)
+	slow := parcel{written: written, at: written, from: 1, to: 2, packet: []byte("slow")}
+	if _, err := unix.Write(n.shapers[1].peers[0].socket, slow.append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	n.expect(1, 2, "slow")
+	if health := n.settledHealth(2); health.Lag.Max > audit.Millis(time.Minute) || health.LANDelay.Max < audit.Millis(time.Minute) {
+		t.Errorf("the lag was %v ms, and the LAN's delay %v ms", health.Lag.Max, health.LANDelay.Max)
 	}
 }
 

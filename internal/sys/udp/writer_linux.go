@@ -24,7 +24,7 @@ func (b *sender) send(s *Socket, buffer []byte, runs []run) {
 			continue
 		}
 		switch failed := &runs[next]; {
-		case errno == unix.EAGAIN: // there is no room, even in a fresh socket
+		case errno == unix.EAGAIN: // the socket is full, and no fresh one can be had
 			for _, r := range runs[next:] {
 				s.unsent.Add(uint64((r.end - r.start + r.segment - 1) / r.segment))
 			}
@@ -64,10 +64,10 @@ func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r run) bool {
 
 // sendmmsg never waits, so the runtime need not hear of it. Telling it would wake its monitor thread.
 func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
-	for renewed := false; ; renewed = true {
+	for { // a fresh socket has room, unless other loops have filled it meanwhile
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd.Load()),
 			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
-		if errno != unix.EAGAIN || renewed {
+		if errno != unix.EAGAIN {
 			return int(n), errno
 		}
 		if err := s.renewOutlet(); err != nil {
