@@ -110,12 +110,16 @@ func TestALaneForeseesEachLoss(t *testing.T) {
 	}
 }
 
-func TestAnAcknowledgementIsUrgentOnlyWhereAFaultAimsAtIt(t *testing.T) {
+func TestAnAcknowledgementIsUrgentOnlyWhereAFaultOrARequestAwaitsIt(t *testing.T) {
 	l := newLane(netem.Shape{}, rand.New(rand.NewPCG(1, 2)))
-	l.put(parcel{at: 7, kind: text, message: &protocol.Message{Type: protocol.Ack}})
+	c := &call{}
+	l.put(parcel{at: 7, kind: text, call: c, message: &protocol.Message{Type: protocol.Ack}})
 	for keen, want := range map[bool]mono.Time{false: mono.Never, true: 7} {
 		if l.keenOnAcks = keen; l.nextUrgent() != want {
 			t.Errorf("keen %v: due at %v, want %v", keen, l.nextUrgent(), want)
 		}
+	}
+	if l.keenOnAcks, c.handsOver = false, true; l.nextUrgent() != 7 {
+		t.Errorf("that of a handover is due at %v", l.nextUrgent())
 	}
 }

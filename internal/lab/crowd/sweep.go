@@ -44,6 +44,9 @@ func (m *member) reschedule() {
 	case !m.home.connected:
 		// A handshake that takes long is looked at less often, so that overload does not feed itself.
 		wait := min(watchfulSweep, max(eagerSweep, m.swept.Sub(m.home.sentAt)/4))
+		if m.sends || m.former != nil { // a request follows the handshake
+			wait = eagerSweep
+		}
 		m.playAt = min(m.playAt, m.swept.Add(wait), m.clientDeadline())
 	default:
 		if interval := m.watchInterval(); interval > 0 {

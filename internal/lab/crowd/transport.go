@@ -27,6 +27,7 @@ type call struct {
 	detour time.Duration // to a relay in another region, each way
 
 	hungUp, connected bool
+	handsOver         bool      // its next acknowledgement is answered on the next connection
 	lastUp, lastDown  mono.Time // when its latest signalling arrives
 	sentAt            mono.Time // of its last datagram
 	cancel            context.CancelFunc
@@ -72,6 +73,7 @@ func (t transport) SendMessage(id clientcore.ConnID, message *protocol.Message) 
 	if a, watches := t.role.(*attendee); watches && message.Type == protocol.TakeOver && c.witness != nil {
 		a.takeOver(c)
 	}
+	c.handsOver = c.handsOver || message.Type == protocol.HandOver
 	t.session.Sent(t.clock, &c.Call, message)
 	t.up.put(parcel{at: t.up.signal(t.clock, c.detour, &c.lastUp), kind: text, call: c, message: message})
 }

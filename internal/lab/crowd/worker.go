@@ -82,6 +82,9 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			attendees = append(attendees, &w.cast.Attendees[i])
 		}
 	}
+	if err := reserveDescriptors(len(attendees) + len(w.cast.Senders)); err != nil {
+		return err
+	}
 	if len(attendees) > loopAttendees {
 		ReserveHeap(len(attendees) * attendeeHeap)
 	}

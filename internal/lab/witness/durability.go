@@ -46,8 +46,8 @@ func (j *judge) keepers(homes []int) (keepers []int) {
 	return keepers
 }
 
-// keptApart reports whether several keepers, or one of two by a cut, were out of the refusing relay's
-// reach while it had the request or in the 3 s before.
+// keptApart reports whether several keepers were out of the refusing relay's reach while it had the request, or
+// in the 3 s before. Of two keepers one is enough if it is cut off, or if a change was to be saved too.
 func (j *judge) keptApart(keepers []int, lost LostSession) bool {
 	return slices.ContainsFunc(j.changes(lost.From.Add(-audit.Settling), lost.To), func(at mono.Time) bool {
 		n, out := j.network(at), 0
@@ -56,7 +56,7 @@ func (j *judge) keptApart(keepers []int, lost LostSession) bool {
 				out++
 			}
 		}
-		return out >= 2 || len(keepers) == 2 && !n.near(keepers[0], keepers[1]) && !slices.Contains(n.down, true)
+		return out >= 2 || out == 1 && len(keepers) == 2 && (lost.Unsaved || !slices.Contains(n.down, true))
 	})
 }
 

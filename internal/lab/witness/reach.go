@@ -131,8 +131,17 @@ func (n *network) connect() {
 // whole reports whether all relays are connected.
 func (n *network) whole() bool { return n.size[0] == len(n.size) }
 
-// near reports whether two relays are connected, and on the same side of every partition.
-func (n *network) near(a, b int) bool { return n.part[a] == n.part[b] && !n.divided(a, b) }
+// near reports whether one relay is connected to another, with no partition between them. One through its
+// region is between it and other regions, since a trunk has one end there.
+func (n *network) near(relay, to int) bool {
+	region := n.cast.Relays[relay].Region
+	for other, beside := range n.cast.Relays {
+		if beside.Region == region && n.cast.Relays[to].Region != region && n.divided(relay, other) {
+			return false
+		}
+	}
+	return n.part[relay] == n.part[to] && !n.divided(relay, to)
+}
 
 func (n *network) divided(a, b int) bool {
 	return slices.ContainsFunc(n.splits, func(side []int) bool { return side[a] != 0 && side[b] != 0 && side[a] != side[b] })
@@ -192,16 +201,55 @@ func (n *network) serves(senders, attendees []int) bool {
 	return served
 }
 
+// carries looks for a path between two regions on which every trunk has room. One that is not on the
+// quickest path needs room for its own base layers and for those that would move to it.
 func (n *network) carries(from, to int) bool {
-	var delay time.Duration
-	for _, h := range n.route(from, to) {
-		shape := n.trunks[h.trunk]
-		if shape.Capacity != 0 && shape.Capacity < n.baseLoad(h).Times(trunkRoom) {
-			return false
+	quickest := n.route(from, to)
+	var moved units.Rate
+	for _, h := range quickest {
+		if !n.hasRoom(h, 0) {
+			moved = max(moved, n.baseLoad(h))
 		}
-		delay += shape.Delay
 	}
-	return delay-n.cast.Delays[from][to] < audit.PlayAge
+	path := quickest
+	if moved > 0 {
+		path = n.routeOver(from, to, func(h hop) bool {
+			return slices.Contains(quickest, h) && n.hasRoom(h, 0) || n.hasRoom(h, moved)
+		})
+	}
+	return from == to || len(path) > 0 && n.length(path)-n.cast.Delays[from][to] < audit.PlayAge
+}
+
+func (n *network) hasRoom(h hop, more units.Rate) bool {
+	capacity := n.trunks[h.trunk].Capacity
+	return capacity == 0 || capacity >= (n.baseLoad(h)+more).Times(trunkRoom)
+}
+
+// hasDetour reports whether a quickest path between two regions has a trunk that may lack room, and that another path avoids.
+func (n *network) hasDetour(from, to int) bool {
+	var all units.Rate
+	for _, meeting := range n.cast.Meetings {
+		all += units.Rate(meeting.Seats)*meeting.Media.Layers[0] + meeting.Audio.Rate
+	}
+	length := func(from, to int) time.Duration { return n.length(n.route(from, to)) }
+	for index, trunk := range n.cast.Scenario.Trunks {
+		shape := n.trunks[index]
+		for end, near := range trunk.Between {
+			if shape.Capacity != 0 && shape.Capacity < all.Times(trunkRoom) &&
+				length(from, near)+shape.Delay+length(trunk.Between[1-end], to) == length(from, to) &&
+				len(n.routeOver(from, to, func(h hop) bool { return h.trunk != index })) > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (n *network) length(path []hop) (delay time.Duration) {
+	for _, h := range path {
+		delay += n.trunks[h.trunk].Delay
+	}
+	return delay
 }
 
 // joins reports whether there is a path, however thin.
@@ -221,6 +269,10 @@ type hop struct{ trunk, from int }
 
 // route returns the least-delay path between two regions, last hop first.
 func (n *network) route(from, to int) []hop {
+	return n.routeOver(from, to, func(hop) bool { return true })
+}
+
+func (n *network) routeOver(from, to int, usable func(hop) bool) []hop {
 	regions := len(n.cast.Scenario.Regions)
 	delay, via := slices.Repeat([]time.Duration{scenario.NoPath}, regions), make([]hop, regions)
 	delay[from] = 0
@@ -228,7 +280,7 @@ func (n *network) route(from, to int) []hop {
 		for index, trunk := range n.cast.Scenario.Trunks {
 			for end, near := range trunk.Between {
 				far, shape := trunk.Between[1-end], n.trunks[index]
-				if through := delay[near] + shape.Delay + 1; n.open[index] && through < delay[far] {
+				if through := delay[near] + shape.Delay + 1; n.open[index] && through < delay[far] && usable(hop{index, near}) {
 					delay[far], via[far] = through, hop{index, near}
 				}
 			}

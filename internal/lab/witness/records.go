@@ -169,9 +169,10 @@ type Exchange struct {
 // LostSession is a live session that a relay could not find.
 type LostSession struct {
 	Exchange
-	Reason protocol.Reason
-	Began  mono.Time // when it was first acknowledged
-	Homes  []int     // the relays that it has joined
+	Reason  protocol.Reason
+	Unsaved bool      // a change was waiting to be saved with it
+	Began   mono.Time // when it was first acknowledged
+	Homes   []int     // the relays that it has joined
 }
 
 // HastyAck is a change that seemed to be acknowledged before it was saved.

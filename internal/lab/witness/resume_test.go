@@ -7,6 +7,7 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/protocol"
 )
@@ -290,5 +291,21 @@ func TestALowerFrameRateIsLowered(t *testing.T) {
 		if *f.AskedLayerShare > 0.05 || *f.FrozenShare.Max > 0 || f.SwitchMisses != 1 {
 			t.Errorf("the asked-layer share is %v, the frozen share %v, and %d switches are missed", *f.AskedLayerShare, *f.FrozenShare.Max, f.SwitchMisses)
 		}
+	}
+}
+
+func TestAThinTrunkIsNoCauseWhileAnotherPathHasRoom(t *testing.T) {
+	for capacity, words := range map[units.Rate][]string{600 * units.Kbps: nil, 700 * units.Kbps: {"another path had room"}} {
+		r := newRig(t, func(s *scenario.Scenario) {
+			long := netem.Shape{Capacity: capacity, Delay: trunkDelay}
+			s.Regions = append(s.Regions, scenario.Region{Name: "north", Relays: 1})
+			s.Trunks = append(s.Trunks, scenario.Trunk{Between: [2]int{0, 2}, Shape: long}, scenario.Trunk{Between: [2]int{1, 2}, Shape: long})
+			s.Trunks[0].Shape.Capacity = 200 * units.Kbps
+		})
+		r.watch(stage).Notice(at(time.Second), stage.Sender, protocol.TrunkCongested)
+		if beside := r.finish(10 * time.Second).StandstillsBesideDetour; beside != int64(len(words)) {
+			t.Errorf("%d standstills beside a detour", beside)
+		}
+		r.expect(audit.Resume3s, words...)
 	}
 }

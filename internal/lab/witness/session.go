@@ -167,7 +167,9 @@ func (s *Session) refused(at mono.Time, r request, reason protocol.Reason) {
 	case s.leaving && reason == protocol.Ended:
 	case (forgotten || unfound) && s.joined && !s.left:
 		s.book.check(audit.AcksSurvive)
-		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{s.exchange(at, r), reason, s.began, slices.Clone(s.homes)})
+		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{
+			Exchange: s.exchange(at, r), Reason: reason, Unsaved: r.resumes && (s.stated > s.acked || s.leaving), Began: s.began, Homes: slices.Clone(s.homes),
+		})
 	}
 }
 
