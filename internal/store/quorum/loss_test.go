@@ -3,6 +3,9 @@ package quorum
 import (
 	"testing"
 	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
 )
 
 // loseDisks has relays down together, and then back with empty disks.
@@ -108,4 +111,33 @@ func TestAHolderOutsideItsCellWinsTheVoteOfAMemberThatMissedEverything(t *testin
 	resume.gives("view")
 	w.isolate(w.relays[0])
 	c.write(1, "next").gives("next")
+}
+
+func TestPacketsOfAnEarlierLifeNeitherRefillACellNorStopIt(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	home, second, third := w.relays[0], w.relays[1], w.relays[2]
+	var heldUp [][]byte
+	for _, r := range w.relays {
+		w.start(r)
+	}
+	send := home.node.config.Send
+	home.node.config.Send = func(to cluster.RelayID, packet []byte) {
+		if to == third.ID {
+			heldUp = append(heldUp, packet)
+		}
+		send(to, packet)
+	}
+	w.run(time.Second)
+	w.isolate(third)
+	c := w.join(home, "old")
+	home.node.config.Send = send
+	c.write(1, "new").gives("new")
+	w.isolate()
+	w.loseDisks(home, second)
+	for _, packet := range heldUp {
+		w.on(third, third.node, func(now mono.Time) { _ = third.node.Receive(now, home.ID, packet) })
+	}
+	w.isolate(second)
+	c.readOn(third).fails(ErrEnded)
+	w.join(home, "after")
 }

@@ -39,7 +39,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		return
 	}
 	if m.kind == kindAccept {
-		if objection := n.objection(clock, p, h, m, rep); objection != 0 {
+		if objection := n.objection(now, p, h, m, rep); objection != 0 {
 			p.outbox.add(&message{kind: objection, key: m.key, ticket: m.ticket})
 			return
 		}
@@ -69,9 +69,9 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 
 // objection gives the answer to a write that is not taken though its epoch is good, or zero. A kindAccepted that
 // does not count has the write sent again, by a holder that has then seen this relay's header.
-func (n *Node) objection(clock age, p *peer, h *header, m *message, rep *replica) kind {
+func (n *Node) objection(now mono.Time, p *peer, h *header, m *message, rep *replica) kind {
 	switch {
-	case m.entry.expires < clock+ageOf(Lease/2):
+	case m.entry.expires < n.age(now)+ageOf(Lease/2):
 		return kindAccepted // such a lease would not last: the request was held up, or its sender does not know our age
 	case m.entry.ended:
 		return 0
@@ -83,7 +83,8 @@ func (n *Node) objection(clock age, p *peer, h *header, m *message, rep *replica
 	// that has claimed the record here, or from a member that still runs, and so has shown its copy.
 	case !m.cell.has(p.id) && (rep == nil || rep.promised != m.entry.epoch || !m.claimed):
 		return kindUnknown
-	case h.yourBoot != n.boot || p.pulledBy != 0 && p.pulledBy != h.boot:
+	case p.id != n.config.Self && (h.yourBoot != n.boot || h.boot != p.running):
+		p.outbox.add(&message{kind: kindPing, ticket: n.newTicket(now)})
 		return kindAccepted
 	}
 	return 0

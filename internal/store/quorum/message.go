@@ -27,7 +27,9 @@ const (
 	kindVoid                     // key, ticket: the record takes no more writes
 	kindUnknown                  // key, ticket: claim the record before you write it here
 	kindAsk                      // key, ticket, cell: are you sure of this record?
-	lastKind     = kindAsk
+	kindPing                     // ticket: show which process runs
+	kindPong                     // ticket
+	lastKind     = kindPong
 )
 
 // message is the union of all kinds. A parsed one points into its packet.

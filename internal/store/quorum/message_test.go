@@ -26,6 +26,8 @@ func TestMessagesKeepTheirBytesAndSkipLaterFields(t *testing.T) {
 		"0809" + key:            {kind: kindVoid},
 		"080b" + key:            {kind: kindAsk},
 		"0803" + key + "a80101": {kind: kindAccept, claimed: true},
+		"080c" + key:            {kind: kindPing},
+		"080d" + key:            {kind: kindPong},
 		"080a" + key:            {kind: kindUnknown},
 	} {
 		m.key = Key{1}

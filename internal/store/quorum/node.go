@@ -162,7 +162,12 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 		if err := m.read(item); err != nil {
 			return err
 		}
+		if (m.kind == kindPong || m.kind == kindPage) && n.issued(m.ticket, p.pulledAt) {
+			p.running = h.boot
+		}
 		switch m.kind {
+		case kindPing:
+			p.outbox.add(&message{kind: kindPong, ticket: m.ticket})
 		case kindPrepare, kindAccept:
 			n.onRequest(now, p, h, &m)
 		case kindPromised, kindAccepted, kindUnknown:

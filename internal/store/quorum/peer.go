@@ -34,6 +34,8 @@ type peer struct {
 	bootSeen ticket    // when boot last changed; zero if the peer was never heard
 	ageZero  mono.Time // when its age was zero
 	pulledBy uint32    // the boot whose recovery was served last
+	pulledAt ticket    // when that changed
+	running  uint32    // the boot that has answered a request sent since then, if any
 	merge    *merge    // nil unless it shares a cell with this relay
 
 	rtt, rttSpread time.Duration

@@ -96,7 +96,9 @@ func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
 	if p.pulledBy != h.boot {
 		// What p acknowledged before its restart may reach us only after this page has left. Then it
 		// has lost a write that it was counted for, so holders must ask it again: see onAnswer.
-		p.pulledBy, n.disturbed = h.boot, now
+		p.pulledBy, p.pulledAt, n.disturbed = h.boot, n.newTicket(now), now
+		p.running = 0
+		p.outbox.add(&message{kind: kindPing, ticket: p.pulledAt})
 	}
 	page := message{kind: kindPage, key: m.key, ticket: m.ticket, last: true}
 	var encoded []byte
