@@ -35,6 +35,9 @@ type world struct {
 	trunks map[[2]int]*netem.Link
 	// crossed counts the media that each trunk has carried, in either direction.
 	crossed map[crossing]int
+	// reached counts what each relay has been sent.
+	reached map[arrival]int
+	late    map[[2]string]time.Duration // holds up the media that one relay sends to another, in order
 	// misled says that a relay has been lied to, so that media need not be right.
 	misled bool
 	sender map[[2]int]*relay  // of the last media on each way of each trunk
@@ -47,13 +50,17 @@ type crossing struct {
 	media.Header
 }
 
+type arrival struct {
+	relay string
+	media.Header
+}
+
 type relay struct {
 	cluster.Relay
 	*cascade.Node
 	world   *world
 	log     strings.Builder
 	down    bool
-	stalled bool // it reads, and takes no turn
 	due     mono.Time
 	behind  time.Duration // how long media is said to have lain unread
 	sources map[protocol.SourceID]feed.SourceChanged
@@ -74,7 +81,7 @@ type relay struct {
 func newWorld(t testing.TB, sizes []int, trunks ...string) *world {
 	w := &world{
 		t: t, now: mono.Time(time.Hour), relays: map[string]*relay{}, trunks: map[[2]int]*netem.Link{},
-		crossed: map[crossing]int{}, sender: map[[2]int]*relay{},
+		crossed: map[crossing]int{}, sender: map[[2]int]*relay{}, reached: map[arrival]int{}, late: map[[2]string]time.Duration{},
 	}
 	for region, size := range sizes {
 		w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: string(rune('a' + region))})
@@ -97,6 +104,11 @@ func newWorld(t testing.TB, sizes []int, trunks ...string) *world {
 		for packet, times := range w.crossed {
 			if times > 1 && !w.misled {
 				t.Fatalf("%+v crossed %d times", packet, times)
+			}
+		}
+		for packet, times := range w.reached {
+			if times > 1 && !w.misled {
+				t.Fatalf("%+v was sent there %d times", packet, times)
 			}
 		}
 	})
@@ -139,9 +151,6 @@ func (w *world) run(d time.Duration) {
 }
 
 func (r *relay) advance() {
-	if r.stalled {
-		return
-	}
 	if due := r.Advance(r.world.now); due < r.due || r.due <= r.world.now {
 		r.due = max(due, r.world.now+1)
 		r.world.at(r.due, func() {
@@ -153,8 +162,22 @@ func (r *relay) advance() {
 }
 
 func (r *relay) transmit(id cluster.RelayID, packet []byte) {
-	w := r.world
+	w, kind := r.world, wire.Type(packet[0]&7)
 	to, _ := w.layout.Find(id)
+	if kind == wire.Media {
+		header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
+		w.reached[arrival{to.Name, header.Header}]++
+	}
+	if late := w.late[[2]string{r.Name, to.Name}]; late > 0 && (kind == wire.Media || kind == wire.Parity) {
+		packet = slices.Clone(packet)
+		w.at(w.now.Add(late), func() { r.put(to, packet) })
+	} else {
+		r.put(to, packet)
+	}
+}
+
+func (r *relay) put(to cluster.Relay, packet []byte) {
+	w := r.world
 	if len(packet) > wire.MaxDatagram {
 		w.t.Fatalf("%s sent %d bytes", r.Name, len(packet))
 	}

@@ -171,6 +171,10 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 			}
 		}
 	}
+	for i := range t.pairs { // a far relay's links bring the news one by one
+		p := &t.pairs[i]
+		p.draining = p.draining || slices.ContainsFunc(t.pairs, func(q pair) bool { return q.far == p.far && q.farDraining })
+	}
 	if previous != nil && !m.part.has(previous) {
 		t.lostAt = now
 	}

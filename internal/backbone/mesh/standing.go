@@ -148,7 +148,9 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 	}
 	switch {
 	case m.holdsClients(keeps, own.size, region):
-		m.minority = 0
+		if m.routes.due == mono.Never { // or the paths may be those from before the news
+			m.minority = 0
+		}
 	case m.minority == 0:
 		m.minority = now
 	}

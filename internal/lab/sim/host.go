@@ -29,6 +29,7 @@ type host struct {
 	disk       [][]byte // commits, oldest first
 	process    *process
 	trunkBytes int64
+	drainedAt  mono.Time
 }
 
 func (h *host) running() bool { return h.process != nil && h.process.pauses == 0 }
@@ -51,6 +52,9 @@ func (h *host) kill() {
 	}
 	for _, c := range p.conns {
 		c.client.Close(h.now, errReset)
+	}
+	if p.drainingSince != 0 {
+		h.drainedAt = h.now
 	}
 	h.process = nil
 	h.watch.networkChanged()

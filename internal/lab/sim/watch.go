@@ -114,7 +114,10 @@ func (w *watch) checkVisit(packet media.Header, from, to *host) {
 	w.visits[there] |= bit(to)
 }
 
-func (h *host) draining() bool { return h.process != nil && h.process.drainingSince != 0 }
+// draining lasts until the far ends of its trunks have had the time to hear of its exit.
+func (h *host) draining() bool {
+	return h.process != nil && h.process.drainingSince != 0 || h.now.Sub(h.drainedAt) < healing
+}
 
 // checkCarrier finds two links that are active together: one carries media, then another, and then
 // the first again, too soon for the trunk to have changed hands twice.

@@ -1,0 +1,100 @@
+package cascade_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config/cluster"
+	"trunkline/protocol"
+)
+
+// The world fails each of these tests on a copy, and on a packet that a relay is sent twice.
+
+// The far side has not read the last packets, so it asks for them again. The heir gets them only after the takeover.
+func TestAnHeirThatIsFedLateSendsNothingThatHasCrossed(t *testing.T) {
+	for _, hangsUp := range []bool{false, true} {
+		for _, lag := range []time.Duration{0, 400 * time.Millisecond, 800 * time.Millisecond} {
+			for pick := range 2 {
+				w := newWorld(t, []int{3, 2}, "ab")
+				w.shape("ab", 0, 0)
+				gateway := w.gateway("a", "b")
+				others := slices.DeleteFunc([]string{"a0", "a1", "a2"}, func(name string) bool { return name == gateway.Name })
+				w.relays[others[pick]].publish(1, 1)
+				w.watchEverywhere()
+				w.late[[2]string{others[pick], others[1-pick]}] = lag
+				w.run(time.Second)
+				w.relays["b0"].down, w.relays["b1"].down = true, true
+				w.run(250 * time.Millisecond)
+				w.relays["b0"].down, w.relays["b1"].down = false, false
+				if gateway.down = true; hangsUp {
+					gateway.Mesh.Close(w.now)
+				}
+				w.run(3 * time.Second)
+				w.expectPlaying("b", time.Second, 200*time.Millisecond)
+			}
+		}
+	}
+}
+
+func (w *world) sever(pairs ...string) {
+	w.cut = map[[2]string]bool{}
+	for _, pair := range pairs {
+		w.cut[[2]string{pair[:2], pair[2:]}], w.cut[[2]string{pair[2:], pair[:2]}] = true, true
+	}
+}
+
+// Only a chain of links is left, and then all come back while the detour is slow.
+func TestADetourInsideARegionBringsEachPacketOnce(t *testing.T) {
+	w := newWorld(t, []int{6})
+	home := w.relays["a0"]
+	home.publish(1, 1)
+	w.watchEverywhere()
+	w.sever("a0a2", "a0a3", "a0a4", "a0a5", "a1a3", "a1a4", "a1a5", "a2a4", "a2a5", "a3a5")
+	w.run(2 * time.Second)
+	w.expectPlaying("a", time.Second, 100*time.Millisecond)
+	w.late[[2]string{"a1", "a2"}] = 100 * time.Millisecond
+	w.run(time.Second)
+	asked := home.asked
+	w.sever()
+	if w.expectPlaying("a", 3*time.Second, 150*time.Millisecond); home.asked != asked {
+		t.Errorf("keyframes asked for: %v, then %v", asked, home.asked)
+	}
+}
+
+func TestARegionThatTheHomeHasNotHeardOfGetsItsTickets(t *testing.T) {
+	w := newWorld(t, []int{2, 1, 1, 1}, "ab", "bc", "cd")
+	w.restart(file("a0 a1 b0 c0", "ab", "bc"), "a0 a1 b0")
+	w.start(w.relays["c0"].Relay)
+	w.start(w.relays["d0"].Relay)
+	w.relays["b0"].Mesh.Reload(w.now, &w.layout, []cluster.Key{{1}})
+	w.run(3 * time.Second)
+	w.relays["a0"].publish(1, 1)
+	w.watchEverywhere()
+	w.expectPlaying("abcd", 2*time.Second, 250*time.Millisecond)
+}
+
+// Regions that never start come and go, until a number must be given to a second owner.
+func TestLinksEndOnlyWhenANumberChangesItsOwner(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	w.relays["a0"].publish(1, 1)
+	w.watchEverywhere()
+	for extra := range wire.MaxRegions {
+		layout := file(fmt.Sprintf("a0 b0 %c0", 'c'+extra), "ab")
+		for _, name := range []string{"a0", "b0"} {
+			w.relays[name].Mesh.Reload(w.now, layout, []cluster.Key{{1}})
+			w.relays[name].advance()
+		}
+		w.run(200 * time.Millisecond)
+		if got, want := strings.Count(w.relays["a0"].log.String(), "link lost"), min(1, max(0, extra+3-wire.MaxRegions)); got != want {
+			t.Fatalf("after %d regions have come, %d links were lost", extra+1, got)
+		}
+	}
+	w.run(2 * time.Second)
+	if since := w.now.Add(-time.Second); w.relays["b0"].longestGap(protocol.High, since) > 200*time.Millisecond {
+		t.Error("the picture has not come back")
+	}
+}
