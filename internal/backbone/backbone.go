@@ -1,4 +1,23 @@
 // Package backbone drives a relay's cascade: one goroutine, with the link socket and the clock.
+//
+// A media packet passes these stages, all on that goroutine. Only the marked ones hold it.
+//
+//  1. Read. It comes from a shard through Tap.Send, or from the socket. (Held: a busy socket is read on a tick.)
+//  2. Open (link). It is decrypted and delivered once, as is any lost packet that it lets parity rebuild.
+//  3. Translate (mesh). Its tickets are put into this relay's numbers. If it came over a trunk, it gets new ones
+//     for the relays of this region. At its home it gets all of them.
+//  4. Accept (cascade). Unless it has waited too long in all, it enters its stream's cache, in whatever order it came.
+//  5. Deal (cascade). Each branch that wants it gets a copy, with a share of its tickets. The rest stay in the cache,
+//     from which a newcomer's replay takes this same step later.
+//  6. Queue (link). Each copy waits by priority. (Held: by a trunk's pacer, or in a region for other tiles' company.)
+//  7. Send (link). It is numbered, sealed and kept for parity, and leaves with the turn's other packets.
+//
+// If the relay has attendees in the meeting, step 4 also leads to:
+//
+//  8. Assemble (cascade). Whole frames go to the shards, in order. (Held: until a missing packet is repaired, or a
+//     later keyframe is whole.) Package edge takes it from there.
+//
+// The goroutine may stall between any two steps. That costs time, and never makes a copy: see cascade/tickets.go.
 package backbone
 
 import (

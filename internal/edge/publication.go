@@ -168,8 +168,8 @@ func (c *Client) keyframeWanted(now mono.Time, event feed.KeyframeWanted) {
 }
 
 func (c *Client) senderDoubted(event feed.SenderDoubted) {
-	others := slices.DeleteFunc(c.sender.doubts, func(d feed.SenderDoubted) bool { return d.Source == event.Source })
-	c.sender.doubts = append(others, event)
+	c.sender.doubts = slices.DeleteFunc(c.sender.doubts, func(d feed.SenderDoubted) bool { return d.Source == event.Source })
+	c.sender.doubts = append(c.sender.doubts, event)
 }
 
 // Heard takes the time at which the system got any authentic packet of the client's.

@@ -13,11 +13,12 @@ import (
 const partingTrips, partingSlack = 3, 250 * time.Millisecond
 
 // retireLeaver retires this relay's active link on a trunk, if that is being handed over.
-func (m *Mesh) retireLeaver(now mono.Time, t *trunk, replaced bool) {
+func (m *Mesh) retireLeaver(now mono.Time, t *trunk, best *pair) {
 	for _, peer := range m.peers {
 		if peer.trunk != t || !peer.carrying || m.stutter.since != 0 { // one that stutters just closes its link
 			continue
 		}
+		replaced := best != nil && peer != t.chosen
 		if peer.theirs.retired || replaced && (m.draining || peer.theirs.draining) {
 			peer.mine.retired, peer.carrying, m.changed = true, false, true
 			peer.legacy, peer.closeAt = peer.Link.Retire(), now.Add(partingTrips*peer.Link.RTT()+partingSlack)

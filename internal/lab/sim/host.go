@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
+	"trunkline/internal/sys/mono"
 )
 
 // A commit reaches the disk in leastSync and up to syncSpread more.

@@ -1,0 +1,63 @@
+package mesh
+
+import (
+	"encoding/hex"
+	"log/slog"
+	"reflect"
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion"
+)
+
+// These bytes are link version 4, and every later release must read them so. Each message is also
+// read with fields that a later release might add, and after a message of a kind that it might add.
+func TestMessagesKeepTheirMeaning(t *testing.T) {
+	const laterKind, laterFields = "0f0801", "f80107" + "a206026869"
+	layout := &cluster.Layout{Trunks: []cluster.Trunk{{Between: [2]int{0, 1}}}}
+	for region, names := range [][]string{{"a0", "a1", "a2"}, {"b0", "b1"}} {
+		layout.Regions = append(layout.Regions, cluster.Region{Name: names[0][:1]})
+		for _, name := range names {
+			layout.Regions[region].Relays = append(layout.Regions[region].Relays, cluster.Relay{ID: cluster.IDOf(name), Name: name, Region: region})
+		}
+	}
+	for _, more := range []string{"", laterFields} {
+		m := New(1, Config{Layout: layout, Self: cluster.IDOf("a0"), Log: slog.New(slog.DiscardHandler)}, nil)
+		a1, b0 := m.Relay(cluster.IDOf("a1")), m.Relay(cluster.IDOf("b0"))
+		near, far := &Peer{Relay: a1, mesh: m}, &Peer{Relay: b0, mesh: m, trunk: m.trunks[0]}
+		feed := func(from *Peer, golden string) {
+			for _, text := range []string{laterKind, golden + more} {
+				message, err := hex.DecodeString(text)
+				if err != nil {
+					t.Fatal(err)
+				}
+				(*handler)(from).Message(1, message)
+			}
+		}
+		expect := func(got, want any) {
+			if !reflect.DeepEqual(got, want) {
+				t.Errorf("with %q added, it reads\n%+v, not\n%+v", more, got, want)
+			}
+		}
+
+		feed(near, "03080c15630000001a01621a016122081c24b8a71b24b714")
+		expect(*near.legend, legend{epoch: 12, digest: 99, regions: []string{"b", "a"}, relays: []cluster.RelayID{a1.ID, m.self.ID}})
+		expect(near.Claims(Tickets{Regions: 1, Relays: 1}), Tickets{Regions: 2, Relays: 2})
+
+		feed(far, "000a048d2c264f100518012001280132048c2c24bc380142041c24b8a7480650015801")
+		expect(far.theirs, greeting{
+			claimant: claimant{1, 5}, draining: true, keep: true, offer: true, unheard: 2, yields: true, others: claimant{2, 6}, spurns: true, retired: true,
+		})
+
+		feed(near, "010da7b8241c104d1a420a041b24b71412041d24ba3a180122320d4f262c8d12088d2c264f8c2c24bc18052001280130013a041d24ba3a4006480150045801680170017880897a8001d08603")
+		expect(a1.report.version, uint64(77))
+		expect(a1.report.status, status{hears: 1, knows: 5, draining: true, crossings: []crossing{{
+			far: b0, farPart: 3, farReach: 5, farDraining: true, offered: true, accepted: true, others: claimant{4, 6}, spurned: true, joins: 4,
+			wide: true, retired: true, legacy: congestion.Legacy{Measured: true, Capacity: 2e6, Queue: 50 * time.Millisecond},
+		}}})
+
+		feed(near, "020da7b8241c104d1a1f0a081b24b7141c24b8a712130d4f262c8d12088d2c264f8c2c24bc60b0ea01")
+		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, ends: []trunkEnd{{b0, 3, 30 * time.Millisecond}}})
+	}
+}
