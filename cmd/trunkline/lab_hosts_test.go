@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -98,6 +99,11 @@ func TestLabAcrossHosts(t *testing.T) {
 		t.Errorf("displaced clients left their host: %v", east)
 	}
 
+	// The crash left one of east's three other relays with twelve of its attendees.
+	if result.Valid && (*result.LoadSpreadEnd != 1.5 || *result.Events[0].StageAllShare == 0 || *result.StageAllShare == 0) {
+		t.Errorf("the figures of the whole run are wrong:\n%s", result.Table())
+	}
+
 	t.Run("a fault that no record shows alone", func(t *testing.T) {
 		// One host saw an attendee starve on west-1. Only another knows that west-1 had the source.
 		starved := witness.Starved{Relay: 4, Asked: protocol.Low}
@@ -136,4 +142,22 @@ func TestLabAcrossHosts(t *testing.T) {
 		}
 		command(t, append([]string{"lab", "merge"}, records...), report.ExitVoid, "no whole record")
 	})
+}
+
+func TestARelayThatEndsUnaskedBreaksAPromise(t *testing.T) {
+	dir := t.TempDir()
+	file, binary := filepath.Join(dir, "short.yaml"), filepath.Join(dir, "relay")
+	// The second life of a relay fails at once.
+	script := fmt.Sprintf("#!/bin/sh\nmkdir \"$0.$5\" 2>/dev/null || { echo 'panic: planted'; exit 2; }\nexec %q \"$@\"\n", os.Args[0])
+	const short = `{duration: 2s, regions: {east: 3}, events: [{at: 100ms, crash: east-1, restart_after: 100ms}],
+  meetings: [{name: m, attendees: {east: 2}, senders: {east: 1}, join_over: 100ms, media: {layers: [100kbps], fps: [15]}}]}`
+	if err := errors.Join(os.WriteFile(file, []byte(short), 0o600), os.WriteFile(binary, []byte(script), 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	lab := exec.CommandContext(t.Context(), os.Args[0], "lab", "run", file, "--relay-binary", binary)
+	lab.Env = append(os.Environ(), mainVariable+"=1")
+	output, _ := lab.CombinedOutput() // the exit code tells
+	if lab.ProcessState.ExitCode() != report.ExitBroken || !strings.Contains(string(output), "keeps_running:\n  relay east-1 failed (exit status 2): panic: planted") {
+		t.Errorf("%v:\n%s", lab.ProcessState, output)
+	}
 }
