@@ -28,6 +28,7 @@ Sweeps of the first version showed these mistakes of the lab's own:
 
 - **A base layer that arrives whole is not yet decodable for a viewer who had a higher one.** The relay needs a keyframe, and the gate can hold that for a second.
   The links' audit now also says when keyframes reached each relay.
+- **Nor is a keyframe that never becomes whole.** Two that each lost a packet on a squeezed trunk looked like a flowing stream. Only whole frames count now.
 - **A restarted relay is not back when its process is.** One that restarted 250 ms before another crashed had not merged, and its cell rightly refused.
 - **A client whose region was down was expected back there** once it came up, and was blamed for the thin trunk in front of the relay that it had gone to.
 - **A sender whose first join was refused** still counted as a source.

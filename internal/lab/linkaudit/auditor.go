@@ -178,7 +178,7 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 	a.follow(c, w, p)
 	floor := a.delays[a.relays[f.Relay].Region][a.relays[c.To].Region]
 	if f.Layer == protocol.Low && c.Outcome.reaches() && c.Arrives.Sub(f.At)-floor < audit.PlayAge {
-		over := f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0 || f.Sound != 0)
+		over := f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0 || f.Sound != 0, c.Header.Last)
 		a.endStretch(f.source, int(c.To), over)
 		if f.Key && place == 0 {
 			a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{f.Source, int(c.To), c.Arrives})

@@ -46,10 +46,12 @@ func (s *stretch) covers(from, to mono.Time) bool {
 // chain follows whether a base layer can be decoded from what has reached one relay. Packets are
 // numbered from the start of their stream.
 type chain struct {
-	stretch        // in which the chain kept growing
-	next    int64  // the first packet that it lacks since a keyframe; zero before any
-	newest  int64  // that has arrived
-	arrived uint64 // a bit for each packet, counting back from newest
+	stretch         // in which the chain kept growing
+	next    int64   // the first packet that it lacks since a keyframe; zero before any
+	newest  int64   // that has arrived
+	arrived uint64  // a bit for each packet, counting back from newest
+	ends    uint64  // likewise, for the last of each frame
+	frames  stretch // in which it kept growing by whole frames
 }
 
 func (s *source) chainAt(relay int) *chain {
@@ -59,21 +61,27 @@ func (s *source) chainAt(relay int) *chain {
 	return s.chains[relay]
 }
 
-// add returns what extend does.
-func (c *chain) add(at mono.Time, number int64, startsKeyframe bool) (over stretch) {
+// add returns the stretch of frames that a stall has ended, or an empty one.
+func (c *chain) add(at mono.Time, number int64, startsKeyframe, endsFrame bool) (over stretch) {
 	if number > c.newest {
-		c.arrived, c.newest = c.arrived<<(number-c.newest), number
+		c.arrived, c.ends, c.newest = c.arrived<<(number-c.newest), c.ends<<(number-c.newest), number
 	}
 	c.arrived |= 1 << (c.newest - number)
-	was := c.next
-	if startsKeyframe {
-		c.next = max(c.next, number+1)
+	if endsFrame {
+		c.ends |= 1 << (c.newest - number)
 	}
-	for c.next > 0 && c.next <= c.newest && c.arrived>>(c.newest-c.next)&1 != 0 {
-		c.next++
+	was, whole := c.next, false
+	if startsKeyframe && number >= c.next {
+		c.next, whole = number+1, endsFrame
+	}
+	for ; c.next > 0 && c.next <= c.newest && c.arrived>>(c.newest-c.next)&1 != 0; c.next++ {
+		whole = whole || c.ends>>(c.newest-c.next)&1 != 0
 	}
 	if c.next > was {
-		return c.extend(at)
+		c.extend(at)
+	}
+	if whole {
+		return c.frames.extend(at)
 	}
 	return stretch{}
 }
