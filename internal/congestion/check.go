@@ -33,6 +33,12 @@ type check struct {
 	repeats int // of the train
 	at      mono.Time
 	gap     time.Duration
+
+	// If losses raised the doubt:
+	overflow   bool
+	unprompted bool       // no loss, but a suspicion
+	proved     units.Rate // by the first train that overflowed
+	before     bucket
 }
 
 // doubt orders a train, unless one was ordered lately.
@@ -42,6 +48,10 @@ func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
 		gap = max(gap, c.gap)
 	}
 	if e.survey.holding || c.guess != 0 || now.Sub(c.at) < gap {
+		return
+	}
+	if e.bucket.known() {
+		e.doubtOverflow(now, max(guess, e.history.deliveredRate().Times(cautionRoom)))
 		return
 	}
 	c.guess, c.took, c.at, c.repeats = max(guess, minCapacity), took, now, 0
@@ -55,9 +65,16 @@ func (e *Estimator) cautionRate() units.Rate {
 
 func (e *Estimator) expireCheck(now mono.Time) {
 	if c := &e.check; c.guess != 0 && now.Sub(c.at) > checkLimit {
-		c.guess, c.caution, e.survey.next = 0, 0, 0
+		e.endCheck()
 		e.prober.restart(now)
 	}
+}
+
+func (e *Estimator) endCheck() {
+	if e.check.overflow {
+		e.bucket = e.check.before
+	}
+	e.check, e.survey.next = check{at: e.check.at, gap: e.check.gap}, 0
 }
 
 // bytes is the size of each packet in the train.
@@ -99,7 +116,9 @@ func (e *Estimator) readCheck(now mono.Time, train trainResult) {
 	switch {
 	case rate != 0 && (slow || (train.dropped || unclear) && rate < 2*guess) && rate < e.settledRate().Times(badNews):
 		e.lower(now, rate)
-		e.prober.spreadNext = train.dropped && train.waited < shallowQueue
+		if train.dropped && train.waited < shallowQueue {
+			e.takeForBucket(e.history.newest)
+		}
 	case e.capacity != 0 && train.proved > e.capacity.Times(goodNews):
 		e.prober.soonAt = now
 	case rate < guess/2 || train.unheard: // it showed nothing either way

@@ -57,7 +57,6 @@ type Estimator struct {
 	capacity  units.Rate // zero when unconstrained
 	drain     float64    // share of the capacity that is left free to empty a long queue
 	changedAt int64      // the first packet sent under this capacity
-	fellAt    int64      // the first sent since it last fell by much
 	raisedAt  int64      // the first packet sent since a probe raised it
 	lossAt    int64      // the newest packet reported lost
 	lossRun   int
@@ -68,7 +67,9 @@ type Estimator struct {
 	loss     float64
 	calmLoss float64 // as it was before the latest sign of congestion
 
-	tailDrop tailDropTest
+	losses   losses
+	bucket   bucket
+	crowd    crowd
 	demand   Demand
 	survey   survey
 	sounding sounding
@@ -89,6 +90,9 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	packet := e.history.add(now, seq, bytes)
 	if bytes >= largePacket {
 		e.sounding.largeAt, e.sounding.latest = now, e.history.next-1
+	}
+	if e.bucket.known() {
+		e.bucket.spend(packet)
 	}
 	if e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)
@@ -168,6 +172,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	if now < e.watchUntil || e.capacity != 0 || e.survey.wary {
 		e.judge(now)
 	}
+	e.heedLosses(now, report.lost > 0)
 	if e.survey.wary {
 		e.suspect(now)
 		e.heedDrag(now)
@@ -193,7 +198,7 @@ func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
 	if !queued {
 		e.loss += weight * (lost/packets - e.loss)
 	}
-	if !queued && lost/packets < heavyLoss {
+	if !queued && lost/packets < heavyLoss && !e.check.overflow && e.losses.runs < lossRuns/2 {
 		e.calmLoss += weight * (lost/packets - e.calmLoss)
 	}
 }
@@ -207,6 +212,9 @@ func (e *Estimator) Budget() Budget {
 			keep = shallowKeep
 		}
 		budget = Budget{Keep: e.capacity.Times(min(keep, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
+	}
+	if floor := e.crowdedRate(); floor > budget.Keep {
+		budget = Budget{Keep: floor, Raise: floor.Times(raiseShare), Reserve: 1 - float64(budget.Keep)/float64(floor)}
 	}
 	if e.shared() {
 		budget.Reserve = 1
@@ -229,7 +237,7 @@ func (e *Estimator) PacingRate() units.Rate {
 	if e.check.caution != 0 {
 		return min(e.check.caution, e.settledRate())
 	}
-	return e.settledRate()
+	return min(e.settledRate(), e.takeoverRate())
 }
 
 // settledRate is PacingRate without its caution.
@@ -244,7 +252,11 @@ func (e *Estimator) settledRate() units.Rate {
 	if e.holds < shallowQueue {
 		share = min(share, shallowPace)
 	}
-	return e.ownShare(e.capacity.Times(share))
+	pace := e.capacity.Times(share)
+	if e.demand.Used > e.capacity.Times(min(keepShare, 1-e.drain)) { // only base layers are granted so much
+		pace = max(pace, min(e.crowdedRate(), 2*e.demand.Used))
+	}
+	return e.ownShare(pace)
 }
 
 // Loss is the smoothed share of packets lost for other reasons than congestion.

@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"math"
@@ -210,6 +211,39 @@ func TestSqueezeAndRecovery(t *testing.T) {
 	each(t, "trunk below its base layers", trunk(), all, squeeze(units.Mbps))
 	each(t, "home to 2500kbps", home(), all, squeeze(2500*units.Kbps))
 	each(t, "home below its base layers", home(), all, squeeze(400*units.Kbps))
+}
+
+var buckets = []condition{
+	{"bucket 3kB", func(s *setup) { s.shape.Policer = 3000 }},
+	{"bucket 30kB", func(s *setup) { s.shape.Policer = 30_000 }},
+	{"bucket 200kB", func(s *setup) { s.shape.Policer = 200_000 }},
+}
+
+func TestAPolicerIsFoundAndOutlived(t *testing.T) {
+	police := func(capacity units.Rate, depth units.Size, within float64) func(*figures, setup) {
+		return func(f *figures, s setup) {
+			const from, to = 2 * time.Second, 14 * time.Second
+			s.duration = to + maxBucketGap + 5*time.Second
+			s.changes = []change{{from, s.shape}, {to, s.shape}}
+			s.changes[0].shape.Capacity, s.changes[0].shape.Policer, s.changes[1].shape.Policer = capacity, cmp.Or(s.shape.Policer, depth), 0
+			s.shape.Policer = 0
+			sim := simulate(s, f.seed)
+			moments := sim.between(from, to)
+			moments = moments[max(0, slices.IndexFunc(moments, func(m moment) bool { return m.overflowed > 0 })):]
+			f.atMost("overflow ends", overflowEnds(moments), within)
+			f.atMost("found", until(moments, func(m moment) bool { return m.used > capacity.Times(1/(1-s.shape.Loss)) }), within)
+			f.atMost("needlessly low", until(moments, func(m moment) bool { return m.next != 0 && m.next < capacity.Times(0.7) }), 5)
+			f.atMost("recovery", until(sim.between(to, s.duration), lowered), maxBucketGap.Seconds()+2)
+		}
+	}
+	// A loss of 10% hides a policer for longer: for seconds, if it drops little more than that.
+	light := slices.Concat(noise[:3], noise[5:], buckets)
+	each(t, "trunk to 2Mbps", trunk(), light, police(2*units.Mbps, 60_000, 1))
+	each(t, "home to 800kbps", home(), light, police(800*units.Kbps, 30_000, 1))
+	each(t, "trunk to 17Mbps", trunk(), light, police(17*units.Mbps, 60_000, 1.5))
+	each(t, "home to 2500kbps", home(), light, police(2500*units.Kbps, 30_000, 1.5))
+	each(t, "lossy trunk to 2Mbps", trunk(), noise[3:5], police(2*units.Mbps, 60_000, 2))
+	each(t, "lossy home to 800kbps", home(), noise[3:5], police(800*units.Kbps, 30_000, 2))
 }
 
 func TestJoiningOnAThinLink(t *testing.T) {

@@ -144,17 +144,3 @@ func (h *history) grow() {
 		*h.at(i) = *old.at(i)
 	}
 }
-
-// lossSince is the share that was lost of the reported packets from first on, probes apart.
-func (h *history) lossSince(first int64) float64 {
-	const leastCount = 20 // among fewer, random losses can make any share
-	var missing, reported float64
-	for i := max(first, h.oldest); i <= h.newest; i++ {
-		if packet := h.at(i); packet.fate != unreported && !packet.probe {
-			if reported++; packet.fate == lost {
-				missing++
-			}
-		}
-	}
-	return missing / max(reported, leastCount)
-}

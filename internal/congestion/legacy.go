@@ -21,8 +21,11 @@ func (e *Estimator) Legacy() Legacy {
 
 // Succeed takes the place of Survey, for a link that follows one which has Measured the same path.
 func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
-	if e.Inherit(now); legacy.Capacity != 0 {
+	e.Inherit(now)
+	if e.survey.inheritedAt = 0; legacy.Capacity != 0 { // no replays come with a handover
 		e.capacity, e.holds, e.changedAt = legacy.Capacity, microsOf(legacy.Queue), e.history.next
-		e.prober.restart(now)
+		if e.prober.restart(now); e.holds < shallowQueue { // it may be a policer, with any number of tokens
+			e.bucket = bucket{rate: e.capacity, room: maxBucket, depth: e.capacity.Bytes(trainTime), at: microsOf(time.Duration(now))}
+		}
 	}
 }

@@ -27,13 +27,14 @@ var (
 
 // setup is a sender, a path and a receiver.
 type setup struct {
-	mode     Mode
-	wanted   []media.LayerSet // one for each source, by rank
-	shape    netem.Shape
-	changes  []change
-	duration time.Duration
-	pauses   time.Duration // mean time between pauses of each of the sender, the path and the receiver
-	drift    float64       // of the far clock
+	mode         Mode
+	wanted       []media.LayerSet // one for each source, by rank
+	shape        netem.Shape
+	changes      []change
+	duration     time.Duration
+	pauses       time.Duration // mean time between pauses of each of the sender, the path and the receiver
+	drift        float64       // of the far clock
+	downloadFrom time.Duration // when a download begins to share the path, unless zero
 }
 
 type change struct {
@@ -44,8 +45,9 @@ type change struct {
 // moment is what happened in a tenth of a second.
 type moment struct {
 	base, baseOverflowed int // packets
+	overflowed           int // of any layer
 	media, padding       int // bytes
-	higher               bool
+	higher, shedBase     bool
 	used, full           units.Rate
 	next                 units.Rate    // what the cheapest step up would need
 	queue                time.Duration // the least wait in the link
@@ -102,6 +104,7 @@ type simulation struct {
 	sender, path  pauser
 	receiver      pauser
 
+	download  download
 	estimator Estimator
 	pacer     Pacer
 	demand    Demand
@@ -153,6 +156,9 @@ func (s *simulation) run() {
 			s.forward.SetShape(s.changes[0].shape)
 			s.changes = s.changes[1:]
 		}
+		if s.downloadFrom != 0 && elapsed >= s.downloadFrom {
+			s.download.run(s.now, s.forward)
+		}
 		if elapsed%(250*ms) == 0 {
 			s.allocate()
 		}
@@ -169,7 +175,7 @@ func (s *simulation) run() {
 			s.send(awake)
 		}
 		m := s.moment()
-		m.used, m.full, m.next = s.demand.Used, s.demand.Full, s.demand.Next
+		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
 		m.paced = m.paced || s.estimator.PacingRate() < units.Unlimited
 	}
 }
@@ -228,7 +234,9 @@ func (s *simulation) send(leaves mono.Time) {
 				continue
 			}
 			overflowed := s.transmit(leaves, packet.bytes)
-			m.media += packet.bytes
+			if m.media += packet.bytes; overflowed {
+				m.overflowed++
+			}
 			m.held = max(m.held, s.now.Sub(packet.at))
 			if packet.layer != protocol.Low {
 				m.higher = true

@@ -14,6 +14,8 @@ const (
 	// that is short of CPU and wakes late would leave the link mostly idle.
 	leastCatchUp = 2 * pacerBurst
 	mostCatchUp  = 40 * time.Millisecond
+	// maxDebt bounds what is owed for packets that did not wait. A link that has no room for a long train drops it.
+	maxDebt = checkTime
 )
 
 // Pacer is a token bucket that may go into debt by one send, so that a packet is never too large
@@ -55,10 +57,11 @@ func (p *Pacer) Next() mono.Time { return p.paidUntil }
 // Spend records bytes that left, whether or not the Pacer was ready.
 func (p *Pacer) Spend(now mono.Time, bytes int) {
 	if p.nanosPerByte != 0 {
-		saved := pacerBurst
+		saved, cost := pacerBurst, mono.Time(float64(bytes)*p.nanosPerByte)
 		if p.spentAt = now; p.backlog {
 			saved = max(leastCatchUp, p.catchUp)
 		}
-		p.paidUntil = max(p.paidUntil, now.Add(-saved)) + mono.Time(float64(bytes)*p.nanosPerByte)
+		p.paidUntil = max(p.paidUntil, now.Add(-saved)) + cost
+		p.paidUntil = min(p.paidUntil, now.Add(maxDebt)+cost)
 	}
 }

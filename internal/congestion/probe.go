@@ -28,7 +28,6 @@ const (
 	idleProbeShare = 0.01
 	// The time between trains stays within these, whatever it costs.
 	maxProbeGap     = 1500 * time.Millisecond
-	maxSpreadGap    = 2 * time.Second
 	maxIdleProbeGap = 10 * time.Second
 	// firstProbeGap lets the queue empty after the estimate has fallen.
 	firstProbeGap = 500 * time.Millisecond
@@ -40,10 +39,6 @@ const (
 	// A queue that cuts a train off within shallowQueue holds too little of it to measure. Trains are
 	// then twice as long, and spread out at spreadFactor times the estimate, until one passes freely.
 	shallowQueue = 15 * millisecond
-	spreadFactor = 2
-	passedFreely = 1.4
-	// A full queue leaves at least overflowHoles in such a train. A burst of random loss leaves one.
-	overflowHoles = 3
 
 	// A link is unconstrained again when it has proved releaseFactor times all that is wanted of it,
 	// and at least releaseRate.
@@ -59,15 +54,18 @@ type prober struct {
 	waited      bool          // the next one has been put off
 	spoilt      bool          // the latest one showed nothing
 	outdated    bool          // the link has since seemed much faster than the estimate
-	spreadNext  bool          // the next one is spread out
 	gap         time.Duration // between the latest one's packets
 	bytes       int           // in each of them
 	packets     int
+	room        int   // that the bucket was thought to have
+	head        int   // of them, those that leave at once to fill a bucket
 	handed      int   // of them, given to the caller
 	unsent      int   // bytes of those, not yet seen by Sent
 	first, last int64 // their numbers; last is zero when no result is awaited
 	handedAt    micros
 }
+
+func (p *prober) size() int { return p.packets * p.bytes }
 
 func (p *prober) restart(now mono.Time) { *p = prober{soonAt: now.Add(firstProbeGap)} }
 
@@ -91,12 +89,14 @@ func (e *Estimator) nextTrain() mono.Time {
 	switch {
 	case e.surveyDue():
 		return e.updated
-	case e.capacity == 0 || e.demand.Full == 0 && !e.survey.inUse:
+	case !e.check.overflow && (e.capacity == 0 || e.demand.Full == 0 && !e.survey.inUse):
 		return mono.Never
 	case p.handed < p.packets:
-		return p.startAt.Add(time.Duration(p.handed) * p.gap)
+		return p.startAt.Add(time.Duration(p.handed-p.head+1) * p.gap)
 	case p.soonAt != 0:
 		return p.soonAt
+	case e.check.overflow:
+		return e.check.at.Add(checkLimit + 1)
 	case p.spoilt: // not at once: where many are lost, that would cost too much
 		return p.startAt.Add(e.trainGap() / 2)
 	default:
@@ -107,13 +107,15 @@ func (e *Estimator) nextTrain() mono.Time {
 // trainGap is the usual time from one train to the next.
 func (e *Estimator) trainGap() time.Duration {
 	p := &e.prober
-	switch cost := p.packets * p.bytes; {
+	switch cost := p.size(); {
+	case e.bucket.known() && e.demand.Next != 0:
+		return min(e.capacity.Times(probeShare).Time(cost), bucketGap+e.capacity.Times(headShare).Time(p.head*p.bytes), maxBucketGap)
+	case e.bucket.known():
+		return maxBucketGap
 	case e.demand.Next == 0 && !p.outdated:
 		return min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap)
 	case e.demand.Used == 0: // nothing else is sent, so nothing else would show that a train was lost
 		return maxProbeGap / 2
-	case p.gap > 0:
-		return min(e.capacity.Times(probeShare).Time(cost), maxSpreadGap)
 	default:
 		return min(max(e.capacity.Times(probeShare).Time(cost), firstProbeGap), maxProbeGap)
 	}
@@ -132,17 +134,19 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	p := &e.prober
 	if e.surveyDue() {
 		e.startSurveyTrain(now)
+	} else if p.handed == p.packets && e.bucket.known() {
+		*p = e.bucket.plan(now)
 	} else if p.handed == p.packets {
 		// A train that starts behind other packets overflows sooner, so it waits once for them.
 		if wait := min(e.queueAhead(now).duration(), trainTime); wait > time.Millisecond && !p.waited {
 			p.soonAt, p.waited = now.Add(wait), true
 			return 0, 0
 		}
-		p.start(now, e.capacity, e.baseline.sample)
+		p.start(now, max(e.capacity, e.crowdedRate()), e.baseline.sample)
 	}
 	due := p.packets
 	if p.gap > 0 {
-		due = min(due, int(now.Sub(p.startAt)/p.gap)+1)
+		due = min(due, p.head+int(now.Sub(p.startAt)/p.gap))
 	}
 	packets, p.handed, p.handedAt = due-p.handed, due, microsOf(time.Duration(now))
 	p.unsent = packets*p.bytes - sizeSlack
@@ -150,10 +154,7 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 }
 
 func (p *prober) start(now mono.Time, capacity units.Rate, empty sample) {
-	total, spread := capacity.Bytes(trainTime)+int(empty.bytes), p.spreadNext
+	total := capacity.Bytes(trainTime) + int(empty.bytes)
 	*p = prober{startAt: now, bytes: min(max(total/trainPackets, minProbeBytes), maxProbeBytes)}
-	if spread {
-		total, p.gap = total+capacity.Bytes(trainTime), max(1, capacity.Times(spreadFactor).Time(p.bytes))
-	}
 	p.packets = min(max(total/p.bytes, minTrainPackets), maxTrainPackets)
 }

@@ -11,8 +11,15 @@ func (e *Estimator) readProbe(now mono.Time) {
 	if p.last == 0 || p.handed < p.packets || p.unsent > 0 || e.history.newest < p.last {
 		return
 	}
-	train := e.history.train(p.first, p.last, e.baseline.sample, p.gap == 0, e.settledRate())
-	p.last = 0
+	last := p.last
+	if p.last = 0; p.head > 0 {
+		if p.first >= e.history.oldest {
+			e.readBucketTrain(now, p.first, last)
+		}
+		return
+	}
+	train := e.history.train(p.first, last, e.baseline.sample, e.settledRate())
+	e.crowd.observeTrain(now, &train)
 	e.noteQueue(train)
 	if p.surveys {
 		e.readSurveyTrain(now, train)
@@ -26,15 +33,13 @@ func (e *Estimator) readProbe(now mono.Time) {
 		return
 	}
 	e.readBadNews(now, &train)
-	if p.gap > 0 {
-		p.spreadNext = train.waited < shallowQueue && train.holes >= overflowHoles && train.proved < e.capacity.Times(passedFreely)
-	} else if train.cutOff && train.waited < shallowQueue && train.proved < spreadFactor*e.capacity {
-		p.spreadNext = true
+	if train.dropped && train.length > 0 && train.waited < shallowQueue && train.proved < 2*e.capacity {
+		e.takeForBucket(e.history.newest)
 		return
 	}
 	if train.proved > e.capacity.Times(goodNews) {
 		p.soonAt, e.raisedAt = now, p.first
-	} else if train.holes > 0 && train.waited < shallowQueue && !p.spreadNext { // random loss
+	} else if train.holes > 0 && train.waited < shallowQueue { // random loss
 		p.spoilt = true
 	}
 	e.capacity = max(e.capacity, train.proved)
@@ -50,16 +55,9 @@ func (e *Estimator) readBadNews(now mono.Time, train *trainResult) {
 		rate = (rate + train.proved) / 2
 	}
 	// A few packets give a rough rate, which counts only if it is far off.
-	overflowed := e.prober.gap == 0 && train.dropped && train.waited >= shallowQueue && (train.length >= fewSteps || rate < e.capacity/2)
-	flooded := e.prober.gap > 0 && train.holes >= overflowHoles
-	if (train.spaced || overflowed || flooded) && rate < e.capacity.Times(badNews) {
+	overflowed := train.dropped && train.waited >= shallowQueue && (train.length >= fewSteps || rate < e.capacity/2)
+	if (train.spaced || overflowed) && rate < e.capacity.Times(badNews) {
 		e.doubt(now, rate, 0)
-	}
-	if train.overflowed != 0 {
-		// The link was busy all through it, so this is its capacity and not only a bound.
-		rate := train.overflowed.Times(1 / (1 - min(e.calmLoss, heavyLoss)))
-		train.proved = min(train.proved, rate)
-		e.capacity = min(e.capacity, max(rate, e.capacity.Times(badNews)))
 	}
 }
 
@@ -74,7 +72,7 @@ func (e *Estimator) trainWindow() window {
 
 // noteQueue learns from a train how long a wait the link allows.
 func (e *Estimator) noteQueue(train trainResult) {
-	if train.dropped || e.prober.gap > 0 && train.holes >= overflowHoles && train.waited < shallowQueue {
+	if train.dropped {
 		e.holds, e.bursts.longest = 0, 0
 	}
 	e.holds = max(e.holds, train.waited)

@@ -1,7 +1,5 @@
 package congestion
 
-import "trunkline/internal/base/units"
-
 const (
 	// A surge lasts at least surgeSpan and surgePackets, and adds surgeRise or more to the delay.
 	surgeSpan    = 60 * millisecond
@@ -48,34 +46,4 @@ func (h *history) surgeStart(from int64) (start int64, ok bool) {
 		}
 	}
 	return start, true
-}
-
-// flood finds the newest run of cutLosses that follows a steady rise in delay, as when keyframes
-// come together on a link that has little to spare. Its rate is that of the arrivals during the rise.
-func (h *history) flood(from int64) (rate units.Rate, ok bool) {
-	end, run := h.newest, 0
-	for ; end > from; end-- {
-		packet := h.at(end)
-		if packet.fate == arrived && run >= cutLosses {
-			break
-		}
-		if run++; packet.fate != lost || packet.probe {
-			run = 0
-		}
-	}
-	last, start := h.at(end), end
-	for i := end; i > from && (h.at(i).fate != arrived || last.arrival-h.at(i).arrival < surgeSpan); i-- {
-		if h.at(i).fate == arrived && h.at(i).delay()-h.at(start).delay() < 0 {
-			start = i
-		}
-	}
-	var arrivals steps
-	bytes := -int(h.at(start).bytes)
-	for i := start; i <= end; i++ {
-		if packet := h.at(i); packet.fate == arrived {
-			arrivals.add(packet.arrival)
-			bytes += int(packet.bytes)
-		}
-	}
-	return rateOf(bytes, int64(arrivals.spread)), arrivals.spaced() && last.delay()-h.at(start).delay() >= standingQueue
 }

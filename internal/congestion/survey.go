@@ -22,13 +22,14 @@ const (
 )
 
 type survey struct {
-	wary    bool
-	inUse   bool       // since Survey it has been given a demand, so no longer stands by for another link
-	holding bool       // it is not over yet
-	next    int        // packets in the next train; zero when none is due
-	first   units.Rate // that the short train proved
-	retries int
-	swamped bool // a whole train was reported lost
+	wary        bool
+	inUse       bool       // since Survey it has been given a demand, so no longer stands by for another link
+	holding     bool       // it is not over yet
+	next        int        // packets in the next train; zero when none is due
+	first       units.Rate // that the short train proved
+	retries     int
+	inheritedAt mono.Time
+	swamped     bool // a whole train was reported lost
 }
 
 // Survey makes e look for a thin link before traffic overflows it: now with two trains of padding, and from
@@ -37,7 +38,7 @@ func (e *Estimator) Survey() {
 	if !e.survey.wary {
 		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
 		e.survey, e.capacity, e.drain = survey{wary: true, holding: true, next: surveyPackets}, 0, 0
-		e.check = check{}
+		e.check, e.bucket = check{}, bucket{}
 		e.sounding.restart(microsOf(time.Duration(e.updated)))
 	}
 }
@@ -80,7 +81,9 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	case proved >= releaseRate:
 	case train.dropped && proved > 0 && (train.waited >= shallowQueue || steady || e.survey.retries > 0): // or it may be a run of random loss
 		e.lower(now, proved)
-		e.prober.spreadNext, e.prober.soonAt = train.waited < shallowQueue, now
+		if e.prober.soonAt = now; train.waited < shallowQueue {
+			e.takeForBucket(e.history.newest)
+		}
 	case train.length == 0 && !train.unheard && e.survey.swamped: // twice: another link keeps the queue full
 		e.lower(now, holdRate)
 		e.prober.soonAt = now
@@ -95,4 +98,7 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 		e.lower(now, max(first, proved))
 	}
 	e.survey.holding = e.survey.next > 0
+	if e.demand.Full == 0 && e.capacity == 0 && !e.survey.holding { // a load would lose packets to the search
+		e.searchBucket(now, wideRate, units.Unlimited)
+	}
 }

@@ -25,23 +25,24 @@ type trainResult struct {
 	cutOff  bool       // its tail was lost, or the report of it
 	dropped bool       // its tail was reported lost
 	unheard bool       // the report of a quarter of it or more was lost
-	holes   int        // runs of packets reported lost
-	// overflowed is the rate at which a spread-out train arrived, if it kept a queue full and was
-	// long enough for a random loss not to matter; or else zero.
-	overflowed units.Rate
-	spaced     bool       // a bottleneck spread it out
-	even       bool       // its packets came at one interval
-	slope      units.Rate // from its first arrival to its last
+	refused bool       // most of its last quarter was reported lost
+	bytes   int        // that arrived
+	steps   int        // in which they arrived
+	spread  micros     // from the first arrival to the last
+	holes   int
+	spaced  bool       // a bottleneck spread it out
+	even    bool       // its packets came at one interval
+	slope   units.Rate // from its first arrival to its last
 }
 
 // train measures one. Its time counts from when a packet would have arrived over an empty link, not
 // from when its first one did. So jitter, pauses and queues, which can squeeze a train together,
 // only ever lower the result.
-func (h *history) train(first, last int64, empty sample, burst bool, known units.Rate) trainResult {
+func (h *history) train(first, last int64, empty sample, known units.Rate) trainResult {
 	if first < h.oldest {
 		return trainResult{}
 	}
-	result := h.timeTrain(first, last, empty, burst)
+	result := h.timeTrain(first, last, empty)
 	var arrivals steps
 	unknown, bytes, missed := int64(0), 0, 0
 	for i := first; i <= last; i++ {
@@ -50,9 +51,10 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 			unknown++
 		case arrived:
 			arrivals.add(packet.arrival)
+			result.bytes += int(packet.bytes)
 			bytes, missed = bytes+missed+int(packet.bytes), 0
 		case lost:
-			if burst && bytes > 0 { // a full queue drops only a burst's tail, so this one used the link
+			if bytes > 0 { // a full queue drops only a burst's tail, so this one used the link
 				missed += int(packet.bytes)
 			}
 			if i == first || h.at(i-1).fate != lost {
@@ -61,14 +63,10 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 		default:
 		}
 	}
-	result.unheard, result.spaced = 4*unknown > last-first, burst && arrivals.spaced()
+	result.unheard, result.spaced = 4*unknown > last-first, arrivals.spaced()
+	result.steps, result.spread = arrivals.count, arrivals.spread
 	result.slope = rateOf(max(0, bytes-int(h.at(first).bytes)), int64(arrivals.spread))
-	if !burst {
-		if !result.unheard && result.holes >= overflowHoles && arrivals.arrivals >= manyPairs && 4*arrivals.arrivals <= 3*result.length {
-			result.overflowed = result.slope
-		}
-		return result
-	}
+	result.refused = h.refused(last-(last-first)/4, last)
 	if rate, ok := h.beat(first, last); ok {
 		result.even = true
 		result.spaced = result.spaced || arrivals.count >= fewSteps && arrivals.spread >= 2*shallowQueue
@@ -76,7 +74,7 @@ func (h *history) train(first, last int64, empty sample, burst bool, known units
 		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))
 	} else if arrivals.arrivals == result.length && (result.dropped || result.proved > known.Times(goodNews)) {
 		// Timed from a large packet, fewer bytes are left to share the train's own jitter. So both count.
-		result.proved = (result.proved + h.timeTrain(first, last, h.emptiest(empty, result.proved), burst).proved) / 2
+		result.proved = (result.proved + h.timeTrain(first, last, h.emptiest(empty, result.proved)).proved) / 2
 	}
 	return result
 }
@@ -107,7 +105,7 @@ func (h *history) emptiest(least sample, rate units.Rate) sample {
 	return least
 }
 
-func (h *history) timeTrain(first, last int64, empty sample, burst bool) trainResult {
+func (h *history) timeTrain(first, last int64, empty sample) trainResult {
 	end := last
 	for end >= first && h.at(end).fate != arrived {
 		end--
@@ -126,7 +124,7 @@ func (h *history) timeTrain(first, last int64, empty sample, burst bool) trainRe
 			hole.add(packet.bytes, 0)
 			continue
 		}
-		if burst && end == last && packet.sent == h.at(end).sent && hole.count <= shortHole {
+		if end == last && packet.sent == h.at(end).sent && hole.count <= shortHole {
 			bytes += hole.bytes
 		}
 		bytes, hole = bytes+int(packet.bytes), tally{}
@@ -135,4 +133,17 @@ func (h *history) timeTrain(first, last int64, empty sample, burst bool) trainRe
 		}
 	}
 	return result
+}
+
+// refused reports whether at least three quarters of a range of packets were reported lost.
+func (h *history) refused(first, last int64) bool {
+	var missing, came int
+	for i := first; i <= last; i++ {
+		if fate := h.at(i).fate; fate == lost {
+			missing++
+		} else if fate != unreported {
+			came++
+		}
+	}
+	return missing > 0 && missing >= 3*came
 }

@@ -14,17 +14,11 @@ const (
 	shortestPause = 8 * millisecond
 	// longestPacket is how long a link of 100 kbps takes over a large packet.
 	longestPacket = 100 * millisecond
-	// heavyLoss is well above any random loss that a usable link has.
-	heavyLoss = 0.22
-	// nearlyAll is a loss that leaves too few arrivals to part it into many runs.
-	nearlyAll = 0.7
 	// someLoss is the share, and fewLosses the count, from which a window is worth measuring.
 	someLoss  = 0.02
 	fewLosses = 4
 	// shallowMargin covers the error of a train rate, which a shallow queue would not absorb.
 	shallowMargin = 0.96
-	// Even two pairs of packets rule a bottleneck out if they pass farFaster times the offered rate.
-	farFaster = 20
 	// A link is checked if it seems slower than thinRate. Keyframes seldom overflow a faster one.
 	thinRate = 20 * units.Mbps
 	// fewPairs is how many pairs of packets give a rough train rate, and manyPairs a sure one.
@@ -77,7 +71,7 @@ func (w *window) saturated() bool {
 // idle reports whether packets arrived spaced as they were sent, and not by their sizes. Heartbeats alone are
 // spaced both ways at once, and are too few to fill any link.
 func (w *window) idle() bool {
-	return w.offered.rate() < minCapacity && w.delivered.rate() < minCapacity ||
+	return w.delivered.rate() < minCapacity && (w.offered.rate() < minCapacity || w.lossShare() < heavyLoss) ||
 		w.adjacent.count >= fewPairs && 3*w.offIdle < w.offBusy && 4*w.offBusy > w.adjacent.time
 }
 
@@ -101,43 +95,18 @@ func (w *window) trainRate() units.Rate {
 	return rateOf(w.train.bytes-w.train.bytes/w.train.count, w.train.time-int64(w.longest))
 }
 
-// pacedTooFast reports whether a steady stream lost packets that left no gaps behind them, as
-// packets lost at random do.
-func (w *window) pacedTooFast() bool {
-	const steadyGap = 3 * millisecond // with more jitter than this, the gaps say nothing
-	return w.paced() && w.train.count >= 5*manyPairs && w.longest <= steadyGap && w.lossShare() >= 2*someLoss &&
-		w.train.rate() < w.delivered.rate().Times(1+w.lossShare()/3)
-}
-
-// overflowed gives the capacity of a link whose queue is too shallow to stand, or too shallow for
-// bursts. Loss alone is never enough: the timing of what arrived must show a bottleneck.
-func (w *window) overflowed(tailDrop bool) (capacity units.Rate, ok bool) {
-	loss, rate := w.lossShare(), w.trainRate()
+// spacedOut gives the capacity of a link that has spread bursts out, if that is well below the pace.
+// So a thin link, or an estimate that is far too high, is found before a keyframe overflows it.
+func (w *window) spacedOut() (capacity units.Rate, ok bool) {
+	rate := w.trainRate()
 	capacity = max(rate.Times(shallowMargin), w.delivered.rate())
-	if w.lost < fewLosses || loss < someLoss {
-		// A thin link, or an estimate that is far too high, is found before a keyframe overflows it.
-		if w.wary && rate < min(releaseRate, w.pacing/2) {
-			return capacity, w.evenlySpaced(waryPairs)
-		}
-		return capacity, w.paced() && w.evenlySpaced(2*manyPairs) && rate < w.pacing.Times(0.88)
+	if w.wary && rate < min(releaseRate, w.pacing/2) {
+		return capacity, w.evenlySpaced(waryPairs)
 	}
-	heavy := loss >= heavyLoss && w.lossRuns >= 4
-	switch {
-	case tailDrop && w.train.count >= fewPairs, w.pacedTooFast(), heavy && w.evenlySpaced(fewPairs):
-		return capacity, true
-	case w.evenlySpaced(manyPairs), w.cheapToPace():
-		return capacity, rate < w.pacing.Times(shallowMargin)
-	default:
-		return w.delivered.rate(), loss >= heavyLoss+w.usualLoss && (w.lossRuns >= 8 || loss >= nearlyAll && w.lossRuns >= 4) &&
-			(w.train.count < manyPairs/2 || rate < w.offered.rate()) && (w.train.count < 2 || rate < farFaster*w.offered.rate())
+	if w.lost >= fewLosses && w.lossShare() >= someLoss {
+		return capacity, w.evenlySpaced(manyPairs) && rate < w.pacing.Times(shallowMargin)
 	}
-}
-
-// cheapToPace reports whether bursts show a likely bottleneck that all of the traffic fits.
-// Pacing to it lowers nobody, so less evidence will do.
-func (w *window) cheapToPace() bool {
-	return w.train.count >= manyPairs && 10*w.bunched <= 3*w.train.count && w.stretched() &&
-		w.trainRate().Times(shallowMargin*raiseShare) > w.used
+	return capacity, w.paced() && w.evenlySpaced(2*manyPairs) && rate < w.pacing.Times(0.88)
 }
 
 // seemsThin gives the rate of a link that may be thinner than is known, from packets that left back to back.

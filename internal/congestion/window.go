@@ -40,7 +40,6 @@ func rateOf(bytes int, microseconds int64) units.Rate {
 type situation struct {
 	emptyDelay micros
 	pacing     units.Rate
-	used       units.Rate
 	usualLoss  float64 // the share that is lost at random
 	wary       bool
 }
@@ -54,6 +53,7 @@ type window struct {
 	delivered  tally  // those that arrived, over the time of arriving
 	adjacent   tally  // those that arrived right after the packet before, over the gaps to it
 	train      tally  // those sent with no idle time since the arrival before, over the gaps to it
+	together   tally  // of train, those sent at the same instant
 	trainSent  tally  // the same, over the gaps in sending
 	deep       tally  // of train, those with deepPlace or more before them, whose gaps jitter hardly widens
 	deepSteps  int    // of them, those whose gap is leastStep or more
@@ -62,7 +62,6 @@ type window struct {
 	bunched    int    // of train, those that came in under half of the time that its rate gives them
 	lost       int    // probes apart
 	unreported int
-	lossRuns   int    // stretches of lost packets
 	queue      micros // the least that any packet waited
 	// By how much adjacent's gaps differ in all from those of an idle link, which are the gaps in
 	// sending, and from those of a busy one, which are each packet's own time.
@@ -123,9 +122,6 @@ func (h *history) measure(start int64, known situation) window {
 		case lost:
 			if !packet.probe {
 				w.lost++
-				if previous.fate != lost {
-					w.lossRuns++
-				}
 			}
 		case arrived:
 			gap := packet.arrival - h.at(before).arrival
@@ -148,6 +144,9 @@ func (h *history) measure(start int64, known situation) window {
 			}
 			if before == i-1 && place > 0 {
 				w.train.add(packet.bytes, gap)
+				if packet.sent-previous.sent <= togetherSlack {
+					w.together.add(packet.bytes, gap)
+				}
 				w.trainSent.add(packet.bytes, packet.sent-previous.sent)
 				w.longest = max(w.longest, gap)
 			}

@@ -55,6 +55,7 @@ type lastMile struct {
 	budget  congestion.Budget
 	used    units.Rate
 	shedAt  mono.Time // when a base layer last had no room
+	trial   trial
 	pace    units.Rate
 	repairs allowance // of bytes resent
 	lookups allowance // of packets asked for
@@ -74,6 +75,7 @@ func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	if m.used = demand.Used; demand.ShedBase {
 		m.shedAt = now
 	}
+	m.trial.observe(m.used)
 	m.setPace()
 }
 

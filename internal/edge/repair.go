@@ -71,14 +71,22 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 		return
 	}
 	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
-	if m := &c.mile; m.thin() && (len(m.owed) > 0 || !m.clear(now)) || r.packet.Layer != protocol.Low && (c.overdue(now) || c.neglected(now)) {
-		if asked := (owedResend{s, seq}); len(m.owed) < mostOwed && !slices.Contains(m.owed, asked) {
-			m.owed = append(m.owed, asked)
-		}
-		c.wake(now)
-		return
+	switch m, higher := &c.mile, r.packet.Layer != protocol.Low; {
+	case m.thin() && (len(m.owed) > 0 || !m.clear(now)) || higher && (c.overdue(now) || c.neglected(now)):
+		c.oweResend(s, seq, now)
+	case higher && c.onTrial(): // it would take a policer's tokens from the next base frames
+		c.oweResend(s, seq, max(now, c.tilesAt.Add(c.shard.cadence.hold)))
+	default:
+		c.resendRecord(now, s, r, number)
 	}
-	c.resendRecord(now, s, r, number)
+}
+
+// oweResend leaves a resend to the next visit, which is due by an instant.
+func (c *Client) oweResend(s *slot, seq uint16, due mono.Time) {
+	if asked := (owedResend{s, seq}); len(c.mile.owed) < mostOwed && !slices.Contains(c.mile.owed, asked) {
+		c.mile.owed = append(c.mile.owed, asked)
+	}
+	c.wake(due)
 }
 
 // giveUp replaces a packet that cannot be resent with a keyframe, unless one has been sent since.

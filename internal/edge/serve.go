@@ -40,9 +40,13 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	}
 	c.mile.resting = c.mayRest(now)
 	top := c.sendOverdue(now)
-	c.resendOwed(now, top)
 	due := c.dueSlots(now)
-	cutShort := c.sendFrames(now, due, top)
+	rest, held := due, false
+	if c.onTrial() {
+		rest, held = c.sendOnTrial(now, due)
+	}
+	c.resendOwed(now, top)
+	cutShort := c.sendFrames(now, rest, top)
 	c.mile.pacer.SetBacklog(cutShort && c.mile.thin())
 	if now >= c.reviewAt {
 		c.review(now)
@@ -56,6 +60,9 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	left := len(due) < len(c.showing)
 	if !left && !cutShort {
 		c.tilesAt = now
+	}
+	if held {
+		next = min(next, now.Add(c.shard.cadence.hold))
 	}
 	// A pressed shard's tiles keep their step while the stage pauses, to have time in hand if a visit is late.
 	if left || !cutShort && c.shard.cadence.pressed && len(due) > 1 {
@@ -135,7 +142,7 @@ func (c *Client) gatherPacket(now mono.Time, s *slot, b *batch) {
 	size := c.wire.size(&r)
 	b.add(s, &r, size)
 	c.mile.pacer.Spend(now, size+networkHeaders)
-	s.tail, s.sentAt = packet, now
+	s.tail, s.sentAt, c.mile.trial.left = packet, now, c.mile.trial.left-size
 	if s.sent++; s.sent == len(s.frame.Packets) {
 		s.octets += uint32(s.frame.Bytes)
 		s.frame, s.finishedAt = nil, now

@@ -73,6 +73,7 @@ type Shard struct {
 	sound   []byte
 	batch   batch
 	wants   []congestion.Want
+	others  []*slot
 	picks   []pick
 }
 

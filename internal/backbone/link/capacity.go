@@ -35,7 +35,8 @@ const (
 type arrivals struct {
 	times    window.Window[mono.Time]
 	reported int64
-	repeats  int // reports still to begin where the last one did
+	policed  bool // the peer has a policer on its way, and this way has been checked since
+	repeats  int  // reports still to begin where the last one did
 }
 
 func (a *arrivals) record(counter int64, at mono.Time) {
@@ -108,6 +109,18 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 		}
 		at += step / 2
 		l.estimator.Arrived(counter, time.Duration(at)*arrivalUnit)
+	}
+}
+
+// receivePoliced takes the rate of a policer on the other way, or zero. The two ways of a trunk are mostly sold alike.
+func (l *Link) receivePoliced(now mono.Time, rate units.Rate) {
+	if rate == 0 {
+		l.arrivals.policed = false
+	} else if !l.arrivals.policed && !l.estimator.Checking() {
+		l.arrivals.policed = true
+		l.estimator.SuspectBucket(now, rate)
+		l.setPace()
+		l.wakeAt(l.estimator.NextProbe())
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/pack"
 	"trunkline/internal/base/tagged"
+	"trunkline/internal/base/units"
 	"trunkline/internal/base/window"
 	"trunkline/internal/sys/mono"
 )
@@ -21,7 +22,8 @@ const (
 	controlArrivals
 	controlLosses
 	controlChunkOffset
-	controlChunk // of the stream of messages
+	controlChunk   // of the stream of messages
+	controlPoliced // the rate of a policer that the sender has found on its way, in kbps
 )
 
 const (
@@ -99,6 +101,9 @@ func (l *Link) sendControl(now mono.Time) {
 	w := tagged.Writer(l.scratch.body[:0]).Bool(controlPing, l.heard != 0 && now.Sub(l.heard) >= suspectAfter).
 		Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
 		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
+	if l.trunk {
+		w = w.Uint(controlPoliced, uint64(l.estimator.Bucket()/units.Kbps))
+	}
 	section := l.scratch.packet[:0] // free until the packet begins
 	w = w.Bytes(controlArrivals, l.arrivals.report(now, section))
 	w = w.Bytes(controlLosses, l.reportLosses(now, section))
@@ -138,6 +143,9 @@ func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
 	l.expect(now, window.Nearest(l.decoder.End(), uint32(end), 16))
 	if f.Has(controlArrivals) {
 		l.receiveArrivals(now, new(pack.NewReader(f.Bytes(controlArrivals))))
+	}
+	if l.trunk {
+		l.receivePoliced(now, units.Rate(uint32(f.Uint(controlPoliced)))*units.Kbps)
 	}
 	if f.Has(controlLosses) {
 		l.receiveLosses(now, new(pack.NewReader(f.Bytes(controlLosses))))

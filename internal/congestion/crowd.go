@@ -1,0 +1,50 @@
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+)
+
+// Behind a queue that a download fills, the delivered rate is only what was sent, and backing off gains nothing.
+// But packets that leave together still arrive spaced by the rate of the whole line. While a queue stands
+// in front of a line that is much faster than the estimate, the base layers may use lineShare of that line.
+const (
+	lineShare = 0.5
+	lineLead  = 1.5
+	// crowdMemory is longer than a download takes to fill a queue again.
+	crowdMemory = 10 * time.Second
+)
+
+// crowd is what is known of a line that others use too.
+type crowd struct {
+	line  units.Rate
+	until mono.Time
+}
+
+// observeWindow takes the rate of the bursts that have waited in a queue.
+func (c *crowd) observeWindow(now mono.Time, w *window) {
+	if w.queue >= standingQueue && w.together.count >= fewPairs && w.together.time >= int64(w.together.count*togetherSlack) {
+		*c = crowd{w.together.rate(), now.Add(crowdMemory)}
+	}
+}
+
+// observeTrain takes a train's rate. One that shows none lowers the last, since the line may have become thin.
+func (c *crowd) observeTrain(now mono.Time, train *trainResult) {
+	if train.steps < leastProof {
+		c.line = c.line.Times(1 / lineLead)
+		return
+	}
+	if c.line = train.slope; train.waited-train.spread >= standingQueue {
+		c.until = now.Add(crowdMemory)
+	}
+}
+
+// crowdedRate is what base layers may use of a line that others fill, or zero.
+func (e *Estimator) crowdedRate() units.Rate {
+	if e.capacity == 0 || e.updated >= e.crowd.until || e.crowd.line < e.capacity.Times(lineLead) {
+		return 0
+	}
+	return e.crowd.line.Times(lineShare)
+}

@@ -1,0 +1,108 @@
+package congestion
+
+import "trunkline/internal/base/units"
+
+// A full bucket leaves at least tailHoles in a tail, and a run of random loss leaves one.
+const (
+	tailHoles = 3
+	// heavyLoss is well above any random loss that a usable link has.
+	heavyLoss = 0.22
+	// nearlyAll is a loss that leaves too few arrivals to part it into many runs.
+	nearlyAll = 0.7
+)
+
+// tail is what a link dropped of packets that were sent at a steady rate. Its rates rest on the
+// times of sending, so jitter does not touch them.
+type tail struct {
+	holes   int // after the first
+	loss    float64
+	unheard bool  // the report of a quarter of it or more was lost
+	last    int64 // the last packet lost
+	// If the losses were for want of room, the capacity lies between least and most.
+	least, most units.Rate
+	// Of the arrivals after the first loss: their rate, and the least that any waited.
+	slope  units.Rate
+	waited micros
+}
+
+// overflowed reports whether the link had no room for it.
+func (t *tail) overflowed() bool {
+	return t.holes >= tailHoles && t.loss >= heavyLoss || t.holes > 0 && t.loss >= nearlyAll
+}
+
+// passed reports whether the link had room for all of it.
+func (t *tail) passed() bool { return !t.unheard && t.loss < heavyLoss }
+
+// tail measures a range of packets. usualLoss is the share that uses the link and is then lost at random.
+func (h *history) tail(first, last int64, usualLoss float64, emptyDelay micros) (t tail) {
+	var missing, unknown, from int64
+	var arrivals steps
+	bytes := 0
+	for i := first; i <= last; i++ {
+		switch packet := h.at(i); {
+		case packet.fate == unreported:
+			unknown++
+		case packet.fate == lost:
+			if missing, t.last = missing+1, i; missing == 1 {
+				from = i
+			} else if h.at(i-1).fate != lost {
+				t.holes++
+			}
+		case packet.fate == arrived && missing > 0:
+			if arrivals.add(packet.arrival); arrivals.arrivals == 1 {
+				t.waited = packet.delay() - emptyDelay
+			} else {
+				bytes, t.waited = bytes+int(packet.bytes), min(t.waited, packet.delay()-emptyDelay)
+			}
+		}
+	}
+	t.loss, t.unheard = float64(missing)/float64(max(1, last-first+1-unknown)), 4*unknown > last-first
+	if t.holes > 0 {
+		rate, doubt := h.passedRate(from, t.last), rateOf(int(h.at(from).bytes)/2, int64(h.at(t.last).sent-h.at(from).sent))
+		t.least, t.most = (rate - doubt).Times(1/(1-usualLoss)), (rate + doubt).Times(1/(1-usualLoss))
+		t.slope = rateOf(bytes, int64(arrivals.spread))
+	}
+	return t
+}
+
+// passedRate is the rate at which packets got through between the sending of two. If the link had no
+// room for either, that is its capacity. Those whose reports were lost are taken to have fared like the rest.
+func (h *history) passedRate(first, last int64) units.Rate {
+	var sent, reported, passed int
+	for i := first + 1; i < last; i++ {
+		packet := h.at(i)
+		if sent += int(packet.bytes); packet.fate != unreported {
+			reported += int(packet.bytes)
+		}
+		if packet.fate == arrived || packet.fate == overtaken {
+			passed += int(packet.bytes)
+		}
+	}
+	return rateOf(sent, int64(h.at(last).sent-h.at(first).sent)).Times(float64(passed) / float64(max(1, reported)))
+}
+
+// bucketTrain is what came of a train with a head and a tail.
+type bucketTrain struct {
+	head trainResult
+	tail tail
+}
+
+// full reports whether the link had no room for the tail from its start, or for so much of it that chance is ruled out.
+func (t *bucketTrain) full() bool {
+	return t.tail.overflowed() && (t.head.refused || t.tail.holes >= 3*tailHoles && t.tail.loss >= 2*heavyLoss)
+}
+
+// rate is the capacity that an overflowed train has proved.
+func (t *bucketTrain) rate() units.Rate {
+	if t.head.proved < t.tail.most.Times(surveyAgreement) { // tokens would have let the head through much faster
+		return max(t.tail.least, min(max(t.head.proved, t.tail.slope), t.tail.most), minCapacity)
+	}
+	return max(t.tail.least, minCapacity)
+}
+
+// queued reports whether the train waited in a queue that ordinary trains can measure, in front of a link of about a rate.
+func (t *bucketTrain) queued(rate units.Rate) bool {
+	head, most := &t.head, rate.Times(surveyAgreement)
+	return (head.spaced || head.even && head.waited >= shallowQueue) && head.slope < most ||
+		t.tail.overflowed() && t.tail.waited >= standingQueue && t.tail.slope < most
+}

@@ -1,0 +1,87 @@
+package edge
+
+import (
+	"slices"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A policer lets a new load through on the tokens that it has saved, and then drops the end of every burst, a
+// round trip before the relay can know. So while a load is new, each visit sends the tiles' base layers first, and
+// no more of them than a policer with room for them has earned since the last.
+const (
+	// A load of newLoad times the highest so far is on trial for trialBytes, over twice a deep bucket.
+	newLoad    = 1.25
+	trialBytes = 512 << 10
+	// The base layers may leave at trialRoom times their rate, or at leastTrialRate.
+	trialRoom      = 1.8
+	leastTrialRate = 700 * units.Kbps
+)
+
+type trial struct {
+	load  units.Rate
+	left  int // bytes of media
+	bases allowance
+}
+
+func (t *trial) observe(load units.Rate) {
+	if load > t.load.Times(newLoad) {
+		t.load, t.left = load, trialBytes
+	}
+}
+
+// onTrial reports whether a new load has both kinds of layer, on a last mile that has shown no limit.
+func (c *Client) onTrial() bool {
+	return c.mile.trial.left > 0 && !c.mile.limited &&
+		slices.ContainsFunc(c.showing, func(s *slot) bool { return s.target != noLayer && s.target != protocol.Low }) &&
+		slices.ContainsFunc(c.showing, func(s *slot) bool { return s.target == protocol.Low })
+}
+
+// sendOnTrial sends the tiles' base layers. It returns the other slots, and whether it has held packets back.
+func (c *Client) sendOnTrial(now mono.Time, slots []*slot) (others []*slot, held bool) {
+	var rate units.Rate
+	others = c.shard.others[:0]
+	for _, s := range slots {
+		if c.hasFrame(now, s); s.playing == protocol.Low && !s.stage {
+			rate += s.cost(protocol.Low)
+		} else {
+			others = append(others, s)
+		}
+	}
+	c.shard.others, rate = others, max(rate.Times(trialRoom), leastTrialRate)
+	b := &c.shard.batch
+	defer b.send(now, c)
+	for s := c.nextBase(now, slots); s != nil; s = c.nextBase(now, slots) {
+		if b.hasPassed(s) {
+			b.send(now, c)
+		}
+		for s.frame != nil {
+			if !c.mile.clear(now) || !c.affordsBase(now, s, rate) {
+				return others, true
+			}
+			c.gatherPacket(now, s, b)
+		}
+	}
+	return others, false
+}
+
+// nextBase is the tile with a base frame to send that has waited longest, or nil.
+func (c *Client) nextBase(now mono.Time, slots []*slot) (next *slot) {
+	for _, s := range slots {
+		if !s.stage && c.hasFrame(now, s) && s.playing == protocol.Low && (next == nil || s.sentAt < next.sentAt) {
+			next = s
+		}
+	}
+	return next
+}
+
+// affordsBase spends the allowance on a slot's next packet. A connection's first pictures are not held up.
+func (c *Client) affordsBase(now mono.Time, s *slot, rate units.Rate) bool {
+	if s.finishedAt == 0 || now < c.mile.rehearsal.ends {
+		return true
+	}
+	cost := rate.Time(len(s.frame.Packets[s.sent].Payload))
+	return c.mile.trial.bases.take(now, cost, max(cost, c.shard.cadence.hold))
+}
