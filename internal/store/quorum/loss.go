@@ -23,10 +23,11 @@ var partialKey Key
 
 // doubt is what a partial relay knows of a record that it is unsure of.
 type doubt struct {
-	pulled   bool  // another member had it, so it may be older than the loss
-	declared bool  // this member has said that it is unsure
-	sure     uint8 // a bit for each member that has shown a copy of which it is sure
-	unsure   uint8 // and for each that has declared that it is not
+	pulled   bool   // another member had it, so it may be older than the loss
+	declared bool   // this member has said that it is unsure
+	sure     uint8  // a bit for each member that has shown a copy of which it is sure
+	unsure   uint8  // and for each that has declared that it is not
+	recount  ticket // set once all have answered: they are asked again, so that their doubts are known to overlap
 }
 
 // takeCopy merges another member's copy of a record.
@@ -40,7 +41,7 @@ func (n *Node) takeCopy(now mono.Time, from *peer, m *message) *replica {
 		d.pulled = true
 		if !m.unsure {
 			d.sure |= 1 << member
-		} else if m.ticket != 0 {
+		} else if m.ticket > d.recount {
 			d.unsure |= 1 << member
 		}
 	}
@@ -81,10 +82,13 @@ func (n *Node) resolve(now mono.Time, rep *replica) {
 	sure, allMerged := n.vouchersOf(rep)
 	switch {
 	case rep.whole && !d.declared, allMerged && !d.pulled, bits.OnesCount8(sure) >= n.vouchersNeeded(&rep.cell):
-	case bits.OnesCount8(sure|d.unsure) == int(rep.cell.size)-1:
-		rep.entry, rep.keep = voidEntry, n.age(now)+ageOf(Retention)
-	default:
+	case bits.OnesCount8(sure|d.unsure) < int(rep.cell.size)-1:
 		return
+	case d.recount == 0 && d.unsure&^sure != 0:
+		d.recount, d.unsure = n.newTicket(now), 0
+		return
+	default:
+		rep.entry, rep.keep = voidEntry, n.age(now)+ageOf(Retention)
 	}
 	rep.doubt = nil
 	n.disk.mark(rep)
@@ -122,7 +126,7 @@ func (n *Node) onAsk(now mono.Time, p *peer, m *message) {
 	}
 	rep := n.store(now, &record{key: m.key, cell: m.cell, keep: n.age(now) + ageOf(Lease)})
 	if n.resolve(now, rep); rep.doubt != nil && !rep.doubt.declared {
-		rep.doubt = &doubt{pulled: true, declared: true, unsure: rep.doubt.unsure}
+		rep.doubt = &doubt{pulled: true, declared: true}
 	}
 	answer := copyOf(rep)
 	answer.ticket = m.ticket
