@@ -127,6 +127,9 @@ func (s *clientSession) leave(id uint64) {
 	s.leaving = true
 	s.media.Detach(true)
 	s.record.End(later(s.node, func(err error) {
+		for len(s.waiting) > 0 {
+			s.settle(s.waiting[0].Message, err)
+		}
 		s.conn.reply(&protocol.Message{Type: protocol.Ack, ID: id}, err)
 		s.conn.close(nil)
 	}))

@@ -123,8 +123,10 @@ func (s *clientSession) resumed(held session.State, err error) {
 	if err == nil && !s.conn.closed {
 		s.adopt(held)
 		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
-		if !s.leaving && (!sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications)) {
-			s.record.Write(s.state, later(s.node, settle))
+		if !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) {
+			if !s.leaving { // else the leave's outcome is theirs too
+				s.record.Write(s.state, later(s.node, settle))
+			}
 			return
 		}
 	}
