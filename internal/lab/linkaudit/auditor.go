@@ -177,12 +177,18 @@ func (a *Auditor) observeMedia(c *Crossing, w *way) {
 	}
 	a.follow(c, w, p)
 	floor := a.delays[a.relays[f.Relay].Region][a.relays[c.To].Region]
-	if f.Layer == protocol.Low && c.Outcome.reaches() && c.Arrives.Sub(f.At)-floor < audit.PlayAge {
-		over := f.source.chainAt(int(c.To)).add(c.Arrives, f.first+int64(place), f.Key && place == 0 || f.Sound != 0, c.Header.Last)
-		a.endStretch(f.source, int(c.To), over)
-		if f.Key && place == 0 {
-			a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{f.Source, int(c.To), c.Arrives})
-		}
+	if f.Layer != protocol.Low || !c.Outcome.reaches() || c.Arrives.Sub(f.At)-floor >= audit.PlayAge {
+		return
+	}
+	relay, number, starts := int(c.To), f.first+int64(place), f.Key && place == 0 || f.Sound != 0
+	held := f.source.heldAt(relay)
+	held.owed.add(c.Arrives, number, starts, true)
+	if c.Outcome == Lost && w != nil && w.losesMuch() {
+		return
+	}
+	a.endStretch(f.source, relay, held.whole.add(c.Arrives, number, starts, c.Header.Last))
+	if f.Key && place == 0 {
+		a.evidence.Keyframes = append(a.evidence.Keyframes, Keyframe{f.Source, relay, c.Arrives})
 	}
 }
 
@@ -232,7 +238,7 @@ func (a *Auditor) source(key media.SourceKey) *source {
 	s := a.sources[key]
 	if s == nil {
 		s = &source{
-			key: key, asked: map[int]*[protocol.LayerCount]asking{}, chains: map[int]*chain{},
+			key: key, asked: map[int]*[protocol.LayerCount]asking{}, chains: map[int]*holding{},
 			regions: make([]inflow, len(a.scenario.Regions)),
 		}
 		for layer := range s.streams {

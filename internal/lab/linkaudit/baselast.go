@@ -46,22 +46,27 @@ func (s *stretch) covers(from, to mono.Time) bool {
 // chain follows whether a base layer can be decoded from what has reached one relay. Packets are
 // numbered from the start of their stream.
 type chain struct {
-	stretch         // in which the chain kept growing
-	next    int64   // the first packet that it lacks since a keyframe; zero before any
-	newest  int64   // that has arrived
-	arrived uint64  // a bit for each packet, counting back from newest
-	ends    uint64  // likewise, for the last of each frame
-	frames  stretch // in which it kept growing by whole frames
+	stretch        // in which the chain kept growing
+	next    int64  // the first packet that it lacks since a keyframe; zero before any
+	newest  int64  // that has arrived
+	arrived uint64 // a bit for each packet, counting back from newest
+	ends    uint64 // likewise, for the last of each frame
 }
 
-func (s *source) chainAt(relay int) *chain {
+// holding is what one relay has of a base layer.
+type holding struct {
+	owed  chain // to a trunk: it grows with each packet, and all random loss is taken to be repaired
+	whole chain // for attendees: it grows with each frame, and heavy loss breaks it
+}
+
+func (s *source) heldAt(relay int) *holding {
 	if s.chains[relay] == nil {
-		s.chains[relay] = &chain{}
+		s.chains[relay] = &holding{}
 	}
 	return s.chains[relay]
 }
 
-// add returns the stretch of frames that a stall has ended, or an empty one.
+// add returns the stretch that a stall has ended, or an empty one.
 func (c *chain) add(at mono.Time, number int64, startsKeyframe, endsFrame bool) (over stretch) {
 	if number > c.newest {
 		c.arrived, c.ends, c.newest = c.arrived<<(number-c.newest), c.ends<<(number-c.newest), number
@@ -70,18 +75,15 @@ func (c *chain) add(at mono.Time, number int64, startsKeyframe, endsFrame bool) 
 	if endsFrame {
 		c.ends |= 1 << (c.newest - number)
 	}
-	was, whole := c.next, false
+	whole := false
 	if startsKeyframe && number >= c.next {
 		c.next, whole = number+1, endsFrame
 	}
 	for ; c.next > 0 && c.next <= c.newest && c.arrived>>(c.newest-c.next)&1 != 0; c.next++ {
 		whole = whole || c.ends>>(c.newest-c.next)&1 != 0
 	}
-	if c.next > was {
-		c.extend(at)
-	}
 	if whole {
-		return c.frames.extend(at)
+		return c.extend(at)
 	}
 	return stretch{}
 }
@@ -175,7 +177,7 @@ func (a *Auditor) cutSince(x, y int, from mono.Time) bool {
 // decodableAt reports whether a relay has had a source's base layer whole since an instant. One that
 // could have had it from the sender's home in its own region has no excuse for not fetching it.
 func (a *Auditor) decodableAt(s *source, relay int, from mono.Time) bool {
-	if c := s.chains[relay]; c != nil && c.covers(from, a.now) {
+	if c := s.chains[relay]; c != nil && c.owed.covers(from, a.now) {
 		return true
 	}
 	if !s.sending.covers(from, a.now) {

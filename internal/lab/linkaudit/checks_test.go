@@ -149,6 +149,7 @@ func TestEvidenceSaysWhereABaseLayerCouldBeDecoded(t *testing.T) {
 		h := s.send(when, 1, protocol.Low)
 		s.cross(when, h, a1, a2, Delivered)
 		s.cross(when+audit.PlayAge, h, a1, b2, Delivered)
+		s.cross(when, h, a1, c1, [2]Outcome{Delivered, Lost}[when/(2*time.Second)])
 		if when != time.Second {
 			s.cross(when, h, a1, a3, Delivered)
 		}
@@ -158,7 +159,7 @@ func TestEvidenceSaysWhereABaseLayerCouldBeDecoded(t *testing.T) {
 	for _, d := range s.evidence.Decodable {
 		until[d.Relay] = d.To.Sub(launch)
 	}
-	if want := (map[int]time.Duration{a1: 2900 * ms, a2: 2910 * ms, a3: 910 * ms}); !maps.Equal(until, want) {
+	if want := (map[int]time.Duration{a1: 2900 * ms, a2: 2910 * ms, a3: 910 * ms, c1: 1910 * ms}); !maps.Equal(until, want) {
 		t.Errorf("got %v, want %v", until, want)
 	}
 }

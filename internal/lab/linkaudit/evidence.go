@@ -47,7 +47,7 @@ func (a *Auditor) forget(unused func(*source) bool) {
 		}
 		a.endStretch(s, s.home, s.sending)
 		for relay, c := range s.chains {
-			a.endStretch(s, relay, c.frames)
+			a.endStretch(s, relay, c.whole.stretch)
 		}
 		delete(a.sources, s.key)
 		return true

@@ -60,7 +60,7 @@ type source struct {
 
 	home    int     // the relay that its sender sends to
 	sending stretch // of its base layer, to that relay
-	chains  map[int]*chain
+	chains  map[int]*holding
 	regions []inflow
 }
 

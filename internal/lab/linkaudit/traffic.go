@@ -140,6 +140,7 @@ func (w *way) lastSecond() traffic {
 	for _, slice := range w.slices {
 		sum.bytes += slice.bytes
 		sum.controlBytes += slice.controlBytes
+		sum.dropped += slice.dropped
 		sum.base += slice.base
 		sum.baseOverflowed += slice.baseOverflowed
 		sum.higher += slice.higher
@@ -151,6 +152,12 @@ func (w *way) lastSecond() traffic {
 // packet is in the middle of one judged second. At an edge, it may only be that all media has just
 // stopped or started.
 func (w *way) higherMidSecond() bool { return w.slices[slicesPerSecond/2].higher > 0 }
+
+// losesMuch reports whether a tenth of the last second's bytes were dropped, which parity may not make up for in time.
+func (w *way) losesMuch() bool {
+	second := w.lastSecond()
+	return second.dropped > second.bytes/10
+}
 
 // openAllSecond reports whether packets have been getting through all the last second.
 func (w *way) openAllSecond() bool {
