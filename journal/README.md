@@ -46,6 +46,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Leaving a draining relay without a gap](leaving-a-draining-relay.md)
 - [Failover in a browser](failover-in-a-browser.md)
 - [The browser draws on canvases](pictures-on-canvases.md)
+- [Lip sync when voices and cameras change slots](lip-sync.md)
+- [A page that can be trusted: the hosts' list, reloads and the head count](the-meeting-page.md)
 
 ## Operation
 

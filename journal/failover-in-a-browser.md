@@ -26,6 +26,24 @@ send its own ICE checks as the Go client does. Pinging every 200 ms would be 60,
 - **Starved of CPU** (two cores at the lowest priority, under a load of about 100), gaps reached 12 and 25 s, and were not traced. At a load of
   about 60 the still-screen test failed once in Firefox with `source_unreachable`, which fits a false alarm.
 
+## Behind a full queue, and a relay that stutters
+
+Beside a CUBIC download on a 4 Mbps line with a queue of 1 s, the library said `reconnecting` twice in 50 s. One loss there holds up
+both the frames and the WebSocket for seconds, while packets keep coming. So the bytes that `getStats()` counts are now a sign of life too,
+read only while a ping is outstanding. And silence is not shown until it has lasted 1.5 s more, since another relay's handshake crosses the same
+queue several times and the home is heard first. The same run then had no alarm. A paused relay cost a viewer 625 ms, as before.
+
+A relay that is stopped for 370 ms at a time answers just often enough not to be silent. Two cures were built:
+
+| Cure | Left after, in three or four runs |
+|---|---|
+| The browser suspects a relay with late pongs, and pings a rival at the same moments. A shared queue delays both. (`1a67010`) | 1.4 to 1.5 s |
+| The relay notices the gaps between its own turns, and says `move` | 1.2 to 1.3 s |
+| Both | 1.2 to 1.3 s |
+
+The first was removed: 90 lines that added nothing, and a spare handshake for everybody on a slow line. It also did little while frames came in bursts
+(11 s), because the jitter buffer smoothed them and no ping was sent. What remains in the browser is a notice: a camera with no frame for 2.2 s is `not_arriving`.
+
 ## Beside the crowd
 
 `lab run --browsers 3` on smoke.yaml, lengthened to 30 s and with `east-1` crashing. The machine was busy and the run was void,

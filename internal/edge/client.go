@@ -64,6 +64,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	c.mile.budget = congestion.Unconstrained
 	for i := range c.slots {
 		c.slots[i] = newSlot(c, uint8(i), session.Slots[i])
+		c.slots[i].clockOrigin = c.shard.videoClockOrigin()
 	}
 	c.scout = newSlot(c, 0, SlotTrack{})
 	c.handover.held = session.Overlap

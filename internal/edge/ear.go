@@ -88,6 +88,11 @@ func (c *Client) sendSound(now mono.Time, e *ear, src *source, from *media.Packe
 	if id := h.extensions.AudioLevel; id != 0 {
 		packet = append(packet, id<<4, byte(sound.Level))
 	}
+	if id := h.extensions.CaptureTime; id != 0 {
+		if date := c.captureDate(now, src, from.Timestamp); date != 0 {
+			packet = binary.BigEndian.AppendUint64(append(packet, id<<4|7), date)
+		}
+	}
 	if id := h.extensions.Origin; id != 0 {
 		packet = binary.BigEndian.AppendUint32(append(packet, id<<4|3), uint32(originOf(from)))
 	}

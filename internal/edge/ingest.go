@@ -84,6 +84,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 		return
 	}
 	if t, u := s.route(packet, resent); t != nil && t.source.ID != 0 {
+		u.clock.startFrom(packet, s.formats.CaptureTime)
 		c.ingest(now, t, u, packet, format, resent)
 	}
 }

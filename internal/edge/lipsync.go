@@ -4,13 +4,17 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
 // A sender's reports tie its microphone's clock to its camera's. Its home puts that tie in the
-// directory, and each listener's reports restate it for the slots that the two happen to be in.
+// directory, and each listener's reports restate it for the slots that the two happen to be in. So does
+// the capture time in each packet of sound, which a page can read.
 const (
 	// A tie is restated when it has drifted by mostDrift, at most every restateEvery, and every tieLife,
 	// which is far less than the clocks take to wrap.
@@ -24,6 +28,16 @@ const (
 type senderClock struct {
 	ntp       uint64
 	timestamp uint32
+}
+
+// startFrom lets a packet's capture time stand in for the first report, which is seconds away.
+func (c *senderClock) startFrom(packet *rtp.Packet, id uint8) {
+	if c.ntp != 0 {
+		return
+	}
+	if date := extension(packet, id); len(date) >= 8 {
+		*c = senderClock{binary.BigEndian.Uint64(date), packet.Timestamp}
+	}
 }
 
 // at returns the timestamp of a date that is near the report's.
@@ -61,12 +75,40 @@ func (c *Client) tieClocks(now mono.Time, t *track) {
 	}
 }
 
+// ntp is the date that reports give for an instant.
+func (s *Shard) ntp(at mono.Time) uint64 {
+	date := s.epoch.Add(time.Duration(at))
+	return uint64(date.Unix()+ntpEra)<<32 | uint64(date.Nanosecond())<<32/uint64(time.Second)
+}
+
+// videoClockOrigin makes a video slot's timestamps count from 1900, as dates do. A page cannot read reports.
+func (s *Shard) videoClockOrigin() uint32 { return uint32(s.ntp(0) >> 16 * videoClockRate >> 16) }
+
+// cameraSlot is the slot that plays a voice's camera, if one does and their clocks are tied.
+func (c *Client) cameraSlot(voice *feed.Voice) *slot {
+	if s := c.slotOf(voice.Camera); s != nil && s.playing != noLayer && voice.Timed.Has(s.playing) {
+		return s
+	}
+	return nil
+}
+
+// captureDate dates a voice's timestamp as its camera's slot dates the picture that was captured with it, or is zero.
+func (c *Client) captureDate(now mono.Time, src *source, timestamp uint32) uint64 {
+	voice := &src.Voice
+	s := c.cameraSlot(voice)
+	if s == nil {
+		return 0
+	}
+	picture := voice.CameraTimestamps[s.playing] + rescale(timestamp-voice.Timestamp, audioClockRate, videoClockRate) + s.timestampShift
+	return c.shard.ntp(now) + uint64(int64(int32(picture-s.clock(now)))<<32/videoClockRate)
+}
+
 // clockOf is an audio slot's timestamp for now. While the voice's camera plays, that is the timestamp
 // of the sound which was captured with the picture that its video slot's clock names.
 func (c *Client) clockOf(now mono.Time, e *ear) uint32 {
 	own, voice := e.clock(now), &e.source.Voice
-	s := c.slotOf(voice.Camera)
-	if s == nil || s.playing == noLayer || !voice.Timed.Has(s.playing) {
+	s := c.cameraSlot(voice)
+	if s == nil {
 		return own
 	}
 	elapsed := s.clock(now) - s.timestampShift - voice.CameraTimestamps[s.playing]

@@ -87,8 +87,7 @@ func (c *Client) receiveReport(now mono.Time, packet []byte) {
 // sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
 func (c *Client) sendReports(now mono.Time) {
 	c.reportAt = now.Add(senderReportInterval)
-	date := c.shard.epoch.Add(time.Duration(now))
-	ntp := uint64(date.Unix()+ntpEra)<<32 | uint64(date.Nanosecond())<<32/uint64(time.Second)
+	ntp := c.shard.ntp(now)
 	reports := c.link.Buffer()
 	for _, s := range c.showing {
 		if !s.begun {

@@ -24,7 +24,7 @@ const (
 	quietRoom, faint, usual, loud media.Level = 75, 50, 30, 18
 )
 
-var soundFormats = Formats{Codecs: []Format{{Codec: media.Opus, PayloadType: opusPayload}}, Extensions: Extensions{AudioLevel: levelID, Origin: 5}}
+var soundFormats = Formats{Codecs: []Format{{Codec: media.Opus, PayloadType: opusPayload}}, Extensions: Extensions{AudioLevel: levelID, Origin: 5, CaptureTime: 9}}
 
 // person has a camera with source id n, a microphone with 100+n, one video slot and some audio slots.
 type person struct {
@@ -318,6 +318,14 @@ func TestReportsPutSoundAndPictureOnOneClock(t *testing.T) {
 		said := time.Duration((dateOf(sound, audioClockRate) - dateOf(picture, videoClockRate)) * float64(time.Second))
 		if (said - apart).Abs() > 12*time.Millisecond {
 			t.Errorf("at %s, they were captured %v apart, and the reports say %v", layer, apart, said)
+		}
+		var captured rtp.AbsCaptureTimeExtension
+		if err := captured.Unmarshal(sound.GetExtension(soundFormats.CaptureTime)); err != nil {
+			t.Fatal(err)
+		}
+		ticks := int32(uint32(uint64(float64(captured.Timestamp)/(1<<32)*videoClockRate)) - picture.Timestamp)
+		if said := time.Duration(ticks) * time.Second / videoClockRate; (said - apart).Abs() > 12*time.Millisecond {
+			t.Errorf("at %s, they were captured %v apart, and the capture time says %v", layer, apart, said)
 		}
 	}
 }

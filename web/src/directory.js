@@ -68,6 +68,12 @@ export class Directory {
     this.#onchange();
   }
 
+  /** The camera of the person whose microphone this is. @param {number} microphone */
+  cameraOf(microphone) {
+    const { participant } = this.sources.get(microphone) ?? {};
+    return [...this.sources.values()].findLast((source) => source.kind === "camera" && source.participant === participant)?.id;
+  }
+
   /** A status lapses when its source leaves the view. @param {(source: number) => boolean} watched */
   keepStatuses(watched) {
     for (const source of this.statuses.keys()) if (!watched(source)) this.statuses.delete(source);

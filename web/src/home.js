@@ -1,7 +1,6 @@
 import { Deferred } from "./async.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
 import { MeetingError, reasonOf } from "./protocol.js";
-import { Slowness } from "./slowness.js";
 
 /** @import { Message } from "./protocol.js" */
 /** @import { Door } from "./relays.js" */
@@ -27,15 +26,12 @@ export class Home {
   company = { relays: 0, regions: 0 };
   /** It does not answer. That may pass. */
   silent = false;
-  /** It answers late, and is to be compared with another. */
-  slow = false;
   connected = false;
   /** Once it has answered the join, it takes requests. */
   answered = false;
 
   #onchange;
   #liveness;
-  #slowness = new Slowness();
   #arrivals = new Arrivals(() => this.transport.received());
   /** It has been silent for too long to keep that from the person. */
   #lost = false;
@@ -64,7 +60,7 @@ export class Home {
     this.transport = transport;
     this.#onchange = onchange;
     this.#noteStanding(door.hello); // from a last resort the search goes on
-    void this.#ping();
+    void door.line.ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {
       if (message.type === "move" || message.type === "stay") {
@@ -80,16 +76,7 @@ export class Home {
   }
 
   get healthy() {
-    return !this.#mustLeave && !this.silent && !this.slow;
-  }
-
-  /** It is slow, and not to be left unless another relay does better. */
-  get onTrial() {
-    return this.slow && !this.#mustLeave;
-  }
-
-  get #mustLeave() {
-    return Boolean(this.cause || this.leaving || this.moveReason);
+    return !this.cause && !this.leaving && !this.moveReason && !this.silent;
   }
 
   /** Whether the person is in the meeting, as far as they need to know. */
@@ -135,12 +122,6 @@ export class Home {
     this.#frameAt = performance.now();
   }
 
-  /** No other relay has done better, so the delay is on the client's own line. */
-  acquit() {
-    this.slow = false;
-    this.#slowness.clear(performance.now());
-  }
-
   leave() {
     this.leaving = true;
     this.#onchange();
@@ -172,13 +153,6 @@ export class Home {
     this.company = company ?? this.company;
   }
 
-  async #ping() {
-    const roundTrip = await this.door.line.ping();
-    if (!this.#slowness.note(performance.now(), roundTrip) || !this.connected || this.slow) return;
-    this.slow = true;
-    this.#onchange();
-  }
-
   #check() {
     const { line } = this.door;
     if (this.connected && this.transport.broken) return this.close(blocked());
@@ -186,7 +160,7 @@ export class Home {
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
     const [silent, lost] = [verdict === "silent" || verdict === "lost", verdict === "lost"];
-    if (verdict === "ping") void this.#ping();
+    if (verdict === "ping") void line.ping();
     else if (verdict !== "alive" && this.connected) void this.#arrivals.look(performance.now());
     if (silent && !this.connected) return this.close(new MeetingError("unreachable", "the relay has gone silent"));
     if (this.silent !== silent || this.#lost !== lost) {

@@ -67,6 +67,7 @@ export class Meeting extends Emitter {
         this.emit("frame", frame);
       },
       watches: (source) => this.#watched.includes(source),
+      cameraOf: (microphone) => this.#directory.cameraOf(microphone),
       onhome: (home) => this.#voices.play(home.transport.voices),
       onchange: () => this.#changeSoon(),
     });

@@ -4,7 +4,6 @@ import { Handover } from "./handover.js";
 import { Home } from "./home.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Rescue } from "./rescue.js";
-import { outruns } from "./slowness.js";
 import { Transport } from "./transport.js";
 
 /** @import { Kind, Message, View } from "./protocol.js" */
@@ -20,6 +19,7 @@ import { Transport } from "./transport.js";
  * @property {(message: Message) => void} onmessage
  * @property {(frame: Frame) => void} onframe
  * @property {(source: number) => boolean} watches
+ * @property {(microphone: number) => number | undefined} cameraOf
  * @property {(home: Home) => void} onhome Called when a home is to be listened to.
  * @property {() => void} onchange
  */
@@ -139,16 +139,13 @@ export class Session {
 
   /** Joins another relay, unless the present one answers again first. */
   async #move() {
-    const { home } = this;
-    if (home?.healthy) return;
-    if (home?.silent || home?.slow) this.#relays.shun(home.door);
+    if (this.home?.healthy) return;
+    if (this.home?.silent) this.#relays.shun(this.home.door);
     const { signal } = (this.#search = new AbortController());
-    const rescue = home?.stranded ? new Rescue(home) : undefined;
-    const door = await this.#relays.find(signal, rescue).catch((error) => (signal.aborted || home?.onTrial ? undefined : Promise.reject(error)));
-    const better = door && (!home?.onTrial || (await outruns(door.line, home.door.line)));
-    if (better && !signal.aborted) return this.#join(door);
-    door?.line.close();
-    if (home?.slow) home.acquit();
+    const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
+    const door = await this.#relays.find(signal, rescue).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    if (signal.aborted) door?.line.close();
+    else if (door) await this.#join(door);
   }
 
   /** Ends the home's part as a join begins. A draining relay plays on, and the result is its handover. */
@@ -169,6 +166,7 @@ export class Session {
     const handover = this.#stepAside();
     const transport = new Transport(this.#owner.shape(), {
       watches: this.#owner.watches,
+      cameraOf: this.#owner.cameraOf,
       onframe: (frame) => {
         home.noteFrame();
         if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);

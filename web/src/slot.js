@@ -26,6 +26,7 @@ export function sourceOfFrame(entries, rtpTimestamp, stays) {
  * @typedef {object} Watcher
  * @property {(frame: Frame) => void} onframe
  * @property {(source: number) => boolean} watches Whether a source is in the view.
+ * @property {(microphone: number) => number | undefined} cameraOf
  */
 
 /**
@@ -56,8 +57,9 @@ const firstWait = 2;
 export class VideoSlot {
   /** Its last picture. @type {Frame | undefined} */
   frame;
+  /** When that was drawn. */
+  shownAt = 0;
   #video = document.createElement("video");
-  #receiver;
   #watcher;
   #callback = 0;
   #retry = 0;
@@ -68,7 +70,7 @@ export class VideoSlot {
    * @param {Watcher} watcher
    */
   constructor(receiver, watcher) {
-    this.#receiver = receiver;
+    this.receiver = receiver;
     this.#watcher = watcher;
     Object.assign(this.#video, { muted: true, playsInline: true, srcObject: new MediaStream([receiver.track]) });
     this.#video.play().catch(() => {}); // a muted video is refused only by being closed first
@@ -99,7 +101,7 @@ export class VideoSlot {
     clearTimeout(this.#retry);
     // A relay leaves a source in its slot while it is in the view. That is the last resort, as views take time to arrive.
     const stays = (/** @type {number} */ id) => wait > firstWait && this.#watcher.watches(id);
-    const source = sourceOfFrame(this.#receiver.getContributingSources(), rtpTimestamp, stays);
+    const source = sourceOfFrame(this.receiver.getContributingSources(), rtpTimestamp, stays);
     // On a busy machine the first callback can come before the element can be drawn, which would leave a canvas black.
     if (!source || this.#video.readyState < HTMLMediaElement.HAVE_CURRENT_DATA) {
       if (wait < longestLag) this.#retry = setTimeout(() => this.#identify(metadata, 2 * wait), wait);
@@ -109,6 +111,7 @@ export class VideoSlot {
     if (!this.#stamps.agree(picture.timestamp, mediaTime)) return picture.close(); // it has a callback of its own to come
     this.frame?.picture.close();
     this.frame = { source, picture, video: this.#video, rtpTimestamp };
+    this.shownAt = performance.now();
     this.#watcher.onframe(this.frame);
   }
 }

@@ -1,5 +1,6 @@
 import { Deferred } from "./async.js";
-import { encodingsFor, videoFormats } from "./encodings.js";
+import { encodingsFor, videoFormats, withoutSentOrientation } from "./encodings.js";
+import { captureTimeExtension, LipSync } from "./lips.js";
 import { VideoSlot } from "./slot.js";
 
 /** @import { Kind, Publication } from "./protocol.js" */
@@ -35,6 +36,7 @@ export class Transport {
   #changes = Promise.resolve();
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
+  #lips;
 
   /**
    * @param {Shape} shape
@@ -49,6 +51,7 @@ export class Transport {
       this.slots.push(new VideoSlot(transceiver.receiver, watcher));
     }
     for (let i = 0; i < voices; i++) this.voices.push(connection.addTransceiver("audio", { direction: "recvonly" }).receiver);
+    this.#lips = new LipSync(this, watcher.cameraOf);
     for (const kind of sends ? kinds : []) {
       if (kind === "microphone") {
         this.#uplinks.set(kind, connection.addTransceiver("audio", { direction: "sendonly" }));
@@ -58,6 +61,7 @@ export class Transport {
         this.#uplinks.set(kind, transceiver);
       }
     }
+    for (const transceiver of connection.getTransceivers().slice(slots)) askForCaptureTimes(transceiver); // voices and uplinks
     connection.onconnectionstatechange = () => connection.connectionState === "connected" && this.connected.resolve();
   }
 
@@ -79,6 +83,7 @@ export class Transport {
 
   /** @param {string | undefined} sdp */
   accept(sdp) {
+    if (sdp && matchMedia("(pointer: coarse)").matches) sdp = withoutSentOrientation(sdp); // a phone, which is turned
     return this.#connection.setRemoteDescription({ type: "answer", sdp });
   }
 
@@ -111,10 +116,18 @@ export class Transport {
   }
 
   close() {
+    this.#lips.close();
     for (const slot of this.slots) slot.close();
     this.#connection.close();
     this.#closed.resolve(undefined);
   }
+}
+
+/** Only Chromium can. @param {any} transceiver */
+function askForCaptureTimes(transceiver) {
+  /** @type {{uri: string, direction: string}[] | undefined} */
+  const all = transceiver.getHeaderExtensionsToNegotiate?.();
+  if (all) transceiver.setHeaderExtensionsToNegotiate(all.map((one) => (one.uri === captureTimeExtension ? { ...one, direction: "sendrecv" } : one)));
 }
 
 /**

@@ -68,7 +68,7 @@ func TestAFullQueueCausesANoticeAndNoFailover(t *testing.T) {
 	home := viewer.relay()
 	viewer.do("(states.length = 0, window.queued = 1000)")
 	viewer.await("meeting.status(meeting.floor.id)?.reason === 'not_arriving'")
-	time.Sleep(7 * time.Second) // in which the home is compared with another
+	time.Sleep(4 * time.Second) // for several pings, and a search if one has begun
 	viewer.do("window.queued = 0")
 	viewer.plays("stage", "red", 0)
 	viewer.expect([]any{home, []string{"connected"}, nil}, "[meeting.relay.name, states, meeting.status(meeting.floor.id)]")

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"trunkline/internal/signal/token"
@@ -22,13 +21,7 @@ const countDevices = `{
 }`
 
 // watched opens a page whose requests for devices are listed, also after a reload.
-func (open opener) watched(url string) *tab {
-	p := open("about:blank")
-	must(chromedp.Call(p.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: countDevices + helpers}))(p.t)
-	p.act(chromedp.Navigate(url))
-	p.await("button('Join')")
-	return p
-}
+func (open opener) watched(url string) *tab { return open.prepared(url, countDevices) }
 
 func (p *tab) reload() {
 	p.act(chromedp.Reload())

@@ -1,0 +1,50 @@
+package browsertest
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+
+	"trunkline/internal/signal/token"
+)
+
+// prepared opens a page that runs a script before its own, also after a reload.
+func (open opener) prepared(url, script string) *tab {
+	p := open("about:blank")
+	must(chromedp.Call(p.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script + ";" + helpers}))(p.t)
+	p.act(chromedp.Navigate(url))
+	p.await("button('Join')")
+	return p
+}
+
+func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
+	const mostApart, changesPerTurn = 80, 5
+	open, c := startChromium(t), startCluster(t)
+	script := string(must(os.ReadFile("testdata/lips.js"))(t))
+	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), script+"observe()").enter()
+	names := []string{"Prompt", "Late picture", "Late sound", "Fourth"} // one more than there are slots for voices
+	var speakers []*tab
+	for i, act := range []string{"perform()", "perform('video', 200)", "perform('audio', 200)", "perform()"} {
+		speakers = append(speakers, open.prepared(c.invitation(names[i], token.Speaker, "east-1"), script+act).enter())
+	}
+	const afterCrash = 5
+	for turn, who := range []int{1, 0, 2, 3, 1, 0, 2} {
+		name, speaker := names[who], speakers[who]
+		if turn == afterCrash {
+			c.process(eval[string](viewer, "(await import('./page/main.js')).meeting.relay.name")).Kill()
+		}
+		speaker.do("speak(true)")
+		viewer.await("names('#stage')[0] === %s", name)
+		since := eval[float64](viewer, "performance.now()")
+		viewer.await("soundLateBy(%s, %s).length >= %s", name, since, changesPerTurn)
+		speaker.do("speak(false)")
+		late := eval[[]int](viewer, "soundLateBy(%s, %s)", name, since)
+		t.Logf("%s: the sound is late by %v ms", name, late)
+		if middle := slices.Sorted(slices.Values(late))[len(late)/2]; max(middle, -middle) > mostApart {
+			t.Errorf("%s: that is over %d ms apart", name, mostApart)
+		}
+	}
+}

@@ -1,0 +1,47 @@
+# Lip sync when voices and cameras change slots
+
+## Problem
+
+A browser synchronises one audio and one video track that share a stream, fixed when the connection is made. The meeting page has three
+slots for voices and ten for cameras, and any voice may go with any camera. So it played each as soon as it could.
+
+To measure it, a speaker's camera turns white as its microphone's pitch rises, and a viewer notes when each change is played. With prompt
+encoders the sound came 3 to 55 ms after the picture, which hid the problem. With one encoder made 200 ms late, all of that showed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Keep the speaker in one fixed pair of slots | A switch would lose the tile that is already playing. Reasoned, not built. |
+| Make both jitter buffers equally long | It cannot see a gap that arose before the last mile. Not built. |
+| A message with each tie | One more message for each attendee at each switch. Not built. |
+| Read sender reports in the page | The statistics give a report's date and not its timestamp. |
+| Date each packet of sound, and hold the early one with `jitterBufferTarget` | Chosen. |
+
+`getContributingSources()` shows the `abs-capture-time` of the sound that is playing. The relay already knew each sender's tie, and writes
+the date that the camera's slot gives to the same moment. A video slot's clock now counts from 1900, so a frame's timestamp is its date, and
+video packets need no extension. Clients that do not offer the extension cost nothing.
+
+The rule has no integrator. The lead, plus the sound's wait, less the picture's, is a gap that holding does not change. Each buffer is then asked for
+at least the other's natural wait and that gap, and only one of the two requests has any effect.
+
+## Results
+
+The median of each turn, in ms of sound after picture, on a busy 32-core machine:
+
+| Encoders | Before | After, three runs |
+|---|---|---|
+| Prompt | 21 to 25 | 2 to 50 |
+| Picture 200 ms late | -167 to -181 | 5 to 29 |
+| Sound 200 ms late | 238 to 245 | -15 to 23 |
+
+With two prompt speakers taking turns of 3 s, and a viewer 60 ms away, 30 of 30 single changes were within 80 ms, and 27 of 29 with 3% loss.
+
+## What failed
+
+- **A new speaker's first seconds were not corrected** (-94, -158, -148, then 6 ms). Chromium's first audio report comes seconds after it connects.
+  Senders now offer the extension too, and its first value stands in for the report.
+- **With a noisy picture only 17 of 30 changes were within 80 ms**, which looked like a backlog after each switch. A clock drawn into the picture showed that
+  frames were as fresh as ever, but that only about 7 came each second. A change was seen late because its frames were missing.
+- **The first change of a turn can still be off**, by 60 to 160 ms with a gap of 200 ms, and by up to 500 ms in four of 37 turns: three after a crash, and one that
+  was not traced. Chromium lengthens its audio buffer by stretching speech. A delay node would act at once, but might hide the sound from echo cancellers, and was not tried.
