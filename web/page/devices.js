@@ -63,6 +63,7 @@ export class Devices extends Emitter {
       if (!cancelled) this.emit("problem", deviceWords(kind === "screen" ? "screen sharing" : kind, error));
     }
     if (this.#requests.get(kind) !== request) return track?.stop();
+    if (on && !track && kind !== "screen") remember({ [kind]: false }); // it is shown as off
     if (track) {
       track.onended = () => this.set(kind, false);
       this.tracks.set(kind, track);

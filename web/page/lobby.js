@@ -151,6 +151,7 @@ export class Lobby {
     try {
       if (!(await this.#usable)) return;
       this.#keepFields();
+      this.#devices.dropForbidden();
       await join(this.#demo ? await demoEntry(memory.room, memory.name) : invitedEntry(memory.token));
       this.#preview("camera");
       this.#preview("microphone");

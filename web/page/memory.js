@@ -7,6 +7,7 @@
  * @property {string} room In the demo.
  * @property {import("./entry.js").Entry | null} inside How the person came in, until they leave or are put out.
  * @property {string} raisedAs The role in which their hand is up, if it is.
+ * @property {string} stagedWith The token with which they were last on stage.
  * @property {boolean} camera
  * @property {boolean} microphone
  * @property {{camera: string, microphone: string, output: string}} chosen Device ids.
@@ -18,7 +19,7 @@ const storageKey = `trunkline:${location.pathname}`;
 
 /** @type {Readonly<Memory>} */
 export const memory = {
-  token: "", name: "", room: "", inside: null, raisedAs: "", camera: true, microphone: true, shortcuts: true,
+  token: "", name: "", room: "", inside: null, raisedAs: "", stagedWith: "", camera: true, microphone: true, shortcuts: true,
   chosen: { camera: "", microphone: "", output: "" },
   ...recall(),
 };

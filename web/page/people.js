@@ -15,6 +15,12 @@ const ending = {
 /** @param {string} name */
 const removal = (name) => ({ question: `Remove ${name}?`, consequence: "They cannot join again until a host lets them back in.", yes: "Remove" });
 
+/** The host is put out with everybody, so this goes on the last screen. @param {{unreached: string[]}} outcome */
+function tellOfUnreached({ unreached }) {
+  if (unreached.length === 0) return;
+  setText(byId("farewell-problem"), `Some servers are out of reach (${unreached.join(", ")}). Anybody on them stays in the meeting until they are back.`);
+}
+
 /** @param {Person} person */
 const nameOf = ({ name, participant }) => name || participant;
 
@@ -34,7 +40,8 @@ export class People {
   constructor(meeting, tell) {
     this.#meeting = meeting;
     this.#tell = tell;
-    byId("end").onclick = () => confirmThen(ending, () => this.#attempt(meeting.host.endMeeting()));
+    byId("end").onclick = () => confirmThen(ending, () => this.#attempt(meeting.host.endMeeting().then(tellOfUnreached)));
+    setText(byId("farewell-problem"), "");
     byId("open-people").onclick = () => {
       setText(byId("people-problem"), "");
       rest(byId("people-list"));

@@ -35,7 +35,7 @@ export class Room {
     this.#devices = devices;
     this.#gallery = new Gallery(meeting, this.#draw);
     this.#people = new People(meeting, (words) => this.tell(words));
-    this.#standing = standingIn(meeting);
+    this.#standing = standingIn(meeting, false);
     devices.allowed = (kind) => meeting.mayPublish(kind);
     if (memory.raisedAs === meeting.role) this.attempt(meeting.raiseHand(true));
     const { signal } = this.#closing;
@@ -86,7 +86,9 @@ export class Room {
   #heedHosts() {
     const meeting = this.#meeting;
     const before = this.#standing;
-    const now = (this.#standing = standingIn(meeting));
+    const token = memory.inside?.token;
+    const now = (this.#standing = standingIn(meeting, memory.stagedWith === token));
+    if (now.onStage && !now.wasStaged) remember({ stagedWith: token });
     this.#devices.dropForbidden();
     const passing = passingWords(before, now);
     if (passing || before.onStage !== now.onStage || now.forbidden.length > before.forbidden.length) this.tell(passing);

@@ -9,18 +9,18 @@ const bans = [
   ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
 ];
 
-const movedToAudience = "A host has moved you to the audience.";
-
-/** @typedef {{onStage: boolean, invitedToSpeak: boolean, forbidden: Kind[], spotlit: boolean, sends: boolean}} Standing */
+/** @typedef {{onStage: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, sends: boolean}} Standing */
 
 /**
  * @param {Meeting} meeting
+ * @param {boolean} wasStaged Whether a host has had the person on stage before.
  * @returns {Standing}
  */
-export function standingIn(meeting) {
+export function standingIn(meeting, wasStaged) {
   const onStage = meeting.role !== "audience";
   return {
     onStage,
+    wasStaged,
     invitedToSpeak: meeting.me?.role !== "audience",
     forbidden: bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind)),
     spotlit: meeting.floorPinned && meeting.floor?.participant === meeting.me?.participant,
@@ -29,9 +29,9 @@ export function standingIn(meeting) {
 }
 
 /** What is said for as long as it holds. @param {Standing} standing */
-export function lastingWords({ onStage, invitedToSpeak, forbidden, spotlit, sends }) {
+export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, sends }) {
   const sentences = [
-    !onStage && invitedToSpeak && movedToAudience,
+    !onStage && (invitedToSpeak || wasStaged) && "A host has moved you to the audience.",
     onStage && !invitedToSpeak && "You are on stage.",
     onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
     spotlit && "You are in the spotlight, for everybody.",
@@ -49,6 +49,5 @@ export function passingWords(before, now) {
   if (before.onStage === now.onStage) {
     return bans.flatMap(([kind, , words]) => (before.forbidden.includes(kind) && !now.forbidden.includes(kind) ? words : [])).join(" ");
   }
-  if (now.onStage !== now.invitedToSpeak) return "";
-  return now.onStage ? "You are on stage again. Turn on your microphone and camera when you are ready." : movedToAudience;
+  return now.onStage && now.invitedToSpeak ? "You are on stage again. Turn on your microphone and camera when you are ready." : "";
 }

@@ -1,16 +1,17 @@
 /** @import { Directory } from "./directory.js" */
-/** @import { Kind } from "./protocol.js" */
+/** @import { Kind, Message } from "./protocol.js" */
 
 /**
  * A host's actions. A participant is the subject of a token. Each action resolves when the relay has
- * acknowledged it, and rejects with `forbidden` for anybody else.
+ * acknowledged it, and rejects with `forbidden` for anybody else. A ruling resolves with the names of
+ * the relays that are `unreached`, where it is not in force yet.
  */
 export class HostControls {
   #request;
   #directory;
 
   /**
-   * @param {(request: {type: string} & Record<string, unknown>) => Promise<unknown>} request
+   * @param {(request: {type: string} & Record<string, unknown>) => Promise<Message>} request
    * @param {Directory} directory
    */
   constructor(request, directory) {
@@ -33,8 +34,8 @@ export class HostControls {
    * @param {string} participant
    * @param {"speaker" | "audience"} role
    */
-  async setRole(participant, role) {
-    await this.#rule(participant, { type: "set_role", role });
+  setRole(participant, role) {
+    return this.#rule(participant, { type: "set_role", role });
   }
 
   /**
@@ -43,18 +44,18 @@ export class HostControls {
    * @param {boolean} muted
    * @param {Kind} [kind]
    */
-  async setMuted(participant, muted, kind = "microphone") {
-    await this.#rule(participant, { type: muted ? "mute" : "unmute", kind });
+  setMuted(participant, muted, kind = "microphone") {
+    return this.#rule(participant, { type: muted ? "mute" : "unmute", kind });
   }
 
   /** Bars someone, whatever token they hold. @param {string} participant */
-  async remove(participant) {
-    await this.#rule(participant, { type: "remove" });
+  remove(participant) {
+    return this.#rule(participant, { type: "remove" });
   }
 
   /** @param {string} participant */
-  async readmit(participant) {
-    await this.#rule(participant, { type: "readmit" });
+  readmit(participant) {
+    return this.#rule(participant, { type: "readmit" });
   }
 
   /** Keeps the floor with a source, or with null lets it follow who speaks. @param {number | null} source */
@@ -63,17 +64,18 @@ export class HostControls {
   }
 
   /** Ends the meeting for everybody. */
-  async endMeeting() {
-    await this.#request({ type: "end_meeting" });
+  endMeeting() {
+    return this.#rule(undefined, { type: "end_meeting" });
   }
 
   /**
    * The name goes with a ruling, for the list to show when its bearer has gone.
-   * @param {string} participant
+   * @param {string | undefined} participant
    * @param {{type: string} & Record<string, unknown>} ruling
    */
-  #rule(participant, ruling) {
+  async #rule(participant, ruling) {
     const name = this.people.listed.find((person) => person.participant === participant)?.name;
-    return this.#request({ ...ruling, participant, name });
+    const { unreached = [] } = await this.#request({ ...ruling, participant, name });
+    return { unreached };
   }
 }

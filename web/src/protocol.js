@@ -68,6 +68,7 @@
  * @property {Kind[]} [muted]
  * @property {Hand[]} [hands]
  * @property {Person[]} [people]
+ * @property {string[]} [unreached]
  * @property {boolean} [has_ice_servers]
  * @property {RTCIceServer[]} [ice_servers]
  */

@@ -97,6 +97,11 @@ func TestEveryHostHasTheSameTrueList(t *testing.T) {
 	hana.screenshot("host-list-unconfirmed")
 	resume()
 	hana.await("!says('Not yet in force everywhere')")
+
+	c.process("west-2").Kill()
+	hana.press("End the meeting")
+	hana.press("End it for everyone")
+	hana.await("says('The meeting is over') && says('out of reach (west-2)')")
 }
 
 func TestADoubleClickDoesNothingDestructive(t *testing.T) {

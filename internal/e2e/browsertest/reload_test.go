@@ -114,6 +114,12 @@ func TestPeopleAreToldWhatHoldsForAsLongAsItDoes(t *testing.T) {
 	host.do(controls + ".setMuted('Gil', true, 'camera')")
 	gil.await("says('A host has turned off your camera') && button('Turn camera on')")
 
+	host.do(controls + ".setRole('Gil', 'audience')")
+	gil.await("visible('#standing')[0]?.innerText === 'A host has moved you to the audience.'")
+	gil.reload()
+	gil.await("says('A host has moved you to the audience')")
+	gil.expect([]string{}, "opened")
+
 	t.Log("removed, let back in, and put out with everybody")
 	host.do(controls + ".remove('Gil')")
 	gil.await("says('A host has removed you') && !button('Join again')")
