@@ -5,17 +5,21 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"trunkline/internal/config"
 	"trunkline/internal/ops/logs"
 	"trunkline/internal/relay"
 	"trunkline/internal/sys/hugepages"
-	"trunkline/internal/sys/lull"
+	"trunkline/internal/sys/threads"
 )
 
 // relayHugeBytes is the heap of a relay with some hundreds of attendees.
 const relayHugeBytes = 48 << 20
+
+// relayGCPercent is low because most of the heap is packet bytes, which cost the collector little.
+const relayGCPercent = 40
 
 type relayCommand struct {
 	Config    string     `required:"" placeholder:"FILE" help:"The cluster file."`
@@ -46,8 +50,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	if os.Getenv("GOGC") == "" {
-		go lull.Collect(ctx, running.SwitchedAt)
+		debug.SetGCPercent(relayGCPercent)
 	}
+	go threads.Follow(ctx, running.Loops)
 	go func() {
 		for range hangups {
 			if err := c.reload(running); err != nil {

@@ -1,8 +1,8 @@
-// Package backbone drives a relay's cascade: one goroutine, with the link socket and the clock.
+// Package backbone drives a relay's cascade: one task of a loop, with the link socket and the clock.
 //
-// A media packet passes these stages, all on that goroutine. Only the marked ones hold it.
+// A media packet passes these stages, all on that loop's goroutine. Only the marked ones hold it.
 //
-//  1. Read. It comes from a shard through Tap.Send, or from the socket. (Held: a busy socket is read on a tick.)
+//  1. Read. It comes from a shard through Tap.Send, or from the socket. (Held: a busy loop reads once a tick.)
 //  2. Open (link). It is decrypted and delivered once, as is any lost packet that it lets parity rebuild.
 //  3. Translate (mesh). Its tickets are put into this relay's numbers. If it came over a trunk, it gets new ones
 //     for the relays of this region. At its home it gets all of them.
@@ -37,20 +37,17 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/pressure"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 
-const (
-	// pressedTick is how often a busy socket is read while the machine is short of CPU.
-	pressedTick = 4 * time.Millisecond
-	// drainLimit is how long Drain waits for others to take the trunks.
-	drainLimit = 2 * time.Second
-)
+// drainLimit is how long Drain waits for others to take the trunks.
+const drainLimit = 2 * time.Second
 
 // Config is what a Backbone needs. Its callbacks run on the backbone's goroutine, and must not block.
 type Config struct {
+	Loop   *schedule.Loop
 	Layout *cluster.Layout
 	Self   cluster.RelayID
 	// Keys are all accepted. The first opens links.
@@ -73,8 +70,7 @@ type Config struct {
 type Backbone struct {
 	config Config
 	socket *udp.Socket
-	waiter *udp.Waiter
-	intake *udp.Intake
+	remove func(last func())
 	writer *udp.Writer
 
 	mutex sync.Mutex // guards inbox
@@ -85,7 +81,7 @@ type Backbone struct {
 	taps     []*Tap
 	stranded bool
 	draining bool
-	closing  bool
+	inputs   []input // trades places with inbox
 
 	ready, drained, done chan struct{}
 	apart                atomic.Bool
@@ -113,17 +109,8 @@ func Start(config Config) (*Backbone, error) {
 	if err != nil {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
-	waiter, err := udp.NewParkedWaiter()
-	var intake *udp.Intake
-	if err == nil {
-		intake, err = udp.NewIntake(waiter, socket)
-	}
-	if err != nil {
-		_ = socket.Close()
-		return nil, fmt.Errorf("link address: %w", err)
-	}
 	b := &Backbone{
-		config: config, socket: socket, waiter: waiter, intake: intake, writer: udp.NewWriter(),
+		config: config, socket: socket, writer: udp.NewWriter(),
 		ready: make(chan struct{}), drained: make(chan struct{}), done: make(chan struct{}),
 	}
 	var seed [32]byte
@@ -135,7 +122,7 @@ func Start(config Config) (*Backbone, error) {
 		Transmit:   b.transmit, Datagram: config.OnDatagram, Undeliverable: config.OnUndeliverable, Log: config.Log,
 	}, b.emit)
 	b.node.OnListener = config.OnListener
-	go b.run()
+	b.remove = config.Loop.Add(schedule.Task{Socket: socket, Receive: b.receive, Run: b.run})
 	return b, nil
 }
 
@@ -154,7 +141,7 @@ func (t *Tap) Send(requests ...feed.Request) {
 		b.inbox = append(b.inbox, input{tap: t, request: request})
 	}
 	b.mutex.Unlock()
-	b.waiter.Wake()
+	b.config.Loop.Wake()
 }
 
 // SendDatagram sends a copy of a payload of up to 1,200 bytes to any relay, with no promise that it arrives.
@@ -202,17 +189,22 @@ func (b *Backbone) Drain() {
 	}
 }
 
-// Close ends every link and stops the loop.
+// Close ends every link.
 func (b *Backbone) Close() {
-	b.call(func(mono.Time) { b.closing = true })
-	<-b.done
+	b.remove(func() {
+		b.run(mono.Now()) // what the shards said last
+		b.node.Mesh.Close(mono.Now())
+		b.writer.Flush()
+	})
+	_ = b.socket.Close()
+	close(b.done)
 }
 
 func (b *Backbone) call(function func(now mono.Time)) {
 	b.mutex.Lock()
 	b.inbox = append(b.inbox, input{call: function})
 	b.mutex.Unlock()
-	b.waiter.Wake()
+	b.config.Loop.Wake()
 }
 
 func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
@@ -234,47 +226,23 @@ func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
 	b.taps[tap].events = append(b.taps[tap].events, event)
 }
 
-func (b *Backbone) run() {
-	var inputs []input
-	var gauge pressure.Gauge
-	for now := mono.Now(); !b.closing; {
-		var tick time.Duration
-		onBeat := gauge.OnBeat(now, pressure.ProcessTime)
-		if onBeat {
-			tick = pressure.Beat
-		} else if gauge.Pressed(now) {
-			tick = pressedTick
-		}
-		readAt := b.intake.Read(now, tick, onBeat, b.receive)
-		b.mutex.Lock()
-		inputs, b.inbox = b.inbox, inputs[:0]
-		b.mutex.Unlock()
-		now = mono.Now()
-		for _, in := range inputs {
-			if in.call != nil {
-				in.call(now)
-			} else {
-				b.node.Request(now, in.tap.number, in.request)
-			}
-		}
-		clear(inputs)
-		deadline := min(b.node.Advance(now), readAt)
-		b.writer.Flush()
-		b.report(now)
-		if b.intake.Ticking() {
-			deadline = readAt
-		}
-		waitFrom := mono.Now()
-		b.waiter.Wait(deadline)
-		if now = mono.Now(); deadline > waitFrom {
-			gauge.Woke(now, deadline)
+func (b *Backbone) run(mono.Time) mono.Time {
+	b.mutex.Lock()
+	b.inputs, b.inbox = b.inbox, b.inputs[:0]
+	b.mutex.Unlock()
+	now := mono.Now() // after every input's time
+	for _, in := range b.inputs {
+		if in.call != nil {
+			in.call(now)
+		} else {
+			b.node.Request(now, in.tap.number, in.request)
 		}
 	}
-	b.node.Mesh.Close(mono.Now())
+	clear(b.inputs)
+	deadline := b.node.Advance(now)
 	b.writer.Flush()
-	_ = b.waiter.Close()
-	_ = b.socket.Close()
-	close(b.done)
+	b.report(now)
+	return deadline
 }
 
 // report tells the rest of the relay what one turn of the loop has brought.

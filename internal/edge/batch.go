@@ -20,6 +20,7 @@ const (
 type batch struct {
 	packets []queued
 	lanes   []lane
+	sounds  []queuedSound
 }
 
 type queued struct {
@@ -48,9 +49,36 @@ func (b *batch) add(s *slot, r *record, size int) {
 	b.lanes[len(b.lanes)-1].end = len(b.packets)
 }
 
-// send empties the batch. Each run has the size of the largest packet that is next in its lane, takes
-// all that is cheap to pad to that size, and ends with one shorter packet, which needs no padding.
+// send empties the batch.
 func (b *batch) send(now mono.Time, c *Client) {
+	if c.shard.cadence.oneRun && c.mile.wide() {
+		b.sendAsOneRun(now, c)
+	} else {
+		b.sendInRuns(now, c)
+	}
+	clear(b.sounds)
+	clear(b.packets)
+	clear(b.lanes)
+	b.packets, b.lanes, b.sounds = b.packets[:0], b.lanes[:0], b.sounds[:0]
+}
+
+// sendAsOneRun pads every packet to the full size. That spends bytes, which a wide last mile has, to save CPU.
+func (b *batch) sendAsOneRun(now mono.Time, c *Client) {
+	for i := range b.sounds {
+		c.sendSound(now, &b.sounds[i], max(0, maxDatagram-b.sounds[i].size))
+	}
+	for i := range b.lanes {
+		for l := &b.lanes[i]; l.start < l.end; {
+			b.emit(now, c, l, max(0, maxDatagram-b.packets[l.start].size))
+		}
+	}
+}
+
+// sendInRuns pads only where that is cheap. Each run has the size of the largest packet that is next in its
+// lane, takes all that is cheap to pad to that size, and ends with one shorter packet, which needs no padding.
+// That is a packet of sound while there is one, which so needs no send of its own.
+func (b *batch) sendInRuns(now mono.Time, c *Client) {
+	sounds := b.sounds
 	for top := b.largest(); top != nil; top = b.largest() {
 		size := b.packets[top.start].size
 		for _, next := range b.packets[top.start:top.end] {
@@ -62,13 +90,29 @@ func (b *batch) send(now mono.Time, c *Client) {
 		for i := range b.lanes {
 			b.fill(now, c, &b.lanes[i], size)
 		}
-		if closer := b.largest(); closer != nil && b.packets[closer.start].size < size {
+		if len(sounds) > 0 && sounds[0].size < size {
+			c.sendSound(now, &sounds[0], 0)
+			sounds = sounds[1:]
+		} else if closer := b.largest(); closer != nil && b.packets[closer.start].size < size {
 			b.emit(now, c, closer, 0)
 		}
 	}
-	clear(b.packets)
-	clear(b.lanes)
-	b.packets, b.lanes = b.packets[:0], b.lanes[:0]
+	c.sendSounds(now, sounds)
+}
+
+// sendSounds pads them to one size, unless the last mile has no room for that.
+func (c *Client) sendSounds(now mono.Time, sounds []queuedSound) {
+	size := 0
+	for _, q := range sounds {
+		size = max(size, q.size)
+	}
+	for i := range sounds {
+		padding := 0
+		if !c.mile.limited && i < len(sounds)-1 {
+			padding = size - sounds[i].size
+		}
+		c.sendSound(now, &sounds[i], padding)
+	}
 }
 
 func (b *batch) largest() *lane {
@@ -100,7 +144,7 @@ func (b *batch) fill(now mono.Time, c *Client, l *lane, size int) {
 func (b *batch) emit(now mono.Time, c *Client, l *lane, padding int) {
 	next := &b.packets[l.start]
 	l.start++
-	next.padding = uint8(padding)
-	c.padCredit = min(c.padCredit+next.size/paddingShare-padding, mostPadCredit)
+	next.padding = uint16(padding)
+	c.padCredit = min(max(0, c.padCredit+next.size/paddingShare-padding), mostPadCredit)
 	c.send(now, l.slot, &next.record, 0)
 }

@@ -28,7 +28,6 @@ type Client struct {
 	reviewAt  mono.Time
 	reportAt  mono.Time
 	tilesAt   mono.Time // when all its tiles were last sent
-	lateAt    mono.Time // when a visit last came late
 	padCredit int
 	// scout waits for the new speaker's keyframe on behalf of a follower, whose stage stays meanwhile.
 	scout slot
@@ -81,8 +80,9 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	} else {
 		c.place = int32(len(s.clients))
 		s.clients, s.wakes = append(s.clients, c), append(s.wakes, mono.Never)
-		s.footprints = append(s.footprints, nil)
+		s.footprints, s.visitedAt = append(s.footprints, nil), append(s.visitedAt, 0)
 	}
+	s.visitedAt[c.place] = now
 	s.meeting(session.Meeting).admit(now, c)
 	if c.arrivedAt != 0 {
 		c.takeMarks(now, session.Marks)

@@ -60,52 +60,73 @@ func (e *ear) advance(now mono.Time, src *source, packet *media.Packet, opens bo
 	return switched || opens
 }
 
-// sendSound sends one packet, once. A resend would come too late to be played.
-func (c *Client) sendSound(now mono.Time, e *ear, src *source, from *media.Packet, sound media.Sound) {
-	if e.source != src || !e.had.known(now) {
-		c.forgetProgress(now)
-		e.had = &c.progressOf(src.key.ID)[protocol.Low]
-	}
-	*e.had = position{origin: originOf(from), at: now}
+// queuedSound is a packet that has its place in an audio slot, and has yet to leave.
+type queuedSound struct {
+	*heard
+	ssrc, timestamp uint32
+	seq             uint16
+	opens           bool
+	size            int // on the wire
+}
 
+// headerLen has room for every extension, so that a packet's size is known before it is written.
+func (h *hearing) headerLen() int {
+	if h.extensions.CaptureTime != 0 {
+		return fixedHeader + 24
+	}
+	return fixedHeader + 16
+}
+
+// numberSound gives a packet its place in an audio slot.
+func (c *Client) numberSound(now mono.Time, e *ear, h *heard) queuedSound {
+	if e.source != h.source || !e.had.known(now) {
+		c.forgetProgress(now)
+		e.had = &c.progressOf(h.source.key.ID)[protocol.Low]
+	}
+	*e.had = position{origin: originOf(h.packet), at: now}
+	opens := e.advance(h.at, h.source, h.packet, h.sound.Opens)
+	e.packets, e.octets = e.packets+1, e.octets+uint32(len(h.sound.Opus))
+	return queuedSound{h, e.ssrc, e.timestamp, e.seq, opens, c.hearing.headerLen() + len(h.sound.Opus) + c.wire.overhead}
+}
+
+// sendSound sends one packet, once. A resend would come too late to be played.
+func (c *Client) sendSound(now mono.Time, q *queuedSound, padding int) {
+	from, sound := q.packet, q.sound
 	h := c.hearing
 	packet := c.link.Buffer()[:fixedHeader]
 	packet[0], packet[1] = rtpVersion|rtpExtension|1, h.payloadType
-	if e.advance(now, src, from, sound.Opens) {
+	if q.opens {
 		packet[1] |= rtpMarker
 	}
-	binary.BigEndian.PutUint16(packet[2:], e.seq)
-	binary.BigEndian.PutUint32(packet[4:], e.timestamp)
-	binary.BigEndian.PutUint32(packet[8:], e.ssrc)
+	binary.BigEndian.PutUint16(packet[2:], q.seq)
+	binary.BigEndian.PutUint32(packet[4:], q.timestamp)
+	binary.BigEndian.PutUint32(packet[8:], q.ssrc)
 	binary.BigEndian.PutUint32(packet[12:], uint32(from.Source.ID))
 
 	packet = append(packet, oneByteExtension>>8, oneByteExtension&0xff, 0, 0)
 	var number uint16
-	if id := h.extensions.TransportCC; id != 0 {
+	numbered := h.extensions.TransportCC != 0 && !c.mile.resting
+	if numbered {
 		number = c.history.add(&record{at: now})
-		packet = binary.BigEndian.AppendUint16(append(packet, id<<4|1), number)
+		packet = binary.BigEndian.AppendUint16(append(packet, h.extensions.TransportCC<<4|1), number)
 	}
 	if id := h.extensions.AudioLevel; id != 0 {
 		packet = append(packet, id<<4, byte(sound.Level))
 	}
 	if id := h.extensions.CaptureTime; id != 0 {
-		if date := c.captureDate(now, src, from.Timestamp); date != 0 {
+		if date := c.captureDate(now, q.source, from.Timestamp); date != 0 {
 			packet = binary.BigEndian.AppendUint64(append(packet, id<<4|7), date)
 		}
 	}
 	if id := h.extensions.Origin; id != 0 {
 		packet = binary.BigEndian.AppendUint32(append(packet, id<<4|3), uint32(originOf(from)))
 	}
-	for len(packet)%4 != 0 {
-		packet = append(packet, 0)
-	}
-	headerLen := len(packet)
-	packet[fixedHeader+3] = byte((headerLen-fixedHeader)/4 - 1)
+	packet, rest := endExtension(append(packet, zeros[:h.headerLen()-len(packet)]...), padding)
+	c.link.SendRTP(appendPadding(append(packet, sound.Opus...), rest), len(packet))
 
-	bytes := headerLen + len(sound.Opus) + c.wire.overhead + networkHeaders
-	c.link.SendRTP(append(packet, sound.Opus...), headerLen)
-	e.packets, e.octets = e.packets+1, e.octets+uint32(len(sound.Opus))
-	if c.mile.pacer.Spend(now, bytes); h.extensions.TransportCC != 0 {
+	bytes := q.size + padding + networkHeaders
+	c.mile.pacer.Spend(now, bytes)
+	if numbered {
 		c.mile.estimator.Sent(now, number, bytes)
 	}
 }

@@ -81,6 +81,10 @@ func (st *stream) after(last media.Seq) *media.Frame {
 	return key
 }
 
+func (st *stream) live(now mono.Time) bool {
+	return len(st.recent) > 0 && now.Sub(st.recent[len(st.recent)-1].Ready) <= liveWithin
+}
+
 // entry returns the cached frame at which the slot should start a layer, or nil if it must wait.
 // That is the newest keyframe, or the frame after an intact mark, and never one that the client has had.
 func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {

@@ -17,11 +17,18 @@ const (
 	displaceBy = 6 * fadeStep
 	// idleAfter is the silence after which a slot is anybody's.
 	idleAfter = 200 * time.Millisecond
+	// A voice is masked by one that is over 20 dB stronger, and has been near its peak within wordGap.
+	maskedBy = 21 * fadeStep
+	wordGap  = 300 * time.Millisecond
+	// A meeting keeps its last soundsKept packets of sound for the next visits. One is of no use after soundLife.
+	soundsKept = 128
+	soundLife  = 400 * time.Millisecond
 )
 
 // hearing is the part of a client that receives sound.
 type hearing struct {
 	ears        []ear
+	next        uint64 // the meeting's next sound for this client
 	participant string
 	payloadType uint8
 	extensions  Extensions
@@ -30,8 +37,23 @@ type hearing struct {
 // voice is how a microphone sounds at this shard.
 type voice struct {
 	// fadesAt is its strength, as the time at which it would fade to silence.
-	fadesAt, heardAt mono.Time
-	wanted           bool
+	fadesAt, heardAt, peakAt mono.Time
+	wanted                   bool
+}
+
+// heard is a packet of sound that waits for its listeners' visits.
+type heard struct {
+	source *source
+	packet *media.Packet
+	sound  media.Sound
+	at     mono.Time
+}
+
+// chorus is a meeting's latest sounds.
+type chorus struct {
+	ring    []heard
+	count   uint64 // that there have ever been
+	loudest *source
 }
 
 // listen gives a client its audio slots, if it has offered any.
@@ -40,7 +62,7 @@ func (c *Client) listen(session *Session) {
 		return
 	}
 	h := &hearing{
-		participant: session.Participant, payloadType: session.Sound.Codecs[0].PayloadType, extensions: session.Sound.Extensions,
+		next: c.meeting.chorus.count, participant: session.Participant, payloadType: session.Sound.Codecs[0].PayloadType, extensions: session.Sound.Extensions,
 	}
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0
@@ -49,16 +71,18 @@ func (c *Client) listen(session *Session) {
 		h.ears = append(h.ears, newEar(ssrc, c.shard.random))
 	}
 	m := c.meeting
-	if c.hearing, m.listeners = h, append(m.listeners, c); len(m.listeners) == 1 {
+	c.hearing, m.listeners = h, append(m.listeners, c.place)
+	if len(m.listeners) == 1 {
 		m.wantVoices()
 	}
 }
 
 func (c *Client) stopListening() {
-	if m := c.meeting; c.hearing != nil {
-		if m.listeners = slices.DeleteFunc(m.listeners, func(other *Client) bool { return other == c }); len(m.listeners) == 0 {
-			m.wantVoices()
-		}
+	m := c.meeting
+	m.listeners = slices.DeleteFunc(m.listeners, func(place int32) bool { return place == c.place })
+	if c.hearing != nil && len(m.listeners) == 0 {
+		m.wantVoices()
+		m.chorus = chorus{}
 	}
 }
 
@@ -83,21 +107,61 @@ func (src *source) wantVoice() {
 	src.markChanged()
 }
 
-// takeSound sends a microphone's packet to all who should hear it, at once: past the pacer, and ahead of any video.
+// takeSound has a microphone's packet sent with each listener's next visit, unless a far louder voice masks it.
 func (src *source) takeSound(now mono.Time, packet *media.Packet) {
+	m := src.meeting
 	sound, ok := media.ParseSound(packet.Payload)
-	if !ok {
+	if !ok || len(m.listeners) == 0 {
 		return
 	}
-	src.voice.heardAt = now
-	src.voice.fadesAt = max(src.voice.fadesAt, now.Add(time.Duration(media.Silence-sound.Level)*fadeStep))
-	for _, c := range src.meeting.listeners {
-		h := c.hearing
-		if c.link == nil || c.handover.held || h.participant == src.Participant || c.mayHaveHeard(now, src, packet) {
+	src.voice.hear(now, sound.Level)
+	if m.chorus.masks(now, src) {
+		return
+	}
+	m.chorus.add(heard{src, packet, sound, now})
+	for _, place := range m.listeners {
+		m.shard.visitWithin(now, place, m.shard.cadence.sound)
+	}
+}
+
+func (v *voice) hear(now mono.Time, level media.Level) {
+	fadesAt := now.Add(time.Duration(media.Silence-level) * fadeStep)
+	if fadesAt.Add(displaceBy) >= v.fadesAt {
+		v.peakAt = now
+	}
+	v.heardAt, v.fadesAt = now, max(v.fadesAt, fadesAt)
+}
+
+// masks reports whether nobody could hear a voice beside the loudest.
+func (k *chorus) masks(now mono.Time, src *source) bool {
+	if k.loudest == nil || now.Sub(k.loudest.voice.peakAt) > wordGap || src.voice.fadesAt > k.loudest.voice.fadesAt {
+		k.loudest = src
+	}
+	return src.voice.fadesAt.Add(maskedBy) <= k.loudest.voice.fadesAt
+}
+
+func (k *chorus) add(h heard) {
+	if k.ring == nil {
+		k.ring = make([]heard, soundsKept)
+	}
+	k.ring[k.count%soundsKept] = h
+	k.count++
+}
+
+// gatherSound adds what the client has yet to hear to the batch. Sound passes the pacer.
+func (c *Client) gatherSound(now mono.Time, b *batch) {
+	h, k := c.hearing, &c.meeting.chorus
+	if h == nil {
+		return
+	}
+	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
+		next := &k.ring[h.next%soundsKept]
+		src := next.source
+		if c.link == nil || c.handover.held || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
 			continue
 		}
 		if e := h.earFor(now, src); e != nil {
-			c.sendSound(now, e, src, packet, sound)
+			b.sounds = append(b.sounds, c.numberSound(now, e, next))
 		}
 	}
 }

@@ -25,7 +25,7 @@ type record struct {
 	seq        uint16
 	pictureID  uint16
 	tl0        uint8
-	padding    uint8
+	padding    uint16
 	slot       uint8
 	flags      recordFlags
 }

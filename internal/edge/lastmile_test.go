@@ -1,10 +1,12 @@
 package edge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"trunkline/internal/base/units"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
@@ -59,14 +61,18 @@ func TestAStarvedShardServesAThinLinksBaseLayersFirst(t *testing.T) {
 	v.watch(1, 2, 3, 4)
 	w.run(5 * time.Second)
 	v.expect(1, protocol.Medium, protocol.LastMileCongested)
+	w.governor = new(shedding.Governor)
+	w.run(time.Second)
 	w.starved = 400 * ms
 	w.run(time.Second)
 	start := w.now
 	w.run(5 * time.Second)
-	if stage, tile := len(v.frames(1, start)), len(v.frames(4, start)); stage > 0 || tile == 0 {
-		t.Errorf("with no room for the base layers it got %d frames of the stage and %d of the last tile", stage, tile)
+	if higher := slices.ContainsFunc(v.frames(1, start), func(p played) bool { return p.layer != protocol.Low }); higher || len(v.frames(4, start)) == 0 {
+		t.Errorf("with no room for the base layers it got a higher layer (%t), and %d frames of the last tile", higher, len(v.frames(4, start)))
 	}
-	v.expect(1, noLayer, protocol.SourceStalled)
+	if told := v.statuses(1); told[len(told)-1].Reason != protocol.Overloaded {
+		t.Errorf("of the stage it was told %v", told)
+	}
 	w.starved = 0
 	w.run(4 * time.Second)
 	v.expect(1, protocol.Medium, protocol.LastMileCongested)
@@ -74,6 +80,7 @@ func TestAStarvedShardServesAThinLinksBaseLayersFirst(t *testing.T) {
 
 func TestAStarvedShardLeavesNoSlotOutOnAnOpenLink(t *testing.T) {
 	w := newWorld(t)
+	w.governor = new(shedding.Governor)
 	w.addCameras(13)
 	w.run(1500 * ms)
 	v := w.addViewer(viewerSession(13), netem.Shape{Capacity: 25 * units.Mbps, Queue: 50 * ms, Delay: 12 * ms})

@@ -26,8 +26,9 @@ type meeting struct {
 	shard   *Shard
 	name    string
 	clients []*Client
-	// listeners are the clients that have audio slots.
-	listeners []*Client
+	// listeners are the places of the clients that have audio slots.
+	listeners []int32
+	chorus    chorus
 	// sources holds those in the directory, and those that somebody asks for though they are not.
 	sources map[protocol.SourceID]*source
 	listed  []*source // those in the directory, in the order that they came

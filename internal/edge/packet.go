@@ -11,7 +11,8 @@ import (
 const (
 	// maxDatagram is the UDP payload that fits a 1,280-byte IPv6 path.
 	maxDatagram = 1232
-	maxPadding  = 255
+	// maxPadding is the most that fits at the end of a packet. More goes into its header extension.
+	maxPadding = 255
 
 	fixedHeader        = 16 // with one CSRC
 	rtpVersion         = 0x80
@@ -24,7 +25,7 @@ const (
 	codecCount         = int(media.Opus) + 1
 )
 
-var zeros [maxPadding]byte
+var zeros [maxDatagram]byte
 
 // wireFormat is how one client's packets are written.
 type wireFormat struct {
@@ -110,6 +111,7 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 	binary.BigEndian.PutUint32(packet[8:], ssrc)
 	binary.BigEndian.PutUint32(packet[12:], uint32(r.packet.Source.ID))
 
+	padding := int(r.padding)
 	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC|w.colour|w.orientation != 0 {
 		packet[0] |= rtpExtension
 		packet = append(packet, oneByteExtension>>8, oneByteExtension&0xff, 0, 0)
@@ -128,7 +130,7 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 		if hasMedia && notes.Orientation != 0 && w.orientation != 0 {
 			packet = append(packet, 0, 0, w.orientation<<4, notes.Orientation)
 		}
-		packet[fixedHeader+3] = byte((len(packet)-fixedHeader)/4 - 1)
+		packet, padding = endExtension(packet, padding)
 	}
 	headerLen := len(packet)
 
@@ -138,10 +140,26 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 		}
 		packet = r.descriptor.Rewrite(packet, payload, r.pictureID, r.tl0)
 	}
-	if r.padding > 0 {
-		packet[0] |= rtpPadding
-		packet = append(append(packet, zeros[:r.padding-1]...), r.padding)
-	}
+	packet = appendPadding(packet, padding)
 	c.link.SendRTP(packet, headerLen)
 	return len(packet) + w.overhead + networkHeaders
+}
+
+// endExtension sets the length of the header extension that a packet ends with. It first fills that with
+// the padding that will not fit at the packet's end (RFC 8285, section 4.1), and returns the rest.
+func endExtension(packet []byte, padding int) ([]byte, int) {
+	if padding > maxPadding {
+		packet, padding = append(packet, zeros[:padding-padding%4]...), padding%4
+	}
+	binary.BigEndian.PutUint16(packet[fixedHeader+2:], uint16((len(packet)-fixedHeader)/4-1))
+	return packet, padding
+}
+
+// appendPadding ends an RTP packet with up to maxPadding bytes.
+func appendPadding(packet []byte, padding int) []byte {
+	if padding == 0 {
+		return packet
+	}
+	packet[0] |= rtpPadding
+	return append(append(packet, zeros[:padding-1]...), byte(padding))
 }

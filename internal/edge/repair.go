@@ -72,7 +72,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	}
 	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
 	switch m, higher := &c.mile, r.packet.Layer != protocol.Low; {
-	case m.thin() && (len(m.owed) > 0 || !m.clear(now)) || higher && (c.overdue(now) || c.neglected(now)):
+	case m.thin() && (len(m.owed) > 0 || !m.clear(now)) || higher && c.overdue(now):
 		c.oweResend(s, seq, now)
 	case higher && c.onTrial(): // it would take a policer's tokens from the next base frames
 		c.oweResend(s, seq, max(now, c.tilesAt.Add(c.shard.cadence.hold)))
@@ -96,12 +96,12 @@ func (c *Client) giveUp(now mono.Time, s *slot, seq uint16) {
 	}
 }
 
-// resendOwed sends the resends that the pacer has held up, as far as it now allows. It drops those above top.
-func (c *Client) resendOwed(now mono.Time, top protocol.Layer) {
+// resendOwed sends the resends that the pacer has held up, as far as it now allows.
+func (c *Client) resendOwed(now mono.Time) {
 	m := &c.mile
 	for ; len(m.owed) > 0 && m.clear(now); m.owed = slices.Delete(m.owed, 0, 1) {
 		s := m.owed[0].slot
-		if r, number := c.history.find(s.number, m.owed[0].seq); r != nil && r.packet.Layer <= top && !s.hasShed(r.packet) {
+		if r, number := c.history.find(s.number, m.owed[0].seq); r != nil && !s.hasShed(r.packet) {
 			c.resendRecord(now, s, r, number)
 		}
 	}

@@ -28,6 +28,8 @@ const (
 	// A layer that is to be lowered plays on, with what the others leave, while all of them together
 	// are within overlapRoom times the budget. Its successor may be a second away, at the keyframe gate.
 	overlapRoom = 1.3
+	// A layer that the relay has no CPU for plays on for unaffordedFor at most, and not at all once it has frozen.
+	unaffordedFor = 500 * time.Millisecond
 	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
 	headerShare = 1.08
 )
@@ -54,6 +56,15 @@ func (s *slot) offered() media.LayerSet {
 		return 0
 	}
 	return liveLayers(src.Rates) & upTo(nearest) &^ src.Withheld
+}
+
+// served returns the offered layers that the relay has the CPU for. The least of them stands in for a base layer that is not sent.
+func (s *slot) served() media.LayerSet {
+	offered := s.offered()
+	if s.afforded == 0 {
+		return 0
+	}
+	return offered&s.afforded | offered&-offered
 }
 
 func (s *slot) cost(layer protocol.Layer) units.Rate {
@@ -132,7 +143,11 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 func (c *Client) allocate(now mono.Time) {
 	wants := c.shard.wants[:0]
 	for rank, s := range c.showing {
-		offered := s.offered()
+		s.afforded = c.affordable(rank)
+		if s.afforded == 0 {
+			c.mile.shedAt = now
+		}
+		offered := s.served()
 		want := congestion.Want{Rank: rank, Wanted: only(highest(offered)), Flowing: only(s.target)}
 		if !s.stage {
 			want.Rank++
@@ -159,14 +174,14 @@ func (c *Client) allocate(now mono.Time) {
 		if target := highest(wants[i].Granted); target != s.target {
 			s.target, s.changedAt = target, now
 		}
-		if total += max(s.cost(s.target), s.cost(s.playing)); s.target == noLayer && s.offered() != 0 {
+		if total += max(s.cost(s.target), s.cost(s.playing)); s.target == noLayer && s.served() != 0 {
 			room = 0
 		}
 	}
 	// An old layer plays on until the new one can be decoded, unless it no longer comes or has no room.
 	for _, s := range c.showing {
-		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) ||
-			s.playing > s.target && total > room) {
+		unafforded := !s.afforded.Has(s.playing) && (now.Sub(s.changedAt) > unaffordedFor || now.Sub(s.sentAt) > longestGap)
+		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded)) {
 			s.stop()
 		}
 	}

@@ -15,12 +15,12 @@ const (
 	keyAskBurst    = 3
 )
 
+// overdueAfter is longer than any cadence holds a frame.
+const overdueAfter = 150 * time.Millisecond
+
 // serve sends a viewer all that is ready for it, and returns when to do so again if no frame comes first.
 func (c *Client) serve(now mono.Time) mono.Time {
 	c.fetchHistories()
-	if now.Sub(c.shard.wakes[c.place]) > lateVisit {
-		c.lateAt = now
-	}
 	if c.scout.source != nil {
 		c.checkScout(now)
 	}
@@ -39,14 +39,12 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		return c.reviewAt
 	}
 	c.mile.resting = c.mayRest(now)
-	top := c.sendOverdue(now)
 	due := c.dueSlots(now)
 	rest, held := due, false
 	if c.onTrial() {
 		rest, held = c.sendOnTrial(now, due)
 	}
-	c.resendOwed(now, top)
-	cutShort := c.sendFrames(now, rest, top)
+	cutShort := c.sendFrames(now, rest)
 	c.mile.pacer.SetBacklog(cutShort && c.mile.thin())
 	if now >= c.reviewAt {
 		c.review(now)
@@ -64,8 +62,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	if held {
 		next = min(next, now.Add(c.shard.cadence.hold))
 	}
-	// A pressed shard's tiles keep their step while the stage pauses, to have time in hand if a visit is late.
-	if left || !cutShort && c.shard.cadence.pressed && len(due) > 1 {
+	if left {
 		next = min(next, c.tilesAt.Add(c.shard.cadence.hold))
 	}
 	if now >= c.reportAt {
@@ -77,44 +74,35 @@ func (c *Client) serve(now mono.Time) mono.Time {
 	return next
 }
 
-// sendFrames sends as much as the pacer allows of the layers up to top, and reports whether that was less than there is.
-// On an open last mile the stage goes first, unless the tiles are overdue: then each slot gets a frame.
-func (c *Client) sendFrames(now mono.Time, slots []*slot, top protocol.Layer) (cutShort bool) {
-	b := &c.shard.batch
-	if c.mile.limited || top != protocol.High {
-		cutShort = c.takeTurns(now, slots, top, b)
-	} else {
-		cutShort = c.overdue(now) && c.gatherOverdue(now, slots, b)
-		for _, s := range slots {
-			for !cutShort && c.hasFrame(now, s) {
-				cutShort = c.gatherFrame(now, s, b)
-			}
+// sendFrames sends the resends and frames that the pacer allows, and reports whether that was less than there is.
+// On an open last mile the stage goes first. A shard that is late cannot know when it will run again, so it
+// sends all the base layers before any other.
+func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
+	b, overdue := &c.shard.batch, c.overdue(now)
+	defer b.send(now, c)
+	if overdue {
+		if c.takeTurns(now, slots, protocol.Low, b) {
+			return true
 		}
+		b.send(now, c)
 	}
-	b.send(now, c)
-	return cutShort
-}
-
-// gatherOverdue sends one frame of each slot, the base layers first, and then the rest of the base
-// layers. It reports whether the pacer stopped it.
-func (c *Client) gatherOverdue(now mono.Time, slots []*slot, b *batch) bool {
-	for _, base := range []bool{true, false} {
-		for _, s := range slots {
-			if c.hasFrame(now, s) && (s.playing == protocol.Low) == base && s.finishedAt != now && c.gatherFrame(now, s, b) {
-				return true
-			}
-		}
+	c.resendOwed(now)
+	if overdue || c.mile.limited {
+		return c.takeTurns(now, slots, protocol.High, b)
 	}
-	b.send(now, c)
 	for _, s := range slots {
-		for c.hasFrame(now, s) && s.playing == protocol.Low {
+		for c.hasFrame(now, s) {
 			if c.gatherFrame(now, s, b) {
 				return true
 			}
 		}
 	}
-	b.send(now, c)
 	return false
+}
+
+// overdue reports whether it is long since the client was last sent all that there was.
+func (c *Client) overdue(now mono.Time) bool {
+	return c.tilesAt != 0 && now.Sub(c.tilesAt) > overdueAfter
 }
 
 func (c *Client) hasFrame(now mono.Time, s *slot) bool {

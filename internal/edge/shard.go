@@ -18,6 +18,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/congestion"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
 )
@@ -31,8 +32,6 @@ type Config struct {
 	// Request takes each request for the cascade, in order. It must not call the Shard.
 	Request func(feed.Request)
 	Random  *rand.Rand
-	// TileHold is how long a tile may wait to share a send. Zero means DefaultTileHold.
-	TileHold time.Duration
 	// MaxSources is how many sources a meeting may list before new ones are refused. Zero means any number.
 	MaxSources int
 	// Epoch is the date at mono.Time zero, for sender reports.
@@ -44,6 +43,7 @@ type Shard struct {
 	request    func(feed.Request)
 	random     *rand.Rand
 	cadence    cadence
+	shed       shedding.Step
 	epoch      time.Time
 	maxSources int
 
@@ -56,10 +56,14 @@ type Shard struct {
 	// which is dense, and Poll scans it: there is no timer for each client.
 	clients    []*Client
 	wakes      []mono.Time
+	visitedAt  []mono.Time
 	vacant     []int32
 	cursor     int
 	due        [pollBatch]int32
 	footprints []prefetch.List // by place too
+
+	lateFrameAt mono.Time     // when a frame last came that must not be held
+	lateness    time.Duration // see TakeLateness
 
 	senders    []*Client
 	senderWake mono.Time
@@ -84,11 +88,8 @@ type incarnationKey struct {
 
 // NewShard returns a Shard with no clients.
 func NewShard(config Config) *Shard {
-	if config.TileHold == 0 {
-		config.TileHold = DefaultTileHold
-	}
 	return &Shard{
-		request: config.Request, random: config.Random, cadence: cadence{usual: config.TileHold, hold: config.TileHold, sendWorth: sendWorth}, epoch: config.Epoch,
+		request: config.Request, random: config.Random, cadence: prompt, epoch: config.Epoch,
 		maxSources: cmp.Or(config.MaxSources, math.MaxInt),
 		meetings:   map[string]*meeting{},
 		sources:    map[media.SourceKey]*source{},
@@ -148,6 +149,7 @@ func (s *Shard) Audience(meeting string) int {
 func (s *Shard) Poll(now mono.Time) mono.Time {
 	if now >= s.sweepAt {
 		s.sweepAt = now.Add(feed.CacheSpan)
+		s.setCadence()
 		for _, src := range s.sources {
 			src.dropStale(now)
 		}
@@ -188,7 +190,8 @@ func (s *Shard) serveViewers(now mono.Time) mono.Time {
 			s.footprints[place].Fetch()
 		}
 		s.fetchAhead(due[i:])
-		s.wakes[place] = s.clients[place].serve(now)
+		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.visitedAt[place])))
+		s.wakes[place], s.visitedAt[place] = s.clients[place].visit(now), now
 		next = min(next, s.wakes[place])
 	}
 	return next

@@ -33,6 +33,7 @@ type slot struct {
 	asked     protocol.Layer
 	stage     bool
 	standIn   bool           // target is slow to come, so the base layer will do meanwhile
+	afforded  media.LayerSet // what the relay has the CPU for
 	wanted    media.LayerSet // its part of the source's demand
 	seatedAt  mono.Time      // when it got its source
 	changedAt mono.Time      // when its source or target last changed

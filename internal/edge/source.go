@@ -74,20 +74,24 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		st.askedAt = 0
 	}
 	shard, layer := src.meeting.shard, media.Only(event.Layer)
-	wakes, later := shard.wakes, frame.Ready.Add(shard.cadence.hold)
-	if last := len(st.recent) - 1; last > 0 {
-		if limit := st.recent[last-1].Ready.Add(longestGap); frame.Ready < limit.Add(shard.cadence.hold) {
-			later = min(later, max(now, limit))
-		}
+	stageHold, tileHold := shard.cadence.stage, shard.cadence.hold
+	if frame.Key() {
+		stageHold = 0
+	}
+	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), tileHold) {
+		stageHold, tileHold, shard.lateFrameAt = 0, 0, now
 	}
 	for _, seat := range src.seats {
 		if seat.atOnce&layer != 0 {
-			wakes[seat.place] = min(wakes[seat.place], now)
+			shard.visitWithin(now, seat.place, stageHold)
 		} else if seat.held&layer != 0 {
-			wakes[seat.place] = min(wakes[seat.place], later)
+			shard.visitWithin(now, seat.place, tileHold)
 		}
 	}
 }
+
+// cameLate reports whether holding a frame, which came so long after the last, could turn that gap into a freeze.
+func cameLate(gap, hold time.Duration) bool { return gap > longestGap-hold && gap < longestGap+hold }
 
 // restart forgets the frames of an incarnation that has ended.
 func (src *source) restart(now mono.Time) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -97,7 +98,12 @@ func TestStallsNeverPutHigherLayersBeforeBaseLayers(t *testing.T) {
 func stallAtRandom(t *testing.T, seed uint64, longest time.Duration, shape netem.Shape, tiles int, layer protocol.Layer) string {
 	w, random := newWorld(t), rand.New(rand.NewPCG(seed, 1))
 	w.addCameras(tiles + 2)
-	w.shard.SetPressed(seed%4 != 0)
+	w.governor = new(shedding.Governor)
+	if seed%4 != 0 {
+		for range crowd {
+			w.shard.Attach(w.now, Session{Meeting: "idle", Notify: func(*Notice) {}})
+		}
+	}
 	w.run(1500 * ms)
 	v, start := w.addViewer(viewerSession(tiles+1), shape), w.now
 	var wants []wanted

@@ -73,6 +73,8 @@ func (s *slot) status(now mono.Time) status {
 		return status{noLayer, protocol.SourceStalled}
 	case s.client.link == nil && now.Sub(s.seatedAt) > stalledAfter:
 		return status{noLayer, protocol.LastMileCongested}
+	case s.target != highest(s.offered()) && s.target == highest(s.served()):
+		return status{s.target, protocol.Overloaded}
 	case s.target != highest(s.offered()) || s.client.mile.mute:
 		return status{s.target, protocol.LastMileCongested}
 	case s.target != nearest:

@@ -32,7 +32,7 @@ func (c *Client) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *
 			}
 		}
 		if next == nil {
-			return top != protocol.High
+			return false
 		}
 		if b.hasPassed(next) {
 			b.send(now, c)

@@ -12,6 +12,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
@@ -36,6 +37,9 @@ type world struct {
 	wakeAt   mono.Time
 	starved  time.Duration // if set, the shard gets to run only this often
 	stalled  mono.Time     // until then the shard does not run, though the cascade does
+	governor *shedding.Governor
+	used     time.Duration
+	ranAt    mono.Time
 	random   *rand.Rand
 	shard    *Shard
 	cameras  []*camera
@@ -115,7 +119,28 @@ func (w *world) settle() {
 			w.wakeAt = w.stalled
 			continue
 		}
+		w.govern()
 		w.wakeAt = w.shard.Poll(w.now)
+	}
+}
+
+// govern gives the governor a relay that needs a fifth of a core, and gets all that it asks for while it runs.
+func (w *world) govern() {
+	if w.governor == nil {
+		return
+	}
+	if w.used += w.now.Sub(w.ranAt) / 5; w.governor.Probing() {
+		for w.governor.Behind(w.now, w.used) {
+			w.used += ms
+		}
+	}
+	w.ranAt = w.now
+	if w.now >= w.governor.Due() {
+		before := w.governor.Step()
+		w.governor.Measure(w.now, shedding.Sample{Used: w.used, Awake: 0.2, Late: w.shard.TakeLateness()})
+		if step := w.governor.Step(); step != before {
+			w.shard.Shed(w.now, step)
+		}
 	}
 }
 

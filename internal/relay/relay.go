@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,8 +24,7 @@ import (
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
-	"trunkline/internal/sys/lull"
-	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/webrtc/rtc"
 )
 
@@ -47,6 +45,7 @@ type Relay struct {
 	moderation *moderation.Store
 	admin      atomic.Pointer[admin.Service]
 	webhooks   atomic.Pointer[webhook.Reporter] // nil unless configured
+	loop       *schedule.Loop                   // of the backbone and the first shard
 	shards     *shard.Pool
 	server     *http.Server
 	doors      net.Listener // the server's
@@ -92,19 +91,17 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	return r, nil
 }
 
-// SwitchedAt is shard.Pool's.
-func (r *Relay) SwitchedAt() mono.Time { return r.shards.SwitchedAt() }
-
 func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	identity, err := rtc.NewIdentity()
 	if err != nil {
 		return err
 	}
-	saves := &lull.Saves{Threads: os.DirFS("/proc/self/task")}
+	if r.loop, err = schedule.Start(); err != nil {
+		return err
+	}
 	r.sessions, err = session.Open(session.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Dir: self.DataDir, Logger: r.log,
-		Send:     r.sender(sessionChannel),
-		Postpone: func() time.Duration { return saves.Delay(mono.Now(), r.SwitchedAt()) }, // no client comes before the shards
+		Send: r.sender(sessionChannel),
 	})
 	if err != nil {
 		return fmt.Errorf("open the session store: %w", err)
@@ -119,6 +116,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 
 	b, err := backbone.Start(backbone.Config{
+		Loop:   r.loop,
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: linkAddresses(c),
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 	})
@@ -128,6 +126,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	r.backbone.Store(b)
 
 	r.shards, err = shard.Start(shard.Config{
+		Loop:   r.loop,
 		Listen: self.Media.Listen.AddrPort, Identity: identity, Log: r.log, MaxSources: c.Limits.MaxSources,
 		Tap: func(deliver func([]feed.Event)) shard.Tap { return b.Tap(deliver) },
 	})
@@ -199,6 +198,9 @@ func (r *Relay) Drain() {
 	both.Wait()
 }
 
+// Loops is how many goroutines forward media.
+func (r *Relay) Loops() int { return r.shards.Shards() }
+
 // Census counts the meetings, sources, demand and packets that the relay holds.
 func (r *Relay) Census() cascade.Census { return r.backbone.Load().Census() }
 
@@ -240,6 +242,9 @@ func (r *Relay) stopParts() (err error) {
 	}
 	if b := r.backbone.Load(); b != nil {
 		b.Close()
+	}
+	if r.loop != nil {
+		r.loop.Stop()
 	}
 	return err
 }

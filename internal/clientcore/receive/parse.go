@@ -62,6 +62,10 @@ func (v *rtpView) parse(data []byte, originID, transportSeqID uint8) bool {
 func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) {
 	const filler, stop = 0, 15
 	for len(block) > 0 {
+		if len(block) >= 8 && binary.NativeEndian.Uint64(block) == filler { // a relay may pad with hundreds
+			block = block[8:]
+			continue
+		}
 		id, size := block[0]>>4, int(block[0]&0x0f)+1
 		if block = block[1:]; id == filler {
 			continue

@@ -21,7 +21,7 @@ var drivers = strings.Fields(`
 	relay relay/relaytest
 	signal/server signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session
-	sys/hugepages sys/lull sys/mono sys/udp
+	sys/hugepages sys/mono sys/schedule sys/threads sys/udp
 	webrtc/icetcp`)
 
 // labLogic is the part of the lab that is held to the same rule.
@@ -46,8 +46,6 @@ var excused = map[string][]string{
 	// ICE's passwords and transaction ids must not follow from a seed.
 	"internal/webrtc/rtc/ice.go":     {"imports crypto/rand"},
 	"internal/webrtc/rtc/session.go": {"imports crypto/rand"},
-	// Drivers call it, and hand the result to a Gauge.
-	"internal/sys/pressure/usage.go": {"imports syscall"},
 }
 
 var (

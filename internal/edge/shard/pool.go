@@ -1,31 +1,29 @@
 // Package shard drives the edge's state machines on the relay's one UDP port.
 //
-// Each shard is one goroutine with its own edge.Shard, tap on the cascade and send queue. All of them
-// send on the one socket. The first also reads it, and hands on what belongs to the others.
-// A further shard starts only when those that run are full, so a small relay has one.
+// Each shard has its own edge.Shard, tap on the cascade and send queue. All of them send on the one socket.
+// The first shares the cascade's goroutine. It also reads the socket, and hands on what belongs to the others.
+// A further shard starts, on a goroutine of its own, only when those that run are full.
 package shard
 
 import (
 	"cmp"
 	"log/slog"
-	"math"
 	"net/netip"
 	"os"
 	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"trunkline/internal/edge/feed"
-	"trunkline/internal/sys/mono"
+	"trunkline/internal/edge/shedding"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"
 )
 
-// A shard is full with this many clients, whose keyframe it fans out in about 5 ms, or when it is this busy.
+// A shard is full with this many clients, whose keyframe it fans out in about 10 ms, or when it is this busy.
 const (
-	fullClients = 128
+	fullClients = 320
 	fullLoad    = 0.5
 )
 
@@ -41,14 +39,14 @@ type Tap interface{ Send(...feed.Request) }
 
 // Config describes a Pool.
 type Config struct {
+	// Loop runs the first shard. The cascade must already be its task.
+	Loop     *schedule.Loop
 	Listen   netip.AddrPort
 	Identity *rtc.Identity
 	// Tap opens a tap on the cascade. deliver does not block, and copies the slice.
 	Tap func(deliver func([]feed.Event)) Tap
 	// Shards is the most goroutines that forward media. Zero means one for each core.
 	Shards int
-	// TileHold is how long a tile may wait to share a send. Zero means edge.DefaultTileHold.
-	TileHold time.Duration
 	// MaxSources is edge.Config's.
 	MaxSources int
 	Log        *slog.Logger
@@ -56,16 +54,16 @@ type Config struct {
 
 // Pool is a relay's media port and the shards behind it. Any goroutine may call its methods.
 type Pool struct {
-	config  Config
-	cores   float64 // that the shards may use
-	socket  *udp.Socket
-	first   *loop
-	running sync.WaitGroup
+	config Config
+	cores  float64 // that the shards may use
+	socket *udp.Socket
+	first  *loop
 
-	switchedAt atomic.Int64
+	governor shedding.Governor // the first loop's goroutine owns it
 
 	mu     sync.Mutex
 	loops  []*loop
+	step   shedding.Step
 	closed bool
 }
 
@@ -78,54 +76,38 @@ func Start(config Config) (*Pool, error) {
 		return nil, err
 	}
 	p := &Pool{config: config, socket: socket, cores: min(float64(config.Shards), quotaShare*cpuQuota(os.DirFS("/")))}
-	if p.first, err = p.startLoop(); err != nil {
-		_ = socket.Close()
-		return nil, err
-	}
+	p.first = newLoop(p, config.Loop, true)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.loops = []*loop{p.first}
 	return p, nil
-}
-
-func (p *Pool) startLoop() (*loop, error) {
-	l, err := newLoop(p, len(p.loops) == 0)
-	if err != nil {
-		return nil, err
-	}
-	p.loops = append(p.loops, l)
-	p.running.Go(l.run)
-	return l, nil
 }
 
 // Addr is the address that the port is bound to.
 func (p *Pool) Addr() netip.AddrPort { return p.socket.Addr() }
 
-// Load is how busy the shards are, as a share of the cores that they may use. It counts clients from
-// the moment that they are attached, at what the others have cost.
-func (p *Pool) Load() float64 {
+// Shards is how many run now.
+func (p *Pool) Shards() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var busy, measured, attached float64
-	for _, l := range p.loops {
-		busy += l.meter.load()
-		measured += math.Float64frombits(l.meter.clients.Load())
-		attached += float64(l.clients.Load())
-	}
-	return busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
+	return len(p.loops)
 }
-
-// SwitchedAt is when the speaker last changed in a meeting that has many clients here, or zero.
-func (p *Pool) SwitchedAt() mono.Time { return mono.Time(p.switchedAt.Load()) }
 
 // place picks the shard for a new client, and counts the client at once.
 func (p *Pool) place() *loop {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	fullness := func(l *loop) float64 { return max(float64(l.clients.Load())/fullClients, l.meter.load()/fullLoad) }
+	fullness := func(l *loop) float64 {
+		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
+	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
 	if fullness(best) >= 1 && len(p.loops) < p.config.Shards && !p.closed {
-		if added, err := p.startLoop(); err != nil {
+		if on, err := schedule.Start(); err != nil {
 			p.config.Log.Warn("cannot start another shard", "error", err)
 		} else {
-			best = added
+			best = newLoop(p, on, false)
+			best.shed(p.step)
+			p.loops = append(p.loops, best)
 		}
 	}
 	best.clients.Add(1)
@@ -141,9 +123,10 @@ func (p *Pool) Close() {
 	if wasClosed {
 		return
 	}
-	for _, l := range loops {
-		l.post(l.stop)
+	for _, l := range loops[1:] {
+		l.stop()
+		l.schedule.Stop()
 	}
-	p.running.Wait()
+	p.first.stop()
 	_ = p.socket.Close()
 }

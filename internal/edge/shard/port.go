@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"
 )
@@ -14,12 +15,11 @@ const mostPaths = 8
 // port reads the socket and finds each packet's client. The first loop's goroutine owns it.
 type port struct {
 	loop    *loop
-	intake  *udp.Intake
 	byUfrag map[string]*Client
 	byPath  map[udp.Path]*Client
 	// unproven are the latest checks. A handshake may follow its check before the client's shard has
 	// verified that and bound the path. The connection itself ignores a path that has not passed.
-	unproven [udp.IntakeBatch]claim
+	unproven [schedule.Batch]claim
 	checks   int
 	own      []addressed // the first loop's part of the present batch
 	handed   []*loop     // those with packets from the present batch
@@ -30,9 +30,8 @@ type claim struct {
 	client *Client
 }
 
-func newPort(l *loop) (*port, error) {
-	intake, err := udp.NewIntake(l.waiter, l.pool.socket)
-	return &port{loop: l, intake: intake, byUfrag: map[string]*Client{}, byPath: map[udp.Path]*Client{}}, err
+func newPort(l *loop) *port {
+	return &port{loop: l, byUfrag: map[string]*Client{}, byPath: map[udp.Path]*Client{}}
 }
 
 func (p *port) add(c *Client) { p.byUfrag[c.ufrag] = c }
@@ -82,6 +81,7 @@ func (p *port) unbind(c *Client, path udp.Path) {
 }
 
 func (p *port) dispatch(packets []udp.Packet) {
+	p.loop.now = mono.Now()
 	for _, packet := range packets {
 		c := p.clientOf(packet)
 		if c == nil {
@@ -92,14 +92,17 @@ func (p *port) dispatch(packets []udp.Packet) {
 			continue
 		}
 		c.loop.mail.addPacket(c, packet)
-		if !slices.Contains(p.handed, c.loop) && (!rtc.IsRTCP(packet.Data) || !c.loop.wakesSoon(p.loop.now)) {
+		if rtc.IsRTCP(packet.Data) {
+			c.loop.schedule.Nudge()
+		} else if !slices.Contains(p.handed, c.loop) {
 			p.handed = append(p.handed, c.loop)
 		}
 	}
 	for _, l := range p.handed {
-		l.waiter.Wake()
+		l.schedule.Wake()
 	}
 	deliver(p.own)
+	p.loop.tellCascade()
 	clear(p.own)
 	p.handed, p.own = p.handed[:0], p.own[:0]
 }

@@ -31,8 +31,8 @@ func TestTheTightestQuotaHolds(t *testing.T) {
 func TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet(t *testing.T) {
 	l := new(loop)
 	p := &Pool{loops: []*loop{l}, cores: 0.5}
-	l.meter.share.Store(math.Float64bits(0.25))
-	l.meter.clients.Store(math.Float64bits(100))
+	l.meter.working.set(0.25)
+	l.meter.clients.set(100)
 	for clients, want := range map[int32]float64{50: 0.5, 100: 0.5, 125: 0.625, 5000: 0.5 * mostGrowth} {
 		if l.clients.Store(clients); p.Load() != want {
 			t.Errorf("with %d clients the load is %v, want %v", clients, p.Load(), want)

@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -57,11 +58,20 @@ func start(t *testing.T) *fixture {
 	if f.identity, err = rtc.NewIdentity(); err != nil {
 		t.Fatal(err)
 	}
+	loop, err := schedule.Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(loop.Stop)
 	f.pool, err = shard.Start(shard.Config{
+		Loop:   loop,
 		Listen: netip.MustParseAddrPort("127.0.0.1:0"), Identity: f.identity, Shards: 2,
 		Tap: func(deliver func([]feed.Event)) shard.Tap {
 			f.taps++
-			return &camera{deliver: deliver}
+			return &camera{deliver: func(events []feed.Event) {
+				deliver(events)
+				loop.Wake()
+			}}
 		},
 	})
 	if err != nil {
@@ -118,12 +128,12 @@ func (f *fixture) watch(client *shard.Client, session *rtc.Session) bool {
 func TestClientsOfEveryShardShareThePort(t *testing.T) {
 	f := start(t)
 	var watching sync.WaitGroup
-	for i := range 300 {
+	for i := range 400 {
 		client, session := f.attach()
 		if i == 0 && f.taps != 1 {
 			t.Errorf("%d shards run for one client", f.taps)
 		}
-		if i == 0 || i == 299 {
+		if i == 0 || i == 399 {
 			watching.Go(func() {
 				if !f.watch(client, session) {
 					t.Errorf("client %d got no picture", i)

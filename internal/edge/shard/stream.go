@@ -52,7 +52,7 @@ func (p *Pool) ServeStream(tcp *icetcp.Stream) {
 			return
 		}
 		c.loop.mail.addPacket(c, udp.Packet{Path: s.path, Data: packet, At: mono.Now()})
-		c.loop.waiter.Wake()
+		c.loop.schedule.Wake()
 	}
 }
 

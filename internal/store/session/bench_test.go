@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/sys/pressure"
+	"trunkline/internal/sys/schedule"
 )
 
 // BenchmarkSwitch has 12,000 attendees on 48 relays, which share a disk, change their views within 30 ms.
@@ -21,7 +21,7 @@ func BenchmarkSwitch(b *testing.B) {
 		sessions = append(sessions, own)
 	}
 	var waits []time.Duration
-	before := pressure.ProcessTime()
+	before := schedule.ProcessTime()
 	for b.Loop() {
 		time.Sleep(500 * time.Millisecond)
 		state, round := stateWith(uint64(len(waits)), 8), make([]time.Duration, len(sessions)*attendees)
@@ -45,7 +45,7 @@ func BenchmarkSwitch(b *testing.B) {
 		pending.Wait()
 		waits = append(waits, round...)
 	}
-	b.ReportMetric(float64((pressure.ProcessTime()-before).Microseconds())/float64(len(waits)), "cpu-µs/write")
+	b.ReportMetric(float64((schedule.ProcessTime()-before).Microseconds())/float64(len(waits)), "cpu-µs/write")
 	slices.Sort(waits)
 	b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")

@@ -90,6 +90,9 @@ func (w *Waiter) Wake() {
 	}
 }
 
+// Forget takes back the calls of Wake so far. Only the owner may call it, and must then look at its queue.
+func (w *Waiter) Forget() { w.state.Swap(running) }
+
 // Close releases the Waiter, once its loop has stopped. Wake may still be called.
 func (w *Waiter) Close() error {
 	w.mu.Lock()

@@ -1,0 +1,55 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/shedding"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// Shed says what the relay gives up for want of CPU.
+func (s *Shard) Shed(now mono.Time, step shedding.Step) {
+	before := s.shed
+	s.shed = step
+	s.setCadence()
+	if max(before, step) <= shedding.Delay {
+		return
+	}
+	for _, c := range s.clients {
+		if c != nil {
+			c.reviewSoon(now)
+		}
+	}
+}
+
+// TakeLateness returns the longest that a visit has been overdue since it was last called.
+func (s *Shard) TakeLateness() (lateness time.Duration) {
+	lateness, s.lateness = s.lateness, 0
+	return lateness
+}
+
+// affordable is the layers that the relay has the CPU for, in the slot at a rank of a client's view.
+func (c *Client) affordable(rank int) media.LayerSet {
+	var dropped bool
+	switch c.shard.shed {
+	case shedding.Nothing, shedding.Delay:
+		return media.AllLayers
+	case shedding.HighLayer:
+		return upTo(protocol.Medium)
+	case shedding.MediumLayer:
+	case shedding.HalfOfTiles:
+		dropped = rank > len(c.showing)/2
+	case shedding.AllTiles:
+		dropped = rank > 0
+	case shedding.HalfOfStages:
+		dropped = rank > 0 || c.place%2 == 1
+	case shedding.AllStages:
+		dropped = true
+	}
+	if dropped {
+		return 0
+	}
+	return media.Only(protocol.Low)
+}

@@ -1,0 +1,195 @@
+// Package shedding decides what a relay gives up when it is short of CPU.
+//
+// CPU is treated as one more link. Visits to viewers that come late are its queue, whether the relay's own
+// work, a quota, other programs or a hypervisor are the cause, and the relay then goes down a ladder of
+// steps. To find out whether there is room again it probes, as a link is probed with padding: for a
+// moment it uses the CPU that all its clients would need, and sees how much of that it gets.
+package shedding
+
+import (
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// Step is how much a relay has given up. Each includes those before it.
+type Step uint8
+
+// The steps.
+const (
+	Nothing     Step = iota
+	Delay            // frames and sound wait for each other, so there are fewer sends
+	HighLayer        // nobody gets more than the medium layer
+	MediumLayer      // nobody gets more than the base layer
+	HalfOfTiles
+	AllTiles
+	HalfOfStages // every second viewer has sound alone
+	AllStages
+)
+
+func (s Step) String() string {
+	return [...]string{"nothing", "delay", "the high layer", "all but the base layer", "half of the tiles", "all tiles", "half of the stages", "all video"}[s]
+}
+
+// cost is about what each step needs, as a share of what a speaker and eight tiles do.
+var cost = [...]float64{1, 0.75, 0.66, 0.6, 0.48, 0.4, 0.37, 0.35}
+
+const (
+	// Span is how long one measurement lasts. It is the period of a usual quota.
+	Span = 100 * time.Millisecond
+	// A loop that is awake for more than fullShare of a span has no CPU to spare.
+	fullShare = 0.85
+	// A visit that is later than lateLimit, which is beyond a quota's period, is close to a freeze.
+	lateLimit = 110 * time.Millisecond
+	// A relay that has been stopped for longStall has frozen every picture, and may be stopped again.
+	// It starts again from the base layers.
+	longStall = 200 * time.Millisecond
+	// A step is chosen to need usableShare of the CPU that there is. The rest is for changes of speaker.
+	usableShare = 0.75
+	// settle is how long a step gets to work off the backlog, and lastSettle how long before a stage is given up.
+	settle     = 6 * Span
+	lastSettle = 30 * Span
+	// needWeight averages the need over some two seconds, which hold a change of speaker.
+	needWeight = 0.05
+
+	// probeEvery leaves time for a keyframe within three seconds of the CPU coming back.
+	probeEvery = 800 * time.Millisecond
+	probeSpan  = 2 * Span
+	// A probe asks for probeMargin times what it needs to find, and has been stopped if it does not run for stallAfter.
+	probeMargin = 1.15
+	stallAfter  = 15 * time.Millisecond
+)
+
+// Governor chooses the step of one relay. The zero value has given up nothing.
+type Governor struct {
+	step      Step
+	steppedAt mono.Time
+	need      float64 // the cores that it would take to give up nothing
+	last      reading // where this span began
+
+	// The spans in a row that have had no CPU to spare, and where the first began.
+	fullSpans int
+	fullFrom  reading
+
+	probeAt mono.Time
+	probe   probe
+}
+
+// reading is the process's CPU time at an instant.
+type reading struct {
+	at   mono.Time
+	used time.Duration
+}
+
+func (r reading) coresSince(earlier reading) float64 {
+	return (r.used - earlier.used).Seconds() / r.at.Sub(earlier.at).Seconds()
+}
+
+type probe struct {
+	cores   float64 // that it tries to use; zero unless one is under way
+	ranAt   mono.Time
+	stalled time.Duration
+}
+
+func (p *probe) run(now mono.Time) {
+	if gap := now.Sub(p.ranAt); gap > stallAfter {
+		p.stalled += gap
+	}
+	p.ranAt = now
+}
+
+// Step is what to give up now.
+func (g *Governor) Step() Step { return g.step }
+
+// Due is when to call Measure next.
+func (g *Governor) Due() mono.Time {
+	if g.Probing() {
+		return g.last.at.Add(probeSpan)
+	}
+	return g.last.at.Add(Span)
+}
+
+// Probing reports whether a probe is under way.
+func (g *Governor) Probing() bool { return g.probe.cores > 0 }
+
+// Behind reports whether a probe has used less CPU than it should have. A loop must then not sleep.
+// Call it every few milliseconds during one.
+func (g *Governor) Behind(now mono.Time, used time.Duration) bool {
+	g.probe.run(now)
+	return (used - g.last.used).Seconds() < g.probe.cores*now.Sub(g.last.at).Seconds()
+}
+
+// Sample is what a relay has seen of one span.
+type Sample struct {
+	// Used is the process's CPU time so far.
+	Used time.Duration
+	// Awake is the greatest share of the span in which a loop was working or waiting for a core. It is 1 if one never slept.
+	Awake float64
+	// Late is the longest that a visit was overdue.
+	Late time.Duration
+}
+
+// Measure ends a span.
+func (g *Governor) Measure(now mono.Time, sample Sample) {
+	from, to, stalled := g.last, reading{now, sample.Used}, g.last.at != 0 && now.Sub(g.Due()) > longStall
+	g.last = to
+	if stalled {
+		g.probeAt = now.Add(probeEvery)
+		defer func() { g.moveTo(now, max(g.step, MediumLayer)) }()
+	}
+	switch {
+	case from.at == 0:
+	case g.Probing():
+		// A span can hold one more quota than it has periods, so the time in which it was stopped counts twice.
+		g.probe.run(now)
+		to.at = to.at.Add(g.probe.stalled)
+		g.probe, g.probeAt = probe{}, now.Add(probeEvery)
+		g.moveTo(now, min(g.step, g.fitting(to.coresSince(from))))
+	case sample.Awake > fullShare:
+		if g.fullSpans == 0 {
+			g.fullFrom = from
+		}
+		g.fullSpans++
+		if g.fullSpans > 1 {
+			g.yield(now, to.coresSince(g.fullFrom), sample)
+		}
+	default:
+		g.fullSpans = 0
+		cores := to.coresSince(from)
+		g.need += needWeight * (cores/cost[g.step] - g.need)
+		if g.step != Nothing && now >= g.probeAt && cores > 0 {
+			// The busiest loop can have one core at most.
+			g.probe = probe{cores: min(probeMargin*g.need/usableShare, cores/sample.Awake), ranAt: now}
+		}
+	}
+}
+
+// yield follows spans in which the relay used all the cores that it could get.
+func (g *Governor) yield(now mono.Time, cores float64, sample Sample) {
+	g.need = max(g.need, cores/cost[g.step])
+	waited := now.Sub(g.steppedAt)
+	switch {
+	case sample.Late <= lateLimit || sample.Awake < 1: // it keeps up, or catches up whenever it runs
+		g.moveTo(now, max(g.step, Delay))
+	case g.step >= AllTiles:
+		if waited >= lastSettle && now.Sub(g.fullFrom.at) >= lastSettle/2 {
+			g.moveTo(now, min(g.step+1, AllStages))
+		}
+	case g.step <= Delay || waited >= settle:
+		g.moveTo(now, min(max(g.step+1, g.fitting(cores)), AllTiles))
+	}
+}
+
+// fitting is the first step that so many cores are enough for.
+func (g *Governor) fitting(cores float64) (step Step) {
+	for step < AllStages && cost[step]*g.need > cores*usableShare {
+		step++
+	}
+	return step
+}
+
+func (g *Governor) moveTo(now mono.Time, step Step) {
+	if step != g.step {
+		g.step, g.steppedAt, g.probeAt = step, now, now.Add(probeEvery)
+	}
+}

@@ -1,0 +1,221 @@
+// Package schedule runs a relay's state machines in turn on one goroutine, so that a packet goes from
+// a socket to its viewers without waking another thread, and none of them can starve the others.
+//
+// A turn reads every task's socket, and then runs every task, in the order in which they were added.
+// To wake costs more than to handle a packet, so a loop that has found packets sleeps for a tick,
+// whatever comes. One that has found none sleeps until a packet or a deadline comes.
+package schedule
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+)
+
+const (
+	// Tick is the longest that a packet or a deadline waits for a busy loop, unless SetTick says otherwise.
+	Tick = 4 * time.Millisecond
+	// Batch is the most datagrams that one call of Receive gets.
+	Batch = 32
+	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
+	mostBatches = 8
+)
+
+// Task is one state machine. Its functions run on the loop's goroutine.
+type Task struct {
+	// Socket may be nil. Its packets are valid while Receive runs.
+	Socket  *udp.Socket
+	Receive func([]udp.Packet)
+	// Run does a short piece of what is due, and returns when more will be, which may be now.
+	Run func(now mono.Time) mono.Time
+}
+
+// Loop is one goroutine and its tasks. Any goroutine may call its methods, unless they say otherwise.
+type Loop struct {
+	waiter *udp.Waiter
+	done   chan struct{}
+	tick   atomic.Int64
+	// nudged says that there is work for the next tick, and ticking that there will be one.
+	nudged, ticking atomic.Bool
+
+	mu    sync.Mutex
+	calls []func()
+
+	// The loop's goroutine owns the rest.
+	tasks      []*Task
+	reader     *udp.Reader
+	watching   bool
+	hurryUntil mono.Time
+	slept      Sleep
+	stopped    bool
+}
+
+// Sleep adds up a loop's waits.
+type Sleep struct {
+	// Wanted is the part that it asked for. Late is the rest, in which it waited for a core.
+	Wanted, Late time.Duration
+}
+
+// Start returns a running loop with no tasks.
+func Start() (*Loop, error) {
+	waiter, err := udp.NewParkedWaiter()
+	if err != nil {
+		return nil, err
+	}
+	l := &Loop{waiter: waiter, done: make(chan struct{})}
+	l.SetTick(Tick)
+	go l.run()
+	return l, nil
+}
+
+// Add starts a task. remove calls last on the loop's goroutine, and returns once the task will never run again.
+// Call it from another goroutine, and before Stop.
+func (l *Loop) Add(task Task) (remove func(last func())) {
+	l.call(func() {
+		if task.Socket != nil && l.reader == nil {
+			l.reader = udp.NewReader(Batch)
+		}
+		l.watch(false)
+		l.tasks = append(l.tasks, &task)
+	})
+	return func(last func()) {
+		removed := make(chan struct{})
+		l.call(func() {
+			l.watch(false)
+			l.tasks = slices.DeleteFunc(l.tasks, func(other *Task) bool { return other == &task })
+			last()
+			close(removed)
+		})
+		<-removed
+	}
+}
+
+// Stop ends the loop, and waits for that.
+func (l *Loop) Stop() {
+	l.call(func() { l.stopped = true })
+	<-l.done
+}
+
+// Wake has every task run soon. Queue the work first.
+func (l *Loop) Wake() { l.waiter.Wake() }
+
+// Nudge has every task run within a tick. Queue the work first.
+func (l *Loop) Nudge() {
+	l.nudged.Store(true)
+	if !l.ticking.Load() {
+		l.Wake()
+	}
+}
+
+// SetTick replaces Tick.
+func (l *Loop) SetTick(tick time.Duration) { l.tick.Store(int64(tick)) }
+
+// Hurry has nothing wait for a tick until an instant. Only a task may call it.
+func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = until }
+
+// Slept is the loop's sleep so far. Only a task may call it.
+func (l *Loop) Slept() Sleep { return l.slept }
+
+func (l *Loop) call(function func()) {
+	l.mu.Lock()
+	l.calls = append(l.calls, function)
+	l.mu.Unlock()
+	l.Wake()
+}
+
+func (l *Loop) run() {
+	var tickAt mono.Time
+	for !l.stopped {
+		began := mono.Now()
+		found, next := l.turn()
+		if found && began >= tickAt {
+			tickAt = began.Add(time.Duration(l.tick.Load()))
+		}
+		if now := mono.Now(); next > now {
+			l.sleep(now, next, tickAt)
+		}
+	}
+	_ = l.waiter.Close()
+	close(l.done)
+}
+
+// turn reports whether packets or nudges had come, and when a task must next run.
+func (l *Loop) turn() (found bool, next mono.Time) {
+	next = mono.Never
+	for _, task := range l.tasks {
+		for batches := 0; task.Socket != nil; batches++ {
+			if batches == mostBatches {
+				next = 0
+				break
+			}
+			packets := l.reader.Read(task.Socket)
+			if len(packets) > 0 {
+				found = true
+				task.Receive(packets)
+			}
+			if !l.reader.More() {
+				break
+			}
+		}
+	}
+	l.waiter.Forget() // all that has been queued so far is about to be seen
+	found = l.nudged.Swap(false) || found
+	l.mu.Lock()
+	calls := l.calls
+	l.calls = nil
+	l.mu.Unlock()
+	for _, call := range calls {
+		call()
+	}
+	for _, task := range l.tasks {
+		next = min(next, task.Run(mono.Now()))
+	}
+	if l.stopped {
+		next = 0
+	}
+	return found, next
+}
+
+func (l *Loop) sleep(now, until, tickAt mono.Time) {
+	ticking := now < tickAt && now >= l.hurryUntil
+	l.ticking.Store(ticking)
+	if ticking {
+		until = tickAt
+	} else if l.nudged.Load() {
+		return
+	}
+	l.watch(!ticking)
+	l.waiter.Wait(until)
+	woke := mono.Now()
+	l.slept.Wanted += min(woke, until).Sub(now)
+	l.slept.Late += max(woke, until).Sub(until)
+}
+
+// watch says whether a packet is to end a sleep. A socket that cannot be watched is still read at every deadline.
+func (l *Loop) watch(wanted bool) {
+	if wanted == l.watching {
+		return
+	}
+	l.watching = wanted
+	for _, task := range l.tasks {
+		switch {
+		case task.Socket == nil:
+		case wanted:
+			_ = l.waiter.Add(task.Socket, 0)
+		default:
+			l.waiter.Remove(task.Socket)
+		}
+	}
+}
+
+// ProcessTime is the CPU time that this process has used.
+func ProcessTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
