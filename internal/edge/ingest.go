@@ -23,6 +23,8 @@ const (
 	// leastCharge is the least that a packet counts towards MaxSendRate, which bounds tiny packets too.
 	leastCharge    = 400
 	overRateNotice = 5 * time.Second
+	// replacedAfter is how long an uplink's SSRC must be silent before another may take its place.
+	replacedAfter = 200 * time.Millisecond
 )
 
 // sender is the part of a client that sends media.
@@ -83,7 +85,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	if !ok {
 		return
 	}
-	if t, u := s.route(packet, resent); t != nil && t.source.ID != 0 {
+	if t, u := s.route(now, packet, format, resent); t != nil && t.source.ID != 0 {
 		u.clock.startFrom(packet, s.formats.CaptureTime)
 		c.ingest(now, t, u, packet, format, resent)
 	}
@@ -116,37 +118,58 @@ func (s *sender) formatOf(payloadType uint8) (format media.Codec, resent, ok boo
 	return 0, false, false
 }
 
-// route finds a packet's layer by its SSRC, or else learns the SSRC from its MID and RID.
-func (s *sender) route(packet *rtp.Packet, resent bool) (*track, *uplink) {
-	ssrcOf := func(u *uplink) *uint32 {
-		if resent {
-			return &u.RTX
-		}
-		return &u.SSRC
-	}
+// route finds a packet's uplink by its SSRC, or else learns the SSRC.
+func (s *sender) route(now mono.Time, packet *rtp.Packet, format media.Codec, resent bool) (*track, *uplink) {
 	for _, t := range s.tracks {
 		for _, u := range t.uplinks {
-			if *ssrcOf(u) == packet.SSRC && packet.SSRC != 0 {
+			if resent && u.RTX == packet.SSRC && u.RTX != 0 {
+				return t, u
+			}
+			if !resent && u.SSRC == packet.SSRC && u.SSRC != 0 {
+				u.packetAt = now
 				return t, u
 			}
 		}
 	}
+	t, u := s.named(packet, format, resent)
+	switch {
+	case u == nil || resent && u.RTX != 0:
+		return nil, nil
+	case resent:
+		u.RTX = packet.SSRC
+		return t, u
+	case u.SSRC != 0 && (packet.SSRC == 0 || now.Sub(u.packetAt) < replacedAfter):
+		return nil, nil
+	case u.losses.highest != 0: // its encoder has started anew
+		u.restart()
+		u.gate.want(now, 0)
+		u.RTX = 0
+	}
+	u.SSRC, u.packetAt = packet.SSRC, now
+	return t, u
+}
+
+// named returns the one uplink that fits a packet's MID, RID and kind, as far as it states them, or nil.
+func (s *sender) named(packet *rtp.Packet, format media.Codec, resent bool) (found *track, uplink *uplink) {
 	mid, rid := extension(packet, s.formats.MID), extension(packet, s.formats.RID)
 	if repaired := extension(packet, s.formats.RepairedRID); resent && repaired != nil {
 		rid = repaired
 	}
 	for _, t := range s.tracks {
-		if t.mid != string(mid) && (mid != nil || len(s.tracks) > 1) {
+		if t.mid != string(mid) && (mid != nil || t.source.ID == 0 || (t.source.Kind == media.Microphone) != (format == media.Opus)) {
 			continue
 		}
 		for _, u := range t.uplinks {
-			if u.RID == string(rid) && *ssrcOf(u) == 0 {
-				*ssrcOf(u) = packet.SSRC
-				return t, u
+			if u.RID != string(rid) {
+				continue
 			}
+			if uplink != nil {
+				return nil, nil
+			}
+			found, uplink = t, u
 		}
 	}
-	return nil, nil
+	return found, uplink
 }
 
 func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, format media.Codec, resent bool) {
@@ -160,7 +183,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	info, ok := codec.Inspect(format, payload)
 	if len(payload) == 0 || ok && info.Filler && !packet.Marker {
 		payload = nil
-	} else if !ok || len(payload) > media.MaxPayload && format != media.H264 {
+	} else if !ok {
 		return
 	}
 	if !t.announced {
@@ -177,7 +200,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	if !fresh {
 		return
 	}
-	if len(u.losses.missing) > awaited {
+	if len(u.losses.missing) > awaited || seq == u.losses.first && u.gate.tries > 0 {
 		c.wakeSender(now)
 	}
 	header := media.Header{
@@ -197,9 +220,12 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	}
 	header.Last = payload != nil && packet.Marker
 	a := arrival{Header: header, payload: payload, notes: u.notesOf(seq, packet, &c.sender.formats)}
-	if format == media.H264 {
-		c.ingestH264(now, t, u, a, info)
-	} else {
+	u.cuts = u.cuts || len(payload) > codec.FitsEverywhere
+	switch {
+	case format == media.Opus: // it was published as video
+	case format == media.H264 || u.cuts:
+		c.ingestInOrder(now, t, u, a, info)
+	default:
 		c.ingestVP8(now, t, u, a, info)
 	}
 }

@@ -33,7 +33,7 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 		}
 		for _, u := range t.uplinks {
 			if u.losses.highest != 0 {
-				c.releaseH264(now, t, u)
+				c.releaseHeld(now, t, u)
 				next = min(next, c.requestRepairs(now, u))
 			}
 		}
@@ -52,7 +52,11 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 }
 
 func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
-	if u.gate.pass(now) {
+	switch asks := u.gate.pass(now); {
+	case asks && u.FIR:
+		u.firs++
+		c.link.SendRTCP(feedback.AppendFIR(c.link.Buffer(), relaySSRC, u.SSRC, u.firs))
+	case asks:
 		c.link.SendRTCP(feedback.AppendPLI(c.link.Buffer(), relaySSRC, u.SSRC))
 	}
 	var space [maxMissing]uint16

@@ -60,6 +60,7 @@ type SendTrack struct {
 type SendLayer struct {
 	RID       string
 	SSRC, RTX uint32
+	FIR       bool // it takes requests for keyframes only in that form
 }
 
 // Formats are the payload types and header extensions of one direction.

@@ -23,8 +23,10 @@ type uplink struct {
 	losses     losses
 	meter      meter
 	heardAt    mono.Time // when it last had media
+	packetAt   mono.Time // when its SSRC last had a packet
+	firs       uint8     // counts its requests by FIR
 	framesThen int       // the track's count of frames at that time
-	h264Order
+	reframing
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known
@@ -49,13 +51,14 @@ type arrival struct {
 	media.Header
 	payload []byte
 	notes   codec.Notes
+	gradual bool // as in codec.Piece
 }
 
 // restart forgets a publication. The encoder goes on, so its parameter sets still hold.
 func (u *uplink) restart() {
 	u.gate.restart()
 	sets := u.framer.ParameterSets
-	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate}
+	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate, firs: u.firs}
 	u.framer.ParameterSets = sets
 }
 
@@ -97,6 +100,9 @@ func (c *Client) forward(now mono.Time, t *track, u *uplink, a *arrival) {
 		u.losses.forgetBefore(u.lastKey) // not before this one, which may yet turn out broken
 		u.lastKey = max(u.lastKey, a.Seq)
 	}
+	if header.Key && !a.gradual {
+		u.gate.keyframe(now, header.Seq)
+	}
 	if a.payload != nil {
 		c.noteMedia(now, t, u, &header, len(a.payload))
 	}
@@ -123,9 +129,6 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 	if header.First && header.Seq > u.start {
 		u.start, u.startTimestamp, u.startKey = header.Seq, header.Timestamp, header.Key
 		t.frames++
-	}
-	if header.Key {
-		u.gate.keyframe(now, header.Seq)
 	}
 	u.meter.add(now, bytes, u.startKey)
 	if t.source.Rates[u.layer] == 0 {

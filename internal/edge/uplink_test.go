@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
 	"trunkline/internal/base/media"
@@ -23,10 +24,12 @@ type encoderRig struct {
 	handed   []*media.Packet
 	rates    feed.Source
 	keyAsked int
+	request  []byte // the last of those
+	ssrc     uint32 // of the first uplink
 }
 
 func newEncoderRig(t *testing.T, format media.Codec, layers int, sets string) *encoderRig {
-	r := &encoderRig{world: newWorld(t), seqs: make([]uint16, layers)}
+	r := &encoderRig{world: newWorld(t), seqs: make([]uint16, layers), ssrc: 100}
 	r.shard.request = func(request feed.Request) {
 		switch request := request.(type) {
 		case *media.Packet:
@@ -45,7 +48,7 @@ func newEncoderRig(t *testing.T, format media.Codec, layers int, sets string) *e
 	})
 	r.client.Connect(r.now, &clearLink{rtcp: func(packet []byte) {
 		if packet[1] == typePayloadSpecific {
-			r.keyAsked++
+			r.keyAsked, r.request = r.keyAsked+1, slices.Clone(packet)
 		}
 	}})
 	r.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1}})
@@ -57,7 +60,7 @@ func (r *encoderRig) frame(uplink int, payloads ...[]byte) (packets [][]byte) {
 	for i, payload := range payloads {
 		r.seqs[uplink]++
 		packet := rtp.Packet{Payload: payload, Header: rtp.Header{
-			Version: 2, PayloadType: testPayload, SequenceNumber: r.seqs[uplink], SSRC: uint32(100 + uplink),
+			Version: 2, PayloadType: testPayload, SequenceNumber: r.seqs[uplink], SSRC: r.ssrc + uint32(uplink),
 			Timestamp: uint32(time.Duration(r.now).Milliseconds()), Marker: i == len(payloads)-1,
 		}}
 		encoded, _ := packet.Marshal()
@@ -281,6 +284,46 @@ func TestANewcomerStartsAtAnOldKeyframeOnlyIfThatOutweighsAllSince(t *testing.T)
 		frames[0].Packets[0].Key, frames[0].Bytes, s.source.streams[protocol.Medium].recent = true, c.keyBytes, frames
 		if starts := s.entry(w.now, protocol.Medium) == frames[0]; starts != c.starts {
 			t.Errorf("%+v: starts: %v", c, starts)
+		}
+	}
+}
+
+func TestASenderMayChangeItsSSRC(t *testing.T) {
+	r := newEncoderRig(t, media.VP8, 1, "")
+	u := r.client.sender.tracks[0].uplinks[0]
+	u.RID, u.FIR = "", true
+	send := func(ssrc uint32, payload ...byte) {
+		r.ssrc = ssrc
+		r.deliver(r.frame(0, payload)...)
+		r.run(150 * ms)
+	}
+	r.run(2 * time.Second)
+	send(7, 0x10, 0) // not the one that it offered
+	send(8, 0x10, 0) // too soon
+	r.seqs[0] -= 5000
+	send(8, 0x10, 1)
+	var request rtcp.FullIntraRequest
+	if err := request.Unmarshal(r.request); err != nil || request.FIR[0] != (rtcp.FIREntry{SSRC: 8, SequenceNumber: 1}) {
+		t.Errorf("the new stream was asked for a keyframe with %x (%v)", r.request, err)
+	}
+	if send(8, 0x10, 0); r.outline() != "K/FK" || r.handed[1].Seq < r.handed[0].Seq {
+		t.Errorf("%s from %d and %d", r.outline(), r.handed[0].Seq, r.handed[1].Seq)
+	}
+}
+
+func TestLargeVP8PacketsAreCutInWhateverOrderTheyCome(t *testing.T) {
+	large := make([]byte, 1300)
+	for late, want := range []string{"K.F..F..", "K.F..F..", "K.F..F..", "K.F..F..", "K.F..F.."} {
+		r := newEncoderRig(t, media.VP8, 1, "")
+		packets := r.frame(0, []byte{0x10, 0}, []byte{0, 0})
+		for range 2 {
+			r.run(ms)
+			packets = append(packets, r.frame(0, append([]byte{0x10, 1}, large...), large)...)
+		}
+		r.deliver(slices.Concat(packets[:late], packets[late+1:], packets[late:late+1])...)
+		slices.SortFunc(r.handed, func(a, b *media.Packet) int { return int(a.Seq) - int(b.Seq) })
+		if got := r.outline(); got != want {
+			t.Errorf("with packet %d late: %s", late, got)
 		}
 	}
 }

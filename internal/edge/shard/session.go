@@ -29,10 +29,13 @@ func SessionOf(a Attachment) edge.Session {
 		addFormats(&session.Up, section)
 		track := edge.SendTrack{MID: section.MID, ParameterSets: section.ParameterSets}
 		for _, rid := range section.RIDs {
-			track.Layers = append(track.Layers, edge.SendLayer{RID: rid})
+			track.Layers = append(track.Layers, edge.SendLayer{RID: rid, FIR: section.OnlyFIR})
+		}
+		for _, pair := range section.Simulcast {
+			track.Layers = append(track.Layers, edge.SendLayer{SSRC: pair[0], RTX: pair[1], FIR: section.OnlyFIR})
 		}
 		if len(track.Layers) == 0 {
-			track.Layers = []edge.SendLayer{{SSRC: section.SSRC, RTX: section.RTXSSRC}}
+			track.Layers = []edge.SendLayer{{SSRC: section.SSRC, RTX: section.RTXSSRC, FIR: section.OnlyFIR}}
 		}
 		session.Tracks = append(session.Tracks, track)
 	}

@@ -13,12 +13,19 @@ const (
 
 	formatNACK          = 1
 	formatPLI           = 1
+	formatFIR           = 4
 	formatTransportWide = 15
 )
 
 // AppendPLI appends a keyframe request for the stream about.
 func AppendPLI(dst []byte, from, about uint32) []byte {
 	return finish(begin(dst, formatPLI, typePayloadSpecific, from, about), len(dst))
+}
+
+// AppendFIR appends a keyframe request for a sender that knows no PLI. number rises with each (RFC 5104).
+func AppendFIR(dst []byte, from, about uint32, number uint8) []byte {
+	request := binary.BigEndian.AppendUint32(begin(dst, formatFIR, typePayloadSpecific, from, 0), about)
+	return finish(append(request, number, 0, 0, 0), len(dst))
 }
 
 // AppendNACK appends a request for the packets seqs, which are in order, of the stream about.

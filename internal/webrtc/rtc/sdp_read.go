@@ -32,7 +32,12 @@ const (
 // feedbackTypes are those that we know. A set of them has a bit for each.
 var feedbackTypes = []string{"transport-cc", "nack", "nack pli", "ccm fir"}
 
-const transportFeedback = 1
+const (
+	transportFeedback = 1 << iota
+	_
+	pliFeedback
+	firFeedback
+)
 
 // description is what we use of an offer or an answer.
 type description struct {
@@ -110,7 +115,7 @@ func readDescription(text string) (*description, error) {
 			return nil, fmt.Errorf("two media sections have the mid %q", section.MID)
 		case section.rejected:
 		case len(parsed.MediaDescriptions) > 1 && !slices.Contains(bundle, section.MID):
-			return nil, fmt.Errorf("media section %q is not in the BUNDLE group", section.MID)
+			return nil, fmt.Errorf("media section %q is not in the BUNDLE group (for GStreamer, set bundle-policy=max-bundle)", section.MID)
 		case transport == nil && !muxed:
 			return nil, errors.New("a=rtcp-mux is missing")
 		case transport == nil:
@@ -173,6 +178,8 @@ func (d *description) readTransport(parsed *sdp.SessionDescription, lines *sdp.M
 func readSection(defaults *mediaSection, lines *sdp.MediaDescription) mediaSection {
 	s := mediaSection{name: lines.MediaName, direction: defaults.direction, encodings: map[uint8]string{}, parameters: map[uint8]string{}}
 	s.Audio, s.Extensions = s.name.Media == "audio", defaults.Extensions
+	repairs := map[uint32]uint32{}
+	var group []string
 	for _, attribute := range lines.Attributes {
 		first, rest, _ := strings.Cut(attribute.Value, " ")
 		switch attribute.Key {
@@ -195,17 +202,25 @@ func readSection(defaults *mediaSection, lines *sdp.MediaDescription) mediaSecti
 				s.SSRC = number(first)
 			}
 		case "ssrc-group":
-			if primary, repair, ok := strings.Cut(rest, " "); ok && first == "FID" && s.RTXSSRC == 0 {
-				s.SSRC, s.RTXSSRC = number(primary), number(repair)
+			if primary, repair, ok := strings.Cut(rest, " "); ok && first == "FID" {
+				if repairs[number(primary)] = number(repair); s.RTXSSRC == 0 {
+					s.SSRC, s.RTXSSRC = number(primary), number(repair)
+				}
+			} else if first == "SIM" {
+				group = strings.Fields(rest)
 			}
 		case "simulcast":
 			s.RIDs = readRIDs(rest)
 		}
 	}
 	if len(s.RIDs) > 0 {
-		s.SSRC, s.RTXSSRC = 0, 0
+		s.SSRC, s.RTXSSRC, group = 0, 0, nil
+	}
+	for _, ssrc := range group[:min(len(group), maxRIDs)] {
+		s.Simulcast = append(s.Simulcast, [2]uint32{number(ssrc), repairs[number(ssrc)]})
 	}
 	s.readFormats()
+	s.OnlyFIR = len(s.Formats) > 0 && s.feedback[s.Formats[0].PayloadType]&(pliFeedback|firFeedback) == firFeedback
 	if len(s.Formats) > 0 && !slices.ContainsFunc(s.Formats, func(f Format) bool { return s.feedback[f.PayloadType]&transportFeedback != 0 }) {
 		s.Extensions.TransportCC = 0 // it would number packets that nobody reports
 	}

@@ -53,6 +53,10 @@ type Section struct {
 	SSRC, RTXSSRC uint32
 	// RIDs name an uplink's simulcast layers, lowest first as far as their names tell. It is empty for a single layer.
 	RIDs []string
+	// Simulcast has the SSRC and RTX SSRC of each layer, where a=ssrc-group:SIM takes the place of RIDs.
+	Simulcast [][2]uint32
+	// OnlyFIR says that it offered ccm fir, and not nack pli.
+	OnlyFIR bool
 	// ParameterSets is the sprop-parameter-sets of its first format that has any.
 	ParameterSets string
 }

@@ -66,3 +66,11 @@ func TestOffersOfOtherStacks(t *testing.T) {
 		}
 	}
 }
+
+func TestSimulcastBySSRCAndASenderWithOnlyFIR(t *testing.T) {
+	session, _, err := answerTo(bareOffer("", "video UDP/TLS/RTP/SAVPF 96\na=rtpmap:96 VP8/90000\na=rtcp-fb:96 ccm fir\n"+
+		"a=ssrc-group:SIM 1 2 3\na=ssrc-group:FID 1 11\na=ssrc-group:FID 3 13"))
+	if err != nil || !slices.Equal(session.Uplinks[0].Simulcast, [][2]uint32{{1, 11}, {2, 0}, {3, 13}}) || !session.Uplinks[0].OnlyFIR {
+		t.Errorf("%+v, %v", session, err)
+	}
+}
