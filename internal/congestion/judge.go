@@ -7,6 +7,9 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
+// keepingUp is the most, of what was delivered, that may have been sent into a link that is not losing ground.
+const keepingUp = 1.05
+
 // judge looks for a bottleneck in the newest window.
 func (e *Estimator) judge(now mono.Time) {
 	known := situation{e.baseline.delay, e.settledRate(), e.calmLoss, e.survey.wary}
@@ -25,7 +28,11 @@ func (e *Estimator) judge(now mono.Time) {
 	e.crowd.observeWindow(now, &w)
 	switch {
 	case w.saturated():
-		e.onStandingQueue(now, w.busyRate(), w.lossShare() < heavyLoss)
+		capacity := w.busyRate()
+		if w.offered.rate() < capacity.Times(keepingUp) { // the link has kept up, so it may have been idle at times
+			capacity = max(capacity, e.capacity)
+		}
+		e.onStandingQueue(now, capacity, w.lossShare() < heavyLoss)
 	case w.longerRoute():
 		e.baseline.reset(now, sample{e.baseline.delay + w.queue, e.baseline.bytes})
 	default:
@@ -39,7 +46,7 @@ func (e *Estimator) judgeSpacing(now mono.Time, start int64, w *window) {
 	mixed := start < e.changedAt && e.changedAt <= e.history.newest
 	if capacity, ok := w.spacedOut(); ok && !mixed && capacity < max(e.capacity, w.pacing).Times(leastFall) {
 		e.lower(now, capacity)
-	} else if capacity, ok := e.history.ramp(e.changedAt, w.pacing); ok {
+	} else if capacity, ok := e.history.ramp(e.changedAt, w.pacing); ok && e.holds < deepQueue {
 		e.lower(now, capacity)
 	} else if rate, ok := w.seemsThin(); ok && !mixed && rate < w.pacing.Times(badNews) {
 		e.doubt(now, rate, 0)

@@ -19,6 +19,23 @@ func (e *Estimator) Legacy() Legacy {
 	return Legacy{Measured: e.survey.wary && !e.survey.holding, Capacity: e.capacity, Queue: e.holds.duration()}
 }
 
+// Limit is a Legacy for a link that may end without warning, or zero if it has shown no limit. It is
+// a little low, and is kept as it was last told while that is near enough, so that it seldom changes.
+func (e *Estimator) Limit(told Legacy) Legacy {
+	const low, near = 0.95, 1.15
+	if e.capacity == 0 {
+		return Legacy{}
+	}
+	limit := Legacy{Measured: true, Capacity: told.Capacity}
+	if e.capacity < told.Capacity || e.capacity > told.Capacity.Times(near) {
+		limit.Capacity = e.capacity.Times(low)
+	}
+	if e.holds >= shallowQueue {
+		limit.Queue = shallowQueue.duration()
+	}
+	return limit
+}
+
 // Succeed takes the place of Survey, for a link that follows one which has Measured the same path.
 func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
 	e.Inherit(now)

@@ -159,13 +159,16 @@ func (e *Estimator) searchBucket(now mono.Time, rate, caution units.Rate) {
 func (e *Estimator) Checking() bool { return e.updated == 0 || e.survey.holding || e.check.overflow }
 
 // readOverflowCheck lowers the estimate if the link has had no room for two trains. One will do if it
-// has met a full queue, or if the link was known to be a bucket.
+// has met a full queue, or if it finds a known bucket a little slower than was thought.
 func (e *Estimator) readOverflowCheck(now mono.Time, train *bucketTrain) {
 	c, h, head, tail := &e.check, &e.history, &train.head, &train.tail
 	queued := tail.overflowed() && train.queued(tail.most)
 	switch depth := 2 * e.prober.size(); {
-	case queued || train.full() && (c.proved != 0 || c.before.known()):
+	case train.full() && c.proved != 0, train.precise() && (queued || train.full() && c.before.known() && tail.most > e.capacity.Times(badNews)):
 		rate := max(train.rate(), min(c.proved, tail.most.Times(goodNews)))
+		if queued && head.spaced && head.slope < e.settledRate().Times(goodNews) { // a run of random loss in the tail cannot lower this
+			rate = max(rate, head.proved)
+		}
 		if c.proved != 0 && e.bucket.fullAt >= h.oldest {
 			rate = max(rate, min(tail.most, h.passedRate(e.bucket.fullAt, tail.last)))
 		}
@@ -193,7 +196,7 @@ func (e *Estimator) readOverflowCheck(now mono.Time, train *bucketTrain) {
 		alarmed := !c.unprompted
 		e.endCheck()
 		e.losses.restart(h)
-		if rate := max(head.proved, head.slope.Times(shallowMargin)); head.spaced && rate < min(releaseRate, e.settledRate().Times(badNews)) {
+		if rate := max(head.proved, head.slope.Times(shallowMargin)); head.spaced && rate < e.settledRate().Times(badNews) {
 			e.lower(now, rate)
 		} else {
 			e.losses.acquit(now, h, alarmed)

@@ -10,7 +10,8 @@ import (
 const (
 	// trainTime is how long a train takes at the estimated capacity. It is several times a usual
 	// jitter, and fits a usual queue.
-	trainTime = 30 * time.Millisecond
+	trainTime     = 30 * time.Millisecond
+	longTrainTime = 120 * time.Millisecond
 	// A train aims at trainPackets packets, within these bounds.
 	trainPackets    = 12
 	minTrainPackets = 4
@@ -53,6 +54,7 @@ type prober struct {
 	surveys     bool          // the latest one is part of a survey
 	waited      bool          // the next one has been put off
 	spoilt      bool          // the latest one showed nothing
+	jittered    bool          // the latest one arrived late and in bunches
 	outdated    bool          // the link has since seemed much faster than the estimate
 	gap         time.Duration // between the latest one's packets
 	bytes       int           // in each of them
@@ -142,7 +144,7 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 			p.soonAt, p.waited = now.Add(wait), true
 			return 0, 0
 		}
-		p.start(now, max(e.capacity, e.crowdedRate()), e.baseline.sample)
+		p.start(now, max(e.capacity, e.crowdedRate()).Bytes(e.trainTime()), e.baseline.sample)
 	}
 	due := p.packets
 	if p.gap > 0 {
@@ -153,8 +155,17 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	return packets, p.bytes
 }
 
-func (p *prober) start(now mono.Time, capacity units.Rate, empty sample) {
-	total := capacity.Bytes(trainTime) + int(empty.bytes)
+// trainTime is how long the next train takes at the estimate. Jitter hides much of a link from a short
+// one, so it is longer while that may cost a base layer, if the queue has room.
+func (e *Estimator) trainTime() time.Duration {
+	if e.demand.ShedBase && e.prober.jittered && e.holds >= deepQueue {
+		return longTrainTime
+	}
+	return trainTime
+}
+
+func (p *prober) start(now mono.Time, bytes int, empty sample) {
+	total := bytes + int(empty.bytes)
 	*p = prober{startAt: now, bytes: min(max(total/trainPackets, minProbeBytes), maxProbeBytes)}
 	p.packets = min(max(total/p.bytes, minTrainPackets), maxTrainPackets)
 }

@@ -32,6 +32,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		p.spoilt = true
 		return
 	}
+	p.jittered = !train.even && 3*train.steps < 2*train.length && train.proved < e.capacity.Times(goodNews)
 	e.readBadNews(now, &train)
 	if train.dropped && train.length > 0 && train.waited < shallowQueue && train.proved < 2*e.capacity {
 		e.takeForBucket(e.history.newest)
@@ -43,7 +44,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		p.spoilt = true
 	}
 	e.capacity = max(e.capacity, train.proved)
-	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff {
+	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff && (!train.spaced || !e.survey.wary) {
 		e.capacity, e.drain = 0, 0
 	}
 }

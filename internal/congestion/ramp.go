@@ -16,6 +16,8 @@ const (
 	leastRamp = 3 * millisecond
 	// rampIdle is the longest gap in the sending that counts as none, beyond the time of the packet before it.
 	rampIdle = 5 * millisecond
+	// A queue that holds deepQueue has room for the wait to stand, which jitter cannot feign.
+	deepQueue = 150 * millisecond
 	// rampMargin lets the queue that has built up drain.
 	rampMargin = 0.98
 )

@@ -92,6 +92,9 @@ func (t *bucketTrain) full() bool {
 	return t.tail.overflowed() && (t.head.refused || t.tail.holes >= 3*tailHoles && t.tail.loss >= 2*heavyLoss)
 }
 
+// precise reports whether enough of the tail got through to give a rate by itself.
+func (t *bucketTrain) precise() bool { return t.tail.least > t.tail.most.Times(badNews) }
+
 // rate is the capacity that an overflowed train has proved.
 func (t *bucketTrain) rate() units.Rate {
 	if t.head.proved < t.tail.most.Times(surveyAgreement) { // tokens would have let the head through much faster

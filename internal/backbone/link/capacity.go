@@ -190,6 +190,9 @@ func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
 // Wide reports whether a trunk's link carries a heavy load, and has shown no limit.
 func (l *Link) Wide() bool { return l.estimator.Wide() }
 
+// Limit is what a trunk's link knows of its limit, given what it last returned; see congestion.Estimator.Limit.
+func (l *Link) Limit(told congestion.Legacy) congestion.Legacy { return l.estimator.Limit(told) }
+
 // Inherit tells a trunk's link that the one before it was Wide, so that it takes the load at once.
 func (l *Link) Inherit(now mono.Time) { l.estimator.Inherit(now) }
 

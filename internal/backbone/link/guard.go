@@ -141,6 +141,9 @@ func (g *guard) spendOnSound(size int) {
 	g.sounds, g.soundAllowance = 0, g.soundAllowance-float64(size)
 }
 
+// forgo gives up the rows that are owed, and the allowance for more.
+func (g *guard) forgo() { g.keyframe, g.speaker, g.allowance = 0, 0, min(g.allowance, 0) }
+
 // spend notes a row that was sent.
 func (g *guard) spend(size int) {
 	g.allowance -= float64(size)

@@ -28,6 +28,8 @@ const (
 const (
 	// A packet that has waited this long is no use to anybody.
 	maxQueueWait = 700 * time.Millisecond
+	// While live base layers wait this long, parity ahead of loss would only hold them up.
+	parityWait = 100 * time.Millisecond
 	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
 	// all else that it does with a packet.
 	tileBeat = mono.Time(16 * time.Millisecond)
@@ -133,7 +135,11 @@ func (l *Link) flushMedia(now mono.Time) {
 		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
 			l.budgetNew = true
 		}
-		switch waited := now.Sub(item.at); {
+		waited := now.Sub(item.at)
+		if waited > parityWait && item.repair == (run{}) && classOf(&item.header) <= classBase {
+			l.guard.forgo()
+		}
+		switch {
 		case waited > maxQueueWait || l.header.Late > wire.MaxLate:
 		case item.repair != run{}:
 			l.sendParity(now, item.repair)

@@ -108,6 +108,9 @@ func (m *Mesh) ownStatus() status {
 	for _, peer := range m.peers {
 		if peer.greeted {
 			theirs := &peer.theirs
+			if peer.carrying && peer.OnTrunk() {
+				peer.legacy = peer.Link.Limit(peer.legacy)
+			}
 			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide(), peer.mine.retired, peer.legacy})
 		} else if peer.carrying {
 			own.hears |= peer.only()

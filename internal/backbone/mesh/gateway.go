@@ -23,7 +23,7 @@ import (
 // link. So a second link needs both ends of the first to have closed it, or to be cut off from
 // their regions. No term is stored, and an empty disk changes nothing.
 
-// A link that becomes active within inheritSpan of a wide one need not measure the trunk first.
+// A link that becomes active within inheritSpan of a wide one, or of one with a known limit, need not measure the trunk first.
 const inheritSpan = time.Second
 
 type trunk struct {
@@ -44,6 +44,8 @@ type trunk struct {
 	merging    bool              // see noteMerging
 	hopeUntil  mono.Time         // see noteHope
 	wideAt     mono.Time         // when an active link was last reported to be wide
+	limit      congestion.Legacy // as an active link last reported it, at limitAt
+	limitAt    mono.Time
 	legacy     congestion.Legacy // of a link that has retired, while that lives
 	dialled    int
 	cost       cost
@@ -91,6 +93,9 @@ func (m *Mesh) trunkTo(region int) *trunk {
 
 func (m *Mesh) activate(now mono.Time, peer *Peer) {
 	if peer.mine.offer && peer.theirs.offer && !peer.carrying && !peer.mine.retired {
+		if t := peer.trunk; t != nil && !t.legacy.Measured && t.limitAt != 0 && now.Sub(t.limitAt) < inheritSpan {
+			peer.Link.Succeed(now, t.limit)
+		}
 		m.carry(now, peer)
 	}
 }
@@ -163,8 +168,11 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 			if !c.offered || !c.accepted {
 				continue
 			}
+			if c.legacy.Capacity != 0 {
+				t.limit, t.limitAt = c.legacy, now
+			}
 			if c.wide {
-				t.wideAt = now
+				t.wideAt, t.limitAt = now, 0
 			}
 			if t.gateway != m.self {
 				t.gateway, t.farGateway = near, c.far
