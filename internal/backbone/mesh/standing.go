@@ -56,7 +56,7 @@ func (m *Mesh) Apart() bool { return !m.greatest }
 
 // Company is what this relay reaches. One that stutters is of no use as a way to others, and counts only itself.
 func (m *Mesh) Company() protocol.Company {
-	if m.stutter.since != 0 {
+	if m.stuttersAlone(m.lastSettle) {
 		return protocol.Company{Relays: 1, Regions: 1}
 	}
 	return m.company

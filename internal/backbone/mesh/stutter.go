@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"slices"
 	"time"
 
 	"trunkline/internal/backbone/link"
@@ -23,6 +22,8 @@ type stutter struct {
 	// behind is how much longer it has lately been stopped than it has run. One stop alone never makes it a stutter.
 	behind          time.Duration
 	since, lastStop mono.Time // since is zero while it is steady
+	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
+	shared bool
 }
 
 func (s *stutter) note(now mono.Time, gap time.Duration) {
@@ -33,7 +34,7 @@ func (s *stutter) note(now mono.Time, gap time.Duration) {
 	}
 	switch {
 	case now.Sub(s.lastStop) >= steadyAfter:
-		s.since = 0
+		s.since, s.shared = 0, false
 	case s.since == 0 && s.behind > link.Lease:
 		s.since = now
 	}
@@ -44,6 +45,9 @@ func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
 	was := m.stutter.since != 0
 	m.stutter.note(now, gap)
 	stutters := m.stutter.since != 0
+	if stutters && m.stutter.lastStop.Add(stopGap) > now {
+		m.compareStutter(now)
+	}
 	if stutters {
 		for _, t := range m.trunks { // trees go round those that it has to keep, as round one that flaps
 			t.cost.until = max(t.cost.until, m.stutter.lastStop.Add(steadyAfter))
@@ -60,17 +64,25 @@ func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
 	}
 }
 
-// stuttersAlone reports whether the relay stutters, unless all its neighbours are no better, as on one overloaded
-// machine. They get a tick to say so.
-func (m *Mesh) stuttersAlone(now mono.Time) bool {
-	if m.stutter.since == 0 || now.Sub(m.stutter.since) < tick || len(m.roster.byID) == 1 {
-		return false
-	}
-	steady := func(p *Peer) bool {
-		if p.OnTrunk() {
-			return p.greeted && !p.theirs.draining
+// compareStutter asks whether most neighbours stutter too. With no live link, the last answer stands.
+func (m *Mesh) compareStutter(now mono.Time) {
+	var live, steady int
+	for _, p := range m.peers {
+		if !p.Link.Alive(now) {
+			continue
 		}
-		return p.report != nil && !p.report.status.draining
+		live++
+		if p.greeted && !p.theirs.draining || !p.OnTrunk() && p.report != nil && !p.report.status.draining {
+			steady++
+		}
 	}
-	return len(m.peers) == 0 || slices.ContainsFunc(m.peers, steady)
+	if live > 0 {
+		m.stutter.shared = 2*steady < live
+	}
+}
+
+// stuttersAlone reports whether the relay stutters while others could do better. They get a tick to say that they cannot.
+func (m *Mesh) stuttersAlone(now mono.Time) bool {
+	s := &m.stutter
+	return s.since != 0 && now.Sub(s.since) >= tick && !s.shared && len(m.roster.byID) > 1
 }
