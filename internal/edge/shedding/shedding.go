@@ -46,6 +46,8 @@ const (
 	longStall = 200 * time.Millisecond
 	// A step is chosen to need usableShare of the CPU that there is. The rest is for changes of speaker.
 	usableShare = 0.75
+	// A picture is taken away only for less than that: when the base layers need over lastShare.
+	lastShare = 0.9
 	// settle is how long a step gets to work off the backlog, and lastSettle how long before a stage is given up.
 	settle     = 6 * Span
 	lastSettle = 30 * Span
@@ -182,7 +184,10 @@ func (g *Governor) yield(now mono.Time, cores float64, sample Sample) {
 
 // fitting is the first step that so many cores are enough for.
 func (g *Governor) fitting(cores float64) (step Step) {
-	for step < AllStages && cost[step]*g.need > cores*usableShare {
+	for step < MediumLayer && cost[step]*g.need > cores*usableShare {
+		step++
+	}
+	for step < AllStages && cost[step]*g.need > cores*lastShare {
 		step++
 	}
 	return step

@@ -1,0 +1,88 @@
+package schedule
+
+import (
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
+)
+
+func start(t *testing.T) *Loop {
+	l, err := Start()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Stop)
+	return l
+}
+
+func await(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(30 * time.Second); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(giveUp) {
+			t.Fatalf("gave up waiting for %s", what)
+		}
+	}
+}
+
+// listen adds a task that counts its packets and its turns, and returns how to send it one.
+func listen(t *testing.T, l *Loop) (send func(), packets, turns *atomic.Int64) {
+	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(socket.Addr()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	packets, turns = new(atomic.Int64), new(atomic.Int64)
+	remove := l.Add(Task{
+		Socket:  socket,
+		Receive: func(read []udp.Packet) { packets.Add(int64(len(read))) },
+		Run:     func(mono.Time) mono.Time { turns.Add(1); return mono.Never },
+	})
+	t.Cleanup(func() {
+		remove(func() {})
+		_, _ = socket.Close(), conn.Close()
+	})
+	return func() { _, _ = conn.Write([]byte("packet")) }, packets, turns
+}
+
+func TestAQuietLoopWakesForAPacketAndABusyOneForItsTick(t *testing.T) {
+	l := start(t)
+	l.SetTick(time.Hour)
+	send, packets, _ := listen(t, l)
+	send()
+	await(t, "the first packet", func() bool { return packets.Load() == 1 && l.ticking.Load() })
+	send()
+	if time.Sleep(20 * time.Millisecond); packets.Load() != 1 {
+		t.Error("a packet did not wait for the tick")
+	}
+	l.Wake()
+	await(t, "the second packet", func() bool { return packets.Load() == 2 })
+}
+
+func TestNoPacketOrNudgeIsLeftWaiting(t *testing.T) {
+	l := start(t)
+	l.SetTick(200 * time.Microsecond)
+	send, packets, turns := listen(t, l)
+	for i := range int64(200) {
+		send()
+		await(t, "a packet", func() bool { return packets.Load() == i+1 })
+		before := turns.Load()
+		l.Nudge()
+		await(t, "a turn", func() bool { return turns.Load() > before })
+	}
+}
+
+func TestATaskThatIsNeverDoneStarvesNoOther(t *testing.T) {
+	l := start(t)
+	l.Add(Task{Run: func(now mono.Time) mono.Time { return now }})
+	send, packets, _ := listen(t, l)
+	send()
+	await(t, "a packet", func() bool { return packets.Load() == 1 })
+}
