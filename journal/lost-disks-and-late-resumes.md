@@ -38,12 +38,26 @@ Every version but the last failed them:
 |---|---|---|
 | Void a record after a second merge shows too few vouchers | 11 of 4,000 | A write held up in the network refilled an empty cell. And at a first start a member became sure just after its page had left, so an acknowledged session was voided. |
 | Ask about each record; take a first write only between the present lives of two members | 4 of 24,000 | The old write landed on an empty record that a claim had made. |
-| The same rule for any record with no value | 11 of about 55,000 | It landed on a tombstone of a lower epoch. A claim adopted what it had heard before the loss. A member counted after it had said that it was unsure. |
+| The same rule for any record with no value | 11 of about 55,000 | It landed on a tombstone of a lower epoch. A claim adopted what it had heard before the loss. A member counted after it had said that it was unsure. A pull from an earlier life made a member refuse the running one for good. |
 | Adopt only from answers that count; a declared doubt stands | 1 of about 12,000 | A member voided a record and acknowledged a write to it in one step. |
-| Decide the doubt before looking at the write | 0 so far | |
+| Decide the doubt before looking at the write | 1 of 36,000 | A member voided a record on a doubt that its owner had long since lost. |
+| Ask twice, so that the doubts overlap; a ping shows which life of a member runs | 0 of 100,000 | |
 
 The wrong guess was that a packet delayed across a crash, a restart and a merge was too unlikely to matter. It was the first thing that the storms found.
 Most of these causes showed once in thousands of runs, so the 36 seeds that run by default would not catch them again.
 
 What is left is a disk that is rolled back in place, which no relay can notice by itself. One for each cell is repaired, as before.
+
+With the real store in it, the whole relay's simulator found one more wrong answer, in 1 of 1,000 lagging seeds. A view that came between a resume
+and a leave was acknowledged with the resume, and never saved. It now gets the leave's outcome, and the next 1,000 seeds passed.
+
+## The cost of tagged fields
+
+| | Fixed layout | Tagged |
+|---|---|---|
+| Packets for each relay, when 1,500 sessions change at once (virtual time) | 157 | 176 |
+| CPU for one change, in `BenchmarkSwitch` on 4 cores of a busy machine, three runs | 15 to 18 µs | 18 to 21 µs |
+
+That is about 0.02 cores over all 48 relays of the all-hands. Larger records made recovery miss its test's 300 ms. It had been waiting
+8 ms between pages, for a batch that never came, and now asks for the next page at once.
 

@@ -90,5 +90,5 @@ or by its random bid. The order is inferred, since no log shows it. Three relays
 | The live holder outbids a majority of rivals too | Not built. It and a second client with the same token could each end the other. |
 | A first bid displaces nobody with its counter, until its client's media is up or 0.4 s have passed | **Chosen.** Members only refuse more, which Paxos allows. A resume with no rival waits for nothing. |
 
-The 0.4 s are for clients whose media never comes up, and leave a claim time before the 1 s at which one that has found nothing is refused.
+The 0.4 s have since [gone](lost-disks-and-late-resumes.md). They were for clients whose media never comes up, and left a claim time before the 1 s at which one that has found nothing is refused.
 The same late join also took a live sender's keyframe requests, since both had one incarnation. A sender now gets them from its first packet on.
