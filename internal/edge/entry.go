@@ -127,6 +127,8 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 	switch {
 	case len(frames) == 1:
 		return true
+	case s.playing == noLayer && key.Bytes >= max(backlog, largeFrame):
+		return true // a fresh one would hold up every viewer
 	case key.Packets[0].Layer == protocol.Low && s.playing == noLayer && now.Sub(max(s.frameAt, s.seatedAt)) > blankFor:
 		return true // a base layer does not wait for the gate while higher ones flow
 	case s.playing == protocol.High && !s.stage && s.client.shard.cadence.pressed:

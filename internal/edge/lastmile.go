@@ -51,6 +51,7 @@ type lastMile struct {
 	restFrom  mono.Time
 	owed      []owedResend
 	rehearsal rehearsal
+	large     firstLarge
 
 	budget  congestion.Budget
 	used    units.Rate
@@ -105,7 +106,9 @@ func (m *lastMile) setPace() {
 }
 
 // clear reports whether a packet may leave now.
-func (m *lastMile) clear(now mono.Time) bool { return m.pacer.Ready(now.Add(m.burst)) }
+func (m *lastMile) clear(now mono.Time) bool {
+	return m.pacer.Ready(now.Add(m.burst)) && !m.awaitsProof(now)
+}
 
 // nextClear is when to go on after clear has said no.
 func (m *lastMile) nextClear(now mono.Time) mono.Time {

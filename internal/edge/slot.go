@@ -42,7 +42,7 @@ type slot struct {
 	// A client's own requests for keyframes.
 	keyWanted  bool
 	keyGranted bool
-	keyAt      mono.Time // when it was last sent one
+	keyAt      mono.Time // when it should have had the last one
 	keyFrom    uint32    // how many packets it had been sent before that
 	keyAsks    allowance
 
@@ -111,6 +111,9 @@ func (s *slot) want(layers media.LayerSet) {
 // ready reports whether the slot has a packet to send, and begins its next frame if need be.
 func (s *slot) ready(now mono.Time) bool {
 	if s.frame != nil {
+		if s.sent > 0 && s.frame.Key() {
+			s.keyAt = now.Add(now.Sub(s.frameAt) / 4) // its repairs take longer too
+		}
 		return true
 	}
 	if s.target != s.playing && s.target != noLayer && s.start(now, s.target) || s.playOn(now) {
@@ -163,6 +166,7 @@ func (s *slot) commit(now mono.Time) {
 	if s.packets == 0 { // a browser asks only for what is missing after the first packet that it got
 		s.client.send(now, s, &record{packet: packets[0], timestamp: s.timestamp, padding: 1, flags: empty}, 0)
 	}
+	s.client.noteFrame(now, s)
 	if packets[0].Key {
 		s.keyWanted, s.keyAt, s.keyFrom = false, now, s.packets
 	}

@@ -130,7 +130,7 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 		u.start, u.startTimestamp, u.startKey = header.Seq, header.Timestamp, header.Key
 		t.frames++
 	}
-	u.meter.add(now, bytes, u.startKey)
+	u.meter.add(now, bytes, u.startKey || header.Timestamp != u.startTimestamp) // a frame whose start is late may be a keyframe
 	if t.source.Rates[u.layer] == 0 {
 		t.source.Rates[u.layer] = usualRates[u.layer]
 		c.shard.request(feed.Publish{Source: t.source})

@@ -327,3 +327,13 @@ func TestLargeVP8PacketsAreCutInWhateverOrderTheyCome(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeyframeWhoseStartIsLateDoesNotInflateTheRate(t *testing.T) {
+	r := newEncoderRig(t, media.VP8, 1, "")
+	r.film(time.Second, look{200, 1000})
+	packets := r.frame(0, append([][]byte{{0x10, 0}}, slices.Repeat([][]byte{make([]byte, 1000)}, 200)...)...)
+	r.deliver(slices.Concat(packets[1:], packets[:1])...)
+	if r.film(time.Second, look{200, 1000}); r.rates.Rates[protocol.Low].Bytes(50*ms) > 2000 {
+		t.Errorf("frames of 1,000 bytes are listed at %v", r.rates.Rates[protocol.Low])
+	}
+}
