@@ -10,7 +10,7 @@ type Type string
 
 // What a client sends. Each but Ping has an ID, and gets exactly one Ack or Refused with that ID.
 const (
-	Join      Type = "join"    // Token, Offer; maybe Resume, View, Marks, Gone, Publish, LastResort
+	Join      Type = "join"    // Token, Offer; maybe Resume, View, Marks, Gone, Again, Publish, LastResort
 	SetView   Type = "view"    // View
 	Publish   Type = "publish" // Publish: all that the session sends from now on
 	TakeFloor Type = "take_floor"
@@ -71,6 +71,8 @@ type Message struct {
 
 	Relay  *Relay  `json:"relay,omitempty"`
 	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
+	// Again says that a client without a resume token has been in the meeting, under a session that it has given up.
+	Again bool `json:"again,omitempty"`
 	// Starting says that the relay has not found the rest of the cluster yet.
 	Starting bool `json:"starting,omitempty"`
 	// Apart says that it serves its own region, but is cut off from the greater part of the cluster.

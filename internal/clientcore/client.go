@@ -41,6 +41,7 @@ type Client struct {
 	candidate int
 
 	resume       string
+	again        bool // it has given a session up
 	publications []protocol.Publication
 	wishes       wishes
 	gone         goneList

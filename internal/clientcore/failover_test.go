@@ -240,6 +240,9 @@ func TestAFirstJoinThatWasNeverSavedStartsAfresh(t *testing.T) {
 				if got := w.client.Resume(); got != "of east-2" {
 					t.Errorf("its session is %q", got)
 				}
+				if joins := w.take(protocol.Join); joins[0].Again || !joins[len(joins)-1].Again {
+					t.Errorf("only its new session's join is to say that it has been here: %v", joins)
+				}
 			})
 		})
 	}

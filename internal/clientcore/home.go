@@ -102,7 +102,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		return
 	}
 	join := &protocol.Message{
-		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Offer: offer.SDP, Gone: c.gone.ids(now),
+		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP, Gone: c.gone.ids(now),
 		Linger: c.config.receives(), Overlap: overlap,
 		Marks: c.playout.Marks(), LastResort: c.search.lastResort || stranded, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
@@ -191,7 +191,7 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 // The home has refused only that session, so it counts as untried.
 func (c *Client) startAfresh(why error, now mono.Time) {
 	s, url := &c.search, c.home.relay.URL
-	c.resume, c.publications = "", nil
+	c.resume, c.publications, c.again = "", nil, true
 	if c.leaveHome(why, now); c.ended {
 		return
 	}

@@ -58,6 +58,7 @@
  * @property {Publication[]} [publish]
  * @property {Source[]} [sources]
  * @property {number[]} [gone]
+ * @property {boolean} [again]
  * @property {boolean} [full]
  * @property {Mark[]} [marks]
  * @property {number} [source]
