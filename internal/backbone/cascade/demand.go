@@ -61,14 +61,14 @@ func (s *source) local() (local demand) {
 	return local
 }
 
-// combined is the demand of all that lies behind this relay. A parent's own demand is stale, and counts for nothing.
-func (s *source) combined() demand {
+// combined is the demand of all that lies behind this relay, as one neighbour is to hear it. Its own counts for nothing.
+func (s *source) combined(upstream *neighbour) demand {
 	all := s.local()
 	if s.linger != 0 {
 		all.layers |= media.Only(protocol.Low)
 	}
 	for _, b := range s.branches {
-		if b.peer != s.parent {
+		if b.peer != upstream {
 			all = all.plus(b.demand)
 		}
 	}
@@ -125,7 +125,8 @@ func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
 func (n *Node) reconcile(now mono.Time, s *source) {
 	n.turn(now, s)
 	before := s.asked.carried(s.hasFloor())
-	s.ask(s.combined())
+	s.ask(s.parent, &s.asked, s.combined(s.parent))
+	s.ask(s.former, &s.formerAsked, s.combined(s.former))
 	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
 		if st := &s.streams[layer]; started.Has(layer) {
 			st.resume(now, s.bridged(now, st))
@@ -134,34 +135,29 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 	}
 	s.shareWithheld()
 	n.announce(s)
-	if s.entry == nil && len(s.branches) == 0 && s.combined() == (demand{}) {
+	if s.entry == nil && len(s.branches) == 0 && s.combined(nil) == (demand{}) {
 		s.leaveFormer()
 		n.sources.Delete(s.key)
 	}
 }
 
-func (s *source) ask(wanted demand) {
-	if s.parent == nil {
-		return
-	}
-	if s.parent.OnTrunk() {
+// ask tells a neighbour, which may be nil, of a demand that is not the one that it was last asked for.
+func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
+	if to != nil && to.OnTrunk() {
 		wanted.claims.Relays = 0
 	}
-	if wanted != s.asked {
-		gains := wanted.layers&^s.asked.layers != 0 || wanted.floor&^s.asked.floor != 0
-		dropsHigh := (s.asked.layers &^ wanted.layers).Has(protocol.High)
-		s.sendDemand(s.parent, wanted, gains || dropsHigh)
-		s.asked = wanted
+	if to == nil || wanted == *asked {
+		return
 	}
-}
-
-func (s *source) sendDemand(to *neighbour, wanted demand, urgent bool) {
 	message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor)).
 		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays)
-	if home := s.home(); s.asked == (demand{}) && home != nil {
+	if home := s.home(); *asked == (demand{}) && home != nil {
 		message = message.Uint32(demandHome, uint32(home.ID))
 	}
-	to.Link.SendMessage(message, link.Urgency(urgent))
+	gains := wanted.layers&^asked.layers != 0 || wanted.floor&^asked.floor != 0
+	dropsHigh := (asked.layers &^ wanted.layers).Has(protocol.High)
+	to.Link.SendMessage(message, link.Urgency(gains || dropsHigh))
+	*asked = wanted
 }
 
 // relist acts on a changed entry.

@@ -99,7 +99,7 @@ func (s *source) lacksStandIn() bool {
 
 // openFloor starts a new speaker's layers with keyframes, before anybody has had to ask.
 func (n *Node) openFloor(s *source) {
-	for layer, wanted := protocol.Low, s.combined().floor; layer < protocol.LayerCount; layer++ {
+	for layer, wanted := protocol.Low, s.combined(nil).floor; layer < protocol.LayerCount; layer++ {
 		if st := &s.streams[layer]; wanted.Has(layer) {
 			st.askKeyframe(st.newest)
 		}
@@ -136,16 +136,13 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	}
 	for _, b := range s.branches {
 		m := &b.marks[layer]
-		if b.peer == s.parent {
-			continue // one of the two has an old route: the need stands until that is settled
-		}
 		if !(b.carried(s.hasFloor()) & b.allowed).Has(layer) {
 			if s.entry == nil {
 				continue // its trunk has yet to decide
 			}
 			m.needsRest, m.needsKeyframe = false, false
 		}
-		if m.needsRest {
+		if m.needsRest && b.peer != s.parent { // or one of the two has an old route: the need stands until that is settled
 			n.serveRest(now, s, layer, b)
 		}
 		if m.needsKeyframe {
@@ -241,20 +238,23 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	if !home && s.parent == nil {
 		return
 	}
-	ask := func(rest bool, had position) {
+	ask := func(to *neighbour, rest bool, had position) {
 		w := s.message(kindNeed).Uint(needIncarnation, uint64(s.incarnation)).Uint(needLayer, uint64(layer)).
 			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing).Bool(needBridged, rest && need.bridged)
-		s.parent.Link.SendMessage(w, link.Urgent)
+		to.Link.SendMessage(w, link.Urgent)
 	}
 	if need.rest.after != 0 && !home {
-		ask(true, need.rest)
+		ask(s.parent, true, need.rest)
 	}
 	if need.keyframe && (need.keyframeAfter > need.askedAfter || now.Sub(need.askedAt) >= askAgain) {
 		need.askedAfter, need.askedAt = need.keyframeAfter, now
 		if home {
 			n.emit(s.entry.tap, feed.KeyframeWanted{Source: s.key, Incarnation: s.incarnation, Layer: layer, After: need.keyframeAfter})
 		} else {
-			ask(false, position{after: need.keyframeAfter})
+			ask(s.parent, false, position{after: need.keyframeAfter})
+		}
+		if s.former != nil {
+			ask(s.former, false, position{after: need.keyframeAfter})
 		}
 	}
 	need.keyframe, need.rest = false, position{}

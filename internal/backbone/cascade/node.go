@@ -34,6 +34,7 @@ type Node struct {
 	emit       func(Tap, feed.Event)
 
 	neighbours []*neighbour
+	retired    []*neighbour // are told of demand and needs, and of nothing else
 	meetings   ordered.Map[string, *meeting]
 	tended     ordered.Map[string, *meeting] // all but those that are nothing but interest
 	sources    ordered.Map[media.SourceKey, *source]
@@ -165,9 +166,11 @@ func (n *Node) Census() Census {
 }
 
 func (n *Node) neighbour(peer *mesh.Peer) *neighbour {
-	for _, candidate := range n.neighbours {
-		if candidate.Peer == peer {
-			return candidate
+	for _, candidates := range [...][]*neighbour{n.neighbours, n.retired} {
+		for _, candidate := range candidates {
+			if candidate.Peer == peer {
+				return candidate
+			}
 		}
 	}
 	return nil
@@ -189,20 +192,19 @@ func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
 	}
 }
 
-// PeerRetired leaves the link's branches as they are, and they alone refer to it from then on.
 func (u *upper) PeerRetired(now mono.Time, peer *mesh.Peer) {
 	gone := (*Node)(u).neighbour(peer)
-	if gone == nil {
-		return
-	}
-	u.neighbours = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == gone })
+	u.neighbours, u.retired = slices.DeleteFunc(u.neighbours, func(n *neighbour) bool { return n == gone }), append(u.retired, gone)
 	for _, m := range u.meetings.All() {
 		(*Node)(u).forgetInterest(now, m, gone)
 	}
 }
 
 func (u *upper) PeerDown(now mono.Time, peer *mesh.Peer) {
-	u.PeerRetired(now, peer)
+	if !peer.Retired() {
+		u.PeerRetired(now, peer)
+	}
+	u.retired = slices.DeleteFunc(u.retired, func(n *neighbour) bool { return n.Peer == peer })
 	for _, s := range u.sources.All() {
 		s.forget(peer)
 	}
@@ -254,7 +256,9 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 	}
 	switch from := n.neighbour(peer); kind {
 	case kindInterest:
-		n.receiveInterest(now, from, &f)
+		if !peer.Retired() {
+			n.receiveInterest(now, from, &f)
+		}
 	case kindEntry:
 		n.receiveEntry(now, &f)
 	case kindDemand:

@@ -22,9 +22,11 @@ type source struct {
 	linger   mono.Time // until when the base layer is kept
 	branches []*branch
 	parent   *neighbour
-	asked    demand // of the parent
-	// former is the last parent, while this relay's demand still stands there. See turn.
+	asked    demand      // of the parent
+	towards  *mesh.Relay // the home that the parent was chosen for
+	// former is the last parent, for a while. See turn.
 	former      *neighbour
+	formerAsked demand
 	formerUntil mono.Time
 	withheld    media.LayerSet // by a trunk on the way here
 

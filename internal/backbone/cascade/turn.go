@@ -6,8 +6,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A tree makes its new way before it breaks the old. A relay that changes parent leaves its demand with the
-// last one for a while. Where the two ways fork, each packet's tickets go down just one of them, so the stream
+// A tree makes its new way before it breaks the old. A relay that changes parent goes on asking the last one too for
+// a while, since its cache may hold the tickets of a keyframe. Where the two ways fork, each packet's tickets go down just one of them, so the stream
 // moves between two packets, with no gap and no copy. The spans here only save bytes and keyframes.
 const (
 	// formerLinger lets the new demand reach the fork, and the old way's last packets arrive.
@@ -19,18 +19,18 @@ const (
 // turn takes the parent that the routes now give, which may be none.
 func (n *Node) turn(now mono.Time, s *source) {
 	home := s.home()
-	parent := n.neighbour(n.Mesh.NextHop(home))
+	parent, sameHome := n.neighbour(n.Mesh.NextHop(home)), home == s.towards
+	if s.towards = home; !sameHome {
+		s.leaveFormer()
+	}
 	if parent == s.parent {
 		return
 	}
-	if home == nil {
-		s.ask(demand{})
-	}
-	if s.asked != (demand{}) {
+	if !sameHome {
+		s.ask(s.parent, &s.asked, demand{})
+	} else if s.parent != nil || parent == s.former {
 		s.leaveFormer()
-		s.former, s.formerUntil = s.parent, now.Add(formerLinger)
-	} else if parent == s.former {
-		s.leaveFormer()
+		s.former, s.formerAsked, s.formerUntil = s.parent, s.asked, now.Add(formerLinger)
 	}
 	s.parent, s.asked, s.withheld = parent, demand{}, 0
 	for layer := range s.streams {
@@ -39,10 +39,8 @@ func (n *Node) turn(now mono.Time, s *source) {
 }
 
 func (s *source) leaveFormer() {
-	if s.former != nil {
-		s.sendDemand(s.former, demand{}, true)
-		s.former = nil
-	}
+	s.ask(s.former, &s.formerAsked, demand{})
+	s.former = nil
 }
 
 // bridged reports whether the old way still brings a stream.

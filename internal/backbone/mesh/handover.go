@@ -12,14 +12,17 @@ import (
 // partingTrips round trips and partingSlack. By then the next link's demand has drawn their tickets away.
 const partingTrips, partingSlack = 3, 250 * time.Millisecond
 
+// Retired reports whether the link is being handed over.
+func (p *Peer) Retired() bool { return p.mine.retired }
+
 // retireLeaver retires this relay's active link on a trunk, if that is being handed over.
 func (m *Mesh) retireLeaver(now mono.Time, t *trunk, best *pair) {
 	for _, peer := range m.peers {
 		if peer.trunk != t || !peer.carrying || m.stutter.since != 0 { // one that stutters just closes its link
 			continue
 		}
-		replaced := best != nil && peer != t.chosen
-		if peer.theirs.retired || replaced && (m.draining || peer.theirs.draining) {
+		draining := slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == m.self && p.far == peer.Relay && p.draining })
+		if peer.theirs.retired || draining && best != nil && peer != t.chosen {
 			peer.mine.retired, peer.carrying, m.changed = true, false, true
 			peer.legacy, peer.closeAt = peer.Link.Retire(), now.Add(partingTrips*peer.Link.RTT()+partingSlack)
 			m.sendGreeting(peer)

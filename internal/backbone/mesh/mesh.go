@@ -48,7 +48,7 @@ type Config struct {
 // and the one active link of each trunk.
 type Upper interface {
 	PeerUp(now mono.Time, peer *Peer)
-	// PeerRetired says that a link now carries only the media that is already asked of it. PeerDown follows.
+	// PeerRetired says that no route leads over a link any more, though it still works. PeerDown follows.
 	PeerRetired(now mono.Time, peer *Peer)
 	PeerDown(now mono.Time, peer *Peer)
 	// Renumbered says that all Tickets from before are void. Every link has ended.

@@ -161,7 +161,7 @@ func (h *handler) Heard(now mono.Time) {
 }
 
 func (h *handler) Carries(header *wire.MediaHeader) bool {
-	return h.mine.retired || h.carrying && h.mesh.upper.Carries((*Peer)(h), header)
+	return (h.carrying || h.mine.retired) && h.mesh.upper.Carries((*Peer)(h), header)
 }
 
 func (h *handler) Message(now mono.Time, message []byte) {
@@ -174,7 +174,7 @@ func (h *handler) Message(now mono.Time, message []byte) {
 		h.mesh.receiveLegend(peer, r.Rest())
 	case kind == kindStatus || kind == kindAdvert:
 		h.mesh.receiveRecord(now, peer, kind, r.Rest())
-	case kind >= FirstUpperKind && h.carrying:
+	case kind >= FirstUpperKind && (h.carrying || h.mine.retired):
 		h.mesh.upper.Message(now, peer, message)
 	}
 }
