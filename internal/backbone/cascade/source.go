@@ -22,8 +22,7 @@ type source struct {
 	linger   mono.Time // until when the base layer is kept
 	branches []*branch
 	parent   *neighbour
-	asked    demand      // of the parent
-	towards  *mesh.Relay // the home that the parent was chosen for
+	asked    demand // of the parent
 	// former is the last parent, for a while. See turn.
 	former      *neighbour
 	formerAsked demand

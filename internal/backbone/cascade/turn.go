@@ -19,18 +19,16 @@ const (
 // turn takes the parent that the routes now give, which may be none.
 func (n *Node) turn(now mono.Time, s *source) {
 	home := s.home()
-	parent, sameHome := n.neighbour(n.Mesh.NextHop(home)), home == s.towards
-	if s.towards = home; !sameHome {
-		s.leaveFormer()
-	}
+	parent := n.neighbour(n.Mesh.NextHop(home))
 	if parent == s.parent {
 		return
 	}
-	if !sameHome {
-		s.ask(s.parent, &s.asked, demand{})
-	} else if s.parent != nil || parent == s.former {
+	if s.parent != nil || parent == s.former {
 		s.leaveFormer()
 		s.former, s.formerAsked, s.formerUntil = s.parent, s.asked, now.Add(formerLinger)
+	}
+	if home == nil || home == n.Mesh.Self() {
+		s.leaveFormer()
 	}
 	s.parent, s.asked, s.withheld = parent, demand{}, 0
 	for layer := range s.streams {
