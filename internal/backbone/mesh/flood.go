@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -126,12 +125,11 @@ func (m *Mesh) originate(now mono.Time) {
 
 	var own advert
 	for _, t := range m.trunks {
-		peer := cmp.Or(t.chosen, m.retiredOn(t)) // until the next gateway's advert has spread
-		if peer == nil {
+		if t.chosen == nil {
 			continue
 		}
-		if delay := t.cost.advertised(now, peer.Link.LeastRTT()/2); delay > 0 {
-			own.part, own.ends = m.part, append(own.ends, trunkEnd{peer.Relay, peer.theirs.part, delay})
+		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
+			own.part, own.ends = m.part, append(own.ends, trunkEnd{t.chosen.Relay, t.chosen.theirs.part, delay})
 		}
 	}
 	if len(own.ends) > 0 || m.records.Get(recordKey{kindAdvert, m.self}) != nil {

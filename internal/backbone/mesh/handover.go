@@ -7,22 +7,13 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// The link of a gateway that drains retires: it leaves the election, so the next pair takes over
+// The link of a gateway that drains retires: it leaves the election and the routes, so the next pair takes over
 // as after any other end, and starts from what it has measured. But it still carries the streams that it had, for
 // partingTrips round trips and partingSlack. By then the next link's demand has drawn their tickets away.
 const partingTrips, partingSlack = 3, 250 * time.Millisecond
 
 // Retired reports whether the link is being handed over.
 func (p *Peer) Retired() bool { return p.mine.retired }
-
-func (m *Mesh) retiredOn(t *trunk) *Peer {
-	for _, peer := range m.peers {
-		if peer.trunk == t && peer.Retired() {
-			return peer
-		}
-	}
-	return nil
-}
 
 // retireLeaver retires this relay's active link on a trunk, if that is being handed over.
 func (m *Mesh) retireLeaver(now mono.Time, t *trunk, best *pair) {
