@@ -111,7 +111,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	if t.chosen = preferred; outranked {
 		t.chosen = nil
 	} else {
-		m.retireLeaver(now, t, best)
+		t.chosen = cmp.Or(m.leaver(now, t, best), preferred)
 	}
 	if t.chosen != nil && t.chosen.theirs.yields {
 		t.chosen = nil // an advert would make the far part's last one seem true

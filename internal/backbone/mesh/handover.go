@@ -1,35 +1,45 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
 )
 
-// The link of a gateway that drains retires: it leaves the election and the routes, so the next pair takes over
-// as after any other end, and starts from what it has measured. But it still carries the streams that it had, for
-// partingTrips round trips and partingSlack. By then the next link's demand has drawn their tickets away.
-const partingTrips, partingSlack = 3, 250 * time.Millisecond
+// A gateway that drains hands its trunk over in two steps:
+//
+//  1. It carries on while its clients move, and the next pair's advert spreads. A keyframe that those clients
+//     ask for then goes by one way, and does not leave its tickets on a way that is ending.
+//  2. Its link retires: it leaves the election, so the next pair takes over as after any other end, and starts from
+//     what it has measured. It still carries media, until the next link's demand has drawn the tickets away.
+func (p *Peer) partingStep() time.Duration { return 3*p.Link.RTT() + 200*time.Millisecond }
 
 // Retired reports whether the link is being handed over.
 func (p *Peer) Retired() bool { return p.mine.retired }
 
-// retireLeaver retires this relay's active link on a trunk, if that is being handed over.
-func (m *Mesh) retireLeaver(now mono.Time, t *trunk, best *pair) {
-	for _, peer := range m.peers {
-		if peer.trunk != t || !peer.carrying || m.stutter.since != 0 { // one that stutters just closes its link
-			continue
-		}
-		draining := slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == m.self && p.far == peer.Relay && p.draining })
-		if peer.theirs.retired || draining && best != nil && peer != t.chosen {
-			peer.mine.retired, peer.carrying, m.changed = true, false, true
-			peer.legacy, peer.closeAt = peer.Link.Retire(), now.Add(partingTrips*peer.Link.RTT()+partingSlack)
-			m.sendGreeting(peer)
-			m.config.Log.Info("trunk handed over", "peer", peer.Name)
-			m.upper.PeerRetired(now, peer)
-		}
+// leaver returns this relay's active link on a trunk during the first step, and then retires it.
+func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
+	i := slices.IndexFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.carrying })
+	if i < 0 || m.stutter.since != 0 { // one that stutters would only hold the next pair up, so it just closes its link
+		return nil
 	}
+	peer := m.peers[i]
+	draining := slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == m.self && p.far == peer.Relay && p.draining })
+	if replaced := draining && best != nil && peer != t.chosen; !replaced && !peer.theirs.retired {
+		peer.stepEnds = 0
+		return nil
+	}
+	if peer.stepEnds = cmp.Or(peer.stepEnds, now.Add(peer.partingStep())); now < peer.stepEnds && !peer.theirs.retired {
+		return peer
+	}
+	peer.mine.retired, peer.carrying, m.changed = true, false, true
+	peer.legacy, peer.stepEnds = peer.Link.Retire(), now.Add(peer.partingStep())
+	m.sendGreeting(peer)
+	m.config.Log.Info("trunk handed over", "peer", peer.Name)
+	m.upper.PeerRetired(now, peer)
+	return nil
 }
 
 // Drain makes this relay give its trunks to others, where there are any.

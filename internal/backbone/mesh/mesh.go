@@ -169,7 +169,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.lastStayed = now
 	}
 	for i := len(m.peers) - 1; i >= 0; i-- {
-		if peer := m.peers[i]; !peer.Link.Alive(now) || peer.mine.retired && now >= peer.closeAt {
+		if peer := m.peers[i]; !peer.Link.Alive(now) || peer.mine.retired && now >= peer.stepEnds {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
 		}
 	}

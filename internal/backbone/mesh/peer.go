@@ -46,7 +46,7 @@ type Peer struct {
 	greeting     []byte            // theirs, as it came
 	joins        uint64            // see crossing
 	legacy       congestion.Legacy // once it has retired
-	closeAt      mono.Time         // likewise
+	stepEnds     mono.Time         // of a handover, or zero
 }
 
 // OnTrunk reports whether the neighbour is in another region.
