@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
 )
 
@@ -96,5 +98,27 @@ func TestLinksEndOnlyWhenANumberChangesItsOwner(t *testing.T) {
 	w.run(2 * time.Second)
 	if since := w.now.Add(-time.Second); w.relays["b0"].longestGap(protocol.High, since) > 200*time.Millisecond {
 		t.Error("the picture has not come back")
+	}
+}
+
+// The newcomer's keyframe came into its region by the old link, so only the old gateway has its ticket.
+func TestANewcomerJustAfterAHandoverGetsTheCachedKeyframe(t *testing.T) {
+	w := newChain(t)
+	home, leaver := w.inland(0)[0], w.gateway("b", "a")
+	viewer, newcomer := w.inland(1)[0], w.inland(1)[1]
+	home.publish(1, 1)
+	viewer.watch(protocol.High)
+	newcomer.send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.run(4 * time.Second)
+	home.key[protocol.High] = true
+	leaver.Mesh.Drain()
+	for leaver.advance(); len(leaver.Ways(w.now)) > 0; {
+		w.run(time.Millisecond)
+	}
+	w.run(100 * time.Millisecond)
+	key := viewer.frames[protocol.High][slices.IndexFunc(viewer.frames[protocol.High][1:], (*media.Frame).Key)+1]
+	newcomer.watch(protocol.High)
+	if w.run(20 * time.Millisecond); len(newcomer.frames[protocol.High]) == 0 || newcomer.frames[protocol.High][0].FirstSeq() != key.FirstSeq() {
+		t.Error("it has to wait for a new keyframe")
 	}
 }
