@@ -12,6 +12,8 @@ const (
 	// A trunk that goes down twice within flapSpan costs flapCost more until it has been up that long.
 	flapSpan = 10 * time.Second
 	flapCost = time.Second
+	// A trunk that comes back costs the same for returnSpan, since each time that it fails under a tree takes keyframes.
+	returnSpan = 2400 * time.Millisecond
 )
 
 // cost is the delay that is advertised for a trunk. It follows the measured delay only in large
@@ -26,6 +28,12 @@ func (c *cost) wentDown(now mono.Time) {
 		c.until = now.Add(flapSpan)
 	}
 	c.lastDown = now
+}
+
+func (c *cost) cameUp(now mono.Time) {
+	if c.lastDown != 0 {
+		c.until = max(c.until, now.Add(returnSpan))
+	}
 }
 
 // inherit takes the figure of the trunk's present advertiser, so that a takeover changes nothing.

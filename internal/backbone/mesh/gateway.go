@@ -191,6 +191,8 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 	}
 	if wasUp && len(t.pairs) == 0 {
 		t.cost.wentDown(now)
+	} else if !wasUp && len(t.pairs) > 0 {
+		t.cost.cameUp(now)
 	}
 	t.noteReached(now)
 	t.noteMerging(now, before)
