@@ -27,7 +27,12 @@ import (
 func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
 	var claimed, routed mesh.Tickets
 	for _, b := range takers {
-		claimed, routed = claimed.Or(b.claims), routed.Or(b.claims.And(b.peer.Ways))
+		routed = routed.Or(b.claims.And(b.peer.Ways))
+	}
+	for _, b := range takers {
+		if own := b.peer.Ticket(); b.peer.Ways.Has(own) || !routed.Has(own) { // or it gets no copy to carry its claims
+			claimed = claimed.Or(b.claims)
+		}
 	}
 	for _, b := range slices.Backward(takers) {
 		share := b.claims.And(b.peer.Ways).Or(b.claims.Without(routed)).Or(b.peer.Ways.Without(claimed))
