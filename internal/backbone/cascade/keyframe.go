@@ -165,7 +165,7 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	}
 	covered := st.cache.Len() > 0 && st.cache.First() <= int64(m.from)
 	first := st.firstFrom(m.from)
-	spent := first != nil && !first.reaches(b) && !m.bridged
+	spent := first != nil && !s.reaches(first, b) && !m.bridged
 	switch {
 	case covered && m.from > st.newest:
 	case m.from > st.forgot && !spent && (covered || !n.isHome(s)):
@@ -196,7 +196,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 	if key != nil && key.Seq > max(m.keyframeAfter, m.had.after) {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
 		onItsWay := key.sent.has(b.peer) && now.Sub(max(st.keyframeAt, m.replayedAt)) < b.peer.Link.RTT()+askAgain
-		if onItsWay || !key.sent.has(b.peer) && key.reaches(b) {
+		if onItsWay || !key.sent.has(b.peer) && s.reaches(key, b) {
 			m.needsKeyframe, m.from = false, key.Seq
 			if !onItsWay {
 				m.replayedAt = now
@@ -224,7 +224,7 @@ func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch)
 func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
 	trail := c.trail
 	trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
-	n.send(now, b.peer, c, trail, b.claims.Or(b.peer.Ways))
+	n.send(now, b.peer, c, trail, s.due(b).Or(b.peer.Ways))
 }
 
 func (n *Node) isHome(s *source) bool { return s.entry != nil && s.entry.home == n.Mesh.Self() }

@@ -50,8 +50,21 @@ func (n *Node) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail, s
 	to.SendMedia(now, &wire.MediaHeader{Header: c.Header, Trail: trail}, share.Without(to.Ticket()), c.Payload)
 }
 
+// due is what a branch claims, less the tickets that another claims on their route.
+func (s *source) due(b *branch) mesh.Tickets {
+	due := b.claims
+	for _, other := range s.branches {
+		if other != b {
+			due = due.Without(other.claims.And(other.peer.Ways))
+		}
+	}
+	return due.Or(b.peer.Ticket())
+}
+
 // reaches reports whether a cached packet has gone to a branch, or can still go to all that lies behind it.
-func (c *cached) reaches(b *branch) bool { return c.sent.has(b.peer) || c.tickets.Has(b.claims) }
+func (s *source) reaches(c *cached, b *branch) bool {
+	return c.sent.has(b.peer) || c.tickets.Has(s.due(b))
+}
 
 func (u *upper) Renumbered() {
 	for _, s := range u.sources.All() {
