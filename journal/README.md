@@ -8,6 +8,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [What we took from production cascades](prior-art.md)
 - [Trees, demand and the directory](trees-and-demand.md)
 - [Electing a trunk's gateways without terms](gateway-election.md)
+- [One copy by tickets, not by timeouts](tickets.md)
 - [Moving a tree that still flows](moving-a-tree.md)
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)
 - [Which part of a split region goes on, and who moves](split-regions.md)

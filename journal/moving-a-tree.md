@@ -1,5 +1,7 @@
 # Moving a tree that still flows
 
+[Tickets](tickets.md) have since replaced this design.
+
 **Problem.** [An independent capture](independent-check.md) saw up to 126 packets reach a relay that had already sent them on, after
 route changes. `no_loops` says that no packet "comes back to a relay process that sent it on".
 

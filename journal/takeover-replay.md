@@ -1,5 +1,7 @@
 # At a takeover: the live edge, or a replay of the gap
 
+[Tickets](tickets.md) have since replaced this design.
+
 **Problem.** A gateway dies, and for about 450 ms nothing crosses its trunk. Every stream on it then has a hole. Its
 successor can start at the live edge and have a keyframe asked for, or send the gap from its cache. It cannot know
 exactly what the dead gateway had sent, and a packet must not cross twice.

@@ -51,6 +51,7 @@ export class Session {
   #tokens;
   #owner;
   #resume = "";
+  #again = false;
   #gone = new GoneList();
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
   #handover;
@@ -186,7 +187,7 @@ export class Session {
       const unsaid = this.#resume && transport.sends && publish.length === 0;
       this.#stated = { view: JSON.stringify(this.#view), publish: unsaid ? "" : JSON.stringify(publish) };
       const gone = this.#gone.ids(performance.now());
-      return { view: this.#view, publish, standby: true, raised: this.raised, gone, linger: true, overlap: Boolean(handover) };
+      return { view: this.#view, publish, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
     };
     try {
       await transport.send(this.#owner.tracks);
@@ -216,6 +217,7 @@ export class Session {
     if (this.home?.cause && this.home.connected && failures === 0) this.#relays.shun(this.home.door);
     if (reason === "ended") {
       this.#resume = ""; // it expired while the client was away
+      this.#again = true;
       this.sourceIds.clear();
     } else if (reason === "bad_token" && failures < firstTries && (await this.#tokens.renew().catch(() => false))) {
       return;
