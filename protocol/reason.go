@@ -19,7 +19,7 @@ const (
 	TimedOut    Reason = "timed_out"    // the client was too slow to connect, or to read
 )
 
-// Reasons for Status.
+// Reasons for Status, besides Overloaded.
 const (
 	TrunkCongested    Reason = "trunk_congested"
 	LastMileCongested Reason = "last_mile_congested"

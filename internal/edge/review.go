@@ -183,6 +183,9 @@ func (c *Client) allocate(now mono.Time) {
 		unafforded := !s.afforded.Has(s.playing) && (now.Sub(s.changedAt) > unaffordedFor || now.Sub(s.sentAt) > longestGap)
 		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded)) {
 			s.stop()
+			if unafforded {
+				c.mile.shedAt = now
+			}
 		}
 	}
 }

@@ -137,7 +137,7 @@ func (w *world) govern() {
 	w.ranAt = w.now
 	if w.now >= w.governor.Due() {
 		before := w.governor.Step()
-		w.governor.Measure(w.now, shedding.Sample{Used: w.used, Awake: 0.2, Late: w.shard.TakeLateness()})
+		w.governor.Measure(w.now, shedding.Sample{Used: w.used, Awake: 0.2, Working: 0.2, Late: w.shard.TakeLateness()})
 		if step := w.governor.Step(); step != before {
 			w.shard.Shed(w.now, step)
 		}

@@ -8,6 +8,7 @@ import { percent, rate, sourceName } from "./format.js";
 const reasons = {
   trunk_congested: "A trunk on the way has no room",
   last_mile_congested: "Their own connection has no room",
+  overloaded: "Their relay is short of CPU",
   layer_not_sent: "The sender does not send that layer",
   source_unknown: "The source has ended, or never was",
   source_unreachable: "There is no path to the sender",

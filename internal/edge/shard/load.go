@@ -23,8 +23,8 @@ func (s *share) set(value float64) { s.bits.Store(math.Float64bits(value)) }
 type loadMeter struct {
 	// working is the share of the last second or so in which it did not sleep, and clients their mean number then.
 	working, clients share
-	// awake is the share of the last measurement in which it worked or waited for a core.
-	awake share
+	// awake is the share of the last measurement in which it worked or waited for a core, and worked the first part of that.
+	awake, worked share
 	// late is the longest that a visit was overdue then.
 	late atomic.Int64
 
@@ -42,6 +42,7 @@ func (m *loadMeter) measure(now mono.Time, slept schedule.Sleep, clients int, la
 		span := now.Sub(m.since).Seconds()
 		wanted, late := (slept.Wanted-m.slept.Wanted).Seconds()/span, (slept.Late-m.slept.Late).Seconds()/span
 		m.awake.set(1 - wanted)
+		m.worked.set(1 - wanted - late)
 		m.working.set(m.working.get() + weight*(1-wanted-late-m.working.get()))
 		m.clients.set(m.clients.get() + weight*(float64(clients)-m.clients.get()))
 	}
@@ -82,6 +83,7 @@ func (p *Pool) sample() shedding.Sample {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, l := range p.loops {
+		sample.Working += l.meter.worked.get()
 		sample.Awake, sample.Late = max(sample.Awake, l.meter.awake.get()), max(sample.Late, time.Duration(l.meter.late.Load()))
 	}
 	return sample

@@ -34,6 +34,9 @@ func (s Step) String() string {
 // cost is about what each step needs, as a share of what a speaker and eight tiles do.
 var cost = [...]float64{1, 0.75, 0.66, 0.6, 0.48, 0.4, 0.37, 0.35}
 
+// patience is how long each step may fail to keep up, with no less CPU than before, until the next is taken.
+var patience = [len(cost)]time.Duration{0, 5 * Span, 3 * Span, 12 * Span, 6 * Span, 20 * Span, 20 * Span}
+
 const (
 	// Span is how long one measurement lasts. It is the period of a usual quota.
 	Span = 100 * time.Millisecond
@@ -43,16 +46,15 @@ const (
 	lateLimit = 110 * time.Millisecond
 	// A relay that has been stopped for longStall has frozen every picture, and may be stopped again.
 	// It starts again from the base layers.
-	longStall = 200 * time.Millisecond
+	longStall = 250 * time.Millisecond
 	// A step is chosen to need usableShare of the CPU that there is. The rest is for changes of speaker.
 	usableShare = 0.75
 	// A picture is taken away only for less than that: when the base layers need over lastShare.
 	lastShare = 0.9
-	// settle is how long a step gets to work off the backlog, and lastSettle how long before a stage is given up.
-	settle     = 6 * Span
-	lastSettle = 30 * Span
 	// needWeight averages the need over some two seconds, which hold a change of speaker.
 	needWeight = 0.05
+	// The loops' work counts withUpkeep times, for disks and garbage. A rush of handshakes is no part of the need.
+	withUpkeep = 1.25
 
 	// probeEvery leaves time for a keyframe within three seconds of the CPU coming back.
 	probeEvery = 800 * time.Millisecond
@@ -127,6 +129,8 @@ type Sample struct {
 	Used time.Duration
 	// Awake is the greatest share of the span in which a loop was working or waiting for a core. It is 1 if one never slept.
 	Awake float64
+	// Working is how many cores the loops used, as far as they can tell.
+	Working float64
 	// Late is the longest that a visit was overdue.
 	Late time.Duration
 }
@@ -158,7 +162,7 @@ func (g *Governor) Measure(now mono.Time, sample Sample) {
 	default:
 		g.fullSpans = 0
 		cores := to.coresSince(from)
-		g.need += needWeight * (cores/cost[g.step] - g.need)
+		g.need += needWeight * (min(cores, sample.Working*withUpkeep)/cost[g.step] - g.need)
 		if g.step != Nothing && now >= g.probeAt && cores > 0 {
 			// The busiest loop can have one core at most.
 			g.probe = probe{cores: min(probeMargin*g.need/usableShare, cores/sample.Awake), ranAt: now}
@@ -168,17 +172,17 @@ func (g *Governor) Measure(now mono.Time, sample Sample) {
 
 // yield follows spans in which the relay used all the cores that it could get.
 func (g *Governor) yield(now mono.Time, cores float64, sample Sample) {
-	g.need = max(g.need, cores/cost[g.step])
-	waited := now.Sub(g.steppedAt)
+	// How long this step has been in force, and has not been enough.
+	failing := now.Sub(max(g.steppedAt, g.fullFrom.at))
 	switch {
+	case sample.Late <= lateLimit/2:
 	case sample.Late <= lateLimit || sample.Awake < 1: // it keeps up, or catches up whenever it runs
 		g.moveTo(now, max(g.step, Delay))
-	case g.step >= AllTiles:
-		if waited >= lastSettle && now.Sub(g.fullFrom.at) >= lastSettle/2 {
-			g.moveTo(now, min(g.step+1, AllStages))
-		}
-	case g.step <= Delay || waited >= settle:
-		g.moveTo(now, min(max(g.step+1, g.fitting(cores)), AllTiles))
+	case g.step < AllTiles && cost[max(g.step, Delay)]*g.need > cores*lastShare: // it is getting less CPU than it did
+		g.moveTo(now, min(g.fitting(cores), AllTiles))
+	case g.step == Nothing || failing >= patience[g.step]: // it has more work than it had, which may pass
+		g.need = max(g.need, min(cores, sample.Working*withUpkeep)/cost[g.step])
+		g.moveTo(now, min(g.step+1, AllStages))
 	}
 }
 
@@ -196,5 +200,8 @@ func (g *Governor) fitting(cores float64) (step Step) {
 func (g *Governor) moveTo(now mono.Time, step Step) {
 	if step != g.step {
 		g.step, g.steppedAt, g.probeAt = step, now, now.Add(probeEvery)
+		if step == Delay { // which is taken for a mere burst, and costs nothing to take back
+			g.probeAt = now.Add(probeSpan)
+		}
 	}
 }

@@ -45,7 +45,7 @@ func (r *relay) run(d time.Duration) {
 		r.late = max(r.late, time.Duration(float64(r.backlog)/rate))
 		r.worst = max(r.worst, r.late)
 		if r.now >= r.Due() {
-			r.Measure(r.now, Sample{Used: r.used, Awake: 1 - r.slept.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late})
+			r.Measure(r.now, Sample{Used: r.used, Working: 1, Awake: 1 - r.slept.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late})
 			r.since, r.slept, r.late = r.now, 0, 0
 		}
 		worked := min(r.backlog, ms, r.left)
@@ -101,5 +101,22 @@ func TestOnlyALongPauseCostsLayers(t *testing.T) {
 		if r.run(2 * time.Second); r.step != Nothing {
 			t.Errorf("2 s after a pause of %v it gives up %v", pause, r.step)
 		}
+	}
+}
+
+func TestMoreWorkThanACoreIsMet(t *testing.T) {
+	r := newRelay(0.6)
+	r.need = 1.5
+	r.run(8 * time.Second)
+	if r.run(10 * time.Second); r.step < HighLayer || r.step > HalfOfTiles || r.worst > 2*Span {
+		t.Errorf("it gives up %v, and runs up to %v late", r.step, r.worst)
+	}
+}
+
+func TestABurstOfWorkCostsNoLayer(t *testing.T) {
+	r := newRelay(0.2)
+	r.backlog = 400 * ms
+	if r.run(3 * time.Second); r.longest > 0 || r.step != Nothing {
+		t.Errorf("it gave layers up for %v, and now gives up %v", r.longest, r.step)
 	}
 }

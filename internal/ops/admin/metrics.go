@@ -22,7 +22,7 @@ var (
 		protocol.Removed, protocol.MeetingEnded,
 	}
 	slotReasons = []protocol.Reason{
-		protocol.TrunkCongested, protocol.LastMileCongested, protocol.LayerNotSent, protocol.SourceUnknown,
+		protocol.TrunkCongested, protocol.LastMileCongested, protocol.Overloaded, protocol.LayerNotSent, protocol.SourceUnknown,
 		protocol.SourceUnreachable, protocol.SourceStalled, protocol.SourceStill, protocol.CodecUnsupported,
 	}
 )
@@ -103,6 +103,7 @@ func (c collector) collectRelay(s scrape) {
 	s.gauge("config_epoch", "The epoch of the cluster file that the relay runs on.", float64(health.Epoch))
 	s.gauge("ready", "1 while the relay can take a join and save it.", oneIf(health.Ready))
 	s.gauge("load_ratio", "How busy the shards are, as a share of their cores. New sessions are refused above 0.8.", health.Load)
+	s.gauge("cpu_shed_step", "0 with CPU to spare. At 1 sends wait for each other, from 2 layers are given up, from 4 tiles, and from 6 stages.", float64(c.Shards.Shed()))
 	s.gauge("relays_unreachable", "Relays of the cluster file to which this one has no path.", float64(len(c.Cluster().Relays)-len(c.Backbone.Reachable())))
 	s.gauge("attendees", "Clients that receive.", float64(health.Attendees))
 	s.gauge("attendees_limit", "The most that it admits.", float64(c.Cluster().Limits.MaxAttendees))
