@@ -23,7 +23,7 @@ the date that the camera's slot gives to the same moment. A video slot's clock n
 video packets need no extension. Clients that do not offer the extension cost nothing.
 
 The rule has no integrator. The lead, plus the sound's wait, less the picture's, is a gap that holding does not change. Each buffer is then asked for
-at least the other's natural wait and that gap, and only one of the two requests has any effect.
+at least the other's wait and that gap, and a request below what a buffer needs anyway has no effect.
 
 ## Results
 
@@ -31,9 +31,9 @@ The median of each turn, in ms of sound after picture, on a busy 32-core machine
 
 | Encoders | Before | After, three runs |
 |---|---|---|
-| Prompt | 21 to 25 | 2 to 50 |
-| Picture 200 ms late | -167 to -181 | 5 to 29 |
-| Sound 200 ms late | 238 to 245 | -15 to 23 |
+| Prompt | 21 to 25 | -9 to 23 |
+| Picture 200 ms late | -167 to -181 | -59 to 16 |
+| Sound 200 ms late | 238 to 245 | -10 to 18 |
 
 With two prompt speakers taking turns of 3 s, and a viewer 60 ms away, 30 of 30 single changes were within 80 ms, and 27 of 29 with 3% loss.
 
@@ -43,5 +43,11 @@ With two prompt speakers taking turns of 3 s, and a viewer 60 ms away, 30 of 30 
   Senders now offer the extension too, and its first value stands in for the report.
 - **With a noisy picture only 17 of 30 changes were within 80 ms**, which looked like a backlog after each switch. A clock drawn into the picture showed that
   frames were as fresh as ever, but that only about 7 came each second. A change was seen late because its frames were missing.
-- **The first change of a turn can still be off**, by 60 to 160 ms with a gap of 200 ms, and by up to 500 ms in four of 37 turns: three after a crash, and one that
-  was not traced. Chromium lengthens its audio buffer by stretching speech. A delay node would act at once, but might hide the sound from echo cancellers, and was not tried.
+- **A fourth voice inherited a held slot**, and was 66 to 164 ms late at first, because Chromium drains its audio buffer slowly. The picture now follows the wait that the sound
+  has, and not the one that it needs: -25 to 5 ms.
+- **Single changes that were 400 to 500 ms off** looked like a wrong hold. In the two that were traced the holds were right, and the picture had started from a cached keyframe, which was on screen for 16 to 33 ms.
+- **A late picture's turn still starts badly**, by 50 to 115 ms, and once by 350 ms for over a second, which was not traced. Chromium lengthens its audio buffer by stretching
+  speech. A delay node would act at once, but might hide the sound from echo cancellers, and was not tried.
+- **On two cores the test failed**, with sound 100 to 400 ms late. Its five pages needed 3.3 cores. Its speakers now neither watch nor are drawn, which takes 1.8.
+
+The price is that a prompt speaker's picture is usually held 20 to 40 ms, to match the sound's way to the loudspeaker.

@@ -8,6 +8,7 @@ import { MeetingError } from "../src/index.js";
 const statuses = {
   last_mile_congested: ["Lower quality: your connection is slow", "Video paused: your connection is too slow"],
   trunk_congested: ["Lower quality: the link between regions is busy", "Video paused: the link between regions is full"],
+  overloaded: ["Lower quality: the meeting's server is busy", "Video paused: the meeting's server is too busy"],
   layer_not_sent: ["Lower quality: this is the best that they send", "They are sending no video"],
   source_stalled: ["Waiting for a sharper picture", "Waiting for their video"],
   source_unreachable: ["", "Their connection is interrupted"],

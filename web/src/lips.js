@@ -33,14 +33,15 @@ const videoTicksPerMs = 90;
 export const capturedApart = (soundDate, rtpTimestamp) => ((Math.round(soundDate * videoTicksPerMs) - rtpTimestamp) | 0) / videoTicksPerMs;
 
 /**
- * The least wait to ask of each buffer. At most one is above what its buffer needs anyway.
+ * The least wait to ask of each buffer. Sound changes its wait slowly, so the picture follows the wait that it has.
+ * It goes by the picture's unheld wait in turn, or each would keep the other held.
  * @param {number} gap How much longer the sound must wait than the picture.
  * @param {Wait} sound
  * @param {Wait} picture
  */
 export function holdsFor(gap, sound, picture) {
   const hold = (/** @type {number} */ wait, /** @type {Wait} */ own) => (wait - slack > own.least ? Math.min(wait, longestHold) : 0);
-  return { sound: hold(picture.least + gap, sound), picture: hold(sound.least - gap + drawing, picture) };
+  return { sound: hold(picture.least + gap, sound), picture: hold(sound.actual - gap + drawing, picture) };
 }
 
 /** Turns a browser's running totals into recent averages. */

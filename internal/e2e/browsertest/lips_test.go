@@ -29,6 +29,7 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 	var speakers []*tab
 	for i, act := range []string{"perform()", "perform('video', 200)", "perform('audio', 200)", "perform()"} {
 		speakers = append(speakers, open.prepared(c.invitation(names[i], token.Speaker, "east-1"), script+act).enter())
+		speakers[i].do("stopDrawing()")
 	}
 	const afterCrash = 5
 	for turn, who := range []int{1, 0, 2, 3, 1, 0, 2} {

@@ -5,6 +5,9 @@ const [lowPitch, highPitch, beat] = [500, 2000, 700];
 
 /** Replaces the devices. Encoded media of the kind that is `late` leaves so many milliseconds later, as from a slow encoder. */
 window.perform = (late, by) => {
+  // A speaker neither watches nor is drawn, so that five pages fit two cores.
+  Object.defineProperty(document, "hidden", { value: true });
+  window.stopDrawing = () => void (document.body.hidden = true);
   const canvas = Object.assign(document.createElement("canvas"), { width: 480, height: 270 });
   const sound = new AudioContext();
   const [tone, volume, output] = [new OscillatorNode(sound), new GainNode(sound, { gain: 0 }), sound.createMediaStreamDestination()];
