@@ -4,6 +4,19 @@
 // A Shard is a state machine for many clients. It has no clock, socket or lock: one goroutine gives
 // it events and the time, and calls Poll by the deadline that Poll returned. It meets the cascade
 // only through package feed. docs/edge.md describes the policies.
+//
+// A sender's packet passes these stages, and none holds it:
+//
+//  1. Route (ingest.go). Its stream is found, its gaps are asked for, and it goes to the cascade.
+//
+// A frame for viewers passes these. Only the marked ones hold it.
+//
+//  2. Take (source.go). It joins its stream's cache, and each viewer of it is given a time for a visit.
+//     (Held: by the cadence, for a visit that is due anyway.)
+//  3. Review (review.go). Now and then a visit first chooses each slot's layer, by what the source, the last mile and the CPU allow.
+//  4. Pull (serve.go, slot.go). Each slot takes its next frames from the cache. (Held: by the last mile's pacer.)
+//  5. Batch (batch.go). The visit's packets, and its sound, are ordered and padded into runs of one size.
+//  6. Write (packet.go). Each is numbered, remembered for a resend, and built in the link's buffer, where it is sealed.
 package edge
 
 import (
