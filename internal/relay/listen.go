@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/certs"
+	"trunkline/internal/sys/polledws"
 	"trunkline/internal/webrtc/icetcp"
 )
 
@@ -25,6 +26,7 @@ func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listene
 		r.mediaTCP = icetcp.Share(own, maxSilent, r.shards.ServeStream)
 		go turnAway(r.mediaTCP)
 	}
+	listener = polledws.Listen(listener)
 	if self.HTTP.TLS.On() {
 		return certs.Listen(listener, self, r.log)
 	}

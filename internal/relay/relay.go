@@ -134,12 +134,16 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		return fmt.Errorf("open the media port: %w", err)
 	}
 
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.signalling = server.Start(signalling.Config{
+	started, err := server.Start(signalling.Config{
 		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, Log: r.log,
 		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
-	}, r.sessions, r.shards, r.moderation)
+	}, r.loop, r.sessions, r.shards, r.moderation)
+	if err != nil {
+		return fmt.Errorf("start signalling: %w", err)
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.signalling = started
 	r.signalling.SetStranded(r.stranded)
 	return nil
 }
@@ -226,7 +230,7 @@ func (r *Relay) stopParts() (err error) {
 		_ = r.doors.Close() // the server may have
 	}
 	if r.signalling != nil {
-		r.signalling.Close()
+		err = r.signalling.Close()
 	}
 	if r.mediaTCP != nil {
 		err = errors.Join(err, r.mediaTCP.Close())

@@ -7,8 +7,8 @@ import (
 	"syscall"
 
 	"trunkline/internal/lab/audit"
-	"trunkline/internal/lab/polledws"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/polledws"
 	"trunkline/protocol"
 )
 

@@ -10,9 +10,9 @@ import (
 	"trunkline/internal/clientcore"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
-	"trunkline/internal/lab/polledws"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/polledws"
 	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )

@@ -20,11 +20,11 @@ type Guest struct {
 func (s *Server) Admit(request signalling.GuestRequest) (_ *Guest, err error) {
 	select {
 	case <-s.current:
-	case <-s.done:
+	case <-s.empty:
 	case <-time.After(rulingsWait):
 	}
 	g := &Guest{server: s}
-	s.turn(func(now mono.Time) { g.Guest, err = s.node.Admit(now, request) })
+	s.call(func(now mono.Time) { g.Guest, err = s.node.Admit(now, request) })
 	if err != nil {
 		return nil, err
 	}
@@ -33,9 +33,9 @@ func (s *Server) Admit(request signalling.GuestRequest) (_ *Guest, err error) {
 
 // HeldBy is signalling.Guest's.
 func (g *Guest) HeldBy(signed string) (held bool) {
-	g.server.turn(func(now mono.Time) { held = g.Guest.HeldBy(now, signed) })
+	g.server.call(func(now mono.Time) { held = g.Guest.HeldBy(now, signed) })
 	return held
 }
 
 // Close is signalling.Guest's.
-func (g *Guest) Close() { g.server.turn(func(mono.Time) { g.Guest.Close() }) }
+func (g *Guest) Close() { g.server.call(func(mono.Time) { g.Guest.Close() }) }

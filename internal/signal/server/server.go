@@ -1,8 +1,7 @@
 // Package server is the thin driver of package signalling, on WebSockets.
 //
-// One lock guards the state machine. A connection's goroutine reads and decodes a message, and then
-// hands it over under the lock. What the stores and shards answer is queued, and one goroutine takes
-// all of that in a turn. After a turn, each client gets what is due to it in one write.
+// It is a task of the relay's first loop, and has no goroutine for a connection or a write. A turn reads the
+// sockets that are ready, runs what the stores and shards have posted, and gives each client one write.
 package server
 
 import (
@@ -16,101 +15,68 @@ import (
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/polledws"
+	"trunkline/internal/sys/schedule"
+	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 
-// Server serves protocol.Path. Any goroutine may call its methods.
+// Server serves protocol.Path. Any goroutine may call its methods. All but SetStranded and the Watcher's wait for the loop.
 type Server struct {
-	config        signalling.Config
-	readers, loop sync.WaitGroup
-	// These are closed when the Node has the rulings, when it has drained, and by Close.
-	current, drained, done chan struct{}
-	noteDrained, stop      func()
+	config signalling.Config
+	loop   *schedule.Loop
+	remove func(last func())
+	// These are closed when the Node has the rulings, when it has drained, and when the last socket of a closing Server has gone.
+	current, drained, empty chan struct{}
+	noteDrained, noteEmpty  func()
 
-	mu     sync.Mutex
-	node   *signalling.Node
-	closed bool
-	filled []*outbox // those that this turn has sent to
-	timer  *time.Timer
-	due    mono.Time // when timer fires
+	mu       sync.Mutex
+	posted   []func(mono.Time)
+	closed   bool
+	closedMu sync.Mutex
 
-	wake    chan struct{}
-	queueMu sync.Mutex
-	queue   []func(mono.Time)
+	// The loop's goroutine owns the rest.
+	node     *signalling.Node
+	poller   *udp.Waiter
+	sockets  map[int]*socket // by descriptor
+	readable []int
+	buffers  polledws.Buffers
+	tasks    fifo[func(mono.Time)]
+	urgent   fifo[*socket] // those that are to be written in this turn
+	waiting  fifo[visit]
+	closing  bool
 }
 
-// Start serves until Close. It fills in config's stores, shards, clock, randomness and Post.
-func Start(config signalling.Config, sessions *session.Store, shards *shard.Pool, rulings *moderation.Store) *Server {
-	s := &Server{
-		current: make(chan struct{}), drained: make(chan struct{}), done: make(chan struct{}),
-		wake: make(chan struct{}, 1), timer: time.NewTimer(0),
+// Start serves on a loop until Close. It fills in config's stores, shards, clock, randomness and Post.
+func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Store, shards *shard.Pool, rulings *moderation.Store) (*Server, error) {
+	limits := config.Cluster().Limits
+	if err := polledws.ReserveDescriptors(2*limits.MaxAttendees + limits.MaxHandshakes); err != nil {
+		return nil, err
 	}
-	s.noteDrained, s.stop = sync.OnceFunc(func() { close(s.drained) }), sync.OnceFunc(func() { close(s.done) })
+	poller, err := udp.NewWaiter()
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{
+		loop: loop, poller: poller, sockets: map[int]*socket{},
+		current: make(chan struct{}), drained: make(chan struct{}), empty: make(chan struct{}),
+	}
+	s.noteDrained, s.noteEmpty = sync.OnceFunc(func() { close(s.drained) }), sync.OnceFunc(func() { close(s.empty) })
 	config.Sessions, config.Shards, config.Rulings = sessionStore{sessions}, shardPool{shards}, rulings
 	config.Post, config.Date = s.post, func(mono.Time) time.Time { return time.Now() }
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	s.config, s.node = config, signalling.New(config)
+	s.remove = loop.Add(schedule.Task{Sockets: poller, Run: s.run})
 	rulings.SetWatcher(s)
-	s.loop.Go(func() { s.run(rulings.Current()) })
-	return s
-}
-
-// run takes the turns that no client's message begins.
-func (s *Server) run(rulingsCurrent <-chan struct{}) {
-	var tasks []func(mono.Time) // trades places with queue
-	for {
+	go func() {
 		select {
-		case <-s.done:
-			return
-		case <-rulingsCurrent:
-			rulingsCurrent = nil
-			s.turn(s.node.SetRulingsCurrent)
+		case <-rulings.Current():
+			s.post(s.node.SetRulingsCurrent)
 			close(s.current)
-		case <-s.wake:
-		case <-s.timer.C:
+		case <-s.empty:
 		}
-		s.turn(func(now mono.Time) {
-			s.queueMu.Lock()
-			tasks, s.queue = s.queue, tasks[:0]
-			s.queueMu.Unlock()
-			for _, task := range tasks {
-				task(now)
-			}
-			clear(tasks)
-			s.node.Poll(now)
-		})
-	}
-}
-
-// turn calls the Node, and starts to write what that has sent.
-func (s *Server) turn(call func(now mono.Time)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	now := mono.Now()
-	call(now)
-	for _, o := range s.filled {
-		go o.write()
-	}
-	clear(s.filled)
-	s.filled = s.filled[:0]
-	if due := s.node.Deadline(); due != s.due {
-		s.due = due
-		s.timer.Reset(due.Sub(now))
-	}
-	if s.node.Drained() {
-		s.noteDrained()
-	}
-}
-
-// post never waits for a turn, so the shards and the backbone may call it.
-func (s *Server) post(task func(mono.Time)) {
-	s.queueMu.Lock()
-	s.queue = append(s.queue, task)
-	s.queueMu.Unlock()
-	select {
-	case s.wake <- struct{}{}:
-	default:
-	}
+	}()
+	return s, nil
 }
 
 // Ruled implements moderation.Watcher.
@@ -127,26 +93,27 @@ func (s *Server) ListChanged(meeting string, list moderation.HostList) {
 func (s *Server) SetStranded(stranded bool) { s.post(func(mono.Time) { s.node.SetStranded(stranded) }) }
 
 // Reload is the Node's.
-func (s *Server) Reload() { s.turn(func(mono.Time) { s.node.Reload() }) }
+func (s *Server) Reload() { s.call(func(mono.Time) { s.node.Reload() }) }
 
 // Drain refuses joins from now on and asks every client to move. It returns when they have gone or ctx ends.
 func (s *Server) Drain(ctx context.Context) {
-	s.turn(func(mono.Time) { s.node.Drain() })
+	s.call(func(mono.Time) { s.node.Drain() })
 	select {
 	case <-s.drained:
 	case <-ctx.Done():
 	}
 }
 
-// Close ends every connection, and waits for their goroutines. Sessions stay resumable.
-func (s *Server) Close() {
-	s.turn(func(mono.Time) {
+// Close ends every connection, and waits until each has had its last messages or its time for them.
+// Sessions stay resumable. Call it once.
+func (s *Server) Close() error {
+	s.post(func(mono.Time) {
+		s.closing = true
 		s.node.Close()
-		s.closed = true
 	})
-	s.readers.Wait()
-	s.stop()
-	s.loop.Wait()
+	<-s.empty
+	s.remove(s.finish)
+	return s.poller.Close()
 }
 
 // URL is the one by which clients reach this relay.
@@ -157,31 +124,31 @@ func (s *Server) URL() string {
 
 // Obstacle is the Node's.
 func (s *Server) Obstacle() (reason protocol.Reason) {
-	s.turn(func(mono.Time) { reason = s.node.Obstacle() })
+	s.call(func(mono.Time) { reason = s.node.Obstacle() })
 	return reason
 }
 
 // Counts is the Node's.
 func (s *Server) Counts() (watchers, senders, connecting int) {
-	s.turn(func(mono.Time) { watchers, senders, connecting = s.node.Counts() })
+	s.call(func(mono.Time) { watchers, senders, connecting = s.node.Counts() })
 	return watchers, senders, connecting
 }
 
 // Encoders is the Node's.
 func (s *Server) Encoders() (count int) {
-	s.turn(func(mono.Time) { count = s.node.Encoders() })
+	s.call(func(mono.Time) { count = s.node.Encoders() })
 	return count
 }
 
 // Attendees is the Node's.
 func (s *Server) Attendees(meeting string, match func(participant string) bool, participants int) (attendees []signalling.Attendee) {
-	s.turn(func(mono.Time) { attendees = s.node.Attendees(meeting, match, participants) })
+	s.call(func(mono.Time) { attendees = s.node.Attendees(meeting, match, participants) })
 	return attendees
 }
 
 // Refusals is the Node's.
 func (s *Server) Refusals() (refusals map[protocol.Reason]int) {
-	s.turn(func(mono.Time) { refusals = s.node.Refusals() })
+	s.call(func(mono.Time) { refusals = s.node.Refusals() })
 	return refusals
 }
 

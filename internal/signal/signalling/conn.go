@@ -46,12 +46,9 @@ type request struct {
 	due mono.Time
 }
 
-// Decode reads a client's message, which may have up to limit bytes. It needs no Node, and does not keep text.
-func Decode(text []byte, limit int) Input {
+// Decode reads a client's message. It needs no Node, and does not keep text.
+func Decode(text []byte) Input {
 	message := new(protocol.Message)
-	if len(text) > limit {
-		return Input{message, badRequest("a message is longer than %d bytes", limit)}
-	}
 	if err := json.Unmarshal(text, message); err != nil {
 		var numbered struct{ ID uint64 }
 		_ = json.Unmarshal(text, &numbered)
@@ -107,6 +104,12 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 func (c *Conn) ReceiveControl(now mono.Time) bool {
 	c.node.now = now
 	return c.meter() == nil
+}
+
+// ReceiveTooLong says that the client has begun a message that is over the limit.
+func (c *Conn) ReceiveTooLong(now mono.Time) {
+	c.node.now = now
+	c.close(badRequest("a message is longer than %d bytes", c.node.config.Cluster().Limits.MaxMessageBytes))
 }
 
 // Disconnected says that the WebSocket has ended.

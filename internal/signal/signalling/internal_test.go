@@ -33,7 +33,7 @@ func TestFailoverListIsOwnRegionThenTheNearest(t *testing.T) {
 func FuzzDecode(f *testing.F) {
 	f.Add([]byte(`{"type":"view","id":1,"view":{"version":2,"stage":{"layer":"high"},"tiles":[{"source":3,"layer":"low"}]}}`))
 	f.Fuzz(func(t *testing.T, text []byte) {
-		in := Decode(text, 1<<16)
+		in := Decode(text)
 		message, why := in.Message, in.flaw
 		if why != nil && (why.detail == "" || len(why.detail) > maxDetail) {
 			t.Errorf("detail: %q", why.detail)

@@ -31,6 +31,8 @@ type Task struct {
 	// Socket may be nil. Its packets are valid while Receive runs.
 	Socket  *udp.Socket
 	Receive func([]udp.Packet)
+	// Sockets, if set, are some that the task reads for itself. One that is ready ends a sleep as a packet does.
+	Sockets *udp.Waiter
 	// Run does a short piece of what is due, and returns when more will be, which may be now.
 	Run func(now mono.Time) mono.Time
 }
@@ -203,13 +205,20 @@ func (l *Loop) watch(wanted bool) {
 	}
 	l.watching = wanted
 	for _, task := range l.tasks {
-		switch {
-		case task.Socket == nil:
-		case wanted:
-			_ = l.waiter.Add(task.Socket, 0)
-		default:
-			l.waiter.Remove(task.Socket)
+		if task.Socket != nil {
+			l.watchDescriptor(task.Socket.Descriptor())
 		}
+		if task.Sockets != nil {
+			l.watchDescriptor(task.Sockets.Descriptor())
+		}
+	}
+}
+
+func (l *Loop) watchDescriptor(fd int) {
+	if l.watching {
+		_ = l.waiter.AddDescriptor(fd, 0)
+	} else {
+		l.waiter.RemoveDescriptor(fd)
 	}
 }
 

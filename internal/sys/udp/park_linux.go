@@ -40,8 +40,7 @@ func (p *poller) park() error {
 	}
 	k.file = os.NewFile(uintptr(fd), "epoll")
 	k.look = func(uintptr) bool {
-		n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), maxEvents, 0, 0, 0)
-		k.events = max(int(n), 0)
+		k.events = p.look()
 		return k.events > 0
 	}
 	if k.raw, err = k.file.SyscallConn(); err != nil {
@@ -52,10 +51,6 @@ func (p *poller) park() error {
 
 // fill returns how many of the poller's events it has filled in.
 func (k *parking) fill(timeout unix.Timespec) int {
-	if timeout.Nano() == 0 {
-		k.look(0)
-		return k.events
-	}
 	once := unix.ItimerSpec{Value: timeout}
 	_, _, _ = unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(k.timer), 0, uintptr(unsafe.Pointer(&once)), 0, 0, 0)
 	k.events = 0

@@ -131,6 +131,8 @@ func (p *poller) wait(timeout time.Duration, ready []int) []int {
 // park changes nothing: only Linux has a second way to wait.
 func (p *poller) park() error { return nil }
 
+func (p *poller) descriptor() int { return p.queue }
+
 func (p *poller) wake() {
 	_ = p.change(unix.Kevent_t{Filter: unix.EVFILT_USER, Fflags: unix.NOTE_TRIGGER})
 }

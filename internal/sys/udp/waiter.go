@@ -53,6 +53,9 @@ func NewParkedWaiter() (*Waiter, error) {
 	return w, nil
 }
 
+// Descriptor is for a Waiter.
+func (s *Socket) Descriptor() int { return s.fd }
+
 // Add watches s. Wait reports it by id, which is from 0 to math.MaxInt32.
 func (w *Waiter) Add(s *Socket, id int) error { return w.AddDescriptor(s.fd, id) }
 
@@ -76,6 +79,15 @@ func (w *Waiter) Wait(deadline mono.Time) []int {
 	w.state.Swap(running)
 	return w.ready
 }
+
+// Ready is Wait with no waiting, for a Waiter that another watches by its Descriptor.
+func (w *Waiter) Ready() []int {
+	w.ready = w.poller.wait(0, w.ready[:0])
+	return w.ready
+}
+
+// Descriptor is readable while one of the Waiter's sockets is.
+func (w *Waiter) Descriptor() int { return w.poller.descriptor() }
 
 // Wake ends the current Wait, or else the next. Queue the work first, and have the loop look at
 // the queue after each Wait. Wake makes a system call only when the loop is asleep.

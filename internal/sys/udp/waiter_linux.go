@@ -51,6 +51,9 @@ func (p *poller) wait(timeout time.Duration, ready []int) []int {
 }
 
 func (p *poller) fill(timeout unix.Timespec) int {
+	if timeout.Nano() == 0 {
+		return p.look()
+	}
 	if p.parking != nil {
 		return p.parking.fill(timeout)
 	}
@@ -67,6 +70,14 @@ func (p *poller) fill(timeout unix.Timespec) int {
 	n, _ := unix.EpollWait(p.epoll, p.events[:], 0)
 	return max(n, 0)
 }
+
+// look is fill with no waiting. Its system call is not announced to the runtime, which would wake its monitor thread.
+func (p *poller) look() int {
+	n, _, _ := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events[0])), maxEvents, 0, 0, 0)
+	return max(int(n), 0)
+}
+
+func (p *poller) descriptor() int { return p.epoll }
 
 func (p *poller) wake() {
 	increment := [8]byte{1}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"trunkline/internal/sys/udp"
@@ -104,6 +105,11 @@ func (s *shared) Accept() (net.Conn, error) {
 type replaying struct {
 	net.Conn
 	read []byte
+}
+
+// SyscallConn is for a user that has read the first bytes.
+func (r *replaying) SyscallConn() (syscall.RawConn, error) {
+	return r.Conn.(syscall.Conn).SyscallConn()
 }
 
 func (r *replaying) Read(p []byte) (int, error) {

@@ -1,5 +1,5 @@
-// Package polledws is a WebSocket client with no goroutine of its own. A loop that has thousands
-// watches their descriptors, and reads each when it is ready. Messages come with the instant at
+// Package polledws has both ends of a WebSocket with no goroutine of its own. A loop that has thousands
+// watches their descriptors, and reads each when it is ready. A client's messages come with the instant at
 // which the kernel got them, so a loop that reads late knows how late it is.
 package polledws
 
@@ -17,8 +17,12 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// MessageLimit is the longest message that is read.
-const MessageLimit = 4 << 20
+const (
+	// MessageLimit is the longest message that a client reads.
+	MessageLimit = 4 << 20
+	// ReadSize is the most that one system call reads.
+	ReadSize = 16 << 10
+)
 
 // Conn is an open WebSocket. One goroutine at a time may use it.
 type Conn struct {
@@ -30,7 +34,7 @@ type Conn struct {
 // Dial opens a ws or wss URL, never through a proxy. A nil config trusts the system's authorities.
 // Call Read once before waiting for the descriptor: messages may have come with the handshake.
 func Dial(ctx context.Context, url string, config *tls.Config) (*Conn, error) {
-	c := new(Conn)
+	c := &Conn{frames: frames{side: ws.StateClientSide, limit: MessageLimit}}
 	dialer := ws.Dialer{TLSConfig: config, NetDial: c.stream.dial}
 	conn, buffered, _, err := dialer.Dial(ctx, url)
 	if err != nil {
@@ -46,6 +50,9 @@ func Dial(ctx context.Context, url string, config *tls.Config) (*Conn, error) {
 	}
 	if err := c.stream.detach(); err != nil {
 		return nil, fmt.Errorf("open the WebSocket %s: %w", url, err)
+	}
+	if err := stampArrivals(c.stream.fd); err != nil {
+		return nil, errors.Join(err, c.Close())
 	}
 	return c, nil
 }
@@ -65,7 +72,7 @@ func (c *Conn) wire() io.ReadWriter {
 
 // Buffers are the memory for reading and writing, which one goroutine's Conns share.
 type Buffers struct {
-	in     [16 << 10]byte
+	in     [ReadSize]byte
 	source bytes.Reader
 	out    bytes.Buffer
 }

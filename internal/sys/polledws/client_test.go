@@ -114,7 +114,7 @@ func TestAConnectionThatEndsWithoutAWord(t *testing.T) {
 }
 
 func cut(data []byte, step int) (messages []string, err error) {
-	var f frames
+	f := frames{side: ws.StateClientSide, limit: MessageLimit}
 	for part := range slices.Chunk(data, step) {
 		part = bytes.Clone(part)
 		if err := f.take(new(bytes.Reader), part, func(op ws.OpCode, payload []byte) error {

@@ -3,23 +3,30 @@ package polledws
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/gobwas/ws"
 )
 
-var errTooLong = fmt.Errorf("a WebSocket message is longer than %d bytes", MessageLimit)
+// ErrTooLong says that a message is over its limit.
+var ErrTooLong = errors.New("a WebSocket message is too long")
 
-// frames cuts a server's bytes into messages. Between messages it holds no memory.
+// frames cuts the other side's bytes into messages. Between messages it holds no memory.
 type frames struct {
+	side    ws.State // this one
+	limit   int
+	spoiled bool // a message was over it, and the rest is discarded
+
 	rest    []byte    // of a frame that has not come whole
 	message []byte    // the fragments so far
 	op      ws.OpCode // of that message; a continuation when there is none
 }
 
-// take handles each message and control frame that data completes.
+// take handles each message and control frame that data completes. It may change data.
 func (f *frames) take(source *bytes.Reader, data []byte, handle func(ws.OpCode, []byte) error) error {
+	if f.spoiled {
+		return nil
+	}
 	held := f.rest != nil
 	if held {
 		data = append(f.rest, data...)
@@ -37,6 +44,9 @@ func (f *frames) take(source *bytes.Reader, data []byte, handle func(ws.OpCode, 
 			return err
 		}
 		data = data[len(data)-source.Len():]
+		if header.Masked {
+			ws.Cipher(data[:header.Length], header.Mask, 0)
+		}
 		if err := f.join(header, data[:header.Length], handle); err != nil {
 			return err
 		}
@@ -50,10 +60,11 @@ func (f *frames) readHeader(source io.Reader) (ws.Header, error) {
 	if err != nil {
 		return header, err
 	}
-	if header.OpCode.IsData() && header.Length > int64(MessageLimit-len(f.message)) {
-		return header, errTooLong
+	if header.OpCode.IsData() && header.Length > int64(f.limit-len(f.message)) {
+		f.spoiled, f.message = true, nil
+		return header, ErrTooLong
 	}
-	state := ws.StateClientSide
+	state := f.side
 	if f.op != ws.OpContinuation {
 		state = state.Set(ws.StateFragmented)
 	}

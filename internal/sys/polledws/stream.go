@@ -51,9 +51,6 @@ func (s *stream) detach() error {
 		return errors.Join(failure, err)
 	}
 	s.detached, s.arrived = true, mono.Now()
-	if err := stampArrivals(s.fd); err != nil {
-		return errors.Join(err, s.Close())
-	}
 	return nil
 }
 
