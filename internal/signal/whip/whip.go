@@ -142,14 +142,19 @@ func stageOf(query url.Values) (*protocol.Tile, error) {
 	return stage, nil
 }
 
-func (s *sessions) change(w http.ResponseWriter, r *http.Request) {
+func (s *sessions) find(r *http.Request) *server.Guest {
 	s.mu.Lock()
-	guest := s.guests[r.PathValue("session")]
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	return s.guests[r.PathValue("session")]
+}
+
+func (s *sessions) change(w http.ResponseWriter, r *http.Request) {
+	guest := s.find(r)
+	held := guest != nil && guest.HeldBy(bearer(r)) // which comes after any ruling that has ended it
 	switch {
-	case guest == nil:
+	case s.find(r) == nil || guest == nil:
 		problem(w, http.StatusNotFound, "this session has ended, or is not of this relay")
-	case !guest.HeldBy(bearer(r)):
+	case !held:
 		refuse(w, protocol.BadToken, "send a token of the participant who started this session")
 	case r.Method == http.MethodDelete:
 		guest.Close()
