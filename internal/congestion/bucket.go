@@ -19,12 +19,14 @@ const (
 	maxBucket = 1 << 20
 	// A tail lasts trainTime at twice the estimate, and has tailPackets or more. One that gets through is followed at
 	// once by a longer head and a faster tail. After clearTails of them, and all the room there can be, the bucket is gone.
-	tailPackets = 14
+	tailPackets = 12
 	clearTails  = 3
 	// Such trains are bucketGap apart, and more for a head that would take over headShare of the link, up to maxBucketGap.
 	bucketGap    = 2500 * time.Millisecond
 	headShare    = 0.15
 	maxBucketGap = 20 * time.Second
+	// shedBucketGap takes their place for a small bucket that has cost a base layer.
+	shedBucketGap = 2 * time.Second
 )
 
 // bucket follows the room that a link can have for a burst. The zero value is a link that is not known to be a bucket.
@@ -34,6 +36,7 @@ type bucket struct {
 	at     micros
 	fullAt int64 // the last packet that it had no room for
 	depth  int   // the most room that the next head allows for
+	small  bool  // a head has shown that it holds less than an ordinary train
 	passed int   // tails in a row that got through
 }
 
@@ -62,7 +65,7 @@ func (b *bucket) plan(now mono.Time) prober {
 	room, speed := b.roomAt(microsOf(time.Duration(now))), b.rate<<min(b.passed+1, clearTails)
 	tail := min(speed.Bytes(trainTime), maxBucket)
 	bytes := min(max(tail/(3*tailPackets), minProbeBytes), maxProbeBytes)
-	head := min(int(headRoom*float64(min(room, b.depth))), maxBucket)/bytes + leastHead
+	head := max(min(int(headRoom*float64(min(room, b.depth))), maxBucket)/bytes+1, leastHead)
 	return prober{startAt: now, bytes: bytes, head: head, room: room, packets: head + max(tail/bytes, tailPackets), gap: max(1, speed.Time(bytes))}
 }
 
@@ -111,13 +114,14 @@ func (e *Estimator) followBucket(now mono.Time, train *bucketTrain) {
 		*b, e.holds = bucket{}, max(train.head.waited, tail.waited)
 	case tail.overflowed() && train.head.refused:
 		b.fill(&e.history, tail.last, e.capacity, max(train.head.bytes, p.bytes))
+		b.small = train.small(p.room)
 	case tail.overflowed():
 		b.fill(&e.history, tail.last, e.capacity, p.size())
 	case !tail.passed():
 		p.soonAt = now.Add(bucketGap / 2)
 	default:
 		b.depth, b.passed, p.soonAt = 2*p.size(), min(b.passed+1, clearTails), now
-		if b.passed == clearTails && p.head*p.bytes >= p.room {
+		if b.small || b.passed == clearTails && p.head*p.bytes >= p.room {
 			*b = bucket{}
 		}
 	}

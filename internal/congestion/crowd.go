@@ -36,7 +36,7 @@ func (c *crowd) observeTrain(now mono.Time, train *trainResult) {
 		c.line = c.line.Times(1 / lineLead)
 		return
 	}
-	if c.line = train.slope; train.waited-train.spread >= standingQueue {
+	if c.line = train.slope; train.waited-train.spread >= shallowQueue {
 		c.until = now.Add(crowdMemory)
 	}
 }

@@ -174,10 +174,11 @@ func (e *Estimator) Update(now mono.Time) bool {
 	}
 	e.heedLosses(now, report.lost > 0)
 	if e.survey.wary {
+		e.searchOnce(now)
 		e.suspect(now)
 		e.heedDrag(now)
 	}
-	if e.capacity == 0 && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
+	if e.capacity == 0 && !e.check.overflow && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
 		e.lower(now, e.bursts.cutRate)
 	}
 	e.bursts.cutRate = 0
@@ -225,19 +226,27 @@ func (e *Estimator) Budget() Budget {
 // SetDemand passes on the result of Allocate.
 func (e *Estimator) SetDemand(demand Demand) {
 	e.demand, e.survey.inUse = demand, e.survey.wary
+	if e.survey.wary {
+		e.survey.followLoad(e.updated, demand.Used)
+	}
 	e.heedBursts()
 }
 
 // Queue is the longest wait that the link is known to allow, for the Pacer.
-func (e *Estimator) Queue() time.Duration { return max(e.holds, e.bursts.longest).duration() }
+func (e *Estimator) Queue() time.Duration {
+	if e.pacesWide() {
+		return wideQueue.duration()
+	}
+	return max(e.holds, e.bursts.longest).duration()
+}
 
 // PacingRate is the rate for the Pacer: the estimated capacity, units.Unlimited, or a lower one while
 // a train finds out whether the link is thin.
 func (e *Estimator) PacingRate() units.Rate {
 	if e.check.caution != 0 {
-		return min(e.check.caution, e.settledRate())
+		return min(e.check.caution, e.settledRate(), e.widePace())
 	}
-	return min(e.settledRate(), e.takeoverRate())
+	return min(e.settledRate(), e.widePace())
 }
 
 // settledRate is PacingRate without its caution.

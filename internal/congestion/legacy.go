@@ -7,23 +7,31 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// Legacy is what a link that is being replaced knows of its path. The next one could not measure that beside it.
+// Legacy is what a link knows of its path. The next one could not measure that beside it, or under its load.
 type Legacy struct {
 	Measured bool
-	Capacity units.Rate    // zero when unconstrained
+	Capacity units.Rate
+	Open     bool          // the path has shown no limit, and Capacity is only what it has proved
 	Queue    time.Duration // the longest wait that the path is known to allow
 }
 
 // Legacy returns what e has found.
 func (e *Estimator) Legacy() Legacy {
-	return Legacy{Measured: e.survey.wary && !e.survey.holding, Capacity: e.capacity, Queue: e.holds.duration()}
+	legacy := Legacy{Measured: e.survey.wary && !e.survey.holding, Capacity: e.capacity, Queue: e.holds.duration()}
+	if e.capacity == 0 {
+		legacy.Capacity, legacy.Open = e.survey.proved, true
+	}
+	return legacy
 }
 
-// Limit is a Legacy for a link that may end without warning, or zero if it has shown no limit. It is
-// a little low, and is kept as it was last told while that is near enough, so that it seldom changes.
+// Limit is a Legacy for a link that may end without warning, or zero if the next had better measure afresh.
+// A capacity is a little low, and stays as it was last told while that is near enough, so that it seldom changes.
 func (e *Estimator) Limit(told Legacy) Legacy {
 	const low, near = 0.95, 1.15
-	if e.capacity == 0 {
+	switch {
+	case e.Wide() && e.survey.proved != 0:
+		return Legacy{Measured: true, Capacity: e.survey.proved, Open: true}
+	case e.capacity == 0:
 		return Legacy{}
 	}
 	limit := Legacy{Measured: true, Capacity: told.Capacity}
@@ -38,11 +46,12 @@ func (e *Estimator) Limit(told Legacy) Legacy {
 
 // Succeed takes the place of Survey, for a link that follows one which has Measured the same path.
 func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
-	e.Inherit(now)
-	if e.survey.inheritedAt = 0; legacy.Capacity != 0 { // no replays come with a handover
-		e.capacity, e.holds, e.changedAt = legacy.Capacity, microsOf(legacy.Queue), e.history.next
-		if e.prober.restart(now); e.holds < shallowQueue { // it may be a policer, with any number of tokens
-			e.bucket = bucket{rate: e.capacity, room: maxBucket, depth: e.capacity.Bytes(trainTime), at: microsOf(time.Duration(now))}
-		}
+	if e.Inherit(now); legacy.Open || legacy.Capacity == 0 {
+		e.survey.proved, e.survey.loaded, e.survey.loadAt = legacy.Capacity, true, now
+		return
+	}
+	e.capacity, e.holds, e.changedAt = legacy.Capacity, microsOf(legacy.Queue), e.history.next
+	if e.prober.restart(now); e.holds < shallowQueue { // it may be a policer, with any number of tokens
+		e.bucket = bucket{rate: e.capacity, room: maxBucket, depth: e.capacity.Bytes(trainTime), at: microsOf(time.Duration(now))}
 	}
 }

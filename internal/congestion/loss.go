@@ -162,9 +162,14 @@ func (e *Estimator) Checking() bool { return e.updated == 0 || e.survey.holding 
 // has met a full queue, or if it finds a known bucket a little slower than was thought.
 func (e *Estimator) readOverflowCheck(now mono.Time, train *bucketTrain) {
 	c, h, head, tail := &e.check, &e.history, &train.head, &train.tail
-	queued := tail.overflowed() && train.queued(tail.most)
+	queued := (tail.overflowed() || train.confirms()) && train.queued(tail.most)
+	// The head has met a bottleneck, but was too short to measure it.
+	hinted := head.refused || head.steps >= fewSteps && head.slope < min(thinRate, e.settledRate()/2)
+	if c.unprompted {
+		e.survey.proved = max(e.survey.proved, head.proved)
+	}
 	switch depth := 2 * e.prober.size(); {
-	case train.full() && c.proved != 0, train.precise() && (queued || train.full() && c.before.known() && tail.most > e.capacity.Times(badNews)):
+	case (train.full() || train.confirms()) && c.proved != 0, train.precise() && (queued || train.full() && c.before.known() && tail.most > e.capacity.Times(badNews)):
 		rate := max(train.rate(), min(c.proved, tail.most.Times(goodNews)))
 		if queued && head.spaced && head.slope < e.settledRate().Times(goodNews) { // a run of random loss in the tail cannot lower this
 			rate = max(rate, head.proved)
@@ -172,21 +177,28 @@ func (e *Estimator) readOverflowCheck(now mono.Time, train *bucketTrain) {
 		if c.proved != 0 && e.bucket.fullAt >= h.oldest {
 			rate = max(rate, min(tail.most, h.passedRate(e.bucket.fullAt, tail.last)))
 		}
-		known, latest := c.before, e.prober
+		known, latest, estimate := c.before, e.prober, e.capacity
 		switch e.lower(now, rate); {
 		case queued:
 			e.bucket, e.holds = bucket{}, max(head.waited, tail.waited)
 		case known.known(): // this train has taken the turn of the next
 			e.bucket.fill(h, tail.last, e.capacity, known.depth)
-			e.prober = latest
+			e.bucket.small, e.prober = known.small || train.small(latest.room), latest
 		default:
 			e.takeForBucket(tail.last)
+			e.bucket.small = train.small(latest.room)
+		}
+		// A queue that holds less than one large packet drops the small ones that follow it, at any pace.
+		if estimate != 0 && rate >= estimate.Times(shallowPace) && rate.Bytes(shallowQueue.duration()) < maxProbeBytes {
+			e.losses.acquit(now, h, true)
 		}
 	case train.full():
 		c.proved, c.caution, e.prober.soonAt = train.rate(), train.rate().Times(shallowPace), now
 		e.bucket.fill(h, tail.last, tail.most, depth)
-	case c.repeats < checkRepeats && (c.proved != 0 || tail.overflowed() || tail.unheard || head.unheard || head.refused && !head.spaced):
-		c.repeats, e.bucket.depth, e.prober.soonAt = c.repeats+1, depth, now
+	case c.repeats < checkRepeats && (c.proved != 0 || tail.overflowed() || tail.unheard || head.unheard || hinted && !head.spaced):
+		if c.repeats, e.prober.soonAt = c.repeats+1, now; !tail.unheard { // a lost report is no reason for a longer head
+			e.bucket.depth = depth
+		}
 		if tail.overflowed() {
 			c.caution = min(c.caution, max(tail.most, minCapacity))
 		} else if tail.passed() {
@@ -200,6 +212,9 @@ func (e *Estimator) readOverflowCheck(now mono.Time, train *bucketTrain) {
 			e.lower(now, rate)
 		} else {
 			e.losses.acquit(now, h, alarmed)
+		}
+		if e.bucket.known() && tail.passed() && e.demand.Next != 0 { // it may have gone
+			e.prober.soonAt = now
 		}
 	}
 }

@@ -110,6 +110,8 @@ func (e *Estimator) nextTrain() mono.Time {
 func (e *Estimator) trainGap() time.Duration {
 	p := &e.prober
 	switch cost := p.size(); {
+	case e.bucket.small && e.demand.ShedBase:
+		return min(e.capacity.Times(probeShare).Time(cost), shedBucketGap)
 	case e.bucket.known() && e.demand.Next != 0:
 		return min(e.capacity.Times(probeShare).Time(cost), bucketGap+e.capacity.Times(headShare).Time(p.head*p.bytes), maxBucketGap)
 	case e.bucket.known():

@@ -45,7 +45,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 	}
 	e.capacity = max(e.capacity, train.proved)
 	if train.proved >= max(releaseFactor*e.demand.Full, releaseRate) && !train.cutOff && (!train.spaced || !e.survey.wary) {
-		e.capacity, e.drain = 0, 0
+		e.capacity, e.drain, e.survey.proved = 0, 0, train.proved
 	}
 }
 

@@ -22,14 +22,18 @@ const (
 )
 
 type survey struct {
-	wary        bool
-	inUse       bool       // since Survey it has been given a demand, so no longer stands by for another link
-	holding     bool       // it is not over yet
-	next        int        // packets in the next train; zero when none is due
-	first       units.Rate // that the short train proved
-	retries     int
-	inheritedAt mono.Time
-	swamped     bool // a whole train was reported lost
+	wary       bool
+	inUse      bool       // since Survey it has been given a demand, so no longer stands by for another link
+	holding    bool       // it is not over yet
+	next       int        // packets in the next train; zero when none is due
+	first      units.Rate // that the short train proved
+	retries    int
+	unsearched bool       // its long train is still to come
+	proved     units.Rate // by that, or by a later one
+	loaded     bool       // it has carried wideRate
+	load       units.Rate // as of loadAt
+	loadAt     mono.Time
+	swamped    bool // a whole train was reported lost
 }
 
 // Survey makes e look for a thin link before traffic overflows it: now with two trains of padding, and from
@@ -37,7 +41,7 @@ type survey struct {
 func (e *Estimator) Survey() {
 	if !e.survey.wary {
 		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
-		e.survey, e.capacity, e.drain = survey{wary: true, holding: true, next: surveyPackets}, 0, 0
+		e.survey, e.capacity, e.drain = survey{wary: true, holding: true, unsearched: true, next: surveyPackets}, 0, 0
 		e.check, e.bucket = check{}, bucket{}
 		e.sounding.restart(microsOf(time.Duration(e.updated)))
 	}
@@ -97,8 +101,15 @@ func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
 	case train.spaced || max(first, proved) < min(first, proved).Times(surveyAgreement):
 		e.lower(now, max(first, proved))
 	}
-	e.survey.holding = e.survey.next > 0
-	if e.demand.Full == 0 && e.capacity == 0 && !e.survey.holding { // a load would lose packets to the search
-		e.searchBucket(now, wideRate, units.Unlimited)
+	e.survey.holding, e.survey.proved = e.survey.next > 0, max(e.survey.proved, train.proved)
+
+}
+
+// searchOnce sends a link that has shown no limit one long train. It finds a policer, and proves a rate.
+func (e *Estimator) searchOnce(now mono.Time) {
+	if s := &e.survey; s.unsearched && !e.Checking() {
+		if s.unsearched = false; e.capacity == 0 {
+			e.searchBucket(now, wideRate, units.Unlimited)
+		}
 	}
 }

@@ -92,6 +92,18 @@ func (t *bucketTrain) full() bool {
 	return t.tail.overflowed() && (t.head.refused || t.tail.holes >= 3*tailHoles && t.tail.loss >= 2*heavyLoss)
 }
 
+// small reports whether the head met a queue that holds less than an ordinary train, though it had time to empty.
+func (t *bucketTrain) small(room int) bool {
+	head := &t.head
+	return head.refused && 3*head.bytes < room && head.bytes < t.tail.most.Bytes(trainTime) &&
+		min(head.waited, t.tail.waited) >= shallowQueue/4
+}
+
+// confirms reports whether a train that had few holes was timed by a queue at the rate that its losses give.
+func (t *bucketTrain) confirms() bool {
+	return t.head.refused && t.tail.holes > 0 && t.tail.loss >= heavyLoss && t.queued(t.tail.most)
+}
+
 // precise reports whether enough of the tail got through to give a rate by itself.
 func (t *bucketTrain) precise() bool { return t.tail.least > t.tail.most.Times(badNews) }
 

@@ -175,14 +175,17 @@ func (l *Link) SetOverlap(overlap bool) {
 
 func (l *Link) setPace() {
 	rate := l.estimator.PacingRate()
-	if l.overlap && l.estimator.Legacy().Capacity != 0 {
+	if l.overlap && l.estimator.Budget().Limit() != 0 {
 		rate /= 2
 	}
 	l.pacer.SetRate(rate)
 }
 
 // Succeed starts a trunk's link from what the one before it has measured.
-func (l *Link) Succeed(now mono.Time, legacy congestion.Legacy) { l.estimator.Succeed(now, legacy) }
+func (l *Link) Succeed(now mono.Time, legacy congestion.Legacy) {
+	l.estimator.Succeed(now, legacy)
+	l.setPace()
+}
 
 // SetRival says, before Allocate, whether another link may be using the trunk too.
 func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }

@@ -62,7 +62,7 @@ type crossing struct {
 	others            claimant // see greeting
 	spurned           bool
 	joins             uint64 // the relays of both parts, as they were before any merge that is under way
-	wide              bool   // see link.Link.Wide
+	wide              bool   // see link.Link.Wide; its legacy says nothing
 	retired           bool
 	legacy            congestion.Legacy
 }
@@ -111,7 +111,7 @@ func (m *Mesh) ownStatus() status {
 			if peer.carrying && peer.OnTrunk() {
 				peer.legacy = peer.Link.Limit(peer.legacy)
 			}
-			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide(), peer.mine.retired, peer.legacy})
+			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide() && !peer.legacy.Open, peer.mine.retired, peer.legacy})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}

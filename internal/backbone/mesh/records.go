@@ -48,6 +48,7 @@ const (
 	farMeasured
 	farCapacity
 	farQueue // in microseconds
+	farOpen
 )
 
 func (m *Mesh) writeStatus(own status) []byte {
@@ -59,7 +60,8 @@ func (m *Mesh) writeStatus(own status) []byte {
 			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
 			Bytes(farOthersPart, m.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
 			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide).Bool(farRetired, c.retired).
-			Bool(farMeasured, c.legacy.Measured).Uint(farCapacity, uint64(c.legacy.Capacity)).Uint(farQueue, uint64(c.legacy.Queue/time.Microsecond)))
+			Bool(farMeasured, c.legacy.Measured).Uint(farCapacity, uint64(c.legacy.Capacity)).Uint(farQueue, uint64(c.legacy.Queue/time.Microsecond)).
+			Bool(farOpen, c.legacy.Open))
 	}
 	return w
 }
@@ -76,7 +78,7 @@ func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide), retired: c.Bool(farRetired),
 				legacy: congestion.Legacy{
 					Measured: c.Bool(farMeasured), Capacity: units.Rate(min(c.Uint(farCapacity), uint64(units.Unlimited))),
-					Queue: time.Duration(uint32(c.Uint(farQueue))) * time.Microsecond,
+					Queue: time.Duration(uint32(c.Uint(farQueue))) * time.Microsecond, Open: c.Bool(farOpen),
 				},
 			})
 		}
