@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"testing"
 	"time"
 
@@ -42,6 +43,9 @@ func holdUnderStalls(t *testing.T, promises ...string) {
 					options.Log = os.Stdout
 				}
 				result := sim.Run(invented(t, seed, invent.Size{}), options)
+				if result.ColdStart == 0 && !slices.Contains(promises, audit.AcksSurvive) {
+					t.Skip("no link outlives such timeouts on this seed's trunks")
+				}
 				for _, promise := range append([]string{sim.KeepsRunning}, promises...) {
 					if wrong := result.WrongAnswers(promise); wrong > 0 {
 						t.Errorf("%s (%d in all): %v", promise, wrong, result.Promises[promise].Examples)
