@@ -130,6 +130,8 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Floor:
 		c.noteFloor(h, message.Source)
 		return
+	case protocol.Status:
+		h.overloaded = message.Reason == protocol.Overloaded || h.overloaded && message.Reason != ""
 	case protocol.Standing:
 		c.noteStanding(message.Role)
 		return

@@ -11,6 +11,8 @@ import (
 const (
 	// pingAfter is the silence after which the home is probed, on both the WebSocket and UDP.
 	pingAfter = 200 * time.Millisecond
+	// overloadedPingAfter replaces it while the home says that it is short of CPU. It may send nothing then, and probes cost it more.
+	overloadedPingAfter = time.Second
 	// The home then has pongPatience and pongTrips round trips: a lost TCP segment takes 200 ms to
 	// repair. Before media is up it gets twice that, since only TCP can answer and a handshake is work.
 	pongPatience = 300 * time.Millisecond
@@ -39,6 +41,7 @@ var (
 // client's own line, another relay's Hello has to cross that several times, and the home is heard again first.
 type liveness struct {
 	heard      mono.Time
+	overloaded bool      // by its last Status
 	steppedAt  mono.Time // zero unless a probe waits for its answer
 	patience   time.Duration
 	checkAt    mono.Time // of the last ICE check
@@ -50,6 +53,13 @@ type liveness struct {
 
 func (l *liveness) hear(at mono.Time) { l.heard, l.steppedAt = max(l.heard, at), 0 }
 
+func (l *liveness) probeAt() mono.Time {
+	if l.overloaded {
+		return l.heard.Add(overloadedPingAfter)
+	}
+	return l.heard.Add(pingAfter)
+}
+
 // silent reports whether a probe has had its time, and nothing has come since.
 func (l *liveness) silent() bool { return l.steppedAt != 0 && l.patience <= 0 }
 
@@ -60,7 +70,7 @@ func (l *liveness) deadline() mono.Time {
 	if l.steppedAt != 0 {
 		return l.steppedAt.Add(min(step, l.patience))
 	}
-	return l.heard.Add(pingAfter)
+	return l.probeAt()
 }
 
 // watch probes a quiet home, and returns an error when it is time to hang up, with or without another relay.
@@ -75,7 +85,7 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 		if now.Sub(h.checkAt) >= roundTrip+2*step {
 			h.check(now)
 		}
-	case now.Sub(h.heard) >= pingAfter:
+	case now >= h.probeAt():
 		if h.steppedAt, h.patience = now, pongPatience+pongTrips*roundTrip+forbearance; !h.connected {
 			h.patience *= 2
 		}

@@ -50,9 +50,10 @@ type search struct {
 	tried       []string  // URLs, in this round
 	left        string    // the URL of the last home
 	retrying    bool      // a round has failed
-	// lastResort marks a round that accepts a stranded relay. It follows one in which all refused.
+	// lastResort marks a round that accepts a stranded or overloaded relay. It follows one in which all refused.
 	lastResort bool
 	stranded   bool  // a relay of this round was
+	overloaded bool  // or that
 	refusal    error // the last of this round, but for stranded relays
 	failure    error // the last of any kind
 }
@@ -150,7 +151,7 @@ func (c *Client) knock(now mono.Time) {
 
 func (c *Client) endRound(now mono.Time) {
 	s := &c.search
-	lastResort := s.stranded && !s.lastResort && !c.served()
+	lastResort := !s.lastResort && (s.stranded && !c.served() || s.overloaded && c.established && c.home == nil)
 	if !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
 		switch {
 		case len(s.attempts) > 0:
@@ -162,10 +163,14 @@ func (c *Client) endRound(now mono.Time) {
 		}
 		return
 	}
-	retryAt := s.retryAt
+	retryAt, pause := s.retryAt, roundPause
+	if s.overloaded && !lastResort { // each dial adds to the load
+		c.backoff.strike(now)
+		pause += c.backoff.extra(now)
+	}
 	*s = search{running: true, attempts: s.attempts, nextDial: max(now, retryAt), retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt}
 	if !lastResort && retryAt == 0 {
-		s.nextDial = now.Add(roundPause + time.Duration(c.random.Int64N(int64(roundPause))))
+		s.nextDial = now.Add(pause + time.Duration(c.random.Int64N(int64(pause))))
 	}
 	c.markBusyRelays()
 }
@@ -180,7 +185,7 @@ func (s *search) noteFailure(relay protocol.Relay, why error, now mono.Time) {
 	if refusal, ok := errors.AsType[*Refusal](why); ok && refusal.Reason == protocol.Stranded {
 		s.stranded = true
 	} else if ok {
-		s.refusal = s.failure
+		s.refusal, s.overloaded = s.failure, s.overloaded || refusal.Reason == protocol.Overloaded
 	}
 	if s.retrying {
 		now = now.Add(retrySpacing)
@@ -242,6 +247,18 @@ func (c *Client) isOnlyChoice(conn ConnID) bool {
 		!slices.ContainsFunc(s.attempts, func(other attempt) bool { return other.id != conn && other.relay.URL != s.left })
 }
 
+// waives reports whether the client joins a relay in spite of its Hello's reason.
+func (c *Client) waives(hello *protocol.Message) bool {
+	switch hello.Reason {
+	case protocol.Stranded:
+		return c.search.lastResort || c.served() && c.home.stranded && hello.Company.Relays > c.home.company.Relays
+	case protocol.Overloaded:
+		return c.search.lastResort && c.home == nil
+	default:
+		return hello.Reason == protocol.Full && c.config.Slots == 0 // those who only send are counted apart
+	}
+}
+
 // handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
 func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.Time) bool {
 	c.followSilence(now)
@@ -260,10 +277,8 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.lastResort = true
 	}
 	rescue := c.served() && c.home.stranded
-	// A relay that is full of attendees counts those who only send apart.
-	waived := hello.Reason == protocol.Stranded && (s.lastResort || rescue && hello.Company.Relays > c.home.company.Relays) || hello.Reason == protocol.Full && c.config.Slots == 0
 	switch {
-	case hello.Reason != "" && !waived:
+	case hello.Reason != "" && !c.waives(hello):
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
 	case rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):

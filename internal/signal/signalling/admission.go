@@ -15,6 +15,10 @@ const (
 	// maxLoad is the shards' load beyond which new sessions are refused. What is left is for
 	// keyframes, and for clients that come from a failed relay.
 	maxLoad = 0.8
+	// fullLoad is reached when they have no CPU to spare, or give layers up for want of it.
+	fullLoad = 1
+	// overloadedHandshakes is how many resumes the relay then sets up at a time.
+	overloadedHandshakes = 8
 	// joinBurst is how many seconds' worth of new sessions may come at once.
 	joinBurst = 10
 	// strangerGrace is how long a connection with no join keeps its place from a newcomer.
@@ -83,11 +87,23 @@ func (n *Node) Obstacle() protocol.Reason {
 	return ""
 }
 
+// checkCPU comes before any work on a join. At fullLoad the relay takes only the resumes that have
+// nowhere else to go. Those that send come first, since everybody watches them.
+func (n *Node) checkCPU(join *protocol.Message) *refusal {
+	load, handshakes := n.config.Shards.Load(), n.halfOpen-n.strangers.Len()
+	switch {
+	case join.Resume == "" && load > maxLoad:
+		return refusedOverloaded
+	case load < fullLoad:
+		return nil
+	case !join.LastResort || len(join.Publish) == 0 && handshakes >= overloadedHandshakes:
+		return refusedOverloaded
+	}
+	return nil
+}
+
 // admit counts a join at the moment that it is accepted.
 func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watches bool) *refusal {
-	if join.Resume == "" && n.config.Shards.Load() > maxLoad {
-		return &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
-	}
 	count, who := &n.senders, holder{claims.Meeting, claims.Subject}
 	if watches {
 		count = &n.watchers

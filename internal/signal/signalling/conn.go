@@ -67,7 +67,11 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 	c := &Conn{node: n, socket: socket, limiter: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)}
 	hello, reach, turnedAway := n.hello, n.config.Reach(), n.enter(c)
 	hello.Starting, hello.Apart, hello.Company = reach.Starting || !n.rulingsCurrent, reach.Apart, reach.Company
-	if warning := cmp.Or(turnedAway, n.obstacle(&n.watchers, false)); warning != nil {
+	warning := cmp.Or(turnedAway, n.obstacle(&n.watchers, false))
+	if warning == nil && n.config.Shards.Load() >= fullLoad {
+		warning = refusedOverloaded
+	}
+	if warning != nil {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
 	}
 	c.send(&hello)

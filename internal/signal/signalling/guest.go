@@ -43,6 +43,9 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	if !n.rulingsCurrent {
 		return nil, refusedUnruled
 	}
+	if why := n.checkCPU(&protocol.Message{}); why != nil {
+		return nil, why
+	}
 	g := &Guest{node: n, onClosed: request.Closed}
 	agreed, why := g.negotiate(request)
 	if why == nil {

@@ -11,6 +11,9 @@ import (
 // join answers at once, and starts media. The acknowledgement follows when the session is saved.
 func (c *Conn) join(r request) *refusal {
 	n, m := c.node, r.Message
+	if why := n.checkCPU(m); why != nil {
+		return why
+	}
 	shown, why := n.authenticate(m)
 	if why != nil {
 		return why

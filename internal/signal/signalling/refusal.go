@@ -19,10 +19,11 @@ type refusal struct {
 }
 
 var (
-	refusedDraining = &refusal{protocol.Draining, "this relay is shutting down"}
-	refusedStranded = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster, or keeps stalling"}
-	refusedFull     = &refusal{protocol.Full, "this relay has as many clients as it may"}
-	refusedUnruled  = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
+	refusedDraining   = &refusal{protocol.Draining, "this relay is shutting down"}
+	refusedStranded   = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster, or keeps stalling"}
+	refusedFull       = &refusal{protocol.Full, "this relay has as many clients as it may"}
+	refusedOverloaded = &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
+	refusedUnruled    = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
 )
 
 func (r *refusal) Error() string { return r.detail }

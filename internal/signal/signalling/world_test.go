@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"cmp"
 	"encoding/json"
 	"log/slog"
 	"math/rand/v2"
@@ -44,6 +45,7 @@ type world struct {
 	outcome  error // of every call on the session store
 	silent   bool  // the store gives none
 	attached int
+	load     float64
 }
 
 // newWorld returns a relay that does not have its rulings yet.
@@ -92,7 +94,7 @@ func (w *world) Standing(claims token.Claims) moderation.Standing {
 	return moderation.Standing{Role: claims.Role}
 }
 
-func (w *world) Load() float64 { return 0 }
+func (w *world) Load() float64 { return w.load }
 
 func (w *world) Attach(shard.Attachment) Media {
 	w.attached++
@@ -149,9 +151,14 @@ func (p *peer) Send(m *protocol.Message, _ []byte) {
 }
 
 func (w *world) join(entry, resume string) *peer {
+	return w.joinWith(protocol.Message{Token: entry, Resume: resume})
+}
+
+func (w *world) joinWith(join protocol.Message) *peer {
+	join.Type, join.ID, join.Offer = protocol.Join, 1, cmp.Or(join.Offer, watching)
 	p := &peer{world: w}
 	p.conn = w.node.Open(w.now, p)
-	p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.Join, ID: 1, Token: entry, Resume: resume, Offer: watching}})
+	p.conn.Receive(w.now, Input{Message: &join})
 	w.run(0)
 	return p
 }
