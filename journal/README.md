@@ -71,6 +71,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 - [Auditing the links while the run goes on](auditing-links.md)
 - [What the client-side audit takes as evidence](auditing-clients.md)
+- [A stricter judge](a-stricter-judge.md)
 - [The lab's client beside Chromium](client-beside-chromium.md)
 - [Policers, CPU quotas and a real LAN](quotas-and-a-real-lan.md)
 - [Keeping the shaper on time](shaper-timing.md)

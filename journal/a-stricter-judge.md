@@ -61,3 +61,19 @@ The crowd now grows the table before it starts. The latest request of 130 attend
 |---|---|
 | Before | 17.5, 2.1, 27.1, 16.9 |
 | After | 0.7, 0.7, 0.6, 6.1 |
+
+## What it found
+
+The simulator on unseen seeds, on the day that these checks were written. Seeds in which only a missing detour broke `resume_3s` are not counted as failed.
+
+| Sweep | Runs | Failed | Mostly |
+|---|---|---|---|
+| Plain | 3,000 | 17 | A base layer stays shed for 3 to 4 s on a trunk with up to twice its rate; a stale claim to the floor leaves every stage empty; two links on one trunk |
+| Thin | 1,200 | 4 | `base_last` |
+| Sound | 800 | 9 | `resume_3s` |
+| Splits | 1,088 | 4 | Missed deadlines |
+| Policers and stutters | 600 | 69 | `base_last` |
+
+None broke `one_copy`, `no_loops`, `ordered_once` or `acks_survive`. On real processes 44 of the fault matrix's 45 scenarios held. In the other, a cluster of two with
+one relay paused refused three resumes as `no_quorum`. In the simulator such resumes had a change waiting behind them, which one relay alone cannot save. That is
+now allowed, and the scenario held in one more run.

@@ -36,6 +36,35 @@ It delivered 33.2 Gbps. Relays took 13.9 cores, or 866 attendees a core, and the
 Trunk overhead was 1.19.
 The asked-layer share was 0.985, so by the lab's rule these speed figures do not count.
 
+## The starting point under the stricter judge
+
+`c2c3755` has [the stricter checks](a-stricter-judge.md) and [a client that recovers as Chromium does](client-beside-chromium.md). Speed work is measured against it.
+Each commit ran harborline.yaml under its own lab, alternately, on a 32-core AMD EPYC virtual machine that ran nothing else. So the columns of `1f9a429` are by a kinder judge.
+Both runs of seed 1 are **void**: the host withheld cores, and the lab's feedback ran late. By the lab's rule no speed figure here counts, since every asked-layer share is under 0.99.
+
+| Seed | `1f9a429`: 1, void | 2 | 3 | `c2c3755`: 1, void | 2 | 3 |
+|---|---|---|---|---|---|---|
+| Core-seconds withheld | 250 | 3 | 2 | 40 | 2 | 1 |
+| `resume_3s` violations | 10 | 0 | 0 | 11,883 | 10 | 0 |
+| `base_last` | 171 | 0 | 3 | 2,475 | 6 | 0 |
+| `explicit_refusal` | 166 | 0 | 0 | 32 | 0 | 0 |
+| Switch excess p50, p99, ms | 374, miss | 144, 932 | 142, 640 | 226, miss | 145, 818 | 132, 670 |
+| Switches missed | 28,529 | 521 | 0 | 13,536 | 374 | 25 |
+| Frozen share p99 | 0.504 | 0.115 | 0.085 | 0.289 | 0.106 | 0.057 |
+| Asked-layer share | 0.669 | 0.948 | 0.966 | 0.841 | 0.956 | 0.973 |
+| Stage delay excess p99, ms | 968 | 394 | 308 | 762 | 358 | 282 |
+| Ack excess p99, ms | 768 | 708 | 710 | 740 | 724 | 716 |
+| Worst resume, ms | 8,305 | 2,762 | 1,936 | 3,371 | 2,196 | 1,934 |
+| Relays' cores, and the lab's | 16.0, 12.1 | 15.3, 11.8 | 15.3, 11.8 | 15.8, 12.5 | 15.5, 12.2 | 15.3, 12.0 |
+| Whole run: switch excess p50, p99, ms | | | | 172, 1,260 | 135, 604 | 122, 483 |
+| Stage share | | | | 0.865 | 0.959 | 0.968 |
+| Asked-layer share | | | | 0.853 | 0.952 | 0.965 |
+| Frozen seconds | | | | 148 | 48.4 | 35.5 |
+| Load spread at the end, from 1.00 | | | | 1.23 | 1.25 | 1.24 |
+
+Trunk overhead was 1.19 in all six, and the other promises held. We expected worse figures from the new client; two pairs show no difference beyond that between seeds.
+The two examples that we have of seed 2's standstills are stages that took 3.1 and 3.7 s late in the joins, with `last_mile_congested`. The old judge did not look there.
+
 ## The head against the baseline
 
 Whole runs, alternately, on a 32-core machine that ran nothing else; seeds 4 to 6 on a second one, whose host withheld more. Three runs were void.
