@@ -10,6 +10,7 @@ func (r *Receiver) Footprint(l *prefetch.List) {
 	prefetch.Add(l, &r.playout.hooks)
 	prefetch.AddClosure(l, r.playout.hooks.Packet)
 	prefetch.AddClosure(l, r.playout.hooks.Arrival)
+	prefetch.AddClosure(l, r.playout.hooks.Sound)
 	prefetch.AddClosure(l, r.config.Send)
 	r.arrivals.Footprint(l)
 	prefetch.AddSlice(l, r.slots)

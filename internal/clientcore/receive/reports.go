@@ -66,7 +66,7 @@ func (r *Receiver) appendReport(compound []byte, s *slot, now mono.Time) []byte 
 // RequestKeyframes asks for a keyframe in every slot that has played.
 func (r *Receiver) RequestKeyframes(now mono.Time) {
 	for i := range r.slots {
-		if r.slots[i].stream != nil {
+		if r.slots[i].stream != nil && !r.config.Slots[i].Audio {
 			r.sendPLI(&r.slots[i], now)
 		}
 	}

@@ -14,7 +14,10 @@ func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Tim
 	s.record(view, packet)
 	packet.Level, packet.Decodable = media.Level(view.level)&media.Silence, true
 	p := r.playout
-	voice := p.streamOf(packet)
+	if !s.stream.holds(packet) {
+		s.stream = p.streamOf(packet)
+	}
+	voice := s.stream
 	if voice.had(packet) {
 		return
 	}

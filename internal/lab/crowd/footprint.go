@@ -35,6 +35,7 @@ func (m *member) survey() {
 	m.role.addFootprint(l)
 	prefetch.Add(l, c)
 	prefetch.Add(l, c.socket)
+	prefetch.AddSlice(l, c.layout.slots)
 	prefetch.AddSlice(l, c.layout.repairs)
 	m.down.addFootprint(l)
 	m.up.addFootprint(l)
@@ -53,6 +54,7 @@ func (l *lane) addFootprint(list *prefetch.List) {
 func (a *attendee) addFootprint(l *prefetch.List) {
 	prefetch.Add(l, a)
 	a.viewer.Footprint(l)
+	a.ears.Footprint(l)
 	if a.home.witness != nil {
 		a.home.witness.Footprint(l)
 	}

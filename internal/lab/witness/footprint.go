@@ -19,6 +19,15 @@ func (m *LastMile) Footprint(l *prefetch.List) {
 	prefetch.AddSlice(l, m.sources)
 }
 
+// Footprint adds the memory that Hear uses now.
+func (l *Listener) Footprint(list *prefetch.List) {
+	if l != nil {
+		prefetch.Add(list, l)
+		prefetch.Add(list, l.attendee)
+		prefetch.AddSlice(list, l.voices[:min(len(l.voices), usualVoices)])
+	}
+}
+
 // Footprint adds the memory that Tick uses now.
 func (s *Session) Footprint(l *prefetch.List) {
 	prefetch.Add(l, &s.pending)

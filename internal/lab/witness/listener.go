@@ -14,6 +14,9 @@ import (
 	"trunkline/protocol"
 )
 
+// usualVoices is how many play at a time.
+const usualVoices = 4
+
 // Listener checks the sound that one attendee hands up. A nil Listener is that of a meeting with none.
 type Listener struct {
 	book     *Book
@@ -21,8 +24,8 @@ type Listener struct {
 	relay    int // the last that it had media with
 	since    mono.Time
 	listens  bool
-	voices   []*heardVoice
-	first    mono.Time // when it first had media
+	voices   []heardVoice // those heard last come first
+	first    mono.Time    // when it first had media
 	speech   slot
 }
 
@@ -31,6 +34,7 @@ type heardVoice struct {
 	listed bool
 	notice protocol.Reason
 	origin protocol.Origin
+	floor  time.Duration
 	last   synth.Sound // its Seq is zero before the first
 }
 
@@ -42,12 +46,33 @@ func NewListener(book *Book, attendee *cast.Attendee) *Listener {
 	return &Listener{book: book, attendee: attendee, relay: Nowhere}
 }
 
+// voice is valid until the next call.
 func (l *Listener) voice(id protocol.SourceID) *heardVoice {
-	i := slices.IndexFunc(l.voices, func(v *heardVoice) bool { return v.id == id })
+	i := l.find(id)
 	if i < 0 {
-		i, l.voices = len(l.voices), append(l.voices, &heardVoice{id: id})
+		i, l.voices = len(l.voices), append(l.voices, heardVoice{id: id})
 	}
-	return l.voices[i]
+	return &l.voices[i]
+}
+
+func (l *Listener) find(id protocol.SourceID) int {
+	for i := range l.voices {
+		if l.voices[i].id == id {
+			return i
+		}
+	}
+	return -1
+}
+
+// hearing is voice for one that plays, which it keeps among the first so that the search stays short.
+func (l *Listener) hearing(id protocol.SourceID) *heardVoice {
+	v := l.voice(id)
+	if i := l.find(id); i >= usualVoices {
+		heard := *v
+		copy(l.voices[1:], l.voices[:i])
+		l.voices[0], v = heard, &l.voices[0]
+	}
+	return v
 }
 
 // ask tells the audit of the links that the attendee wants a voice, or no longer does.
@@ -63,8 +88,8 @@ func (l *Listener) Told(at mono.Time, message *protocol.Message) {
 	if l == nil {
 		return
 	}
-	for _, v := range l.voices {
-		if message.Full || slices.Contains(message.Gone, v.id) {
+	for i := range l.voices {
+		if v := &l.voices[i]; message.Full || slices.Contains(message.Gone, v.id) {
 			l.ask(at, v, -1)
 			v.listed = false
 		}
@@ -82,15 +107,15 @@ func (l *Listener) Home(at mono.Time, relay int) {
 	if l == nil {
 		return
 	}
-	for _, v := range l.voices {
-		l.ask(at, v, -1)
+	for i := range l.voices {
+		l.ask(at, &l.voices[i], -1)
 	}
 	if l.listens = relay != Nowhere; !l.listens {
 		return
 	}
 	l.relay, l.since = relay, at
-	for _, v := range l.voices {
-		l.ask(at, v, +1)
+	for i := range l.voices {
+		l.ask(at, &l.voices[i], +1)
 	}
 	if l.first == 0 && l.book.cast.Meetings[l.attendee.Meeting].Seats > 0 {
 		l.first, l.speech.since = at, at
@@ -101,7 +126,7 @@ func (l *Listener) Home(at mono.Time, relay int) {
 
 // Notice records what the relay said of a source, if that is a voice.
 func (l *Listener) Notice(at mono.Time, id protocol.SourceID, reason protocol.Reason) {
-	if l != nil && slices.ContainsFunc(l.voices, func(v *heardVoice) bool { return v.id == id }) {
+	if l != nil && l.find(id) >= 0 {
 		l.voice(id).notice = reason
 		l.revise(at)
 	}
@@ -128,7 +153,7 @@ func (l *Listener) Brief(m *LastMile) {
 
 // Hear checks a packet that the client has handed up.
 func (l *Listener) Hear(at mono.Time, id protocol.SourceID, origin protocol.Origin, payload []byte) {
-	b, v := l.book, l.voice(id)
+	b, v := l.book, l.hearing(id)
 	b.order.Checked++
 	sound, err := synth.ReadSound(payload)
 	switch {
@@ -141,15 +166,18 @@ func (l *Listener) Hear(at mono.Time, id protocol.SourceID, origin protocol.Orig
 		return
 	}
 	b.records.Counts.AllBytes += int64(len(payload))
+	if v.last.Seq == 0 {
+		v.floor = b.cast.Floor(sound.Sender, l.attendee)
+	}
 	if sound.Spoken != 0 {
-		l.hearSpeech(at, sound, v.last)
+		l.hearSpeech(at, sound, v)
 	}
 	v.last, v.origin = sound, origin
 }
 
-func (l *Listener) hearSpeech(at mono.Time, sound, previous synth.Sound) {
+func (l *Listener) hearSpeech(at mono.Time, sound synth.Sound, v *heardVoice) {
 	b, records := l.book, &l.book.records.Sound
-	excess := at.Sub(sound.Captured) - b.cast.Floor(sound.Sender, l.attendee)
+	excess := at.Sub(sound.Captured) - v.floor
 	if l.first == 0 || excess >= audit.PlayAge {
 		return
 	}
@@ -158,12 +186,12 @@ func (l *Listener) hearSpeech(at mono.Time, sound, previous synth.Sound) {
 	if tick := b.tickOf(sound.Captured); first <= tick && tick <= last {
 		records.speech(l.attendee.Meeting, tick).Heard++
 	}
-	missed := min(sound.Spoken, sound.Seq-previous.Seq) - 1
+	missed := min(sound.Spoken, sound.Seq-v.last.Seq) - 1
 	from := sound.Captured.Add(-time.Duration(missed) * synth.SoundInterval)
 	if from < l.since || from < b.instant(0) || !b.calm(from, at) {
 		return
 	}
-	records.Delay.AddDuration(excess)
+	b.delays.AddDuration(&records.Delay, excess)
 	if sound.Spoken == missed+1 {
 		if records.Turns++; missed > 0 {
 			records.Clipped++
