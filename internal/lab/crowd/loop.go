@@ -18,7 +18,9 @@ const (
 	// A loop wakes only at multiples of its grain, so that one waking serves several clients.
 	attendeeGrain = mono.Time(time.Millisecond)
 	senderGrain   = mono.Time(time.Millisecond / 4)
-	readBatch     = 32
+	// Sweeps that need not be exact gather on a wider grid. Each loop has its own phase, so relays see no beat.
+	sweepGrain = 4 * attendeeGrain
+	readBatch  = 32
 	// lookEvery is how often a loop that has no time to wait looks at its WebSockets.
 	lookEvery = 500 * time.Microsecond
 )
@@ -27,15 +29,15 @@ const (
 // in turn, and plays what has arrived into the client at the instants that the kernel stamped it with.
 type loop struct {
 	*venue
-	grain      mono.Time
-	book       *witness.Book
-	timeline   audit.Timeline
-	members    []*member
-	footprints []*footprint // theirs, to be found without touching them
-	agenda     agenda       // the members again, by when they are due
-	routine    agenda       // and by their next routine sweep, which waits while any is due
-	stopped    bool
-	virtual    *Virtual // nil on real sockets
+	grain, grid, phase mono.Time
+	book               *witness.Book
+	timeline           audit.Timeline
+	members            []*member
+	footprints         []*footprint // theirs, to be found without touching them
+	agenda             agenda       // the members again, by when they are due
+	routine            agenda       // and by their next routine sweep, which waits while any is due
+	stopped            bool
+	virtual            *Virtual // nil on real sockets
 
 	reader      *udp.Reader
 	writer      *udp.Writer
@@ -55,7 +57,7 @@ type loop struct {
 func newLoop(venue *venue, grain mono.Time) (*loop, error) {
 	waiter, err := udp.NewParkedWaiter()
 	return &loop{
-		venue: venue, grain: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
+		venue: venue, grain: grain, grid: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
 		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter, switchboard: switchboard{lines: map[int]line{}},
 	}, err
 }
@@ -74,7 +76,7 @@ func (l *loop) run() {
 		case l.stopped || due == mono.Never:
 			looked = l.listen(mono.Never)
 		case due > now:
-			looked = l.listen(audit.ToMono(due + (l.grain-due%l.grain)%l.grain))
+			looked = l.listen(audit.ToMono(l.wakeAt()))
 		case now.Sub(looked) >= lookEvery:
 			runtime.Gosched() // on a core of its own, handshakes have no other thread
 			looked = l.listen(0)
@@ -85,6 +87,20 @@ func (l *loop) run() {
 		}
 	}
 }
+
+func (l *loop) wakeAt() mono.Time {
+	at := mono.Never
+	if due := l.agenda.first(); due != mono.Never {
+		at = due + (l.grain-due%l.grain)%l.grain
+	}
+	if due := l.routine.first(); due < at {
+		at = min(at, l.gridBefore(due+l.grid-1))
+	}
+	return at
+}
+
+// gridBefore is the last instant of the loop's grid that is not after t.
+func (l *loop) gridBefore(t mono.Time) mono.Time { return t - (t+l.phase)%l.grid }
 
 // listen waits until a deadline of this process's clock at most. It then reads the WebSockets that are
 // ready and runs what has been posted. It returns when it looked.

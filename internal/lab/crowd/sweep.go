@@ -87,8 +87,11 @@ func (m *member) lossHorizon() int {
 
 // nextSweep keeps each sender to its own phase. An attendee gets one from its feedback.
 func (m *member) nextSweep(interval time.Duration) mono.Time {
-	if !m.sends {
-		return m.swept.Add(interval)
+	if at := m.swept.Add(interval); !m.sends {
+		if mono.Time(interval) > 2*m.loop.grid {
+			return m.loop.gridBefore(at) // early, never late
+		}
+		return at
 	}
 	if interval > beat {
 		interval = interval.Truncate(beat)

@@ -48,7 +48,7 @@ type Virtual struct {
 func NewVirtual(config Config, world World) *Virtual {
 	c := cast.New(config.Scenario)
 	v := &Virtual{world: world, lines: map[*call]Line{}}
-	v.loop = &loop{venue: newVenue(config, c), book: witness.NewBook(c), lastAck: make([]int64, len(c.Relays)), virtual: v}
+	v.loop = &loop{venue: newVenue(config, c), book: witness.NewBook(c), lastAck: make([]int64, len(c.Relays)), virtual: v, grid: 1}
 	for i := range c.Senders {
 		newSender(v.loop, &c.Senders[i])
 	}

@@ -99,6 +99,7 @@ func (w *worker) Assign(share Share, _ *bool) error {
 		if err != nil {
 			return err
 		}
+		l.grid, l.phase = sweepGrain, mono.Time(share.Index+first)*attendeeGrain
 		for i := first; i < len(attendees); i += loops {
 			newAttendee(l, attendees[i])
 		}
