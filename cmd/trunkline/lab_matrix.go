@@ -20,7 +20,7 @@ type labInventCommand struct {
 	Relays uint8  `placeholder:"N" help:"How many relays it has. The default draws up to about twenty."`
 	Crowd  uint8  `default:"1" placeholder:"N" help:"Multiply the attendees, of whom there are a few in each region."`
 	Thin   bool   `help:"Draw a small scenario about congestion alone."`
-	Harsh  bool   `help:"Add relays that stutter, and policers."`
+	Harsh  bool   `help:"Add relays that stutter or are throttled, and policers."`
 }
 
 func (c *labInventCommand) Run(stdout io.Writer) error {

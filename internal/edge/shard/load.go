@@ -10,8 +10,8 @@ import (
 	"trunkline/internal/sys/schedule"
 )
 
-// shortTick replaces schedule.Tick on a relay that is short of CPU.
-const shortTick = 3 * schedule.Tick
+// ShortTick replaces schedule.Tick on a relay that is short of CPU.
+const ShortTick = 3 * schedule.Tick
 
 // share is a float64 that any goroutine may read.
 type share struct{ bits atomic.Uint64 }
@@ -114,7 +114,7 @@ func (p *Pool) setStep(step shedding.Step) {
 func (l *loop) shed(step shedding.Step) {
 	tick := schedule.Tick
 	if step != shedding.Nothing {
-		tick = shortTick
+		tick = ShortTick
 	}
 	l.schedule.SetTick(tick)
 	l.post(func(now mono.Time) { l.shard.Shed(now, step) })

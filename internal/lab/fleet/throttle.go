@@ -6,17 +6,12 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
 )
 
-const (
-	// quotaPeriod is how often a throttled relay is dealt its CPU. It is the usual one for containers.
-	quotaPeriod = 100 * time.Millisecond
-	// needSpan is the time before a throttle that its share refers to.
-	needSpan = 3 * time.Second
-	// leastPoll bounds the cost of watching a relay. What it overdraws meanwhile comes out of its next quota.
-	leastPoll = 500 * time.Microsecond
-)
+// leastPoll bounds the cost of watching a relay. What it overdraws meanwhile comes out of its next quota.
+const leastPoll = 500 * time.Microsecond
 
 // reading is the CPU that a relay had used by an instant, over all of its lives.
 type reading struct {
@@ -44,17 +39,17 @@ func (r *Relay) used() reading {
 
 // trackNeeds keeps each relay's recent readings until ctx ends, so that a throttle can start at any time.
 func (f *Fleet) trackNeeds(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, quotaPeriod) {
+	for ; ctx.Err() == nil; sleep(ctx, scenario.QuotaPeriod) {
 		for _, r := range f.Relays {
 			r.mutex.Lock()
 			now := r.read()
-			r.recent = append(slices.DeleteFunc(r.recent, func(old reading) bool { return now.at.Sub(old.at) > needSpan }), now)
+			r.recent = append(slices.DeleteFunc(r.recent, func(old reading) bool { return now.at.Sub(old.at) > scenario.NeedSpan }), now)
 			r.mutex.Unlock()
 		}
 	}
 }
 
-// need is how many cores the relay has used over needSpan, or since the fleet began if that is less.
+// need is how many cores the relay has used over scenario.NeedSpan, or since the fleet began if that is less.
 func (r *Relay) need() float64 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -72,7 +67,7 @@ func (r *Relay) Throttle(ctx context.Context, share, phase float64) {
 	cores, start := share*r.need(), r.used()
 	periodEnd, allowed := start.at, start.cpu // allowed is the reading at which it stops
 	release := func() {}
-	for length := time.Duration((1 - phase) * float64(quotaPeriod)); ctx.Err() == nil; length = quotaPeriod {
+	for length := time.Duration((1 - phase) * float64(scenario.QuotaPeriod)); ctx.Err() == nil; length = scenario.QuotaPeriod {
 		used := r.used().cpu
 		periodEnd, allowed = periodEnd.Add(length), min(allowed, used)+time.Duration(cores*float64(length))
 		if used < allowed {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"trunkline/internal/lab/scenario"
 )
 
 // settling is the time from the last fault of one episode to the first of the next. It is a little
@@ -27,7 +29,7 @@ func (a *author) writeEvents() time.Duration {
 		kinds = append(kinds, (*episode).cut, (*episode).flap, (*episode).squeeze, (*episode).squeeze, (*episode).weather)
 	}
 	if a.Harsh {
-		kinds = append(kinds, slices.Repeat([]func(*episode){(*episode).stutter}, len(kinds)/2)...)
+		kinds = append(kinds, slices.Repeat([]func(*episode){(*episode).stutter, (*episode).throttle}, len(kinds)/3)...)
 	}
 	a.linef("events:")
 	at := a.millis(1000, 3000)
@@ -63,13 +65,26 @@ func (e *episode) drain() { e.event(0, "drain: "+e.victim()+e.disk(), "restart_a
 
 func (e *episode) pause() { e.event(0, "pause: "+e.victim(), "for", e.length()) }
 
-// stutter stops a relay for times on either side of a failure timeout. Now and then another crashes meanwhile.
+// stutter stops a relay for times on either side of a failure timeout.
 func (e *episode) stutter() {
 	stop, run := oneOf(e.author, e.millis(20, 200), e.millis(200, 600), e.millis(600, 2000)), oneOf(e.author, e.millis(1, 20), e.millis(20, 400))
 	length := e.millis(1500, 7000)
 	e.event(0, fmt.Sprintf("stutter: %s, stop: %v, run: %v", e.victim(), stop, run), "for", length)
+	e.nowAndThenCrash(0, length)
+}
+
+// throttle hits one relay, a region or all. It begins once the joins no longer count towards their need.
+func (e *episode) throttle() {
+	after, length := max(0, scenario.NeedSpan-e.from), e.millis(2000, 7000)
+	share := oneOf(e.author, e.between(10, 49), e.between(50, 100), e.between(50, 100), e.between(100, 200))
+	e.event(after, fmt.Sprintf("throttle: %s, to: %d%%", oneOf(e.author, e.victim(), regionName(e.IntN(len(e.regions))), "all"), share), "for", length)
+	e.nowAndThenCrash(after, length)
+}
+
+// nowAndThenCrash may crash a relay during another fault.
+func (e *episode) nowAndThenCrash(after, length time.Duration) {
 	if e.chance(0.15) {
-		e.event(e.millis(0, int(length.Milliseconds())), "crash: "+e.victim(), "restart_after", e.length())
+		e.event(after+e.millis(0, int(length.Milliseconds())), "crash: "+e.victim(), "restart_after", e.length())
 	}
 }
 

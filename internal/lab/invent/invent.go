@@ -18,7 +18,7 @@ type Size struct {
 	Crowd int
 	// Thin draws a small scenario about congestion, whatever the other two say.
 	Thin bool
-	// Harsh adds relays that stutter, and makes policers of many limits.
+	// Harsh adds relays that stutter or are throttled, and makes policers of many limits.
 	Harsh bool
 }
 

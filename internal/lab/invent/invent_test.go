@@ -17,6 +17,7 @@ func TestHarshScenariosAreValidAndHaveEachHardship(t *testing.T) {
 		}
 		for what, has := range map[string]bool{
 			"stutter":           slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.Stutter }),
+			"throttle":          slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.Throttle }),
 			"policing event":    slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Set.Policer != nil }),
 			"policed trunk":     slices.ContainsFunc(s.Trunks, func(t scenario.Trunk) bool { return t.Shape.Policer > 0 }),
 			"policed last mile": slices.ContainsFunc(s.Meetings[0].Views, func(v scenario.View) bool { return v.Access.Policer > 0 }),
@@ -26,7 +27,7 @@ func TestHarshScenariosAreValidAndHaveEachHardship(t *testing.T) {
 			}
 		}
 	}
-	if len(seen) != 4 {
+	if len(seen) != 5 {
 		t.Errorf("drew only %v", seen)
 	}
 }

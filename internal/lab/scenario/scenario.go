@@ -101,6 +101,13 @@ const (
 	Stutter   EventKind = "stutter"
 )
 
+// A throttle deals out CPU in every QuotaPeriod, which is the usual one for containers. Its share is
+// of what a relay used in the NeedSpan before.
+const (
+	QuotaPeriod = 100 * time.Millisecond
+	NeedSpan    = 3 * time.Second
+)
+
 // Victims that are resolved when their event fires.
 const (
 	Random         = "random"

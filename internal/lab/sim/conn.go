@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"trunkline/internal/edge"
 	"trunkline/internal/lab/crowd"
@@ -19,6 +20,7 @@ type conn struct {
 	client    crowd.Line
 	signalled *signalling.Conn
 	closed    bool
+	visitedAt mono.Time
 
 	// These are set when a join is accepted.
 	name      string
@@ -52,6 +54,7 @@ func (c *conn) post(task func(now mono.Time)) {
 
 func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 	c.post(func(now mono.Time) {
+		c.spend(messageCost)
 		c.log("from", m)
 		c.process.reading = c
 		c.signalled.Receive(now, signalling.Input{Message: m})
@@ -68,13 +71,16 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 		case isFlight(packet):
 			c.sendDatagram(packet)
 			if packet[0] == lastFlight && c.onConnect != nil {
+				c.spend(handshakeCost)
 				c.media.Connect(now, &downlink{conn: c})
 				c.onConnect()
 				c.onConnect = nil
 			}
 		case isRTCP(packet):
+			c.spend(feedbackCost)
 			c.media.ReceiveRTCP(now, packet)
 		default:
+			c.process.host.spend(receiveCost)
 			c.media.ReceiveRTP(arrived.Add(c.process.offset), packet)
 		}
 	})
@@ -89,9 +95,26 @@ func (c *conn) Close(mono.Time, error) {
 
 func (c *conn) sendDatagram(packet []byte) {
 	w := c.process.host.world
+	work := packetCost + time.Duration(len(packet))
+	if w.now.Sub(c.visitedAt) >= visitGap {
+		c.visitedAt, work = w.now, work+visitCost
+	}
+	if c.process.prompt() { // as nearly always, so it spares the copy
+		c.process.host.spend(w.clientWeight * work)
+		c.deliver(packet)
+		return
+	}
+	kept := bytes.Clone(packet)
+	c.process.addChore(work, func() { c.deliver(kept) })
+}
+
+func (c *conn) deliver(packet []byte) {
+	w := c.process.host.world
 	w.result.trace(uint64(w.now) ^ uint64(len(packet))<<48)
 	c.client.Datagram(w.now, packet)
 }
+
+func (c *conn) spend(work time.Duration) { c.process.addChore(work, func() {}) }
 
 func (c *conn) log(way string, m *protocol.Message) {
 	h := c.process.host
@@ -109,13 +132,19 @@ type socket struct{ *conn }
 
 func (s socket) Send(m *protocol.Message, _ []byte) {
 	if !s.closed {
-		s.log("to", m)
-		s.client.Message(s.process.host.now, m)
+		h := s.process.host
+		s.process.addChore(messageCost, func() {
+			s.log("to", m)
+			s.client.Message(h.now, m)
+		})
 	}
 }
 
 func (s socket) Close() {
 	p := s.process
-	s.closed, p.conns = true, slices.DeleteFunc(p.conns, func(other *conn) bool { return other == s.conn })
-	s.client.Close(p.host.now, errClosed)
+	s.closed = true
+	p.addChore(0, func() {
+		p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == s.conn })
+		s.client.Close(p.host.now, errClosed)
+	})
 }

@@ -40,7 +40,7 @@ func (f *fault) begin() {
 	case f.Kind == scenario.Stutter:
 		f.stutter()
 	case f.Kind == scenario.Throttle:
-		w.violate(KeepsRunning, "the simulator has no model of CPU, so it cannot %v", f.Fault)
+		f.throttle()
 	case h.process == nil:
 	case f.Kind == scenario.Crash:
 		h.kill()
@@ -51,6 +51,20 @@ func (f *fault) begin() {
 	}
 	if f.announce(); f.Lasts > 0 {
 		w.after(f.Lasts, f.end)
+	}
+}
+
+// throttle, like a real one, is over when the run is.
+func (f *fault) throttle() {
+	w := f.world
+	until := w.timeline.Start.Add(w.scenario.Duration)
+	if f.Lasts > 0 {
+		until = min(until, w.now.Add(f.Lasts))
+	}
+	for _, h := range w.hosts {
+		if slices.Contains(f.Record.Sides[0], h.Name) {
+			h.throttle(f.Share, until)
+		}
 	}
 }
 

@@ -30,6 +30,7 @@ type host struct {
 	disk       [][]byte // commits, oldest first
 	process    *process
 	trunkBytes int64
+	cpu        cpu
 	drainedAt  mono.Time
 }
 
@@ -57,7 +58,7 @@ func (h *host) kill() {
 	if p.drainingSince != 0 {
 		h.drainedAt = h.now
 	}
-	h.process = nil
+	h.process, h.cpu.freeAt = nil, 0
 	h.watch.networkChanged()
 }
 

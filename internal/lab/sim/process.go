@@ -41,10 +41,13 @@ var date = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
 // process is one life of a relay. It does in turns what the drivers' goroutines do.
 type process struct {
-	host   *host
-	offset time.Duration // from the world's clock to its own
-	pauses int
-	stall  stall
+	host      *host
+	offset    time.Duration // from the world's clock to its own
+	pauses    int
+	stall     stall
+	chores    []chore
+	load      load
+	sentUntil map[cluster.RelayID]mono.Time // the end of the tick in which each peer was last sent to
 
 	cascade    *cascade.Node
 	shards     [shards]*edge.Shard
@@ -79,7 +82,7 @@ type notice struct {
 }
 
 func newProcess(h *host) *process {
-	p := &process{host: h, offset: mono.Time(time.Hour).Sub(h.now), wakeAt: mono.Never}
+	p := &process{host: h, offset: mono.Time(time.Hour).Sub(h.now), wakeAt: mono.Never, sentUntil: map[cluster.RelayID]mono.Time{}}
 	wall := date.Add(h.within(wallSkew) - p.offset - time.Duration(origin))
 	random := func() *rand.Rand { return rand.New(rand.NewPCG(h.random.Uint64(), h.random.Uint64())) }
 	var seed [32]byte
@@ -126,7 +129,9 @@ func (p *process) post(task func(now mono.Time)) {
 func (p *process) wakeSoon() { p.wakeBy(0) }
 
 func (p *process) wakeBy(at mono.Time) {
-	if at = max(at, p.host.now.Add(turnTime)); at < p.wakeAt {
+	at = max(at, p.host.now.Add(turnTime))
+	p.load.wantedAt = min(p.load.wantedAt, at)
+	if at < p.wakeAt {
 		p.wakeAt = at
 		p.host.agenda.Add(at, p)
 	}
@@ -141,7 +146,12 @@ func (p *process) happen() {
 	if p.wakeAt = mono.Never; p.pauses > 0 {
 		return
 	}
-	idle := len(p.packets)+len(p.tasks) == 0
+	if h.now <= h.cpu.freeAt {
+		p.wakeBy(h.cpu.freeAt + 1)
+		return
+	}
+	p.wake()
+	idle := len(p.packets)+len(p.tasks)+len(p.chores) == 0
 	deadline := p.turn(p.now())
 	if p.spins++; !idle || deadline > p.now() {
 		p.spins = 0
@@ -170,12 +180,18 @@ func (p *process) turn(now mono.Time) mono.Time {
 		p.shards[n.tap].Handle(now, n.Event)
 	}
 	p.events = p.events[:0]
-	for _, shard := range p.shards {
-		deadline = min(deadline, shard.Poll(now))
+	deadline = min(deadline, p.govern(now))
+	if len(p.chores) == 0 {
+		for _, shard := range p.shards {
+			deadline = min(deadline, shard.Poll(now))
+		}
+	} else {
+		deadline = now
 	}
+	p.doChores()
 	p.joined = p.joined || p.cascade.Mesh.Joined(now)
 	p.tellStanding(now)
-	if len(p.requests) > 0 && !p.stall.backbone {
+	if len(p.chores) > 0 || len(p.requests) > 0 && !p.stall.backbone {
 		return now
 	}
 	return deadline
@@ -186,6 +202,7 @@ func (p *process) read(now mono.Time) {
 		return
 	}
 	for _, arrived := range p.packets {
+		p.host.spend(receiveCost)
 		p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
 		arrived.release()
 	}

@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/signal/token"
@@ -43,7 +44,13 @@ func (p *process) startSignalling(random *rand.Rand) {
 // shardPool stands in for shard.Pool, the driver of the process's edge.Shards. CPU is free.
 type shardPool struct{ *process }
 
-func (shardPool) Load() float64 { return 0 }
+// Load is all or nothing: a relay is full while it gives up layers.
+func (p shardPool) Load() float64 {
+	if p.load.step > shedding.Delay {
+		return 1
+	}
+	return 0
+}
 
 func (p shardPool) Attach(a shard.Attachment) signalling.Media {
 	p.joins++

@@ -60,6 +60,8 @@ type world struct {
 	network *network
 	crowd   *crowd.Virtual
 
+	clientWeight time.Duration
+
 	timeline audit.Timeline
 	inForce  []*faults.Fault
 	watch    *watch
@@ -69,7 +71,7 @@ type world struct {
 // Run runs a scenario, has everybody leave, and waits for the relays to forget them.
 func Run(s *scenario.Scenario, options Options) (result *Result) {
 	w := &world{
-		Options: options, scenario: s, layout: layoutOf(s), random: rand.New(rand.NewPCG(s.Seed, 0)), now: origin,
+		Options: options, clientWeight: clientWeight(s), scenario: s, layout: layoutOf(s), random: rand.New(rand.NewPCG(s.Seed, 0)), now: origin,
 		byID: map[cluster.RelayID]*host{}, result: Result{Promises: newPromises()},
 	}
 	defer func() {
@@ -111,6 +113,7 @@ func (w *world) play() error {
 	w.planFaults()
 	w.runUntil(w.now.Add(w.scenario.Duration))
 
+	w.crowd.SetTimeline(w.timeline) // with the throttles' stops
 	var promises audit.Promises
 	w.result.Clients, promises = w.crowd.Finish(w.now, w.watch.finish)
 	w.result.Promises.Merge(promises)

@@ -23,7 +23,7 @@ var (
 	file   = flag.String("scenario", "", "a scenario file for TestScenario")
 	sound  = flag.Bool("sound", false, "give every invented meeting sound")
 	thin   = flag.Bool("thin", false, "draw scenarios about congestion, not faults")
-	harsh  = flag.Bool("harsh", false, "add stutters and policers")
+	harsh  = flag.Bool("harsh", false, "add stutters, throttles and policers")
 	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
 )
 
@@ -151,6 +151,10 @@ func runFile(t *testing.T, path string) {
 	result := run(s)
 	if failure := result.Failure(); failure != "" {
 		t.Error(failure)
+	}
+	for _, event := range result.Clients.Events {
+		figures, _ := json.Marshal(event)
+		t.Logf("%s", figures)
 	}
 	if gaps := result.Clients.DrainGapSurviving; gaps.Count > 0 {
 		stayed, _ := json.Marshal(gaps)

@@ -67,10 +67,21 @@ func (p *process) stallsAt(here step) bool {
 
 func (p *process) transmit(to cluster.RelayID, packet []byte) {
 	h := p.host
-	if p.stallsAt(beforeSending); p.stall.holding {
-		packet = bytes.Clone(packet)
-		p.stall.held = append(p.stall.held, func() { h.network.send(h, h.byID[to], packet) })
-	} else {
+	work := packetCost + time.Duration(len(packet))
+	if h.now >= p.sentUntil[to] {
+		p.sentUntil[to], work = p.load.tickEnds, work+linkSendCost
+	}
+	p.stallsAt(beforeSending)
+	if !p.stall.holding && !h.throttled() { // as nearly always, so it spares the copy
+		h.spend(work)
 		h.network.send(h, h.byID[to], packet)
+		return
+	}
+	packet = bytes.Clone(packet)
+	send := func() { p.afterWork(work, func() { h.network.send(h, h.byID[to], packet) }) }
+	if p.stall.holding {
+		p.stall.held = append(p.stall.held, send)
+	} else {
+		send()
 	}
 }

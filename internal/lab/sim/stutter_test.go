@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 
 	"trunkline/internal/lab/scenario"
@@ -26,11 +25,5 @@ func TestAStutterStallsARelayForAsLongAsItLasts(t *testing.T) {
 	}
 	if short, long := frozen("1s"), frozen("5s"); short > 1.5 || long < 2.5 {
 		t.Errorf("frozen for %.1f s by a stutter of 1 s, and for %.1f s by one of 5 s", short, long)
-	}
-}
-
-func TestAThrottleIsRefusedAndNotPassedOver(t *testing.T) {
-	if failure := runWithEvent(t, "{at: 1s, throttle: all, to: 50%}").Failure(); !strings.Contains(failure, "no model of CPU") {
-		t.Errorf("the failure is %q", failure)
 	}
 }
