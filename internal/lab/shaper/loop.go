@@ -33,7 +33,6 @@ type loop struct {
 	paths    []*path // by pair of relays, made at first use
 	trunks   map[[2]int]*path
 	inFlight delayLine
-	readAt   mono.Time   // when it last read from the relays
 	due      []mono.Time // of the packets in the writer
 	seen     []linkaudit.Crossing
 	fed      []*peer // that have parcels of this loop waiting
@@ -60,11 +59,7 @@ type path struct {
 }
 
 func newLoop(shaper *Shaper) (*loop, error) {
-	newWaiter := udp.NewParkedWaiter
-	if shaper.placement.Packed(shaper.scenario) { // the loop then has a thread of its own
-		newWaiter = udp.NewWaiter
-	}
-	waiter, err := newWaiter()
+	waiter, err := udp.NewWaiter()
 	if err != nil {
 		return nil, err
 	}
@@ -104,7 +99,6 @@ func (l *loop) run() {
 // readRelays takes what this host's relays have sent to one relay.
 func (l *loop) readRelays(to int) {
 	packets := l.reader.Read(l.shaper.sockets[to])
-	l.readAt = audit.Now()
 	for i := range packets {
 		if from, known := l.shaper.byAddress[packets[i].Remote]; known {
 			l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
@@ -212,20 +206,11 @@ func (l *loop) carry(p parcel, fate netem.Fate, crossing *linkaudit.Crossing) {
 
 // deliver has a packet held until it is due, on the host that it goes to.
 func (l *loop) deliver(p parcel) {
-	switch to := int(p.to); {
-	case !l.shaper.placement.Here(to):
-		l.forward(l.shaper.placement.Of(to), p)
-	case p.at <= l.readAt && p.at < l.inFlight.next(): // it is due and passes nothing, so it needs no copy
-		l.send(p.from, p.to, p.packet, p.at.Add(-p.late))
-	default:
+	if to := int(p.to); l.shaper.placement.Here(to) {
 		l.inFlight.add(p)
+	} else {
+		l.forward(l.shaper.placement.Of(to), p)
 	}
-}
-
-// send writes a packet out. Its lag counts from due.
-func (l *loop) send(from, to uint16, packet []byte, due mono.Time) {
-	l.writer.Send(l.shaper.sockets[from], udp.Path{Remote: l.shaper.listen[to]}, packet)
-	l.due = append(l.due, due)
 }
 
 func (l *loop) forward(host int, p parcel) {
@@ -273,7 +258,8 @@ func (l *loop) path(from, to int) *path {
 func (l *loop) release() {
 	for now := audit.Now(); l.inFlight.next() <= now; {
 		held := l.inFlight.take()
-		l.send(held.from, held.to, held.packet(), held.due.Add(-held.late))
+		l.writer.Send(l.shaper.sockets[held.from], udp.Path{Remote: l.shaper.listen[held.to]}, held.packet())
+		l.due = append(l.due, held.due.Add(-held.late))
 	}
 	l.writer.Flush()
 	sent := audit.Now()
