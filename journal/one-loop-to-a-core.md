@@ -70,3 +70,23 @@ The first three are the kernel and AES. Feedback that leaves on time costs more 
   four times the visits. Such a client is now served at its own timers.
 
 Comparing payloads with a good copy instead of hashing them could save at most the 0.3 cores that the hash takes. We did not build it.
+
+## A second look, once the relays were cheaper
+
+With sound, a busy worker spent 32% on reading sockets, 20% on SRTP and 11% on sending feedback. No function of the rest took over 3%. Most of the reading is cache misses on
+each run of packets in the kernel, so it follows how many sends the relays make. All runs were on one 8-core machine. Two builds of a worker were compared inside one run,
+passing their cores round, and whole labs by running both at once.
+
+| Change | Where | Cores before and after | Kept |
+|---|---|---|---|
+| A listener's voices by value, the last heard first, and prefetched | 600 attendees on a core of their own | 0.69 to 0.67, and 0.73 to 0.71 | yes |
+| Sweeps gather on a 4 ms grid, and the first change | 400 attendees and the senders, with cores to spare | 0.82 to 0.67 | yes |
+| Loops wait in the kernel, not in Go's poller | the same | 0.66 to 0.71 | no |
+| The shaper's loops wait in Go's poller | 4 relays | 0.21 to 0.12 | no |
+| The same | 48 relays, run in turn | 0.88 to 0.89, and 0.78 to 0.83; its lag at p99 doubled | no |
+| The shaper sends LAN packets on without holding them | 48 relays, run in turn | a few percent, within the noise | no |
+
+The grid makes routine feedback 1 ms later at the median, and nothing else later. It saves wakes, so we expect little of it where a loop is busy anyway.
+
+A thousand attendees now cost 0.80 cores, and 0.88 with sound. That is 10.6 cores for the all-hands with sound, too near the 12 that the crowd had of 32, so with sound
+it gets 13. That split follows from these figures, and has not been run at full size.

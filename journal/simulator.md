@@ -52,3 +52,23 @@ A profile of 400 relays also showed 30% of the time going through link-state rec
 - Refusing every replayed keyframe for 3.9 s after a move was safe, but cost a second whenever the sender had moved too.
 - Shutting the keyframe gate for every new sender closes one rare hole (seed 2939), but makes viewers of each new sender wait.
 - The first mutant for `one_link`, a waking relay that ignores its lease, was not caught: the peer's close ends the link anyway.
+
+## A model of CPU
+
+Shedding could not be simulated while CPU was free. Now work is counted at fitted costs, and takes time under a throttle. Three things went wrong on the way.
+
+- **Too few viewers.** With five on a relay nearly all work is fixed, and nothing that it sheds helps. So a client costs what up to 25 would.
+- **Too much gained by waiting.** A small shard visits a viewer for every frame. Charging each of those visits let the first step alone meet a throttle of 50%. A visit now costs once in 20 ms, as on a full relay.
+- **Turns that lasted seconds.** A turn did all its weighted work before the next heartbeat, and links were lost. A real loop visits a batch and turns again, so work for clients is now done in slices.
+
+short-of-cpu.yaml, one run each: real processes with 100 attendees a relay, and the simulator with five. The builds were some minutes apart, while the governor was still changing.
+
+| Stage share | Real | Simulated |
+|---|---|---|
+| All at 80% | 0.91 | 1.00 |
+| All at 50% | 0.16 | 0.81 |
+| The speaker's home stutters | 0.97 | 0.93 |
+| One at 140% | 0.99 | 0.98 |
+| Its neighbour crashes | 0.91 | 0.89 |
+
+So the model is too kind when every relay is short, and missed a collapse. We have not found which cost it lacks.

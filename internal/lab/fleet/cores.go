@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"runtime"
+	"slices"
 
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/scenario"
@@ -14,6 +15,8 @@ const (
 	leastCores = 8
 	// crowdShare of the cores is about the crowd's share of the work.
 	crowdShare = 0.38
+	// soundCrowdShare replaces it where attendees also listen, which costs them a tenth more.
+	soundCrowdShare = 0.42
 	// packedCrowdShare replaces it where most of the work is the relays', whatever the crowd.
 	packedCrowdShare = 0.29
 )
@@ -31,8 +34,11 @@ func CrowdCores(s *scenario.Scenario, placement hosts.Placement) Cores {
 		return Cores{}
 	}
 	share, packed := crowdShare, placement.Packed(s)
-	if packed {
+	switch {
+	case packed:
 		share = packedCrowdShare
+	case slices.ContainsFunc(s.Meetings, func(m scenario.Meeting) bool { return m.Audio.Voices > 0 }):
+		share = soundCrowdShare
 	}
 	return Cores{to: int(share * float64(runtime.NumCPU())), preferred: packed}
 }

@@ -95,12 +95,12 @@ func (c *conn) Close(mono.Time, error) {
 
 func (c *conn) sendDatagram(packet []byte) {
 	w := c.process.host.world
-	work := packetCost + time.Duration(len(packet))
+	work := sendCost(packet)
 	if w.now.Sub(c.visitedAt) >= visitGap {
 		c.visitedAt, work = w.now, work+visitCost
 	}
 	if c.process.prompt() { // as nearly always, so it spares the copy
-		c.process.host.spend(w.clientWeight * work)
+		c.process.host.spend(time.Duration(w.clientWeight) * work)
 		c.deliver(packet)
 		return
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -10,28 +9,32 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// What a relay's work costs, roughly as real ones were measured. Work is always counted, but takes
-// time only under a throttle.
+// What a relay's work costs, fitted to real ones: a twentieth of a core, and a thousandth for each viewer.
+// Work is always counted, but takes time only under a throttle.
 const (
-	wakeCost      = 30 * time.Microsecond // once in each tick of the loop
-	linkSendCost  = 10 * time.Microsecond // once a tick for each peer
-	visitCost     = 18 * time.Microsecond // for sending to a client, once in visitGap at most
-	packetCost    = 700 * time.Nanosecond // for each that is sent, and a nanosecond for each byte
-	receiveCost   = 3 * time.Microsecond  // for a packet of a link or a sender
-	feedbackCost  = 10 * time.Microsecond
+	wakeCost      = 150 * time.Microsecond // once in each tick of the loop
+	linkSendCost  = 10 * time.Microsecond  // once a tick for each peer
+	visitCost     = 10 * time.Microsecond  // for sending to a client, once in visitGap at most
+	packetCost    = 300 * time.Nanosecond
+	receiveCost   = 3 * time.Microsecond // for a packet of a link or a sender
+	feedbackCost  = 6 * time.Microsecond
 	messageCost   = 20 * time.Microsecond
 	handshakeCost = time.Millisecond
 	// visitGap is about how long a relay with usualViewers gathers a viewer's packets for.
 	visitGap = 20 * time.Millisecond
 )
 
+func sendCost(packet []byte) time.Duration {
+	return packetCost + time.Duration(len(packet))*time.Nanosecond/2
+}
+
 // A simulated crowd is tiny, and what a relay can shed is the work for its viewers. So each client
 // costs what several would, as though a relay had usualViewers.
 const usualViewers, mostWeight = 100, 25
 
-func clientWeight(s *scenario.Scenario) time.Duration {
+func clientWeight(s *scenario.Scenario) int {
 	attendees, _ := s.Headcount()
-	return time.Duration(min(max(usualViewers*len(s.Relays())/max(attendees, 1), 1), mostWeight))
+	return min(max(usualViewers*len(s.Relays())/max(attendees, 1), 1), mostWeight)
 }
 
 // cpu is a host's, over all the lives of its relay.
@@ -51,7 +54,7 @@ type reading struct {
 type quota struct {
 	each, left       time.Duration
 	periodEnd, until mono.Time
-	threads          time.Duration
+	threads          int
 }
 
 // noteUse keeps the readings that a throttle refers to.
@@ -68,7 +71,7 @@ func (h *host) throttle(share float64, until mono.Time) {
 	firstPeriod := h.within(scenario.QuotaPeriod)
 	h.cpu.quotas = append(h.cpu.quotas, &quota{
 		each: time.Duration(cores * float64(scenario.QuotaPeriod)), left: time.Duration(cores * float64(firstPeriod)),
-		periodEnd: h.now.Add(firstPeriod), until: until, threads: time.Duration(math.Floor(cores)) + 1,
+		periodEnd: h.now.Add(firstPeriod), until: until, threads: int(cores) + 1,
 	})
 }
 
@@ -91,8 +94,8 @@ func (h *host) finish(q *quota, at mono.Time, work time.Duration) mono.Time {
 		for at >= q.periodEnd {
 			q.periodEnd, q.left = q.periodEnd.Add(scenario.QuotaPeriod), q.each
 		}
-		run := min(work, q.left, q.periodEnd.Sub(at)*q.threads)
-		at, work, q.left = at.Add(run/q.threads), work-run, q.left-run
+		run := min(work, q.left, q.periodEnd.Sub(at)*time.Duration(q.threads))
+		at, work, q.left = at.Add(run/time.Duration(q.threads)), work-run, q.left-run
 		if q.left == 0 {
 			stop := audit.Span{From: at, To: max(at, min(q.periodEnd, q.until))}
 			h.timeline.Stops, at = append(h.timeline.Stops, audit.Stop{Relay: h.index, Span: stop}), stop.To
@@ -135,7 +138,7 @@ func (p *process) prompt() bool { return len(p.chores) == 0 && !p.host.throttled
 
 // addChore takes the cost of something for one real client.
 func (p *process) addChore(work time.Duration, do func()) {
-	work *= p.host.clientWeight
+	work *= time.Duration(p.host.clientWeight)
 	if p.prompt() {
 		p.afterWork(work, do)
 	} else {

@@ -17,6 +17,7 @@ type load struct {
 	governor shedding.Governor
 	step     shedding.Step
 	since    mono.Time     // the span began
+	used     time.Duration // by then
 	slept    time.Duration // of its own will, in this span
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
 	turnAt, wantedAt mono.Time
@@ -41,11 +42,12 @@ func (p *process) wake() {
 func (p *process) govern(now mono.Time) mono.Time {
 	h, l := p.host, &p.load
 	if now >= l.governor.Due() {
-		sample := shedding.Sample{Used: h.cpu.used, Awake: 1 - l.slept.Seconds()/now.Sub(l.since).Seconds()}
+		span := now.Sub(l.since).Seconds()
+		sample := shedding.Sample{Used: h.cpu.used, Working: (h.cpu.used - l.used).Seconds() / span, Awake: max(0, 1-l.slept.Seconds()/span)}
 		for _, s := range p.shards {
 			sample.Late = max(sample.Late, s.TakeLateness())
 		}
-		l.since, l.slept = now, 0
+		l.since, l.used, l.slept = now, h.cpu.used, 0
 		h.noteUse()
 		l.governor.Measure(now, sample)
 		p.shed(now, l.governor.Step())

@@ -60,7 +60,7 @@ type world struct {
 	network *network
 	crowd   *crowd.Virtual
 
-	clientWeight time.Duration
+	clientWeight int
 
 	timeline audit.Timeline
 	inForce  []*faults.Fault

@@ -67,7 +67,7 @@ func (p *process) stallsAt(here step) bool {
 
 func (p *process) transmit(to cluster.RelayID, packet []byte) {
 	h := p.host
-	work := packetCost + time.Duration(len(packet))
+	work := sendCost(packet)
 	if h.now >= p.sentUntil[to] {
 		p.sentUntil[to], work = p.load.tickEnds, work+linkSendCost
 	}
