@@ -9,7 +9,7 @@ import (
 
 const (
 	// slice bounds each kind of work in one turn, so that the loop's visits to viewers do not wait for signalling.
-	slice = 500 * time.Microsecond
+	slice = 2 * time.Millisecond
 	// noticePatience is how long a notice may wait for another message.
 	noticePatience = 100 * time.Millisecond
 )
