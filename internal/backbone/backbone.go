@@ -150,6 +150,11 @@ func (b *Backbone) SendDatagram(to cluster.RelayID, payload []byte) {
 	b.call(func(now mono.Time) { b.node.Mesh.SendDatagram(now, to, payload) })
 }
 
+// SendDatagramOnLoop is SendDatagram for a task that the loop runs before the backbone. It copies nothing.
+func (b *Backbone) SendDatagramOnLoop(to cluster.RelayID, payload []byte) {
+	b.node.Mesh.SendDatagram(mono.Now(), to, payload)
+}
+
 // Listen is cascade.Node's.
 func (b *Backbone) Listen(meeting string, listens bool) {
 	b.call(func(now mono.Time) { b.node.Listen(now, meeting, listens) })

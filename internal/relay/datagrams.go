@@ -22,6 +22,17 @@ func (r *Relay) sender(on channel) func(to cluster.RelayID, payload []byte) {
 	}
 }
 
+// loopSender is sender for a task of the relay's loop. It makes no garbage.
+func (r *Relay) loopSender(on channel) func(to cluster.RelayID, payload []byte) {
+	datagram := []byte{byte(on)}
+	return func(to cluster.RelayID, payload []byte) {
+		if b := r.backbone.Load(); b != nil {
+			datagram = append(datagram[:1], payload...)
+			b.SendDatagramOnLoop(to, datagram)
+		}
+	}
+}
+
 // receive runs on the backbone's goroutine.
 func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 	if len(datagram) == 0 {

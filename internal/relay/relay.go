@@ -45,7 +45,7 @@ type Relay struct {
 	moderation *moderation.Store
 	admin      atomic.Pointer[admin.Service]
 	webhooks   atomic.Pointer[webhook.Reporter] // nil unless configured
-	loop       *schedule.Loop                   // of the backbone and the first shard
+	loop       *schedule.Loop                   // of the session store, the backbone and the first shard
 	shards     *shard.Pool
 	server     *http.Server
 	doors      net.Listener // the server's
@@ -101,8 +101,8 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 	r.sessions, err = session.Open(session.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Dir: self.DataDir, Logger: r.log,
-		Send: r.sender(sessionChannel),
-	})
+		Send: r.loopSender(sessionChannel),
+	}, r.loop)
 	if err != nil {
 		return fmt.Errorf("open the session store: %w", err)
 	}

@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/ordered"
+	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -73,6 +74,7 @@ type Mesh struct {
 	digest  uint32 // of the layout
 	self    *Relay
 	scratch link.Scratch
+	routed  pack.Writer   // the last datagram, for its room
 	unread  time.Duration // how long the packet that is being received lay in the socket
 
 	peers     []*Peer

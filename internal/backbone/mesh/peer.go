@@ -198,7 +198,7 @@ func (m *Mesh) route(now mono.Time, from, to cluster.RelayID, hopsLeft byte, pay
 	if to == m.self.ID {
 		m.config.Datagram(from, payload)
 	} else if next := m.NextHop(m.Relay(to)); next != nil && hopsLeft > 0 {
-		header := make(pack.Writer, 0, 9+len(payload)).Uint32(uint32(from)).Uint32(uint32(to)).Byte(hopsLeft - 1)
-		next.Link.SendDatagram(now, append(header, payload...))
+		m.routed = m.routed[:0].Uint32(uint32(from)).Uint32(uint32(to)).Byte(hopsLeft - 1).Fixed(payload)
+		next.Link.SendDatagram(now, m.routed)
 	}
 }

@@ -2,9 +2,11 @@ package sim
 
 import (
 	"io"
+	"slices"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/signalling"
+	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
 )
@@ -14,11 +16,15 @@ func (p *process) startSessions(random io.Reader) {
 	config := session.Config{
 		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}},
 		Send: func(to cluster.RelayID, packet []byte) {
+			packet = slices.Clone(packet)
 			p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, packet) })
 		},
 	}
 	p.sessions = must(session.New(config, session.Driver{
-		Now: p.now, Random: random, Wake: p.wakeSoon, Save: p.save,
+		Now: p.now, Random: random, Wake: p.wakeSoon,
+		Save: func(commit quorum.Commit) {
+			p.save(quorum.Commit{Data: slices.Clone(commit.Data), Snapshot: commit.Snapshot})
+		},
 		Malformed: func(_ cluster.RelayID, err error) {
 			h.violate(KeepsRunning, "%s got a bad session datagram: %v", h.Name, err)
 		},

@@ -1,5 +1,5 @@
-// Package keeper runs a state machine that has a log on disk, as those of sessions and of hosts'
-// rulings do. One goroutine gives it its turns, and another waits for the disk.
+// Package keeper runs a state machine that has a log on disk. A Writer waits for the disk, and a Keeper
+// adds a goroutine that gives the state machine its turns.
 package keeper
 
 import (
@@ -32,18 +32,19 @@ type Config struct {
 type Keeper struct {
 	config     Config
 	wake, stop chan struct{}
-	commits    chan quorum.Commit
+	writer     *Writer
 	running    sync.WaitGroup
 	close      func() error
 }
 
 // New returns a Keeper that does nothing until Start.
 func New(config Config) *Keeper {
-	k := &Keeper{config: config, wake: make(chan struct{}, 1), stop: make(chan struct{}), commits: make(chan quorum.Commit, 1)}
+	k := &Keeper{config: config, wake: make(chan struct{}, 1), stop: make(chan struct{})}
+	k.writer = StartWriter(config.Log, config.Logger, config.Contents, config.Saved)
 	k.close = sync.OnceValue(func() error {
 		close(k.stop)
 		k.running.Wait()
-		return config.Log.Close()
+		return k.writer.Close()
 	})
 	return k
 }
@@ -51,7 +52,6 @@ func New(config Config) *Keeper {
 // Start begins the turns.
 func (k *Keeper) Start() {
 	k.running.Go(k.run)
-	k.running.Go(k.save)
 }
 
 // Wake asks for a turn. It does not block.
@@ -63,7 +63,7 @@ func (k *Keeper) Wake() {
 }
 
 // Save writes a commit to the log. Call it during a turn, and not again until Saved.
-func (k *Keeper) Save(commit quorum.Commit) { k.commits <- commit }
+func (k *Keeper) Save(commit quorum.Commit) { k.writer.Save(commit) }
 
 // Stopping is closed when Close is called.
 func (k *Keeper) Stopping() <-chan struct{} { return k.stop }
@@ -72,7 +72,6 @@ func (k *Keeper) Stopping() <-chan struct{} { return k.stop }
 func (k *Keeper) Close() error { return k.close() }
 
 func (k *Keeper) run() {
-	defer close(k.commits)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -84,19 +83,5 @@ func (k *Keeper) run() {
 		}
 		next := k.config.Turn()
 		timer.Reset(next.Sub(mono.Now()))
-	}
-}
-
-func (k *Keeper) save() {
-	failing := false
-	for commit := range k.commits {
-		err := k.config.Log.Save(commit.Data, commit.Snapshot)
-		if err != nil && !failing {
-			k.config.Logger.Error(k.config.Contents+" cannot be saved on this relay", "error", err)
-		} else if err == nil && failing {
-			k.config.Logger.Info(k.config.Contents + " are being saved on this relay again")
-		}
-		failing = err != nil
-		k.config.Saved(err)
 	}
 }

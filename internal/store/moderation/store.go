@@ -92,7 +92,7 @@ func Open(config Config) (*Store, error) {
 		},
 	}, contents.Frames)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), log.Close())
+		return nil, errors.Join(fmt.Errorf("rulings in %s: %w", config.Dir, err), s.keeper.Close())
 	}
 	s.keeper.Start()
 	return s, nil

@@ -36,6 +36,7 @@ type Commit struct {
 // disk tracks what is saved. Commits are numbered from 1.
 type disk struct {
 	dirty                []*replica
+	data                 pack.Writer // of the last commit but a snapshot, for its room
 	started, saved       uint64
 	saving               bool
 	startedAt, notBefore mono.Time
@@ -99,9 +100,16 @@ func (n *Node) commit(now mono.Time) mono.Time {
 			replicas = append(replicas, &replica{record: record{key: partialKey, cell: n.cell}})
 		}
 	}
-	commit.Data = make(pack.Writer, 0, sizeOf(replicas)).Uint(uint64(n.age(now)))
+	data := d.data[:0]
+	if commit.Snapshot {
+		data = nil
+	}
+	commit.Data = slices.Grow(data, sizeOf(replicas)).Uint(uint64(n.age(now)))
 	for _, rep := range replicas {
 		commit.Data, rep.dirty = rep.append(commit.Data), false
+	}
+	if !commit.Snapshot {
+		d.data = commit.Data
 	}
 	d.size += len(commit.Data)
 	d.started++

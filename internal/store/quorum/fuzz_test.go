@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -16,7 +17,7 @@ func FuzzReceive(f *testing.F) {
 		w.sabotage = func(n *Node) {
 			send := n.config.Send
 			n.config.Send = func(to cluster.RelayID, packet []byte) {
-				record(packet)
+				record(slices.Clone(packet))
 				send(to, packet)
 			}
 		}

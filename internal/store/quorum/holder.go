@@ -1,7 +1,6 @@
 package quorum
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -134,12 +133,7 @@ func (n *Node) seat(h *Holder) {
 
 // Write replaces the record's value. After ErrNoQuorum it is still saved once a majority is back.
 func (n *Node) Write(now mono.Time, h *Holder, value Value, done Done) {
-	n.WriteAsked(now, now, h, value, done)
-}
-
-// WriteAsked is Write, for one that has waited since asked. Its time runs from then.
-func (n *Node) WriteAsked(now, asked mono.Time, h *Holder, value Value, done Done) {
-	op := operation{verb: write, began: asked, done: done}
+	op := operation{verb: write, done: done}
 	switch {
 	case len(value.Data) > MaxValue:
 		op.err = ErrTooLarge
@@ -181,7 +175,7 @@ func (n *Node) submit(now mono.Time, h *Holder, op operation) {
 	if h.entry.ended && op.verb != end {
 		op.err = ErrEnded
 	}
-	op.began, op.written, op.value = cmp.Or(op.began, now), h.wrote, h.entry.value
+	op.began, op.written, op.value = now, h.wrote, h.entry.value
 	if h.claim == nil {
 		n.ask(now, h)
 		op.since = h.round.since

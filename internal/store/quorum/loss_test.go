@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -123,7 +124,7 @@ func TestPacketsOfAnEarlierLifeNeitherRefillACellNorStopIt(t *testing.T) {
 	send := home.node.config.Send
 	home.node.config.Send = func(to cluster.RelayID, packet []byte) {
 		if to == third.ID {
-			heldUp = append(heldUp, packet)
+			heldUp = append(heldUp, slices.Clone(packet))
 		}
 		send(to, packet)
 	}

@@ -49,7 +49,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		n.peer(now, rep.home).outbox.add(&message{kind: kindRefused, key: m.key, promised: asked})
 	}
 	m.entry.expires = min(m.entry.expires, clock+ageOf(Lease))
-	rep = n.store(now, &record{key: m.key, cell: m.cell, promised: asked, keep: clock + ageOf(Retention), entry: m.entry})
+	rep = n.storeIn(now, rep, &record{key: m.key, cell: m.cell, promised: asked, keep: clock + ageOf(Retention), entry: m.entry})
 	rep.home = p.id
 	rep.whole = rep.whole || m.fresh && h.yourBoot == n.boot
 	n.resolve(now, rep)
@@ -92,7 +92,11 @@ func (n *Node) objection(now mono.Time, p *peer, h *header, m *message, rep *rep
 
 // store merges news into the replica of its key, and has any change saved.
 func (n *Node) store(now mono.Time, news *record) *replica {
-	rep := n.replica.get(news.key)
+	return n.storeIn(now, n.replica.get(news.key), news)
+}
+
+// storeIn is store, for a caller that has looked the replica up.
+func (n *Node) storeIn(now mono.Time, rep *replica, news *record) *replica {
 	if rep == nil {
 		rep = &replica{record: record{key: news.key, cell: news.cell}}
 		if n.partial {

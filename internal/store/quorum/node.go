@@ -14,6 +14,7 @@ package quorum
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"trunkline/internal/base/tagged"
@@ -35,15 +36,15 @@ const (
 	sendInterval = 8 * time.Millisecond
 )
 
-// Config connects a Node to the world. Its functions are called only from Poll, must not call the
-// Node, and own what they are given.
+// Config connects a Node to the world. Its functions are called only from Poll, and must not
+// call the Node.
 type Config struct {
 	Layout *cluster.Layout
 	Self   cluster.RelayID
 	Random *rand.Rand
-	// Send offers a datagram of at most MaxPacket bytes. It may be lost, repeated or overtaken.
+	// Send offers a datagram of at most MaxPacket bytes. It may be lost, repeated or overtaken. It must not keep packet.
 	Send func(to cluster.RelayID, packet []byte)
-	// Save starts a commit. There is no other until Node.Saved reports on it.
+	// Save starts a commit. There is no other, and its Data stays as it is, until Node.Saved reports on it.
 	Save func(Commit)
 }
 
@@ -62,6 +63,7 @@ type Node struct {
 
 	peers    []*peer // in order of first contact
 	peerByID map[cluster.RelayID]*peer
+	packet   []byte // the last one sent, for its room
 	loopback outbox // the messages from this relay to itself that are being handled
 
 	holders table[Holder]
@@ -202,6 +204,7 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		for _, p := range n.peers {
 			p.trim()
 		}
+		n.active = slices.Clone(n.active)
 	}
 	if now >= n.nextDrive {
 		n.lastDrive, n.nextDrive = now, mono.Never

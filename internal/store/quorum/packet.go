@@ -108,12 +108,13 @@ func (n *Node) sendBody(to *peer, h header, body []byte) {
 		h.pieces, h.split = uint8((len(body)+maxBody-1)/maxBody), n.config.Random.Uint32()
 	}
 	for part := range slices.Chunk(body, maxBody) {
-		packet := h.append(make([]byte, 0, maxHeader+len(part)))
+		packet := h.append(n.packet[:0])
 		if h.pieces > 0 {
 			packet = packet.Bytes(tagPieceData, part)
 		} else {
 			packet = append(packet, part...)
 		}
+		n.packet = packet
 		n.config.Send(to.id, packet)
 		h.piece++
 	}

@@ -41,6 +41,7 @@ type peer struct {
 	rtt, rttSpread time.Duration
 	unanswered     mono.Time // the first request since it was last heard
 	cutOffAt       mono.Time // when no path last led to it, or zero if it has been heard since
+	slowUntil      mono.Time // see spared
 	refill         mono.Time
 	allowance      int
 

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -184,7 +185,7 @@ func TestAWriteHeldUpUntilItsRecordIsForgottenRevivesNothing(t *testing.T) {
 	var sent [][]byte
 	send := home.node.config.Send
 	home.node.config.Send = func(to cluster.RelayID, packet []byte) {
-		sent = append(sent, packet)
+		sent = append(sent, slices.Clone(packet))
 		send(to, packet)
 	}
 	c := w.join(home, "view")

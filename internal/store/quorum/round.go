@@ -72,9 +72,6 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 		}
 		return false
 	})
-	if len(n.active) == 0 {
-		n.active = nil
-	}
 	return next
 }
 
@@ -128,11 +125,16 @@ func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
 // request sends what is due to the members that have not answered, and returns when more will be.
 func (n *Node) request(now mono.Time, h *Holder) mono.Time {
 	next, wanted := mono.Never, max(h.round.since, h.round.floor)
+	spared, until := n.spared(now, h)
+	if spared != 0 {
+		next = until
+	}
 	for i, member := range h.cell.Members() {
-		vote, p := &h.round.votes[i], n.peer(now, member)
-		if vote.answered >= wanted {
+		vote := &h.round.votes[i]
+		if vote.answered >= wanted || spared&(1<<i) != 0 {
 			continue
 		}
+		p := n.peer(now, member)
 		if vote.sent < wanted {
 			vote.retry = retry{}
 		}

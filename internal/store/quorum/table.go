@@ -1,9 +1,10 @@
 package quorum
 
 import (
-	"bytes"
+	"encoding/binary"
 	"iter"
 	"slices"
+	"sort"
 )
 
 // table is a map that iterates in key order, and gives its memory back when it empties.
@@ -18,9 +19,12 @@ type slot[T any] struct {
 }
 
 func (t *table[T]) search(key Key) (int, bool) {
-	return slices.BinarySearchFunc(t.buckets[key[0]], key, func(s slot[T], key Key) int {
-		return bytes.Compare(s.key[:], key[:])
+	bucket, high, low := t.buckets[key[0]], binary.BigEndian.Uint64(key[:]), binary.BigEndian.Uint64(key[8:])
+	i := sort.Search(len(bucket), func(i int) bool {
+		other := binary.BigEndian.Uint64(bucket[i].key[:])
+		return other > high || other == high && binary.BigEndian.Uint64(bucket[i].key[8:]) >= low
 	})
+	return i, i < len(bucket) && bucket[i].key == key
 }
 
 func (t *table[T]) get(key Key) *T {

@@ -127,7 +127,7 @@ func (w *world) start(r *relay) {
 	r.clockZero, r.pausedUntil, r.pollAt = mono.Time(time.Hour+w.upTo(1000*time.Hour)), 0, 0
 	node, err := New(r.clockZero.Add(w.now), Config{
 		Layout: w.layout, Self: r.ID, Random: w.random,
-		Send: func(to cluster.RelayID, packet []byte) { w.send(r, to, packet) },
+		Send: func(to cluster.RelayID, packet []byte) { w.send(r, to, slices.Clone(packet)) },
 		Save: func(commit Commit) { w.save(r, commit) },
 	}, r.disk)
 	if err != nil {
@@ -165,6 +165,7 @@ func (w *world) save(r *relay, commit Commit) {
 		w.t.Fatal("a commit began before the last was done")
 	}
 	w.commits++
+	commit.Data = slices.Clone(commit.Data)
 	node := r.node
 	r.unsynced = &commit
 	w.after(r.diskDelay/2+w.upTo(r.diskDelay), func() {

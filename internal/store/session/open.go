@@ -7,18 +7,20 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"sync"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/keeper"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
 )
 
 // logName is where sessions are kept, within a relay's data directory.
 const logName = "sessions.log"
 
-// Open reads the relay's log, and runs a store on the real clock and disk.
-func Open(config Config) (*Store, error) {
+// Open reads the relay's log, and runs a store as a task of a loop. Only syncs wait on another goroutine.
+func Open(config Config, loop *schedule.Loop) (*Store, error) {
 	log, contents, err := disklog.Open(filepath.Join(config.Dir, logName))
 	if err != nil {
 		return nil, err
@@ -31,19 +33,20 @@ func Open(config Config) (*Store, error) {
 		contents.Frames = nil
 	}
 	var s *Store
-	k := keeper.New(keeper.Config{
-		Log: log, Logger: logger, Contents: "sessions",
-		Turn: func() mono.Time { return s.Turn() }, Saved: func(err error) { s.Saved(err) },
-	})
+	writer := keeper.StartWriter(log, logger, "sessions", func(err error) { s.Saved(err) })
 	s, err = New(config, Driver{
-		Now: mono.Now, Random: rand.Reader, Wake: k.Wake, Save: k.Save, Close: k.Close,
+		Now: mono.Now, Random: rand.Reader, Wake: loop.Nudge, Save: writer.Save,
 		Malformed: func(from cluster.RelayID, err error) {
 			logger.Debug("bad session datagram", "from", from, "error", err)
 		},
 	}, contents.Frames)
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), log.Close())
+		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), writer.Close())
 	}
-	k.Start()
+	remove := loop.Add(schedule.Task{Run: func(mono.Time) mono.Time { return s.Turn() }})
+	s.close = sync.OnceValue(func() error {
+		remove(func() {})
+		return writer.Close()
+	})
 	return s, nil
 }

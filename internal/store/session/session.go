@@ -2,7 +2,7 @@
 // the protocol, and docs/sessions.md says what it survives.
 //
 // Every method may be called from any goroutine, and none but Open and Close blocks. Callbacks run
-// one at a time on the store's goroutine, in the order of the calls on each session, and must not
+// one at a time on the store's loop, in the order of the calls on each session, and must not
 // block. Until the store is closed, each done callback is called exactly once, within 2.5 s.
 // Any callback may be nil.
 package session
@@ -10,7 +10,6 @@ package session
 import (
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
@@ -80,9 +79,8 @@ func (s *Session) quorumEvents() quorum.Events {
 
 // Session is one connection's hold on a session. It must be given up with Detach.
 type Session struct {
-	store   *Store
-	events  Events
-	written atomic.Bool
+	store  *Store
+	events Events
 
 	mu     sync.Mutex // guards the record and cell of claims, which only the store's goroutine changes
 	claims claims
@@ -137,13 +135,7 @@ func (s *Session) Incarnation() uint32 { return s.claims.counter }
 // Write saves the session's whole state. One whose view has a lower version than the saved one is
 // refused with ErrSuperseded, and the session goes on.
 func (s *Session) Write(state State, done func(error)) {
-	value, asked := state.Value(), s.store.driver.Now()
-	write := func(now mono.Time) { s.store.node.WriteAsked(now, asked, s.holder, value, withoutState(done)) }
-	if s.written.Swap(true) {
-		s.store.doLater(write)
-	} else {
-		s.store.do(write) // a join waits for it
-	}
+	s.store.enqueue(task{session: s, value: state.Value(), done: withoutState(done)})
 }
 
 // Recall gives the state that a majority has on disk.

@@ -1,7 +1,6 @@
 package session
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -9,15 +8,14 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
 
-// maxBacklog is the queue length beyond which datagrams are dropped. Their senders repeat them.
-const maxBacklog = 8192
+// maxBacklog is how many bytes of datagrams may wait. More are dropped, and their senders repeat them.
+const maxBacklog = 4 << 20
 
 // Config is what a Store needs.
 type Config struct {
@@ -25,11 +23,9 @@ type Config struct {
 	Self   cluster.RelayID
 	Keys   []cluster.Key // the first signs resume tokens, and any verifies them
 	Dir    string        // this relay's data directory
-	// Send offers a datagram to another relay. It must not block, and may keep payload.
-	Send func(to cluster.RelayID, payload []byte)
-	// Postpone, if set, says how long a write may wait for more urgent work, which must be under a second.
-	Postpone func() time.Duration
-	Logger   *slog.Logger // nil for the default
+	// Send offers a datagram to another relay. It is called during a Turn, and must not block or keep payload.
+	Send   func(to cluster.RelayID, payload []byte)
+	Logger *slog.Logger // nil for the default
 }
 
 // Driver runs a Store. Open gives it the real one, and the simulator one on virtual time.
@@ -38,31 +34,47 @@ type Driver struct {
 	Random io.Reader // which cannot fail
 	// Wake asks for a Turn soon.
 	Wake func()
-	// Save starts a commit. There is no other until Store.Saved reports on it.
+	// Save starts a commit. There is no other, and its data stays as it is, until Store.Saved reports on it.
 	Save func(quorum.Commit)
 	// Malformed is told of a datagram that could not be read.
 	Malformed func(from cluster.RelayID, err error)
-	Close     func() error
 }
 
 // Store is one relay's share of the cluster's sessions.
 type Store struct {
-	keys     atomic.Pointer[tokenKeys]
-	cell     atomic.Pointer[quorum.Cell] // for new sessions
-	postpone func() time.Duration
-	driver   Driver
-	ready    chan struct{}
+	keys   atomic.Pointer[tokenKeys]
+	cell   atomic.Pointer[quorum.Cell] // for new sessions
+	close  func() error                // set by Open
+	driver Driver
+	ready  chan struct{}
 
 	// These belong to the protocol's goroutine.
-	node     *quorum.Node
-	held     map[*Session]struct{}
-	tasks    []func(mono.Time) // trades places with queue
-	reviewAt mono.Time
-	isReady  bool
+	node            *quorum.Node
+	held            map[*Session]struct{}
+	taken           work // trades places with queued
+	reviewAt, dueAt mono.Time
+	isReady         bool
 
-	mu    sync.Mutex
-	queue []func(mono.Time) // what is to be done on the protocol's goroutine
-	later postponed
+	mu     sync.Mutex
+	queued work
+}
+
+// work is what waits for a turn. The two things that a change of speaker brings by the thousand need no allocation.
+type work struct {
+	tasks     []task
+	datagrams []byte
+}
+
+// task is a function to run, or a session's write, or else the next size bytes of the datagrams.
+type task struct {
+	run func(mono.Time)
+
+	session *Session
+	value   quorum.Value
+	done    quorum.Done
+
+	from cluster.RelayID
+	size int
 }
 
 // New starts a store from the commits on its disk, oldest first.
@@ -71,10 +83,9 @@ func New(config Config, driver Driver, saved [][]byte) (*Store, error) {
 		return nil, errors.New("sessions need a cluster key")
 	}
 	s := &Store{
-		held:     map[*Session]struct{}{},
-		postpone: config.Postpone,
-		driver:   driver,
-		ready:    make(chan struct{}),
+		held:   map[*Session]struct{}{},
+		driver: driver,
+		ready:  make(chan struct{}),
 	}
 	s.keys.Store(new(deriveTokenKeys(config.Keys)))
 	s.cell.Store(new(quorum.CellOf(config.Layout, config.Self)))
@@ -97,7 +108,7 @@ func (s *Store) newKey() (key quorum.Key) {
 
 // Saved takes the outcome of the last Driver.Save.
 func (s *Store) Saved(err error) {
-	s.enqueue(false, func(now mono.Time) { s.node.Saved(now, err) })
+	s.do(func(now mono.Time) { s.node.Saved(now, err) })
 }
 
 // Size counts the records that this relay holds for clients, and those that it stores. Only the Driver may ask, between turns.
@@ -108,52 +119,61 @@ func (s *Store) Ready() <-chan struct{} { return s.ready }
 
 // HandleDatagram takes what another relay's store has sent. It does not keep payload.
 func (s *Store) HandleDatagram(from cluster.RelayID, payload []byte) {
-	packet := bytes.Clone(payload)
-	s.enqueue(true, func(now mono.Time) {
-		if err := s.node.Receive(now, from, packet); err != nil {
-			s.driver.Malformed(from, err)
-		}
-	})
-}
-
-// HandleUndeliverable says that no path leads to a relay.
-func (s *Store) HandleUndeliverable(to cluster.RelayID) {
-	s.enqueue(true, func(now mono.Time) { s.node.Undeliverable(now, to) })
-}
-
-// Close stops the store. What it has acknowledged is on disk already, and no callback runs after it.
-func (s *Store) Close() error { return s.driver.Close() }
-
-// do has a task done after all that were asked for before it.
-func (s *Store) do(task func(mono.Time)) {
-	s.queuePostponed()
-	s.enqueue(false, task)
-}
-
-func (s *Store) enqueue(droppable bool, task func(mono.Time)) {
 	s.mu.Lock()
-	if !droppable || len(s.queue) < maxBacklog {
-		s.queue = append(s.queue, task)
+	if q := &s.queued; len(q.datagrams) < maxBacklog {
+		q.tasks, q.datagrams = append(q.tasks, task{from: from, size: len(payload)}), append(q.datagrams, payload...)
 	}
 	s.mu.Unlock()
 	s.driver.Wake()
 }
 
-// Turn does what is queued, and returns when the next turn is due. It is for the Driver.
+// HandleUndeliverable says that no path leads to a relay.
+func (s *Store) HandleUndeliverable(to cluster.RelayID) {
+	s.do(func(now mono.Time) { s.node.Undeliverable(now, to) })
+}
+
+// Close stops a store that Open has started. What it has acknowledged is on disk already, and no callback runs after it.
+func (s *Store) Close() error { return s.close() }
+
+// do has a task done after all that were asked for before it.
+func (s *Store) do(run func(mono.Time)) { s.enqueue(task{run: run}) }
+
+func (s *Store) enqueue(t task) {
+	s.mu.Lock()
+	s.queued.tasks = append(s.queued.tasks, t)
+	s.mu.Unlock()
+	s.driver.Wake()
+}
+
+// Turn does what is queued or due, and returns when the next turn is due. It is for the Driver.
 func (s *Store) Turn() mono.Time {
 	s.mu.Lock()
-	s.tasks, s.queue = s.queue, s.tasks[:0]
+	s.taken, s.queued = s.queued, work{s.taken.tasks[:0], s.taken.datagrams[:0]}
 	s.mu.Unlock()
-	now := s.driver.Now()
-	for _, task := range s.tasks {
-		task(now)
+	now := s.driver.Now() // after all that was taken
+	if len(s.taken.tasks) == 0 && now < s.dueAt {
+		return s.dueAt
 	}
-	clear(s.tasks)
+	datagrams := s.taken.datagrams
+	for i := range s.taken.tasks {
+		switch t := &s.taken.tasks[i]; {
+		case t.run != nil:
+			t.run(now)
+		case t.session != nil:
+			s.node.Write(now, t.session.holder, t.value, t.done)
+		default:
+			if err := s.node.Receive(now, t.from, datagrams[:t.size]); err != nil {
+				s.driver.Malformed(t.from, err)
+			}
+			datagrams = datagrams[t.size:]
+		}
+	}
+	clear(s.taken.tasks)
 	if now >= s.reviewAt {
 		s.reviewAt = now.Add(reviewEvery)
 		s.review(now)
 	}
-	next := min(s.node.Poll(s.driver.Now()), s.reviewAt)
+	s.dueAt = min(s.node.Poll(s.driver.Now()), s.reviewAt)
 	if cell := s.node.Cell(); cell != *s.cell.Load() {
 		s.cell.Store(new(cell))
 	}
@@ -161,5 +181,5 @@ func (s *Store) Turn() mono.Time {
 		s.isReady = true
 		close(s.ready)
 	}
-	return next
+	return s.dueAt
 }

@@ -9,10 +9,10 @@ import (
 	"reflect"
 	"sync"
 	"testing"
-	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
+	"trunkline/internal/sys/schedule"
 	"trunkline/protocol"
 )
 
@@ -24,8 +24,6 @@ type rig struct {
 	layout cluster.Layout
 	dir    string
 	stores sync.Map // by cluster.RelayID
-
-	postpone func() time.Duration
 }
 
 func newRig(t testing.TB, regions, relaysEach int) *rig {
@@ -54,15 +52,18 @@ func (r *rig) logPath(relay int) string {
 
 func (r *rig) open(relay int) *Store {
 	self := r.layout.Relays()[relay].ID
+	loop, err := schedule.Start()
+	must(r.t, err)
+	r.t.Cleanup(loop.Stop)
 	store, err := Open(Config{
-		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}}, Postpone: r.postpone,
+		Layout: &r.layout, Self: self, Keys: []cluster.Key{{1}},
 		Dir: filepath.Dir(r.logPath(relay)), Logger: slog.New(slog.DiscardHandler),
 		Send: func(to cluster.RelayID, payload []byte) {
 			if store, ok := r.stores.Load(to); ok {
 				store.(*Store).HandleDatagram(self, payload)
 			}
 		},
-	})
+	}, loop)
 	must(r.t, err)
 	r.stores.Store(self, store)
 	r.t.Cleanup(func() { must(r.t, store.Close()) })
@@ -113,11 +114,6 @@ func resume(store *Store, token string, events Events) (s *Session, state State,
 
 func TestWritesBeforeADetachAreSavedInOrder(t *testing.T) {
 	r := newRig(t, 1, 3)
-	var delay time.Duration
-	r.postpone = func() time.Duration { // every other write waits
-		delay = time.Hour - delay
-		return delay
-	}
 	stores := r.openAll()
 	s := stores[0].Create(meeting, Events{})
 	must(t, write(s, stateWith(1, 1)))

@@ -1,0 +1,45 @@
+package keeper
+
+import (
+	"log/slog"
+
+	"trunkline/internal/store/quorum"
+)
+
+// Writer is the goroutine that waits for a log's disk.
+type Writer struct {
+	log     Log
+	commits chan quorum.Commit
+	done    chan struct{}
+}
+
+// StartWriter calls saved with the outcome of each Save, on its own goroutine. contents is what the log
+// holds, as a plural noun for the operator.
+func StartWriter(log Log, logger *slog.Logger, contents string, saved func(error)) *Writer {
+	w := &Writer{log: log, commits: make(chan quorum.Commit, 1), done: make(chan struct{})}
+	go func() {
+		defer close(w.done)
+		failing := false
+		for commit := range w.commits {
+			err := log.Save(commit.Data, commit.Snapshot)
+			if err != nil && !failing {
+				logger.Error(contents+" cannot be saved on this relay", "error", err)
+			} else if err == nil && failing {
+				logger.Info(contents + " are being saved on this relay again")
+			}
+			failing = err != nil
+			saved(err)
+		}
+	}()
+	return w
+}
+
+// Save writes a commit to the log. Do not call it again until that is saved.
+func (w *Writer) Save(commit quorum.Commit) { w.commits <- commit }
+
+// Close finishes the write that is under way, and closes the log. No Save may follow.
+func (w *Writer) Close() error {
+	close(w.commits)
+	<-w.done
+	return w.log.Close()
+}
