@@ -24,6 +24,7 @@ Rotated video did not play, because the answer left out `urn:3gpp:video-orientat
 rotation joins [the colour space](colour-space.md) behind the payload of a frame's last packet. The home repeats it on every frame, for senders that state it only when it changes.
 The cost: a sender no longer turns its pixels itself, so a player without the extension shows them unturned. Firefox 153 is one: its offer lacks it.
 So on a phone or tablet the browser library leaves the extension out of what it sends, and the pixels are turned as before. That has not been tried on a real phone.
+For other senders the directory has the rotation, and the library turns the picture where the browser does not. In Firefox all four angles come out right, up to about a second after a turn.
 
 ## Stereo
 

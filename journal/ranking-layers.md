@@ -25,5 +25,5 @@ OBS can offer four layers. The answer takes all four, and the second largest is 
 ## A feed with one layer
 
 Such a feed is `low`, so everybody who asked for `high` was told for good that it was lowered. Rates cannot tell it from a camera whose upper
-layers have stopped, which does deserve a notice. The directory now says which layers a sender does not have. A small camera in
-the browser library still gets the notice, because it negotiates three layers and turns some off.
+layers have stopped, which does deserve a notice. The directory now says which layers a sender does not have. The browser library negotiates three layers
+and turns some off for a small camera. From outside that looks like a congested sender, so it states their number when it publishes.

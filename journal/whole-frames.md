@@ -18,8 +18,8 @@ A later keyframe ends the wait, unless the missing packet could be its own param
 too large for a link, which were dropped before.
 
 Chromium played each of these at 27 to 30 frames a second, joining 2.5 s late in another region: SEI first; sets only in the SDP; sets sent once; sets
-before every frame; aggregates; four slices; constant rate; 1,450-byte packets. Only an IDR frame is a keyframe now, so a stream with intra refresh
-or open GOPs cannot be joined in the middle.
+before every frame; aggregates; four slices; constant rate; 1,450-byte packets. At first only an IDR frame counted as a keyframe, and nobody could join a stream with intra refresh. A recovery point now counts too,
+and GStreamer joins there. Chromium still cannot, so a recovery point does not answer a request for a keyframe.
 
 The SPS is read by mediacommon. Fuzzing found at once that its bit reader panics when it starts beyond the end, which we now check.
 
@@ -36,15 +36,30 @@ and needs to know nothing of its viewers. A camera's keyframe is worth about six
 |---|---|---|
 | Sender paced at 2 Mbps | 1.9 s (before: never) | 1 |
 | Sender paced at 500 kbps, joined 3 s into the keyframe | 4.2 s | 0 |
-| Viewer on 1.5 Mbps | 4.1 s | 2 |
-| Viewer on 600 kbps | 8.1 s | 2 |
+| Viewer on 5 Mbps | 1.0 s | 1 |
+| Viewer on 1.5 Mbps | 2.6 s | 1 |
+| Viewer on 600 kbps | 6.4 s | 1 |
 
-These are single runs on a busy machine. A slow viewer loses its first keyframe, because a slide's mean rate has not yet shown the line's limit.
-The second is paced and plays. The least possible would be 2.1 and 5.3 s.
+These are single runs on a busy machine.
+
+### A newcomer's first large frame
+
+A slide's mean rate does not show a line's limit, so the first keyframe left at 20 Mbps, most of it was lost, and every viewer got a second. The last three rows were
+2.1, 3.7 and 7.5 s. Now the frame opens with one burst and trickles until that is reported. A fast line pays for the wait: 0.56 s in place of 0.30 s.
+
+| In the simulator: 200 kB keyframes, 30 newcomers on 1 Mbps | Slowest join, over the seeds |
+|---|---|
+| A burst of 15 kB. On a queue of 12 kB it neither proved a rate nor lost enough to show a limit. | 3.2 to 8.0 s |
+| A burst of 24 kB, then 85% of the pace to drain its queue | 3.1 to 5.9 s |
+| **A burst of 24 kB, then the whole pace** | 1.8 to 2.8 s in ten seeds, 4.5 and 4.8 s in two |
+
+We had blamed the standing queue, and were wrong. Three smaller causes turned up on the way, and their fixes came between the rows. A request that crossed the end of a long keyframe brought another.
+A viewer that had not connected yet judged the cached keyframe too slow to replay. And a keyframe whose first packet came late was metered as ordinary frames, which listed 200 kbps as 3.4 Mbps.
 
 ## A first packet, and a NACK that is too late
 
 Chromium asks for nothing before the first packet that it got, so a slot that lost that one waited for a keyframe. One packet of padding now opens each slot.
+With the first packet of media dropped on a 30 ms round trip, the first picture comes after 0.14 s. It took 1.09 s, and takes 0.10 s with no loss (five runs each).
 
 A NACK for a packet that had left the history was ignored, and Chromium asks for a keyframe only 3 s after its last frame. Such a NACK now brings one.
 It must not do so twice, since pion asks for a packet for seconds, so it counts only for a packet sent since the slot's last keyframe.

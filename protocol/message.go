@@ -145,6 +145,8 @@ type Publication struct {
 	Kind        Kind     `json:"kind"`
 	Source      SourceID `json:"source,omitempty"`
 	Incarnation uint32   `json:"incarnation,omitempty"`
+	// Layers is how many of its section's layers the picture is large enough for, if not all. It is not saved.
+	Layers uint8 `json:"layers,omitempty"`
 }
 
 // Source describes something that can be watched or heard.
@@ -155,6 +157,8 @@ type Source struct {
 	Name        string   `json:"name,omitempty"`
 	Codec       string   `json:"codec"`
 	Layers      []Layer  `json:"layers"` // those that are live
+	// Rotation is in degrees clockwise, for a client that lacks the video orientation extension.
+	Rotation int `json:"rotation,omitempty"`
 }
 
 // Relay is a place to connect to.

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -16,6 +17,12 @@ import (
 const (
 	stoppedAfter  = 700 * time.Millisecond
 	stoppedFrames = 10
+)
+
+// Each turn of a picture is a message to everybody, so turnEvery spaces them.
+const (
+	quarterTurns = 3 // the bits of an orientation
+	turnEvery    = time.Second
 )
 
 // usualRates stand in for the half second before a layer's rate has been measured.
@@ -38,6 +45,8 @@ type track struct {
 	announced              bool
 	announcedAt, settledAt mono.Time
 	refusals               allowance
+	stated                 uint8 // how many layers its sender says that it has, or zero
+	turnings               allowance
 	wantsFloor             bool        // asked for before the source was announced
 	frames                 int         // on all layers
 	microphone             *microphone // once one is announced
@@ -54,13 +63,14 @@ func (c *Client) Publish(publications []protocol.Publication) {
 			p = publications[i]
 		}
 		if p.Source == t.source.ID && p.Incarnation == t.source.Incarnation {
+			t.stated = cmp.Or(p.Layers, t.stated) // the next measure tells of it
 			continue
 		}
 		c.unpublish(t, p.Source != t.source.ID)
 		if p.Source == 0 {
 			continue
 		}
-		t.key = media.KeyOf(c.meeting.name, p.Source)
+		t.key, t.stated = media.KeyOf(c.meeting.name, p.Source), p.Layers
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
@@ -116,9 +126,11 @@ func (c *Client) findsRoom(now mono.Time, t *track) bool {
 // so that viewers do not settle on whichever happened to arrive first.
 func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	t.announced, t.announcedAt, t.source.Codec = true, now, format
-	t.source.Absent = media.AllLayers &^ upTo(protocol.Layer(len(t.layers)-1))
+	t.source.Absent = t.absent()
 	for i := range t.layers {
-		t.source.Rates[i] = usualRates[i]
+		if !t.source.Absent.Has(protocol.Layer(i)) {
+			t.source.Rates[i] = usualRates[i]
+		}
 		t.layers[i].heardAt = now
 		if c.resumed {
 			t.layers[i].gate.shut(now)
@@ -135,7 +147,12 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	}
 }
 
-// measure publishes a track again if a layer has stopped or its rate has moved by a tenth.
+func (t *track) absent() media.LayerSet {
+	layers := min(len(t.layers), int(cmp.Or(t.stated, protocol.LayerCount)))
+	return media.AllLayers &^ upTo(protocol.Layer(layers-1))
+}
+
+// measure publishes a track again if a layer has stopped, its rate has moved by a tenth, or its picture has turned.
 func (c *Client) measure(now mono.Time, t *track) {
 	if !t.announced {
 		return
@@ -151,8 +168,14 @@ func (c *Client) measure(now mono.Time, t *track) {
 			}
 		}
 	}
-	if rates != t.source.Rates {
-		t.source.Rates = rates
+	fresh := t.source
+	fresh.Rates, fresh.Absent = rates, t.absent()&^upTo(highest(liveLayers(rates)))
+	latest := slices.MaxFunc(t.layers, func(a, b *uplink) int { return cmp.Compare(a.heardAt, b.heardAt) })
+	if turns := latest.orientation & quarterTurns; turns != fresh.Turns && t.turnings.take(now, turnEvery, turnEvery) {
+		fresh.Turns = turns
+	}
+	if fresh != t.source {
+		t.source = fresh
 		c.shard.request(feed.Publish{Source: t.source})
 	}
 	c.rank(now, t)

@@ -337,3 +337,22 @@ func TestAKeyframeWhoseStartIsLateDoesNotInflateTheRate(t *testing.T) {
 		t.Errorf("frames of 1,000 bytes are listed at %v", r.rates.Rates[protocol.Low])
 	}
 }
+
+func TestTheDirectoryHasASendersRotationAndTheLayersThatItLacks(t *testing.T) {
+	r := newEncoderRig(t, media.VP8, 3, "")
+	state := func(layers uint8) {
+		r.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1, Layers: layers}})
+	}
+	state(2)
+	r.film(50*ms, look{200, 100}, look{400, 300})
+	if r.rates.Absent != media.Only(protocol.High) || r.rates.Rates[protocol.High] != 0 {
+		t.Errorf("with two layers it is announced as %+v", r.rates)
+	}
+	state(3)
+	for _, u := range r.client.sender.tracks[0].uplinks {
+		u.orientation = 0b1011
+	}
+	if r.film(time.Second, look{200, 100}, look{400, 300}); r.rates.Absent != 0 || r.rates.Turns != 3 {
+		t.Errorf("with a third, and turned, it is listed as %+v", r.rates)
+	}
+}

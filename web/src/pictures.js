@@ -25,6 +25,8 @@ export class Pictures {
   #directory;
   #onchange;
   #sizes;
+  /** Firefox does not, so there the directory says how to. */
+  #turnsItself = RTCRtpReceiver.getCapabilities("video")?.headerExtensions.some(({ uri }) => uri === "urn:3gpp:video-orientation");
 
   /**
    * @param {Directory} directory
@@ -65,13 +67,16 @@ export class Pictures {
 
   /** @param {Frame} frame */
   draw({ source, picture }) {
-    const { displayWidth: width, displayHeight: height } = picture;
+    const rotation = this.#turnsItself ? 0 : (this.#directory.sources.get(source)?.rotation ?? 0);
+    const [width, height] = rotation % 180 ? [picture.displayHeight, picture.displayWidth] : [picture.displayWidth, picture.displayHeight];
     for (const [canvas, wish] of this.#canvases) {
       // A follower stays with the last speaker until the next one's first frame.
       const wanted = wish.source ? source === wish.source : source === this.#directory.floor || source === wish.showing;
       if (!wanted || width === 0) continue;
       if (canvas.width !== width || canvas.height !== height) Object.assign(canvas, { width, height });
-      canvas.getContext("2d", { alpha: false })?.drawImage(picture, 0, 0, width, height);
+      const pen = canvas.getContext("2d", { alpha: false });
+      pen?.setTransform(new DOMMatrix().translate(width / 2, height / 2).rotate(rotation));
+      pen?.drawImage(picture, -picture.displayWidth / 2, -picture.displayHeight / 2, picture.displayWidth, picture.displayHeight);
       if (wish.showing !== source) {
         wish.showing = source;
         this.#onchange();

@@ -6,7 +6,7 @@
 /** @typedef {{name: string, region: string, url: string}} Relay */
 /** @typedef {{source?: number, layer: Layer}} Tile */
 /** @typedef {{stage?: Tile, tiles: Tile[]}} View */
-/** @typedef {{mid: string, kind: Kind, source?: number}} Publication */
+/** @typedef {{mid: string, kind: Kind, source?: number, layers?: number}} Publication */
 /** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
 
@@ -32,6 +32,7 @@
  * @property {string} [name] Untrusted text.
  * @property {string} codec
  * @property {Layer[]} layers Those that are live.
+ * @property {number} [rotation] In degrees clockwise. Pictures on canvases have been turned already.
  */
 
 /**

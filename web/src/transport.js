@@ -92,7 +92,12 @@ export class Transport {
    * @returns {Publication[]}
    */
   publications(tracks) {
-    return [...this.#uplinks].filter(([kind]) => tracks.has(kind)).map(([kind, { mid }]) => ({ kind, mid: mid ?? "" }));
+    return [...this.#uplinks].flatMap(([kind, { mid }]) => {
+      const track = tracks.get(kind);
+      if (!track) return [];
+      const layers = kind === "microphone" ? undefined : encodingsFor(kind, track.getSettings()).filter(({ active }) => active).length;
+      return [{ kind, mid: mid ?? "", layers }];
+    });
   }
 
   /**

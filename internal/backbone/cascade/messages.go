@@ -63,6 +63,7 @@ const (
 	listingAbsent
 	listingRate  // one tag for each layer
 	listingVoice = listingRate + protocol.LayerCount
+	listingTurns = listingVoice + 1
 )
 
 const (

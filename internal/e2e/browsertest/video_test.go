@@ -61,6 +61,7 @@ func TestLayersFollowTheSizeAndTheEncoder(t *testing.T) {
 	red.do("startCamera(640).then(() => tune())")
 	viewer.watch("red", "camera", large)
 	viewer.plays("red", "red", 640)
+	viewer.await("sourceOf('red').layers.length === 2 && !meeting.status(sourceOf('red').id)")
 }
 
 func TestAHiddenTabSendsButDoesNotWatch(t *testing.T) {

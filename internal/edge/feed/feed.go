@@ -76,6 +76,8 @@ type Source struct {
 	Rates [protocol.LayerCount]units.Rate
 	// Absent are the layers that its sender does not have at all, so nobody goes without them.
 	Absent media.LayerSet
+	// Turns is by how many quarters its pictures are to be turned clockwise, for viewers whose packets cannot say so.
+	Turns uint8
 	// Voice is set for a microphone.
 	Voice Voice
 }

@@ -1,0 +1,53 @@
+package browsertest
+
+import (
+	"testing"
+
+	"trunkline/internal/signal/token"
+)
+
+// turnedCamera publishes a blue picture whose top left quarter is red, to be shown turned by window.rotation.
+const turnedCamera = `(() => {
+	const canvas = new OffscreenCanvas(320, 180), pen = canvas.getContext('2d');
+	const track = new MediaStreamTrackGenerator({kind: 'video'}), writer = track.writable.getWriter();
+	setInterval(() => {
+		for (const [colour, share] of [['blue', 1], ['red', 0.5]]) { pen.fillStyle = colour; pen.fillRect(0, 0, 320 * share, 180 * share); }
+		writer.write(new VideoFrame(canvas, {timestamp: performance.now() * 1000, rotation: window.rotation ?? 0}));
+	}, 50);
+	return meeting.publish('camera', track);
+})()`
+
+// likeFirefox takes the video orientation extension from a page.
+const likeFirefox = `(() => {
+	const {getCapabilities} = RTCRtpReceiver, {setRemoteDescription} = RTCPeerConnection.prototype;
+	RTCRtpReceiver.getCapabilities = (kind) => ({...getCapabilities(kind), headerExtensions: []});
+	RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {
+		return setRemoteDescription.call(this, {type, sdp: sdp.replace(/a=extmap:.*video-orientation\r\n/g, '')});
+	};
+})()`
+
+// redCorners lists them clockwise from the top left, and then says whether the picture is tall.
+const redCorners = `((c) => [[1, 1], [3, 1], [3, 3], [1, 3]].map(([x, y]) => +(c.getContext('2d').getImageData(x * c.width / 4, y * c.height / 4, 1, 1).data[0] > 128)).join('')
+	+ (c.height > c.width))(document.querySelector('canvas'))`
+
+func TestATurnedPictureIsUprightWithAndWithoutTheExtension(t *testing.T) {
+	if *firefox != "" {
+		t.Skip("skipped: it cannot make such a track")
+	}
+	w := newWorld(t, startChromium(t))
+	sender, with, without := w.join("red", token.Speaker, "east-1"), w.join("with", token.Audience, "west-1"), w.person()
+	without.do(likeFirefox)
+	without.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("without", token.Audience))
+	sender.do(turnedCamera)
+	for _, viewer := range []*tab{with, without} {
+		viewer.watch("red", "camera", small)
+	}
+	for _, turn := range []struct {
+		degrees int
+		want    string
+	}{{90, "0100true"}, {180, "0010false"}, {0, "1000false"}} {
+		sender.do("void (window.rotation = %s)", turn.degrees)
+		with.await(redCorners + " === '" + turn.want + "'")
+		without.await(redCorners + " === '" + turn.want + "'")
+	}
+}
