@@ -28,6 +28,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Layers are ranked by their pictures](ranking-layers.md)
 - [Whole frames: H.264's keyframes, and keyframes that take seconds](whole-frames.md)
 - [Answers that other stacks accept](other-stacks.md)
+- [Ten more faults that people have reported of other SFUs](ten-more-reports.md)
 - [VP8's colour space travels with its keyframes](colour-space.md)
 - [SRTP is our own code; SDP, STUN and DTLS are pion's](own-srtp.md)
 - [Sound beside video, and a floor that follows it](sound.md)
