@@ -13,7 +13,7 @@ Figures are frames a second in Chromium, of 30, from single runs.
 | 5 | Simulcast by `a=ssrc-group:SIM` ([SRS 2420](https://github.com/ossrs/srs/pull/2420)) | `high` was 320 wide | 1280 wide |
 | 6 | A fragment has both its start and its end bit ([SRS 4243](https://github.com/ossrs/srs/pull/4243)) | 30 | 30 |
 | 7 | VP8 picture ids of 7 bits ([Janus 3121](https://github.com/meetecho/janus-gateway/pull/3121)), tried with the stage moving between 15, 7 and no bits | 29 to 30 | The same |
-| 8 | Simulcast beside a data channel ([Janus 2992](https://github.com/meetecho/janus-gateway/issues/2992)) | All layers play | Not run again |
+| 8 | Simulcast beside a data channel ([Janus 2992](https://github.com/meetecho/janus-gateway/issues/2992)) | All layers play | The same |
 | 9 | B-frames ([MediaMTX 1317](https://github.com/bluenviron/mediamtx/issues/1317)) | 2 | **Not fixed** |
 | 10 | A late viewer of a still screen sees black ([ion-sfu 536](https://github.com/ionorg/ion-sfu/issues/536), [LiveKit 683](https://github.com/livekit/livekit/pull/683)) | One frame in 2 s plays. A canvas that has stopped does not. | **Not fixed** |
 

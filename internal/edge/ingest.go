@@ -215,15 +215,18 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		c.ingestSound(now, t, header, packet, payload)
 		return
 	}
-	if payload != nil && u.startKey && packet.Timestamp == u.startTimestamp {
+	c.ingestVideo(now, t, u, arrival{Header: header, payload: payload}, packet, info)
+}
+
+func (c *Client) ingestVideo(now mono.Time, t *track, u *uplink, a arrival, packet *rtp.Packet, info codec.Info) {
+	if a.payload != nil && u.startKey && packet.Timestamp == u.startTimestamp {
 		u.gate.keyAt = now
 	}
-	header.Last = payload != nil && packet.Marker
-	a := arrival{Header: header, payload: payload, notes: u.notesOf(seq, packet, &c.sender.formats)}
-	u.cuts = u.cuts || len(payload) > codec.FitsEverywhere
+	a.Last, a.notes = a.payload != nil && packet.Marker, u.notesOf(a.Seq, packet, &c.sender.formats)
+	u.cuts = u.cuts || len(a.payload) > codec.FitsEverywhere
 	switch {
-	case format == media.Opus: // it was published as video
-	case format == media.H264 || u.cuts:
+	case a.Codec == media.Opus: // it was published as video
+	case a.Codec == media.H264 || u.cuts:
 		c.ingestInOrder(now, t, u, a, info)
 	default:
 		c.ingestVP8(now, t, u, a, info)
