@@ -157,7 +157,7 @@ func (c *Client) gatherSound(now mono.Time, b *batch) {
 	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
 		next := &k.ring[h.next%soundsKept]
 		src := next.source
-		if c.link == nil || c.handover.held || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
+		if c.link == nil || c.handover.held || c.givenUp() || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
 			continue
 		}
 		if e := h.earFor(now, src); e != nil {

@@ -28,7 +28,7 @@ const (
 	// A layer that is to be lowered plays on, with what the others leave, while all of them together
 	// are within overlapRoom times the budget. Its successor may be a second away, at the keyframe gate.
 	overlapRoom = 1.3
-	// A layer that the relay has no CPU for plays on for unaffordedFor at most, and not at all once it has frozen.
+	// A layer that the relay has no CPU for plays on for unaffordedFor at most, and not at all once it has frozen or a tile is given up.
 	unaffordedFor = 500 * time.Millisecond
 	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
 	headerShare = 1.08
@@ -180,7 +180,7 @@ func (c *Client) allocate(now mono.Time) {
 	}
 	// An old layer plays on until the new one can be decoded, unless it no longer comes or has no room.
 	for _, s := range c.showing {
-		unafforded := !s.afforded.Has(s.playing) && (now.Sub(s.changedAt) > unaffordedFor || now.Sub(s.sentAt) > longestGap)
+		unafforded := !s.afforded.Has(s.playing) && (c.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor || now.Sub(s.sentAt) > longestGap)
 		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded)) {
 			s.stop()
 			if unafforded {

@@ -41,15 +41,16 @@ func (c *Client) affordable(rank int) media.LayerSet {
 	case shedding.MediumLayer:
 	case shedding.HalfOfTiles:
 		dropped = rank > len(c.showing)/2
-	case shedding.AllTiles:
-		dropped = rank > 0
-	case shedding.HalfOfStages:
-		dropped = rank > 0 || c.place%2 == 1
-	case shedding.AllStages:
-		dropped = true
+	default:
+		dropped = rank > 0 || c.givenUp()
 	}
 	if dropped {
 		return 0
 	}
 	return media.Only(protocol.Low)
+}
+
+// givenUp reports whether the relay has no CPU even for the client's stage and sound.
+func (c *Client) givenUp() bool {
+	return c.shard.shed == shedding.HalfOfViewers && c.place%2 != 0 || c.shard.shed == shedding.MostViewers && c.place%8 != 0
 }

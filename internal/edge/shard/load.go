@@ -112,12 +112,15 @@ func (p *Pool) setStep(step shedding.Step) {
 }
 
 func (l *loop) shed(step shedding.Step) {
-	tick := schedule.Tick
+	tick, slice := schedule.Tick, time.Duration(0)
 	if step != shedding.Nothing {
-		tick = ShortTick
+		tick, slice = ShortTick, ShortTick/2
 	}
 	l.schedule.SetTick(tick)
-	l.post(func(now mono.Time) { l.shard.Shed(now, step) })
+	l.post(func(now mono.Time) {
+		l.slice = slice
+		l.shard.Shed(now, step)
+	})
 }
 
 // Load is how busy the shards are, as a share of the cores that they may use. It counts clients from

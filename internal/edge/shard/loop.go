@@ -43,6 +43,7 @@ type loop struct {
 	requests []feed.Request
 	taken    mail
 	sweepAt  mono.Time
+	slice    time.Duration // how long one turn may go on serving viewers
 }
 
 // newLoop starts a shard. The one that reads the port must run after the cascade, on the same schedule.
@@ -91,9 +92,20 @@ func (l *loop) run(mono.Time) mono.Time {
 			c.poll(l.now)
 		}
 	}
-	next := min(l.measure(l.now), l.shard.Poll(mono.Now()), l.sweepAt)
+	next := min(l.measure(l.now), l.poll(), l.sweepAt)
 	l.tellCascade()
 	l.writer.Flush()
+	return next
+}
+
+// poll serves a batch of viewers. Short of CPU it serves more, so that signalling takes what they leave.
+func (l *loop) poll() mono.Time {
+	now := mono.Now()
+	next := l.shard.Poll(now)
+	for end := now.Add(l.slice); next <= now && now < end; next = l.shard.Poll(now) {
+		l.writer.Flush()
+		now = mono.Now()
+	}
 	return next
 }
 

@@ -23,19 +23,19 @@ const (
 	MediumLayer      // nobody gets more than the base layer
 	HalfOfTiles
 	AllTiles
-	HalfOfStages // every second viewer has sound alone
-	AllStages
+	HalfOfViewers // every second viewer gets nothing
+	MostViewers   // only every eighth gets anything
 )
 
 func (s Step) String() string {
-	return [...]string{"nothing", "delay", "the high layer", "all but the base layer", "half of the tiles", "all tiles", "half of the stages", "all video"}[s]
+	return [...]string{"nothing", "delay", "the high layer", "all but the base layer", "half of the tiles", "all tiles", "half of the viewers", "most viewers"}[s]
 }
 
 // cost is about what each step needs, as a share of what a speaker and eight tiles do.
-var cost = [...]float64{1, 0.75, 0.66, 0.6, 0.48, 0.4, 0.37, 0.35}
+var cost = [...]float64{1, 0.75, 0.66, 0.56, 0.45, 0.36, 0.26, 0.18}
 
 // patience is how long each step may fail to keep up, with no less CPU than before, until the next is taken.
-var patience = [len(cost)]time.Duration{0, 5 * Span, 3 * Span, 12 * Span, 6 * Span, 20 * Span, 20 * Span}
+var patience = [len(cost)]time.Duration{0, 5 * Span, 3 * Span, 12 * Span, 6 * Span, 8 * Span, 12 * Span}
 
 const (
 	// Span is how long one measurement lasts. It is the period of a usual quota.
@@ -51,6 +51,8 @@ const (
 	usableShare = 0.75
 	// A picture is taken away only for less than that: when the base layers need over lastShare.
 	lastShare = 0.9
+	// Viewers are given up only with less than deepShare of the usual CPU. With more, a speaker who stutters is better than none.
+	deepShare = 0.36
 	// needWeight averages the need over some two seconds, which hold a change of speaker.
 	needWeight = 0.05
 	// The loops' work counts withUpkeep times, for disks and garbage. A rush of handshakes is no part of the need.
@@ -62,6 +64,8 @@ const (
 	// A probe asks for probeMargin times what it needs to find, and has been stopped if it does not run for stallAfter.
 	probeMargin = 1.15
 	stallAfter  = 15 * time.Millisecond
+	// A probe asks for at most probeGrowth times the room that is known, so that a quota stops it only briefly.
+	probeGrowth = 1.6
 )
 
 // Governor chooses the step of one relay. The zero value has given up nothing.
@@ -69,6 +73,8 @@ type Governor struct {
 	step      Step
 	steppedAt mono.Time
 	need      float64 // the cores that it would take to give up nothing
+	usual     float64 // the need when it last did so
+	room      float64 // the cores that it last found there to be
 	last      reading // where this span began
 
 	// The spans in a row that have had no CPU to spare, and where the first began.
@@ -149,23 +155,27 @@ func (g *Governor) Measure(now mono.Time, sample Sample) {
 		// A span can hold one more quota than it has periods, so the time in which it was stopped counts twice.
 		g.probe.run(now)
 		to.at = to.at.Add(g.probe.stalled)
-		g.probe, g.probeAt = probe{}, now.Add(probeEvery)
-		g.moveTo(now, min(g.step, g.fitting(to.coresSince(from))))
+		g.room, g.probeAt = to.coresSince(from), now.Add(probeEvery)
+		g.moveTo(now, min(g.step, g.fitting(g.room)))
+		if g.probe.stalled == 0 && g.room*probeMargin > g.probe.cores { // there may be more
+			g.probeAt = now
+		}
+		g.probe = probe{}
 	case sample.Awake > fullShare:
 		if g.fullSpans == 0 {
 			g.fullFrom = from
 		}
 		g.fullSpans++
-		if g.fullSpans > 1 {
-			g.yield(now, to.coresSince(g.fullFrom), sample)
-		}
+		g.yield(now, to.coresSince(g.fullFrom), sample)
 	default:
 		g.fullSpans = 0
 		cores := to.coresSince(from)
 		g.need += needWeight * (min(cores, sample.Working*withUpkeep)/cost[g.step] - g.need)
-		if g.step != Nothing && now >= g.probeAt && cores > 0 {
+		if g.step == Nothing {
+			g.usual, g.room = g.need, g.need
+		} else if now >= g.probeAt && cores > 0 {
 			// The busiest loop can have one core at most.
-			g.probe = probe{cores: min(probeMargin*g.need/usableShare, cores/sample.Awake), ranAt: now}
+			g.probe = probe{cores: min(probeMargin*g.need/usableShare, probeGrowth*max(g.room, cores), cores/sample.Awake), ranAt: now}
 		}
 	}
 }
@@ -174,15 +184,17 @@ func (g *Governor) Measure(now mono.Time, sample Sample) {
 func (g *Governor) yield(now mono.Time, cores float64, sample Sample) {
 	// How long this step has been in force, and has not been enough.
 	failing := now.Sub(max(g.steppedAt, g.fullFrom.at))
+	g.room = cores
 	switch {
 	case sample.Late <= lateLimit/2:
-	case sample.Late <= lateLimit || sample.Awake < 1: // it keeps up, or catches up whenever it runs
+	case g.fullSpans == 1 || sample.Late <= lateLimit || sample.Awake < 1: // it was paused once, keeps up, or catches up whenever it runs
 		g.moveTo(now, max(g.step, Delay))
 	case g.step < AllTiles && cost[max(g.step, Delay)]*g.need > cores*lastShare: // it is getting less CPU than it did
 		g.moveTo(now, min(g.fitting(cores), AllTiles))
+	case g.step >= AllTiles && cores > deepShare*g.usual:
 	case g.step == Nothing || failing >= patience[g.step]: // it has more work than it had, which may pass
 		g.need = max(g.need, min(cores, sample.Working*withUpkeep)/cost[g.step])
-		g.moveTo(now, min(g.step+1, AllStages))
+		g.moveTo(now, min(g.step+1, MostViewers))
 	}
 }
 
@@ -191,7 +203,7 @@ func (g *Governor) fitting(cores float64) (step Step) {
 	for step < MediumLayer && cost[step]*g.need > cores*usableShare {
 		step++
 	}
-	for step < AllStages && cost[step]*g.need > cores*lastShare {
+	for step < MostViewers && cost[step]*g.need > cores*lastShare {
 		step++
 	}
 	return step

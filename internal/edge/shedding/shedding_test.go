@@ -73,7 +73,7 @@ func TestAQuotaIsMetAndLeftBehind(t *testing.T) {
 	for _, test := range []struct {
 		share       float64
 		least, most Step
-	}{{0.8, Delay, MediumLayer}, {0.65, HighLayer, HalfOfTiles}, {0.5, HalfOfTiles, AllTiles}, {0.39, AllTiles, AllStages}} {
+	}{{0.8, Delay, MediumLayer}, {0.65, HighLayer, HalfOfTiles}, {0.5, HalfOfTiles, AllTiles}, {0.3, HalfOfViewers, MostViewers}, {0.23, MostViewers, MostViewers}} {
 		for _, need := range []float64{0.1, 0.25, 0.6} {
 			r := newRelay(need)
 			r.quota = test.share * need
@@ -82,8 +82,8 @@ func TestAQuotaIsMetAndLeftBehind(t *testing.T) {
 				t.Errorf("with %.2f of %.2f cores it gives up %v, and runs up to %v late", test.share, need, r.step, r.worst)
 			}
 			r.quota = 1
-			if r.run(1500 * ms); r.step != Nothing {
-				t.Errorf("1.5 s after a quota of %.2f of %.2f cores it still gives up %v", test.share, need, r.step)
+			if r.run(1900 * ms); r.step != Nothing {
+				t.Errorf("1.9 s after a quota of %.2f of %.2f cores it still gives up %v", test.share, need, r.step)
 			}
 		}
 	}
