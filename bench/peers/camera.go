@@ -67,7 +67,7 @@ func newCamera(r *run, number int) (c *camera, err error) {
 	}
 	start := sync.OnceFunc(func() {
 		for i := range c.layers {
-			go c.listen(protocol.Layer(i))
+			go c.listen(protocol.Layer(i), r.keyDelay)
 			go c.send(r, protocol.Layer(i))
 		}
 	})
@@ -79,8 +79,9 @@ func newCamera(r *run, number int) (c *camera, err error) {
 	return c, nil
 }
 
-// listen notes the keyframe requests for one layer.
-func (c *camera) listen(level protocol.Layer) {
+// listen notes the keyframe requests for one layer, each after a delay. An answer that came at once would trip
+// LiveKit's throttle on requests, and cost it a second at each switch.
+func (c *camera) listen(level protocol.Layer, delay time.Duration) {
 	ssrc := uint32(c.out.Sender().GetParameters().Encodings[level].SSRC)
 	for {
 		reports, _, err := c.out.Sender().ReadSimulcastRTCP(rids[level])
@@ -91,7 +92,7 @@ func (c *camera) listen(level protocol.Layer) {
 			switch report.(type) {
 			case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
 				if slices.Contains(report.DestinationSSRC(), ssrc) {
-					c.layers[level].keyWanted.Store(true)
+					time.AfterFunc(delay, func() { c.layers[level].keyWanted.Store(true) })
 				}
 			}
 		}

@@ -1,4 +1,4 @@
-// Command peers puts one load on Trunkline and on LiveKit in turn, through the same stock pion
+// Command peers puts one load on Trunkline, LiveKit and mediasoup in turn, through the same stock pion
 // clients, and prints what each server cost. Everything stays on loopback. docs/cost.md has the method.
 package main
 
@@ -16,12 +16,12 @@ import (
 
 // options are the command's flags.
 type options struct {
-	trunkline, livekit, livekitRTC string
+	trunkline, livekit, livekitRTC, mediasoup string
 
 	attendees, senders int
 	rounds, switches   int
 	threads            int
-	window             time.Duration
+	window, keyDelay   time.Duration
 	aesCM              bool
 	loss               float64
 }
@@ -30,22 +30,26 @@ func parseOptions() (o options, err error) {
 	flag.StringVar(&o.trunkline, "trunkline", "", "the `path` of a trunkline binary")
 	flag.StringVar(&o.livekit, "livekit", "", "the `path` of a livekit-server binary")
 	flag.StringVar(&o.livekitRTC, "livekit-rtc", "", "a YAML `mapping` that is laid over LiveKit's rtc settings")
+	flag.StringVar(&o.mediasoup, "mediasoup", "", "the `folder` of the mediasoup package; MEDIASOUP_WORKER_BIN may name another worker than its own")
 	flag.IntVar(&o.attendees, "attendees", 250, "each watches one sender at high, and the others at low")
 	flag.IntVar(&o.senders, "senders", 9, "each sends three layers")
 	flag.IntVar(&o.rounds, "rounds", 3, "runs of each server")
 	flag.IntVar(&o.switches, "switches", 4, "changes of speaker after each window")
-	flag.IntVar(&o.threads, "threads", 4, "each server's GOMAXPROCS")
+	flag.IntVar(&o.threads, "threads", 4, "each server's GOMAXPROCS, or mediasoup's workers")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "how long each run measures steady load")
+	flag.DurationVar(&o.keyDelay, "key-delay", 50*time.Millisecond, "how long a camera takes to act on a request for a keyframe, as a real encoder does")
 	flag.BoolVar(&o.aesCM, "aes-cm", false, "the clients offer AES-CM instead of AES-GCM")
 	flag.Float64Var(&o.loss, "loss", 0, "the `share` of packets that attendees lose, and ask for again")
 	flag.Parse()
 	switch {
 	case flag.NArg() > 0:
 		err = fmt.Errorf("unexpected argument %q", flag.Arg(0))
-	case o.trunkline == "" && o.livekit == "":
-		err = errors.New("give -trunkline, -livekit or both")
+	case o.trunkline == "" && o.livekit == "" && o.mediasoup == "":
+		err = errors.New("give at least one of -trunkline, -livekit and -mediasoup")
 	case o.attendees < 1 || o.senders < 2 || o.rounds < 1 || o.threads < 1 || o.switches < 0 || o.window < time.Second:
 		err = errors.New("use at least 1 attendee, round and thread, 2 senders and a window of 1s")
+	case o.keyDelay < 0:
+		err = errors.New("-key-delay must not be negative")
 	case o.loss < 0 || o.loss >= 1:
 		err = errors.New("-loss must be from 0 to below 1")
 	}
@@ -69,7 +73,7 @@ func main() {
 	}
 }
 
-// compare alternates the servers, so that both meet the same machine.
+// compare alternates the servers, so that all meet the same machine.
 func compare(ctx context.Context, o options) error {
 	var contenders []contender
 	if o.trunkline != "" {
@@ -77,6 +81,9 @@ func compare(ctx context.Context, o options) error {
 	}
 	if o.livekit != "" {
 		contenders = append(contenders, contender{"LiveKit", startLiveKit})
+	}
+	if o.mediasoup != "" {
+		contenders = append(contenders, contender{"mediasoup", startMediasoup})
 	}
 	results := make([][]result, len(contenders))
 	fmt.Print(tableHead)
@@ -97,9 +104,9 @@ func compare(ctx context.Context, o options) error {
 			}
 		}
 	}
-	if len(contenders) == 2 {
-		ours, theirs := medianPerCore(results[0]), medianPerCore(results[1])
-		fmt.Printf("\nMedian attendees a core: %.0f against %.0f, or %.2f times.\n", ours, theirs, ours/theirs)
+	for i := 1; i < len(contenders); i++ {
+		first, other := medianPerCore(results[0]), medianPerCore(results[i])
+		fmt.Printf("\nMedian attendees a core: %s %.0f against %s %.0f, or %.2f times.\n", contenders[0].name, first, contenders[i].name, other, first/other)
 	}
 	return nil
 }

@@ -56,13 +56,16 @@ type cluster struct {
 }
 
 func startCluster(t *testing.T) *cluster {
+	return startRelays(t, "regions: {east: 3, west: 3}\ntrunks: [{between: [east, west], delay: 30ms}]")
+}
+
+// startRelays takes the regions and trunks of a scenario.
+func startRelays(t *testing.T, layout string) *cluster {
 	plan := must(scenario.Parse("cluster", []byte(`
 name: browsers
 duration: 1s
-regions: {east: 3, west: 3}
-trunks: [{between: [east, west], delay: 30ms}]
 meetings: [{name: unused, attendees: {east: 1}, senders: {east: 1}}]
-`)))(t)
+`+layout)))(t)
 	relays := must(fleet.New(plan, fleet.Options{Binary: must(build())(t)}))(t)
 	t.Cleanup(func() {
 		for _, failure := range relays.Failures() {

@@ -23,8 +23,10 @@ type world struct {
 	site string
 }
 
-func newWorld(t *testing.T, open opener) *world {
-	w := &world{cluster: startCluster(t), open: open, mux: http.NewServeMux()}
+func newWorld(t *testing.T, open opener) *world { return newWorldOn(t, open, startCluster(t)) }
+
+func newWorldOn(t *testing.T, open opener, c *cluster) *world {
+	w := &world{cluster: c, open: open, mux: http.NewServeMux()}
 	web.Site{}.Register(w.mux)
 	w.mux.Handle("GET /test/", http.StripPrefix("/test", http.FileServer(http.Dir("testdata"))))
 	server := httptest.NewServer(w.mux)

@@ -1,0 +1,51 @@
+package browsertest
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/signal/token"
+)
+
+// paddedSpans sums the growth of each counter over the tenths of a second in which packets of sound had long headers.
+const paddedSpans = `(() => {
+	window.padded = { packets: 0, energy: 0, frames: 0, videoPackets: 0, videoHeaders: 0 };
+	let before;
+	setInterval(async () => {
+		const [[sound], [video]] = [await stats("inbound-rtp", "audio"), await stats("inbound-rtp", "video")].map((all) => all.filter((s) => s.packetsReceived));
+		if (!sound || !video) return;
+		const now = {
+			packets: sound.packetsReceived, headers: sound.headerBytesReceived, energy: sound.totalAudioEnergy,
+			frames: video.framesDecoded, videoPackets: video.packetsReceived, videoHeaders: video.headerBytesReceived,
+		};
+		if (before && now.headers - before.headers > 800 * (now.packets - before.packets)) for (const key in padded) padded[key] += now[key] - before[key];
+		window.lost = sound.packetsLost + video.packetsLost + video.nackCount;
+		before = now;
+	}, 100);
+})()`
+
+// A relay that is short of CPU pads every packet to one size, in its header extension.
+func TestPacketsThatArePaddedToFullSizePlay(t *testing.T) {
+	w := newWorldOn(t, startBrowser(t), startRelays(t, "regions: {east: 1}")) // with no other to move to
+	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "east-1")
+	red.do("startMicrophone(true)")
+	viewer.watch("red", "camera", large)
+	viewer.plays("red", "red", highWidth)
+	viewer.hears("red")
+	viewer.do(paddedSpans)
+	viewer.describe = "JSON.stringify(padded)"
+
+	const enough = "padded.packets >= 100 && padded.frames >= 15 && padded.energy > 0.05 && padded.videoHeaders > 300 * padded.videoPackets"
+	for stops := 0; !eval[bool](viewer, enough); stops++ {
+		if stops == 15 {
+			t.Fatalf("too little was padded and played: %s", eval[string](viewer, viewer.describe))
+		}
+		resume := w.process("east-1").Pause()
+		time.Sleep(400 * time.Millisecond)
+		resume()
+		time.Sleep(2 * time.Second)
+	}
+	t.Log(eval[string](viewer, viewer.describe))
+	viewer.expect(0, "lost")
+	viewer.plays("red", "red", 0)
+}
