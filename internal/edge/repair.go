@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -57,7 +58,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	}
 	c.mile.resting, c.mile.restFrom = false, now.Add(restAfterLoss)
 	r, number := c.findSent(s, seq)
-	if r != nil && c.mile.limited && s.hasShed(r.packet) {
+	if r != nil && (c.mile.limited || c.shard.shed > shedding.Delay) && s.hasShed(r.packet) {
 		return
 	}
 	if r == nil || r.flags/oneResend >= mostResends {
