@@ -77,7 +77,7 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 				c.onConnect = nil
 			}
 		case isRTCP(packet):
-			c.spend(feedbackCost)
+			c.process.host.spend(time.Duration(c.process.host.clientWeight) * feedbackCost) // the loop reads it all before any visit
 			c.media.ReceiveRTCP(now, packet)
 		default:
 			c.process.host.spend(receiveCost)

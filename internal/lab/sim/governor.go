@@ -21,6 +21,7 @@ type load struct {
 	slept    time.Duration // of its own will, in this span
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
 	turnAt, wantedAt mono.Time
+	polledAt         mono.Time // when the shards last began a round of visits
 	tickEnds         mono.Time
 }
 
@@ -41,9 +42,13 @@ func (p *process) wake() {
 // govern does what the first shard's loop does to choose a step, and returns when to call it again.
 func (p *process) govern(now mono.Time) mono.Time {
 	h, l := p.host, &p.load
+	if len(p.chores) == 0 {
+		l.polledAt = now
+	}
 	if now >= l.governor.Due() {
 		span := now.Sub(l.since).Seconds()
 		sample := shedding.Sample{Used: h.cpu.used, Working: (h.cpu.used - l.used).Seconds() / span, Awake: max(0, 1-l.slept.Seconds()/span)}
+		sample.Late = now.Sub(l.polledAt) // the last viewers of that round are still waiting
 		for _, s := range p.shards {
 			sample.Late = max(sample.Late, s.TakeLateness())
 		}

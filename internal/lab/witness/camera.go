@@ -18,7 +18,8 @@ type Camera struct {
 
 	requests [protocol.LayerCount]lastSecond
 	nacks    lastSecond
-	turn     int // index of its last in Records.Turns, or -1
+	spoke    lastSecond // while it was not known to the book that the run had started
+	turn     int        // index of its last in Records.Turns, or -1
 }
 
 // lastSecond holds the instants of the last second.

@@ -60,6 +60,20 @@ func TestSoundFigures(t *testing.T) {
 	}
 }
 
+func TestSpeechCountsThoughItsSenderLearnsOfTheStartLate(t *testing.T) {
+	r, l := listen(t)
+	camera, started := NewCamera(r.book, &r.cast.Senders[0]), r.book.timeline
+	r.book.SetTimeline(audit.Timeline{})
+	camera.Spoke(speech(1).Captured)
+	r.book.SetTimeline(started)
+	camera.Spoke(speech(2).Captured)
+	hear(l, 1, 2)
+	l.Close(at(20 * time.Second))
+	if lost := *r.finish(20 * time.Second).Sound.LostShare; lost != 0 {
+		t.Errorf("the lost share is %v", lost)
+	}
+}
+
 func TestSoundMustComeBackWhereThereIsAPath(t *testing.T) {
 	crash := scenario.Event{At: time.Second, Kind: scenario.Crash, Victim: "west-2"}
 	split := scenario.Event{At: time.Second, Kind: scenario.Partition, Sides: [][]string{{"east-1", "east-2"}, {"west-1", "west-2"}}}

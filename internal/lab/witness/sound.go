@@ -56,9 +56,16 @@ func (b *Book) tickOf(at mono.Time) int {
 
 // Spoke records a packet of sound that the sender sent while it was the speaker.
 func (c *Camera) Spoke(at mono.Time) {
-	if tick := c.book.tickOf(at); tick >= 0 {
-		c.book.records.Sound.speech(c.sender.Meeting, tick).Spoken++
+	c.spoke.add(at)
+	if c.book.timeline.Start == 0 { // which it learns a moment after the start, and maybe after the listeners
+		return
 	}
+	for _, at := range c.spoke {
+		if tick := c.book.tickOf(at); tick >= 0 {
+			c.book.records.Sound.speech(c.sender.Meeting, tick).Spoken++
+		}
+	}
+	c.spoke = c.spoke[:0]
 }
 
 func (r *SoundRecords) merge(other *SoundRecords) {
