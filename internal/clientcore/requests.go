@@ -30,6 +30,7 @@ type wishes struct {
 	restateAt mono.Time
 
 	hasFloor     bool
+	floorKnownTo *home     // which has said that this client has it
 	floorAskedAt mono.Time // of a TakeFloor that has no reply
 	recall       bool
 	leaveBy      mono.Time
@@ -162,14 +163,15 @@ func (c *Client) restateAfterAnswer(h *home, now mono.Time) {
 	}
 }
 
-// restateFloor runs when media is up. By then the new home has said if somebody else speaks.
+// restateFloor runs when media is up. By then the new home has said who speaks. If that is this client, its
+// claim has survived, and a fresh one could undo another that is on its way.
 func (c *Client) restateFloor(h *home, now mono.Time) {
 	w := &c.wishes
 	if w.floorAskedAt != 0 && now.Sub(w.floorAskedAt) > floorPatience {
 		w.floorAskedAt = 0
 		c.reply(Reply{Request: protocol.TakeFloor, Refusal: &Refusal{protocol.TimedOut, "no relay could be reached in time"}})
 	}
-	if c.home == h && (w.hasFloor || w.floorAskedAt != 0) {
+	if c.home == h && (w.hasFloor && w.floorKnownTo != h || w.floorAskedAt != 0) {
 		c.sendTakeFloor(now)
 	}
 }
@@ -177,6 +179,10 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 func (c *Client) noteFloor(h *home, speaker protocol.SourceID) {
 	if speaker != 0 || h.connected { // nobody speaking may be due to this client's own move
 		c.wishes.hasFloor = slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker })
+	}
+	c.wishes.floorKnownTo = nil
+	if speaker != 0 && c.wishes.hasFloor {
+		c.wishes.floorKnownTo = h
 	}
 }
 

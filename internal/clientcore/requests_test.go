@@ -76,8 +76,8 @@ func TestNoQuorumKeepsMediaAndSavesLater(t *testing.T) {
 	})
 }
 
-func TestFloorIsRestatedOnlyIfStillHeld(t *testing.T) {
-	for floor, want := range map[protocol.SourceID]int{0: 1, ownSource: 1, 5: 0} {
+func TestFloorIsRestatedOnlyIfTheNewRelayKnowsOfNoSpeaker(t *testing.T) {
+	for floor, want := range map[protocol.SourceID]int{0: 1, ownSource: 0, 5: 0} {
 		simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 			w.client.TakeFloor(w.now)
 			w.wantHome(soon, "east-1")

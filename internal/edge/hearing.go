@@ -151,7 +151,7 @@ func (k *chorus) add(h heard) {
 // gatherSound adds what the client has yet to hear to the batch. Sound passes the pacer.
 func (c *Client) gatherSound(now mono.Time, b *batch) {
 	h, k := c.hearing, &c.meeting.chorus
-	if h == nil {
+	if h == nil || c.handover.given {
 		return
 	}
 	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
