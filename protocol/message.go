@@ -73,6 +73,8 @@ type Message struct {
 	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
 	// Again says that a client without a resume token has been in the meeting, under a session that it has given up.
 	Again bool `json:"again,omitempty"`
+	// Prefer names one of Relays that has more room. In a Hello it is advice for a first Join.
+	Prefer string `json:"prefer,omitempty"`
 	// Starting says that the relay has not found the rest of the cluster yet.
 	Starting bool `json:"starting,omitempty"`
 	// Apart says that it serves its own region, but is cut off from the greater part of the cluster.

@@ -28,7 +28,7 @@ func (c *Client) stepAside(now mono.Time) (overlap bool) {
 		c.dropFormer(now)
 	}
 	h := c.home
-	if h == nil || !h.draining || !h.connected || h.held || !c.config.receives() {
+	if h == nil || !h.draining && !c.search.optional || !h.connected || h.held || !c.config.receives() {
 		c.leaveHome(errMoved, now)
 		return c.former != nil
 	}

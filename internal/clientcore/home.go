@@ -57,6 +57,7 @@ type home struct {
 	stranded    bool             // that was its reason, the last time
 	company     protocol.Company // and what it reached then
 	draining    bool             // or this
+	thin        bool             // by its last Status, the client's line is full
 	held        bool             // it sends no media until it is told to take over
 }
 
@@ -78,6 +79,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		c.leaveHome(errSilent, now)
 	}
 	overlap := c.stepAside(now)
+	c.search.optional = false // from here on there is no way back
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
 	for _, track := range c.config.Tracks {
 		shape.Uplinks = append(shape.Uplinks, rtc.UplinkShape{Codec: track.Codec, Layers: track.Layers})
@@ -132,6 +134,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		return
 	case protocol.Status:
 		h.overloaded = message.Reason == protocol.Overloaded || h.overloaded && message.Reason != ""
+		h.thin = message.Reason == protocol.LastMileCongested || h.thin && message.Reason != ""
+	case protocol.Prefer:
+		c.tryPreferred(h, message.Prefer, now)
 	case protocol.Standing:
 		c.noteStanding(message.Role)
 		return
@@ -146,7 +151,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		h.moveWanted, h.stranded = true, message.Reason == protocol.Stranded
 		if !h.settled {
 			c.settle(h, now)
-		} else if !c.search.running {
+		} else if !c.search.running || c.search.optional {
 			c.startSearch(h.relay, now)
 			c.advanceSearch(now)
 		}

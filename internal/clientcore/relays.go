@@ -62,6 +62,16 @@ func (l *relayList) add(relays []protocol.Relay) {
 	}
 }
 
+// preferred finds the relay that another has named. It must be of the same region.
+func (l *relayList) preferred(name string, by *protocol.Relay) (protocol.Relay, bool) {
+	for _, handle := range l.order {
+		if relay := handle.Value(); name != "" && by != nil && relay.Name == name && relay.Region == by.Region {
+			return relay, true
+		}
+	}
+	return protocol.Relay{}, false
+}
+
 // isNear reports whether a relay is of the same region as the best one.
 func (l *relayList) isNear(relay protocol.Relay) bool {
 	return relay.Region == l.order[0].Value().Region

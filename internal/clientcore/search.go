@@ -42,6 +42,7 @@ var (
 // way, goes on if that fails, and is cleared when one succeeds. The zero value is idle.
 type search struct {
 	running     bool
+	optional    bool // it is one attempt, on the advice of a home that will keep the client too
 	attempts    []attempt
 	nextDial    mono.Time
 	choosyUntil mono.Time
@@ -110,15 +111,16 @@ func (c *Client) advanceSearch(now mono.Time) {
 	for len(s.attempts) > 0 && now.Sub(s.attempts[0].dialed) >= helloTimeout {
 		c.dropAttempt(0, errNoHello, now)
 	}
+	if s.optional && len(s.attempts) == 0 {
+		*s = search{}
+	}
 	for s.running && now >= s.nextDial {
 		relay, found := c.relays.next(s.tried, s.left)
 		if !found {
 			c.endRound(now)
 			continue
 		}
-		c.lastConn++
-		s.tried = append(s.tried, relay.URL)
-		s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now})
+		c.dial(relay, now)
 		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
 		if _, more := c.relays.next(s.tried, ""); !more && !s.stranded {
 			wait = roundGrace
@@ -130,11 +132,18 @@ func (c *Client) advanceSearch(now mono.Time) {
 		if c.established && !c.served() && s.knockAt == 0 && !c.relays.isNear(relay) {
 			s.knockAt = now.Add(knockEvery)
 		}
-		c.transport.Dial(c.lastConn, relay)
 	}
 	if s.running && s.knockAt != 0 && now >= s.knockAt {
 		c.knock(now)
 	}
+}
+
+func (c *Client) dial(relay protocol.Relay, now mono.Time) {
+	s := &c.search
+	c.lastConn++
+	s.tried = append(s.tried, relay.URL)
+	s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now})
+	c.transport.Dial(c.lastConn, relay)
 }
 
 // knock dials a near relay that has failed already, in case it is back before the others answer.
@@ -277,11 +286,14 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.lastResort = true
 	}
 	rescue := c.served() && c.home.stranded
+	if c.redirect(hello, now) {
+		return false
+	}
 	switch {
 	case hello.Reason != "" && !c.waives(hello):
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
-	case rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
+	case s.optional && (hello.Starting || hello.Apart), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	case rescue && hello.Apart && now < s.choosyUntil:

@@ -64,6 +64,7 @@ type fakeRelay struct {
 	mute                bool          // it replies to no request
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
+	prefer              string
 	opening             []byte          // an RTP header, sent as soon as the relay has its keys
 	marks               []protocol.Mark // its reply to a HandOver
 	refuse              map[protocol.Type]protocol.Reason
@@ -192,7 +193,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
-	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart, Company: relay.company}
+	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart, Company: relay.company, Prefer: relay.prefer}
 	for _, near := range []bool{true, false} {
 		for _, other := range w.relays {
 			if other != relay && (other.Region == relay.Region) == near {

@@ -11,6 +11,7 @@ const (
 	attendanceChannel
 	adminChannel
 	webhookChannel
+	placementChannel
 )
 
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
@@ -45,6 +46,12 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		r.moderation.HandleRulings(from, payload)
 	case attendanceChannel:
 		r.moderation.HandleAttendance(from, payload)
+	case placementChannel:
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if r.signalling != nil {
+			r.signalling.HandlePlacement(from, payload)
+		}
 	case adminChannel:
 		if service := r.admin.Load(); service != nil {
 			service.HandleDatagram(from, payload)

@@ -135,7 +135,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 
 	started, err := server.Start(signalling.Config{
-		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, Log: r.log,
+		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	}, r.loop, r.sessions, r.shards, r.moderation)
 	if err != nil {

@@ -107,8 +107,25 @@ func newProcess(h *host) *process {
 
 func (p *process) now() mono.Time { return p.host.now.Add(p.offset) }
 
-func (p *process) receiveDatagram(from cluster.RelayID, payload []byte) {
-	p.sessions.HandleDatagram(from, payload)
+// The first byte of a datagram between relays says which part the rest is for.
+const (
+	sessionChannel = iota
+	placementChannel
+)
+
+func (p *process) sender(channel byte) func(cluster.RelayID, []byte) {
+	return func(to cluster.RelayID, payload []byte) {
+		datagram := append([]byte{channel}, payload...)
+		p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, datagram) })
+	}
+}
+
+func (p *process) receiveDatagram(from cluster.RelayID, datagram []byte) {
+	if datagram[0] == placementChannel {
+		p.signalling.ReceivePlacement(p.now(), from, datagram[1:])
+	} else {
+		p.sessions.HandleDatagram(from, datagram[1:])
+	}
 }
 
 // queue reports false if the link socket is full.

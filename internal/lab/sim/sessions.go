@@ -8,17 +8,13 @@ import (
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"
-	"trunkline/internal/sys/mono"
 )
 
 func (p *process) startSessions(random io.Reader) {
 	h := p.host
 	config := session.Config{
 		Layout: h.layout, Self: h.ID, Keys: []cluster.Key{{}},
-		Send: func(to cluster.RelayID, packet []byte) {
-			packet = slices.Clone(packet)
-			p.post(func(now mono.Time) { p.cascade.Mesh.SendDatagram(now, to, packet) })
-		},
+		Send: p.sender(sessionChannel),
 	}
 	p.sessions = must(session.New(config, session.Driver{
 		Now: p.now, Random: random, Wake: p.wakeSoon,

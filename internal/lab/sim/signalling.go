@@ -35,7 +35,7 @@ func (p *process) startSignalling(random *rand.Rand) {
 		Reach: func() signalling.Reach {
 			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company()}
 		},
-		Sessions: sessionStore{p.sessions}, Shards: shardPool{p}, Rulings: noRulings{},
+		Sessions: sessionStore{p.sessions}, Shards: shardPool{p}, Rulings: noRulings{}, SendPlacement: p.sender(placementChannel),
 		Post: p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
 	})
 	p.signalling.SetRulingsCurrent(p.now())

@@ -5,11 +5,13 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"math/rand/v2"
 	"sync"
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
@@ -21,7 +23,7 @@ import (
 	"trunkline/protocol"
 )
 
-// Server serves protocol.Path. Any goroutine may call its methods. All but SetStranded and the Watcher's wait for the loop.
+// Server serves protocol.Path. Any goroutine may call its methods. All but SetStranded, HandlePlacement and the Watcher's wait for the loop.
 type Server struct {
 	config signalling.Config
 	loop   *schedule.Loop
@@ -87,6 +89,12 @@ func (s *Server) Ruled(meeting, participant string) {
 // ListChanged implements moderation.Watcher.
 func (s *Server) ListChanged(meeting string, list moderation.HostList) {
 	s.post(func(mono.Time) { s.node.ListChanged(meeting, list) })
+}
+
+// HandlePlacement takes what another relay gave to SendPlacement. It does not block, nor keep payload.
+func (s *Server) HandlePlacement(from cluster.RelayID, payload []byte) {
+	payload = bytes.Clone(payload)
+	s.post(func(now mono.Time) { s.node.ReceivePlacement(now, from, payload) })
 }
 
 // SetStranded is the Node's. It does not block.

@@ -28,6 +28,9 @@ type Conn struct {
 	session *clientSession // nil until a join is accepted
 	closed  bool
 
+	departing bool      // it has been told of a relay with more room
+	askedAt   mono.Time // when, if that was after its join
+
 	limiter *rate.Limiter
 	excess  int // messages over the rate, less those within it since
 	// held are the requests that came before the relay had its rulings.
@@ -73,6 +76,9 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 	}
 	if warning != nil {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
+	}
+	if turnedAway == nil {
+		hello.Prefer = n.place(c)
 	}
 	c.send(&hello)
 	if turnedAway != nil {
@@ -153,6 +159,7 @@ func (c *Conn) serve(r request) {
 func (c *Conn) handle(r request) *refusal {
 	switch {
 	case r.Type == protocol.Join && c.session == nil:
+		c.setDeparting(false)
 		return c.join(r)
 	case r.Type == protocol.Join:
 		return badRequest("this connection has already joined")
@@ -166,7 +173,7 @@ func (c *Conn) handle(r request) *refusal {
 
 func (c *Conn) sweep() mono.Time {
 	if c.session != nil {
-		return c.session.sweep()
+		return min(c.endMove(), c.session.sweep())
 	}
 	now, joinBy := c.node.now, c.opened.Add(joinTimeout)
 	for len(c.held) > 0 && now >= c.held[0].due {
@@ -207,6 +214,7 @@ func (c *Conn) close(why *refusal) {
 		return
 	}
 	c.closed = true
+	c.setDeparting(false)
 	if c.session != nil {
 		c.session.vacate(why)
 	}

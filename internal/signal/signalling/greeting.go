@@ -18,11 +18,20 @@ const (
 
 // Reload gives the clients their failover list again, if the cluster file has changed that.
 func (n *Node) Reload() {
+	n.loadNeighbours()
 	old := n.hello.Relays
 	n.hello = greeting(n.config.Cluster(), n.config.Name)
 	if !slices.Equal(old, n.hello.Relays) {
 		n.tellAll(&protocol.Message{Type: protocol.RelayList, Relay: n.hello.Relay, Relays: n.hello.Relays})
 	}
+}
+
+// find returns a relay, and its place in its region.
+func find(layout *cluster.Layout, name string) (cluster.Relay, int) {
+	named := func(member cluster.Relay) bool { return member.Name == name }
+	all := layout.Relays()
+	self := all[slices.IndexFunc(all, named)]
+	return self, slices.IndexFunc(layout.Regions[self.Region].Relays, named)
 }
 
 // greeting is a relay's hello. Each relay starts its picks at its own place in its region, so that
@@ -33,11 +42,7 @@ func greeting(c *config.Cluster, name string) protocol.Message {
 		url := "ws" + strings.TrimPrefix(relay.HTTP.URL, "http") + protocol.Path
 		return protocol.Relay{Name: member.Name, Region: c.Layout.Regions[member.Region].Name, URL: url}
 	}
-	named := func(member cluster.Relay) bool { return member.Name == name }
-	all := c.Layout.Relays()
-	self := all[slices.IndexFunc(all, named)]
-	place := slices.IndexFunc(c.Layout.Regions[self.Region].Relays, named)
-
+	self, place := find(c.Layout, name)
 	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), HasICEServers: len(c.ICEServers) > 0}
 	regions := c.Layout.Nearest(self.Region)
 	for _, region := range regions[:min(len(regions), 1+farRegions)] {

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"trunkline/internal/signal/placement"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -26,6 +27,7 @@ const sweepInterval = 20 * time.Millisecond
 type Node struct {
 	config Config
 	hello  protocol.Message
+	board  *placement.Board
 	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
 	joins    *rate.Limiter
 	refusals map[protocol.Reason]int
@@ -39,6 +41,7 @@ type Node struct {
 	halfOpen           int
 	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
 	watchers, senders int
+	departing         int // the strangers and watchers that have been sent elsewhere
 
 	rulingsCurrent, stranded, draining, closed bool
 }
@@ -58,7 +61,8 @@ type client interface {
 // New returns a Node that holds joins back until SetRulingsCurrent.
 func New(config Config) *Node {
 	perSecond := config.Cluster().Limits.MaxJoinsPerSecond
-	return &Node{
+	n := &Node{
+		board:     placement.New(placement.Config{Send: config.SendPlacement, Random: config.Random}),
 		config:    config,
 		hello:     greeting(config.Cluster(), config.Name),
 		joins:     rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
@@ -66,14 +70,20 @@ func New(config Config) *Node {
 		joined:    map[holder][]client{},
 		nextSweep: mono.Never,
 	}
+	n.loadNeighbours()
+	return n
 }
 
 // Deadline is when to call Poll.
-func (n *Node) Deadline() mono.Time { return n.nextSweep }
+func (n *Node) Deadline() mono.Time { return min(n.nextSweep, n.board.Deadline()) }
 
 // Poll does what is due.
 func (n *Node) Poll(now mono.Time) {
-	if n.now = now; now < n.nextSweep {
+	n.now = now
+	if now >= n.board.Deadline() {
+		n.spread()
+	}
+	if now < n.nextSweep {
 		return
 	}
 	n.lastSweep, n.nextSweep = now, mono.Never

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/token"
@@ -33,6 +34,9 @@ type Config struct {
 	Sessions Sessions
 	Shards   Shards
 	Rulings  Rulings
+
+	// SendPlacement offers a datagram to ReceivePlacement on another relay.
+	SendPlacement func(to cluster.RelayID, payload []byte)
 
 	// Post has the driver run a task in a later turn, after those posted before it.
 	Post func(task func(mono.Time))

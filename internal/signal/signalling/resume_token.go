@@ -88,7 +88,7 @@ func (s *clientSession) setEntitled(date time.Time) {
 // restate renews the statement if that is due, and returns when it next is. A resume gets none before the
 // store has answered, so that trying one again and again does not keep an ended session's statement fresh.
 func (s *clientSession) restate() mono.Time {
-	if s.resuming || s.leaving || s.node.draining {
+	if s.resuming || s.leaving || s.superseded || s.conn.closed || s.node.draining {
 		return mono.Never
 	}
 	if s.node.now >= s.restateAt {

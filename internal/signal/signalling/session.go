@@ -44,7 +44,7 @@ type clientSession struct {
 	unsaved  bool
 	resuming bool
 	leaving  bool
-	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain.
+	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain, or as asked.
 	linger, superseded bool
 	// waiting are the acknowledgements that depend on the store, oldest first.
 	waiting []request
@@ -163,9 +163,9 @@ func (s *clientSession) connected() {
 }
 
 // fenced ends a connection whose session has ended, or has resumed elsewhere. One that lingers keeps
-// its media, so that its client can hand over, and the drain bounds how long.
+// its media, so that its client can hand over, and the drain or moveSpan bounds how long.
 func (s *clientSession) fenced(err error) {
-	s.superseded = s.linger && s.node.draining && errors.Is(err, session.ErrSuperseded)
+	s.superseded = s.linger && (s.node.draining || s.conn.departing) && errors.Is(err, session.ErrSuperseded)
 	if !s.leaving && !s.superseded {
 		s.conn.close(storeRefusal(err))
 	}

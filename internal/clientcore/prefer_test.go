@@ -1,0 +1,62 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/protocol"
+)
+
+func TestAFirstJoinFollowsOneHelloToARelayWithMoreRoom(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil func(*fakeRelay)
+		want  string
+	}{
+		"which names yet another": {func(r *fakeRelay) { r.prefer = "east-2" }, "east-3"},
+		"which is down":           {func(r *fakeRelay) { r.down = true }, "east"},
+		"which is paused":         {func(r *fakeRelay) { r.paused = true }, "east"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, twoRegions, Config{}, func(w *world) {
+				w.relay("east-1").prefer = "east-3"
+				c.spoil(w.relay("east-3"))
+				if w.wantHome(time.Second, c.want); len(w.take(protocol.Join)) != 1 || w.dials[1] != "east-3" {
+					t.Errorf("dialled %v", w.dials)
+				}
+			})
+		})
+	}
+}
+
+func TestAClientMovesAsAskedOnlyIfThatCostsItNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		spoil        func(*world)
+		prefer, want string
+	}{
+		"it can":             {func(*world) {}, "east-3", "east-3"},
+		"another region":     {func(*world) {}, "west-1", "east-1"},
+		"an unknown relay":   {func(*world) {}, "east-9", "east-1"},
+		"the relay is down":  {func(w *world) { w.relay("east-3").down = true }, "east-3", "east-1"},
+		"the relay is full":  {func(w *world) { w.relay("east-3").greeting = protocol.Full }, "east-3", "east-1"},
+		"the relay is mute":  {func(w *world) { w.relay("east-3").paused = true }, "east-3", "east-1"},
+		"the relay is apart": {func(w *world) { w.relay("east-3").apart = true }, "east-3", "east-1"},
+		"its line is thin": {func(w *world) {
+			w.tellHome(protocol.Message{Type: protocol.Status, Source: 1, Reason: protocol.LastMileCongested})
+		}, "east-3", "east-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, twoRegions, Config{}, func(w *world) {
+				w.wantHome(soon, "east-1")
+				c.spoil(w)
+				w.tellHome(protocol.Message{Type: protocol.Prefer, Prefer: c.prefer})
+				w.wantHome(4*time.Second, c.want)
+				joins := w.take(protocol.Join)
+				if moved := c.want != "east-1"; joins[len(joins)-1].Overlap != moved || len(w.dials) > 2 || len(w.conns) != 1 {
+					t.Errorf("dialled %v, and has %d connections", w.dials, len(w.conns))
+				}
+				w.crash(c.want)
+				w.wantHome(time.Second, "east")
+			})
+		})
+	}
+}

@@ -1,0 +1,177 @@
+// Package placement evens out the attendees of a region's relays. It is a state machine, and has no master.
+//
+// Each relay tells its neighbours how many attendees it has, and whether it has room for more. One that has
+// more than the mean sends newcomers to those that have fewer, and asks a few of its own clients to go too.
+// The figures are always a little old. So a relay counts whom it has sent since a neighbour's last report,
+// and draws the neighbour by lot, in step with what each lacks. A wrong figure costs only a move.
+package placement
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/tagged"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// Interval is how often a relay reports a change, and asks clients to move.
+	Interval = 250 * time.Millisecond
+	// A report is repeated every refresh, and counts for lifetime.
+	refresh, lifetime = time.Second, 2500 * time.Millisecond
+
+	// A relay keeps fewClients whatever the others have, since a small meeting is cheapest on one relay.
+	fewClients = 16
+	// It also keeps slack and slackShare over the mean, so that ordinary comings and goings move nobody.
+	slack, slackShare = 1, 0.04
+	// Each Interval it moves moveShare of what it has too many, but no more than mostMoves.
+	moveShare, mostMoves = 0.125, 8
+
+	// After a shortage of CPU a relay offers no room for waryFactor times as long, up to mostWary.
+	waryFactor, mostWary = 3, time.Minute
+	// A shortage that has lasted lastingShortage is no hiccup, and the relay hands attendees to those with room.
+	lastingShortage = 2 * time.Second
+)
+
+const (
+	reportAttendees tagged.Tag = iota + 1
+	reportRoom
+)
+
+// Config connects a Board to the world.
+type Config struct {
+	// Send offers a datagram, and must not call the Board.
+	Send   func(to cluster.RelayID, payload []byte)
+	Random *rand.Rand
+}
+
+// State is what a relay knows of itself.
+type State struct {
+	// Attendees includes those who are about to join, and not those who have been asked to go.
+	Attendees int
+	// Fit says that it would take a newcomer. Busy says that it should not be sent any, and Overloaded that it is short of CPU.
+	Fit, Busy, Overloaded bool
+}
+
+type report struct {
+	attendees int
+	room      bool
+}
+
+type neighbour struct {
+	cluster.Relay
+	report
+	until mono.Time
+}
+
+// Board is one relay's view of its neighbours.
+type Board struct {
+	config     Config
+	neighbours []neighbour
+	listeners  []cluster.Relay
+
+	told                      report
+	polledAt, refreshAt       mono.Time
+	roomFrom, overloadedSince mono.Time
+}
+
+// New returns a Board with no neighbours.
+func New(config Config) *Board { return &Board{config: config} }
+
+// SetNeighbours names the relays that this one may send clients to, and those that may send it theirs.
+func (b *Board) SetNeighbours(targets, listeners []cluster.Relay) {
+	b.neighbours, b.listeners = nil, listeners
+	for _, relay := range targets {
+		b.neighbours = append(b.neighbours, neighbour{Relay: relay})
+	}
+}
+
+// Receive takes a neighbour's report. One that cannot be read says that it has no room.
+func (b *Board) Receive(now mono.Time, from cluster.RelayID, payload []byte) {
+	const mostAttendees = 1 << 24
+	f, _ := tagged.Parse(payload)
+	if i := slices.IndexFunc(b.neighbours, func(n neighbour) bool { return n.ID == from }); i >= 0 {
+		b.neighbours[i].report = report{int(min(f.Uint(reportAttendees), mostAttendees)), f.Bool(reportRoom)}
+		b.neighbours[i].until = now.Add(lifetime)
+	}
+}
+
+// Deadline is when to call Poll.
+func (b *Board) Deadline() mono.Time {
+	if len(b.neighbours) == 0 {
+		return mono.Never
+	}
+	return b.polledAt.Add(Interval)
+}
+
+// Poll reports the relay's state, and returns how many of its clients it should ask to move.
+func (b *Board) Poll(now mono.Time, self State) (moves int) {
+	b.polledAt = now
+	if self.Overloaded {
+		b.roomFrom = min(max(b.roomFrom, now).Add((1+waryFactor)*Interval), now.Add(mostWary))
+		b.overloadedSince = cmp.Or(b.overloadedSince, now)
+	} else {
+		b.overloadedSince = 0
+	}
+	if latest := (report{self.Attendees, self.Fit && !self.Busy && now >= b.roomFrom}); latest != b.told || now >= b.refreshAt {
+		b.told, b.refreshAt = latest, now.Add(refresh)
+		for _, relay := range b.listeners {
+			b.config.Send(relay.ID, tagged.Writer{}.Uint(reportAttendees, uint64(latest.attendees)).Bool(reportRoom, latest.room))
+		}
+	}
+	if b.shortOfCPU(now) {
+		return mostMoves / 2
+	}
+	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
+}
+
+func (b *Board) shortOfCPU(now mono.Time) bool {
+	return b.overloadedSince != 0 && now.Sub(b.overloadedSince) >= lastingShortage
+}
+
+// mean is that of this relay and the neighbours that have room.
+func (b *Board) mean(now mono.Time, attendees int) float64 {
+	relays := 1
+	for _, n := range b.neighbours {
+		if n.room && now < n.until {
+			attendees, relays = attendees+n.attendees, relays+1
+		}
+	}
+	return float64(attendees) / float64(relays)
+}
+
+func (b *Board) excess(now mono.Time, attendees int) float64 {
+	return max(0, float64(attendees)-max(fewClients, math.Ceil(b.mean(now, attendees)*(1+slackShare))+slack))
+}
+
+// Place names the relay that one of this relay's attendees had better be on, and counts it there. It is empty for this relay.
+func (b *Board) Place(now mono.Time, self State) string {
+	level := b.mean(now, self.Attendees)
+	if !self.Fit || b.shortOfCPU(now) { // any neighbour with room will do
+		for _, n := range b.neighbours {
+			level = max(level, float64(n.attendees+1))
+		}
+	} else if b.excess(now, self.Attendees) == 0 {
+		return ""
+	}
+	var drawn *neighbour
+	var total float64
+	for i := range b.neighbours {
+		n := &b.neighbours[i]
+		if lacks := level - float64(n.attendees); n.room && now < n.until && lacks > 0 {
+			total += lacks
+			if b.config.Random.Float64()*total < lacks {
+				drawn = n
+			}
+		}
+	}
+	if drawn == nil {
+		return ""
+	}
+	drawn.attendees++
+	return drawn.Name
+}

@@ -1,0 +1,110 @@
+package signalling
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/placement"
+	"trunkline/internal/store/session"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// busyLoad is the shards' load beyond which neighbours send no more attendees. It is under maxLoad, so that they are not refused.
+	busyLoad = 0.65
+	// moveSpan is how long a client that is asked to move has for that, overlap included.
+	moveSpan = 4 * time.Second
+	// stayFor is how long a client is left alone after it has joined, or has been asked.
+	stayFor = 5 * time.Second
+)
+
+// ReceivePlacement takes what another relay's Node gave to SendPlacement.
+func (n *Node) ReceivePlacement(now mono.Time, from cluster.RelayID, payload []byte) {
+	n.board.Receive(now, from, payload)
+}
+
+// loadNeighbours gives the board the relays that this one's hello lists from its own region, and those that list it.
+func (n *Node) loadNeighbours() {
+	layout := n.config.Cluster().Layout
+	self, place := find(layout, n.config.Name)
+	members := layout.Regions[self.Region].Relays
+	ring := slices.Concat(members[place+1:], members[:place])
+	count := min(len(ring), nearRelays)
+	n.board.SetNeighbours(ring[:count], ring[len(ring)-count:])
+}
+
+func (n *Node) placementState() placement.State {
+	load := n.config.Shards.Load()
+	return placement.State{
+		Attendees: n.watchers + n.strangers.Len() - n.departing,
+		Fit:       n.rulingsCurrent && !n.config.Reach().Starting && n.obstacle(&n.watchers, false) == nil && load <= maxLoad,
+		Busy:      load > busyLoad, Overloaded: load >= fullLoad,
+	}
+}
+
+// place names a neighbour that had better have a client, and stops counting the client here.
+func (n *Node) place(c *Conn) string {
+	name := n.board.Place(n.now, n.placementState())
+	if name != "" {
+		c.setDeparting(true)
+	}
+	return name
+}
+
+func (c *Conn) setDeparting(departing bool) {
+	if departing && !c.departing {
+		c.node.departing++
+	} else if !departing && c.departing {
+		c.node.departing--
+	}
+	c.departing = departing
+}
+
+// spread reports to the neighbours, and asks some clients to go to them.
+func (n *Node) spread() {
+	moves := n.board.Poll(n.now, n.placementState())
+	if moves == 0 || n.draining || n.stranded { // then all have been told to move
+		return
+	}
+	for c := range n.all() {
+		conn, signalled := c.(*Conn)
+		if !signalled || !conn.movable() {
+			continue
+		}
+		name := n.place(conn)
+		if name == "" {
+			return
+		}
+		conn.askedAt = n.now
+		conn.send(&protocol.Message{Type: protocol.Prefer, Prefer: name})
+		n.sweepBy(n.now.Add(moveSpan))
+		moves--
+		if moves == 0 {
+			return
+		}
+	}
+}
+
+// movable reports whether the client can move with no gap, and with nobody else noticing.
+func (c *Conn) movable() bool {
+	s := c.session
+	return s != nil && s.linger && c.count == &c.node.watchers && !c.halfOpen && !s.leaving && !s.superseded &&
+		len(s.uplinks) == 0 && s.listing.leave == nil && c.node.now.Sub(max(c.opened, c.askedAt)) >= stayFor
+}
+
+// endMove ends the time of a client that was asked to move, and returns when that is due.
+func (c *Conn) endMove() mono.Time {
+	if !c.departing {
+		return mono.Never
+	}
+	if until := c.askedAt.Add(moveSpan); c.node.now < until {
+		return until
+	}
+	c.setDeparting(false)
+	if c.session.superseded && !c.node.draining {
+		c.close(storeRefusal(session.ErrSuperseded))
+	}
+	return mono.Never
+}
