@@ -17,6 +17,7 @@ meetings:
     relay_skew: 8
     join_over: 1s
     senders: {east: 3}
+    audio: {}
     views: [{share: 100%, mode: follow, stage: low, tiles: 2, tile_layer: low}]
 events: [{at: 1s, drain: east-1, restart_after: 2s}]`))
 	if err != nil {
