@@ -64,15 +64,16 @@ func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
 	}
 }
 
-// compareStutter asks whether most neighbours stutter too. With no live link, the last answer stands.
+// compareStutter asks whether most neighbours stutter too. While none has said, the last answer stands.
 func (m *Mesh) compareStutter(now mono.Time) {
 	var live, steady int
 	for _, p := range m.peers {
-		if !p.Link.Alive(now) {
+		reports := !p.OnTrunk() && p.report != nil
+		if !p.Link.Alive(now) || !p.greeted && !reports {
 			continue
 		}
 		live++
-		if p.greeted && !p.theirs.draining || !p.OnTrunk() && p.report != nil && !p.report.status.draining {
+		if p.greeted && !p.theirs.draining || reports && !p.report.status.draining {
 			steady++
 		}
 	}
