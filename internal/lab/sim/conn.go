@@ -54,7 +54,7 @@ func (c *conn) post(task func(now mono.Time)) {
 
 func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 	c.post(func(now mono.Time) {
-		c.spend(messageCost)
+		c.process.addChore(&c.process.load.messages, messageCost, func() {})
 		c.log("from", m)
 		c.process.reading = c
 		c.signalled.Receive(now, signalling.Input{Message: m})
@@ -71,7 +71,7 @@ func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 		case isFlight(packet):
 			c.sendDatagram(packet)
 			if packet[0] == lastFlight && c.onConnect != nil {
-				c.spend(handshakeCost)
+				c.process.addChore(&c.process.load.handshakes, handshakeCost, func() {})
 				c.media.Connect(now, &downlink{conn: c})
 				c.onConnect()
 				c.onConnect = nil
@@ -99,13 +99,13 @@ func (c *conn) sendDatagram(packet []byte) {
 	if w.now.Sub(c.visitedAt) >= visitGap {
 		c.visitedAt, work = w.now, work+visitCost
 	}
-	if c.process.prompt() { // as nearly always, so it spares the copy
+	if c.process.prompt(c.process.chores) { // as nearly always, so it spares the copy
 		c.process.host.spend(time.Duration(w.clientWeight) * work)
 		c.deliver(packet)
 		return
 	}
 	kept := bytes.Clone(packet)
-	c.process.addChore(work, func() { c.deliver(kept) })
+	c.process.addChore(&c.process.chores, work, func() { c.deliver(kept) })
 }
 
 func (c *conn) deliver(packet []byte) {
@@ -113,8 +113,6 @@ func (c *conn) deliver(packet []byte) {
 	w.result.trace(uint64(w.now) ^ uint64(len(packet))<<48)
 	c.client.Datagram(w.now, packet)
 }
-
-func (c *conn) spend(work time.Duration) { c.process.addChore(work, func() {}) }
 
 func (c *conn) log(way string, m *protocol.Message) {
 	h := c.process.host
@@ -133,7 +131,7 @@ type socket struct{ *conn }
 func (s socket) Send(m *protocol.Message, _ []byte) {
 	if !s.closed {
 		h := s.process.host
-		s.process.addChore(messageCost, func() {
+		s.process.addChore(&s.process.load.messages, messageCost, func() {
 			s.log("to", m)
 			s.client.Message(h.now, m)
 		})
@@ -143,7 +141,7 @@ func (s socket) Send(m *protocol.Message, _ []byte) {
 func (s socket) Close() {
 	p := s.process
 	s.closed = true
-	p.addChore(0, func() {
+	p.addChore(&p.load.messages, 0, func() {
 		p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == s.conn })
 		s.client.Close(p.host.now, errClosed)
 	})

@@ -126,29 +126,36 @@ func (p *process) afterWork(work time.Duration, do func()) {
 // choreSlice is how much work for clients one turn does, as a real loop visits only a batch of viewers in each.
 const choreSlice = time.Millisecond
 
-// chore is work for a client that has been decided, and what comes of it. The links are served between
-// its slices, and the shards visit nobody until all is done.
+// chore is work for a client that has been decided, and what comes of it.
 type chore struct {
 	work time.Duration
 	do   func()
 }
 
 // prompt reports whether work for clients is done at once, as it is without a throttle.
-func (p *process) prompt() bool { return len(p.chores) == 0 && !p.host.throttled() }
+func (p *process) prompt(queue []chore) bool { return len(queue) == 0 && !p.host.throttled() }
 
 // addChore takes the cost of something for one real client.
-func (p *process) addChore(work time.Duration, do func()) {
+func (p *process) addChore(queue *[]chore, work time.Duration, do func()) {
 	work *= time.Duration(p.host.clientWeight)
-	if p.prompt() {
+	if p.prompt(*queue) {
 		p.afterWork(work, do)
 	} else {
-		p.chores = append(p.chores, chore{work, do})
+		*queue = append(*queue, chore{work, do})
 	}
 }
 
+// doChores gives a slice each to visits, messages and handshakes, as their goroutines would share the CPU.
+// The links are served between slices, and the shards visit nobody until all their visits are done.
 func (p *process) doChores() {
-	for left := choreSlice; len(p.chores) > 0; p.chores = p.chores[1:] {
-		next := &p.chores[0]
+	for _, queue := range []*[]chore{&p.load.messages, &p.chores, &p.load.handshakes} {
+		p.doSlice(queue)
+	}
+}
+
+func (p *process) doSlice(queue *[]chore) {
+	for left := choreSlice; len(*queue) > 0; *queue = (*queue)[1:] {
+		next := &(*queue)[0]
 		if next.work > left {
 			next.work -= left
 			p.host.spend(left)

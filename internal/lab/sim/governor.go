@@ -20,9 +20,10 @@ type load struct {
 	used     time.Duration // by then
 	slept    time.Duration // of its own will, in this span
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
-	turnAt, wantedAt mono.Time
-	polledAt         mono.Time // when the shards last began a round of visits
-	tickEnds         mono.Time
+	turnAt, wantedAt     mono.Time
+	messages, handshakes []chore   // beside the visits
+	polledAt             mono.Time // when the shards last began a round of visits
+	tickEnds             mono.Time
 }
 
 // wake accounts for the time since the last turn.
@@ -58,11 +59,13 @@ func (p *process) govern(now mono.Time) mono.Time {
 		p.shed(now, l.governor.Step())
 	}
 	switch {
-	case !l.governor.Probing():
-		return l.governor.Due()
-	case l.governor.Behind(now, h.cpu.used):
+	case l.governor.Probing() && l.governor.Behind(now, h.cpu.used):
 		h.spend(spinCost)
 		return now
+	case len(l.messages)+len(l.handshakes) > 0:
+		return now
+	case !l.governor.Probing():
+		return l.governor.Due()
 	}
 	return now.Add(schedule.Tick)
 }
