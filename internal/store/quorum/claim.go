@@ -12,8 +12,8 @@ import (
 // guessAfter is how long a resume waits for a majority before it offers the best that it has found.
 const guessAfter = 200 * time.Millisecond
 
-// blindTimeout is the Timeout of a resume that has found nothing. Its client has no media until it is
-// refused and restates its view, and must play again within three seconds.
+// blindTimeout is the Timeout of a resume that has found nothing, and has heard every member that a path leads to.
+// Its client has no media until it is refused and restates its view, and must play again within three seconds.
 const blindTimeout = time.Second
 
 func (n *Node) patience(h *Holder) time.Duration {
@@ -21,12 +21,17 @@ func (n *Node) patience(h *Holder) time.Duration {
 	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) || c.rival != (epoch{}) {
 		return Timeout
 	}
-	for _, member := range h.cell.Members() {
-		if p := n.peerByID[member]; p == nil || p.cutOffAt < c.began {
-			return blindTimeout
+	patience := guessAfter // if no path leads to any copy
+	for i, member := range h.cell.Members() {
+		switch p := n.peerByID[member]; {
+		case p != nil && p.cutOffAt >= c.began:
+		case c.heard&(1<<i) == 0:
+			return Timeout // it may only be slow
+		default:
+			patience = blindTimeout
 		}
 	}
-	return guessAfter // no path leads to any copy
+	return patience
 }
 
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
@@ -36,6 +41,7 @@ type claim struct {
 	rival    epoch // for whom the holder stands back, if it does
 	best     entry
 	age      age            // the highest among those who answered
+	heard    uint8          // a bit for each member that has told what it holds
 	promises [MaxCell]entry // what each member held, by its latest answer that counted
 	offered  entry
 }

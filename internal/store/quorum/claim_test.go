@@ -159,3 +159,12 @@ func TestASecondUseOfATokenWinsOnceItsClientIsThere(t *testing.T) {
 		})
 	}
 }
+
+func TestAResumeWaitsForACellThatIsOnlySlow(t *testing.T) {
+	w := runningWorld(t, 3, 1)
+	c := w.join(w.relays[0], "view")
+	for _, r := range w.relays[:3] {
+		r.pausedUntil = w.now + blindTimeout*3/2
+	}
+	c.readOn(w.relays[3]).gives("view")
+}

@@ -178,6 +178,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		h.round.strangers |= 1 << member
 	}
 	if c := h.claim; c != nil {
+		c.heard |= 1 << member
 		c.best.absorb(&m.entry)
 		c.age = max(c.age, from.age)
 		n.driveBy(c.began.Add(guessAfter))
