@@ -37,6 +37,7 @@ func (n *Node) takeCopy(now mono.Time, from *peer, m *message) *replica {
 		return nil
 	}
 	rep := n.store(now, m.record())
+	n.noteShared(rep, from, m.entry.value)
 	if d := rep.doubt; d != nil {
 		d.pulled = true
 		if !m.unsure {

@@ -15,7 +15,9 @@ type replica struct {
 	record
 	home  cluster.RelayID // who asked last, to be told when it is fenced
 	dirty bool
-	doubt *doubt // nil if the member is sure that it has all that it acknowledged
+	// shared is the highest rank that another member is known to have had. See answerAlone.
+	shared uint64
+	doubt  *doubt // nil if the member is sure that it has all that it acknowledged
 	// whole says that the key is younger than this process, which therefore has forgotten nothing
 	// of it. So a cell that cannot finish recovering still takes new records.
 	whole bool
@@ -51,6 +53,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	m.entry.expires = min(m.entry.expires, clock+ageOf(Lease))
 	rep = n.storeIn(now, rep, &record{key: m.key, cell: m.cell, promised: asked, keep: clock + ageOf(Retention), entry: m.entry})
 	rep.home = p.id
+	n.noteShared(rep, p, m.entry.value)
 	rep.whole = rep.whole || m.fresh && h.yourBoot == n.boot
 	n.resolve(now, rep)
 
@@ -88,6 +91,12 @@ func (n *Node) objection(now mono.Time, p *peer, h *header, m *message, rep *rep
 		return kindAccepted
 	}
 	return 0
+}
+
+func (n *Node) noteShared(rep *replica, with *peer, value Value) {
+	if rep != nil && with.id != n.config.Self && rep.cell.has(with.id) {
+		rep.shared = max(rep.shared, value.Rank)
+	}
 }
 
 // store merges news into the replica of its key, and has any change saved.

@@ -125,6 +125,22 @@ func TestOneOfAPairAnswersReadsWhenTheOtherDiesInTheMiddleOfAResume(t *testing.T
 	c.recall().gives("view")
 }
 
+func TestOneOfAPairGivesAResumeNoViewThatTheOtherLacks(t *testing.T) {
+	w := runningWorld(t, 2)
+	c := w.join(w.relays[0], "first")
+	c.write(1, "saved").gives("saved")
+	w.isolate(w.relays[0])
+	c, resume := c.resumeOn(w.relays[0])
+	resume.gives("saved")
+	w.isolate()
+	c.recall().gives("saved")
+	w.isolate(w.relays[0])
+	c.write(2, "unsaved").fails(ErrNoQuorum)
+	c, resume = c.resumeOn(w.relays[0])
+	resume.fails(ErrNoQuorum)
+	c.readOn(w.relays[1]).gives("saved")
+}
+
 func TestAFullDiskAcknowledgesNothingUntilItHasRoom(t *testing.T) {
 	w := runningWorld(t, 1)
 	only := w.relays[0]

@@ -103,7 +103,8 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 }
 
 // answerAlone serves reads in a cell of two with one member out. Both have every acknowledged write,
-// so either knows the last one, or a later one.
+// so either knows the last one, or a later one. A resume is not given one that the other may lack, since that could
+// answer the next resume.
 func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
 	for h.cell.size == 2 && len(h.operations) > 0 && h.operations[0].verb == read {
 		op := &h.operations[0]
@@ -113,6 +114,9 @@ func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
 		value, known := h.saved, h.established || h.born == 0
 		if h.claim != nil {
 			value, known = h.claim.value(), h.claim.best.liveAt(h.claim.age)
+		}
+		if rep := n.replica.get(h.key); !h.established && (rep == nil || rep.shared < value.Rank) {
+			break
 		}
 		if !known || h.entry.ended || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
 			break
@@ -174,6 +178,9 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 	if member < 0 {
 		return
 	}
+	if h.cell.size == 2 {
+		n.noteShared(n.replica.get(m.key), p, m.entry.value)
+	}
 	if m.kind == kindUnknown {
 		h.round.strangers |= 1 << member
 	}
@@ -215,6 +222,11 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 	}
 	for len(h.operations) > 0 && h.operations[0].since <= reached {
 		h.saved, h.established = h.operations[0].value, true
+		if h.cell.size == 2 {
+			if rep := n.replica.get(h.key); rep != nil {
+				rep.shared = max(rep.shared, h.saved.Rank)
+			}
+		}
 		h.finish(h.saved, h.operations[0].err)
 	}
 	if reached < h.round.since {
