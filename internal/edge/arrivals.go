@@ -108,6 +108,6 @@ func (c *Client) noteArrival(now mono.Time, number uint16, arrived bool, at time
 	}
 	c.mile.estimator.Lost(number)
 	if r != nil && !arrived {
-		c.noteLoss(now, r)
+		c.noteLoss(now, r, number)
 	}
 }

@@ -99,6 +99,27 @@ func (h *history) find(slot uint8, seq uint16) (*record, uint16) {
 	return nil, 0
 }
 
+// originalOfLast returns the first transmission of the packet that has a number, or nil if a later copy of it has been sent.
+func (h *history) originalOfLast(number uint16) *record {
+	r := h.at(number)
+	if r.flags&onRTX == 0 {
+		if r.flags >= oneResend {
+			return nil
+		}
+		return r
+	}
+	for back := 1; back <= len(h.ring); back++ {
+		switch other := h.at(h.next - uint16(back)); {
+		case other == r || other.packet != r.packet || other.flags&empty != 0:
+		case other.flags&onRTX == 0:
+			return other
+		case back < int(h.next-number):
+			return nil
+		}
+	}
+	return nil
+}
+
 // repaired reports whether the client has confirmed an RTX copy of the record with this number.
 func (h *history) repaired(number uint16) bool {
 	original := h.at(number)

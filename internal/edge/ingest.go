@@ -38,6 +38,9 @@ type sender struct {
 
 	arrivals feedback.Arrivals
 	lastSSRC uint32
+	number   uint16 // the highest transport-wide one
+	skipped  int    // packets that those have shown to be lost, and no gap in a layer has
+	guesses  allowance
 	rate     allowance
 	warnings allowance
 	nacks    allowance
@@ -77,6 +80,9 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	if number := extension(packet, s.formats.TransportCC); len(number) >= 2 {
 		s.arrivals.Record(binary.BigEndian.Uint16(number), now)
+		if s.noteNumber(binary.BigEndian.Uint16(number)) {
+			c.wakeSender(now)
+		}
 		s.lastSSRC, s.feedbackAt = packet.SSRC, min(s.feedbackAt, now.Add(feedbackInterval))
 	}
 	c.wakeSender(min(s.feedbackAt, s.reportAt))
@@ -200,6 +206,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	if !fresh {
 		return
 	}
+	c.sender.skipped -= max(0, len(u.losses.missing)-awaited)
 	if len(u.losses.missing) > awaited || seq == u.losses.first && u.gate.tries > 0 {
 		c.wakeSender(now)
 	}

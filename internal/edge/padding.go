@@ -39,11 +39,10 @@ func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
 	for _, s := range slots {
 		// A base frame whose end is lost would wait for the next frame to show the gap, and then a round trip.
 		atOnce := s.playing == protocol.Low && c.mile.lossy()
-		if s.tail != nil && s.frame == nil && (atOnce || s.reveal && s.frameAt != now || now.Sub(s.frameAt) > quietAfter) {
+		if s.tail != nil && s.frame == nil && (atOnce || now.Sub(s.frameAt) > quietAfter) {
 			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
 			s.tail = nil
 		}
-		s.reveal = false
 	}
 	if c.handover.given {
 		return mono.Never

@@ -84,11 +84,13 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 
 // oweResend leaves a resend to the next visit, which is due by an instant.
 func (c *Client) oweResend(s *slot, seq uint16, due mono.Time) {
-	if asked := (owedResend{s, seq}); len(c.mile.owed) < mostOwed && !slices.Contains(c.mile.owed, asked) {
-		c.mile.owed = append(c.mile.owed, asked)
+	if len(c.mile.owed) < mostOwed && !c.mile.owes(s, seq) {
+		c.mile.owed = append(c.mile.owed, owedResend{s, seq})
 	}
 	c.wake(due)
 }
+
+func (m *lastMile) owes(s *slot, seq uint16) bool { return slices.Contains(m.owed, owedResend{s, seq}) }
 
 // giveUp replaces a packet that cannot be resent with a keyframe, unless one has been sent since.
 func (c *Client) giveUp(now mono.Time, s *slot, seq uint16) {
@@ -142,10 +144,14 @@ func (c *Client) requestKeyframe(now mono.Time, s *slot) {
 	}
 }
 
-// noteLoss has a slot reveal a loss at its very end, which the client cannot see until the next frame.
-func (c *Client) noteLoss(now mono.Time, r *record) {
-	if s := &c.slots[r.slot]; r.flags&(onRTX|empty) == 0 && r.seq+1 == s.seq {
-		s.reveal = true
-		c.wake(now)
+// noteLoss takes a packet that transport-wide feedback names as lost. The client cannot ask for the end of a frame until
+// the next has come, and asks for a lost resend only after a long wait. So the packet is resent, unless a later copy has been.
+func (c *Client) noteLoss(now mono.Time, r *record, number uint16) {
+	if r.flags&empty != 0 || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
+		return
+	}
+	s := &c.slots[r.slot]
+	if original := c.history.originalOfLast(number); original != nil && !s.hasShed(r.packet) && !c.mile.owes(s, original.seq) {
+		c.resend(now, s, original.seq)
 	}
 }

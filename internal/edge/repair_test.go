@@ -97,3 +97,60 @@ func TestANACKThatComesTooLateBringsOneKeyframe(t *testing.T) {
 		t.Errorf("%d keyframes for one packet", len(high.asked)-asked)
 	}
 }
+
+func TestALossThatOnlyTransportFeedbackShowsIsRepaired(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(2)
+	v := w.addViewer(viewerSession(2), netem.Shape{Delay: 10 * ms})
+	v.watch(1, 2)
+	w.run(2 * time.Second)
+	for layer := range w.cameras[1].layers {
+		w.cameras[1].layers[layer].interval = time.Second
+	}
+	w.run(500 * ms)
+	loseNext := func(ssrc uint32) {
+		lost := -1
+		for ; lost < 0; lost = slices.IndexFunc(v.inFlight, func(p timed) bool { return p.packet.SSRC == ssrc && p.packet.Marker }) {
+			w.run(ms)
+		}
+		v.inFlight = slices.Delete(v.inFlight, lost, lost+1)
+	}
+	loseNext(firstSlotSSRC + 1)
+	since := w.now
+	loseNext(firstRTXSSRC + 1)
+	if w.run(since.Add(280 * ms).Sub(w.now)); len(v.frames(2, since)) != 1 || v.resent != 2 {
+		t.Errorf("%d frames played after %d resends", len(v.frames(2, since)), v.resent)
+	}
+}
+
+func TestTheLostEndOfASendersFrameIsAskedForAtOnce(t *testing.T) {
+	w := newWorld(t)
+	camera := w.addCamera(1, 1)
+	low := &camera.layers[protocol.Low]
+	low.interval = time.Second
+	w.run(500 * ms)
+	camera.loss = 1
+	camera.encode(low, int(protocol.Low))
+	camera.loss = 0
+	if w.run(50 * ms); uint16(w.newest[streamID{1, protocol.Low}]) != low.seq-1 {
+		t.Error("the frame has not been repaired")
+	}
+}
+
+func TestALostKeyframeRequestCostsNoInterval(t *testing.T) {
+	for _, lost := range []int{0, 3, mostCopies + 1} {
+		w := newWorld(t)
+		camera := w.addCamera(1, 1)
+		w.run(3 * time.Second)
+		camera.client.link.(*clearLink).deaf = lost
+		v := w.addViewer(viewerSession(1), netem.Shape{})
+		v.watch(1)
+		w.run(200 * ms)
+		if prompt := len(v.played) > 0; prompt != (lost <= mostCopies) {
+			t.Errorf("with %d lost, it plays promptly: %v", lost, prompt)
+		}
+		if w.run(2 * time.Second); len(camera.layers[protocol.High].asked) != 1 {
+			t.Errorf("with %d lost, %d requests arrived", lost, len(camera.layers[protocol.High].asked))
+		}
+	}
+}

@@ -15,6 +15,11 @@ const (
 	// A sender is asked for at most 500 packets a second, and maxMissing at once.
 	nackCost  = 2 * time.Millisecond
 	nackBurst = maxMissing * nackCost
+	// mostGuessed is how many packets beyond a layer's newest are asked for after a loss.
+	// Some will have arrived anyway, so it guesses at most five times a second.
+	mostGuessed = 3
+	guessCost   = 200 * time.Millisecond
+	guessBurst  = 3 * guessCost
 )
 
 func (c *Client) wakeSender(at mono.Time) {
@@ -22,10 +27,26 @@ func (c *Client) wakeSender(at mono.Time) {
 	c.shard.senderWake = min(c.shard.senderWake, at)
 }
 
+// noteNumber reports whether a transport-wide number shows a loss.
+func (s *sender) noteNumber(number uint16) bool {
+	ahead := int(int16(number - s.number))
+	if ahead > 0 || s.lastSSRC == 0 {
+		s.number = number
+	}
+	if ahead <= 1 || s.lastSSRC == 0 {
+		return false
+	}
+	s.skipped += ahead - 1
+	return true
+}
+
 // serveSender sends the feedback that is due, and returns when more will be.
 func (c *Client) serveSender(now mono.Time) mono.Time {
 	s := c.sender
 	next := mono.Never
+	if s.skipped > 0 && !s.guesses.take(now, guessCost, guessBurst) {
+		s.skipped = 0
+	}
 	for _, t := range s.tracks {
 		if t.microphone != nil { // sound is not asked for again
 			next = min(next, c.tendMicrophone(now, t))
@@ -38,6 +59,7 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 			}
 		}
 	}
+	s.skipped = 0
 	if now >= s.feedbackAt {
 		s.feedbackAt = mono.Never
 		for s.arrivals.Pending() {
@@ -52,15 +74,19 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 }
 
 func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
-	switch asks := u.gate.pass(now); {
-	case asks && u.FIR:
-		u.firs++
-		c.link.SendRTCP(feedback.AppendFIR(c.link.Buffer(), relaySSRC, u.SSRC, u.firs))
-	case asks:
-		c.link.SendRTCP(feedback.AppendPLI(c.link.Buffer(), relaySSRC, u.SSRC))
+	asks := u.gate.pass(now)
+	if asks {
+		u.request = c.link.SealRTCP(u.appendRequest(c.link.Buffer()))
 	}
-	var space [maxMissing]uint16
+	if asks || u.gate.repeat(now) {
+		c.link.SendSealed(u.request)
+	}
+	var space [maxMissing + mostGuessed]uint16
 	due, next := u.losses.due(now, u.gate.keyAt, space[:0])
+	// What was lost may be the end of a frame, which would show only with the layer's next. A sender ignores numbers that it has not used.
+	for beyond := range min(c.sender.skipped, mostGuessed) {
+		due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
+	}
 	allowed := 0
 	for allowed < len(due) && c.sender.nacks.take(now, nackCost, nackBurst) {
 		allowed++
@@ -69,6 +95,14 @@ func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
 		c.link.SendRTCP(feedback.AppendNACK(c.link.Buffer(), relaySSRC, u.SSRC, due[:allowed]))
 	}
 	return min(next, u.gate.deadline(now))
+}
+
+func (u *uplink) appendRequest(dst []byte) []byte {
+	if !u.FIR {
+		return feedback.AppendPLI(dst, relaySSRC, u.SSRC)
+	}
+	u.firs++
+	return feedback.AppendFIR(dst, relaySSRC, u.SSRC, u.firs)
 }
 
 func (c *Client) reportReception(now mono.Time) {

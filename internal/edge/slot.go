@@ -19,7 +19,6 @@ type slot struct {
 
 	playing  protocol.Layer // whose chain the client is following
 	target   protocol.Layer // what it should be playing
-	reveal   bool           // its last packet may be lost, so send one that shows the gap
 	switched bool           // frame does not follow the one before it
 	number   uint8
 	rewriter

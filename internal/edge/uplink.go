@@ -15,8 +15,9 @@ import (
 // uplink is one RTP stream of a track.
 type uplink struct {
 	SendLayer
-	layer protocol.Layer // noLayer if the track has more uplinks than a source has layers
-	gate  gate
+	layer   protocol.Layer // noLayer if the track has more uplinks than a source has layers
+	gate    gate
+	request []byte // the last for a keyframe, sealed
 
 	clock      senderClock
 	reception  feedback.Reception

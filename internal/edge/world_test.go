@@ -244,6 +244,7 @@ func (w *world) assemble(packet *media.Packet) {
 type clearLink struct {
 	buffer    [2048]byte
 	rtp, rtcp func([]byte)
+	deaf      int // so many more sealed packets are lost
 }
 
 func (l *clearLink) Buffer() []byte               { return l.buffer[:0] }
@@ -251,6 +252,16 @@ func (l *clearLink) SendRTP(packet []byte, _ int) { l.rtp(packet) }
 func (l *clearLink) SendRTCP(packet []byte)       { l.rtcp(packet) }
 func (l *clearLink) Footprint(*prefetch.List)     {}
 func (l *clearLink) Overhead() int                { return tagLen }
+
+// SealRTCP puts a byte ahead that says whether a copy has got through.
+func (l *clearLink) SealRTCP(packet []byte) []byte { return append([]byte{0}, packet...) }
+
+func (l *clearLink) SendSealed(sealed []byte) {
+	if l.deaf--; l.deaf < 0 && sealed[0] == 0 {
+		sealed[0] = 1
+		l.rtcp(sealed[1:])
+	}
+}
 
 // camera is a sender of three VP8 layers, whose counters all start just before their wraps.
 type camera struct {
@@ -378,7 +389,10 @@ func (c *camera) receive(compound []byte) {
 		case *rtcp.TransportLayerNack:
 			for _, pair := range p.Nacks {
 				for _, seq := range pair.PacketList() {
-					again := c.layers[p.MediaSSRC%100].sent[seq]
+					again, sent := c.layers[p.MediaSSRC%100].sent[seq]
+					if !sent {
+						continue
+					}
 					again.SSRC, again.PayloadType = p.MediaSSRC+100, testRTX
 					again.Payload = append(binary.BigEndian.AppendUint16(nil, seq), again.Payload...)
 					c.resends = append(c.resends, again, again)
