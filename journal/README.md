@@ -17,6 +17,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Repairing loss on a trunk](trunk-repair.md)
 - [The bandwidth estimate](bandwidth-estimate.md)
 - [Thin links that show no queue](thin-links.md)
+- [Policers, downloads and full trunks](policers.md)
 - [The failure timeout against false alarms](failure-timeout.md)
 - [Four hundred relays, and five thousand meetings](four-hundred-relays.md)
 

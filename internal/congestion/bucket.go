@@ -21,6 +21,8 @@ const (
 	// once by a longer head and a faster tail. After clearTails of them, and all the room there can be, the bucket is gone.
 	tailPackets = 12
 	clearTails  = 3
+	// A driver that wakes late still sends a tail in tailParts, since packets that leave together leave one hole.
+	tailParts = 5
 	// Such trains are bucketGap apart, and more for a head that would take over headShare of the link, up to maxBucketGap.
 	bucketGap    = 2500 * time.Millisecond
 	headShare    = 0.15
@@ -79,7 +81,9 @@ func (e *Estimator) takeForBucket(fullAt int64) {
 func (e *Estimator) Bucket() units.Rate {
 	switch c := &e.check; {
 	case c.overflow && !c.before.known():
-		return c.proved
+		if c.policed {
+			return c.proved
+		}
 	case e.bucket.known():
 		return e.capacity
 	}
@@ -103,7 +107,7 @@ func (e *Estimator) readBucketTrain(now mono.Time, first, last int64) {
 // followBucket moves the estimate of a link that is known to be a bucket.
 func (e *Estimator) followBucket(now mono.Time, train *bucketTrain) {
 	p, b, tail := &e.prober, &e.bucket, &train.tail
-	if train.full() {
+	if tail.overflowed() && (train.head.refused || tail.loss >= nearlyAll) {
 		if train.rate() > e.capacity.Times(goodNews) {
 			p.soonAt, e.raisedAt = now, p.first
 		}
@@ -123,6 +127,8 @@ func (e *Estimator) followBucket(now mono.Time, train *bucketTrain) {
 		b.depth, b.passed, p.soonAt = 2*p.size(), min(b.passed+1, clearTails), now
 		if b.small || b.passed == clearTails && p.head*p.bytes >= p.room {
 			*b = bucket{}
+		} else if b.passed == clearTails-1 { // an estimate that is low has missed some of the room
+			b.room, b.depth = max(b.room, usualBucket), max(b.depth, usualBucket)
 		}
 	}
 }

@@ -38,6 +38,8 @@ type check struct {
 	overflow   bool
 	unprompted bool       // no loss, but a suspicion
 	proved     units.Rate // by the first train that overflowed
+	cutHeads   int        // in a row
+	policed    bool       // that train met no queue
 	before     bucket
 }
 

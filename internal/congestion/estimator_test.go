@@ -252,6 +252,22 @@ func TestJoiningOnAThinLink(t *testing.T) {
 	})
 }
 
+func TestAShallowQueueGivesBaseLayersBackSoon(t *testing.T) {
+	t.Parallel()
+	const runs = 60
+	s := trunk()
+	s.shape.Capacity, s.shape.Queue, s.wanted = 450*units.Kbps, 10*ms, watching(2)
+	var mean float64
+	for run := range runs {
+		to := 4*time.Second + time.Duration(run%30)*momentLength
+		s.changes = []change{{to, trunk().shape}}
+		mean += until(simulate(s, uint64(run)).between(to, s.duration), func(m moment) bool { return m.shedBase }) / runs
+	}
+	if t.Logf("%.2f s", mean); mean > 1.8 {
+		t.Error("base layers come back too late on average")
+	}
+}
+
 func TestKeyframesArePacedIntoASmallQueue(t *testing.T) {
 	s := home()
 	s.shape.Capacity = 4 * units.Mbps

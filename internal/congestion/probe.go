@@ -59,11 +59,12 @@ type prober struct {
 	gap         time.Duration // between the latest one's packets
 	bytes       int           // in each of them
 	packets     int
-	room        int   // that the bucket was thought to have
-	head        int   // of them, those that leave at once to fill a bucket
-	handed      int   // of them, given to the caller
-	unsent      int   // bytes of those, not yet seen by Sent
-	first, last int64 // their numbers; last is zero when no result is awaited
+	room        int       // that the bucket was thought to have
+	head        int       // of them, those that leave at once to fill a bucket
+	handed      int       // of them, given to the caller
+	unsent      int       // bytes of those, not yet seen by Sent
+	first, last int64     // their numbers; last is zero when no result is awaited
+	partAt      mono.Time // when the latest of them were
 	handedAt    micros
 }
 
@@ -94,7 +95,7 @@ func (e *Estimator) nextTrain() mono.Time {
 	case !e.check.overflow && (e.capacity == 0 || e.demand.Full == 0 && !e.survey.inUse):
 		return mono.Never
 	case p.handed < p.packets:
-		return p.startAt.Add(time.Duration(p.handed-p.head+1) * p.gap)
+		return max(p.startAt.Add(time.Duration(p.handed-p.head+1)*p.gap), p.partAt.Add(p.gap))
 	case p.soonAt != 0:
 		return p.soonAt
 	case e.check.overflow:
@@ -136,11 +137,13 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 		return 1, maxProbeBytes
 	}
 	p := &e.prober
-	if e.surveyDue() {
+	switch {
+	case e.surveyDue():
 		e.startSurveyTrain(now)
-	} else if p.handed == p.packets && e.bucket.known() {
+	case p.handed < p.packets:
+	case e.bucket.known():
 		*p = e.bucket.plan(now)
-	} else if p.handed == p.packets {
+	default:
 		// A train that starts behind other packets overflows sooner, so it waits once for them.
 		if wait := min(e.queueAhead(now).duration(), trainTime); wait > time.Millisecond && !p.waited {
 			p.soonAt, p.waited = now.Add(wait), true
@@ -150,10 +153,10 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	}
 	due := p.packets
 	if p.gap > 0 {
-		due = min(due, p.head+int(now.Sub(p.startAt)/p.gap))
+		due = min(due, p.head+int(now.Sub(p.startAt)/p.gap), max(p.handed, p.head)+(p.packets-p.head)/tailParts)
 	}
 	packets, p.handed, p.handedAt = due-p.handed, due, microsOf(time.Duration(now))
-	p.unsent = packets*p.bytes - sizeSlack
+	p.unsent, p.partAt = packets*p.bytes-sizeSlack, now
 	return packets, p.bytes
 }
 

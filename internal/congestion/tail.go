@@ -27,7 +27,7 @@ type tail struct {
 
 // overflowed reports whether the link had no room for it.
 func (t *tail) overflowed() bool {
-	return t.holes >= tailHoles && t.loss >= heavyLoss || t.holes > 0 && t.loss >= nearlyAll
+	return t.holes >= tailHoles && t.loss >= heavyLoss || t.holes > 0 && t.loss >= nearlyAll || t.holes > 1 && t.loss >= 2*heavyLoss
 }
 
 // passed reports whether the link had room for all of it.
@@ -95,13 +95,27 @@ func (t *bucketTrain) full() bool {
 // small reports whether the head met a queue that holds less than an ordinary train, though it had time to empty.
 func (t *bucketTrain) small(room int) bool {
 	head := &t.head
-	return head.refused && 3*head.bytes < room && head.bytes < t.tail.most.Bytes(trainTime) &&
-		min(head.waited, t.tail.waited) >= shallowQueue/4
+	return head.refused && 8*(head.bytes+minProbeBytes) < room && head.bytes < t.tail.most.Bytes(trainTime) && t.tail.waited >= shallowQueue/4
 }
 
-// confirms reports whether a train that had few holes was timed by a queue at the rate that its losses give.
-func (t *bucketTrain) confirms() bool {
-	return t.head.refused && t.tail.holes > 0 && t.tail.loss >= heavyLoss && t.queued(t.tail.most)
+// fullQueue reports whether the train overflowed a queue that timed it at the rate that its losses give.
+func (t *bucketTrain) fullQueue() bool {
+	return (t.tail.overflowed() || t.head.refused && t.tail.holes > 0 && t.tail.loss >= heavyLoss) && t.queued(t.tail.most)
+}
+
+// timedRate is the rate of a bottleneck that spaced the head out, unless a policer behind it is much slower.
+func (t *bucketTrain) timedRate() (rate units.Rate, ok bool) {
+	head := &t.head
+	rate = max(min(head.proved, head.slope), head.slope.Times(shallowMargin))
+	policed := t.tail.overflowed() && t.tail.most < rate/2 && t.tail.slope > 0 && t.tail.waited < shallowQueue
+	return rate, (head.spaced || head.even && head.waited >= shallowQueue) && !policed
+}
+
+// unclear reports whether a train neither overflowed for sure nor got through freely, on a link with a pace.
+func (t *bucketTrain) unclear(pace units.Rate) bool {
+	head := &t.head
+	hindered := head.refused || head.steps >= fewSteps && head.slope < min(thinRate, pace/2)
+	return t.tail.overflowed() || t.tail.unheard || head.unheard || hindered && !head.spaced
 }
 
 // precise reports whether enough of the tail got through to give a rate by itself.

@@ -76,7 +76,9 @@ func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	if m.used = demand.Used; demand.ShedBase {
 		m.shedAt = now
 	}
-	m.trial.observe(m.used)
+	if m.trial.observe(now, m.used); m.trial.left > 0 { // its losses must be reported
+		m.restFrom = max(m.restFrom, now.Add(2*calmInterval))
+	}
 	m.setPace()
 }
 

@@ -12,9 +12,10 @@ import (
 // round trip before the relay can know. So while a load is new, each visit sends the tiles' base layers first, and
 // no more of them than a policer with room for them has earned since the last.
 const (
-	// A load of newLoad times the highest so far is on trial for trialBytes, over twice a deep bucket.
+	// A load of newLoad times the highest so far is on trial until it has sent trialBytes, well over a deep
+	// bucket, beyond what leastTrialRate has earned.
 	newLoad    = 1.25
-	trialBytes = 512 << 10
+	trialBytes = 320 << 10
 	// The base layers may leave at trialRoom times their rate, or at leastTrialRate.
 	trialRoom      = 1.8
 	leastTrialRate = 700 * units.Kbps
@@ -22,14 +23,18 @@ const (
 
 type trial struct {
 	load  units.Rate
-	left  int // bytes of media
+	left  int       // bytes of media
+	at    mono.Time // when left was last topped up
 	bases allowance
 }
 
-func (t *trial) observe(load units.Rate) {
+func (t *trial) observe(now mono.Time, load units.Rate) {
 	if load > t.load.Times(newLoad) {
 		t.load, t.left = load, trialBytes
+	} else if t.left > 0 {
+		t.left = min(t.left+leastTrialRate.Bytes(now.Sub(t.at)), trialBytes)
 	}
+	t.at = now
 }
 
 // onTrial reports whether a new load has both kinds of layer, on a last mile that has shown no limit.
