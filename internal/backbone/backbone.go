@@ -34,6 +34,7 @@ import (
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -82,6 +83,7 @@ type Backbone struct {
 	stranded bool
 	draining bool
 	inputs   []input // trades places with inbox
+	refused  [wire.PrefixSize + wire.TagSize]byte
 
 	ready, drained, done chan struct{}
 	apart                atomic.Bool
@@ -105,7 +107,7 @@ type Tap struct {
 
 // Start opens the link socket, and starts to look for the other relays.
 func Start(config Config) (*Backbone, error) {
-	socket, err := udp.Listen(config.Listen, udp.Options{Timestamps: true, GRO: true, Log: config.Log})
+	socket, err := udp.Listen(config.Listen, udp.Options{Timestamps: true, GRO: true, Refusals: true, Log: config.Log})
 	if err != nil {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
@@ -227,6 +229,16 @@ func (b *Backbone) receive(packets []udp.Packet) {
 	}
 }
 
+func (b *Backbone) takeRefusals(now mono.Time) {
+	for packet, ok := b.socket.Refusal(b.refused[:]); ok; packet, ok = b.socket.Refusal(b.refused[:]) {
+		for id, address := range b.config.Addresses {
+			if address == packet.Remote {
+				b.node.Mesh.Refused(now, id, packet.Data)
+			}
+		}
+	}
+}
+
 func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
 	b.taps[tap].events = append(b.taps[tap].events, event)
 }
@@ -236,6 +248,7 @@ func (b *Backbone) run(mono.Time) mono.Time {
 	b.inputs, b.inbox = b.inbox, b.inputs[:0]
 	b.mutex.Unlock()
 	now := mono.Now() // after every input's time
+	b.takeRefusals(now)
 	for _, in := range b.inputs {
 		if in.call != nil {
 			in.call(now)

@@ -191,8 +191,8 @@ func (c *Client) keyframeWanted(now mono.Time, event feed.KeyframeWanted) {
 }
 
 func (c *Client) senderDoubted(event feed.SenderDoubted) {
-	c.sender.doubts = slices.DeleteFunc(c.sender.doubts, func(d feed.SenderDoubted) bool { return d.Source == event.Source })
-	c.sender.doubts = append(c.sender.doubts, event)
+	const most = 64 // the last of them settles those before it too
+	c.sender.doubts = append(c.sender.doubts[max(0, len(c.sender.doubts)+1-most):], event)
 }
 
 // Heard takes the time at which the system got any authentic packet of the client's.
@@ -200,8 +200,11 @@ func (c *Client) Heard(arrived mono.Time) {
 	if c.sender == nil || len(c.sender.doubts) == 0 {
 		return
 	}
+	settled := func(d feed.SenderDoubted) bool { return d.Since <= arrived }
 	for _, doubt := range c.sender.doubts {
-		c.shard.request(feed.SenderHeard{Source: doubt.Source, At: arrived})
+		if settled(doubt) {
+			c.shard.request(feed.SenderHeard{Source: doubt.Source, At: arrived})
+		}
 	}
-	c.sender.doubts = slices.DeleteFunc(c.sender.doubts, func(d feed.SenderDoubted) bool { return d.Since <= arrived })
+	c.sender.doubts = slices.DeleteFunc(c.sender.doubts, settled)
 }

@@ -61,6 +61,7 @@ type relay struct {
 	world   *world
 	log     strings.Builder
 	down    bool
+	dead    bool // it is down, and its kernel says so
 	due     mono.Time
 	behind  time.Duration // how long media is said to have lain unread
 	sources map[protocol.SourceID]feed.SourceChanged
@@ -164,7 +165,7 @@ func (r *relay) advance() {
 func (r *relay) transmit(id cluster.RelayID, packet []byte) {
 	w, kind := r.world, wire.Type(packet[0]&7)
 	to, _ := w.layout.Find(id)
-	if kind == wire.Media {
+	if far := w.relays[to.Name]; kind == wire.Media && (far == nil || !far.dead) {
 		header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
 		w.reached[arrival{to.Name, header.Header}]++
 	}
@@ -195,7 +196,11 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 		fate = w.trunks[way].Send(w.now, len(packet))
 		if wire.Type(packet[0]&7) == wire.Media && fate.Outcome == netem.Delivered {
 			header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
-			w.crossed[crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}]++
+			w.at(fate.At, func() {
+				if far := w.relays[to.Name]; far == nil || !far.dead {
+					w.crossed[crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}]++
+				}
+			})
 			w.sender[way] = r
 		}
 	}
@@ -208,6 +213,9 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 				}
 				far.Mesh.Receive(w.now, arrived, packet)
 				far.advance()
+			} else if far != nil && far.dead && r.Region == far.Region && !r.down {
+				r.Mesh.Refused(w.now, to.ID, packet)
+				r.advance()
 			}
 		})
 	}

@@ -66,6 +66,14 @@ func (s *source) reaches(c *cached, b *branch) bool {
 	return c.sent.has(b.peer) || c.tickets.Has(s.due(b))
 }
 
+func (u *upper) Returned(header *wire.MediaHeader, tickets mesh.Tickets) {
+	if s := u.sources.Get(header.Source); s != nil && (s.incarnation^header.Incarnation)&wire.IncarnationMask == 0 {
+		if c := s.streams[header.Layer].at(header.Seq); c != nil {
+			c.tickets = c.tickets.Or(tickets)
+		}
+	}
+}
+
 func (u *upper) Renumbered() {
 	for _, s := range u.sources.All() {
 		s.early = nil

@@ -117,15 +117,13 @@ func (n *Node) holdAnswers(now mono.Time) {
 }
 
 func (n *Node) releaseAnswers(heard feed.SenderHeard) {
-	var kept []heldAnswer
+	released := func(held heldAnswer) bool { return held.source == heard.Source && held.since <= heard.At }
 	for _, held := range n.vouching.held {
-		if held.source == heard.Source && held.since <= heard.At {
+		if released(held) {
 			n.post(held.to, held.letter)
-		} else {
-			kept = append(kept, held)
 		}
 	}
-	n.vouching.held = kept
+	n.vouching.held = slices.DeleteFunc(n.vouching.held, released)
 }
 
 func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {

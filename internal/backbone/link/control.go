@@ -46,6 +46,8 @@ type pulse struct {
 	next, last mono.Time // of sending
 	skew       uint32    // added to this clock, it gives the peer's stamp as it would arrive now
 	echoing    bool
+	watch      time.Duration // see Watch
+	mediaAt    mono.Time     // when media last came
 	rtt        time.Duration
 	least      [2]time.Duration
 	leastSince mono.Time
@@ -69,6 +71,9 @@ func (p *pulse) measure(now mono.Time, sample time.Duration) {
 	p.rtt += (sample - p.rtt) / 4
 	p.least[0] = min(p.least[0], sample)
 }
+
+// Watch has heartbeats leave this often while media comes, so that a closed port is soon found. Zero ends that.
+func (l *Link) Watch(every time.Duration) { l.pulse.watch = every }
 
 func (l *Link) controlBy(at mono.Time) {
 	l.pulse.next = min(l.pulse.next, at)
@@ -116,6 +121,9 @@ func (l *Link) sendControl(now mono.Time) {
 		beat = mono.Time(trunkHeartbeat)
 	}
 	l.pulse.last, l.pulse.next = now, now-now%beat+beat
+	if l.pulse.watch != 0 && now.Sub(l.pulse.mediaAt) < LocalHeartbeat {
+		l.pulse.next = min(l.pulse.next, now.Add(l.pulse.watch))
+	}
 	l.sent.expire(now)
 	l.decoder.Expire(now, decoderSpan)
 }

@@ -56,6 +56,7 @@ type Link struct {
 	confirm []byte // repeated until the peer is heard
 	heard   mono.Time
 	expires mono.Time
+	refused int64     // one more than the counter of a packet that met a closed port
 	due     mono.Time // when Flush next has work
 	now     mono.Time // of the Receive in progress
 	header  wire.MediaHeader
@@ -131,6 +132,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	case wire.Control:
 		l.receiveControl(now, arrived, body)
 	case wire.Media:
+		l.pulse.mediaAt = now
 		l.receiveMedia(now, packet[wire.PrefixSize:readable], body)
 	case wire.Parity:
 		l.receiveParity(now, packet[wire.PrefixSize:readable], body)

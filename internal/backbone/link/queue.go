@@ -157,8 +157,9 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 	seq := l.sent.End()
 	packet := header.Append(append(l.begin(wire.Media), byte(seq>>8), byte(seq)))
 	*l.sent.Cover(seq) = sentPacket{
-		Symbol: parity.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
-		at:     now,
+		Symbol:  parity.Symbol{Header: [wire.MediaHeaderSize]byte(packet[wire.MediaStart:]), Payload: payload},
+		at:      now,
+		counter: l.sealer.next,
 	}
 	l.sent.owed = max(0, l.sent.owed-1)
 	if l.trunk {

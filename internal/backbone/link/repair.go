@@ -38,7 +38,8 @@ const (
 
 type sentPacket struct {
 	parity.Symbol
-	at mono.Time
+	at      mono.Time
+	counter int64
 }
 
 // history is the media that was sent, by link seq.

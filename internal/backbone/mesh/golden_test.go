@@ -3,6 +3,7 @@ package mesh
 import (
 	"encoding/hex"
 	"log/slog"
+	"math/rand/v2"
 	"reflect"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		}
 	}
 	for _, more := range []string{"", laterFields} {
-		m := New(1, Config{Layout: layout, Self: cluster.IDOf("a0"), Log: slog.New(slog.DiscardHandler)}, nil)
+		m := New(1, Config{Layout: layout, Self: cluster.IDOf("a0"), Random: rand.NewChaCha8([32]byte{}), Log: slog.New(slog.DiscardHandler)}, nil)
 		a1, b0 := m.Relay(cluster.IDOf("a1")), m.Relay(cluster.IDOf("b0"))
 		near, far := &Peer{Relay: a1, mesh: m}, &Peer{Relay: b0, mesh: m, trunk: m.trunks[0]}
 		feed := func(from *Peer, golden string) {

@@ -16,6 +16,7 @@ import (
 // whose number has yet to be explained is dropped. So no ticket is ever taken for another's.
 type legend struct {
 	epoch, digest uint32
+	process       uint64 // see bury
 	regions       []string
 	relays        []cluster.RelayID // of its region, by place; not sent across a trunk
 }
@@ -47,10 +48,11 @@ const (
 	legendDigest
 	legendRegion // a list
 	legendRelays
+	legendProcess
 )
 
 func (m *Mesh) sendLegend(peer *Peer) {
-	w := tagged.Writer{kindLegend}.Uint(legendEpoch, uint64(m.config.Layout.Epoch)).Uint32(legendDigest, m.digest)
+	w := tagged.Writer{kindLegend}.Uint(legendEpoch, uint64(m.config.Layout.Epoch)).Uint32(legendDigest, m.digest).Uint64(legendProcess, m.process)
 	for _, name := range m.roster.regionOwners {
 		w = w.Item(legendRegion, []byte(name))
 	}
@@ -65,7 +67,7 @@ func (m *Mesh) sendLegend(peer *Peer) {
 
 func (m *Mesh) receiveLegend(peer *Peer, message []byte) {
 	f, ok := tagged.Parse(message)
-	fresh := &legend{epoch: uint32(f.Uint(legendEpoch)), digest: f.Uint32(legendDigest)}
+	fresh := &legend{epoch: uint32(f.Uint(legendEpoch)), digest: f.Uint32(legendDigest), process: f.Uint64(legendProcess)}
 	for name := range f.Items(legendRegion) {
 		fresh.regions = append(fresh.regions, string(name))
 	}

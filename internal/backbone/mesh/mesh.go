@@ -52,6 +52,8 @@ type Upper interface {
 	// PeerRetired says that no route leads over a link any more, though it still works. PeerDown follows.
 	PeerRetired(now mono.Time, peer *Peer)
 	PeerDown(now mono.Time, peer *Peer)
+	// Returned gives back tickets that left with a packet, which nobody has had.
+	Returned(header *wire.MediaHeader, tickets Tickets)
 	// Renumbered says that all Tickets from before are void. Every link has ended.
 	Renumbered()
 	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
@@ -73,6 +75,8 @@ type Mesh struct {
 	roster  roster
 	digest  uint32 // of the layout
 	self    *Relay
+	process uint64   // see bury
+	notices [][]byte // of deaths, in the packet that is being received
 	scratch link.Scratch
 	routed  pack.Writer   // the last datagram, for its room
 	unread  time.Duration // how long the packet that is being received lay in the socket
@@ -116,7 +120,7 @@ type Mesh struct {
 // New returns the mesh of a relay that has just started.
 func New(now mono.Time, config Config, upper Upper) *Mesh {
 	m := &Mesh{
-		config: config, upper: upper,
+		config: config, upper: upper, process: config.Random.Uint64() | 1,
 		byLinkID: map[uint16]*Peer{}, halves: map[cluster.RelayID]*link.Half{},
 		foreign: map[cluster.RelayID]foreignHello{},
 		awake:   now, lastSettle: now, changed: true,
@@ -157,6 +161,10 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 			m.unread = max(0, now.Sub(arrived))
 			peer.Link.Receive(now, arrived, prefix, packet)
 		}
+		for _, notice := range m.notices {
+			m.receiveDeath(now, notice)
+		}
+		m.notices = nil
 	}
 }
 
@@ -194,6 +202,7 @@ func (m *Mesh) Settle(now mono.Time) {
 	if rerouted {
 		m.findHops()
 		m.findWays()
+		m.watchGateways()
 		m.judgeStanding(now)
 		m.upper.RoutesChanged(now)
 	}

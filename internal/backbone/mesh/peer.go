@@ -18,6 +18,7 @@ const (
 	kindStatus
 	kindAdvert
 	kindLegend
+	kindDeath
 	// FirstUpperKind and above belong to the Upper layer.
 	FirstUpperKind = 16
 )
@@ -31,14 +32,15 @@ type Peer struct {
 	// Ways is the regions and relays that this link is the next hop to.
 	Ways Tickets
 
-	mesh     *Mesh
-	linkID   uint16
-	trunk    *trunk // nil inside the region
-	since    mono.Time
-	carrying bool
-	told     []uint64 // the versions that it has, by the records' numbers
-	legend   *legend
-	glossary glossary
+	mesh        *Mesh
+	linkID      uint16
+	trunk       *trunk // nil inside the region
+	since       mono.Time
+	carrying    bool
+	told        []uint64 // the versions that it has, by the records' numbers
+	legend      *legend
+	glossary    glossary
+	unreadSince mono.Time // what left after this was not read
 
 	// On a trunk:
 	mine, theirs greeting
@@ -111,7 +113,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 		m.remove(now, old)
 		m.doubt(relay)
 	}
-	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now}
+	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now, unreadSince: mono.Never}
 	peer.Link = link.New(now, secrets, t != nil, (*handler)(peer), &m.scratch)
 	m.peers, m.byLinkID[half.LinkID] = append(m.peers, peer), peer
 	m.sendLegend(peer)
@@ -145,6 +147,7 @@ func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	}
 	if peer.carrying || peer.mine.retired {
 		peer.carrying = false
+		m.returnTickets(peer)
 		m.upper.PeerDown(now, peer)
 	}
 }
@@ -170,6 +173,8 @@ func (h *handler) Message(now mono.Time, message []byte) {
 	case !r.OK():
 	case kind == kindGreeting && h.trunk != nil:
 		h.mesh.receiveGreeting(now, peer, r.Rest())
+	case kind == kindDeath:
+		h.mesh.notices = append(h.mesh.notices, slices.Clone(r.Rest()))
 	case kind == kindLegend:
 		h.mesh.receiveLegend(peer, r.Rest())
 	case kind == kindStatus || kind == kindAdvert:

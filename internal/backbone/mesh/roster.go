@@ -18,8 +18,9 @@ type Relay struct {
 
 	report *record // its newest status, as in Mesh.records
 
-	gone    bool // a reload has removed it
-	awaited bool // a reload has added it, and it has not been reached yet
+	buried  [2]uint64 // its last processes that are known to have died
+	gone    bool      // a reload has removed it
+	awaited bool      // a reload has added it, and it has not been reached yet
 }
 
 // places is a set of the relays of one region.

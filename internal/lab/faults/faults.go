@@ -50,6 +50,8 @@ type Stage struct {
 	Rank func(victim string) []int64
 	// Shape sets the state of the network.
 	Shape func(*shaper.Conditions)
+	// SetClosed tells the network that a relay's process is gone, or is about to start.
+	SetClosed func(relay int, closed bool) error
 	// Announce tells of each start and end, in order, just before it takes effect on this host.
 	Announce func(timeline audit.Timeline, at mono.Time, what string)
 	// Unplanned brings further events, each to start at once. It may be nil.
@@ -59,6 +61,8 @@ type Stage struct {
 // director runs the events of one run, each on its own goroutine.
 type director struct {
 	Stage
+
+	ports sync.Mutex // keeps SetClosed in step with the processes
 
 	mutex    sync.Mutex // guards what follows
 	timeline audit.Timeline
@@ -165,7 +169,8 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 	switch f.Kind {
 	case scenario.Crash, scenario.Drain:
 		d.stop(ctx, f)
-		return d.Relays[f.Relay].Start
+		err := d.closePort(f.Relay)
+		return func() error { return errors.Join(err, d.restart(f.Relay)) }
 	case scenario.Pause:
 		resume = d.Relays[f.Relay].Pause()
 	case scenario.Stutter:
@@ -182,6 +187,19 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 	default:
 	}
 	return func() error { resume(); return nil }
+}
+
+// closePort does nothing if another event has started the relay again meanwhile.
+func (d *director) closePort(relay int) error {
+	d.ports.Lock()
+	defer d.ports.Unlock()
+	return d.SetClosed(relay, d.Relays[relay].State() == fleet.Down)
+}
+
+func (d *director) restart(relay int) error {
+	d.ports.Lock()
+	defer d.ports.Unlock()
+	return errors.Join(d.SetClosed(relay, false), d.Relays[relay].Start())
 }
 
 // inBackground runs jobs until ctx ends or stop is called, which waits for them.

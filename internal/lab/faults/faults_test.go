@@ -83,9 +83,10 @@ func play(t *testing.T, events string) (a2 []string, timeline audit.Timeline, co
 		relays[host] = own[host]
 		return Run(t.Context(), Stage{
 			Scenario: plan, Relays: relays, Hosts: groups[host], Placement: hosts.Placement{Self: host, Homes: []int{0, 1, 2}},
-			Rank:     func(string) []int64 { return [][]int64{{2, 0, 0}, {0, 1, 0}, {0, 3, 9}}[host] },
-			Shape:    func(c *shaper.Conditions) { shapes[host] = append(shapes[host], c) },
-			Announce: func(now audit.Timeline, _ mono.Time, _ string) { timelines[host] = now },
+			Rank:      func(string) []int64 { return [][]int64{{2, 0, 0}, {0, 1, 0}, {0, 3, 9}}[host] },
+			Shape:     func(c *shaper.Conditions) { shapes[host] = append(shapes[host], c) },
+			SetClosed: func(int, bool) error { return nil },
+			Announce:  func(now audit.Timeline, _ mono.Time, _ string) { timelines[host] = now },
 		}, audit.Timeline{Start: start})
 	})
 	for host, timeline := range timelines {

@@ -229,7 +229,7 @@ func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) *sample {
 	defer cancel()
 	stage := faults.Stage{
 		Scenario: r.scenario, Hosts: r.group, Placement: r.placement,
-		Rank: r.rank, Shape: r.shaper.Set, Announce: r.announce, Unplanned: r.Unplanned,
+		Rank: r.rank, Shape: r.shaper.Set, SetClosed: r.shaper.SetClosed, Announce: r.announce, Unplanned: r.Unplanned,
 	}
 	for _, relay := range r.fleet.Relays {
 		stage.Relays = append(stage.Relays, relay)

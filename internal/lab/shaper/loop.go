@@ -84,7 +84,8 @@ func (l *loop) run() {
 				p.emptyAt = before
 			}
 		}
-		for _, id := range ready {
+		slices.Sort(ready)
+		for _, id := range slices.Compact(ready) {
 			if relays := len(l.shaper.relays); id < relays {
 				l.readRelays(id)
 			} else {
@@ -98,12 +99,14 @@ func (l *loop) run() {
 
 // readRelays takes what this host's relays have sent to one relay.
 func (l *loop) readRelays(to int) {
-	packets := l.reader.Read(l.shaper.sockets[to])
-	for i := range packets {
-		if from, known := l.shaper.byAddress[packets[i].Remote]; known {
-			l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
+	l.shaper.eachSocket(to, func(socket *udp.Socket) {
+		packets := l.reader.Read(socket)
+		for i := range packets {
+			if from, known := l.shaper.byAddress[packets[i].Remote]; known {
+				l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
+			}
 		}
-	}
+	})
 }
 
 func (l *loop) readPeer(from *peer) {

@@ -40,7 +40,9 @@ type Shaper struct {
 	placement     hosts.Placement
 	peers         []*peer // by host; nil for one that no packet goes to
 	byAddress     map[netip.AddrPort]int
-	sockets       []*udp.Socket // on each relay's advertised address
+	sockets       []*udp.Socket           // on each relay's advertised address
+	ears          []atomic.Pointer[[]ear] // by relay, once its port has been closed
+	earsMutex     sync.Mutex
 	conditions    atomic.Pointer[Conditions]
 	trunkBytes    []atomic.Int64 // by relay
 	onlyRegion    int            // of this host, in a scenario with more; else -1
@@ -48,6 +50,22 @@ type Shaper struct {
 	forgivenDrops atomic.Uint64 // those before Reset
 	stopping      atomic.Bool
 	running       sync.WaitGroup
+}
+
+// ear takes what one relay sends to another's advertised address. See SetClosed.
+type ear struct {
+	*udp.Socket
+	from int
+}
+
+// eachSocket visits all that are on a relay's advertised address.
+func (s *Shaper) eachSocket(relay int, visit func(*udp.Socket)) {
+	visit(s.sockets[relay])
+	if ears := s.ears[relay].Load(); ears != nil {
+		for _, e := range *ears {
+			visit(e.Socket)
+		}
+	}
 }
 
 // Conditions are the state of the network. They are not changed once they are set.
@@ -70,7 +88,7 @@ func NormalConditions(s *scenario.Scenario) *Conditions {
 func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, group *hosts.Group, placement hosts.Placement) (*Shaper, error) {
 	shaper := &Shaper{
 		scenario: s, relays: s.Relays(), listen: listen, placement: placement,
-		byAddress: map[netip.AddrPort]int{}, trunkBytes: make([]atomic.Int64, len(listen)),
+		byAddress: map[netip.AddrPort]int{}, trunkBytes: make([]atomic.Int64, len(listen)), ears: make([]atomic.Pointer[[]ear], len(listen)),
 	}
 	shaper.Set(NormalConditions(s))
 	err := shaper.open()
@@ -186,8 +204,8 @@ func (s *Shaper) Reset() {
 }
 
 func (s *Shaper) drops() (drops uint64) {
-	for _, socket := range s.sockets {
-		drops += socket.Drops() + socket.Unsent()
+	for relay := range s.sockets {
+		s.eachSocket(relay, func(socket *udp.Socket) { drops += socket.Drops() + socket.Unsent() })
 	}
 	for _, p := range s.peers {
 		if p != nil {
@@ -253,8 +271,8 @@ func (s *Shaper) Close() error {
 			errs = append(errs, unix.Close(p.socket))
 		}
 	}
-	for _, socket := range s.sockets {
-		errs = append(errs, socket.Close())
+	for relay := range s.sockets {
+		s.eachSocket(relay, func(socket *udp.Socket) { errs = append(errs, socket.Close()) })
 	}
 	return errors.Join(errs...)
 }

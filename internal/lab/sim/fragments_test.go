@@ -108,14 +108,14 @@ func TestATrunkThatComesBackIsTakenOnce(t *testing.T) {
 	}
 }
 
-// The far gateway dies, and the near one before it has told its region so. That is no partition to wait out.
+// The far gateway falls silent, and the near one before it has told its region so. That is no partition to wait out.
 func TestCrashesAtBothEndsInTurnHoldNoLinkBack(t *testing.T) {
 	s, err := scenario.Parse("crashes", []byte(`
 duration: 4s
 regions: {a: 3, b: 3, c: 1}
 trunks: [{between: [a, b], delay: 75ms}, {between: [a, c], delay: 75ms}, {between: [b, c], delay: 75ms}]
 meetings: [{name: main, senders: {a: 3}, attendees: {b: 3}, join_over: 500ms, media: {layers: [150kbps], fps: [15]}}]
-events: [{at: 1s, crash: b-1}, {at: 1400ms, crash: a-1}]`))
+events: [{at: 1s, pause: b-1, for: 2500ms}, {at: 1400ms, pause: a-1, for: 2500ms}]`))
 	if err != nil {
 		t.Fatal(err)
 	}

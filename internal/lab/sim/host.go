@@ -59,6 +59,7 @@ func (h *host) kill() {
 		h.drainedAt = h.now
 	}
 	h.process, h.cpu.freeAt = nil, 0
+	h.watch.died(h)
 	h.watch.networkChanged()
 }
 

@@ -30,9 +30,10 @@ type path struct {
 
 // packet is on its way to a host, or waits in its socket.
 type packet struct {
-	to      *host
-	data    []byte
-	arrived mono.Time
+	from, to *host
+	refused  bool // it is on its way back from a closed port, so to is its sender
+	data     []byte
+	arrived  mono.Time
 }
 
 func newNetwork(w *world) *network {
@@ -92,8 +93,8 @@ func (n *network) send(from, to *host, data []byte) {
 			crossing.Outcome = linkaudit.Overflowed
 		case netem.Delivered:
 			crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At.Add(wireDelay)
-			if n.deliver(crossing.Arrives, to, data); fate.Twice {
-				n.deliver(crossing.Arrives, to, data)
+			if n.deliver(crossing.Arrives, from, to, data); fate.Twice {
+				n.deliver(crossing.Arrives, from, to, data)
 			}
 		}
 	}
@@ -105,19 +106,24 @@ func (n *network) send(from, to *host, data []byte) {
 	n.watch.see(&crossing, way.trunk)
 }
 
-func (n *network) deliver(at mono.Time, to *host, data []byte) {
+func (n *network) deliver(at mono.Time, from, to *host, data []byte) {
 	var p *packet
 	if last := len(n.spare) - 1; last >= 0 {
 		p, n.spare = n.spare[last], n.spare[:last]
 	} else {
 		p = new(packet)
 	}
-	p.to, p.data, p.arrived = to, append(p.data[:0], data...), at
+	*p = packet{from: from, to: to, data: append(p.data[:0], data...), arrived: at}
 	n.agenda.Add(at, p)
 }
 
 func (p *packet) happen() {
-	if process := p.to.process; process == nil || !process.queue(p) {
+	n, process := p.to.network, p.to.process
+	switch {
+	case process == nil && !p.refused && p.from.Region == p.to.Region && n.open(p.to, p.from):
+		p.from, p.to, p.refused, p.arrived = p.to, p.from, true, n.now.Add(n.scenario.LAN.Delay+wireDelay)
+		n.agenda.Add(p.arrived, p)
+	case process == nil || !process.queue(p):
 		p.release()
 	}
 }

@@ -220,7 +220,11 @@ func (p *process) read(now mono.Time) {
 	}
 	for _, arrived := range p.packets {
 		p.host.spend(receiveCost)
-		p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
+		if arrived.refused {
+			p.cascade.Mesh.Refused(now, arrived.from.ID, arrived.data)
+		} else {
+			p.cascade.Mesh.Receive(now, arrived.arrived.Add(p.offset), arrived.data)
+		}
 		arrived.release()
 	}
 	p.packets = p.packets[:0]

@@ -10,7 +10,7 @@ import (
 )
 
 // TestRegressions runs the scenarios that once failed. Each is in a folder named after what it broke:
-// a promise, copies or second_arrivals.
+// a promise, or second_arrivals.
 func TestRegressions(t *testing.T) {
 	paths, _ := filepath.Glob("testdata/regressions/*/*.yaml") // the pattern is valid
 	if len(paths) == 0 {
@@ -33,10 +33,7 @@ func TestRegressions(t *testing.T) {
 }
 
 func tallyOf(result *sim.Result, name string) (checked, violations int64) {
-	switch name {
-	case "copies":
-		return result.Promises["one_copy"].Checked, result.Links.CopiesInFaults
-	case "second_arrivals":
+	if name == "second_arrivals" {
 		return result.Promises["no_loops"].Checked, result.Links.SecondArrivals
 	}
 	return result.Promises[name].Checked, result.Violations(name)

@@ -24,14 +24,14 @@ var mutants = []struct {
 	{"a copy takes its tickets with it", "gateway-crash", audit.OneCopy, []edit{
 		{"backbone/cascade/tickets.go", "c.tickets = c.tickets.Without(share)", ""},
 	}},
-	{"a copy gets only its own share of the tickets", "both-gateways", "copies", []edit{
+	{"a copy gets only its own share of the tickets", "both-gateways", sim.EntersOnce, []edit{
 		{"backbone/cascade/tickets.go", "share.Without(to.Ticket())", "n.Mesh.Issue().Without(to.Ticket())"},
 	}},
 	{"a hop needs a ticket", "ring", audit.NoLoops, []edit{
 		{"backbone/cascade/tickets.go", "!share.Has(to.Ticket())", "c.sent.has(to)"},
 		{"backbone/cascade/forward.go", " && c.tickets.Has(b.peer.Ticket())", ""},
 	}},
-	{"a link has a lease", "gateway-crash", audit.Resume3s, []edit{
+	{"a link has a lease", "split", audit.Resume3s, []edit{
 		{"backbone/link/link.go", "now, now, now.Add(Lease)", "now, now, now.Add(time.Hour)"},
 	}},
 	{"all sides favour one part of a split region", "split", sim.OneLink, []edit{

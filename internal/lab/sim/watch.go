@@ -23,7 +23,8 @@ type watch struct {
 	crossings []linkaudit.Crossing
 	carriers  [][]carrier // by trunk, the latest last
 	eras      []era
-	visits    map[visit]uint64 // the relays that have had it, by their order in the region
+	underWay  []linkaudit.Crossing // media, and some that has arrived
+	visits    map[visit]uint64     // the relays that have had it, by their order in the region
 }
 
 // carrier is a link that has carried media across a trunk.
@@ -84,7 +85,7 @@ func (w *watch) finish() linkaudit.Evidence {
 // see takes a packet that enters a trunk, or with -1 a path inside a region.
 func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 	if c.Class == linkaudit.Media {
-		w.checkVisit(c.Header, w.hosts[c.From], w.hosts[c.To])
+		w.checkVisit(c)
 	}
 	if w.auditor == nil {
 		return
@@ -102,16 +103,35 @@ func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 }
 
 // checkVisit finds a packet that is sent to a region or relay which it has been in, or been sent to. It forgets
-// nothing, and excuses neither a fault nor the loss of the first copy.
-func (w *watch) checkVisit(packet media.Header, from, to *host) {
-	bit := func(h *host) uint64 { return 1 << (h.index - w.byID[w.layout.Regions[h.Region].Relays[0].ID].index) }
+// nothing, and excuses neither a fault nor a loss. Only a copy that arrives where no process runs does not count.
+func (w *watch) checkVisit(c *linkaudit.Crossing) {
+	packet, from, to, bit := c.Header, w.hosts[c.From], w.hosts[c.To], (*host).bit
 	w.result.Promises[EntersOnce].Checked++
 	w.visits[visit{packet, from.Region}] |= bit(from)
 	there := visit{packet, to.Region}
 	if had := w.visits[there]; had&bit(to) != 0 || had != 0 && from.Region != to.Region {
 		w.violate(EntersOnce, "%s sent %s source %d.%d %v #%d, which has been there", from.Name, to.Name, packet.Source.ID, packet.Incarnation, packet.Layer, packet.Seq)
 	}
-	w.visits[there] |= bit(to)
+	if to.process != nil {
+		w.visits[there] |= bit(to)
+		for len(w.underWay) > 0 && w.underWay[0].Arrives < w.now {
+			w.underWay = w.underWay[1:]
+		}
+		w.underWay = append(w.underWay, *c)
+	}
+}
+
+// died takes back the visits that are still on their way to a relay.
+func (w *watch) died(h *host) {
+	for _, c := range w.underWay {
+		if int(c.To) == h.index && c.Arrives >= w.now {
+			w.visits[visit{c.Header, h.Region}] &^= h.bit()
+		}
+	}
+}
+
+func (h *host) bit() uint64 {
+	return 1 << (h.index - h.byID[h.layout.Regions[h.Region].Relays[0].ID].index)
 }
 
 // draining lasts until the far ends of its trunks have had the time to hear of its exit.

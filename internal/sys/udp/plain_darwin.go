@@ -42,6 +42,9 @@ func (s *Socket) closeOutlet() error { return nil }
 // QueueDrops is not known on this system.
 func QueueDrops() (uint64, error) { return 0, errors.ErrUnsupported }
 
+// Refusal finds none: the system does not say which packet was refused.
+func (s *Socket) Refusal([]byte) (Packet, bool) { return Packet{}, false }
+
 // Drops is always zero: the system keeps no count per socket.
 func (s *Socket) Drops() uint64 { return 0 }
 

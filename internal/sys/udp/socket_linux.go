@@ -56,6 +56,11 @@ func (s *Socket) configure(options Options) error {
 			return err
 		}
 	}
+	if options.Refusals {
+		if err := s.keepErrors(); err != nil {
+			return err
+		}
+	}
 	switch {
 	case s.wildcard && s.ipv6:
 		return unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)

@@ -47,6 +47,10 @@ type Options struct {
 	GRO bool
 	// Timestamps asks for the kernel's receive times.
 	Timestamps bool
+	// Refusals keeps the packets that come back from a closed port. The owner must call Socket.Refusal whenever it reads.
+	Refusals bool
+	// Shared lets it bind an address that another socket has, if that allows it.
+	Shared bool
 	// NoOffload sends every packet by itself.
 	NoOffload bool
 	// Buffer is the size of each kernel buffer in bytes: 8 MiB by default, and within the system's
@@ -117,6 +121,11 @@ func (s *Socket) open() (err error) {
 func (s *Socket) bind(addr netip.AddrPort, options Options) error {
 	if s.ipv6 {
 		if err := unix.SetsockoptInt(s.fd, unix.IPPROTO_IPV6, unix.IPV6_V6ONLY, 0); err != nil {
+			return err
+		}
+	}
+	if options.Shared {
+		if err := unix.SetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_REUSEPORT, 1); err != nil {
 			return err
 		}
 	}

@@ -118,3 +118,26 @@ func TestMissingOffloadLosesNothingAndIsReportedOnce(t *testing.T) {
 		t.Errorf("error %v, %d warnings, offload %v, %d unsent", err, warnings, from.offload, from.Unsent())
 	}
 }
+
+func TestAPacketComesBackFromAClosedPortAndCostsNoOther(t *testing.T) {
+	for _, address := range []string{"127.0.0.1:0", "[::]:0"} {
+		from, open, closed := listen(t, address, Options{Refusals: true}), listen(t, "127.0.0.1:0", Options{}), listen(t, "127.0.0.1:0", Options{})
+		if err := closed.Close(); err != nil {
+			t.Fatal(err)
+		}
+		writer := NewWriter()
+		for range 2 {
+			writer.Send(from, Path{Remote: closed.Addr()}, []byte("anybody?"))
+			writer.Flush()
+			writer.Send(from, Path{Remote: open.Addr()}, []byte("hello"))
+			writer.Flush()
+		}
+		receive(t, open, 2)
+		for want := range 3 {
+			packet, ok := from.Refusal(make([]byte, 7))
+			if ok != (want < 2) || ok && (packet.Remote != closed.Addr() || string(packet.Data) != "anybody") {
+				t.Errorf("from %s, refusal %d is %+v, %t", address, want, packet, ok)
+			}
+		}
+	}
+}

@@ -7,6 +7,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// With Options.Refusals, an error from the network also fails the next send, wherever that goes.
+const mostStaleErrors = 2
+
 // sender holds the kernel's view of a Writer's runs.
 type sender struct {
 	headers   [writerRuns]mmsghdr
@@ -29,8 +32,8 @@ func (b *sender) send(s *Socket, buffer []byte, runs []run) {
 				s.unsent.Add(uint64((r.end - r.start + r.segment - 1) / r.segment))
 			}
 			return
-		case failed.end-failed.start == failed.segment:
-			s.unsent.Add(1)
+		case failed.end-failed.start == failed.segment || errno == unix.ENOBUFS:
+			s.unsent.Add(uint64((failed.end - failed.start + failed.segment - 1) / failed.segment))
 		default:
 			// No error tells a narrow path or a tunnel from a host that cannot segment, so offload stays on.
 			left := b.sendPlainly(next, s, buffer, *failed)
@@ -64,9 +67,12 @@ func (b *sender) sendPlainly(i int, s *Socket, buffer []byte, r run) bool {
 
 // sendmmsg never waits, so the runtime need not hear of it. Telling it would wake its monitor thread.
 func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
-	for { // a fresh socket has room, unless other loops have filled it meanwhile
+	for stale := mostStaleErrors; ; { // a fresh socket has room, unless other loops have filled it meanwhile
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd.Load()),
 			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
+		if stale--; errno != 0 && errno != unix.EAGAIN && s.options.Refusals && stale >= 0 {
+			continue
+		}
 		if errno != unix.EAGAIN {
 			return int(n), errno
 		}

@@ -1,0 +1,86 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/base/tagged"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// When a relay's process dies, its kernel answers packets with "port unreachable". The first neighbour in its region to
+// hear that tells the region and the far ends of its trunks, so nobody waits out a lease. The notice names the process,
+// by a number that it drew at its start, so it cannot end a link with the next one.
+//
+// What reached the port after the death was read by nobody, so its tickets go back to the sender's cache.
+
+// The fields of a death notice.
+const (
+	deathRelay tagged.Tag = iota + 1
+	deathProcess
+)
+
+// A gateway is sent a heartbeat each watchPerRelay by its region as a whole, but by no relay more often than leastWatch.
+const watchPerRelay, leastWatch = 3 * time.Millisecond, 10 * time.Millisecond
+
+// roundTripSlack allows for a packet that is quicker than any round trip that was measured.
+const roundTripSlack = time.Millisecond
+
+// watchGateways has the relays that a gateway feeds ask after it often. What reaches it between its death and the
+// news may have been read, so each stream with a packet in that time takes a keyframe.
+func (m *Mesh) watchGateways() {
+	every := max(leastWatch, watchPerRelay*time.Duration(m.part.count()))
+	for _, peer := range m.peers {
+		if peer.Link.Watch(0); slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
+			peer.Link.Watch(every)
+		}
+	}
+}
+
+// Refused takes the start of a packet of this relay's own, which has come back from a closed port.
+func (m *Mesh) Refused(now mono.Time, to cluster.RelayID, packet []byte) {
+	prefix, err := wire.ParsePrefix(packet)
+	peer := m.peerOf(m.Relay(to))
+	if err == nil && prefix.Type != wire.Hello && peer != nil && !peer.OnTrunk() && peer.legend != nil && peer.Link.Refused(prefix) {
+		m.bury(now, peer.Relay, peer.legend.process)
+	}
+}
+
+func (m *Mesh) receiveDeath(now mono.Time, message []byte) {
+	if f, ok := tagged.Parse(message); ok && m.Relay(cluster.RelayID(f.Uint32(deathRelay))) != nil {
+		m.bury(now, m.Relay(cluster.RelayID(f.Uint32(deathRelay))), f.Uint64(deathProcess))
+	}
+}
+
+func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
+	if relay == m.self || slices.Contains(relay.buried[:], process) {
+		return
+	}
+	relay.buried = [...]uint64{process, relay.buried[0]}
+	local := relay.Region == m.self.Region
+	if peer := m.peerOf(relay); peer != nil && peer.legend != nil && peer.legend.process == process {
+		if !local {
+			// The notice has crossed the trunk since the death, so what left in the last round trip came too late.
+			peer.unreadSince = now.Add(-m.unread + roundTripSlack - peer.Link.LeastRTT())
+		}
+		m.config.Log.Info("a neighbour's process has died", "peer", relay.Name)
+		m.hangUp(now, peer)
+		m.doubt(relay)
+	}
+	notice := tagged.Writer{kindDeath}.Uint32(deathRelay, uint32(relay.ID)).Uint64(deathProcess, process)
+	for _, peer := range m.peers {
+		if local || !peer.OnTrunk() {
+			peer.Link.SendMessage(notice, link.Urgent)
+		}
+	}
+}
+
+// returnTickets gives back those of the packets that an ended link's peer cannot have had.
+func (m *Mesh) returnTickets(peer *Peer) {
+	for header := range peer.Link.Unread(peer.unreadSince) {
+		m.upper.Returned(&header, peer.Ticket().Or(Tickets{Regions: RegionSet(header.Regions)}))
+	}
+}
