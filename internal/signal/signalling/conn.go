@@ -33,9 +33,8 @@ type Conn struct {
 
 	limiter *rate.Limiter
 	excess  int // messages over the rate, less those within it since
-	// held are the requests that came before the relay had its rulings, or before heldUntil.
-	held      []request
-	heldUntil mono.Time
+	// held are the requests that came before the relay had its rulings.
+	held []request
 }
 
 // Input is one message from a client.
@@ -103,23 +102,12 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 		c.close(why)
 	case why != nil:
 		c.refuse(m.ID, why)
+	case n.rulingsCurrent:
+		c.serve(request{m, now.Add(replyTimeout)})
 	default:
-		c.take(request{m, now.Add(replyTimeout)})
+		c.held = append(c.held, request{m, now.Add(replyTimeout)})
+		n.sweepBy(c.held[0].due)
 	}
-}
-
-// take serves a request, or holds it behind the relay's rulings or a surge.
-func (c *Conn) take(r request) {
-	n := c.node
-	if len(c.held) == 0 && c.session == nil {
-		c.heldUntil = n.pace(r.Message)
-	}
-	if n.rulingsCurrent && len(c.held) == 0 && n.now >= c.heldUntil {
-		c.serve(r)
-		return
-	}
-	c.held = append(c.held, r)
-	n.sweepBy(n.now)
 }
 
 // ReceiveControl counts a WebSocket ping or pong as a message, and reports whether to answer it.
@@ -184,16 +172,6 @@ func (c *Conn) handle(r request) *refusal {
 }
 
 func (c *Conn) sweep() mono.Time {
-	if n := c.node; n.rulingsCurrent && len(c.held) > 0 {
-		if n.surge.behind >= mostBehind {
-			c.refuse(c.held[0].ID, refusedOverloaded)
-			c.held, c.heldUntil = c.held[1:], 0
-		}
-		if n.now < c.heldUntil {
-			return n.now
-		}
-		c.releaseHeld()
-	}
 	if c.session != nil {
 		return min(c.endMove(), c.session.sweep())
 	}

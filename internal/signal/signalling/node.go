@@ -26,7 +26,6 @@ const sweepInterval = 20 * time.Millisecond
 // Node is one relay's signalling. After any call on it, its Conns or its Guests, Deadline may be earlier.
 type Node struct {
 	config Config
-	surge  surge
 	hello  protocol.Message
 	board  *placement.Board
 	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
@@ -87,7 +86,6 @@ func (n *Node) Poll(now mono.Time) {
 	if now < n.nextSweep {
 		return
 	}
-	n.surge.noteTurn(now.Sub(n.nextSweep))
 	n.lastSweep, n.nextSweep = now, mono.Never
 	for c := range n.all() {
 		n.sweepBy(c.sweep())
@@ -95,7 +93,7 @@ func (n *Node) Poll(now mono.Time) {
 }
 
 func (n *Node) sweepBy(then mono.Time) {
-	n.nextSweep = min(n.nextSweep, max(then, n.now, n.lastSweep.Add(sweepInterval)))
+	n.nextSweep = min(n.nextSweep, max(then, n.lastSweep.Add(sweepInterval)))
 }
 
 // all yields every open client. The loop's body may close the one that it is given.
