@@ -29,7 +29,7 @@ const (
 	// It also keeps slack and slackShare over the mean, so that ordinary comings and goings move nobody.
 	slack, slackShare = 1, 0.04
 	// Each Interval it moves moveShare of what it has too many, but no more than mostMoves.
-	moveShare, mostMoves = 0.125, 8
+	moveShare, mostMoves = 0.125, 16
 
 	// After a shortage of CPU a relay offers no room for waryFactor times as long, up to mostWary.
 	waryFactor, mostWary = 3, time.Minute
@@ -124,7 +124,7 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 		}
 	}
 	if b.shortOfCPU(now) {
-		return mostMoves / 2
+		return mostMoves / 4
 	}
 	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
 }
