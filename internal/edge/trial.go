@@ -44,21 +44,22 @@ func (c *Client) onTrial() bool {
 		slices.ContainsFunc(c.showing, func(s *slot) bool { return s.target == protocol.Low })
 }
 
-// sendOnTrial sends the tiles' base layers. It returns the other slots, and whether it has held packets back.
-func (c *Client) sendOnTrial(now mono.Time, slots []*slot) (others []*slot, held bool) {
+// sendOnTrial sends the tiles' base layers, due or not: a visit for the stage alone would take their tokens.
+// It returns the other slots that are due, and whether it has held packets back.
+func (c *Client) sendOnTrial(now mono.Time, due []*slot) (others []*slot, held bool) {
 	var rate units.Rate
 	others = c.shard.others[:0]
-	for _, s := range slots {
+	for _, s := range c.showing {
 		if c.hasFrame(now, s); s.playing == protocol.Low && !s.stage {
 			rate += s.cost(protocol.Low)
-		} else {
+		} else if slices.Contains(due, s) {
 			others = append(others, s)
 		}
 	}
 	c.shard.others, rate = others, max(rate.Times(trialRoom), leastTrialRate)
 	b := &c.shard.batch
 	defer b.send(now, c)
-	for s := c.nextBase(now, slots); s != nil; s = c.nextBase(now, slots) {
+	for s := c.nextBase(now); s != nil; s = c.nextBase(now) {
 		if b.hasPassed(s) {
 			b.send(now, c)
 		}
@@ -73,8 +74,8 @@ func (c *Client) sendOnTrial(now mono.Time, slots []*slot) (others []*slot, held
 }
 
 // nextBase is the tile with a base frame to send that has waited longest, or nil.
-func (c *Client) nextBase(now mono.Time, slots []*slot) (next *slot) {
-	for _, s := range slots {
+func (c *Client) nextBase(now mono.Time) (next *slot) {
+	for _, s := range c.showing {
 		if !s.stage && c.hasFrame(now, s) && s.playing == protocol.Low && (next == nil || s.sentAt < next.sentAt) {
 			next = s
 		}
@@ -88,5 +89,5 @@ func (c *Client) affordsBase(now mono.Time, s *slot, rate units.Rate) bool {
 		return true
 	}
 	cost := rate.Time(len(s.frame.Packets[s.sent].Payload))
-	return c.mile.trial.bases.take(now, cost, max(cost, c.shard.cadence.hold))
+	return c.mile.trial.bases.take(now, cost, max(cost, frameHold))
 }
