@@ -37,7 +37,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 ## Sessions and signalling
 
-- [What a connection costs, and what its replies wait for](desk.md), [signalling as a state machine](signalling-as-state-machine.md), and [expired tokens](expired-tokens.md)
+- [What a connection costs, and what its replies wait for](desk.md), [signalling as a state machine](signalling-as-state-machine.md) and [on the loop](signalling-on-the-loop.md), [expired tokens](expired-tokens.md), and [placement](placement.md)
 - [Sessions: a quorum with no leader, on disks that may be old](sessions-without-a-leader.md)
 - [Lost disks and late resumes, by proof](lost-disks-and-late-resumes.md)
 - [Keeping a removal on every relay](rulings-on-every-relay.md)

@@ -113,8 +113,8 @@ func TestAConnectionThatEndsWithoutAWord(t *testing.T) {
 	}
 }
 
-func cut(data []byte, step int) (messages []string, err error) {
-	f := frames{side: ws.StateClientSide, limit: MessageLimit}
+func cut(side ws.State, data []byte, step int) (messages []string, err error) {
+	f := frames{side: side, limit: MessageLimit}
 	for part := range slices.Chunk(data, step) {
 		part = bytes.Clone(part)
 		if err := f.take(new(bytes.Reader), part, func(op ws.OpCode, payload []byte) error {
@@ -133,7 +133,7 @@ func TestBadFramesAreRefused(t *testing.T) {
 		"too long": "\x81\x7f\x00\x00\x00\x00\x00\x40\x00\x01", "masked": "\x81\x81mask!",
 		"a continuation of nothing": "\x80\x01a", "a message within a message": "\x01\x01a\x81\x01b",
 	} {
-		if messages, err := cut([]byte(data), 3); err == nil || len(messages) > 0 {
+		if messages, err := cut(ws.StateClientSide, []byte(data), 3); err == nil || len(messages) > 0 {
 			t.Errorf("%s: got %q and %v", name, messages, err)
 		}
 	}
@@ -141,11 +141,14 @@ func TestBadFramesAreRefused(t *testing.T) {
 
 func FuzzHowBytesAreCutChangesNothing(f *testing.F) {
 	f.Add([]byte("\x81\x02hi\x01\x02ab\x89\x01p\x80\x01c\x82\x7e\x00\x03xyz"), uint8(0))
+	f.Add([]byte("\x01\x82maskhi\x89\x80mask\x80\x81maskc"), uint8(2))
 	f.Fuzz(func(t *testing.T, data []byte, step uint8) {
-		whole, wholeErr := cut(data, len(data)+1)
-		parts, partsErr := cut(data, int(step)+1)
-		if !slices.Equal(whole, parts) || (wholeErr == nil) != (partsErr == nil) {
-			t.Errorf("whole: %q, %v; in parts: %q, %v", whole, wholeErr, parts, partsErr)
+		for _, side := range []ws.State{ws.StateClientSide, ws.StateServerSide} {
+			whole, wholeErr := cut(side, data, len(data)+1)
+			parts, partsErr := cut(side, data, int(step)+1)
+			if !slices.Equal(whole, parts) || (wholeErr == nil) != (partsErr == nil) {
+				t.Errorf("whole: %q, %v; in parts: %q, %v", whole, wholeErr, parts, partsErr)
+			}
 		}
 	})
 }

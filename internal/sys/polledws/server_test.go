@@ -33,7 +33,7 @@ func overBoth(t *testing.T, test func(*testing.T, *ServerConn, *websocket.Conn))
 			if err != nil {
 				t.Fatal(err)
 			}
-			defer client.CloseNow()
+			defer func() { _ = client.CloseNow() }()
 			client.SetReadLimit(-1)
 			c := <-accepted
 			defer c.Close()
