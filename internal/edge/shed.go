@@ -18,8 +18,9 @@ func (s *Shard) Shed(now mono.Time, step shedding.Step) {
 		return
 	}
 	for _, c := range s.clients {
-		if c != nil {
-			c.reviewSoon(now)
+		if c != nil { // now, since a starved relay's next visit may be seconds away
+			c.review(now)
+			c.wake(now)
 		}
 	}
 }
