@@ -79,6 +79,7 @@ type Backbone struct {
 
 	// Only the loop uses these.
 	node     *cascade.Node
+	marks    map[cluster.RelayID]uint8
 	taps     []*Tap
 	stranded bool
 	draining bool
@@ -112,7 +113,7 @@ func Start(config Config) (*Backbone, error) {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
 	b := &Backbone{
-		config: config, socket: socket, writer: udp.NewWriter(),
+		config: config, socket: socket, writer: udp.NewWriter(), marks: config.Layout.Marks(config.Self),
 		ready: make(chan struct{}), drained: make(chan struct{}), done: make(chan struct{}),
 	}
 	var seed [32]byte
@@ -167,6 +168,7 @@ func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses 
 	b.call(func(now mono.Time) {
 		b.node.Mesh.Reload(now, layout, keys) // which says goodbye to the old addresses
 		b.config.Layout, b.config.Keys, b.config.Addresses = layout, keys, addresses
+		b.marks = layout.Marks(b.config.Self)
 	})
 }
 
@@ -215,7 +217,7 @@ func (b *Backbone) call(function func(now mono.Time)) {
 }
 
 func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
-	b.writer.Send(b.socket, udp.Path{Remote: b.config.Addresses[to]}, packet)
+	b.writer.Send(b.socket, udp.Path{Remote: b.config.Addresses[to], DSCP: b.marks[to]}, packet)
 }
 
 func (b *Backbone) receive(packets []udp.Packet) {

@@ -3,10 +3,8 @@ package config
 import (
 	"path/filepath"
 	"regexp"
-	"slices"
 
 	"trunkline/internal/backbone/wire"
-	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/config/strictyaml"
 )
@@ -47,6 +45,9 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	if err := c.checkPaths(root.At("regions")); err != nil {
+		return nil, err
+	}
 	for i, server := range f.ICEServers {
 		if err := c.addICEServer(root.At("ice_servers", i), server); err != nil {
 			return nil, err
@@ -83,7 +84,7 @@ func (c *checker) addRegion(at strictyaml.Place, region Region) error {
 	}
 	index := len(c.Layout.Regions)
 	c.regions[region.Name] = index
-	built := cluster.Region{Name: region.Name}
+	built := cluster.Region{Name: region.Name, Terminal: region.Transit != nil && !*region.Transit}
 	for i, relay := range region.Relays {
 		if err := c.addRelay(at.At("relays", i), relay); err != nil {
 			return err
@@ -122,29 +123,6 @@ func (c *checker) addRelay(at strictyaml.Place, relay Relay) error {
 		return err
 	}
 	c.Relays = append(c.Relays, relay)
-	return nil
-}
-
-func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
-	built := cluster.Trunk{Delay: trunk.Delay.Std()}
-	for end, name := range trunk.Between {
-		index, ok := c.regions[name]
-		if !ok {
-			return at.At("between", end).Errorf("there is no region %q", name)
-		}
-		built.Between[end] = index
-	}
-	a, b := built.Between[0], built.Between[1]
-	same := func(t cluster.Trunk) bool { return t.Between == [2]int{a, b} || t.Between == [2]int{b, a} }
-	switch {
-	case a == b:
-		return at.At("between").Errorf("a trunk joins two different regions")
-	case slices.ContainsFunc(c.Layout.Trunks, same):
-		return at.At("between").Errorf("there is already a trunk between %s and %s", trunk.Between[0], trunk.Between[1])
-	case trunk.Delay == units.Never:
-		return at.At("delay").Errorf("must be a time, like 30ms")
-	}
-	c.Layout.Trunks = append(c.Layout.Trunks, built)
 	return nil
 }
 

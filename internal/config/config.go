@@ -37,6 +37,8 @@ type File struct {
 type Region struct {
 	Name   string  `yaml:"name,required"`
 	Relays []Relay `yaml:"relays,required"`
+	// Transit, if false, keeps it from carrying anything from one trunk to another.
+	Transit *bool `yaml:"transit,omitempty"`
 }
 
 // Relay is one process.
@@ -73,6 +75,9 @@ type HTTP struct {
 type Trunk struct {
 	Between [2]string      `yaml:"between,required,flow"`
 	Delay   units.Duration `yaml:"delay,omitempty"`
+	Cap     *units.Rate    `yaml:"cap,omitempty"`
+	Cost    units.Duration `yaml:"cost,omitempty"`
+	DSCP    int            `yaml:"dscp,omitempty"`
 }
 
 // Address is an IP address and a port. ":7000" is every address of the host, and reads as [::]:7000.

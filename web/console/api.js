@@ -5,11 +5,13 @@
  * @typedef {Record<Layer, number>} PerLayer
  * @typedef {{ready: boolean, trouble?: string, version: string, layout: string, uptime_s: number, attendees: number, senders: number, load: number}} Health
  * @typedef {{name: string, region: string, health?: Health}} Relay
- * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer}} Way
+ * @typedef {"no_room" | "loss" | "unsteady" | "cost" | "no_transit"} Cause
+ * @typedef {{from: string, to: string, gateway: string, rate_bps: number, capacity_bps?: number, loss: number, rtt_ms: number, carried: PerLayer, shed: PerLayer, avoided?: Cause}} Way
  * @typedef {{between: [string, string], ways: Way[]}} Trunk
  * @typedef {{answered_by: string, unreached: string[], relays: Relay[], trunks: Trunk[], meetings: {name: string, clients: number}[]}} Status
  * @typedef {{id: number, kind: string, participant: string, name?: string, home: string, has_floor: boolean, lost: boolean}} Source
- * @typedef {{source: number, from: string, to: string, trunk: boolean, layers: Layer[], withheld: Layer[]}} Hop
+ * @typedef {{from: string, to: string, cause: Cause}} Avoided
+ * @typedef {{source: number, from: string, to: string, trunk: boolean, layers: Layer[], withheld: Layer[], avoids?: Avoided}} Hop
  * @typedef {{sources: Source[], hops: Hop[]}} Meeting
  * @typedef {{participant: string, name?: string, role: string, relay: string}} Attendee
  * @typedef {{attendees: Attendee[], next?: string}} Page

@@ -21,6 +21,7 @@ function judge({ unreached, relays, trunks, answered_by: asked }) {
   else if (unready.length) showVerdict(`Not ready: ${some(unready)}`, "warning");
   else if (new Set(relays.map((relay) => relay.health?.layout)).size > 1) showVerdict("The relays' cluster files differ", "warning");
   else if (trunks.some((trunk) => trunk.ways.some((way) => streams(way.shed)))) showVerdict("A trunk is shedding layers", "warning");
+  else if (trunks.some((trunk) => trunk.ways.some(({ avoided }) => avoided && avoided !== "cost"))) showVerdict("Trees go round a trunk", "warning");
   else showVerdict(`All is well, says ${asked}`, "good");
 }
 

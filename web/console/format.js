@@ -1,4 +1,4 @@
-/** @import { PerLayer, Source } from "./api.js" */
+/** @import { Avoided, Hop, PerLayer, Source } from "./api.js" */
 
 /** @param {number} number */
 export const count = (number) => number.toLocaleString("en");
@@ -24,6 +24,24 @@ export const streams = (counts) => counts.low + counts.medium + counts.high;
 
 /** @param {PerLayer} counts */
 export const byLayer = (counts) => Object.entries(counts).filter(([, number]) => number > 0).map(([layer, number]) => `${number} ${layer}`).join(", ") || "–";
+
+/** @param {Avoided} avoided */
+const whyAvoided = ({ from, to, cause }) => ({
+  no_room: `${from} → ${to} has no room for it`,
+  loss: `${from} → ${to} loses too many packets`,
+  unsteady: `${from} → ${to} has lately failed, or one of its gateways is in trouble`,
+  cost: `the cluster file gives ${from} → ${to} a cost`,
+  no_transit: `${to} refuses transit`,
+})[cause];
+
+/**
+ * Says why some hops are not on the shortest way. It is empty if all are.
+ * @param {Hop[]} hops
+ */
+export function whyDetour(hops) {
+  const causes = new Set(hops.flatMap(({ avoids }) => (avoids ? [whyAvoided(avoids)] : [])));
+  return causes.size ? `It takes a longer way, because ${[...causes].join(", and ")}.` : "";
+}
 
 /** @param {Source} source */
 export const sourceName = (source) => (source.name || source.participant) + (source.kind === "camera" ? "" : ` (${source.kind})`);

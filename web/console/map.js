@@ -3,7 +3,7 @@
 
 /** @import { Hop, Relay, Status, Trunk } from "./api.js" */
 import { byId, show, svg } from "./dom.js";
-import { count, percent, rate, streams, sum } from "./format.js";
+import { count, percent, rate, streams, sum, whyDetour } from "./format.js";
 
 /**
  * @typedef {{x: number, y: number}} Point
@@ -76,6 +76,7 @@ function drawTrunk({ ways }, from, to, zoom) {
   let style = "", detail = `${percent(Math.max(0, ...ways.map((way) => way.loss)))} loss`;
   if (ways.length < 2) [style, detail] = ["bad", "no gateway"];
   else if (shed > 0) [style, detail] = ["warning", `${shed} shed, ${detail}`];
+  else if (ways.some(({ avoided }) => avoided && avoided !== "cost")) [style, detail] = ["warning", `avoided, ${detail}`];
   // Trunks through the middle of the map would all have their tags there.
   const share = Math.hypot(from.x + to.x, from.y + to.y) < 1 && Math.abs(from.y - to.y) > 1 ? 0.36 : 0.5;
   const at = { x: from.x + share * (to.x - from.x), y: from.y + share * (to.y - from.y) };
@@ -144,6 +145,7 @@ export function drawMap(status, { home, hops, path }) {
     const aside = path?.every((step) => step.to !== hop.to) ?? false;
     return from && to ? [drawHop(hop, from, bend(from, to, hop.trunk ? [...places.values()] : []), to, aside)] : [];
   });
+  show("map-why", whyDetour(hops));
   byId("map").setAttribute("viewBox", box);
   byId("map").setAttribute("font-size", String(zoom * fontSize));
   show("map",

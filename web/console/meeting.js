@@ -2,7 +2,7 @@
 
 /** @import { Connection, Page, Slot, Source } from "./api.js" */
 import { html, show } from "./dom.js";
-import { percent, rate, sourceName } from "./format.js";
+import { percent, rate, sourceName, whyDetour } from "./format.js";
 
 /** @type {Record<string, string>} */
 const reasons = {
@@ -56,6 +56,7 @@ function drawSlot(slot, relay, source) {
     html("button", { class: "link", "data-source": slot.source }, (source ? sourceName(source) : `Source ${slot.source}`) + (slot.stage ? ", on stage" : "")),
     html("span", { class: `layer ${slot.playing ?? "none"}` }, slot.playing ?? "nothing"),
     html("p", { class: "faint" }, slot.path.length || source?.home === relay ? route : "No path"),
+    slot.path.some((hop) => hop.avoids) ? html("p", { class: "faint" }, whyDetour(slot.path.slice(-1))) : "",
     explain(slot));
 }
 

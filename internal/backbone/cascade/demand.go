@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,10 +28,12 @@ type demand struct {
 	layers media.LayerSet
 	floor  media.LayerSet // also wanted while the source has the floor
 	claims mesh.Tickets   // the regions and relays that want them
+	// aside says that it does not go the way of the directory, so it names the meeting.
+	aside bool
 }
 
 func (d demand) plus(other demand) demand {
-	return demand{d.layers | other.layers, d.floor | other.floor, d.claims.Or(other.claims)}
+	return demand{d.layers | other.layers, d.floor | other.floor, d.claims.Or(other.claims), false}
 }
 
 // named is the layers that somebody watches.
@@ -97,16 +100,21 @@ func (n *Node) setWant(now mono.Time, s *source, tap Tap, layers media.LayerSet)
 	n.touch(s)
 }
 
-func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
+func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 	key, wanted := readKey(f), demand{layers: readLayers(f, demandLayers), floor: readLayers(f, demandFloor)}
 	if wanted != (demand{}) {
 		behind := mesh.Tickets{Regions: mesh.RegionSet(f.Uint(demandRegions)), Relays: f.Uint(demandRelays)}
 		wanted.claims = from.Claims(behind).And(n.Mesh.Issue()).Or(from.Ticket())
+		wanted.aside = f.Has(demandMeeting)
 	}
 	s := n.source(key)
 	n.touch(s)
 	if s.entry == nil && f.Has(demandHome) {
 		s.saidHome = n.Mesh.Relay(cluster.RelayID(f.Uint32(demandHome)))
+	}
+	if wanted.aside {
+		s.meeting = cmp.Or(s.meeting, f.Text(demandMeeting))
+		n.follow(now, s)
 	}
 	from.reallocate = from.reallocate || !from.roomy
 	switch b := s.branch(from); {
@@ -115,9 +123,9 @@ func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
 	case b != nil:
 		b.demand = wanted
 	case from.roomy:
-		s.branches = append(s.branches, &branch{peer: from, demand: wanted, allowed: media.AllLayers})
+		s.branches = append(s.branches, &branch{peer: from, demand: wanted, ways: s.tree.Ways(from.Peer), allowed: media.AllLayers})
 	default:
-		s.branches = append(s.branches, &branch{peer: from, demand: wanted})
+		s.branches = append(s.branches, &branch{peer: from, demand: wanted, ways: s.tree.Ways(from.Peer)})
 	}
 }
 
@@ -125,8 +133,11 @@ func (n *Node) receiveDemand(from *neighbour, f *tagged.Fields) {
 func (n *Node) reconcile(now mono.Time, s *source) {
 	n.turn(now, s)
 	before := s.asked.carried(s.hasFloor())
-	s.ask(s.parent, &s.asked, s.combined(s.parent))
-	s.ask(s.former, &s.formerAsked, s.combined(s.former))
+	wanted, formerly := s.combined(s.parent), s.combined(s.former)
+	wanted.aside = s.parent != nil && s.meeting != "" && s.parent.Peer != n.Mesh.NextHop(s.home())
+	formerly.aside = s.formerAsked.aside
+	s.ask(s.parent, &s.asked, wanted)
+	s.ask(s.former, &s.formerAsked, formerly)
 	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
 		if st := &s.streams[layer]; started.Has(layer) {
 			st.resume(now, s.bridged(now, st))
@@ -146,6 +157,7 @@ func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
 	if to != nil && to.OnTrunk() {
 		wanted.claims.Relays = 0
 	}
+	wanted.aside = wanted.aside && wanted.layers|wanted.floor != 0
 	if to == nil || wanted == *asked {
 		return
 	}
@@ -153,6 +165,9 @@ func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
 		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays)
 	if home := s.home(); *asked == (demand{}) && home != nil {
 		message = message.Uint32(demandHome, uint32(home.ID))
+	}
+	if wanted.aside {
+		message = message.Text(demandMeeting, s.meeting)
 	}
 	gains := wanted.layers&^asked.layers != 0 || wanted.floor&^asked.floor != 0
 	dropsHigh := (asked.layers &^ wanted.layers).Has(protocol.High)
@@ -220,6 +235,12 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 	}
 	if s.entry != nil && now >= s.entry.doubt.until {
 		n.trust(s.entry)
+	}
+	if s.tree != n.treeOf(now, s) {
+		n.touch(s)
+	}
+	if slices.ContainsFunc(s.branches, func(b *branch) bool { return b.aside }) {
+		n.follow(now, s)
 	}
 	if s.former != nil && now >= s.formerUntil {
 		s.leaveFormer()

@@ -22,7 +22,7 @@ func (n *Node) neighbourOf(id cluster.RelayID) *neighbour {
 // StaleDemand acts as if a neighbour with other routes had asked for the base layer of a source.
 func (n *Node) StaleDemand(key media.SourceKey, from cluster.RelayID) {
 	f, _ := tagged.Parse(writeKey(nil, key).Uint(demandLayers, uint64(media.Only(protocol.Low))))
-	n.receiveDemand(n.neighbourOf(from), &f)
+	n.receiveDemand(n.nextTick, n.neighbourOf(from), &f)
 }
 
 // ReplayNewest offers a neighbour the newest cached packet of a source's base layer.

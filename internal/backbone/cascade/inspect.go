@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
@@ -16,6 +17,7 @@ func (n *Node) Ways(now mono.Time) (ways []inspect.Way) {
 		way := to.Link.Inspect(now)
 		way.From, way.To = n.Mesh.RegionName(self.Region), n.Mesh.RegionName(to.Region)
 		way.Gateway, way.FarGateway = self.Name, to.Name
+		way.Avoided = to.Cause()
 		for _, s := range n.sources.All() {
 			if b := s.branch(to); b != nil && to != s.parent {
 				wanted := b.carried(s.hasFloor()) & s.sending() &^ s.withheld
@@ -66,15 +68,24 @@ func (n *Node) Hops(name string) (hops []inspect.Hop) {
 	if m == nil {
 		return nil
 	}
+	type route struct {
+		tree *mesh.Tree
+		home *mesh.Relay
+	}
+	avoided := map[route]*inspect.Avoided{}
 	for _, e := range m.entries.All() {
 		s := e.source
 		if s == nil || s.parent == nil {
 			continue
 		}
 		if wanted := s.asked.carried(s.hasFloor()) & s.sending(); wanted != 0 {
+			r := route{s.tree, e.home}
+			if _, known := avoided[r]; !known {
+				avoided[r] = n.Mesh.Avoids(r.tree, r.home)
+			}
 			hops = append(hops, inspect.Hop{
 				Source: e.ID, From: s.parent.Name, To: n.Mesh.Self().Name, Trunk: s.parent.OnTrunk(),
-				Layers: inspect.Layers(wanted &^ s.withheld), Withheld: inspect.Layers(wanted & s.withheld),
+				Layers: inspect.Layers(wanted &^ s.withheld), Withheld: inspect.Layers(wanted & s.withheld), Avoids: avoided[r],
 			})
 		}
 	}

@@ -224,7 +224,7 @@ func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch)
 func (n *Node) replayOne(now mono.Time, s *source, b *branch, c *cached) {
 	trail := c.trail
 	trail.Replay, trail.Floor = true, trail.Floor || s.hasFloor()
-	n.send(now, b.peer, c, trail, s.due(b).Or(b.peer.Ways))
+	n.send(now, b.peer, c, trail, s.due(b).Or(b.ways))
 }
 
 func (n *Node) isHome(s *source) bool { return s.entry != nil && s.entry.home == n.Mesh.Self() }

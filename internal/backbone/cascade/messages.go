@@ -80,6 +80,7 @@ const (
 	demandHome
 	demandRegions
 	demandRelays
+	demandMeeting // see demand.aside
 )
 
 const withheldLayers = afterKey

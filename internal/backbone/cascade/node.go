@@ -65,6 +65,7 @@ type neighbour struct {
 	leads      mesh.RegionSet // it is the next hop to these
 	roomy      bool           // all that is asked for may cross
 	reallocate bool
+	room       room
 }
 
 // peerSet is a set of the relays of this region, and of its trunks. Each is named by its ticket.
@@ -144,6 +145,9 @@ func (n *Node) tick(now mono.Time) {
 	}
 	for _, to := range n.neighbours {
 		to.reallocate = true
+		if to.Bypassed() {
+			n.tendBars(now, to)
+		}
 	}
 }
 
@@ -262,7 +266,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 	case kindEntry:
 		n.receiveEntry(now, &f)
 	case kindDemand:
-		n.receiveDemand(from, &f)
+		n.receiveDemand(now, from, &f)
 	case kindWithheld:
 		n.receiveWithheld(from, &f)
 	case kindNeed:

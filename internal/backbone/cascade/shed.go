@@ -34,10 +34,11 @@ func (n *Node) allocate(to *neighbour) {
 		n.wants, n.granted = append(n.wants, want), append(n.granted, grant{s, b})
 	}
 	to.Link.SetRival(to.MayHaveRival(to.Link.LastHeard()))
-	to.roomy, to.reallocate = to.Link.Allocate(n.wants), false
+	to.roomy, to.reallocate = to.Link.Allocate(n.wants, to.room.away), false
 	for i, g := range n.granted {
 		allowed := n.wants[i].Granted
 		g.branch.flowing = allowed & n.wants[i].Wanted
+		to.room.short = to.room.short || !to.roomy && n.wants[i].Wanted&g.source.sending()&^allowed != 0
 		if to.roomy {
 			allowed = media.AllLayers
 		}

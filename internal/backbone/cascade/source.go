@@ -21,6 +21,7 @@ type source struct {
 	wants    []want
 	linger   mono.Time // until when the base layer is kept
 	branches []*branch
+	tree     *mesh.Tree // nil for the usual routes
 	parent   *neighbour
 	asked    demand // of the parent
 	// former is the last parent, for a while. See turn.
@@ -45,6 +46,7 @@ type want struct {
 type branch struct {
 	peer *neighbour
 	demand
+	ways     mesh.Tickets   // that it leads to, in the source's tree
 	allowed  media.LayerSet // by the link's capacity
 	flowing  media.LayerSet // at the last allocation
 	withheld media.LayerSet // as it was last told

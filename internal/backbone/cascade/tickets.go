@@ -27,15 +27,15 @@ import (
 func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
 	var claimed, routed mesh.Tickets
 	for _, b := range takers {
-		routed = routed.Or(b.claims.And(b.peer.Ways))
+		routed = routed.Or(b.claims.And(b.ways))
 	}
 	for _, b := range takers {
-		if own := b.peer.Ticket(); b.peer.Ways.Has(own) || !routed.Has(own) { // or it gets no copy to carry its claims
+		if own := b.peer.Ticket(); b.ways.Has(own) || !routed.Has(own) { // or it gets no copy to carry its claims
 			claimed = claimed.Or(b.claims)
 		}
 	}
 	for _, b := range slices.Backward(takers) {
-		share := b.claims.And(b.peer.Ways).Or(b.claims.Without(routed)).Or(b.peer.Ways.Without(claimed))
+		share := b.claims.And(b.ways).Or(b.claims.Without(routed)).Or(b.ways.Without(claimed))
 		n.send(now, b.peer, c, c.trail, share)
 	}
 }
@@ -55,7 +55,7 @@ func (s *source) due(b *branch) mesh.Tickets {
 	due := b.claims
 	for _, other := range s.branches {
 		if other != b {
-			due = due.Without(other.claims.And(other.peer.Ways))
+			due = due.Without(other.claims.And(other.ways))
 		}
 	}
 	return due.Or(b.peer.Ticket())

@@ -3,6 +3,7 @@ package cascade
 import (
 	"time"
 
+	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/sys/mono"
 )
 
@@ -19,7 +20,11 @@ const (
 // turn takes the parent that the routes now give, which may be none.
 func (n *Node) turn(now mono.Time, s *source) {
 	home := s.home()
-	parent := n.neighbour(n.Mesh.NextHop(home))
+	s.tree = n.treeOf(now, s)
+	for _, b := range s.branches {
+		b.ways = s.tree.Ways(b.peer.Peer)
+	}
+	parent := n.neighbour(n.Mesh.Parent(s.tree, home))
 	if parent == s.parent {
 		return
 	}
@@ -33,6 +38,20 @@ func (n *Node) turn(now mono.Time, s *source) {
 	s.parent, s.asked, s.withheld = parent, demand{}, 0
 	for layer := range s.streams {
 		s.streams[layer].reask(now)
+	}
+}
+
+// treeOf leaves the last speaker where it is until the next has taken over.
+func (n *Node) treeOf(now mono.Time, s *source) *mesh.Tree {
+	return n.Mesh.Tree(lotOf(s.key), s.hasFloor() || now < s.floorUntil)
+}
+
+// follow keeps a source's entry coming, though the directory may take another way than the source.
+func (n *Node) follow(now mono.Time, s *source) {
+	if home := s.home(); home != nil && home != n.Mesh.Self() && s.meeting != "" {
+		if m := n.meeting(s.meeting); !m.orphaned.Has(home.Region) || m.orphanedUntil.Sub(now) < orphanSpan/2 {
+			n.wantAWhile(now, m, 1<<home.Region)
+		}
 	}
 }
 

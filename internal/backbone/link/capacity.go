@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/backbone/wire"
@@ -103,7 +104,8 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
 		}
-		if step == 1 {
+		if l.room.reported++; step == 1 {
+			l.room.lost++
 			l.estimator.Lost(counter)
 			continue
 		}
@@ -129,20 +131,21 @@ func (l *Link) BudgetChanged() bool { return l.budgetNew }
 
 // Allocate decides which of wants a trunk carries. Their rates are of payload; it adds the link's own costs.
 // It reports whether the trunk has so much room to spare that a new stream may start unasked.
-func (l *Link) Allocate(wants []congestion.Want) (roomy bool) {
-	cost := 1 + headerShare + l.guard.strength()*leanShare
+// away is the payload that goes another way for want of room, so that the trunk goes on looking for more.
+func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
+	cost := l.overhead()
 	for i := range wants {
 		for layer, rate := range wants[i].Rates {
 			wants[i].Rates[layer] = rate.Times(cost)
 		}
 	}
 	l.estimator.Survey()
-	budget := l.estimator.Budget()
+	budget := l.budget()
 	if budget.Reserve = max(budget.Reserve, l.strain.present()); l.blind() {
 		budget.Reserve = 1
 	}
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
-	l.estimator.SetDemand(demand)
+	l.estimator.SetDemand(l.sought(demand, away.Times(cost)))
 	l.setPace()
 	l.budgetNew = false
 	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)
@@ -178,7 +181,7 @@ func (l *Link) setPace() {
 	if l.overlap && l.estimator.Budget().Limit() != 0 {
 		rate /= 2
 	}
-	l.pacer.SetRate(rate)
+	l.pacer.SetRate(min(rate, cmp.Or(l.room.cap, units.Unlimited)))
 }
 
 // Succeed starts a trunk's link from what the one before it has measured.

@@ -77,6 +77,7 @@ type Link struct {
 	retired   bool
 	overlap   bool
 	strain    strain
+	room      room
 	sightedAt mono.Time // when the reports were last up to date
 }
 

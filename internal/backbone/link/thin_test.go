@@ -27,7 +27,7 @@ func (e *end) grants(cameras int) (base, higher int) {
 	for i := range wants {
 		wants[i] = congestion.Want{Wanted: media.Only(protocol.Medium), Rates: [3]units.Rate{150 * units.Kbps, 250 * units.Kbps}}
 	}
-	e.Allocate(wants)
+	e.Allocate(wants, 0)
 	for _, want := range wants {
 		base, higher = base+int(want.Granted&1), higher+int(want.Granted>>1)
 	}

@@ -85,7 +85,7 @@ func TestATrunkWhoseReportsAreFarBehindCarriesBaseLayersOnly(t *testing.T) {
 		for ; after > 0; after -= trunkHeartbeat {
 			p.run(trunkHeartbeat)
 			wants[0].Rates = [3]units.Rate{units.Kbps, units.Kbps, units.Kbps}
-			p.a.Allocate(wants)
+			p.a.Allocate(wants, 0)
 		}
 		return wants[0].Granted
 	}

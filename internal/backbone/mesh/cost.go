@@ -3,6 +3,8 @@ package mesh
 import (
 	"time"
 
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -14,13 +16,70 @@ const (
 	flapCost = time.Second
 	// A trunk that comes back costs the same for returnSpan, since each time that it fails under a tree takes keyframes.
 	returnSpan = 2400 * time.Millisecond
+
+	// A path may be so much longer to go round a trunk that would lower a source's layers, or those of the speaker,
+	// or that loses much, or that would shed the source altogether.
+	loweredCost = 300 * time.Millisecond
+	speakerCost = 700 * time.Millisecond
+	lossyCost   = 900 * time.Millisecond
+	shedCost    = 10 * time.Second
+
+	// Loss is judged in batches of lossBatch packets, at most one a tick. A trunk is lossy once the batches
+	// with heavyLoss lead the others by lossyLead, which one burst or outage cannot do. It is sound again
+	// after soundBatches in a row with less than lightLoss, and soundSpan.
+	lossBatch            = 40
+	heavyLoss, lightLoss = 0.1, 0.06
+	lossyLead            = 3
+	soundBatches         = 4
+	soundSpan            = 3 * time.Second
 )
 
-// cost is the delay that is advertised for a trunk. It follows the measured delay only in large
+// cost is what is advertised for a trunk. Its delay follows the measured delay only in large
 // steps, so that noise moves no tree.
 type cost struct {
 	delay           time.Duration
 	lastDown, until mono.Time
+	loss            lossWatch
+	bars            Bars
+
+	// From the cluster file:
+	stated   cluster.Trunk
+	terminal bool // see advert
+	bypassed bool // another path joins its ends
+}
+
+type lossWatch struct {
+	lossy       bool
+	lead, sound int
+	soundSince  mono.Time
+	lookAt      mono.Time
+}
+
+// follow judges a link's latest batch, if one is due.
+func (w *lossWatch) follow(now mono.Time, l *link.Link) {
+	if now < w.lookAt {
+		return
+	}
+	w.lookAt = now - now%mono.Time(tick) + mono.Time(tick)
+	loss, ok := l.TakeLoss(lossBatch)
+	if !ok {
+		return
+	}
+	if loss > heavyLoss {
+		w.lead = min(lossyLead, w.lead+1)
+	} else {
+		w.lead = max(0, w.lead-1)
+	}
+	if w.sound++; loss >= lightLoss || w.soundSince == 0 {
+		w.sound, w.soundSince = 0, now
+	}
+	switch {
+	case !w.lossy && w.lead == lossyLead:
+		w.lossy = true
+		l.ForgoRepair()
+	case w.sound >= soundBatches && now.Sub(w.soundSince) >= soundSpan:
+		w.lossy = false
+	}
 }
 
 func (c *cost) wentDown(now mono.Time) {
@@ -36,11 +95,12 @@ func (c *cost) cameUp(now mono.Time) {
 	}
 }
 
-// inherit takes the figure of the trunk's present advertiser, so that a takeover changes nothing.
-func (c *cost) inherit(advertised time.Duration) {
-	if advertised < flapCost {
-		c.delay = advertised
+// inherit takes the figures of the trunk's present advertiser, so that a takeover changes nothing.
+func (c *cost) inherit(end *trunkEnd) {
+	if end.delay < flapCost {
+		c.delay = end.delay
 	}
+	c.bars, c.loss = end.bars, lossWatch{lossy: end.lossy}
 }
 
 // advertised takes the measured delay, or zero for none, and returns zero while it knows of none.

@@ -72,14 +72,18 @@ func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} 
 // advert is the trunks that its origin is chosen for. It names the parts at both ends and not the
 // pair, so that a change of gateway changes no route.
 type advert struct {
-	part places
-	ends []trunkEnd
+	part     places
+	ends     []trunkEnd
+	terminal bool // its region carries nothing from one trunk to another
 }
 
 type trunkEnd struct {
 	far     *Relay
 	farPart places
-	delay   time.Duration
+	delay   time.Duration // with flapCost, if that is due
+	price   time.Duration // the operator's cost
+	lossy   bool
+	bars    Bars // to what leaves by this end
 }
 
 // statusOf returns what a relay of this region reports.
@@ -128,8 +132,16 @@ func (m *Mesh) originate(now mono.Time) {
 		if t.chosen == nil {
 			continue
 		}
+		t.chosen.Link.SetCap(t.cost.stated.Cap)
+		if t.cost.bypassed {
+			t.cost.loss.follow(now, t.chosen.Link)
+		}
+		if m.draining && m.part == m.self.only() && t.cost.bypassed { // nobody can take the trunk over
+			t.cost.until = max(t.cost.until, now.Add(2*tick))
+		}
 		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
-			own.part, own.ends = m.part, append(own.ends, trunkEnd{t.chosen.Relay, t.chosen.theirs.part, delay})
+			end := trunkEnd{t.chosen.Relay, t.chosen.theirs.part, delay, t.cost.stated.Cost, t.cost.loss.lossy, t.cost.bars}
+			own.part, own.ends, own.terminal = m.part, append(own.ends, end), t.cost.terminal
 		}
 	}
 	if len(own.ends) > 0 || m.records.Get(recordKey{kindAdvert, m.self}) != nil {

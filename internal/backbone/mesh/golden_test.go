@@ -59,6 +59,6 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		}}})
 
 		feed(near, "020da7b8241c104d1a1f0a081b24b7141c24b8a712130d4f262c8d12088d2c264f8c2c24bc60b0ea01")
-		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, ends: []trunkEnd{{b0, 3, 30 * time.Millisecond}}})
+		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, ends: []trunkEnd{{far: b0, farPart: 3, delay: 30 * time.Millisecond}}})
 	}
 }

@@ -28,6 +28,7 @@ const (
 const (
 	advertPart tagged.Tag = iota + 1
 	advertEnd             // a list
+	advertTerminal
 )
 
 // The fields of a crossing, and of a trunk's end.
@@ -49,6 +50,10 @@ const (
 	farCapacity
 	farQueue // in microseconds
 	farOpen
+	farPrice // in microseconds
+	farLossy
+	farFullBar
+	farBaseBar
 )
 
 func (m *Mesh) writeStatus(own status) []byte {
@@ -78,7 +83,7 @@ func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide), retired: c.Bool(farRetired),
 				legacy: congestion.Legacy{
 					Measured: c.Bool(farMeasured), Capacity: units.Rate(min(c.Uint(farCapacity), uint64(units.Unlimited))),
-					Queue: time.Duration(uint32(c.Uint(farQueue))) * time.Microsecond, Open: c.Bool(farOpen),
+					Queue: microseconds(&c, farQueue), Open: c.Bool(farOpen),
 				},
 			})
 		}
@@ -87,21 +92,30 @@ func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 }
 
 func (m *Mesh) writeAdvert(own advert) []byte {
-	w := tagged.Writer(nil).Bytes(advertPart, m.roster.write(m.self.Region, own.part))
+	w := tagged.Writer(nil).Bytes(advertPart, m.roster.write(m.self.Region, own.part)).Bool(advertTerminal, own.terminal)
 	for _, end := range own.ends {
-		w = w.Item(advertEnd, m.writeFar(end.far, end.farPart).Uint(farDelay, uint64(end.delay/time.Microsecond)))
+		w = w.Item(advertEnd, m.writeFar(end.far, end.farPart).Uint(farDelay, uint64(end.delay/time.Microsecond)).
+			Uint(farPrice, uint64(end.price/time.Microsecond)).Bool(farLossy, end.lossy).
+			Uint(farFullBar, uint64(end.bars.Full)).Uint(farBaseBar, uint64(end.bars.Base)))
 	}
 	return w
 }
 
 func (m *Mesh) readAdvert(region int, f *tagged.Fields) advert {
-	read := advert{part: m.roster.read(region, f.Bytes(advertPart))}
+	read := advert{part: m.roster.read(region, f.Bytes(advertPart)), terminal: f.Bool(advertTerminal)}
 	for end := range f.Messages(advertEnd) {
 		if far, part := m.readFar(&end); far != nil {
-			read.ends = append(read.ends, trunkEnd{far, part, time.Duration(uint32(end.Uint(farDelay))) * time.Microsecond})
+			read.ends = append(read.ends, trunkEnd{
+				far: far, farPart: part, delay: microseconds(&end, farDelay), price: microseconds(&end, farPrice),
+				lossy: end.Bool(farLossy), bars: Bars{Full: Lot(end.Uint(farFullBar)), Base: Lot(end.Uint(farBaseBar))},
+			})
 		}
 	}
 	return read
+}
+
+func microseconds(f *tagged.Fields, tag tagged.Tag) time.Duration {
+	return time.Duration(uint32(f.Uint(tag))) * time.Microsecond
 }
 
 func (m *Mesh) writeFar(far *Relay, part places) tagged.Writer {

@@ -53,8 +53,9 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 func (m *Mesh) loadLayout(layout *cluster.Layout) {
 	m.config.Layout, m.digest = layout, layout.Digest()
 	number := func(index int) int { return m.roster.number(layout.Regions[index].Name) }
+	own := slices.IndexFunc(layout.Regions, func(r cluster.Region) bool { return r.Name == m.RegionName(m.self.Region) })
 	var trunks []*trunk
-	for _, stated := range layout.Trunks {
+	for i, stated := range layout.Trunks {
 		ends := []int{number(stated.Between[0]), number(stated.Between[1])}
 		if end := slices.Index(ends, m.self.Region); end >= 0 {
 			far := ends[1-end]
@@ -63,11 +64,14 @@ func (m *Mesh) loadLayout(layout *cluster.Layout) {
 				t = &trunk{far: far}
 			}
 			m.rank(t)
+			t.cost.stated, t.cost.terminal, t.cost.bypassed = stated, layout.Regions[own].Terminal, layout.Bypassed(i)
+			if !t.cost.bypassed {
+				t.cost.bars, t.cost.loss = Bars{}, lossWatch{}
+			}
 			trunks = append(trunks, t)
 		}
 	}
 	m.trunks, m.connected = trunks, nil
-	own := slices.IndexFunc(layout.Regions, func(r cluster.Region) bool { return r.Name == m.RegionName(m.self.Region) })
 	for _, index := range layout.Nearest(own) {
 		m.connected = append(m.connected, number(index))
 	}

@@ -6,41 +6,52 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 )
 
 // pathDelay lets the adverts of one event arrive before paths are found again.
 const pathDelay = 20 * time.Millisecond
 
-// routes leads each relay along the least delay to every other. Following it from all relays to a
-// source's home gives that source's tree.
+// routes leads each relay along the least cost to every other. Following it from all relays to a
+// source's home gives that source's tree, unless a trunk bars the source: see Tree.
 type routes struct {
 	due   mono.Time
 	first [wire.MaxRelaysPerRegion]*Relay // inside the region: the first relay on the way to each place
 	local [wire.MaxRelaysPerRegion]*Peer
 	exits [wire.MaxRegions]*Peer // the first link on the way to each trunk, by its far region
-	paths [wire.MaxRegions][]path
+	paths atlas
+	stops []stop // the adverts that paths were found from
+	bars  []Lot  // all that they name, in order
+	trees map[treeKey]*Tree
 }
+
+// atlas is the paths to each region.
+type atlas [wire.MaxRegions][]path
 
 // path leads to one part of another region. A region's nearest part is first.
 type path struct {
 	part  places
 	exit  int // the far region of the first trunk
 	delay time.Duration
+	// trouble is that of the first trunk on it that has any, where the search has asked.
+	trouble *inspect.Avoided
 }
 
 func (r *routes) reconsider(now mono.Time) { r.due = min(r.due, now.Add(pathDelay)) }
 
 // NextHop returns the link that leads towards a relay. It is nil for this relay, for one that
 // cannot be reached, and while a trunk on the way changes hands.
-func (m *Mesh) NextHop(to *Relay) *Peer {
+func (m *Mesh) NextHop(to *Relay) *Peer { return m.nextHop(&m.routes.paths, to) }
+
+func (m *Mesh) nextHop(paths *atlas, to *Relay) *Peer {
 	if to == nil || to.gone {
 		return nil
 	}
 	var next *Peer
 	if to.Region == m.self.Region {
 		next = m.routes.local[to.Place]
-	} else if path := m.pathTo(to); path != nil {
+	} else if path := paths.to(to); path != nil {
 		next = m.routes.exits[path.exit]
 	}
 	if next == nil || !next.carrying {
@@ -65,7 +76,7 @@ func (m *Mesh) Reachable(relay *Relay) bool {
 // Delay is about how long a packet from a relay takes, or zero inside the region and with no path.
 func (m *Mesh) Delay(from *Relay) time.Duration {
 	if path := m.pathTo(from); path != nil {
-		return path.delay % (flapCost / 2) // each end of a flapping trunk adds that
+		return path.delay
 	}
 	return 0
 }
@@ -78,8 +89,10 @@ func (m *Mesh) Hears(a, b *Relay) bool {
 // HearsItsPart reports whether this relay has a link of its own to each that it reaches in its region.
 func (m *Mesh) HearsItsPart() bool { return m.part&^m.ownStatus().hears == m.self.only() }
 
-func (m *Mesh) pathTo(relay *Relay) *path {
-	paths := m.routes.paths[relay.Region]
+func (m *Mesh) pathTo(relay *Relay) *path { return m.routes.paths.to(relay) }
+
+func (a *atlas) to(relay *Relay) *path {
+	paths := a[relay.Region]
 	for i := range paths {
 		if paths[i].part.has(relay) && !relay.gone {
 			return &paths[i]
@@ -144,18 +157,25 @@ func (m *Mesh) findHops() {
 	}
 }
 
-// findWays gives each region and relay to the link that leads there, or to the greatest part of a split region.
-// While a trunk changes hands, that is the link to its next gateway, whose cache will then have the tickets.
+// findWays gives each region and relay to the link that leads there.
 func (m *Mesh) findWays() {
+	clear(m.routes.trees)
+	ways := m.waysOf(&m.routes.paths)
 	for _, peer := range m.peers {
-		peer.Ways = Tickets{}
+		peer.Ways = Tickets{Regions: ways[peer]}
 	}
 	for place, peer := range m.routes.local {
 		if peer != nil {
 			peer.Ways.Relays |= 1 << place
 		}
 	}
-	for region, paths := range m.routes.paths {
+}
+
+// waysOf returns the regions that each link leads to. Of a split region, the greatest part counts.
+// While a trunk changes hands, the link is that to its next gateway, whose cache will then have the tickets.
+func (m *Mesh) waysOf(all *atlas) map[*Peer]RegionSet {
+	ways := map[*Peer]RegionSet{}
+	for region, paths := range all {
 		if len(paths) == 0 {
 			continue
 		}
@@ -164,95 +184,7 @@ func (m *Mesh) findWays() {
 		if t := m.trunkTo(exit); peer == nil && t != nil && t.best() != nil {
 			peer = m.routes.local[t.best().near.Place]
 		}
-		if peer != nil {
-			peer.Ways.Regions |= onlyRegion(region)
-		}
+		ways[peer] |= onlyRegion(region)
 	}
-}
-
-// stop is an advert's origin in the search for paths.
-type stop struct {
-	*Relay
-	*advert
-	reached, done bool
-	delay         time.Duration
-	exit          int
-	exitName      string
-	passed        uint32 // regions
-}
-
-func (s *stop) before(delay time.Duration, exit string) bool {
-	return s.reached && cmp.Or(cmp.Compare(s.delay, delay), cmp.Compare(s.exitName, exit)) <= 0
-}
-
-// findPaths is Dijkstra's search over the adverts. Every relay of a part gets the same answer,
-// so a source enters a region by one trunk. Equal paths go to the first trunk with the lowest name.
-func (m *Mesh) findPaths() {
-	m.routes.due = mono.Never
-	clear(m.routes.paths[:])
-	var stops []*stop
-	for key, record := range m.records.All() {
-		if len(record.advert.ends) == 0 {
-			continue
-		}
-		s := &stop{Relay: key.origin, advert: &record.advert, exit: -1, passed: 1 << key.origin.Region}
-		if s.reached = s.Region == m.self.Region && m.part.has(s.Relay); s.reached && s.Relay != m.self {
-			for _, end := range s.ends {
-				if t := m.trunkTo(end.far.Region); t != nil && t.chosen == nil {
-					t.cost.inherit(end.delay)
-				}
-			}
-		}
-		stops = append(stops, s)
-	}
-	slices.SortFunc(stops, func(a, b *stop) int { return cmp.Compare(a.ID, b.ID) })
-	for {
-		var from *stop
-		for _, s := range stops {
-			if s.reached && !s.done && (from == nil || !from.before(s.delay, s.exitName)) {
-				from = s
-			}
-		}
-		if from == nil {
-			return
-		}
-		from.done = true
-		if from.exit >= 0 {
-			m.routes.paths[from.Region] = append(m.routes.paths[from.Region], path{from.part, from.exit, from.delay})
-		}
-		for _, to := range stops {
-			from.relax(to, &m.roster)
-		}
-	}
-}
-
-func (s *stop) relax(to *stop, roster *roster) {
-	delay, exit, names := s.delay, s.exit, roster.names
-	if to.Region == s.Region {
-		if exit < 0 || !s.part.has(to.Relay) || !to.part.has(s.Relay) {
-			return
-		}
-	} else {
-		out, back := s.endTowards(to), to.endTowards(s)
-		if out == nil || back == nil || s.passed&(1<<to.Region) != 0 {
-			return
-		}
-		// Some nanoseconds that are the same both ways break ties, so that tickets mostly go the way that demand comes.
-		delay += (out.delay+back.delay)/2 + hopCost + time.Duration(roster.namedFrom[s.Region]*roster.namedFrom[to.Region]%499)
-		if exit < 0 {
-			exit = to.Region
-		}
-	}
-	if !to.done && !to.before(delay, names[exit]) {
-		to.reached, to.delay, to.exit, to.exitName, to.passed = true, delay, exit, names[exit], s.passed|1<<to.Region
-	}
-}
-
-func (s *stop) endTowards(other *stop) *trunkEnd {
-	for i, end := range s.ends {
-		if end.far.Region == other.Region && end.farPart.has(other.Relay) {
-			return &s.ends[i]
-		}
-	}
-	return nil
+	return ways
 }

@@ -7,6 +7,8 @@ import (
 	"hash/fnv"
 	"slices"
 	"time"
+
+	"trunkline/internal/base/units"
 )
 
 // RelayID is a hash of a relay's name, so it stays the same when the cluster changes.
@@ -30,6 +32,8 @@ type Relay struct {
 type Region struct {
 	Name   string
 	Relays []Relay
+	// Terminal says that it carries nothing from one trunk to another.
+	Terminal bool
 }
 
 // Trunk joins two regions, given by their index in Layout.Regions.
@@ -38,6 +42,12 @@ type Trunk struct {
 	// Delay is the operator's figure for one way, or zero. It only orders regions by nearness,
 	// for session cells and failover lists; routes use measured delay.
 	Delay time.Duration
+	// Cap is the most that relays send on it each way, or zero.
+	Cap units.Rate
+	// Cost is added to its delay when routes are chosen.
+	Cost time.Duration
+	// DSCP marks its packets.
+	DSCP uint8
 }
 
 // Layout is a whole cluster. It is not changed once built.
@@ -103,6 +113,27 @@ func (l *Layout) Nearest(from int) []int {
 	}
 	slices.SortStableFunc(order, func(a, b int) int { return int(distance[a] - distance[b]) })
 	return order
+}
+
+// Bypassed reports whether the ends of the trunk with this index are joined without it.
+func (l *Layout) Bypassed(trunk int) bool {
+	rest := Layout{Regions: l.Regions, Trunks: slices.Delete(slices.Clone(l.Trunks), trunk, trunk+1)}
+	ends := l.Trunks[trunk].Between
+	return slices.Contains(rest.Nearest(ends[0]), ends[1])
+}
+
+// Marks has the DSCP of what one relay sends to each across a trunk.
+func (l *Layout) Marks(from RelayID) map[RelayID]uint8 {
+	self, _ := l.Find(from)
+	marks := map[RelayID]uint8{}
+	for _, trunk := range l.Trunks {
+		if end := slices.Index(trunk.Between[:], self.Region); end >= 0 {
+			for _, far := range l.Regions[trunk.Between[1-end]].Relays {
+				marks[far.ID] = trunk.DSCP
+			}
+		}
+	}
+	return marks
 }
 
 // Key is a cluster key. Links, entry tokens and resume tokens each derive their own keys from it.

@@ -228,6 +228,19 @@ components:
         rtt_ms: {type: number}
         carried: {$ref: "#/components/schemas/PerLayer"}
         shed: {$ref: "#/components/schemas/PerLayer"}
+        avoided: {$ref: "#/components/schemas/Cause"}
+    Cause:
+      type: string
+      description: Why some trees or all go round a trunk where they can
+      enum: [no_room, loss, unsteady, cost, no_transit]
+    Avoided:
+      type: object
+      description: The trunk, by its regions, that keeps a source off the way with the least delay
+      required: [from, to, cause]
+      properties:
+        from: {type: string}
+        to: {type: string}
+        cause: {$ref: "#/components/schemas/Cause"}
     PerLayer:
       type: object
       description: Numbers of streams
@@ -262,6 +275,7 @@ components:
         trunk: {type: boolean}
         layers: {type: array, items: {$ref: "#/components/schemas/Layer"}}
         withheld: {type: array, items: {$ref: "#/components/schemas/Layer"}, description: Shed here or further up}
+        avoids: {$ref: "#/components/schemas/Avoided"}
     Attendee:
       type: object
       required: [participant, role, relay]

@@ -43,6 +43,27 @@ type Way struct {
 	// Carried streams cross it. Shed ones are wanted, and have no room on this trunk.
 	Carried PerLayer `json:"carried"`
 	Shed    PerLayer `json:"shed"`
+	// Avoided says why some sources or all go round it where they can.
+	Avoided Cause `json:"avoided,omitempty"`
+}
+
+// Cause is why trees go round a trunk.
+type Cause string
+
+// The causes.
+const (
+	NoRoom    Cause = "no_room"
+	Lossy     Cause = "loss"
+	Unsteady  Cause = "unsteady"
+	Costly    Cause = "cost"
+	NoTransit Cause = "no_transit"
+)
+
+// Avoided is one direction of a trunk that a tree goes round, named by its regions.
+type Avoided struct {
+	From  string `json:"from"`
+	To    string `json:"to"`
+	Cause Cause  `json:"cause"`
 }
 
 // PerLayer counts streams.
@@ -101,6 +122,8 @@ type Hop struct {
 	Layers []protocol.Layer  `json:"layers"`
 	// Withheld are wanted, but shed by this trunk or by one further up.
 	Withheld []protocol.Layer `json:"withheld"`
+	// Avoids is nil if the source comes here along the least delay.
+	Avoids *Avoided `json:"avoids,omitempty"`
 }
 
 // Attendee is one connection. A participant may have several.

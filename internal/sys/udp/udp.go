@@ -31,6 +31,8 @@ type Path struct {
 	Remote netip.AddrPort
 	// Local is the address that the peer contacted. Only sockets on a wildcard address set it.
 	Local netip.Addr
+	// DSCP marks the packets that are sent on it. Only Linux does so.
+	DSCP uint8
 }
 
 // Packet is one datagram that was read.

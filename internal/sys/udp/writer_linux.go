@@ -96,6 +96,14 @@ func (b *sender) prepare(i int, s *Socket, buffer []byte, r *run) {
 		data, length = e.putControl(length, unix.SOL_UDP, unix.UDP_SEGMENT, 2)
 		binary.NativeEndian.PutUint16(data, uint16(r.segment))
 	}
+	if r.path.DSCP != 0 {
+		level, kind := int32(unix.IPPROTO_IPV6), int32(unix.IPV6_TCLASS)
+		if r.path.Remote.Addr().Unmap().Is4() {
+			level, kind = unix.IPPROTO_IP, unix.IP_TOS
+		}
+		data, length = e.putControl(length, level, kind, 4)
+		binary.NativeEndian.PutUint32(data, uint32(r.path.DSCP)<<2)
+	}
 	switch local := r.path.Local; {
 	case !s.wildcard || !local.IsValid():
 	case s.ipv6:

@@ -1,0 +1,181 @@
+package cascade
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A trunk that has to shed takes its sources in the order of their lots, and bars those from the first that does
+// not fit. They go round it if they can. Every trunk has the same order, so where a source goes depends only on those
+// ahead of it, and no two can chase each other. The gateway remembers what it has barred, and lets back only what fits.
+const (
+	// Sources are let back within returnShare of the least room that there has been for a hold. The hold doubles
+	// each time that it proves too short, and halves with each calmSpan.
+	returnShare         = 0.9
+	firstHold, lastHold = 4 * time.Second, 32 * time.Second
+	calmSpan            = time.Minute
+	// Higher layers are barred a step at a time, so that a detour can show its limit before it has them all.
+	leastStep = 8 * units.Mbps
+	stepShare = 0.25
+	stepGap   = 2 * tick
+)
+
+// room is what a gateway knows of the sources that its way of a trunk has no room for.
+type room struct {
+	barred map[media.SourceKey]demand
+	away   units.Rate // what those that have left would take
+	short  bool       // a layer has been shed since the last look
+	stepAt mono.Time  // when the bars last rose
+
+	hold       time.Duration
+	holdSince  mono.Time  // since when there has been room for more, or zero
+	least      units.Rate // in that time
+	returnedAt mono.Time
+}
+
+// load is what one source asks of a trunk.
+type load struct {
+	lot     mesh.Lot
+	meeting uint16
+	base    units.Rate
+	full    units.Rate // without the floor
+	floor   units.Rate // more with it
+}
+
+// lotOf spreads neighbouring keys evenly, by Fibonacci hashing.
+func lotOf(key media.SourceKey) mesh.Lot {
+	return max(1, mesh.Lot((uint64(key.Meeting)<<32|uint64(key.ID))*0x9e3779b97f4a7c15>>48))
+}
+
+func (s *source) load(d demand) load {
+	rate := func(layers media.LayerSet) (sum units.Rate) {
+		for layer, rate := range s.entry.Rates {
+			if layers.Has(protocol.Layer(layer)) {
+				sum += rate
+			}
+		}
+		return sum
+	}
+	full := rate(d.carried(false))
+	return load{lotOf(s.key), s.key.Meeting, min(full, rate(media.Only(protocol.Low))), full, rate(d.carried(true)) - full}
+}
+
+// barsFor returns the lowest bars that leave no more than fits. Each meeting gets room for one speaker, whoever that
+// is, so that a new one need not move. loads are in order.
+func barsFor(loads []load, room units.Rate) (bars mesh.Bars) {
+	var base, full units.Rate
+	floors := map[uint16]units.Rate{}
+	for _, l := range loads {
+		before := full
+		base, full = base+l.base, full+l.full+max(0, l.floor-floors[l.meeting])
+		floors[l.meeting] = max(floors[l.meeting], l.floor)
+		if full > room && before == 0 {
+			bars.Full = mesh.TopLot
+		} else if full > room {
+			bars.Full = max(bars.Full, l.lot)
+		}
+		if base > room {
+			bars.Base = l.lot
+			break
+		}
+	}
+	return bars
+}
+
+// loads lists what a trunk is asked for, and would be but for its bars. Of a source that it has never carried, it
+// takes the far side to want a tile and a speaker.
+func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
+	r, bar := &to.room, to.Bars().Full
+	known := r.barred
+	r.barred, r.away = map[media.SourceKey]demand{}, 0
+	for key, s := range n.sources.All() {
+		if s.entry == nil || s.entry.state != live {
+			continue
+		}
+		var d demand
+		b := s.branch(to)
+		if b != nil && s.parent != to {
+			d = b.demand
+		}
+		if lotOf(key) <= bar {
+			if d = d.plus(known[key]); d != (demand{}) {
+				r.barred[key] = d
+				n.follow(now, s)
+			} else if s.entry.meeting.wanting(s.entry.home.Region).has(to) {
+				d = demand{layers: media.Only(protocol.Low), floor: media.Only(protocol.High)}
+			}
+		}
+		if d == (demand{}) {
+			continue
+		}
+		l := s.load(d)
+		if loads = append(loads, l); b == nil {
+			r.away += max(l.full, 1)
+		}
+	}
+	slices.SortStableFunc(loads, func(a, b load) int { return cmp.Compare(b.lot, a.lot) })
+	return loads
+}
+
+// tendBars raises a trunk's bars as soon as it sheds, and lowers them when it has had room for a while.
+func (n *Node) tendBars(now mono.Time, to *neighbour) {
+	r, bars, room := &to.room, to.Bars(), cmp.Or(to.Link.Room(), units.Unlimited)
+	short := r.short && room != units.Unlimited
+	if r.short = false; !short && bars == (mesh.Bars{}) {
+		r.barred, r.away = nil, 0
+		return
+	}
+	loads := n.loads(now, to)
+	if raised := higher(bars, barsFor(loads, max(room, stepFrom(loads, bars.Full))), mesh.Bars{Base: barsFor(loads, room).Base}); short && raised != bars {
+		if now.Sub(r.stepAt) >= stepGap {
+			r.rise(now)
+			to.SetBars(raised)
+			to.Link.ForgoRepair()
+		}
+		return
+	}
+	if r.holdSince == 0 {
+		r.holdSince, r.least = now, room
+	}
+	r.least = min(r.least, room)
+	fits := barsFor(loads, r.least.Times(returnShare))
+	switch lowered := (mesh.Bars{Full: min(bars.Full, fits.Full), Base: min(bars.Base, fits.Base)}); {
+	case lowered == bars:
+		r.holdSince = 0
+	case now.Sub(r.holdSince) >= max(r.hold, firstHold):
+		r.holdSince, r.returnedAt = 0, now
+		to.SetBars(lowered)
+	}
+}
+
+func (r *room) rise(now mono.Time) {
+	if r.returnedAt > r.stepAt {
+		r.hold = min(2*max(r.hold, firstHold), lastHold) >> min(now.Sub(r.returnedAt)/calmSpan, 8)
+	}
+	r.stepAt, r.holdSince = now, 0
+}
+
+// stepFrom is the least that one step may leave of the loads above a bar.
+func stepFrom(loads []load, bar mesh.Lot) units.Rate {
+	var welcome units.Rate
+	for _, l := range loads {
+		if l.lot > bar {
+			welcome += l.full
+		}
+	}
+	return welcome - max(leastStep, welcome.Times(stepShare))
+}
+
+func higher(all ...mesh.Bars) (top mesh.Bars) {
+	for _, bars := range all {
+		top = mesh.Bars{Full: max(top.Full, bars.Full, bars.Base), Base: max(top.Base, bars.Base)}
+	}
+	return top
+}

@@ -1,0 +1,93 @@
+package link
+
+import (
+	"cmp"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/congestion"
+)
+
+const (
+	// Layers start within capRaise of a cap, and stay within capKeep. The rest is for keyframes, repair and control.
+	capKeep, capRaise = 0.92, 0.87
+	// The estimator's figure for random loss is at first about so many times too low.
+	lossLag = 8
+	// partingRows is the repair that ForgoRepair leaves.
+	partingRows = 24
+)
+
+// room is what routes need of a trunk's link.
+type room struct {
+	cap            units.Rate // the operator's, or zero
+	lost, reported int        // since TakeLoss
+}
+
+// SetCap limits what a trunk's link sends. Zero is no limit.
+func (l *Link) SetCap(limit units.Rate) {
+	if limit != l.room.cap {
+		l.room.cap, l.budgetNew = limit, true
+		l.setPace()
+	}
+}
+
+// TakeLoss returns the share that a trunk has lost of the packets since it last did, once there are so many. What
+// a full queue or a probe has lost hardly counts.
+func (l *Link) TakeLoss(least int) (share float64, ok bool) {
+	if l.room.reported < least {
+		return 0, false
+	}
+	share = min(float64(l.room.lost)/float64(l.room.reported), lossLag*l.estimator.Loss())
+	l.room.lost, l.room.reported = 0, 0
+	return share, true
+}
+
+// ForgoRepair gives up most of the repair that has been saved up for. When streams are about to leave, no media
+// follows that would earn it.
+func (l *Link) ForgoRepair() {
+	l.guard.forgo()
+	l.sent.owed = max(l.sent.owed, maxRepairCredit-partingRows)
+	for c := range l.queue {
+		line := &l.queue[c]
+		for i := line.First(); i < line.End(); i++ {
+			if item := line.At(i); item.repair != (run{}) {
+				item.repair = run{item.repair.end, item.repair.end} // there is no row over that
+			}
+		}
+	}
+}
+
+// Room is the payload within which a trunk starts new layers, or zero if it has shown no limit.
+func (l *Link) Room() units.Rate {
+	if budget := l.budget(); budget.Limit() != 0 {
+		return budget.Raise.Times(1 / l.overhead())
+	}
+	return 0
+}
+
+// overhead turns a rate of payload into one on the wire.
+func (l *Link) overhead() float64 { return 1 + headerShare + l.guard.strength()*leanShare }
+
+// budget is the estimator's, within the cap.
+func (l *Link) budget() congestion.Budget {
+	budget := l.estimator.Budget()
+	if l.capped() {
+		budget.Keep, budget.Raise = min(budget.Keep, l.room.cap.Times(capKeep)), l.room.cap.Times(capRaise)
+	}
+	return budget
+}
+
+func (l *Link) capped() bool {
+	return l.room.cap != 0 && l.room.cap.Times(capRaise) <= l.estimator.Budget().Raise
+}
+
+// sought is the demand that the estimator is to find room for. Beyond a cap, more would be of no use.
+func (l *Link) sought(demand congestion.Demand, away units.Rate) congestion.Demand {
+	switch {
+	case l.capped():
+		demand.Next, demand.ShedBase = 0, false
+	case away > 0:
+		demand.Full += away
+		demand.Next = cmp.Or(demand.Next, demand.Full)
+	}
+	return demand
+}

@@ -1,0 +1,69 @@
+package config
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/config/strictyaml"
+)
+
+const (
+	// leastCap leaves the relays' own messages room beside a few base layers.
+	leastCap = units.Mbps
+	mostCost = time.Minute
+	mostDSCP = 63
+)
+
+func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
+	built := cluster.Trunk{Delay: trunk.Delay.Std(), Cost: trunk.Cost.Std(), DSCP: uint8(trunk.DSCP)}
+	for end, name := range trunk.Between {
+		index, ok := c.regions[name]
+		if !ok {
+			return at.At("between", end).Errorf("there is no region %q", name)
+		}
+		built.Between[end] = index
+	}
+	a, b := built.Between[0], built.Between[1]
+	same := func(t cluster.Trunk) bool { return t.Between == [2]int{a, b} || t.Between == [2]int{b, a} }
+	switch {
+	case a == b:
+		return at.At("between").Errorf("a trunk joins two different regions")
+	case slices.ContainsFunc(c.Layout.Trunks, same):
+		return at.At("between").Errorf("there is already a trunk between %s and %s", trunk.Between[0], trunk.Between[1])
+	case trunk.Delay == units.Never:
+		return at.At("delay").Errorf("must be a time, like 30ms")
+	case trunk.Cost.Std() > mostCost:
+		return at.At("cost").Errorf("must be a time of at most %v, like 50ms", mostCost)
+	case trunk.DSCP < 0 || trunk.DSCP > mostDSCP:
+		return at.At("dscp").Errorf("must be from 0 to %d, like 34 for AF41", mostDSCP)
+	case trunk.Cap != nil && *trunk.Cap < leastCap:
+		return at.At("cap").Errorf("must be at least %v, or be left out", leastCap)
+	case trunk.Cap != nil && *trunk.Cap < units.Unlimited:
+		built.Cap = *trunk.Cap
+	}
+	c.Layout.Trunks = append(c.Layout.Trunks, built)
+	return nil
+}
+
+// checkPaths refuses a region that has no trunk, and two that only a refusal of transit keeps apart.
+func (c *checker) checkPaths(at strictyaml.Place) error {
+	regions := c.Layout.Regions
+	for from, region := range regions {
+		joined := c.Layout.Nearest(from)
+		if len(joined) == 1 && len(regions) > 1 {
+			return at.At(from, "name").Errorf("no trunk leads to %s: add one under trunks", region.Name)
+		}
+		allowed := cluster.Layout{Regions: regions}
+		for _, to := range joined {
+			allowed.Trunks = slices.DeleteFunc(slices.Clone(c.Layout.Trunks), func(t cluster.Trunk) bool {
+				return slices.ContainsFunc(t.Between[:], func(end int) bool { return regions[end].Terminal && end != from && end != to })
+			})
+			if !slices.Contains(allowed.Nearest(from), to) {
+				return at.At(from, "name").Errorf("every path from %s to %s crosses a region with transit: false: add a trunk, or allow transit", region.Name, regions[to].Name)
+			}
+		}
+	}
+	return nil
+}
