@@ -36,5 +36,5 @@ func tallyOf(result *sim.Result, name string) (checked, violations int64) {
 	if name == "second_arrivals" {
 		return result.Promises["no_loops"].Checked, result.Links.SecondArrivals
 	}
-	return result.Promises[name].Checked, result.Violations(name)
+	return result.Promises[name].Checked, result.Promises[name].Violations
 }

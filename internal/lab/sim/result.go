@@ -56,22 +56,11 @@ func (r *Result) WrongAnswers(promise string) int64 {
 	return r.Promises[promise].Violations
 }
 
-// Violations counts a promise's, but for those of a known limit: routes do not go round a thin trunk.
-func (r *Result) Violations(promise string) int64 {
-	if promise == audit.Resume3s {
-		return r.Promises[promise].Violations - r.Clients.StandstillsBesideDetour
-	}
-	return r.Promises[promise].Violations
-}
-
-// Failure describes the first few of each promise that has any Violations. It is empty if none has.
+// Failure describes the first few of each promise that is broken. It is empty if none is.
 func (r *Result) Failure() string {
 	const examples = 3
 	var text strings.Builder
 	for _, name := range PromiseNames {
-		if r.Violations(name) == 0 {
-			continue
-		}
 		tally := r.Promises[name]
 		for _, example := range tally.Examples[:min(examples, len(tally.Examples))] {
 			fmt.Fprintf(&text, "%s (%d in all): %s\n", name, tally.Violations, example)

@@ -89,9 +89,6 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 	if again := result.Links.SecondArrivals; again > 0 {
 		t.Logf("seed %d: %d packets reached a relay that had sent them on", seed, again)
 	}
-	if shed := result.Clients.StandstillsBesideDetour; shed > 0 {
-		t.Logf("seed %d: resume_3s broke %d times because no route goes round a thin trunk", seed, shed)
-	}
 	if failure := result.Failure(); failure != "" {
 		all.failed++
 		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -harsh=%t -story\n%s", seed, seed, *relays, *sound, *thin, *harsh, failure)

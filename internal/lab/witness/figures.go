@@ -21,8 +21,6 @@ type Figures struct {
 	StrayPackets int64 `json:"stray_packets"`
 	// SessionsOutOfReach are the violations of acks_survive that are needless refusals, and no wrong answers.
 	SessionsOutOfReach int64 `json:"sessions_out_of_reach"`
-	// StandstillsBesideDetour are the violations of resume_3s by streams that were shed while another path had room.
-	StandstillsBesideDetour int64 `json:"standstills_beside_detour"`
 
 	LoadSpreadStart *float64       `json:"load_spread_start"`
 	LoadSpreadEnd   *float64       `json:"load_spread_end"`
@@ -105,8 +103,8 @@ func (j *judge) figures(end mono.Time) Figures {
 		DeliveredPackets: counts.Packets, UnaskedPackets: counts.UnaskedPackets,
 		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond, Sound: j.sound(end),
 		FrozenStreams: j.records.Freezes, StrayPackets: counts.StrayPackets, Events: j.events(),
-		SessionsOutOfReach: j.unanswered, StandstillsBesideDetour: j.undetoured,
-		LoadSpreadStart: j.loadSpread(j.records.Seated[0], j.timeline.Start), LoadSpreadEnd: j.loadSpread(j.records.Seated[1], end),
+		SessionsOutOfReach: j.unanswered,
+		LoadSpreadStart:    j.loadSpread(j.records.Seated[0], j.timeline.Start), LoadSpreadEnd: j.loadSpread(j.records.Seated[1], end),
 	}
 	if j.timeline.Start != 0 && end > j.timeline.Start {
 		f.DeliveredGbps = float64(counts.Bytes) * 8 / 1e9 / end.Sub(j.timeline.Start).Seconds()

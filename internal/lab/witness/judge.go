@@ -21,7 +21,6 @@ type judge struct {
 	decodable  map[sourceAt]audit.Spans
 	keyframes  map[sourceAt][]mono.Time
 	unanswered int64 // see Figures.SessionsOutOfReach
-	undetoured int64 // see Figures.StandstillsBesideDetour
 }
 
 type sourceAt struct {

@@ -225,26 +225,6 @@ func (n *network) hasRoom(h hop, more units.Rate) bool {
 	return capacity == 0 || capacity >= (n.baseLoad(h)+more).Times(trunkRoom)
 }
 
-// hasDetour reports whether a quickest path between two regions has a trunk that may lack room, and that another path avoids.
-func (n *network) hasDetour(from, to int) bool {
-	var all units.Rate
-	for _, meeting := range n.cast.Meetings {
-		all += units.Rate(meeting.Seats)*meeting.Media.Layers[0] + meeting.Audio.Rate
-	}
-	length := func(from, to int) time.Duration { return n.length(n.route(from, to)) }
-	for index, trunk := range n.cast.Scenario.Trunks {
-		shape := n.trunks[index]
-		for end, near := range trunk.Between {
-			if shape.Capacity != 0 && shape.Capacity < all.Times(trunkRoom) &&
-				length(from, near)+shape.Delay+length(trunk.Between[1-end], to) == length(from, to) &&
-				len(n.routeOver(from, to, func(h hop) bool { return h.trunk != index })) > 0 {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 func (n *network) length(path []hop) (delay time.Duration) {
 	for _, h := range path {
 		delay += n.trunks[h.trunk].Delay

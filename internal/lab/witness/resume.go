@@ -35,24 +35,10 @@ func (j *judge) standstill(still *Standstill) {
 	}
 	for _, start := range j.turningPoints(still) {
 		if w := j.window(still, start); w.To < still.To && !j.excused(w) {
-			why := j.explain(still, w)
-			if j.besideDetour(w) {
-				j.undetoured++
-				why += "; another path had room"
-			}
-			j.violate(audit.Resume3s, start, attendee.Name, w.relays[0], "%s", why)
+			j.violate(audit.Resume3s, start, attendee.Name, w.relays[0], "%s", j.explain(still, w))
 			return
 		}
 	}
-}
-
-// besideDetour reports whether the slot was shed from a thin trunk that its source could have gone round.
-func (j *judge) besideDetour(w window) bool {
-	return slices.ContainsFunc(w.states, func(shown Shown) bool {
-		return shown.Notice == protocol.TrunkCongested && shown.Sender != cast.Nobody && j.cutOff(shown.Sender, w, func(n *network, senders, attendees []int) bool {
-			return !n.joins(senders, attendees) || !n.hasDetour(j.cast.Relays[senders[0]].Region, j.cast.Relays[attendees[0]].Region)
-		})
-	})
 }
 
 // measureResume adds a resume that took over 3 s to the figures, unless it had a cause.
