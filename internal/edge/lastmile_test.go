@@ -210,3 +210,27 @@ func TestABurstWhoseReportIsLostIsSentAgain(t *testing.T) {
 		t.Errorf("bursts had proved %v, and now prove %v of 1,400 kbps", before, v.client.mile.estimator.BurstRate())
 	}
 }
+
+func TestALossyLastMileIsShownTheEndOfEachTilesFrame(t *testing.T) {
+	for name, transportCC := range map[string]uint8{"transport-cc": testFormats.TransportCC, "no transport-cc": 0} {
+		w := newWorld(t)
+		w.addCameras(2)
+		session := viewerSession(2)
+		session.Down.TransportCC = transportCC
+		v := w.addViewer(session, netem.Shape{Capacity: 25 * units.Mbps, Queue: 50 * ms, Delay: 12 * ms, Loss: 0.03})
+		v.watch(1, 2)
+		w.run(2 * time.Second)
+		start := w.now
+		w.run(30 * time.Second)
+		// Without it, the loss of a frame's end shows only with the next frame, and the tile stands for two frames and a round trip.
+		long, frames := 0, v.frames(2, start)
+		for i := 1; i < len(frames); i++ {
+			if frames[i].at.Sub(frames[i-1].at) > 140*ms {
+				long++
+			}
+		}
+		if long > 3 || len(frames) < 445 {
+			t.Errorf("%s: %d of %d frames came after a long gap", name, long, len(frames))
+		}
+	}
+}

@@ -14,6 +14,8 @@ const (
 	// quietAfter is how long a slot is silent before its last packet is followed by one that would
 	// reveal its loss. It is longer than the gap between frames of any camera.
 	quietAfter = 300 * time.Millisecond
+	// oftenLost is the loss at which two in a row, or a lost resend, would freeze a tile every few minutes.
+	oftenLost = 0.01
 	// A new last mile is loaded with its view's full rate for rehearsalSpan, which is long enough
 	// for a bottleneck to show.
 	rehearsalSpan = 600 * time.Millisecond
@@ -34,11 +36,17 @@ type rehearsal struct {
 	proofAt  mono.Time
 }
 
+// losesOften reports whether a client has lately asked for repairs, on a last mile that is not known to lose little.
+// A relay that is short of CPU spends no packets on that.
+func (c *Client) losesOften(now mono.Time) bool {
+	return now < c.mile.restFrom && !c.shard.cadence.pressed && (c.wire.transportCC == 0 || c.mile.estimator.Loss() >= oftenLost)
+}
+
 // sendPadding sends the packets that carry no media, and returns when more are due.
 func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
 	for _, s := range slots {
 		// A base frame whose end is lost would wait for the next frame to show the gap, and then a round trip.
-		atOnce := s.playing == protocol.Low && c.mile.lossy()
+		atOnce := s.playing == protocol.Low && (c.mile.lossy() || c.losesOften(now))
 		if s.tail != nil && s.frame == nil && (atOnce || now.Sub(s.frameAt) > quietAfter) {
 			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
 			s.tail = nil
