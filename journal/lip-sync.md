@@ -51,3 +51,6 @@ With two prompt speakers taking turns of 3 s, and a viewer 60 ms away, 30 of 30 
 - **On two cores the test failed**, with sound 100 to 400 ms late. Its five pages needed 3.3 cores. Its speakers now neither watch nor are drawn, which takes 1.8.
 
 The price is that a prompt speaker's picture is usually held 20 to 40 ms, to match the sound's way to the loudspeaker.
+
+We suspected the 350 ms to come of a wrong first tie. In 16 more turns with four senders each, no later capture time was 40 ms off the tie in use, and in 30 turns the fault
+did not return. Under load, two traces show a smaller one of the same kind: just after the switch the picture itself came 120 to 220 ms later than usual, while the sound was still being stretched.

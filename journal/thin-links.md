@@ -131,3 +131,10 @@ Seeds 200,001 to 220,480 went from 13 breaches of `base_last` to 3, with other w
 On real processes, on a busy machine, `link-shallow-queue`, `last-miles` and `squeeze-swings` held in 5 runs each.
 
 Of the missing base layers that we traced, the most frequent cause was a tree that moved onto a squeezed trunk. Routes that heed capacity would end that, and we did not try them.
+
+## Wide last miles lose the ends of frames too
+
+A test of 2% loss on a wide line failed when one random draw moved. Over 200 seeds for each of three kinds of client, a tile stood for over 200 ms in 7 of 600 runs of 10 s.
+A tile's frame is a packet or two, so a loss often shows only with the next frame, and a second loss doubles that. The packet of padding that follows each base frame on a
+thin line now also does so after a NACK, if the loss is 1% or more or cannot be measured: 0 of 600, for under 1% more bytes. Doing so after any NACK gave the same, but would
+add a packet to every tile's frame on ordinary home lines.

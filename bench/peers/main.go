@@ -20,7 +20,7 @@ type options struct {
 
 	attendees, senders int
 	rounds, switches   int
-	threads            int
+	threads, workers   int
 	window, keyDelay   time.Duration
 	aesCM              bool
 	loss               float64
@@ -31,11 +31,12 @@ func parseOptions() (o options, err error) {
 	flag.StringVar(&o.livekit, "livekit", "", "the `path` of a livekit-server binary")
 	flag.StringVar(&o.livekitRTC, "livekit-rtc", "", "a YAML `mapping` that is laid over LiveKit's rtc settings")
 	flag.StringVar(&o.mediasoup, "mediasoup", "", "the `folder` of the mediasoup package; MEDIASOUP_WORKER_BIN may name another worker than its own")
-	flag.IntVar(&o.attendees, "attendees", 250, "each watches one sender at high, and the others at low")
+	flag.IntVar(&o.attendees, "attendees", 100, "each watches one sender at high, and the others at low")
 	flag.IntVar(&o.senders, "senders", 9, "each sends three layers")
 	flag.IntVar(&o.rounds, "rounds", 3, "runs of each server")
 	flag.IntVar(&o.switches, "switches", 4, "changes of speaker after each window")
-	flag.IntVar(&o.threads, "threads", 4, "each server's GOMAXPROCS, or mediasoup's workers")
+	flag.IntVar(&o.threads, "threads", 2, "each server's GOMAXPROCS")
+	flag.IntVar(&o.workers, "workers", 1, "mediasoup's workers, of which each has one thread")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "how long each run measures steady load")
 	flag.DurationVar(&o.keyDelay, "key-delay", 50*time.Millisecond, "how long a camera takes to act on a request for a keyframe, as a real encoder does")
 	flag.BoolVar(&o.aesCM, "aes-cm", false, "the clients offer AES-CM instead of AES-GCM")
@@ -46,8 +47,8 @@ func parseOptions() (o options, err error) {
 		err = fmt.Errorf("unexpected argument %q", flag.Arg(0))
 	case o.trunkline == "" && o.livekit == "" && o.mediasoup == "":
 		err = errors.New("give at least one of -trunkline, -livekit and -mediasoup")
-	case o.attendees < 1 || o.senders < 2 || o.rounds < 1 || o.threads < 1 || o.switches < 0 || o.window < time.Second:
-		err = errors.New("use at least 1 attendee, round and thread, 2 senders and a window of 1s")
+	case o.attendees < 1 || o.senders < 2 || o.rounds < 1 || o.threads < 1 || o.workers < 1 || o.switches < 0 || o.window < time.Second:
+		err = errors.New("use at least 1 attendee, round, thread and worker, 2 senders and a window of 1s")
 	case o.keyDelay < 0:
 		err = errors.New("-key-delay must not be negative")
 	case o.loss < 0 || o.loss >= 1:
@@ -99,6 +100,9 @@ func compare(ctx context.Context, o options) error {
 	}
 	for i, c := range contenders {
 		for _, r := range results[i] {
+			if first := results[0][0].due; 20*max(r.due-first, first-r.due) > first {
+				return fmt.Errorf("%s was sent %d packets and not about %d, so its cost is not comparable", c.name, r.due, first)
+			}
 			if !r.complete() {
 				return fmt.Errorf("%s did not deliver exactly what was asked for, so its cost is not comparable", c.name)
 			}

@@ -19,7 +19,7 @@ import (
 //go:embed mediasoup.cjs
 var mediasoupScript string
 
-// mediasoup is a Node.js process and its workers, one for each thread. Its methods are called from one goroutine.
+// mediasoup is a Node.js process and its workers. Its methods are called from one goroutine.
 type mediasoup struct {
 	command  *exec.Cmd
 	requests io.WriteCloser
@@ -41,7 +41,7 @@ func startMediasoup(ctx context.Context, o options) (server, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &mediasoup{command: exec.CommandContext(ctx, "node", "--eval", mediasoupScript, folder, strconv.Itoa(o.threads))}
+	m := &mediasoup{command: exec.CommandContext(ctx, "node", "--eval", mediasoupScript, folder, strconv.Itoa(o.workers))}
 	m.command.Stderr = os.Stderr
 	requests, errIn := m.command.StdinPipe()
 	replies, errOut := m.command.StdoutPipe()

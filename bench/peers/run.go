@@ -20,7 +20,9 @@ const (
 	joinInterval = 15 * time.Millisecond
 	// patience is how long the clients may take to get all that they asked for.
 	patience = time.Minute
-	// settle lets replays and probes end before the window, and late packets arrive after it.
+	// warmUp lets replays and probes end before the window, and the cameras make up for the keyframes of the joins.
+	warmUp = 20 * time.Second
+	// settle lets late packets arrive after it.
 	settle         = 2 * time.Second
 	switchInterval = 2 * time.Second
 )
@@ -82,8 +84,8 @@ func measure(ctx context.Context, o options, c contender) (result, error) {
 	if err := r.join(s); err != nil {
 		return result{}, err
 	}
-	r.windowFrom.Store(int64(mono.Now().Add(settle)))
-	r.sleep(settle)
+	r.windowFrom.Store(int64(mono.Now().Add(warmUp)))
+	r.sleep(warmUp)
 	before, errBefore := s.usage()
 	began := time.Now()
 	r.sleep(o.window)

@@ -18,10 +18,14 @@ export class Home {
   cause;
   /** The client needs a new connection. This one serves on. */
   leaving = false;
-  /** It was serving when the client began to leave it, by its own wish or for a drain. */
+  /** It was serving when the client began to leave it, by its own wish or for a handover. */
   parting = false;
   /** Why the relay wants the client elsewhere, if it does. It serves on, and may take that back. */
   moveReason = "";
+  /** The relay that this one has recommended, once it has said hello. @type {Door | undefined} */
+  successor;
+  /** The client's own line is too thin for its view. */
+  thin = false;
   /** What the relay reached when it last said so. */
   company = { relays: 0, regions: 0 };
   /** It does not answer. That may pass. */
@@ -59,7 +63,7 @@ export class Home {
     this.door = door;
     this.transport = transport;
     this.#onchange = onchange;
-    this.#noteStanding(door.hello); // from a last resort the search goes on
+    if (door.hello.reason !== "overloaded") this.#noteStanding(door.hello); // from a stranded last resort the search goes on
     void door.line.ping();
     void door.line.closed.promise.then((cause) => this.close(cause));
     door.line.onmessage = (message) => {
@@ -67,6 +71,7 @@ export class Home {
         this.#noteStanding(message);
         onchange();
       }
+      if (message.type === "status") this.#noteStatus(message);
       if (message.type === "answer") {
         this.answered = true;
         this.#answer.resolve(message);
@@ -76,7 +81,12 @@ export class Home {
   }
 
   get healthy() {
-    return !this.cause && !this.leaving && !this.moveReason && !this.silent;
+    return !this.cause && !this.leaving && !this.moveReason && !this.silent && !this.successor;
+  }
+
+  /** It will play on while the client joins the next. */
+  get lingers() {
+    return this.moveReason === "draining" || Boolean(this.successor);
   }
 
   /** Whether the person is in the meeting, as far as they need to know. */
@@ -144,13 +154,19 @@ export class Home {
     const { line, hello } = this.door;
     const servers = hello.has_ice_servers ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
     const offer = await this.transport.offer(servers?.ice_servers);
-    return line.request({ type: "join", ...credentials, offer, last_resort: hello.reason === "stranded", ...wishes() });
+    return line.request({ type: "join", ...credentials, offer, last_resort: hello.reason === "stranded" || hello.reason === "overloaded", ...wishes() });
   }
 
   /** @param {Message} message A hello, a move or a stay. */
   #noteStanding({ type, reason, company }) {
     this.moveReason = type === "stay" ? "" : (reason ?? (type === "move" ? "move" : ""));
     this.company = company ?? this.company;
+  }
+
+  /** Each holds until some source is as asked again. @param {Message} message */
+  #noteStatus({ reason }) {
+    this.thin = reason === "last_mile_congested" || (this.thin && Boolean(reason));
+    this.#liveness.overloaded = reason === "overloaded" || (this.#liveness.overloaded && Boolean(reason));
   }
 
   #check() {

@@ -1,5 +1,7 @@
 /** The silence after which a relay is pinged, in milliseconds. While video plays, none is. */
 const pingAfter = 200;
+/** A relay that is short of CPU may send nothing, and pings cost it more. */
+const overloadedPingAfter = 1000;
 /** It then has this long and two round trips. A lost TCP segment takes 200 ms to repair. */
 const pongPatience = 250;
 /** It counts as lost after this much more, which covers a queue that has grown since the round trip was measured. */
@@ -17,6 +19,8 @@ export const checkEvery = 50;
  * several times, and the home is heard again first. So nothing is said to be lost until later.
  */
 export class Liveness {
+  /** The relay says that it is short of CPU. */
+  overloaded = false;
   /** @type {number | undefined} */
   #pingedAt;
   /** How far beyond its patience the ping was at the last check. */
@@ -45,7 +49,7 @@ export class Liveness {
       return overdue >= lostAfter ? "lost" : overdue >= 0 ? "silent" : "waiting";
     }
     this.#overdue = -Infinity;
-    this.#pingedAt = now - heardAt >= pingAfter ? now : undefined;
+    this.#pingedAt = now - heardAt >= (this.overloaded ? overloadedPingAfter : pingAfter) ? now : undefined;
     return this.#pingedAt === undefined ? "alive" : "ping";
   }
 }

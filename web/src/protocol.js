@@ -53,6 +53,7 @@
  * @property {Relay[]} [relays]
  * @property {boolean} [starting]
  * @property {boolean} [apart]
+ * @property {string} [prefer]
  * @property {{relays: number, regions: number}} [company]
  * @property {string} [sdp]
  * @property {string} [resume]

@@ -14,6 +14,8 @@ const nearerBy = 20;
 const stagger = 100;
 /** A relay that has failed is tried last for this long. */
 const shunFor = 10_000;
+/** A relay that has been recommended has this long and four round trips to say hello. */
+const preferredPatience = 300;
 /** The longest round trip that is waited for. */
 const longestRoundTrip = 1000;
 
@@ -80,12 +82,13 @@ export class Relays {
    * Tries every relay once. It accepts a stranded one only if no other will do, or if a rescue admits it.
    * @param {AbortSignal} signal
    * @param {Rescue} [rescue]
+   * @param {boolean} [homeless] The client has lost its relay, and so accepts an overloaded one in the same way.
    * @returns {Promise<Door>}
    */
-  async find(signal, rescue) {
+  async find(signal, rescue, homeless = false) {
     const spacing = stagger + 2 * this.#roundTrip;
     if (rescue) return this.#race(this.order(), spacing, (hello) => rescue.admit(hello), signal);
-    if (this.#region) return this.#anyOf(this.order(), spacing, signal);
+    if (this.#region) return this.#anyOf(this.order(), spacing, signal, homeless);
     // A seed that refuses has still named others.
     const first = await this.#anyOf(this.#seeds, 0, signal).catch((error) => {
       if (this.#known.length === 0) throw error;
@@ -95,7 +98,22 @@ export class Relays {
     this.#region = door.relay.region;
     this.#roundTrip = Math.min(door.line.roundTrip, longestRoundTrip);
     this.learn(door.hello);
-    return door;
+    const roomier = await this.preferred(door.hello.prefer, door.relay, signal);
+    if (roomier) door.line.close();
+    return roomier ?? door;
+  }
+
+  /**
+   * Dials the relay of its own region that another recommends. The result is undefined unless that one is in good shape.
+   * @param {string | undefined} name
+   * @param {Relay} by
+   * @param {AbortSignal} signal
+   */
+  async preferred(name, by, signal) {
+    const relay = this.#known.find((one) => one.name === name && one.region === by.region);
+    if (!relay) return undefined;
+    const limit = AbortSignal.any([signal, AbortSignal.timeout(Math.ceil(preferredPatience + 4 * this.#roundTrip))]);
+    return this.#race([relay.url], 0, admitSettled, limit).catch(() => undefined);
   }
 
   /**
@@ -121,11 +139,13 @@ export class Relays {
    * @param {string[]} urls
    * @param {number} spacing
    * @param {AbortSignal} signal
+   * @param {boolean} [homeless]
    */
-  #anyOf(urls, spacing, signal) {
+  #anyOf(urls, spacing, signal, homeless = false) {
+    const lastResorts = homeless ? ["stranded", "overloaded"] : ["stranded"];
     return this.#race(urls, spacing, admitWilling, signal).catch((error) => {
-      if (reasonOf(error) !== "stranded") throw error;
-      return this.#race(this.order(), stagger, admitStranded, signal);
+      if (!lastResorts.includes(reasonOf(error))) throw error;
+      return this.#race(this.order(), stagger, async (hello) => (lastResorts.includes(hello.reason ?? "") ? undefined : admitWilling(hello)), signal);
     });
   }
 
@@ -191,8 +211,9 @@ async function admitWilling(hello) {
 }
 
 /** @param {Message} hello */
-async function admitStranded(hello) {
-  if (hello.reason !== "stranded") await admitWilling(hello);
+async function admitSettled(hello) {
+  if (hello.starting || hello.apart) throw new MeetingError("stranded");
+  await admitWilling(hello);
 }
 
 /** The better of two round trips, since the page may be busy during one. @param {Line} line */
@@ -204,5 +225,5 @@ async function measure(line) {
 
 /** Ranks the failures of a round by how much they tell. @param {unknown} error */
 function weight(error) {
-  return { stranded: 2, unreachable: 0 }[reasonOf(error)] ?? 1;
+  return { stranded: 3, overloaded: 2, unreachable: 0 }[reasonOf(error)] ?? 1;
 }

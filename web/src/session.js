@@ -31,6 +31,8 @@ const firstTries = 3;
 /** The pause after a failure grows between these, in milliseconds, so that a cluster that is starting again is not flooded. */
 const leastPause = 100;
 const mostPause = 1000;
+/** Every dial adds to the load of a cluster that is short of CPU. */
+const mostOverloadedPause = 5000;
 /** The wait before stating again what could not be saved. */
 const saveRetry = 1000;
 /** How long a leave waits for its acknowledgement. Without one, the session expires by itself. */
@@ -141,23 +143,36 @@ export class Session {
   /** Joins another relay, unless the present one answers again first. */
   async #move() {
     if (this.home?.healthy) return;
+    if (this.home?.successor) return this.#join(this.home.successor);
     if (this.home?.silent) this.#relays.shun(this.home.door);
     const { signal } = (this.#search = new AbortController());
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
-    const door = await this.#relays.find(signal, rescue).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const homeless = this.established && !this.home?.serving;
+    const door = await this.#relays.find(signal, rescue, homeless).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
     if (signal.aborted) door?.line.close();
     else if (door) await this.#join(door);
   }
 
-  /** Ends the home's part as a join begins. A draining relay plays on, and the result is its handover. */
+  /** Moves as the home advises, if that costs the person nothing. @param {string | undefined} name */
+  async #tryPreferred(name) {
+    const { home } = this;
+    const free = () => home === this.home && home?.healthy && home.connected && !home.thin && !this.#cause && (this.#handover?.former.cause ?? !this.#handover);
+    if (!home || !free()) return;
+    const door = await this.#relays.preferred(name, home.door.relay, new AbortController().signal);
+    if (!door || !free()) return door?.line.close();
+    home.successor = door;
+    this.#noteChange();
+  }
+
+  /** Ends the home's part as a join begins. One that lingers plays on, and the result is its handover. */
   #stepAside() {
     const { home } = this;
-    if (home) home.parting = home.serving && !home.silent && (home.leaving || home.moveReason === "draining");
+    if (home) home.parting = home.serving && !home.silent && (home.leaving || home.lingers);
     if (this.#handover?.asked || this.#handover?.former.cause) {
       this.#handover.former.close();
       this.#handover = undefined;
     }
-    if (!this.#handover && home?.moveReason === "draining" && home.connected && !home.cause) this.#handover = new Handover(home);
+    if (!this.#handover && home?.lingers && home.connected && !home.cause) this.#handover = new Handover(home);
     else if (home !== this.#handover?.former) home?.close();
     return this.#handover;
   }
@@ -224,7 +239,7 @@ export class Session {
     } else if (final.includes(reason) || (!this.established && failures + 1 >= firstTries)) {
       return this.stop(error);
     }
-    if (failures > 0) await sleep(Math.min(leastPause * 2 ** failures, mostPause) * (0.5 + Math.random() / 2));
+    if (failures > 0) await sleep(Math.min(leastPause * 2 ** failures, reason === "overloaded" ? mostOverloadedPause : mostPause) * (0.5 + Math.random() / 2));
   }
 
   #noteChange() {
@@ -239,6 +254,7 @@ export class Session {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
+    if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
     // Until media is up, that nobody speaks may be due to this client's own move.
     if (message.type === "floor" && (message.source || this.home?.connected)) {
