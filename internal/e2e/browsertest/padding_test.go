@@ -10,16 +10,19 @@ import (
 // paddedSpans sums the growth of each counter over the tenths of a second in which packets of sound had long headers.
 const paddedSpans = `(() => {
 	window.padded = { packets: 0, energy: 0, frames: 0, videoPackets: 0, videoHeaders: 0 };
-	let before;
+	let before, soundLost = 0;
 	setInterval(async () => {
 		const [[sound], [video]] = [await stats("inbound-rtp", "audio"), await stats("inbound-rtp", "video")].map((all) => all.filter((s) => s.packetsReceived));
 		if (!sound || !video) return;
 		const now = {
-			packets: sound.packetsReceived, headers: sound.headerBytesReceived, energy: sound.totalAudioEnergy,
+			packets: sound.packetsReceived, headers: sound.headerBytesReceived, energy: sound.totalAudioEnergy, lost: sound.packetsLost,
 			frames: video.framesDecoded, videoPackets: video.packetsReceived, videoHeaders: video.headerBytesReceived,
 		};
 		if (before && now.headers - before.headers > 800 * (now.packets - before.packets)) for (const key in padded) padded[key] += now[key] - before[key];
-		window.lost = sound.packetsLost + video.packetsLost + video.nackCount;
+		// The first sound after a stop has a gap, where the relay has dropped what was too old to play.
+		now.stopped = now.packets === before?.packets;
+		if (!before?.stopped) soundLost += now.lost - (before?.lost ?? 0);
+		window.lost = soundLost + video.packetsLost + video.nackCount;
 		before = now;
 	}, 100);
 })()`
