@@ -18,7 +18,9 @@ type resends struct {
 	bySeq    map[slotSeq]lostPacket
 	byNumber map[uint16]lostPacket
 	allowed  map[packetName]allowance
-	sweptAt  mono.Time
+	// guessed counts the reports that a repair has used up, though it may have been of another packet.
+	guessed map[packetName]allowance
+	sweptAt mono.Time
 }
 
 type slotSeq struct {
@@ -67,34 +69,41 @@ func (r *resends) remember(offer *Offer) {
 
 func (r *resends) allow(at mono.Time, name packetName) {
 	if r.allowed == nil {
-		r.allowed = map[packetName]allowance{}
+		r.allowed, r.guessed = map[packetName]allowance{}, map[packetName]allowance{}
 	}
 	r.allowed[name] = allowance{r.allowed[name].count + 1, at}
 }
 
 // spend uses up a report of an offer's packet, if there is one.
 func (r *resends) spend(offer *Offer) bool {
-	if r.take(nameOf(offer)) {
+	if take(r.allowed, nameOf(offer)) {
 		return true
 	}
-	if !offer.Repair {
-		return r.take(packetName{slotSeq: slotSeq{offer.SSRC, offer.Seq}, unseen: true})
+	if own := (packetName{slotSeq: slotSeq{offer.SSRC, offer.Seq}, unseen: true}); !offer.Repair {
+		if take(r.allowed, own) {
+			return true
+		}
+		if !take(r.guessed, own) {
+			return false
+		}
 	}
 	// A repair's place in its slot is encrypted, so it may be any packet that the lab did not see.
-	for name := range r.allowed {
+	// One that was guessed wrongly has left its own report behind.
+	for name, left := range r.allowed {
 		if name.unseen {
-			return r.take(name)
+			r.guessed[name] = allowance{r.guessed[name].count + 1, left.at}
+			return take(r.allowed, name)
 		}
 	}
 	return false
 }
 
-func (r *resends) take(name packetName) bool {
-	left, allowed := r.allowed[name]
+func take(reports map[packetName]allowance, name packetName) bool {
+	left, allowed := reports[name]
 	if left.count > 1 {
-		r.allowed[name] = allowance{left.count - 1, left.at}
+		reports[name] = allowance{left.count - 1, left.at}
 	} else {
-		delete(r.allowed, name)
+		delete(reports, name)
 	}
 	return allowed
 }
@@ -107,7 +116,9 @@ func (r *resends) forget(now mono.Time) {
 	r.sweptAt = now
 	maps.DeleteFunc(r.bySeq, func(_ slotSeq, lost lostPacket) bool { return lost.at < oldest })
 	maps.DeleteFunc(r.byNumber, func(_ uint16, lost lostPacket) bool { return lost.at < oldest })
-	maps.DeleteFunc(r.allowed, func(_ packetName, left allowance) bool { return left.at < oldest })
+	for _, reports := range []map[packetName]allowance{r.allowed, r.guessed} {
+		maps.DeleteFunc(reports, func(_ packetName, left allowance) bool { return left.at < oldest })
+	}
 }
 
 // NACKed records that the client asked for a packet of a slot again.
