@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -14,6 +15,9 @@ func (s *Shard) Shed(now mono.Time, step shedding.Step) {
 	before := s.shed
 	s.shed = step
 	s.setCadence()
+	if layers := forLinks(step); layers != forLinks(before) {
+		s.request(feed.Afford{Layers: layers})
+	}
 	if max(before, step) <= shedding.Delay {
 		return
 	}
@@ -23,6 +27,15 @@ func (s *Shard) Shed(now mono.Time, step shedding.Step) {
 			c.wake(now)
 		}
 	}
+}
+
+// forLinks is the layers that other relays get. One send to them serves many viewers, so they keep
+// their higher layers until somebody here has to lose a picture.
+func forLinks(step shedding.Step) media.LayerSet {
+	if step >= shedding.HalfOfTiles {
+		return media.Only(protocol.Low)
+	}
+	return media.AllLayers
 }
 
 // TakeLateness returns the longest that a visit has been overdue since it was last called.

@@ -144,6 +144,29 @@ func TestASqueezeShedsTheHighLayerAndSaysSo(t *testing.T) {
 	w.expectPlaying("abc", time.Second, 200*time.Millisecond)
 }
 
+func TestAStarvedRelayPassesOnBaseLayersAndSaysSo(t *testing.T) {
+	w := newWorld(t, []int{2, 1}, "ab")
+	home := w.relays["a0"]
+	home.publish(1, 1)
+	w.watchEverywhere()
+	home.send(feed.Afford{Layers: media.Only(protocol.Low)})
+	w.run(1500 * time.Millisecond)
+	since := w.now
+	w.run(2 * time.Second)
+	for _, name := range []string{"a1", "b0"} {
+		r := w.relays[name]
+		if got := r.sources[1].Withheld; got != media.Only(protocol.High) || r.longestGap(protocol.High, since) < 2*time.Second {
+			t.Errorf("%s: withheld %03b, or the high layer still came", name, got)
+		}
+		if gap := r.longestGap(protocol.Low, since); gap > 200*time.Millisecond {
+			t.Errorf("%s: the base layer froze for %v", name, gap)
+		}
+	}
+	home.send(feed.Afford{Layers: media.AllLayers})
+	w.run(2 * time.Second)
+	w.expectPlaying("ab", time.Second, 200*time.Millisecond)
+}
+
 func TestNothingIsLeftAfterAMeeting(t *testing.T) {
 	w := newWorld(t, []int{2, 2, 2}, "ab", "bc")
 	w.relays["a0"].publish(1, 1)

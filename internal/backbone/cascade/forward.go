@@ -91,7 +91,7 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 func (b *branch) takes(c *cached) bool {
 	m := &b.marks[c.Layer]
 	asked := !c.trail.Replay || m.from != 0 && c.Seq >= m.from || c.Seq <= m.had.after
-	return asked && (b.carried(c.trail.Floor) & b.allowed).Has(c.Layer) && m.had.lacks(c.Seq) && c.tickets.Has(b.peer.Ticket())
+	return asked && (b.carried(c.trail.Floor) & b.passes()).Has(c.Layer) && m.had.lacks(c.Seq) && c.tickets.Has(b.peer.Ticket())
 }
 
 func (u *upper) Carries(peer *mesh.Peer, header *wire.MediaHeader) bool {
@@ -100,5 +100,5 @@ func (u *upper) Carries(peer *mesh.Peer, header *wire.MediaHeader) bool {
 		return false
 	}
 	b := s.branch((*Node)(u).neighbour(peer))
-	return b == nil || b.allowed.Has(header.Layer)
+	return b == nil || b.passes().Has(header.Layer)
 }

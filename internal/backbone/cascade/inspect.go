@@ -21,8 +21,8 @@ func (n *Node) Ways(now mono.Time) (ways []inspect.Way) {
 		for _, s := range n.sources.All() {
 			if b := s.branch(to); b != nil && to != s.parent {
 				wanted := b.carried(s.hasFloor()) & s.sending() &^ s.withheld
-				way.Carried.Add(wanted & b.allowed)
-				way.Shed.Add(wanted &^ b.allowed)
+				way.Carried.Add(wanted & b.passes())
+				way.Shed.Add(wanted &^ b.passes())
 			}
 		}
 		ways = append(ways, way)

@@ -136,7 +136,7 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	}
 	for _, b := range s.branches {
 		m := &b.marks[layer]
-		if !(b.carried(s.hasFloor()) & b.allowed).Has(layer) {
+		if !(b.carried(s.hasFloor()) & b.passes()).Has(layer) {
 			if s.entry == nil {
 				continue // its trunk has yet to decide
 			}

@@ -43,6 +43,8 @@ type Node struct {
 	flooding bool
 	bearings bearings
 
+	unaffordable media.LayerSet // for want of CPU
+
 	vouching vouching
 
 	// What Advance has to look at.
@@ -62,10 +64,11 @@ type Node struct {
 // neighbour is a link that may carry media.
 type neighbour struct {
 	*mesh.Peer
-	leads      mesh.RegionSet // it is the next hop to these
-	roomy      bool           // all that is asked for may cross
-	reallocate bool
-	room       room
+	leads        mesh.RegionSet // it is the next hop to these
+	roomy        bool           // all that is asked for may cross
+	reallocate   bool
+	room         room
+	unaffordable media.LayerSet // as the Node's
 }
 
 // peerSet is a set of the relays of this region, and of its trunks. Each is named by its ticket.
@@ -105,6 +108,8 @@ func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
 		n.unpublish(now, r)
 	case feed.TakeFloor:
 		n.takeFloor(now, r.Source)
+	case feed.Afford:
+		n.afford(r.Layers)
 	case feed.PinFloor:
 		n.pinFloor(now, r)
 	}
@@ -190,7 +195,7 @@ func (n *Node) restale(meetings *ordered.Map[string, *meeting]) {
 type upper Node
 
 func (u *upper) PeerUp(_ mono.Time, peer *mesh.Peer) {
-	u.neighbours = append(u.neighbours, &neighbour{Peer: peer, roomy: true, reallocate: true})
+	u.neighbours = append(u.neighbours, &neighbour{Peer: peer, roomy: true, reallocate: true, unaffordable: u.unaffordable})
 	if !peer.OnTrunk() {
 		(*Node)(u).restale(&u.tended)
 	}

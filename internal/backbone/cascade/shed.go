@@ -23,7 +23,7 @@ func (n *Node) allocate(to *neighbour) {
 		}
 		want := congestion.Want{
 			Meeting: uint32(s.key.Meeting), Rank: 1, Audio: s.entry.Kind == media.Microphone, Rates: s.entry.Rates,
-			Wanted: b.carried(s.hasFloor()) &^ s.withheld, Flowing: b.flowing,
+			Wanted: b.carried(s.hasFloor()) &^ (s.withheld | to.unaffordable), Flowing: b.flowing,
 		}
 		if s.hasFloor() {
 			want.Rank = 0
@@ -49,9 +49,23 @@ func (n *Node) allocate(to *neighbour) {
 	clear(n.granted)
 }
 
-// withheldFrom is the live layers that a branch will not get for want of capacity, here or further up.
+// afford leaves out of every link the layers that this relay has no CPU for.
+func (n *Node) afford(layers media.LayerSet) {
+	n.unaffordable = media.AllLayers &^ layers
+	for _, to := range n.neighbours {
+		to.unaffordable, to.reallocate = n.unaffordable, true
+	}
+	for _, s := range n.sources.All() {
+		n.touch(s)
+	}
+}
+
+// passes is the layers that there is room and CPU for.
+func (b *branch) passes() media.LayerSet { return b.allowed &^ b.peer.unaffordable }
+
+// withheldFrom is the live layers that a branch will not get for want of capacity or CPU, here or further up.
 func (s *source) withheldFrom(b *branch) media.LayerSet {
-	shed := b.carried(s.hasFloor()) &^ b.allowed
+	shed := b.carried(s.hasFloor()) &^ b.passes()
 	if s.entry == nil || s.entry.state != live {
 		return 0
 	}

@@ -23,7 +23,7 @@ const CacheSpan = 1300 * time.Millisecond
 const FrameSpan = CacheSpan + 600*time.Millisecond
 
 // Request is what a shard sends: Watch, Want, WantKeyframe, AskHome, SenderHeard, Publish, Unpublish, TakeFloor, PinFloor,
-// or a *media.Packet of a published source, in any order and as soon as it arrives.
+// Afford, or a *media.Packet of a published source, in any order and as soon as it arrives.
 type Request any
 
 // Event is what a shard gets: SourceChanged, SourceGone, FloorChanged, CountChanged,
@@ -98,10 +98,13 @@ type Unpublish struct {
 // TakeFloor gives the floor to a source that this shard publishes.
 type TakeFloor struct{ Source media.SourceKey }
 
+// Afford states the layers that the relay has the CPU to send to other relays. The rest are Withheld from them.
+type Afford struct{ Layers media.LayerSet }
+
 // SourceChanged tells of a new or changed source. Incarnations only rise.
 type SourceChanged struct {
 	Source
-	// Withheld are the layers that a congested trunk on the way here does not carry.
+	// Withheld are the layers that a congested trunk or a starved relay on the way here does not carry.
 	Withheld media.LayerSet
 	// Unreachable says that there is no path to the sender just now.
 	Unreachable bool
