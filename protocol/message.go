@@ -88,7 +88,9 @@ type Message struct {
 	Source  SourceID   `json:"source,omitempty"`
 	Layer   *Layer     `json:"layer,omitempty"`
 	Count   int        `json:"count,omitempty"`
-	Pinned  bool       `json:"pinned,omitempty"`
+	// AgoMs, in a TakeFloor after a move, is how long the client has had the floor. A later claim then stands.
+	AgoMs  uint32 `json:"ago_ms,omitempty"`
+	Pinned bool   `json:"pinned,omitempty"`
 
 	Participant string `json:"participant,omitempty"` // the subject of a token
 	Name        string `json:"name,omitempty"`        // in a ruling: how hosts see the participant listed

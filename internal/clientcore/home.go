@@ -130,7 +130,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.gone.note(message, now)
 		return
 	case protocol.Floor:
-		c.noteFloor(h, message.Source)
+		c.noteFloor(h, message.Source, now)
 		return
 	case protocol.Status:
 		h.overloaded = message.Reason == protocol.Overloaded || h.overloaded && message.Reason != ""

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -29,7 +30,7 @@ type wishes struct {
 	saved     uint64 // the version that the session is known to hold
 	restateAt mono.Time
 
-	hasFloor     bool
+	floorSince   mono.Time // zero unless it has the floor
 	floorKnownTo *home     // which has said that this client has it
 	floorAskedAt mono.Time // of a TakeFloor that has no reply
 	recall       bool
@@ -111,6 +112,9 @@ func (c *Client) sendTakeFloor(now mono.Time) {
 	if c.Publication(protocol.Camera).Source == 0 {
 		message.Source = c.Publication(protocol.Screen).Source
 	}
+	if w := &c.wishes; w.floorAskedAt == 0 {
+		message.AgoMs = uint32(max(1, now.Sub(w.floorSince).Milliseconds()))
+	}
 	c.home.request(message, now)
 }
 
@@ -171,18 +175,18 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 		w.floorAskedAt = 0
 		c.reply(Reply{Request: protocol.TakeFloor, Refusal: &Refusal{protocol.TimedOut, "no relay could be reached in time"}})
 	}
-	if c.home == h && (w.hasFloor && w.floorKnownTo != h || w.floorAskedAt != 0) {
+	if c.home == h && (w.floorSince != 0 && w.floorKnownTo != h || w.floorAskedAt != 0) {
 		c.sendTakeFloor(now)
 	}
 }
 
-func (c *Client) noteFloor(h *home, speaker protocol.SourceID) {
-	if speaker != 0 || h.connected { // nobody speaking may be due to this client's own move
-		c.wishes.hasFloor = slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker })
-	}
-	c.wishes.floorKnownTo = nil
-	if speaker != 0 && c.wishes.hasFloor {
-		c.wishes.floorKnownTo = h
+func (c *Client) noteFloor(h *home, speaker protocol.SourceID, now mono.Time) {
+	w := &c.wishes
+	w.floorKnownTo = nil
+	if speaker != 0 && slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker }) {
+		w.floorSince, w.floorKnownTo = cmp.Or(w.floorSince, now), h
+	} else if h.connected { // until then the claim is restated, and the relay judges by its age
+		w.floorSince = 0
 	}
 }
 
@@ -219,6 +223,9 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 			w.restateAt = now.Add(saveRetry)
 		}
 	case protocol.TakeFloor:
+		if w.floorAskedAt != 0 && w.floorSince != 0 { // it has claimed the floor anew
+			w.floorSince = now
+		}
 		w.floorAskedAt = 0
 	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks
 		return

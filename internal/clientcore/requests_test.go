@@ -76,8 +76,8 @@ func TestNoQuorumKeepsMediaAndSavesLater(t *testing.T) {
 	})
 }
 
-func TestFloorIsRestatedOnlyIfTheNewRelayKnowsOfNoSpeaker(t *testing.T) {
-	for floor, want := range map[protocol.SourceID]int{0: 1, ownSource: 0, 5: 0} {
+func TestFloorIsRestatedWithItsAgeUnlessTheNewRelayKnowsOfIt(t *testing.T) {
+	for floor, want := range map[protocol.SourceID]int{0: 1, ownSource: 0, 5: 1} {
 		simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 			w.client.TakeFloor(w.now)
 			w.wantHome(soon, "east-1")
@@ -87,11 +87,27 @@ func TestFloorIsRestatedOnlyIfTheNewRelayKnowsOfNoSpeaker(t *testing.T) {
 			}
 			w.floor = floor
 			w.crash("east-1")
-			if w.run(soon); len(w.take(protocol.TakeFloor)) != want {
+			w.run(soon)
+			if sent := w.take(protocol.TakeFloor); len(sent) != want || want > 0 && sent[0].AgoMs == 0 {
 				t.Errorf("with the floor at %d it was not taken %d times", floor, want)
 			}
 		})
 	}
+}
+
+func TestARestatedFloorSaysHowOldItIs(t *testing.T) {
+	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.client.TakeFloor(w.now)
+		w.run(soon)
+		w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource})
+		w.run(5 * time.Second)
+		w.crash("east-1")
+		w.run(soon)
+		if sent := w.take(protocol.TakeFloor); len(sent) != 2 || sent[0].AgoMs != 0 || sent[1].AgoMs/200 != 25 {
+			t.Errorf("sent %+v", sent)
+		}
+	})
 }
 
 func TestLeaveSurvivesACrash(t *testing.T) {

@@ -47,9 +47,10 @@ type track struct {
 	refusals               allowance
 	stated                 uint8 // how many layers its sender says that it has, or zero
 	turnings               allowance
-	wantsFloor             bool        // asked for before the source was announced
-	frames                 int         // on all layers
-	microphone             *microphone // once one is announced
+	wantsFloor             bool          // asked for before the source was announced
+	floorAgo               time.Duration // as it was asked
+	frames                 int           // on all layers
+	microphone             *microphone   // once one is announced
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
@@ -94,8 +95,8 @@ func (c *Client) unpublish(t *track, ended bool) {
 	}
 }
 
-// TakeFloor gives the floor to one of the client's sources; zero means its camera.
-func (c *Client) TakeFloor(id protocol.SourceID) {
+// TakeFloor gives the floor to one of the client's sources; zero means its camera. ago is feed.TakeFloor's.
+func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) {
 	if c.sender == nil {
 		return
 	}
@@ -103,8 +104,9 @@ func (c *Client) TakeFloor(id protocol.SourceID) {
 		if t.source.ID == 0 || t.source.ID != id && (id != 0 || t.source.Kind != media.Camera) {
 			continue
 		}
-		if t.wantsFloor = !t.announced; t.announced {
-			c.shard.request(feed.TakeFloor{Source: t.key})
+		t.wantsFloor, t.floorAgo = !t.announced, ago
+		if t.announced {
+			c.shard.request(feed.TakeFloor{Source: t.key, Ago: ago})
 		}
 	}
 }
@@ -143,7 +145,7 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	c.shard.publishers[incarnationKey{t.key, t.source.Incarnation}] = c
 	c.shard.request(feed.Publish{Source: t.source})
 	if t.wantsFloor {
-		c.TakeFloor(t.source.ID)
+		c.TakeFloor(t.source.ID, t.floorAgo)
 	}
 }
 

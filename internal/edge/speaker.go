@@ -109,7 +109,7 @@ func (c *Client) claimFloor(now mono.Time, t *track) {
 	}
 	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {
 		s.claimedAt = now
-		c.TakeFloor(own.Camera)
+		c.TakeFloor(own.Camera, 0)
 	}
 }
 

@@ -39,7 +39,7 @@ func TestNewcomerStartsFromTheCacheOrAsksOnce(t *testing.T) {
 func TestExplicitSwitch(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(4)
-	w.cameras[0].client.TakeFloor(0)
+	w.cameras[0].client.TakeFloor(0, 0)
 	w.run(2 * time.Second)
 	v := w.addViewer(viewerSession(3), netem.Shape{})
 	v.watch(1, 1, 2, 3)
@@ -49,7 +49,7 @@ func TestExplicitSwitch(t *testing.T) {
 	}
 
 	start := w.now
-	w.cameras[1].client.TakeFloor(0)
+	w.cameras[1].client.TakeFloor(0, 0)
 	w.run(100 * ms)
 	v.expect(2, protocol.Low, "")
 	v.watch(2, 1, 2, 3)
@@ -65,7 +65,7 @@ func TestExplicitSwitch(t *testing.T) {
 
 	// A stage that stays behind when the floor moves on is pinned, and no longer fetches speakers.
 	for _, speaker := range w.cameras[2:] {
-		speaker.client.TakeFloor(0)
+		speaker.client.TakeFloor(0, 0)
 		w.run(time.Second)
 	}
 	if w.watch.FloorLayers != 0 || len(v.frames(4, 0)) != 0 {
@@ -85,12 +85,12 @@ func TestExplicitSwitch(t *testing.T) {
 func followerAwaitingAKeyframe(t *testing.T) (*world, *viewer) {
 	w := newWorld(t)
 	w.addCameras(2)
-	w.cameras[0].client.TakeFloor(0)
+	w.cameras[0].client.TakeFloor(0, 0)
 	v := w.addViewer(viewerSession(1), netem.Shape{})
 	v.watch(0)
 	w.run(3 * time.Second)
 	w.cameras[1].deaf = true
-	w.cameras[1].client.TakeFloor(0)
+	w.cameras[1].client.TakeFloor(0, 0)
 	return w, v
 }
 
@@ -137,7 +137,7 @@ func TestRandomViews(t *testing.T) {
 			w.cameras = slices.Delete(w.cameras, i, i+1)
 			w.addCamera(c.id, w.directory[c.id].Incarnation+1)
 		} else {
-			c.client.TakeFloor(0)
+			c.client.TakeFloor(0, 0)
 		}
 		w.run(time.Duration(40+w.random.IntN(200)) * ms)
 	}

@@ -181,7 +181,16 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	}
 }
 
-func (n *Node) takeFloor(now mono.Time, key media.SourceKey) { n.claimFloor(now, now, key) }
+// takeFloor keeps the date of a claim that is only restated, so it loses to a later one, known here or not.
+func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
+	dated := now.Add(-r.Ago)
+	if e := n.ownEntry(r.Source); e != nil && r.Ago > 0 {
+		if m := e.meeting; m.floor != 0 && m.floor != e.ID && m.floorAt >= n.Mesh.Version(dated, 0) {
+			return
+		}
+	}
+	n.claimFloor(now, dated, r.Source)
+}
 
 // claimFloor makes a claim that beats all that are known here, and any other from before dated.
 func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {

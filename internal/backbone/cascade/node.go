@@ -107,7 +107,7 @@ func (n *Node) Request(now mono.Time, tap Tap, request feed.Request) {
 	case feed.Unpublish:
 		n.unpublish(now, r)
 	case feed.TakeFloor:
-		n.takeFloor(now, r.Source)
+		n.takeFloor(now, r)
 	case feed.Afford:
 		n.afford(r.Layers)
 	case feed.PinFloor:

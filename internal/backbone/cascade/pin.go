@@ -56,6 +56,6 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh pin) {
 // holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere.
 func (n *Node) holdPin(now mono.Time, m *meeting) {
 	if m.pin.source != 0 && m.pin.source != m.floor {
-		n.takeFloor(now, media.KeyOf(m.name, m.pin.source))
+		n.claimFloor(now, now, media.KeyOf(m.name, m.pin.source))
 	}
 }

@@ -96,7 +96,11 @@ type Unpublish struct {
 }
 
 // TakeFloor gives the floor to a source that this shard publishes.
-type TakeFloor struct{ Source media.SourceKey }
+type TakeFloor struct {
+	Source media.SourceKey
+	// Ago, unless zero, says that this only restates a claim of that age, which must not undo a later one.
+	Ago time.Duration
+}
 
 // Afford states the layers that the relay has the CPU to send to other relays. The rest are Withheld from them.
 type Afford struct{ Layers media.LayerSet }

@@ -98,9 +98,9 @@ func (c *Client) Publish(publications []protocol.Publication) {
 	c.loop.post(func(mono.Time) { c.edge.Publish(publications) })
 }
 
-// TakeFloor gives the floor to one of the client's sources; zero means its camera.
-func (c *Client) TakeFloor(id protocol.SourceID) {
-	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id) })
+// TakeFloor is edge.Client's.
+func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) {
+	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id, ago) })
 }
 
 // PinFloor keeps the floor with a camera or a screen, or with zero frees it. done is told, on the

@@ -88,7 +88,7 @@ type Shards interface {
 type Media interface {
 	SetView(protocol.View)
 	Publish([]protocol.Publication)
-	TakeFloor(protocol.SourceID)
+	TakeFloor(id protocol.SourceID, ago time.Duration)
 	PinFloor(id protocol.SourceID, done func(found bool))
 	HandOver(done func([]protocol.Mark))
 	TakeOver([]protocol.Mark)

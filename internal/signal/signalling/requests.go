@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
@@ -88,7 +89,7 @@ func (s *clientSession) takeFloor(m *protocol.Message) *refusal {
 	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
 		return badRequest("publish a camera, or name a source of this session, to take the floor")
 	}
-	s.media.TakeFloor(m.Source)
+	s.media.TakeFloor(m.Source, time.Duration(m.AgoMs)*time.Millisecond)
 	s.conn.ack(m.ID)
 	return nil
 }
