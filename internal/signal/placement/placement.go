@@ -32,7 +32,7 @@ const (
 	moveShare, mostMoves = 0.125, 16
 
 	// After a shortage of CPU a relay offers no room for waryFactor times as long, up to mostWary.
-	waryFactor, mostWary = 3, time.Minute
+	waryFactor, mostWary = 3, 20 * time.Second
 	// A shortage that has lasted lastingShortage is no hiccup, and the relay hands attendees to those with room.
 	lastingShortage = 2 * time.Second
 )
