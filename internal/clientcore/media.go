@@ -151,7 +151,7 @@ func (c *Client) uplinks(session *rtc.Session) []send.Uplink {
 	for _, section := range session.Uplinks {
 		format, ids := section.Formats[0], section.Extensions
 		uplink := send.Uplink{
-			MID: section.MID, PayloadType: format.PayloadType, RTX: format.RTX,
+			MID: section.MID, PayloadType: format.PayloadType, RTX: format.RTX, RED: format.RED,
 			MIDID: ids.MID, RIDID: ids.RID, RepairedRIDID: ids.RepairedRID, TransportSeqID: ids.TransportCC, LevelID: ids.AudioLevel,
 		}
 		for _, rid := range section.RIDs {

@@ -43,14 +43,15 @@ type Client struct {
 	arrivedAt   mono.Time // from another relay; zero for a new client
 	connectedAt mono.Time
 
-	cname    string
-	meeting  *meeting
-	sender   *sender
-	hearing  *hearing // nil without audio slots
-	notify   func(*Notice)
-	resumed  bool
-	listOwed bool // it has not had the full list of sources yet
-	gone     bool
+	reference reference
+	cname     string
+	meeting   *meeting
+	sender    *sender
+	hearing   *hearing // nil without audio slots
+	notify    func(*Notice)
+	resumed   bool
+	listOwed  bool // it has not had the full list of sources yet
+	gone      bool
 }
 
 // Attach admits a client, and tells it of the meeting. Media starts after Connect.

@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
@@ -24,6 +25,7 @@ type ear struct {
 	source      *source // the last that it carried
 	incarnation uint32
 	last        media.Seq
+	opus        []byte    // of the last packet
 	had         *position // the client's, in that source
 
 	ssrc                      uint32
@@ -66,7 +68,8 @@ type queuedSound struct {
 	ssrc, timestamp uint32
 	seq             uint16
 	opens           bool
-	size            int // on the wire
+	earlier         codec.Earlier // empty unless it goes too
+	size            int           // on the wire
 }
 
 // headerLen has room for every extension, so that a packet's size is known before it is written.
@@ -84,12 +87,21 @@ func (c *Client) numberSound(now mono.Time, e *ear, h *heard) queuedSound {
 		e.had = &c.progressOf(h.source.key.ID)[protocol.Low]
 	}
 	*e.had = position{origin: originOf(h.packet), at: now}
+	earlier, follows := codec.Earlier{Payload: e.opus}, h.packet.Seq == e.last+1
+	before := e.timestamp
 	opens := e.advance(h.at, h.source, h.packet, h.sound.Opens)
 	e.packets, e.octets = e.packets+1, e.octets+uint32(len(h.sound.Opus))
-	return queuedSound{h, e.ssrc, e.timestamp, e.seq, opens, c.hearing.headerLen() + len(h.sound.Opus) + c.wire.overhead}
+	e.opus, earlier.By = h.sound.Opus, e.timestamp-before
+	headers := c.hearing.headerLen() + c.wire.overhead
+	q := queuedSound{heard: h, ssrc: e.ssrc, timestamp: e.timestamp, seq: e.seq, opens: opens, size: headers + len(e.opus)}
+	doubles := c.hearing.red != 0 && !c.mile.limited && c.mile.estimator.Loss() >= codec.REDLoss
+	if doubles && follows && !opens && earlier.Fits(e.opus, maxDatagram-headers) {
+		q.earlier, q.size = earlier, q.size+codec.REDOverhead+len(earlier.Payload)
+	}
+	return q
 }
 
-// sendSound sends one packet, once. A resend would come too late to be played.
+// sendSound sends one packet. A resend would come too late to be played, so on a lossy line with room it carries the one before it too.
 func (c *Client) sendSound(now mono.Time, q *queuedSound, padding int) {
 	from, sound := q.packet, q.sound
 	h := c.hearing
@@ -122,7 +134,14 @@ func (c *Client) sendSound(now mono.Time, q *queuedSound, padding int) {
 		packet = binary.BigEndian.AppendUint32(append(packet, id<<4|3), uint32(originOf(from)))
 	}
 	packet, rest := endExtension(append(packet, zeros[:h.headerLen()-len(packet)]...), padding)
-	c.link.SendRTP(appendPadding(append(packet, sound.Opus...), rest), len(packet))
+	headerLen := len(packet)
+	if q.earlier.Payload == nil {
+		packet = append(packet, sound.Opus...)
+	} else {
+		packet[1] = h.red
+		packet = codec.AppendRED(packet, h.payloadType, q.earlier, sound.Opus)
+	}
+	c.link.SendRTP(appendPadding(packet, rest), headerLen)
 
 	bytes := q.size + padding + networkHeaders
 	c.mile.pacer.Spend(now, bytes)

@@ -27,11 +27,11 @@ const (
 
 // hearing is the part of a client that receives sound.
 type hearing struct {
-	ears        []ear
-	next        uint64 // the meeting's next sound for this client
-	participant string
-	payloadType uint8
-	extensions  Extensions
+	ears             []ear
+	next             uint64 // the meeting's next sound for this client
+	participant      string
+	payloadType, red uint8
+	extensions       Extensions
 }
 
 // voice is how a microphone sounds at this shard.
@@ -63,6 +63,7 @@ func (c *Client) listen(session *Session) {
 	}
 	h := &hearing{
 		next: c.meeting.chorus.count, participant: session.Participant, payloadType: session.Sound.Codecs[0].PayloadType, extensions: session.Sound.Extensions,
+		red: session.Sound.Codecs[0].RED,
 	}
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0

@@ -87,14 +87,30 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	c.wakeSender(min(s.feedbackAt, s.reportAt))
 
-	format, resent, ok := s.formatOf(packet.PayloadType)
+	format, ok := s.formatOf(packet.PayloadType)
 	if !ok {
 		return
 	}
-	if t, u := s.route(now, packet, format, resent); t != nil && t.source.ID != 0 {
-		u.clock.startFrom(packet, s.formats.CaptureTime)
-		c.ingest(now, t, u, packet, format, resent)
+	resent := format.RTX != 0 && packet.PayloadType == format.RTX
+	t, u := s.route(now, packet, format.Codec, resent)
+	if t == nil || t.source.ID == 0 {
+		return
 	}
+	u.clock.startFrom(packet, s.formats.CaptureTime)
+	switch {
+	case resent && len(packet.Payload) < rtxPrefix: // a probe
+		return
+	case resent:
+		packet.SequenceNumber, packet.Payload = binary.BigEndian.Uint16(packet.Payload), packet.Payload[rtxPrefix:]
+	case packet.PayloadType != format.PayloadType:
+		var earlier codec.Earlier
+		if earlier, packet.Payload = codec.ParseRED(packet.Payload); len(earlier.Payload) > 0 {
+			again := *packet
+			again.SequenceNumber, again.Timestamp, again.Payload = packet.SequenceNumber-1, packet.Timestamp-earlier.By, earlier.Payload
+			c.ingest(now, t, u, &again, format.Codec, true)
+		}
+	}
+	c.ingest(now, t, u, packet, format.Codec, resent)
 }
 
 func (c *Client) warnOverRate(now mono.Time) {
@@ -115,13 +131,13 @@ func extension(packet *rtp.Packet, id uint8) []byte {
 	return packet.GetExtension(id)
 }
 
-func (s *sender) formatOf(payloadType uint8) (format media.Codec, resent, ok bool) {
+func (s *sender) formatOf(payloadType uint8) (Format, bool) {
 	for _, f := range s.formats.Codecs {
-		if payloadType == f.PayloadType || payloadType == f.RTX && f.RTX != 0 {
-			return f.Codec, payloadType != f.PayloadType, true
+		if payloadType != 0 && (payloadType == f.PayloadType || payloadType == f.RTX || payloadType == f.RED) {
+			return f, true
 		}
 	}
-	return 0, false, false
+	return Format{}, false
 }
 
 // route finds a packet's uplink by its SSRC, or else learns the SSRC.
@@ -180,12 +196,6 @@ func (s *sender) named(packet *rtp.Packet, format media.Codec, resent bool) (fou
 
 func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, format media.Codec, resent bool) {
 	number, payload := packet.SequenceNumber, packet.Payload
-	if resent {
-		if len(payload) < 2 {
-			return // a probe
-		}
-		number, payload = binary.BigEndian.Uint16(payload), payload[2:]
-	}
 	info, ok := codec.Inspect(format, payload)
 	if len(payload) == 0 || ok && info.Filler && !packet.Marker {
 		payload = nil

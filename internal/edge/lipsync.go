@@ -126,7 +126,7 @@ func (c *Client) reportSound(now mono.Time, ntp uint64) {
 			reports = appendSenderReport(reports, e.ssrc, ntp, c.clockOf(now, e), e.packets, e.octets)
 		}
 	}
-	c.sendNamed(reports)
+	c.sendNamed(now, reports)
 }
 
 func appendSenderReport(b []byte, ssrc uint32, ntp uint64, timestamp, packets, octets uint32) []byte {

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
+
 	"trunkline/internal/lab/netem"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
 )
@@ -152,5 +155,31 @@ func TestALostKeyframeRequestCostsNoInterval(t *testing.T) {
 		if w.run(2 * time.Second); len(camera.layers[protocol.High].asked) != 1 {
 			t.Errorf("with %d lost, %d requests arrived", lost, len(camera.layers[protocol.High].asked))
 		}
+	}
+}
+
+func TestAClientsReferenceTimeIsEchoedWithTheNextReports(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	session := viewerSession(1)
+	session.Notify = func(*Notice) {}
+	c := w.shard.Attach(w.now, session)
+	var echoes []rtcp.DLRRReport
+	var echoedAt mono.Time
+	c.Connect(w.now, &clearLink{rtp: func([]byte) {}, rtcp: func(compound []byte) {
+		packets, _ := rtcp.Unmarshal(compound)
+		if report, ok := packets[len(packets)-1].(*rtcp.ExtendedReport); ok {
+			echoes, echoedAt = append(echoes, report.Reports[0].(*rtcp.DLRRReportBlock).Reports...), w.now
+		}
+	}})
+	c.SetView(w.now, viewOf(1, 1))
+	w.run(1500 * ms)
+	stated := rtcp.ExtendedReport{SenderSSRC: 7, Reports: []rtcp.ReportBlock{&rtcp.ReceiverReferenceTimeReportBlock{NTPTimestamp: 0x1111222233334444}}}
+	encoded, _ := stated.Marshal()
+	c.ReceiveRTCP(w.now, encoded)
+	statedAt := w.now
+	w.run(3 * time.Second)
+	if want := (rtcp.DLRRReport{SSRC: 7, LastRR: 0x22223333, DLRR: uint32(echoedAt.Sub(statedAt) << 16 / time.Second)}); len(echoes) != 1 || echoes[0] != want {
+		t.Errorf("got %+v, want %+v", echoes, want)
 	}
 }

@@ -14,11 +14,16 @@ const (
 	typeDescription     = 202
 	typeTransport       = 205
 	typePayloadSpecific = 206
+	typeExtended        = 207
 
 	formatNACK          = 1
 	formatTransportWide = 15
 	formatPLI           = 1
 	formatFIR           = 4
+
+	// Blocks of an extended report (RFC 3611).
+	blockReferenceTime = 4
+	blockDelay         = 5
 
 	feedbackHeader  = 12
 	senderReportLen = 28
@@ -79,9 +84,26 @@ func (c *Client) receiveReport(now mono.Time, packet []byte) {
 				c.requestKeyframe(now, s)
 			}
 		}
+	case kind == typeExtended && packet[8] == blockReferenceTime && len(packet) >= 20:
+		c.reference = reference{binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[14:]), now}
 	case kind == typeSenderReport && len(packet) >= senderReportLen && c.sender != nil:
 		c.sender.noteSenderReport(now, binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint64(packet[8:]), binary.BigEndian.Uint32(packet[16:]))
 	}
+}
+
+// reference is a time that a client has stated. Its echo tells a browser the round trip, after which it repeats its NACKs.
+type reference struct {
+	ssrc, time uint32
+	at         mono.Time
+}
+
+func (r reference) appendEcho(dst []byte, now mono.Time, from uint32) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, rtpVersion, typeExtended, 0, 5), from)
+	dst = append(dst, blockDelay, 0, 0, 3)
+	for _, word := range [...]uint32{r.ssrc, r.time, uint32(now.Sub(r.at).Seconds() * (1 << 16))} {
+		dst = binary.BigEndian.AppendUint32(dst, word)
+	}
+	return dst
 }
 
 // sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
@@ -94,19 +116,19 @@ func (c *Client) sendReports(now mono.Time) {
 			continue
 		}
 		if len(reports) == mostReports*senderReportLen {
-			c.sendNamed(reports)
+			c.sendNamed(now, reports)
 			reports = c.link.Buffer()
 		}
 		reports = appendSenderReport(reports, s.SSRC, ntp, s.clock(now), s.packets, s.octets)
 	}
-	c.sendNamed(reports)
+	c.sendNamed(now, reports)
 	if c.hearing != nil {
 		c.reportSound(now, ntp)
 	}
 }
 
 // sendNamed sends sender reports, if there are any, with the CNAME by which a player knows that their clocks are one.
-func (c *Client) sendNamed(reports []byte) {
+func (c *Client) sendNamed(now mono.Time, reports []byte) {
 	if len(reports) == 0 {
 		return
 	}
@@ -116,5 +138,8 @@ func (c *Client) sendNamed(reports []byte) {
 		compound = append(compound, zeros[:4-len(compound)%4]...)
 	}
 	binary.BigEndian.PutUint16(compound[len(reports)+2:], uint16((len(compound)-len(reports))/4-1))
+	if c.reference.at != 0 {
+		compound, c.reference = c.reference.appendEcho(compound, now, binary.BigEndian.Uint32(reports[4:])), reference{}
+	}
 	c.link.SendRTCP(compound)
 }

@@ -74,6 +74,7 @@ type Format struct {
 	Codec       media.Codec
 	PayloadType uint8
 	RTX         uint8 // the payload type of resends, or zero
+	RED         uint8 // that of redundant sound, or zero
 }
 
 // Extensions are the ids of the RTP header extensions, from 1 to 14, or zero where not negotiated.

@@ -1,6 +1,7 @@
 import { Deferred } from "./async.js";
 import { encodingsFor, videoFormats, withoutSentOrientation } from "./encodings.js";
 import { captureTimeExtension, LipSync } from "./lips.js";
+import { doubleLossySound } from "./redundancy.js";
 import { VideoSlot } from "./slot.js";
 
 /** @import { Kind, Publication } from "./protocol.js" */
@@ -13,6 +14,8 @@ import { VideoSlot } from "./slot.js";
  * @property {boolean} sends
  * @property {string} codec
  */
+
+const lossCheckEvery = 1000;
 
 /** @type {Kind[]} */
 export const kinds = ["camera", "screen", "microphone"];
@@ -37,6 +40,10 @@ export class Transport {
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
   #lips;
+  #lossTimer = setInterval(() => {
+    const microphone = this.#uplinks.get("microphone");
+    if (microphone) doubleLossySound(microphone.sender).catch(() => {}); // it is tried again
+  }, lossCheckEvery);
 
   /**
    * @param {Shape} shape
@@ -121,6 +128,7 @@ export class Transport {
   }
 
   close() {
+    clearInterval(this.#lossTimer);
     this.#lips.close();
     for (const slot of this.slots) slot.close();
     this.#connection.close();

@@ -53,7 +53,7 @@ func newRig(t testing.TB) *rig {
 func (r *rig) connect() {
 	r.seq, r.sent = r.seq+65530, map[uint16]*rtp.Packet{}
 	r.receiver = NewReceiver(Config{
-		Slots: []Slot{{SSRC: slotSSRC, RTXSSRC: rtxSSRC}}, Formats: []Format{{media.VP8, vp8Type, rtxType}},
+		Slots: []Slot{{SSRC: slotSSRC, RTXSSRC: rtxSSRC}}, Formats: []Format{{Codec: media.VP8, PayloadType: vp8Type, RTX: rtxType}},
 		OriginID: originID, TransportSeqID: twccID,
 		Send: func(data []byte) {
 			packets, err := rtcp.Unmarshal(data)

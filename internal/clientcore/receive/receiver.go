@@ -17,10 +17,10 @@ type Slot struct {
 	Audio         bool
 }
 
-// Format is a negotiated codec. RTX is its payload type for repairs, or zero.
+// Format is a negotiated codec. RTX is its payload type for repairs and RED that for redundant sound, or zero.
 type Format struct {
-	Codec            media.Codec
-	PayloadType, RTX uint8
+	Codec                 media.Codec
+	PayloadType, RTX, RED uint8
 }
 
 // Config is what a connection negotiated for receiving.

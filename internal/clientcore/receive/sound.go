@@ -3,11 +3,20 @@ package receive
 import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
+	"trunkline/protocol"
 )
 
-// hear hands up an audio slot's packet at once. A missing one is neither asked for nor awaited: the
+// hear hands up an audio slot's packet at once, after the one before it if it carries that and that was lost. A missing one is neither asked for nor awaited: the
 // application's jitter buffer conceals it.
 func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Time) {
+	var earlier codec.Earlier
+	for _, format := range r.config.Formats {
+		if format.RED != 0 && view.payloadType == format.RED {
+			earlier, view.payload = codec.ParseRED(view.payload)
+			view.payloadType = format.PayloadType
+		}
+	}
 	if !r.describe(packet, view) || packet.Codec != media.Opus {
 		return
 	}
@@ -17,11 +26,21 @@ func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Tim
 	if !s.stream.holds(packet) {
 		s.stream = p.streamOf(packet)
 	}
-	voice := s.stream
+	if len(earlier.Payload) > 0 {
+		present := *packet
+		packet.Origin, packet.Seq, packet.Repair = protocol.NewOrigin(protocol.Low, uint32(packet.Origin)>>24, uint32(packet.Origin)-1), packet.Seq-1, true
+		packet.Timestamp, packet.Payload = packet.Timestamp-earlier.By, earlier.Payload
+		p.playSound(s.stream, packet)
+		*packet = present
+	}
+	p.playSound(s.stream, packet)
+}
+
+func (p *Playout) playSound(voice *stream, packet *Packet) {
 	if voice.had(packet) {
 		return
 	}
-	if voice.last, voice.at = packet.Origin, arrived; p.hooks.Sound != nil {
+	if voice.last, voice.at = packet.Origin, packet.At; p.hooks.Sound != nil {
 		p.hooks.Sound(packet)
 	}
 }

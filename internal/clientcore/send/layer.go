@@ -22,6 +22,7 @@ const (
 type Uplink struct {
 	MID              string
 	PayloadType, RTX uint8 // with no RTX there are no repairs and no congestion control
+	RED              uint8 // the payload type of redundant sound, or zero
 	// The ids of the header extensions, or zero.
 	MIDID, RIDID, RepairedRIDID, TransportSeqID, LevelID uint8
 	// Layers are lowest first.
@@ -42,6 +43,7 @@ type layer struct {
 	shed             bool   // the uplink has no room for it
 	history          []sentPacket
 	offered          meter
+	sound            []byte // a microphone's last packet
 
 	// For sender reports.
 	packets, bytes uint32

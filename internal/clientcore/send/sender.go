@@ -142,17 +142,24 @@ func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint3
 	return true
 }
 
-// WriteSound sends a microphone's packet at once: it is never paced, shed or repaired. It reports false while closed.
+// WriteSound sends a microphone's packet at once: it is never paced, shed or resent. On a lossy line it carries the one before it too. It reports false while closed.
 func (s *Sender) WriteSound(timestamp uint32, level media.Level, opus []byte, now mono.Time) bool {
 	t := s.track(protocol.Microphone, protocol.Low)
 	if t == nil || s.wire == nil {
 		return false
 	}
 	l := &t.layers[protocol.Low]
-	s.emit(t, header{ssrc: t.uplink.Layers[0].SSRC, payloadType: t.uplink.PayloadType, timestamp: timestamp, seq: l.next, level: uint8(level)}, opus, now)
+	h := header{ssrc: t.uplink.Layers[0].SSRC, payloadType: t.uplink.PayloadType, timestamp: timestamp, seq: l.next, level: uint8(level)}
+	body, earlier := opus, codec.Earlier{Payload: l.sound, By: timestamp - l.timestamp}
+	if t.uplink.RED != 0 && s.control.estimator.Loss() >= codec.REDLoss && earlier.Fits(opus, codec.FitsEverywhere) {
+		s.body = codec.AppendRED(s.body[:0], h.payloadType, earlier, opus)
+		body, h.payloadType = s.body, t.uplink.RED
+	}
+	s.emit(t, h, body, now)
+	l.sound = append(l.sound[:0], opus...)
 	l.next++
 	l.unsent, l.timestamp, l.timestampAt = l.next, timestamp, now
-	l.packets, l.bytes, l.offered.bytes = l.packets+1, l.bytes+uint32(len(opus)), l.offered.bytes+len(opus)+packetOverhead
+	l.packets, l.bytes, l.offered.bytes = l.packets+1, l.bytes+uint32(len(opus)), l.offered.bytes+len(body)+packetOverhead
 	return true
 }
 

@@ -52,3 +52,23 @@ func TestSoundArrivesAndMovesTheFloor(t *testing.T) {
 	red.do("startMicrophone(true)")
 	host.hears("red")
 }
+
+func TestAMicrophoneOnALossyLineSendsItsSoundTwice(t *testing.T) {
+	if *firefox != "" {
+		t.Skip("skipped: it has no redundant audio")
+	}
+	w := newWorld(t, startChromium(t))
+	red, host := w.speaker("red", "east-1"), w.join("host", token.Host, "west-1")
+	red.do("startMicrophone(true)")
+	host.hears("red")
+	red.do(`(({getStats}) => void (RTCRtpSender.prototype.getStats = async function () {
+		window.microphone = this;
+		return new Map([['lossy', {type: 'remote-inbound-rtp', packetsLost: window.lost}], ...await getStats.call(this)]);
+	}))(RTCRtpSender.prototype)`)
+	const codec = "microphone.getParameters().encodings[0].codec?.mimeType"
+	red.await("window.microphone")
+	red.expect(false, "Boolean("+codec+")")
+	red.do("void (window.lost = 1000)")
+	red.await(codec + " === 'audio/red'")
+	host.hears("red")
+}

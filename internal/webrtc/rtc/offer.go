@@ -40,7 +40,7 @@ var (
 	offeredFormats = []Format{
 		media.VP8:  {Codec: media.VP8, PayloadType: 96, RTX: 97},
 		media.H264: {Codec: media.H264, PayloadType: 102, RTX: 103},
-		media.Opus: {Codec: media.Opus, PayloadType: 111},
+		media.Opus: {Codec: media.Opus, PayloadType: 111, RED: 63},
 	}
 	offeredParameters = map[uint8]string{
 		102: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f",

@@ -61,6 +61,7 @@ type mediaSection struct {
 	direction  string
 	rejected   bool
 	bundleOnly bool
+	roundTrips bool // it can learn them from extended reports (RFC 3611)
 	// kept says that the answer makes the section inactive in place of rejecting it. Stacks lose the
 	// bundle's transport with its first section, and GStreamer stops when a bundle-only one is rejected.
 	kept bool
@@ -193,6 +194,8 @@ func readSection(defaults *mediaSection, lines *sdp.MediaDescription) mediaSecti
 			s.encodings[payloadType(first)] = strings.TrimSpace(rest)
 		case "fmtp":
 			s.parameters[payloadType(first)] = rest
+		case "rtcp-xr":
+			s.roundTrips = s.roundTrips || strings.Contains(attribute.Value, "rcvr-rtt=all")
 		case "rtcp-fb":
 			s.readFeedback(first, rest)
 		case "extmap":
@@ -276,6 +279,9 @@ func (s *mediaSection) readFormats() {
 		for repair, encoding := range s.encodings {
 			if strings.EqualFold(encoding, "rtx/90000") && parameter(s.parameters[repair], "apt") == field {
 				format.RTX = max(format.RTX, repair)
+			}
+			if s.Audio && strings.EqualFold(encoding, "red/48000/2") && strings.HasPrefix(s.parameters[repair], field+"/") {
+				format.RED = max(format.RED, repair)
 			}
 		}
 		s.Formats = append(s.Formats, format)

@@ -88,8 +88,8 @@ func (w *sdpWriter) mediaLine(s *mediaSection) {
 	port, formats := 9, []byte(nil)
 	for _, format := range s.Formats {
 		formats = fmt.Appendf(formats, " %d", format.PayloadType)
-		if format.RTX != 0 {
-			formats = fmt.Appendf(formats, " %d", format.RTX)
+		if repair := max(format.RTX, format.RED); repair != 0 {
+			formats = fmt.Appendf(formats, " %d", repair)
 		}
 	}
 	if s.rejected {
@@ -143,6 +143,12 @@ func (w *sdpWriter) formats(s *mediaSection) {
 		if format.RTX != 0 {
 			w.line("a=rtpmap:%d rtx/90000\r\na=fmtp:%[1]d apt=%d", format.RTX, format.PayloadType)
 		}
+		if format.RED != 0 {
+			w.line("a=rtpmap:%d red/48000/2\r\na=fmtp:%[1]d %d/%[2]d", format.RED, format.PayloadType)
+		}
+	}
+	if s.roundTrips && s.direction == sendOnly && !s.Audio {
+		w.line("a=rtcp-xr:rcvr-rtt=all")
 	}
 }
 

@@ -66,6 +66,7 @@ type Format struct {
 	Codec       media.Codec
 	PayloadType uint8
 	RTX         uint8 // zero when resends have no payload type of their own
+	RED         uint8 // that of redundant sound, or zero
 }
 
 // Extensions are the ids of RTP header extensions: 1 to 14, or zero when not agreed.

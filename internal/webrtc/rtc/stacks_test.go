@@ -39,6 +39,11 @@ func TestOffersOfOtherStacks(t *testing.T) {
 			WHEP, bareOffer("", "video UDP/TLS/RTP/SAVPF 96 97\na=rtpmap:96 H264/90000\na=rtpmap:97 h264/90000\na=fmtp:97 Packetization-Mode=1"),
 			[]string{"SAVPF 97\r\n"}, []string{"BUNDLE"},
 		},
+		"redundant sound and round trips": {
+			WHEP, bareOffer("a=group:BUNDLE video audio\n", h264+"\na=rtcp-xr:rcvr-rtt=all",
+				"audio UDP/TLS/RTP/SAVPF 63 111\na=rtpmap:111 opus/48000/2\na=rtpmap:63 red/48000/2\na=fmtp:63 111/111"),
+			[]string{"a=rtcp-xr:rcvr-rtt=all", "SAVPF 111 63\r\n", "a=fmtp:63 111/111"}, nil,
+		},
 		"a sender in mode 0": {WHIP, bareOffer("", h264+"\na=sendonly\na=fmtp:96 packetization-mode=0"), []string{"a=recvonly"}, nil},
 		"some feedback": {
 			WHEP, bareOffer("", h264+"\na=rtcp-fb:96 nack pli\na=rtcp-fb:* ccm fir\na=rtcp-fb:97 nack\n"+numbering),
