@@ -93,7 +93,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	resent := format.RTX != 0 && packet.PayloadType == format.RTX
 	t, u := s.route(now, packet, format.Codec, resent)
-	if t == nil || t.source.ID == 0 {
+	if t == nil || t.source.ID == 0 || t.refused {
 		return
 	}
 	u.clock.startFrom(packet, s.formats.CaptureTime)
@@ -243,6 +243,8 @@ func (c *Client) ingestVideo(now mono.Time, t *track, u *uplink, a arrival, pack
 	u.cuts = u.cuts || len(a.payload) > codec.FitsEverywhere
 	switch {
 	case a.Codec == media.Opus: // it was published as video
+	case a.Codec == media.H264 && a.payload != nil && codec.OpensBFrame(a.payload):
+		c.refuse(t, "browsers cannot play H.264 with B-frames: turn them off in the encoder")
 	case a.Codec == media.H264 || u.cuts:
 		c.ingestInOrder(now, t, u, a, info)
 	default:

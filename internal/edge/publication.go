@@ -47,6 +47,7 @@ type track struct {
 	refusals               allowance
 	stated                 uint8 // how many layers its sender says that it has, or zero
 	turnings               allowance
+	refused                bool          // until it is published as another source
 	wantsFloor             bool          // asked for before the source was announced
 	floorAgo               time.Duration // as it was asked
 	frames                 int           // on all layers
@@ -93,6 +94,14 @@ func (c *Client) unpublish(t *track, ended bool) {
 	for _, u := range t.uplinks {
 		u.restart()
 	}
+}
+
+// refuse ends a source that its viewers could not play, and tells its sender why.
+func (c *Client) refuse(t *track, why string) {
+	source, key := t.source, t.key
+	c.unpublish(t, true)
+	t.source, t.key, t.refused = source, key, true
+	c.notify(newNotice(protocol.Message{Type: protocol.Status, Source: source.ID, Reason: protocol.CodecUnsupported, Detail: why}))
 }
 
 // TakeFloor gives the floor to one of the client's sources; zero means its camera. ago is feed.TakeFloor's.

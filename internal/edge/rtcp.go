@@ -87,7 +87,8 @@ func (c *Client) receiveReport(now mono.Time, packet []byte) {
 	case kind == typeExtended && packet[8] == blockReferenceTime && len(packet) >= 20:
 		c.reference = reference{binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint32(packet[14:]), now}
 	case kind == typeSenderReport && len(packet) >= senderReportLen && c.sender != nil:
-		c.sender.noteSenderReport(now, binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint64(packet[8:]), binary.BigEndian.Uint32(packet[16:]))
+		c.noteSenderReport(now, binary.BigEndian.Uint32(packet[4:]), binary.BigEndian.Uint64(packet[8:]),
+			binary.BigEndian.Uint32(packet[16:]), binary.BigEndian.Uint32(packet[20:]))
 	}
 }
 

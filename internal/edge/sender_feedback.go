@@ -120,11 +120,12 @@ func (c *Client) reportReception(now mono.Time) {
 	}
 }
 
-func (s *sender) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64, timestamp uint32) {
-	for _, t := range s.tracks {
+func (c *Client) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64, timestamp, packets uint32) {
+	for _, t := range c.sender.tracks {
 		for _, u := range t.uplinks {
 			if u.SSRC == ssrc {
 				u.reception.SenderReport(ntp, now)
+				c.noteCount(now, t, u, packets)
 				u.clock = senderClock{ntp, timestamp}
 			}
 		}

@@ -28,6 +28,7 @@ type uplink struct {
 	firs       uint8     // counts its requests by FIR
 	framesThen int       // the track's count of frames at that time
 	reframing
+	still
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known
@@ -107,7 +108,11 @@ func (c *Client) forward(now mono.Time, t *track, u *uplink, a *arrival) {
 	if a.payload != nil {
 		c.noteMedia(now, t, u, &header, len(a.payload))
 	}
-	c.shard.pass(now, header, a.notes.Attach(header.Codec, a.payload))
+	payload := a.notes.Attach(header.Codec, a.payload)
+	if t.mayRest() {
+		u.keep(header, payload)
+	}
+	c.shard.pass(now, header, payload)
 }
 
 // number turns one of the sender's numbers into the layer's.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -24,6 +25,7 @@ type encoderRig struct {
 	handed   []*media.Packet
 	rates    feed.Source
 	keyAsked int
+	told     []protocol.Message
 	request  []byte // the last of those
 	ssrc     uint32 // of the first uplink
 }
@@ -43,7 +45,7 @@ func newEncoderRig(t *testing.T, format media.Codec, layers int, sets string) *e
 		track.Layers, r.seqs[i] = append(track.Layers, SendLayer{RID: strconv.Itoa(i), SSRC: uint32(100 + i)}), uint16(60000-20000*i)
 	}
 	r.client = r.shard.Attach(r.now, Session{
-		Meeting: room, Tracks: []SendTrack{track}, Notify: func(*Notice) {},
+		Meeting: room, Tracks: []SendTrack{track}, Notify: func(n *Notice) { r.told = append(r.told, n.Message) },
 		Up: Formats{Codecs: []Format{{Codec: format, PayloadType: testPayload}}},
 	})
 	r.client.Connect(r.now, &clearLink{rtcp: func(packet []byte) {
@@ -354,5 +356,47 @@ func TestTheDirectoryHasASendersRotationAndTheLayersThatItLacks(t *testing.T) {
 	}
 	if r.film(time.Second, look{200, 100}, look{400, 300}); r.rates.Absent != 0 || r.rates.Turns != 3 {
 		t.Errorf("with a third, and turned, it is listed as %+v", r.rates)
+	}
+}
+
+func TestBFramesAreRefusedWithTheReason(t *testing.T) {
+	r := newEncoderRig(t, media.H264, 1, "")
+	for _, frame := range [][][]byte{{testSPS, testPPS, testIDR}, {testSlice}, {{0x7c, 0x81, 0x9e}, {0x7c, 0x41, 0}}, {testSlice}} {
+		r.deliver(r.frame(0, frame...)...)
+		r.run(ms)
+	}
+	if last := r.told[len(r.told)-1]; r.outline() != "K.F" || last.Reason != protocol.CodecUnsupported || !strings.Contains(last.Detail, "B-frames") {
+		t.Errorf("%s was handed on, and it was told %+v", r.outline(), last)
+	}
+}
+
+func TestARestingScreensLastPictureIsSentAgainForWhoeverWaits(t *testing.T) {
+	for name, c := range map[string]struct {
+		kind   media.Kind
+		frames int
+		counts uint32 // more packets in each report
+		want   string
+	}{
+		"a screen":             {media.Screen, 2, 0, "KFFKFFF"},
+		"a camera":             {media.Camera, 2, 0, "KFFF"},
+		"its packets are lost": {media.Screen, 2, 1, "KFFF"},
+		"too much to keep":     {media.Screen, mostKept / leastCharge, 0, "K" + strings.Repeat("F", mostKept/leastCharge+1)},
+	} {
+		r := newEncoderRig(t, media.VP8, 1, "")
+		track := r.client.sender.tracks[0]
+		track.source.Kind = c.kind
+		for frame := range 1 + c.frames {
+			r.deliver(r.frame(0, []byte{0x10, byte(min(frame, 1))})...)
+			r.run(ms)
+		}
+		for second := range uint32(6) {
+			if r.run(time.Second); second == 3 {
+				r.shard.Handle(r.now, feed.KeyframeWanted{Source: track.key, Incarnation: 1, After: track.newest[protocol.Low]})
+			}
+			r.client.ReceiveRTCP(r.now, appendSenderReport(nil, r.ssrc, 1, 0, 9+second*c.counts, 0))
+		}
+		if r.deliver(r.frame(0, []byte{0x10, 1})...); r.outline() != c.want {
+			t.Errorf("%s: %.20s", name, r.outline())
+		}
 	}
 }

@@ -61,7 +61,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	g.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: g.claims.Meeting, Participant: g.claims.Subject, Name: g.claims.Name, Peer: agreed,
 		Guest:     true,
-		Notify:    func(*edge.Notice) {},
+		Notify:    g.notice,
 		Connected: func() { n.post(func() { n.endHandshake(g) }) },
 		Lost:      n.onLost(g),
 	})
@@ -120,6 +120,16 @@ func (g *Guest) review() {
 		if len(g.publications) > 0 {
 			g.listing.show(g.node.config.Rulings, g.claims.Meeting, standing.Attendee(g.claims, false))
 		}
+	}
+}
+
+// notice is called by a shard. An encoder has no channel for a status, so one whose video is refused is closed, and the log says why.
+func (g *Guest) notice(notice *edge.Notice) {
+	if notice.Type == protocol.Status && notice.Reason == protocol.CodecUnsupported && notice.Detail != "" {
+		g.node.post(func() {
+			g.node.config.Log.Warn("refused an encoder's video", "meeting", g.claims.Meeting, "participant", g.claims.Subject, "detail", notice.Detail)
+			g.close(&refusal{notice.Reason, notice.Detail})
+		})
 	}
 }
 

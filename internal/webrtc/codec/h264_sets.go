@@ -99,3 +99,19 @@ func HasSPS(payload []byte) bool {
 	}
 	return false
 }
+
+// OpensBFrame reports whether a payload that Inspect accepts starts a frame with a B slice.
+func OpensBFrame(payload []byte) bool {
+	const sliceTypes, bSlice = 5, 1
+	for unit := range units(payload) {
+		kind, body := unit[0]&nalTypeMask, unit[1:]
+		if kind == nalFUA && body[0]&fragmentStart != 0 {
+			kind, body = body[0]&nalTypeMask, body[1:]
+		}
+		if at := 1; kind == nalSlice && len(body) > 0 && body[0]&firstMacroblock != 0 {
+			sliceType, err := bits.ReadGolombUnsigned(body, &at)
+			return err == nil && sliceType%sliceTypes == bSlice
+		}
+	}
+	return false
+}

@@ -1,0 +1,79 @@
+package edge
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+)
+
+// A screen or an encoder may rest, and then make no keyframe however it is asked. So its home keeps the last one and all
+// since, and sends those again as new packets when somebody waits. Every decoder ends where it was, so the stream goes on from there.
+
+const (
+	// mostKept bounds those of one uplink, in bytes. A packet counts as at least leastCharge.
+	mostKept = 2 << 20
+	// restsAfter is the silence, on all its layers, after which a track may be resting.
+	restsAfter = time.Second
+)
+
+// still is that part of an uplink.
+type still struct {
+	kept      []media.Packet // empty once they have been too many
+	keptBytes int
+	reported  uint32 // how many packets its sender last said that it has sent
+	repeats   allowance
+}
+
+func (t *track) mayRest() bool { return t.source.Kind == media.Screen || t.source.Encoder }
+
+func (s *still) keep(header media.Header, payload []byte) {
+	if header.Key {
+		s.kept, s.keptBytes = slices.DeleteFunc(s.kept, func(p media.Packet) bool { return p.Seq < header.Seq }), 0
+		for _, p := range s.kept {
+			s.keptBytes += max(len(p.Payload), leastCharge)
+		}
+	}
+	if s.keptBytes += max(len(payload), leastCharge); s.keptBytes > mostKept {
+		s.kept, s.keptBytes = nil, mostKept
+		return
+	}
+	s.kept = append(s.kept, media.Packet{Header: header, Payload: bytes.Clone(payload)})
+}
+
+// noteCount takes the count of packets in a sender report. One that has not moved proves that the silence is the sender's own.
+func (c *Client) noteCount(now mono.Time, t *track, u *uplink, count uint32) {
+	rests := count == u.reported && !slices.ContainsFunc(t.uplinks, func(other *uplink) bool { return now.Sub(other.heardAt) < restsAfter })
+	u.reported = count
+	if rests && u.gate.tries > 0 && u.layer != noLayer && u.hasKeptAll(t) && u.repeats.take(now, feed.KeyframeInterval, feed.KeyframeInterval) {
+		c.repeatKept(now, t, u)
+	}
+}
+
+func (u *uplink) hasKeptAll(t *track) bool {
+	slices.SortFunc(u.kept, func(a, b media.Packet) int { return cmp.Compare(a.Seq, b.Seq) })
+	if len(u.kept) == 0 || !u.rebased {
+		return false
+	}
+	first := &u.kept[0]
+	return first.Key && first.Layer == u.layer && first.Seq+media.Seq(len(u.kept)-1) == t.newest[u.layer]
+}
+
+// repeatKept gives the frames timestamps that are close together, so that a viewer shows only the last.
+func (c *Client) repeatKept(now mono.Time, t *track, u *uplink) {
+	count, timestamp := media.Seq(len(u.kept)), u.startTimestamp
+	for i := range u.kept {
+		p := &u.kept[i]
+		if p.First {
+			timestamp++
+		}
+		p.Seq, p.Timestamp = p.Seq+count, timestamp
+		c.shard.pass(now, p.Header, p.Payload)
+	}
+	u.shift, t.newest[u.layer] = u.shift+count, t.newest[u.layer]+count
+	u.gate.keyframe(now, u.kept[0].Seq)
+}
