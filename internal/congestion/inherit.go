@@ -18,9 +18,9 @@ const (
 	loadGrowth = 0.25
 )
 
-// Wide reports whether the link carries wideRate or more, and has shown no limit.
+// Wide reports whether the link has been surveyed, and has shown no limit.
 func (e *Estimator) Wide() bool {
-	return e.capacity == 0 && !e.survey.holding && e.demand.Used >= wideRate
+	return e.capacity == 0 && !e.survey.holding && e.survey.wary
 }
 
 // Inherit takes the place of Survey, for a link that follows a Wide one on the same path. It takes

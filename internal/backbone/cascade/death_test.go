@@ -8,6 +8,7 @@ import (
 	"trunkline/protocol"
 )
 
+// Without a keyframe the gap is a frame's time and one round trip, whichever end dies.
 // The world fails the test if a running relay is sent a packet twice, or two copies of one cross to running relays.
 func TestAGatewaysDeathIsNoticedAtOnceAndMostlyTakesNoKeyframe(t *testing.T) {
 	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
@@ -23,7 +24,7 @@ func TestAGatewaysDeathIsNoticedAtOnceAndMostlyTakesNoKeyframe(t *testing.T) {
 			victim.down, victim.dead = true, true
 			w.run(2 * time.Second)
 			keyframes += home.asked[protocol.High] - asked
-			if gap := viewer.longestGap(protocol.High, since); gap > 300*time.Millisecond {
+			if gap := viewer.longestGap(protocol.High, since); gap > 300*time.Millisecond || home.asked[protocol.High] == asked && gap > 140*time.Millisecond {
 				t.Errorf("%s died, and the picture stood for %v", victim.Name, gap)
 			}
 		}

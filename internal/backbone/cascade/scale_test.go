@@ -251,8 +251,12 @@ func TestAListenerIsKnownOnlyWhereItsMeetingIsServedOrCarried(t *testing.T) {
 	}
 }
 
-func TestOnlyALinkThatFollowsAWideOneTakesItsLoadUnmeasured(t *testing.T) {
-	for cameras, wantsTrains := range map[protocol.SourceID]bool{1: true, 6: false} {
+func TestOnlyALinkThatFollowsAnotherAtOnceTakesItsLoadUnmeasured(t *testing.T) {
+	for _, c := range []struct {
+		cameras protocol.SourceID
+		cut     bool
+	}{{1, false}, {6, false}, {1, true}, {6, true}} {
+		cameras, wantsTrains := c.cameras, c.cut
 		w := newWorld(t, []int{3, 3}, "ab")
 		home, viewer := w.inland(0)[0], w.inland(1)[0]
 		viewer.watch(protocol.High)
@@ -261,9 +265,14 @@ func TestOnlyALinkThatFollowsAWideOneTakesItsLoadUnmeasured(t *testing.T) {
 			viewer.send(feed.Want{Meeting: meeting, Source: id + 1, Layers: media.Only(protocol.High)})
 		}
 		w.run(3 * time.Second)
-		w.sender[[2]int{0, 1}].down, w.probes = true, map[int]int{}
+		if w.sender[[2]int{0, 1}].down = true; c.cut {
+			w.shape("ab", 0, 1)
+			w.run(2 * time.Second)
+			w.shape("ab", 0, 0.01)
+		}
+		w.probes = map[int]int{}
 		if w.run(time.Second); (w.probes[0] > 20) != wantsTrains {
-			t.Errorf("with %d cameras the new link sent %d probes", cameras, w.probes[0])
+			t.Errorf("%+v: the new link sent %d probes", c, w.probes[0])
 		}
 	}
 }

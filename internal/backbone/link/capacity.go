@@ -193,7 +193,7 @@ func (l *Link) Succeed(now mono.Time, legacy congestion.Legacy) {
 // SetRival says, before Allocate, whether another link may be using the trunk too.
 func (l *Link) SetRival(rival bool) { l.estimator.SetRival(l.heard, rival) }
 
-// Wide reports whether a trunk's link carries a heavy load, and has shown no limit.
+// Wide reports whether a trunk's link has been surveyed, and has shown no limit.
 func (l *Link) Wide() bool { return l.estimator.Wide() }
 
 // Limit is what a trunk's link knows of its limit, given what it last returned; see congestion.Estimator.Limit.

@@ -78,6 +78,9 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 	}
 }
 
+// Died reports whether a trunk's link has ended with the death of its far end.
+func (p *Peer) Died() bool { return p.unreadSince != mono.Never }
+
 // returnTickets gives back those of the packets that an ended link's peer cannot have had.
 func (m *Mesh) returnTickets(peer *Peer) {
 	for header := range peer.Link.Unread(peer.unreadSince) {
