@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A tree makes its new way before it breaks the old. A relay that changes parent goes on asking the last one too for
@@ -35,10 +36,14 @@ func (n *Node) turn(now mono.Time, s *source) {
 	if home == nil || home == n.Mesh.Self() {
 		s.leaveFormer()
 	}
-	s.parent, s.asked, s.withheld = parent, demand{}, 0
-	for layer := range s.streams {
-		s.streams[layer].reask(now)
+	for layer := range protocol.Layer(protocol.LayerCount) {
+		st := &s.streams[layer]
+		st.reask(now)
+		if s.withheld.Has(layer) || st.hole != 0 && st.at(st.hole) == nil {
+			st.newestAt = min(st.newestAt, now.Add(-flowSpan)) // so it is not bridged, and gets a keyframe at once
+		}
 	}
+	s.parent, s.asked, s.withheld = parent, demand{}, 0
 }
 
 // treeOf leaves the last speaker where it is until the next has taken over.

@@ -3,7 +3,6 @@ package mesh
 import (
 	"time"
 
-	"trunkline/internal/backbone/link"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -56,12 +55,12 @@ type lossWatch struct {
 }
 
 // follow judges a link's latest batch, if one is due.
-func (w *lossWatch) follow(now mono.Time, l *link.Link) {
+func (w *lossWatch) follow(now mono.Time, p *Peer) {
 	if now < w.lookAt {
 		return
 	}
 	w.lookAt = now - now%mono.Time(tick) + mono.Time(tick)
-	loss, ok := l.TakeLoss(lossBatch)
+	loss, ok := p.Link.TakeLoss(lossBatch)
 	if !ok {
 		return
 	}
@@ -76,9 +75,11 @@ func (w *lossWatch) follow(now mono.Time, l *link.Link) {
 	switch {
 	case !w.lossy && w.lead == lossyLead:
 		w.lossy = true
-		l.ForgoRepair()
-	case w.sound >= soundBatches && now.Sub(w.soundSince) >= soundSpan:
+		p.Link.ForgoRepair()
+		p.mesh.config.Log.Info("trunk loses too much, so trees go round it", "peer", p.Name)
+	case w.lossy && w.sound >= soundBatches && now.Sub(w.soundSince) >= soundSpan:
 		w.lossy = false
+		p.mesh.config.Log.Info("trunk loses little again", "peer", p.Name)
 	}
 }
 

@@ -42,6 +42,12 @@ func (p *Peer) Bars() Bars { return p.trunk.cost.bars }
 
 // SetBars has them advertised at the next Settle.
 func (p *Peer) SetBars(bars Bars) {
+	switch none := (Bars{}); {
+	case p.Bars() == none && bars != none:
+		p.mesh.config.Log.Info("trunk is short of room, so sources go round it", "peer", p.Name)
+	case p.Bars() != none && bars == none:
+		p.mesh.config.Log.Info("trunk has room again", "peer", p.Name)
+	}
 	if bars != p.Bars() {
 		p.trunk.cost.bars, p.mesh.changed = bars, true
 	}
