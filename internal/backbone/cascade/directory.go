@@ -54,6 +54,7 @@ type listing struct {
 	state   state
 	floorAt uint64 // the version of its newest claim to the floor
 	yields  bool   // an encoder that is silent, or whose home drains
+	ahead   bool   // it takes the speaker's tree
 	clients int
 	pin     pin
 }
@@ -126,7 +127,7 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	fresh := listing{Source: described}
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
-		fresh.floorAt, fresh.yields = old.floorAt, old.yields
+		fresh.floorAt, fresh.yields, fresh.ahead = old.floorAt, old.yields, old.ahead
 	}
 	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {

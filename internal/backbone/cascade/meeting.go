@@ -158,6 +158,9 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 		if e.Encoder && e.state == live && e.home == n.Mesh.Self() {
 			n.tendEncoder(now, e)
 		}
+		if e.source != nil && e.state == live && e.home == n.Mesh.Self() {
+			n.tendAhead(now, e)
+		}
 	}
 	asked := n.tendSearch(now, m)
 	if now.Sub(m.countAt) >= countEvery {

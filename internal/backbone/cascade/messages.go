@@ -64,6 +64,7 @@ const (
 	listingRate  // one tag for each layer
 	listingVoice = listingRate + protocol.LayerCount
 	listingTurns = listingVoice + 1
+	listingAhead = listingTurns + 1
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"trunkline/protocol"
 )
 
-// triangle has regions of two relays. b1 watches the high layers of a0's sources, each 1.7 Mbps with its base.
+// triangle has three regions. b1 watches the high layers of a0's sources, each 1.7 Mbps with its base.
 func triangle(t *testing.T, sources int) (*world, *relay) {
 	w := newWorld(t, []int{2, 2, 2}, "ab", "ac", "bc")
 	viewer := w.relays["b1"]

@@ -102,7 +102,8 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
-		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns))
+		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
+		Bool(listingAhead, e.ahead)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -117,7 +118,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) bool 
 		Kind: media.Kind(f.Uint(listingKind)), Codec: media.Codec(f.Uint(listingCodec)),
 		Participant: f.Text(listingParticipant), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
 	}
-	e.Encoder, e.yields = f.Bool(listingEncoder), f.Bool(listingYields)
+	e.Encoder, e.yields, e.ahead = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead)
 	e.Turns = uint8(f.Uint(listingTurns) % 4)
 	e.Absent = readLayers(&f, listingAbsent) &^ media.Only(protocol.Low)
 	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)

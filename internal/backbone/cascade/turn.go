@@ -46,9 +46,18 @@ func (n *Node) turn(now mono.Time, s *source) {
 	s.parent, s.asked, s.withheld = parent, demand{}, 0
 }
 
-// treeOf leaves the last speaker where it is until the next has taken over.
-func (n *Node) treeOf(now mono.Time, s *source) *mesh.Tree {
-	return n.Mesh.Tree(lotOf(s.key), s.hasFloor() || now < s.floorUntil)
+// treeOf goes by nothing that two relays could see differently for long, or demand could run in a circle.
+func (n *Node) treeOf(_ mono.Time, s *source) *mesh.Tree {
+	return n.Mesh.Tree(lotOf(s.key), s.entry != nil && s.entry.ahead)
+}
+
+// tendAhead has a home say whether its source takes the speaker's tree. A relay that only carries it cannot know who has the floor.
+func (n *Node) tendAhead(now mono.Time, e *entry) {
+	s, says := e.source, e.listing
+	says.ahead = (s.hasFloor() || now < s.floorUntil) && n.Mesh.Tree(lotOf(s.key), true) != n.Mesh.Tree(lotOf(s.key), false)
+	if says.ahead != e.ahead {
+		n.originate(now, e.meeting, e.key, says)
+	}
 }
 
 // follow keeps a source's entry coming, though the directory may take another way than the source.
