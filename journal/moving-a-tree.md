@@ -26,7 +26,7 @@ that moves just as the route does. Closing those would put a wait into every fai
 
 ## Two things that this brought out
 
-- `TestTreesGoRoundACutAndComeBackWithNoKeyframe` began to fail. The old trunk lost one of its last packets and never repaired it, and the new
+- `TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone` began to fail. The old trunk lost one of its last packets and never repaired it, and the new
   parent was asked only for what followed the newest. A relay now also names its holes among the last 64.
 - Trees moved onto a trunk as soon as it was back, when its link may replay nothing, and then waited for keyframes (seeds 16595 and 19077).
   Such a trunk is now avoided for 2.4 s, if there is another way.

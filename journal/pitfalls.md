@@ -8,7 +8,7 @@ backs most rows of the first table. A star marks a test that this review had to 
 
 | Pitfall | Code | Tests |
 |---|---|---|
-| Loops: one upstream, also while routes change | `cascade/demand.go` `reconcile`; `cascade/forward.go` `send` | `cascade` `TestTreesGoRoundACutAndComeBackWithNoKeyframe`; every `cascade` test ends by counting copies |
+| Loops: one upstream, also while routes change | `cascade/demand.go` `reconcile`; `cascade/forward.go` `send` | `cascade` `TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone`; every `cascade` test ends by counting copies |
 | Every request is answered by a deadline | `desk/seat.go` `replyTimeout`; `edge/status.go` | `desk` `TestWithoutAMajorityRequestsAreRefusedAndTheConnectionStays`; `edge` `TestEveryShortfallHasItsReason` |
 | Stale routes | `cascade/directory.go` `compare`, `unpublish` | `cascade` `TestALaterIncarnationWins` |
 | Dead or hung relays | `link/link.go` `Lease`; `clientcore/liveness.go` | `link` `TestAOneWayCutEndsBothEnds`; `cascade` `TestAnotherPairTakesATrunkOver`; `clientcore` `TestPausedRelaysCostLittle` |

@@ -23,7 +23,7 @@ An advert now names the parts at both ends, and counts while each end's origin i
 | Leave the old parent, and ask the new one for the rest from a named sequence number | a round trip | a new link on a trunk must not replay what the last one carried |
 
 We built the third. On a ring of five regions, cutting a trunk and restoring it takes no keyframe at all
-(`TestTreesGoRoundACutAndComeBackWithNoKeyframe`). The named number also bars the new parent from sending
+(`TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone`). The named number also bars the new parent from sending
 anything that may have crossed the other way. A new trunk link replays only packets that reached its relay
 live after the last link can have stopped; when the far gateway is the one that died, that leaves a gap and
 the need turns into a keyframe request by itself.

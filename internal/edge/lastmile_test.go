@@ -67,8 +67,11 @@ func TestAStarvedShardServesAThinLinksBaseLayersFirst(t *testing.T) {
 	w.run(time.Second)
 	start := w.now
 	w.run(5 * time.Second)
-	if higher := slices.ContainsFunc(v.frames(1, start), func(p played) bool { return p.layer != protocol.Low }); higher || len(v.frames(4, start)) == 0 {
-		t.Errorf("with no room for the base layers it got a higher layer (%t), and %d frames of the last tile", higher, len(v.frames(4, start)))
+	for source := protocol.SourceID(1); source <= 4; source++ {
+		frames := v.frames(source, start)
+		if higher := slices.ContainsFunc(frames, func(p played) bool { return p.layer != protocol.Low }); higher || len(frames) == 0 {
+			t.Errorf("with no room for the base layers it got %d frames of source %d, and a higher layer: %t", len(frames), source, higher)
+		}
 	}
 	if told := v.statuses(1); told[len(told)-1].Reason != protocol.Overloaded {
 		t.Errorf("of the stage it was told %v", told)

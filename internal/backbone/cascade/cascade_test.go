@@ -73,7 +73,7 @@ func TestAnotherPairTakesATrunkOver(t *testing.T) {
 }
 
 // The tickets that went into the cut are lost, so that takes one keyframe for each layer. The way back takes none.
-func TestTreesGoRoundACutAndComeBackWithNoKeyframe(t *testing.T) {
+func TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone(t *testing.T) {
 	w := newWorld(t, []int{2, 2, 2, 2, 2}, "ab", "bc", "cd", "de", "ea")
 	home := w.relays["a0"]
 	home.publish(1, 1)
@@ -83,8 +83,10 @@ func TestTreesGoRoundACutAndComeBackWithNoKeyframe(t *testing.T) {
 	w.shape("ab", 0, 1)
 	w.expectPlaying("abcde", 5*time.Second, 850*time.Millisecond)
 	before := home.asked
-	if got := before[protocol.High] - whole[protocol.High]; got > 1 {
-		t.Errorf("the cut took %d keyframes", got)
+	for layer := range before {
+		if got := before[layer] - whole[layer]; got > 1 {
+			t.Errorf("the cut took %d keyframes of layer %d", got, layer)
+		}
 	}
 	w.shape("ab", 0, 0.01)
 	w.expectPlaying("abcde", 5*time.Second, 250*time.Millisecond)

@@ -108,20 +108,25 @@ func TestATrunkThatComesBackIsTakenOnce(t *testing.T) {
 	}
 }
 
-// The far gateway falls silent, and the near one before it has told its region so. That is no partition to wait out.
-func TestCrashesAtBothEndsInTurnHoldNoLinkBack(t *testing.T) {
-	s, err := scenario.Parse("crashes", []byte(`
+// The far gateway dies or falls silent, and the near one before it has told its region so. That is no partition to wait out.
+func TestFaultsAtBothEndsInTurnHoldNoLinkBack(t *testing.T) {
+	for events, when := range map[string]string{
+		"{at: 1s, crash: b-1}, {at: 1400ms, crash: a-1}":                           `1\.[4-9]|2\.[012]`,
+		"{at: 1s, pause: b-1, for: 2500ms}, {at: 1400ms, pause: a-1, for: 2500ms}": `1\.9|2\.[012]`,
+	} {
+		s, err := scenario.Parse("faults", []byte(`
 duration: 4s
 regions: {a: 3, b: 3, c: 1}
 trunks: [{between: [a, b], delay: 75ms}, {between: [a, c], delay: 75ms}, {between: [b, c], delay: 75ms}]
 meetings: [{name: main, senders: {a: 3}, attendees: {b: 3}, join_over: 500ms, media: {layers: [150kbps], fps: [15]}}]
-events: [{at: 1s, pause: b-1, for: 2500ms}, {at: 1400ms, pause: a-1, for: 2500ms}]`))
-	if err != nil {
-		t.Fatal(err)
-	}
-	var log strings.Builder
-	sim.Run(s, sim.Options{Log: &log})
-	if !regexp.MustCompile(`(?m)^(1\.9|2\.[012])\d*s b-\d msg="trunk taken" peer=a`).MatchString(log.String()) {
-		t.Errorf("no link by 2.3 s: %q", regexp.MustCompile(`.*trunk taken.*`).FindAllString(log.String(), -1))
+events: [`+events+`]`))
+		if err != nil {
+			t.Fatal(err)
+		}
+		var log strings.Builder
+		sim.Run(s, sim.Options{Log: &log})
+		if !regexp.MustCompile(`(?m)^(` + when + `)\d*s b-\d msg="trunk taken" peer=a-[23]`).MatchString(log.String()) {
+			t.Errorf("%s: no link by 2.3 s: %q", events, regexp.MustCompile(`.*trunk taken.*`).FindAllString(log.String(), -1))
+		}
 	}
 }

@@ -241,6 +241,7 @@ func simulateStorm(t testing.TB, seed uint64, kind storm) (*simulation, error) {
 		s.client(nil)
 	}
 	s.after(time.Second, s.fault)
+	s.watchRecoveries()
 	if s.disasters {
 		s.after(s.upTo(10*time.Second), s.disaster)
 	}

@@ -40,6 +40,13 @@ func (s *simulation) noteRecoveries() {
 	}
 }
 
+// watchRecoveries looks often, so that a disk that is busy at one instant does not pass for a lost one.
+func (s *simulation) watchRecoveries() {
+	if s.noteRecoveries(); s.storming {
+		s.after(5*time.Millisecond, s.watchRecoveries)
+	}
+}
+
 // disaster empties some disks, and schedules the next.
 func (s *simulation) disaster() {
 	if !s.storming {
