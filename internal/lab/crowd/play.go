@@ -84,7 +84,8 @@ func (m *member) play(now mono.Time) {
 
 // offer puts a datagram from the relay on the last mile.
 func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
-	offer, watched := witness.Offer{At: at, Bytes: len(packet), Passable: m.down.shape.Reorder > 0}, c.witness != nil && !c.hungUp
+	offer := witness.Offer{At: at, Bytes: len(packet), Passable: m.down.shape.Reorder > 0, Early: !c.connected}
+	watched := c.witness != nil && !c.hungUp
 	if watched {
 		c.layout.describe(&offer, packet)
 	}

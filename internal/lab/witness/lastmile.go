@@ -29,6 +29,8 @@ type Offer struct {
 	Outcome netem.Outcome
 	// Passable says that later datagrams may arrive first.
 	Passable bool
+	// Early says that the client has no keys yet. It keeps only so many datagrams until it has.
+	Early bool
 
 	RTP    bool
 	Repair bool // on a retransmission SSRC
@@ -145,7 +147,7 @@ func (m *LastMile) Offered(offer *Offer) {
 	if !first && (!offer.Repair || offer.Source != 0 || !offer.Padded) {
 		m.checkResend(offer)
 	}
-	if offer.Outcome != netem.Delivered || offer.Passable {
+	if offer.Outcome != netem.Delivered || offer.Passable || offer.Early {
 		m.resends.remember(offer)
 	}
 	if offer.Source == 0 {

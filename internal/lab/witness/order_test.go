@@ -275,3 +275,15 @@ func TestTheLinksShowThatALoneViewersBaseLayerIsWithheld(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatCameBeforeTheKeysMayBeResentOnceIfReported(t *testing.T) {
+	r := newRig(t, nil)
+	m, sent := NewLastMile(r.watch(stage), west1), offer(0, stage, 2, 2)
+	sent.Numbered, sent.Number, sent.Early = true, 502, true
+	m.Offered(sent)
+	m.Missed(at(0), 502)
+	m.Offered(repair(2))
+	r.expect(audit.OrderedOnce)
+	m.Offered(repair(2))
+	r.expect(audit.OrderedOnce, "without having asked")
+}

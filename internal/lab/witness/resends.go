@@ -12,8 +12,8 @@ import (
 const reportMemory = 30 * time.Second
 
 // resends holds what a relay may send a second time on one connection: one packet for each report
-// that names it. A client can miss only what its last mile drops or reorders, and what never left the
-// relay, so only the former are remembered.
+// that names it. A client can miss only what its last mile drops or reorders, what comes before it has keys,
+// and what never left the relay. All but the last are remembered.
 type resends struct {
 	bySeq    map[slotSeq]lostPacket
 	byNumber map[uint16]lostPacket
