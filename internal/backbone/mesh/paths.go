@@ -48,7 +48,7 @@ func (s *stop) before(cost time.Duration, exit string) bool {
 // findPaths takes stock of the adverts.
 func (m *Mesh) findPaths() {
 	r := &m.routes
-	r.due, r.stops, r.bars = mono.Never, nil, nil
+	r.due, r.stops, r.bars, r.lossy = mono.Never, nil, nil, false
 	for key, record := range m.records.All() {
 		if len(record.advert.ends) == 0 {
 			continue
@@ -59,7 +59,7 @@ func (m *Mesh) findPaths() {
 			if t := m.trunkTo(end.far.Region); s.reached && s.Relay != m.self && t != nil && t.chosen == nil {
 				t.cost.inherit(&s.ends[i])
 			}
-			r.bars = append(r.bars, end.bars.Full, end.bars.Base)
+			r.bars, r.lossy = append(r.bars, end.bars.Full, end.bars.Base), r.lossy || end.lossy
 		}
 		r.stops = append(r.stops, s)
 	}

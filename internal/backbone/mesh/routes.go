@@ -23,6 +23,7 @@ type routes struct {
 	paths atlas
 	stops []stop // the adverts that paths were found from
 	bars  []Lot  // all that they name, in order
+	lossy bool   // some trunk is
 	trees map[treeKey]*Tree
 }
 

@@ -87,6 +87,9 @@ func (m *Mesh) Tree(lot Lot, speaks bool) *Tree {
 	return r.trees[key]
 }
 
+// Troubled reports whether a tree may be leaving a trunk that will not make up for what it has lost or shed.
+func (m *Mesh) Troubled(tree *Tree) bool { return tree != nil || m.routes.lossy }
+
 // Parent is NextHop in a tree.
 func (m *Mesh) Parent(tree *Tree, home *Relay) *Peer {
 	if tree == nil {
