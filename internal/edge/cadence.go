@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/edge/shedding"
@@ -10,8 +11,11 @@ import (
 // frameHold is just over one frame at 30 a second.
 const frameHold = 34 * time.Millisecond
 
-// crowd is how many clients a shard has when its sends are worth saving.
-const crowd = 32
+// A shard's sends are worth saving from a crowd of clients. From a largeCrowd, that is worth a frame's delay of the stage.
+const (
+	crowd      = 32
+	largeCrowd = 128
+)
 
 // cadence is how long after one visit to a client each thing calls for the next. A send costs far more than
 // a packet, so what comes sooner waits for a visit that is due anyway. A shard that is late adds no wait of its own.
@@ -27,24 +31,27 @@ var (
 	prompt = cadence{hold: frameHold, sendWorth: sendWorth}
 	// In a crowd sound leaves with every frame of the stage, and tiles with every second.
 	thrifty = cadence{sound: frameHold * 5 / 4, hold: frameHold * 5 / 2, gap: frameHold * 3 / 2, pressed: true, sendWorth: pressedSendWorth}
+	paired  = together(frameHold * 7 / 4)
+	tripled = together(frameHold * 5 / 2)
 )
 
-// short is the cadence of a relay that is short of CPU: everything leaves together.
-func short(every time.Duration) cadence {
-	return cadence{stage: every, sound: every, hold: every, pressed: true, oneRun: true, sendWorth: pressedSendWorth}
+// together is a cadence in which everything waits for one visit.
+func together(every time.Duration) cadence {
+	return cadence{stage: every, sound: every, hold: every, pressed: true, sendWorth: pressedSendWorth}
 }
 
 func (s *Shard) setCadence() {
-	switch {
+	switch clients := len(s.clients) - len(s.vacant); {
 	case s.shed >= shedding.HalfOfTiles:
-		s.cadence = short(frameHold * 5 / 2)
-	case s.shed != shedding.Nothing:
-		s.cadence = short(frameHold * 7 / 4)
-	case len(s.clients)-len(s.vacant) >= crowd:
+		s.cadence = tripled
+	case s.shed != shedding.Nothing || clients >= largeCrowd:
+		s.cadence = paired
+	case clients >= crowd:
 		s.cadence = thrifty
 	default:
 		s.cadence = prompt
 	}
+	s.cadence.oneRun = s.shed > shedding.Delay
 }
 
 // visitWithin has a client visited so long after its last visit, or at once if that is past.
@@ -52,18 +59,49 @@ func (s *Shard) visitWithin(now mono.Time, place int32, hold time.Duration) {
 	s.wakes[place] = min(s.wakes[place], max(now, s.visitedAt[place].Add(hold)))
 }
 
-// A pressed shard measures a fast last mile for only measuredSpan of each restCycle, which saves two
-// thirds of its reports. A queue or a NACK brings them all back.
+// visitFirst has a client's stage served before anybody's tiles. In a crowd, a change of speaker brings more work than one turn holds.
+func (s *Shard) visitFirst(now mono.Time, place int32) {
+	s.wakes[place] = min(s.wakes[place], now)
+	if s.cadence.pressed {
+		s.first = append(s.first, place)
+	}
+}
+
+// takeFirst returns a batch of those that visitFirst has named, and that are still due.
+func (s *Shard) takeFirst() []int32 {
+	due, taken := s.due[:0], 0
+	for ; taken < len(s.first) && len(due) < pollBatch; taken++ {
+		if place := s.first[taken]; s.clients[place] != nil && !slices.Contains(due, place) {
+			due = append(due, place)
+		}
+	}
+	s.first = slices.Delete(s.first, 0, taken)
+	return due
+}
+
+// Hurried reports whether somebody's new stage is waiting for Poll.
+func (s *Shard) Hurried() bool { return len(s.first) > 0 }
+
+// A pressed shard measures a wide last mile for only measuredSpan of each restCycle, which saves most
+// of its reports. A queue brings them all back, and so does more than one NACKed packet in each usualLossGap.
 const (
 	restCycle     = time.Second
-	measuredSpan  = restCycle / 3
+	measuredSpan  = restCycle / 5
 	restAfterLoss = 3 * time.Second
+	usualLossGap  = restCycle / 5
 )
 
 func (c *Client) mayRest(now mono.Time) bool {
 	phase := time.Duration(now) + time.Duration(c.place)*measuredSpan/7
 	return c.shard.cadence.pressed && phase%restCycle > measuredSpan && now >= c.mile.restFrom &&
-		(c.mile.estimator.Fast() || c.shard.shed != shedding.Nothing && c.mile.wide()) && c.mile.estimator.Calm(now)
+		(c.mile.estimator.Fast() || c.mile.wide()) && c.mile.estimator.Calm(now)
+}
+
+// noteNACK follows a NACK for one packet.
+func (c *Client) noteNACK(now mono.Time) {
+	if !c.shard.cadence.pressed || !c.mile.losses.take(now, usualLossGap, restCycle) {
+		c.mile.resting, c.mile.restFrom = false, now.Add(restAfterLoss)
+	}
 }
 
 // visit sends a client all that is ready for it, and returns when to do so again if nothing new comes first.
@@ -81,6 +119,8 @@ func (c *Client) visit(now mono.Time) mono.Time {
 // dueSlots returns the slots that a visit serves now: all of them, or only the stage.
 func (c *Client) dueSlots(now mono.Time) []*slot {
 	switch {
+	case c.shard.stageOnly && !c.mile.limited && !c.overdue(now) && len(c.showing) > 0 && c.showing[0].stage:
+		return c.showing[:1]
 	case len(c.shard.batch.sounds) > 1 && now.Sub(c.tilesAt) >= c.shard.cadence.gap/2: // they need a second send anyway
 		return c.showing
 	case c.mile.limited || c.tilesAt < c.shard.lateFrameAt || now.Sub(c.tilesAt) >= c.shard.cadence.gap:

@@ -60,6 +60,7 @@ type lastMile struct {
 	pace    units.Rate
 	repairs allowance // of bytes resent
 	lookups allowance // of packets asked for
+	losses  allowance // of packets lost while it rests
 	reports allowance // of RTCP packets
 	clock   remoteClock
 

@@ -56,7 +56,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	if c.clogged || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
 		return
 	}
-	c.mile.resting, c.mile.restFrom = false, now.Add(restAfterLoss)
+	c.noteNACK(now)
 	r, number := c.findSent(s, seq)
 	if r != nil && (c.mile.limited || c.shard.shed > shedding.Delay) && s.hasShed(r.packet) {
 		return

@@ -75,6 +75,10 @@ type Shard struct {
 	due        [pollBatch]int32
 	footprints []prefetch.List // by place too
 
+	// first are the places of the clients whose stage is about to change. They are served before all others, and only that.
+	first     []int32
+	stageOnly bool // of the visits under way
+
 	lateFrameAt mono.Time     // when a frame last came that must not be held
 	lateness    time.Duration // see TakeLateness
 
@@ -186,8 +190,12 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 
 // serveViewers goes on from where the last batch ended, so that nobody is served twice before another.
 func (s *Shard) serveViewers(now mono.Time) mono.Time {
-	next, due := mono.Never, s.due[:0]
-	for range s.wakes {
+	next, due := mono.Never, s.takeFirst()
+	s.stageOnly = len(due) > 0
+	if s.stageOnly {
+		next = now
+	}
+	for i := 0; i < len(s.wakes) && !s.stageOnly; i++ {
 		if s.cursor++; s.cursor >= len(s.wakes) {
 			s.cursor = 0
 		}

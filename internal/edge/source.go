@@ -75,14 +75,13 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 	}
 	shard, layer := src.meeting.shard, media.Only(event.Layer)
 	stageHold, tileHold := shard.cadence.stage, shard.cadence.hold
-	if frame.Key() {
-		stageHold = 0
-	}
 	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), tileHold) {
 		stageHold, tileHold, shard.lateFrameAt = 0, 0, now
 	}
 	for _, seat := range src.seats {
-		if seat.atOnce&layer != 0 {
+		if seat.atOnce&layer != 0 && frame.Key() {
+			shard.visitFirst(now, seat.place)
+		} else if seat.atOnce&layer != 0 {
 			shard.visitWithin(now, seat.place, stageHold)
 		} else if seat.held&layer != 0 {
 			shard.visitWithin(now, seat.place, tileHold)

@@ -35,6 +35,9 @@ func (c *Client) SetView(now mono.Time, view protocol.View) {
 		c.scout.vacate()
 	}
 	c.assign(now)
+	if view.Stage != nil {
+		c.shard.visitFirst(now, c.place)
+	}
 }
 
 func (c *Client) follows() bool { return c.view.Stage != nil && c.view.Stage.Source == 0 }

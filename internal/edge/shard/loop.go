@@ -102,7 +102,11 @@ func (l *loop) run(mono.Time) mono.Time {
 func (l *loop) poll() mono.Time {
 	now := mono.Now()
 	next := l.shard.Poll(now)
-	for end := now.Add(l.slice); next <= now && now < end; next = l.shard.Poll(now) {
+	slice := l.slice
+	if l.shard.Hurried() {
+		slice = max(slice, schedule.Tick/2)
+	}
+	for end := now.Add(slice); next <= now && now < end; next = l.shard.Poll(now) {
 		l.writer.Flush()
 		now = mono.Now()
 	}

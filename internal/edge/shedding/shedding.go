@@ -32,7 +32,7 @@ func (s Step) String() string {
 }
 
 // cost is about what each step needs, as a share of what a speaker and eight tiles do.
-var cost = [...]float64{1, 0.75, 0.66, 0.56, 0.45, 0.36, 0.26, 0.18}
+var cost = [...]float64{1, 0.9, 0.66, 0.56, 0.45, 0.36, 0.26, 0.18}
 
 // patience is how long each step may fail to keep up, with no less CPU than before, until the next is taken.
 var patience = [len(cost)]time.Duration{0, 5 * Span, 3 * Span, 12 * Span, 6 * Span, 8 * Span, 12 * Span}
@@ -53,6 +53,10 @@ const (
 	lastShare = 0.9
 	// Viewers are given up only with less than deepShare of the usual CPU. With more, a speaker who stutters is better than none.
 	deepShare = 0.36
+	// The bounds of Governor.doubt, which fades over doubtSpans.
+	leastDoubt = 6 * Span
+	mostDoubt  = 10 * Span
+	doubtSpans = 3000
 	// needWeight averages the need over some two seconds, which hold a change of speaker.
 	needWeight = 0.05
 	// The loops' work counts withUpkeep times, for disks and garbage. A rush of handshakes is no part of the need.
@@ -65,7 +69,7 @@ const (
 	probeMargin = 1.15
 	stallAfter  = 15 * time.Millisecond
 	// A probe asks for at most probeGrowth times the room that is known, so that a quota stops it only briefly.
-	probeGrowth = 1.6
+	probeGrowth = 1.75
 )
 
 // Governor chooses the step of one relay. The zero value has given up nothing.
@@ -80,6 +84,11 @@ type Governor struct {
 	// The spans in a row that have had no CPU to spare, and where the first began.
 	fullSpans int
 	fullFrom  reading
+
+	// doubt is how long the relay waits before it believes that it gets less CPU. False alarms lengthen it.
+	doubt     time.Duration
+	unproved  bool // the step was taken on that belief, and no probe has confirmed it
+	calmSpans int  // in a row
 
 	probeAt mono.Time
 	probe   probe
@@ -159,21 +168,29 @@ func (g *Governor) Measure(now mono.Time, sample Sample) {
 		g.moveTo(now, min(g.step, g.fitting(g.room)))
 		if g.probe.stalled == 0 && g.room*probeMargin > g.probe.cores { // there may be more
 			g.probeAt = now
+		} else if g.step > Delay {
+			g.unproved = false
+		}
+		if g.unproved && g.step <= Delay {
+			g.doubt, g.unproved = min(2*g.doubt+leastDoubt, mostDoubt), false
 		}
 		g.probe = probe{}
 	case sample.Awake > fullShare:
 		if g.fullSpans == 0 {
 			g.fullFrom = from
 		}
-		g.fullSpans++
+		g.fullSpans, g.calmSpans = g.fullSpans+1, 0
 		g.yield(now, to.coresSince(g.fullFrom), sample)
 	default:
-		g.fullSpans = 0
+		g.fullSpans, g.calmSpans = 0, g.calmSpans+1
+		g.doubt -= g.doubt / doubtSpans
 		cores := to.coresSince(from)
 		g.need += needWeight * (min(cores, sample.Working*withUpkeep)/cost[g.step] - g.need)
 		if g.step == Nothing {
 			g.usual, g.room = g.need, g.need
-		} else if now >= g.probeAt && cores > 0 {
+		} else if g.step == Delay && g.calmSpans > 2 { // it costs nothing to take again, so it needs no probe
+			g.moveTo(now, Nothing)
+		} else if g.step > Delay && now >= g.probeAt && cores > 0 {
 			// The busiest loop can have one core at most.
 			g.probe = probe{cores: min(probeMargin*g.need/usableShare, probeGrowth*max(g.room, cores), cores/sample.Awake), ranAt: now}
 		}
@@ -187,9 +204,10 @@ func (g *Governor) yield(now mono.Time, cores float64, sample Sample) {
 	g.room = cores
 	switch {
 	case sample.Late <= lateLimit/2:
-	case g.fullSpans == 1 || sample.Late <= lateLimit || sample.Awake < 1: // it was paused once, keeps up, or catches up whenever it runs
+	case g.fullSpans == 1 || sample.Late <= lateLimit || sample.Awake < 1 || now.Sub(g.fullFrom.at) < g.doubt: // it was paused once, keeps up, or catches up whenever it runs
 		g.moveTo(now, max(g.step, Delay))
 	case g.step < AllTiles && cost[max(g.step, Delay)]*g.need > cores*lastShare: // it is getting less CPU than it did
+		g.unproved = g.unproved || g.step <= Delay
 		g.moveTo(now, min(g.fitting(cores), AllTiles))
 	case g.step >= AllTiles && cores > deepShare*g.usual:
 	case g.step == Nothing || failing >= patience[g.step]: // it has more work than it had, which may pass
@@ -212,8 +230,5 @@ func (g *Governor) fitting(cores float64) (step Step) {
 func (g *Governor) moveTo(now mono.Time, step Step) {
 	if step != g.step {
 		g.step, g.steppedAt, g.probeAt = step, now, now.Add(probeEvery)
-		if step == Delay { // which is taken for a mere burst, and costs nothing to take back
-			g.probeAt = now.Add(probeSpan)
-		}
 	}
 }

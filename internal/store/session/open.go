@@ -43,7 +43,7 @@ func Open(config Config, loop *schedule.Loop) (*Store, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("sessions in %s: %w", config.Dir, err), writer.Close())
 	}
-	remove := loop.Add(schedule.Task{Run: func(mono.Time) mono.Time { return s.Turn() }})
+	remove := loop.Add(schedule.Task{Patient: true, Run: func(mono.Time) mono.Time { return s.Turn() }})
 	s.close = sync.OnceValue(func() error {
 		remove(func() {})
 		return writer.Close()

@@ -20,6 +20,8 @@ import (
 const (
 	// Tick is the longest that a packet or a deadline waits for a busy loop, unless SetTick says otherwise.
 	Tick = 4 * time.Millisecond
+	// Patience is about as long as a change of speaker keeps a loop busy.
+	Patience = 80 * time.Millisecond
 	// Batch is the most datagrams that one call of Receive gets.
 	Batch = 32
 	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
@@ -35,6 +37,8 @@ type Task struct {
 	Sockets *udp.Waiter
 	// Run does a short piece of what is due, and returns when more will be, which may be now.
 	Run func(now mono.Time) mono.Time
+	// Patient tasks sit out the start of a burst of other work, for up to Patience.
+	Patient bool
 }
 
 // Loop is one goroutine and its tasks. Any goroutine may call its methods, unless they say otherwise.
@@ -53,6 +57,7 @@ type Loop struct {
 	reader     *udp.Reader
 	watching   bool
 	hurryUntil mono.Time
+	calmAt     mono.Time // when the tasks that are not patient last had nothing due
 	slept      Sleep
 	stopped    bool
 }
@@ -174,13 +179,28 @@ func (l *Loop) turn() (found bool, next mono.Time) {
 	for _, call := range calls {
 		call()
 	}
-	for _, task := range l.tasks {
-		next = min(next, task.Run(mono.Now()))
+	next = min(next, l.runTasks(false))
+	now := mono.Now()
+	if next > now {
+		l.calmAt = now
+	}
+	if next > now || now.Sub(l.calmAt) > Patience {
+		next = min(next, l.runTasks(true))
 	}
 	if l.stopped {
 		next = 0
 	}
 	return found, next
+}
+
+func (l *Loop) runTasks(patient bool) mono.Time {
+	next := mono.Never
+	for _, task := range l.tasks {
+		if task.Patient == patient {
+			next = min(next, task.Run(mono.Now()))
+		}
+	}
+	return next
 }
 
 func (l *Loop) sleep(now, until, tickAt mono.Time) {

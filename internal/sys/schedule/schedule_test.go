@@ -85,4 +85,7 @@ func TestATaskThatIsNeverDoneStarvesNoOther(t *testing.T) {
 	send, packets, _ := listen(t, l)
 	send()
 	await(t, "a packet", func() bool { return packets.Load() == 1 })
+	var turns atomic.Int64
+	l.Add(Task{Patient: true, Run: func(mono.Time) mono.Time { turns.Add(1); return mono.Never }})
+	await(t, "a patient task's turns", func() bool { return turns.Load() > 100 })
 }
