@@ -43,6 +43,7 @@ type Client struct {
 	arrivedAt   mono.Time // from another relay; zero for a new client
 	connectedAt mono.Time
 
+	witness   witness
 	reference reference
 	cname     string
 	meeting   *meeting

@@ -147,11 +147,34 @@ func (c *Client) requestKeyframe(now mono.Time, s *slot) {
 // noteLoss takes a packet that transport-wide feedback names as lost. The client cannot ask for the end of a frame until
 // the next has come, and asks for a lost resend only after a long wait. So the packet is resent, unless a later copy has been.
 func (c *Client) noteLoss(now mono.Time, r *record, number uint16) {
-	if r.flags&empty != 0 || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
+	if r.flags&onRTX == 0 && r.flags >= oneResend {
+		c.witness.confirm(now)
+	}
+	if r.flags&empty != 0 || !c.witness.credible(now) || !c.mile.lookups.take(now, lookupCost, lookupBurst) {
 		return
 	}
 	s := &c.slots[r.slot]
 	if original := c.history.originalOfLast(number); original != nil && !s.hasShed(r.packet) && !c.mile.owes(s, original.seq) {
 		c.resend(now, s, original.seq)
 	}
+}
+
+// witness is a client's credit as a reporter of loss. Some name as lost what they have only read late, and would get it twice.
+// So a report counts only on a line that has been losing packets for a while, by the client's NACKs too.
+type witness struct{ since, at mono.Time }
+
+const (
+	credibleAfter = 300 * time.Millisecond
+	credibleFor   = 20 * time.Second
+)
+
+func (w *witness) confirm(now mono.Time) {
+	if now.Sub(w.at) > credibleFor || w.at == 0 {
+		w.since = now
+	}
+	w.at = now
+}
+
+func (w *witness) credible(now mono.Time) bool {
+	return w.at.Sub(w.since) >= credibleAfter && now.Sub(w.at) <= credibleFor
 }

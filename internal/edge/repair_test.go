@@ -119,9 +119,17 @@ func TestALossThatOnlyTransportFeedbackShowsIsRepaired(t *testing.T) {
 		v.inFlight = slices.Delete(v.inFlight, lost, lost+1)
 	}
 	loseNext(firstSlotSSRC + 1)
-	since := w.now
+	if w.run(250 * ms); v.resent > 0 {
+		t.Fatal("a client that has asked for nothing was believed")
+	}
+	for range 2 {
+		loseNext(firstSlotSSRC)
+		w.run(time.Second)
+	}
+	loseNext(firstSlotSSRC + 1)
+	since, before := w.now, v.resent
 	loseNext(firstRTXSSRC + 1)
-	if w.run(since.Add(280 * ms).Sub(w.now)); len(v.frames(2, since)) != 1 || v.resent != 2 {
+	if w.run(since.Add(280 * ms).Sub(w.now)); len(v.frames(2, since)) != 1 || v.resent != before+2 {
 		t.Errorf("%d frames played after %d resends", len(v.frames(2, since)), v.resent)
 	}
 }
