@@ -123,6 +123,30 @@ func writeAndLoad(t *testing.T, edit func(*File)) (*Cluster, error) {
 	return Load(path)
 }
 
+func TestTheOperatorsWordOnRoutes(t *testing.T) {
+	got, err := loadEdited(t, NewKey(), "delay: 30ms", "cap: 50Mbps\n    cost: 20ms\n    dscp: 34", "name: west\n", "name: west\n    transit: false\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	layout, west := got.Layout, cluster.IDOf("west-1")
+	want := cluster.Trunk{Between: [2]int{0, 1}, Cap: 50e6, Cost: 20 * time.Millisecond, DSCP: 34}
+	if marks := layout.Marks(cluster.IDOf("east-1")); layout.Trunks[0] != want || layout.Regions[0].Terminal || !layout.Regions[1].Terminal || len(marks) != 1 || marks[west] != 34 {
+		t.Errorf("%+v, with the marks %v", layout, marks)
+	}
+
+	north := `  - name: north
+    relays: [{name: n, data_dir: n, link: {listen: "192.0.2.3:1"}, media: {listen: "192.0.2.3:2"}, http: {listen: "192.0.2.3:3"}}]
+trunks:
+  - between: [west, north]`
+	for region, refused := range map[string]bool{"west": true, "east": false} {
+		name := "name: " + region + "\n"
+		_, err := loadEdited(t, NewKey(), "trunks:", north, name, name+"    transit: false\n")
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "every path from east to north crosses a region with transit: false") {
+			t.Errorf("with no transit through %s: %v", region, err)
+		}
+	}
+}
+
 func TestAWrittenFileReadsBack(t *testing.T) {
 	t.Setenv("TRUNKLINE_KEY", NewKey())
 	want, _ := Load(samplePath)

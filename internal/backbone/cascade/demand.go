@@ -28,12 +28,12 @@ type demand struct {
 	layers media.LayerSet
 	floor  media.LayerSet // also wanted while the source has the floor
 	claims mesh.Tickets   // the regions and relays that want them
-	// aside says that it does not go the way of the directory, so it names the meeting.
-	aside bool
+	// aside is the source's home, if the demand does not go the way of the directory. Then it names the meeting too.
+	aside cluster.RelayID
 }
 
 func (d demand) plus(other demand) demand {
-	return demand{d.layers | other.layers, d.floor | other.floor, d.claims.Or(other.claims), false}
+	return demand{d.layers | other.layers, d.floor | other.floor, d.claims.Or(other.claims), 0}
 }
 
 // named is the layers that somebody watches.
@@ -105,16 +105,18 @@ func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 	if wanted != (demand{}) {
 		behind := mesh.Tickets{Regions: mesh.RegionSet(f.Uint(demandRegions)), Relays: f.Uint(demandRelays)}
 		wanted.claims = from.Claims(behind).And(n.Mesh.Issue()).Or(from.Ticket())
-		wanted.aside = f.Has(demandMeeting)
+		if f.Has(demandMeeting) {
+			wanted.aside = cluster.RelayID(f.Uint32(demandHome))
+		}
 	}
 	s := n.source(key)
 	n.touch(s)
 	if s.entry == nil && f.Has(demandHome) {
 		s.saidHome = n.Mesh.Relay(cluster.RelayID(f.Uint32(demandHome)))
 	}
-	if wanted.aside {
+	if wanted.aside != 0 {
 		s.meeting = cmp.Or(s.meeting, f.Text(demandMeeting))
-		n.follow(now, s)
+		n.follow(now, s, n.Mesh.Relay(wanted.aside))
 	}
 	from.reallocate = from.reallocate || !from.roomy
 	switch b := s.branch(from); {
@@ -135,7 +137,9 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 	n.turn(now, s)
 	before := s.asked.carried(s.hasFloor())
 	wanted, formerly := s.combined(s.parent), s.combined(s.former)
-	wanted.aside = s.parent != nil && s.meeting != "" && s.parent.Peer != n.Mesh.NextHop(s.home())
+	if s.parent != nil && s.meeting != "" && s.parent.Peer != n.Mesh.NextHop(s.home()) {
+		wanted.aside = s.home().ID
+	}
 	formerly.aside = s.formerAsked.aside
 	s.ask(s.parent, &s.asked, wanted)
 	s.ask(s.former, &s.formerAsked, formerly)
@@ -158,17 +162,18 @@ func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
 	if to != nil && to.OnTrunk() {
 		wanted.claims.Relays = 0
 	}
-	wanted.aside = wanted.aside && wanted.layers|wanted.floor != 0
+	if wanted.layers|wanted.floor == 0 {
+		wanted.aside = 0
+	}
 	if to == nil || wanted == *asked {
 		return
 	}
 	message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor)).
 		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays)
-	if home := s.home(); *asked == (demand{}) && home != nil {
+	if wanted.aside != 0 {
+		message = message.Uint32(demandHome, uint32(wanted.aside)).Text(demandMeeting, s.meeting)
+	} else if home := s.home(); *asked == (demand{}) && home != nil {
 		message = message.Uint32(demandHome, uint32(home.ID))
-	}
-	if wanted.aside {
-		message = message.Text(demandMeeting, s.meeting)
 	}
 	gains := wanted.layers&^asked.layers != 0 || wanted.floor&^asked.floor != 0
 	dropsHigh := (asked.layers &^ wanted.layers).Has(protocol.High)
@@ -239,11 +244,13 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 	if s.entry != nil && now >= s.entry.doubt.until {
 		n.trust(s.entry)
 	}
-	if s.tree != n.treeOf(now, s) {
+	if s.tree != n.treeOf(s) {
 		n.touch(s)
 	}
-	if slices.ContainsFunc(s.branches, func(b *branch) bool { return b.aside }) {
-		n.follow(now, s)
+	for _, b := range s.branches {
+		if b.aside != 0 {
+			n.follow(now, s, n.Mesh.Relay(b.aside))
+		}
 	}
 	if s.former != nil && now >= s.formerUntil {
 		s.leaveFormer()

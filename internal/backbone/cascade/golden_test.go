@@ -55,7 +55,12 @@ var goldenMessages = []struct {
 	{
 		"demand", "", []string{goldenDemand},
 		func(r *relay) any { return r.DemandOf(firstSource) },
-		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:false} towards b0",
+		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0} towards b0",
+	},
+	{
+		"demand that takes a detour", "", []string{goldenDemand + "42016d"},
+		func(r *relay) any { return r.DemandOf(firstSource) },
+		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:2368480847} towards b0",
 	},
 	{
 		"withheld layers", "a1", []string{"1308f48e0315010000001804"},

@@ -131,6 +131,9 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, to := range n.neighbours {
 		if to.OnTrunk() && (to.reallocate || to.Link.BudgetChanged()) {
 			n.allocate(to)
+			if to.room.short && to.Bypassed() && to.Bars() == (mesh.Bars{}) {
+				n.tendBars(now, to) // the first move does not wait for a tick
+			}
 		}
 	}
 	for _, s := range n.staleSources.Drain() {

@@ -107,7 +107,7 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 		if lotOf(key) <= bar {
 			if d = d.plus(known[key]); d != (demand{}) {
 				r.barred[key] = d
-				n.follow(now, s)
+				n.follow(now, s, s.entry.home)
 			} else if s.entry.meeting.wanting(s.entry.home.Region).has(to) {
 				d = demand{layers: media.Only(protocol.Low), floor: media.Only(protocol.High)}
 			}

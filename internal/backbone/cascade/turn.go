@@ -21,7 +21,7 @@ const (
 // turn takes the parent that the routes now give, which may be none.
 func (n *Node) turn(now mono.Time, s *source) {
 	home := s.home()
-	s.tree = n.treeOf(now, s)
+	s.tree = n.treeOf(s)
 	for _, b := range s.branches {
 		b.ways = s.tree.Ways(b.peer.Peer)
 	}
@@ -47,7 +47,7 @@ func (n *Node) turn(now mono.Time, s *source) {
 }
 
 // treeOf goes by nothing that two relays could see differently for long, or demand could run in a circle.
-func (n *Node) treeOf(_ mono.Time, s *source) *mesh.Tree {
+func (n *Node) treeOf(s *source) *mesh.Tree {
 	return n.Mesh.Tree(lotOf(s.key), s.entry != nil && s.entry.ahead)
 }
 
@@ -60,9 +60,9 @@ func (n *Node) tendAhead(now mono.Time, e *entry) {
 	}
 }
 
-// follow keeps a source's entry coming, though the directory may take another way than the source.
-func (n *Node) follow(now mono.Time, s *source) {
-	if home := s.home(); home != nil && home != n.Mesh.Self() && s.meeting != "" {
+// follow keeps a source's entry coming from a home, which may be nil, though the directory may take another way than the source.
+func (n *Node) follow(now mono.Time, s *source, home *mesh.Relay) {
+	if home != nil && home != n.Mesh.Self() && s.meeting != "" {
 		if m := n.meeting(s.meeting); !m.orphaned.Has(home.Region) || m.orphanedUntil.Sub(now) < orphanSpan/2 {
 			n.wantAWhile(now, m, 1<<home.Region)
 		}

@@ -60,5 +60,10 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 
 		feed(near, "020da7b8241c104d1a1f0a081b24b7141c24b8a712130d4f262c8d12088d2c264f8c2c24bc60b0ea01")
 		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, ends: []trunkEnd{{far: b0, farPart: 3, delay: 30 * time.Millisecond}}})
+
+		feed(near, "020da7b8241c104e1a2e0a081b24b7141c24b8a712200d4f262c8d12088d2c264f8c2c24bc60b0ea019001e807980101a00109a801071801")
+		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, terminal: true, ends: []trunkEnd{{
+			far: b0, farPart: 3, delay: 30 * time.Millisecond, price: time.Millisecond, lossy: true, bars: Bars{Full: 9, Base: 7},
+		}}})
 	}
 }
