@@ -86,6 +86,10 @@ func (e *Estimator) heedLosses(now mono.Time, lost bool) {
 		l.next = max(l.next, h.newest+1)
 		return
 	}
+	// A link that takes long over one large packet drops the small ones that follow it, at any pace.
+	if e.capacity != 0 && e.capacity.Time(maxProbeBytes) > shallowQueue.duration() {
+		l.excuse, l.excusedAt = mostExcuse-leastExcuse, now
+	}
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + math.Floor(l.excused(now)/runExcuse)
 	l.count(now, h, 2*enough)
 	first := h.firstLoss(l.first, l.last)

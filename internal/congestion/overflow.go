@@ -79,7 +79,7 @@ func (e *Estimator) readOverflowCheck(now mono.Time, train *bucketTrain) {
 			c.caution = next.Times(shallowPace)
 		}
 		e.bucket.fill(&e.history, tail.last, next, 2*e.prober.size())
-	case c.repeats < checkRepeats && (c.proved != 0 || train.unclear(e.settledRate())):
+	case tail.unheard || c.repeats < checkRepeats && (c.proved != 0 || train.unclear(e.settledRate())):
 		e.repeatOverflowCheck(now, tail)
 	default:
 		alarmed := !c.unprompted
@@ -105,7 +105,7 @@ func (e *Estimator) convicts(train *bucketTrain) bool {
 // takeOverflow lowers the estimate to what got through.
 func (e *Estimator) takeOverflow(now mono.Time, train *bucketTrain) {
 	h, head, tail := &e.history, &train.head, &train.tail
-	c, latest, estimate := e.check, e.prober, e.capacity
+	c, latest := e.check, e.prober
 	rate := max(train.rate(), min(c.proved, tail.most.Times(goodNews)))
 	if c.proved != 0 && e.bucket.fullAt >= h.oldest {
 		rate = max(rate, min(tail.most, h.passedRate(e.bucket.fullAt, tail.last)))
@@ -123,16 +123,12 @@ func (e *Estimator) takeOverflow(now mono.Time, train *bucketTrain) {
 		e.takeForBucket(tail.last)
 		e.bucket.small = train.small(latest.room)
 	}
-	// A queue that holds less than one large packet drops the small ones that follow it, at any pace.
-	if estimate != 0 && rate >= estimate.Times(shallowPace) && rate.Bytes(shallowQueue.duration()) < maxProbeBytes {
-		e.losses.acquit(now, h, true)
-	}
 }
 
 func (e *Estimator) repeatOverflowCheck(now mono.Time, tail *tail) {
 	c := &e.check
-	if c.repeats, e.prober.soonAt = c.repeats+1, now; !tail.unheard { // a lost report is no reason for a longer head
-		e.bucket.depth = 2 * e.prober.size()
+	if e.prober.soonAt = now; !tail.unheard { // a train whose report was lost does not count
+		c.repeats, e.bucket.depth = c.repeats+1, 2*e.prober.size()
 	}
 	if tail.overflowed() {
 		c.caution = min(c.caution, max(tail.most, minCapacity))

@@ -28,6 +28,8 @@ const (
 const (
 	// A packet that has waited this long is no use to anybody.
 	maxQueueWait = 700 * time.Millisecond
+	// The peer asks again for a repair that has waited this long, so rows would pile up and starve what is live.
+	repairWait = 150 * time.Millisecond
 	// While live base layers wait this long, parity ahead of loss would only hold them up.
 	parityWait = 100 * time.Millisecond
 	// Inside a region the tiles' packets leave together, this often. Waking a relay costs more than
@@ -141,6 +143,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		}
 		switch {
 		case waited > maxQueueWait || l.header.Late > wire.MaxLate:
+		case item.repair != run{} && waited > repairWait:
 		case item.repair != run{}:
 			l.sendParity(now, item.repair)
 		case waited == 0 || l.handler.Carries(&l.header):
