@@ -21,25 +21,34 @@ const (
 	// once by a longer head and a faster tail. After clearTails of them, and all the room there can be, the bucket is gone.
 	tailPackets = 12
 	clearTails  = 3
+	// One of over denseTail bytes is as exact in two thirds of the time.
+	denseTail = 64 * maxProbeBytes
 	// A driver that wakes late still sends a tail in tailParts, since packets that leave together leave one hole.
 	tailParts = 5
 	// Such trains are bucketGap apart, and more for a head that would take over headShare of the link, up to maxBucketGap.
 	bucketGap    = 2500 * time.Millisecond
 	headShare    = 0.15
 	maxBucketGap = 20 * time.Second
-	// shedBucketGap takes their place for a small bucket that has cost a base layer.
-	shedBucketGap = 2 * time.Second
+	// While a base layer is shed they are closer. A policer then has few tokens to spare, so they cost it little.
+	shedPolicerGap = time.Second
+	shedBucketGap  = 2 * time.Second
 )
 
 // bucket follows the room that a link can have for a burst. The zero value is a link that is not known to be a bucket.
 type bucket struct {
-	rate   units.Rate
-	room   int // bytes, at the instant below, were there no limit to its depth
-	at     micros
-	fullAt int64 // the last packet that it had no room for
-	depth  int   // the most room that the next head allows for
-	small  bool  // a head has shown that it holds less than an ordinary train
-	passed int   // tails in a row that got through
+	rate    units.Rate
+	room    int // bytes, at the instant below, were there no limit to its depth
+	at      micros
+	fullAt  int64 // the last packet that it had no room for
+	depth   int   // the most room that the next head allows for
+	policer bool  // a head has got through it on saved tokens
+	small   bool  // a head has shown that it holds less than an ordinary train
+	passed  int   // tails in a row that got through
+}
+
+// openBucket is one with all its room.
+func openBucket(now mono.Time, rate units.Rate, depth int) bucket {
+	return bucket{rate: rate, room: depth, depth: depth, at: microsOf(time.Duration(now))}
 }
 
 func (b *bucket) known() bool { return b.rate != 0 }
@@ -65,7 +74,7 @@ func (b *bucket) fill(h *history, index int64, rate units.Rate, depth int) {
 // plan shapes the next train.
 func (b *bucket) plan(now mono.Time) prober {
 	room, speed := b.roomAt(microsOf(time.Duration(now))), b.rate<<min(b.passed+1, clearTails)
-	tail := min(speed.Bytes(trainTime), maxBucket)
+	tail := min(speed.Bytes(trainTime), max(speed.Bytes(trainTime*2/3), denseTail), maxBucket)
 	bytes := min(max(tail/(3*tailPackets), minProbeBytes), maxProbeBytes)
 	head := max(min(int(headRoom*float64(min(room, b.depth))), maxBucket)/bytes+1, leastHead)
 	return prober{startAt: now, bytes: bytes, head: head, room: room, packets: head + max(tail/bytes, tailPackets), gap: max(1, speed.Time(bytes))}
@@ -80,7 +89,7 @@ func (e *Estimator) takeForBucket(fullAt int64) {
 // Bucket is the capacity of a link that drops what it has no room for and shows no queue, or else zero.
 func (e *Estimator) Bucket() units.Rate {
 	switch c := &e.check; {
-	case c.overflow && !c.before.known():
+	case c.cause != noDoubt && !c.before.known():
 		if c.policed {
 			return c.proved
 		}
@@ -97,8 +106,8 @@ func (e *Estimator) readBucketTrain(now mono.Time, first, last int64) {
 	}
 	train := bucketTrain{h.train(first, end, e.baseline.sample, e.settledRate()), h.tail(end, last, e.calmLoss, e.baseline.delay)}
 	e.crowd.observeTrain(now, &train.head)
-	if e.check.overflow {
-		e.readOverflowCheck(now, &train)
+	if e.check.cause != noDoubt {
+		e.settleCheck(now, &train)
 	} else if e.bucket.known() {
 		e.followBucket(now, &train)
 	}
@@ -118,9 +127,10 @@ func (e *Estimator) followBucket(now mono.Time, train *bucketTrain) {
 		*b, e.holds = bucket{}, max(train.head.waited, tail.waited)
 	case tail.overflowed() && train.head.refused:
 		b.fill(&e.history, tail.last, e.capacity, max(train.head.bytes, p.bytes))
-		b.small = train.small(p.room)
+		b.small, b.policer = train.small(p.room), train.policed()
 	case tail.overflowed():
 		b.fill(&e.history, tail.last, e.capacity, p.size())
+		b.policer = train.policed()
 	case !tail.passed():
 		p.soonAt = now.Add(bucketGap / 2)
 	default:

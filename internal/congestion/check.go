@@ -7,127 +7,114 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A sign of a thin link that is too faint to shed a layer for is checked by a train. Until that is
-// back the link is paced as if the sign were right, which costs a round trip or two of delay.
+// A sign of a limit that is too weak to shed a layer for only raises a doubt, and a train with a head and a tail
+// settles it. Until that is back the link is paced as if the sign were right, which costs a round trip or two of delay.
 const (
-	// checkTime is how long the train takes if the link is as thin as it seems. It fits a usual queue.
-	checkTime = 45 * time.Millisecond
-	// The link is paced at no less than cautionRoom times what it has delivered.
+	// After a sign in the delays, the link is paced at no less than cautionRoom times what it has delivered.
 	cautionRoom = 1.1
-	// A train that has waited surelySlow has met more than jitter.
-	surelySlow = 40 * millisecond
 	// checkGap keeps a link whose delays are wild from being checked all the time. After each false
 	// alarm that traffic has raised, the next must wait twice as long, up to maxCheckGap.
 	checkGap    = time.Second
 	maxCheckGap = time.Minute
-	// A train that shows nothing is sent again checkRepeats times, and then the sign is believed.
+	// A train that is unclear is sent again checkRepeats times, with a longer head.
 	checkRepeats = 2
-	// checkLimit ends a check whose train could not be sent.
+	// checkLimit ends a check whose trains could not be sent, or were not reported.
 	checkLimit = 2 * time.Second
+	// usualBucket is the depth, in bytes, up to which a policer is looked for before it has dropped anything.
+	usualBucket = 192 << 10
+	maxTailRate = 1000 * units.Mbps
+)
+
+// cause is what has raised a doubt.
+type cause uint8
+
+const (
+	noDoubt    cause = iota
+	slowTiming       // packets arrive more slowly than the estimate explains
+	manyLosses
+	suspicion // nothing yet, but a policer would show nothing
 )
 
 type check struct {
-	guess   units.Rate // zero when no train is awaited
-	took    micros     // a large packet, if one gave the guess
-	caution units.Rate
-	repeats int // of the train
-	at      mono.Time
-	gap     time.Duration
+	cause    cause
+	guess    units.Rate
+	took     micros // a large packet, if one gave the guess
+	caution  units.Rate
+	repeats  int
+	proved   units.Rate // by the first train that overflowed
+	policed  bool       // that train met no queue
+	failures int        // trains that did not get through
+	cutHeads int        // in a row
+	before   bucket     // what the link was known as
 
-	// If losses raised the doubt:
-	overflow   bool
-	unprompted bool       // no loss, but a suspicion
-	proved     units.Rate // by the first train that overflowed
-	cutHeads   int        // in a row
-	policed    bool       // that train met no queue
-	before     bucket
+	at  mono.Time
+	gap time.Duration
 }
 
-// doubt orders a train, unless one was ordered lately.
+// Checking reports whether the link is being measured, so that SuspectBucket has to wait.
+func (e *Estimator) Checking() bool {
+	return e.updated == 0 || e.survey.holding || e.check.cause != noDoubt
+}
+
+// doubt checks a link whose delays suggest a rate, unless it was checked lately.
 func (e *Estimator) doubt(now mono.Time, guess units.Rate, took micros) {
-	c, gap := &e.check, checkGap
+	gap := checkGap
 	if took == 0 {
-		gap = max(gap, c.gap)
+		gap = max(gap, e.check.gap)
 	}
-	if e.survey.holding || c.guess != 0 || now.Sub(c.at) < gap {
+	if e.Checking() || now.Sub(e.check.at) < gap {
 		return
 	}
-	if e.bucket.known() {
-		e.doubtOverflow(now, max(guess, e.history.deliveredRate().Times(cautionRoom)))
-		return
-	}
-	c.guess, c.took, c.at, c.repeats = max(guess, minCapacity), took, now, 0
-	c.caution = e.cautionRate()
-	e.survey.next = min(max(c.guess.Bytes(checkTime)/maxProbeBytes, trainPackets), maxTrainPackets)
+	guess = max(guess, minCapacity)
+	e.startCheck(now, check{cause: slowTiming, guess: guess, took: took, caution: max(guess, e.history.deliveredRate().Times(cautionRoom))})
+	e.bucket = openBucket(now, guess, guess.Bytes(trainTime))
 }
 
-func (e *Estimator) cautionRate() units.Rate {
-	return max(e.check.guess, e.history.deliveredRate().Times(cautionRoom))
+// doubtOverflow checks a link that seems to drop all beyond a rate. It takes the place of any other doubt.
+func (e *Estimator) doubtOverflow(now mono.Time, rate units.Rate) {
+	if e.survey.holding || e.demand.Full == 0 { // a link that stands by would measure what another leaves over
+		return
+	}
+	rate = min(max(rate, minCapacity), e.settledRate())
+	depth := rate.Bytes(trainTime / 2)
+	if e.capacity == 0 { // it has room to spare for a longer head
+		depth = rate.Bytes(windowSpan.duration() / 2)
+	}
+	e.startCheck(now, check{cause: manyLosses, guess: rate.Times(shallowPace), caution: rate.Times(shallowPace)})
+	// A bucket that is smaller than a frame passes less of bursts than its rate.
+	e.bucket.fill(&e.history, e.losses.last, min(max(rate, e.demand.Used.Times(0.75)), 2*rate), depth)
+}
+
+// SuspectBucket looks for a policer of about a rate, on a link that has shown no limit. A load within the
+// policer's rate shows nothing until a keyframe overflows it.
+func (e *Estimator) SuspectBucket(now mono.Time, rate units.Rate) {
+	if e.capacity == 0 && !e.Checking() {
+		e.searchBucket(now, rate, max(rate, e.history.deliveredRate(), minCapacity).Times(shallowPace))
+	}
+}
+
+func (e *Estimator) searchBucket(now mono.Time, rate, caution units.Rate) {
+	e.startCheck(now, check{cause: suspicion, guess: caution, caution: caution})
+	e.bucket = openBucket(now, min(max(rate, minCapacity), maxTailRate), usualBucket)
+}
+
+// startCheck orders a train, which the bucket that its caller then sets will shape.
+func (e *Estimator) startCheck(now mono.Time, c check) {
+	e.endCheck()
+	c.at, c.gap, c.before = now, e.check.gap, e.bucket
+	e.check, e.prober = c, prober{soonAt: now}
 }
 
 func (e *Estimator) expireCheck(now mono.Time) {
-	if c := &e.check; c.guess != 0 && now.Sub(c.at) > checkLimit {
+	if e.check.cause != noDoubt && now.Sub(e.check.at) > checkLimit {
 		e.endCheck()
 		e.prober.restart(now)
 	}
 }
 
 func (e *Estimator) endCheck() {
-	if e.check.overflow {
+	if e.check.cause != noDoubt {
 		e.bucket = e.check.before
 	}
-	e.check, e.survey.next = check{at: e.check.at, gap: e.check.gap}, 0
-}
-
-// bytes is the size of each packet in the train.
-func (c *check) bytes() int {
-	return min(max(c.guess.Bytes(checkTime)/trainPackets, minProbeBytes), maxProbeBytes)
-}
-
-// checkedRate is the rate that a check's train shows, and whether it met a bottleneck.
-func (e *Estimator) checkedRate(train trainResult) (rate units.Rate, slow bool) {
-	c, w, rate := &e.check, e.trainWindow(), train.proved
-	// Jitter delays a train no more than it did one packet, and a pause leaves it in a bunch.
-	slow = train.spaced || c.took != 0 && train.waited >= min(2*c.took+emptyQueue, surelySlow) && w.train.count >= fewPairs-1 && w.trainRate() < 3*c.guess
-	switch {
-	case train.spaced: // under jitter, the gaps without their longest give too much
-		rate = max(rate, min(w.trainRate(), train.slope).Times(shallowMargin))
-	case slow && w.evenlySpaced(fewPairs):
-		rate = max(rate, w.trainRate().Times(shallowMargin))
-	case rate == 0 && !train.unheard && train.cutOff:
-		rate, slow = c.guess, true
-	}
-	if rate != 0 { // a train that has joined a full queue proves little
-		rate = max(rate, e.history.deliveredRate())
-	}
-	return rate, slow
-}
-
-// readCheck lowers the estimate if a train has borne the guess out.
-func (e *Estimator) readCheck(now mono.Time, train trainResult) {
-	c, guess := &e.check, e.check.guess
-	rate, slow := e.checkedRate(train)
-	// Only a train that has got through clears the link. One that shows nothing has often met a full queue, this way or back.
-	unclear := !train.spaced && (train.unheard || train.cutOff && (!train.dropped || train.proved == 0)) && train.proved < 2*guess
-	if unclear && c.repeats < checkRepeats {
-		c.repeats, e.survey.next = c.repeats+1, e.prober.packets
-		c.caution = min(c.caution, e.cautionRate())
-		return
-	}
-	c.guess, c.caution = 0, 0
-	switch {
-	case rate != 0 && (slow || (train.dropped || unclear) && rate < 2*guess) && rate < e.settledRate().Times(badNews):
-		e.lower(now, rate)
-		if train.dropped && train.waited < shallowQueue {
-			e.takeForBucket(e.history.newest)
-		}
-	case e.capacity != 0 && train.proved > e.capacity.Times(goodNews):
-		e.prober.soonAt = now
-	case rate < guess/2 || train.unheard: // it showed nothing either way
-		c.at = now.Add(-checkGap / 2)
-	case c.took == 0:
-		c.gap = min(2*max(c.gap, checkGap), maxCheckGap)
-	case e.capacity == 0:
-		e.sounding.jitter = float64(min(c.took, mostJitter))
-	}
+	e.check = check{at: e.check.at, gap: e.check.gap}
 }

@@ -178,7 +178,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 		e.suspect(now)
 		e.heedDrag(now)
 	}
-	if e.capacity == 0 && !e.check.overflow && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
+	if e.capacity == 0 && e.check.cause != manyLosses && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
 		e.lower(now, e.bursts.cutRate)
 	}
 	e.bursts.cutRate = 0
@@ -199,7 +199,7 @@ func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
 	if !queued {
 		e.loss += weight * (lost/packets - e.loss)
 	}
-	if !queued && lost/packets < heavyLoss && !e.check.overflow && e.losses.runs < lossRuns/2 {
+	if !queued && lost/packets < heavyLoss && e.check.cause != manyLosses && e.losses.runs < lossRuns/2 {
 		e.calmLoss += weight * (lost/packets - e.calmLoss)
 	}
 }

@@ -23,19 +23,35 @@ func (s *script) beat(delay time.Duration) {
 	s.Update(s.now)
 }
 
-// send sends the padding that is due. fate gives the delay of each packet, and whether it arrives.
+// train sends the padding that is due, a tail included. each is told of every packet as it leaves, and of how long after the first.
+func (s *script) train(each func(i, bytes int, after time.Duration)) {
+	start := s.now
+	for i := 0; i == 0 || s.prober.handed < s.prober.packets; {
+		packets, bytes := s.Probe(s.now)
+		if packets == 0 {
+			break
+		}
+		for range packets {
+			s.Sent(s.now, s.seq, bytes)
+			each(i, bytes, s.now.Sub(start))
+			s.seq, i = s.seq+1, i+1
+		}
+		if s.prober.handed < s.prober.packets {
+			s.now = s.NextProbe()
+		}
+	}
+	s.now = s.now.Add(100 * ms)
+}
+
+// send sends a train. fate gives each packet's arrival after the train's start, and whether it arrives.
 func (s *script) send(fate func(i, bytes int) (time.Duration, bool)) {
-	packets, bytes := s.Probe(s.now)
-	for i := range packets {
-		s.Sent(s.now, s.seq, bytes)
+	s.train(func(i, bytes int, after time.Duration) {
 		if delay, arrives := fate(i, bytes); arrives {
-			s.Arrived(s.seq, time.Duration(s.now)+delay)
+			s.Arrived(s.seq, time.Duration(s.now)-after+delay)
 		} else {
 			s.Lost(s.seq)
 		}
-		s.seq++
-	}
-	s.now = s.now.Add(100 * ms)
+	})
 	s.Update(s.now)
 }
 
@@ -61,14 +77,11 @@ func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
 	s.beat(0)
 	s.doubt(s.now, capacity, 0)
 	for range 2 * (checkRepeats + 1) {
-		packets, bytes := s.Probe(s.now)
-		for i := range packets {
-			if s.Sent(s.now, s.seq, bytes); i < 3 { // a full queue on the way back drops the rest of the report
+		s.train(func(i, bytes int, _ time.Duration) {
+			if i < 3 { // a full queue on the way back drops the rest of the report
 				s.Arrived(s.seq, time.Duration(s.now)+capacity.Time(bytes*(i+1)))
 			}
-			s.seq++
-		}
-		s.now = s.now.Add(100 * ms)
+		})
 		if s.beat(0); s.PacingRate() > capacity.Times(goodNews) {
 			t.Fatalf("paced at %v", s.PacingRate())
 		}
@@ -154,13 +167,11 @@ func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
 	s.beat(0)
 	s.doubt(s.now, capacity, 0)
 	for range checkRepeats + 1 {
-		packets, bytes := s.Probe(s.now)
-		for i := range packets {
-			if s.Sent(s.now, s.seq, bytes); i > 0 {
+		s.train(func(i, _ int, _ time.Duration) {
+			if i > 0 {
 				s.Lost(s.seq)
 			}
-			s.seq++
-		}
+		})
 		s.beat(0)
 	}
 	if s.Budget().Keep > capacity {

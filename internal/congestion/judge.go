@@ -77,7 +77,7 @@ func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	e.endCheck()
 	e.losses.restart(&e.history)
 	e.drag.restart()
-	e.survey.holding, e.check.gap = false, 0
+	e.survey.holding, e.survey.next, e.check.gap = false, 0, 0
 	if e.bucket.known() {
 		e.bucket.rate = e.capacity
 	}

@@ -52,6 +52,7 @@ func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
 	}
 	e.capacity, e.holds, e.changedAt = legacy.Capacity, microsOf(legacy.Queue), e.history.next
 	if e.prober.restart(now); e.holds < shallowQueue { // it may be a policer, with any number of tokens
-		e.bucket = bucket{rate: e.capacity, room: maxBucket, depth: e.capacity.Bytes(trainTime), at: microsOf(time.Duration(now))}
+		e.bucket = openBucket(now, e.capacity, e.capacity.Bytes(trainTime))
+		e.bucket.room = maxBucket
 	}
 }

@@ -93,7 +93,7 @@ func (e *Estimator) heedLosses(now mono.Time, lost bool) {
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + math.Floor(l.excused(now)/runExcuse)
 	l.count(now, h, 2*enough)
 	first := h.firstLoss(l.first, l.last)
-	if l.runs < enough || l.last < h.oldest || h.at(l.last).sent-h.at(first).sent < lossSpan || e.check.overflow {
+	if l.runs < enough || l.last < h.oldest || h.at(l.last).sent-h.at(first).sent < lossSpan || e.check.cause == manyLosses || e.check.cause == suspicion || e.check.proved != 0 {
 		return
 	}
 	if h.lossShare(first, l.last) >= plainLoss || l.runs >= 2*enough-1 {

@@ -15,7 +15,7 @@ const (
 	leastCatchUp = 2 * pacerBurst
 	mostCatchUp  = 40 * time.Millisecond
 	// maxDebt bounds what is owed for packets that did not wait. A link that has no room for a long train drops it.
-	maxDebt = checkTime
+	maxDebt = 45 * time.Millisecond
 )
 
 // Pacer is a token bucket that may go into debt by one send, so that a packet is never too large

@@ -92,13 +92,13 @@ func (e *Estimator) nextTrain() mono.Time {
 	switch {
 	case e.surveyDue():
 		return e.updated
-	case !e.check.overflow && (e.capacity == 0 || e.demand.Full == 0 && !e.survey.inUse):
+	case e.check.cause == noDoubt && (e.capacity == 0 || e.demand.Full == 0 && !e.survey.inUse):
 		return mono.Never
 	case p.handed < p.packets:
 		return max(p.startAt.Add(time.Duration(p.handed-p.head+1)*p.gap), p.partAt.Add(p.gap))
 	case p.soonAt != 0:
 		return p.soonAt
-	case e.check.overflow:
+	case e.check.cause != noDoubt:
 		return e.check.at.Add(checkLimit + 1)
 	case p.spoilt: // not at once: where many are lost, that would cost too much
 		return p.startAt.Add(e.trainGap() / 2)
@@ -111,6 +111,8 @@ func (e *Estimator) nextTrain() mono.Time {
 func (e *Estimator) trainGap() time.Duration {
 	p := &e.prober
 	switch cost := p.size(); {
+	case e.bucket.policer && e.demand.ShedBase:
+		return shedPolicerGap
 	case e.bucket.small && e.demand.ShedBase:
 		return min(e.capacity.Times(probeShare).Time(cost), shedBucketGap)
 	case e.bucket.known() && e.demand.Next != 0:
@@ -119,6 +121,8 @@ func (e *Estimator) trainGap() time.Duration {
 		return maxBucketGap
 	case e.demand.Next == 0 && !p.outdated:
 		return min(max(e.demand.Used.Times(idleProbeShare), 1).Time(cost), maxIdleProbeGap)
+	case p.head > 0 && !e.demand.ShedBase: // a check
+		return min(e.capacity.Times(probeShare).Time(cost), 2*maxProbeGap)
 	case e.demand.Used == 0: // nothing else is sent, so nothing else would show that a train was lost
 		return maxProbeGap / 2
 	default:

@@ -52,9 +52,6 @@ func (e *Estimator) surveyDue() bool { return e.survey.next > 0 && e.updated != 
 
 func (e *Estimator) startSurveyTrain(now mono.Time) {
 	e.prober = prober{startAt: now, bytes: maxProbeBytes, packets: e.survey.next, surveys: true}
-	if e.check.guess != 0 {
-		e.prober.bytes = e.check.bytes()
-	}
 	e.survey.next = 0
 }
 
@@ -74,10 +71,6 @@ func (e *Estimator) spacedRate(train trainResult) units.Rate {
 }
 
 func (e *Estimator) readSurveyTrain(now mono.Time, train trainResult) {
-	if e.check.guess != 0 {
-		e.readCheck(now, train)
-		return
-	}
 	steady := train.even && train.slope < train.proved.Times(goodNews)
 	switch first, proved, spacing := e.survey.first, train.proved, e.spacedRate(train); {
 	case spacing != 0:

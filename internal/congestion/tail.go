@@ -92,6 +92,11 @@ func (t *bucketTrain) full() bool {
 	return t.tail.overflowed() && (t.head.refused || t.tail.holes >= 3*tailHoles && t.tail.loss >= 2*heavyLoss)
 }
 
+// policed reports whether tokens let the head through much faster than the tail.
+func (t *bucketTrain) policed() bool {
+	return t.head.length > leastProof && t.head.proved > 2*t.tail.most
+}
+
 // small reports whether the head met a queue that holds less than an ordinary train, though it had time to empty.
 func (t *bucketTrain) small(room int) bool {
 	head := &t.head
