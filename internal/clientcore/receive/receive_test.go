@@ -286,6 +286,7 @@ func TestLossyPathLosesNothing(t *testing.T) {
 		r, random := newRig(t), rand.New(rand.NewPCG(seed, 1))
 		inFlight := map[int][]*rtp.Packet{} // by the millisecond of arrival
 		const frames, interval = 60, 33
+		early := 0
 		for ms := range (frames + 30) * interval {
 			var sending []*rtp.Packet
 			switch {
@@ -309,6 +310,9 @@ func TestLossyPathLosesNothing(t *testing.T) {
 					inFlight[at] = append(inFlight[at], packet)
 				}
 			}
+			if len(r.frames) == 0 { // a browser asks once if a later frame is whole before the first
+				early += len(take[*rtcp.PictureLossIndication](r))
+			}
 			r.deliver(inFlight[ms]...)
 			r.wait(time.Millisecond)
 		}
@@ -317,8 +321,8 @@ func TestLossyPathLosesNothing(t *testing.T) {
 				t.Fatalf("seed %d: packet %d was handed up in place of %d", seed, origin, i+1)
 			}
 		}
-		if plis := take[*rtcp.PictureLossIndication](r); len(r.frames) != frames || len(plis) > 1 { // one if a later frame is whole before the first
-			t.Fatalf("seed %d: %d frames of %d, and %d keyframe requests", seed, len(r.frames), frames, len(plis))
+		if plis := take[*rtcp.PictureLossIndication](r); len(r.frames) != frames || early > 1 || len(plis) > 0 {
+			t.Fatalf("seed %d: %d frames of %d, and %d keyframe requests after the first, %d before", seed, len(r.frames), frames, len(plis), early)
 		}
 	}
 }
