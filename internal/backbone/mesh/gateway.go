@@ -40,7 +40,7 @@ type trunk struct {
 	farWholeAt mono.Time         // when every link last said that the far part is its whole region
 	spurns     bool              // the far side last said that it favours another part
 	spurnsNow  bool              // a live link says so
-	mergedAt   mono.Time         // when a part at either end last grew
+	mergeEnds  mono.Time         // a little after a part at either end last grew
 	merging    bool              // see noteMerging
 	hopeUntil  mono.Time         // see noteHope
 	wideAt     mono.Time         // when an active link was last reported to be wide

@@ -24,6 +24,8 @@ const (
 	// warmUp keeps a relay that has just started, or woken, off the trunks until it has met its
 	// region. Otherwise it would look like a part that has split off.
 	warmUp = 300 * time.Millisecond
+	// mostRounds ends a turn's decisions, should two of them keep undoing each other. The next turn goes on.
+	mostRounds = 16
 )
 
 // Config is what a Mesh needs.
@@ -191,7 +193,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.compareFiles(now)
 	}
 	rerouted := false
-	for m.changed {
+	for round := 0; m.changed && round < mostRounds; round++ {
 		m.changed, rerouted = false, true
 		m.reconsider(now)
 	}

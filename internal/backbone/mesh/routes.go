@@ -123,7 +123,7 @@ func (m *Mesh) findPart(now mono.Time) {
 	}
 	for _, t := range m.trunks {
 		if t.reached = 0; part&^m.part != 0 {
-			t.mergedAt = now
+			t.noteGrowth(now)
 		}
 	}
 	m.part, m.partSince, m.changed, m.outrankedUntil = part, now, true, 0

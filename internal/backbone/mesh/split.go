@@ -134,10 +134,15 @@ func (m *Mesh) giveWay(now mono.Time) {
 func (t *trunk) noteMerging(now mono.Time, before []pair) {
 	for _, p := range t.pairs {
 		if slices.ContainsFunc(before, func(q pair) bool { return q.far == p.far && q.near == p.near && p.farPart&^q.farPart != 0 }) {
-			t.mergedAt = now
+			t.noteGrowth(now)
 		}
 	}
-	t.merging = now.Sub(t.mergedAt) < tick+2*t.cost.delay
+	t.merging = now < t.mergeEnds
+}
+
+// noteGrowth fixes the end of a merge now, since the delay is that of the chosen link, and merging bears on that choice.
+func (t *trunk) noteGrowth(now mono.Time) {
+	t.mergeEnds = max(t.mergeEnds, now.Add(tick+2*t.cost.delay))
 }
 
 // mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the
