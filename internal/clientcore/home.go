@@ -133,7 +133,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.noteFloor(h, message.Source, now)
 		return
 	case protocol.Status:
-		h.overloaded = message.Reason == protocol.Overloaded || h.overloaded && message.Reason != ""
+		h.overloaded = message.Reason == protocol.Overloaded && message.Layer == nil || h.overloaded && message.Reason != ""
 		h.thin = message.Reason == protocol.LastMileCongested || h.thin && message.Reason != ""
 	case protocol.Prefer:
 		c.tryPreferred(h, message.Prefer, now)

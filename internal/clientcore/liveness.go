@@ -11,7 +11,8 @@ import (
 const (
 	// pingAfter is the silence after which the home is probed, on both the WebSocket and UDP.
 	pingAfter = 200 * time.Millisecond
-	// overloadedPingAfter replaces it while the home says that it is short of CPU. It may send nothing then, and probes cost it more.
+	// overloadedPingAfter replaces it while the home has stopped a picture for want of CPU. It may send nothing then,
+	// and probes cost it more.
 	overloadedPingAfter = time.Second
 	// The home then has pongPatience and pongTrips round trips: a lost TCP segment takes 200 ms to
 	// repair. Before media is up it gets twice that, since only TCP can answer and a handshake is work.

@@ -45,9 +45,10 @@ func TestAnOverloadedHomeIsProbedLess(t *testing.T) {
 		w.wantHome(soon, "east-1")
 		for _, step := range []struct {
 			reason      protocol.Reason
+			layer       *protocol.Layer
 			least, most int
-		}{{protocol.Overloaded, 3, 5}, {"", 20, 25}} {
-			w.tellHome(protocol.Message{Type: protocol.Status, Source: 1, Reason: step.reason})
+		}{{protocol.Overloaded, nil, 3, 5}, {"", nil, 20, 25}, {protocol.Overloaded, new(protocol.Low), 20, 25}} {
+			w.tellHome(protocol.Message{Type: protocol.Status, Source: 1, Reason: step.reason, Layer: step.layer})
 			w.run(5 * time.Second)
 			if pings := len(w.take(protocol.Ping)); pings < step.least || pings > step.most {
 				t.Errorf("%d pings in 5 s after %q", pings, step.reason)

@@ -164,9 +164,9 @@ export class Home {
   }
 
   /** Each holds until some source is as asked again. @param {Message} message */
-  #noteStatus({ reason }) {
+  #noteStatus({ reason, layer }) {
     this.thin = reason === "last_mile_congested" || (this.thin && Boolean(reason));
-    this.#liveness.overloaded = reason === "overloaded" || (this.#liveness.overloaded && Boolean(reason));
+    this.#liveness.overloaded = (reason === "overloaded" && !layer) || (this.#liveness.overloaded && Boolean(reason));
   }
 
   #check() {
