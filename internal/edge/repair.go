@@ -99,15 +99,25 @@ func (c *Client) giveUp(now mono.Time, s *slot, seq uint16) {
 	}
 }
 
-// resendOwed sends the resends that the pacer has held up, as far as it now allows.
-func (c *Client) resendOwed(now mono.Time) {
+// resendOwed sends the resends that the pacer has held up for the slots that are due, as far as it now allows.
+func (c *Client) resendOwed(now mono.Time, due func(*slot) bool) {
 	m := &c.mile
-	for ; len(m.owed) > 0 && m.clear(now); m.owed = slices.Delete(m.owed, 0, 1) {
-		s := m.owed[0].slot
-		if r, number := c.history.find(s.number, m.owed[0].seq); r != nil && !s.hasShed(r.packet) {
+	for i := 0; i < len(m.owed) && m.clear(now); {
+		s := m.owed[i].slot
+		if !due(s) {
+			i++
+			continue
+		}
+		if r, number := c.history.find(s.number, m.owed[i].seq); r != nil && !s.hasShed(r.packet) {
 			c.resendRecord(now, s, r, number)
 		}
+		m.owed = slices.Delete(m.owed, i, i+1)
 	}
+}
+
+// midLargeBase is true of a slot whose resends must pass its frame, which may outlast the history.
+func (s *slot) midLargeBase() bool {
+	return s.midFrame() && s.frame.Bytes >= largeFrame && s.playing == protocol.Low
 }
 
 func (c *Client) resendRecord(now mono.Time, s *slot, r *record, number uint16) {

@@ -81,12 +81,13 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	b, overdue := &c.shard.batch, c.overdue(now)
 	defer b.send(now, c)
 	if overdue {
+		c.resendOwed(now, (*slot).midLargeBase)
 		if c.takeTurns(now, slots, protocol.Low, b) {
 			return true
 		}
 		b.send(now, c)
 	}
-	c.resendOwed(now)
+	c.resendOwed(now, func(*slot) bool { return true })
 	if overdue || c.mile.limited {
 		return c.takeTurns(now, slots, protocol.High, b)
 	}

@@ -106,7 +106,7 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 	packet.At, packet.Slot, packet.Seq, packet.Repair = arrived, s.index, view.seq, repair
 	if r.config.Slots[index].Audio {
 		if !replayed {
-			r.hear(s, packet, &view, arrived)
+			r.hear(s, packet, &view)
 		}
 		return
 	}

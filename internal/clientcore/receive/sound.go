@@ -2,14 +2,13 @@ package receive
 
 import (
 	"trunkline/internal/base/media"
-	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
 // hear hands up an audio slot's packet at once, after the one before it if it carries that and that was lost. A missing one is neither asked for nor awaited: the
 // application's jitter buffer conceals it.
-func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView, arrived mono.Time) {
+func (r *Receiver) hear(s *slot, packet *Packet, view *rtpView) {
 	var earlier codec.Earlier
 	for _, format := range r.config.Formats {
 		if format.RED != 0 && view.payloadType == format.RED {

@@ -195,7 +195,7 @@ func readSection(defaults *mediaSection, lines *sdp.MediaDescription) mediaSecti
 		case "fmtp":
 			s.parameters[payloadType(first)] = rest
 		case "rtcp-xr":
-			s.roundTrips = s.roundTrips || strings.Contains(attribute.Value, "rcvr-rtt=all")
+			s.roundTrips = strings.Contains(attribute.Value, "rcvr-rtt=all")
 		case "rtcp-fb":
 			s.readFeedback(first, rest)
 		case "extmap":
