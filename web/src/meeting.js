@@ -220,7 +220,7 @@ export class Meeting extends Emitter {
 
   /** Makes this client's camera the speaker. */
   async takeFloor() {
-    await this.#session.request({ type: "take_floor" });
+    await this.#session.takeFloor();
   }
 
   /** Asks the hosts to be brought on stage, or stops asking. @param {boolean} raised */

@@ -1,4 +1,5 @@
 import { Deferred, sleep } from "./async.js";
+import { FloorClaim } from "./claim.js";
 import { GoneList } from "./gone.js";
 import { Handover } from "./handover.js";
 import { Home } from "./home.js";
@@ -57,8 +58,7 @@ export class Session {
   #gone = new GoneList();
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
   #handover;
-  /** The source of this session that has the floor, if one has. */
-  #ownFloor = 0;
+  #floor = new FloorClaim();
   /** @type {View & {version: number}} */
   #view = { version: 1, tiles: [] };
   /** What the home has been told, as JSON. */
@@ -113,6 +113,11 @@ export class Session {
     this.#cause ??= cause;
     await Promise.race([this.request({ type: "leave" }).catch(() => {}), sleep(leavePatience)]);
     this.stop(cause);
+  }
+
+  async takeFloor() {
+    await this.request({ type: "take_floor" });
+    this.#floor.renew(performance.now());
   }
 
   /** @param {View} view */
@@ -219,7 +224,8 @@ export class Session {
     this.#owner.onchange();
     this.#restate();
     this.setTracks().catch(() => {}); // its caller has had the outcome of each change
-    if (this.#ownFloor) this.request({ type: "take_floor", source: this.#ownFloor }).catch(() => {}); // the source may have ended
+    const claim = this.#floor.restatement(home, performance.now());
+    if (claim) this.request(claim).catch(() => {}); // the source may have ended
   }
 
   /**
@@ -256,10 +262,7 @@ export class Session {
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
-    // Until media is up, that nobody speaks may be due to this client's own move.
-    if (message.type === "floor" && (message.source || this.home?.connected)) {
-      this.#ownFloor = [...this.sourceIds.values()].find((id) => id === message.source) ?? 0;
-    }
+    if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now());
     this.#owner.onmessage(message);
   }
 

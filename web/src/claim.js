@@ -1,0 +1,36 @@
+/** @import { Home } from "./home.js" */
+
+/** This client's hold on the floor, which it restates after a move. It is given the time. */
+export class FloorClaim {
+  /** @type {{source: number, since: number} | undefined} */
+  #held;
+  /** The home that names this client as the speaker. @type {Home | undefined} */
+  #knownTo;
+
+  /**
+   * Takes in whom a home names as the speaker. Until media is up, another speaker or none may be due to this client's own move.
+   * @param {Home | undefined} home
+   * @param {number | undefined} ownSource The speaker, if it is a source of this client.
+   * @param {number} now
+   */
+  note(home, ownSource, now) {
+    this.#knownTo = ownSource ? home : undefined;
+    if (ownSource) this.#held = { source: ownSource, since: this.#held?.since ?? now };
+    else if (home?.connected) this.#held = undefined;
+  }
+
+  /** The client has claimed the floor anew. @param {number} now */
+  renew(now) {
+    if (this.#held) this.#held.since = now;
+  }
+
+  /**
+   * The request that a new home needs, if any. It has the claim's age, so that a later one stands.
+   * @param {Home} home
+   * @param {number} now
+   */
+  restatement(home, now) {
+    if (!this.#held || this.#knownTo === home) return undefined;
+    return { type: "take_floor", source: this.#held.source, ago_ms: Math.max(1, Math.round(now - this.#held.since)) };
+  }
+}

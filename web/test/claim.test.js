@@ -1,0 +1,18 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { FloorClaim } from "../src/claim.js";
+
+test("a claim to the floor is restated with its age, until a relay with media up names another", () => {
+  const [first, second, third] = [{ connected: true }, { connected: false }, { connected: false }];
+  const claim = new FloorClaim();
+  claim.note(first, 7, 1000);
+  claim.note(second, undefined, 2000);
+  assert.deepEqual(claim.restatement(second, 2500), { type: "take_floor", source: 7, ago_ms: 1500 });
+  claim.note(second, 7, 2600);
+  assert.deepEqual([claim.restatement(second, 2700), claim.restatement(third, 3000).ago_ms], [undefined, 2000]);
+  claim.renew(3500);
+  assert.equal(claim.restatement(third, 4000).ago_ms, 500);
+  claim.note(first, undefined, 4000);
+  assert.equal(claim.restatement(third, 5000), undefined);
+});
