@@ -49,9 +49,10 @@ type load struct {
 	floor   units.Rate // more with it
 }
 
-// lotOf spreads neighbouring keys evenly, by Fibonacci hashing.
+// lotOf keeps a meeting's sources together, so that few meetings need room for a speaker on two ways.
 func lotOf(key media.SourceKey) mesh.Lot {
-	return max(1, mesh.Lot((uint64(key.Meeting)<<32|uint64(key.ID))*0x9e3779b97f4a7c15>>48))
+	const spread = 0x9e3779b9 // Fibonacci hashing
+	return max(1, mesh.Lot(key.Meeting)<<16|mesh.Lot(uint32(key.ID)*spread>>16))
 }
 
 func (s *source) load(d demand) load {
@@ -67,29 +68,36 @@ func (s *source) load(d demand) load {
 	return load{lotOf(s.key), s.key.Meeting, min(full, rate(media.Only(protocol.Low))), full, rate(d.carried(true)) - full}
 }
 
-// barsFor returns the lowest bars that leave no more than fits. Each meeting gets room for one speaker, whoever that
-// is, so that a new one need not move. loads are in order.
-func barsFor(loads []load, room units.Rate) (bars mesh.Bars) {
-	var base, full units.Rate
-	floors := map[uint16]units.Rate{}
-	for _, l := range loads {
-		before := full
-		base, full = base+l.base, full+l.full+max(0, l.floor-floors[l.meeting])
-		floors[l.meeting] = max(floors[l.meeting], l.floor)
-		if full > room && before == 0 {
-			bars.Full = mesh.TopLot
-		} else if full > room {
-			bars.Full = max(bars.Full, l.lot)
+// accumulate sorts loads by lot, and makes each the sum of itself and those ahead. Each meeting gets room for one
+// speaker, whoever that is, so that a new one need not move.
+func accumulate(loads []load) {
+	slices.SortStableFunc(loads, func(a, b load) int { return cmp.Compare(b.lot, a.lot) })
+	var last load
+	for i := range loads {
+		l := &loads[i]
+		if l.meeting != last.meeting {
+			last.floor = 0
 		}
-		if base > room {
-			bars.Base = l.lot
-			break
-		}
+		l.floor = max(l.floor, last.floor)
+		l.base, l.full = last.base+l.base, last.full+l.full+l.floor-last.floor
+		last = *l
 	}
-	return bars
 }
 
-// loads lists what a trunk is asked for, and would be but for its bars. Of a source that it has never carried, it
+// barsFor returns the lowest bars that leave no more of the accumulated loads than fits.
+func barsFor(loads []load, fullRoom, baseRoom units.Rate) (bars mesh.Bars) {
+	if i := slices.IndexFunc(loads, func(l load) bool { return l.base > baseRoom }); i >= 0 {
+		bars.Base = loads[i].lot
+	}
+	if i := slices.IndexFunc(loads, func(l load) bool { return l.full > fullRoom }); i >= 0 {
+		if bars.Full = loads[i].lot; i == 0 || loads[i-1].full == 0 {
+			bars.Full = mesh.TopLot
+		}
+	}
+	return mesh.Bars{Full: max(bars.Full, bars.Base), Base: bars.Base}
+}
+
+// loads accumulates what a trunk is asked for, and would be but for its bars. Of a source that it has never carried, it
 // takes the far side to want a tile and a speaker.
 func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 	r, bar := &to.room, to.Bars().Full
@@ -120,7 +128,7 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 			r.away += max(l.full, 1)
 		}
 	}
-	slices.SortStableFunc(loads, func(a, b load) int { return cmp.Compare(b.lot, a.lot) })
+	accumulate(loads)
 	return loads
 }
 
@@ -133,7 +141,8 @@ func (n *Node) tendBars(now mono.Time, to *neighbour) {
 		return
 	}
 	loads := n.loads(now, to)
-	if raised := higher(bars, barsFor(loads, max(room, stepFrom(loads, bars.Full))), mesh.Bars{Base: barsFor(loads, room).Base}); short && raised != bars {
+	fits := barsFor(loads, max(room, stepFrom(loads, bars.Full)), room)
+	if raised := (mesh.Bars{Full: max(bars.Full, fits.Full), Base: max(bars.Base, fits.Base)}); short && raised != bars {
 		if now.Sub(r.stepAt) >= stepGap {
 			r.rise(now)
 			to.SetBars(raised)
@@ -145,7 +154,7 @@ func (n *Node) tendBars(now mono.Time, to *neighbour) {
 		r.holdSince, r.least = now, room
 	}
 	r.least = min(r.least, room)
-	fits := barsFor(loads, r.least.Times(returnShare))
+	fits = barsFor(loads, r.least.Times(returnShare), r.least.Times(returnShare))
 	switch lowered := (mesh.Bars{Full: min(bars.Full, fits.Full), Base: min(bars.Base, fits.Base)}); {
 	case lowered == bars:
 		r.holdSince = 0
@@ -167,15 +176,8 @@ func stepFrom(loads []load, bar mesh.Lot) units.Rate {
 	var welcome units.Rate
 	for _, l := range loads {
 		if l.lot > bar {
-			welcome += l.full
+			welcome = l.full
 		}
 	}
 	return welcome - max(leastStep, welcome.Times(stepShare))
-}
-
-func higher(all ...mesh.Bars) (top mesh.Bars) {
-	for _, bars := range all {
-		top = mesh.Bars{Full: max(top.Full, bars.Full, bars.Base), Base: max(top.Base, bars.Base)}
-	}
-	return top
 }

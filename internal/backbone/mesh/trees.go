@@ -9,10 +9,10 @@ import (
 )
 
 // A Lot is a source's place in the one order in which all trunks take sources: the highest first. It is never zero.
-type Lot uint16
+type Lot uint32
 
 // TopLot is the highest.
-const TopLot Lot = math.MaxUint16
+const TopLot Lot = math.MaxUint32
 
 // Bars says which sources one way of a trunk has no room for. Zero bars none, and Full is never below Base.
 type Bars struct {
