@@ -55,10 +55,11 @@ func lotOf(key media.SourceKey) mesh.Lot {
 	return max(1, mesh.Lot(key.Meeting)<<16|mesh.Lot(uint32(key.ID)*spread>>16))
 }
 
+// load leaves out the layers that are shed further up.
 func (s *source) load(d demand) load {
 	rate := func(layers media.LayerSet) (sum units.Rate) {
 		for layer, rate := range s.entry.Rates {
-			if layers.Has(protocol.Layer(layer)) {
+			if (layers &^ s.withheld).Has(protocol.Layer(layer)) {
 				sum += rate
 			}
 		}
