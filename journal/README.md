@@ -10,6 +10,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Electing a trunk's gateways without terms](gateway-election.md)
 - [One copy by tickets, not by timeouts](tickets.md)
 - [Moving a tree that still flows](moving-a-tree.md)
+- [Trees that go round trouble](going-round-trouble.md)
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)
 - [Which part of a split region goes on, and who moves](split-regions.md)
 - [Links are keyed by three signed hellos](link-handshake.md)

@@ -27,6 +27,11 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return exitError{exitBadInput, err}
 	}
 	layout := cluster.Layout
+	for i, region := range layout.Regions {
+		if len(layout.Regions) > 1 && len(layout.Nearest(i)) == 1 {
+			return exitError{exitBadInput, fmt.Errorf("%s: no trunk leads to the region %s: add one under trunks", c.Config, region.Name)}
+		}
+	}
 	report := fmt.Sprintf("epoch %d, at most %d attendees a relay\n", layout.Epoch, cluster.Limits.MaxAttendees)
 	for i, member := range layout.Relays() {
 		relay := cluster.Relays[i]
@@ -37,6 +42,15 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 		report += fmt.Sprintf("trunk between %s and %s", layout.Regions[trunk.Between[0]].Name, layout.Regions[trunk.Between[1]].Name)
 		if trunk.Delay > 0 {
 			report += fmt.Sprint(": delay ", trunk.Delay)
+		}
+		if trunk.Cap > 0 {
+			report += fmt.Sprint(", cap ", trunk.Cap)
+		}
+		if trunk.Cost > 0 {
+			report += fmt.Sprint(", cost ", trunk.Cost)
+		}
+		if trunk.DSCP > 0 {
+			report += fmt.Sprint(", DSCP ", trunk.DSCP)
 		}
 		report += "\n"
 	}

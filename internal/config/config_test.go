@@ -95,7 +95,6 @@ func TestMistakes(t *testing.T) {
 		"UDP port 7000 is already used for west-1's link":                                                     {`":7001"`, `"0.0.0.0:7000"`},
 		"19: regions[1].relays[0].http.url: must be like":                                                     {"https://", "ftp://"},
 		`21: trunks[0].between[1]: there is no region "north"`:                                                {"[east, west]", "[east, north]"},
-		"6: regions[0].name: no trunk leads to east":                                                          {"trunks:", "", "  - between: [east, west]", "", "    delay: 30ms", ""},
 		"22: trunks[0].cap: must be at least 1Mbps":                                                           {"delay: 30ms", "cap: 0Mbps"},
 		"22: trunks[0].cost: must be a time of at most":                                                       {"delay: 30ms", "cost: 2m"},
 		"22: trunks[0].dscp: must be from 0 to 63":                                                            {"delay: 30ms", "dscp: 64"},

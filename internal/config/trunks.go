@@ -47,16 +47,12 @@ func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
 	return nil
 }
 
-// checkPaths refuses a region that has no trunk, and two that only a refusal of transit keeps apart.
+// checkPaths refuses two regions that only a refusal of transit keeps apart.
 func (c *checker) checkPaths(at strictyaml.Place) error {
 	regions := c.Layout.Regions
 	for from, region := range regions {
-		joined := c.Layout.Nearest(from)
-		if len(joined) == 1 && len(regions) > 1 {
-			return at.At(from, "name").Errorf("no trunk leads to %s: add one under trunks", region.Name)
-		}
 		allowed := cluster.Layout{Regions: regions}
-		for _, to := range joined {
+		for _, to := range c.Layout.Nearest(from) {
 			allowed.Trunks = slices.DeleteFunc(slices.Clone(c.Layout.Trunks), func(t cluster.Trunk) bool {
 				return slices.ContainsFunc(t.Between[:], func(end int) bool { return regions[end].Terminal && end != from && end != to })
 			})

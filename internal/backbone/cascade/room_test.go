@@ -168,3 +168,21 @@ func TestAReloadAppliesCostTransitAndCap(t *testing.T) {
 		}
 	}
 }
+
+func TestARegionRefusesTransitEvenAsTheLastWay(t *testing.T) {
+	w, viewer := triangle(t, 1)
+	w.restate(func(l *cluster.Layout) { l.Regions[2].Terminal = true })
+	w.relays["c0"].watch(protocol.High)
+	w.shape("ab", 0, 1)
+	w.run(time.Second)
+	since := w.now
+	w.run(5 * time.Second)
+	if !viewer.sources[1].Unreachable || viewer.longestGap(protocol.High, since) < 5*time.Second || w.relays["c0"].longestGap(protocol.High, since) > 200*time.Millisecond {
+		t.Errorf("b is told %+v, and the gaps are %v in b and %v in c", viewer.sources[1], viewer.longestGap(protocol.High, since), w.relays["c0"].longestGap(protocol.High, since))
+	}
+	for name, r := range w.relays {
+		if r.Mesh.Stranded(w.now) {
+			t.Errorf("%s sends its clients away", name)
+		}
+	}
+}

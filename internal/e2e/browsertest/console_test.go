@@ -95,3 +95,12 @@ func TestTheDemosButtonsShowTreesHealAndLayersShed(t *testing.T) {
 	p.await("visible('#map .tag.warning').length && visible('#map .hop.shed').length && /The trunk from .* has no room/.test(visible('#attendee')[0].innerText)")
 	p.screenshot("console")
 }
+
+func TestTheConsoleSaysWhyATreeTakesALongerWay(t *testing.T) {
+	p := openConsole(startChromium(t), strings.TrimSuffix(startDemo(t), "/"))
+	p.await("says('of 7') && visible('#map .hop').length >= 3 && !says('a longer way')")
+	p.do("visible('#squeezed')[0].value = %s", "0")
+	p.press("Squeeze trunk")
+	p.await("/a longer way, because (america → europe|europe → america) has no room for it/.test(visible('#map-why')[0]?.innerText) && says('avoided')")
+	p.screenshot("console-detour")
+}

@@ -1,0 +1,59 @@
+# Trees that go round trouble
+
+Routes followed delay alone. In `detour.yaml` a trunk fell to 1.5 Mbps and shed base layers for 20 s, beside paths with 400 Mbps free.
+Attendees were frozen for 17 to 26 s each, and the lab counted that as a breach of `resume_3s`. So it did in 17 of 3,000 invented scenarios.
+[Tickets](tickets.md) had made a wrong route harmless but for time, so routes were free to differ by source.
+
+## Who decides
+
+These were weighed on paper. Only the last was built.
+
+| Design | Why not, or why |
+|---|---|
+| A troubled trunk costs more, for all | It is all or nothing. Two ways that each fit half would hand the whole load back and forth. We do use it for loss, which hurts all sources alike. |
+| The viewer's side names a path in its demand | Two regions can name paths that cross, and the source then has no one tree. |
+| The home lists the trunks to avoid in the source's entry | It needs letters to the home, and leases to take them back, for each source. |
+| Each way advertises a bar in one order of all sources | Two numbers in an advert. Every relay gets the same tree, and a source's way depends only on those ahead of it, so there is one fixed point. |
+
+## What we learnt
+
+The figures are from the simulator.
+
+- **Room for the speaker.** Any source may get the floor, so each way keeps room for one speaker of each meeting. Lots were first a hash of the whole key. With 30 meetings on two
+  ways of 70 Mbps, both ways then kept room for every meeting's speaker. With a meeting's sources side by side in the order, frozen time fell from 1.56 to 0.91 s, and the asked-layer share rose from 0.965 to 0.975. Routing by delay had 1.76 s and 0.741.
+- **Relays do not agree on the floor.** The speaker's tree first followed each relay's own view. A relay that only carries a source never hears another region's claim, so it kept the last speaker on
+  another tree, and demand ran in a circle for good. The home now says it in the entry. A tree may depend only on what one writer states.
+- **The directory does not take the detour.** Making interest follow every tree could close it into rings. Instead such demand names the meeting and the home. It first named only the meeting, and a relay on the detour
+  then missed a sender's move to another region.
+- **Parity outlived its media.** After the sources had left, the thin trunk went on repairing what it had dropped: 105 kB of parity for 47 kB of media, which breaks `one_copy`. A trunk now gives up its saved credit when sources leave.
+- **The estimator's loss is too slow.** It took about a second to rise, and 22 s to fall on an idle trunk. Batches of 40 packets take about 0.4 s and 8 s.
+
+## The freeze that is left
+
+Mean frozen seconds for one event, over 16 seeds of a short `detour.yaml`:
+
+| | Squeeze to 1.5 Mbps | 30% loss |
+|---|---|---|
+| As first built | 0.63 | 0.79 |
+| Bars rise at once, not at the next tick | 0.73 | 0.79 |
+| With that, the old way replays what it had shed, once it is idle | 0.75 | 0.79 |
+| With both, repair is not given up | 0.77 | 0.69 |
+| A broken stream asks for a keyframe as it turns | 0.62 | 0.70 |
+| With that, two bad batches and not three make a trunk lossy | 0.62 | 0.61 |
+| It turns at once, and any hole or pause counts as broken | 0.60 | 0.63 |
+
+We had guessed that keyframes lost on the old way were the main cost. They are the outliers, of 1.2 s. Most of the time is the plain sum of noticing, turning and one keyframe.
+We kept the early keyframe, only while a trunk is in trouble, since it cost a drain 7 keyframes otherwise. Two batches would let one burst move every tree.
+
+## Against the best assignment
+
+`TestRoutesComeNearTheBestAssignment` searches all paths and layers on 40 random rings with chords, where every trunk is thin. The search knows the true capacities. It serves 480 base layers, and so did every variant.
+
+| | High layers, of 347 |
+|---|---|
+| Delay alone | 257 |
+| Bars | 277 |
+| Bars that keep no room for what is shed further up (kept) | 280 |
+| Also counting the base layers of barred sources that stay | 285 |
+
+The last makes a source's way depend on those behind it, which gives up the fixed point for 1.4%.
