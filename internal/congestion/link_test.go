@@ -27,14 +27,13 @@ var (
 
 // setup is a sender, a path and a receiver.
 type setup struct {
-	mode         Mode
-	wanted       []media.LayerSet // one for each source, by rank
-	shape        netem.Shape
-	changes      []change
-	duration     time.Duration
-	pauses       time.Duration // mean time between pauses of each of the sender, the path and the receiver
-	drift        float64       // of the far clock
-	downloadFrom time.Duration // when a download begins to share the path, unless zero
+	mode     Mode
+	wanted   []media.LayerSet // one for each source, by rank
+	shape    netem.Shape
+	changes  []change
+	duration time.Duration
+	pauses   time.Duration // mean time between pauses of each of the sender, the path and the receiver
+	drift    float64       // of the far clock
 }
 
 type change struct {
@@ -104,7 +103,6 @@ type simulation struct {
 	sender, path  pauser
 	receiver      pauser
 
-	download  download
 	estimator Estimator
 	pacer     Pacer
 	demand    Demand
@@ -155,9 +153,6 @@ func (s *simulation) run() {
 		if len(s.changes) > 0 && elapsed >= s.changes[0].at {
 			s.forward.SetShape(s.changes[0].shape)
 			s.changes = s.changes[1:]
-		}
-		if s.downloadFrom != 0 && elapsed >= s.downloadFrom {
-			s.download.run(s.now, s.forward)
 		}
 		if elapsed%(250*ms) == 0 {
 			s.allocate()

@@ -101,7 +101,9 @@ type member struct {
 
 func (m *member) enrol(l *loop, person *cast.Person, role role, access netem.Shape) {
 	m.loop, m.person, m.role, m.leaves = l, person, role, person.Leaves
-	m.down, m.up = newLane(access, m.random), newLane(access, m.random)
+	uplink := access
+	uplink.Download = false
+	m.down, m.up = newLane(access, m.random), newLane(uplink, m.random)
 	m.down.keenOnAcks = slices.ContainsFunc(l.cast.Scenario.Events, aimsAtLastAck)
 	m.cue, m.woken, m.due, m.rejoinAt, m.checkAt = mono.Never, mono.Never, mono.Never, mono.Never, mono.Never
 	m.stagger = cast.Within(m.random, staggerSpan).Truncate(beat)

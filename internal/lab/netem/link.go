@@ -27,11 +27,16 @@ type Shape struct {
 	Burst     float64       // mean length of a run of lost packets; 1 or less: independent losses
 	Reorder   float64       // share of packets held for ReorderHold
 	Duplicate float64       // share of packets delivered twice
+	// Outage, unless zero, takes the place of Burst: Loss is then a share of the time, in stretches of this mean length.
+	Outage time.Duration
+	// About every StallEvery, all packets are held for up to Stall, as on Wi-Fi.
+	Stall, StallEvery time.Duration
+	Download          bool // a TCP transfer shares the queue
 }
 
 // Transparent reports whether s passes every packet at once.
 func (s Shape) Transparent() bool {
-	s.Queue, s.Policer, s.Burst = 0, 0, 0
+	s.Queue, s.Policer, s.Burst, s.Outage, s.StallEvery, s.Download = 0, 0, 0, 0, 0, false
 	return s == Shape{}
 }
 
@@ -55,13 +60,15 @@ type Fate struct {
 
 // Link is one direction of a path. One goroutine uses it at a time.
 type Link struct {
-	shape       Shape
-	random      rand.PCG
-	busyUntil   mono.Time // when the queue will be empty
-	refilled    mono.Time // when the policer's tokens were last counted
-	spent       float64   // the bytes that its bucket then lacked
-	lastArrival mono.Time // of the packets that keep their order
-	losing      bool      // the last packet was lost
+	shape         Shape
+	random        rand.PCG
+	busyUntil     mono.Time // when the queue will be empty
+	refilled      mono.Time // when the policer's tokens were last counted
+	spent         float64   // the bytes that its bucket then lacked
+	lastArrival   mono.Time // of the packets that keep their order
+	losing        bool      // the last packet was lost
+	outage, stall spell
+	download      download
 }
 
 // NewLink returns an idle link. Links of one run share a seed, and differ in their stream.
@@ -76,7 +83,11 @@ func NewLink(shape Shape, seed, stream uint64) *Link {
 func (l *Link) Shape() Shape { return l.shape }
 
 // SetShape applies to the packets that enter from now on.
-func (l *Link) SetShape(shape Shape) { l.shape = shape }
+func (l *Link) SetShape(shape Shape) {
+	if l.shape = shape; !shape.Download || shape.Capacity == 0 {
+		l.download = download{}
+	}
+}
 
 // Send decides the fate of a packet with so many bytes of UDP payload that enters at now. A packet
 // that is lost has used its share of the capacity; one that overflows has not.
@@ -93,15 +104,17 @@ func (l *Link) Send(now mono.Time, bytes int) Fate {
 		}
 		l.spent = spent
 	default:
-		fate.Queued = max(0, l.busyUntil.Sub(now))
-		if fate.Queued > l.shape.Queue {
+		if l.shape.Download {
+			l.runDownload(now)
+		}
+		var ok bool
+		if fate.Queued, ok = l.enqueue(now, bytes+HeaderBytes); !ok {
 			fate.Outcome = Overflowed
 			return fate
 		}
-		sent = now.Add(fate.Queued + l.shape.Capacity.Time(bytes+HeaderBytes))
-		l.busyUntil = sent
+		sent = l.busyUntil
 	}
-	if l.losing = l.chance(l.lossChance()); l.losing {
+	if l.losing = l.loses(sent); l.losing {
 		fate.Outcome = Lost
 		return fate
 	}
@@ -109,13 +122,29 @@ func (l *Link) Send(now mono.Time, bytes int) Fate {
 	if l.shape.Jitter > 0 {
 		fate.At = fate.At.Add(time.Duration(l.draw() * float64(l.shape.Jitter)))
 	}
-	fate.At = max(fate.At, l.lastArrival)
+	fate.At = l.afterStall(max(fate.At, l.lastArrival))
 	l.lastArrival = fate.At
 	if l.chance(l.shape.Reorder) {
 		fate.At = fate.At.Add(ReorderHold)
 	}
 	fate.Twice = l.chance(l.shape.Duplicate)
 	return fate
+}
+
+// enqueue returns how long a packet must wait for the capacity, and false if that is too long.
+func (l *Link) enqueue(now mono.Time, bytes int) (queued time.Duration, ok bool) {
+	if queued = max(0, l.busyUntil.Sub(now)); queued > l.shape.Queue {
+		return queued, false
+	}
+	l.busyUntil = now.Add(queued + l.shape.Capacity.Time(bytes))
+	return queued, true
+}
+
+func (l *Link) loses(sent mono.Time) bool {
+	if loss := l.shape.Loss; l.shape.Outage > 0 && loss > 0 && loss < 1 {
+		return l.inOutage(sent)
+	}
+	return l.chance(l.lossChance())
 }
 
 // refill adds the tokens earned up to now. A bucket that has shrunk is at worst empty.

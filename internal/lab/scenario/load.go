@@ -57,6 +57,11 @@ type shapeKeys struct {
 	Burst     *float64        `yaml:"burst"`
 	Reorder   *units.Share    `yaml:"reorder"`
 	Duplicate *units.Share    `yaml:"duplicate"`
+
+	Outage     *units.Duration `yaml:"outage"`
+	Stall      *units.Duration `yaml:"stall"`
+	StallEvery *units.Duration `yaml:"stall_every"`
+	Download   *bool           `yaml:"download"`
 }
 
 // Load reads and checks a scenario file. An error names the line and the cause.
@@ -162,6 +167,8 @@ func (b *builder) addTrunk(at strictyaml.Place, keys trunkKeys, defaults netem.S
 func (b *builder) path(at strictyaml.Place, keys shapeKeys, defaults netem.Shape) netem.Shape {
 	shape := b.shape(at, keys).Apply(defaults)
 	b.require(keys.Policer == nil || shape.Policer == 0 || shape.Capacity > 0, at.At("policer"), "needs a capacity, which is the rate that it allows")
+	b.require(shape.Stall == 0 || shape.StallEvery > 0, at.At("stall"), "needs stall_every, the mean time between stalls")
+	b.require(!shape.Download || shape.Capacity > 0 && shape.Policer == 0, at.At("download"), "needs a capacity with a queue to share")
 	return shape
 }
 
@@ -170,7 +177,12 @@ func (b *builder) shape(at strictyaml.Place, keys shapeKeys) ShapeChange {
 		Capacity: keys.Capacity, Policer: keys.Policer, Burst: keys.Burst,
 		Queue: b.pathTime(at.At("queue"), keys.Queue), Delay: b.pathTime(at.At("delay"), keys.Delay), Jitter: b.pathTime(at.At("jitter"), keys.Jitter),
 		Loss: (*float64)(keys.Loss), Reorder: (*float64)(keys.Reorder), Duplicate: (*float64)(keys.Duplicate),
+		Outage: b.pathTime(at.At("outage"), keys.Outage), Stall: b.pathTime(at.At("stall"), keys.Stall), Download: keys.Download,
 	}
+	if keys.StallEvery != nil {
+		change.StallEvery = new(b.period(at.At("stall_every"), *keys.StallEvery))
+	}
+	b.require(keys.Outage == nil || *keys.Outage == 0 || keys.Outage.Std() >= time.Millisecond, at.At("outage"), "must be at least 1ms, or 0ms for none")
 	if keys.Capacity != nil {
 		b.require(*keys.Capacity > 0, at.At("capacity"), "must be above zero; loss: 100%% cuts a path")
 		if *keys.Capacity == units.Unlimited {

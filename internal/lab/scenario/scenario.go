@@ -156,6 +156,8 @@ type ShapeChange struct {
 	Policer                         *units.Size
 	Queue, Delay, Jitter            *time.Duration
 	Loss, Burst, Reorder, Duplicate *float64
+	Outage, Stall, StallEvery       *time.Duration
+	Download                        *bool
 }
 
 // Apply returns shape with the stated keys changed.
@@ -169,6 +171,10 @@ func (c ShapeChange) Apply(shape netem.Shape) netem.Shape {
 	override(&shape.Burst, c.Burst)
 	override(&shape.Reorder, c.Reorder)
 	override(&shape.Duplicate, c.Duplicate)
+	override(&shape.Outage, c.Outage)
+	override(&shape.Stall, c.Stall)
+	override(&shape.StallEvery, c.StallEvery)
+	override(&shape.Download, c.Download)
 	return shape
 }
 
@@ -179,6 +185,7 @@ func (c ShapeChange) String() string {
 		stated("queue", c.Queue), stated("delay", c.Delay), stated("jitter", c.Jitter),
 		stated("loss", (*units.Share)(c.Loss)), stated("burst", c.Burst),
 		stated("reorder", (*units.Share)(c.Reorder)), stated("duplicate", (*units.Share)(c.Duplicate)),
+		stated("outage", c.Outage), stated("stall", c.Stall), stated("stall_every", c.StallEvery), stated("download", c.Download),
 	), ", ")
 }
 
