@@ -39,6 +39,23 @@ So the package grew by about 500 lines, and its delay side is still a set of rul
 - With four runs of loss as the only threshold, a 2 Mbps stream at 1% raised a doubt about every 12 s, and each held media for 75 ms.
 - Telling a shallow queue from a policer by a small head alone released real policers. The tail must have waited too.
 
+### One check for every doubt
+
+Faint signs in the delays had a train and a reading of their own. On a 300 kbps trunk that took one or two packets for a rate, 164 kbps, and shed the only base layer for 3 s.
+They now use the same train as loss. In 3,000 thin seeds 17 failed against 14 before, which is within the noise, and one reading is gone.
+
+### Against the old estimator
+
+300 drawn last miles of each kind. Neither estimator was fitted to the first four; the download's share was chosen on these lines. Pion's GCC was not run as a yardstick.
+
+| Line | Base layer shed, old; new | Lines that overflow, old; new | Padding, old; new |
+|---|---|---|---|
+| Plain, outages, stalls | 0; 0 | 0; 0 | 1.3%; 1.4% |
+| Policer | 0; 0 | 20%; 0.3% | 0.7%; 4.7% |
+| Download | 69%; 5% | 34%; 63% | 0.8%; 1.9% |
+
+The old one overflowed less beside a download because it mostly sent nothing.
+
 ## The round trip before anybody knows
 
 A 200 kB bucket empties about 1.5 s after a join, when `base_last` already counts. No estimator can act within the next 200 ms. In the simulator, with 60 such attendees:
@@ -50,6 +67,7 @@ A 200 kB bucket empties about 1.5 s after a join, when `base_last` already count
 | Those resends wait for the visit | A tile's keyframe of 7 packets: about 3 attendees in a run of `policers.yaml` |
 | Tiles' keyframes spread over visits | Nothing in 150 runs |
 
+On real processes 4 runs of 10 still broke, because in a crowd tiles leave only with every second frame. With tiles in every visit of the trial, 1 of 10 did.
 Sending base layers first costs a send for each visit, so it lasts only for a new load's first few hundred kilobytes. It adds up to 100 ms to the gap of a client that moves at a drain.
 
 On the trunk of `policers.yaml`, one way carries only base layers at the moment that the policer begins, and the next keyframe overflowed it seconds later. Probing all the time
@@ -59,9 +77,11 @@ would cost 16% on a 5 Mbps trunk. The other way has found the policer by then, s
 ## A download
 
 Backing off behind somebody else's queue gains nothing, and each lower rate is then measured as the capacity. But packets that leave together arrive
-spaced by the whole line. Giving base layers half of that rate took the shed share from a median of 90% to 0. Base layers alone cannot break `base_last`, so
+spaced by the whole line. Giving base layers a share of that rate took the shed share from a median of 90% to 0. Base layers alone cannot break `base_last`, so
 a wrong floor is cheap. Our first version trusted a rate from before the queue, and kept all base layers through a real squeeze.
-In Chromium, beside a real download, the longest gap was 1.2 s and 12% of the time was frozen.
+We began with half, which suited the five lines of our test. On 300 drawn lines it still shed a base layer 22% of the time, and three quarters of an averaged rate gave 5%.
+Sending only base layers while crowded hardly reduced their losses (61% of lines against 63%), so it was dropped.
+In Chromium, with half, beside a real download, the longest gap was 1.2 s and 12% of the time was frozen.
 
 ## A full trunk
 
@@ -78,4 +98,5 @@ In the simulator's all-hands at 2% of its audience, seeds 1 to 3 had a switch ex
   estimate, and trains are longer while a base layer is shed. With neither, 4 of 300 attendees lacked a tile for over 3 s; with both, none.
 - Sparing the base layers while the queue of a join drains kept that queue a second long for four seconds: 7 of 600 attendees stood still for 3 s, against 3.
 - On a 300 kbps trunk, parity for a keyframe held up the base layer that it protected. Giving it up took 22 failures in 2,000 thin seeds to 14.
+  Repairs for the squeeze's own losses then starved it, and so did a check every second. In 448 runs of 14 scenarios that had failed, 55 fail now, 68 if stale repairs are kept, and 74 if such losses are not excused.
   Letting base packets wait longer than 700 ms changed nothing.

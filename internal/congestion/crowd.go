@@ -11,7 +11,7 @@ import (
 // But packets that leave together still arrive spaced by the rate of the whole line. While a queue stands
 // in front of a line that is much faster than the estimate, the base layers may use lineShare of that line.
 const (
-	lineShare = 0.5
+	lineShare = 0.75
 	lineLead  = 1.5
 	// crowdMemory is longer than a download takes to fill a queue again.
 	crowdMemory = 10 * time.Second
@@ -23,20 +23,29 @@ type crowd struct {
 	until mono.Time
 }
 
+// measure takes a rate of the line. Jitter makes each rough, so those of one crowd that are alike are averaged.
+func (c *crowd) measure(now mono.Time, rate units.Rate) {
+	if now < c.until && rate > c.line/2 && rate < 2*c.line {
+		rate = (rate + 2*c.line) / 3
+	}
+	c.line = rate
+}
+
 // observeWindow takes the rate of the bursts that have waited in a queue.
 func (c *crowd) observeWindow(now mono.Time, w *window) {
 	if w.queue >= standingQueue && w.together.count >= fewPairs && w.together.time >= int64(w.together.count*togetherSlack) {
-		*c = crowd{w.together.rate(), now.Add(crowdMemory)}
+		c.measure(now, w.together.rate())
+		c.until = now.Add(crowdMemory)
 	}
 }
 
 // observeTrain takes a train's rate. One that shows none lowers the last, since the line may have become thin.
 func (c *crowd) observeTrain(now mono.Time, train *trainResult) {
 	if train.steps < leastProof {
-		c.line = c.line.Times(1 / lineLead)
+		c.line = c.line.Times(badNews)
 		return
 	}
-	if c.line = train.slope; train.waited-train.spread >= shallowQueue {
+	if c.measure(now, train.slope); train.waited-train.spread >= shallowQueue {
 		c.until = now.Add(crowdMemory)
 	}
 }

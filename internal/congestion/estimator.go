@@ -1,9 +1,13 @@
 // Package congestion decides what a trunk or a last mile carries. An [Estimator] finds the link's
 // capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
 //
-// A link is unconstrained until it shows a bottleneck: a queue that stands or grows steadily, or
-// loss whose timing is that of a full queue. The estimate then falls to the measured rate in one step. It rises only
-// to a rate that a train of padding has proved.
+// A link is unconstrained until it shows a bottleneck. The estimate then falls to the measured rate in one step.
+// Three parts move it:
+//
+//   - Delay (judge.go) lowers it when a queue stands or grows. Fainter signs (sounding.go, drag.go, bursts.go) raise a doubt.
+//   - Loss (loss.go) only ever raises a doubt.
+//   - Probing sends trains of padding. One kind settles every doubt (check.go, settle.go), and measures links that
+//     drop without a queue (bucket.go). A plainer kind raises the estimate to what it proves (probe.go).
 package congestion
 
 import (

@@ -55,6 +55,13 @@ func TestDrawnLines(t *testing.T) {
 			}
 			n := float64(*lines)
 			t.Logf("base shed %.3f of the time; base packets overflow on %.3f of the lines; %.2f used; padding %.3f", shed/n, overflowing/n, used/n, padding/n)
+			mostShed, mostOverflowing, leastUsed := 0.005, 0.02, 0.8
+			if name == "download" { // it overflows the queue by itself, and takes its share
+				mostShed, mostOverflowing, leastUsed = 0.2, 1, 0.5
+			}
+			if shed/n > mostShed || overflowing/n > mostOverflowing || used/n < leastUsed || padding/n > 0.1 {
+				t.Fail()
+			}
 		})
 	}
 }
