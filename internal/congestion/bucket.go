@@ -105,7 +105,7 @@ func (e *Estimator) readBucketTrain(now mono.Time, first, last int64) {
 		end++
 	}
 	train := bucketTrain{h.train(first, end, e.baseline.sample, e.settledRate()), h.tail(end, last, e.calmLoss, e.baseline.delay)}
-	e.crowd.observeTrain(now, &train.head)
+	e.crowd.observeTrain(now, &train.head, e.capacity)
 	if e.check.cause != noDoubt {
 		e.settleCheck(now, &train)
 	} else if e.bucket.known() {

@@ -19,8 +19,9 @@ const (
 
 // crowd is what is known of a line that others use too.
 type crowd struct {
-	line  units.Rate
-	until mono.Time
+	line   units.Rate
+	until  mono.Time
+	behind bool // the latest train waited behind other traffic
 }
 
 // measure takes a rate of the line. Jitter makes each rough, so those of one crowd that are alike are averaged.
@@ -40,19 +41,26 @@ func (c *crowd) observeWindow(now mono.Time, w *window) {
 }
 
 // observeTrain takes a train's rate. One that shows none lowers the last, since the line may have become thin.
-func (c *crowd) observeTrain(now mono.Time, train *trainResult) {
+func (c *crowd) observeTrain(now mono.Time, train *trainResult, estimate units.Rate) {
 	if train.steps < leastProof {
 		c.line = c.line.Times(badNews)
 		return
 	}
-	if c.measure(now, train.slope); train.waited-train.spread >= shallowQueue {
+	c.measure(now, train.slope)
+	// A paused process also delays a train, but it leaves it in bunches, and seldom two in a row.
+	behind := train.waited-train.spread >= shallowQueue && train.slope > estimate.Times(lineLead)
+	if behind && (c.behind || now < c.until || 3*train.steps >= 2*(train.length-1)) {
 		c.until = now.Add(crowdMemory)
 	}
+	c.behind = behind
 }
+
+// mayBeCrowded reports whether the estimate is far below the line's last rate. Trains must then not wait for the queue to go.
+func (e *Estimator) mayBeCrowded() bool { return e.crowd.line >= e.capacity.Times(lineLead) }
 
 // crowdedRate is what base layers may use of a line that others fill, or zero.
 func (e *Estimator) crowdedRate() units.Rate {
-	if e.capacity == 0 || e.updated >= e.crowd.until || e.crowd.line < e.capacity.Times(lineLead) {
+	if e.capacity == 0 || e.updated >= e.crowd.until || !e.mayBeCrowded() {
 		return 0
 	}
 	return e.crowd.line.Times(lineShare)

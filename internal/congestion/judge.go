@@ -63,7 +63,7 @@ func (e *Estimator) onStandingQueue(now mono.Time, capacity units.Rate, hasRoom 
 		queue = min(queue, e.history.at(e.history.newest).delay()-e.baseline.delay)
 	}
 	e.drain = min(max(e.drain, minDrain, float64(queue)/float64(drainTime)), maxDrain)
-	if e.crowdedRate() == 0 {
+	if !e.mayBeCrowded() {
 		e.prober.restart(now.Add(min(queue, drainTime).duration()))
 	}
 }
@@ -81,8 +81,7 @@ func (e *Estimator) lower(now mono.Time, capacity units.Rate) {
 	if e.bucket.known() {
 		e.bucket.rate = e.capacity
 	}
-	// On a crowded line the queue never goes, and trains must not wait for that.
-	if e.crowdedRate() == 0 || e.prober.startAt == 0 && e.prober.soonAt == 0 {
+	if !e.mayBeCrowded() || e.prober.startAt == 0 && e.prober.soonAt == 0 {
 		e.prober.restart(now)
 	}
 }

@@ -153,7 +153,7 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 			p.soonAt, p.waited = now.Add(wait), true
 			return 0, 0
 		}
-		p.start(now, max(e.capacity, e.crowdedRate()).Bytes(e.trainTime()), e.baseline.sample)
+		p.start(now, min(max(e.capacity, e.crowdedRate()), 2*e.capacity).Bytes(e.trainTime()), e.baseline.sample)
 	}
 	due := p.packets
 	if p.gap > 0 {

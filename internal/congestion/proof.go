@@ -19,7 +19,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 		return
 	}
 	train := e.history.train(p.first, last, e.baseline.sample, e.settledRate())
-	e.crowd.observeTrain(now, &train)
+	e.crowd.observeTrain(now, &train, e.capacity)
 	e.noteQueue(train)
 	if p.surveys {
 		e.readSurveyTrain(now, train)
