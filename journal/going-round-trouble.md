@@ -42,6 +42,8 @@ Mean frozen seconds for one event, over 16 seeds of a short `detour.yaml`:
 | With that, two bad batches and not three make a trunk lossy | 0.62 | 0.61 |
 | It turns at once, and any hole or pause counts as broken | 0.60 | 0.63 |
 
+Waiting one tick and not three for a hole that the old way has left took a further 7% off both, over 24 seeds, and was kept.
+
 We had guessed that keyframes lost on the old way were the main cost. They are the outliers, of 1.2 s. Most of the time is the plain sum of noticing, turning and one keyframe.
 We kept the early keyframe, only while a trunk is in trouble, since it cost a drain 7 keyframes otherwise. Two batches would let one burst move every tree.
 

@@ -228,10 +228,14 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 		s.linger = 0
 		n.touch(s)
 	}
+	patience := repairWait - tick
+	if s.former != nil && n.Mesh.Troubled(s.tree) { // the old way will hardly mend its last losses
+		patience = tick / 2
+	}
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		st := &s.streams[layer]
 		st.expire(now)
-		if !s.isMicrophone() && st.stuck(now) && s.local().named(s.hasFloor()).Has(layer) {
+		if !s.isMicrophone() && st.stuck(now, patience) && s.local().named(s.hasFloor()).Has(layer) {
 			n.needKeyframe(now, s, layer, 0)
 		}
 	}

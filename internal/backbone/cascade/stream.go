@@ -134,8 +134,8 @@ func (st *stream) expireFrames(now mono.Time) {
 	st.recent = nil
 }
 
-// stuck reports whether one missing packet has held the frames up for repairWait.
-func (st *stream) stuck(now mono.Time) bool {
+// stuck reports whether one missing packet has held the frames up for so long. It is called once a tick.
+func (st *stream) stuck(now mono.Time, patience time.Duration) bool {
 	hole := st.next
 	for st.at(hole) != nil {
 		hole++
@@ -146,7 +146,7 @@ func (st *stream) stuck(now mono.Time) bool {
 	if hole != st.hole {
 		st.hole, st.holeSince = hole, now
 	}
-	return hole != 0 && now.Sub(max(st.holeSince, st.keyframeAt)) >= repairWait-tick
+	return hole != 0 && now.Sub(max(st.holeSince, st.keyframeAt)) >= patience
 }
 
 func (s *source) frames(layer protocol.Layer) *feed.Frames {
