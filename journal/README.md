@@ -9,6 +9,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Trees, demand and the directory](trees-and-demand.md)
 - [Electing a trunk's gateways without terms](gateway-election.md)
 - [One copy by tickets, not by timeouts](tickets.md)
+- [When a relay dies: ask its kernel, and take the tickets back](when-a-relay-dies.md)
 - [Moving a tree that still flows](moving-a-tree.md)
 - [Trees that go round trouble](going-round-trouble.md)
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)

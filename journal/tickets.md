@@ -18,7 +18,7 @@ was taken to have been silent for a lease, and its heir dated packets by when it
 
 ## What it costs
 
-A dead gateway's heir may no longer replay the gap. Simulated, just before and after the change, harborline.yaml with 2% of its audience:
+A dead gateway's heir may no longer replay the gap. ([Later](when-a-relay-dies.md) it got most of that back.) Simulated, just before and after the change, harborline.yaml with 2% of its audience:
 
 | Seeds 1 to 4 | Timeouts | Tickets |
 |---|---|---|

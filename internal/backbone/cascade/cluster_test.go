@@ -196,11 +196,7 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 		fate = w.trunks[way].Send(w.now, len(packet))
 		if wire.Type(packet[0]&7) == wire.Media && fate.Outcome == netem.Delivered {
 			header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
-			w.at(fate.At, func() {
-				if far := w.relays[to.Name]; far == nil || !far.dead {
-					w.crossed[crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}]++
-				}
-			})
+			w.crossed[crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}]++
 			w.sender[way] = r
 		}
 	}

@@ -123,7 +123,7 @@ func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 	case wanted == demand{}:
 		s.prune(from)
 	case b != nil:
-		b.demand, b.unaskedUntil = wanted, 0
+		b.demand = wanted
 	case from.roomy:
 		s.branches = append(s.branches, &branch{peer: from, demand: wanted, ways: s.tree.Ways(from.Peer), allowed: media.AllLayers})
 	default:
@@ -133,7 +133,6 @@ func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 
 // reconcile brings a source's parent, its branches and the taps up to date with each other.
 func (n *Node) reconcile(now mono.Time, s *source) {
-	n.adopt(now, s)
 	n.turn(now, s)
 	before := s.asked.carried(s.hasFloor())
 	wanted, formerly := s.combined(s.parent), s.combined(s.former)
@@ -188,7 +187,6 @@ func (n *Node) relist(now mono.Time, s *source) {
 	s.reallocate()
 	if s.incarnation != s.entry.Incarnation {
 		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
-		s.orphans = nil
 		for _, b := range s.branches {
 			b.marks = [protocol.LayerCount]mark{}
 		}
@@ -223,7 +221,6 @@ func (n *Node) announce(s *source) {
 }
 
 func (n *Node) tendSource(now mono.Time, s *source) {
-	n.dropUnasked(now, s)
 	if s.linger != 0 && now >= s.linger {
 		s.linger = 0
 		n.touch(s)

@@ -21,7 +21,6 @@ type source struct {
 	wants    []want
 	linger   mono.Time // until when the base layer is kept
 	branches []*branch
-	orphans  []*branch  // of trunk links that have died; see adopt
 	tree     *mesh.Tree // nil for the usual routes
 	parent   *neighbour
 	asked    demand // of the parent
@@ -53,8 +52,6 @@ type branch struct {
 	withheld media.LayerSet // as it was last told
 	briefed  bool           // it has been told that
 	marks    [protocol.LayerCount]mark
-	// unaskedUntil is set while the demand is that of the link before this one.
-	unaskedUntil mono.Time
 }
 
 func (n *Node) source(key media.SourceKey) *source {
@@ -103,9 +100,6 @@ func (s *source) prune(peer *neighbour) {
 
 // forget ends what a dead link stood for. What was sent on it may not have arrived.
 func (s *source) forget(peer *mesh.Peer) {
-	if peer.Died() {
-		s.orphan(peer)
-	}
 	s.branches = slices.DeleteFunc(s.branches, func(b *branch) bool { return b.peer.Peer == peer })
 	if s.parent != nil && s.parent.Peer == peer {
 		s.parent, s.asked, s.withheld = nil, demand{}, 0

@@ -17,7 +17,7 @@ import (
 //
 // So each ticket exists once and is spent once, and a packet is sent to no region or relay twice, nor back to one
 // that had it. That needs no clock and no right route. A ticket that is lost with a link or a relay is never made
-// again: the stream goes on there from its next keyframe.
+// again: the stream goes on there from its next keyframe. Only one that met a dead process's closed port is Returned.
 //
 // So that nobody starves, demand claims the tickets of all that lies behind it. The unclaimed ones follow
 // the routes for as far as the packet goes, and wait in that cache for a newcomer.

@@ -5,7 +5,6 @@ import (
 
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/window"
-	"trunkline/internal/sys/mono"
 )
 
 // Refused takes the start of a packet that came back from a closed port, and reports whether this link sent it lately.
@@ -19,12 +18,11 @@ func (l *Link) Refused(prefix wire.Prefix) bool {
 	return true
 }
 
-// Unread yields the media that the peer of a link which has ended cannot have had: what was never sent, what
-// followed a refusal, and what left after since, which is mono.Never unless the caller knows more.
-func (l *Link) Unread(since mono.Time) iter.Seq[wire.MediaHeader] {
+// Unread yields the media that the peer of a link which has ended cannot have had: what was never sent, and what followed a refusal.
+func (l *Link) Unread() iter.Seq[wire.MediaHeader] {
 	return func(yield func(wire.MediaHeader) bool) {
 		for seq := l.sent.First(); seq < l.sent.End(); seq++ {
-			if sent := l.sent.At(seq); sent.at > since || l.refused != 0 && sent.counter >= l.refused-1 {
+			if sent := l.sent.At(seq); l.refused != 0 && sent.counter >= l.refused-1 {
 				if header, _ := wire.ParseMediaHeader(sent.Header[:]); !yield(header) { // this link wrote it
 					return
 				}

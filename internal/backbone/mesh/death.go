@@ -15,7 +15,8 @@ import (
 // hear that tells the region and the far ends of its trunks, so nobody waits out a lease. The notice names the process,
 // by a number that it drew at its start, so it cannot end a link with the next one.
 //
-// What reached the port after the death was read by nobody, so its tickets go back to the sender's cache.
+// What reached the port after the death was read by nobody, so inside the region its tickets go back to the sender's cache.
+// What has crossed a trunk keeps none: it would have to cross again.
 
 // The fields of a death notice.
 const (
@@ -25,9 +26,6 @@ const (
 
 // A gateway is sent a heartbeat each watchPerRelay by its region as a whole, but by no relay more often than leastWatch.
 const watchPerRelay, leastWatch = 3 * time.Millisecond, 10 * time.Millisecond
-
-// roundTripSlack allows for a packet that is quicker than any round trip that was measured.
-const roundTripSlack = time.Millisecond
 
 // watchGateways has the relays that a gateway feeds ask after it often. What reaches it between its death and the
 // news may have been read, so each stream with a packet in that time takes a keyframe.
@@ -62,10 +60,6 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 	relay.buried = [...]uint64{process, relay.buried[0]}
 	local := relay.Region == m.self.Region
 	if peer := m.peerOf(relay); peer != nil && peer.legend != nil && peer.legend.process == process {
-		if !local {
-			// The notice has crossed the trunk since the death, so what left in the last round trip came too late.
-			peer.unreadSince = now.Add(-m.unread + roundTripSlack - peer.Link.LeastRTT())
-		}
 		m.config.Log.Info("a neighbour's process has died", "peer", relay.Name)
 		m.hangUp(now, peer)
 		m.doubt(relay)
@@ -78,12 +72,9 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 	}
 }
 
-// Died reports whether a trunk's link has ended with the death of its far end.
-func (p *Peer) Died() bool { return p.unreadSince != mono.Never }
-
 // returnTickets gives back those of the packets that an ended link's peer cannot have had.
 func (m *Mesh) returnTickets(peer *Peer) {
-	for header := range peer.Link.Unread(peer.unreadSince) {
+	for header := range peer.Link.Unread() {
 		m.upper.Returned(&header, peer.Ticket().Or(Tickets{Regions: RegionSet(header.Regions)}))
 	}
 }

@@ -65,5 +65,11 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, terminal: true, ends: []trunkEnd{{
 			far: b0, farPart: 3, delay: 30 * time.Millisecond, price: time.Millisecond, lossy: true, bars: Bars{Full: 9, Base: 7},
 		}}})
+
+		feed(near, "03080c15630000001a01621a016122081c24b8a71b24b714290900000000000000")
+		expect(near.legend.process, uint64(9))
+		feed(near, "040d4f262c8d110700000000000000")
+		m.receiveDeath(1, m.notices[0])
+		expect(b0.buried[0], uint64(7))
 	}
 }

@@ -32,15 +32,14 @@ type Peer struct {
 	// Ways is the regions and relays that this link is the next hop to.
 	Ways Tickets
 
-	mesh        *Mesh
-	linkID      uint16
-	trunk       *trunk // nil inside the region
-	since       mono.Time
-	carrying    bool
-	told        []uint64 // the versions that it has, by the records' numbers
-	legend      *legend
-	glossary    glossary
-	unreadSince mono.Time // what left after this was not read
+	mesh     *Mesh
+	linkID   uint16
+	trunk    *trunk // nil inside the region
+	since    mono.Time
+	carrying bool
+	told     []uint64 // the versions that it has, by the records' numbers
+	legend   *legend
+	glossary glossary
 
 	// On a trunk:
 	mine, theirs greeting
@@ -113,7 +112,7 @@ func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
 		m.remove(now, old)
 		m.doubt(relay)
 	}
-	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now, unreadSince: mono.Never}
+	peer := &Peer{Relay: relay, mesh: m, linkID: half.LinkID, trunk: t, since: now}
 	peer.Link = link.New(now, secrets, t != nil, (*handler)(peer), &m.scratch)
 	m.peers, m.byLinkID[half.LinkID] = append(m.peers, peer), peer
 	m.sendLegend(peer)

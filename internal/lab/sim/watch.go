@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -23,8 +24,9 @@ type watch struct {
 	crossings []linkaudit.Crossing
 	carriers  [][]carrier // by trunk, the latest last
 	eras      []era
-	underWay  []linkaudit.Crossing // media, and some that has arrived
-	visits    map[visit]uint64     // the relays that have had it, by their order in the region
+	underWay  []linkaudit.Crossing    // media, and some that has arrived
+	visits    map[visit]uint64        // the relays that have had it, by their order in the region
+	greeted   map[[2]uint16]mono.Time // by sender and receiver, when the first packet of the sender's process arrives
 }
 
 // carrier is a link that has carried media across a trunk.
@@ -46,7 +48,7 @@ type era struct {
 }
 
 func newWatch(w *world) *watch {
-	return &watch{world: w, carriers: make([][]carrier, len(w.scenario.Trunks)), visits: map[visit]uint64{}}
+	return &watch{world: w, carriers: make([][]carrier, len(w.scenario.Trunks)), visits: map[visit]uint64{}, greeted: map[[2]uint16]mono.Time{}}
 }
 
 func (w *watch) begin() {
@@ -86,6 +88,8 @@ func (w *watch) finish() linkaudit.Evidence {
 func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 	if c.Class == linkaudit.Media {
 		w.checkVisit(c)
+	} else if way := [2]uint16{c.From, c.To}; c.Outcome == linkaudit.Delivered && (w.greeted[way] == 0 || c.Arrives < w.greeted[way]) {
+		w.greeted[way] = c.Arrives
 	}
 	if w.auditor == nil {
 		return
@@ -103,7 +107,8 @@ func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 }
 
 // checkVisit finds a packet that is sent to a region or relay which it has been in, or been sent to. It forgets
-// nothing, and excuses neither a fault nor a loss. Only a copy that arrives where no process runs does not count.
+// nothing, and excuses neither a fault nor a loss. Only a copy for a dead process of the same region does not count: it arrives where
+// none runs, or at one that its sender had not heard from, and so shared no key with.
 func (w *watch) checkVisit(c *linkaudit.Crossing) {
 	packet, from, to, bit := c.Header, w.hosts[c.From], w.hosts[c.To], (*host).bit
 	w.result.Promises[EntersOnce].Checked++
@@ -112,7 +117,9 @@ func (w *watch) checkVisit(c *linkaudit.Crossing) {
 	if had := w.visits[there]; had&bit(to) != 0 || had != 0 && from.Region != to.Region {
 		w.violate(EntersOnce, "%s sent %s source %d.%d %v #%d, which has been there", from.Name, to.Name, packet.Source.ID, packet.Incarnation, packet.Layer, packet.Seq)
 	}
-	if to.process != nil {
+	if greeted := w.greeted[[2]uint16{c.To, c.From}]; from.Region != to.Region {
+		w.visits[there] |= bit(to)
+	} else if greeted != 0 && greeted <= w.now {
 		w.visits[there] |= bit(to)
 		for len(w.underWay) > 0 && w.underWay[0].Arrives < w.now {
 			w.underWay = w.underWay[1:]
@@ -123,6 +130,7 @@ func (w *watch) checkVisit(c *linkaudit.Crossing) {
 
 // died takes back the visits that are still on their way to a relay.
 func (w *watch) died(h *host) {
+	maps.DeleteFunc(w.greeted, func(way [2]uint16, _ mono.Time) bool { return int(way[0]) == h.index })
 	for _, c := range w.underWay {
 		if int(c.To) == h.index && c.Arrives >= w.now {
 			w.visits[visit{c.Header, h.Region}] &^= h.bit()
