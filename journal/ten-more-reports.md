@@ -14,8 +14,8 @@ Figures are frames a second in Chromium, of 30, from single runs.
 | 6 | A fragment has both its start and its end bit ([SRS 4243](https://github.com/ossrs/srs/pull/4243)) | 30 | 30 |
 | 7 | VP8 picture ids of 7 bits ([Janus 3121](https://github.com/meetecho/janus-gateway/pull/3121)), tried with the stage moving between 15, 7 and no bits | 29 to 30 | The same |
 | 8 | Simulcast beside a data channel ([Janus 2992](https://github.com/meetecho/janus-gateway/issues/2992)) | All layers play | The same |
-| 9 | B-frames ([MediaMTX 1317](https://github.com/bluenviron/mediamtx/issues/1317)) | 2 | **Not fixed** |
-| 10 | A late viewer of a still screen sees black ([ion-sfu 536](https://github.com/ionorg/ion-sfu/issues/536), [LiveKit 683](https://github.com/livekit/livekit/pull/683)) | One frame in 2 s plays. A canvas that has stopped does not. | **Not fixed** |
+| 9 | B-frames ([MediaMTX 1317](https://github.com/bluenviron/mediamtx/issues/1317)) | 2 | Refused, with the reason |
+| 10 | A late viewer of a still screen sees black ([ion-sfu 536](https://github.com/ionorg/ion-sfu/issues/536), [LiveKit 683](https://github.com/livekit/livekit/pull/683)) | One frame in 2 s plays. A canvas that has stopped does not. | It shows within a second |
 
 Timestamps that jump both ways ([Symphony 323](https://github.com/finos/SymphonyMediaBridge/pull/323)) and Opus frames of 2.5 and 60 ms
 ([asterisk-opus 23](https://github.com/seanbright/asterisk-opus/issues/23)) played as they were.
@@ -30,11 +30,13 @@ That needs the packets in order, so VP8 takes H.264's way through the home once 
 
 **A new SSRC (4).** Following it at once would flap between two streams that are sent together. It takes over after 200 ms of silence, so its first keyframe is lost and another is asked for.
 
+**B-frames (9).** Chromium decoded 10 of 118 frames with the sender's timestamps, and as few with evenly rising ones. A relay that does not transcode cannot take such frames out,
+so it ends the source at the first and says why. That also stops players which could have decoded them.
+
+**A sender that has stopped (10).** Chromium got six requests for a keyframe, and makes none until its canvas is drawn again. Keeping the frames in every relay's cache would have meant
+replays across trunks that may have carried them. The home sends them again as new packets instead, which needs nothing of other relays. It does so only for screens and encoders, since a
+camera that stops has stalled, and only when the sender's count of packets shows that the silence is its own.
+
 ## Not fixed
-
-**B-frames (9).** The reports say that browsers cannot play them, and a relay that does not transcode cannot take them out. The manual says to turn them off.
-
-**A sender that has stopped (10).** Chromium got six requests for a keyframe, and makes none until its canvas is drawn again. To serve that viewer, the home would have to keep
-everything since the last keyframe for as long as the sender rests, and replay it across trunks that may have carried it. We did not build that.
 
 **Offers without BUNDLE.** GStreamer's `webrtcbin` makes them by default. Each section would need a transport of its own, and RFC 9725 requires BUNDLE. The refusal names the setting.

@@ -53,6 +53,9 @@ A slide's mean rate does not show a line's limit, so the first keyframe left at 
 | A burst of 24 kB, then 85% of the pace to drain its queue | 3.1 to 5.9 s |
 | **A burst of 24 kB, then the whole pace** | 1.8 to 2.8 s in ten seeds, 4.5 and 4.8 s in two |
 
+Those two, and 18 of 48 fresh seeds, had one cause: overdue frames always went before resends, so a packet lost early in a long keyframe left the history unrepaired.
+Letting all base layers' resends go first broke two tests of stalls, so only those of a slot inside a large frame do. Then 2 of 120 fresh seeds failed.
+
 We had blamed the standing queue, and were wrong. Three smaller causes turned up on the way, and their fixes came between the rows. A request that crossed the end of a long keyframe brought another.
 A viewer that had not connected yet judged the cached keyframe too slow to replay. And a keyframe whose first packet came late was metered as ordinary frames, which listed 200 kbps as 3.4 Mbps.
 
