@@ -23,8 +23,8 @@ A rebuild of the delay side was considered and not done. Switching its rules off
 | Without | Effect |
 |---|---|
 | A burst that a last mile cuts off | 19 of 1,200 thin seeds fail, against 10 |
-| Faint signs in the spacing | 15 of 2,000 against 12, which is within the noise |
-| The surge rule | None on the emulated link, in 8 seeds |
+| Faint signs in the spacing | 15 of 2,000 against 12, and 19 of 3,000 against 17. That is within the noise, and no short test fails. Kept |
+| The surge rule | 16 of 3,000 against 17, and no more missed limits on the emulated link in 20 seeds. Deleted |
 | The ramp, the spacing verdict, the sum over large packets, soundings | A short test fails for each |
 
 So the package grew by about 500 lines, and its delay side is still a set of rules and not one controller.

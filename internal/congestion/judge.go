@@ -12,19 +12,11 @@ const keepingUp = 1.05
 
 // judge looks for a bottleneck in the newest window.
 func (e *Estimator) judge(now mono.Time) {
-	known := situation{e.baseline.delay, e.settledRate(), e.calmLoss, e.survey.wary}
-	if start, ok := e.history.surgeStart(e.raisedAt); ok {
-		if w := e.history.measure(start, known); w.busyRate() < known.pacing/2 {
-			e.crowd.observeWindow(now, &w)
-			e.onStandingQueue(now, w.busyRate(), false)
-			return
-		}
-	}
 	start, ok := e.history.windowStart(e.raisedAt)
 	if !ok {
 		return
 	}
-	w := e.history.measure(start, known)
+	w := e.history.measure(start, situation{e.baseline.delay, e.settledRate(), e.calmLoss, e.survey.wary})
 	e.crowd.observeWindow(now, &w)
 	switch {
 	case w.saturated():
