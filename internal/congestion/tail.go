@@ -98,9 +98,10 @@ func (t *bucketTrain) policed() bool {
 }
 
 // small reports whether the head met a queue that holds less than an ordinary train, though it had time to empty.
+// A full queue delays every packet of the tail about as much as the last of the head, and jitter does not.
 func (t *bucketTrain) small(room int) bool {
 	head := &t.head
-	return head.refused && 8*(head.bytes+minProbeBytes) < room && head.bytes < t.tail.most.Bytes(trainTime) && t.tail.waited >= shallowQueue/4
+	return head.refused && 8*(head.bytes+minProbeBytes) < room && head.bytes < t.tail.most.Bytes(trainTime) && t.tail.waited >= max(shallowQueue/4, head.waited*2/3)
 }
 
 // fullQueue reports whether the train overflowed a queue that timed it at the rate that its losses give.
