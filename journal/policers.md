@@ -37,7 +37,7 @@ So the package grew by about 500 lines, and its delay side is still a set of rul
 - A real relay that wakes late sent a tail in one or two bursts, which left too few holes, and the link was cleared. Tails now leave in five parts at least, and three heads in a row that are cut off are believed.
 - Standby links took the active link's traffic for their own limit. They no longer check.
 - With four runs of loss as the only threshold, a 2 Mbps stream at 1% raised a doubt about every 12 s, and each held media for 75 ms.
-- Telling a shallow queue from a policer by a small head alone released real policers. The tail must have waited too.
+- Telling a shallow queue from a policer by a small head alone released real policers. The tail must have waited too, and nearly as long as the head, or jitter passes for a queue.
 
 ### One check for every doubt
 

@@ -246,6 +246,18 @@ func TestAPolicerIsFoundAndOutlived(t *testing.T) {
 	each(t, "lossy home to 800kbps", home(), noise[3:5], police(800*units.Kbps, 30_000, 2))
 }
 
+// A shallow queue is released by one train that gets through, which a policer's saved tokens would allow.
+func TestJitterDoesNotMakeAPolicerAShallowQueue(t *testing.T) {
+	const room = 70_000
+	train := bucketTrain{trainResult{refused: true, bytes: 4360, waited: 9500}, tail{most: 2 * units.Mbps, waited: 4250}}
+	if train.small(room) {
+		t.Error("a tail that waited less than half as long as its head has met no full queue")
+	}
+	if train.tail.waited = 9 * millisecond; !train.small(room) {
+		t.Error("a tail that waited as long as its head has")
+	}
+}
+
 func TestJoiningOnAThinLink(t *testing.T) {
 	each(t, "phone", phone(), slices.Concat(noise, queues), func(f *figures, s setup) {
 		checkThin(f, simulate(s, f.seed).moments, s.shape.Capacity)
