@@ -30,6 +30,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [After a move, ask the source's home](asking-the-home.md)
 - [Layers are ranked by their pictures](ranking-layers.md)
 - [Whole frames: H.264's keyframes, and keyframes that take seconds](whole-frames.md)
+- [Repair on the last mile](repair-on-the-last-mile.md)
 - [Answers that other stacks accept](other-stacks.md)
 - [Ten more faults that people have reported of other SFUs](ten-more-reports.md)
 - [VP8's colour space travels with its keyframes](colour-space.md)
