@@ -23,11 +23,12 @@ func TestAGatewaysDeathIsNoticedAtOnce(t *testing.T) {
 			victim.down, victim.dead = true, true
 			w.run(2 * time.Second)
 			keyframes += home.asked[protocol.High] - asked
-			if gap := viewer.longestGap(protocol.High, since); gap > 300*time.Millisecond {
+			if gap := viewer.longestGap(protocol.High, since); gap > 300*time.Millisecond || home.asked[protocol.High] == asked && gap > 140*time.Millisecond {
 				t.Errorf("%s died, and the picture stood for %v", victim.Name, gap)
 			}
 		}
-		if t.Logf("%d keyframes", keyframes); ends[0] == "a" && keyframes > tries/2 { // in b, the packets that it missed have had their one crossing
+		// In b, the packets that it missed have had their one crossing, so each death takes one.
+		if t.Logf("%d keyframes", keyframes); keyframes > map[string]int{"a": tries / 2, "b": tries}[ends[0]] {
 			t.Errorf("%d deaths in region %s took %d keyframes", tries, ends[0], keyframes)
 		}
 	}
