@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/netem"
 	"trunkline/internal/ops/inspect"
 	"trunkline/protocol"
 )
@@ -184,5 +185,15 @@ func TestARegionRefusesTransitEvenAsTheLastWay(t *testing.T) {
 		if r.Mesh.Stranded(w.now) {
 			t.Errorf("%s sends its clients away", name)
 		}
+	}
+}
+
+func TestBurstsOfOrdinaryLossMoveNoTree(t *testing.T) {
+	w, viewer := triangle(t, 1)
+	for _, way := range [][2]int{{0, 1}, {1, 0}} {
+		w.trunks[way].SetShape(netem.Shape{Delay: 30 * time.Millisecond, Loss: 0.03, Burst: 3})
+	}
+	if most := viewer.moves(2*time.Minute, map[protocol.SourceID]int{}); most > 0 {
+		t.Errorf("the tree moved %d times", most)
 	}
 }

@@ -104,8 +104,8 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
 		}
-		if l.room.reported++; step == 1 {
-			l.room.lost++
+		l.room.count(counter, step == 1)
+		if step == 1 {
 			l.estimator.Lost(counter)
 			continue
 		}

@@ -20,6 +20,18 @@ const (
 type room struct {
 	cap            units.Rate // the operator's, or zero
 	lost, reported int        // since TakeLoss
+	next           uint16     // the first counter that has not been reported
+}
+
+// count takes a packet's fate, unless it has been reported before.
+func (r *room) count(counter uint16, lost bool) {
+	if back := r.next - counter; back > 0 && back <= replayWindow {
+		return
+	}
+	r.next, r.reported = counter+1, r.reported+1
+	if lost {
+		r.lost++
+	}
 }
 
 // SetCap limits what a trunk's link sends. Zero is no limit.

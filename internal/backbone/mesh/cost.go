@@ -23,14 +23,14 @@ const (
 	lossyCost   = 900 * time.Millisecond
 	shedCost    = 10 * time.Second
 
-	// Loss is judged in batches of lossBatch packets, at most one a tick. A trunk is lossy once the batches
-	// with heavyLoss lead the others by lossyLead, which one burst or outage cannot do. It is sound again
-	// after soundBatches in a row with less than lightLoss, and soundSpan.
-	lossBatch            = 40
-	heavyLoss, lightLoss = 0.1, 0.06
-	lossyLead            = 3
-	soundBatches         = 4
-	soundSpan            = 3 * time.Second
+	// Loss is judged in batches of lossBatch packets, at most one a tick. A trunk is lossy once their loss beyond
+	// heavyLoss adds up to lossyExcess. One burst or outage cannot do that, since a batch adds mostExcess at most.
+	// It is sound again when soundBatches or more, over soundSpan, have less than lightLoss on average.
+	lossBatch               = 40
+	heavyLoss, lightLoss    = 0.1, 0.05
+	lossyExcess, mostExcess = 0.45, 0.2
+	soundBatches            = 4
+	soundSpan               = 3 * time.Second
 )
 
 // cost is what is advertised for a trunk. Its delay follows the measured delay only in large
@@ -48,10 +48,11 @@ type cost struct {
 }
 
 type lossWatch struct {
-	lossy       bool
-	lead, sound int
-	soundSince  mono.Time
-	lookAt      mono.Time
+	lossy   bool
+	sum     float64 // of the excess; while it is lossy, of the batches' loss
+	batches int
+	since   mono.Time
+	lookAt  mono.Time
 }
 
 // follow judges a link's latest batch, if one is due.
@@ -64,22 +65,21 @@ func (w *lossWatch) follow(now mono.Time, p *Peer) {
 	if !ok {
 		return
 	}
-	if loss > heavyLoss {
-		w.lead = min(lossyLead, w.lead+1)
-	} else {
-		w.lead = max(0, w.lead-1)
+	if !w.lossy {
+		w.sum = max(0, w.sum+min(loss-heavyLoss, mostExcess))
+		if w.sum >= lossyExcess {
+			*w = lossWatch{lossy: true, since: now}
+			p.Link.ForgoRepair()
+			p.mesh.config.Log.Info("trunk loses too much, so trees go round it", "peer", p.Name)
+		}
+		return
 	}
-	if w.sound++; loss >= lightLoss || w.soundSince == 0 {
-		w.sound, w.soundSince = 0, now
-	}
-	switch {
-	case !w.lossy && w.lead == lossyLead:
-		w.lossy = true
-		p.Link.ForgoRepair()
-		p.mesh.config.Log.Info("trunk loses too much, so trees go round it", "peer", p.Name)
-	case w.lossy && w.sound >= soundBatches && now.Sub(w.soundSince) >= soundSpan:
-		w.lossy = false
-		p.mesh.config.Log.Info("trunk loses little again", "peer", p.Name)
+	w.sum, w.batches = w.sum+loss, w.batches+1
+	if w.batches >= soundBatches && now.Sub(w.since) >= soundSpan {
+		*w = lossWatch{lossy: w.sum >= lightLoss*float64(w.batches), since: now}
+		if !w.lossy {
+			p.mesh.config.Log.Info("trunk loses little again", "peer", p.Name)
+		}
 	}
 }
 
