@@ -10,8 +10,8 @@ import (
 const (
 	// Layers start within capRaise of a cap, and stay within capKeep. The rest is for keyframes, repair and control.
 	capKeep, capRaise = 0.92, 0.87
-	// The estimator's figure for random loss is at first about so many times too low.
-	lossLag = 8
+	// The estimator's figure for random loss is slow, but rises by leastRise at least while loss is heavy.
+	leastRise = 0.002
 	// partingRows is the repair that ForgoRepair leaves.
 	partingRows = 24
 )
@@ -20,6 +20,7 @@ const (
 type room struct {
 	cap            units.Rate // the operator's, or zero
 	lost, reported int        // since TakeLoss
+	random         float64    // the estimator's figure then
 	next           uint16     // the first counter that has not been reported
 }
 
@@ -48,7 +49,11 @@ func (l *Link) TakeLoss(least int) (share float64, ok bool) {
 	if l.room.reported < least {
 		return 0, false
 	}
-	share = min(float64(l.room.lost)/float64(l.room.reported), lossLag*l.estimator.Loss())
+	share, random := float64(l.room.lost)/float64(l.room.reported), l.estimator.Loss()
+	if random < l.room.random+leastRise {
+		share = min(share, random)
+	}
+	l.room.random = random
 	l.room.lost, l.room.reported = 0, 0
 	return share, true
 }

@@ -23,10 +23,11 @@ const (
 	lossyCost   = 900 * time.Millisecond
 	shedCost    = 10 * time.Second
 
-	// Loss is judged in batches of lossBatch packets, at most one a tick. A trunk is lossy once their loss beyond
+	// Loss is judged in batches of lossBatch packets, batchGap apart or more. A trunk is lossy once their loss beyond
 	// heavyLoss adds up to lossyExcess. One burst or outage cannot do that, since a batch adds mostExcess at most.
 	// It is sound again when soundBatches or more, over soundSpan, have less than lightLoss on average.
 	lossBatch               = 40
+	batchGap                = 40 * time.Millisecond
 	heavyLoss, lightLoss    = 0.1, 0.05
 	lossyExcess, mostExcess = 0.45, 0.2
 	soundBatches            = 4
@@ -60,15 +61,16 @@ func (w *lossWatch) follow(now mono.Time, p *Peer) {
 	if now < w.lookAt {
 		return
 	}
-	w.lookAt = now - now%mono.Time(tick) + mono.Time(tick)
 	loss, ok := p.Link.TakeLoss(lossBatch)
 	if !ok {
 		return
 	}
+	w.lookAt = now.Add(batchGap)
 	if !w.lossy {
 		w.sum = max(0, w.sum+min(loss-heavyLoss, mostExcess))
 		if w.sum >= lossyExcess {
 			*w = lossWatch{lossy: true, since: now}
+			p.mesh.changed = true
 			p.Link.ForgoRepair()
 			p.mesh.config.Log.Info("trunk loses too much, so trees go round it", "peer", p.Name)
 		}

@@ -133,9 +133,6 @@ func (m *Mesh) originate(now mono.Time) {
 			continue
 		}
 		t.chosen.Link.SetCap(t.cost.stated.Cap)
-		if t.cost.bypassed {
-			t.cost.loss.follow(now, t.chosen)
-		}
 		if m.draining && m.part == m.self.only() && t.cost.bypassed { // nobody can take the trunk over
 			t.cost.until = max(t.cost.until, now.Add(2*tick))
 		}

@@ -185,6 +185,11 @@ func (m *Mesh) Settle(now mono.Time) {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
 		}
 	}
+	for _, t := range m.trunks {
+		if t.chosen != nil && t.cost.bypassed {
+			t.cost.loss.follow(now, t.chosen)
+		}
+	}
 	ticked := now >= m.nextTick
 	if ticked {
 		m.nextTick = now - now%mono.Time(tick) + mono.Time(tick)

@@ -34,7 +34,7 @@ func (p passage) delay() time.Duration {
 
 // usualToll is what a trunk costs beyond its delay, for all that crosses it either way.
 func usualToll(p passage) time.Duration {
-	toll := (p.out.delay.Truncate(flapCost)+p.back.delay.Truncate(flapCost))/2 + max(p.out.price, p.back.price)
+	toll := p.out.delay.Truncate(flapCost) + p.back.delay.Truncate(flapCost) + max(p.out.price, p.back.price)
 	if p.out.lossy || p.back.lossy {
 		toll += lossyCost
 	}
