@@ -26,7 +26,10 @@ The figures are from the simulator.
 - **The directory does not take the detour.** Making interest follow every tree could close it into rings. Instead such demand names the meeting and the home. It first named only the meeting, and a relay on the detour
   then missed a sender's move to another region.
 - **Parity outlived its media.** After the sources had left, the thin trunk went on repairing what it had dropped: 105 kB of parity for 47 kB of media, which breaks `one_copy`. A trunk now gives up its saved credit when sources leave.
-- **The estimator's loss is too slow.** It took about a second to rise, and 22 s to fall on an idle trunk. Batches of 40 packets take about 0.4 s and 8 s.
+- **The estimator's loss is too slow.** It took about a second to rise, and 22 s to fall on an idle trunk. Batches of 40 packets take about 0.3 s and 8 s.
+- **Bursts passed for a lossy trunk.** Three batches with over a tenth lost were enough at first, and repeated reports counted twice. At 3% loss in bursts of 3 a tree moved 15 times in two minutes, and it happened once in `harborline.yaml`.
+  Adding up the loss beyond a tenth, and counting each packet once, gave no such move. It was slower, 0.84 s frozen against 0.70, until batches could follow each other in 40 ms: 0.64.
+- **A stuttering relay cost less than a lossy trunk that lowers layers**, so trees went through it and stalled. Each end that is unsteady now costs a whole second.
 
 ## The freeze that is left
 
@@ -46,6 +49,9 @@ Waiting one tick and not three for a hole that the old way has left took a furth
 
 We had guessed that keyframes lost on the old way were the main cost. They are the outliers, of 1.2 s. Most of the time is the plain sum of noticing, turning and one keyframe.
 We kept the early keyframe, only while a trunk is in trouble, since it cost a drain 7 keyframes otherwise. Two batches would let one burst move every tree.
+
+With real processes, five seeds of `detour.yaml` were frozen for 1.38, 2.03, 1.61, 2.04 and 2.04 s, against a target of 2. The build before the last two changes above had 1.20 to 1.83 s.
+We have not shown whether that difference is chance. The worst cases that we traced in the simulator waited 0.5 to 0.7 s for the estimate to fall.
 
 ## Against the best assignment
 
