@@ -67,7 +67,9 @@ A 200 kB bucket empties about 1.5 s after a join, when `base_last` already count
 | Those resends wait for the visit | A tile's keyframe of 7 packets: about 3 attendees in a run of `policers.yaml` |
 | Tiles' keyframes spread over visits | Nothing in 150 runs |
 
-On real processes 4 runs of 10 still broke, because in a crowd tiles leave only with every second frame. With tiles in every visit of the trial, 1 of 10 did.
+On real processes 4 runs of 10 still broke, because in a crowd tiles leave only with every second frame. With tiles in every visit of the trial, 1 of 10 did, but that was luck: a later ten had 4, and the joins alone broke 11 of 40.
+With all 300 attendees behind that bucket, a trial of 320 kB ran out for a tenth of them before a doubt was raised. At 448 kB ten runs had 24 breaches against 74.
+We had guessed that false limits ended the trial, but they are rare, and going on with it under a limit doubled the breaches. The cause of the rest is not known.
 Sending base layers first costs a send for each visit, so it lasts only for a new load's first few hundred kilobytes. It adds up to 100 ms to the gap of a client that moves at a drain.
 
 On the trunk of `policers.yaml`, one way carries only base layers at the moment that the policer begins, and the next keyframe overflowed it seconds later. Probing all the time

@@ -134,7 +134,7 @@ func (c *Client) gatherPacket(now mono.Time, s *slot, b *batch) {
 	s.tail, s.sentAt, c.mile.trial.left = packet, now, c.mile.trial.left-size
 	if s.sent++; s.sent == len(s.frame.Packets) {
 		s.octets += uint32(s.frame.Bytes)
-		s.frame, s.finishedAt = nil, now
+		s.frame, s.finishedAt, s.sentHigher = nil, now, packet.Layer != protocol.Low
 	}
 }
 

@@ -26,6 +26,7 @@ type slot struct {
 	frameAt    mono.Time // when it last began a frame
 	sentAt     mono.Time // when it last sent a packet of one
 	finishedAt mono.Time // when it last sent the end of one
+	sentHigher bool      // that frame was not of the base layer
 
 	client    *Client
 	seat      int // in source.seats

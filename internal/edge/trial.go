@@ -12,10 +12,10 @@ import (
 // round trip before the relay can know. So while a load is new, each visit sends the tiles' base layers first, and
 // no more of them than a policer with room for them has earned since the last.
 const (
-	// A load of newLoad times the highest so far is on trial until it has sent trialBytes, well over a deep
-	// bucket, beyond what leastTrialRate has earned.
+	// A load of newLoad times the highest so far is on trial until it has sent trialBytes beyond what
+	// leastTrialRate has earned: a deep bucket, and all that leaves before its losses have raised a doubt.
 	newLoad    = 1.25
-	trialBytes = 320 << 10
+	trialBytes = 448 << 10
 	// The base layers may leave at trialRoom times their rate, or at leastTrialRate.
 	trialRoom      = 1.8
 	leastTrialRate = 700 * units.Kbps
@@ -83,9 +83,10 @@ func (c *Client) nextBase(now mono.Time) (next *slot) {
 	return next
 }
 
-// affordsBase spends the allowance on a slot's next packet. A connection's first pictures are not held up.
+// affordsBase spends the allowance on a slot's next packet. A connection's first pictures are not held up,
+// nor the first of a stage that has become a tile.
 func (c *Client) affordsBase(now mono.Time, s *slot, rate units.Rate) bool {
-	if s.finishedAt == 0 || now < c.mile.rehearsal.ends {
+	if s.finishedAt == 0 || s.sentHigher || now < c.mile.rehearsal.ends {
 		return true
 	}
 	cost := rate.Time(len(s.frame.Packets[s.sent].Payload))
