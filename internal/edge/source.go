@@ -79,11 +79,12 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		stageHold, tileHold, shard.lateFrameAt = 0, 0, now
 	}
 	for _, seat := range src.seats {
-		if seat.atOnce&layer != 0 && frame.Key() {
+		switch {
+		case seat.atOnce&layer != 0 && frame.Key():
 			shard.visitFirst(now, seat.place)
-		} else if seat.atOnce&layer != 0 {
+		case seat.atOnce&layer != 0:
 			shard.visitWithin(now, seat.place, stageHold)
-		} else if seat.held&layer != 0 {
+		case seat.held&layer != 0:
 			shard.visitWithin(now, seat.place, tileHold)
 		}
 	}
