@@ -78,7 +78,7 @@ So the model is too kind when every relay is short, and missed a collapse. We ha
 Counts are of `-harsh` seeds that guided the fixes.
 
 - **Tiles stopped while higher layers still went to other relays.** Shedding had touched viewers only. Now links get base layers from the step
-  that stops tiles, and no sooner, since one send on a link serves many viewers. Under throttles below 50%, `resume_3s` broke in 59 of 2,000 seeds before, and in about 30 after.
+  that stops tiles, and no sooner, since one send on a link serves many viewers. Under throttles below 50%, `resume_3s` broke in 59 of 2,000 seeds before, and in 31 after (40 a few changes later).
 - **A relay that never returned from deciding.** How long a merge lasted followed the chosen link's delay, and the choice followed the merge. One seed in thousands
   hung, and no check reports that, so give a sweep a `-timeout`. The end is now fixed when the merge begins, and the rounds of one turn are bounded. No scenario keeps hitting it, so it has no regression file.
 - **A stutter taken for overload.** After a stall a relay lowers layers as `overloaded`, and clients then bore with its silence for 0.8 s longer. They now do so only if it has stopped a picture.
