@@ -111,10 +111,8 @@ func (c *Client) Detach(ended bool) {
 		return
 	}
 	s := c.shard
+	c.unpublishAll(ended)
 	if c.sender != nil {
-		for _, t := range c.sender.tracks {
-			c.unpublish(t, ended)
-		}
 		s.senders = slices.DeleteFunc(s.senders, func(other *Client) bool { return other == c })
 	}
 	for _, slot := range c.showing {

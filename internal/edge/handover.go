@@ -26,13 +26,13 @@ type handover struct {
 	given bool // its next relay starts all streams from now on
 }
 
-// HandOver returns the marks for the client's next relay. Its sound and publications end here and now.
+// HandOver returns the marks for the client's next relay. Its sound stops here and now, and so do its sources, which resume there.
 func (c *Client) HandOver(now mono.Time) (marks []protocol.Mark) {
 	if c.gone {
 		return nil
 	}
 	c.handover.given = true
-	c.Publish(nil)
+	c.unpublishAll(false)
 	c.stopListening()
 	// Marks must cover all that the client has had, and that is not known so soon after a move without a complete list.
 	unknown := c.handover.held || c.move.unmarkedAt() != 0 && now.Sub(c.move.at) < marksCover

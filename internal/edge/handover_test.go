@@ -56,3 +56,15 @@ func TestAClientWhoseMarksNeverComeIsServedAnyway(t *testing.T) {
 	w.run(longestHold + time.Second)
 	v.expect(1, protocol.High, "")
 }
+
+func TestASourceOutlastsItsSendersHandover(t *testing.T) {
+	w := newWorld(t)
+	c := w.addCamera(1, 1)
+	w.run(time.Second)
+	c.client.HandOver(w.now)
+	c.client.Detach(false)
+	w.run(time.Second)
+	if _, listed := w.directory[c.id]; !listed {
+		t.Error("the source has ended, though it resumes on the next relay")
+	}
+}

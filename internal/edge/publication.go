@@ -80,6 +80,14 @@ func (c *Client) Publish(publications []protocol.Publication) {
 	}
 }
 
+func (c *Client) unpublishAll(ended bool) {
+	if c.sender != nil {
+		for _, t := range c.sender.tracks {
+			c.unpublish(t, ended)
+		}
+	}
+}
+
 func (c *Client) unpublish(t *track, ended bool) {
 	if t.source.ID == 0 {
 		return
