@@ -70,6 +70,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Fitting the all-hands on one machine](fitting-the-all-hands.md)
 - [Relays on a busy machine](a-busy-machine.md)
 - [Work that waits out a switch](waiting-out-a-switch.md)
+- [What a switch costs to save](saving-a-switch.md)
 - [The baseline](baseline.md)
 
 ## The lab
