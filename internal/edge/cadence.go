@@ -11,11 +11,8 @@ import (
 // frameHold is just over one frame at 30 a second.
 const frameHold = 34 * time.Millisecond
 
-// A shard's sends are worth saving from a crowd of clients. From a largeCrowd, that is worth a frame's delay of the stage.
-const (
-	crowd      = 32
-	largeCrowd = 128
-)
+// crowd is how many clients a shard has when its sends are worth saving.
+const crowd = 32
 
 // cadence is how long after one visit to a client each thing calls for the next. A send costs far more than
 // a packet, so what comes sooner waits for a visit that is due anyway. A shard that is late adds no wait of its own.
@@ -40,13 +37,19 @@ func together(every time.Duration) cadence {
 	return cadence{stage: every, sound: every, hold: every, pressed: true, sendWorth: pressedSendWorth}
 }
 
+// SetPacked says whether the relay has so many clients that a send is worth a frame's delay of the stage.
+func (s *Shard) SetPacked(packed bool) {
+	s.packed = packed
+	s.setCadence()
+}
+
 func (s *Shard) setCadence() {
-	switch clients := len(s.clients) - len(s.vacant); {
+	switch {
 	case s.shed >= shedding.HalfOfTiles:
 		s.cadence = tripled
-	case s.shed != shedding.Nothing || clients >= largeCrowd:
+	case s.shed != shedding.Nothing || s.packed:
 		s.cadence = paired
-	case clients >= crowd:
+	case len(s.clients)-len(s.vacant) >= crowd:
 		s.cadence = thrifty
 	default:
 		s.cadence = prompt

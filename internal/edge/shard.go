@@ -77,6 +77,7 @@ type Shard struct {
 
 	// first are the places of the clients whose stage is about to change. They are served before all others, and only that.
 	first     []int32
+	packed    bool // see SetPacked
 	stageOnly bool // of the visits under way
 
 	lateFrameAt mono.Time     // when a frame last came that must not be held

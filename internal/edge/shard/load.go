@@ -10,8 +10,11 @@ import (
 	"trunkline/internal/sys/schedule"
 )
 
-// ShortTick replaces schedule.Tick on a relay that is short of CPU.
+// ShortTick replaces schedule.Tick on a relay that is packed or short of CPU.
 const ShortTick = 3 * schedule.Tick
+
+// A relay with packedClients trades a little delay for fewer sends and wakes.
+const packedClients = 112
 
 // share is a float64 that any goroutine may read.
 type share struct{ bits atomic.Uint64 }
@@ -99,26 +102,34 @@ func (p *Pool) Shed() shedding.Step {
 func (p *Pool) setStep(step shedding.Step) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if step == p.step {
+	var clients int32
+	for _, l := range p.loops {
+		clients += l.clients.Load()
+	}
+	packed := clients >= packedClients
+	if step == p.step && packed == p.packed {
 		return
 	}
-	if max(step, p.step) > shedding.Delay {
+	if step != p.step && max(step, p.step) > shedding.Delay {
 		p.config.Log.Warn("the CPU that this relay gets has changed what it sends", "given_up", step)
 	}
-	p.step = step
+	p.step, p.packed = step, packed
 	for _, l := range p.loops {
-		l.shed(step)
+		l.economise(step, packed)
 	}
 }
 
-func (l *loop) shed(step shedding.Step) {
+func (l *loop) economise(step shedding.Step, packed bool) {
 	tick, slice := schedule.Tick, time.Duration(0)
 	if step != shedding.Nothing {
 		tick, slice = ShortTick, ShortTick/2
+	} else if packed {
+		tick = ShortTick
 	}
 	l.schedule.SetTick(tick)
 	l.post(func(now mono.Time) {
 		l.slice = slice
+		l.shard.SetPacked(packed)
 		l.shard.Shed(now, step)
 	})
 }

@@ -23,7 +23,7 @@ import (
 
 // A shard is full with this many clients, whose keyframe it fans out in about 10 ms, or when it is this busy.
 const (
-	fullClients = 320
+	fullClients = 230
 	fullLoad    = 0.5
 )
 
@@ -64,6 +64,7 @@ type Pool struct {
 	mu     sync.Mutex
 	loops  []*loop
 	step   shedding.Step
+	packed bool // it has packedClients
 	closed bool
 }
 
@@ -106,7 +107,7 @@ func (p *Pool) place() *loop {
 			p.config.Log.Warn("cannot start another shard", "error", err)
 		} else {
 			best = newLoop(p, on, false)
-			best.shed(p.step)
+			best.economise(p.step, p.packed)
 			p.loops = append(p.loops, best)
 		}
 	}

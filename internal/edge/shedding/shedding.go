@@ -35,7 +35,7 @@ func (s Step) String() string {
 var cost = [...]float64{1, 0.9, 0.66, 0.56, 0.45, 0.36, 0.26, 0.18}
 
 // patience is how long each step may fail to keep up, with no less CPU than before, until the next is taken.
-var patience = [len(cost)]time.Duration{0, 5 * Span, 3 * Span, 12 * Span, 6 * Span, 8 * Span, 12 * Span}
+var patience = [len(cost)]time.Duration{0, burstLength + 3*Span, 3 * Span, 12 * Span, 6 * Span, 8 * Span, 12 * Span}
 
 const (
 	// Span is how long one measurement lasts. It is the period of a usual quota.
@@ -53,6 +53,9 @@ const (
 	lastShare = 0.9
 	// Viewers are given up only with less than deepShare of the usual CPU. With more, a speaker who stutters is better than none.
 	deepShare = 0.36
+	// On a shared machine a change of speaker can keep a relay late for burstLength, with over burstShare of its usual CPU.
+	burstLength = 8 * Span
+	burstShare  = 0.65
 	// The bounds of Governor.doubt, which fades over doubtSpans.
 	leastDoubt = 6 * Span
 	mostDoubt  = 10 * Span
@@ -202,9 +205,13 @@ func (g *Governor) yield(now mono.Time, cores float64, sample Sample) {
 	// How long this step has been in force, and has not been enough.
 	failing := now.Sub(max(g.steppedAt, g.fullFrom.at))
 	g.room = cores
+	doubt := g.doubt
+	if g.step <= Delay && cores > burstShare*g.need {
+		doubt = max(doubt, burstLength)
+	}
 	switch {
 	case sample.Late <= lateLimit/2:
-	case g.fullSpans == 1 || sample.Late <= lateLimit || sample.Awake < 1 || now.Sub(g.fullFrom.at) < g.doubt: // it was paused once, keeps up, or catches up whenever it runs
+	case g.fullSpans == 1 || sample.Late <= lateLimit || sample.Awake < 1 || now.Sub(g.fullFrom.at) < doubt: // it was paused once, keeps up, or catches up whenever it runs
 		g.moveTo(now, max(g.step, Delay))
 	case g.step < AllTiles && cost[max(g.step, Delay)]*g.need > cores*lastShare: // it is getting less CPU than it did
 		g.unproved = g.unproved || g.step <= Delay
