@@ -36,6 +36,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [VP8's colour space travels with its keyframes](colour-space.md)
 - [SRTP is our own code; SDP, STUN and DTLS are pion's](own-srtp.md)
 - [Sound beside video, and a floor that follows it](sound.md)
+- [A backup encoder](backup-encoder.md)
 - [Clients on TCP, and encoders that do not listen](tcp-and-plain-clients.md)
 
 ## Sessions and signalling
@@ -68,8 +69,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Where a switch waits](switch-latency.md)
 - [The cost of one relay](cost-of-one-relay.md)
 - [Fitting the all-hands on one machine](fitting-the-all-hands.md)
-- [Relays on a busy machine](a-busy-machine.md)
-- [Work that waits out a switch](waiting-out-a-switch.md)
+- [Relays on a busy machine](a-busy-machine.md) and [work that waits out a switch](waiting-out-a-switch.md), both since replaced
+- [One schedule, and fewer visits](one-schedule.md)
+- [Shedding for CPU](shedding-for-cpu.md)
 - [What a switch costs to save](saving-a-switch.md)
 - [The baseline](baseline.md)
 

@@ -1,5 +1,7 @@
 # Relays on a busy machine
 
+What this page chose has been replaced by [one schedule](one-schedule.md) and [shedding for CPU](shedding-for-cpu.md).
+
 **Problem.** On one 32-core machine the all-hands broke `base_last`, and its switch excess was 764 ms at p99, where
 [separate machines](../docs/hosts.md) give 110 to 130. So the protocol was not the limit. The question was what a relay should do when it is short of CPU.
 

@@ -1,5 +1,7 @@
 # Waiting out a switch
 
+What this page chose has been replaced by [one schedule](one-schedule.md) and [shedding for CPU](shedding-for-cpu.md).
+
 **Problem.** With the all-hands on one machine, the slowest switches are those with a freeze just after them. [A busy machine](a-busy-machine.md) had
 found no more work to cut. So we looked for work that need not be done at that moment.
 

@@ -189,11 +189,12 @@ func (g *Governor) Measure(now mono.Time, sample Sample) {
 		g.doubt -= g.doubt / doubtSpans
 		cores := to.coresSince(from)
 		g.need += needWeight * (min(cores, sample.Working*withUpkeep)/cost[g.step] - g.need)
-		if g.step == Nothing {
+		switch {
+		case g.step == Nothing:
 			g.usual, g.room = g.need, g.need
-		} else if g.step == Delay && g.calmSpans > 2 { // it costs nothing to take again, so it needs no probe
+		case g.step == Delay && g.calmSpans > 2: // it costs nothing to take again, so it needs no probe
 			g.moveTo(now, Nothing)
-		} else if g.step > Delay && now >= g.probeAt && cores > 0 {
+		case g.step > Delay && now >= g.probeAt && cores > 0:
 			// The busiest loop can have one core at most.
 			g.probe = probe{cores: min(probeMargin*g.need/usableShare, probeGrowth*max(g.room, cores), cores/sample.Awake), ranAt: now}
 		}
