@@ -128,8 +128,8 @@ func TestH264AndAnAttendeeWithoutIt(t *testing.T) {
 
 	lacking := w.person()
 	lacking.do(`(() => {
-		const { codecs } = RTCRtpReceiver.getCapabilities("video");
-		RTCRtpReceiver.getCapabilities = () => ({ codecs: codecs.filter((format) => format.mimeType !== "video/H264") });
+		const { codecs, headerExtensions } = RTCRtpReceiver.getCapabilities("video");
+		RTCRtpReceiver.getCapabilities = () => ({ headerExtensions, codecs: codecs.filter((format) => format.mimeType !== "video/H264") });
 	})()`)
 	lacking.do("join({relays: [%s], token: %s})", w.url("west-2"), w.token("lacking", token.Audience))
 	lacking.watch("red", "camera", small)
