@@ -93,5 +93,5 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [A simulator made of the lab's own parts](simulator.md)
 - [The fault matrix](fault-matrix.md)
 - [The known pitfalls: where each is handled, and what shows it](pitfalls.md)
-- [An independent check](independent-check.md), and [a third](third-check.md)
+- [An independent check](independent-check.md), [a third](third-check.md) and [a fourth](fourth-check.md)
 - [Are the tests still as strict?](review-of-tests.md)
