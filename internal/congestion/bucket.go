@@ -104,7 +104,11 @@ func (e *Estimator) readBucketTrain(now mono.Time, first, last int64) {
 	for end < last && h.at(end+1).probe && h.at(end+1).sent == h.at(first).sent {
 		end++
 	}
-	train := bucketTrain{h.train(first, end, e.baseline.sample, e.settledRate()), h.tail(end, last, e.calmLoss, e.baseline.delay)}
+	train := bucketTrain{
+		head:   h.train(first, end, e.baseline.sample, e.settledRate()),
+		tail:   h.tail(end, last, e.calmLoss, e.baseline.delay),
+		proved: h.timeTrain(first, last, e.baseline.sample).proved,
+	}
 	e.crowd.observeTrain(now, &train.head, e.capacity)
 	if e.check.cause != noDoubt {
 		e.settleCheck(now, &train)

@@ -249,7 +249,7 @@ func TestAPolicerIsFoundAndOutlived(t *testing.T) {
 // A shallow queue is released by one train that gets through, which a policer's saved tokens would allow.
 func TestJitterDoesNotMakeAPolicerAShallowQueue(t *testing.T) {
 	const room = 70_000
-	train := bucketTrain{trainResult{refused: true, bytes: 4360, waited: 9500}, tail{most: 2 * units.Mbps, waited: 4250}}
+	train := bucketTrain{head: trainResult{refused: true, bytes: 4360, waited: 9500}, tail: tail{most: 2 * units.Mbps, waited: 4250}}
 	if train.small(room) {
 		t.Error("a tail that waited less than half as long as its head has met no full queue")
 	}

@@ -188,3 +188,21 @@ func TestASurveyRepeatsACutTrainWhoseRatesDisagree(t *testing.T) {
 		t.Errorf("four packets gave an estimate of %v", s.capacity)
 	}
 }
+
+func TestJitterInAShortHeadDoesNotLowerTheEstimate(t *testing.T) {
+	const estimate, path, jitter = 750 * units.Kbps, 25 * ms, 8 * ms
+	for _, line := range []units.Rate{estimate, 500 * units.Kbps} {
+		s := script{now: simZero}
+		for range 20 {
+			s.beat(path + line.Time(100))
+		}
+		s.capacity = estimate
+		s.doubt(s.now, 450*units.Kbps, 0)
+		s.send(func(i, bytes int) (time.Duration, bool) {
+			return path + line.Time((i+1)*bytes) + min(time.Duration(i)*ms, jitter), true
+		})
+		if s.Checking() || s.capacity < line.Times(badNews) || s.capacity > line {
+			t.Errorf("a line of %v is taken for %v; still in doubt: %v", line, s.capacity, s.Checking())
+		}
+	}
+}

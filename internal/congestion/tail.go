@@ -85,6 +85,8 @@ func (h *history) passedRate(first, last int64) units.Rate {
 type bucketTrain struct {
 	head trainResult
 	tail tail
+	// proved is the least capacity that can have carried both. Jitter can stretch a short head to well below it.
+	proved units.Rate
 }
 
 // full reports whether the link had no room for the tail from its start, or for so much of it that chance is ruled out.
@@ -112,7 +114,7 @@ func (t *bucketTrain) fullQueue() bool {
 // timedRate is the rate of a bottleneck that spaced the head out, unless a policer behind it is much slower.
 func (t *bucketTrain) timedRate() (rate units.Rate, ok bool) {
 	head := &t.head
-	rate = max(min(head.proved, head.slope), head.slope.Times(shallowMargin))
+	rate = max(min(head.proved, head.slope), head.slope.Times(shallowMargin), t.proved)
 	policed := t.tail.overflowed() && t.tail.most < rate/2 && t.tail.slope > 0 && t.tail.waited < shallowQueue
 	return rate, (head.spaced || head.even && head.waited >= shallowQueue) && !policed
 }
