@@ -53,6 +53,23 @@ The gate's interval starts again with each copy, since any may be the one that a
 Each packet carries the one before it, only on lines that have shown loss. Doing so on thin lines too cut lost speech to 0.6%, but its bytes doubled
 the freezes on the 750 kbps line (3.5 to 7.1%). So a limited line gets none. A browser sends what the answer lists first, so the library changes its codec when the relay reports loss.
 
+## A tile that was shed for 3 s
+
+After these changes `resume_3s` broke in 1 of 32 seeds of the scenario, and in 10 of 16 with 220 attendees who were all on the two thin lines. We suspected the resends.
+A trace of the estimate showed that a false doubt was settled by the spacing of a train's head, which lasts about 25 ms on the 750 kbps line. With 8 ms of jitter it read 604 kbps,
+and a tile was shed. Ordinary trains are as short, so the estimate took 2.8 s to rise again. We did not find out which change had made this common.
+
+The tail queues behind the head, so the two together last several times as long, and their time gives a rate that jitter can only lower. The head's rate is now raised to that.
+The table counts tiles shed after the first 5 s, for 100 attendees on that line.
+
+| Option | Result |
+|---|---|
+| As it was | 128 tiles shed in 8 seeds |
+| Never below what the whole train proves (kept) | 9 tiles, and none of the 16 seeds breaks `resume_3s` |
+| The same, and a check that clears a line also raises its estimate | 15 tiles |
+| A second train with a longer head | Padding took 5.5% of a phone's line, over the limit of 5% |
+| Long trains whenever a base layer is shed under jitter | Padding took up to 14% of a link that is really too thin |
+
 ## Tried, and not kept
 
 | Idea | Result |
