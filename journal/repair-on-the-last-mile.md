@@ -70,6 +70,8 @@ The table counts tiles shed after the first 5 s, for 100 attendees on that line.
 | A second train with a longer head | Padding took 5.5% of a phone's line, over the limit of 5% |
 | Long trains whenever a base layer is shed under jitter | Padding took up to 14% of a link that is really too thin |
 
+On fresh seeds the scenario then passed 24 of 24, and the thin lines alone 19 of 20. The one failure was a newcomer's and is not traced.
+
 ## Tried, and not kept
 
 | Idea | Result |
