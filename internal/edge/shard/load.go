@@ -135,7 +135,7 @@ func (l *loop) economise(step shedding.Step, packed bool) {
 }
 
 // Load is how busy the shards are, as a share of the cores that they may use. It counts clients from
-// the moment that they are attached, at what the others have cost. It is at least 1 while layers are given up.
+// the moment that they are attached, at what the others have cost. It is at least 1 while its clients' layers are given up.
 func (p *Pool) Load() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -146,7 +146,7 @@ func (p *Pool) Load() float64 {
 		attached += float64(l.clients.Load())
 	}
 	load := busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
-	if p.step > shedding.Delay {
+	if p.step > shedding.Delay && attached > 0 {
 		return max(load, 1)
 	}
 	return load

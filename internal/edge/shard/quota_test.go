@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"testing/fstest"
+
+	"trunkline/internal/edge/shedding"
 )
 
 func files(namesAndTexts ...string) fstest.MapFS {
@@ -34,6 +36,16 @@ func TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet(t *testing.T) {
 	l.meter.working.set(0.25)
 	l.meter.clients.set(100)
 	for clients, want := range map[int32]float64{50: 0.5, 100: 0.5, 125: 0.625, 5000: 0.5 * mostGrowth} {
+		if l.clients.Store(clients); p.Load() != want {
+			t.Errorf("with %d clients the load is %v, want %v", clients, p.Load(), want)
+		}
+	}
+}
+
+func TestARelayThatShedsIsFullOnlyIfItHasClients(t *testing.T) {
+	l := new(loop)
+	p := &Pool{loops: []*loop{l}, cores: 1, step: shedding.MediumLayer}
+	for clients, want := range map[int32]float64{0: 0, 1: 1} {
 		if l.clients.Store(clients); p.Load() != want {
 			t.Errorf("with %d clients the load is %v, want %v", clients, p.Load(), want)
 		}

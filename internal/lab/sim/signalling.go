@@ -44,9 +44,12 @@ func (p *process) startSignalling(random *rand.Rand) {
 // shardPool stands in for shard.Pool, the driver of the process's edge.Shards. CPU is free.
 type shardPool struct{ *process }
 
-// Load is all or nothing: a relay is full while it gives up layers.
+// Load is all or nothing: a relay is full while it gives up its clients' layers.
 func (p shardPool) Load() float64 {
-	if p.load.step > shedding.Delay {
+	if p.load.step <= shedding.Delay {
+		return 0
+	}
+	if watchers, senders, _ := p.signalling.Counts(); watchers+senders > 0 {
 		return 1
 	}
 	return 0
