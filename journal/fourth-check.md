@@ -40,7 +40,7 @@ Between them, seed 2 on `528aa5e` broke the same promises in the same place, and
 | | Fate |
 |---|---|
 | 1. With all relays throttled to 50% at once, pictures and sound stop for up to 10 s, often with no notice. Every breach above is from this one fault. Each relay was using under a tenth of a core. They call themselves stalled, lose links and move trunks. One throttled relay broke nothing, down to 30%. | **Open**, and not traced. The lab shows it too, with `acks_survive` besides: the layout above, 110 attendees, sound, and `throttle: all, to: 50%, for: 10s`. |
-| 2. A keyframe request is repeated about 16 ms apart as the same SRTCP packet. The rounds count what passes pion's replay check. With that check off, 357 of 563 requests in a calm run break `keyframe_rate`. | [A choice](repair-on-the-last-mile.md), now listed among [what the promises assume](../docs/promises.md#what-they-assume). |
+| 2. A keyframe request is repeated about 16 ms apart as the same SRTCP packet. The rounds count what passes pion's replay check. With that check off, 357 of 563 requests in a calm run break `keyframe_rate`. | The copies [were removed](repair-on-the-last-mile.md) after this check, and so was the simulator's replay filter. |
 | 3. A speaker who also watched had its sources ended by a drain's hand-over. The project's own test found this. | Fixed in `4f8cd92`. A scenario that was added for it had 523 false ends before, and none after. |
 
 ## False alarms

@@ -44,7 +44,7 @@ One lost request made every viewer wait 1.08 s, and a second request would break
 |---|---|
 | Ask over the WebSocket | Not built. A loss there stalls for 200 ms, encoders have no WebSocket, and each client would need code for it. |
 | FIR, whose sequence number marks a repeat | Not built. It rests on each sender heeding that number. |
-| **Send the very same SRTCP packet again** | Chosen. Replay protection, which RFC 3711 demands, lets one copy through. |
+| **Send the very same SRTCP packet again** | Built (`068c9e5`), and taken out again. Replay protection lets one copy through, but the copies do reach the sender, and one without it saw 357 of 563 requests too soon. The figures on this page were taken with it. |
 
 The gate's interval starts again with each copy, since any may be the one that arrives. The worst seed's switch p99 fell from 1,268 to 381 ms.
 

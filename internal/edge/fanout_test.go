@@ -24,8 +24,6 @@ type countingLink struct {
 }
 
 func (l *countingLink) Buffer() []byte           { return l.buffer[:0] }
-func (l *countingLink) SealRTCP([]byte) []byte   { return nil }
-func (l *countingLink) SendSealed([]byte)        {}
 func (l *countingLink) SendRTCP([]byte)          {}
 func (l *countingLink) Footprint(*prefetch.List) {}
 func (l *countingLink) Overhead() int            { return tagLen }

@@ -11,21 +11,11 @@ import (
 // gateTries is how often a request is sent to a sender that does not answer, after it was last wanted.
 const gateTries = 3
 
-// A lost request would cost every viewer an interval, so until a keyframe comes, copies of it follow copyGap apart.
-// They are the very same SRTCP packet, so a sender takes only one.
-const (
-	mostCopies = 8
-	copyGap    = 15 * time.Millisecond
-)
-
 // gate is the only way by which a keyframe request reaches one layer of a sender.
 type gate struct {
 	opensAt mono.Time
 	leaving bool      // a request has been written, and may not have left the relay yet
 	sentAt  mono.Time // of a request that no keyframe has followed yet
-
-	copies int // of the last request, still to be sent
-	copyAt mono.Time
 
 	tries int       // above zero while somebody waits
 	after media.Seq // the wanted keyframe begins beyond this
@@ -63,17 +53,8 @@ func (g *gate) keyframe(now mono.Time, seq media.Seq) {
 		// A late answer may mean that the request was held up on the way. The sender has it by now,
 		// so a second from now is safe however long it took.
 		g.opensAt = max(g.opensAt, min(now.Add(time.Second), g.sentAt.Add(feed.CacheSpan)))
-		g.sentAt, g.copies = 0, 0
+		g.sentAt = 0
 	}
-}
-
-// repeat reports whether to send a copy of the last request now. That may be the one that arrives, so the interval starts again.
-func (g *gate) repeat(now mono.Time) bool {
-	if g.copies == 0 || g.leaving || now < g.copyAt {
-		return false
-	}
-	g.copies, g.copyAt, g.leaving = g.copies-1, now.Add(copyGap), true
-	return true
 }
 
 // pass reports whether to send a request now. The interval starts at the next call, by which time
@@ -87,7 +68,7 @@ func (g *gate) pass(now mono.Time) bool {
 		return false
 	}
 	g.tries--
-	g.leaving, g.copies, g.copyAt = true, mostCopies, now.Add(copyGap)
+	g.leaving = true
 	return true
 }
 
@@ -96,8 +77,6 @@ func (g *gate) deadline(now mono.Time) mono.Time {
 	switch {
 	case g.leaving:
 		return now
-	case g.copies > 0:
-		return g.copyAt
 	case g.tries > 0:
 		return g.opensAt
 	default:

@@ -148,24 +148,6 @@ func TestTheLostEndOfASendersFrameIsAskedForAtOnce(t *testing.T) {
 	}
 }
 
-func TestALostKeyframeRequestCostsNoInterval(t *testing.T) {
-	for _, lost := range []int{0, 3, mostCopies + 1} {
-		w := newWorld(t)
-		camera := w.addCamera(1, 1)
-		w.run(3 * time.Second)
-		camera.client.link.(*clearLink).deaf = lost
-		v := w.addViewer(viewerSession(1), netem.Shape{})
-		v.watch(1)
-		w.run(200 * ms)
-		if prompt := len(v.played) > 0; prompt != (lost <= mostCopies) {
-			t.Errorf("with %d lost, it plays promptly: %v", lost, prompt)
-		}
-		if w.run(2 * time.Second); len(camera.layers[protocol.High].asked) != 1 {
-			t.Errorf("with %d lost, %d requests arrived", lost, len(camera.layers[protocol.High].asked))
-		}
-	}
-}
-
 func TestAClientsReferenceTimeIsEchoedWithTheNextReports(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)

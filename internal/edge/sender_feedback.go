@@ -74,12 +74,8 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 }
 
 func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
-	asks := u.gate.pass(now)
-	if asks {
-		u.request = c.link.SealRTCP(u.appendRequest(c.link.Buffer()))
-	}
-	if asks || u.gate.repeat(now) {
-		c.link.SendSealed(u.request)
+	if u.gate.pass(now) {
+		c.link.SendRTCP(u.appendRequest(c.link.Buffer()))
 	}
 	var space [maxMissing + mostGuessed]uint16
 	due, next := u.losses.due(now, u.gate.keyAt, space[:0])

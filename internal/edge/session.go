@@ -90,9 +90,6 @@ type Link interface {
 	// SendRTP is given an SSRC and sequence number again only with the very same bytes.
 	SendRTP(packet []byte, headerLen int)
 	SendRTCP(packet []byte)
-	// SealRTCP returns a protected packet, which is the caller's. SRTCP lets only one copy of it through, however often it is sent.
-	SealRTCP(packet []byte) []byte
-	SendSealed(sealed []byte)
 	// Overhead is how many bytes protection adds to an RTP packet.
 	Overhead() int
 	// Footprint adds the memory that sending reads, so that it can be fetched ahead.

@@ -15,9 +15,8 @@ import (
 // uplink is one RTP stream of a track.
 type uplink struct {
 	SendLayer
-	layer   protocol.Layer // noLayer if the track has more uplinks than a source has layers
-	gate    gate
-	request []byte // the last for a keyframe, sealed
+	layer protocol.Layer // noLayer if the track has more uplinks than a source has layers
+	gate  gate
 
 	clock      senderClock
 	reception  feedback.Reception

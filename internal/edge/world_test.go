@@ -244,7 +244,6 @@ func (w *world) assemble(packet *media.Packet) {
 type clearLink struct {
 	buffer    [2048]byte
 	rtp, rtcp func([]byte)
-	deaf      int // so many more sealed packets are lost
 }
 
 func (l *clearLink) Buffer() []byte               { return l.buffer[:0] }
@@ -252,16 +251,6 @@ func (l *clearLink) SendRTP(packet []byte, _ int) { l.rtp(packet) }
 func (l *clearLink) SendRTCP(packet []byte)       { l.rtcp(packet) }
 func (l *clearLink) Footprint(*prefetch.List)     {}
 func (l *clearLink) Overhead() int                { return tagLen }
-
-// SealRTCP puts a byte ahead that says whether a copy has got through.
-func (l *clearLink) SealRTCP(packet []byte) []byte { return append([]byte{0}, packet...) }
-
-func (l *clearLink) SendSealed(sealed []byte) {
-	if l.deaf--; l.deaf < 0 && sealed[0] == 0 {
-		sealed[0] = 1
-		l.rtcp(sealed[1:])
-	}
-}
 
 // camera is a sender of three VP8 layers, whose counters all start just before their wraps.
 type camera struct {

@@ -244,7 +244,3 @@ func (k *link) SendRTP(packet []byte, headerLen int) {
 func (k *link) SendRTCP(packet []byte) {
 	k.send(k.conn.ProtectRTCP(packet[:0], packet))
 }
-
-func (k *link) SealRTCP(packet []byte) []byte { return k.conn.ProtectRTCP(nil, packet) }
-
-func (k *link) SendSealed(sealed []byte) { k.send(append(k.Buffer(), sealed...)) }

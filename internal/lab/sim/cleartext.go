@@ -19,9 +19,6 @@ const (
 	flightRetry = 200 * time.Millisecond
 )
 
-// In place of SRTCP's index, a packet that may be sent again opens with a mark, its type and a number.
-const sealedMark, sealedHeader = 0xff, 3
-
 func isFlight(packet []byte) bool { return len(packet) == 1 }
 
 func isRTCP(packet []byte) bool { return packet[1] >= 192 && packet[1] < 224 } // RFC 5761
@@ -36,7 +33,6 @@ type cleartext struct {
 	send           func(udp.Path, []byte)
 	flight         byte
 	retryAt, heard mono.Time
-	sealed         [256]bool // the numbers that have come lately
 }
 
 func (c *cleartext) Poll(now mono.Time) mono.Time {
@@ -67,13 +63,6 @@ func (c *cleartext) Receive(now mono.Time, _ udp.Path, packet []byte) (rtc.Kind,
 		return rtc.Checked, nil
 	case isFlight(packet) || !c.Ready():
 		return rtc.Ignored, nil
-	case packet[0] == sealedMark:
-		number := packet[2]
-		if c.sealed[number] {
-			return rtc.Ignored, nil
-		}
-		c.sealed[number], c.sealed[number+128] = true, false
-		return rtc.RTCP, packet[sealedHeader:]
 	case isRTCP(packet):
 		return rtc.RTCP, packet
 	}
@@ -94,7 +83,6 @@ func (c *cleartext) ProtectRTCP(dst, packet []byte) []byte { return append(dst, 
 // downlink is the relay's end, as an edge.Link.
 type downlink struct {
 	conn   *conn
-	sealed byte
 	buffer [udp.MaxPacket]byte
 }
 
@@ -103,9 +91,3 @@ func (d *downlink) Footprint(*prefetch.List)     {}
 func (d *downlink) Overhead() int                { return 0 }
 func (d *downlink) SendRTP(packet []byte, _ int) { d.conn.sendDatagram(packet) }
 func (d *downlink) SendRTCP(packet []byte)       { d.conn.sendDatagram(packet) }
-func (d *downlink) SendSealed(sealed []byte)     { d.conn.sendDatagram(sealed) }
-
-func (d *downlink) SealRTCP(packet []byte) []byte {
-	d.sealed++
-	return append([]byte{sealedMark, packet[1], d.sealed}, packet...)
-}
