@@ -33,6 +33,33 @@ for 12,000 is 2.3 core-seconds on the 5 cores that are left. Sound doubled the s
 At full size the latest relays were the six with 450 attendees, split 320 and 130 between two threads, and the kernel shares CPU by thread. Shards now fill at 230.
 That, and keeping the hurry, are reasoned and not measured: both comparisons at full size were void, on a hypervisor that withheld 4 cores or more.
 
+## Against the release before
+
+`harborline.yaml` on one 32-core machine, `1f9a429` and `8d824f2` in turn, each with its own lab. The hypervisor withheld more from the old runs (38 to 121 core-seconds) than from the new (4 to 14), so this flatters the new.
+On quieter machines the old release had given p99s of 640 to 932 ms. The p99 has not been shown to be better.
+
+| Seeds 1, 2, 3 | Old | New |
+|---|---|---|
+| Violations | 39 (void), 24, 3 | 0, 0, 0 |
+| Switch excess p50, ms | 198, 154, 174 | 134, 134, 131 |
+| Switch excess p99, ms | Missed, 1,792, 1,924 | Missed, 1,108, 670 |
+| Frozen share p99 | 0.264, 0.148, 0.179 | 0.071, 0.057, 0.059 |
+| Stage delay excess p50, ms | 47, 36, 38 | 65, 64, 62 |
+| Ack excess p99, ms | 730, 722, 728 | 454, 437, 458 |
+| Relays' cores | 15.7, 15.6, 15.5 | 13.2, 12.8, 13.1 |
+
+## On 11 hosts
+
+`ce1b837` on ten 8-core hosts and one that audits; the release before had 14 and one. All three runs were narrowly void, since the lab's requests ran 26 to 28 ms late at p99.
+
+| | Switch excess p50 / p99, ms | Relays' cores | Violations |
+|---|---|---|---|
+| Seed 1 | 92 / 580 | 14.7 | 15 of `ordered_once` |
+| Seed 2 | 106 / missed | 14.5 | 3 of `ordered_once`, 19 of `base_last` |
+| With sound, seed 1 | 97 / missed | 16.4 | 1,000 of `resume_3s` |
+
+None is traced. The `ordered_once` alarms may be resends of packets that the lab never saw. With fewer hosts, and no run of the old release beside them, these do not show whether the 60 ms visits cost anything where CPU is plenty.
+
 ## What is left
 
 The aim of 150 ms on one machine is missed by far; [the manual](../docs/figures.md) has the figures. The burst at a switch is the bottleneck: a message, a saved record and an
