@@ -41,6 +41,21 @@ Stepping up to see, instead, costs every viewer a keyframe and a freeze at each 
 So the ladder is needed, and must be slow to believe. A relay that still gets 65% of its usual CPU now waits 0.8 s, and false alarms lengthen the wait.
 Under a deep quota it reacts at once, as before. The price is a later reaction at 80%.
 
+## The saving took the ladder's room
+
+The lab's quota is a share of what a relay has been using. Once relays with 112 clients [always paired their visits and ticked slowly](one-schedule.md), step 1 had nothing left to give,
+and half of the smaller figure no longer covered the fixed costs. That is our reading; it was not profiled. `short-of-cpu.yaml`, one run for each seed, each on its own machine:
+
+| The stage's share | At 80% | At 50% |
+|---|---|---|
+| As kept, three seeds | 0.88 to 0.94 | 0.19 to 0.39 |
+| Without that saving, four seeds | 0.94 to 0.96 | 0.45 to 0.89 |
+| Costs of the steps scaled to the new base | 0.90 to 0.94 | 0.30 |
+| The same, and no patience at 80% | 0.95 to 0.97 | 0.23 to 0.36 |
+| Viewers given up from 70% of the usual CPU, in three variants | 0.88 to 0.94, and 0.39 in a void run | 0.10 to 0.40 |
+
+Every run of every row broke a promise. We kept the saving, since the all-hands on one machine holds its promises with it. The collapse at 50% is an open fault.
+
 ## Not done
 
 Real container quotas and stolen time were not measured; the lab stops and continues processes. The simulator's CPU model does not show the real collapse at 50%.
