@@ -87,3 +87,8 @@ Echoing extended reports has Chromium repeat NACKs after a round trip. Beside th
 
 Thin lines still freeze 3% of the time. On the 750 kbps line that is mostly keyframes that other viewers asked for, two at once at each change of speaker. On the mobile line
 the relay's own queue explains about a quarter, and we take the rest to be repairs that cannot finish within 200 ms. Temporal layers and a playout delay by the line were not built.
+
+## Without the repeated request
+
+Eight other fresh seeds of `ordinary-lines.yaml` in the simulator, at a tenth of the audience, broke no promise. The switch excess p99 had a median of 354 ms and a worst of 1,244,
+against 318 and 431 with the repeats. The frozen share's p99 was 0.011. A channel that does not lose the request is not built.
