@@ -174,3 +174,5 @@ over 400 relays, where they added 1.9, one run each.
 - The webhook reporter's questions and the rulings, which are still of the whole cluster.
 - On a machine this full, other work can stall a relay for a lease. In one short run that led to a collapse that did not end, and
   `ordered_once` broke 189 times in it. That run was void. The breach was not traced, but [a cause that fits it](asking-the-home.md) is fixed. Nothing damps a collapse.
+
+The scale page of the manual has the simulator at `44f6b41` and the relays of `237de09`. The run with three Chromiums in the all-hands was of `39f32bf`.
