@@ -26,7 +26,8 @@ type attendee struct {
 	ahead  choice // with the notices that were answered before their turn
 	picks  *rand.Rand
 
-	stated                     *protocol.View // to this session; nil before the first
+	stated                     *protocol.View    // to this session; nil before the first
+	staged                     protocol.SourceID // by the last view that reached a relay
 	reviewAt, pageAt, pesterAt mono.Time
 	admitted                   bool
 }
@@ -185,6 +186,13 @@ func (a *attendee) answerAhead(message *protocol.Message) {
 }
 
 func (a *attendee) signalled(bytes int) { a.viewer.Signalled(bytes) }
+
+func (a *attendee) spoke(request *protocol.Message, due, sent mono.Time) {
+	if view := request.View; view != nil && view.Stage != nil && view.Stage.Source != a.staged {
+		a.staged = view.Stage.Source
+		a.viewer.AskedForStage(due, sent)
+	}
+}
 
 func (a *attendee) afterEnd(event audit.Event) {
 	a.viewer.EventEnded(event)

@@ -49,6 +49,8 @@ type role interface {
 	// answerAhead sends what a notice calls for, and records nothing: hear still follows.
 	answerAhead(*protocol.Message)
 	signalled(bytes int)
+	// spoke follows a request that was due at the relay at one instant, and sent at another.
+	spoke(request *protocol.Message, due, sent mono.Time)
 	// cue is when act is next needed, and tick follows each visit.
 	cue() mono.Time
 	act()

@@ -178,3 +178,5 @@ func (*sender) afterStart(audit.Event) {}
 func (*sender) afterEnd(audit.Event)   {}
 
 func (s *sender) answerAhead(*protocol.Message) {}
+
+func (*sender) spoke(*protocol.Message, mono.Time, mono.Time) {}

@@ -125,6 +125,8 @@ func (m *member) speak(p *parcel) {
 	// A write that fails ends the reading too, which tells the client.
 	_ = p.call.webSocket.Write(&m.loop.switchboard.buffers, encoded)
 	if p.message.Type != protocol.Ping {
-		m.loop.strain.RequestLag.AddDuration(audit.Now().Sub(p.at))
+		now := audit.Now()
+		m.loop.strain.RequestLag.AddDuration(now.Sub(p.at))
+		m.role.spoke(p.message, p.at, now)
 	}
 }

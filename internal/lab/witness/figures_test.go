@@ -17,6 +17,7 @@ func switching(r *rig) *Viewer {
 	v := r.watch(Want{2, protocol.High})
 	v.HeardFloor(at(1040*ms), 0)
 	v.Want(at(1040*ms), []Want{stage})
+	v.AskedForStage(at(1040*ms), at(1047*ms))
 	return v
 }
 
@@ -68,6 +69,11 @@ func TestSwitchWait(t *testing.T) {
 				s := f.SlowStages
 				r.near("the sum of the stages", new(s.Request+s.Capture+s.Transit+s.Assembly+s.Freeze), test.wait-30)
 				r.near("the notice", f.Switches[0].Regions[0].Notice.Max, 40)
+				r.near("the lab's lateness", &s.LabLate, 7)
+				r.near("the time to serve", &s.Serve, s.Transit+30-47)
+				if (s.Froze == 1) != (s.Freeze > 0) || len(s.Relays) != 1 || len(s.Views) != 1 || s.Switches[0] != (Count{"1s", 1}) {
+					t.Errorf("the slowest are %+v", s)
+				}
 			}
 		})
 	}

@@ -114,6 +114,7 @@ type SwitchSample struct {
 	Attendee, Switch int32
 	Relays           [2]int32      // the attendee's last, at this switch and the next
 	Notice           time.Duration // the relay said who speaks
+	Asked, LabLate   time.Duration // an explicit view with the speaker reached the relay; and how late the lab sent that
 	FirstPacket      time.Duration // of the speaker at the layer asked for
 	FirstFrame       time.Duration // decodable, at that layer, and captured after the switch
 	Wait             time.Duration // the same, with no freeze after it; Never for a miss

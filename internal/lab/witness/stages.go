@@ -2,6 +2,7 @@ package witness
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // slowShare is the part of the samples that SlowStages describes.
 const slowShare = 0.01
+
+// mostCounts is how long a list of Counts is.
+const mostCounts = 5
 
 // SwitchDetail is one switch. Its offsets are in milliseconds from the switch, and nil for what did not happen.
 type SwitchDetail struct {
@@ -61,8 +65,26 @@ type Stages struct {
 	Transit  float64 `json:"transit"`
 	Assembly float64 `json:"assembly"` // until a frame captured after the switch is whole
 	Freeze   float64 `json:"freeze"`   // until the frame with no freeze after it
-	// Notice is when the attendee heard of the switch, over the floor. It runs beside the others.
+
+	// These run beside the others. Notice is when the attendee heard of the switch, over the floor.
 	Notice float64 `json:"notice"`
+	// LabLate is how late the lab sent an explicit view's answer to that. Serve is the end of Transit, from when
+	// the relay had that answer and the keyframe could have reached it.
+	LabLate float64 `json:"lab_late"`
+	Serve   float64 `json:"serve"`
+	// Froze counts the samples that have a Freeze.
+	Froze int `json:"froze"`
+
+	// Where the most samples are, misses included.
+	Views    []Count `json:"views"`
+	Relays   []Count `json:"relays"`
+	Switches []Count `json:"switches"`
+}
+
+// Count is how many samples have something in common.
+type Count struct {
+	Name    string `json:"name"`
+	Samples int    `json:"samples"`
 }
 
 // judged is a sample with what is known only at the end.
@@ -109,8 +131,8 @@ func (j *judge) switches(f *Figures, end mono.Time) []switchGroup {
 		}
 	}
 	slices.SortFunc(counted, func(a, b judged) int { return cmp.Compare(b.excess(), a.excess()) })
-	f.Stages = stagesOf(counted)
-	f.SlowStages = stagesOf(counted[:int(math.Ceil(slowShare*float64(len(counted))))])
+	f.Stages = j.stagesOf(counted)
+	f.SlowStages = j.stagesOf(counted[:int(math.Ceil(slowShare*float64(len(counted))))])
 	return groups
 }
 
@@ -221,7 +243,7 @@ func regionDetail(name string, samples []judged) RegionDetail {
 	return detail
 }
 
-func stagesOf(samples []judged) Stages {
+func (j *judge) stagesOf(samples []judged) Stages {
 	stages := Stages{Samples: len(samples)}
 	served := slices.DeleteFunc(slices.Clone(samples), func(s judged) bool { return s.Wait == Never })
 	stages.Misses = len(samples) - len(served)
@@ -233,6 +255,32 @@ func stagesOf(samples []judged) Stages {
 		stages.Assembly += part(s.FirstFrame - s.FirstPacket)
 		stages.Freeze += part(s.Wait - s.FirstFrame)
 		stages.Notice += part(max(0, s.Notice-s.floor))
+		stages.LabLate += part(s.LabLate)
+		ready := s.capture + s.floor
+		if s.Asked != Never {
+			ready = max(ready, s.Asked+j.cast.Attendees[s.Attendee].View.Access.Delay)
+		}
+		if stages.Serve += part(max(0, s.FirstPacket-ready)); s.Wait > s.FirstFrame {
+			stages.Froze++
+		}
 	}
+	stages.Views = commonest(samples, func(s judged) int { return j.cast.Attendees[s.Attendee].Group }, func(group int) string { return j.cast.Groups[group].Name })
+	stages.Relays = commonest(samples, func(s judged) int { return int(s.Relays[0]) }, func(relay int) string { return j.cast.Relays[relay].Name })
+	stages.Switches = commonest(samples, func(s judged) time.Duration {
+		return j.cast.Meetings[j.cast.Attendees[s.Attendee].Meeting].Switches[s.Switch].At.Round(time.Millisecond)
+	}, time.Duration.String)
 	return stages
+}
+
+// commonest counts samples by a key, and lists the keys that have the most.
+func commonest[Key cmp.Ordered](samples []judged, keyOf func(judged) Key, name func(Key) string) (most []Count) {
+	counts := map[Key]int{}
+	for _, s := range samples {
+		counts[keyOf(s)]++
+	}
+	keys := slices.SortedFunc(maps.Keys(counts), func(a, b Key) int { return cmp.Or(counts[b]-counts[a], cmp.Compare(a, b)) })
+	for _, key := range keys[:min(len(keys), mostCounts)] {
+		most = append(most, Count{name(key), counts[key]})
+	}
+	return most
 }

@@ -17,6 +17,9 @@ type switchWatch struct {
 	lastFrame uint32 // the number of its last at the layer asked for
 	layer     protocol.Layer
 
+	// The last view with a new stage was due at the relay, and reached it. These may be ahead of the other observations.
+	viewDue, viewSent mono.Time
+
 	sampling     bool
 	sample       SwitchSample
 	asked, every run // at the layer asked for, and at any
@@ -58,10 +61,11 @@ func (w *switchWatch) advance(v *Viewer, now mono.Time) {
 		w.finish(v, at, true)
 		*w = switchWatch{
 			next: w.next + 1, at: at, speaker: coming.Sender, previous: w.speaker, layer: v.meeting.Layer(v.attendee.View.Stage),
+			viewDue: w.viewDue, viewSent: w.viewSent,
 			sampling: !v.attendee.View.Gallery && v.admitted != 0 && v.admitted <= at,
 			sample: SwitchSample{
 				Attendee: int32(v.attendee.Number), Switch: int32(w.next), Relays: [2]int32{int32(v.lastRelay)},
-				Notice: Never, FirstPacket: Never, FirstFrame: Never, AnyFrame: Never,
+				Notice: Never, Asked: Never, FirstPacket: Never, FirstFrame: Never, AnyFrame: Never,
 			},
 		}
 	}
@@ -92,9 +96,16 @@ func (v *Viewer) HeardFloor(at mono.Time, sender int) {
 
 func (w *switchWatch) packet(v *Viewer, at mono.Time, tag *synth.Tag) {
 	w.advance(v, at)
-	if tag.Sender == w.speaker && tag.Layer == w.layer {
-		w.mark(&w.sample.FirstPacket, at)
+	if w.sample.FirstPacket == Never && tag.Sender == w.speaker && tag.Layer == w.layer {
+		if w.mark(&w.sample.FirstPacket, at); w.viewDue >= w.at && w.viewSent <= at {
+			w.sample.Asked, w.sample.LabLate = w.viewSent.Sub(w.at), w.viewSent.Sub(w.viewDue)
+		}
 	}
+}
+
+// AskedForStage records when a view with a new stage should have reached the relay, and when it did.
+func (v *Viewer) AskedForStage(due, sent mono.Time) {
+	v.switches.viewDue, v.switches.viewSent = due, sent
 }
 
 func (w *switchWatch) frame(v *Viewer, at mono.Time, tag *synth.Tag) {
