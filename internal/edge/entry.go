@@ -131,6 +131,8 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true // a fresh one would hold up every viewer
 	case key.Packets[0].Layer == protocol.Low && s.playing == noLayer && now.Sub(max(s.frameAt, s.seatedAt)) > blankFor:
 		return true // a base layer does not wait for the gate while higher ones flow
+	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && s.client.matchesLips(now, s.source):
+		return false // the picture would fall behind its voice until the replay is over
 	case s.playing == protocol.High && !s.stage && s.client.shard.cadence.pressed:
 		return true // the last speaker costs ten times as much while it waits
 	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && !s.stage && age > quietReplay:

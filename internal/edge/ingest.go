@@ -226,6 +226,9 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	}
 	if !resent {
 		u.reception.Record(number, packet.Timestamp, codec.ClockRate(format), now)
+		if payload != nil {
+			u.transit.note(now, u.clock, packet.Timestamp, int64(codec.ClockRate(format)))
+		}
 	}
 	if t.microphone != nil {
 		header.Seq = t.layers[protocol.Low].number(t, seq)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -90,6 +91,13 @@ func (c *Client) cameraSlot(voice *feed.Voice) *slot {
 		return s
 	}
 	return nil
+}
+
+// matchesLips reports whether the client has asked for the dates of sound, and is hearing the voice that goes with a camera.
+func (c *Client) matchesLips(now mono.Time, camera *source) bool {
+	return c.hearing != nil && c.hearing.extensions.CaptureTime != 0 && slices.ContainsFunc(c.hearing.ears, func(e ear) bool {
+		return e.source != nil && e.source.Voice.Camera == camera.key.ID && now.Sub(e.had.at) < hangover
+	})
 }
 
 // captureDate dates a voice's timestamp as its camera's slot dates the picture that was captured with it, or is zero.

@@ -46,6 +46,7 @@ type microphone struct {
 	noise   media.Level
 	noiseAt mono.Time
 	soundAt mono.Time // when it last had any
+	delayed []heldSound // for the camera, ahead of the gate
 	held    []heldSound
 	passed  media.Seq // the newest packet that it has let through
 	meter   meter
@@ -57,6 +58,7 @@ type microphone struct {
 type heldSound struct {
 	header media.Header
 	sound  media.Sound
+	stated bool // its level is the sender's word
 	at     mono.Time
 }
 
@@ -87,27 +89,35 @@ func (c *Client) levelOf(packet *rtp.Packet, opus []byte) (level media.Level, st
 	return unknownLevel, false
 }
 
-// ingestSound hands the cascade a microphone's packet, unless it is silence.
 func (c *Client) ingestSound(now mono.Time, t *track, header media.Header, packet *rtp.Packet, opus []byte) {
-	m := t.microphone
-	if len(opus) == 0 || len(opus) >= media.MaxPayload || header.Seq <= m.passed {
+	if len(opus) == 0 || len(opus) >= media.MaxPayload {
 		return
 	}
 	level, stated := c.levelOf(packet, opus)
 	header.First, header.Last = true, true
+	c.delaySound(now, t, heldSound{header, media.Sound{Level: level, Opus: opus}, stated, now})
+}
+
+// gateSound hands the cascade a microphone's packet, unless it is silence.
+func (c *Client) gateSound(now mono.Time, t *track, packet heldSound) {
+	m, header, level, opus := t.microphone, packet.header, packet.sound.Level, packet.sound.Opus
+	if header.Seq <= m.passed {
+		return
+	}
 	threshold, wasOpen := m.threshold(now, level), m.open(now)
 	if level <= threshold {
 		m.soundAt = now
 	}
-	if stated {
+	if packet.stated {
 		m.speech.hear(now, header.Timestamp, level, threshold)
 	}
 	m.held = slices.DeleteFunc(m.held, func(h heldSound) bool { return now.Sub(h.at) > leadIn || h.header.Seq > header.Seq })
 	if !m.open(now) {
-		m.held = append(m.held[max(0, len(m.held)-mostLeadIn+1):], heldSound{header, media.Sound{Level: level, Opus: slices.Clone(opus)}, now})
+		packet.sound.Opus, packet.at = slices.Clone(opus), now
+		m.held = append(m.held[max(0, len(m.held)-mostLeadIn+1):], packet)
 		return
 	}
-	for i, h := range append(m.held, heldSound{header: header, sound: media.Sound{Level: level, Opus: opus}}) {
+	for i, h := range append(m.held, packet) {
 		// What the home has not had by now is not worth a listener's wait.
 		h.header.Key, h.sound.Opens, m.passed = h.header.Seq != m.passed+1, i == 0 && !wasOpen, h.header.Seq
 		c.shard.sound = h.sound.Append(c.shard.sound[:0])

@@ -49,7 +49,7 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 	}
 	for _, t := range s.tracks {
 		if t.microphone != nil { // sound is not asked for again
-			next = min(next, c.tendMicrophone(now, t))
+			next = min(next, c.releaseSound(now, t), c.tendMicrophone(now, t))
 			continue
 		}
 		for _, u := range t.uplinks {

@@ -296,10 +296,6 @@ func TestReportsPutSoundAndPictureOnOneClock(t *testing.T) {
 	const encoding = 120 * time.Millisecond
 	p := newParty(t, 2, 1)
 	speaker, listener := p.people[0], p.people[1]
-	report := func(ssrc, timestamp uint32, at mono.Time) {
-		encoded, _ := (&rtcp.SenderReport{SSRC: ssrc, RTPTime: timestamp, NTPTime: uint64(time.Duration(at).Seconds() * (1 << 32))}).Marshal()
-		speaker.client.ReceiveRTCP(p.now, encoded)
-	}
 	dateOf := func(packet rtp.Packet, rate float64) float64 {
 		tie := listener.reports[packet.SSRC]
 		return float64(tie.NTPTime)/(1<<32) + float64(int32(packet.Timestamp-tie.RTPTime))/rate
@@ -307,10 +303,7 @@ func TestReportsPutSoundAndPictureOnOneClock(t *testing.T) {
 	for version, layer := range []protocol.Layer{protocol.High, protocol.Low} {
 		listener.client.SetView(p.now, protocol.View{Version: uint64(version + 1), Stage: &protocol.Tile{Source: speaker.id, Layer: layer}})
 		for range 4 {
-			report(micSSRC, speaker.soundClock(), p.now)
-			for i, e := range speaker.layers {
-				report(uint32(100+i), e.sent[e.seq-1].Timestamp, e.nextAt.Add(-e.interval-encoding))
-			}
+			speaker.reportEncoding(encoding)
 			p.talk(time.Second, usual)
 		}
 		sound, picture := listener.heard[len(listener.heard)-1], listener.seen[len(listener.seen)-1]

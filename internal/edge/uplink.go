@@ -19,6 +19,7 @@ type uplink struct {
 	gate  gate
 
 	clock      senderClock
+	transit    transit
 	reception  feedback.Reception
 	losses     losses
 	meter      meter

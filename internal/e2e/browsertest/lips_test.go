@@ -21,7 +21,8 @@ func (open opener) prepared(url, script string) *tab {
 }
 
 func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
-	const mostApart, changesPerTurn = 80, 5
+	const mostApart, picturesPerTurn = 80, 50
+	const span = 9 // pictures, judged by their middle one, so that a busy machine may draw a few late
 	open, c := startChromium(t), startCluster(t)
 	script := string(must(os.ReadFile("testdata/lips.js"))(t))
 	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), script+"observe()").enter()
@@ -37,15 +38,17 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 		if turn == afterCrash {
 			c.process(eval[string](viewer, "(await import('./page/main.js')).meeting.relay.name")).Kill()
 		}
-		speaker.do("speak(true)")
-		viewer.await("names('#stage')[0] === %s", name)
 		since := eval[float64](viewer, "performance.now()")
-		viewer.await("soundLateBy(%s, %s).length >= %s", name, since, changesPerTurn)
-		speaker.do("speak(false)")
+		speaker.do("speak(true)")
+		viewer.await("soundLateBy(%s, %s).length >= %s", name, since, picturesPerTurn)
 		late := eval[[]int](viewer, "soundLateBy(%s, %s)", name, since)
+		speaker.do("speak(false)")
 		t.Logf("%s: the sound is late by %v ms", name, late)
-		if middle := slices.Sorted(slices.Values(late))[len(late)/2]; max(middle, -middle) > mostApart {
-			t.Errorf("%s: that is over %d ms apart", name, mostApart)
+		for first := range len(late) - span + 1 {
+			if middle := slices.Sorted(slices.Values(late[first : first+span]))[span/2]; max(middle, -middle) > mostApart {
+				t.Errorf("%s: from picture %d on, that is over %d ms apart", name, first, mostApart)
+				break
+			}
 		}
 	}
 }

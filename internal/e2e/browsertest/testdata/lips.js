@@ -1,7 +1,8 @@
-// Measures lip sync on the meeting page from outside the library. A speaker's camera turns white and its
-// microphone's pitch rises at one instant, and back again. A viewer notes when each change is played.
+// Measures lip sync on the meeting page from outside the library. A speaker's camera shows a clock in bars, and its
+// microphone's pitch rises with the same clock. With each picture that it draws, a viewer compares the two.
 
-const [lowPitch, highPitch, beat] = [500, 2000, 700];
+const [lowPitch, hertzPerMs, tick, bars] = [1000, 1, 10, 8];
+const period = tick * 2 ** bars;
 
 /** Replaces the devices. Encoded media of the kind that is `late` leaves so many milliseconds later, as from a slow encoder. */
 window.perform = (late, by) => {
@@ -15,9 +16,14 @@ window.perform = (late, by) => {
   tone.start();
   window.speak = (on) => void (volume.gain.value = on ? 0.4 : 0);
   setInterval(() => {
-    const high = Date.now() % (2 * beat) < beat;
-    tone.frequency.value = high ? highPitch : lowPitch;
-    Object.assign(canvas.getContext("2d"), { fillStyle: high ? "white" : "black" }).fillRect(0, 0, canvas.width, canvas.height);
+    const clock = Date.now() % period;
+    const pen = canvas.getContext("2d");
+    tone.frequency.cancelScheduledValues(sound.currentTime).setValueAtTime(lowPitch + clock * hertzPerMs, sound.currentTime);
+    tone.frequency.linearRampToValueAtTime(lowPitch + (clock + period) * hertzPerMs, sound.currentTime + period / 1000);
+    for (let bar = 0; bar < bars; bar++) {
+      pen.fillStyle = (Math.round(clock / tick) >> bar) & 1 ? "white" : "black";
+      pen.fillRect((bar * canvas.width) / bars, 0, canvas.width / bars, canvas.height);
+    }
   }, 50);
   navigator.mediaDevices.getUserMedia = async ({ video }) => (video ? canvas.captureStream() : output.stream.clone());
 
@@ -33,20 +39,22 @@ window.perform = (late, by) => {
   };
 };
 
-/** Fills window.changes with each change that is played: {at, kind, high, speaker}. */
+/** Fills window.drawn with {at, speaker, late} for each picture on the stage that is drawn while sound plays. */
 window.observe = () => {
-  window.changes = [];
-  const last = {};
-  const note = (kind, high, at) => {
-    const speaker = document.querySelector("#stage bdi").textContent;
-    if (last[kind] === `${speaker} ${!high}`) window.changes.push({ at, kind, high, speaker });
-    last[kind] = `${speaker} ${high}`;
-  };
+  window.drawn = [];
+  let heard = [];
 
   const { drawImage } = CanvasRenderingContext2D.prototype;
   CanvasRenderingContext2D.prototype.drawImage = function (...picture) {
     drawImage.apply(this, picture);
-    if (this.canvas.closest("#stage")) note("picture", this.getImageData(8, 8, 1, 1).data[0] > 128, performance.now());
+    const at = performance.now();
+    if (!this.canvas.closest("#stage") || heard.length < 3 || at - heard.at(-1).at > 3 * tick) return;
+    const { data } = this.getImageData(0, 8, this.canvas.width, 1);
+    let clock = 0;
+    for (let bar = 0; bar < bars; bar++) if (data[4 * Math.round(((bar + 0.5) * this.canvas.width) / bars)] > 128) clock += tick << bar;
+    const apart = heard.map((sound) => ((clock - (sound.clock + at - sound.at) + 2.5 * period) % period) - period / 2);
+    const late = Math.round(apart.sort((a, b) => a - b)[apart.length >> 1]);
+    queueMicrotask(() => window.drawn.push({ at, speaker: document.querySelector("#stage bdi").textContent, late }));
   };
 
   const { play } = HTMLMediaElement.prototype;
@@ -55,8 +63,10 @@ window.observe = () => {
     const write = (data) => {
       const samples = new Float32Array(data.numberOfFrames);
       data.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
-      const crossings = samples.filter((sample, i) => sample > 0 && samples[i - 1] <= 0).length;
-      if (Math.max(...samples) > 0.2) note("sound", (crossings * data.sampleRate) / samples.length > (lowPitch + highPitch) / 2, performance.now());
+      const crossings = [...samples.keys()].filter((i) => samples[i] > 0 && samples[i - 1] <= 0).map((i) => i - samples[i] / (samples[i] - samples[i - 1]));
+      const pitch = ((crossings.length - 1) * data.sampleRate) / (crossings.at(-1) - crossings[0]);
+      const at = performance.now();
+      if (Math.max(...samples) > 0.2) heard = [...heard.filter((sound) => at - sound.at < 5 * tick), { at, clock: (pitch - lowPitch) / hertzPerMs }];
       data.close();
     };
     new MediaStreamTrackProcessor({ track }).readable.pipeTo(new WritableStream({ write })).catch(() => {});
@@ -64,11 +74,5 @@ window.observe = () => {
   };
 };
 
-/** For each change of the picture since an instant: how long after it the sound changed. */
-window.soundLateBy = (speaker, since) =>
-  window.changes
-    .filter((change) => change.kind === "picture" && change.speaker === speaker && change.at > since)
-    .flatMap((picture) => {
-      const sound = window.changes.find(({ kind, high, at }) => kind === "sound" && high === picture.high && Math.abs(at - picture.at) < beat * 0.8);
-      return sound ? Math.round(sound.at - picture.at) : [];
-    });
+/** For each picture of a speaker since an instant: how far the sound was behind it. */
+window.soundLateBy = (speaker, since) => window.drawn.filter((one) => one.speaker === speaker && one.at > since).map(({ late }) => late);
