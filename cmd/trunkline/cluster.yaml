@@ -30,22 +30,23 @@ regions:
         link: {listen: "127.0.0.1:7030"}
         media: {listen: "127.0.0.1:7031"}
         http: {listen: "127.0.0.1:7032"}
-      # A relay on a server of its own looks like this. Browsers need HTTPS to use a camera.
+      # A relay on a server of its own needs only this, given the defaults below. Browsers need HTTPS to use a camera.
       # - name: west-2
-      #   data_dir: /var/lib/trunkline/west-2
-      #   link: {listen: ":7000", advertise: "192.0.2.2:7000"}
-      #   media: {listen: ":7001", advertise: ["198.51.100.2:7001"]}
-      #   http:
-      #     listen: ":443"
-      #     url: https://west-2.example.com
-      #     tls: {cert_file: fullchain.pem, key_file: key.pem}
+      #   host: west-2.example.com
+
+# What a relay's entry leaves out is taken from here.
+# defaults:
+#   data_dir: /var/lib/trunkline
+#   link: {listen: ":7000"}
+#   media: {listen: ":7001"}
+#   http: {listen: ":443", tls: {cert_file: fullchain.pem, key_file: key.pem}}
 
 # A trunk is the backbone link between two regions. Its capacity is measured.
 # The delay is one way, and only orders regions by nearness.
 trunks:
   - {between: [east, west], delay: 30ms}
 
-# For each relay.
+# For each relay. A relay's entry may have limits of its own.
 # limits: {max_attendees: 5000}
 
 # Tell your application when meetings and senders start and end.

@@ -23,6 +23,9 @@ type checkCommand struct {
 
 func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	cluster, err := config.Load(c.Config)
+	if err == nil {
+		err = cluster.Unresolved()
+	}
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
@@ -35,8 +38,12 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	report := fmt.Sprintf("epoch %d, at most %d attendees a relay\n", layout.Epoch, cluster.Limits.MaxAttendees)
 	for i, member := range layout.Relays() {
 		relay := cluster.Relays[i]
-		report += fmt.Sprintf("relay %s in %s: link %s, media %s, %s\n",
+		report += fmt.Sprintf("relay %s in %s: link %s, media %s, %s",
 			relay.Name, layout.Regions[member.Region].Name, relay.Link.Advertise, relay.Media.Advertise, relay.HTTP.URL)
+		if own := cluster.For(relay).Limits.MaxAttendees; own != cluster.Limits.MaxAttendees {
+			report += fmt.Sprintf(", at most %d attendees", own)
+		}
+		report += "\n"
 	}
 	for _, trunk := range layout.Trunks {
 		report += fmt.Sprintf("trunk between %s and %s", layout.Regions[trunk.Between[0]].Name, layout.Regions[trunk.Between[1]].Name)

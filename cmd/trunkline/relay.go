@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -33,7 +34,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	signal.Notify(hangups, syscall.SIGHUP)
 	cluster, err := config.Load(c.Config)
 	if err == nil {
-		_, err = cluster.Relay(c.Name)
+		var self config.Relay
+		self, err = cluster.Relay(c.Name)
+		err = cmp.Or(err, self.Unresolved)
 	}
 	if err != nil {
 		return exitError{exitBadInput, err}

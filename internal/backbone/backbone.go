@@ -217,7 +217,9 @@ func (b *Backbone) call(function func(now mono.Time)) {
 }
 
 func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
-	b.writer.Send(b.socket, udp.Path{Remote: b.config.Addresses[to], DSCP: b.marks[to]}, packet)
+	if address := b.config.Addresses[to]; address.IsValid() { // or its name has not been found yet
+		b.writer.Send(b.socket, udp.Path{Remote: address, DSCP: b.marks[to]}, packet)
+	}
 }
 
 func (b *Backbone) receive(packets []udp.Packet) {

@@ -1,6 +1,8 @@
 package config
 
 import (
+	"cmp"
+	"net"
 	"net/netip"
 	"net/url"
 	"strconv"
@@ -11,39 +13,53 @@ import (
 
 // fillAddresses checks a relay's addresses, and gives the advertised ones their defaults.
 func (r *Relay) fillAddresses(at strictyaml.Place) error {
+	var host Address
+	if r.Host != "" && host.UnmarshalText([]byte(net.JoinHostPort(r.Host, "0"))) != nil {
+		return at.At("host").Errorf("%q is not a host: write it like east-1.example.com or 192.0.2.1, with no port", r.Host)
+	}
+	public := func(listen Address) Address {
+		if listen.Addr().IsUnspecified() {
+			return Address{netip.AddrPortFrom(host.Addr(), listen.Port()), host.Host}
+		}
+		return listen
+	}
 	for _, socket := range []struct {
 		key, public string
 		listen      Address
 		advertised  bool
 	}{
-		{"link", "advertise", r.Link.Listen, r.Link.Advertise.IsValid()},
+		{"link", "advertise", r.Link.Listen, !r.Link.Advertise.IsZero()},
 		{"media", "advertise", r.Media.Listen, len(r.Media.Advertise) > 0},
 		{"http", "url", r.HTTP.Listen, r.HTTP.URL != ""},
 	} {
-		if socket.listen.Port() == 0 {
+		switch {
+		case socket.listen.IsZero():
+			return at.At(socket.key).Errorf("the key \"listen\" is missing, here and under defaults")
+		case socket.listen.Port() == 0:
 			return at.At(socket.key, "listen").Errorf("the port must not be 0: others have to find it")
-		}
-		if !socket.advertised && socket.listen.Addr().IsUnspecified() {
-			return at.At(socket.key).Errorf("it listens on every address, so %q must say which one others use", socket.public)
+		case !socket.advertised && socket.listen.Addr().IsUnspecified() && r.Host == "":
+			return at.At(socket.key).Errorf("it listens on every address, so %q or the relay's \"host\" must say which one others use", socket.public)
 		}
 	}
-	if !r.Link.Advertise.IsValid() {
-		r.Link.Advertise = r.Link.Listen
-	}
+	r.Link.Advertise = cmp.Or(r.Link.Advertise, public(r.Link.Listen))
 	if len(r.Media.Advertise) == 0 {
-		r.Media.Advertise = []Address{r.Media.Listen}
+		r.Media.Advertise = []Address{public(r.Media.Listen)}
 	}
 	if r.HTTP.URL == "" {
-		scheme := "http"
+		scheme, usualPort := "http", ":80"
 		if r.HTTP.TLS.On() {
-			scheme = "https"
+			scheme, usualPort = "https", ":443"
 		}
-		r.HTTP.URL = (&url.URL{Scheme: scheme, Host: r.HTTP.Listen.String()}).String()
+		r.HTTP.URL = (&url.URL{Scheme: scheme, Host: strings.TrimSuffix(public(r.HTTP.Listen).written(), usualPort)}).String()
 	}
 	r.HTTP.URL = strings.TrimRight(r.HTTP.URL, "/")
 	if !validURL(r.HTTP.URL) {
 		return at.At("http", "url").Errorf("must be like https://relay.example.com, with no user, query or fragment")
 	}
+	return nil
+}
+
+func (r *Relay) checkAdvertised(at strictyaml.Place) error {
 	if err := checkReachable(at.At("link", "advertise"), r.Link.Advertise); err != nil {
 		return err
 	}

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"path/filepath"
 	"regexp"
 
@@ -23,17 +24,20 @@ type checker struct {
 
 func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 	c := checker{
-		Cluster: Cluster{Layout: &cluster.Layout{Epoch: max(f.Epoch, 1)}, Limits: f.Limits},
+		Cluster: Cluster{Layout: &cluster.Layout{Epoch: max(f.Epoch, 1)}, Limits: f.Limits.WithDefaults()},
 		dir:     dir,
 		regions: map[string]int{},
 		names:   map[cluster.RelayID]string{},
 		claims:  map[claim]string{},
 	}
-	if err := c.Limits.fill(root.At("limits")); err != nil {
+	if err := f.Limits.check(root.At("limits")); err != nil {
 		return nil, err
 	}
 	if len(f.Regions) == 0 || len(f.Regions) > wire.MaxRegions {
 		return nil, root.At("regions").Errorf("a cluster has 1 to %d regions, not %d", wire.MaxRegions, len(f.Regions))
+	}
+	if err := f.fillRelays(root); err != nil {
+		return nil, err
 	}
 	for i, region := range f.Regions {
 		if err := c.addRegion(root.At("regions", i), region); err != nil {
@@ -53,6 +57,11 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 			return nil, err
 		}
 	}
+	for i, issuer := range f.Issuers {
+		if err := c.addIssuer(root.At("token_issuers", i), issuer); err != nil {
+			return nil, err
+		}
+	}
 	if err := c.setWebhook(root.At("webhook"), f.Webhook); err != nil {
 		return nil, err
 	}
@@ -62,6 +71,30 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 	}
 	c.Key, c.OtherKeys = keys[0], keys[1:]
 	return &c.Cluster, nil
+}
+
+// fillRelays lays each relay's entry over the defaults, and looks its host names up.
+func (f *File) fillRelays(root strictyaml.Place) error {
+	var relays []*Relay
+	var places []strictyaml.Place
+	for i, region := range f.Regions {
+		if count := len(region.Relays); count == 0 || count > wire.MaxRelaysPerRegion {
+			return root.At("regions", i, "relays").Errorf("a region has 1 to %d relays, not %d", wire.MaxRelaysPerRegion, count)
+		}
+		for j := range region.Relays {
+			relay, at := &region.Relays[j], root.At("regions", i, "relays", j)
+			*relay = Relay{DataDir: f.Defaults.DataDir, Link: f.Defaults.Link, Media: f.Defaults.Media, HTTP: f.Defaults.HTTP}
+			if err := at.Decode(relay); err != nil {
+				return err
+			}
+			if err := relay.fillAddresses(at); err != nil {
+				return err
+			}
+			relays, places = append(relays, relay), append(places, at)
+		}
+	}
+	lookUpHosts(relays, places)
+	return nil
 }
 
 // CheckName says why a region or a relay cannot have this name, if it cannot.
@@ -78,9 +111,6 @@ func (c *checker) addRegion(at strictyaml.Place, region Region) error {
 	}
 	if _, ok := c.regions[region.Name]; ok {
 		return at.At("name").Errorf("there is already a region %q", region.Name)
-	}
-	if count := len(region.Relays); count == 0 || count > wire.MaxRelaysPerRegion {
-		return at.At("relays").Errorf("a region has 1 to %d relays, not %d", wire.MaxRelaysPerRegion, count)
 	}
 	index := len(c.Layout.Regions)
 	c.regions[region.Name] = index
@@ -107,23 +137,16 @@ func (c *checker) addRelay(at strictyaml.Place, relay Relay) error {
 	}
 	c.names[id] = relay.Name
 	if relay.DataDir == "" {
-		return at.At("data_dir").Errorf("must name a directory")
+		return at.At("data_dir").Errorf("must name a directory, here or under defaults")
 	}
 	relay.DataDir = resolve(c.dir, relay.DataDir)
-	if err := relay.fillAddresses(at); err != nil {
-		return err
-	}
-	if err := relay.HTTP.checkTLS(at.At("http"), c.dir); err != nil {
-		return err
-	}
-	if err := relay.fillTCP(at.At("media", "tcp")); err != nil {
-		return err
-	}
-	if err := c.claimAll(at, relay); err != nil {
-		return err
+	err := cmp.Or(relay.Limits.check(at.At("limits")), relay.HTTP.checkTLS(at.At("http"), c.dir))
+	if err == nil && relay.Unresolved == nil {
+		err = cmp.Or(relay.checkAdvertised(at), relay.fillTCP(at.At("media", "tcp")))
+		err = cmp.Or(err, c.claimAll(at, relay))
 	}
 	c.Relays = append(c.Relays, relay)
-	return nil
+	return err
 }
 
 func resolve(dir, path string) string {

@@ -3,7 +3,6 @@ package config
 
 import (
 	"fmt"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,12 +23,15 @@ type File struct {
 	KeyFile string `yaml:"key_file,omitempty"`
 	KeyEnv  string `yaml:"key_env,omitempty"`
 
-	Epoch   uint32   `yaml:"epoch,omitempty"`
-	Limits  Limits   `yaml:"limits,omitempty"`
-	Regions []Region `yaml:"regions,required"`
-	Trunks  []Trunk  `yaml:"trunks,omitempty"`
+	Epoch  uint32 `yaml:"epoch,omitempty"`
+	Limits Limits `yaml:"limits,omitempty"`
+	// Defaults holds what a relay's own entry leaves out.
+	Defaults Settings `yaml:"defaults,omitempty"`
+	Regions  []Region `yaml:"regions,required"`
+	Trunks   []Trunk  `yaml:"trunks,omitempty"`
 
 	ICEServers []ICEServer `yaml:"ice_servers,omitempty"`
+	Issuers    []Issuer    `yaml:"token_issuers,omitempty"`
 	Webhook    *Webhook    `yaml:"webhook,omitempty"`
 }
 
@@ -43,22 +45,36 @@ type Region struct {
 
 // Relay is one process.
 type Relay struct {
-	Name    string `yaml:"name,required"`
-	DataDir string `yaml:"data_dir,required"`
-	Link    Link   `yaml:"link,required"`
-	Media   Media  `yaml:"media,required"`
-	HTTP    HTTP   `yaml:"http,required"`
+	Name string `yaml:"name,required"`
+	// Host is the name or IP address at which others reach the sockets that listen on every address.
+	Host    string `yaml:"host,omitempty"`
+	DataDir string `yaml:"data_dir,omitempty"`
+	Link    Link   `yaml:"link,omitempty"`
+	Media   Media  `yaml:"media,omitempty"`
+	HTTP    HTTP   `yaml:"http,omitempty"`
+	Limits  Limits `yaml:"limits,omitempty"`
+
+	// Unresolved says why one of its host names has no IP address. Only its name and URL are then of use.
+	Unresolved error `yaml:"-"`
+}
+
+// Settings are the keys that relays can have in common.
+type Settings struct {
+	DataDir string `yaml:"data_dir,omitempty"`
+	Link    Link   `yaml:"link,omitempty"`
+	Media   Media  `yaml:"media,omitempty"`
+	HTTP    HTTP   `yaml:"http,omitempty"`
 }
 
 // Link is the UDP socket for other relays. Advertise defaults to Listen.
 type Link struct {
-	Listen    Address `yaml:"listen,required"`
+	Listen    Address `yaml:"listen,omitempty"`
 	Advertise Address `yaml:"advertise,omitempty"`
 }
 
 // Media is the UDP socket for clients. Advertise defaults to Listen.
 type Media struct {
-	Listen    Address   `yaml:"listen,required"`
+	Listen    Address   `yaml:"listen,omitempty"`
 	Advertise []Address `yaml:"advertise,omitempty,flow"`
 	TCP       MediaTCP  `yaml:"tcp,omitempty"`
 }
@@ -66,7 +82,7 @@ type Media struct {
 // HTTP is the TCP socket for signalling. URL is http or https, and defaults to Listen.
 // In a Cluster it never ends with a slash.
 type HTTP struct {
-	Listen Address `yaml:"listen,required"`
+	Listen Address `yaml:"listen,omitempty"`
 	URL    string  `yaml:"url,omitempty"`
 	TLS    TLS     `yaml:"tls,omitempty"`
 }
@@ -79,26 +95,6 @@ type Trunk struct {
 	Cost    units.Duration `yaml:"cost,omitempty"`
 	DSCP    int            `yaml:"dscp,omitempty"`
 }
-
-// Address is an IP address and a port. ":7000" is every address of the host, and reads as [::]:7000.
-type Address struct{ netip.AddrPort }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (a *Address) UnmarshalText(text []byte) error {
-	full := string(text)
-	if strings.HasPrefix(full, ":") {
-		full = "[::]" + full
-	}
-	parsed, err := netip.ParseAddrPort(full)
-	if err != nil {
-		return fmt.Errorf("%q is not an IP address and a port: write it like 192.0.2.1:7000, \"[2001:db8::1]:7000\" or \":7000\"", text)
-	}
-	a.AddrPort = netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port())
-	return nil
-}
-
-// IsZero reports whether a was left out.
-func (a Address) IsZero() bool { return !a.IsValid() }
 
 // Marshal returns f as YAML.
 func (f *File) Marshal() ([]byte, error) {
@@ -121,10 +117,11 @@ type Cluster struct {
 	OtherKeys []cluster.Key
 
 	Layout *cluster.Layout
-	Limits Limits
+	Limits Limits  // of every relay that has none of its own; see For
 	Relays []Relay // in the order of Layout.Relays
 
 	ICEServers ICEServers
+	Issuers    []Issuer
 	Webhook    *WebhookTarget // nil unless the file names one
 }
 
@@ -143,7 +140,15 @@ func (c *Cluster) Relay(name string) (Relay, error) {
 	return Relay{}, fmt.Errorf("the cluster has no relay %q: its relays are %s", name, strings.Join(names, ", "))
 }
 
-// Load reads and checks a cluster file. Relative paths in it start from its directory.
+// For returns the cluster with the limits of one of its relays.
+func (c *Cluster) For(self Relay) *Cluster {
+	own := *c
+	own.Limits = self.Limits.over(c.Limits)
+	return &own
+}
+
+// Load reads and checks a cluster file. Relative paths in it start from its directory. A host name that
+// cannot be looked up is no error, since other relays must run without that one: see Unresolved.
 func Load(path string) (*Cluster, error) {
 	var file File
 	root, err := strictyaml.ReadFile(path, &file)

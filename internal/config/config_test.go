@@ -54,7 +54,7 @@ func TestLoad(t *testing.T) {
 		"east-1": "{east-1 testdata/data/east-1 {192.0.2.1:7000 192.0.2.1:7000} {192.0.2.1:7001 [192.0.2.1:7001] {false 192.0.2.1:8080 [192.0.2.1:8080]}} {192.0.2.1:8080 http://192.0.2.1:8080 {  { false }}}}",
 		"west-1": "{west-1 /var/lib/trunkline {[::]:7000 192.0.2.2:7000} {[::]:7001 [198.51.100.2:7001 [2001:db8::2]:7001] {false 127.0.0.1:8080 []}} {127.0.0.1:8080 https://west-1.example.com {  { false }}}}",
 	} {
-		if relay, err := got.Relay(name); err != nil || fmt.Sprint(relay) != want {
+		if relay, err := got.Relay(name); err != nil || fmt.Sprint([]any{relay.Name, relay.DataDir, relay.Link, relay.Media, relay.HTTP}) != "["+strings.TrimSuffix(want[1:], "}")+"]" {
 			t.Errorf("%v, %v", relay, err)
 		}
 	}
@@ -86,7 +86,7 @@ func TestMistakes(t *testing.T) {
 		`there is already a relay "east-1"`:         {"name: west-1", "name: east-1"},
 		`"costarring" and "liquid" have the same`:   {"name: east-1", "name: costarring", "name: west-1", "name: liquid"},
 		`"a/b" is not a name`:                       {"name: east-1", "name: a/b"},
-		"is not an IP address and a port":           {"192.0.2.1:7000", "example.com:7000"},
+		"is not an address and a port":              {"192.0.2.1:7000", "192.0.2.256:7000"},
 		"the port must not be 0":                    {"192.0.2.1:8080", "192.0.2.1:0"},
 		`17: regions[1].relays[0].link: it listens`: {`, advertise: "192.0.2.2:7000"`, ""},
 		"0.0.0.0:7000 is not an address that":       {"192.0.2.2:7000", "0.0.0.0:7000"},

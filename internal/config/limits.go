@@ -1,6 +1,11 @@
 package config
 
-import "trunkline/internal/config/strictyaml"
+import (
+	"cmp"
+	"strings"
+
+	"trunkline/internal/config/strictyaml"
+)
 
 // Limits bound what one relay accepts. In a File, zero means the default.
 type Limits struct {
@@ -15,33 +20,37 @@ type Limits struct {
 	MaxConnectionsPerSubject int `yaml:"max_connections_per_subject,omitempty"` // to one meeting, on one relay
 }
 
-// WithDefaults replaces each zero with its default. No limit may be negative.
-func (l Limits) WithDefaults() Limits {
-	_ = l.fill(strictyaml.Place{})
+// defaultLimits are well above real use.
+var defaultLimits = Limits{
+	MaxAttendees: 5000, MaxSlots: 64, MaxMessageBytes: 256 << 10, MaxMessagesPerSecond: 50, MaxHandshakes: 4096,
+	MaxJoinsPerSecond: 1000, MaxSources: 1000, MaxConnectionsPerSubject: 16,
+}
+
+var limitKeys = strings.Fields(`max_attendees max_slots max_message_bytes max_messages_per_second max_handshakes
+	max_joins_per_second max_sources max_connections_per_subject`)
+
+// values are in the order of limitKeys.
+func (l *Limits) values() []*int {
+	return []*int{
+		&l.MaxAttendees, &l.MaxSlots, &l.MaxMessageBytes, &l.MaxMessagesPerSecond, &l.MaxHandshakes,
+		&l.MaxJoinsPerSecond, &l.MaxSources, &l.MaxConnectionsPerSubject,
+	}
+}
+
+// WithDefaults replaces each zero with its default.
+func (l Limits) WithDefaults() Limits { return l.over(defaultLimits) }
+
+func (l Limits) over(fallback Limits) Limits {
+	for i, value := range l.values() {
+		*value = cmp.Or(*value, *fallback.values()[i])
+	}
 	return l
 }
 
-// fill sets the defaults, which are well above real use.
-func (l *Limits) fill(at strictyaml.Place) error {
-	for _, limit := range []struct {
-		key      string
-		value    *int
-		fallback int
-	}{
-		{"max_attendees", &l.MaxAttendees, 5000},
-		{"max_slots", &l.MaxSlots, 64},
-		{"max_message_bytes", &l.MaxMessageBytes, 256 << 10},
-		{"max_messages_per_second", &l.MaxMessagesPerSecond, 50},
-		{"max_handshakes", &l.MaxHandshakes, 4096},
-		{"max_joins_per_second", &l.MaxJoinsPerSecond, 1000},
-		{"max_sources", &l.MaxSources, 1000},
-		{"max_connections_per_subject", &l.MaxConnectionsPerSubject, 16},
-	} {
-		if *limit.value < 0 {
-			return at.At(limit.key).Errorf("must not be negative; 0 is the default, %d", limit.fallback)
-		}
-		if *limit.value == 0 {
-			*limit.value = limit.fallback
+func (l Limits) check(at strictyaml.Place) error {
+	for i, value := range l.values() {
+		if *value < 0 {
+			return at.At(limitKeys[i]).Errorf("must not be negative; 0 is the default, %d", *defaultLimits.values()[i])
 		}
 	}
 	return nil

@@ -26,11 +26,10 @@ func (c *checker) addTrunk(at strictyaml.Place, trunk Trunk) error {
 		built.Between[end] = index
 	}
 	a, b := built.Between[0], built.Between[1]
-	same := func(t cluster.Trunk) bool { return t.Between == [2]int{a, b} || t.Between == [2]int{b, a} }
 	switch {
 	case a == b:
 		return at.At("between").Errorf("a trunk joins two different regions")
-	case slices.ContainsFunc(c.Layout.Trunks, same):
+	case c.Layout.Adjacent(a, b):
 		return at.At("between").Errorf("there is already a trunk between %s and %s", trunk.Between[0], trunk.Between[1])
 	case trunk.Delay == units.Never:
 		return at.At("delay").Errorf("must be a time, like 30ms")

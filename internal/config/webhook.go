@@ -17,12 +17,15 @@ type Webhook struct {
 	URL        string `yaml:"url,required"`
 	SecretFile string `yaml:"secret_file,omitempty"`
 	SecretEnv  string `yaml:"secret_env,omitempty"`
+	// Visits has every relay also send the records of its visits.
+	Visits bool `yaml:"visits,omitempty"`
 }
 
 // WebhookTarget is a Webhook that has been checked, with its secret read.
 type WebhookTarget struct {
 	URL    string
 	Secret []byte
+	Visits bool
 }
 
 // setWebhook's errors quote neither the secret nor the URL, which may hold one.
@@ -44,7 +47,7 @@ func (c *checker) setWebhook(at strictyaml.Place, hook *Webhook) error {
 	if err != nil || len(secret) < leastSecret {
 		return at.Errorf("the secret must be %d or more random bytes in base64 (`openssl rand -base64 32` makes one)", leastSecret)
 	}
-	c.Webhook = &WebhookTarget{URL: hook.URL, Secret: secret}
+	c.Webhook = &WebhookTarget{URL: hook.URL, Secret: secret, Visits: hook.Visits}
 	return nil
 }
 

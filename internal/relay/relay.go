@@ -2,6 +2,7 @@
 package relay
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,10 @@ type Relay struct {
 	mediaTCP   net.Listener // nil unless ICE-TCP has a port of its own
 	served     chan error
 	close      func() error
-	release    func() error  // the part of close that lets another process take this relay's place
+	release    func() error // the part of close that lets another process take this relay's place
+	peers      peers
+	chores     sync.WaitGroup // goroutines that end with stopChores
+	stopChores func()
 	drained    chan struct{} // an operator has had it drain
 
 	mu         sync.Mutex // the backbone reports on stranding before signalling has started
@@ -63,15 +67,18 @@ type Relay struct {
 // Start opens the sockets and data directory of the named relay, and serves until Close.
 func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	self, err := c.Relay(name)
-	if err != nil {
+	if err = cmp.Or(err, self.Unresolved); err != nil {
 		return nil, err
 	}
+	c = c.For(self)
 	listener, err := net.Listen("tcp", self.HTTP.Listen.String())
 	if err != nil {
 		return nil, err
 	}
 	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1)}
 	r.cluster.Store(c)
+	running, stop := context.WithCancel(context.Background())
+	r.stopChores = stop
 	r.close, r.release = sync.OnceValue(r.stop), sync.OnceValue(r.stopParts)
 	if err := r.assemble(c, self); err != nil {
 		return nil, errors.Join(err, listener.Close(), r.Close())
@@ -81,6 +88,8 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 		return nil, errors.Join(err, listener.Close(), r.Close())
 	}
 	r.startAdmin(c, name)
+	r.warnOfNames(c)
+	r.chores.Go(func() { r.followNames(running) })
 	r.server = r.newServer()
 	go func() {
 		if err := r.server.Serve(r.doors); !errors.Is(err, net.ErrClosed) {
@@ -117,7 +126,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	b, err := backbone.Start(backbone.Config{
 		Loop:   r.loop,
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: linkAddresses(c),
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.take(c),
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 	})
 	if err != nil {
@@ -223,6 +232,8 @@ func (r *Relay) stop() error {
 
 // stopParts closes the parts that were started, each before those that it uses. Requests under way can still be answered.
 func (r *Relay) stopParts() (err error) {
+	r.stopChores()
+	r.chores.Wait()
 	if reporter := r.webhooks.Load(); reporter != nil {
 		reporter.Close()
 	}

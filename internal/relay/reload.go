@@ -3,7 +3,6 @@ package relay
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"reflect"
 	"slices"
 
@@ -19,8 +18,11 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 		return err
 	}
 	c, deferred := keepFixed(old, stated, r.name)
+	r.peers.mu.Lock()
 	r.cluster.Store(c)
-	r.backbone.Load().Reload(c.Layout, c.Keys(), linkAddresses(c))
+	r.backbone.Load().Reload(c.Layout, c.Keys(), r.peers.take(c))
+	r.peers.mu.Unlock()
+	r.warnOfNames(c)
 	r.sessions.Reload(c.Layout, c.Keys())
 	r.moderation.Reload(c.Layout)
 	r.signalling.Reload()
@@ -57,7 +59,7 @@ func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, defe
 	if !reflect.DeepEqual(*own, self) {
 		deferred = append(deferred, "this relay's own entry")
 	}
-	if c.Limits != old.Limits {
+	if c.For(*own).Limits != old.Limits {
 		deferred = append(deferred, "limits")
 	}
 	if !reflect.DeepEqual(c.Webhook, old.Webhook) {
@@ -65,12 +67,4 @@ func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, defe
 	}
 	*own, c.Limits, c.Webhook = self, old.Limits, old.Webhook
 	return c, deferred
-}
-
-func linkAddresses(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
-	addresses := make(map[cluster.RelayID]netip.AddrPort)
-	for _, peer := range c.Relays {
-		addresses[cluster.IDOf(peer.Name)] = peer.Link.Advertise.AddrPort
-	}
-	return addresses
 }

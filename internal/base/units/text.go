@@ -1,6 +1,7 @@
 package units
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"regexp"
@@ -15,7 +16,7 @@ type Share float64
 // Factor is a percentage that may pass 100%: "140%" is 1.4.
 type Factor float64
 
-// Duration is a time.Duration that is not negative, written "30ms", "30 ms", "1m30s" or "never".
+// Duration is a time.Duration that is not negative, written "30ms", "30 ms", "1m30s", "7d" or "never".
 type Duration time.Duration
 
 // Never is the Duration written "never". It is longer than any other, and safe to add to a time.
@@ -107,6 +108,8 @@ func (s Share) MarshalText() ([]byte, error) { return []byte(s.String()), nil }
 // spaceAtUnit is white space before or after a unit. Between two digits it stays, and is refused.
 var spaceAtUnit = regexp.MustCompile(`[\s\p{Zs}]*(\pL+)[\s\p{Zs}]*`)
 
+var wholeDays = regexp.MustCompile(`^(\d{1,4})d(\d.*\pL)?$`)
+
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (d *Duration) UnmarshalText(text []byte) error {
 	compact := spaceAtUnit.ReplaceAllString(strings.TrimSpace(string(text)), "$1")
@@ -114,14 +117,19 @@ func (d *Duration) UnmarshalText(text []byte) error {
 		*d = Never
 		return nil
 	}
+	var days time.Duration
+	if match := wholeDays.FindStringSubmatch(compact); match != nil {
+		count, _ := strconv.Atoi(match[1]) // it has at most four digits
+		days, compact = time.Duration(count)*24*time.Hour, cmp.Or(match[2], "0")
+	}
 	parsed, err := time.ParseDuration(compact)
 	switch {
 	case err != nil:
-		return fmt.Errorf("%q is not a duration: write it like 30ms, 1.5s or 2m", text)
+		return fmt.Errorf("%q is not a duration: write it like 30ms, 1.5s, 2m or 7d", text)
 	case parsed < 0:
 		return fmt.Errorf("the duration %q is negative", text)
 	}
-	*d = min(Duration(parsed), Never)
+	*d = min(min(Duration(parsed), Never)+Duration(days), Never)
 	return nil
 }
 

@@ -63,8 +63,8 @@ func TestShares(t *testing.T) {
 func TestDurations(t *testing.T) {
 	check(t, map[string]Duration{
 		"30ms": Duration(30 * time.Millisecond), "30 ms": Duration(30 * time.Millisecond),
-		"1m 30s": Duration(90 * time.Second), "0": 0, "never": Never,
-	}, "", "30", "-1s", "1,5s", "1 5s", "soon")
+		"1m 30s": Duration(90 * time.Second), "0": 0, "never": Never, "7d": Duration(168 * time.Hour), "1 d 12h": Duration(36 * time.Hour),
+	}, "", "30", "-1s", "1,5s", "1 5s", "soon", "-7d", "7d0", "1d-1h")
 }
 
 func FuzzText(f *testing.F) {

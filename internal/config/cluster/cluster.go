@@ -115,6 +115,11 @@ func (l *Layout) Nearest(from int) []int {
 	return order
 }
 
+// Adjacent reports whether two regions are the same, or the ends of a trunk. Only then can their relays have a link.
+func (l *Layout) Adjacent(a, b int) bool {
+	return a == b || slices.ContainsFunc(l.Trunks, func(t Trunk) bool { return t.Between == [2]int{a, b} || t.Between == [2]int{b, a} })
+}
+
 // Bypassed reports whether the ends of the trunk with this index are joined without it.
 func (l *Layout) Bypassed(trunk int) bool {
 	rest := Layout{Regions: l.Regions, Trunks: slices.Delete(slices.Clone(l.Trunks), trunk, trunk+1)}

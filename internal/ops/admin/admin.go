@@ -16,12 +16,15 @@ import (
 	"trunkline/internal/backbone"
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inquiry"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/ops/version"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/moderation/attendance"
+	"trunkline/protocol"
 )
 
 // patience is how long a relay gets to answer. It allows a few tries across the world.
@@ -49,11 +52,12 @@ type Service struct {
 	Config
 	exchange *inquiry.Exchange
 	started  time.Time
+	tap      *backbone.Tap // it watches nothing
 }
 
 // New returns a Service. It runs only while it is asked something.
 func New(config Config) *Service {
-	s := &Service{Config: config, started: time.Now()}
+	s := &Service{Config: config, started: time.Now(), tap: config.Backbone.Tap(func([]feed.Event) {})}
 	s.exchange = inquiry.New(config.Send, s.answerPeer)
 	return s
 }
@@ -72,6 +76,7 @@ const (
 	aboutHops                         // of Meeting
 	aboutAttendees                    // of Meeting: a page of those that start with Participant
 	aboutReception                    // of Participant in Meeting
+	aboutPeople                       // whom the hosts of Meeting are told of
 )
 
 // question is JSON between relays, so that releases which know different fields understand each other.
@@ -81,17 +86,21 @@ type question struct {
 	Participant string `json:"participant,omitempty"`
 	After       string `json:"after,omitempty"`
 	Limit       int    `json:"limit,omitempty"`
+	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned.
+	Pin *protocol.SourceID `json:"pin,omitempty"`
 }
 
 type answer struct {
 	Health *inspect.Health `json:"health,omitempty"`
 	Ways   []inspect.Way   `json:"ways,omitempty"`
 	// OtherVersions are the link versions of the relays that dial this one in vain.
-	OtherVersions map[string]int     `json:"other_versions,omitempty"`
-	Presences     []inspect.Presence `json:"presences,omitempty"`
-	Hops          []inspect.Hop      `json:"hops,omitempty"`
-	Attendees     []inspect.Attendee `json:"attendees,omitempty"`
-	Connections   []Connection       `json:"connections,omitempty"`
+	OtherVersions map[string]int       `json:"other_versions,omitempty"`
+	Presences     []inspect.Presence   `json:"presences,omitempty"`
+	Hops          []inspect.Hop        `json:"hops,omitempty"`
+	Attendees     []inspect.Attendee   `json:"attendees,omitempty"`
+	Connections   []Connection         `json:"connections,omitempty"`
+	People        attendance.Statement `json:"people,omitempty"`
+	Pinned        bool                 `json:"pinned,omitempty"`
 
 	relay cluster.Relay
 }
@@ -104,27 +113,36 @@ type Coverage struct {
 	Unreached []string `json:"unreached"`
 }
 
-// askAll returns the answers that came, in the order of the layout.
-func (s *Service) askAll(ctx context.Context, q question) ([]*answer, Coverage) {
+// ask returns nil if no answer came in time.
+func (s *Service) ask(ctx context.Context, relay cluster.Relay, q question) (a *answer) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	if relay.Name == s.Name {
+		return s.answer(ctx, q)
+	}
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
 	encoder.SetEscapeHTML(false)
 	_ = encoder.Encode(q) // it is plain data
+	if text, err := s.exchange.Ask(ctx, relay.ID, encoded.Bytes()); err != nil || json.Unmarshal(text, &a) != nil {
+		return nil
+	}
+	return a
+}
 
+// askAll returns the answers that came, in the order of the layout.
+func (s *Service) askAll(ctx context.Context, q question) ([]*answer, Coverage) {
+	return s.gather(func(relay cluster.Relay) *answer { return s.ask(ctx, relay, q) })
+}
+
+// gather calls get for all relays in reach, side by side.
+func (s *Service) gather(get func(cluster.Relay) *answer) ([]*answer, Coverage) {
 	relays, reachable := s.Cluster().Layout.Relays(), s.Backbone.Reachable()
 	answers := make([]*answer, len(relays))
 	var asking sync.WaitGroup
 	for i, relay := range relays {
-		if relay.Name == s.Name {
-			asking.Go(func() { answers[i] = s.answer(ctx, q) })
-		} else if slices.ContainsFunc(reachable, func(r cluster.Relay) bool { return r.ID == relay.ID }) {
-			asking.Go(func() {
-				if text, err := s.exchange.Ask(ctx, relay.ID, encoded.Bytes()); err != nil || json.Unmarshal(text, &answers[i]) != nil {
-					answers[i] = nil
-				}
-			})
+		if relay.Name == s.Name || slices.ContainsFunc(reachable, func(r cluster.Relay) bool { return r.ID == relay.ID }) {
+			asking.Go(func() { answers[i] = get(relay) })
 		}
 	}
 	asking.Wait()
@@ -167,6 +185,13 @@ func (s *Service) answer(ctx context.Context, q question) *answer {
 		for _, seat := range s.Signalling.Attendees(q.Meeting, onPage, q.Limit) {
 			a.Attendees = append(a.Attendees, seat.Attendee)
 		}
+	}
+	if q.About&aboutPeople != 0 {
+		a.People = s.Moderation.Attending(q.Meeting)
+	}
+	if q.Pin != nil {
+		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin})
+		a.Pinned = true
 	}
 	if q.About&aboutReception != 0 {
 		for _, seat := range s.Signalling.Attendees(q.Meeting, func(participant string) bool { return participant == q.Participant }, 1) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"trunkline/internal/signal/token"
-	"trunkline/internal/store/moderation"
 	"trunkline/protocol"
 )
 
@@ -53,15 +52,15 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}", (*Service).getMeeting},
 	{"GET", "/meetings/{meeting}/attendees", (*Service).getAttendees},
 	{"GET", "/meetings/{meeting}/attendees/{participant}", (*Service).getParticipant},
-	{"DELETE", "/meetings/{meeting}", func(s *Service, r *http.Request) any {
-		return s.rule("end a meeting", r, protocol.EndMeeting)
-	}},
-	{"DELETE", "/meetings/{meeting}/attendees/{participant}", func(s *Service, r *http.Request) any {
-		return s.rule("remove", r, protocol.Remove)
-	}},
-	{"POST", "/meetings/{meeting}/attendees/{participant}/readmit", func(s *Service, r *http.Request) any {
-		return s.rule("readmit", r, protocol.Readmit)
-	}},
+	{"GET", "/meetings/{meeting}/people", (*Service).getPeople},
+	{"DELETE", "/meetings/{meeting}", ruling("end a meeting", protocol.EndMeeting)},
+	{"DELETE", "/meetings/{meeting}/attendees/{participant}", ruling("remove", protocol.Remove)},
+	{"POST", "/meetings/{meeting}/attendees/{participant}/readmit", ruling("readmit", protocol.Readmit)},
+	{"PUT", "/meetings/{meeting}/attendees/{participant}/role/{role}", ruling("set a role", protocol.SetRole)},
+	{"PUT", "/meetings/{meeting}/attendees/{participant}/muted/{kind}", ruling("mute", protocol.Mute)},
+	{"DELETE", "/meetings/{meeting}/attendees/{participant}/muted/{kind}", ruling("unmute", protocol.Unmute)},
+	{"PUT", "/meetings/{meeting}/pin/{source}", (*Service).pin},
+	{"DELETE", "/meetings/{meeting}/pin", (*Service).unpin},
 }
 
 // Register adds the API, /metrics and /debug/pprof/. All of them need an admin token.
@@ -196,24 +195,4 @@ func (s *Service) getParticipant(r *http.Request) any {
 		return &Problem{"this participant is not in this meeting", found.Unreached, http.StatusNotFound}
 	}
 	return found
-}
-
-// Spreading is the reply to a ruling that is saved, and not yet in force on every relay.
-type Spreading struct {
-	Unreached []string `json:"unreached"`
-}
-
-// rule makes a ruling, logs it, and turns its outcome into a reply.
-func (s *Service) rule(what string, r *http.Request, kind protocol.Type) any {
-	unreached, err := s.Moderation.Rule(r.Context(), r.PathValue("meeting"), &protocol.Message{Type: kind, Participant: r.PathValue("participant")})
-	s.Log.Info("admin request", "to", what, "meeting", r.PathValue("meeting"), "participant", r.PathValue("participant"), "saved", err == nil, "unreached", len(unreached))
-	switch {
-	case errors.Is(err, moderation.ErrInvalid):
-		return &Problem{code: http.StatusBadRequest, Message: err.Error()}
-	case err != nil:
-		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
-	case len(unreached) > 0:
-		return &Spreading{unreached}
-	}
-	return nil
 }

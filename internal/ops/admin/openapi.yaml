@@ -89,6 +89,63 @@ paths:
         "204": {description: It is saved and in force on every relay}
         "202": {$ref: "#/components/responses/Spreading"}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/attendees/{participant}/role/{role}:
+    parameters:
+      - {$ref: "#/components/parameters/meeting"}
+      - {$ref: "#/components/parameters/participant"}
+      - {name: role, in: path, required: true, schema: {type: string, enum: [speaker, audience]}}
+    put:
+      operationId: setRole
+      summary: Bring a participant on stage, or send them back
+      responses:
+        "204": {description: It is saved and in force on every relay}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/attendees/{participant}/muted/{kind}:
+    parameters:
+      - {$ref: "#/components/parameters/meeting"}
+      - {$ref: "#/components/parameters/participant"}
+      - {name: kind, in: path, required: true, schema: {$ref: "#/components/schemas/Kind"}}
+    put:
+      operationId: mute
+      summary: Stop forwarding a participant's microphone, camera or screen
+      responses:
+        "204": {description: It is saved and in force on every relay}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: unmute
+      summary: Allow it again
+      responses:
+        "204": {description: It is saved and in force on every relay}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/pin/{source}:
+    parameters:
+      - {$ref: "#/components/parameters/meeting"}
+      - {name: source, in: path, required: true, description: The id of a camera or a screen, schema: {type: integer, format: int64}}
+    put:
+      operationId: pinFloor
+      summary: Keep the floor with one source, whoever speaks
+      responses:
+        "204": {description: A relay of the meeting has taken it. GET the meeting to see who has the floor}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/pin:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    delete:
+      operationId: unpinFloor
+      summary: Let the floor follow the speaker again
+      responses:
+        "204": {description: A relay of the meeting has taken it. GET the meeting to see who has the floor}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/people:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: listPeople
+      summary: The hosts' list of who is on stage, has raised a hand, or is under a ruling
+      responses:
+        "200": {description: The list, content: {application/json: {schema: {$ref: "#/components/schemas/People"}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /relays/{relay}/drain:
     parameters: [{name: relay, in: path, required: true, description: It must be the relay that is asked, schema: {type: string}}]
     post:
@@ -176,6 +233,29 @@ components:
         unreached: {$ref: "#/components/schemas/Unreached"}
         attendees: {type: array, items: {$ref: "#/components/schemas/Attendee"}}
         next: {type: string, description: Absent on the last page}
+    Kind: {type: string, enum: [microphone, camera, screen]}
+    People:
+      type: object
+      required: [answered_by, unreached, people, full, hands, hand_count]
+      properties:
+        answered_by: {type: string}
+        unreached: {$ref: "#/components/schemas/Unreached"}
+        people: {type: array, items: {$ref: "#/components/schemas/Person"}}
+        full: {type: boolean, description: Nobody is left out but hands}
+        hands: {type: array, items: {$ref: "#/components/schemas/Person"}, description: The longest raised first}
+        hand_count: {type: integer}
+    Person:
+      type: object
+      required: [participant]
+      properties:
+        participant: {type: string}
+        name: {type: string}
+        present: {type: boolean}
+        role: {$ref: "#/components/schemas/Role"}
+        raised: {type: boolean}
+        muted: {type: array, items: {$ref: "#/components/schemas/Kind"}}
+        removed: {type: boolean}
+        unconfirmed: {type: boolean, description: Some relay lacks a ruling on them that was made at this one}
     Participant:
       type: object
       required: [answered_by, unreached, connections]

@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
@@ -47,6 +48,18 @@ func (s *Store) Attend(meeting string, who attendance.Attendee) (leave func()) {
 func (s *Store) WatchList(meeting string) (stop func()) {
 	s.do(func(mono.Time) { s.board.Watch(meeting, +1) })
 	return func() { s.do(func(mono.Time) { s.board.Watch(meeting, -1) }) }
+}
+
+// Attending is this relay's part of a HostList.
+func (s *Store) Attending(meeting string) attendance.Statement {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.board.State(meeting)
+}
+
+// HostList is the list of a meeting that need have no host here, from what its relays say to Attending.
+func (s *Store) HostList(_ context.Context, meeting string, statements []attendance.Statement) (HostList, error) {
+	return s.hostList(meeting, attendance.RollOf(statements)), nil
 }
 
 // hostList joins who is present with what has been ruled.

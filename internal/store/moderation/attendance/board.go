@@ -217,6 +217,34 @@ func (b *Board) tend(now mono.Time, name string, m *meeting, restate bool) {
 	}
 }
 
+// Statement is what one relay would tell a meeting's hosts, in the form that it is sent in.
+type Statement [][]byte
+
+// State returns this relay's Statement, whether or not the meeting has a host.
+func (b *Board) State(name string) Statement {
+	m := b.meetings.Get(name)
+	if m == nil {
+		return nil
+	}
+	stated := state(m.own, 1)
+	return stated.pages(name)
+}
+
+// RollOf joins all relays' Statements. It leaves out pages that are malformed.
+func RollOf(statements []Statement) Roll {
+	var m meeting
+	for i, pages := range statements {
+		r := new(report)
+		for _, packet := range pages {
+			if p, err := parsePage(packet); err == nil {
+				r.hands, r.entries = p.hands, append(r.entries, p.entries...)
+			}
+		}
+		m.reports.Set(cluster.RelayID(i), r)
+	}
+	return m.roll()
+}
+
 // state names the first hands from the audience, and everybody else.
 func state(own []entry, version uint64) statement {
 	s, handBytes := statement{version: version}, 0

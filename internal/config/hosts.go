@@ -1,0 +1,136 @@
+package config
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"trunkline/internal/config/strictyaml"
+)
+
+// lookupPatience is how long a name server has to answer.
+const lookupPatience = 3 * time.Second
+
+// validHost wants a letter in the last label, so that a mistyped IP address is not looked up.
+var validHost = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z][\w-]*\.?$`)
+
+// Address is an IP address or a host name, and a port. ":7000" is every address of the host, and reads as [::]:7000.
+type Address struct {
+	netip.AddrPort
+	// Host is the name, if one was written. The IP address is then invalid until it has been looked up.
+	Host string
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (a *Address) UnmarshalText(text []byte) error {
+	full := string(text)
+	if strings.HasPrefix(full, ":") {
+		full = "[::]" + full
+	}
+	if parsed, err := netip.ParseAddrPort(full); err == nil {
+		*a = Address{AddrPort: netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port())}
+		return nil
+	}
+	host, digits, _ := strings.Cut(full, ":")
+	port, err := strconv.ParseUint(digits, 10, 16)
+	if err != nil || !validHost.MatchString(host) {
+		return fmt.Errorf("%q is not an address and a port: write it like relay.example.com:7000, 192.0.2.1:7000, \"[2001:db8::1]:7000\" or \":7000\"", text)
+	}
+	*a = Address{netip.AddrPortFrom(netip.Addr{}, uint16(port)), host}
+	return nil
+}
+
+// MarshalText gives the address as it was written.
+func (a Address) MarshalText() ([]byte, error) { return []byte(a.written()), nil }
+
+func (a Address) written() string {
+	if a.Host == "" {
+		return a.String()
+	}
+	return net.JoinHostPort(a.Host, strconv.Itoa(int(a.Port())))
+}
+
+// IsZero reports whether a was left out.
+func (a Address) IsZero() bool { return a == Address{} }
+
+// LookUp returns what the address stands for now: IPv4 first, and in the same order each time.
+func (a Address) LookUp(ctx context.Context) ([]Address, error) {
+	if a.Host == "" {
+		return []Address{a}, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupPatience)
+	defer cancel()
+	ips, err := LookupHost(ctx, "ip", a.Host)
+	var found []Address
+	for _, ip := range ips {
+		found = append(found, Address{netip.AddrPortFrom(ip.Unmap(), a.Port()), a.Host})
+	}
+	slices.SortFunc(found, func(a, b Address) int { return a.Compare(b.AddrPort) })
+	return slices.Compact(found), err
+}
+
+// LookupHost is the system's resolver. Tests put their own in its place.
+var LookupHost = net.DefaultResolver.LookupNetIP
+
+// lookUpHosts replaces the names in all relays' addresses, side by side.
+func lookUpHosts(relays []*Relay, places []strictyaml.Place) {
+	var looking sync.WaitGroup
+	for i, relay := range relays {
+		looking.Go(func() { relay.Unresolved = relay.lookUp(places[i]) })
+	}
+	looking.Wait()
+	// Many systems give their own name a loopback address, which would send clients to themselves.
+	spread := slices.ContainsFunc(relays, func(r *Relay) bool { return r.Link.Advertise.IsValid() && !r.Link.Advertise.Addr().IsLoopback() })
+	for i, relay := range relays {
+		for _, address := range append(slices.Clip(relay.Media.Advertise), relay.Link.Advertise) {
+			if spread && address.Host != "" && address.Addr().IsLoopback() {
+				relay.Unresolved = places[i].Errorf("%s is %s on this machine, which others cannot reach: correct /etc/hosts, or advertise an IP address", address.Host, address.Addr())
+			}
+		}
+	}
+}
+
+func (r *Relay) lookUp(at strictyaml.Place) (failed error) {
+	all := func(at strictyaml.Place, addresses ...Address) (found []Address) {
+		for _, address := range addresses {
+			if failed != nil {
+				return addresses
+			}
+			more, err := address.LookUp(context.Background())
+			if err != nil {
+				failed = at.Errorf("%v", err)
+				return addresses
+			}
+			found = append(found, more...)
+		}
+		return found
+	}
+	r.Link.Advertise = all(at.At("link", "advertise"), r.Link.Advertise)[0]
+	r.Link.Listen = all(at.At("link", "listen"), r.Link.Listen)[0]
+	r.Media.Listen = all(at.At("media", "listen"), r.Media.Listen)[0]
+	r.Media.Advertise = all(at.At("media", "advertise"), r.Media.Advertise...)
+	r.Media.TCP.Listen = all(at.At("media", "tcp", "listen"), r.Media.TCP.Listen)[0]
+	r.Media.TCP.Advertise = all(at.At("media", "tcp", "advertise"), r.Media.TCP.Advertise...)
+	r.HTTP.Listen = all(at.At("http", "listen"), r.HTTP.Listen)[0]
+	// A socket on one address is not reached at its name's others.
+	if listen := r.Media.Listen; listen.Host != "" && failed == nil {
+		r.Media.Advertise = slices.DeleteFunc(r.Media.Advertise, func(a Address) bool { return a.Host == listen.Host && a.Addr() != listen.Addr() })
+	}
+	return failed
+}
+
+// Unresolved says which relays have a host name that could not be looked up, or is nil.
+func (c *Cluster) Unresolved() (err error) {
+	for _, relay := range c.Relays {
+		err = errors.Join(err, relay.Unresolved)
+	}
+	return err
+}

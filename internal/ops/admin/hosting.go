@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/moderation/attendance"
+	"trunkline/protocol"
+)
+
+// Spreading is the reply to a ruling that is saved, and not yet in force on every relay.
+type Spreading struct {
+	Unreached []string `json:"unreached"`
+}
+
+// People is the list that a meeting's hosts have.
+type People struct {
+	Coverage
+	People []protocol.Person `json:"people"`
+	// Full says that nobody is left out but hands.
+	Full      bool            `json:"full"`
+	Hands     []protocol.Hand `json:"hands"`
+	HandCount int             `json:"hand_count"`
+}
+
+// ruling makes a handler that makes a ruling, logs it, and turns its outcome into a reply.
+func ruling(what string, kind protocol.Type) func(*Service, *http.Request) any {
+	return func(s *Service, r *http.Request) any {
+		meeting, request := r.PathValue("meeting"), &protocol.Message{
+			Type: kind, Participant: r.PathValue("participant"), Role: protocol.Role(r.PathValue("role")), Kind: protocol.Kind(r.PathValue("kind")),
+		}
+		unreached, err := s.Moderation.Rule(r.Context(), meeting, request)
+		if errors.Is(err, moderation.ErrInvalid) {
+			return &Problem{code: http.StatusBadRequest, Message: err.Error()}
+		}
+		s.Log.Info("admin request", "to", what, "meeting", meeting, "participant", request.Participant,
+			"which", string(request.Role)+string(request.Kind), "saved", err == nil, "unreached", len(unreached))
+		switch {
+		case err != nil:
+			return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+		case len(unreached) > 0:
+			return &Spreading{unreached}
+		}
+		return nil
+	}
+}
+
+func (s *Service) getPeople(r *http.Request) any {
+	meeting := r.PathValue("meeting")
+	answers, coverage := s.askAll(r.Context(), question{About: aboutPeople, Meeting: meeting})
+	var statements []attendance.Statement
+	for _, a := range answers {
+		statements = append(statements, a.People)
+	}
+	list, err := s.Moderation.HostList(r.Context(), meeting, statements)
+	if err != nil {
+		return &Problem{code: http.StatusServiceUnavailable, Message: err.Error()}
+	}
+	return &People{coverage, append([]protocol.Person{}, list.People...), list.Full, append([]protocol.Hand{}, list.Hands...), list.HandCount}
+}
+
+func (s *Service) pin(r *http.Request) any {
+	source, err := strconv.ParseUint(r.PathValue("source"), 10, 32)
+	if err != nil || source == 0 {
+		return &Problem{code: http.StatusBadRequest, Message: "the source is the id of a camera or a screen, as GET /meetings/{meeting} lists it"}
+	}
+	return s.setPin(r, protocol.SourceID(source))
+}
+
+func (s *Service) unpin(r *http.Request) any { return s.setPin(r, 0) }
+
+// setPin acts through a relay that has clients in the meeting, since only those know its pin.
+func (s *Service) setPin(r *http.Request, source protocol.SourceID) any {
+	meeting := r.PathValue("meeting")
+	answers, coverage := s.askAll(r.Context(), question{About: aboutMeetings, Meeting: meeting})
+	fits := func(src inspect.Source) bool { return src.ID == source && src.Kind != protocol.Microphone && !src.Lost }
+	found := slices.IndexFunc(answers, func(a *answer) bool {
+		return len(a.Presences) > 0 && a.Presences[0].Clients > 0 && (source == 0 || slices.ContainsFunc(a.Presences[0].Sources, fits))
+	})
+	switch {
+	case found < 0 && source == 0:
+		return &Problem{"nobody is in this meeting", coverage.Unreached, http.StatusNotFound}
+	case found < 0:
+		return &Problem{fmt.Sprintf("the meeting has no camera or screen with source %d", source), coverage.Unreached, http.StatusNotFound}
+	}
+	through := answers[found].relay
+	done := s.ask(r.Context(), through, question{Meeting: meeting, Pin: &source})
+	s.Log.Info("admin request", "to", "set the pin", "meeting", meeting, "source", source, "saved", done != nil && done.Pinned)
+	if done == nil || !done.Pinned {
+		return &Problem{code: http.StatusServiceUnavailable, Message: through.Name + " did not confirm it"}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"context"
+	"maps"
+	"net/netip"
+	"sync"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
+)
+
+// lookUpEvery is how often other relays' host names are looked up again.
+const lookUpEvery = 10 * time.Second
+
+// peers is where other relays' links are. A name that cannot be looked up keeps the address that it had.
+type peers struct {
+	mu        sync.Mutex
+	addresses map[cluster.RelayID]netip.AddrPort // replaced, never changed
+}
+
+// take returns the addresses for a cluster file.
+func (p *peers) take(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
+	fresh := map[cluster.RelayID]netip.AddrPort{}
+	for _, peer := range c.Relays {
+		id := cluster.IDOf(peer.Name)
+		if fresh[id] = p.addresses[id]; peer.Unresolved == nil {
+			fresh[id] = peer.Link.Advertise.AddrPort
+		}
+	}
+	p.addresses = fresh
+	return fresh
+}
+
+// followNames finds a relay that has come back under its name at another address.
+func (r *Relay) followNames(ctx context.Context) {
+	for ticks := time.Tick(lookUpEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		c := r.cluster.Load()
+		self, _ := c.Layout.Find(cluster.IDOf(r.name))
+		var looking sync.WaitGroup
+		for i, member := range c.Layout.Relays() {
+			if peer := c.Relays[i]; peer.Link.Advertise.Host != "" && member != self && c.Layout.Adjacent(self.Region, member.Region) {
+				looking.Go(func() { r.lookUp(ctx, c, peer) })
+			}
+		}
+		looking.Wait()
+	}
+}
+
+func (r *Relay) lookUp(ctx context.Context, c *config.Cluster, peer config.Relay) {
+	found, err := peer.Link.Advertise.LookUp(ctx)
+	r.peers.mu.Lock()
+	defer r.peers.mu.Unlock()
+	id := cluster.IDOf(peer.Name)
+	if err != nil || r.cluster.Load() != c || r.peers.addresses[id] == found[0].AddrPort {
+		return
+	}
+	r.peers.addresses = maps.Clone(r.peers.addresses)
+	r.peers.addresses[id] = found[0].AddrPort
+	r.backbone.Load().Reload(c.Layout, c.Keys(), r.peers.addresses)
+	r.log.Info("a relay's name has a new address", "peer", peer.Name, "address", found[0].AddrPort)
+}
+
+func (r *Relay) warnOfNames(c *config.Cluster) {
+	for _, peer := range c.Relays {
+		if peer.Unresolved != nil {
+			r.log.Warn("a relay's name cannot be looked up, and will be tried again", "peer", peer.Name, "cause", peer.Unresolved)
+		}
+	}
+}
