@@ -19,6 +19,8 @@ type Figures struct {
 	UnaskedPackets int64 `json:"unasked_packets"`
 	// StrayPackets were sent to a port that another attendee had by then.
 	StrayPackets int64 `json:"stray_packets"`
+	// OvertakenPackets were sent in order, and delivered out of order by the lab's own kernel.
+	OvertakenPackets int64 `json:"overtaken_packets"`
 	// SessionsOutOfReach are the violations of acks_survive that are needless refusals, and no wrong answers.
 	SessionsOutOfReach int64 `json:"sessions_out_of_reach"`
 
@@ -102,7 +104,7 @@ func (j *judge) figures(end mono.Time) Figures {
 		Attendees: counts.Attendees, Senders: counts.Senders, Refused: counts.Refused,
 		DeliveredPackets: counts.Packets, UnaskedPackets: counts.UnaskedPackets,
 		KeyframesPerSecond: gate.RequestsPerSecond, NACKsPerSecond: gate.NACKsPerSecond, Sound: j.sound(end),
-		FrozenStreams: j.records.Freezes, StrayPackets: counts.StrayPackets, Events: j.events(),
+		FrozenStreams: j.records.Freezes, StrayPackets: counts.StrayPackets, OvertakenPackets: counts.OvertakenPackets, Events: j.events(),
 		SessionsOutOfReach: j.unanswered,
 		LoadSpreadStart:    j.loadSpread(j.records.Seated[0], j.timeline.Start), LoadSpreadEnd: j.loadSpread(j.records.Seated[1], end),
 	}

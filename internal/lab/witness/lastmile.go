@@ -20,6 +20,8 @@ const (
 	// A second is judged every fifth of a second, so that a bad one cannot hide across a boundary.
 	slicesPerSecond = 5
 	sliceLength     = time.Second / slicesPerSecond
+	// The first packet that the lab sees of a slot may have passed so many.
+	mostOvertaken = 256
 )
 
 // Offer is one datagram that a relay sent to an attendee, seen before the last mile.
@@ -58,6 +60,9 @@ type LastMile struct {
 	slices     [slicesPerSecond]offered // the last is still being filled
 	overflowAt mono.Time                // the end of the last second in which too many overflowed
 	resends    resends
+	gaps       gaps
+	number     uint16   // the highest transport-wide number
+	counting   bool     // the last packet had one
 	strays     []uint32 // SSRCs
 }
 
@@ -67,6 +72,9 @@ type offered struct{ base, overflowed, higher int32 }
 type slotOrder struct {
 	ssrc uint32
 	seq  uint16 // the highest so far
+	// These name that packet.
+	source protocol.SourceID
+	origin protocol.Origin
 }
 
 type sourceOrder struct {
@@ -144,7 +152,14 @@ func (m *LastMile) Offered(offer *Offer) {
 		m.endSlice()
 	}
 	first := !offer.Repair && m.inSequence(offer)
-	if !first && (!offer.Repair || offer.Source != 0 || !offer.Padded) {
+	if first || offer.Repair {
+		m.count(offer)
+	}
+	switch {
+	case first || offer.Repair && offer.Source == 0 && offer.Padded:
+	case !offer.Repair && m.gaps.fill(offer):
+		book.records.Counts.OvertakenPackets++
+	default:
 		m.checkResend(offer)
 	}
 	if offer.Outcome != netem.Delivered || offer.Passable || offer.Early {
@@ -189,13 +204,16 @@ func (m *LastMile) checkSeam(next *LastMile, offer *Offer) {
 func (m *LastMile) inSequence(offer *Offer) bool {
 	slot := m.slot(offer.SSRC)
 	if slot == nil {
-		m.slots = append(m.slots, slotOrder{ssrc: offer.SSRC, seq: offer.Seq})
-		return true
+		m.slots = append(m.slots, slotOrder{ssrc: offer.SSRC, seq: offer.Seq - mostOvertaken})
+		slot = &m.slots[len(m.slots)-1]
 	}
 	if int16(offer.Seq-slot.seq) <= 0 {
 		return false
 	}
-	slot.seq = offer.Seq
+	if offer.Seq != slot.seq+1 {
+		m.gaps.add(gap{int64(offer.SSRC), gapEnd{slot.seq, packetName{source: slot.source, origin: slot.origin}}, gapEnd{offer.Seq, nameOf(offer)}, offer.At})
+	}
+	slot.seq, slot.source, slot.origin = offer.Seq, offer.Source, offer.Origin
 	return true
 }
 
@@ -229,6 +247,7 @@ func (m *LastMile) endSlice() {
 		m.judgeSecond(from)
 	}
 	m.resends.forget(m.sliceEnds)
+	m.gaps.forget(m.sliceEnds.Add(-reportMemory))
 	copy(m.slices[:], m.slices[1:])
 	m.slices[slicesPerSecond-1], m.sliceEnds = offered{}, m.sliceEnds.Add(sliceLength)
 }

@@ -50,6 +50,7 @@ type Counts struct {
 	AllBytes           int64 // media handed up at any time
 	OfferedBytes       int64 // datagrams and signalling sent to attendees at any time
 	UnaskedPackets     int64 // handed up to attendees in explicit mode that had not asked for them
+	OvertakenPackets   int64 // that a kernel delivered after one which it got later
 	StrayPackets       int64 // that reached an attendee's port and were not of its connection
 }
 
@@ -262,6 +263,7 @@ func (c *Counts) merge(other Counts) {
 	c.OfferedBytes += other.OfferedBytes
 	c.UnaskedPackets += other.UnaskedPackets
 	c.StrayPackets += other.StrayPackets
+	c.OvertakenPackets += other.OvertakenPackets
 }
 
 func (g *Group) distributions() []*audit.Distribution {

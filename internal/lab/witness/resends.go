@@ -13,7 +13,7 @@ const reportMemory = 30 * time.Second
 
 // resends holds what a relay may send a second time on one connection: one packet for each report
 // that names it. A client can miss only what its last mile drops or reorders, what comes before it has keys,
-// and what never left the relay. All but the last are remembered.
+// and what never reached the lab. All but the last are remembered.
 type resends struct {
 	bySeq    map[slotSeq]lostPacket
 	byNumber map[uint16]lostPacket
@@ -36,6 +36,9 @@ type packetName struct {
 	slotSeq
 	unseen bool
 }
+
+// neverSeen names any packet whose transport-wide number did not reach the lab.
+var neverSeen = packetName{unseen: true}
 
 type lostPacket struct {
 	packetName
@@ -80,7 +83,7 @@ func (r *resends) spend(offer *Offer) bool {
 		return true
 	}
 	if own := (packetName{slotSeq: slotSeq{offer.SSRC, offer.Seq}, unseen: true}); !offer.Repair {
-		if take(r.allowed, own) {
+		if take(r.allowed, own) || take(r.allowed, neverSeen) {
 			return true
 		}
 		if !take(r.guessed, own) {
@@ -134,5 +137,7 @@ func (m *LastMile) NACKed(at mono.Time, ssrc uint32, seq uint16) {
 func (m *LastMile) Missed(at mono.Time, number uint16) {
 	if lost, seen := m.resends.byNumber[number]; seen {
 		m.resends.allow(at, lost.packetName)
+	} else if m.gaps.find(transportWide, number) >= 0 {
+		m.resends.allow(at, neverSeen)
 	}
 }

@@ -1,6 +1,11 @@
 package witness
 
-import "testing"
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/audit"
+)
 
 func TestARepairOfUnknownPlaceDoesNotUseUpAnothersReport(t *testing.T) {
 	for range 50 { // which report it takes is left to a map's order
@@ -14,5 +19,74 @@ func TestARepairOfUnknownPlaceDoesNotUseUpAnothersReport(t *testing.T) {
 		if m.resends.spend(repair) || m.resends.spend(again) || m.resends.spend(&Offer{Source: 1, SSRC: 7, Seq: 100}) {
 			t.Fatal("two reports allow a third resend")
 		}
+	}
+}
+
+func TestOnlyTheKernelsDateExcusesALatePacket(t *testing.T) {
+	unasked := []string{"without having asked"}
+	late := func(sent time.Duration, seq uint16, origin uint32) *Offer { return offer(sent*ms, stage, seq, origin) }
+	for name, test := range map[string]struct {
+		nacked bool
+		offers []*Offer // after packet 10 at 10 ms, and packet 13 at 20 ms
+		words  []string
+	}{
+		"sent in its turn":                    {false, []*Offer{late(15, 11, 11), late(16, 12, 12)}, nil},
+		"before the first":                    {false, []*Offer{late(5, 9, 9)}, nil},
+		"after its repair":                    {true, []*Offer{repair(11), late(15, 11, 11)}, nil},
+		"before its repair":                   {true, []*Offer{late(15, 11, 11), repair(11)}, nil},
+		"sent after the one that passed it":   {false, []*Offer{late(21, 11, 11)}, unasked},
+		"sent with the one that passed it":    {false, []*Offer{late(20, 11, 11)}, unasked},
+		"sent after its late neighbour":       {false, []*Offer{late(15, 12, 12), late(16, 11, 11)}, unasked},
+		"twice":                               {false, []*Offer{late(15, 11, 11), late(15, 11, 11)}, unasked},
+		"a copy of one that came":             {false, []*Offer{late(15, 10, 10)}, unasked},
+		"an old packet under a missed number": {false, []*Offer{late(15, 11, 10)}, unasked},
+		"a new packet under a missed number":  {false, []*Offer{late(15, 11, 13)}, unasked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m := NewLastMile(r.watch(stage), west1)
+			m.Offered(late(10, 10, 10))
+			m.Offered(late(20, 13, 13))
+			if test.nacked {
+				m.NACKed(at(20*ms), 0, 11)
+			}
+			for _, o := range test.offers {
+				m.Offered(o)
+			}
+			r.expect(audit.OrderedOnce, test.words...)
+		})
+	}
+}
+
+func TestAReportOfANumberThatNeverReachedTheLabAllowsOneResend(t *testing.T) {
+	unasked := []string{"without having asked"}
+	for name, test := range map[string]struct {
+		missed  uint16
+		resting bool // the packet between has come, with no number
+		resends []*Offer
+		words   []string
+	}{
+		"a repair":             {502, false, []*Offer{repair(2)}, nil},
+		"in its own stream":    {502, false, []*Offer{offer(0, stage, 2, 2)}, nil},
+		"twice":                {502, false, []*Offer{repair(2), offer(0, stage, 2, 2)}, unasked},
+		"a number that came":   {501, false, []*Offer{repair(1)}, unasked},
+		"a number not yet due": {504, false, []*Offer{repair(2)}, unasked},
+		"a number left out":    {502, true, []*Offer{repair(2)}, unasked},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m := NewLastMile(r.watch(stage), west1)
+			for seq := uint16(1); seq <= 3; seq++ {
+				sent := offer(0, stage, seq, uint32(seq))
+				if sent.Numbered, sent.Number = seq != 2, 500+seq; sent.Numbered || test.resting {
+					m.Offered(sent)
+				}
+			}
+			m.Missed(at(0), test.missed)
+			for _, resend := range test.resends {
+				m.Offered(resend)
+			}
+			r.expect(audit.OrderedOnce, test.words...)
+		})
 	}
 }

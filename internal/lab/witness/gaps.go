@@ -1,0 +1,78 @@
+package witness
+
+import (
+	"slices"
+
+	"trunkline/internal/sys/mono"
+)
+
+// gaps are the numbers that a connection has skipped before its last mile. The relay may never have sent
+// those packets, a kernel may have dropped them, or they may still come: a busy kernel lets a packet
+// pass one that waits on another core, even on loopback.
+type gaps []gap
+
+// gap is the numbers between two packets, of one slot or else transport-wide.
+type gap struct {
+	ssrc          int64 // or transportWide
+	before, after gapEnd
+	at            mono.Time // the kernel's date on the packet after it
+}
+
+const transportWide = -1
+
+type gapEnd struct {
+	number uint16
+	name   packetName
+}
+
+func (g gap) holds(ssrc int64, number uint16) bool {
+	return g.ssrc == ssrc && number-g.before.number-1 < g.after.number-g.before.number-1
+}
+
+func (all gaps) find(ssrc int64, number uint16) int {
+	return slices.IndexFunc(all, func(g gap) bool { return g.holds(ssrc, number) })
+}
+
+func (all *gaps) add(g gap) {
+	if g.after.number-g.before.number > 1 {
+		*all = append(*all, g)
+	}
+}
+
+// fill reports whether an older packet was sent in its turn: it has not come before, it belongs between its
+// neighbours, and the kernel had it before the one that passed it.
+func (all *gaps) fill(offer *Offer) bool {
+	i := all.find(int64(offer.SSRC), offer.Seq)
+	if i < 0 {
+		return false
+	}
+	g, end := (*all)[i], gapEnd{offer.Seq, nameOf(offer)}
+	if offer.At >= g.at || !end.name.mayFollow(g.before.name) || !g.after.name.mayFollow(end.name) {
+		return false
+	}
+	*all = slices.Delete(*all, i, i+1)
+	all.add(gap{g.ssrc, g.before, end, offer.At})
+	all.add(gap{g.ssrc, end, g.after, g.at})
+	return true
+}
+
+func (n packetName) mayFollow(earlier packetName) bool {
+	return n.source == 0 || n.source != earlier.source || n.origin.Layer() != earlier.origin.Layer() || n.origin.After(earlier.origin)
+}
+
+func (all *gaps) forget(oldest mono.Time) {
+	*all = slices.DeleteFunc(*all, func(g gap) bool { return g.at < oldest })
+}
+
+// count follows the transport-wide numbers. A relay may leave them out for a time, and count on.
+func (m *LastMile) count(offer *Offer) {
+	switch {
+	case !offer.Numbered:
+		m.counting = false
+	case !m.counting:
+		m.counting, m.number = true, offer.Number
+	case int16(offer.Number-m.number) > 0:
+		m.gaps.add(gap{ssrc: transportWide, before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At})
+		m.number = offer.Number
+	}
+}
