@@ -147,7 +147,6 @@ func (n *Node) tendBars(now mono.Time, to *neighbour) {
 		if now.Sub(r.stepAt) >= stepGap {
 			r.rise(now)
 			to.SetBars(raised)
-			to.Link.ForgoRepair()
 		}
 		return
 	}

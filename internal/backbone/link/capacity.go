@@ -99,12 +99,14 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 		if step == -1 || !r.OK() {
 			l.budgetNew = l.estimator.Update(now) || l.budgetNew
 			l.guard.observe(int(counter-first), l.estimator.Loss())
+			l.ration.recount()
 			l.setPace()
 			l.pacer.SetQueue(l.estimator.Queue())
 			l.wakeAt(min(l.estimator.NextProbe(), l.queueDue()))
 			return
 		}
 		l.room.count(counter, step == 1)
+		l.ration.report(counter, step == 1)
 		if step == 1 {
 			l.estimator.Lost(counter)
 			continue
@@ -165,7 +167,7 @@ func (l *Link) blind() bool {
 
 // Retire ends a trunk link's probes, and returns what it has found for the next link to Succeed it with.
 func (l *Link) Retire() congestion.Legacy {
-	l.retired = true
+	l.retired, l.ration.limit = true, mostRetiredDebt
 	l.SetOverlap(true)
 	return l.estimator.Legacy()
 }

@@ -66,9 +66,11 @@ type Link struct {
 	inbox    inbox
 	arrivals arrivals
 
-	queue     queue
+	queue     queue // of media
+	repairs   queue
 	sent      history
 	guard     guard
+	ration    ration
 	decoder   parity.Decoder
 	losses    []loss
 	estimator *congestion.Estimator // on trunks
@@ -85,7 +87,7 @@ type Link struct {
 func New(now mono.Time, secrets *Secrets, trunk bool, handler Handler, scratch *Scratch) *Link {
 	l := &Link{
 		handler: handler, scratch: scratch, sealer: newSealer(secrets), trunk: trunk,
-		confirm: secrets.confirm, expires: now.Add(firstLease), guard: newGuard(),
+		confirm: secrets.confirm, expires: now.Add(firstLease), guard: newGuard(), ration: newRation(trunk),
 	}
 	if trunk {
 		l.estimator = new(congestion.Estimator)
@@ -180,7 +182,9 @@ func (l *Link) begin(kind wire.Type) []byte { return l.sealer.begin(l.scratch.pa
 func (l *Link) transmit(now mono.Time, readable, secret []byte) int {
 	counter := l.sealer.next
 	packet := l.sealer.seal(readable, secret)
+	charged := l.ration.charge(l.sealer.prefix.Type, len(packet))
 	if l.trunk {
+		l.ration.await(counter, charged)
 		l.estimator.Sent(now, uint16(counter), len(packet)+ipOverhead)
 		l.pacer.Spend(now, len(packet)+ipOverhead)
 	}

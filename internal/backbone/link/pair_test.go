@@ -35,6 +35,7 @@ type end struct {
 	path         *netem.Link
 	bytes        [8]int // sent, by wire.Type
 	largest      int
+	dropped      int // bytes
 	payloadBytes int
 	last         []byte
 	messages     []string
@@ -101,6 +102,8 @@ func (e *end) Transmit(packet []byte) {
 		if fate.Twice {
 			e.pair.flying = append(e.pair.flying, flight{fate.At, e.other, e.last})
 		}
+	} else {
+		e.dropped += len(packet)
 	}
 }
 

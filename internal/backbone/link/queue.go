@@ -70,15 +70,18 @@ type queue [classCount]window.Window[queued]
 
 func (q *queue) push(c class, item queued) { *q[c].Cover(q[c].End()) = item }
 
-func (q *queue) pop() (item queued, ok bool) {
-	for c := range q {
-		if line := &q[c]; line.Len() > 0 {
-			item = *line.At(line.First())
-			line.DropBefore(line.First() + 1)
-			return item, true
+// next returns the line whose first item is to leave next, or nil. A repair goes before the media of
+// its class once the ration allows it, and holds none up until then.
+func (l *Link) next() *window.Window[queued] {
+	for c := range classCount {
+		if rows := &l.repairs[c]; rows.Len() > 0 && l.ration.allows(l.sent.rowCost(rows.At(rows.First()).repair)) {
+			return rows
+		}
+		if l.queue[c].Len() > 0 {
+			return &l.queue[c]
 		}
 	}
-	return item, false
+	return nil
 }
 
 // SendMedia queues a packet. The payload must not change afterwards.
@@ -96,12 +99,10 @@ func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 func (l *Link) Hurry() { l.wakeAt(l.pacer.Next()) }
 
 func (l *Link) queueDue() mono.Time {
-	for c := range l.queue {
-		if l.queue[c].Len() > 0 {
-			return l.pacer.Next()
-		}
+	if l.next() == nil {
+		return mono.Never
 	}
-	return mono.Never
+	return l.pacer.Next()
 }
 
 // longest is the size of the longest payload that waits.
@@ -121,17 +122,19 @@ func (l *Link) flushMedia(now mono.Time) {
 	}
 	for l.pacer.Ready(now) {
 		if l.guard.wantsRow(now) {
-			l.guard.spend(l.sendParity(now, l.sent.recent(now)))
+			l.guard.spend(l.sendParity(now, l.sent.recent(now), repairReserve))
 			continue
 		}
 		if l.guard.wantsSoundRow() {
-			l.guard.spendOnSound(l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}))
+			l.guard.spendOnSound(l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, repairReserve))
 			continue
 		}
-		item, ok := l.queue.pop()
-		if !ok {
+		line := l.next()
+		if line == nil {
 			break
 		}
+		item := *line.At(line.First())
+		line.DropBefore(line.First() + 1)
 		l.header = item.header
 		l.header.Late += now.Sub(item.at)
 		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
@@ -145,7 +148,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		case waited > maxQueueWait || l.header.Late > wire.MaxLate:
 		case item.repair != run{} && waited > repairWait:
 		case item.repair != run{}:
-			l.sendParity(now, item.repair)
+			l.sendParity(now, item.repair, 0)
 		case waited == 0 || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
 		}
@@ -164,7 +167,6 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 		at:      now,
 		counter: l.sealer.next,
 	}
-	l.sent.owed = max(0, l.sent.owed-1)
 	if l.trunk {
 		l.guard.protect(now, header, l.transmit(now, packet, payload))
 		return

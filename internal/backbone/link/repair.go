@@ -29,9 +29,8 @@ const (
 	maxLossRuns = maxBody / 4 / 3
 	// repairRun keeps the rows of one answer short enough to solve cheaply.
 	repairRun = 32
-	// Each media packet earns one row of repair, and at most maxRepairCredit rows are saved up. So
-	// repair at most doubles a link's load, however much is lost.
-	maxRepairCredit = 256
+	// mostRepairs is how many rows of one class may wait.
+	mostRepairs = 256
 	// recentSpan is how far back the rows reach that are sent ahead of any loss.
 	recentSpan = 150 * time.Millisecond
 )
@@ -45,8 +44,7 @@ type sentPacket struct {
 // history is the media that was sent, by link seq.
 type history struct {
 	window.Window[sentPacket]
-	row  uint8
-	owed int // rows of repair that later media has yet to earn
+	row uint8
 }
 
 // expire keeps the newest of the old packets, so that a lone packet has a neighbour to be combined with.
@@ -65,18 +63,19 @@ func (h *history) recent(now mono.Time) run {
 	return run{first, h.End()}
 }
 
-// sendParity returns the size of the row, or zero if there is none to send.
-func (l *Link) sendParity(now mono.Time, over run) (size int) {
-	if over.end-over.first >= 2 && over.first >= l.sent.First() {
-		l.sent.row = (l.sent.row + 1) % parity.MaxRun
-		sum := l.scratch.body[:0]
-		for seq := over.first; seq < over.end; seq++ {
-			sum = parity.Add(sum, l.sent.row, seq, &l.sent.At(seq).Symbol)
-		}
-		header := wire.ParityHeader{First: uint16(over.first), Count: uint8(over.end - over.first), Row: l.sent.row}
-		size = l.transmit(now, header.Append(l.begin(wire.Parity)), sum)
+// sendParity returns the size of the row. That is zero if there is none, or if it would leave less than reserve of the ration.
+func (l *Link) sendParity(now mono.Time, over run, reserve int) int {
+	cost := l.sent.rowCost(over)
+	if cost == 0 || !l.ration.allows(cost+reserve) {
+		return 0
 	}
-	return size
+	l.sent.row = (l.sent.row + 1) % parity.MaxRun
+	sum := l.scratch.body[:0]
+	for seq := over.first; seq < over.end; seq++ {
+		sum = parity.Add(sum, l.sent.row, seq, &l.sent.At(seq).Symbol)
+	}
+	header := wire.ParityHeader{First: uint16(over.first), Count: uint8(over.end - over.first), Row: l.sent.row}
+	return l.transmit(now, header.Append(l.begin(wire.Parity)), sum)
 }
 
 // loss is a packet that this end awaits.
@@ -207,12 +206,11 @@ func (l *Link) queueRepair(now mono.Time, part, lost run, priority class) {
 	if l.trunk && !l.guard.lean && l.guard.strength() > 0 {
 		rows++ // a second round trip would be a freeze
 	}
-	if l.sent.owed+rows > maxRepairCredit {
+	if l.repairs[priority].Len()+rows > mostRepairs {
 		return
 	}
-	l.sent.owed += rows
 	for range rows {
-		l.queue.push(priority, queued{repair: part, at: now})
+		l.repairs.push(priority, queued{repair: part, at: now})
 	}
 	l.wakeAt(l.pacer.Next())
 }

@@ -12,8 +12,6 @@ const (
 	capKeep, capRaise = 0.92, 0.87
 	// The estimator's figure for random loss is slow, but rises by leastRise at least while loss is heavy.
 	leastRise = 0.002
-	// partingRows is the repair that ForgoRepair leaves.
-	partingRows = 24
 )
 
 // room is what routes need of a trunk's link.
@@ -56,21 +54,6 @@ func (l *Link) TakeLoss(least int) (share float64, ok bool) {
 	l.room.random = random
 	l.room.lost, l.room.reported = 0, 0
 	return share, true
-}
-
-// ForgoRepair gives up most of the repair that has been saved up for. When streams are about to leave, no media
-// follows that would earn it.
-func (l *Link) ForgoRepair() {
-	l.guard.forgo()
-	l.sent.owed = max(l.sent.owed, maxRepairCredit-partingRows)
-	for c := range l.queue {
-		line := &l.queue[c]
-		for i := line.First(); i < line.End(); i++ {
-			if item := line.At(i); item.repair != (run{}) {
-				item.repair = run{item.repair.end, item.repair.end} // there is no row over that
-			}
-		}
-	}
 }
 
 // Room is the payload within which a trunk starts new layers, or zero if it has shown no limit.

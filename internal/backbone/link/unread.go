@@ -28,9 +28,11 @@ func (l *Link) Unread() iter.Seq[wire.MediaHeader] {
 				}
 			}
 		}
-		for item, ok := l.queue.pop(); ok; item, ok = l.queue.pop() {
-			if item.repair == (run{}) && !yield(item.header) {
-				return
+		for c := range l.queue {
+			for line := &l.queue[c]; line.Len() > 0; line.DropBefore(line.First() + 1) {
+				if !yield(line.At(line.First()).header) {
+					return
+				}
 			}
 		}
 	}

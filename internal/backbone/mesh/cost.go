@@ -71,7 +71,6 @@ func (w *lossWatch) follow(now mono.Time, p *Peer) {
 		if w.sum >= lossyExcess {
 			*w = lossWatch{lossy: true, since: now}
 			p.mesh.changed = true
-			p.Link.ForgoRepair()
 			p.mesh.config.Log.Info("trunk loses too much, so trees go round it", "peer", p.Name)
 		}
 		return

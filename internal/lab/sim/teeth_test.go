@@ -57,8 +57,8 @@ var mutants = []struct {
 		{"backbone/mesh/mesh.go", "arrived mono.Time, packet []byte) {", "arrived mono.Time, packet []byte) { if prefix, _ := wire.ParsePrefix(packet); now < m.deafUntil && (prefix.Type == wire.Media || prefix.Type == wire.Parity) { return }"},
 		{"backbone/mesh/peer.go", "m.upper.PeerUp(now, peer)", "m.upper.PeerUp(now, peer); if !peer.OnTrunk() && m.deafUntil == 0 && now.Sub(m.awake) > 6e9 { m.deafUntil = now.Add(5e9) }"},
 	}},
-	{"parity follows loss, and not every packet", "rejoin", audit.OneCopy, []edit{
-		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()})"},
+	{"parity is rationed, and does not follow every packet", "rejoin", audit.OneCopy, []edit{
+		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, -1e9)"},
 	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
 		{"edge/gate.go", "g.tries == 0 || now < g.opensAt", "g.tries == 0"},
