@@ -168,3 +168,19 @@ func TestAResumeWaitsForACellThatIsOnlySlow(t *testing.T) {
 	}
 	c.readOn(w.relays[3]).gives("view")
 }
+
+func TestAnEndedSessionThatResumesOutOfItsCellsReachIsFencedWhenTheCellIsBack(t *testing.T) {
+	w := runningWorld(t, 3, 1)
+	c := w.join(w.relays[0], "left")
+	c.end().wait()
+	w.isolate(w.relays[3])
+	c, resume := c.resumeOn(w.relays[3])
+	resume.fails(ErrNoQuorum)
+	c.write(1, "back").fails(ErrNoQuorum)
+	w.run(time.Minute)
+	w.isolate()
+	if w.run(2 * time.Second); c.fenced != ErrEnded {
+		t.Fatalf("its holder was told %v", c.fenced)
+	}
+	c.readOn(w.relays[1]).fails(ErrEnded)
+}
