@@ -32,7 +32,7 @@ const (
 	Sources Type = "sources" // Sources that are new or changed, and those Gone; Full replaces all
 	Floor   Type = "floor"   // Source: who speaks now, absent when nobody does; Pinned if a host has put it there
 	Count   Type = "count"   // Count: the meeting's attendees
-	Status  Type = "status"  // Source, Layer being sent (absent for none), Reason (absent when as asked)
+	Status  Type = "status"  // Source, Layer being sent (absent for none), Thinned, Reason (absent when as asked)
 	Move    Type = "move"    // Reason, Company: resume on another relay; this one serves on meanwhile
 	Stay    Type = "stay"    // takes a Move back: the relay is no longer stranded
 	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
@@ -88,6 +88,8 @@ type Message struct {
 	Source  SourceID   `json:"source,omitempty"`
 	Layer   *Layer     `json:"layer,omitempty"`
 	Count   int        `json:"count,omitempty"`
+	// Thinned, in a Status, says that Layer is sent at a lower frame rate.
+	Thinned bool `json:"thinned,omitempty"`
 	// AgoMs, in a TakeFloor after a move, is how long the client has had the floor. A later claim then stands.
 	AgoMs  uint32 `json:"ago_ms,omitempty"`
 	Pinned bool   `json:"pinned,omitempty"`

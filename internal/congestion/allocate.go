@@ -44,11 +44,17 @@ type Want struct {
 	Audio   bool
 	// Rates is each layer's cost on this link, headers and repair included, averaged over a
 	// second or more. Zero means that the source does not send that layer. The lowest with a rate is its base.
-	Rates   [protocol.LayerCount]units.Rate
-	Wanted  media.LayerSet
-	Flowing media.LayerSet // what the link carries now
+	Rates [protocol.LayerCount]units.Rate
+	// ThinnedRates is, on a last mile, each layer's cost at a lower frame rate, or zero where it has none.
+	ThinnedRates [protocol.LayerCount]units.Rate
+	Wanted       media.LayerSet
+	Flowing      media.LayerSet // what the link carries now
 	// Granted is Allocate's answer. It may hold a lower layer that stands in for a wanted one.
 	Granted media.LayerSet
+	// Thinned says that Flowing has the lower frame rate. Allocate sets it to whether Granted has.
+	Thinned bool
+
+	flowing int // its grade
 }
 
 // Demand is what an allocation uses and what it lacks. It tells the Estimator when to probe.
@@ -56,19 +62,21 @@ type Demand struct {
 	Used units.Rate // by what was granted
 	Next units.Rate // the least Budget.Raise that would grant more; zero when nothing is lowered
 	Full units.Rate // by all that is wanted
-	// ShedBase says that some source was granted nothing.
+	// ShedBase says that some source was granted less than its whole base layer.
 	ShedBase bool
 }
 
 // Allocate sets Granted in each of wants, and does not reorder them. Audio comes first, then every
 // base layer, then higher ones; if any base layer does not fit, no higher layer is granted.
+// A layer's lower frame rate is a step on the way to it.
 // Meetings take turns, a layer at a time, and each gives its turns to its sources by rank.
 func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 	var full units.Rate
 	for i := range wants {
 		want := &wants[i]
+		want.flowing, want.Thinned = grade(want.Flowing, want.Thinned), false
 		want.Granted = want.upTo(mode, protocol.High)
-		full += want.cost(want.Granted)
+		full += want.cost(want.Granted, false)
 	}
 	if full <= budget.Higher().Raise {
 		return Demand{Used: full, Full: full}
@@ -78,10 +86,16 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 	for i := range wants {
 		wants[i].Granted = 0
 		if base := wants[i].upTo(mode, protocol.Low); base != 0 {
-			steps = append(steps, step{want: i, layers: base})
+			steps = append(steps, step{want: i, layers: base, thinned: wants[i].thins(base)})
 		}
 	}
-	if a.ShedBase = !a.take(steps); a.ShedBase {
+	a.ShedBase, steps = !a.take(steps), steps[:0]
+	for i := range wants {
+		if wants[i].Thinned {
+			steps = append(steps, step{want: i, layers: wants[i].Granted})
+		}
+	}
+	if a.ShedBase = !a.take(steps) || a.ShedBase; a.ShedBase {
 		return a.Demand
 	}
 	a.budget, steps = budget.Higher(), steps[:0]
@@ -89,6 +103,9 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 		below := wants[i].Granted
 		for top := protocol.Medium; top <= protocol.High; top++ {
 			if layers := wants[i].upTo(mode, top); layers != below {
+				if wants[i].thins(layers) {
+					steps = append(steps, step{want: i, layers: layers, thinned: true})
+				}
 				steps, below = append(steps, step{want: i, layers: layers}), layers
 			}
 		}
@@ -121,20 +138,32 @@ func (w *Want) upTo(mode Mode, top protocol.Layer) media.LayerSet {
 	return set
 }
 
-func (w *Want) cost(layers media.LayerSet) (rate units.Rate) {
+func (w *Want) thins(layers media.LayerSet) bool { return w.cost(layers, true) > 0 }
+
+func (w *Want) cost(layers media.LayerSet, thinned bool) (rate units.Rate) {
+	rates := &w.Rates
+	if thinned {
+		rates = &w.ThinnedRates
+	}
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		if layers.Has(layer) {
-			rate += w.Rates[layer]
+			rate += rates[layer]
 		}
 	}
 	return rate
 }
 
-// height orders sets by their highest layer: 0 for none, 1 for Low, and so on.
-func height(layers media.LayerSet) int { return bits.Len8(uint8(layers)) }
+// grade orders sets by their highest layer, and then by its frame rate.
+func grade(layers media.LayerSet, thinned bool) int {
+	height := 2 * bits.Len8(uint8(layers))
+	if thinned {
+		return height - 1
+	}
+	return height
+}
 
-// flows reports whether the link already carries w at least as high as layers.
-func (w *Want) flows(layers media.LayerSet) bool { return height(layers) <= height(w.Flowing) }
+// flows reports whether the link already carries w at least as high as a step.
+func (w *Want) flows(s step) bool { return grade(s.layers, s.thinned) <= w.flowing }
 
 // allocation is one run of Allocate on a link that cannot carry everything.
 type allocation struct {
@@ -143,11 +172,12 @@ type allocation struct {
 	wants  []Want
 }
 
-// grant replaces what want has by layers, if they fit.
-func (a *allocation) grant(want *Want, layers media.LayerSet) bool {
-	total := a.Used - want.cost(want.Granted) + want.cost(layers)
+// grant takes a step, if it fits.
+func (a *allocation) grant(s step) bool {
+	want := &a.wants[s.want]
+	total := a.Used - want.cost(want.Granted, want.Thinned) + want.cost(s.layers, s.thinned)
 	limit := a.budget.Raise
-	if want.flows(layers) {
+	if want.flows(s) {
 		limit = a.budget.Keep
 	}
 	if total > limit && total > a.Used {
@@ -156,18 +186,19 @@ func (a *allocation) grant(want *Want, layers media.LayerSet) bool {
 		}
 		return false
 	}
-	want.Granted, a.Used = layers, total
+	want.Granted, want.Thinned, a.Used = s.layers, s.thinned, total
 	return true
 }
 
 // stackSteps is how many steps fit without allocating: every last mile's, and most trunks'.
 const stackSteps = 128
 
-// step lifts one source by one layer.
+// step lifts one source by one layer, or to a layer's full frame rate.
 type step struct {
-	want   int
-	layers media.LayerSet
-	turn   int // how many steps its meeting takes before it
+	want    int
+	layers  media.LayerSet
+	thinned bool
+	turn    int // how many steps its meeting takes before it
 }
 
 // take tries every step in fair order, and reports whether all fitted. Between equals, what already
@@ -176,7 +207,7 @@ func (a *allocation) take(steps []step) bool {
 	slices.SortStableFunc(steps, func(s, t step) int {
 		x, y := &a.wants[s.want], &a.wants[t.want]
 		return cmp.Or(cmp.Compare(x.Meeting, y.Meeting), first(x.Audio, y.Audio), cmp.Compare(x.Rank, y.Rank),
-			cmp.Compare(height(y.Flowing), height(x.Flowing)))
+			cmp.Compare(y.flowing, x.flowing))
 	})
 	for i := 1; i < len(steps); i++ {
 		if x, y := &a.wants[steps[i-1].want], &a.wants[steps[i].want]; x.Meeting == y.Meeting && x.Audio == y.Audio {
@@ -185,11 +216,11 @@ func (a *allocation) take(steps []step) bool {
 	}
 	slices.SortStableFunc(steps, func(s, t step) int {
 		x, y := &a.wants[s.want], &a.wants[t.want]
-		return cmp.Or(first(x.Audio, y.Audio), cmp.Compare(s.turn, t.turn), first(x.flows(s.layers), y.flows(t.layers)))
+		return cmp.Or(first(x.Audio, y.Audio), cmp.Compare(s.turn, t.turn), first(x.flows(s), y.flows(t)))
 	})
 	all := true
 	for _, step := range steps {
-		all = a.grant(&a.wants[step.want], step.layers) && all
+		all = a.grant(step) && all
 	}
 	return all
 }

@@ -72,16 +72,23 @@ func TestAllocationsKeepTheRules(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 3000 {
 		mode, wants := Mode(round%2), randomWants(random, 1+random.IntN(12))
+		for i := range wants {
+			for layer, rate := range wants[i].Rates {
+				if mode == LastMile && round%4 == 1 {
+					wants[i].ThinnedRates[layer] = rate.Times(0.7)
+				}
+			}
+		}
 		keep := units.Rate(random.Int64N(int64(8 * units.Mbps)))
 		budget := Budget{Keep: keep, Raise: keep.Times(raiseShare / keepShare)}
 		demand := Allocate(budget, mode, wants)
 		var used units.Rate
 		var withheld, higher bool
 		for _, want := range wants {
-			used += want.cost(want.Granted)
-			withheld, higher = withheld || want.Granted == 0, higher || want.Granted > low
+			used += want.cost(want.Granted, want.Thinned)
+			withheld, higher = withheld || want.Granted == 0 || want.Granted == low && want.Thinned, higher || want.Granted > low
 			if mode == Trunk && want.Granted != 0 && want.Granted&low == 0 || mode == LastMile && want.Granted&(want.Granted-1) != 0 ||
-				height(want.Granted) > height(want.Wanted) {
+				grade(want.Granted, false) > grade(want.Wanted, false) {
 				t.Fatalf("round %d: mode %d grants %+v", round, mode, want)
 			}
 		}

@@ -34,6 +34,8 @@ type meeting struct {
 	listed  []*source // those in the directory, in the order that they came
 	wholeAt mono.Time // when listed has had the time to fill
 	movedAt mono.Time // the latest of its clients' moves
+	// thinnings are those of each layer, as last measured of any camera.
+	thinnings [protocol.LayerCount]thinning
 
 	floor, lastFloor protocol.SourceID
 	floorSince       mono.Time

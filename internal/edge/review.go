@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 	"time"
@@ -74,6 +75,14 @@ func (s *slot) cost(layer protocol.Layer) units.Rate {
 	return s.source.Rates[layer].Times(headerShare)
 }
 
+// leastCost is that of a layer as the slot would send it on a limited last mile.
+func (s *slot) leastCost(layer protocol.Layer) units.Rate {
+	if layer != noLayer && (layer > s.target || s.thinned != "") {
+		return cmp.Or(s.thinnedCost(layer), s.cost(layer))
+	}
+	return s.cost(layer)
+}
+
 // review chooses each slot's layer, states the demand for it, and tells the client what is amiss.
 func (c *Client) review(now mono.Time) {
 	c.reviewAt = now.Add(reviewInterval)
@@ -84,7 +93,7 @@ func (c *Client) review(now mono.Time) {
 	if muteAt := c.mile.muteAt(); muteAt > now {
 		c.reviewAt = min(c.reviewAt, muteAt)
 	}
-	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return s.playing != s.asked }) {
+	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return s.playing != s.asked || s.thins }) {
 		c.reviewAt = now.Add(calmInterval)
 	}
 	var floorLayers media.LayerSet
@@ -148,13 +157,13 @@ func (c *Client) allocate(now mono.Time) {
 			c.mile.shedAt = now
 		}
 		offered := s.served()
-		want := congestion.Want{Rank: rank, Wanted: only(highest(offered)), Flowing: only(s.target)}
+		want := congestion.Want{Rank: rank, Wanted: only(highest(offered)), Flowing: only(s.target), Thinned: s.thinned == protocol.LastMileCongested}
 		if !s.stage {
 			want.Rank++
 		}
 		for layer := range protocol.Layer(protocol.LayerCount) {
 			if offered.Has(layer) {
-				want.Rates[layer] = s.cost(layer)
+				want.Rates[layer], want.ThinnedRates[layer] = s.cost(layer), s.stepCost(now, layer)
 			}
 		}
 		wants = append(wants, want)
@@ -174,7 +183,10 @@ func (c *Client) allocate(now mono.Time) {
 		if target := highest(wants[i].Granted); target != s.target {
 			s.target, s.changedAt = target, now
 		}
-		if total += max(s.cost(s.target), s.cost(s.playing)); s.target == noLayer && s.served() != 0 {
+		if s.thinned = ""; wants[i].Thinned {
+			s.thinned = protocol.LastMileCongested
+		}
+		if total += max(s.leastCost(s.target), s.leastCost(s.playing)); s.target == noLayer && s.served() != 0 {
 			room = 0
 		}
 	}

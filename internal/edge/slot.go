@@ -19,7 +19,9 @@ type slot struct {
 
 	playing  protocol.Layer // whose chain the client is following
 	target   protocol.Layer // what it should be playing
-	switched bool           // frame does not follow the one before it
+	switched bool           // frame does not follow the last that was sent or left out
+	thins    bool           // it leaves out the highest temporal layer
+	lacks    uint8          // the lowest temporal layer of which the client has missed a frame, or zero
 	number   uint8
 	rewriter
 	progress   *progress
@@ -28,16 +30,18 @@ type slot struct {
 	finishedAt mono.Time // when it last sent the end of one
 	sentHigher bool      // that frame was not of the base layer
 
-	client    *Client
-	seat      int // in source.seats
-	asked     protocol.Layer
-	stage     bool
-	standIn   bool           // target is slow to come, so the base layer will do meanwhile
-	afforded  media.LayerSet // what the relay has the CPU for
-	wanted    media.LayerSet // its part of the source's demand
-	seatedAt  mono.Time      // when it got its source
-	changedAt mono.Time      // when its source or target last changed
-	told      status
+	client      *Client
+	seat        int // in source.seats
+	asked       protocol.Layer
+	stage       bool
+	thinned     protocol.Reason // why its target is to have a lower frame rate, if it is
+	standIn     bool            // target is slow to come, so the base layer will do meanwhile
+	afforded    media.LayerSet  // what the relay has the CPU for
+	wanted      media.LayerSet  // its part of the source's demand
+	seatedAt    mono.Time       // when it got its source
+	changedAt   mono.Time       // when its source or target last changed
+	told        status
+	toldThinned bool
 
 	// A client's own requests for keyframes.
 	keyWanted  bool
@@ -65,7 +69,7 @@ func (s *slot) take(now mono.Time, src *source) {
 	s.source, s.seat = src, len(src.seats)
 	src.seats = append(src.seats, seat{slot: s, place: s.client.place})
 	s.progress = s.client.progressOf(src.key.ID)
-	s.seatedAt, s.changedAt, s.frameAt, s.told = now, now, 0, status{}
+	s.seatedAt, s.changedAt, s.frameAt, s.told, s.toldThinned = now, now, 0, status{}, false
 }
 
 func (s *slot) vacate() {
@@ -74,7 +78,7 @@ func (s *slot) vacate() {
 		return
 	}
 	s.stop()
-	s.target, s.standIn = noLayer, false
+	s.target, s.standIn, s.thinned = noLayer, false, ""
 	s.want(0)
 	last := len(src.seats) - 1
 	src.seats[s.seat] = src.seats[last]
@@ -102,7 +106,13 @@ func (s *slot) want(layers media.LayerSet) {
 	if s.standIn {
 		seat.held |= media.Only(protocol.Low)
 	}
-	seat.atOnce = 0
+	// A layer that waits to be lowered takes as little of a limited last mile as it can.
+	s.thins = s.playing != noLayer && s.source.thinning(s.playing).share != 0 &&
+		(s.playing >= s.target && s.thinned != "" || s.playing > s.target && s.client.mile.limited)
+	seat.atOnce, seat.thinned = 0, 0
+	if s.thins {
+		seat.thinned = only(s.playing)
+	}
 	if s.stage {
 		seat.atOnce = seat.held
 	}
@@ -116,6 +126,15 @@ func (s *slot) ready(now mono.Time) bool {
 		}
 		return true
 	}
+	for ; s.beginNext(now); s.frame = nil {
+		if !s.leavesOut() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *slot) beginNext(now mono.Time) bool {
 	if s.target != s.playing && s.target != noLayer && s.start(now, s.target) || s.playOn(now) {
 		s.standIn = false
 		return true
@@ -148,14 +167,15 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	if frame == nil || s.client.handover.given || s.yieldsToBases(now, layer) {
 		return false
 	}
-	s.playing = layer
+	// A client that goes on from a mark may have been thinned by its last relay.
+	s.playing, s.thins, s.lacks = layer, false, s.source.streams[layer].temporal.mayLack()
 	s.begin(now, frame, true)
 	s.client.reviewAt = now // to let go of the old layer, and to say that all is well again
 	return true
 }
 
 func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
-	s.frame, s.sent, s.last, s.frameAt, s.switched = frame, 0, frame.LastSeq(), now, switched
+	s.frame, s.sent, s.last, s.frameAt, s.switched = frame, 0, frame.LastSeq(), now, s.switched || switched
 }
 
 // commit is called as a frame's first packet leaves. Until then the frame can be dropped without a trace.
@@ -163,6 +183,7 @@ func (s *slot) commit(now mono.Time) {
 	packets := s.frame.Packets
 	s.progress[s.playing] = position{origin: originOf(packets[len(packets)-1]), at: now}
 	s.nextFrame(now, packets[0], s.switched)
+	s.switched = false
 	if s.packets == 0 { // a browser asks only for what is missing after the first packet that it got
 		s.client.send(now, s, &record{packet: packets[0], timestamp: s.timestamp, padding: 1, flags: empty}, 0)
 	}

@@ -35,18 +35,21 @@ type source struct {
 
 // stream is the relay's cache of one layer.
 type stream struct {
-	recent  []*media.Frame
-	newest  media.Seq // the last of recent
-	askedAt mono.Time // for a keyframe that has not come
-	datings []feed.Dating
+	recent   []*media.Frame
+	newest   media.Seq // the last of recent
+	askedAt  mono.Time // for a keyframe that has not come
+	datings  []feed.Dating
+	temporal temporal
+	thinning thinning
 }
 
 // seat is all that a frame needs to know of a slot in order to wake its client.
 type seat struct {
-	slot   *slot
-	place  int32
-	atOnce media.LayerSet // layers whose frames do not wait
-	held   media.LayerSet // layers whose frames wait for company
+	slot    *slot
+	place   int32
+	atOnce  media.LayerSet // layers whose frames do not wait
+	held    media.LayerSet // layers whose frames wait for company
+	thinned media.LayerSet // layers whose spare frames wake nobody
 }
 
 func liveLayers(rates [protocol.LayerCount]units.Rate) (live media.LayerSet) {
@@ -74,12 +77,20 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		st.askedAt = 0
 	}
 	shard, layer := src.meeting.shard, media.Only(event.Layer)
+	var spare media.LayerSet
+	if st.temporal.note(frame) {
+		spare = layer
+	}
+	if st.thinning = st.temporal.thinning(); st.temporal.frames >= knownAfter && src.Kind == media.Camera {
+		src.meeting.thinnings[event.Layer] = st.thinning
+	}
 	stageHold, tileHold := shard.cadence.stage, shard.cadence.hold
 	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), tileHold) {
 		stageHold, tileHold, shard.lateFrameAt = 0, 0, now
 	}
 	for _, seat := range src.seats {
 		switch {
+		case seat.thinned&spare != 0:
 		case seat.atOnce&layer != 0 && frame.Key():
 			shard.visitFirst(now, seat.place)
 		case seat.atOnce&layer != 0:

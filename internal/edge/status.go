@@ -41,14 +41,17 @@ func (s *slot) due() protocol.Layer { return min(s.asked, highest(media.AllLayer
 // report tells the client if its subscription is not as asked, or is so again.
 func (s *slot) report(now mono.Time) {
 	current := s.status(now)
-	if current == s.told {
+	thinned := s.thinned != "" && current.layer == s.target && current.reason != ""
+	if current == s.told && thinned == s.toldThinned {
 		return
 	}
 	if current.reason != "" {
-		s.told = current
-		s.client.tell(s.source.key.ID, current)
+		s.told, s.toldThinned = current, thinned
+		message := current.message(s.source.key.ID)
+		message.Thinned = thinned
+		s.client.notify(newNotice(message))
 	} else if s.playing == s.due() && now.Sub(s.frameAt) < stalledAfter {
-		s.told = current
+		s.told, s.toldThinned = current, false
 		s.client.tell(s.source.key.ID, status{layer: s.playing})
 	}
 }
@@ -83,6 +86,8 @@ func (s *slot) status(now mono.Time) status {
 		return status{s.target, protocol.LayerNotSent}
 	case s.playing < s.target && waited > stalledAfter:
 		return status{s.playing, protocol.SourceStalled}
+	case s.thinned != "":
+		return status{s.target, s.thinned}
 	case still:
 		return status{s.playing, protocol.SourceStill}
 	default:
@@ -90,10 +95,12 @@ func (s *slot) status(now mono.Time) status {
 	}
 }
 
-func (c *Client) tell(id protocol.SourceID, st status) {
+func (c *Client) tell(id protocol.SourceID, st status) { c.notify(newNotice(st.message(id))) }
+
+func (st status) message(id protocol.SourceID) protocol.Message {
 	message := protocol.Message{Type: protocol.Status, Source: id, Reason: st.reason}
 	if st.layer != noLayer {
 		message.Layer = &st.layer
 	}
-	c.notify(newNotice(message))
+	return message
 }

@@ -35,6 +35,7 @@ type viewer struct {
 
 	had     map[streamID]protocol.Origin // as sent
 	chain   map[streamID]uint32          // the number of the last frame that was sent whole
+	before  map[streamID]uint8           // bit n is whether the frame n+1 before that one was
 	played  []played
 	notices []protocol.Message
 
@@ -81,7 +82,7 @@ func viewerSession(slots int) Session {
 func (w *world) addViewer(session Session, shape netem.Shape) *viewer {
 	v := &viewer{
 		world: w, path: netem.NewLink(shape, 1, uint64(len(w.viewers))), slots: make([]testSlot, len(session.Slots)),
-		had: map[streamID]protocol.Origin{}, chain: map[streamID]uint32{},
+		had: map[streamID]protocol.Origin{}, chain: map[streamID]uint32{}, before: map[streamID]uint8{},
 	}
 	session.Notify = func(n *Notice) { v.notices = append(v.notices, n.Message) }
 	v.client = w.shard.Attach(w.now, session)
@@ -187,17 +188,22 @@ func (v *viewer) checkFirstTransmission(s *testSlot, packet *rtp.Packet) {
 		v.Fatal(err)
 	}
 	frame := binary.BigEndian.Uint32(packet.Payload[frameAt:])
+	before := (v.before[id]<<1 | 1) << (frame - v.chain[id] - 1)
 	if vp8.S == 1 {
-		if vp8.Payload[0] != 0 && frame != v.chain[id]+1 {
+		tl0 := s.vp8.TL0PICIDX
+		if vp8.TID == 0 {
+			tl0++
+		}
+		if needs := packet.Payload[needsAt]; vp8.Payload[0] != 0 && before&needs != needs {
 			v.Fatalf("%v: frame %d after %d", id, frame, v.chain[id])
 		}
-		if begun && (vp8.PictureID != (s.vp8.PictureID+1)&0x7fff || vp8.TL0PICIDX != s.vp8.TL0PICIDX+1 || int32(packet.Timestamp-s.timestamp) <= 0) {
+		if begun && (vp8.PictureID != (s.vp8.PictureID+1)&0x7fff || vp8.TL0PICIDX != tl0 || int32(packet.Timestamp-s.timestamp) <= 0) {
 			v.Fatalf("%v: picture %d/%d at %d follows %d/%d at %d", id,
 				vp8.PictureID, vp8.TL0PICIDX, packet.Timestamp, s.vp8.PictureID, s.vp8.TL0PICIDX, s.timestamp)
 		}
 	}
 	if s.vp8, s.timestamp = vp8, packet.Timestamp; packet.Marker {
-		v.chain[id] = frame
+		v.chain[id], v.before[id] = frame, before
 	}
 }
 

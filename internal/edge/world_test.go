@@ -272,6 +272,9 @@ type encoder struct {
 	interval  time.Duration
 	meanBytes int
 	off, key  bool
+	temporal  bool // it has three temporal layers
+	sinceKey  int
+	baseFrame uint32
 	nextAt    mono.Time
 	seq       uint16
 	frame     uint32
@@ -279,8 +282,11 @@ type encoder struct {
 	asked     []mono.Time
 }
 
-// A payload is a six-byte descriptor, the VP8 frame tag, the frame's number, and its capture time.
-const frameAt, capturedAt = 7, 11
+// A payload is a six-byte descriptor, the VP8 frame tag, the frame's number, its capture time, and which frames it needs.
+const frameAt, capturedAt, needsAt = 7, 11, 19
+
+// threeLevels is libwebrtc's pattern: each frame's byte of the descriptor, and the frames that it needs. Bit n is the frame n+1 before.
+var threeLevels = [8][2]byte{{0, 0b1000}, {0xa0, 0b1}, {0x60, 0b10}, {0x80, 0b111}, {0, 0b1000}, {0x80, 0b111}, {0x40, 0b1010}, {0x80, 0b111}}
 
 func (w *world) addCamera(id protocol.SourceID, incarnation uint32) *camera {
 	c := &camera{world: w, id: id}
@@ -324,14 +330,21 @@ func (c *camera) step() {
 func (c *camera) encode(e *encoder, layer int) {
 	size, tag := e.meanBytes*(70+c.random.IntN(60))/100, byte(1)
 	if e.key {
-		size, tag, e.key = 6*e.meanBytes, 0, false
+		size, tag, e.key, e.sinceKey = 6*e.meanBytes, 0, false, 0
 	}
-	e.frame++
+	place := [2]byte{0, 1}
+	if e.temporal {
+		place = threeLevels[e.sinceKey%len(threeLevels)]
+	}
+	if e.frame, e.sinceKey = e.frame+1, e.sinceKey+1; place[0] == 0 {
+		e.baseFrame++
+	}
 	count := (size + 1187) / 1188
 	for i := range count {
 		payload := make([]byte, (size+i)/count)
 		picture := e.frame + 32760
-		copy(payload, []byte{0x80, 0xe0, byte(picture>>8) | 0x80, byte(picture), byte(picture + uint32(c.id)*50), 0, tag})
+		copy(payload, []byte{0x80, 0xe0, byte(picture>>8) | 0x80, byte(picture), byte(e.baseFrame + 32760 + uint32(c.id)*50), place[0], tag})
+		payload[needsAt] = place[1]
 		if i == 0 {
 			payload[0] |= 0x10
 		}

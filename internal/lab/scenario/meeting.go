@@ -46,10 +46,12 @@ type meetingKeys struct {
 // SetDefaults implements strictyaml.Defaulter.
 func (k *meetingKeys) SetDefaults() {
 	k.Copies, k.JoinOver, k.SenderTurnover = 1, units.Duration(10*time.Second), units.Never
-	k.Media = mediaKeys{FrameVariation: 0.3, KeyframeRatio: 6, KeyframeEvery: units.Never}
+	k.Media = mediaKeys{FrameVariation: 0.3, KeyframeRatio: 6, KeyframeEvery: units.Never, TemporalLayers: maxTemporalLayers, TemporalRatio: 1}
 	k.Audio = defaultAudioKeys()
 	k.Speaker.Every, k.Speaker.Skew = units.Duration(2*time.Second), 1
 }
+
+const maxTemporalLayers = 3
 
 type mediaKeys struct {
 	Layers         []units.Rate   `yaml:"layers"`
@@ -57,6 +59,8 @@ type mediaKeys struct {
 	FrameVariation units.Share    `yaml:"frame_variation"`
 	KeyframeRatio  float64        `yaml:"keyframe_ratio"`
 	KeyframeEvery  units.Duration `yaml:"keyframe_every"`
+	TemporalLayers int            `yaml:"temporal_layers"`
+	TemporalRatio  float64        `yaml:"temporal_ratio"`
 }
 
 type viewKeys struct {
@@ -124,6 +128,7 @@ func (b *builder) media(at strictyaml.Place, keys mediaKeys) Media {
 	media := Media{
 		Layers: keys.Layers, FPS: keys.FPS, FrameVariation: float64(keys.FrameVariation),
 		KeyframeRatio: keys.KeyframeRatio, KeyframeEvery: b.period(at.At("keyframe_every"), keys.KeyframeEvery),
+		TemporalLayers: keys.TemporalLayers, TemporalRatio: keys.TemporalRatio,
 	}
 	if !at.At("layers").Present() {
 		media.Layers = []units.Rate{150 * units.Kbps, 500 * units.Kbps, 1500 * units.Kbps}
@@ -144,6 +149,8 @@ func (b *builder) media(at strictyaml.Place, keys mediaKeys) Media {
 		b.require(fps >= 1 && fps <= maxFPS, at.At("fps", i), "must be from 1 to %d", maxFPS)
 	}
 	b.require(keys.KeyframeRatio >= 1 && keys.KeyframeRatio <= 1000, at.At("keyframe_ratio"), "is a keyframe's size in mean frames, from 1 to 1000")
+	b.require(keys.TemporalLayers >= 1 && keys.TemporalLayers <= maxTemporalLayers, at.At("temporal_layers"), "must be from 1 to %d", maxTemporalLayers)
+	b.require(keys.TemporalRatio >= 1 && keys.TemporalRatio <= 10, at.At("temporal_ratio"), "is the size of the lowest temporal layer's frames over the others', from 1 to 10")
 	return media
 }
 

@@ -63,6 +63,9 @@ type Media struct {
 	FrameVariation float64
 	KeyframeRatio  float64
 	KeyframeEvery  time.Duration
+	// TemporalLayers is how many each layer has, up to three. A frame of the lowest is TemporalRatio times as large as another.
+	TemporalLayers int
+	TemporalRatio  float64
 }
 
 // Speaker says how the floor moves.

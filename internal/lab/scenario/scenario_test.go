@@ -58,7 +58,7 @@ func TestEveryKeyIsRead(t *testing.T) {
 	first := Meeting{
 		Name: "all-hands-1", Attendees: []int{300, 4}, RelaySkew: 0.5, JoinOver: 9 * s, AttendeeTurnover: 1.5,
 		Senders: []int{0, 2}, SenderTurnover: 30 * s, Speaker: Speaker{Skew: 2},
-		Media: Media{Layers: []units.Rate{100_000, 400_000}, FPS: []int{15, 30}, FrameVariation: 0.2, KeyframeRatio: 8, KeyframeEvery: 4 * s},
+		Media: Media{Layers: []units.Rate{100_000, 400_000}, FPS: []int{15, 30}, FrameVariation: 0.2, KeyframeRatio: 8, TemporalLayers: 3, TemporalRatio: 1, KeyframeEvery: 4 * s},
 		Views: []View{
 			{Name: "view-1", Share: 0.75, Stage: protocol.High, Tiles: 8, TileSkew: 1, Access: defaultPath},
 			{

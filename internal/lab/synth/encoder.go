@@ -32,6 +32,10 @@ type Encoder struct {
 	sizes  *rand.Rand
 	filler *rand.ChaCha8
 
+	pattern    []place
+	sinceKey   int   // frames
+	baseFrames uint8 // of the lowest temporal layer
+
 	keyWanted bool
 	lastKey   mono.Time
 	debt      float64 // bytes that keyframes have taken beyond the rate
@@ -50,6 +54,7 @@ func NewEncoder(media scenario.Media, sender int, layer protocol.Layer, random *
 		next:      Tag{Sender: sender, Layer: layer, Seq: 1},
 		sizes:     rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
 		filler:    rand.NewChaCha8(seed),
+		pattern:   patterns[max(1, media.TemporalLayers)-1],
 		keyWanted: true,
 	}
 }
@@ -68,9 +73,16 @@ func (e *Encoder) Encode(source protocol.SourceID, captured mono.Time) Frame {
 	tag.Source, tag.Captured = source, captured
 	tag.Key = e.keyWanted || e.media.KeyframeEvery > 0 && captured.Sub(e.lastKey) >= e.media.KeyframeEvery
 	if tag.Key {
-		e.keyWanted, e.lastKey = false, captured
+		e.keyWanted, e.lastKey, e.sinceKey = false, captured, 0
 	}
-	bytes := max(minPayload, e.drawSize(tag.Key))
+	at := e.pattern[e.sinceKey%len(e.pattern)]
+	if e.sinceKey++; at.level == 0 {
+		e.baseFrames++
+	}
+	if tag.Needs = at.needs; tag.Key {
+		tag.Needs = 0
+	}
+	bytes := max(minPayload, e.drawSize(tag.Key, at.level))
 	tag.Count = (bytes + MaxPayload - 1) / MaxPayload
 	size := (bytes + tag.Count - 1) / tag.Count
 
@@ -80,7 +92,7 @@ func (e *Encoder) Encode(source protocol.SourceID, captured mono.Time) Frame {
 	e.payloads = slices.AppendSeq(e.payloads[:0], slices.Chunk(e.buffer, size))
 	for index, payload := range e.payloads {
 		tag.Index = index
-		putDescriptor(payload, tag.Frame, index == 0)
+		putDescriptor(payload, tag.Frame, e.baseFrames, at, index == 0)
 		tag.seal(payload)
 		tag.Seq++
 	}
@@ -89,15 +101,25 @@ func (e *Encoder) Encode(source protocol.SourceID, captured mono.Time) Frame {
 }
 
 // drawSize keeps the mean rate: the frames of the second after a keyframe pay for it.
-func (e *Encoder) drawSize(key bool) int {
+func (e *Encoder) drawSize(key bool, level uint8) int {
 	mean := float64(e.media.Layers[e.next.Layer].Bytes(e.Interval()))
 	variation := 1 + e.media.FrameVariation*(2*e.sizes.Float64()-1)
 	if key {
-		e.debt += max(0, e.media.KeyframeRatio-1) * mean
+		e.debt += max(0, e.media.KeyframeRatio-e.weight(0)) * mean
 		e.saving = min(maxSaving*mean, e.debt/float64(max(1, e.media.FPS[e.next.Layer]-1)))
 		return int(e.media.KeyframeRatio * mean * variation)
 	}
 	saved := min(e.debt, e.saving)
 	e.debt -= saved
-	return int((mean - saved) * variation)
+	return int((mean - saved) * e.weight(level) * variation)
+}
+
+// weight is the size of a temporal layer's frames over the mean of all.
+func (e *Encoder) weight(level uint8) float64 {
+	ratio, baseShare := max(1, e.media.TemporalRatio), 1/float64(int(1)<<(max(1, e.media.TemporalLayers)-1))
+	weight := 1 / (1 + (ratio-1)*baseShare)
+	if level == 0 {
+		return ratio * weight
+	}
+	return weight
 }

@@ -58,6 +58,9 @@ func TestPacketsSayWhatTheyAre(t *testing.T) {
 			seq++
 			var got Tag
 			want := Tag{Sender: 7, Source: 9, Layer: protocol.High, Seq: seq, Frame: number, Captured: 1234, Index: index, Count: len(frame.Payloads), Key: key}
+			if !key {
+				want.Needs = 1
+			}
 			if err := got.Read(payload); err != nil || got != want || len(payload) > MaxPayload {
 				t.Fatalf("got %+v, %v in %d bytes; want %+v", got, err, len(payload), want)
 			}
@@ -70,12 +73,15 @@ func TestPacketsSayWhatTheyAre(t *testing.T) {
 	}
 }
 
-func TestOnlyThePictureIDMayChange(t *testing.T) {
+func TestOnlyTheCountersMayChange(t *testing.T) {
 	payload := newEncoder(usual, protocol.Low).Encode(1, 1).Payloads[0]
 	for i := range payload {
 		changed := slices.Clone(payload)
 		changed[i] ^= 0x10
-		if err := new(Tag).Read(changed); (err == nil) != (i == 2 || i == 3) {
+		if i == 1 { // that bit would only add a field to a byte that is there
+			changed[i] ^= 0x50
+		}
+		if err := new(Tag).Read(changed); (err == nil) != (i >= 2 && i < descriptorSize) {
 			t.Errorf("with byte %d changed, the error is %v", i, err)
 		}
 	}

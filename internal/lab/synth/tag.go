@@ -3,9 +3,9 @@
 //
 //	payload  VP8 descriptor | body | checksum of the body:32
 //	body     a small VP8 frame (first packet only) | random filler | tag
-//	tag      sender:32 source:32 seq:32 frame:32 captured:64 index:16 count:16 body length:16 key:1 layer:7
+//	tag      sender:32 source:32 seq:32 frame:32 captured:64 index:16 count:16 body length:16 key:1 needs:4 layer:3
 //
-// The checksum leaves out the descriptor, because a relay rewrites its picture id.
+// The checksum leaves out the descriptor, because a relay rewrites its counters.
 package synth
 
 import (
@@ -22,6 +22,8 @@ const (
 	tagSize      = 31
 	checksumSize = 4
 	keyFlag      = 0x80
+	needsShift   = 3
+	layerMask    = 1<<needsShift - 1
 )
 
 // ErrDamaged is the error for a payload that is not as a sender made it.
@@ -40,6 +42,8 @@ type Tag struct {
 	Index    int // of this packet in its frame
 	Count    int // of packets in the frame
 	Key      bool
+	// Needs is the frames that this one is predicted from: bit n is the frame n+1 before it.
+	Needs uint8
 }
 
 // Last reports whether the packet ends its frame.
@@ -57,7 +61,7 @@ func (t *Tag) seal(payload []byte) {
 	binary.BigEndian.PutUint16(tag[24:], uint16(t.Index))
 	binary.BigEndian.PutUint16(tag[26:], uint16(t.Count))
 	binary.BigEndian.PutUint16(tag[28:], uint16(len(body)))
-	tag[30] = byte(t.Layer)
+	tag[30] = t.Needs<<needsShift | byte(t.Layer)
 	if t.Key {
 		tag[30] |= keyFlag
 	}
@@ -95,7 +99,7 @@ func (t *Tag) ReadEnd(end []byte) error {
 	t.Captured = mono.Time(binary.BigEndian.Uint64(tag[16:]))
 	t.Index = int(binary.BigEndian.Uint16(tag[24:]))
 	t.Count = int(binary.BigEndian.Uint16(tag[26:]))
-	t.Layer, t.Key = protocol.Layer(tag[30]&^keyFlag), tag[30]&keyFlag != 0
+	t.Layer, t.Needs, t.Key = protocol.Layer(tag[30]&layerMask), tag[30]&^keyFlag>>needsShift, tag[30]&keyFlag != 0
 	if t.Layer >= protocol.LayerCount {
 		return ErrDamaged
 	}

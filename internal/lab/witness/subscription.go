@@ -31,6 +31,7 @@ type subscription struct {
 	awaited               bool      // a slot must be told of its next frame
 
 	frame            uint32 // the number of the last that played
+	fullRate         bool   // none was left out before that one
 	packetLayer      protocol.Layer
 	skipped, thinned mono.Time // when frames were last left out, and since when that has kept happening
 }
@@ -123,7 +124,8 @@ func (v *Viewer) standIn(s *source, layer protocol.Layer, at mono.Time) {
 
 // play records a decodable frame of a watched source.
 func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
-	v.creditPlay(s, at, tag.Layer != s.lastLayer || tag.Frame == s.frame+1)
+	s.fullRate = tag.Layer != s.lastLayer || tag.Frame == s.frame+1
+	v.creditPlay(s, at)
 	v.endGap(s, at)
 	if s.firstFrame == 0 {
 		s.firstFrame = at
@@ -161,14 +163,14 @@ func (v *Viewer) play(s *source, at mono.Time, tag *synth.Tag) {
 
 // creditPlay counts the time since the last frame as played, unless it was a freeze. It is not at the
 // layer asked for if frames were left out.
-func (v *Viewer) creditPlay(s *source, until mono.Time, fullRate bool) {
+func (v *Viewer) creditPlay(s *source, until mono.Time) {
 	if !s.playing(until) {
 		return
 	}
 	from := max(s.lastFrame, s.since.Add(settleIn))
 	played := v.book.calmTime(from, until).Seconds()
 	v.group.Playing += played
-	if s.lastLayer == s.layer && fullRate {
+	if s.lastLayer == s.layer && s.fullRate {
 		v.group.AsAsked += played
 		v.group.AllAsAsked += v.book.duration().Overlap(from, until).Seconds()
 	}
@@ -186,7 +188,7 @@ func (v *Viewer) endGap(s *source, at mono.Time) {
 }
 
 func (v *Viewer) endLayer(s *source, at mono.Time) {
-	v.creditPlay(s, at, true)
+	v.creditPlay(s, at)
 	v.countSubscribed(s.since.Add(settleIn), at)
 }
 
@@ -271,7 +273,7 @@ func (v *Viewer) checkRecovered(now mono.Time) {
 		return
 	}
 	for _, s := range v.watched {
-		if !s.playing(now) || s.lastLayer < s.layer {
+		if !s.playing(now) || s.lastLayer < s.layer || !s.fullRate {
 			return
 		}
 	}

@@ -78,7 +78,22 @@ type chain struct {
 	id     protocol.SourceID // of the packet with that seq; a sender's new session is a new source
 	origin protocol.Origin
 	frame  uint32
-	intact bool // all came since a keyframe began
+	intact bool // all of the frame has come so far, and all that it needs was decodable
+	// decodable has a bit for each of the last frames: bit n is the frame n before this one.
+	decodable uint8
+}
+
+// follow takes the layer's next packet that was handed up.
+func (c *chain) follow(tag *synth.Tag) {
+	c.decodable <<= tag.Frame - c.frame
+	if tag.Index == 0 {
+		c.intact = c.decodable>>1&tag.Needs == tag.Needs
+	} else {
+		c.intact = c.intact && tag.Seq == c.seq+1
+	}
+	if c.intact && tag.Last() {
+		c.decodable |= 1
+	}
 }
 
 // NewViewer starts on an attendee whose first connection attempt is at an instant.
@@ -229,7 +244,7 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 		v.violate(audit.OrderedOnce, at, "handed up packet %d of %s %s after packet %d", tag.Seq, v.book.describe(s.sender), tag.Layer, c.seq)
 		return
 	}
-	c.intact = tag.Key && tag.Index == 0 || c.intact && tag.Seq == c.seq+1
+	c.follow(tag)
 	if tag.Frame > c.frame+1 && s.watching && tag.Layer == s.packetLayer {
 		s.skip(at)
 	}
