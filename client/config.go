@@ -23,7 +23,7 @@ const DefaultSlots = 9
 // method of the Client. They start before Join returns. Any may be nil.
 type Config struct {
 	// Relays are the addresses to try first, such as "https://relay.example.com". One is enough: it
-	// tells the client of the others.
+	// tells the client of the others, and from a far one the client goes to its nearest region.
 	Relays []string
 	// Token names the meeting and the role. `trunkline token` makes one.
 	Token string
@@ -112,7 +112,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Token: c.Token, Resume: c.Resume, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Token: c.Token, Resume: c.Resume, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

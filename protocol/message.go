@@ -75,6 +75,8 @@ type Message struct {
 	Again bool `json:"again,omitempty"`
 	// Prefer names one of Relays that has more room. In a Hello it is advice for a first Join.
 	Prefer string `json:"prefer,omitempty"`
+	// Shares, in a Hello or a Fallback, say where to go when this relay fails.
+	Shares Shares `json:"shares,omitempty"`
 	// Starting says that the relay has not found the rest of the cluster yet.
 	Starting bool `json:"starting,omitempty"`
 	// Apart says that it serves its own region, but is cut off from the greater part of the cluster.

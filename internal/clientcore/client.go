@@ -48,7 +48,6 @@ type Client struct {
 	stalls       stalls
 	promised     bool // its session has been acknowledged, to it or to an earlier client
 	established  bool // it has been in, with media
-	redirected   bool // it has followed a Hello to another relay
 	ended        bool
 }
 

@@ -47,7 +47,9 @@ type Track = send.Track
 type Config struct {
 	// Relays are tried in this order for the first join. Only URL is needed.
 	Relays []protocol.Relay
-	Token  string
+	// Nearest lets the first join go on to a region that answers sooner than theirs.
+	Nearest bool
+	Token   string
 	// Resume continues the session of an earlier client.
 	Resume string
 	// Slots is how many sources can be watched at once.

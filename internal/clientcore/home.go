@@ -97,6 +97,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded, company: hello.Company,
 	}
 	h.hear(now)
+	c.relays.drawFallback(hello.Shares, relay, c.random)
 	if c.home = h; c.config.Hooks.Joining != nil {
 		c.config.Hooks.Joining(conn, relay)
 	}
@@ -142,6 +143,9 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		return
 	case protocol.RelayList:
 		c.relays.learn(message, h.relay.URL, c.random)
+		return
+	case protocol.Fallback:
+		c.relays.drawFallback(message.Shares, h.relay, c.random)
 		return
 	case protocol.ResumeToken:
 		c.resume = message.Resume

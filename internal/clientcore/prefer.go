@@ -3,28 +3,83 @@ package clientcore
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
-var errRedirected = errors.New("the relay has named another with more room")
+const (
+	// nearDial is the longest dial after which a first join looks no further. It is two or three round trips.
+	nearDial = 100 * time.Millisecond
+	// headStart is how much sooner another region must answer, which is more than a busy machine's noise.
+	headStart = 50 * time.Millisecond
+	// mostHops is enough to cross the world, since each Hello names only the nearest regions.
+	mostHops = 3
+)
 
-// redirect follows a Hello's advice, and reports whether it has. Only a first join does, and once: a client that
-// has lost its relay is in a hurry, and one that sends costs the same anywhere.
-func (c *Client) redirect(hello *protocol.Message, now mono.Time) bool {
-	s := &c.search
-	relay, known := c.relays.preferred(hello.Prefer, hello.Relay)
-	if !known || c.established || c.redirected || !c.config.receives() || slices.Contains(s.tried, relay.URL) {
+var errRedirected = errors.New("another relay may be nearer, or have more room")
+
+// placing is a first join's way to its relay. On its first Hello from a region it dials again: the relay that the Hello
+// prefers, and if it is far, one of each other region too. They race, so the nearest wins and nothing needs measuring.
+type placing struct {
+	hops   int
+	region string
+	toBeat time.Duration // that Hello's dial
+	// rivals are of other regions, and are dialled at rivalsAt.
+	rivals   []protocol.Relay
+	rivalsAt mono.Time
+}
+
+// redirect reports whether a Hello leads a first join elsewhere. A client that has lost its relay is in too much
+// of a hurry, and one that only sends costs the same on any relay of a region.
+func (c *Client) redirect(from attempt, hello *protocol.Message, now mono.Time) bool {
+	s, p := &c.search, &c.search.placing
+	if c.established || hello.Relay == nil || p.hops >= mostHops || p.hops > 0 && hello.Relay.Region == p.region {
 		return false
 	}
-	c.redirected = true
-	c.stopSearch(errRedirected) // so this relay counts as untried, in case the other fails
+	*p = placing{hops: p.hops + 1, region: hello.Relay.Region, toBeat: now.Sub(from.dialed), rivalsAt: now.Add(headStart)}
+	if c.config.Nearest && p.toBeat > nearDial && p.hops < mostHops {
+		p.rivals = oneOfEach(hello, c.random)
+	}
+	next, named := c.relays.preferred(hello.Prefer, hello.Relay)
+	named = named && c.config.receives() && !slices.Contains(s.tried, next.URL)
+	if !named && len(p.rivals) == 0 && (!from.rival || hello.Reason == "") {
+		return false
+	}
+	c.stopSearch(errRedirected) // so this relay counts as untried, in case the next fails
 	s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return url == hello.Relay.URL })
 	s.running, s.nextDial = true, now.Add(roundGrace)
-	c.dial(relay, now)
+	if !named {
+		next = from.relay
+	}
+	c.dial(next, now)
 	c.schedule()
 	return true
+}
+
+// dialRivals starts the other regions' part of the race, when that is due.
+func (c *Client) dialRivals(now mono.Time) {
+	s := &c.search
+	if !s.running || now < s.placing.deadline() {
+		return
+	}
+	for _, relay := range s.placing.rivals {
+		c.open(attempt{relay: relay, dialed: now, knock: true, rival: true})
+	}
+	s.placing.rivals = nil
+}
+
+func (p *placing) deadline() mono.Time {
+	if len(p.rivals) == 0 {
+		return mono.Never
+	}
+	return p.rivalsAt
+}
+
+// outdoes reports whether a rival's Hello shows a better region. It must not win only because the client's own is out of order.
+func (p *placing) outdoes(rival attempt, hello *protocol.Message, now mono.Time) bool {
+	return now.Sub(rival.dialed)+headStart < p.toBeat && hello.Relay != nil && !hello.Starting && !hello.Apart && hello.Reason != protocol.Stranded
 }
 
 // tryPreferred dials the one relay that the home has named. A client on a thin line stays, since it could not move without a gap.

@@ -7,27 +7,6 @@ import (
 	"trunkline/protocol"
 )
 
-func TestAFirstJoinFollowsOneHelloToARelayWithMoreRoom(t *testing.T) {
-	for name, c := range map[string]struct {
-		spoil func(*fakeRelay)
-		want  string
-	}{
-		"which names yet another": {func(r *fakeRelay) { r.prefer = "east-2" }, "east-3"},
-		"which is down":           {func(r *fakeRelay) { r.down = true }, "east"},
-		"which is paused":         {func(r *fakeRelay) { r.paused = true }, "east"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			simulate(t, twoRegions, Config{}, func(w *world) {
-				w.relay("east-1").prefer = "east-3"
-				c.spoil(w.relay("east-3"))
-				if w.wantHome(time.Second, c.want); len(w.take(protocol.Join)) != 1 || w.dials[1] != "east-3" {
-					t.Errorf("dialled %v", w.dials)
-				}
-			})
-		})
-	}
-}
-
 func TestAClientMovesAsAskedOnlyIfThatCostsItNothing(t *testing.T) {
 	for name, c := range map[string]struct {
 		spoil        func(*world)

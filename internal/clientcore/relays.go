@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"unique"
@@ -15,6 +16,8 @@ type relayList struct {
 	seeds   []protocol.Relay
 	region  string // the client's own: that of the first seed, once a Hello has named it
 	learned bool
+	// fallback is where to go first when the home fails, if it has said. It is of another region if this one has no room.
+	fallback protocol.Relay
 }
 
 func newRelayList(seeds []protocol.Relay) relayList {
@@ -72,6 +75,36 @@ func (l *relayList) preferred(name string, by *protocol.Relay) (protocol.Relay, 
 	return protocol.Relay{}, false
 }
 
+// oneOfEach picks a relay from each other region that a Hello names.
+func oneOfEach(hello *protocol.Message, random *rand.Rand) (picks []protocol.Relay) {
+	for _, i := range random.Perm(len(hello.Relays)) {
+		relay := hello.Relays[i]
+		if relay.Region != hello.Relay.Region && !slices.ContainsFunc(picks, func(pick protocol.Relay) bool { return pick.Region == relay.Region }) {
+			picks = append(picks, relay)
+		}
+	}
+	return picks
+}
+
+// drawFallback draws lots by a home's shares. Those of another region than the client's own do not count, since it would rather go back.
+func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay, random *rand.Rand) {
+	l.fallback = protocol.Relay{}
+	if len(shares) == 0 || home.Region != l.region {
+		return
+	}
+	lot := random.IntN(protocol.AllShares)
+	for _, name := range slices.Sorted(maps.Keys(shares)) {
+		lot -= shares[name]
+		if lot < 0 {
+			l.fallback, _ = l.preferred(name, &home)
+			return
+		}
+	}
+	if far := slices.IndexFunc(l.order, func(h unique.Handle[protocol.Relay]) bool { return !l.isNear(h.Value()) }); far >= 0 {
+		l.fallback = l.order[far].Value()
+	}
+}
+
 // isNear reports whether a relay is of the same region as the best one.
 func (l *relayList) isNear(relay protocol.Relay) bool {
 	return relay.Region == l.order[0].Value().Region
@@ -87,6 +120,9 @@ func (l *relayList) anyNear(random *rand.Rand) protocol.Relay {
 
 // next returns the best relay whose URL is not in tried. The one at lastURL comes after all others.
 func (l *relayList) next(tried []string, lastURL string) (best protocol.Relay, found bool) {
+	if url := l.fallback.URL; url != "" && url != lastURL && !slices.Contains(tried, url) {
+		return l.fallback, true
+	}
 	for _, handle := range l.order {
 		if relay := handle.Value(); !slices.Contains(tried, relay.URL) {
 			if best, found = relay, true; relay.URL != lastURL {

@@ -57,6 +57,7 @@ type search struct {
 	overloaded bool  // or that
 	refusal    error // the last of this round, but for stranded relays
 	failure    error // the last of any kind
+	placing    placing
 }
 
 // attempt is a WebSocket that has not said Hello yet.
@@ -65,13 +66,14 @@ type attempt struct {
 	relay  protocol.Relay
 	dialed mono.Time
 	knock  bool // it is no part of the round
+	rival  bool // and it is to show whether its region is nearer
 }
 
 func (s *search) deadline() mono.Time {
 	if !s.running {
 		return mono.Never
 	}
-	deadline := min(s.nextDial, cmp.Or(s.knockAt, mono.Never))
+	deadline := min(s.nextDial, cmp.Or(s.knockAt, mono.Never), s.placing.deadline())
 	if len(s.attempts) > 0 {
 		return min(deadline, s.attempts[0].dialed.Add(helloTimeout))
 	}
@@ -126,24 +128,29 @@ func (c *Client) advanceSearch(now mono.Time) {
 			wait = roundGrace
 		}
 		s.nextDial = now.Add(wait + helloTrips*c.roundTrip)
-		if !c.established { // the round trip is unknown, and the first relay named is the one wanted
+		switch far := !c.relays.isNear(relay); {
+		case !c.established, far && relay == c.relays.fallback: // this is the relay wanted, and its round trip is unknown
 			s.nextDial = now.Add(roundGrace)
-		}
-		if c.established && !c.served() && s.knockAt == 0 && !c.relays.isNear(relay) {
+		case far && !c.served() && s.knockAt == 0:
 			s.knockAt = now.Add(knockEvery)
 		}
 	}
+	c.dialRivals(now)
 	if s.running && s.knockAt != 0 && now >= s.knockAt {
 		c.knock(now)
 	}
 }
 
 func (c *Client) dial(relay protocol.Relay, now mono.Time) {
-	s := &c.search
+	c.search.tried = append(c.search.tried, relay.URL)
+	c.open(attempt{relay: relay, dialed: now})
+}
+
+func (c *Client) open(a attempt) {
 	c.lastConn++
-	s.tried = append(s.tried, relay.URL)
-	s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now})
-	c.transport.Dial(c.lastConn, relay)
+	a.id = c.lastConn
+	c.search.attempts = append(c.search.attempts, a)
+	c.transport.Dial(a.id, a.relay)
 }
 
 // knock dials a near relay that has failed already, in case it is back before the others answer.
@@ -152,9 +159,7 @@ func (c *Client) knock(now mono.Time) {
 	s.knockAt = now.Add(knockEvery + c.backoff.extra(now))
 	relay := c.relays.anyNear(c.random)
 	if len(s.attempts) > 0 && !slices.ContainsFunc(s.attempts, func(a attempt) bool { return a.relay.URL == relay.URL }) {
-		c.lastConn++
-		s.attempts = append(s.attempts, attempt{id: c.lastConn, relay: relay, dialed: now, knock: true})
-		c.transport.Dial(c.lastConn, relay)
+		c.open(attempt{relay: relay, dialed: now, knock: true})
 	}
 }
 
@@ -177,7 +182,7 @@ func (c *Client) endRound(now mono.Time) {
 		c.backoff.strike(now)
 		pause += c.backoff.extra(now)
 	}
-	*s = search{running: true, attempts: s.attempts, nextDial: max(now, retryAt), retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt}
+	*s = search{running: true, attempts: s.attempts, nextDial: max(now, retryAt), retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt, placing: s.placing}
 	if !lastResort && retryAt == 0 {
 		s.nextDial = now.Add(pause + time.Duration(c.random.Int64N(int64(pause))))
 	}
@@ -277,6 +282,13 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		return false
 	}
 	winner := s.attempts[index]
+	if winner.rival && !s.placing.outdoes(winner, hello, now) {
+		c.failAttempt(conn, errNoBetter, now)
+		return false
+	}
+	if winner.rival {
+		c.relays.region, c.relays.learned = hello.Relay.Region, true
+	}
 	if hello.Relay != nil {
 		winner.relay = *hello.Relay
 		s.tried = append(s.tried, winner.relay.URL)
@@ -286,7 +298,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.lastResort = true
 	}
 	rescue := c.served() && c.home.stranded
-	if c.redirect(hello, now) {
+	if c.redirect(winner, hello, now) {
 		return false
 	}
 	switch {
@@ -303,7 +315,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		c.failAttempt(conn, errNoHello, now)
 		return false
 	}
-	s.attempts = slices.Delete(s.attempts, index, index+1)
+	s.attempts, s.placing.rivals = slices.Delete(s.attempts, index, index+1), nil
 	c.stopSearch(errLostRace)
 	c.roundTrip = min(now.Sub(winner.dialed)/helloTrips, maxRoundTrip)
 	c.join(conn, winner.relay, hello, now)

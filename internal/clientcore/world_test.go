@@ -38,6 +38,8 @@ type world struct {
 	asleep bool
 	// queue holds up all that any relay sends to the client.
 	queue time.Duration
+	// sees has the other regions that a region's Hello names, if not all.
+	sees map[string][]string
 
 	held    *protocol.View // what the session has on disk
 	floor   protocol.SourceID
@@ -65,6 +67,8 @@ type fakeRelay struct {
 	stall               time.Duration // of signalling
 	greeting            protocol.Reason
 	prefer              string
+	shares              protocol.Shares
+	dial                time.Duration   // until its Hello, if not two round trips
 	opening             []byte          // an RTP header, sent as soon as the relay has its keys
 	marks               []protocol.Mark // its reply to a HandOver
 	refuse              map[protocol.Type]protocol.Reason
@@ -193,15 +197,15 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
-	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart, Company: relay.company, Prefer: relay.prefer}
+	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart, Company: relay.company, Prefer: relay.prefer, Shares: relay.shares}
 	for _, near := range []bool{true, false} {
 		for _, other := range w.relays {
-			if other != relay && (other.Region == relay.Region) == near {
+			if other != relay && (other.Region == relay.Region) == near && (near || w.sees == nil || slices.Contains(w.sees[relay.Region], other.Region)) {
 				hello.Relays = append(hello.Relays, other.Relay)
 			}
 		}
 	}
-	w.after(3*oneWay+w.queue, func() { w.tell(id, hello) })
+	w.after(max(relay.dial-oneWay, 3*oneWay)+w.queue, func() { w.tell(id, hello) })
 }
 
 func (w *world) SendMessage(id ConnID, message *protocol.Message) {

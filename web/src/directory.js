@@ -9,6 +9,8 @@ export class Directory {
   sources = new Map();
   /** @type {Map<number, Status>} */
   statuses = new Map();
+  /** The screens that have nothing new to show. @type {Set<number>} */
+  still = new Set();
   floor = 0;
   floorPinned = false;
   count = 0;
@@ -31,10 +33,11 @@ export class Directory {
 
   /** @param {Message} message */
   apply(message) {
-    const { source = 0, reason, layer } = message;
+    const { source = 0, reason, layer, thinned } = message;
     switch (message.type) {
       case "answer":
         this.statuses.clear();
+        this.still.clear();
         break;
       case "sources":
         this.#list(message);
@@ -59,8 +62,10 @@ export class Directory {
         this.count = message.count ?? 0;
         break;
       case "status":
-        if (reason && reason !== "source_still") this.statuses.set(source, { reason, layer });
+        if (reason && reason !== "source_still") this.statuses.set(source, { reason, layer, ...(thinned && { thinned }) });
         else this.statuses.delete(source);
+        if (reason === "source_still") this.still.add(source);
+        else this.still.delete(source);
         break;
       default:
         return;
@@ -76,7 +81,7 @@ export class Directory {
 
   /** A status lapses when its source leaves the view. @param {(source: number) => boolean} watched */
   keepStatuses(watched) {
-    for (const source of this.statuses.keys()) if (!watched(source)) this.statuses.delete(source);
+    for (const told of [this.statuses, this.still]) for (const source of told.keys()) if (!watched(source)) told.delete(source);
   }
 
   /** @param {Message} message */

@@ -15,6 +15,8 @@ export class Line {
   /** Gets every message but the hello and replies. @type {(message: Message) => void} */
   onmessage = () => {};
   heardAt = performance.now();
+  /** How long the hello took, in milliseconds. */
+  dialTime = 0;
   /** In milliseconds. It falls at once and rises slowly, since a busy page inflates samples. */
   roundTrip = Infinity;
 
@@ -50,17 +52,16 @@ export class Line {
     return reply.promise;
   }
 
-  /** Measures the round trip, and returns it. It is infinite on a line that has ended. */
+  /** Measures the round trip. */
   async ping() {
     const sentAt = performance.now();
     try {
       await this.request({ type: "ping" });
     } catch {
-      return Infinity;
+      return; // the line has ended
     }
     const sample = performance.now() - sentAt;
     this.roundTrip = Math.min(sample, 0.75 * this.roundTrip + 0.25 * sample);
-    return sample;
   }
 
   close(cause = new MeetingError("disconnected")) {
@@ -75,11 +76,13 @@ export class Line {
 
   /** @param {Message} message */
   #receive(message) {
+    const before = this.heardAt;
     this.heardAt = performance.now();
     const id = message.id ?? 0;
     switch (message.type) {
       case "hello":
         clearTimeout(this.#timer);
+        this.dialTime = this.heardAt - before;
         return this.hello.resolve(message);
       case "closed":
         return this.close(refusalOf(message));

@@ -250,12 +250,6 @@ export class Meeting extends Emitter {
     for (const kind of this.#tracks.keys()) if (!this.mayPublish(kind)) void this.publish(kind, null);
   }
 
-  /** A screen may be still, and a status with no layer says that nothing is sent. @param {number} source */
-  #expectsFrames(source) {
-    const told = this.#directory.statuses.get(source);
-    return this.sources.get(source)?.kind === "camera" && (!told || Boolean(told.layer));
-  }
-
   /** Gathers the changes of one task into one view and one event. */
   #changeSoon() {
     if (this.#changing || this.#ended) return;
@@ -268,7 +262,7 @@ export class Meeting extends Emitter {
       const own = [...this.#session.sourceIds.values()];
       this.#directory.keepStatuses((source) => this.#watched.includes(source) || own.includes(source));
       this.#session.setView(view);
-      this.#stalls.expect(this.#ended ? [] : this.#watched.flatMap((id) => (id && this.#expectsFrames(id) ? id : [])));
+      this.#stalls.expect(this.#ended ? [] : this.#watched.flatMap((id) => (id && !this.#directory.still.has(id) ? id : [])));
     });
   }
 

@@ -40,6 +40,7 @@
  * @typedef {object} Status
  * @property {string} reason
  * @property {Layer} [layer] What is sent instead, if anything.
+ * @property {boolean} [thinned] It is sent at a lower frame rate.
  */
 
 /**
@@ -54,6 +55,8 @@
  * @property {boolean} [starting]
  * @property {boolean} [apart]
  * @property {string} [prefer]
+ * @property {boolean} [thinned]
+ * @property {Record<string, number>} [shares]
  * @property {{relays: number, regions: number}} [company]
  * @property {string} [sdp]
  * @property {string} [resume]

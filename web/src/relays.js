@@ -5,11 +5,16 @@ import { MeetingError, reasonOf, refusalOf, signalPath } from "./protocol.js";
 /** @import { Message, Relay } from "./protocol.js" */
 /** @import { Rescue } from "./rescue.js" */
 /** @typedef {{line: Line, relay: Relay, hello: Message}} Door A relay that has said hello and would take a join. */
+/** @typedef {(hello: Message, dialTime: number) => Promise<void>} Admit Rejects a relay that will not do. */
 
-/** A relay within this round trip, in milliseconds, is near enough to look no further. */
-const nearEnough = 40;
-/** Another region must be nearer by this much, which is more than a busy page's noise. */
-const nearerBy = 20;
+/** All times are in milliseconds. A first join looks no further after a dial this short, which is two or three round trips. */
+const nearDial = 100;
+/** Another region must answer this much sooner, which is more than a busy page's noise. */
+const headStart = 50;
+/** Enough to cross the world, since each hello names only the nearest regions. */
+const mostHops = 3;
+/** A fallback in another region has this long before nearer relays are dialled, which would beat it. */
+const farPatience = 600;
 /** A paused relay's kernel accepts connections, so a slow relay gets a rival after this long and two round trips. */
 const stagger = 100;
 /** A relay that has failed is tried last for this long. */
@@ -40,6 +45,8 @@ export class Relays {
   /** The client's own: that of the relay which it chose first. */
   #region = "";
   #roundTrip = 0;
+  /** Where to go first when the home fails, if it has said. It is of another region if this one has no room. @type {Relay | undefined} */
+  #fallback;
   /** When each URL last failed. @type {Map<string, number>} */
   #failedAt = new Map();
 
@@ -52,13 +59,14 @@ export class Relays {
   /** Has a relay tried last for a while. @param {Door} door */
   shun({ line, relay }) {
     for (const url of [line.url, relay.url]) this.#failedAt.set(url, performance.now());
+    if (Number.isFinite(line.roundTrip)) this.#roundTrip = Math.min(line.roundTrip, longestRoundTrip);
   }
 
   /** The URLs to try, best first. */
   order() {
     const since = performance.now() - shunFor;
     const penalty = (/** @type {string} */ url) => Math.max(since, this.#failedAt.get(url) ?? since);
-    return [...new Set([...this.#known.map((relay) => relay.url), ...this.#seeds])].sort((a, b) => penalty(a) - penalty(b));
+    return [...new Set([...[this.#fallback ?? [], this.#known].flat().map((relay) => relay.url), ...this.#seeds])].sort((a, b) => penalty(a) - penalty(b));
   }
 
   /**
@@ -79,6 +87,19 @@ export class Relays {
   }
 
   /**
+   * Draws lots by a home's shares. Those of another region than the client's own do not count, since it would rather go back.
+   * @param {Message} message
+   * @param {Relay} home
+   */
+  drawFallback({ shares }, home) {
+    this.#fallback = undefined;
+    if (!shares || home.region !== this.#region) return;
+    let lot = Math.random() * 100;
+    const [drawn] = Object.entries(shares).find(([, share]) => (lot -= share) < 0) ?? [];
+    this.#fallback = drawn ? this.#named(drawn, home) : this.#known.find(({ region }) => region !== home.region);
+  }
+
+  /**
    * Tries every relay once. It accepts a stranded one only if no other will do, or if a rescue admits it.
    * @param {AbortSignal} signal
    * @param {Rescue} [rescue]
@@ -88,19 +109,13 @@ export class Relays {
   async find(signal, rescue, homeless = false) {
     const spacing = stagger + 2 * this.#roundTrip;
     if (rescue) return this.#race(this.order(), spacing, (hello) => rescue.admit(hello), signal);
-    if (this.#region) return this.#anyOf(this.order(), spacing, signal, homeless);
-    // A seed that refuses has still named others.
-    const first = await this.#anyOf(this.#seeds, 0, signal).catch((error) => {
-      if (this.#known.length === 0) throw error;
-      return this.#anyOf(this.order(), stagger, signal);
-    });
-    const door = await this.#nearest(first, signal);
-    this.#region = door.relay.region;
-    this.#roundTrip = Math.min(door.line.roundTrip, longestRoundTrip);
-    this.learn(door.hello);
-    const roomier = await this.preferred(door.hello.prefer, door.relay, signal);
-    if (roomier) door.line.close();
-    return roomier ?? door;
+    if (this.#region) return this.#anyOf(spacing, signal, homeless);
+    const door = await this.#place(await this.#race(this.#seeds, 0, async () => {}, signal), signal);
+    this.#roundTrip = Math.min(door.line.dialTime / 2, longestRoundTrip);
+    if (!door.hello.reason) return door;
+    door.line.close();
+    this.shun(door);
+    return this.#anyOf(stagger + door.line.dialTime, signal);
   }
 
   /**
@@ -110,40 +125,56 @@ export class Relays {
    * @param {AbortSignal} signal
    */
   async preferred(name, by, signal) {
-    const relay = this.#known.find((one) => one.name === name && one.region === by.region);
-    if (!relay) return undefined;
-    const limit = AbortSignal.any([signal, AbortSignal.timeout(Math.ceil(preferredPatience + 4 * this.#roundTrip))]);
-    return this.#race([relay.url], 0, admitSettled, limit).catch(() => undefined);
+    const relay = this.#named(name, by);
+    return relay && this.#race([relay.url], 0, admitSettled, within(preferredPatience + 4 * this.#roundTrip, signal)).catch(() => undefined);
   }
 
   /**
-   * If a relay is far away, tries one of each other region that it names.
-   * @param {Door} first
+   * @param {string | undefined} name
+   * @param {Relay} by
+   */
+  #named(name, by) {
+    return this.#known.find((one) => one.name === name && one.region === by.region);
+  }
+
+  /**
+   * Leads a first join to its relay. On its first hello from a region it dials again: the relay that the hello prefers,
+   * and if it is far, one of each other region too. They race, so the nearest wins and nothing needs measuring.
+   * @param {Door} door
    * @param {AbortSignal} signal
    */
-  async #nearest(first, signal) {
-    const distance = await measure(first.line);
-    if (distance <= nearEnough) return first;
-    const others = new Map(this.#known.map(({ region, url }) => [region, url]));
-    others.delete(first.relay.region);
-    // A nearer relay needs under four of the first one's round trips for TCP, TLS and the upgrade.
-    const limit = AbortSignal.any([signal, AbortSignal.timeout(4 * Math.min(distance, longestRoundTrip))]);
-    const rival = await this.#race([...others.values()], 0, admitWilling, limit).catch(() => undefined);
-    if (!rival) return first;
-    const [winner, loser] = (await measure(rival.line)) + nearerBy < distance ? [rival, first] : [first, rival];
-    loser.line.close();
-    return winner;
+  async #place(door, signal) {
+    for (let hops = 1; door.relay.region !== this.#region; hops++) {
+      const { line, relay, hello } = door;
+      this.#region = relay.region;
+      this.learn(hello);
+      const named = this.#named(hello.prefer, relay);
+      const listed = this.#known.filter(({ url, region }) => region !== relay.region && hello.relays?.some((one) => one.url === url));
+      const rivals = line.dialTime > nearDial && hops < mostHops ? [...new Map(listed.map(({ region, url }) => [region, url])).values()] : [];
+      if (!named && rivals.length === 0) break;
+      /** A rival must not win only because the client's own region is out of order. @type {Admit} */
+      const admit = async (other, dialTime) => {
+        if (other.relay?.region === relay.region) return admitSettled(other);
+        if (dialTime + headStart >= line.dialTime || other.starting || other.apart || other.reason === "stranded") throw new MeetingError("unreachable");
+      };
+      const limit = within(preferredPatience + 2 * line.dialTime, signal);
+      const next = await this.#race([named?.url ?? line.url, ...rivals], 0, admit, limit, headStart).catch(() => door);
+      if (next !== door) line.close();
+      door = next;
+    }
+    return door;
   }
 
   /**
-   * @param {string[]} urls
    * @param {number} spacing
    * @param {AbortSignal} signal
    * @param {boolean} [homeless]
    */
-  #anyOf(urls, spacing, signal, homeless = false) {
+  #anyOf(spacing, signal, homeless = false) {
+    const urls = this.order();
     const lastResorts = homeless ? ["stranded", "overloaded"] : ["stranded"];
-    return this.#race(urls, spacing, admitWilling, signal).catch((error) => {
+    const far = urls[0] === this.#fallback?.url && this.#fallback?.region !== this.#region;
+    return this.#race(urls, spacing, admitWilling, signal, far ? farPatience : spacing).catch((error) => {
       if (!lastResorts.includes(reasonOf(error))) throw error;
       return this.#race(this.order(), stagger, async (hello) => (lastResorts.includes(hello.reason ?? "") ? undefined : admitWilling(hello)), signal);
     });
@@ -153,10 +184,11 @@ export class Relays {
    * Dials in order, each when the last has failed or had its time. The first welcome wins.
    * @param {string[]} urls
    * @param {number} spacing
-   * @param {(hello: Message) => Promise<void>} admit Rejects a relay that will not do.
+   * @param {Admit} admit
    * @param {AbortSignal} signal
+   * @param {number} lead The first one's time.
    */
-  async #race(urls, spacing, admit, signal) {
+  async #race(urls, spacing, admit, signal, lead = spacing) {
     signal.throwIfAborted();
     /** @type {Deferred<Door>} */
     const outcome = new Deferred();
@@ -171,7 +203,7 @@ export class Relays {
       clearTimeout(timer);
       const url = waiting.shift();
       if (!url) return open.size === 0 ? outcome.reject(failure) : undefined;
-      timer = setTimeout(dialNext, spacing);
+      timer = setTimeout(dialNext, url === urls[0] ? lead : spacing);
       /** @type {Line | undefined} */
       let line;
       try {
@@ -179,7 +211,7 @@ export class Relays {
         const hello = await line.hello.promise;
         this.learn(hello);
         if (!hello.relay) throw refusalOf(hello);
-        await admit(hello);
+        await admit(hello, line.dialTime);
         outcome.resolve({ line, relay: hello.relay, hello });
       } catch (error) {
         if (line && !open.delete(line)) return;
@@ -216,11 +248,15 @@ async function admitSettled(hello) {
   await admitWilling(hello);
 }
 
-/** The better of two round trips, since the page may be busy during one. @param {Line} line */
-async function measure(line) {
-  const ping = () => Promise.race([line.ping(), sleep(longestRoundTrip).then(() => Infinity)]);
-  const first = await ping();
-  return first <= nearEnough ? first : Math.min(first, await ping());
+/**
+ * A signal that also aborts after a time.
+ * @param {number} milliseconds
+ * @param {AbortSignal} signal
+ */
+function within(milliseconds, signal) {
+  const timeout = new AbortController();
+  void sleep(milliseconds).then(() => timeout.abort());
+  return AbortSignal.any([signal, timeout.signal]);
 }
 
 /** Ranks the failures of a round by how much they tell. @param {unknown} error */

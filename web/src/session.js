@@ -185,6 +185,7 @@ export class Session {
   /** @param {Door} door */
   async #join(door) {
     const handover = this.#stepAside();
+    this.#relays.drawFallback(door.hello, door.relay);
     const transport = new Transport(this.#owner.shape(), {
       watches: this.#owner.watches,
       cameraOf: this.#owner.cameraOf,
@@ -260,6 +261,7 @@ export class Session {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
+    if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);
     if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now());

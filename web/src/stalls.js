@@ -1,7 +1,10 @@
 /** A relay says itself that it has nothing to send a little sooner than this, in milliseconds. */
 const stalledAfter = 2200;
 
-/** Notices a camera whose frames do not come, though its relay has not said so. A relay in trouble may be unable to. */
+/**
+ * Notices a source whose frames do not come, which a relay in trouble may be unable to say. It counts on
+ * while a relay has given a reason, since that lapses when the client moves.
+ */
 export class Stalls {
   /** For each source that is expected. @type {Map<number, {since: number, stalled: boolean}>} */
   #waits = new Map();

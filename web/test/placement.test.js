@@ -2,46 +2,24 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Home } from "../src/home.js";
-import { Line } from "../src/line.js";
 import { Liveness } from "../src/liveness.js";
 import { Relays } from "../src/relays.js";
 
 const relay = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
 const all = ["east-1", "east-2", "east-3", "west-1"];
 const { signal } = new AbortController();
-Line.prototype.ping = async () => 1;
 
-/** Each relay adds these fields to its hello, or with null says nothing. The result lists the connections that are open. */
+/** Each relay adds these fields to its hello. */
 function cluster(hellos) {
-  const open = new Set();
   globalThis.WebSocket = class {
     constructor(url) {
-      open.add(Object.assign(this, { name: new URL(url).host }));
+      this.name = new URL(url).host;
       const hello = { type: "hello", relay: relay(this.name), relays: all.filter((name) => name !== this.name).map(relay), ...hellos[this.name] };
-      if (hellos[this.name] !== null) setTimeout(() => this.onmessage?.({ data: JSON.stringify(hello) }));
+      setTimeout(() => this.onmessage?.({ data: JSON.stringify(hello) }));
     }
-    close() {
-      open.delete(this);
-    }
+    close() {}
   };
-  return () => [...open].map(({ name }) => name);
 }
-
-test("a first join follows one hello to a relay with more room, if that is in good shape", async () => {
-  for (const [prefer, hello, want] of [
-    ["east-3", { prefer: "east-2" }, "east-3"],
-    ["east-3", null, "east-1"],
-    ["east-3", { reason: "full" }, "east-1"],
-    ["east-3", { apart: true }, "east-1"],
-    ["east-3", { starting: true }, "east-1"],
-    ["west-1", {}, "east-1"],
-    ["east-9", {}, "east-1"],
-  ]) {
-    const open = cluster({ "east-1": { prefer }, [prefer]: hello });
-    const door = await new Relays(["ws://east-1"]).find(signal);
-    assert.deepEqual([door.relay.name, open()], [want, [want]]);
-  }
-});
 
 test("a client that is changing relay takes no advice, and an overloaded relay only if it has lost its own", async () => {
   const relays = new Relays(["ws://east-1"]);

@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -62,6 +63,18 @@ const fullQueue = `(() => {
 	};
 })()`
 
+func TestAScreenWhoseFramesDoNotComeHasANotice(t *testing.T) {
+	w := newWorld(t, startBrowser(t))
+	w.join("red", token.Speaker, "east-1").do("startScreen(200)")
+	viewer := w.person()
+	viewer.do(fullQueue)
+	viewer.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("viewer", token.Audience))
+	viewer.watch("red", "screen", small)
+	viewer.plays("red", "white", 0)
+	viewer.do("window.queued = 1") // no whole frame, and no word of that, as from a relay that keeps stalling
+	viewer.await("meeting.status(sourceOf('red', 'screen').id)?.reason === 'not_arriving'")
+}
+
 func TestAFullQueueCausesANoticeAndNoFailover(t *testing.T) {
 	w := newWorld(t, startBrowser(t))
 	viewer := w.watching()
@@ -72,4 +85,26 @@ func TestAFullQueueCausesANoticeAndNoFailover(t *testing.T) {
 	viewer.do("window.queued = 0")
 	viewer.plays("stage", "red", 0)
 	viewer.expect([]any{home, []string{"connected"}, nil}, "[meeting.relay.name, states, meeting.status(meeting.floor.id)]")
+}
+
+func TestAPictureThatStandsKeepsItsNoticeAcrossAMove(t *testing.T) {
+	w := newWorldOn(t, startBrowser(t), startRelays(t, "regions: {east: 1, west: 2}\ntrunks: [{between: [east, west]}]"))
+	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "west-1")
+	red.do("startScreen(200)")
+	viewer.watch("red", "camera", small)
+	viewer.await("sourceOf('red', 'screen')")
+	viewer.do("watch('screen', %s, sourceOf('red', 'screen'))", small)
+	viewer.plays("red", "red", 0)
+	viewer.plays("screen", "white", 0)
+	const told = "['camera', 'screen'].every((kind) => meeting.status(sourceOf('red', kind).id)?.reason %s)"
+	red.do("(window.WebSocket = class { close() {} }, true)") // so that the sender stays away
+
+	defer w.process(red.relay()).Pause()()
+	viewer.await(fmt.Sprintf(told, "?.startsWith('source_')"))
+	viewer.await("Date.now() - shownAt.red.at(-1) > 2500") // for so long a picture may stand with no notice
+	viewer.do("(window.lapses = 0, meeting.on('change', () => " + fmt.Sprintf(told, "") + " || lapses++), true)")
+	home := viewer.relay()
+	w.process(home).Kill()
+	viewer.await("meeting.state === 'connected' && meeting.relay.name !== %s", home)
+	viewer.expect(0, "lapses")
 }

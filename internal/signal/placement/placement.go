@@ -4,6 +4,8 @@
 // more than the mean sends newcomers to those that have fewer, and asks a few of its own clients to go too.
 // The figures are always a little old. So a relay counts whom it has sent since a neighbour's last report,
 // and draws the neighbour by lot, in step with what each lacks. A wrong figure costs only a move.
+//
+// From the same reports a relay works out where its clients should go if it fails, and tells them beforehand.
 package placement
 
 import (
@@ -16,6 +18,7 @@ import (
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -40,7 +43,11 @@ const (
 const (
 	reportAttendees tagged.Tag = iota + 1
 	reportRoom
+	reportSpare // one more than State.Spare, and left out by a relay that is absent
 )
+
+// absent is the spare room of a relay that is starting, draining or cut off.
+const absent = -1
 
 // Config connects a Board to the world.
 type Config struct {
@@ -55,6 +62,9 @@ type State struct {
 	Attendees int
 	// Fit says that it would take a newcomer. Busy says that it should not be sent any, and Overloaded that it is short of CPU.
 	Fit, Busy, Overloaded bool
+	// Serving says that it is not starting, draining or cut off. Spare is how many more attendees it could then carry.
+	Serving bool
+	Spare   int
 }
 
 type report struct {
@@ -65,6 +75,7 @@ type report struct {
 type neighbour struct {
 	cluster.Relay
 	report
+	spare int
 	until mono.Time
 }
 
@@ -77,6 +88,9 @@ type Board struct {
 	told                      report
 	polledAt, refreshAt       mono.Time
 	roomFrom, overloadedSince mono.Time
+
+	shares    protocol.Shares
+	restateAt mono.Time
 }
 
 // New returns a Board with no neighbours.
@@ -96,6 +110,7 @@ func (b *Board) Receive(now mono.Time, from cluster.RelayID, payload []byte) {
 	f, _ := tagged.Parse(payload)
 	if i := slices.IndexFunc(b.neighbours, func(n neighbour) bool { return n.ID == from }); i >= 0 {
 		b.neighbours[i].report = report{int(min(f.Uint(reportAttendees), mostAttendees)), f.Bool(reportRoom)}
+		b.neighbours[i].spare = int(min(f.Uint(reportSpare), mostAttendees)) + absent
 		b.neighbours[i].until = now.Add(lifetime)
 	}
 }
@@ -119,8 +134,12 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 	}
 	if latest := (report{self.Attendees, self.Fit && !self.Busy && now >= b.roomFrom}); latest != b.told || now >= b.refreshAt {
 		b.told, b.refreshAt = latest, now.Add(refresh)
+		spare := absent
+		if self.Serving {
+			spare = max(self.Spare, 0)
+		}
 		for _, relay := range b.listeners {
-			b.config.Send(relay.ID, tagged.Writer{}.Uint(reportAttendees, uint64(latest.attendees)).Bool(reportRoom, latest.room))
+			b.config.Send(relay.ID, tagged.Writer{}.Uint(reportAttendees, uint64(latest.attendees)).Bool(reportRoom, latest.room).Uint(reportSpare, uint64(spare-absent)))
 		}
 	}
 	if b.shortOfCPU(now) {

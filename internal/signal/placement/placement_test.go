@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // region is some relays whose clients all do as they are asked.
@@ -32,7 +34,7 @@ func newRegion(attendees ...int) *region {
 		}})
 		others := slices.Delete(slices.Clone(relays), i, i+1)
 		b.SetNeighbours(others, others)
-		r.boards, r.states = append(r.boards, b), append(r.states, State{Attendees: count, Fit: true})
+		r.boards, r.states = append(r.boards, b), append(r.states, State{Attendees: count, Fit: true, Serving: true, Spare: 5000})
 	}
 	return r
 }
@@ -129,5 +131,45 @@ func TestARelayThatIsShortOfCPUHandsAttendeesOnAndIsNotRefilledAtOnce(t *testing
 	}
 	if r.run(time.Minute); r.states[0].Attendees < 280 {
 		t.Errorf("a minute later: %v", r.counts())
+	}
+}
+
+func TestSharesLevelTheNeighboursAsFarAsTheyHaveRoom(t *testing.T) {
+	const plenty, away = 5000, -9
+	for _, c := range []struct {
+		attendees, spare [3]int
+		want             protocol.Shares
+	}{
+		{[3]int{200, 200, 200}, [3]int{plenty, plenty, away}, protocol.Shares{"1": 50, "2": 50}},
+		{[3]int{20, 120, 400}, [3]int{plenty, plenty, plenty}, protocol.Shares{"1": 75, "2": 25, "3": 0}},
+		{[3]int{200, 200, 200}, [3]int{20, plenty, plenty}, protocol.Shares{"1": 10, "2": 45, "3": 45}},
+		{[3]int{200, 200, 200}, [3]int{60, -30, away}, protocol.Shares{"1": 30, "2": 0}},
+		{[3]int{200, 200, 200}, [3]int{away, away, away}, nil},
+	} {
+		r := newRegion(200, c.attendees[0], c.attendees[1], c.attendees[2])
+		for i, spare := range c.spare {
+			r.boards[i+1].Poll(r.now, State{Attendees: c.attendees[i], Serving: spare != away, Spare: spare})
+		}
+		if r.boards[0].ReviseShares(r.now, 200); !maps.Equal(r.boards[0].Shares(), c.want) {
+			t.Errorf("%v with room for %v: %v, want %v", c.attendees, c.spare, r.boards[0].Shares(), c.want)
+		}
+	}
+}
+
+func TestSharesAreRestatedOnlyWhenTheyShift(t *testing.T) {
+	r := newRegion(200, 200, 200)
+	restated := func(change func()) (times int) {
+		for range 40 {
+			change()
+			if r.run(Interval); r.boards[0].ReviseShares(r.now, 200) {
+				times++
+			}
+		}
+		return times
+	}
+	calm := restated(func() { r.states[1].Attendees ^= 7 })
+	lost := restated(func() { r.silent[1] = true })
+	if calm != 1 || lost != 1 || r.boards[0].Shares()["2"] != protocol.AllShares {
+		t.Errorf("stated %d times in calm and %d after a loss, as %v", calm, lost, r.boards[0].Shares())
 	}
 }

@@ -78,7 +78,7 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
 	}
 	if turnedAway == nil {
-		hello.Prefer = n.place(c)
+		hello.Prefer, hello.Shares = n.place(c), n.board.Shares()
 	}
 	c.send(&hello)
 	if turnedAway != nil {

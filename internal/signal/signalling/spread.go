@@ -14,6 +14,10 @@ import (
 const (
 	// busyLoad is the shards' load beyond which neighbours send no more attendees. It is under maxLoad, so that they are not refused.
 	busyLoad = 0.65
+	// mostDisplacedLoad is the load up to which a failed neighbour's clients are sent here. It is over maxLoad, since they have to go somewhere.
+	mostDisplacedLoad = 0.9
+	// A relay with fewer than leastCounted attendees reckons their cost as if it had that many, since its load is mostly not theirs.
+	leastCounted = 32
 	// moveSpan is how long a client that is asked to move has for that, overlap included.
 	moveSpan = 4 * time.Second
 	// stayFor is how long a client is left alone after it has joined, or has been asked.
@@ -36,11 +40,13 @@ func (n *Node) loadNeighbours() {
 }
 
 func (n *Node) placementState() placement.State {
-	load := n.config.Shards.Load()
+	load, serving := n.config.Shards.Load(), n.rulingsCurrent && !n.config.Reach().Starting && !n.draining && !n.stranded
+	places := float64(n.config.Cluster().Limits.MaxAttendees - n.watchers)
 	return placement.State{
 		Attendees: n.watchers + n.strangers.Len() - n.departing,
-		Fit:       n.rulingsCurrent && !n.config.Reach().Starting && n.obstacle(&n.watchers, false) == nil && load <= maxLoad,
+		Fit:       serving && places > 0 && load <= maxLoad,
 		Busy:      load > busyLoad, Overloaded: load >= fullLoad,
+		Serving: serving, Spare: int(min(places, float64(max(n.watchers, leastCounted))*(mostDisplacedLoad/load-1))),
 	}
 }
 
@@ -64,7 +70,11 @@ func (c *Conn) setDeparting(departing bool) {
 
 // spread reports to the neighbours, and asks some clients to go to them.
 func (n *Node) spread() {
-	moves := n.board.Poll(n.now, n.placementState())
+	state := n.placementState()
+	moves := n.board.Poll(n.now, state)
+	if state.Serving && n.board.ReviseShares(n.now, state.Attendees) {
+		n.tellAll(&protocol.Message{Type: protocol.Fallback, Shares: n.board.Shares()})
+	}
 	if moves == 0 || n.draining || n.stranded { // then all have been told to move
 		return
 	}
