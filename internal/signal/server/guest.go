@@ -7,8 +7,11 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// rulingsWait is how long a guest waits for a relay that has just started to fetch its rulings.
-const rulingsWait = 2 * time.Second
+// A guest for whom something is being fetched is tried every guestRetry, for guestWait.
+const (
+	guestRetry = 20 * time.Millisecond
+	guestWait  = 2 * time.Second
+)
 
 // Guest is a signalling.Guest that any goroutine may use.
 type Guest struct {
@@ -18,13 +21,13 @@ type Guest struct {
 
 // Admit is the Node's. The request's Closed may be called before it returns.
 func (s *Server) Admit(request signalling.GuestRequest) (_ *Guest, err error) {
-	select {
-	case <-s.current:
-	case <-s.empty:
-	case <-time.After(rulingsWait):
-	}
 	g := &Guest{server: s}
-	s.call(func(now mono.Time) { g.Guest, err = s.node.Admit(now, request) })
+	for began := time.Now(); ; time.Sleep(guestRetry) {
+		s.call(func(now mono.Time) { g.Guest, err = s.node.Admit(now, request) })
+		if !signalling.Awaits(err) || time.Since(began) > guestWait {
+			break
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

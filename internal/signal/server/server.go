@@ -28,9 +28,9 @@ type Server struct {
 	config signalling.Config
 	loop   *schedule.Loop
 	remove func(last func())
-	// These are closed when the Node has the rulings, when it has drained, and when the last socket of a closing Server has gone.
-	current, drained, empty chan struct{}
-	noteDrained, noteEmpty  func()
+	// These are closed when the Node has drained, and when the last socket of a closing Server has gone.
+	drained, empty         chan struct{}
+	noteDrained, noteEmpty func()
 
 	mu       sync.Mutex
 	posted   []func(mono.Time)
@@ -61,7 +61,7 @@ func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Stor
 	}
 	s := &Server{
 		loop: loop, poller: poller, sockets: map[int]*socket{},
-		current: make(chan struct{}), drained: make(chan struct{}), empty: make(chan struct{}),
+		drained: make(chan struct{}), empty: make(chan struct{}),
 	}
 	s.noteDrained, s.noteEmpty = sync.OnceFunc(func() { close(s.drained) }), sync.OnceFunc(func() { close(s.empty) })
 	config.Sessions, config.Shards, config.Rulings = sessionStore{sessions}, shardPool{shards}, rulings
@@ -74,7 +74,6 @@ func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Stor
 		select {
 		case <-rulings.Current():
 			s.post(s.node.SetRulingsCurrent)
-			close(s.current)
 		case <-s.empty:
 		}
 	}()
@@ -85,6 +84,9 @@ func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Stor
 func (s *Server) Ruled(meeting, participant string) {
 	s.post(func(mono.Time) { s.node.Ruled(meeting, participant) })
 }
+
+// Retry implements moderation.Watcher.
+func (s *Server) Retry() { s.post(s.node.Retry) }
 
 // ListChanged implements moderation.Watcher.
 func (s *Server) ListChanged(meeting string, list moderation.HostList) {

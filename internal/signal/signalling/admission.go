@@ -122,6 +122,7 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	p.count, p.holder = count, who
 	n.strangers.Remove(p.stranger)
 	n.joined[who] = append(n.joined[who], c)
+	n.config.Rulings.Use(who.meeting, +1)
 	return nil
 }
 
@@ -147,6 +148,7 @@ func (n *Node) release(c client) {
 		return
 	}
 	*p.count--
+	n.config.Rulings.Use(p.meeting, -1)
 	n.joined[p.holder] = slices.DeleteFunc(n.joined[p.holder], func(other client) bool { return other == c })
 	if len(n.joined[p.holder]) == 0 {
 		delete(n.joined, p.holder)

@@ -33,8 +33,9 @@ type Conn struct {
 
 	limiter *rate.Limiter
 	excess  int // messages over the rate, less those within it since
-	// held are the requests that came before the relay had its rulings.
-	held []request
+	// held is a request that waits for something to be fetched, and those behind it. heldFor says for what.
+	held    []request
+	heldFor *refusal
 }
 
 // Input is one message from a client.
@@ -102,11 +103,8 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 		c.close(why)
 	case why != nil:
 		c.refuse(m.ID, why)
-	case n.rulingsCurrent:
-		c.serve(request{m, now.Add(replyTimeout)})
 	default:
-		c.held = append(c.held, request{m, now.Add(replyTimeout)})
-		n.sweepBy(c.held[0].due)
+		c.serve(request{m, now.Add(replyTimeout)})
 	}
 }
 
@@ -150,7 +148,17 @@ func (c *Conn) releaseHeld() {
 }
 
 func (c *Conn) serve(r request) {
-	if why := c.handle(r); why != nil {
+	if len(c.held) > 0 {
+		c.held = append(c.held, r)
+		return
+	}
+	switch why := c.handle(r); {
+	case why == nil:
+	case Awaits(why):
+		c.held, c.heldFor = []request{r}, why
+		c.node.holding.Set(c, struct{}{})
+		c.node.sweepBy(r.due)
+	default:
 		c.refuse(r.ID, why)
 	}
 }
@@ -158,6 +166,8 @@ func (c *Conn) serve(r request) {
 // handle starts a request. Unless it returns a refusal, the request's answer is on its way.
 func (c *Conn) handle(r request) *refusal {
 	switch {
+	case !c.node.rulingsCurrent:
+		return refusedUnruled
 	case r.Type == protocol.Join && c.session == nil:
 		c.setDeparting(false)
 		return c.join(r)
@@ -172,19 +182,20 @@ func (c *Conn) handle(r request) *refusal {
 }
 
 func (c *Conn) sweep() mono.Time {
-	if c.session != nil {
-		return min(c.endMove(), c.session.sweep())
-	}
-	now, joinBy := c.node.now, c.opened.Add(joinTimeout)
+	now, joinBy, next := c.node.now, c.opened.Add(joinTimeout), mono.Never
 	for len(c.held) > 0 && now >= c.held[0].due {
-		c.refuse(c.held[0].ID, refusedUnruled)
+		c.refuse(c.held[0].ID, c.heldFor)
 		c.held = c.held[1:]
+		c.releaseHeld()
+	}
+	if len(c.held) > 0 {
+		next = c.held[0].due
 	}
 	switch {
-	case len(c.held) > 0 && now < joinBy:
-		return min(joinBy, c.held[0].due)
+	case c.session != nil:
+		return min(next, c.endMove(), c.session.sweep())
 	case now < joinBy:
-		return joinBy
+		return min(next, joinBy)
 	}
 	c.close(&refusal{protocol.TimedOut, "no join came"})
 	return mono.Never
@@ -214,6 +225,7 @@ func (c *Conn) close(why *refusal) {
 		return
 	}
 	c.closed = true
+	c.node.holding.Delete(c)
 	c.setDeparting(false)
 	if c.session != nil {
 		c.session.vacate(why)

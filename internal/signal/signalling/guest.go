@@ -79,6 +79,9 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	if err != nil {
 		return nil, &refusal{protocol.BadToken, err.Error()}
 	}
+	if !n.config.Rulings.Knows(g.claims.Meeting) {
+		return nil, refusedUnfetched
+	}
 	standing, answerer := n.config.Rulings.Standing(g.claims), n.answerer()
 	switch answerer.Use = rtc.WHEP; {
 	case g.claims.Meeting != request.Meeting:

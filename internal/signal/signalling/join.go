@@ -19,6 +19,9 @@ func (c *Conn) join(r request) *refusal {
 		return why
 	}
 	claims := shown.claims
+	if !n.config.Rulings.Knows(claims.Meeting) {
+		return refusedUnfetched
+	}
 	standing := n.config.Rulings.Standing(claims)
 	if why := barred(standing); why != nil {
 		return why

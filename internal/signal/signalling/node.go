@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"trunkline/internal/base/ordered"
 	"trunkline/internal/signal/placement"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
@@ -37,7 +38,8 @@ type Node struct {
 	// These hold clients, oldest first. Strangers have not joined yet, and so have shown no token.
 	clients, strangers list.List
 	joined             map[holder][]client
-	hosts              []*Conn // those who are told of their meeting's list
+	hosts              []*Conn                      // those who are told of their meeting's list
+	holding            ordered.Map[*Conn, struct{}] // those that have held a request since the last Retry
 	halfOpen           int
 	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
 	watchers, senders int
@@ -122,10 +124,15 @@ func (n *Node) answerer() rtc.Answerer {
 // SetRulingsCurrent says that the relay knows who is removed, so it may admit clients.
 func (n *Node) SetRulingsCurrent(now mono.Time) {
 	n.now, n.rulingsCurrent = now, true
-	for c := range n.all() {
-		if conn, signalled := c.(*Conn); signalled {
-			conn.releaseHeld()
-		}
+	n.Retry(now)
+}
+
+// Retry says that something has been fetched for which requests may be waiting.
+func (n *Node) Retry(now mono.Time) {
+	holding := n.holding
+	n.now, n.holding = now, ordered.Map[*Conn, struct{}]{}
+	for c := range holding.All() {
+		c.releaseHeld()
 	}
 }
 

@@ -154,6 +154,29 @@ func TestAJoinWaitsForRulingsAndHasItsReplyInTime(t *testing.T) {
 	}
 }
 
+func TestAJoinWaitsForItsMeetingsRulings(t *testing.T) {
+	w := readyWorld(t)
+	w.unfetched = true
+	early := w.join(w.token("ada"), "")
+	w.run(2 * time.Second)
+	late := w.join(w.token("bo"), "")
+	late.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.SetView, ID: 2, View: &protocol.View{Version: 1}}})
+	w.node.Retry(w.now)
+	w.run(500 * time.Millisecond)
+	if early.want(1, protocol.Overloaded); w.attached != 0 {
+		t.Errorf("%d clients had media before the rulings", w.attached)
+	}
+	w.unfetched = false
+	w.node.Retry(w.now)
+	w.run(0)
+	late.want(1, "")
+	late.want(2, "")
+	served := w.using
+	if late.conn.Disconnected(); served != 1 || w.using != 0 {
+		t.Errorf("the meeting had %d clients, and then %d", served, w.using)
+	}
+}
+
 func TestAViewThatIsSavedLateHasOnlyItsRefusal(t *testing.T) {
 	w := readyWorld(t)
 	p := w.join(w.token("ada"), "")

@@ -98,6 +98,8 @@ type Media interface {
 
 // Rulings is a moderation.Store.
 type Rulings interface {
+	Knows(meeting string) bool
+	Use(meeting string, change int)
 	Standing(token.Claims) moderation.Standing
 	Submit(meeting string, request *protocol.Message, done func(unreached []string, err error)) error
 	Attend(meeting string, who attendance.Attendee) (leave func())

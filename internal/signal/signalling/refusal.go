@@ -24,7 +24,13 @@ var (
 	refusedFull       = &refusal{protocol.Full, "this relay has as many clients as it may"}
 	refusedOverloaded = &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
 	refusedUnruled    = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
+	refusedUnfetched  = &refusal{protocol.Overloaded, "this relay cannot reach those that keep the meeting's rulings"}
 )
+
+// Awaits reports whether an error from Admit is for want of something that is being fetched, so that it is worth trying again.
+func Awaits(err error) bool {
+	return errors.Is(err, refusedUnruled) || errors.Is(err, refusedUnfetched)
+}
 
 func (r *refusal) Error() string { return r.detail }
 

@@ -117,6 +117,9 @@ func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
 	if why != nil {
 		return why
 	}
+	if !c.node.config.Rulings.Knows(claims.Meeting) {
+		return refusedUnfetched
+	}
 	standing := c.node.config.Rulings.Standing(claims)
 	if standing.Barred == "" {
 		servers := c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())

@@ -37,10 +37,12 @@ func must[T any](value T, err error) T {
 // world is one Node on virtual time. It is also the Node's stores and shards, as far as the tests use them.
 type world struct {
 	Rulings
-	t     testing.TB
-	now   mono.Time
-	node  *Node
-	tasks []func(mono.Time)
+	unfetched bool
+	using     int
+	t         testing.TB
+	now       mono.Time
+	node      *Node
+	tasks     []func(mono.Time)
 
 	outcome  error // of every call on the session store
 	silent   bool  // the store gives none
@@ -171,3 +173,6 @@ func (p *peer) want(id uint64, reason protocol.Reason) {
 		p.t.Fatalf("request %d has the replies %s, want one with %q", id, must(json.Marshal(replies)), reason)
 	}
 }
+
+func (w *world) Knows(string) bool        { return !w.unfetched }
+func (w *world) Use(_ string, change int) { w.using += change }

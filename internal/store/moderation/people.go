@@ -58,7 +58,10 @@ func (s *Store) Attending(meeting string) attendance.Statement {
 }
 
 // HostList is the list of a meeting that need have no host here, from what its relays say to Attending.
-func (s *Store) HostList(_ context.Context, meeting string, statements []attendance.Statement) (HostList, error) {
+func (s *Store) HostList(ctx context.Context, meeting string, statements []attendance.Statement) (HostList, error) {
+	if err := s.await(ctx, meeting); err != nil {
+		return HostList{}, err
+	}
 	return s.hostList(meeting, attendance.RollOf(statements)), nil
 }
 

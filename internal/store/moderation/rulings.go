@@ -12,10 +12,6 @@ import (
 	"trunkline/protocol"
 )
 
-// stageSpan is how long a place on stage or a mute counts for somebody who joins. A meeting that
-// nobody ended does not hand them down to the next under its name.
-const stageSpan = 24 * time.Hour
-
 // Why a ruling fails. Test with errors.Is.
 var (
 	ErrNoQuorum = ledger.ErrNoQuorum
@@ -37,7 +33,7 @@ type Standing struct {
 	Muted    []protocol.Kind
 }
 
-// Standing judges a genuine token from this relay's memory. An ending bars the tokens issued up to
+// Standing judges a genuine token, of a meeting that the store Knows. An ending bars the tokens issued up to
 // then, and sets aside all earlier rulings for those issued later.
 func (s *Store) Standing(claims token.Claims) Standing {
 	s.mu.Lock()
@@ -54,7 +50,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	} else if removed, _ := find(ledger.Removed, 0); removed {
 		standing.Barred = protocol.Removed
 	}
-	recent := ledger.DateOf(time.Now().Add(-stageSpan))
+	recent := ledger.DateOf(time.Now().Add(-ledger.StageSpan))
 	if onStage, found := find(ledger.OnStage, recent); found && claims.Role != protocol.Host {
 		if standing.Role, standing.SentBack = protocol.Speaker, !onStage; !onStage {
 			standing.Role = protocol.Audience
@@ -68,7 +64,8 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	return standing
 }
 
-// Submit starts a host's request, on the caller's authority. Unless it returns ErrInvalid, done is
+// Submit starts a host's request, on the caller's authority, in a meeting that the store Knows.
+// Unless it returns ErrInvalid, done is
 // called within 2.5 s, with nil or ErrNoQuorum, and the names of the relays that do not have the ruling yet.
 func (s *Store) Submit(meeting string, request *protocol.Message, done func(unreached []string, err error)) error {
 	question, yes, err := interpret(meeting, request)
@@ -121,8 +118,14 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 	}
 }
 
-// Rule is Submit, and waits for the outcome.
+// Rule is Submit for any meeting, and waits for the outcome.
 func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) (unreached []string, err error) {
+	if _, _, err := interpret(meeting, request); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err := s.await(ctx, meeting); err != nil {
+		return nil, err
+	}
 	type outcome struct {
 		unreached []string
 		err       error

@@ -7,6 +7,7 @@ package moderation
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,11 +21,17 @@ import (
 	"trunkline/internal/store/keeper"
 	"trunkline/internal/store/moderation/attendance"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 )
 
 // logPath is where rulings are kept, within a relay's data directory.
 const logPath = "moderation/rulings.log"
+
+// awaitStep is about a round trip within a region.
+const awaitStep = 2 * time.Millisecond
+
+var errUnfetched = errors.New("no relay that keeps this meeting's rulings is in reach, so nothing was done")
 
 // Config is what a Store needs.
 type Config struct {
@@ -42,11 +49,13 @@ type Config struct {
 type Watcher interface {
 	// Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
 	Ruled(meeting, participant string)
+	// Retry says that Knows may now have another answer.
+	Retry()
 	// ListChanged gives the list of a meeting that has a host here.
 	ListChanged(meeting string, list HostList)
 }
 
-// Store is one relay's copy.
+// Store is one relay's part.
 type Store struct {
 	logger   *slog.Logger
 	keeper   *keeper.Keeper
@@ -86,6 +95,7 @@ func Open(config Config) (*Store, error) {
 	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Date: date,
 		Send: config.SendRulings, Save: s.keeper.Save, Past: pastOf(contents),
+		Fetched: func() { s.tell(Watcher.Retry) },
 		Changed: func(r ledger.Ruling) {
 			s.board.Touch(r.Meeting)
 			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
@@ -125,6 +135,38 @@ func (s *Store) tell(call func(Watcher)) {
 // Current is closed once the relay has caught up with the others after its start, however long that takes.
 // Admit nobody before that.
 func (s *Store) Current() <-chan struct{} { return s.current }
+
+// Knows reports whether this relay has a meeting's rulings, and keeps them for a minute. If not, it fetches them.
+func (s *Store) Knows(meeting string) bool {
+	s.mu.Lock()
+	known := s.ledger.Knows(mono.Now(), meeting)
+	s.mu.Unlock()
+	if !known {
+		s.keeper.Wake()
+	}
+	return known
+}
+
+// Use counts a client of a known meeting in, with +1, or out. The meeting stays known while it has one.
+func (s *Store) Use(meeting string, change int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ledger.Use(mono.Now(), meeting, change)
+}
+
+// await returns once the store Knows a meeting.
+func (s *Store) await(ctx context.Context, meeting string) error {
+	ctx, cancel := context.WithTimeout(ctx, quorum.Timeout)
+	defer cancel()
+	for !s.Knows(meeting) {
+		select {
+		case <-ctx.Done():
+			return errUnfetched
+		case <-time.After(awaitStep):
+		}
+	}
+	return nil
+}
 
 // HandleRulings takes what another relay gave to SendRulings. It does not keep payload.
 func (s *Store) HandleRulings(from cluster.RelayID, payload []byte) {

@@ -1,28 +1,48 @@
 package ledger
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
-// MaxPerMeeting bounds what one meeting's hosts can make every relay keep. It is four for each of a large crowd.
+// MaxPerMeeting bounds what one meeting's hosts can make its keepers keep. It is four for each of a large crowd.
 const MaxPerMeeting = 50000
 
 // book is the set of rulings that stand.
 type book struct {
 	byQuestion map[Question]*line
-	perMeeting map[string]int // how many lines
-	lines      []*line        // in order of position
-	digest     uint64         // the XOR of their hashes
-	horizon    Date           // earlier rulings are forgotten
+	meetings   map[string]tally
+	lines      []*line            // in order of position
+	digests    [shelfCount]uint64 // the XOR of each shelf's hashes
+	midnight   Date               // the last one
 }
 
 type line struct {
 	Ruling
 	position
+	shelf int
+}
+
+// tally sums up one meeting's lines.
+type tally struct {
+	count  int
+	digest uint64
+}
+
+// scope is a part of a book: one meeting, or else some shelves.
+type scope struct {
+	meeting string
+	shelves shelves
+}
+
+func (s scope) has(meeting string, shelf int) bool {
+	return s.meeting == meeting || s.meeting == "" && s.shelves.has(shelf)
 }
 
 // HasRoom reports whether a ruling on a question may be made. One that stands may always be changed,
 // and a meeting ended. Rulings from other relays are taken regardless, so that all agree.
 func (n *Node) HasRoom(q Question) bool {
-	return q.Topic == Ended || n.book.byQuestion[q] != nil || n.book.perMeeting[q.Meeting] < MaxPerMeeting
+	return q.Topic == Ended || n.book.byQuestion[q] != nil || n.book.meetings[q.Meeting].count < MaxPerMeeting
 }
 
 // search counts the lines before p.
@@ -31,41 +51,69 @@ func (b *book) search(p position) int {
 	return i
 }
 
+// expired says that a ruling's time was over at the last midnight. All forget then, so that books stay alike.
+func (b *book) expired(r *Ruling) bool {
+	life := Retention
+	if r.Topic >= OnStage && r.Topic <= ScreenMuted {
+		life = StageSpan
+	}
+	return r.At+Date(life/time.Millisecond) < b.midnight
+}
+
 // add reports whether the ruling is news.
 func (b *book) add(ruling Ruling) bool {
-	fresh, old := &line{ruling, ruling.position()}, b.byQuestion[ruling.Question]
-	if ruling.At < b.horizon || old != nil && fresh.compare(old.position) <= 0 {
+	fresh, old := &line{ruling, ruling.position(), shelfOf(ruling.Meeting)}, b.byQuestion[ruling.Question]
+	if b.expired(&ruling) || old != nil && fresh.compare(old.position) <= 0 {
 		return false
 	}
 	if old != nil {
 		i := b.search(old.position)
-		b.lines, b.digest = slices.Delete(b.lines, i, i+1), b.digest^old.hash
-	} else {
-		b.perMeeting[ruling.Meeting]++
+		b.lines = slices.Delete(b.lines, i, i+1)
+		b.count(old, -1)
 	}
-	b.byQuestion[ruling.Question] = fresh
-	b.lines, b.digest = slices.Insert(b.lines, b.search(fresh.position), fresh), b.digest^fresh.hash
+	b.byQuestion[ruling.Question], b.lines = fresh, slices.Insert(b.lines, b.search(fresh.position), fresh)
+	b.count(fresh, +1)
 	return true
 }
 
-// digestOf sums up the first count lines. It costs as much as there are lines after them.
-func (b *book) digestOf(count int) uint64 {
-	digest := b.digest
+func (b *book) count(l *line, change int) {
+	b.digests[l.shelf] ^= l.hash
+	before := b.meetings[l.Meeting]
+	b.meetings[l.Meeting] = tally{before.count + change, before.digest ^ l.hash}
+	if before.count+change == 0 {
+		delete(b.meetings, l.Meeting)
+	}
+}
+
+// digestOf sums up a scope's part of the first count lines. It costs as much as there are lines after them.
+func (b *book) digestOf(s scope, count int) uint64 {
+	digest := b.meetings[s.meeting].digest
+	for shelf := range s.shelves.all() {
+		digest ^= b.digests[shelf]
+	}
 	for _, l := range b.lines[count:] {
-		digest ^= l.hash
+		if s.has(l.Meeting, l.shelf) {
+			digest ^= l.hash
+		}
 	}
 	return digest
 }
 
-func (b *book) forgetBefore(horizon Date) {
-	b.horizon = horizon
-	count := b.search(position{at: horizon})
-	for _, l := range b.lines[:count] {
-		delete(b.byQuestion, l.Question)
-		if b.perMeeting[l.Meeting]--; b.perMeeting[l.Meeting] == 0 {
-			delete(b.perMeeting, l.Meeting)
+func (b *book) forget(unwanted func(*line) bool) {
+	b.lines = slices.DeleteFunc(b.lines, func(l *line) bool {
+		if !unwanted(l) {
+			return false
 		}
-		b.digest ^= l.hash
+		delete(b.byQuestion, l.Question)
+		b.count(l, -1)
+		return true
+	})
+}
+
+func (b *book) setDate(date Date) {
+	const day = Date(24 * time.Hour / time.Millisecond)
+	if midnight := date / day * day; midnight != b.midnight {
+		b.midnight = midnight
+		b.forget(func(l *line) bool { return b.expired(&l.Ruling) })
 	}
-	b.lines = slices.Delete(b.lines, 0, count)
 }

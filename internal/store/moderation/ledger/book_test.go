@@ -6,7 +6,7 @@ import (
 )
 
 func TestAFullMeetingTakesOnlyChangesAndItsEnd(t *testing.T) {
-	n := &Node{book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}}
+	n := &Node{book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}}}
 	about := func(who int) Question { return Question{Meeting: "m", Participant: fmt.Sprint(who), Topic: Removed} }
 	for who := range MaxPerMeeting {
 		if !n.HasRoom(about(who)) {
@@ -17,7 +17,7 @@ func TestAFullMeetingTakesOnlyChangesAndItsEnd(t *testing.T) {
 	if n.HasRoom(about(-1)) || !n.HasRoom(about(7)) || !n.HasRoom(Question{Meeting: "m"}) || !n.HasRoom(Question{Meeting: "other", Topic: Removed}) {
 		t.Error("the wrong rulings have room")
 	}
-	if n.book.forgetBefore(MaxPerMeeting + 1); !n.HasRoom(about(-1)) || len(n.book.perMeeting) > 0 {
-		t.Errorf("forgotten rulings still count: %v", n.book.perMeeting)
+	if n.book.setDate(someDay); !n.HasRoom(about(-1)) || len(n.book.meetings) > 0 {
+		t.Errorf("forgotten rulings still count: %v", n.book.meetings)
 	}
 }

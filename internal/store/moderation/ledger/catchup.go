@@ -9,10 +9,10 @@ import (
 )
 
 // A relay that starts has missed rulings, and may have lost some with its disk. No length of silence shows that
-// it has not. It is current once it has pulled from relays that have, between them, what it needs.
+// it has not. A shelf is current once it has pulled that from relays that have, between them, all of it.
 
 const (
-	// While it starts, a relay asks its cell and startSources others in turn, every startRetry.
+	// While it starts, a relay asks its fellow keepers and startSources others in turn, every startRetry.
 	startSources = 4
 	startRetry   = 50 * time.Millisecond
 )
@@ -31,65 +31,95 @@ const (
 	caughtUp
 )
 
+// word is what a relay says of its book.
+type word struct {
+	past Past
+	// of has the shelves that past holds for.
+	of shelves
+}
+
 type catchUp struct {
 	past  Past
-	heard map[cluster.RelayID]Past // whose books have been pulled to the end
+	kept  shelves                  // those that the log had whole
+	heard map[cluster.RelayID]word // whose books have been pulled to the end
 	askAt mono.Time
 	turn  int
+}
+
+func (n *Node) word() word {
+	if n.Current() {
+		return word{caughtUp, n.current}
+	}
+	return word{n.start.past, n.start.kept}
 }
 
 // Current reports whether the relay has caught up since it started. Until then it writes nothing to its
 // disk, so that a restart finds the same Past.
 func (n *Node) Current() bool { return n.start.past == caughtUp }
 
-// hear notes that all of a relay's book is in this one.
-func (n *Node) hear(relay cluster.RelayID, past Past) {
-	if n.Current() {
+// hear notes that all that a relay has on this one's shelves is in this book.
+func (n *Node) hear(relay cluster.RelayID, says word) {
+	if n.current == n.held {
 		return
 	}
-	n.start.heard[relay] = past
-	if past == caughtUp || n.heardEnough() {
+	n.start.heard[relay] = says
+	if n.firstStart() {
+		n.held, n.current = allShelves, allShelves // there is nothing to miss, and others can have that from here
+	}
+	for shelf := range (n.held &^ n.current).all() {
+		if says.past == caughtUp && says.of.has(shelf) || n.heardEnough(shelf) {
+			n.current |= 1 << shelf
+		}
+	}
+	if n.current == n.held {
 		n.start = catchUp{past: caughtUp}
-		n.disk.owe(receipt{to: n.config.Self}) // the log is written even if it is empty
+		n.rewrite()
 	}
 }
 
-// heardEnough decides a start at which nobody is current yet.
-func (n *Node) heardEnough() bool {
-	var all, blank, keptInCell int
-	for _, relay := range append(slices.Clip(n.others), n.config.Self) {
-		past, heard := n.start.heard[relay]
-		if heard {
-			all++
-		}
-		if past == Blank {
-			blank++
-		}
-		if past == Kept && slices.Contains(n.cell.Members(), relay) {
-			keptInCell++
+func (n *Node) firstStart() bool {
+	for _, says := range n.start.heard {
+		if says.past != Blank {
+			return false
 		}
 	}
-	relays := len(n.others) + 1
-	restart := keptInCell >= n.cell.Witnesses()
-	firstStart := blank == all && all > relays/2
-	return restart || firstStart || all == relays
+	return len(n.start.heard) > (len(n.others)+1)/2
+}
+
+// heardEnough decides for a shelf on which nobody is current yet.
+func (n *Node) heardEnough(shelf int) bool {
+	kept, cell := 0, &n.keepers[shelf]
+	for relay, says := range n.start.heard {
+		local := relay == n.config.Self || slices.Contains(n.near, relay) || slices.Contains(cell.Members(), relay)
+		if local && says.past == Kept && says.of.has(shelf) {
+			kept++
+		}
+	}
+	return kept >= cell.Witnesses() || len(n.start.heard) > len(n.others)
 }
 
 // askAround returns when it must next be called.
 func (n *Node) askAround(now mono.Time) mono.Time {
 	s := &n.start
-	if n.Current() {
+	if n.current == n.held {
 		return mono.Never
 	}
 	if now < s.askAt {
 		return s.askAt
 	}
 	s.askAt = now.Add(startRetry)
-	for _, member := range n.cell.Members()[1:] {
-		n.pullFrom(now, member).sendAt = now
+	ask := func(relay cluster.RelayID) {
+		if relay != n.config.Self {
+			n.pullFrom(now, relay, scope{shelves: n.held}).sendAt = now
+		}
+	}
+	for shelf := range (n.held &^ n.current).all() {
+		for _, keeper := range n.keepers[shelf].Members() {
+			ask(keeper)
+		}
 	}
 	for range min(startSources, len(n.others)) {
-		n.pullFrom(now, n.others[s.turn%len(n.others)]).sendAt = now
+		ask(n.others[s.turn%len(n.others)])
 		s.turn++
 	}
 	return s.askAt

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"trunkline/internal/base/pack"
@@ -49,18 +50,34 @@ func appendSaved(w pack.Writer, r *Ruling) pack.Writer {
 	return (&Ruling{Question: Question{Meeting: r.Meeting, Participant: r.Name, Topic: Ended}, At: r.At}).append(w)
 }
 
-func readCommit(data []byte) (rulings []Ruling, err error) {
+// appendShelves states which shelves the log has whole, in the same way as a name. A log that does not say has all.
+func appendShelves(w pack.Writer, whole shelves) pack.Writer {
+	return (&Ruling{Question: Question{Participant: strconv.FormatUint(uint64(whole), 16), Topic: Ended}}).append(w)
+}
+
+func readCommit(data []byte, whole *shelves) (rulings []Ruling, err error) {
 	r := pack.NewReader(data)
 	for r.More() {
 		ruling, last := readRuling(&r), len(rulings)-1
 		switch {
 		case ruling.Topic != Ended || ruling.Participant == "":
 			rulings = append(rulings, ruling)
+		case ruling.Meeting == "":
+			stated, _ := strconv.ParseUint(ruling.Participant, 16, 64) // or none
+			*whole = shelves(stated)
 		case last >= 0 && rulings[last].Meeting == ruling.Meeting && rulings[last].At == ruling.At:
 			rulings[last].Name = ruling.Participant
 		}
 	}
 	return rulings, r.Err()
+}
+
+func (d *disk) idle() bool { return !d.busy && len(d.unsaved)+len(d.owed) == 0 }
+
+// rewrite has a snapshot written, even an empty one.
+func (n *Node) rewrite() {
+	n.disk.room = 0
+	n.disk.owe(receipt{to: n.config.Self})
 }
 
 func (n *Node) commit(now mono.Time) mono.Time {
@@ -74,9 +91,11 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	commit := quorum.Commit{Data: d.unsaved, Snapshot: d.room <= 0}
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
-		commit.Data = nil
+		commit.Data = appendShelves(nil, n.current)
 		for _, l := range n.book.lines {
-			commit.Data = appendSaved(commit.Data, &l.Ruling)
+			if n.held.has(l.shelf) {
+				commit.Data = appendSaved(commit.Data, &l.Ruling)
+			}
 		}
 		d.room = len(commit.Data) + rewriteSlack
 	} else if len(commit.Data) == 0 {
@@ -94,17 +113,14 @@ func (n *Node) Saved(now mono.Time, err error) {
 	receipts := d.saving
 	d.busy, d.saving = false, nil
 	if err != nil {
-		d.room, d.retryAt = 0, now.Add(saveRetry)
-		for _, r := range append(receipts, receipt{to: n.config.Self}) { // the last has the snapshot tried again
+		d.retryAt = now.Add(saveRetry)
+		n.rewrite()
+		for _, r := range receipts {
 			d.owe(r)
 		}
 		return
 	}
 	for _, r := range receipts {
-		if r.to == n.config.Self {
-			n.onHave(r.to, r.hash)
-		} else {
-			n.send(r.to, message{kind: kindHave, hash: r.hash})
-		}
+		n.confirm(r, false)
 	}
 }

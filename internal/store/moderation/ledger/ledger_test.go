@@ -74,7 +74,7 @@ func (w *world) start(r *relay) {
 	}
 	node, err := New(Config{
 		Past:   past,
-		Layout: w.layout, Self: r.ID, Random: w.random, Changed: func(Ruling) {},
+		Layout: w.layout, Self: r.ID, Random: w.random, Changed: func(Ruling) {}, Fetched: func() {},
 		Date: func(now mono.Time) Date { return someDay + r.clockAhead + Date(time.Duration(now).Milliseconds()) },
 		Send: func(to cluster.RelayID, packet []byte) { w.send(r, w.relays[to-1], packet) },
 		Save: func(commit quorum.Commit) {
@@ -199,8 +199,10 @@ func TestAnAcknowledgedRulingIsEverywhereInReach(t *testing.T) {
 func TestARulingOutlivesItsIssuer(t *testing.T) {
 	w := newWorld(t, 2, 4, 12)
 	w.within(time.Second, "the first start", w.allCurrent)
+	w.within(10*time.Second, "handing over", w.handedOver)
 	for _, r := range w.relays[12:] {
-		r.cut = true
+		r.node.Use(w.now, "all-hands", +1)
+		r.cut = w.until(time.Second, func() bool { return r.node.Knows(w.now, "all-hands") }) >= 0
 	}
 	if err := w.rule(w.relays[0], removal("ada"), true); err != nil {
 		t.Fatal(err)

@@ -13,9 +13,9 @@ type kind uint64
 
 const (
 	kindPush kind = iota + 1 // rulings: save these
-	kindHave                 // hash: that ruling, or a later one, is on my disk
-	kindPull                 // nonce, before, digest: what do you have before it, if that differs from mine?
-	kindPage                 // nonce, last, past, rulings, newest first
+	kindHave                 // hash: that ruling, or a later one, is on my disk; or with unsaved, in my memory
+	kindPull                 // nonce, meeting or without, before, digest: what do you have of those before it, if that differs from mine?
+	kindPage                 // nonce, last, past, unsure, without, rulings, newest first
 )
 
 // message is one datagram.
@@ -26,6 +26,13 @@ type message struct {
 	last                bool
 	past                Past
 	rulings             []Ruling
+
+	unsaved bool
+	meeting string
+	// without has the shelves that a pull is not about, or that a page's sender does not hold. Its past does not hold for the unsure ones.
+	without, unsure shelves
+	// offer, in a pull, asks the other to fetch what it lacks. In a page it says that its disk has the same as the asker.
+	offer bool
 }
 
 // The tags of a message, and then of a ruling.
@@ -39,6 +46,13 @@ const (
 	tagLast
 	tagPast
 	tagRuling
+	tagUnsaved
+	tagOfMeeting
+	tagWithout
+	tagUnsure
+	// tagPartialPast replaces tagPast if some shelves are unsure, so that a reader which knows no shelves takes the book for Lost.
+	tagPartialPast
+	tagOffer
 )
 
 const (
@@ -52,7 +66,13 @@ const (
 
 func (m *message) encode() []byte {
 	w := tagged.Writer{}.Uint(tagKind, uint64(m.kind)).Uint64(tagNonce, m.nonce).Uint64(tagDigest, m.digest).Uint64(tagHash, m.hash)
-	w = w.Uint(tagBeforeDate, uint64(m.before.at)).Uint64(tagBeforeHash, m.before.hash).Bool(tagLast, m.last).Uint(tagPast, uint64(m.past))
+	w = w.Uint(tagBeforeDate, uint64(m.before.at)).Uint64(tagBeforeHash, m.before.hash).Bool(tagLast, m.last)
+	if m.unsure == 0 {
+		w = w.Uint(tagPast, uint64(m.past))
+	} else {
+		w = w.Uint64(tagUnsure, uint64(m.unsure)).Uint(tagPartialPast, uint64(m.past))
+	}
+	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
 	for _, r := range m.rulings {
 		item := tagged.Writer{}.Text(tagMeeting, r.Meeting).Text(tagParticipant, r.Participant).Uint(tagTopic, uint64(r.Topic))
 		w = w.Item(tagRuling, item.Bool(tagYes, r.Yes).Uint(tagDate, uint64(r.At)).Text(tagName, r.Name))
@@ -70,7 +90,9 @@ func decode(packet []byte) (message, error) {
 	}
 	m := message{
 		kind: kind(f.Uint(tagKind)), nonce: f.Uint64(tagNonce), digest: f.Uint64(tagDigest), hash: f.Uint64(tagHash),
-		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast)),
+		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast) | f.Uint(tagPartialPast)),
+		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
+		without: shelves(f.Uint64(tagWithout)), unsure: shelves(f.Uint64(tagUnsure)),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

@@ -21,6 +21,9 @@ var goldens = []struct {
 	{message{kind: kindHave, hash: 2}, "0802210200000000000000"},
 	{message{kind: kindPull, nonce: 1, digest: 2, before: position{3, 4}}, "08031101000000000000001902000000000000002803310400000000000000"},
 	{message{kind: kindPage, nonce: 1, last: true, past: caughtUp, rulings: []Ruling{{Question: Question{Meeting: "m"}}}}, "0804110100000000000000380140034a030a016d"},
+	{message{kind: kindHave, hash: 2, unsaved: true}, "08022102000000000000005001"},
+	{message{kind: kindPull, meeting: "m", without: 1, offer: true}, "08035a016d6101000000000000007801"},
+	{message{kind: kindPage, past: caughtUp, unsure: 2}, "08046902000000000000007003"},
 }
 
 func TestMessagesKeepTheirBytesAndSkipLaterFields(t *testing.T) {

@@ -1,9 +1,9 @@
-// Package ledger keeps hosts' rulings on every relay: who is removed, on stage or muted, and which
-// meetings have ended. It is a state machine: it has no clock, socket, disk, goroutine or lock.
+// Package ledger keeps hosts' rulings: who is removed, on stage or muted, and which meetings have
+// ended. It is a state machine: it has no clock, socket, disk, goroutine or lock.
 //
 // Rulings merge in any order, so any relay may issue one and there is no leader. The issuer pushes it
-// to all (push.go), and relays compare books to find what a push missed (pull.go). A join therefore
-// reads only its own relay's memory.
+// to all (push.go). A few relays of each region keep it (shelf.go), and compare books to find what a push
+// missed (pull.go). Another relay fetches a meeting's rulings from them before it serves it (follow.go).
 package ledger
 
 import (
@@ -17,8 +17,13 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// Retention is how long a ruling is kept. It is forgotten at the midnight after, so that books stay alike.
-const Retention = 90 * 24 * time.Hour
+const (
+	// Retention is how long a removal or an ending is kept, at least.
+	Retention = 90 * 24 * time.Hour
+	// StageSpan is how long a place on stage or a mute counts for somebody who joins. A meeting that
+	// nobody ended does not hand them down to the next under its name.
+	StageSpan = 24 * time.Hour
+)
 
 // Config connects a Node to the world. Its functions must not call the Node, and own what they are given.
 type Config struct {
@@ -32,6 +37,8 @@ type Config struct {
 	Save func(quorum.Commit)
 	// Changed tells of each ruling that is news, and again when one that was Unreached is so no longer.
 	Changed func(Ruling)
+	// Fetched says that Knows may now have another answer.
+	Fetched func()
 	// Past is Lost, Blank or Kept, by what was found on the disk.
 	Past Past
 }
@@ -41,9 +48,16 @@ type Node struct {
 	config Config
 	book   book
 	disk   disk
-	cell   quorum.Cell
 	others []cluster.RelayID // the nearest first
 	near   []cluster.RelayID // the others of this region
+
+	keepers  [shelfCount]quorum.Cell // this region's
+	assigned map[cluster.RelayID]shelves
+	// held shelves go to this relay's disk. It has caught up on the current ones, which are among them.
+	held, current shelves
+	taken         map[cluster.RelayID]shelves // on the keeper's disk just as they are here
+	followed      map[string]*following
+	fetching      map[string]mono.Time // until when
 
 	pushes []*push
 	pulls  []*pull
@@ -54,29 +68,33 @@ type Node struct {
 
 // New starts a node from the Data of the commits on its disk, oldest first.
 func New(config Config, saved [][]byte) (*Node, error) {
-	n := &Node{config: config, book: book{byQuestion: map[Question]*line{}, perMeeting: map[string]int{}}}
+	n := &Node{
+		config: config, book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
+		followed: map[string]*following{}, fetching: map[string]mono.Time{}, start: catchUp{past: config.Past, kept: allShelves},
+	}
 	if _, found := config.Layout.Find(config.Self); !found {
 		return nil, errors.New("this relay is not in the cluster")
 	}
-	n.Reload(config.Layout)
 	for _, data := range saved {
-		rulings, err := readCommit(data)
+		rulings, err := readCommit(data, &n.start.kept)
 		if err != nil {
 			return nil, err
 		}
 		for _, ruling := range rulings {
 			n.book.add(ruling)
+			n.held |= 1 << shelfOf(ruling.Meeting)
 		}
 	}
-	n.start = catchUp{past: config.Past, heard: map[cluster.RelayID]Past{}}
-	n.hear(config.Self, config.Past)
+	if config.Past == Kept {
+		n.held |= n.start.kept
+	}
+	n.Reload(config.Layout)
 	return n, nil
 }
 
-// Reload takes a changed layout, which has this relay. Nothing moves: every relay has every ruling,
-// and a new one catches up when it starts.
+// Reload takes a changed layout, which has this relay. It catches up on the shelves that are new to it, and hands the others over.
 func (n *Node) Reload(layout *cluster.Layout) {
-	n.config.Layout, n.cell, n.others, n.near = layout, quorum.CellOf(layout, n.config.Self), nil, nil
+	n.config.Layout, n.others, n.near = layout, nil, nil
 	self, _ := layout.Find(n.config.Self)
 	for _, region := range layout.Nearest(self.Region) {
 		for _, relay := range layout.Regions[region].Relays {
@@ -89,12 +107,16 @@ func (n *Node) Reload(layout *cluster.Layout) {
 			}
 		}
 	}
+	n.assign(layout, self.Region)
+	n.held |= n.assigned[self.ID]
+	n.pulls, n.taken, n.start.heard = nil, map[cluster.RelayID]shelves{}, map[cluster.RelayID]word{}
+	n.hear(self.ID, n.word())
 }
 
 // Rulings returns those that stand in a meeting, oldest first.
 func (n *Node) Rulings(meeting string) []Ruling {
-	rulings := make([]Ruling, 0, n.book.perMeeting[meeting])
-	for i := len(n.book.lines) - 1; len(rulings) < n.book.perMeeting[meeting]; i-- {
+	rulings := make([]Ruling, 0, n.book.meetings[meeting].count)
+	for i := len(n.book.lines) - 1; len(rulings) < n.book.meetings[meeting].count; i-- {
 		if l := n.book.lines[i]; l.Meeting == meeting {
 			rulings = append(rulings, l.Ruling)
 		}
@@ -112,9 +134,35 @@ func (n *Node) Lookup(question Question) Ruling {
 }
 
 func (n *Node) learn(ruling Ruling) {
-	if n.book.add(ruling) {
+	if !n.book.add(ruling) {
+		return
+	}
+	if shelf := shelfOf(ruling.Meeting); n.held.has(shelf) {
 		n.disk.unsaved = appendSaved(n.disk.unsaved, &ruling)
-		n.config.Changed(ruling)
+		for keeper := range n.taken {
+			n.taken[keeper] &^= 1 << shelf
+		}
+	}
+	n.config.Changed(ruling)
+}
+
+// take learns a ruling from its issuer, and tells it so: once that is on disk, if it is to be kept here.
+func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling) {
+	n.learn(ruling)
+	hash := ruling.position().hash
+	if n.held.has(shelfOf(ruling.Meeting)) {
+		n.disk.owe(receipt{issuer, hash})
+		return
+	}
+	n.follow(now, ruling.Meeting)
+	n.confirm(receipt{issuer, hash}, true)
+}
+
+func (n *Node) confirm(r receipt, unsaved bool) {
+	if r.to == n.config.Self {
+		n.onHave(r.to, r.hash, unsaved)
+	} else {
+		n.send(r.to, message{kind: kindHave, hash: r.hash, unsaved: unsaved})
 	}
 }
 
@@ -126,13 +174,12 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 	switch m.kind {
 	case kindPush:
 		for _, ruling := range m.rulings {
-			n.learn(ruling)
-			n.disk.owe(receipt{from, ruling.position().hash})
+			n.take(now, from, ruling)
 		}
 	case kindHave:
-		n.onHave(from, m.hash)
+		n.onHave(from, m.hash, m.unsaved)
 	case kindPull:
-		n.onPull(from, &m)
+		n.onPull(now, from, &m)
 	case kindPage:
 		n.onPage(now, from, &m)
 	}
@@ -142,9 +189,10 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 // Poll sends and saves what is due, and returns when to call it again.
 func (n *Node) Poll(now mono.Time) mono.Time {
 	if now >= n.gossipAt {
-		const day, kept = Date(24 * time.Hour / time.Millisecond), Date(Retention / time.Millisecond)
-		n.book.forgetBefore(max(n.config.Date(now)/day*day, kept) - kept)
+		n.book.setDate(n.config.Date(now))
+		n.handOver(now)
 		n.gossip(now)
+		n.tend(now)
 	}
-	return min(n.commit(now), n.drivePushes(now), n.askAround(now), n.drivePulls(now), n.gossipAt)
+	return min(n.commit(now), n.drivePushes(now), n.askAround(now), n.fetch(now), n.drivePulls(now), n.gossipAt)
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,57 +11,70 @@ import (
 )
 
 const (
-	// gossipInterval is how often a relay compares its book with one of its region. About
-	// farGossips of each region also compare with any relay, so that a trunk's load does not grow with its regions.
+	// gossipInterval is how often a relay compares its shelves with a fellow keeper in its region. About
+	// farGossips of each region also compare with one in another, so that a trunk's load does not grow with its regions.
 	gossipInterval = time.Second
 	farGossips     = 4
 	pullRetry      = 400 * time.Millisecond
 	// pullPatience ends a pull that gets no page. It is above any round trip that a link survives.
 	pullPatience = 10 * time.Second
 	// pageRoom is what a page's rulings may take.
-	pageRoom = quorum.MaxPacket - 16
+	pageRoom = quorum.MaxPacket - 48
 )
 
 // pull walks another relay's book from the newest ruling back, until what is left is the same in both.
 // What a relay has missed is nearly always recent, so that takes a round trip or two.
 type pull struct {
-	from     cluster.RelayID
-	nonce    uint64
+	from  cluster.RelayID
+	nonce uint64
+	scope
+	offer    bool   // see message
+	offered  uint64 // the digest when it began
 	before   position
-	past     Past // of the other's book, when the walk began
+	says     word // the least that the other has said during the walk
 	sendAt   mono.Time
 	giveUpAt mono.Time
 }
 
 func (n *Node) gossip(now mono.Time) {
 	n.gossipAt = now.Add(gossipInterval)
-	far := n.others
+	far := n.others[len(n.near):]
 	if len(n.near) >= farGossips && n.config.Random.IntN(len(n.near)+1) >= farGossips {
 		far = nil
 	}
+	if n.current != n.held {
+		return // it is asking around
+	}
+	shelf := slices.Collect(n.held.all())[n.config.Random.IntN(bits.OnesCount64(uint64(n.held)))]
 	for _, among := range [...][]cluster.RelayID{n.near, far} {
-		if len(among) > 0 {
-			n.pullFrom(now, among[n.config.Random.IntN(len(among))])
+		if keepers := n.keepersOf(shelf, among); len(keepers) > 0 {
+			keeper := n.pick(keepers)
+			n.pullFrom(now, keeper, scope{shelves: n.held & n.assigned[keeper]}).offer = true
 		}
 	}
 }
 
-func (n *Node) findPull(from cluster.RelayID) int {
-	return slices.IndexFunc(n.pulls, func(p *pull) bool { return p.from == from })
+func (n *Node) keepersOf(shelf int, among []cluster.RelayID) []cluster.RelayID {
+	return slices.DeleteFunc(slices.Clone(among), func(relay cluster.RelayID) bool { return !n.assigned[relay].has(shelf) })
 }
 
-// pullFrom starts a pull from a relay, unless one is under way.
-func (n *Node) pullFrom(now mono.Time, from cluster.RelayID) *pull {
-	if i := n.findPull(from); i >= 0 {
+func (n *Node) pick(relays []cluster.RelayID) cluster.RelayID {
+	return relays[n.config.Random.IntN(len(relays))]
+}
+
+// pullFrom starts a pull from a relay, unless one of that meeting, or of any shelves, is under way.
+func (n *Node) pullFrom(now mono.Time, from cluster.RelayID, part scope) *pull {
+	if i := slices.IndexFunc(n.pulls, func(p *pull) bool { return p.from == from && p.meeting == part.meeting }); i >= 0 {
 		return n.pulls[i]
 	}
-	p := &pull{from: from, nonce: n.config.Random.Uint64(), before: pastTheEnd, giveUpAt: n.pullDeadline(now)}
+	p := &pull{from: from, nonce: n.config.Random.Uint64(), scope: part, before: pastTheEnd, says: word{caughtUp, allShelves}, giveUpAt: n.pullDeadline(now)}
+	p.offered = n.book.digestOf(part, len(n.book.lines))
 	n.pulls = append(n.pulls, p)
 	return p
 }
 
 func (n *Node) pullDeadline(now mono.Time) mono.Time {
-	if n.Current() {
+	if n.current == n.held {
 		return now.Add(gossipInterval)
 	}
 	return now.Add(pullPatience)
@@ -71,7 +85,10 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 	n.pulls = slices.DeleteFunc(n.pulls, func(p *pull) bool { return now >= p.giveUpAt })
 	for _, p := range n.pulls {
 		if now >= p.sendAt {
-			n.send(p.from, message{kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(n.book.search(p.before))})
+			n.send(p.from, message{
+				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(p.scope, n.book.search(p.before)),
+				meeting: p.meeting, without: ^p.shelves, offer: p.offer,
+			})
 			p.sendAt = now.Add(pullRetry)
 		}
 		next = min(next, p.sendAt)
@@ -79,37 +96,57 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 	return next
 }
 
-func (n *Node) onPull(from cluster.RelayID, m *message) {
+func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
+	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
+	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
 	left := n.book.search(m.before)
-	if n.book.digestOf(left) == m.digest {
+	if n.book.digestOf(part, left) == m.digest {
+		left, page.offer = 0, m.offer && m.before == pastTheEnd && ^m.without&^n.current == 0 && n.disk.idle()
+	} else if m.offer && n.current == n.held {
+		n.pullFrom(now, from, part)
+	}
+	if part == (scope{}) || m.meeting != "" && n.book.meetings[m.meeting].count == 0 {
 		left = 0
 	}
-	page := message{kind: kindPage, nonce: m.nonce, past: n.start.past}
-	for room := pageRoom; left > 0 && n.book.lines[left-1].encodedSize() <= room; left-- {
-		ruling := n.book.lines[left-1].Ruling
-		page.rulings, room = append(page.rulings, ruling), room-ruling.encodedSize()
+	for room := pageRoom; left > 0; left-- {
+		l := n.book.lines[left-1]
+		if !part.has(l.Meeting, l.shelf) {
+			continue
+		}
+		if room -= l.encodedSize(); room < 0 {
+			break
+		}
+		page.rulings = append(page.rulings, l.Ruling)
 	}
 	page.last = left == 0
 	n.send(from, page)
 }
 
 func (n *Node) onPage(now mono.Time, from cluster.RelayID, m *message) {
-	i := n.findPull(from)
-	if i < 0 || n.pulls[i].nonce != m.nonce {
+	i := slices.IndexFunc(n.pulls, func(p *pull) bool { return p.from == from && p.nonce == m.nonce })
+	if i < 0 {
 		return
 	}
-	p := n.pulls[i]
-	if p.before == pastTheEnd {
-		p.past = m.past
-	}
+	p, f := n.pulls[i], n.followed[n.pulls[i].meeting]
 	for _, ruling := range m.rulings {
 		p.before = ruling.position()
-		n.learn(ruling)
+		if shelf := shelfOf(ruling.Meeting); n.held.has(shelf) || n.followed[ruling.Meeting] != nil {
+			n.learn(ruling)
+		}
 	}
 	// The other relay may have caught up, or restarted, since the first page. Its word holds only for the pages after that.
-	p.past, p.nonce, p.sendAt, p.giveUpAt = min(p.past, m.past), m.nonce+1, now, n.pullDeadline(now)
-	if m.last {
-		n.pulls = slices.Delete(n.pulls, i, i+1)
-		n.hear(from, p.past)
+	p.says, p.shelves = word{min(p.says.past, m.past), p.says.of &^ m.unsure}, p.shelves&^m.without
+	p.nonce, p.sendAt, p.giveUpAt = m.nonce+1, now, n.pullDeadline(now)
+	if !m.last {
+		return
+	}
+	n.pulls = slices.Delete(n.pulls, i, i+1)
+	switch {
+	case p.meeting == "" && m.offer && p.offered == n.book.digestOf(p.scope, len(n.book.lines)):
+		n.taken[from] |= p.shelves
+	case p.meeting == "":
+		n.hear(from, p.says)
+	case f != nil && p.says.past == caughtUp && p.says.of.has(shelfOf(p.meeting)):
+		f.known = true
 	}
 }

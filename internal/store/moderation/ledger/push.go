@@ -30,26 +30,26 @@ type push struct {
 	ruling  Ruling
 	hash    uint64
 	missing []cluster.RelayID
-	cell    quorum.Cell // of when it began
+	cell    quorum.Cell // its keepers in this region when it began
+	saved   int         // how many of them have it on disk
 	began   mono.Time
 	sendAt  mono.Time
 	done    func([]string, error) // nil once called
 }
 
 // Rule answers a question, overruling all that this relay knows of it. done is called once, within
-// quorum.Timeout and from Poll. It gets nil when a majority of this relay's cell has the ruling on
-// disk, and every other relay has it too or has had reachWait to say so.
-// With no name, that of the ruling which it replaces is kept.
+// quorum.Timeout and from Poll. It gets nil when a majority of the meeting's keepers in this region
+// have the ruling on disk, and every other relay has it too or has had reachWait to say so.
+// The Node must know the meeting. With no name, that of the ruling which it replaces is kept.
 func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error)) {
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
 	ruling := Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}
-	n.learn(ruling)
 	p := &push{
 		ruling: ruling, hash: ruling.position().hash,
-		missing: append(slices.Clone(n.others), n.config.Self), cell: n.cell, began: now, done: done,
+		missing: append(slices.Clone(n.others), n.config.Self), cell: n.keepers[shelfOf(question.Meeting)], began: now, done: done,
 	}
 	n.pushes = append(n.pushes, p)
-	n.disk.owe(receipt{n.config.Self, p.hash})
+	n.take(now, n.config.Self, ruling)
 }
 
 // Unreached names the relays that have not confirmed the ruling that stands on a question. Only the relay
@@ -71,22 +71,15 @@ func (n *Node) unreached(p *push) (names []string) {
 	return names
 }
 
-func (n *Node) onHave(from cluster.RelayID, hash uint64) {
+func (n *Node) onHave(from cluster.RelayID, hash uint64, unsaved bool) {
 	for _, p := range n.pushes {
-		if p.hash == hash {
-			p.missing = slices.DeleteFunc(p.missing, func(id cluster.RelayID) bool { return id == from })
+		if i := slices.Index(p.missing, from); p.hash == hash && i >= 0 {
+			p.missing = slices.Delete(p.missing, i, i+1)
+			if !unsaved && slices.Contains(p.cell.Members(), from) {
+				p.saved++
+			}
 		}
 	}
-}
-
-func (p *push) safe() bool {
-	members, have := p.cell.Members(), 0
-	for _, member := range members {
-		if !slices.Contains(p.missing, member) {
-			have++
-		}
-	}
-	return have > len(members)/2
 }
 
 func (n *Node) drivePushes(now mono.Time) mono.Time {
@@ -98,7 +91,7 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		}
 		switch done := p.done; {
 		case done == nil:
-		case len(p.missing) == 0 || age >= reachWait && p.safe():
+		case len(p.missing) == 0 || age >= reachWait && p.saved > len(p.cell.Members())/2:
 			p.done = nil
 			done(n.unreached(p), nil)
 		case age >= quorum.Timeout:

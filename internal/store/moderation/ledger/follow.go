@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// linger is how long a meeting's rulings stay in the memory of a relay that neither keeps nor serves it.
+	// That is far longer than an acknowledgement waits, so a fetch that overtakes a push on its way to the keepers misses nothing.
+	linger = pushSpan
+	// refreshes is how many meetings a relay compares with their keepers at each gossip, at most.
+	refreshes = 32
+)
+
+// following is a meeting that this relay serves, is asked about, or has just had a ruling of.
+type following struct {
+	users int
+	until mono.Time
+	// known says that a keeper has given all its rulings. Pushes bring the later ones.
+	known bool
+	askAt mono.Time
+	turn  int
+}
+
+func (n *Node) follow(now mono.Time, meeting string) *following {
+	f := n.followed[meeting]
+	if f == nil {
+		f = new(following)
+		n.followed[meeting] = f
+	}
+	f.until = now.Add(linger)
+	return f
+}
+
+// Knows reports whether Lookup is right for a meeting, and keeps it so for a minute. If not, it asks the meeting's
+// keepers, and Config.Fetched tells when one has answered. No length of silence takes the place of that.
+func (n *Node) Knows(now mono.Time, meeting string) bool {
+	if n.knows(meeting, n.follow(now, meeting)) {
+		return true
+	}
+	n.fetching[meeting] = now.Add(pullPatience)
+	return false
+}
+
+func (n *Node) knows(meeting string, f *following) bool {
+	return f.known || n.current.has(shelfOf(meeting))
+}
+
+// Use counts a client of a meeting in, with +1, or out. A meeting that has one stays known.
+func (n *Node) Use(now mono.Time, meeting string, change int) { n.follow(now, meeting).users += change }
+
+// fetch asks all of a meeting's keepers in this region, and then those of other regions in turn, the nearest first.
+func (n *Node) fetch(now mono.Time) mono.Time {
+	next := mono.Never
+	for meeting, giveUpAt := range n.fetching {
+		f, shelf := n.followed[meeting], shelfOf(meeting)
+		if f == nil || now >= giveUpAt || n.knows(meeting, f) {
+			delete(n.fetching, meeting)
+			n.config.Fetched()
+			continue
+		}
+		if now >= f.askAt {
+			ask := n.keepers[shelf].Members()
+			if all := n.keepersOf(shelf, n.others); f.turn > 0 && len(all) > 0 {
+				ask = append(slices.Clip(ask), all[(len(ask)+f.turn-1)%len(all)])
+			}
+			for _, keeper := range ask {
+				if keeper != n.config.Self {
+					n.pullFrom(now, keeper, scope{meeting: meeting}).sendAt = now
+				}
+			}
+			f.askAt, f.turn = now.Add(startRetry), f.turn+1
+		}
+		next = min(next, f.askAt)
+	}
+	return next
+}
+
+// tend forgets the meetings that nobody needs, and compares the others with a keeper, to find what a push missed.
+func (n *Node) tend(now mono.Time) {
+	for _, p := range n.pushes {
+		n.follow(now, p.ruling.Meeting)
+	}
+	asked, stale := 0, false
+	for meeting, f := range n.followed {
+		switch shelf := shelfOf(meeting); {
+		case f.users == 0 && now >= f.until:
+			delete(n.followed, meeting)
+			stale = stale || !n.held.has(shelf) && n.book.meetings[meeting].count > 0
+		case f.known && !n.held.has(shelf) && now >= f.askAt && asked < refreshes:
+			asked++
+			f.askAt = now.Add(gossipInterval * time.Duration(len(n.followed)/refreshes))
+			n.pullFrom(now, n.pick(n.keepers[shelf].Members()), scope{meeting: meeting})
+		}
+	}
+	if stale {
+		n.book.forget(func(l *line) bool { return !n.held.has(l.shelf) && n.followed[l.Meeting] == nil })
+	}
+}
