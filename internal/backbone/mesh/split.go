@@ -148,15 +148,19 @@ func (t *trunk) noteGrowth(now mono.Time) {
 // mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the
 // other two parts may have a link too, and only a third region can tell which pair is to give way.
 func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
-	t, far := peer.trunk, peer.theirs.part&^peer.theirs.unheard
-	if m.part == m.roster.whole(m.self.Region) || far == m.roster.whole(t.far) {
+	heard, _ := m.links(now, m.self.Region) // the leases of one cut do not end together
+	t, near, far := peer.trunk, m.part&(heard|m.self.only()), peer.theirs.part&^peer.theirs.unheard
+	if near == m.roster.whole(m.self.Region) || far == m.roster.whole(t.far) {
 		return false
 	}
 	mayCarryOn := t.farGateway != nil && !far.has(t.farGateway) && now.Sub(t.lostAt) < meetCluster
-	if !mayCarryOn && 2*(m.part.count()+far.count()) > len(m.roster.regions[m.self.Region])+len(t.ranked) {
+	if !mayCarryOn && 2*(near.count()+far.count()) > len(m.roster.regions[m.self.Region])+len(t.ranked) {
 		return false
 	}
 	since := now.Sub(min(m.partSince, t.farWholeAt))
+	if m.part == m.roster.whole(m.self.Region) {
+		since = now.Sub(t.farWholeAt)
+	}
 	return slices.ContainsFunc(m.trunks, func(other *trunk) bool { return other != t && since < other.dialTime() })
 }
 
