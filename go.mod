@@ -13,6 +13,7 @@ require (
 	github.com/coder/websocket v1.8.17
 	github.com/flynn/noise v1.1.0
 	github.com/getkin/kin-openapi v0.154.0
+	github.com/go-jose/go-jose/v4 v4.1.9
 	github.com/gobwas/ws v1.4.0
 	github.com/goccy/go-yaml v1.19.2
 	github.com/golang-jwt/jwt/v5 v5.4.0

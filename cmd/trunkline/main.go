@@ -22,6 +22,7 @@ type commands struct {
 	Relay  relayCommand  `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
 	Drain  drainCommand  `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
 	Token  tokenCommand  `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
+	Links  linksCommand  `cmd:"" help:"Print a staff list again, with a link to one meeting for each person."`
 	Status statusCommand `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
 	Key    keyCommand    `cmd:"" help:"Print a new random cluster key."`
 	Check  checkCommand  `cmd:"" help:"Check a cluster file."`

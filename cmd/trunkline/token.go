@@ -43,7 +43,7 @@ func (c *tokenCommand) Run(stdout io.Writer) error {
 func (c *tokenCommand) check() error {
 	switch {
 	case c.ValidFor == 0 || c.ValidFor == units.Never:
-		return errors.New("--valid-for must be a time above zero, like 12h")
+		return errors.New("--valid-for must be a time above zero, like 12h or 7d")
 	case !c.Admin && c.ReadOnly:
 		return errors.New("--read-only goes with --admin")
 	case !c.Admin && (c.Meeting == "" || c.Subject == ""):

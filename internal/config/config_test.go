@@ -98,6 +98,8 @@ func TestMistakes(t *testing.T) {
 		"22: trunks[0].cap: must be at least 1Mbps":                                                           {"delay: 30ms", "cap: 0Mbps"},
 		"22: trunks[0].cost: must be a time of at most":                                                       {"delay: 30ms", "cost: 2m"},
 		"22: trunks[0].dscp: must be from 0 to 63":                                                            {"delay: 30ms", "dscp: 64"},
+		"token_issuers[0].jwks_url: must start with https":                                                    {"epoch: 2", "token_issuers: [{issuer: i, audience: a, jwks_url: \"http://login.example/k\"}]"},
+		`token_issuers[0]: the key "audience" is missing`:                                                     {"epoch: 2", "token_issuers: [{issuer: i, jwks_url: \"https://login.example/k\"}]"},
 		"two different regions":                                                                               {"[east, west]", "[east, east]"},
 		"22: trunks[1].between: there is alr":                                                                 {"    delay: 30ms", "  - between: [west, east]"},
 	} {

@@ -21,6 +21,7 @@ import (
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/webhook"
+	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/moderation"
@@ -44,6 +45,7 @@ type Relay struct {
 	backbone   atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
 	sessions   *session.Store
 	moderation *moderation.Store
+	issuers    *issuers.Set
 	admin      atomic.Pointer[admin.Service]
 	webhooks   atomic.Pointer[webhook.Reporter] // nil unless configured
 	loop       *schedule.Loop                   // of the session store, the backbone and the first shard
@@ -143,8 +145,10 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		return fmt.Errorf("open the media port: %w", err)
 	}
 
+	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
 	started, err := server.Start(signalling.Config{
-		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
+		VerifyForeign: r.issuers.Verify,
+		Cluster:       r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	}, r.loop, r.sessions, r.shards, r.moderation)
 	if err != nil {
@@ -154,6 +158,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	defer r.mu.Unlock()
 	r.signalling = started
 	r.signalling.SetStranded(r.stranded)
+	r.issuers.Reload(c.Issuers)
 	return nil
 }
 
@@ -241,6 +246,7 @@ func (r *Relay) stopParts() (err error) {
 		_ = r.doors.Close() // the server may have
 	}
 	if r.signalling != nil {
+		r.issuers.Close()
 		err = r.signalling.Close()
 	}
 	if r.mediaTCP != nil {

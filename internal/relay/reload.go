@@ -18,6 +18,7 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 		return err
 	}
 	c, deferred := keepFixed(old, stated, r.name)
+	r.issuers.Reload(c.Issuers)
 	r.peers.mu.Lock()
 	r.cluster.Store(c)
 	r.backbone.Load().Reload(c.Layout, c.Keys(), r.peers.take(c))

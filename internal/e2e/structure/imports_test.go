@@ -19,7 +19,7 @@ var drivers = strings.Fields(`
 	edge/shard
 	ops/admin ops/inquiry ops/logs ops/webhook
 	relay relay/relaytest
-	signal/server signal/token signal/whip
+	signal/issuers signal/server signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session
 	sys/hugepages sys/mono sys/polledws sys/schedule sys/threads sys/udp
 	webrtc/icetcp`)
@@ -36,7 +36,7 @@ var lent = map[string][]string{
 	"moderation": {"Standing", "HostList"},
 	"session":    strings.Fields("ID State Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
-	"token":      strings.Fields("Claims Verify UnderAny ErrExpired"),
+	"token":      strings.Fields("Claims Verify UnderAny ErrExpired ErrSignature ErrAwaitingKeys"),
 }
 
 // excused has, by file, exactly the impurities that are meant.

@@ -77,7 +77,7 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	var err error
 	g.claims, err = n.verify(request.Token)
 	if err != nil {
-		return nil, &refusal{protocol.BadToken, err.Error()}
+		return nil, tokenRefusal(err)
 	}
 	if !n.config.Rulings.Knows(g.claims.Meeting) {
 		return nil, refusedUnfetched

@@ -35,6 +35,9 @@ type Config struct {
 	Shards   Shards
 	Rulings  Rulings
 
+	// VerifyForeign judges the tokens that no cluster key has signed, if the cluster file names issuers. Call Retry when it has fetched keys.
+	VerifyForeign func(signed string, now time.Time) (token.Claims, error)
+
 	// SendPlacement offers a datagram to ReceivePlacement on another relay.
 	SendPlacement func(to cluster.RelayID, payload []byte)
 

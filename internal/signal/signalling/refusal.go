@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 
+	"trunkline/internal/signal/token"
 	"trunkline/internal/store/session"
 	"trunkline/protocol"
 )
@@ -25,11 +26,12 @@ var (
 	refusedOverloaded = &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
 	refusedUnruled    = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
 	refusedUnfetched  = &refusal{protocol.Overloaded, "this relay cannot reach those that keep the meeting's rulings"}
+	refusedKeyless    = &refusal{protocol.Overloaded, token.ErrAwaitingKeys.Error()}
 )
 
 // Awaits reports whether an error from Admit is for want of something that is being fetched, so that it is worth trying again.
 func Awaits(err error) bool {
-	return errors.Is(err, refusedUnruled) || errors.Is(err, refusedUnfetched)
+	return errors.Is(err, refusedUnruled) || errors.Is(err, refusedUnfetched) || errors.Is(err, refusedKeyless)
 }
 
 func (r *refusal) Error() string { return r.detail }
@@ -45,6 +47,13 @@ func Reason(err error) protocol.Reason {
 func badRequest(format string, args ...any) *refusal {
 	detail := fmt.Sprintf(format, args...)
 	return &refusal{protocol.BadRequest, strings.ToValidUTF8(detail[:min(len(detail), maxDetail)], "")}
+}
+
+func tokenRefusal(err error) *refusal {
+	if errors.Is(err, token.ErrAwaitingKeys) {
+		return refusedKeyless
+	}
+	return &refusal{protocol.BadToken, err.Error()}
 }
 
 func storeRefusal(err error) *refusal { return &refusal{session.Reason(err), err.Error()} }

@@ -51,7 +51,7 @@ func (n *Node) authenticate(m *protocol.Message) (credentials, *refusal) {
 		return credentials{claims, storeToken, n.date()}, nil
 	}
 	if !errors.Is(err, token.ErrExpired) || m.Resume == "" {
-		return credentials{}, &refusal{protocol.BadToken, err.Error()}
+		return credentials{}, tokenRefusal(err)
 	}
 	date, _, _ := strings.Cut(statement, sealSeparator)
 	seconds, _ := strconv.ParseInt(date, 10, 64) // a bad one fails the seal

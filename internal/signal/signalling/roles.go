@@ -97,7 +97,7 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 		err = errors.New("the token is for another meeting or participant")
 	}
 	if err != nil {
-		return &refusal{protocol.BadToken, err.Error()}
+		return tokenRefusal(err)
 	}
 	s.claims = claims
 	s.setEntitled(n.date())
@@ -107,7 +107,12 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 }
 
 func (n *Node) verify(signed string) (token.Claims, error) {
-	return token.UnderAny(token.Verify, n.config.Cluster().Keys(), signed, n.date())
+	c := n.config.Cluster()
+	claims, err := token.UnderAny(token.Verify, c.Keys(), signed, n.date())
+	if len(c.Issuers) > 0 && errors.Is(err, token.ErrSignature) {
+		return n.config.VerifyForeign(signed, n.date())
+	}
+	return claims, err
 }
 
 // tellICEServers answers before a join too, since a browser needs them for its offer, and a lobby the token's standing.

@@ -23,8 +23,8 @@ const (
 	keyLabel = "trunkline entry token v1"
 	// maxText bounds, in bytes, the names that relays store and pass on.
 	maxText = 128
-	// maxToken bounds the work done for a stranger, in bytes.
-	maxToken = 4096
+	// maxToken bounds the work done for a stranger, in bytes. It leaves room for the groups that identity providers list.
+	maxToken = 16 << 10
 	// clockSkew is how far the issuer's clock may be from a relay's.
 	clockSkew = 5 * time.Second
 )
@@ -35,6 +35,8 @@ var (
 	ErrSignature = errors.New("the token was not signed with this cluster's key")
 	ErrExpired   = errors.New("the token has expired")
 	ErrTooEarly  = errors.New("the token is not valid yet")
+	// ErrAwaitingKeys is no verdict: the token may be good once its issuer's keys have come.
+	ErrAwaitingKeys = errors.New("this relay lacks the token's key, and cannot fetch it from its issuer")
 )
 
 // Role is what a token's holder may do.
@@ -91,7 +93,8 @@ func CheckText(what, text string) error {
 	return nil
 }
 
-type payload struct {
+// Payload is a token's JSON.
+type Payload struct {
 	Meeting string `json:"meeting"`
 	Name    string `json:"name,omitempty"`
 	Role    Role   `json:"role"`
@@ -115,7 +118,7 @@ func Issue(key cluster.Key, claims Claims) (string, error) {
 	if claims.Issued.IsZero() {
 		claims.Issued = time.Now()
 	}
-	return jwt.NewWithClaims(jwt.SigningMethodHS256, payload{
+	return jwt.NewWithClaims(jwt.SigningMethodHS256, Payload{
 		Meeting: claims.Meeting,
 		Name:    claims.Name,
 		Role:    claims.Role,
@@ -131,7 +134,7 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 	if len(token) > maxToken {
 		return Claims{}, ErrMalformed
 	}
-	var read payload
+	var read Payload
 	_, err := jwt.ParseWithClaims(token, &read, func(*jwt.Token) (any, error) { return SigningKey(key), nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithoutClaimsValidation())
 	if errors.Is(err, jwt.ErrTokenSignatureInvalid) {
@@ -139,6 +142,11 @@ func Verify(key cluster.Key, token string, now time.Time) (Claims, error) {
 	} else if err != nil {
 		return Claims{}, ErrMalformed
 	}
+	return read.Judge(now)
+}
+
+// Judge is the part of Verify that follows a good signature.
+func (read *Payload) Judge(now time.Time) (Claims, error) {
 	claims := Claims{Meeting: read.Meeting, Subject: read.Subject, Name: read.Name, Role: read.Role}
 	if read.ExpiresAt != nil {
 		claims.Expires = read.ExpiresAt.Time

@@ -1,0 +1,111 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/config"
+	"trunkline/internal/ops/stafflist"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/ledger"
+)
+
+type linksCommand struct {
+	List     string         `arg:"" placeholder:"FILE" help:"A CSV file whose first row names its columns, or - for standard input."`
+	Config   string         `required:"" placeholder:"FILE" help:"The cluster file."`
+	Meeting  string         `required:"" help:"The meeting that the links open."`
+	URL      string         `help:"Where the links lead (default: the first relay of each person's region column, or of the file)."`
+	Subject  string         `placeholder:"COLUMN" help:"The column that tells people apart (default: subject, id or email)."`
+	Name     string         `placeholder:"COLUMN" help:"The column of names that others see (default: name)."`
+	Role     string         `placeholder:"COLUMN" help:"The column that says host, speaker or audience (default: role). Empty is audience."`
+	ValidFor units.Duration `default:"12h" help:"How long the links can be used, like 12h or 7d."`
+}
+
+func (c *linksCommand) Run(stdout io.Writer) error {
+	list, err := c.link()
+	if err != nil {
+		return exitError{exitBadInput, err}
+	}
+	return list.Write(stdout)
+}
+
+// link adds a link to every row, or to none.
+func (c *linksCommand) link() (*stafflist.List, error) {
+	if err := c.check(); err != nil {
+		return nil, err
+	}
+	cluster, err := config.Load(c.Config)
+	if err != nil {
+		return nil, err
+	}
+	claims := token.Claims{Meeting: c.Meeting, Subject: "anybody", Role: token.Audience, Expires: time.Now().Add(c.ValidFor.Std())}
+	if _, err := token.Issue(cluster.Key, claims); err != nil {
+		return nil, err
+	}
+	list, err := c.read()
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", c.List, err)
+	}
+	subject, subjectErr := list.Column(c.Subject, "subject", "id", "email", "emailaddress", "mail", "userid")
+	name, nameErr := list.Column(c.Name, "name", "displayname", "fullname")
+	role, roleErr := list.Column(c.Role, "role")
+	region, _ := list.Column("", "region")
+	if subject < 0 && subjectErr == nil {
+		subjectErr = fmt.Errorf("no column is called subject, id or email: name one of %q with --subject", list.Header)
+	}
+	if err := cmp.Or(subjectErr, nameErr, roleErr); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.List, err)
+	}
+	seen := map[string]int{}
+	return list, list.AddColumn(c.List, "link", func(row stafflist.Row) (string, error) {
+		claims.Subject, claims.Name = row.Cell(subject), row.Cell(name)
+		claims.Role = cmp.Or(token.Role(strings.ToLower(row.Cell(role))), token.Audience)
+		signed, err := token.Issue(cluster.Key, claims)
+		if line := seen[claims.Subject]; err == nil && line != 0 {
+			err = fmt.Errorf("%q is on line %d too", claims.Subject, line)
+		}
+		seen[claims.Subject] = row.Line
+		return c.door(cluster, row.Cell(region)) + "/#token=" + signed, err
+	})
+}
+
+func (c *linksCommand) check() error {
+	if c.ValidFor == 0 || c.ValidFor.Std() > ledger.Retention {
+		return errors.New("--valid-for must be above zero and at most 90d, after which a removal is forgotten")
+	}
+	parsed, err := url.Parse(c.URL)
+	if c.URL != "" && (err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(c.URL, "?#")) {
+		return errors.New("--url must be like https://meet.example.com, with no query or fragment")
+	}
+	return nil
+}
+
+func (c *linksCommand) read() (*stafflist.List, error) {
+	if c.List == "-" {
+		return stafflist.Read(os.Stdin)
+	}
+	file, err := os.Open(c.List)
+	if err != nil {
+		return nil, errors.Unwrap(err)
+	}
+	defer func() { _ = file.Close() }()
+	return stafflist.Read(file)
+}
+
+// door is the URL for somebody of a region. Its relay spreads those who come over the others there.
+func (c *linksCommand) door(cluster *config.Cluster, region string) string {
+	relay := cluster.Relays[0]
+	for _, known := range cluster.Layout.Regions {
+		if strings.EqualFold(known.Name, region) {
+			relay, _ = cluster.Relay(known.Relays[0].Name)
+		}
+	}
+	return cmp.Or(strings.TrimRight(c.URL, "/"), relay.HTTP.URL)
+}

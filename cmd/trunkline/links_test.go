@@ -1,0 +1,61 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"trunkline/internal/config"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+func TestLinksForAListAsPeopleSaveIt(t *testing.T) {
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 1})
+	link := regexp.MustCompile(`(http[^#]*)/#token=([\w.-]+)`)
+	doors := map[string]string{c.HTTP("east-1"): "east", c.HTTP("west-1"): "west", "https://meet.test": "own"}
+	wide, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String("id\tname\trole\r\n7\t\tHost\r\n")
+	for _, test := range []struct{ list, flags, want string }{
+		{"\ufeffName;E-Mail;Role\r\n\"Müller; Zoë \"\"Z\"\"\";z@x ;Speaker\r\n;;\r\nRoe, Bo;b@x\r\n", "",
+			"\ufeffName;E-Mail;Role;link\r\n\"Müller; Zoë \"\"Z\"\"\";z@x ;Speaker;<east z@x Müller; Zoë \"Z\" speaker>\r\nRoe, Bo;b@x;;<east b@x Roe, Bo audience>\r\n"},
+		{"sep=;\n\"a,b,c\";id;Region\n\"two\nlines\";007;WEST;", "", "a,b,c;id;Region;link\n\"two\nlines\";007;WEST;<west 007  audience>\n"},
+		{wide, "", "\ufeffid\tname\trole\tlink\r\n7\t\tHost\t<east 7  host>\r\n"},
+		{"Nr, link, Wer\r1, old, \"Roe, Bo\"\r", "--subject=nr --name=Wer --url=https://meet.test/", "Nr,link,Wer\n1,<own 1 Roe, Bo audience>,\"Roe, Bo\"\n"},
+
+		{"id,name\n1,M\xfcller\n", "", `line 2 is not UTF-8 text: save the list as "CSV UTF-8"`},
+		{"id,name\n1,Roe, Bo\n", "", "line 2 has 3 cells"},
+		{"id,name\n1,\"Bo\n2,Cy\n", "", "line 2"},
+		{"a@x,Ada\nb@x,Bo\n", "", "no column is called subject, id or email"},
+		{"id\n1\n", "--name=Wer", `no column is called "Wer"`},
+		{"id\n", "", "it lists nobody"},
+		{"id,role\n1,CEO\n", "", ":2: the role must be host, speaker or audience"},
+		{"id,name\n,Ada\n", "", ":2: the subject is empty"},
+		{"id\n1\n2\n1\n", "", `:4: "1" is on line 2 too`},
+		{"id\n1\n", "--url=meet.test", "--url must be like"},
+		{"id\n1\n", "--valid-for=91d", "--valid-for must be"},
+	} {
+		path := filepath.Join(t.TempDir(), "staff.csv")
+		if err := os.WriteFile(path, []byte(test.list), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		var stdout, stderr strings.Builder
+		code := run(t.Context(), append([]string{"links", path, "--config", c.File(), "--meeting=m", "--valid-for=7d"}, strings.Fields(test.flags)...), &stdout, &stderr)
+		got := link.ReplaceAllStringFunc(stdout.String(), func(found string) string {
+			parts := link.FindStringSubmatch(found)
+			claims, err := token.Verify(c.Config.Key, parts[2], time.Now().Add(6*24*time.Hour))
+			if err != nil || claims.Meeting != "m" {
+				t.Errorf("%+v, %v", claims, err)
+			}
+			return fmt.Sprintf("<%s %s %s %s>", doors[parts[1]], claims.Subject, claims.Name, claims.Role)
+		})
+		if refused := code == exitBadInput && got == "" && strings.Contains(stderr.String(), test.want); got != test.want && !refused {
+			t.Errorf("%q gives %d %q %s, want %q", test.list, code, got, &stderr, test.want)
+		}
+	}
+}

@@ -1,0 +1,99 @@
+// Package issuers checks the entry tokens of identity providers, by the public keys that they publish as a JWKS.
+// A check never waits for a provider: keys are fetched in the background, and kept on disk against its outages.
+package issuers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/golang-jwt/jwt/v5"
+
+	"trunkline/internal/config"
+	"trunkline/internal/signal/token"
+)
+
+// methods have a public key, and are cheap enough to check beside media.
+var methods = []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "EdDSA"}
+
+// Config is what a Set needs.
+type Config struct {
+	Dir string // the relay's data directory
+	// Fetched says that a token which had token.ErrAwaitingKeys may now have another answer.
+	Fetched func()
+	Log     *slog.Logger
+}
+
+// Set is the providers of a cluster file. Any goroutine may call Verify.
+type Set struct {
+	config  Config
+	running sync.WaitGroup
+
+	mu        sync.Mutex
+	providers map[string]*provider // by issuer
+}
+
+// New returns a Set with no provider.
+func New(config Config) *Set { return &Set{config: config} }
+
+// Reload replaces the providers. One that stays keeps its keys.
+func (s *Set) Reload(issuers []config.Issuer) {
+	s.mu.Lock()
+	old := s.providers
+	s.mu.Unlock()
+	fresh := map[string]*provider{}
+	for _, issuer := range issuers {
+		p := old[issuer.Issuer]
+		if p == nil || p.Issuer != issuer {
+			p = newProvider(issuer, s.config)
+			var ctx context.Context
+			ctx, p.stop = context.WithCancel(context.Background())
+			s.running.Go(func() { p.run(ctx) })
+		}
+		fresh[issuer.Issuer] = p
+	}
+	s.mu.Lock()
+	s.providers = fresh
+	s.mu.Unlock()
+	for name, p := range old {
+		if fresh[name] != p {
+			p.stop()
+		}
+	}
+}
+
+// Close stops fetching keys.
+func (s *Set) Close() {
+	s.Reload(nil)
+	s.running.Wait()
+}
+
+// Verify is token.Verify for a token that has had token.ErrSignature. A token with no role is the audience's.
+func (s *Set) Verify(signed string, now time.Time) (token.Claims, error) {
+	read := token.Payload{Role: token.Audience}
+	parsed, _, err := jwt.NewParser().ParseUnverified(signed, &read)
+	if err != nil {
+		return token.Claims{}, token.ErrMalformed
+	}
+	s.mu.Lock()
+	p := s.providers[read.Issuer]
+	s.mu.Unlock()
+	switch {
+	case parsed.Method == jwt.SigningMethodHS256:
+		return token.Claims{}, token.ErrSignature
+	case p == nil:
+		return token.Claims{}, errors.New("the token's issuer is not one of this cluster's token_issuers")
+	case !slices.Contains(read.Audience, p.Audience):
+		return token.Claims{}, errors.New("the token's audience is not this cluster's")
+	case !slices.Contains(methods, parsed.Method.Alg()):
+		return token.Claims{}, fmt.Errorf("the token is signed with none of %v", methods)
+	}
+	if err := p.verify(signed, parsed); err != nil {
+		return token.Claims{}, err
+	}
+	return read.Judge(now)
+}

@@ -1,0 +1,155 @@
+package issuers_test
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+	"github.com/golang-jwt/jwt/v5"
+
+	"trunkline/client"
+	"trunkline/internal/config"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+var keys = map[string]crypto.Signer{
+	"rsa": must(rsa.GenerateKey(rand.Reader, 2048)), "weak": must(rsa.GenerateKey(rand.Reader, 1024)),
+	"ec": must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader)), "ed": ed25519.NewKeyFromSeed(make([]byte, 32)),
+}
+
+// world is one relay, and an identity provider on loopback.
+type world struct {
+	*relaytest.Cluster
+	t       *testing.T
+	body    atomic.Value // empty while the provider is down
+	fetches atomic.Int32
+}
+
+func newWorld(t *testing.T, published ...string) *world {
+	t.Parallel()
+	w := &world{t: t, Cluster: relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	w.publish(published...)
+	server := httptest.NewServer(http.HandlerFunc(func(reply http.ResponseWriter, _ *http.Request) {
+		w.fetches.Add(1)
+		if w.body.Load() == "" {
+			reply.WriteHeader(http.StatusBadGateway)
+		}
+		_, _ = fmt.Fprint(reply, w.body.Load())
+	}))
+	t.Cleanup(server.Close)
+	w.Amend(func(f *config.File) {
+		f.Issuers = []config.Issuer{{Issuer: "https://login.test", Audience: "video", JWKSURL: server.URL}}
+	})
+	w.StartAll()
+	return w
+}
+
+func (w *world) publish(ids ...string) {
+	set := []any{map[string]string{"kty": "of a later standard"}, jose.JSONWebKey{KeyID: "shared", Key: []byte("a secret that all can read")}}
+	for _, id := range ids {
+		set = append(set, jose.JSONWebKey{KeyID: id, Key: keys[id].Public(), Use: "sig"})
+	}
+	w.body.Store(string(must(json.Marshal(map[string]any{"keys": set}))))
+}
+
+func sign(method, id string, key any, edit jwt.MapClaims) string {
+	claims := jwt.MapClaims{"iss": "https://login.test", "aud": "video", "sub": "ada", "meeting": "m", "exp": time.Now().Add(time.Hour).Unix()}
+	maps.Copy(claims, edit)
+	unsigned := jwt.NewWithClaims(jwt.GetSigningMethod(method), claims)
+	unsigned.Header["kid"] = id
+	return must(unsigned.SignedString(key))
+}
+
+func (w *world) says(signed, want string) {
+	w.t.Helper()
+	reply := w.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed})
+	reason, detail, _ := strings.Cut(want, ": ")
+	if string(reply.Reason)+string(reply.Role) != reason || !strings.Contains(reply.Detail, detail) {
+		w.t.Errorf("got %s%s: %s, want %s", reply.Role, reply.Reason, reply.Detail, want)
+	}
+}
+
+func TestWhichTokensLetIn(t *testing.T) {
+	w := newWorld(t, "rsa", "ec", "ed", "weak")
+	edited := func(edit jwt.MapClaims) string { return sign("RS256", "rsa", keys["rsa"], edit) }
+	for signed, want := range map[string]string{
+		edited(nil): "audience",
+		edited(jwt.MapClaims{"role": "host", "aud": []string{"mail", "video"}, "groups": strings.Repeat("x", 6000)}): "host",
+		sign("ES256", "", keys["ec"], nil):                "audience",
+		sign("EdDSA", "ed", keys["ed"], nil):              "audience",
+		w.Token("bo", token.Speaker):                      "speaker",
+		edited(jwt.MapClaims{"iss": "https://else.test"}): "bad_token: issuer",
+		edited(jwt.MapClaims{"aud": "mail"}):              "bad_token: audience",
+		edited(jwt.MapClaims{"aud": nil}):                 "bad_token: audience",
+		edited(jwt.MapClaims{"meeting": nil}):             "bad_token: the meeting is empty",
+		edited(jwt.MapClaims{"exp": nil}):                 "bad_token: expiry",
+		edited(jwt.MapClaims{"exp": 5}):                   "bad_token: expired",
+		edited(jwt.MapClaims{"nbf": 1 << 40}):             "bad_token: not valid yet",
+		edited(jwt.MapClaims{"role": "admin"}):            "bad_token: role",
+		sign("RS256", "rsa", keys["weak"], nil):           "bad_token: not signed",
+		sign("RS256", "weak", keys["weak"], nil):          "bad_token: not signed",
+
+		sign("none", "rsa", jwt.UnsafeAllowNoneSignatureType, nil):                       "bad_token: signed with none of",
+		sign("HS512", "shared", []byte("a secret that all can read"), nil):               "bad_token: signed with none of",
+		sign("HS256", "rsa", must(x509.MarshalPKIXPublicKey(keys["rsa"].Public())), nil): "bad_token: not signed",
+	} {
+		w.says(signed, want)
+	}
+	must(relaytest.Watch(t.Context(), client.Config{Relays: []string{w.URL("east-1")}, Token: edited(nil)})).Close()
+}
+
+func TestKeysRotateAndOutlastTheirProvider(t *testing.T) {
+	w := newWorld(t, "rsa")
+	old, fresh, later := sign("RS256", "rsa", keys["rsa"], nil), sign("ES256", "ec", keys["ec"], nil), sign("EdDSA", "ed", keys["ed"], nil)
+	w.says(old, "audience")
+	w.publish("ec")
+	w.says(fresh, "audience") // at its first try
+	w.says(old, "bad_token: not signed")
+
+	for _, outage := range []string{"", "<html>Sign in</html>"} {
+		w.body.Store(outage)
+		w.Restart("east-1")
+		w.says(fresh, "audience")
+		w.says(later, "overloaded: cannot fetch")
+	}
+	w.publish("ec", "ed")
+	w.says(later, "audience")
+}
+
+func TestStrangersCannotFloodTheProvider(t *testing.T) {
+	w, began := newWorld(t, "ed"), time.Now()
+	t.Run("at once", func(t *testing.T) {
+		for i := range 4 {
+			t.Run(fmt.Sprint(i), func(t *testing.T) {
+				t.Parallel()
+				w.says(sign("EdDSA", fmt.Sprint(i), keys["ed"], nil), "bad_token: not signed")
+			})
+		}
+	})
+	if fetches, most := w.fetches.Load(), 2+int32(time.Since(began).Seconds()); fetches > most {
+		t.Errorf("%d fetches, and %d are allowed", fetches, most)
+	}
+}
