@@ -82,6 +82,7 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 	defer b.send(now, c)
 	if overdue {
 		c.resendOwed(now, (*slot).midLargeBase)
+		c.startBases(now, slots, b)
 		if c.takeTurns(now, slots, protocol.Low, b) {
 			return true
 		}
@@ -99,6 +100,18 @@ func (c *Client) sendFrames(now mono.Time, slots []*slot) (cutShort bool) {
 		}
 	}
 	return false
+}
+
+// startBases adds a packet of each base layer, whatever the pacer says, if the last mile has stood empty since a stall.
+func (c *Client) startBases(now mono.Time, slots []*slot, b *batch) {
+	if !c.mile.limited || now.Sub(c.shard.visitedAt[c.place]) <= reviewInterval+reviewSlack {
+		return
+	}
+	for _, s := range slots {
+		if c.hasFrame(now, s) && s.playing == protocol.Low {
+			c.gatherPacket(now, s, b)
+		}
+	}
 }
 
 // overdue reports whether it is long since the client was last sent all that there was.
