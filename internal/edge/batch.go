@@ -7,12 +7,13 @@ import (
 )
 
 const (
-	// Padding may add one byte in paddingShare, and save up mostPadCredit bytes.
-	paddingShare  = 14
-	mostPadCredit = 2000
+	// Padding may add one byte in paddingShare, and save up mostPadCredit bytes, or on a wide last mile mostWideCredit.
+	paddingShare   = 11
+	mostPadCredit  = 2000
+	mostWideCredit = 12000
 	// The most padding that is spent on a lane to save one send: usually, and when short of CPU.
 	sendWorth        = 600
-	pressedSendWorth = 1200
+	pressedSendWorth = 1800
 )
 
 // batch is the packets of one visit to one client. It orders and pads them into runs of one size,
@@ -78,15 +79,12 @@ func (b *batch) sendAsOneRun(now mono.Time, c *Client) {
 // lane, takes all that is cheap to pad to that size, and ends with one shorter packet, which needs no padding.
 // That is a packet of sound while there is one, which so needs no send of its own.
 func (b *batch) sendInRuns(now mono.Time, c *Client) {
+	if c.padCredit = min(c.padCredit, mostWideCredit); !c.mile.wide() {
+		c.padCredit = min(c.padCredit, mostPadCredit)
+	}
 	sounds := b.sounds
 	for top := b.largest(); top != nil; top = b.largest() {
-		size := b.packets[top.start].size
-		for _, next := range b.packets[top.start:top.end] {
-			if next.size == size+1 { // an encoder's equal parts differ by a byte
-				size = next.size
-				break
-			}
-		}
+		size := b.runSize(c, top)
 		for i := range b.lanes {
 			b.fill(now, c, &b.lanes[i], size)
 		}
@@ -126,18 +124,38 @@ func (b *batch) largest() *lane {
 	return top
 }
 
+// runSize is the largest size that a lane's packets can reach by padding, and at least that of top's next.
+func (b *batch) runSize(c *Client, top *lane) int {
+	size := b.packets[top.start].size
+	for i := range b.lanes {
+		l := &b.lanes[i]
+		for ahead, least := 0, maxDatagram; l.start+ahead < l.end; ahead++ {
+			next := b.packets[l.start+ahead].size
+			least = min(least, next)
+			if next > size && c.worthPadding(size, next, 1) && c.worthPadding(least, next, ahead) {
+				size = next
+			}
+		}
+	}
+	return size
+}
+
+// worthPadding reports whether so many packets should grow to a size, to save a send. An encoder's equal parts differ by a byte.
+func (c *Client) worthPadding(from, to, packets int) bool {
+	padding := to - from
+	return padding <= 1 || !c.mile.limited && padding <= from*2/5 && padding*packets <= min(c.shard.cadence.sendWorth, c.padCredit)
+}
+
 // fill sends those of a lane's next packets that have the size, or are worth padding to it.
 func (b *batch) fill(now mono.Time, c *Client, l *lane, size int) {
 	for l.start < l.end {
-		padding := size - b.packets[l.start].size
-		if padding < 0 || padding > maxPadding {
+		alike := b.alike(l)
+		if next := b.packets[l.start].size; next > size || !c.worthPadding(next, size, alike) {
 			return
 		}
-		// A lane's packets are mostly alike, so padding this one means padding those after it.
-		if cost := padding * (l.end - l.start); padding > 1 && (cost > c.shard.cadence.sendWorth || cost > c.padCredit || c.mile.limited) {
-			return
+		for ; alike > 0 && b.packets[l.start].size <= size; alike-- {
+			b.emit(now, c, l, size-b.packets[l.start].size)
 		}
-		b.emit(now, c, l, padding)
 	}
 }
 
@@ -145,6 +163,15 @@ func (b *batch) emit(now mono.Time, c *Client, l *lane, padding int) {
 	next := &b.packets[l.start]
 	l.start++
 	next.padding = uint16(padding)
-	c.padCredit = min(max(0, c.padCredit+next.size/paddingShare-padding), mostPadCredit)
+	c.padCredit = max(0, c.padCredit+next.size/paddingShare-padding)
 	c.send(now, l.slot, &next.record, 0)
+}
+
+// alike counts a lane's next packets that have about one size.
+func (b *batch) alike(l *lane) int {
+	count, size := 1, b.packets[l.start].size
+	for l.start+count < l.end && max(b.packets[l.start+count].size-size, size-b.packets[l.start+count].size) <= 1 {
+		count++
+	}
+	return count
 }
