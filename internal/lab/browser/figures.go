@@ -22,6 +22,9 @@ type Figures struct {
 	Arrived witness.OnlookerFigures `json:"arrived"`
 	Shown   witness.OnlookerFigures `json:"shown"`
 	Playout audit.Summary           `json:"playout_ms"`
+	// Each has the same figures for each browser alone, with the View whose last mile it had.
+	Each []Figures `json:"each,omitempty"`
+	View string    `json:"view,omitempty"`
 }
 
 // frameLog is what probe.js sends.
@@ -38,15 +41,25 @@ type frameRecord struct {
 // Finish judges what the browsers saw until the end of the run.
 func (p *Party) Finish(timeline audit.Timeline, end mono.Time) *Figures {
 	time.Sleep(end.Add(logDelay).Sub(audit.Now()))
+	figures := p.judge(timeline, end, p.browsers...)
+	for _, m := range p.browsers {
+		one := p.judge(timeline, end, m)
+		one.View = m.view.Name
+		figures.Each = append(figures.Each, *one)
+	}
+	return figures
+}
+
+func (p *Party) judge(timeline audit.Timeline, end mono.Time, browsers ...*member) *Figures {
 	var arrived, shown []witness.Onlooker
 	var playout audit.Distribution
-	for _, m := range p.browsers {
+	for _, m := range browsers {
 		whole, drawn := m.sightings(&playout)
-		arrived = append(arrived, witness.Onlooker{Region: m.region, Tiles: p.tiles, Frames: whole})
-		shown = append(shown, witness.Onlooker{Region: m.region, Tiles: p.tiles, Frames: drawn})
+		arrived = append(arrived, witness.Onlooker{Region: m.region, Access: m.view.Access, Tiles: m.tiles, Frames: whole})
+		shown = append(shown, witness.Onlooker{Region: m.region, Access: m.view.Access, Tiles: m.tiles, Frames: drawn})
 	}
 	return &Figures{
-		Count: len(p.browsers), Playout: playout.Summary(),
+		Count: len(browsers), Playout: playout.Summary(),
 		Arrived: witness.JudgeOnlookers(p.cast, timeline, end, arrived), Shown: witness.JudgeOnlookers(p.cast, timeline, end, shown),
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -30,22 +31,24 @@ const (
 var probe embed.FS
 
 // Party is the browsers of one run. They watch its first meeting, each from the first relay of the
-// next region in turn.
+// next region in turn, and over the last mile of the next view in turn.
 type Party struct {
 	cast     *cast.Cast
 	cluster  *config.Cluster
-	tiles    []int
 	server   *http.Server
 	browsers []*member
 }
 
 type member struct {
 	region int
+	view   *scenario.View
+	tiles  []int
 	stop   func()
 	joined chan struct{}
 
 	mutex sync.Mutex
 	logs  []frameLog
+	lines []*line
 }
 
 // Start returns once so many browsers have joined.
@@ -59,13 +62,21 @@ func Start(ctx context.Context, s *scenario.Scenario, cluster *config.Cluster, c
 		return nil, err
 	}
 	p := &Party{cast: cast.New(s), cluster: cluster}
+	var tiles []int
 	for _, sender := range p.cast.Senders {
-		if sender.Meeting == 0 && sender.Founder && sender.Leaves == 0 && len(p.tiles) < mostTiles {
-			p.tiles = append(p.tiles, sender.Number)
+		if sender.Meeting == 0 && sender.Founder && sender.Leaves == 0 && len(tiles) < mostTiles {
+			tiles = append(tiles, sender.Number)
 		}
 	}
 	for index := range count {
-		p.browsers = append(p.browsers, &member{region: index % len(s.Regions), stop: func() {}, joined: make(chan struct{})})
+		m := &member{region: index % len(s.Regions), view: new(scenario.View), tiles: tiles, stop: func() {}, joined: make(chan struct{})}
+		if views := s.Meetings[0].Views; len(views) > 0 {
+			m.view = &views[index%len(views)]
+		}
+		if !m.view.Access.Transparent() {
+			m.tiles = tiles[:min(len(tiles), m.view.Tiles)]
+		}
+		p.browsers = append(p.browsers, m)
 	}
 	p.server = &http.Server{Handler: p.site(), ReadHeaderTimeout: joinPatience}
 	go func() { _ = p.server.Serve(listener) }() // until it is closed
@@ -98,6 +109,11 @@ func (p *Party) admit(ctx context.Context, program string, site net.Addr) error 
 func (p *Party) Close() {
 	for _, m := range p.browsers {
 		m.stop()
+		m.mutex.Lock()
+		for _, l := range m.lines {
+			_ = l.socket.Close()
+		}
+		m.mutex.Unlock()
 	}
 	_ = p.server.Close()
 }
@@ -116,6 +132,7 @@ func (p *Party) site() http.Handler {
 		})
 	}
 	handle("GET /probe/ticket", p.serveTicket)
+	handle("POST /probe/line", p.serveLine)
 	handle("POST /probe/log", p.takeLog)
 	return mux
 }
@@ -129,13 +146,33 @@ func (p *Party) serveTicket(index int, w http.ResponseWriter, _ *http.Request) e
 		return err
 	}
 	tiles := []string{}
-	for _, sender := range p.tiles {
+	for _, sender := range p.browsers[index].tiles {
 		tiles = append(tiles, p.cast.Senders[sender].Name)
 	}
 	relay, _ := p.cluster.Relay(p.cluster.Layout.Regions[p.browsers[index].region].Relays[0].Name)
 	return json.NewEncoder(w).Encode(map[string]any{
 		"relays": []string{relay.HTTP.URL}, "token": signed, "tiles": tiles, "layer": meeting.Layer(protocol.High),
+		"shaped": !p.browsers[index].view.Access.Transparent(),
 	})
+}
+
+// serveLine opens a last mile to the relay whose media has an address, and replies with its port.
+func (p *Party) serveLine(index int, w http.ResponseWriter, r *http.Request) error {
+	relay, err := netip.ParseAddrPort(r.URL.Query().Get("relay"))
+	if err != nil {
+		return err
+	}
+	m := p.browsers[index]
+	l, err := openLine(relay, m.view.Access, p.cast.Scenario.Seed, uint64(index))
+	if err != nil {
+		return err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.lines = append(m.lines, l)
+	_, port, _ := net.SplitHostPort(l.socket.LocalAddr().String())
+	_, err = fmt.Fprint(w, port)
+	return err
 }
 
 func (p *Party) takeLog(index int, _ http.ResponseWriter, r *http.Request) error {

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
 	"trunkline/internal/sys/mono"
@@ -13,9 +14,10 @@ import (
 )
 
 // Onlooker is a client outside the crowd, of which only whole frames are known. It is in the first
-// meeting, follows the speaker at the top layer, keeps its tiles, and has no last mile.
+// meeting, follows the speaker at the top layer, and keeps its tiles.
 type Onlooker struct {
 	Region int
+	Access netem.Shape
 	Tiles  []int // senders that stay for the whole run
 	Frames []Sighting
 }
@@ -98,7 +100,7 @@ func (j *onlookerJudge) judgeSwitches(o Onlooker) {
 }
 
 func (j *onlookerJudge) floor(sender int, o Onlooker) time.Duration {
-	return j.cast.Floor(sender, &cast.Attendee{Person: cast.Person{Region: o.Region}, View: &scenario.View{}})
+	return j.cast.Floor(sender, &cast.Attendee{Person: cast.Person{Region: o.Region}, View: &scenario.View{Access: o.Access}})
 }
 
 // slots returns the frames of each tile, and then those of the stage: all that are not a tile's own.

@@ -2,7 +2,7 @@
 
 import { Meeting } from "/src/index.js";
 
-const { relays, token, tiles, layer } = await (await fetch(`ticket${location.search}`)).json();
+const { relays, token, tiles, layer, shaped } = await (await fetch(`ticket${location.search}`)).json();
 const meeting = new Meeting({ relays, token });
 const log = { arrived: [], shown: [] };
 
@@ -14,6 +14,17 @@ window.RTCPeerConnection = class extends RTCPeerConnection {
     const transceiver = super.addTransceiver(kind, options);
     if (kind === "video") transceiver.receiver.transform = new RTCRtpScriptTransform(tags);
     return transceiver;
+  }
+
+  // Behind a last mile, the relay's only candidate is a port of the lab's.
+  async setRemoteDescription({ type, sdp }) {
+    if (shaped) {
+      const [candidate, address, port] = sdp.match(/^a=candidate:\S+ 1 udp \d+ (\S+) (\d+) .*\r\n/m);
+      const relay = encodeURIComponent(`${address.includes(":") ? `[${address}]` : address}:${port}`);
+      const standIn = await (await fetch(`line${location.search}&relay=${relay}`, { method: "POST" })).text();
+      sdp = sdp.replace(/^a=candidate:.*\r\n/gm, (line) => (line === candidate ? line.replace(` ${port} typ`, ` ${standIn} typ`) : ""));
+    }
+    return super.setRemoteDescription({ type, sdp });
   }
 };
 meeting.on("frame", ({ source, rtpTimestamp }) => log.shown.push({ source, rtpTimestamp, at: performance.timeOrigin + performance.now() }));
