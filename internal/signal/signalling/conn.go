@@ -2,10 +2,11 @@ package signalling
 
 import (
 	"cmp"
-	"encoding/json"
 	"fmt"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/time/rate"
 
 	"trunkline/internal/sys/mono"
@@ -50,12 +51,15 @@ type request struct {
 	due mono.Time
 }
 
+// lenient accepts what encoding/json does. Its successor reads a view in under half the time, and a switch brings one from everybody.
+var lenient = json.JoinOptions(json.MatchCaseInsensitiveNames(true), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+
 // Decode reads a client's message. It needs no Node, and does not keep text.
 func Decode(text []byte) Input {
 	message := new(protocol.Message)
-	if err := json.Unmarshal(text, message); err != nil {
+	if err := json.Unmarshal(text, message, lenient); err != nil {
 		var numbered struct{ ID uint64 }
-		_ = json.Unmarshal(text, &numbered)
+		_ = json.Unmarshal(text, &numbered, lenient)
 		return Input{&protocol.Message{ID: numbered.ID}, badRequest("%v", err)}
 	}
 	if message.ID == 0 && message.Type != protocol.Ping {
