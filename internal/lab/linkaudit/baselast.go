@@ -144,7 +144,7 @@ func (a *Auditor) withholder(s *source, relay int, from mono.Time) *way {
 		if w == nil {
 			w = a.leastDelayWay(home, region)
 		}
-		if w == nil || !a.ways[w.to][w.from].openAllSecond() || a.cutSince(relay, w.far, from) {
+		if w == nil || !a.ways[w.to][w.from].openAllSecond() || a.cutSince(relay, w.far, from) || a.cutSince(w.near, w.far, from) {
 			return nil
 		}
 		if has(w.from) {

@@ -215,6 +215,23 @@ func TestBaseLast(t *testing.T) {
 			}
 		})},
 		{"it goes another way", "", squeeze(func(s *story, when time.Duration, h media.Header) { s.route(when, h, a1, c1) })},
+		{"its near end was cut off from the trunk until just now", "", func(s *story, _ media.Header) {
+			s.ask(0, 2, b1, protocol.Low, 1)
+			for when := 50 * ms; when < 3*time.Second; when += 50 * ms {
+				s.other(when, Control, b1, a2, Delivered)
+				base, high := s.send(when, 2, protocol.Low), s.send(when, 1, protocol.High)
+				switch {
+				case when < 2*time.Second:
+					s.other(when, Control, a1, a2, Cut)
+					s.other(when, Control, b1, a1, Cut)
+					s.route(when, high, a2, b1)
+				case when < 2500*ms:
+					s.route(when, high, a1, b1)
+				default:
+					s.route(when, base, a1, b1)
+				}
+			}
+		}},
 		{"the attendee's relay is cut off", "", squeeze(func(s *story, when time.Duration, h media.Header) {
 			if s.other(when, Control, b2, b1, Cut); h.Key {
 				s.ask(0, 2, c1, protocol.Medium, -1)
