@@ -9,6 +9,7 @@ meetings:
     attendees: {local: 5000}
     join_over: 12s
     senders: {local: 9}
+    audio: {}
     speaker: {every: 2s, skew: 1.0}
     views:
       - {share: 100%, mode: explicit, stage: high, tiles: 8, tile_layer: low, tile_skew: 0}

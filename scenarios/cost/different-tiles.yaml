@@ -8,5 +8,6 @@ meetings:
     attendees: {local: 250}
     join_over: 3s
     senders: {local: 100}
+    audio: {}
     views:
       - {share: 100%, mode: explicit, stage: high, tiles: 8, tile_layer: low, tile_skew: 0}

@@ -8,5 +8,6 @@ meetings:
     attendees: {local: 250}
     join_over: 3s
     senders: {local: 25}
+    audio: {}
     views:
       - {share: 100%, mode: explicit, stage: none, tiles: 25, tile_layer: low, tile_skew: 0}

@@ -8,3 +8,4 @@ meetings:
     attendees: {local: 1}
     join_over: 1s
     senders: {local: 250}
+    audio: {}

@@ -9,6 +9,7 @@ meetings:
     attendees: {local: 3}
     join_over: 5s
     senders: {local: 1}
+    audio: {}
     media: {layers: [150kbps, 500kbps], fps: [15, 30]}
     views:
       - {share: 100%, mode: follow, stage: medium, tiles: 0}
