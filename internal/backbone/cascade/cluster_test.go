@@ -33,9 +33,11 @@ type world struct {
 	layout cluster.Layout
 	relays map[string]*relay
 	trunks map[[2]int]*netem.Link
-	// crossed counts the media that each trunk has carried, in either direction.
+	// crossed counts the media that each trunk has carried to a living relay, in either direction.
 	crossed map[crossing]int
-	// reached counts what each relay has been sent.
+	missed  map[crossing]bool // it has crossed to a dead one
+	traffic []bool            // for each packet on any trunk: it had been missed
+	// reached counts what each relay has been sent, but for what found it dead.
 	reached map[arrival]int
 	late    map[[2]string]time.Duration // holds up the media that one relay sends to another, in order
 	// misled says that a relay has been lied to, so that media need not be right.
@@ -74,6 +76,7 @@ type relay struct {
 	frames  [protocol.LayerCount][]*media.Frame
 	asked   [protocol.LayerCount]int // keyframes
 	key     [protocol.LayerCount]bool
+	gated   bool           // its sender is not asked for keyframes
 	paused  media.LayerSet // its sender leaves these out
 	control int            // bytes that it has sent and been sent, but for media, parity and probes
 }
@@ -82,7 +85,7 @@ type relay struct {
 func newWorld(t testing.TB, sizes []int, trunks ...string) *world {
 	w := &world{
 		t: t, now: mono.Time(time.Hour), relays: map[string]*relay{}, trunks: map[[2]int]*netem.Link{},
-		crossed: map[crossing]int{}, sender: map[[2]int]*relay{}, reached: map[arrival]int{}, late: map[[2]string]time.Duration{},
+		crossed: map[crossing]int{}, missed: map[crossing]bool{}, sender: map[[2]int]*relay{}, reached: map[arrival]int{}, late: map[[2]string]time.Duration{},
 	}
 	for region, size := range sizes {
 		w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: string(rune('a' + region))})
@@ -196,7 +199,15 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 		fate = w.trunks[way].Send(w.now, len(packet))
 		if wire.Type(packet[0]&7) == wire.Media && fate.Outcome == netem.Delivered {
 			header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
-			w.crossed[crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}]++
+			packet := crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}
+			w.traffic = append(w.traffic, w.missed[packet])
+			w.at(fate.At, func() {
+				if far := w.relays[to.Name]; far != nil && far.dead {
+					w.missed[packet] = true
+				} else {
+					w.crossed[packet]++
+				}
+			})
 			w.sender[way] = r
 		}
 	}
@@ -237,7 +248,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		})
 	case feed.KeyframeWanted:
 		r.asked[e.Layer]++
-		r.key[e.Layer] = true
+		r.key[e.Layer] = !r.gated
 	case *feed.Frames:
 		frame, before := e.Recent[len(e.Recent)-1], r.frames[e.Layer]
 		if r.recent = e.Recent; frame.Packets[0].Kind == media.Microphone {

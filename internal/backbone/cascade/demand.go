@@ -186,10 +186,12 @@ func (n *Node) relist(now mono.Time, s *source) {
 	s.saidHome = nil
 	s.reallocate()
 	if s.incarnation != s.entry.Incarnation {
-		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
 		for _, b := range s.branches {
-			b.marks = [protocol.LayerCount]mark{}
+			for layer := range b.marks { // the opening keyframes of a sender that has moved go on with its entry
+				b.marks[layer] = mark{needsKeyframe: s.incarnation != 0}
+			}
 		}
+		s.incarnation, s.streams = s.entry.Incarnation, [protocol.LayerCount]stream{}
 	}
 	n.announce(s)
 	early := s.early

@@ -11,7 +11,7 @@ import (
 func (n *Node) Ways(now mono.Time) (ways []inspect.Way) {
 	self := n.Mesh.Self()
 	for _, to := range n.neighbours {
-		if !to.OnTrunk() {
+		if !to.OnTrunk() || !to.Active() {
 			continue
 		}
 		way := to.Link.Inspect(now)

@@ -193,7 +193,7 @@ func (st *stream) firstFrom(seq media.Seq) *cached {
 func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st, m := &s.streams[layer], &b.marks[layer]
 	key := st.at(st.keyframe)
-	if key != nil && key.Seq > max(m.keyframeAfter, m.had.after) {
+	if key != nil && key.Seq > m.keyframeAfter {
 		// One that was sent a while ago, and is still asked for, did not arrive whole.
 		onItsWay := key.sent.has(b.peer) && now.Sub(max(st.keyframeAt, m.replayedAt)) < b.peer.Link.RTT()+askAgain
 		if onItsWay || !key.sent.has(b.peer) && s.reaches(key, b) {
@@ -206,7 +206,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 		}
 	}
 	if !m.passed || st.keyframe > m.keyframeAfter {
-		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, m.had.after, st.keyframe)
+		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, st.keyframe)
 		st.askKeyframe(m.keyframeAfter)
 	}
 }

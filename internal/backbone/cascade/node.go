@@ -129,7 +129,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 		n.shareEntry(now, e)
 	}
 	for _, to := range n.neighbours {
-		if to.OnTrunk() && (to.reallocate || to.Link.BudgetChanged()) {
+		if to.OnTrunk() && to.Active() && (to.reallocate || to.Link.BudgetChanged()) {
 			n.allocate(to)
 			if to.room.short && to.Bypassed() && to.Bars() == (mesh.Bars{}) {
 				n.tendBars(now, to) // the first move does not wait for a tick
@@ -153,7 +153,7 @@ func (n *Node) tick(now mono.Time) {
 	}
 	for _, to := range n.neighbours {
 		to.reallocate = true
-		if to.Bypassed() {
+		if to.Bypassed() && to.Active() {
 			n.tendBars(now, to)
 		}
 	}

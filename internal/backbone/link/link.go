@@ -68,6 +68,7 @@ type Link struct {
 
 	queue     queue // of media
 	repairs   queue
+	refill    refill
 	sent      history
 	guard     guard
 	ration    ration

@@ -37,7 +37,8 @@ const (
 	tileBeat = mono.Time(16 * time.Millisecond)
 	// Padding never takes a packet beyond wire.MaxDatagram.
 	padLengthSize = 2
-	mostPadded    = wire.MaxDatagram - wire.MediaStart - wire.MediaHeaderSize - padLengthSize - wire.TagSize
+	mediaOverhead = wire.MediaStart + wire.MediaHeaderSize + wire.TagSize
+	mostPadded    = wire.MaxDatagram - mediaOverhead - padLengthSize
 )
 
 func classOf(header *wire.MediaHeader) class {
@@ -59,6 +60,7 @@ type queued struct {
 	header  wire.MediaHeader
 	payload []byte
 	repair  run
+	again   bool // see refill
 	at      mono.Time
 }
 
@@ -137,7 +139,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		line.DropBefore(line.First() + 1)
 		l.header = item.header
 		l.header.Late += now.Sub(item.at)
-		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
+		if l.trunk && item.repair == (run{}) && !item.again && l.strain.observe(now, now.Sub(item.at)) {
 			l.budgetNew = true
 		}
 		waited := now.Sub(item.at)
@@ -151,6 +153,9 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.sendParity(now, item.repair, 0)
 		case waited == 0 || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
+			if !item.again {
+				l.earn(len(item.payload))
+			}
 		}
 	}
 	l.pacer.SetBacklog(l.queueDue() != mono.Never)

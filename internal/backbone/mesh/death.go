@@ -15,8 +15,8 @@ import (
 // hear that tells the region and the far ends of its trunks, so nobody waits out a lease. The notice names the process,
 // by a number that it drew at its start, so it cannot end a link with the next one.
 //
-// What reached the port after the death was read by nobody, so inside the region its tickets go back to the sender's cache.
-// What has crossed a trunk keeps none: it would have to cross again.
+// What reached the port after the death was read by nobody, so its tickets go back to the sender's cache. Inside the
+// region the refusal says where that begins. Across a trunk it is all that was sent in the round trip before the notice came.
 
 // The fields of a death notice.
 const (
@@ -58,9 +58,20 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 		return
 	}
 	relay.buried = [...]uint64{process, relay.buried[0]}
+	for _, t := range m.trunks {
+		if relay == t.lastEnd || relay == t.farGateway {
+			t.goneAt = now
+		}
+	}
 	local := relay.Region == m.self.Region
 	if peer := m.peerOf(relay); peer != nil && peer.legend != nil && peer.legend.process == process {
 		m.config.Log.Info("a neighbour's process has died", "peer", relay.Name)
+		if peer.OnTrunk() && peer.known {
+			gap, few := peer.Link.Gap(now.Add(-m.unread))
+			for i, header := range gap {
+				m.upper.Missed(now, &header, RegionSet(header.Regions)|peer.Ticket().Regions, i >= few)
+			}
+		}
 		m.hangUp(now, peer)
 		m.doubt(relay)
 	}

@@ -17,7 +17,8 @@ import (
 //
 // A few relays on each side keep idle links across it, and tell their region about them. From
 // those reports every relay picks the best pair by the same rule, and the one that finds itself
-// in it offers to its peer. A link is active when both ends have offered.
+// in it offers to its peer. A link is active when both ends have offered. Demand follows the first offer
+// at once, and the other end holds it until its own, so a takeover costs no round trip of its own.
 //
 // A relay offers only while no other of its part does, and takes an offer back only by closing the
 // link. So a second link needs both ends of the first to have closed it, or to be cut off from
@@ -35,7 +36,9 @@ type trunk struct {
 	pairs      []pair
 	gateway    *Relay            // this side's end of the active link
 	chosen     *Peer             // this relay's link, if it is in the best pair
+	lastEnd    *Relay            // that, or this side's end of the last
 	farGateway *Relay            // the other end of the active link, or of the last
+	goneAt     mono.Time         // when either was last known to have died
 	lostAt     mono.Time         // when a gateway last fell silent
 	farWholeAt mono.Time         // when every link last said that the far part is its whole region
 	spurns     bool              // the far side last said that it favours another part
@@ -58,6 +61,7 @@ type pair struct {
 	near *Relay
 	crossing
 	draining bool
+	survives bool // one of its ends ran the trunk until just now, and has the cache for a refill
 }
 
 // weight is zero unless the link is active. Of two that are, the one that joined more relays stays.
@@ -97,6 +101,8 @@ func (m *Mesh) activate(now mono.Time, peer *Peer) {
 			peer.Link.Succeed(now, t.limit)
 		}
 		m.carry(now, peer)
+	} else if peer.mine.offer && peer.theirs.holds {
+		m.introduce(now, peer)
 	}
 }
 
@@ -126,7 +132,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		}
 		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
-		mine := greeting{claimant: claimant{m.part, m.reach}, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard}
+		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		if !t.merging {
@@ -175,13 +181,14 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 				t.wideAt, t.limitAt = now, 0
 			}
 			if t.gateway != m.self {
-				t.gateway, t.farGateway = near, c.far
+				t.gateway, t.lastEnd, t.farGateway = near, near, c.far
 			}
 		}
 	}
 	for i := range t.pairs { // a far relay's links bring the news one by one
 		p := &t.pairs[i]
 		p.draining = p.draining || slices.ContainsFunc(t.pairs, func(q pair) bool { return q.far == p.far && q.farDraining })
+		p.survives = (p.near == t.lastEnd || p.far == t.farGateway) && now.Sub(t.goneAt) < inheritSpan
 	}
 	if previous != nil && !m.part.has(previous) {
 		t.lostAt = now
@@ -213,7 +220,8 @@ func (t *trunk) best() *pair {
 	return best
 }
 
-// merit sorts the better pair first: one that stays, the incumbent, the leading side's offer, the other's, then by rank.
+// merit sorts the better pair first: one that stays, the incumbent, the leading side's offer, the other's,
+// one with an end that survives, then by rank.
 func (t *trunk) merit(p *pair) []uint64 {
 	unless := func(good bool) uint64 {
 		if good {
@@ -225,5 +233,6 @@ func (t *trunk) merit(p *pair) []uint64 {
 	if !t.leads {
 		leader, follower, proposed = p.far, p.near, p.accepted
 	}
-	return []uint64{unless(!p.draining), math.MaxUint64 - p.weight(), unless(proposed), unless(p.offered || p.accepted), t.rank[leader], t.rank[follower]}
+	offered := p.offered || p.accepted
+	return []uint64{unless(!p.draining), math.MaxUint64 - p.weight(), unless(proposed), unless(offered), unless(offered || p.survives), t.rank[leader], t.rank[follower]}
 }

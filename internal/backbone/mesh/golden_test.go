@@ -50,6 +50,8 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		expect(far.theirs, greeting{
 			claimant: claimant{1, 5}, draining: true, keep: true, offer: true, unheard: 2, yields: true, others: claimant{2, 6}, spurns: true, retired: true,
 		})
+		feed(far, "006001")
+		expect(far.theirs, greeting{holds: true})
 
 		feed(near, "010da7b8241c104d1a420a041b24b71412041d24ba3a180122320d4f262c8d12088d2c264f8c2c24bc18052001280130013a041d24ba3a4006480150045801680170017880897a8001d08603")
 		expect(a1.report.version, uint64(77))

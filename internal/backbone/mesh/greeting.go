@@ -20,6 +20,7 @@ type greeting struct {
 	others  claimant
 	spurns  bool // the trunk is for one of those
 	retired bool // see Drain
+	holds   bool // it keeps the messages that come ahead of its own offer
 }
 
 // The fields of a greeting.
@@ -35,6 +36,7 @@ const (
 	greetingOthersReach
 	greetingSpurns
 	greetingRetired
+	greetingHolds
 )
 
 func (m *Mesh) sendGreeting(peer *Peer) {
@@ -44,7 +46,7 @@ func (m *Mesh) sendGreeting(peer *Peer) {
 		Bool(greetingDraining, g.draining).Bool(greetingKeep, g.keep).Bool(greetingOffer, g.offer).
 		Bytes(greetingUnheard, m.roster.write(here, g.unheard)).Bool(greetingYields, g.yields).
 		Bytes(greetingOthersPart, m.roster.write(peer.Region, g.others.part)).Uint(greetingOthersReach, uint64(g.others.reach)).
-		Bool(greetingSpurns, g.spurns).Bool(greetingRetired, g.retired), link.Urgent)
+		Bool(greetingSpurns, g.spurns).Bool(greetingRetired, g.retired).Bool(greetingHolds, g.holds), link.Urgent)
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
@@ -70,5 +72,6 @@ func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 		others:   claimant{m.roster.read(m.self.Region, f.Bytes(greetingOthersPart)), reach(f.Uint(greetingOthersReach))},
 		spurns:   f.Bool(greetingSpurns),
 		retired:  f.Bool(greetingRetired),
+		holds:    f.Bool(greetingHolds),
 	}, ok
 }

@@ -89,7 +89,7 @@ func (m *Mesh) receiveLegend(peer *Peer, message []byte) {
 func (m *Mesh) reacquaint(peer *Peer) {
 	m.translate(peer)
 	clear(peer.told)
-	if m.changed = true; peer.carrying {
+	if m.changed = true; peer.known && !peer.mine.retired {
 		m.upper.PeerReloaded(peer)
 	}
 }

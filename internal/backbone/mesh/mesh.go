@@ -48,7 +48,7 @@ type Config struct {
 }
 
 // Upper is the layer above. It sees only the links that may carry media: those inside the region,
-// and the one active link of each trunk.
+// and the one link of each trunk on which this relay has made an offer.
 type Upper interface {
 	PeerUp(now mono.Time, peer *Peer)
 	// PeerRetired says that no route leads over a link any more, though it still works. PeerDown follows.
@@ -56,6 +56,9 @@ type Upper interface {
 	PeerDown(now mono.Time, peer *Peer)
 	// Returned gives back tickets that left with a packet, which nobody has had.
 	Returned(header *wire.MediaHeader, tickets Tickets)
+	// Missed gives back the tickets of a packet that has crossed a trunk to a dead process. They are good for Peer.Refill
+	// alone, which may be slow.
+	Missed(now mono.Time, header *wire.MediaHeader, regions RegionSet, slow bool)
 	// Renumbered says that all Tickets from before are void. Every link has ended.
 	Renumbered()
 	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
@@ -215,6 +218,9 @@ func (m *Mesh) Settle(now mono.Time) {
 	}
 	if rerouted || ticked {
 		m.spread(now, rerouted)
+	}
+	for _, peer := range m.peers {
+		m.release(now, peer)
 	}
 }
 

@@ -45,6 +45,12 @@ func (s *stop) before(cost time.Duration, exit string) bool {
 	return s.reached && cmp.Or(cmp.Compare(s.cost, cost), cmp.Compare(s.exitName, exit)) <= 0
 }
 
+// disownedBy reports whether a relay that s counts in its part has lost s. A dead gateway's last advert
+// would otherwise lead demand round every trunk whose far end has yet to hear of the death.
+func (s *stop) disownedBy(other stop) bool {
+	return other.Region == s.Region && s.advert.part.has(other.Relay) && !other.advert.part.has(s.Relay)
+}
+
 // findPaths takes stock of the adverts.
 func (m *Mesh) findPaths() {
 	r := &m.routes
@@ -63,6 +69,8 @@ func (m *Mesh) findPaths() {
 		}
 		r.stops = append(r.stops, s)
 	}
+	all := slices.Clone(r.stops)
+	r.stops = slices.DeleteFunc(r.stops, func(s stop) bool { return !s.reached && slices.ContainsFunc(all, s.disownedBy) })
 	slices.SortFunc(r.stops, func(a, b stop) int { return cmp.Compare(a.ID, b.ID) })
 	slices.Sort(r.bars)
 	r.bars = slices.Compact(r.bars)

@@ -36,7 +36,8 @@ type Peer struct {
 	linkID   uint16
 	trunk    *trunk // nil inside the region
 	since    mono.Time
-	carrying bool
+	known    bool     // to the Upper layer
+	carrying bool     // on a trunk: both ends have offered, and it has not retired
 	told     []uint64 // the versions that it has, by the records' numbers
 	legend   *legend
 	glossary glossary
@@ -44,7 +45,9 @@ type Peer struct {
 	// On a trunk:
 	mine, theirs greeting
 	greeted      bool
-	greeting     []byte            // theirs, as it came
+	greeting     []byte   // theirs, as it came
+	held         [][]byte // the Upper layer's messages that have come ahead of this end's offer
+	heldUntil    mono.Time
 	joins        uint64            // see crossing
 	legacy       congestion.Legacy // once it has retired
 	stepEnds     mono.Time         // of a handover, or zero
@@ -52,6 +55,9 @@ type Peer struct {
 
 // OnTrunk reports whether the neighbour is in another region.
 func (p *Peer) OnTrunk() bool { return p.trunk != nil }
+
+// Active reports whether the other end, too, has taken the link to carry media.
+func (p *Peer) Active() bool { return p.carrying }
 
 func (m *Mesh) peerOf(relay *Relay) *Peer {
 	for _, peer := range m.peers {
@@ -127,9 +133,30 @@ func (m *Mesh) carry(now mono.Time, peer *Peer) {
 		} else if now.Sub(peer.trunk.wideAt) < inheritSpan {
 			peer.Link.Inherit(now)
 		}
+		if now.Sub(peer.trunk.goneAt) > inheritSpan { // the last link may carry until its far end has heard of the close
+			peer.heldUntil = now.Add(peer.Link.LeastRTT())
+		}
 		m.config.Log.Info("trunk taken", "peer", peer.Name)
 	}
+	m.introduce(now, peer)
+}
+
+func (m *Mesh) introduce(now mono.Time, peer *Peer) {
+	if peer.known {
+		return
+	}
+	peer.known = true
 	m.upper.PeerUp(now, peer)
+}
+
+// release hands on the messages that were held, once that is due.
+func (m *Mesh) release(now mono.Time, peer *Peer) {
+	if peer.known && now >= peer.heldUntil {
+		for _, message := range peer.held {
+			m.upper.Message(now, peer, message)
+		}
+		peer.held = nil
+	}
 }
 
 func (m *Mesh) hangUp(now mono.Time, peer *Peer) {
@@ -144,8 +171,8 @@ func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	if peer.carrying {
 		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
 	}
-	if peer.carrying || peer.mine.retired {
-		peer.carrying = false
+	if peer.known {
+		peer.known, peer.carrying = false, false
 		m.returnTickets(peer)
 		m.upper.PeerDown(now, peer)
 	}
@@ -163,7 +190,7 @@ func (h *handler) Heard(now mono.Time) {
 }
 
 func (h *handler) Carries(header *wire.MediaHeader) bool {
-	return (h.carrying || h.mine.retired) && h.mesh.upper.Carries((*Peer)(h), header)
+	return h.known && h.mesh.upper.Carries((*Peer)(h), header)
 }
 
 func (h *handler) Message(now mono.Time, message []byte) {
@@ -178,8 +205,10 @@ func (h *handler) Message(now mono.Time, message []byte) {
 		h.mesh.receiveLegend(peer, r.Rest())
 	case kind == kindStatus || kind == kindAdvert:
 		h.mesh.receiveRecord(now, peer, kind, r.Rest())
-	case kind >= FirstUpperKind && (h.carrying || h.mine.retired):
+	case kind >= FirstUpperKind && h.known && h.held == nil:
 		h.mesh.upper.Message(now, peer, message)
+	case kind >= FirstUpperKind && h.theirs.offer:
+		h.held = append(h.held, slices.Clone(message))
 	}
 }
 

@@ -42,7 +42,7 @@ type path struct {
 func (r *routes) reconsider(now mono.Time) { r.due = min(r.due, now.Add(pathDelay)) }
 
 // NextHop returns the link that leads towards a relay. It is nil for this relay, for one that
-// cannot be reached, and while a trunk on the way changes hands.
+// cannot be reached, and at a trunk's next gateway until it has made its offer.
 func (m *Mesh) NextHop(to *Relay) *Peer { return m.nextHop(&m.routes.paths, to) }
 
 func (m *Mesh) nextHop(paths *atlas, to *Relay) *Peer {
@@ -55,7 +55,7 @@ func (m *Mesh) nextHop(paths *atlas, to *Relay) *Peer {
 	} else if path := paths.to(to); path != nil {
 		next = m.routes.exits[path.exit]
 	}
-	if next == nil || !next.carrying {
+	if next == nil || !next.known || next.mine.retired {
 		return nil
 	}
 	return next
@@ -147,13 +147,17 @@ func (m *Mesh) findHops() {
 		}
 	}
 	for _, t := range m.trunks {
-		switch t.gateway {
+		near := t.gateway
+		if best := t.best(); near == nil && best != nil { // demand and tickets go to the next gateway at once
+			near = best.near
+		}
+		switch near {
 		case nil:
 			m.routes.exits[t.far] = nil
 		case m.self:
 			m.routes.exits[t.far] = t.chosen
 		default:
-			m.routes.exits[t.far] = m.routes.local[t.gateway.Place]
+			m.routes.exits[t.far] = m.routes.local[near.Place]
 		}
 	}
 }
@@ -173,7 +177,6 @@ func (m *Mesh) findWays() {
 }
 
 // waysOf returns the regions that each link leads to. Of a split region, the greatest part counts.
-// While a trunk changes hands, the link is that to its next gateway, whose cache will then have the tickets.
 func (m *Mesh) waysOf(all *atlas) map[*Peer]RegionSet {
 	ways := map[*Peer]RegionSet{}
 	for region, paths := range all {
@@ -181,11 +184,7 @@ func (m *Mesh) waysOf(all *atlas) map[*Peer]RegionSet {
 			continue
 		}
 		exit := slices.MaxFunc(paths, func(a, b path) int { return cmp.Compare(a.part.count(), b.part.count()) }).exit
-		peer := m.routes.exits[exit]
-		if t := m.trunkTo(exit); peer == nil && t != nil && t.best() != nil {
-			peer = m.routes.local[t.best().near.Place]
-		}
-		ways[peer] |= onlyRegion(region)
+		ways[m.routes.exits[exit]] |= onlyRegion(region)
 	}
 	return ways
 }

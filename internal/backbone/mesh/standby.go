@@ -22,11 +22,21 @@ const (
 func (m *Mesh) isCandidate(t *trunk, absent places) bool {
 	var better places
 	for _, p := range t.pairs {
-		if !p.draining && (m.draining || t.rank[p.near] < t.rank[m.self]) {
+		ahead := p.near == t.gateway || m.self != t.gateway && t.rank[p.near] < t.rank[m.self]
+		if !p.draining && p.near != m.self && (m.draining || ahead) {
 			better |= p.near.only()
 		}
 	}
 	return m.warm && !m.unknown && (better&^absent).count() < standbys
+}
+
+// farByPreference puts the far gateway first, so that it stays when this side's changes.
+func (t *trunk) farByPreference() []*Relay {
+	i := slices.Index(t.ranked, t.farGateway)
+	if i <= 0 {
+		return t.ranked
+	}
+	return slices.Concat(t.ranked[i:i+1], t.ranked[:i], t.ranked[i+1:])
 }
 
 // standbyLinks returns this relay's best links across a trunk, if it should keep any.
@@ -38,7 +48,7 @@ func (m *Mesh) standbyLinks(t *trunk) []*Peer {
 }
 
 func (m *Mesh) bestLinks(t *trunk, absent places) (best []*Peer) {
-	for _, relay := range t.ranked {
+	for _, relay := range t.farByPreference() {
 		if peer := m.peerOf(relay); peer != nil && !peer.theirs.draining && !absent.has(relay) && len(best) < standbys {
 			best = append(best, peer)
 		}
@@ -84,7 +94,7 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 // wanted lists the far relays that are worth a dial, best first.
 func (m *Mesh) wanted(t *trunk, quiet places) (wanted []*Relay) {
 	kept := m.bestLinks(t, quiet)
-	for _, relay := range t.ranked {
+	for _, relay := range t.farByPreference() {
 		if len(kept) == standbys && relay == kept[standbys-1].Relay {
 			break
 		}
