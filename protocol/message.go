@@ -62,6 +62,11 @@ type Message struct {
 	View    *View         `json:"view,omitempty"`
 	Marks   []Mark        `json:"marks,omitempty"`
 	Publish []Publication `json:"publish,omitempty"`
+	// Deflated stands in for a Join's Offer if the Hello has Deflates, and then for its Answer's SDP too (RFC 1951).
+	Deflated []byte `json:"deflated,omitempty"`
+	Deflates bool   `json:"deflates,omitempty"`
+	// UnaskedMs, in a Join, has by MID how long each offered layer has had no keyframe request. No earlier relay may be able to send one.
+	UnaskedMs map[string][]uint32 `json:"unasked_ms,omitempty"`
 	// LastResort says that no other relay would take the client, so a stranded one should.
 	LastResort bool `json:"last_resort,omitempty"`
 	// Linger asks a relay, should it drain, to keep this connection after the session has resumed elsewhere.

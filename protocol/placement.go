@@ -13,3 +13,6 @@ type Shares map[string]int
 
 // AllShares is the sum of Shares that leave nobody out.
 const AllShares = 100
+
+// Reserve has a Token, and maybe Resume. It asks a relay to keep a connection open with no Join, for a client to use when its own relay fails.
+const Reserve Type = "reserve"

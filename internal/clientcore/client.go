@@ -34,6 +34,7 @@ type Client struct {
 	identity  *rtc.Identity
 	relays    relayList
 	search    search
+	spare     spare
 	backoff   backoff
 	lastConn  ConnID
 	roundTrip time.Duration // to the present or last home
@@ -43,6 +44,7 @@ type Client struct {
 	resume       string
 	again        bool // it has given a session up
 	publications []protocol.Publication
+	keyframes    keyframeRequests
 	wishes       wishes
 	gone         goneList
 	stalls       stalls
@@ -64,8 +66,9 @@ func New(config Config, transport Transport) (*Client, error) {
 	c := &Client{
 		config: config, transport: transport, random: random, identity: certificate, resume: config.Resume,
 		playout: receive.NewPlayout(config.Media), relays: newRelayList(config.Relays), due: 1,
-		sender: send.New(config.Tracks, send.Hooks{Keyframe: config.Hooks.Keyframe, NACKed: config.Hooks.NACKed}, random),
+		keyframes: keyframeRequests{askedAt: map[trackLayer]mono.Time{}},
 	}
+	c.sender = send.New(config.Tracks, send.Hooks{Keyframe: c.wantKeyframe, NACKed: config.Hooks.NACKed}, random)
 	c.search.running = true
 	c.wishes.inherited, c.promised = config.Resume != "", config.Resume != ""
 	c.playout.Inherited = config.Resume != ""
@@ -125,6 +128,7 @@ func (c *Client) Advance(now mono.Time) {
 	c.sender.Advance(now)
 	c.advanceWishes(now)
 	c.advanceSearch(now)
+	c.advanceSpare(now)
 	c.advanceStalls(now)
 	c.schedule()
 }
@@ -133,7 +137,7 @@ func (c *Client) schedule() {
 	if c.ended {
 		return
 	}
-	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline())
+	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline(), c.spareDeadline())
 	if c.home != nil {
 		c.due = min(c.due, c.home.deadline())
 	}
@@ -156,6 +160,9 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 	} else if f := c.former; f != nil && f.id == conn {
 		c.handleFormerMessage(f, message, now)
 		return
+	} else if c.spare.id == conn {
+		c.handleSpareMessage(message, now)
+		return
 	} else if !c.handleGreeting(conn, message, now) {
 		return
 	}
@@ -170,6 +177,9 @@ func (c *Client) HandleClosed(conn ConnID, why error, now mono.Time) {
 		c.loseHome(fmt.Errorf("the connection closed: %w", why), now)
 	} else if f := c.former; f != nil && f.id == conn {
 		c.handleFormerMessage(f, &protocol.Message{Type: protocol.Closed}, now)
+	} else if c.spare.id == conn {
+		c.failSpare(why)
+		c.schedule()
 	} else {
 		c.failAttempt(conn, why, now)
 	}
@@ -195,6 +205,7 @@ func (c *Client) end(err error) {
 	}
 	c.playout.Mute()
 	c.stopSearch(why)
+	c.dropSpare(why)
 	c.hangUpFormer(why)
 	c.hangUpHome(why)
 	ended := c.config.Hooks.Ended

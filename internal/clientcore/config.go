@@ -65,6 +65,8 @@ type Config struct {
 	// TokenAlone resumes without restating the view. A view that is not known to be saved
 	// follows the relay's Answer.
 	TokenAlone bool
+	// Spare keeps a WebSocket open to the relay that is next if the home fails.
+	Spare bool
 	// Patient keeps trying while no relay answers the first join. A client that has been in always does.
 	Patient bool
 	// NewLink stands in for rtc.NewConn, whose handshake needs goroutines and the real clock. Nil means that one.

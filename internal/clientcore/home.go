@@ -78,6 +78,12 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		c.backoff.strike(now)
 		c.leaveHome(errSilent, now)
 	}
+	if c.served() && c.home.stranded && !c.promised && len(c.config.Tracks) == 0 { // only that relay knows the session
+		c.resume, c.again = "", true
+	}
+	if h := c.home; h != nil { // should this join be refused, that relay is worth another try
+		c.search.tried = slices.DeleteFunc(c.search.tried, func(url string) bool { return url == h.relay.URL })
+	}
 	overlap := c.stepAside(now)
 	c.search.optional = false // from here on there is no way back
 	shape := rtc.Shape{VideoSlots: c.config.Slots, AudioSlots: c.config.Voices}
@@ -97,7 +103,9 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded, company: hello.Company,
 	}
 	h.hear(now)
-	c.relays.drawFallback(hello.Shares, relay, c.random)
+	c.dropSpare(errNotSpare)
+	c.relays.lot = c.random.IntN(protocol.AllShares)
+	c.relays.drawFallback(hello.Shares, relay)
 	if c.home = h; c.config.Hooks.Joining != nil {
 		c.config.Hooks.Joining(conn, relay)
 	}
@@ -106,7 +114,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	}
 	join := &protocol.Message{
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP, Gone: c.gone.ids(now),
-		Linger: c.config.receives(), Overlap: overlap,
+		Linger: c.config.receives(), Overlap: overlap, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		Marks: c.playout.Marks(), LastResort: c.search.lastResort || stranded, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
 	for i, track := range c.config.Tracks {
@@ -143,10 +151,10 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		return
 	case protocol.RelayList:
 		c.relays.learn(message, h.relay.URL, c.random)
-		return
+		c.reviewSpare()
 	case protocol.Fallback:
-		c.relays.drawFallback(message.Shares, h.relay, c.random)
-		return
+		c.relays.drawFallback(message.Shares, h.relay)
+		c.reviewSpare()
 	case protocol.ResumeToken:
 		c.resume = message.Resume
 		return
@@ -212,10 +220,10 @@ func (c *Client) startAfresh(why error, now mono.Time) {
 	c.schedule()
 }
 
-// settle ends the search once the Join has its reply and media can flow. A resume that is told to
-// move does not wait for its reply, which a stranded relay gives only when it has timed out.
+// settle ends the search once the Join has its reply and media can flow. A client that is told to move does not wait
+// for that reply, which a stranded relay gives only when it has timed out, unless it is a first join's last resort.
 func (c *Client) settle(h *home, now mono.Time) {
-	if c.home != h || h.settled || !h.connected || !h.joinSettled && (!h.moveWanted || !c.established) {
+	if c.home != h || h.settled || !h.connected || !h.joinSettled && (!h.moveWanted || !c.established && c.search.lastResort) {
 		return
 	}
 	h.settled, c.established, c.search = true, true, search{}

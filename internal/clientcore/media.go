@@ -57,6 +57,7 @@ func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Ti
 		h.hear(arrived)
 		h.receiver.HandleRTCP(plain, arrived)
 		if len(c.config.Tracks) > 0 {
+			c.keyframes.now = now
 			c.sender.HandleRTCP(plain, now)
 			c.due = min(c.due, c.sender.Deadline())
 		}

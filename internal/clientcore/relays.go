@@ -18,6 +18,7 @@ type relayList struct {
 	learned bool
 	// fallback is where to go first when the home fails, if it has said. It is of another region if this one has no room.
 	fallback protocol.Relay
+	lot      int // is drawn once for each home, so that new shares move few fallbacks
 }
 
 func newRelayList(seeds []protocol.Relay) relayList {
@@ -87,12 +88,12 @@ func oneOfEach(hello *protocol.Message, random *rand.Rand) (picks []protocol.Rel
 }
 
 // drawFallback draws lots by a home's shares. Those of another region than the client's own do not count, since it would rather go back.
-func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay, random *rand.Rand) {
+func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay) {
 	l.fallback = protocol.Relay{}
 	if len(shares) == 0 || home.Region != l.region {
 		return
 	}
-	lot := random.IntN(protocol.AllShares)
+	lot := l.lot
 	for _, name := range slices.Sorted(maps.Keys(shares)) {
 		lot -= shares[name]
 		if lot < 0 {
@@ -104,6 +105,8 @@ func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay, ra
 		l.fallback = l.order[far].Value()
 	}
 }
+
+func (l *relayList) rank(relay protocol.Relay) int { return slices.Index(l.order, unique.Make(relay)) }
 
 // isNear reports whether a relay is of the same region as the best one.
 func (l *relayList) isNear(relay protocol.Relay) bool {

@@ -46,11 +46,11 @@ type search struct {
 	attempts    []attempt
 	nextDial    mono.Time
 	choosyUntil mono.Time
-	retryAt     mono.Time // of the next round, if this one has put a relay off
-	knockAt     mono.Time // zero until a far relay has been dialled
-	tried       []string  // URLs, in this round
-	left        string    // the URL of the last home
-	retrying    bool      // a round has failed
+	second      protocol.Relay // the best that has been put off until then
+	knockAt     mono.Time      // zero until a far relay has been dialled
+	tried       []string       // URLs, in this round
+	left        string         // the URL of the last home
+	retrying    bool           // a round has failed
 	// lastResort marks a round that accepts a stranded or overloaded relay. It follows one in which all refused.
 	lastResort bool
 	stranded   bool  // a relay of this round was
@@ -67,6 +67,9 @@ type attempt struct {
 	dialed mono.Time
 	knock  bool // it is no part of the round
 	rival  bool // and it is to show whether its region is nearer
+	// A spare has said Hello already, which took so long.
+	hello *protocol.Message
+	took  time.Duration
 }
 
 func (s *search) deadline() mono.Time {
@@ -74,6 +77,9 @@ func (s *search) deadline() mono.Time {
 		return mono.Never
 	}
 	deadline := min(s.nextDial, cmp.Or(s.knockAt, mono.Never), s.placing.deadline())
+	if s.second.URL != "" {
+		deadline = min(deadline, s.choosyUntil)
+	}
 	if len(s.attempts) > 0 {
 		return min(deadline, s.attempts[0].dialed.Add(helloTimeout))
 	}
@@ -84,6 +90,7 @@ func (s *search) deadline() mono.Time {
 func (c *Client) startSearch(from protocol.Relay, now mono.Time) {
 	c.search = search{running: true, left: from.URL, nextDial: now, choosyUntil: now.Add(choosySpan), attempts: c.search.attempts}
 	c.markBusyRelays()
+	c.useSpare(now)
 }
 
 // markBusyRelays keeps a round from dialling the relays that the client is connected to already.
@@ -115,6 +122,11 @@ func (c *Client) advanceSearch(now mono.Time) {
 	}
 	if s.optional && len(s.attempts) == 0 {
 		*s = search{}
+	}
+	if relay := s.second; s.running && relay.URL != "" && now >= s.choosyUntil {
+		c.stopSearch(errNoBetter)
+		s.running, s.second, s.nextDial = true, protocol.Relay{}, now.Add(roundGrace)
+		c.dial(relay, now)
 	}
 	for s.running && now >= s.nextDial {
 		relay, found := c.relays.next(s.tried, s.left)
@@ -177,13 +189,16 @@ func (c *Client) endRound(now mono.Time) {
 		}
 		return
 	}
-	retryAt, pause := s.retryAt, roundPause
+	pause := roundPause
 	if s.overloaded && !lastResort { // each dial adds to the load
 		c.backoff.strike(now)
 		pause += c.backoff.extra(now)
 	}
-	*s = search{running: true, attempts: s.attempts, nextDial: max(now, retryAt), retrying: true, lastResort: lastResort, failure: s.failure, knockAt: s.knockAt, placing: s.placing}
-	if !lastResort && retryAt == 0 {
+	*s = search{
+		running: true, attempts: s.attempts, nextDial: now, retrying: true, lastResort: lastResort, failure: s.failure,
+		knockAt: s.knockAt, placing: s.placing, second: s.second, choosyUntil: s.choosyUntil,
+	}
+	if !lastResort {
 		s.nextDial = now.Add(pause + time.Duration(c.random.Int64N(int64(pause))))
 	}
 	c.markBusyRelays()
@@ -232,18 +247,20 @@ func (c *Client) failAttempt(conn ConnID, why error, now mono.Time) {
 	}
 }
 
-// putOff leaves a relay that is cut off too until the home has had its time to recover. No other region is tried before one of the home's.
-func (c *Client) putOff(index int, relay protocol.Relay, now mono.Time) {
+// putOff leaves a relay that is cut off too until the home has had its time to recover. Of those the client then takes
+// the first in its list, as all the home's clients do, so that they stay together. No other region is tried before the home's.
+func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 	s := &c.search
-	if relay.Region == c.home.relay.Region {
-		c.stopSearch(errNoBetter)
-		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return url == relay.URL })
-		s.running, s.nextDial = true, s.choosyUntil
-		c.schedule()
+	if s.second.URL == "" || c.relays.rank(relay) < c.relays.rank(s.second) {
+		s.second = relay
+	}
+	if relay.Region != c.home.relay.Region {
+		c.failAttempt(conn, errNoBetter, now)
 		return
 	}
-	s.retryAt = s.choosyUntil
-	c.failAttempt(s.attempts[index].id, errNoBetter, now)
+	c.stopSearch(errNoBetter)
+	s.running, s.second, s.nextDial = true, relay, s.choosyUntil
+	c.schedule()
 }
 
 // homeOutdoes reports whether a stranded home is still a better place than another relay. While it reaches other
@@ -282,6 +299,9 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		return false
 	}
 	winner := s.attempts[index]
+	if winner.hello != nil && hello.Type == protocol.Pong {
+		hello = winner.hello
+	}
 	if winner.rival && !s.placing.outdoes(winner, hello, now) {
 		c.failAttempt(conn, errNoBetter, now)
 		return false
@@ -309,15 +329,15 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	case rescue && hello.Apart && now < s.choosyUntil:
-		c.putOff(index, winner.relay, now)
+		c.putOff(conn, winner.relay, now)
 		return false
 	case hello.Type != protocol.Hello:
 		c.failAttempt(conn, errNoHello, now)
 		return false
 	}
-	s.attempts, s.placing.rivals = slices.Delete(s.attempts, index, index+1), nil
+	s.attempts, s.placing.rivals, s.second = slices.Delete(s.attempts, index, index+1), nil, protocol.Relay{}
 	c.stopSearch(errLostRace)
-	c.roundTrip = min(now.Sub(winner.dialed)/helloTrips, maxRoundTrip)
+	c.roundTrip = min(cmp.Or(winner.took, now.Sub(winner.dialed))/helloTrips, maxRoundTrip)
 	c.join(conn, winner.relay, hello, now)
 	c.schedule()
 	return true

@@ -84,3 +84,38 @@ func TestASessionOutOfReachDoesNotKeepAFirstJoinOut(t *testing.T) {
 		})
 	}
 }
+
+func TestAFirstJoinLeavesAStrandedRelayWithoutItsReplyOrItsSession(t *testing.T) {
+	simulate(t, "east-1 west-1", Config{}, func(w *world) {
+		w.relay("east-1").mute = true
+		w.wantHome(soon, "east-1")
+		w.strand(1, 1)
+		w.relay("west-1").company.Relays = 2
+		w.wantHome(2*soon, "west-1")
+		if joins := w.take(protocol.Join); len(joins) != 2 || joins[1].Resume != "" || !joins[1].Again {
+			t.Errorf("joins: %+v", joins)
+		}
+	})
+}
+
+func TestAStrandedRelaysClientsGoToOneRegionWhateverTheirLines(t *testing.T) {
+	for dial := 20 * time.Millisecond; dial < 400*time.Millisecond; dial += 30 * time.Millisecond {
+		simulate(t, "east-1 west-1 west-2 north-1 north-2 south-1 south-2", Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			for _, relay := range w.relays {
+				relay.apart, relay.dial = true, dial
+			}
+			w.strand(0, 0)
+			w.wantHome(1500*time.Millisecond, "west")
+		})
+	}
+}
+
+func TestAClientThatIsRefusedElsewhereGoesStraightBackToAHomeThatHasRecovered(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").refuse = map[protocol.Type]protocol.Reason{protocol.Join: protocol.Full}
+		w.strand(0, 0)
+		w.wantHome(2*soon, "east-1")
+	})
+}

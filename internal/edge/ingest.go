@@ -58,7 +58,7 @@ func newSender(now mono.Time, session *Session) *sender {
 			if i < len(section.Layers) {
 				u.SendLayer = section.Layers[i]
 			}
-			u.gate.shut(now)
+			u.gate.shut(now.Add(-u.Unasked))
 			u.framer.LearnFromSDP(section.ParameterSets)
 			t.uplinks = append(t.uplinks, u)
 		}

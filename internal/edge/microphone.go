@@ -45,7 +45,7 @@ const (
 type microphone struct {
 	noise   media.Level
 	noiseAt mono.Time
-	soundAt mono.Time // when it last had any
+	soundAt mono.Time   // when it last had any
 	delayed []heldSound // for the camera, ahead of the gate
 	held    []heldSound
 	passed  media.Seq // the newest packet that it has let through

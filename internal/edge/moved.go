@@ -2,6 +2,7 @@ package edge
 
 import (
 	"slices"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
@@ -16,6 +17,9 @@ import (
 const (
 	// marksCover is how far back a complete list of marks names every stream that it has had.
 	marksCover = feed.FrameSpan
+	// waveSpan is how long a client that has moved asks for no keyframe. A failed relay's other clients come within a
+	// round trip of their lines, and could use no keyframe from before they came, nor ask for another for a second.
+	waveSpan = 100 * time.Millisecond
 	// maxDatings is how many are kept for a stream. Without an older one, a client waits for a later keyframe.
 	maxDatings = 8
 )

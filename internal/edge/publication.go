@@ -151,7 +151,7 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 			t.source.Rates[i] = usualRates[i]
 		}
 		t.layers[i].heardAt = now
-		if c.resumed {
+		if c.resumed && t.layers[i].Unasked == 0 {
 			t.layers[i].gate.shut(now)
 		}
 	}

@@ -156,6 +156,10 @@ func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
 	if c.handover.given {
 		return
 	}
+	if gathered := c.arrivedAt.Add(waveSpan); c.arrivedAt != 0 && now < gathered {
+		c.reviewAt = min(c.reviewAt, gathered)
+		return
+	}
 	for _, s := range slots {
 		if s.standIn && s.playing != protocol.Low && s.entry(now, protocol.Low) == nil {
 			s.source.askKeyframe(now, protocol.Low)

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/json"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/prefetch"
@@ -61,6 +62,8 @@ type SendLayer struct {
 	RID       string
 	SSRC, RTX uint32
 	FIR       bool // it takes requests for keyframes only in that form
+	// Unasked is how long the sender says that it has had no request, and can get none from another relay. Zero says neither.
+	Unasked time.Duration
 }
 
 // Formats are the payload types and header extensions of one direction.

@@ -289,6 +289,10 @@ const frameAt, capturedAt, needsAt = 7, 11, 19
 var threeLevels = [8][2]byte{{0, 0b1000}, {0xa0, 0b1}, {0x60, 0b10}, {0x80, 0b111}, {0, 0b1000}, {0x80, 0b111}, {0x40, 0b1010}, {0x80, 0b111}}
 
 func (w *world) addCamera(id protocol.SourceID, incarnation uint32) *camera {
+	return w.addCameraWith(id, incarnation, []SendLayer{{RID: "0"}, {RID: "1"}, {RID: "2"}})
+}
+
+func (w *world) addCameraWith(id protocol.SourceID, incarnation uint32, layers []SendLayer) *camera {
 	c := &camera{world: w, id: id}
 	for layer, fps := range []int{15, 30, 30} {
 		c.layers[layer] = encoder{
@@ -298,7 +302,7 @@ func (w *world) addCamera(id protocol.SourceID, incarnation uint32) *camera {
 	}
 	c.client = w.shard.Attach(w.now, Session{
 		Meeting: room, Resumed: incarnation > 1, Up: testFormats,
-		Tracks: []SendTrack{{MID: "0", Layers: []SendLayer{{RID: "0"}, {RID: "1"}, {RID: "2"}}}},
+		Tracks: []SendTrack{{MID: "0", Layers: layers}},
 		Notify: func(n *Notice) { c.notices = append(c.notices, n.Message) },
 	})
 	c.client.Connect(w.now, &clearLink{rtcp: c.receive})

@@ -1,4 +1,5 @@
 import { Deferred } from "./async.js";
+import { deflate, inflate } from "./deflate.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 
@@ -110,7 +111,7 @@ export class Home {
       () => true,
       (error) => (reasonOf(error) === "no_quorum" && this.answered ? false : Promise.reject(error)),
     );
-    const media = this.#answer.promise.then(({ sdp }) => this.transport.accept(sdp)).then(() => this.transport.connected.promise);
+    const media = this.#answer.promise.then(async ({ sdp, deflated }) => this.transport.accept(deflated ? await inflate(deflated) : sdp)).then(() => this.transport.connected.promise);
     const timer = setTimeout(() => this.close(this.answered ? blocked() : new MeetingError("timed_out", "the join was not answered")), connectTimeout);
     try {
       const [saved] = await Promise.race([Promise.all([reply, media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
@@ -154,7 +155,8 @@ export class Home {
     const { line, hello } = this.door;
     const servers = hello.has_ice_servers ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
     const offer = await this.transport.offer(servers?.ice_servers);
-    return line.request({ type: "join", ...credentials, offer, last_resort: hello.reason === "stranded" || hello.reason === "overloaded", ...wishes() });
+    const described = hello.deflates && offer ? { deflated: await deflate(offer) } : { offer };
+    return line.request({ type: "join", ...credentials, ...described, last_resort: hello.reason === "stranded" || hello.reason === "overloaded", ...wishes() });
   }
 
   /** @param {Message} message A hello, a move or a stay. */

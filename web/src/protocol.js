@@ -59,6 +59,8 @@
  * @property {Record<string, number>} [shares]
  * @property {{relays: number, regions: number}} [company]
  * @property {string} [sdp]
+ * @property {string} [deflated]
+ * @property {boolean} [deflates]
  * @property {string} [resume]
  * @property {Publication[]} [publish]
  * @property {Source[]} [sources]

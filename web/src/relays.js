@@ -47,6 +47,7 @@ export class Relays {
   #roundTrip = 0;
   /** Where to go first when the home fails, if it has said. It is of another region if this one has no room. @type {Relay | undefined} */
   #fallback;
+  #lot = 0;
   /** When each URL last failed. @type {Map<string, number>} */
   #failedAt = new Map();
 
@@ -69,6 +70,11 @@ export class Relays {
     return [...new Set([...[this.#fallback ?? [], this.#known].flat().map((relay) => relay.url), ...this.#seeds])].sort((a, b) => penalty(a) - penalty(b));
   }
 
+  /** The URL to try first if a home fails. @param {Door} home */
+  after({ line, relay }) {
+    return this.order().find((url) => url !== line.url && url !== relay.url);
+  }
+
   /**
    * Takes in a hello's relays. They are nearest first as seen from there, so only a hello from the
    * client's own region replaces the order. Each region is shuffled, to spread a dead relay's clients.
@@ -88,13 +94,15 @@ export class Relays {
 
   /**
    * Draws lots by a home's shares. Those of another region than the client's own do not count, since it would rather go back.
+   * The lot is drawn at the hello, so that new shares move few fallbacks.
    * @param {Message} message
    * @param {Relay} home
    */
-  drawFallback({ shares }, home) {
+  drawFallback({ type, shares }, home) {
+    if (type === "hello") this.#lot = Math.random() * 100;
     this.#fallback = undefined;
     if (!shares || home.region !== this.#region) return;
-    let lot = Math.random() * 100;
+    let lot = this.#lot;
     const [drawn] = Object.entries(shares).find(([, share]) => (lot -= share) < 0) ?? [];
     this.#fallback = drawn ? this.#named(drawn, home) : this.#known.find(({ region }) => region !== home.region);
   }
@@ -125,8 +133,16 @@ export class Relays {
    * @param {AbortSignal} signal
    */
   async preferred(name, by, signal) {
-    const relay = this.#named(name, by);
-    return relay && this.#race([relay.url], 0, admitSettled, within(preferredPatience + 4 * this.#roundTrip, signal)).catch(() => undefined);
+    return this.settled(this.#named(name, by)?.url, within(preferredPatience + 4 * this.#roundTrip, signal));
+  }
+
+  /**
+   * Dials one relay. The result is undefined unless it is in good shape.
+   * @param {string | undefined} url
+   * @param {AbortSignal} signal
+   */
+  settled(url, signal) {
+    return this.#race(url ? [url] : [], 0, admitSettled, signal).catch(() => undefined);
   }
 
   /**
@@ -209,7 +225,7 @@ export class Relays {
       try {
         open.add((line = new Line(url)));
         const hello = await line.hello.promise;
-        this.learn(hello);
+        if (admit !== admitSettled) this.learn(hello); // which would shuffle the order that chose it
         if (!hello.relay) throw refusalOf(hello);
         await admit(hello, line.dialTime);
         outcome.resolve({ line, relay: hello.relay, hello });

@@ -39,6 +39,8 @@ export class Rescue {
     if (hello.apart || (this.#neighbourWaits && !near)) {
       this.#neighbourWaits ||= near;
       await this.#patience;
+      // Of those that have waited the first in the home's list goes on, as for all its clients, so that they stay together.
+      if (!near) await sleep(1 + (door.hello.relays ?? []).findIndex(({ region }) => region === hello.relay?.region));
     }
   }
 }

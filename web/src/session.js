@@ -5,6 +5,7 @@ import { Handover } from "./handover.js";
 import { Home } from "./home.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Rescue } from "./rescue.js";
+import { answering, Spare } from "./spare.js";
 import { Transport } from "./transport.js";
 
 /** @import { Kind, Message, View } from "./protocol.js" */
@@ -51,6 +52,7 @@ export class Session {
   sourceIds = new Map();
 
   #relays;
+  #spare;
   #tokens;
   #owner;
   #resume = "";
@@ -76,6 +78,7 @@ export class Session {
    */
   constructor(relays, tokens, owner) {
     this.#relays = relays;
+    this.#spare = new Spare(relays, () => ({ token: tokens.current, resume: this.#resume }));
     this.#tokens = tokens;
     this.#owner = owner;
     // If no relay hears of it now, the next join carries it.
@@ -89,6 +92,7 @@ export class Session {
       try {
         await this.#move();
         failures = 0;
+        this.#keepSpare();
         while (this.home?.healthy) await this.#changed.promise;
         if (this.home?.cause) throw this.home.cause;
       } catch (error) {
@@ -103,6 +107,7 @@ export class Session {
     this.#cause ??= cause;
     this.joined.reject(cause);
     this.#search.abort();
+    this.#spare.take()?.line.close();
     this.#tokens.stop();
     this.#handover?.former.close();
     this.home?.close();
@@ -148,14 +153,22 @@ export class Session {
   /** Joins another relay, unless the present one answers again first. */
   async #move() {
     if (this.home?.healthy) return;
+    const spare = this.#spare.take();
+    if (spare && this.home?.cause) return this.#join(spare);
+    if (!this.home?.silent) spare?.line.close();
     if (this.home?.successor) return this.#join(this.home.successor);
     if (this.home?.silent) this.#relays.shun(this.home.door);
     const { signal } = (this.#search = new AbortController());
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
     const homeless = this.established && !this.home?.serving;
-    const door = await this.#relays.find(signal, rescue, homeless).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const find = () => this.#relays.find(signal, rescue, homeless).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const door = (await answering(spare)) ?? (await find());
     if (signal.aborted) door?.line.close();
     else if (door) await this.#join(door);
+  }
+
+  #keepSpare() {
+    if (this.home?.healthy && this.home.connected && !this.#cause) void this.#spare.keep(this.home.door);
   }
 
   /** Moves as the home advises, if that costs the person nothing. @param {string | undefined} name */
@@ -262,6 +275,7 @@ export class Session {
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);
+    if (message.type === "fallback" || message.type === "relays") this.#keepSpare();
     if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now());

@@ -39,3 +39,24 @@ func TestBrowsersSpreadOverARegionAsAdvised(t *testing.T) {
 	t.Log(eval[string](p, p.describe))
 	p.expect([]string{"connected"}, "[...new Set(crowd.filter(({ relays }) => relays.has('east-3')).flatMap(({ states }) => [...states]))]")
 }
+
+func TestABrowserWhoseRelayDiesJoinsOnItsSpareWithNoDial(t *testing.T) {
+	w := newWorld(t, startBrowser(t))
+	w.speaker("red", "east-1").do("meeting.takeFloor()")
+	viewer := w.person()
+	viewer.do(`(window.sent = [], window.WebSocket = class extends WebSocket {
+		send(text) {
+			super.send(text);
+			const { type } = JSON.parse(text);
+			if (type === "reserve") this.addEventListener("message", () => (this.spare = window.reserved = true));
+			if (type === "join") sent.push({ spare: Boolean(this.spare), short: text.length < 14000 }); // TCP's first flight
+		}
+	}, true)`)
+	viewer.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("viewer", token.Audience))
+	viewer.do("watch('stage', %s)", small)
+	viewer.await("window.reserved")
+	w.process(viewer.relay()).Kill()
+	viewer.await("states.includes('reconnecting') && meeting.state === 'connected'")
+	viewer.plays("stage", "red", 0)
+	viewer.expect([]map[string]bool{{"short": true, "spare": false}, {"short": true, "spare": true}}, "sent.map(({ short, spare }) => ({ short, spare }))")
+}

@@ -25,6 +25,8 @@ type Attachment struct {
 	// Gone and Overlap are edge.Session's.
 	Gone    []protocol.SourceID
 	Overlap bool
+	// UnaskedMs is the Join's.
+	UnaskedMs map[string][]uint32
 	// Guest says that the client has no signalling. It cannot ask for the floor, and hears of its end by DTLS.
 	Guest bool
 	Peer  *rtc.Session

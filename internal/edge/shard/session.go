@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"time"
 
 	"trunkline/internal/edge"
 	"trunkline/internal/webrtc/rtc"
@@ -36,6 +37,11 @@ func SessionOf(a Attachment) edge.Session {
 		}
 		if len(track.Layers) == 0 {
 			track.Layers = []edge.SendLayer{{SSRC: section.SSRC, RTX: section.RTXSSRC, FIR: section.OnlyFIR}}
+		}
+		for i, ms := range a.UnaskedMs[section.MID] {
+			if i < len(track.Layers) {
+				track.Layers[i].Unasked = time.Duration(ms) * time.Millisecond
+			}
 		}
 		session.Tracks = append(session.Tracks, track)
 	}

@@ -28,7 +28,7 @@ import (
 
 const (
 	// A worker gets about workerAttendees if there are cores for that many workers, and never more
-	// than workerLimit: an attendee holds two descriptors, and a few more while it fails over.
+	// than workerLimit: an attendee holds three descriptors, and a few more while it fails over.
 	workerAttendees = 1000
 	workerLimit     = 3000
 	// joinPatience is how long after the last of them is due the first joins may take.

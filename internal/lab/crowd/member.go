@@ -181,7 +181,7 @@ func (m *member) retire() {
 }
 
 func (m *member) join() {
-	config := clientcore.Config{Patient: true, TokenAlone: m.bare, Hooks: clientcore.Hooks{Message: m.hear}}
+	config := clientcore.Config{Patient: true, Spare: true, TokenAlone: m.bare, Hooks: clientcore.Hooks{Message: m.hear}}
 	grant := m.role.enter(&config)
 	m.start(config, m.person.Relay, grant)
 }

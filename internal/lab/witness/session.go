@@ -66,7 +66,7 @@ func (s *Session) Sent(at mono.Time, call *Call, message *protocol.Message) {
 	if message.Type == protocol.Ping {
 		return
 	}
-	r := request{call: call, id: message.ID, kind: message.Type, at: at, acked: s.acked, resumes: message.Resume != ""}
+	r := request{call: call, id: message.ID, kind: message.Type, at: at, acked: s.acked, resumes: message.Type == protocol.Join && message.Resume != ""}
 	if message.Type == protocol.Join && !r.resumes {
 		s.acked, s.stated, s.joined, s.leaving, s.homes = 0, 0, false, false, nil // a new session owes nothing
 		r.changes = true

@@ -32,6 +32,8 @@ type Conn struct {
 	departing bool      // it has been told of a relay with more room
 	askedAt   mono.Time // when, if that was after its join
 
+	reservedBy *holder // nil unless it is held in reserve
+
 	limiter *rate.Limiter
 	excess  int // messages over the rate, less those within it since
 	// held is a request that waits for something to be fetched, and those behind it. heldFor says for what.
@@ -174,7 +176,12 @@ func (c *Conn) handle(r request) *refusal {
 		return refusedUnruled
 	case r.Type == protocol.Join && c.session == nil:
 		c.setDeparting(false)
+		if why := c.leaveReserve(); why != nil {
+			return why
+		}
 		return c.join(r)
+	case r.Type == protocol.Reserve && c.session == nil:
+		return c.reserve(r.Message)
 	case r.Type == protocol.Join:
 		return badRequest("this connection has already joined")
 	case r.Type == protocol.GetICEServers:
@@ -198,6 +205,8 @@ func (c *Conn) sweep() mono.Time {
 	switch {
 	case c.session != nil:
 		return min(next, c.endMove(), c.session.sweep())
+	case c.reservedBy != nil:
+		return min(next, c.keepReserved())
 	case now < joinBy:
 		return min(next, joinBy)
 	}
@@ -230,6 +239,7 @@ func (c *Conn) close(why *refusal) {
 	}
 	c.closed = true
 	c.node.holding.Delete(c)
+	c.endReservation()
 	c.setDeparting(false)
 	if c.session != nil {
 		c.session.vacate(why)

@@ -22,6 +22,7 @@ func (n *Node) Reload() {
 	old := n.hello.Relays
 	n.hello = greeting(n.config.Cluster(), n.config.Name)
 	if !slices.Equal(old, n.hello.Relays) {
+		n.closeReserved(refusedRegreeted)
 		n.tellAll(&protocol.Message{Type: protocol.RelayList, Relay: n.hello.Relay, Relays: n.hello.Relays})
 	}
 }
@@ -43,7 +44,7 @@ func greeting(c *config.Cluster, name string) protocol.Message {
 		return protocol.Relay{Name: member.Name, Region: c.Layout.Regions[member.Region].Name, URL: url}
 	}
 	self, place := find(c.Layout, name)
-	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), HasICEServers: len(c.ICEServers) > 0}
+	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), Deflates: true, HasICEServers: len(c.ICEServers) > 0}
 	regions := c.Layout.Nearest(self.Region)
 	for _, region := range regions[:min(len(regions), 1+farRegions)] {
 		members := c.Layout.Regions[region].Relays

@@ -26,7 +26,11 @@ func (c *Conn) join(r request) *refusal {
 	if why := barred(standing); why != nil {
 		return why
 	}
-	agreed, answer, err := n.answerer().Answer(m.Offer)
+	offer, why := n.offerOf(m)
+	if why != nil {
+		return why
+	}
+	agreed, answer, err := n.answerer().Answer(offer)
 	if err != nil {
 		return badRequest("%v", err)
 	}
@@ -59,16 +63,16 @@ func (c *Conn) join(r request) *refusal {
 	// The shard must know the session before the client's first check arrives.
 	s.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
-		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap,
+		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs,
 		Notify:    later(n, func(notice *edge.Notice) { c.socket.Send(&notice.Message, notice.JSON) }),
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },
 		Lost:      n.onLost(c),
 	})
-	c.send(&protocol.Message{
+	c.send(inKind(m, &protocol.Message{
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
 		Resume: s.resumeToken(), Publish: s.identify(m.Publish),
-	})
+	}))
 	s.list(m.Raised)
 	s.tellStanding()
 	s.begin(r)

@@ -44,6 +44,8 @@ type Node struct {
 	// Clients that only send are counted apart, so that a full house does not shut out its speakers.
 	watchers, senders int
 	departing         int // the strangers and watchers that have been sent elsewhere
+	reserved          int
+	reservations      map[holder]int
 
 	rulingsCurrent, stranded, draining, closed bool
 }
@@ -64,13 +66,14 @@ type client interface {
 func New(config Config) *Node {
 	perSecond := config.Cluster().Limits.MaxJoinsPerSecond
 	n := &Node{
-		board:     placement.New(placement.Config{Send: config.SendPlacement, Random: config.Random}),
-		config:    config,
-		hello:     greeting(config.Cluster(), config.Name),
-		joins:     rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
-		refusals:  map[protocol.Reason]int{},
-		joined:    map[holder][]client{},
-		nextSweep: mono.Never,
+		board:        placement.New(placement.Config{Send: config.SendPlacement, Random: config.Random}),
+		config:       config,
+		hello:        greeting(config.Cluster(), config.Name),
+		joins:        rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
+		refusals:     map[protocol.Reason]int{},
+		joined:       map[holder][]client{},
+		reservations: map[holder]int{},
+		nextSweep:    mono.Never,
 	}
 	n.loadNeighbours()
 	return n
@@ -172,6 +175,7 @@ func (n *Node) Close() {
 }
 
 func (n *Node) moveAll(why *refusal) {
+	n.closeReserved(why)
 	n.tellAll(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail, Company: n.config.Reach().Company})
 }
 

@@ -1,0 +1,84 @@
+package signalling
+
+import (
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A client of another relay may hold a connection here in reserve, to join on without dialling if its own relay fails.
+// The relay closes it as soon as its hello would be another, so the client can go by the one that it has.
+
+var refusedRegreeted = &refusal{protocol.TimedOut, "the cluster has changed since the hello"}
+
+// reserve stops counting a connection as a handshake.
+func (c *Conn) reserve(m *protocol.Message) *refusal {
+	n, limits := c.node, c.node.config.Cluster().Limits
+	shown, why := n.authenticate(m)
+	if why != nil {
+		return why
+	}
+	if why := n.obstacle(&n.reserved, false); why != nil {
+		return why
+	}
+	who := holder{shown.claims.Meeting, shown.claims.Subject}
+	if c.reservedBy != nil || n.reservations[who] >= limits.MaxConnectionsPerSubject {
+		return &refusal{protocol.Full, "this token's subject has all the connections in reserve that it may"}
+	}
+	c.setDeparting(false)
+	n.strangers.Remove(c.stranger)
+	n.endHandshake(c)
+	n.reserved++
+	n.reservations[who]++
+	c.reservedBy, c.opened = &who, n.now
+	c.ack(m.ID)
+	return nil
+}
+
+// endReservation does nothing to a connection that has none.
+func (c *Conn) endReservation() {
+	n, who := c.node, c.reservedBy
+	if who == nil {
+		return
+	}
+	c.reservedBy = nil
+	n.reserved--
+	n.reservations[*who]--
+	if n.reservations[*who] == 0 {
+		delete(n.reservations, *who)
+	}
+}
+
+// leaveReserve counts a connection as a new one again, now that it is to join, and gives it the shares that it has missed.
+func (c *Conn) leaveReserve() *refusal {
+	if c.reservedBy == nil {
+		return nil
+	}
+	c.endReservation()
+	c.node.release(c)
+	if why := c.node.enter(c); why != nil {
+		c.close(why)
+		return why
+	}
+	c.node.sweepBy(c.opened.Add(joinTimeout))
+	c.send(&protocol.Message{Type: protocol.Fallback, Shares: c.node.board.Shares()})
+	return nil
+}
+
+// keepReserved keeps the connection open through proxies, and returns when that is next due.
+func (c *Conn) keepReserved() mono.Time {
+	if now := c.node.now; now.Sub(c.opened) >= restateEvery {
+		c.opened = now
+		c.send(&protocol.Message{Type: protocol.Pong})
+	}
+	return c.opened.Add(restateEvery).Ceil(time.Second)
+}
+
+func (n *Node) closeReserved(why *refusal) {
+	for c := range n.all() {
+		if conn, signalled := c.(*Conn); signalled && conn.reservedBy != nil {
+			conn.close(why)
+		}
+	}
+}
