@@ -18,6 +18,9 @@ const (
 	Leave     Type = "leave"  // ends the session for good
 	Ping      Type = "ping"
 
+	// KeyframeTaken answers a Keyframe, with its MID and RID. It has no ID and gets no reply.
+	KeyframeTaken Type = "keyframe_taken"
+
 	// A client that leaves a draining relay joins the next with Overlap, and then sends these.
 	HandOver Type = "hand_over" // to the old relay; the Ack has Marks
 	TakeOver Type = "take_over" // to the new one: those Marks
@@ -37,6 +40,9 @@ const (
 	Stay    Type = "stay"    // takes a Move back: the relay is no longer stranded
 	Closed  Type = "closed"  // Reason, Detail: the relay is closing this connection
 	Pong    Type = "pong"
+
+	// Keyframe takes the place of a request by RTCP, for a sender whose Join says KeyframeMessages: MID, RID.
+	Keyframe Type = "keyframe"
 
 	// The cluster has changed.
 	RelayList   Type = "relays"       // Relay, Relays: as in a Hello
@@ -73,6 +79,11 @@ type Message struct {
 	Linger bool `json:"linger,omitempty"`
 	// Overlap says that the client's last relay still serves it, so media is to wait for a TakeOver.
 	Overlap bool `json:"overlap,omitempty"`
+	// KeyframeMessages says that the client makes a keyframe when it gets a Keyframe.
+	KeyframeMessages bool `json:"keyframe_messages,omitempty"`
+	// MID and RID name one of the layers that the client sends, as its offer does.
+	MID string `json:"mid,omitempty"`
+	RID string `json:"rid,omitempty"`
 
 	Relay  *Relay  `json:"relay,omitempty"`
 	Relays []Relay `json:"relays,omitempty"` // where to go when this relay fails, nearest first
