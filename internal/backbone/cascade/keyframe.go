@@ -42,6 +42,7 @@ type mark struct {
 	needsKeyframe bool
 	keyframeAfter media.Seq
 	passed        bool // the need for a keyframe has gone on
+	aside         bool // it has gone to the branch's new parent too, so only this cache is asked
 	replayedAt    mono.Time
 }
 
@@ -124,7 +125,7 @@ func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
 	if m := &b.marks[layer]; rest {
 		m.needsRest, m.had, m.bridged = true, had, f.Bool(needBridged)
 	} else {
-		m.needsKeyframe, m.keyframeAfter, m.passed = true, after, false
+		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, after, false, f.Bool(needBridged)
 	}
 	n.touch(s)
 }
@@ -176,7 +177,7 @@ func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *bran
 	case m.bridged, m.from > st.newest && now.Sub(st.newestAt) < askAgain:
 		// It gets the gap by its old way, or is ahead of this relay, which is live.
 	default:
-		m.needsKeyframe, m.keyframeAfter, m.passed = true, m.had.after, false
+		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, m.had.after, false, false
 	}
 }
 
@@ -205,7 +206,9 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 			return
 		}
 	}
-	if !m.passed || st.keyframe > m.keyframeAfter {
+	if m.aside {
+		m.needsKeyframe = false
+	} else if !m.passed || st.keyframe > m.keyframeAfter {
 		m.passed, m.keyframeAfter = true, max(m.keyframeAfter, st.keyframe)
 		st.askKeyframe(m.keyframeAfter)
 	}
@@ -240,7 +243,7 @@ func (n *Node) passNeeds(now mono.Time, s *source, layer protocol.Layer) {
 	}
 	ask := func(to *neighbour, rest bool, had position) {
 		w := s.message(kindNeed).Uint(needIncarnation, uint64(s.incarnation)).Uint(needLayer, uint64(layer)).
-			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing).Bool(needBridged, rest && need.bridged)
+			Bool(needRest, rest).Uint(needAfter, uint64(had.after)).Uint(needMissing, had.missing).Bool(needBridged, rest && need.bridged || to == s.former)
 		to.Link.SendMessage(w, link.Urgent)
 	}
 	if need.rest.after != 0 && !home {
