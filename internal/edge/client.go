@@ -50,6 +50,7 @@ type Client struct {
 	sender    *sender
 	hearing   *hearing // nil without audio slots
 	notify    func(*Notice)
+	troubles  troubles
 	resumed   bool
 	listOwed  bool // it has not had the full list of sources yet
 	gone      bool
@@ -62,6 +63,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		wire: newWireFormat(session.Down), progress: map[protocol.SourceID]*progress{},
 		slots: make([]slot, min(len(session.Slots), MaxSlots)),
 	}
+	c.troubles.tell = session.Troubled
 	c.mile.budget = congestion.Unconstrained
 	for i := range c.slots {
 		c.slots[i] = newSlot(c, uint8(i), session.Slots[i])

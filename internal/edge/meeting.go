@@ -88,8 +88,6 @@ func (m *meeting) admit(now mono.Time, c *Client) {
 	m.tellWatch() // at once, since a Publish must follow its Watch
 	if c.listOwed = c.arrivedAt != 0; !c.listOwed {
 		c.notify(m.list())
-	} else if m.floorNotice == nil { // or it would go on believing its last relay
-		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})
 	}
 	if m.floorNotice != nil && c.mayKnowSpeaker(m.floor) {
 		c.notify(m.floorNotice)

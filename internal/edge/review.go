@@ -111,7 +111,11 @@ func (c *Client) review(now mono.Time) {
 		}
 		s.want(s.demand(lowered))
 		s.report(now)
+		if s.mayBeMoving(now) {
+			c.reviewAt = min(c.reviewAt, s.frozenAt())
+		}
 	}
+	c.noteTroubles(now)
 	c.wantOfFloor(floorLayers)
 	c.history.expire(now)
 	c.noteFootprint()

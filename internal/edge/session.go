@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
@@ -39,6 +40,8 @@ type Session struct {
 
 	// Notify is given each message for the client, on the shard's goroutine. It must not block.
 	Notify func(*Notice)
+	// Troubled, if set, is an inspect.Diary's.
+	Troubled func([]inspect.Trouble)
 }
 
 // SlotTrack is a video section on which the client receives.

@@ -56,6 +56,14 @@ func (s *slot) report(now mono.Time) {
 	}
 }
 
+// mayBeMoving says that the source has only just gone out of reach, as it does while its sender changes relay.
+func (s *slot) mayBeMoving(now mono.Time) bool {
+	return s.source.Unreachable && now < s.frozenAt()
+}
+
+// frozenAt counts from the last frame, which a client that is moving too has had from its last relay.
+func (s *slot) frozenAt() mono.Time { return max(s.frameAt, s.client.arrivedAt).Add(frozenAfter) }
+
 func (s *slot) status(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
 	waited := now.Sub(s.changedAt)
@@ -68,6 +76,8 @@ func (s *slot) status(now mono.Time) status {
 		return status{noLayer, protocol.SourceUnknown}
 	case !s.client.wire.carries(src.Codec):
 		return status{noLayer, protocol.CodecUnsupported}
+	case s.mayBeMoving(now):
+		return s.told
 	case src.Unreachable:
 		return status{noLayer, protocol.SourceUnreachable}
 	case nearest == noLayer:

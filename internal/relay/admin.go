@@ -4,7 +4,9 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
+	"trunkline/internal/store/quorum"
 )
 
 // startAdmin comes last, since it reads all the other parts. Until then other relays' questions are ignored.
@@ -18,7 +20,20 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	if c.Webhook != nil {
 		r.webhooks.Store(webhook.Start(webhook.Config{
 			Target: *c.Webhook, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, Self: cluster.IDOf(name),
-			Reachable: b.Reachable, Meetings: service.Meetings, Send: r.sender(webhookChannel), Log: r.log,
+			Reachable: b.Reachable, Meetings: service.Meetings, ForgetMeetings: service.ForgetMeetings, Nudge: service.Nudge,
+			Send: r.sender(webhookChannel), Log: r.log,
 		}))
 	}
+}
+
+func (r *Relay) startVisits(c *config.Cluster) {
+	described := visits.Config{
+		Name: r.name, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, ResumeSpan: quorum.Lease,
+		Send: r.sender(visitChannel), Log: r.log,
+	}
+	if c.Webhook != nil && c.Webhook.Visits {
+		r.batcher = webhook.StartBatcher(*c.Webhook, r.log)
+		described.Written = r.batcher.Add
+	}
+	r.visits = visits.Start(described)
 }

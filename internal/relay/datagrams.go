@@ -12,6 +12,7 @@ const (
 	adminChannel
 	webhookChannel
 	placementChannel
+	visitChannel
 )
 
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
@@ -52,6 +53,8 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		if r.signalling != nil {
 			r.signalling.HandlePlacement(from, payload)
 		}
+	case visitChannel:
+		r.visits.HandleDatagram(from, payload)
 	case adminChannel:
 		if service := r.admin.Load(); service != nil {
 			service.HandleDatagram(from, payload)

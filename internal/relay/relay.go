@@ -20,6 +20,7 @@ import (
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
 	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/server"
@@ -45,6 +46,8 @@ type Relay struct {
 	backbone   atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
 	sessions   *session.Store
 	moderation *moderation.Store
+	visits     *visits.Book
+	batcher    *webhook.Batcher // nil unless configured
 	issuers    *issuers.Set
 	admin      atomic.Pointer[admin.Service]
 	webhooks   atomic.Pointer[webhook.Reporter] // nil unless configured
@@ -126,6 +129,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		return fmt.Errorf("open the hosts' rulings: %w", err)
 	}
 
+	r.startVisits(c)
 	b, err := backbone.Start(backbone.Config{
 		Loop:   r.loop,
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.take(c),
@@ -147,8 +151,8 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
 	started, err := server.Start(signalling.Config{
-		VerifyForeign: r.issuers.Verify,
-		Cluster:       r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
+		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin,
+		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	}, r.loop, r.sessions, r.shards, r.moderation)
 	if err != nil {
@@ -248,6 +252,12 @@ func (r *Relay) stopParts() (err error) {
 	if r.signalling != nil {
 		r.issuers.Close()
 		err = r.signalling.Close()
+	}
+	if r.visits != nil {
+		r.visits.Close()
+	}
+	if r.batcher != nil {
+		r.batcher.Close()
 	}
 	if r.mediaTCP != nil {
 		err = errors.Join(err, r.mediaTCP.Close())

@@ -17,7 +17,7 @@ var drivers = strings.Fields(`
 	backbone
 	config config/certs config/strictyaml
 	edge/shard
-	ops/admin ops/inquiry ops/logs ops/webhook
+	ops/admin ops/inquiry ops/logs ops/visits ops/webhook
 	relay relay/relaytest
 	signal/issuers signal/server signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/edge"
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/sys/udp"
@@ -33,6 +34,8 @@ type Attachment struct {
 
 	// Notify is given each message for the client.
 	Notify func(*edge.Notice)
+	// Troubled is edge.Session's.
+	Troubled func([]inspect.Trouble)
 	// Connected, if set, is called once SRTP is keyed.
 	Connected func()
 	// Lost, if set, is called at most once, when the handshake fails or the path has been silent for

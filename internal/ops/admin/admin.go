@@ -1,6 +1,6 @@
 // Package admin is what an operator sees of a cluster: the HTTP API, the metrics and the profiles.
 // The relay that is asked puts one question to every other, and merges their answers. Nothing is
-// gathered or kept between requests. docs/api.md describes the API.
+// kept between requests, but for the webhooks (census.go). docs/api.md describes the API.
 package admin
 
 import (
@@ -52,19 +52,25 @@ type Service struct {
 	Config
 	exchange *inquiry.Exchange
 	started  time.Time
+	census   census
 	tap      *backbone.Tap // it watches nothing
 }
 
 // New returns a Service. It runs only while it is asked something.
 func New(config Config) *Service {
 	s := &Service{Config: config, started: time.Now(), tap: config.Backbone.Tap(func([]feed.Event) {})}
+	s.census.heard = map[cluster.RelayID]*outline{}
 	s.exchange = inquiry.New(config.Send, s.answerPeer)
 	return s
 }
 
 // HandleDatagram takes what another relay's Service sent. It does not block.
 func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
-	s.exchange.Handle(from, payload)
+	if bytes.Equal(payload, nudge) {
+		s.census.nudged(from)
+	} else {
+		s.exchange.Handle(from, payload)
+	}
 }
 
 // topics is a set of things to ask a relay about.
@@ -86,6 +92,8 @@ type question struct {
 	Participant string `json:"participant,omitempty"`
 	After       string `json:"after,omitempty"`
 	Limit       int    `json:"limit,omitempty"`
+	// Since asks for what has changed in the relay's outline since an edition, instead of its whole Presences.
+	Since *uint64 `json:"since,omitempty"`
 	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned.
 	Pin *protocol.SourceID `json:"pin,omitempty"`
 }
@@ -100,6 +108,7 @@ type answer struct {
 	Attendees     []inspect.Attendee   `json:"attendees,omitempty"`
 	Connections   []Connection         `json:"connections,omitempty"`
 	People        attendance.Statement `json:"people,omitempty"`
+	Changes       *changes             `json:"changes,omitempty"`
 	Pinned        bool                 `json:"pinned,omitempty"`
 
 	relay cluster.Relay
@@ -118,7 +127,7 @@ func (s *Service) ask(ctx context.Context, relay cluster.Relay, q question) (a *
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if relay.Name == s.Name {
-		return s.answer(ctx, q)
+		return s.answer(ctx, relay.ID, q)
 	}
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
@@ -157,22 +166,24 @@ func (s *Service) gather(get func(cluster.Relay) *answer) ([]*answer, Coverage) 
 	return slices.DeleteFunc(answers, func(a *answer) bool { return a == nil }), coverage
 }
 
-func (s *Service) answerPeer(ctx context.Context, _ cluster.RelayID, text []byte) []byte {
+func (s *Service) answerPeer(ctx context.Context, from cluster.RelayID, text []byte) []byte {
 	var q question
 	if json.Unmarshal(text, &q) != nil {
 		return nil
 	}
-	text, _ = json.Marshal(s.answer(ctx, q)) // nothing counts as no answer
+	text, _ = json.Marshal(s.answer(ctx, from, q)) // nothing counts as no answer
 	return text
 }
 
 // answer returns nil if a shard does not respond.
-func (s *Service) answer(ctx context.Context, q question) *answer {
+func (s *Service) answer(ctx context.Context, from cluster.RelayID, q question) *answer {
 	a := new(answer)
 	if q.About&aboutHealth != 0 {
 		a.Health, a.Ways, a.OtherVersions = new(s.health()), s.Backbone.Ways(), s.Backbone.OtherVersions()
 	}
-	if q.About&aboutMeetings != 0 {
+	if q.Since != nil {
+		s.tellChanges(from, *q.Since, a)
+	} else if q.About&aboutMeetings != 0 {
 		a.Presences = slices.DeleteFunc(s.Backbone.Presences(), func(p inspect.Presence) bool { return q.Meeting != "" && p.Meeting != q.Meeting })
 	}
 	if q.About&aboutHops != 0 {

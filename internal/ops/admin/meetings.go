@@ -79,12 +79,6 @@ func mergeMeetings(answers []*answer) []*Meeting {
 	return slices.SortedFunc(maps.Values(byName), func(a, b *Meeting) int { return cmp.Compare(a.Name, b.Name) })
 }
 
-// Meetings returns every meeting in the cluster.
-func (s *Service) Meetings(ctx context.Context) ([]*Meeting, Coverage) {
-	answers, coverage := s.askAll(ctx, question{About: aboutMeetings})
-	return mergeMeetings(answers), coverage
-}
-
 // trees leaves the name empty for a meeting that no relay has.
 func (s *Service) trees(ctx context.Context, meeting string) *Trees {
 	answers, coverage := s.askAll(ctx, question{About: aboutMeetings | aboutHops, Meeting: meeting})

@@ -19,6 +19,9 @@ const (
 	maxMessages = 256
 )
 
+// Visit is the message of a visit's record. It is never dropped: the limit on joins bounds it.
+const Visit = "visit"
+
 // Limit returns a handler that drops what is beyond each message's allowance. The next line with
 // that message says how many were "dropped".
 func Limit(next slog.Handler) slog.Handler {
@@ -60,6 +63,9 @@ func (a *allowances) take(now time.Time, message string) (allowed bool, dropped 
 }
 
 func (l limiter) Handle(ctx context.Context, record slog.Record) error {
+	if record.Message == Visit {
+		return l.Handler.Handle(ctx, record)
+	}
 	allowed, dropped := l.take(record.Time, record.Message)
 	if !allowed {
 		return nil

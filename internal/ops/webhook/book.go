@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/visits"
 	"trunkline/protocol"
 )
 
@@ -20,7 +21,7 @@ const (
 	// unreachedFor replaces both while the relays that last had it do not answer.
 	unreachedFor = 30 * time.Second
 	// maxQueue bounds the events that wait for a receiver. The oldest go first.
-	maxQueue = 4096
+	maxQueue = 32768
 	// A copy that lacks more than maxRecent events is sent the whole book.
 	maxRecent = 1024
 )
@@ -36,11 +37,12 @@ const (
 // Event is the body of one request.
 type Event struct {
 	// ID is the same on every try, from whichever relay.
-	ID      string    `json:"id"`
-	Type    string    `json:"type"`
-	Time    time.Time `json:"timestamp"`
-	Meeting string    `json:"meeting"`
-	Source  *Source   `json:"source,omitempty"`
+	ID      string          `json:"id"`
+	Type    string          `json:"type"`
+	Time    time.Time       `json:"timestamp"`
+	Meeting string          `json:"meeting,omitempty"`
+	Source  *Source         `json:"source,omitempty"`
+	Visits  []visits.Record `json:"visits,omitempty"`
 }
 
 // Source is a sender's camera, microphone or screen.

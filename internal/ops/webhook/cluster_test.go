@@ -15,6 +15,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/config"
+	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -31,6 +32,7 @@ type receiver struct {
 	tried    []string // ids, each once
 	taken    []string
 	story    []string
+	visits   []visits.Record
 }
 
 func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
@@ -50,6 +52,7 @@ func (r *receiver) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	if r.refusing {
 		http.Redirect(w, request, "/elsewhere", http.StatusTemporaryRedirect)
 	} else if !slices.Contains(r.taken, id) {
+		r.visits = append(r.visits, event.Visits...)
 		if r.taken, r.story = append(r.taken, id), append(r.story, event.Type); event.Source != nil {
 			r.story = append(r.story, event.Source.Participant)
 		}

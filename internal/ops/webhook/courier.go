@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -48,6 +49,20 @@ func newCourier(target config.WebhookTarget) courier {
 func (c *courier) due() bool { return !time.Now().Before(c.retryAt) }
 
 func (c *courier) reset() { c.wait, c.retryAt = 0, time.Time{} }
+
+// deliver reports whether an event is done with: the receiver has it, or it has been tried for long enough.
+func (c *courier) deliver(ctx context.Context, event Event, log *slog.Logger) bool {
+	switch err := c.post(ctx, event); {
+	case err == nil:
+	case time.Since(event.Time) < giveUpAfter:
+		log.Warn("webhook failed, and will be tried again", "event", event.ID, "type", event.Type, "cause", err)
+		return false
+	default:
+		log.Error("webhook given up", "event", event.ID, "type", event.Type, "cause", err)
+		c.reset()
+	}
+	return true
+}
 
 // post's errors never quote the URL, which may hold a secret.
 func (c *courier) post(ctx context.Context, event Event) error {

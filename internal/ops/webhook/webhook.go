@@ -1,8 +1,8 @@
 // Package webhook tells an operator's application when meetings and sources start and end.
 //
 // Only the whole cluster knows whether a meeting has ended, so one relay reports: the first of the
-// cluster file that can be reached, if it reaches a majority. It asks all relays what they have once
-// a second, and compares that with its book. An event is sent only when one of the next two relays
+// cluster file that can be reached, if it reaches a majority. The others tell it when their
+// meetings change, and once a second it compares what they have with its book. An event is sent only when one of the next two relays
 // has a copy of the book, so whichever reports next sends it again with the same id.
 package webhook
 
@@ -23,6 +23,8 @@ import (
 
 const (
 	pollEvery = time.Second
+	// nudgeEvery gives a sender's new relay several tries before its old one's word would end it.
+	nudgeEvery = pollEvery / 2
 	// warmUp lets the reporter before this one notice that it no longer is.
 	warmUp   = 3 * time.Second
 	deputies = 2
@@ -37,13 +39,16 @@ type Config struct {
 	Self   cluster.RelayID
 	// Reachable lists the relays that have a path from here, this one included, in the order of the layout.
 	Reachable func() []cluster.Relay
-	Meetings  func(context.Context) ([]*admin.Meeting, admin.Coverage)
+	// These are an admin.Service's.
+	Meetings       func(context.Context) ([]*admin.Meeting, admin.Coverage)
+	ForgetMeetings func()
+	Nudge          func(reporter cluster.RelayID)
 	// Send offers a datagram to the HandleDatagram of another relay.
 	Send func(to cluster.RelayID, payload []byte)
 	Log  *slog.Logger
 }
 
-// Reporter runs on every relay, and is idle on all but one.
+// Reporter runs on every relay, and reports on one.
 type Reporter struct {
 	config   Config
 	exchange *inquiry.Exchange
@@ -74,6 +79,7 @@ func Start(config Config) *Reporter {
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
 	r.running.Go(func() { r.run(ctx) })
+	r.running.Go(func() { r.nudge(ctx) })
 	return r
 }
 
@@ -100,6 +106,7 @@ func (r *Reporter) run(ctx context.Context) {
 		reachable := r.config.Reachable()
 		if !r.leads(reachable) {
 			since = time.Time{}
+			r.config.ForgetMeetings()
 			continue
 		}
 		if since.IsZero() {
@@ -109,6 +116,19 @@ func (r *Reporter) run(ctx context.Context) {
 			r.compare(ctx, others, false) // any of them may have been a deputy
 		} else {
 			r.report(ctx, others[:min(len(others), deputies)])
+		}
+	}
+}
+
+func (r *Reporter) nudge(ctx context.Context) {
+	for ticks := time.Tick(nudgeEvery); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		if reachable := r.config.Reachable(); len(reachable) > 0 && reachable[0].ID != r.config.Self {
+			r.config.Nudge(reachable[0].ID)
 		}
 	}
 }
@@ -152,13 +172,8 @@ func (r *Reporter) deliver(ctx context.Context) {
 			return
 		}
 		event := waiting[0]
-		if err := r.courier.post(ctx, event); err != nil {
-			if time.Since(event.Time) < giveUpAfter {
-				r.config.Log.Warn("webhook failed, and will be tried again", "event", event.ID, "waiting", len(waiting), "cause", err)
-				return
-			}
-			r.config.Log.Error("webhook given up", "event", event.ID, "cause", err)
-			r.courier.reset()
+		if !r.courier.deliver(ctx, event, r.config.Log) {
+			return
 		}
 		r.mu.Lock()
 		if queue := r.book.Queue; len(queue) > 0 && queue[0].ID == event.ID {

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
@@ -34,6 +35,7 @@ type Guest struct {
 	onClosed     func()
 	media        Media
 	listing      listing
+	diary        inspect.Diary
 	closed       bool
 }
 
@@ -58,12 +60,14 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 		n.release(g)
 		return nil, why
 	}
+	g.diary = n.openDiary(g.claims, n.config.Rulings.Standing(g.claims).Role, nil)
 	g.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: g.claims.Meeting, Participant: g.claims.Subject, Name: g.claims.Name, Peer: agreed,
 		Guest:     true,
 		Notify:    g.notice,
 		Connected: func() { n.post(func() { n.endHandshake(g) }) },
 		Lost:      n.onLost(g),
+		Troubled:  g.diary.Troubled,
 	})
 	if request.Stage != nil {
 		g.media.SetView(protocol.View{Version: 1, Stage: request.Stage})
@@ -158,6 +162,7 @@ func (g *Guest) close(why *refusal) {
 	g.closed = true
 	g.node.config.Log.Debug("closing a WHIP or WHEP session", "reason", why.reason, "detail", why.detail)
 	g.media.Detach(true)
+	g.diary.Closed(why.reason, false)
 	g.listing.hide()
 	g.node.release(g)
 	g.onClosed()

@@ -57,7 +57,7 @@ func (c *Conn) join(r request) *refusal {
 		c.close(why)
 		return nil
 	}
-	c.session = s
+	c.session, s.diary = s, n.openDiary(claims, standing.Role, s.record)
 	s.setEntitled(shown.entitled)
 
 	// The shard must know the session before the client's first check arrives.
@@ -68,6 +68,7 @@ func (c *Conn) join(r request) *refusal {
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },
 		Lost:      n.onLost(c),
+		Troubled:  s.diary.Troubled,
 	})
 	c.send(inKind(m, &protocol.Message{
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),

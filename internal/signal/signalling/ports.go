@@ -38,6 +38,9 @@ type Config struct {
 	// VerifyForeign judges the tokens that no cluster key has signed, if the cluster file names issuers. Call Retry when it has fetched keys.
 	VerifyForeign func(signed string, now time.Time) (token.Claims, error)
 
+	// Visit, if set, opens the diary of each connection that is admitted.
+	Visit func(inspect.Arrival) inspect.Diary
+
 	// SendPlacement offers a datagram to ReceivePlacement on another relay.
 	SendPlacement func(to cluster.RelayID, payload []byte)
 
@@ -74,6 +77,7 @@ type Session interface {
 	ID() session.ID
 	Token() string
 	Incarnation() uint32
+	Arrive(cluster.RelayID, time.Time) (previous cluster.RelayID, began time.Time)
 	Write(state session.State, done func(error))
 	Recall(done func(session.State, error))
 	InUse()

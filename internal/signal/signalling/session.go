@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/session"
@@ -20,6 +21,7 @@ type clientSession struct {
 	record  Session
 	media   Media
 	uplinks []rtc.Section
+	diary   inspect.Diary
 
 	claims   token.Claims
 	standing moderation.Standing
@@ -159,6 +161,7 @@ func (s *clientSession) sweep() mono.Time {
 // connected is told when media is up, which shows that the client has had its answer.
 func (s *clientSession) connected() {
 	s.record.InUse()
+	s.diary.Connected()
 	s.node.endHandshake(s.conn)
 }
 
@@ -180,6 +183,7 @@ func (s *clientSession) vacate(why *refusal) {
 		}
 	}
 	s.waiting, s.farewell = nil, why
+	s.closeDiary(why)
 	s.listing.hide()
 	s.watchList(false)
 	if !s.leaving {

@@ -8,9 +8,12 @@
 package session
 
 import (
+	"cmp"
 	"errors"
 	"sync"
+	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -127,6 +130,15 @@ func (s *Session) Token() string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.store.keys.Load().sign(&s.claims)
+}
+
+// Arrive has the session's tokens name this relay. It returns the one that the last token named, or zero, and the date of the first Arrive.
+func (s *Session) Arrive(relay cluster.RelayID, date time.Time) (previous cluster.RelayID, began time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := &s.claims
+	previous, c.relay, c.began = c.relay, relay, cmp.Or(c.began, uint64(date.UnixMilli()))
+	return previous, time.UnixMilli(int64(c.began))
 }
 
 // Incarnation is 1 for a new session, and otherwise one more than that of the token that resumed it.

@@ -21,13 +21,16 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved: its id, until it moves to another cell
 	counter uint32     // how many Answers the session has had
 	cell    quorum.Cell
 	meeting string
+	// relay issued the token, and began is when the session did, in milliseconds since 1970. See Arrive.
+	relay cluster.RelayID
+	began uint64
 }
 
 // tokenKeys are derived from the cluster keys. The first signs, and any verifies.
@@ -48,8 +51,11 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	if c.record != c.id {
+	if c.record != c.id || c.relay != 0 {
 		body = body.Fixed(c.record[:])
+	}
+	if c.relay != 0 {
+		body = body.Uint32(uint32(c.relay)).Uint(c.began)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -75,6 +81,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 	}
 	if c.record = c.id; r.More() {
 		c.record = quorum.Key(r.Fixed(len(c.record)))
+	}
+	if r.More() {
+		c.relay, c.began = cluster.RelayID(r.Uint32()), r.Uint()
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

@@ -1,0 +1,223 @@
+package guard
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"trunkline/client"
+	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/webhook"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+var meetingCount = flag.Int("meetings", 40, "how many meetings TestManyMeetings holds at once")
+
+const slowFrames = 200 * time.Millisecond
+
+// smallMeeting is a camera of five frames a second, and a viewer on another relay.
+type smallMeeting struct {
+	name           string
+	sender, viewer *client.Client
+	frames         atomic.Int64
+	wantKey        atomic.Bool
+}
+
+// application counts webhooks by type and meeting, and visits by participant.
+type application struct {
+	mu     sync.Mutex
+	ids    map[string]bool
+	counts map[string]map[string]int
+}
+
+func (a *application) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
+	var event webhook.Event
+	err := json.NewDecoder(r.Body).Decode(&event)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err != nil || a.ids[event.ID] {
+		return
+	}
+	count := func(kind, meeting string) {
+		if a.counts[kind] == nil {
+			a.counts[kind] = map[string]int{}
+		}
+		a.counts[kind][meeting]++
+	}
+	a.ids[event.ID] = true
+	count(event.Type, event.Meeting)
+	for _, visit := range event.Visits {
+		count(fmt.Sprint(visit.Participant, " ", visit.Stays[len(visit.Stays)-1].End), visit.Meeting)
+	}
+}
+
+// has waits until every meeting has had each kind, and wants it once.
+func (a *application) has(t *testing.T, kinds ...string) {
+	t.Helper()
+	began := time.Now()
+	for _, kind := range kinds {
+		relaytest.Await(t, kind, func() bool {
+			a.mu.Lock()
+			defer a.mu.Unlock()
+			for meeting, count := range a.counts[kind] {
+				if count > 1 {
+					t.Fatalf("%s has had %s %d times", meeting, kind, count)
+				}
+			}
+			return len(a.counts[kind]) == *meetingCount
+		})
+	}
+	t.Logf("all had %q %v later", kinds, time.Since(began).Round(time.Millisecond))
+}
+
+// The first relay reports, and is killed while all play. Then every viewer is removed, and every meeting ended.
+func TestManyMeetings(t *testing.T) {
+	size := 6 + *meetingCount/2500
+	app := &application{ids: map[string]bool{}, counts: map[string]map[string]int{}}
+	receiver := httptest.NewServer(app)
+	t.Cleanup(receiver.Close)
+	t.Setenv("HOOK_SECRET", config.NewKey())
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: size}, relaytest.Region{Name: "west", Relays: size})
+	c.Amend(func(f *config.File) {
+		f.Webhook = &config.Webhook{URL: receiver.URL, SecretEnv: "HOOK_SECRET", Visits: true}
+	})
+	var processes []*relaytest.Process
+	for _, member := range c.Config.Relays {
+		processes = append(processes, c.Spawn(member.Name))
+	}
+	for _, p := range processes {
+		relaytest.Await(t, "a relay", func() bool { return p.Holdings().Ready })
+	}
+	meetings := make([]smallMeeting, *meetingCount)
+	each := func(what string, do func(int, *smallMeeting) error) {
+		t.Helper()
+		var group errgroup.Group
+		began := time.Now()
+		group.SetLimit(8 + len(meetings)/100)
+		for i := range meetings {
+			group.Go(func() error { return do(i, &meetings[i]) })
+		}
+		if err := group.Wait(); err != nil {
+			t.Fatalf("%s: %v", what, err)
+		}
+		t.Logf("%s took %v", what, time.Since(began).Round(time.Millisecond))
+	}
+	relay := func(i int) string { return c.Config.Relays[i%len(processes)].Name }
+	each("joining", func(i int, m *smallMeeting) error {
+		m.name = fmt.Sprint("meeting-", i)
+		return m.open(t, c, relay(i), relay(i+1))
+	})
+	play := func(what string) {
+		t.Helper()
+		began, before, total := time.Now(), make([]int64, len(meetings)), int64(0)
+		for i := range meetings {
+			before[i] = meetings[i].frames.Load()
+		}
+		time.Sleep(time.Duration(1+len(meetings)/500) * time.Second)
+		for i := range meetings {
+			total += meetings[i].frames.Load() - before[i]
+		}
+		t.Logf("%s: %.3f of the frames came", what, float64(total)/float64(len(meetings))/float64(time.Since(began)/slowFrames))
+		for i := range meetings {
+			had := meetings[i].frames.Load()
+			relaytest.Await(t, "frames in "+meetings[i].name, func() bool { return had > before[i] || meetings[i].frames.Load() > had })
+		}
+	}
+	app.has(t, webhook.MeetingStarted, webhook.SourceStarted)
+	play("all live")
+	t.Logf("the reporter holds %+v, and the last relay %+v", processes[0].Holdings(), processes[len(processes)-1].Holdings())
+	processes[0].Kill()
+	play("from a crash on")
+	processes[0] = c.Spawn(relay(0))
+	relaytest.Await(t, "the first relay", func() bool { return processes[0].Holdings().Ready })
+	play("after the restart")
+
+	bearer, err := token.IssueAdmin(c.Config.Key, token.Admin, time.Now().Add(time.Hour))
+	if err != nil {
+		t.Fatal(err)
+	}
+	each("removing", func(i int, m *smallMeeting) error {
+		if err := remove(t, c.HTTP(relay(i+2))+admin.Prefix+"/meetings/"+m.name+"/attendees/viewer", bearer); err != nil {
+			return err
+		}
+		again, err := client.Join(t.Context(), client.Config{Relays: []string{c.URL(relay(i + size))}, Token: c.TokenFor(m.name, "viewer", token.Host)})
+		if err == nil {
+			again.Close()
+		}
+		if refusal, ok := errors.AsType[*client.RefusedError](err); !ok || refusal.Reason != protocol.Removed {
+			return fmt.Errorf("somebody who is removed from %s got %w", m.name, err)
+		}
+		return nil
+	})
+	app.has(t, "viewer removed")
+	if app.mu.Lock(); len(app.counts[webhook.SourceEnded])+len(app.counts[webhook.MeetingEnded]) > 0 {
+		t.Errorf("%d sources and %d meetings are said to have ended", len(app.counts[webhook.SourceEnded]), len(app.counts[webhook.MeetingEnded]))
+	}
+	app.mu.Unlock()
+	each("ending", func(i int, m *smallMeeting) error {
+		return remove(t, c.HTTP(relay(i))+admin.Prefix+"/meetings/"+m.name, bearer)
+	})
+	app.has(t, "sender meeting_ended", webhook.SourceEnded, webhook.MeetingEnded, webhook.MeetingStarted, webhook.SourceStarted)
+	if log, err := os.Stat(filepath.Join(c.Config.Relays[1].DataDir, "moderation", "rulings.log")); err == nil {
+		t.Logf("a relay has %d bytes of rulings", log.Size())
+	}
+}
+
+func remove(t *testing.T, url, bearer string) error {
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+bearer)
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode/100 != 2 {
+		return fmt.Errorf("%s: %s", url, response.Status)
+	}
+	return nil
+}
+
+func (m *smallMeeting) open(t *testing.T, c *relaytest.Cluster, senderAt, viewerAt string) (err error) {
+	m.sender, err = client.Join(t.Context(), client.Config{
+		Relays: []string{c.URL(senderAt)}, Token: c.TokenFor(m.name, "sender", token.Speaker), Tracks: []client.Track{{Layers: 1}},
+		OnKeyframeRequest: func(protocol.Kind, protocol.Layer) { m.wantKey.Store(true) },
+	})
+	if err != nil {
+		return err
+	}
+	t.Cleanup(m.sender.Close)
+	go func() {
+		for began, ticks := time.Now(), time.Tick(slowFrames); m.sender.Err() == nil; <-ticks {
+			frame := make([]byte, 200)
+			if !m.wantKey.Swap(false) {
+				frame[0] = 1
+			}
+			_ = m.sender.WriteFrame(protocol.Camera, protocol.Low, time.Since(began), frame)
+		}
+	}()
+	m.viewer, err = client.Join(t.Context(), client.Config{
+		Relays: []string{c.URL(viewerAt)}, Token: c.TokenFor(m.name, "viewer", token.Audience), Slots: 1,
+		View: &protocol.View{Stage: &protocol.Tile{Source: m.sender.Source(protocol.Camera)}}, OnFrame: func(client.Frame) { m.frames.Add(1) },
+	})
+	if err == nil {
+		t.Cleanup(m.viewer.Close)
+	}
+	return err
+}

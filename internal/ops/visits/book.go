@@ -1,0 +1,232 @@
+// Package visits writes one record for each visit to a meeting: its relays, and when and why its pictures were bad.
+//
+// A record is in the memory of the client's relay. When the client moves, its next relay claims the record, and the
+// last one writes it. A relay keeps what it has given until that is confirmed, so a fault can split a record, or repeat a part
+// of it, but only a crash loses one. docs/visits.md describes them.
+package visits
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/inquiry"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/ops/logs"
+)
+
+const (
+	// tick gathers the claims of clients that move together, and calmTick is for when none waits.
+	tick     = 20 * time.Millisecond
+	calmTick = time.Second
+	// claimSize fills a question.
+	claimSize = inquiry.MaxQuestion / 24
+	// A claim is tried for claimPatience at a time, until the relay would have written its part itself.
+	claimPatience = 2 * time.Second
+	// parting is how long a relay that stops waits for the claims of those who have just moved.
+	parting = 500 * time.Millisecond
+)
+
+// Config describes a Book.
+type Config struct {
+	Name   string
+	Layout func() *cluster.Layout
+	// ResumeSpan is how long a session outlives its connection.
+	ResumeSpan time.Duration
+	// Send offers a datagram to the HandleDatagram of another relay.
+	Send func(to cluster.RelayID, payload []byte)
+	Log  *slog.Logger
+	// Written, if set, is given each record too. It must not block.
+	Written func(Record)
+}
+
+// Book holds a relay's open records. Any goroutine may call its methods.
+type Book struct {
+	config   Config
+	exchange *inquiry.Exchange
+	wake     chan struct{}
+	stop     func()
+	running  sync.WaitGroup
+
+	mu        sync.Mutex
+	bySession map[[16]byte][]*visit
+	watched   map[*visit]struct{} // those that are closed, or lack an earlier part
+}
+
+// Start runs a Book until Close.
+func Start(config Config) *Book {
+	b := &Book{config: config, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
+	b.exchange = inquiry.New(config.Send, b.answer)
+	ctx, stop := context.WithCancel(context.Background())
+	b.stop = stop
+	b.running.Go(func() {
+		for {
+			select {
+			case <-ctx.Done():
+				return
+			case <-b.wake:
+				time.Sleep(tick)
+			case <-time.After(calmTick):
+			}
+			b.tend(ctx, false)
+		}
+	})
+	return b
+}
+
+// HandleDatagram takes what another relay's Book sent. It does not block.
+func (b *Book) HandleDatagram(from cluster.RelayID, payload []byte) { b.exchange.Handle(from, payload) }
+
+// Begin opens a connection's part of a record.
+func (b *Book) Begin(arrival inspect.Arrival) inspect.Diary {
+	v := newVisit(b, arrival)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.bySession[v.session] = append(b.bySession[v.session], v)
+	return v
+}
+
+// Close writes every record that no other relay claims at once. All connections must have closed.
+func (b *Book) Close() {
+	for began := time.Now(); b.expectsClaims() && time.Since(began) < parting; {
+		time.Sleep(tick)
+	}
+	b.stop()
+	b.running.Wait()
+	b.tend(context.Background(), true)
+}
+
+func (b *Book) expectsClaims() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for v := range b.watched {
+		if v.dueAt.After(v.Left) && time.Since(v.Left) < claimPatience {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *Book) watch(v *visit) {
+	if slices.Contains(b.bySession[v.session], v) {
+		b.watched[v] = struct{}{}
+	}
+	select {
+	case b.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (b *Book) forget(v *visit) {
+	delete(b.watched, v)
+	if b.bySession[v.session] = slices.DeleteFunc(b.bySession[v.session], func(other *visit) bool { return other == v }); len(b.bySession[v.session]) == 0 {
+		delete(b.bySession, v.session)
+	}
+}
+
+// tend makes the claims and writes the records that are due.
+func (b *Book) tend(ctx context.Context, last bool) {
+	var due []Record
+	claims, at := map[cluster.RelayID][]*visit{}, now()
+	b.mu.Lock()
+	for v := range b.watched {
+		lacks := v.Previous != 0 && !v.connectedAt.IsZero() && at.Sub(v.connectedAt) < b.config.ResumeSpan && !v.refused && !v.given
+		over := v.closed && (last || !at.Before(v.dueAt) && (!lacks || v.asked))
+		switch {
+		case v.asking:
+		case over:
+			if b.forget(v); len(v.Stays) > 0 {
+				due = append(due, v.finish(b.config.Layout()))
+			}
+		case lacks:
+			v.asking, claims[v.Previous] = true, append(claims[v.Previous], v)
+		case !v.closed:
+			delete(b.watched, v)
+		}
+	}
+	b.mu.Unlock()
+	for relay, all := range claims {
+		for some := range slices.Chunk(all, claimSize) {
+			b.running.Go(func() { b.claim(ctx, relay, some) })
+		}
+	}
+	slices.SortFunc(due, func(a, b Record) int { return a.Left.Compare(b.Left) })
+	for _, record := range due {
+		b.config.Log.Info(logs.Visit, "visit", logged{record})
+		if b.config.Written != nil {
+			b.config.Written(record)
+		}
+	}
+}
+
+// logged is JSON in a log of either format.
+type logged struct{ Record }
+
+func (l logged) String() string {
+	text, _ := json.Marshal(l.Record) // it is plain data
+	return string(text)
+}
+
+// claim fetches some visits' earlier parts from a relay, and then lets it forget them.
+func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit) {
+	ask := func(confirm bool) ([]byte, error) {
+		question := pack.Writer{}.Bool(confirm)
+		for _, v := range visits {
+			question = question.Fixed(v.session[:]).Uint(uint64(v.incarnation))
+		}
+		if relay == cluster.IDOf(b.config.Name) {
+			return b.answer(ctx, relay, question), nil
+		}
+		patience, cancel := context.WithTimeout(ctx, claimPatience)
+		defer cancel()
+		return b.exchange.Ask(patience, relay, question)
+	}
+	var parts [][]part
+	var taken []*visit
+	text, err := ask(false)
+	answered := err == nil && json.Unmarshal(text, &parts) == nil && len(parts) == len(visits)
+	b.mu.Lock()
+	for i, v := range visits {
+		v.asking, v.asked = false, true
+		if answered && !v.given { // or its next relay will make the same claim
+			taken = append(taken, v)
+			v.refused = len(parts[i]) == 0 // it has restarted, or has written its part
+			for _, earlier := range slices.Backward(parts[i]) {
+				v.follow(&earlier)
+			}
+		}
+		b.watch(v)
+	}
+	b.mu.Unlock()
+	if visits = taken; len(taken) > 0 {
+		_, _ = ask(true) // or it writes them as well
+	}
+}
+
+// answer gives, or forgets, each session's parts from before an incarnation, oldest first.
+func (b *Book) answer(_ context.Context, _ cluster.RelayID, question []byte) []byte {
+	r := pack.NewReader(question)
+	confirmed, parts := r.Bool(), [][]part{}
+	b.mu.Lock()
+	for r.More() && r.OK() {
+		session, incarnation, found := [16]byte(r.Fixed(16)), r.Uint(), []part{}
+		for _, v := range slices.Clone(b.bySession[session]) {
+			switch {
+			case uint64(v.incarnation) >= incarnation:
+			case confirmed && v.given:
+				b.forget(v)
+			case !confirmed:
+				found = append(found, v.give())
+			}
+		}
+		parts = append(parts, found)
+	}
+	b.mu.Unlock()
+	text, _ := json.Marshal(parts) // it is plain data
+	return text
+}

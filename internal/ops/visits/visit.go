@@ -1,0 +1,182 @@
+package visits
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/inspect"
+	"trunkline/protocol"
+)
+
+// visit is one connection's part of a record. Its Book's lock guards it.
+type visit struct {
+	book        *Book
+	session     [16]byte
+	incarnation uint32
+	part
+
+	stay        Stay
+	connectedAt time.Time
+	open        map[inspect.Symptom]Spell
+	notedAt     time.Time
+	closed      bool
+	// dueAt is when it is written, if no other relay has claimed it by then.
+	dueAt time.Time
+	// asking says that Previous is being asked, and asked that it has been.
+	asking, asked bool
+	// refused says that Previous has nothing, and given that the next relay has been sent this part.
+	refused, given bool
+	followed       bool
+}
+
+// part is a record so far, as one relay hands it to the next.
+type part struct {
+	Record
+	// Previous has what came before, or is zero.
+	Previous cluster.RelayID `json:"previous,omitempty"`
+}
+
+func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
+
+func newVisit(b *Book, a inspect.Arrival) *visit {
+	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: now()}}
+	v.part = part{Record{
+		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
+		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},
+	}, a.Previous}
+	return v
+}
+
+// Connected implements inspect.Diary. Only now is it sure that the client has not given this connection up.
+func (v *visit) Connected() {
+	v.book.mu.Lock()
+	defer v.book.mu.Unlock()
+	if v.connectedAt = now(); v.Previous != 0 {
+		v.book.watch(v)
+	}
+}
+
+// Troubled implements inspect.Diary.
+func (v *visit) Troubled(troubles []inspect.Trouble) {
+	v.book.mu.Lock()
+	defer v.book.mu.Unlock()
+	if !v.closed {
+		v.note(now(), troubles)
+	}
+}
+
+// note ends the spells that are over, and begins those that are new.
+func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
+	var frozen, downgraded bool
+	var over []Spell
+	for symptom, spell := range v.open {
+		frozen, downgraded = frozen || symptom.Frozen, downgraded || !symptom.Frozen
+		if !slices.ContainsFunc(troubles, func(t inspect.Trouble) bool { return t.Symptom == symptom }) {
+			spell.To, spell.Seconds = at, at.Sub(spell.From).Seconds()
+			over = append(over, spell)
+			delete(v.open, symptom)
+		}
+	}
+	v.addSpells(over...)
+	since := at // of the freezes that were only now noticed
+	for _, t := range troubles {
+		if _, known := v.open[t.Symptom]; known {
+			continue
+		}
+		spell := Spell{Kind: "downgrade", Of: "tile", Reason: t.Reason, From: at, Count: 1, Sender: t.Sender, Loss: round(t.Loss), Capacity: t.Capacity}
+		if t.Stage {
+			spell.Of = "stage"
+		}
+		if t.Frozen {
+			spell.Kind = "freeze"
+		}
+		if !frozen { // or that time has been counted
+			spell.From = at.Add(-min(t.For, at.Sub(v.notedAt))).Truncate(time.Millisecond)
+			since = slices.MinFunc([]time.Time{since, spell.From}, time.Time.Compare)
+		}
+		if v.open == nil {
+			v.open = map[inspect.Symptom]Spell{}
+		}
+		v.open[t.Symptom] = spell
+	}
+	if frozen {
+		since = v.notedAt
+	}
+	if v.Frozen = round(v.Frozen + at.Sub(since).Seconds()); downgraded {
+		v.Downgraded = round(v.Downgraded + at.Sub(v.notedAt).Seconds())
+	}
+	v.notedAt = at
+}
+
+// Closed implements inspect.Diary.
+func (v *visit) Closed(why protocol.Reason, resumable bool) {
+	v.book.mu.Lock()
+	defer v.book.mu.Unlock()
+	if v.closed {
+		return
+	}
+	switch {
+	case why == protocol.Superseded:
+		why = moved
+	case !resumable:
+		why = cmp.Or(why, left)
+	}
+	v.close(cmp.Or(why, disconnected))
+	if resumable {
+		v.dueAt = v.dueAt.Add(v.book.config.ResumeSpan)
+	}
+	v.book.watch(v)
+}
+
+func (v *visit) close(why protocol.Reason) {
+	at := now()
+	v.note(at, nil)
+	v.closed, v.dueAt, v.Left, v.stay.To, v.stay.End = true, at, at, at, why
+	if !v.idle() {
+		v.Stays = append(v.Stays, v.stay)
+		v.trimStays()
+	}
+}
+
+// idle says that it was a try to resume that came to nothing. That is no stay.
+func (v *visit) idle() bool { return v.connectedAt.IsZero() && v.incarnation > 1 }
+
+// follow takes in the part before, and counts any time between the two as a freeze.
+func (v *visit) follow(earlier *part) {
+	v.Previous, v.asked = earlier.Previous, false
+	if len(earlier.Stays) == 0 {
+		return
+	}
+	v.prepend(&earlier.Record)
+	if gap := v.connectedAt.Sub(earlier.Left); gap > 0 && !v.followed {
+		v.Frozen = round(v.Frozen + gap.Seconds())
+		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: inspect.Reconnecting, From: earlier.Left, To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
+	}
+	v.followed = true
+}
+
+// give returns a copy for the next relay, whose client has left this one even if that has not noticed yet.
+func (v *visit) give() part {
+	if !v.closed {
+		v.close(moved)
+		v.dueAt = v.dueAt.Add(v.book.config.ResumeSpan)
+		v.book.watch(v)
+	}
+	v.given = true
+	given := v.part
+	given.Stays, given.Spells = slices.Clone(v.Stays), slices.Clone(v.Spells)
+	return given
+}
+
+// finish returns the record, with a stay for the relay whose part has not come.
+func (v *visit) finish(layout *cluster.Layout) Record {
+	if v.Previous != 0 {
+		relay, _ := layout.Find(v.Previous)
+		v.prepend(&Record{Joined: v.Joined, Stays: []Stay{{Relay: relay.Name, To: v.Stays[0].From, End: unreported}}})
+	}
+	v.Seconds = v.Left.Sub(v.Joined).Seconds()
+	return v.Record
+}

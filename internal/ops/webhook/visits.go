@@ -1,0 +1,94 @@
+package webhook
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/visits"
+)
+
+const (
+	// VisitsEnded is the type of an event that has a batch of one relay's records.
+	VisitsEnded = "visits.ended"
+
+	batchEvery = time.Second
+	batchSize  = 100
+	// maxVisits bounds the records that wait for a receiver. Later ones are only in the log.
+	maxVisits = 20_000
+	// lastCall is how long a relay that stops goes on sending.
+	lastCall = time.Second
+)
+
+// Batcher sends one relay's records of visits.
+type Batcher struct {
+	courier courier
+	log     *slog.Logger
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	batch   Event // being tried, if it has visits
+
+	mu      sync.Mutex
+	waiting []visits.Record
+}
+
+// StartBatcher runs a Batcher until Close.
+func StartBatcher(target config.WebhookTarget, log *slog.Logger) *Batcher {
+	ctx, stop := context.WithCancel(context.Background())
+	b := &Batcher{courier: newCourier(target), log: log, stop: stop}
+	b.running.Go(func() {
+		for ticks := time.Tick(batchEvery); ; b.deliver(ctx) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-ticks:
+			}
+		}
+	})
+	return b
+}
+
+// Add does not wait for the receiver.
+func (b *Batcher) Add(record visits.Record) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if len(b.waiting) < maxVisits {
+		b.waiting = append(b.waiting, record)
+	} else {
+		b.log.Error("a visit is not sent to the webhook, since too many wait", "visit", record.ID)
+	}
+}
+
+// Close tries once more to send what waits.
+func (b *Batcher) Close() {
+	b.stop()
+	b.running.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), lastCall)
+	defer cancel()
+	b.courier.reset()
+	b.deliver(ctx)
+	if unsent := len(b.batch.Visits) + len(b.waiting); unsent > 0 {
+		b.log.Error("visits were not sent to the webhook, and are only in this log", "count", unsent)
+	}
+	b.courier.client.CloseIdleConnections()
+}
+
+func (b *Batcher) deliver(ctx context.Context) {
+	for b.courier.due() && b.fill() && b.courier.deliver(ctx, b.batch, b.log) {
+		b.batch = Event{}
+	}
+}
+
+// fill reports whether there is a batch to send.
+func (b *Batcher) fill() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if count := min(len(b.waiting), batchSize); len(b.batch.Visits) == 0 && count > 0 {
+		b.batch = Event{ID: "evt_" + rand.Text(), Type: VisitsEnded, Time: time.Now().UTC().Truncate(time.Millisecond), Visits: b.waiting[:count]}
+		b.waiting = b.waiting[count:]
+	}
+	return len(b.batch.Visits) > 0
+}

@@ -1,0 +1,46 @@
+package signalling
+
+import (
+	"encoding/binary"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+// noDiary is for a Node that keeps no record of visits.
+type noDiary struct{}
+
+func (noDiary) Connected()                   {}
+func (noDiary) Troubled([]inspect.Trouble)   {}
+func (noDiary) Closed(protocol.Reason, bool) {}
+
+// openDiary begins a connection's part of its visit's record. A guest has no session.
+func (n *Node) openDiary(claims token.Claims, role protocol.Role, record Session) inspect.Diary {
+	if n.config.Visit == nil {
+		return noDiary{}
+	}
+	arrival := inspect.Arrival{Attendee: inspect.Attendee{Participant: claims.Subject, Name: claims.Name, Role: role}, Meeting: claims.Meeting}
+	if record == nil {
+		arrival.Began, arrival.Incarnation = n.date(), 1
+		binary.BigEndian.PutUint64(arrival.Session[:], n.config.Random.Uint64())
+		binary.BigEndian.PutUint64(arrival.Session[8:], n.config.Random.Uint64())
+	} else {
+		arrival.Session, arrival.Incarnation = record.ID(), record.Incarnation()
+		arrival.Previous, arrival.Began = record.Arrive(cluster.IDOf(n.config.Name), n.date())
+	}
+	return n.config.Visit(arrival)
+}
+
+// closeDiary takes the reason that the client is given, if any.
+func (s *clientSession) closeDiary(why *refusal) {
+	switch {
+	case s.leaving:
+		s.diary.Closed("", false)
+	case why == nil:
+		s.diary.Closed("", true)
+	default:
+		s.diary.Closed(why.reason, s.standing.Barred == "" && why.reason != protocol.Ended)
+	}
+}
