@@ -16,6 +16,8 @@ type gate struct {
 	opensAt mono.Time
 	leaving bool      // a request has been written, and may not have left the relay yet
 	sentAt  mono.Time // of a request that no keyframe has followed yet
+	// A request by message is never lost, but may be held up for any time. So none follows it until it has been taken.
+	byMessage, untaken bool
 
 	tries int       // above zero while somebody waits
 	after media.Seq // the wanted keyframe begins beyond this
@@ -28,7 +30,7 @@ type gate struct {
 func (g *gate) shut(now mono.Time) { g.opensAt = max(g.opensAt, now.Add(feed.KeyframeInterval)) }
 
 // restart forgets the sequence numbers of an incarnation, but not when the sender was last asked.
-func (g *gate) restart() { *g = gate{opensAt: g.opensAt, leaving: g.leaving} }
+func (g *gate) restart() { *g = gate{opensAt: g.opensAt, leaving: g.leaving, untaken: g.untaken} }
 
 // want records that somebody waits for a keyframe beyond after.
 func (g *gate) want(now mono.Time, after media.Seq) {
@@ -64,7 +66,7 @@ func (g *gate) pass(now mono.Time) bool {
 		g.leaving, g.sentAt = false, now
 		g.shut(now)
 	}
-	if g.tries == 0 || now < g.opensAt {
+	if g.tries == 0 || g.untaken || now < g.opensAt {
 		return false
 	}
 	g.tries--
@@ -72,12 +74,19 @@ func (g *gate) pass(now mono.Time) bool {
 	return true
 }
 
+// taken records that the sender has got a request by message.
+func (g *gate) taken(now mono.Time) {
+	if g.untaken {
+		g.untaken, g.opensAt = false, max(g.opensAt, now.Add(time.Second))
+	}
+}
+
 // deadline is when pass must next be called.
 func (g *gate) deadline(now mono.Time) mono.Time {
 	switch {
 	case g.leaving:
 		return now
-	case g.tries > 0:
+	case g.tries > 0 && !g.untaken:
 		return g.opensAt
 	default:
 		return mono.Never

@@ -31,6 +31,8 @@ const (
 type sender struct {
 	participant, name string
 	encoder           bool
+	takesMessages     bool // as requests for keyframes
+	lossy             bool // its line has lost a packet
 	tracks            []*track
 	doubts            []feed.SenderDoubted // that its next packet may settle
 
@@ -50,7 +52,10 @@ type sender struct {
 
 // newSender shuts its gates, since a sender whose session was lost may just have been asked by another relay.
 func newSender(now mono.Time, session *Session) *sender {
-	s := &sender{participant: session.Participant, name: session.Name, encoder: session.Encoder, formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never}
+	s := &sender{
+		participant: session.Participant, name: session.Name, encoder: session.Encoder, takesMessages: session.KeyframeMessages,
+		formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never,
+	}
 	for _, section := range session.Tracks {
 		t := &track{mid: section.MID}
 		for i := range max(len(section.Layers), 1) {

@@ -5,6 +5,7 @@ import (
 
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/feedback"
+	"trunkline/protocol"
 )
 
 const (
@@ -36,7 +37,7 @@ func (s *sender) noteNumber(number uint16) bool {
 	if ahead <= 1 || s.lastSSRC == 0 {
 		return false
 	}
-	s.skipped += ahead - 1
+	s.skipped, s.lossy = s.skipped+ahead-1, true
 	return true
 }
 
@@ -55,7 +56,7 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 		for _, u := range t.uplinks {
 			if u.losses.highest != 0 {
 				c.releaseHeld(now, t, u)
-				next = min(next, c.requestRepairs(now, u))
+				next = min(next, c.requestRepairs(now, t, u))
 			}
 		}
 	}
@@ -73,9 +74,9 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 	return min(next, s.feedbackAt)
 }
 
-func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
+func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
 	if u.gate.pass(now) {
-		c.link.SendRTCP(u.appendRequest(c.link.Buffer()))
+		c.askSender(t, u)
 	}
 	var space [maxMissing + mostGuessed]uint16
 	due, next := u.losses.due(now, u.gate.keyAt, space[:0])
@@ -91,6 +92,35 @@ func (c *Client) requestRepairs(now mono.Time, u *uplink) mono.Time {
 		c.link.SendRTCP(feedback.AppendNACK(c.link.Buffer(), relaySSRC, u.SSRC, due[:allowed]))
 	}
 	return min(next, u.gate.deadline(now))
+}
+
+// askSender sends one request for a keyframe. A lost one would keep every viewer waiting for the gate, so on a line that
+// loses packets it goes over the signalling connection, if the sender can take it there. After no answer it takes the other way.
+func (c *Client) askSender(t *track, u *uplink) {
+	s, g := c.sender, &u.gate
+	unanswered := g.sentAt != 0
+	s.lossy = s.lossy || unanswered
+	g.byMessage = s.takesMessages && s.lossy && (!unanswered || !g.byMessage) && (u.RID != "" || len(t.uplinks) == 1)
+	if g.untaken = g.byMessage; g.byMessage {
+		c.notify(newNotice(protocol.Message{Type: protocol.Keyframe, MID: t.mid, RID: u.RID}))
+	} else {
+		c.link.SendRTCP(u.appendRequest(c.link.Buffer()))
+	}
+}
+
+// KeyframeTaken takes the sender's word that it has got the request for one of its layers.
+func (c *Client) KeyframeTaken(now mono.Time, mid, rid string) {
+	if c.sender == nil {
+		return
+	}
+	for _, t := range c.sender.tracks {
+		for _, u := range t.uplinks {
+			if t.mid == mid && u.RID == rid && c.link != nil {
+				u.gate.taken(now)
+				c.wakeSender(now)
+			}
+		}
+	}
 }
 
 func (u *uplink) appendRequest(dst []byte) []byte {

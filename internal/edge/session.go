@@ -23,6 +23,8 @@ type Session struct {
 	Overlap bool
 	// Encoder says that it cannot ask for the floor.
 	Encoder bool
+	// KeyframeMessages says that it takes requests for keyframes by Notify too.
+	KeyframeMessages bool
 	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
 
