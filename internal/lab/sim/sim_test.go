@@ -71,7 +71,6 @@ func seedRange(t *testing.T) (first, last uint64) {
 type totals struct {
 	sync.Mutex
 	runs, failed, withCopies int
-	nearMisses               int
 	copies, steps            int64
 	promises                 map[string]audit.Tally
 }
@@ -90,26 +89,10 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 	if again := result.Links.SecondArrivals; again > 0 {
 		t.Logf("seed %d: %d packets reached a relay that had sent them on", seed, again)
 	}
-	if slowest := slowestResume(result); slowest > nearMiss {
-		all.nearMisses++
-		t.Logf("seed %d: a resume took %.0f ms", seed, slowest)
-	}
 	if failure := result.Failure(); failure != "" {
 		all.failed++
 		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -harsh=%t -story\n%s", seed, seed, *relays, *sound, *thin, *harsh, failure)
 	}
-}
-
-// nearMiss is in milliseconds. Such resumes have the causes of those that take over 3 s, and are far more common.
-const nearMiss = 2500
-
-func slowestResume(result *sim.Result) (slowest float64) {
-	for _, resumes := range []audit.Summary{result.Clients.ResumeSurviving, result.Clients.ResumeDisplaced} {
-		if resumes.Max != nil {
-			slowest = max(slowest, *resumes.Max)
-		}
-	}
-	return slowest
 }
 
 func TestSeeds(t *testing.T) {
@@ -125,7 +108,7 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds, %d steps, %d failed, %d nearly; %d copies on trunks while trees were rebuilt, in %d seeds", all.runs, all.steps, all.failed, all.nearMisses, all.copies, all.withCopies)
+	t.Logf("%d seeds, %d steps, %d failed; %d copies on trunks while trees were rebuilt, in %d seeds", all.runs, all.steps, all.failed, all.copies, all.withCopies)
 	for _, name := range sim.PromiseNames {
 		tally := all.promises[name]
 		t.Logf("%-16s checked %11d times, broken in %d seeds", name, tally.Checked, tally.Violations)
