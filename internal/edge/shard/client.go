@@ -28,6 +28,8 @@ type Attachment struct {
 	Overlap bool
 	// UnaskedMs is the Join's.
 	UnaskedMs map[string][]uint32
+	// KeyframeMessages is too.
+	KeyframeMessages bool
 	// Guest says that the client has no signalling. It cannot ask for the floor, and hears of its end by DTLS.
 	Guest bool
 	Peer  *rtc.Session
@@ -106,6 +108,11 @@ func (c *Client) Publish(publications []protocol.Publication) {
 // TakeFloor is edge.Client's.
 func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) {
 	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id, ago) })
+}
+
+// KeyframeTaken says that the client has got a protocol.Keyframe.
+func (c *Client) KeyframeTaken(mid, rid string) {
+	c.loop.post(func(now mono.Time) { c.edge.KeyframeTaken(now, mid, rid) })
 }
 
 // PinFloor keeps the floor with a camera or a screen, or with zero frees it. done is told, on the
