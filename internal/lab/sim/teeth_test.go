@@ -60,6 +60,14 @@ var mutants = []struct {
 	{"parity is rationed, and does not follow every packet", "rejoin", audit.OneCopy, []edit{
 		{"backbone/link/queue.go", "l.sendMedia(now, &l.header, item.payload, padTo)", "l.sendMedia(now, &l.header, item.payload, padTo); l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, -1e9)"},
 	}},
+	{"packets leave in the order of their numbers", "rejoin", audit.OrderedOnce, []edit{
+		{"edge/client.go", "type Client struct {", "type Client struct { held []byte; heldHeader int"},
+		{"edge/packet.go", "c.link.SendRTP(packet, headerLen)", `if number%500 == 499 && c.held == nil { c.held, c.heldHeader = append(c.held, packet...), headerLen; return 0 }
+			c.link.SendRTP(packet, headerLen); if c.held != nil { c.link.SendRTP(append(c.link.Buffer(), c.held...), c.heldHeader); c.held = nil }`},
+	}},
+	{"a resend needs a report of loss", "rejoin", audit.OrderedOnce, []edit{
+		{"edge/arrivals.go", "r := c.history.get(number)", "r := c.history.get(number); if r != nil && r.flags == 0 && number%500 == 499 { c.resend(now, &c.slots[r.slot], r.seq) }"},
+	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
 		{"edge/gate.go", "g.tries == 0 || now < g.opensAt", "g.tries == 0"},
 	}},
