@@ -11,6 +11,12 @@ import (
 // frameHold is just over one frame at 30 a second.
 const frameHold = 34 * time.Millisecond
 
+// In a shard that is late, a stage comes before all tiles once it has waited for stageDue. Tiles wait for tilesDue at most.
+const (
+	stageDue = 3 * frameHold
+	tilesDue = 7 * frameHold
+)
+
 // crowd is how many clients a shard has when its sends are worth saving.
 const crowd = 32
 
@@ -29,7 +35,8 @@ var (
 	// In a crowd sound leaves with every frame of the stage, and tiles with every second.
 	thrifty = cadence{sound: frameHold * 5 / 4, hold: frameHold * 5 / 2, gap: frameHold * 3 / 2, pressed: true, sendWorth: pressedSendWorth}
 	paired  = together(frameHold * 7 / 4)
-	tripled = together(frameHold * 5 / 2)
+	// Short of CPU, the stage's frames call for the visits, so that none goes without one.
+	sparing = cadence{stage: frameHold * 5 / 2, sound: frameHold * 7 / 2, hold: frameHold * 7 / 2, pressed: true, sendWorth: pressedSendWorth}
 )
 
 // together is a cadence in which everything waits for one visit.
@@ -45,9 +52,9 @@ func (s *Shard) SetPacked(packed bool) {
 
 func (s *Shard) setCadence() {
 	switch {
-	case s.shed >= shedding.HalfOfTiles:
-		s.cadence = tripled
-	case s.shed != shedding.Nothing || s.packed:
+	case s.shed != shedding.Nothing:
+		s.cadence = sparing
+	case s.packed:
 		s.cadence = paired
 	case len(s.clients)-len(s.vacant) >= crowd:
 		s.cadence = thrifty
@@ -70,8 +77,15 @@ func (s *Shard) visitFirst(now mono.Time, place int32) {
 	}
 }
 
-// takeFirst returns a batch of those that visitFirst has named, and that are still due.
-func (s *Shard) takeFirst() []int32 {
+// takeFirst returns a batch of those that visitFirst has named. When there are none, it names those whose stage is close to a freeze.
+func (s *Shard) takeFirst(now mono.Time) []int32 {
+	if len(s.first) == 0 && s.cadence.pressed {
+		for place, wake := range s.wakes {
+			if wake < now.Add(-frameHold) && now.Sub(s.visitedAt[place]) > stageDue {
+				s.first = append(s.first, int32(place))
+			}
+		}
+	}
 	due, taken := s.due[:0], 0
 	for ; taken < len(s.first) && len(due) < pollBatch; taken++ {
 		if place := s.first[taken]; s.clients[place] != nil && !slices.Contains(due, place) {
@@ -122,7 +136,7 @@ func (c *Client) visit(now mono.Time) mono.Time {
 // dueSlots returns the slots that a visit serves now: all of them, or only the stage.
 func (c *Client) dueSlots(now mono.Time) []*slot {
 	switch {
-	case c.shard.stageOnly && !c.mile.limited && !c.overdue(now) && len(c.showing) > 0 && c.showing[0].stage:
+	case c.shard.stageOnly && !c.mile.limited && now.Sub(c.tilesAt) < tilesDue && len(c.showing) > 0 && c.showing[0].stage && c.ration().Pictures > 1:
 		return c.showing[:1]
 	case len(c.shard.batch.sounds) > 1 && now.Sub(c.tilesAt) >= c.shard.cadence.gap/2: // they need a second send anyway
 		return c.showing

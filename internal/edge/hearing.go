@@ -121,7 +121,9 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	}
 	m.chorus.add(heard{src, packet, sound, now})
 	for _, place := range m.listeners {
-		m.shard.visitWithin(now, place, m.shard.cadence.sound)
+		if !m.shard.givenUp(place) {
+			m.shard.visitWithin(now, place, m.shard.cadence.sound)
+		}
 	}
 }
 
@@ -158,7 +160,7 @@ func (c *Client) gatherSound(now mono.Time, b *batch) {
 	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
 		next := &k.ring[h.next%soundsKept]
 		src := next.source
-		if c.link == nil || c.handover.held || c.givenUp() || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
+		if c.link == nil || c.handover.held || c.shard.givenUp(c.place) || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
 			continue
 		}
 		if e := h.earFor(now, src); e != nil {

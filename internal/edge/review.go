@@ -29,8 +29,8 @@ const (
 	// A layer that is to be lowered plays on, with what the others leave, while all of them together
 	// are within overlapRoom times the budget. Its successor may be a second away, at the keyframe gate.
 	overlapRoom = 1.3
-	// A layer that the relay has no CPU for plays on for unaffordedFor at most, and not at all once it has frozen or a tile is given up.
-	unaffordedFor = 500 * time.Millisecond
+	// A layer that the relay has no CPU for plays on for unaffordedFor at most, which covers the keyframe gate, and only while visits get as far as it.
+	unaffordedFor = 1400 * time.Millisecond
 	// headerShare is what headers add to a layer's payload on a last mile: about 70 bytes a packet.
 	headerShare = 1.08
 )
@@ -93,7 +93,7 @@ func (c *Client) review(now mono.Time) {
 	if muteAt := c.mile.muteAt(); muteAt > now {
 		c.reviewAt = min(c.reviewAt, muteAt)
 	}
-	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return s.playing != s.asked || s.thins }) {
+	if !c.mile.limited && !slices.ContainsFunc(c.showing, func(s *slot) bool { return !s.settled() }) {
 		c.reviewAt = now.Add(calmInterval)
 	}
 	var floorLayers media.LayerSet
@@ -119,6 +119,11 @@ func (c *Client) review(now mono.Time) {
 	c.wantOfFloor(floorLayers)
 	c.history.expire(now)
 	c.noteFootprint()
+}
+
+// settled reports whether the slot plays what was asked for, or all that the relay has the CPU for.
+func (s *slot) settled() bool {
+	return s.playing == s.target && (s.told.reason == protocol.Overloaded || s.playing == s.asked && !s.thins)
 }
 
 // standInAt is when the base layer will do in place of a target that brings no frames.
@@ -154,12 +159,9 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 
 // allocate sets each slot's target to the best layer that its source offers and the last mile carries.
 func (c *Client) allocate(now mono.Time) {
-	wants := c.shard.wants[:0]
+	wants, ration := c.shard.wants[:0], c.ration()
+	higherAt := c.afford(now, ration)
 	for rank, s := range c.showing {
-		s.afforded = c.affordable(rank)
-		if s.afforded == 0 {
-			c.mile.shedAt = now
-		}
 		offered := s.served()
 		want := congestion.Want{Rank: rank, Wanted: only(highest(offered)), Flowing: only(s.target), Thinned: s.thinned == protocol.LastMileCongested}
 		if !s.stage {
@@ -184,11 +186,17 @@ func (c *Client) allocate(now mono.Time) {
 		room = room.Times(overlapRoom)
 	}
 	for i, s := range c.showing {
+		if s.target == noLayer && s.told.reason != "" {
+			s.shedAt = now
+		}
 		if target := highest(wants[i].Granted); target != s.target {
 			s.target, s.changedAt = target, now
+			s.parting = s.afforded == 0 && !s.sentHigher && s.sentAt <= higherAt
 		}
 		if s.thinned = ""; wants[i].Thinned {
 			s.thinned = protocol.LastMileCongested
+		} else if s.thinsFor(ration, i) {
+			s.thinned = protocol.Overloaded
 		}
 		if total += max(s.leastCost(s.target), s.leastCost(s.playing)); s.target == noLayer && s.served() != 0 {
 			room = 0
@@ -196,7 +204,10 @@ func (c *Client) allocate(now mono.Time) {
 	}
 	// An old layer plays on until the new one can be decoded, unless it no longer comes or has no room.
 	for _, s := range c.showing {
-		unafforded := !s.afforded.Has(s.playing) && (c.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor || now.Sub(s.sentAt) > longestGap)
+		if s.parting = s.parting && now.Sub(s.changedAt) < unaffordedFor; s.parting {
+			continue
+		}
+		unafforded := !s.afforded.Has(s.playing) && (c.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor || c.shard.visitedAt[c.place].Sub(s.sentAt) > longestGap)
 		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded)) {
 			s.stop()
 			if unafforded {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 )
 
@@ -38,6 +39,8 @@ const (
 	reportBurst = time.Second
 
 	senderReportInterval = time.Second
+	// rareReportInterval saves sends on a relay that is short of CPU. It is the least that RFC 3550 recommends.
+	rareReportInterval = 5 * time.Second
 	// ntpEra is the seconds from 1900 to 1970.
 	ntpEra = 2208988800
 )
@@ -109,7 +112,9 @@ func (r reference) appendEcho(dst []byte, now mono.Time, from uint32) []byte {
 
 // sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
 func (c *Client) sendReports(now mono.Time) {
-	c.reportAt = now.Add(senderReportInterval)
+	if c.reportAt = now.Add(senderReportInterval); c.shard.shed >= shedding.SomeTiles {
+		c.reportAt = now.Add(rareReportInterval)
+	}
 	ntp := c.shard.ntp(now)
 	reports := c.link.Buffer()
 	for _, s := range c.showing {

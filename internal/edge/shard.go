@@ -56,14 +56,17 @@ type Shard struct {
 	request    func(feed.Request)
 	random     *rand.Rand
 	cadence    cadence
-	shed       shedding.Step
+	share      shedding.Share
+	shed       shedding.Step // of share
+	affordAt   mono.Time     // see tellLinks
 	epoch      time.Time
 	maxSources int
 
 	meetings   map[string]*meeting
 	sources    map[media.SourceKey]*source
 	publishers map[incarnationKey]*Client
-	sweepAt    mono.Time // for caches that have gone stale
+	statuses   map[statusOf]*Notice // since the last sweep
+	sweepAt    mono.Time            // for caches that have gone stale
 
 	// clients and wakes are indexed by a client's place. A frame marks its viewers in wakes alone,
 	// which is dense, and Poll scans it: there is no timer for each client.
@@ -107,12 +110,13 @@ type incarnationKey struct {
 // NewShard returns a Shard with no clients.
 func NewShard(config Config) *Shard {
 	return &Shard{
-		request: config.Request, random: config.Random, cadence: prompt, epoch: config.Epoch,
+		request: config.Request, random: config.Random, cadence: prompt, share: shedding.All, epoch: config.Epoch,
 		maxSources: cmp.Or(config.MaxSources, math.MaxInt),
 		meetings:   map[string]*meeting{},
 		sources:    map[media.SourceKey]*source{},
 		publishers: map[incarnationKey]*Client{},
-		senderWake: mono.Never,
+		statuses:   map[statusOf]*Notice{},
+		senderWake: mono.Never, affordAt: mono.Never,
 	}
 }
 
@@ -154,20 +158,13 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 	}
 }
 
-// Audience is how many of the shard's clients are in a meeting.
-func (s *Shard) Audience(meeting string) int {
-	if m := s.meetings[meeting]; m != nil {
-		return len(m.clients)
-	}
-	return 0
-}
-
 // Poll sends what is due, and returns when to call it again, which may be now. Call it after any
 // other call. What it gave to the Links must have left before the next Poll's time is read.
 func (s *Shard) Poll(now mono.Time) mono.Time {
 	if now >= s.sweepAt {
 		s.sweepAt = now.Add(feed.CacheSpan)
 		s.setCadence()
+		clear(s.statuses)
 		for _, src := range s.sources {
 			src.dropStale(now)
 		}
@@ -186,12 +183,13 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 	}
 	next := s.serveViewers(now)
 	s.tellDemand()
-	return min(next, s.senderWake)
+	s.tellLinks(now)
+	return min(next, s.senderWake, s.affordAt)
 }
 
 // serveViewers goes on from where the last batch ended, so that nobody is served twice before another.
 func (s *Shard) serveViewers(now mono.Time) mono.Time {
-	next, due := mono.Never, s.takeFirst()
+	next, due := mono.Never, s.takeFirst(now)
 	s.stageOnly = len(due) > 0
 	if s.stageOnly {
 		next = now
@@ -214,7 +212,9 @@ func (s *Shard) serveViewers(now mono.Time) mono.Time {
 		s.fetchAhead(due[i:])
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.visitedAt[place])))
 		s.wakes[place], s.visitedAt[place] = s.clients[place].visit(now), now
-		next = min(next, s.wakes[place])
+		if next = min(next, s.wakes[place]); s.stageOnly { // its tiles wait on
+			s.lateness = max(s.lateness, now.Sub(s.wakes[place]))
+		}
 	}
 	return next
 }

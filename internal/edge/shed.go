@@ -10,32 +10,44 @@ import (
 	"trunkline/protocol"
 )
 
-// Shed says what the relay gives up for want of CPU.
-func (s *Shard) Shed(now mono.Time, step shedding.Step) {
-	before := s.shed
-	s.shed = step
+// linksGrace lets other relays that are as short of CPU change to the base layer before they lose the others.
+const linksGrace = 600 * time.Millisecond
+
+// Shed says how much the relay has the CPU to send.
+func (s *Shard) Shed(now mono.Time, share shedding.Share) {
+	before := s.share
+	s.share, s.shed = share, share.Step()
 	s.setCadence()
-	if layers := forLinks(step); layers != forLinks(before) {
-		s.request(feed.Afford{Layers: layers})
-	}
-	if max(before, step) <= shedding.Delay {
-		return
+	switch layers := forLinks(share); {
+	case layers == forLinks(before):
+	case layers == media.AllLayers || s.shed >= shedding.SomeViewers:
+		s.affordAt = now
+	default:
+		s.affordAt = now.Add(linksGrace)
 	}
 	for _, c := range s.clients {
-		if c != nil { // now, since a starved relay's next visit may be seconds away
-			c.review(now)
-			c.wake(now)
+		if c != nil && c.ration() != before.Ration(c.place, len(c.showing)) {
+			c.reviewAt = now
+			s.visitWithin(now, c.place, s.cadence.stage)
 		}
 	}
 }
 
 // forLinks is the layers that other relays get. One send to them serves many viewers, so they keep
 // their higher layers until somebody here has to lose a picture.
-func forLinks(step shedding.Step) media.LayerSet {
-	if step >= shedding.HalfOfTiles {
+func forLinks(share shedding.Share) media.LayerSet {
+	if share.Step() >= shedding.SomeTiles {
 		return media.Only(protocol.Low)
 	}
 	return media.AllLayers
+}
+
+// tellLinks tells the cascade of a change in forLinks, once that is due.
+func (s *Shard) tellLinks(now mono.Time) {
+	if now >= s.affordAt {
+		s.affordAt = mono.Never
+		s.request(feed.Afford{Layers: forLinks(s.share)})
+	}
 }
 
 // TakeLateness returns the longest that a visit has been overdue since it was last called.
@@ -44,27 +56,38 @@ func (s *Shard) TakeLateness() (lateness time.Duration) {
 	return lateness
 }
 
-// affordable is the layers that the relay has the CPU for, in the slot at a rank of a client's view.
-func (c *Client) affordable(rank int) media.LayerSet {
-	var dropped bool
-	switch c.shard.shed {
-	case shedding.Nothing, shedding.Delay:
-		return media.AllLayers
-	case shedding.HighLayer:
-		return upTo(protocol.Medium)
-	case shedding.MediumLayer:
-	case shedding.HalfOfTiles:
-		dropped = rank > len(c.showing)/2
-	default:
-		dropped = rank > 0 || c.givenUp()
+func (c *Client) ration() shedding.Ration { return c.shard.share.Ration(c.place, len(c.showing)) }
+
+// afford sets the layers that each slot may have, and returns when a higher layer was last sent. No tile stops while
+// one plays, and that plays on until it can be replaced with no freeze, unless the relay is giving viewers up.
+func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Time) {
+	var lowering bool
+	for _, s := range c.showing {
+		if s.sentHigher {
+			higherAt = max(higherAt, s.sentAt)
+		}
+		lowering = lowering || s.playing != noLayer && s.playing > highest(s.offered()&-s.offered()) &&
+			(s.target >= s.playing || now.Sub(s.changedAt) <= unaffordedFor)
 	}
-	if dropped {
-		return 0
+	for rank, s := range c.showing {
+		s.afforded = ration.Layers
+		if rank >= ration.Pictures && (!lowering || s.playing == noLayer || c.shard.shed >= shedding.SomeViewers) {
+			s.afforded, c.mile.shedAt = 0, now
+		}
 	}
-	return media.Only(protocol.Low)
+	return higherAt
 }
 
-// givenUp reports whether the relay has no CPU even for the client's stage and sound.
-func (c *Client) givenUp() bool {
-	return c.shard.shed == shedding.HalfOfViewers && c.place%2 != 0 || c.shard.shed == shedding.MostViewers && c.place%8 != 0
+// thinsFor reports whether the slot at a rank is to have a lower frame rate for want of CPU.
+func (s *slot) thinsFor(ration shedding.Ration, rank int) bool {
+	thinned := ration.ThinnedHigher
+	if s.target == protocol.Low {
+		thinned = ration.ThinnedTiles && rank > 0
+	}
+	return thinned && s.target != noLayer && s.thinnedCost(s.target) != 0
+}
+
+// givenUp reports whether the relay has no CPU even for a client's stage and sound.
+func (s *Shard) givenUp(place int32) bool {
+	return s.shed >= shedding.SomeViewers && s.share.Ration(place, 1).Pictures == 0
 }

@@ -35,11 +35,13 @@ type slot struct {
 	asked       protocol.Layer
 	stage       bool
 	thinned     protocol.Reason // why its target is to have a lower frame rate, if it is
+	parting     bool            // it has been given up, and gets one more frame so that no higher layer outlasts it
 	standIn     bool            // target is slow to come, so the base layer will do meanwhile
 	afforded    media.LayerSet  // what the relay has the CPU for
 	wanted      media.LayerSet  // its part of the source's demand
 	seatedAt    mono.Time       // when it got its source
 	changedAt   mono.Time       // when its source or target last changed
+	shedAt      mono.Time       // when it last had no target
 	told        status
 	toldThinned bool
 
@@ -91,7 +93,7 @@ func (s *slot) vacate() {
 
 // stop gives up the chain that is playing. Only a keyframe starts the slot again.
 func (s *slot) stop() {
-	s.playing, s.frame, s.keyWanted = noLayer, nil, false
+	s.playing, s.frame, s.keyWanted, s.parting = noLayer, nil, false, false
 }
 
 // want sets the layers that the slot needs the relay to have, and which of their frames wake it.
@@ -108,7 +110,7 @@ func (s *slot) want(layers media.LayerSet) {
 	}
 	// A layer that waits to be lowered takes as little of a limited last mile as it can.
 	s.thins = s.playing != noLayer && s.source.thinning(s.playing).share != 0 &&
-		(s.playing >= s.target && s.thinned != "" || s.playing > s.target && s.client.mile.limited)
+		(s.playing >= s.target && s.thinned != "" || s.playing > s.target && (s.client.mile.limited || !s.afforded.Has(s.playing)))
 	seat.atOnce, seat.thinned = 0, 0
 	if s.thins {
 		seat.thinned = only(s.playing)
@@ -135,6 +137,9 @@ func (s *slot) ready(now mono.Time) bool {
 }
 
 func (s *slot) beginNext(now mono.Time) bool {
+	if s.target == noLayer && !s.parting {
+		s.stop()
+	}
 	if s.target != s.playing && s.target != noLayer && s.start(now, s.target) || s.playOn(now) {
 		s.standIn = false
 		return true
@@ -183,7 +188,7 @@ func (s *slot) commit(now mono.Time) {
 	packets := s.frame.Packets
 	s.progress[s.playing] = position{origin: originOf(packets[len(packets)-1]), at: now}
 	s.nextFrame(now, packets[0], s.switched)
-	s.switched = false
+	s.switched, s.parting = false, false
 	if s.packets == 0 { // a browser asks only for what is missing after the first packet that it got
 		s.client.send(now, s, &record{packet: packets[0], timestamp: s.timestamp, padding: 1, flags: empty}, 0)
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -47,9 +48,7 @@ func (s *slot) report(now mono.Time) {
 	}
 	if current.reason != "" {
 		s.told, s.toldThinned = current, thinned
-		message := current.message(s.source.key.ID)
-		message.Thinned = thinned
-		s.client.notify(newNotice(message))
+		s.client.notify(s.client.shard.statusNotice(statusOf{s.source.key.ID, current, thinned}))
 	} else if s.playing == s.due() && now.Sub(s.frameAt) < stalledAfter {
 		s.told, s.toldThinned = current, false
 		s.client.tell(s.source.key.ID, status{layer: s.playing})
@@ -67,7 +66,7 @@ func (s *slot) frozenAt() mono.Time { return max(s.frameAt, s.client.arrivedAt).
 func (s *slot) status(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
 	waited := now.Sub(s.changedAt)
-	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt)) > stalledAfter
+	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > stalledAfter
 	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
 	case !src.listed && waited < unknownAfter && src.ID == 0:
@@ -82,6 +81,8 @@ func (s *slot) status(now mono.Time) status {
 		return status{noLayer, protocol.SourceUnreachable}
 	case nearest == noLayer:
 		return status{noLayer, protocol.SourceStalled}
+	case silent && !still && s.client.shard.shed > shedding.Nothing && src.streams[s.target].live(now):
+		return status{noLayer, protocol.Overloaded}
 	case silent && !still:
 		return status{noLayer, protocol.SourceStalled}
 	case s.client.link == nil && now.Sub(s.seatedAt) > stalledAfter:
@@ -105,12 +106,27 @@ func (s *slot) status(now mono.Time) status {
 	}
 }
 
-func (c *Client) tell(id protocol.SourceID, st status) { c.notify(newNotice(st.message(id))) }
+func (c *Client) tell(id protocol.SourceID, st status) {
+	c.notify(c.shard.statusNotice(statusOf{source: id, status: st}))
+}
 
-func (st status) message(id protocol.SourceID) protocol.Message {
-	message := protocol.Message{Type: protocol.Status, Source: id, Reason: st.reason}
-	if st.layer != noLayer {
-		message.Layer = &st.layer
+// statusOf is all that a status message says.
+type statusOf struct {
+	source protocol.SourceID
+	status
+	thinned bool
+}
+
+// statusNotice encodes a status once for all who are told it at about the same time.
+func (s *Shard) statusNotice(of statusOf) *Notice {
+	notice := s.statuses[of]
+	if notice == nil {
+		message := protocol.Message{Type: protocol.Status, Source: of.source, Reason: of.reason, Thinned: of.thinned}
+		if of.layer != noLayer {
+			message.Layer = new(of.layer)
+		}
+		notice = newNotice(message)
+		s.statuses[of] = notice
 	}
-	return message
+	return notice
 }

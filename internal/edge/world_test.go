@@ -38,6 +38,7 @@ type world struct {
 	starved  time.Duration // if set, the shard gets to run only this often
 	stalled  mono.Time     // until then the shard does not run, though the cascade does
 	governor *shedding.Governor
+	slept    time.Duration
 	used     time.Duration
 	ranAt    mono.Time
 	random   *rand.Rand
@@ -129,17 +130,12 @@ func (w *world) govern() {
 	if w.governor == nil {
 		return
 	}
-	if w.used += w.now.Sub(w.ranAt) / 5; w.governor.Probing() {
-		for w.governor.Behind(w.now, w.used) {
-			w.used += ms
-		}
-	}
-	w.ranAt = w.now
-	if w.now >= w.governor.Due() {
-		before := w.governor.Step()
-		w.governor.Measure(w.now, shedding.Sample{Used: w.used, Awake: 0.2, Working: 0.2, Late: w.shard.TakeLateness()})
-		if step := w.governor.Step(); step != before {
-			w.shard.Shed(w.now, step)
+	ran := min(w.now.Sub(w.ranAt), ms)
+	w.used, w.slept, w.ranAt = w.used+ran/5, w.slept+ran*4/5, w.now
+	if before := w.governor.Share(); w.governor.Turn(w.now, w.used, w.slept) {
+		w.governor.Measure(shedding.Sample{Awake: 0.2, Working: 0.2, Late: w.shard.TakeLateness()})
+		if share := w.governor.Share(); share != before {
+			w.shard.Shed(w.now, share)
 		}
 	}
 }

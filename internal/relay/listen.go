@@ -13,6 +13,7 @@ import (
 
 // openDoors puts ICE-TCP and TLS, as far as they are wanted, in front of the HTTP server's listener.
 func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listener, error) {
+	listener = r.signalling.InTurn(listener)
 	maxSilent := r.cluster.Load().Limits.MaxHandshakes
 	switch tcp := self.Media.TCP; {
 	case len(tcp.Advertise) == 0:

@@ -10,11 +10,37 @@ import (
 	"trunkline/internal/sys/schedule"
 )
 
-// ShortTick replaces schedule.Tick on a relay that is packed or short of CPU.
-const ShortTick = 3 * schedule.Tick
+// visitSlices is how many slices of a turn the viewers get when their stages are waiting.
+const visitSlices = 4
 
-// A relay with packedClients trades a little delay for fewer sends and wakes.
-const packedClients = 112
+// Timing is that of the loops of a relay that is packed, or has a limit of so many cores.
+// Under a limit, a turn takes no more CPU than its tick allows, and a change of speaker takes longer.
+func Timing(limit float64, packed bool) schedule.Timing {
+	const (
+		packedTick    = 12 * time.Millisecond
+		shortTick     = 24 * time.Millisecond
+		shortPatience = 400 * time.Millisecond
+		leastSlice    = 250 * time.Microsecond
+	)
+	timing := schedule.Usual
+	switch {
+	case limit > 0:
+		slice := time.Duration(limit*float64(shortTick)) / (visitSlices + 2)
+		timing = schedule.Timing{Tick: shortTick, Slice: min(max(slice, leastSlice), timing.Slice), Patience: shortPatience, Scarce: true}
+	case packed:
+		timing.Tick = packedTick
+	}
+	return timing
+}
+
+// From packedClients, and until it is down to unpackedClients, a relay trades a little delay for fewer sends and wakes.
+const (
+	packedClients   = 112
+	unpackedClients = 96
+)
+
+// meterSpan is how often a loop but the first measures its load. The first does so for the Governor.
+const meterSpan = 100 * time.Millisecond
 
 // share is a float64 that any goroutine may read.
 type share struct{ bits atomic.Uint64 }
@@ -26,7 +52,7 @@ func (s *share) set(value float64) { s.bits.Store(math.Float64bits(value)) }
 type loadMeter struct {
 	// working is the share of the last second or so in which it did not sleep, and clients their mean number then.
 	working, clients share
-	// awake is the share of the last measurement in which it worked or waited for a core, and worked the first part of that.
+	// awake is the share of the last measurement in which it had work, and worked the part of that in which it ran.
 	awake, worked share
 	// late is the longest that a visit was overdue then.
 	late atomic.Int64
@@ -35,56 +61,63 @@ type loadMeter struct {
 	slept schedule.Sleep
 }
 
-// skip leaves the time since the last measurement out.
-func (m *loadMeter) skip(now mono.Time, slept schedule.Sleep) { m.since, m.slept = now, slept }
+// economy is what every loop is told of the relay's CPU.
+type economy struct {
+	share  shedding.Share
+	limit  float64 // the Governor's
+	packed bool
+}
 
-func (m *loadMeter) measure(now mono.Time, slept schedule.Sleep, clients int, lateness time.Duration) {
+// measure ends a span of the loop's load. That of a probe is left out.
+func (l *loop) measure(now mono.Time, probed bool) {
 	const weight = 0.1
-	m.late.Store(int64(lateness))
-	if m.since != 0 {
+	m, slept, lateness := &l.meter, l.schedule.Slept(), l.shard.TakeLateness()
+	if m.since != 0 && !probed {
 		span := now.Sub(m.since).Seconds()
-		wanted, late := (slept.Wanted-m.slept.Wanted).Seconds()/span, (slept.Late-m.slept.Late).Seconds()/span
-		m.awake.set(1 - wanted)
-		m.worked.set(1 - wanted - late)
-		m.working.set(m.working.get() + weight*(1-wanted-late-m.working.get()))
-		m.clients.set(m.clients.get() + weight*(float64(clients)-m.clients.get()))
+		idle, held := (slept.Idle-m.slept.Idle).Seconds()/span, (slept.Rested-m.slept.Rested+slept.Late-m.slept.Late).Seconds()/span
+		m.late.Store(int64(lateness))
+		m.awake.set(1 - idle)
+		m.worked.set(1 - idle - held)
+		m.working.set(m.working.get() + weight*(1-idle-held-m.working.get()))
+		m.clients.set(m.clients.get() + weight*(float64(len(l.attached))-m.clients.get()))
 	}
-	m.skip(now, slept)
+	m.since, m.slept = now, slept
 }
 
-// measure brings the loop's load up to date, and in the first loop the relay's step. It returns when to call it again.
-func (l *loop) measure(now mono.Time) mono.Time {
+// govern brings the loop's load up to date, and in the first loop the relay's economy. It returns when to call it again.
+func (l *loop) govern() mono.Time {
 	p, slept := l.pool, l.schedule.Slept()
-	if l.port == nil {
-		if now.Sub(l.meter.since) >= shedding.Span {
-			l.meter.measure(now, slept, len(l.attached), l.shard.TakeLateness())
-		}
-		return l.meter.since.Add(shedding.Span)
+	if l.port == nil && l.now.Sub(l.meter.since) < meterSpan {
+		return l.meter.since.Add(meterSpan)
 	}
-	if now >= p.governor.Due() {
-		if p.governor.Probing() {
-			l.meter.skip(now, slept)
-			l.shard.TakeLateness()
-		} else {
-			l.meter.measure(now, slept, len(l.attached), l.shard.TakeLateness())
-		}
-		p.governor.Measure(now, p.sample())
-		p.setStep(p.governor.Step())
-		l.takeMail() // the step, before any visit
-	}
-	if !p.governor.Probing() {
-		return p.governor.Due()
-	}
-	if p.governor.Behind(now, schedule.ProcessTime()) {
-		return now
-	}
-	return now.Add(schedule.Tick)
-}
-
-func (p *Pool) sample() shedding.Sample {
-	sample := shedding.Sample{Used: schedule.ProcessTime()}
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if l.port == nil {
+		l.measure(l.now, p.governor.Probing())
+		return l.now.Add(meterSpan)
+	}
+	if p.governor.Turn(l.now, schedule.ProcessTime(), slept.Idle+slept.Rested) {
+		l.measure(l.now, p.governor.Probing())
+		p.governor.Measure(p.sample())
+		p.economise()
+	}
+	return p.governor.Due()
+}
+
+// pace holds the loop to the relay's limit, and reports whether a probe wants it to turn again at once.
+func (l *loop) pace() (spin bool) {
+	if l.economy.limit == 0 {
+		return false
+	}
+	l.pool.mu.Lock()
+	defer l.pool.mu.Unlock()
+	restUntil, spin := l.pool.governor.Pace(mono.Now(), schedule.ProcessTime())
+	l.schedule.Rest(restUntil)
+	return spin
+}
+
+// sample needs the mutex.
+func (p *Pool) sample() (sample shedding.Sample) {
 	for _, l := range p.loops {
 		sample.Working += l.meter.worked.get()
 		sample.Awake, sample.Late = max(sample.Awake, l.meter.awake.get()), max(sample.Late, time.Duration(l.meter.late.Load()))
@@ -92,45 +125,47 @@ func (p *Pool) sample() shedding.Sample {
 	return sample
 }
 
+// attached needs the mutex.
+func (p *Pool) attached() (clients int) {
+	for _, l := range p.loops {
+		clients += int(l.clients.Load())
+	}
+	return clients
+}
+
 // Shed is what the relay has given up for want of CPU.
 func (p *Pool) Shed() shedding.Step {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.step
+	return p.economy.share.Step()
 }
 
-func (p *Pool) setStep(step shedding.Step) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	var clients int32
-	for _, l := range p.loops {
-		clients += l.clients.Load()
-	}
-	packed := clients >= packedClients
-	if step == p.step && packed == p.packed {
+// economise tells the loops of any change. It needs the mutex.
+func (p *Pool) economise() {
+	was, clients := p.economy, p.attached()
+	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients}
+	if p.economy == was {
 		return
 	}
-	if step != p.step && max(step, p.step) > shedding.Delay {
-		p.config.Log.Warn("the CPU that this relay gets has changed what it sends", "given_up", step)
+	if step, before := p.economy.share.Step(), was.share.Step(); step != before && max(step, before) > shedding.Delay {
+		p.config.Log.Warn("the CPU that this relay gets has changed what it sends", "given_up", step, "cores", math.Round(100*p.economy.limit)/100)
 	}
-	p.step, p.packed = step, packed
+	if p.economy.limit != was.limit && p.config.OnLimit != nil {
+		p.config.OnLimit(p.economy.limit)
+	}
 	for _, l := range p.loops {
-		l.economise(step, packed)
+		l.adopt(p.economy)
 	}
 }
 
-func (l *loop) economise(step shedding.Step, packed bool) {
-	tick, slice := schedule.Tick, time.Duration(0)
-	if step != shedding.Nothing {
-		tick, slice = ShortTick, ShortTick/2
-	} else if packed {
-		tick = ShortTick
-	}
-	l.schedule.SetTick(tick)
+func (l *loop) adopt(e economy) {
 	l.post(func(now mono.Time) {
-		l.slice = slice
-		l.shard.SetPacked(packed)
-		l.shard.Shed(now, step)
+		l.schedule.SetTiming(Timing(e.limit, e.packed))
+		l.shard.SetPacked(e.packed)
+		if e.share != l.economy.share {
+			l.shard.Shed(now, e.share)
+		}
+		l.economy = e
 	})
 }
 
@@ -139,14 +174,14 @@ func (l *loop) economise(step shedding.Step, packed bool) {
 func (p *Pool) Load() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	var busy, measured, attached float64
+	var busy, measured float64
 	for _, l := range p.loops {
 		busy += l.meter.working.get()
 		measured += l.meter.clients.get()
-		attached += float64(l.clients.Load())
 	}
+	attached := float64(p.attached())
 	load := busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
-	if p.step > shedding.Delay && attached > 0 {
+	if p.economy.limit > 0 && p.economy.share.Step() > shedding.Delay && attached > 0 {
 		return max(load, 1)
 	}
 	return load

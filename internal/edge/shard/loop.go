@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/sys/udp"
@@ -17,12 +18,6 @@ import (
 
 // sweepInterval is how often a loop looks for connections that have timed out.
 const sweepInterval = 250 * time.Millisecond
-
-// A change of speaker that reaches largeAudience of a shard's clients has nothing wait for a tick, for hurrySpan.
-const (
-	largeAudience = 32
-	hurrySpan     = 150 * time.Millisecond
-)
 
 // loop is one shard's task.
 type loop struct {
@@ -43,12 +38,12 @@ type loop struct {
 	requests []feed.Request
 	taken    mail
 	sweepAt  mono.Time
-	slice    time.Duration // how long one turn may go on serving viewers
+	economy  economy
 }
 
 // newLoop starts a shard. The one that reads the port must run after the cascade, on the same schedule.
 func newLoop(pool *Pool, on *schedule.Loop, reads bool) *loop {
-	l := &loop{pool: pool, schedule: on, writer: udp.NewWriter(), attached: map[*Client]struct{}{}}
+	l := &loop{pool: pool, schedule: on, writer: udp.NewWriter(), attached: map[*Client]struct{}{}, economy: economy{share: shedding.All}}
 	task := schedule.Task{Run: l.run}
 	if reads {
 		l.port = newPort(l)
@@ -92,19 +87,22 @@ func (l *loop) run(mono.Time) mono.Time {
 			c.poll(l.now)
 		}
 	}
-	next := min(l.measure(l.now), l.poll(), l.sweepAt)
+	next := min(l.govern(), l.poll(), l.sweepAt)
 	l.tellCascade()
 	l.writer.Flush()
+	if l.pace() {
+		return l.now
+	}
 	return next
 }
 
-// poll serves a batch of viewers. Short of CPU it serves more, so that signalling takes what they leave.
+// poll serves a batch of viewers. When stages wait it serves more, so that signalling takes what they leave.
 func (l *loop) poll() mono.Time {
 	now := mono.Now()
 	next := l.shard.Poll(now)
-	slice := l.slice
+	var slice time.Duration
 	if l.shard.Hurried() {
-		slice = max(slice, schedule.Tick/2)
+		slice = visitSlices * l.schedule.Timing().Slice
 	}
 	for end := now.Add(slice); next <= now && now < end; next = l.shard.Poll(now) {
 		l.writer.Flush()
@@ -130,9 +128,6 @@ func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
 	l.now = mono.Now() // not before, or a stall would date a client's move too early
 	for _, event := range l.taken.events {
-		if floor, switched := event.(feed.FloorChanged); switched && l.shard.Audience(floor.Meeting) >= largeAudience {
-			l.schedule.Hurry(l.now.Add(hurrySpan))
-		}
 		l.shard.Handle(l.now, event)
 	}
 	for _, call := range l.taken.calls {

@@ -49,7 +49,9 @@ type Config struct {
 	Shards int
 	// MaxSources is edge.Config's.
 	MaxSources int
-	Log        *slog.Logger
+	// OnLimit, if set, is told how many cores the relay can get, or zero once it has all that it needs. It must not block.
+	OnLimit func(cores float64)
+	Log     *slog.Logger
 }
 
 // Pool is a relay's media port and the shards behind it. Any goroutine may call its methods.
@@ -59,13 +61,11 @@ type Pool struct {
 	socket *udp.Socket
 	first  *loop
 
-	governor shedding.Governor // the first loop's goroutine owns it
-
-	mu     sync.Mutex
-	loops  []*loop
-	step   shedding.Step
-	packed bool // it has packedClients
-	closed bool
+	mu       sync.Mutex
+	loops    []*loop
+	governor shedding.Governor
+	economy  economy
+	closed   bool
 }
 
 // Start opens the port.
@@ -76,7 +76,7 @@ func Start(config Config) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pool{config: config, socket: socket, cores: min(float64(config.Shards), quotaShare*cpuQuota(os.DirFS("/")))}
+	p := &Pool{config: config, socket: socket, economy: economy{share: shedding.All}, cores: min(float64(config.Shards), quotaShare*cpuQuota(os.DirFS("/")))}
 	p.first = newLoop(p, config.Loop, true)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -107,7 +107,7 @@ func (p *Pool) place() *loop {
 			p.config.Log.Warn("cannot start another shard", "error", err)
 		} else {
 			best = newLoop(p, on, false)
-			best.economise(p.step, p.packed)
+			best.adopt(p.economy)
 			p.loops = append(p.loops, best)
 		}
 	}

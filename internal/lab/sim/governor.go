@@ -6,7 +6,6 @@ import (
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
-	"trunkline/internal/sys/schedule"
 )
 
 // spinCost is the CPU that one turn burns for a probe that is behind.
@@ -14,11 +13,13 @@ const spinCost = time.Millisecond
 
 // load is what the shards' loop knows of its CPU, for the real Governor.
 type load struct {
-	governor shedding.Governor
-	step     shedding.Step
-	since    mono.Time     // the span began
-	used     time.Duration // by then
-	slept    time.Duration // of its own will, in this span
+	governor  shedding.Governor
+	done      time.Duration // the CPU used before this turn
+	since     mono.Time     // the span began
+	used      time.Duration // by then
+	idle      time.Duration // in this span
+	slept     time.Duration // of its own will, in all
+	restUntil mono.Time     // on the world's clock
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
 	turnAt, wantedAt     mono.Time
 	messages, handshakes []chore   // beside the visits
@@ -29,54 +30,56 @@ type load struct {
 // wake accounts for the time since the last turn.
 func (p *process) wake() {
 	h, l := p.host, &p.load
-	l.slept += max(0, min(l.wantedAt, h.now).Sub(max(l.turnAt, h.cpu.freeAt)))
-	l.turnAt, l.wantedAt = h.now, mono.Never
+	from := max(l.turnAt, h.cpu.freeAt)
+	l.idle += max(0, min(l.wantedAt, h.now).Sub(from))
+	l.slept += max(0, min(max(l.wantedAt, l.restUntil), h.now).Sub(from))
+	l.turnAt, l.wantedAt, l.done = h.now, mono.Never, h.cpu.used
 	if h.now >= l.tickEnds {
-		l.tickEnds = h.now.Add(schedule.Tick)
-		if l.step != shedding.Nothing {
-			l.tickEnds = h.now.Add(shard.ShortTick)
-		}
+		l.tickEnds = h.now.Add(shard.Timing(l.governor.Limit(), false).Tick)
 		h.spend(wakeCost)
 	}
 }
 
-// govern does what the first shard's loop does to choose a step, and returns when to call it again.
+// govern does what the first shard's loop does to choose a share, and returns when to call it again.
 func (p *process) govern(now mono.Time) mono.Time {
 	h, l := p.host, &p.load
 	if len(p.chores) == 0 {
 		l.polledAt = now
 	}
-	if now >= l.governor.Due() {
+	if before := l.governor.Share(); l.governor.Turn(now, l.done, l.slept) {
 		span := now.Sub(l.since).Seconds()
-		sample := shedding.Sample{Used: h.cpu.used, Working: (h.cpu.used - l.used).Seconds() / span, Awake: max(0, 1-l.slept.Seconds()/span)}
+		sample := shedding.Sample{Working: (l.done - l.used).Seconds() / span, Awake: max(0, 1-l.idle.Seconds()/span)}
 		sample.Late = now.Sub(l.polledAt) // the last viewers of that round are still waiting
 		for _, s := range p.shards {
 			sample.Late = max(sample.Late, s.TakeLateness())
 		}
-		l.since, l.used, l.slept = now, h.cpu.used, 0
+		l.since, l.used, l.idle = now, l.done, 0
 		h.noteUse()
-		l.governor.Measure(now, sample)
-		p.shed(now, l.governor.Step())
+		l.governor.Measure(sample)
+		p.shed(now, before)
 	}
-	switch {
-	case l.governor.Probing() && l.governor.Behind(now, h.cpu.used):
+	restUntil, spin := l.governor.Pace(now, h.cpu.used)
+	if l.restUntil = restUntil.Add(-p.offset); restUntil == 0 {
+		l.restUntil = 0
+	}
+	if spin {
 		h.spend(spinCost)
-		return now
-	case len(l.messages)+len(l.handshakes) > 0:
-		return now
-	case !l.governor.Probing():
-		return l.governor.Due()
 	}
-	return now.Add(schedule.Tick)
+	if spin || len(l.messages)+len(l.handshakes) > 0 {
+		return now
+	}
+	return l.governor.Due()
 }
 
-func (p *process) shed(now mono.Time, step shedding.Step) {
-	if step == p.load.step {
+func (p *process) shed(now mono.Time, before shedding.Share) {
+	share := p.load.governor.Share()
+	if share == before {
 		return
 	}
-	p.load.step = step
-	p.host.logf("%s gives up %v", p.host.Name, step)
+	if share.Step() != before.Step() {
+		p.host.logf("%s gives up %v", p.host.Name, share.Step())
+	}
 	for _, s := range p.shards {
-		s.Shed(now, step)
+		s.Shed(now, share)
 	}
 }

@@ -46,7 +46,7 @@ type shardPool struct{ *process }
 
 // Load is all or nothing: a relay is full while it gives up its clients' layers.
 func (p shardPool) Load() float64 {
-	if p.load.step <= shedding.Delay {
+	if p.load.governor.Share().Step() <= shedding.Delay {
 		return 0
 	}
 	if watchers, senders, _ := p.signalling.Counts(); watchers+senders > 0 {

@@ -2,16 +2,8 @@ package server
 
 import (
 	"slices"
-	"time"
 
 	"trunkline/internal/sys/mono"
-)
-
-const (
-	// slice bounds each kind of work in one turn, so that the loop's visits to viewers do not wait for signalling.
-	slice = 2 * time.Millisecond
-	// noticePatience is how long a notice may wait for another message.
-	noticePatience = 100 * time.Millisecond
 )
 
 // visit is when a socket is due.
@@ -40,9 +32,9 @@ func (q *fifo[T]) pop() T {
 }
 
 // forSlice takes steps until one finds nothing to do, or the slice is used up. It reports whether there may be more.
-func forSlice(step func(now mono.Time) bool) bool {
+func (s *Server) forSlice(step func(now mono.Time) bool) bool {
 	now := mono.Now()
-	for end := now.Add(slice); now < end; now = mono.Now() {
+	for end := now.Add(s.loop.Timing().Slice); now < end; now = mono.Now() {
 		if !step(now) {
 			return false
 		}
@@ -58,11 +50,11 @@ func (s *Server) run(now mono.Time) mono.Time {
 	s.mu.Lock()
 	s.tasks.items, s.posted = append(s.tasks.items, s.posted...), slices.Delete(s.posted, 0, len(s.posted))
 	s.mu.Unlock()
-	more := len(s.readable) > 0 && forSlice(s.readOne)
-	more = !s.tasks.empty() && forSlice(s.runTask) || more
+	more := len(s.readable) > 0 && s.forSlice(s.readOne)
+	more = !s.tasks.empty() && s.forSlice(s.runTask) || more
 	s.node.Poll(now)
-	more = !s.urgent.empty() && forSlice(s.writeOne) || more
-	more = !s.waiting.empty() && forSlice(s.visitOne) || more
+	more = !s.urgent.empty() && s.forSlice(s.writeOne) || more
+	more = !s.waiting.empty() && s.forSlice(s.visitOne) || more
 	if s.node.Drained() {
 		s.noteDrained()
 	}
@@ -137,6 +129,7 @@ func (s *Server) call(task func(mono.Time)) {
 		close(ran)
 	})
 	if taken {
+		s.loop.Wake()
 		<-ran
 		return
 	}

@@ -146,11 +146,11 @@ func (k *socket) queue(op ws.OpCode, payload []byte, urgent bool) {
 	}
 }
 
-// wait has the socket visited within noticePatience.
+// wait has the socket visited within the loop's patience.
 func (k *socket) wait() {
 	if !k.waiting {
 		k.waiting = true
-		k.server.waiting.push(visit{k, mono.Now().Add(noticePatience)})
+		k.server.waiting.push(visit{k, mono.Now().Add(k.server.loop.Timing().Patience)})
 	}
 }
 

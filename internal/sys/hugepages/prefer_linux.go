@@ -13,3 +13,12 @@ func Prefer(bytes int) {
 	_ = unix.Madvise(make([]byte, bytes-bytes%os.Getpagesize()), unix.MADV_HUGEPAGE) // only advice
 	runtime.GC()
 }
+
+// Allow says whether more of them may be taken. Clearing one takes milliseconds, which a small CPU quota does not have.
+func Allow(allowed bool) {
+	var disabled uintptr
+	if !allowed {
+		disabled = 1
+	}
+	_ = unix.Prctl(unix.PR_SET_THP_DISABLE, disabled, 0, 0, 0) // only advice too
+}

@@ -18,15 +18,26 @@ import (
 )
 
 const (
-	// Tick is the longest that a packet or a deadline waits for a busy loop, unless SetTick says otherwise.
-	Tick = 4 * time.Millisecond
-	// Patience is about as long as a change of speaker keeps a loop busy.
-	Patience = 80 * time.Millisecond
 	// Batch is the most datagrams that one call of Receive gets.
 	Batch = 32
 	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
 	mostBatches = 8
 )
+
+// Timing is how finely a loop divides its time.
+type Timing struct {
+	// Tick is the longest that a packet or a deadline waits for a busy loop.
+	Tick time.Duration
+	// Slice is how long a task may go on with one kind of work in a turn.
+	Slice time.Duration
+	// Patience is about as long as a change of speaker keeps the loop busy.
+	Patience time.Duration
+	// Scarce says that the loop is given rests, for want of CPU.
+	Scarce bool
+}
+
+// Usual is a new loop's Timing.
+var Usual = Timing{Tick: 4 * time.Millisecond, Slice: 500 * time.Microsecond, Patience: 80 * time.Millisecond}
 
 // Task is one state machine. Its functions run on the loop's goroutine.
 type Task struct {
@@ -45,7 +56,6 @@ type Task struct {
 type Loop struct {
 	waiter *udp.Waiter
 	done   chan struct{}
-	tick   atomic.Int64
 	// nudged says that there is work for the next tick, and ticking that there will be one.
 	nudged, ticking atomic.Bool
 
@@ -53,19 +63,20 @@ type Loop struct {
 	calls []func()
 
 	// The loop's goroutine owns the rest.
-	tasks      []*Task
-	reader     *udp.Reader
-	watching   bool
-	hurryUntil mono.Time
-	calmAt     mono.Time // when the tasks that are not patient last had nothing due
-	slept      Sleep
-	stopped    bool
+	tasks     []*Task
+	reader    *udp.Reader
+	watching  bool
+	restUntil mono.Time
+	timing    Timing
+	calmAt    mono.Time // when the tasks that are not patient last had nothing due
+	slept     Sleep
+	stopped   bool
 }
 
 // Sleep adds up a loop's waits.
 type Sleep struct {
-	// Wanted is the part that it asked for. Late is the rest, in which it waited for a core.
-	Wanted, Late time.Duration
+	// It had nothing to do while Idle, and had to wait for Rest or for a core in the others.
+	Idle, Rested, Late time.Duration
 }
 
 // Start returns a running loop with no tasks.
@@ -74,8 +85,7 @@ func Start() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{waiter: waiter, done: make(chan struct{})}
-	l.SetTick(Tick)
+	l := &Loop{waiter: waiter, done: make(chan struct{}), timing: Usual}
 	go l.run()
 	return l, nil
 }
@@ -119,11 +129,14 @@ func (l *Loop) Nudge() {
 	}
 }
 
-// SetTick replaces Tick.
-func (l *Loop) SetTick(tick time.Duration) { l.tick.Store(int64(tick)) }
+// SetTiming replaces Usual. Only a task may call it, or Timing.
+func (l *Loop) SetTiming(timing Timing) { l.timing = timing }
 
-// Hurry has nothing wait for a tick until an instant. Only a task may call it.
-func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = until }
+// Timing is the one in force.
+func (l *Loop) Timing() Timing { return l.timing }
+
+// Rest has the loop do nothing from the end of this turn until an instant, whatever comes. Only a task may call it.
+func (l *Loop) Rest(until mono.Time) { l.restUntil = until }
 
 // Slept is the loop's sleep so far. Only a task may call it.
 func (l *Loop) Slept() Sleep { return l.slept }
@@ -141,9 +154,11 @@ func (l *Loop) run() {
 		began := mono.Now()
 		found, next := l.turn()
 		if found && began >= tickAt {
-			tickAt = began.Add(time.Duration(l.tick.Load()))
+			tickAt = began.Add(l.timing.Tick)
 		}
-		if now := mono.Now(); next > now {
+		if now := mono.Now(); now < l.restUntil && !l.stopped {
+			l.rest(now, next)
+		} else if next > now {
 			l.sleep(now, next, tickAt)
 		}
 	}
@@ -184,7 +199,7 @@ func (l *Loop) turn() (found bool, next mono.Time) {
 	if next > now {
 		l.calmAt = now
 	}
-	if next > now || now.Sub(l.calmAt) > Patience {
+	if next > now || now.Sub(l.calmAt) > l.timing.Patience {
 		next = min(next, l.runTasks(true))
 	}
 	if l.stopped {
@@ -204,7 +219,7 @@ func (l *Loop) runTasks(patient bool) mono.Time {
 }
 
 func (l *Loop) sleep(now, until, tickAt mono.Time) {
-	ticking := now < tickAt && now >= l.hurryUntil
+	ticking := now < tickAt
 	l.ticking.Store(ticking)
 	if ticking {
 		until = tickAt
@@ -214,8 +229,22 @@ func (l *Loop) sleep(now, until, tickAt mono.Time) {
 	l.watch(!ticking)
 	l.waiter.Wait(until)
 	woke := mono.Now()
-	l.slept.Wanted += min(woke, until).Sub(now)
+	l.slept.Idle += min(woke, until).Sub(now)
 	l.slept.Late += max(woke, until).Sub(until)
+}
+
+// rest counts as idle until a task is due.
+func (l *Loop) rest(now, next mono.Time) {
+	l.ticking.Store(true)
+	l.watch(false)
+	woke := now
+	for ; woke < l.restUntil; woke = mono.Now() {
+		l.waiter.Wait(l.restUntil)
+	}
+	next = min(max(now, next), l.restUntil)
+	l.slept.Idle += next.Sub(now)
+	l.slept.Rested += l.restUntil.Sub(next)
+	l.slept.Late += woke.Sub(l.restUntil)
 }
 
 // watch says whether a packet is to end a sleep. A socket that cannot be watched is still read at every deadline.

@@ -54,7 +54,7 @@ func listen(t *testing.T, l *Loop) (send func(), packets, turns *atomic.Int64) {
 
 func TestAQuietLoopWakesForAPacketAndABusyOneForItsTick(t *testing.T) {
 	l := start(t)
-	l.SetTick(time.Hour)
+	l.call(func() { l.timing.Tick = time.Hour })
 	send, packets, _ := listen(t, l)
 	send()
 	await(t, "the first packet", func() bool { return packets.Load() == 1 && l.ticking.Load() })
@@ -68,7 +68,7 @@ func TestAQuietLoopWakesForAPacketAndABusyOneForItsTick(t *testing.T) {
 
 func TestNoPacketOrNudgeIsLeftWaiting(t *testing.T) {
 	l := start(t)
-	l.SetTick(200 * time.Microsecond)
+	l.call(func() { l.timing.Tick = 200 * time.Microsecond })
 	send, packets, turns := listen(t, l)
 	for i := range int64(200) {
 		send()
@@ -76,6 +76,26 @@ func TestNoPacketOrNudgeIsLeftWaiting(t *testing.T) {
 		before := turns.Load()
 		l.Nudge()
 		await(t, "a turn", func() bool { return turns.Load() > before })
+	}
+}
+
+func TestNothingEndsARest(t *testing.T) {
+	l := start(t)
+	var until mono.Time
+	early := make(chan bool, 1)
+	remove := l.Add(Task{Run: func(now mono.Time) mono.Time {
+		if until == 0 {
+			until = now.Add(30 * time.Millisecond)
+			l.Rest(until)
+			l.Wake()
+		} else if len(early) == 0 {
+			early <- now < until
+		}
+		return now
+	}})
+	defer remove(func() {})
+	if <-early {
+		t.Error("a task ran during a rest")
 	}
 }
 

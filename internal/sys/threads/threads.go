@@ -8,8 +8,10 @@ import (
 	"context"
 	"math"
 	"runtime"
+	"runtime/debug"
 	"time"
 
+	"trunkline/internal/sys/hugepages"
 	"trunkline/internal/sys/schedule"
 )
 
@@ -19,23 +21,43 @@ const (
 	busyShare = 0.6
 	// keepFor is how long a thread stays after it was last needed. A change stops all goroutines for a moment.
 	keepFor = 3 * time.Second
+	// A collection can take all of a small quota's period, so under a limit the heap grows rareCollections times as far between two.
+	rareCollections = 4
 )
 
 // Follow sets GOMAXPROCS until ctx ends, to at most what it is now. It keeps a thread for each loop, and one for all else.
-func Follow(ctx context.Context, loops func() int) {
-	most := runtime.GOMAXPROCS(0)
+// limits brings how many cores the process can get, or zero when it has all that it needs. It has no more threads than those keep busy.
+func Follow(ctx context.Context, loops func() int, limits <-chan float64) {
+	most, gcPercent := runtime.GOMAXPROCS(0), debug.SetGCPercent(100)
+	debug.SetGCPercent(gcPercent)
 	ticker := time.NewTicker(measureEvery)
 	defer ticker.Stop()
 	since, used, neededAt := time.Now(), schedule.ProcessTime(), time.Now()
+	var limit float64
 	for ctx.Err() == nil {
-		<-ticker.C
-		now, total := time.Now(), schedule.ProcessTime()
-		cores := (total - used).Seconds() / now.Sub(since).Seconds()
-		since, used = now, total
-		needed := min(most, max(loops()+1, int(math.Ceil(cores/busyShare))))
-		if needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor {
-			neededAt = now
-			runtime.GOMAXPROCS(needed)
+		select {
+		case next := <-limits:
+			if next > 0 && limit == 0 {
+				debug.SetGCPercent(gcPercent * rareCollections)
+				hugepages.Allow(false)
+			} else if next == 0 {
+				debug.SetGCPercent(gcPercent)
+				hugepages.Allow(true)
+			}
+			if limit = next; limit > 0 {
+				runtime.GOMAXPROCS(min(most, threadsFor(limit)))
+			}
+		case <-ticker.C:
+			now, total := time.Now(), schedule.ProcessTime()
+			cores := (total - used).Seconds() / now.Sub(since).Seconds()
+			since, used = now, total
+			needed := min(most, max(loops()+1, threadsFor(cores)))
+			if limit == 0 && (needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor) {
+				neededAt = now
+				runtime.GOMAXPROCS(needed)
+			}
 		}
 	}
 }
+
+func threadsFor(cores float64) int { return int(math.Ceil(cores / busyShare)) }

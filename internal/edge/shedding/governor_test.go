@@ -1,0 +1,198 @@
+package shedding
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+)
+
+const ms = time.Millisecond
+
+// relay is one loop with a queue of work, under a quota that is dealt out in each period.
+type relay struct {
+	Governor
+	now         mono.Time
+	need, quota float64 // in cores
+	stopped     func(sinceStart time.Duration) bool
+	backlog     time.Duration
+	used, left  time.Duration
+	restUntil   mono.Time
+
+	since             mono.Time
+	slept, idle, late time.Duration
+
+	// Of the last run: how late it was at worst, how long layers were given up, its least share, and how long its quota stopped it.
+	worst, longest, denied time.Duration
+	least                  Share
+}
+
+func newRelay(need float64) *relay {
+	r := &relay{now: mono.Time(time.Hour), need: need, quota: 1}
+	r.run(10 * time.Second)
+	return r
+}
+
+func (r *relay) run(d time.Duration) {
+	r.worst, r.longest, r.denied, r.least = 0, 0, 0, All
+	for start := r.now; r.now < start.Add(d); r.now = r.now.Add(ms) {
+		rate := r.need * float64(r.Share())
+		r.backlog = min(r.backlog+time.Duration(rate*float64(ms)), time.Duration(rate*float64(time.Second))) // older frames are dropped
+		if time.Duration(r.now)%period == 0 {
+			r.left = time.Duration(r.quota * float64(period))
+		}
+		if r.least = min(r.least, r.Share()); r.Share().Step() > Delay {
+			r.longest += ms
+		}
+		switch {
+		case r.now < r.restUntil:
+			r.slept += ms
+			if r.backlog < time.Duration(rate*float64(2*leastRest)) {
+				r.idle += ms
+			}
+		case r.left <= 0 || r.stopped != nil && r.stopped(r.now.Sub(start)):
+			r.denied += ms
+		default:
+			r.turn(rate)
+		}
+	}
+}
+
+func (r *relay) turn(rate float64) {
+	r.late = max(r.late, time.Duration(float64(r.backlog)/rate))
+	r.worst = max(r.worst, r.late)
+	if r.Turn(r.now, r.used, r.slept) {
+		r.Measure(Sample{Working: 1, Awake: 1 - r.idle.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late})
+		r.since, r.idle, r.late = r.now, 0, 0
+	}
+	worked := min(r.backlog, ms, r.left)
+	r.backlog -= worked
+	if _, spin := r.Pace(r.now, r.used); spin {
+		worked = min(ms, r.left)
+	}
+	if r.used, r.left = r.used+worked, r.left-worked; r.left > 0 {
+		r.slept, r.idle = r.slept+ms-worked, r.idle+ms-worked
+	}
+	r.restUntil, _ = r.Pace(r.now, r.used)
+}
+
+func TestWithCPUToSpareNothingIsGivenUp(t *testing.T) {
+	for _, need := range []float64{0.02, 0.2, 0.7} {
+		r := newRelay(need)
+		r.quota = min(1, 1.3*need)
+		if r.run(10 * time.Second); r.least != All {
+			t.Errorf("at %.2f cores its share fell to %.2f", need, r.least)
+		}
+	}
+}
+
+func TestAQuotaIsMetAndLeftBehind(t *testing.T) {
+	for _, test := range []struct {
+		share       float64
+		least, most Step
+	}{{0.8, HighLayer, MediumLayer}, {0.65, MediumLayer, SomeTiles}, {0.5, SomeTiles, AllTiles}, {0.35, SomeViewers, MostViewers}, {0.3, MostViewers, MostViewers}} {
+		for _, need := range []float64{0.1, 0.25, 0.6} {
+			r := newRelay(need)
+			r.quota = test.share * need
+			r.run(12 * time.Second)
+			r.run(10 * time.Second)
+			if step := r.least.Step(); step < test.least || step > test.most || r.worst > 2*period {
+				t.Errorf("with %.2f of %.2f cores it gives up %v, and runs up to %v late", test.share, need, step, r.worst)
+			}
+			if r.denied > time.Second {
+				t.Errorf("with %.2f of %.2f cores its quota stops it for %v of 10 s", test.share, need, r.denied)
+			}
+			r.quota = 1
+			if r.run(1600 * ms); r.Share() != All {
+				t.Errorf("1.6 s after a quota of %.2f of %.2f cores it still gives up %v", test.share, need, r.Share().Step())
+			}
+		}
+	}
+}
+
+func TestAQuotaThatShrinksIsMetAgain(t *testing.T) {
+	r := newRelay(0.5)
+	r.quota = 0.4
+	r.run(5 * time.Second)
+	r.quota = 0.16
+	r.run(8 * time.Second)
+	if r.run(5 * time.Second); r.Limit() < 0.13 || r.Limit() > 0.19 || r.worst > 2*period {
+		t.Errorf("it takes 0.16 cores for %.2f, and runs up to %v late", r.Limit(), r.worst)
+	}
+}
+
+func TestStopsThatNoPaceAvoidsDoNotStarveIt(t *testing.T) {
+	r := newRelay(0.7)
+	r.stopped = func(at time.Duration) bool { return at%(120*ms) < 60*ms }
+	r.run(10 * time.Second)
+	if r.run(10 * time.Second); r.least < stages {
+		t.Errorf("with half of a core for 0.7, its share fell to %.2f", r.least)
+	}
+}
+
+func TestOnlyRepeatedPausesCostLayers(t *testing.T) {
+	for _, pause := range []time.Duration{period, 3 * period} {
+		r := newRelay(0.2)
+		r.stopped = func(at time.Duration) bool { return at < pause }
+		if r.run(pause + 2*time.Second); r.least != All {
+			t.Errorf("after one pause of %v it gives up %v", pause, r.least.Step())
+		}
+	}
+	r := newRelay(0.02)
+	r.stopped = func(at time.Duration) bool { return at < 2*time.Second && at%(400*ms) < 380*ms }
+	if r.run(3500 * ms); r.least.Step() != MediumLayer || r.Share() != All {
+		t.Errorf("in a stutter it gives up %v, and afterwards %v", r.least.Step(), r.Share().Step())
+	}
+}
+
+func TestMoreWorkThanACoreIsMet(t *testing.T) {
+	r := newRelay(0.6)
+	r.need = 1.5
+	r.run(8 * time.Second)
+	if r.run(10 * time.Second); r.least.Step() < HighLayer || r.least.Step() > SomeTiles || r.worst > 2*period {
+		t.Errorf("it gives up %v, and runs up to %v late", r.least.Step(), r.worst)
+	}
+}
+
+func TestABurstOfWorkCostsNothing(t *testing.T) {
+	r := newRelay(0.28)
+	r.backlog = 200 * ms
+	r.stopped = func(at time.Duration) bool { return at < 500*ms && at%(10*ms) >= 3*ms } // the whole machine is as busy
+	if r.run(3 * time.Second); r.least != All {
+		t.Errorf("its share fell to %.2f", r.least)
+	}
+}
+
+func TestViewersLoseLittleByLittle(t *testing.T) {
+	const viewers, pictures = 200, 9
+	worth := func(r Ration) (worth int) {
+		if r.Pictures < pictures {
+			return r.Pictures
+		}
+		if worth = pictures + 1; !r.ThinnedTiles {
+			worth++
+		}
+		if worth += int(r.Layers); r.Layers == media.AllLayers && !r.ThinnedHigher {
+			worth++
+		}
+		return worth
+	}
+	for share := All; share > nobody; share -= 0.01 {
+		var losers int
+		for viewer := range int32(viewers) {
+			before, after := worth(share.Ration(viewer, pictures)), worth((share-0.01).Ration(viewer, pictures))
+			if after > before {
+				t.Fatalf("viewer %d gets more below %.2f", viewer, share)
+			} else if after < before {
+				losers++
+			}
+		}
+		if losers > viewers*2/3 || losers == 0 && share < allLayers {
+			t.Errorf("%d viewers lose something just below %.2f", losers, share)
+		}
+	}
+	if stages.Ration(7, pictures).Pictures != 1 || nobody.Ration(0, pictures).Pictures != 0 {
+		t.Error("the shares do not leave what they are named for")
+	}
+}
