@@ -72,6 +72,10 @@ type shardClient struct {
 func (c shardClient) SetView(view protocol.View)     { c.Client.SetView(c.process.now(), view) }
 func (c shardClient) TakeOver(marks []protocol.Mark) { c.Client.TakeOver(c.process.now(), marks) }
 
+func (c shardClient) KeyframeTaken(mid, rid string) {
+	c.Client.KeyframeTaken(c.process.now(), mid, rid)
+}
+
 func (c shardClient) HandOver(done func([]protocol.Mark)) { done(c.Client.HandOver(c.process.now())) }
 
 func (c shardClient) PinFloor(id protocol.SourceID, done func(bool)) { done(c.Client.PinFloor(id)) }

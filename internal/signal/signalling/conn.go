@@ -64,7 +64,7 @@ func Decode(text []byte) Input {
 		_ = json.Unmarshal(text, &numbered, lenient)
 		return Input{&protocol.Message{ID: numbered.ID}, badRequest("%v", err)}
 	}
-	if message.ID == 0 && message.Type != protocol.Ping {
+	if message.ID == 0 && message.Type != protocol.Ping && message.Type != protocol.KeyframeTaken {
 		return Input{message, badRequest("a request needs an id above zero")}
 	}
 	return Input{Message: message}
@@ -105,6 +105,8 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 			c.send(&protocol.Message{Type: protocol.Pong, ID: m.ID})
 		}
 	case c.closed:
+	case m.Type == protocol.KeyframeTaken && c.session != nil: // also over the rate, or the relay would never ask again
+		c.session.media.KeyframeTaken(m.MID, m.RID)
 	case why != nil && m.ID == 0:
 		c.close(why)
 	case why != nil:

@@ -63,7 +63,7 @@ func (c *Conn) join(r request) *refusal {
 	// The shard must know the session before the client's first check arrives.
 	s.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
-		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs,
+		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
 		Notify:    later(n, func(notice *edge.Notice) { c.socket.Send(&notice.Message, notice.JSON) }),
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },

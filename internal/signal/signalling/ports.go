@@ -96,6 +96,7 @@ type Media interface {
 	SetView(protocol.View)
 	Publish([]protocol.Publication)
 	TakeFloor(id protocol.SourceID, ago time.Duration)
+	KeyframeTaken(mid, rid string)
 	PinFloor(id protocol.SourceID, done func(found bool))
 	HandOver(done func([]protocol.Mark))
 	TakeOver([]protocol.Mark)
