@@ -115,7 +115,8 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	join := &protocol.Message{
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP, Gone: c.gone.ids(now),
 		Linger: c.config.receives(), Overlap: overlap, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
-		Marks: c.playout.Marks(), LastResort: c.search.lastResort || stranded, Standby: c.config.Standby, Raised: c.wishes.handRaised,
+		KeyframeMessages: len(c.config.Tracks) > 0,
+		Marks:            c.playout.Marks(), LastResort: c.search.lastResort || stranded, Standby: c.config.Standby, Raised: c.wishes.handRaised,
 	}
 	for i, track := range c.config.Tracks {
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
@@ -144,6 +145,10 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Status:
 		h.overloaded = message.Reason == protocol.Overloaded && message.Layer == nil || h.overloaded && message.Reason != ""
 		h.thin = message.Reason == protocol.LastMileCongested || h.thin && message.Reason != ""
+	case protocol.Keyframe:
+		h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.KeyframeTaken, MID: message.MID, RID: message.RID})
+		c.keyframes.now = now
+		c.sender.HandleKeyframeMessage(message.MID, message.RID)
 	case protocol.Prefer:
 		c.tryPreferred(h, message.Prefer, now)
 	case protocol.Standing:

@@ -211,6 +211,17 @@ func (s *Sender) HandleRTCP(data []byte, now mono.Time) {
 	}
 }
 
+// HandleKeyframeMessage takes a request that came by signalling.
+func (s *Sender) HandleKeyframeMessage(mid, rid string) {
+	for i := range s.tracks {
+		for layer, encoding := range s.tracks[i].uplink.Layers {
+			if s.tracks[i].uplink.MID == mid && encoding.RID == rid {
+				s.wantKeyframe(&s.tracks[i], layer, true)
+			}
+		}
+	}
+}
+
 func (s *Sender) find(ssrc uint32) (*track, int) {
 	for i := range s.tracks {
 		for layer, encoding := range s.tracks[i].uplink.Layers {
