@@ -47,14 +47,15 @@ type world struct {
 	viewers  []*viewer
 	requests []feed.Request // not yet handled
 
-	watch     feed.Watch
-	wanted    map[protocol.SourceID]media.LayerSet
-	directory map[protocol.SourceID]feed.SourceChanged
-	streams   map[streamID]*assembly
-	keyAsks   int
-	stuck     media.LayerSet // do not reach the shard, though the directory says that they do
-	overhear  func(*feed.Frames)
-	onSound   func(*media.Packet)
+	watch         feed.Watch
+	wanted        map[protocol.SourceID]media.LayerSet
+	directory     map[protocol.SourceID]feed.SourceChanged
+	streams       map[streamID]*assembly
+	keyAsks       int
+	takesMessages bool           // cameras take them
+	stuck         media.LayerSet // do not reach the shard, though the directory says that they do
+	overhear      func(*feed.Frames)
+	onSound       func(*media.Packet)
 
 	newest      map[streamID]media.Seq // at the home
 	questions   []media.SourceKey
@@ -297,7 +298,7 @@ func (w *world) addCameraWith(id protocol.SourceID, incarnation uint32, layers [
 		}
 	}
 	c.client = w.shard.Attach(w.now, Session{
-		Meeting: room, Resumed: incarnation > 1, Up: testFormats,
+		Meeting: room, Resumed: incarnation > 1, Up: testFormats, KeyframeMessages: w.takesMessages,
 		Tracks: []SendTrack{{MID: "0", Layers: layers}},
 		Notify: func(n *Notice) { c.notices = append(c.notices, n.Message) },
 	})
