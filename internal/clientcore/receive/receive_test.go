@@ -158,7 +158,7 @@ func TestGapIsAskedForAtOnceAndAgain(t *testing.T) {
 	if got := r.nacked(); !slices.Equal(got, lost) {
 		t.Fatalf("NACKed %v, want %v", got, lost)
 	}
-	if r.wait(retryAfter - time.Millisecond); len(r.nacked()) > 0 {
+	if r.wait(assumedRoundTrip - time.Millisecond); len(r.nacked()) > 0 {
 		t.Fatal("asked again sooner than a browser")
 	}
 	if r.wait(retryTick); !slices.Equal(r.nacked(), lost) {

@@ -46,6 +46,7 @@ type Receiver struct {
 	arrivals    feedback.Arrivals
 	feedbackDue mono.Time
 	recoveryDue mono.Time
+	roundTrip   roundTrip
 
 	rtcp []byte
 	seqs []uint16

@@ -11,11 +11,9 @@ import (
 // A Receiver asks for packets and keyframes when a Chromium that only receives would. So the lab sees
 // what a browser gets, and a relay cannot come to rely on a cleverer client.
 const (
-	// A packet is asked for again at the first retryTick after retryAfter. That stands for a round
-	// trip, which a browser that sends no media never learns. Chromium's timers fire on a grid about so wide.
-	retryAfter = 100 * time.Millisecond
-	retryTick  = 16 * time.Millisecond
-	mostAsks   = 100
+	// A packet is asked for again at the first retryTick after a round trip. Chromium's timers fire on a grid about so wide.
+	retryTick = 16 * time.Millisecond
+	mostAsks  = 100
 	// With more than mostMissing packets it asks for a keyframe instead.
 	mostMissing = 1000
 	// maxNACKed keeps a NACK within one datagram.
@@ -100,7 +98,7 @@ func (s *recovery) patience() time.Duration {
 
 // askAgain sends the requests that are due, and notes when the next are.
 func (r *Receiver) askAgain(s *slot, now mono.Time) {
-	r.askForPackets(s, now, func(m *missingPacket) bool { return now >= m.retryAt() })
+	r.askForPackets(s, now, func(m *missingPacket) bool { return now >= m.retryAt(r.roundTrip.get()) })
 	switch {
 	case s.patienceEnds == 0:
 		return
@@ -117,8 +115,8 @@ func (r *Receiver) askAgain(s *slot, now mono.Time) {
 	r.recoveryDue = min(r.recoveryDue, s.patienceEnds)
 }
 
-func (m *missingPacket) retryAt() mono.Time {
-	at := m.askedAt.Add(retryAfter + retryTick - 1)
+func (m *missingPacket) retryAt(roundTrip time.Duration) mono.Time {
+	at := m.askedAt.Add(roundTrip + retryTick - 1)
 	return at - at%mono.Time(retryTick)
 }
 
@@ -130,7 +128,7 @@ func (r *Receiver) askForPackets(s *slot, now mono.Time, due func(*missingPacket
 			m.asks, m.askedAt = m.asks+1, now
 			r.seqs = append(r.seqs, m.seq)
 		}
-		r.recoveryDue = min(r.recoveryDue, m.retryAt())
+		r.recoveryDue = min(r.recoveryDue, m.retryAt(r.roundTrip.get()))
 	}
 	s.missing = slices.DeleteFunc(s.missing, func(m missingPacket) bool { return m.asks == mostAsks })
 	for seqs := range slices.Chunk(r.seqs, maxNACKed) {

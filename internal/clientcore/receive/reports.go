@@ -38,6 +38,7 @@ func (r *Receiver) sendFeedback(now mono.Time) {
 			compound = r.appendReport(compound, s, now)
 		}
 	}
+	compound = r.roundTrip.appendReference(compound, r.config.SSRC, now)
 	for ; len(compound) > 0 || r.arrivals.Pending() && len(r.slots) > 0; compound = r.rtcp[:0] {
 		r.send(r.arrivals.Append(compound, r.config.SSRC, r.config.Slots[0].SSRC))
 	}
@@ -76,13 +77,14 @@ func (r *Receiver) sendPLI(s *slot, now mono.Time) {
 	r.send(feedback.AppendPLI(r.appendReport(r.rtcp[:0], s, now), r.config.SSRC, s.ssrc))
 }
 
-// HandleRTCP takes a decrypted compound packet, for its sender reports.
+// HandleRTCP takes a decrypted compound packet, for its sender reports and echoes.
 func (r *Receiver) HandleRTCP(data []byte, arrived mono.Time) {
 	const senderReport, throughNTP = 200, 16
 	for len(data) >= throughNTP {
 		if index, repair := r.slotOf(binary.BigEndian.Uint32(data[4:])); data[1] == senderReport && index >= 0 && !repair {
 			r.slots[index].reception.SenderReport(binary.BigEndian.Uint64(data[8:]), arrived)
 		}
+		r.roundTrip.note(data, arrived)
 		data = data[min(len(data), 4+4*int(binary.BigEndian.Uint16(data[2:]))):]
 	}
 }

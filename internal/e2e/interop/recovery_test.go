@@ -28,6 +28,7 @@ const originID = 12
 type conduct struct {
 	slots    map[uint32]*slotConduct // by SSRC
 	feedback int                     // transport-wide packets
+	echoes   [][]byte                // of its reference times, yet to be sent
 }
 
 type slotConduct struct {
@@ -64,8 +65,21 @@ func (c *conduct) note(t *testing.T, compound []byte, at mono.Time) {
 			}
 		case *rtcp.TransportLayerCC:
 			c.feedback++
+		case *rtcp.ExtendedReport:
+			if reference, ok := packet.Reports[0].(*rtcp.ReceiverReferenceTimeReportBlock); ok {
+				c.echoes = append(c.echoes, echo(packet.SenderSSRC, reference, slices.Min(slices.Collect(maps.Keys(c.slots)))))
+			}
 		}
 	}
+}
+
+// echoedRoundTrip is what echoes show, by stating too short a delay.
+const echoedRoundTrip = 40 * time.Millisecond
+
+func echo(to uint32, reference *rtcp.ReceiverReferenceTimeReportBlock, from uint32) []byte {
+	early := uint32(echoedRoundTrip << 16 / time.Second)
+	block := &rtcp.DLRRReportBlock{Reports: []rtcp.DLRRReport{{SSRC: to, LastRR: uint32(reference.NTPTimestamp>>16) - early}}}
+	return must(rtcp.Marshal([]rtcp.Packet{&rtcp.SenderReport{SSRC: from}, &rtcp.ExtendedReport{SenderSSRC: from, Reports: []rtcp.ReportBlock{block}}}))
 }
 
 // pair gives the same packets to Chromium, over a real connection, and to the Go client's receiver.
@@ -76,6 +90,7 @@ type pair struct {
 	receiver       *receive.Receiver
 	clock          mono.Time // the receiver's
 	transportSeq   uint16
+	echoes         bool
 	chromium, ours conduct
 }
 
@@ -92,6 +107,9 @@ func (p *pair) listen(until mono.Time) {
 		if kind, plain := p.conn.Receive(mono.Now(), udp.Path{Remote: from}, buffer[:size]); kind == rtc.RTCP {
 			p.chromium.note(p.t, plain, mono.Now())
 		}
+		for ; p.echoes && len(p.chromium.echoes) > 0; p.chromium.echoes = p.chromium.echoes[1:] {
+			must(p.socket.WriteToUDPAddrPort(p.conn.ProtectRTCP(nil, p.chromium.echoes[0]), p.conn.Path().Remote))
+		}
 	}
 }
 
@@ -100,6 +118,9 @@ func (p *pair) advance() {
 	for p.receiver.Deadline() <= now {
 		p.clock = max(p.clock, p.receiver.Deadline())
 		p.receiver.Advance(p.clock)
+		for ; p.echoes && len(p.ours.echoes) > 0; p.ours.echoes = p.ours.echoes[1:] {
+			p.receiver.HandleRTCP(p.ours.echoes[0], p.clock)
+		}
 	}
 	p.clock = now
 }
@@ -116,7 +137,7 @@ func (p *pair) send(packet *rtp.Packet, transportSeqID uint8) {
 }
 
 // playLosses returns the scripts, and what both receivers made of them.
-func playLosses(t *testing.T) (*pair, []*script) {
+func playLosses(t *testing.T, losses []loss, echoes bool) (*pair, []*script) {
 	browser := openChromium(t)
 	offer := call[string](browser, t, `(async () => {
 		window.watcher = new RTCPeerConnection({bundlePolicy: 'max-bundle'});
@@ -124,7 +145,7 @@ func playLosses(t *testing.T) (*pair, []*script) {
 		await watcher.setLocalDescription();
 		return watcher.localDescription.sdp;
 	})()`, len(losses))
-	p := &pair{t: t, socket: must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+	p := &pair{t: t, echoes: echoes, socket: must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
 	p.chromium.slots, p.ours.slots = map[uint32]*slotConduct{}, map[uint32]*slotConduct{}
 	defer func() { _ = p.socket.Close() }()
 	identity := must(rtc.NewIdentity())
@@ -188,8 +209,16 @@ func (c *slotConduct) retryGap() time.Duration {
 // alike leaves room for a busy machine, on which Chromium's timers are late.
 func alike(chromium, ours int) bool { return 2*max(chromium, ours) <= 3*min(chromium, ours)+6 }
 
+func TestTheGoClientRepeatsNACKsNoSoonerThanChromiumOnceItKnowsTheRoundTrip(t *testing.T) {
+	p, scripts := playLosses(t, []loss{{steps: map[int]step{70: loseFirst}}}, true)
+	theirs, ours := p.chromium.slot(scripts[0].section.SSRC).retryGap(), p.ours.slot(scripts[0].section.SSRC).retryGap()
+	if t.Logf("Chromium's NACKs are %v apart, and the Go client's %v", theirs, ours); ours < echoedRoundTrip || (theirs-ours).Abs() > theirs/4 {
+		t.Error("they repeat NACKs at different rates")
+	}
+}
+
 func TestTheGoClientRecoversAsChromiumDoes(t *testing.T) {
-	p, scripts := playLosses(t)
+	p, scripts := playLosses(t, losses, false)
 	if !alike(p.chromium.feedback, p.ours.feedback) {
 		t.Errorf("Chromium sent transport-wide feedback %d times, and the Go client %d", p.chromium.feedback, p.ours.feedback)
 	}

@@ -3,13 +3,19 @@
 // where pion/rtcp would allocate for every packet.
 package feedback
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
 
 // RTCP packet types and feedback formats (RFC 3550, RFC 4585).
 const (
 	typeReceiverReport  = 201
 	typeTransport       = 205
 	typePayloadSpecific = 206
+	typeExtended        = 207
 
 	formatNACK          = 1
 	formatPLI           = 1
@@ -26,6 +32,18 @@ func AppendPLI(dst []byte, from, about uint32) []byte {
 func AppendFIR(dst []byte, from, about uint32, number uint8) []byte {
 	request := binary.BigEndian.AppendUint32(begin(dst, formatFIR, typePayloadSpecific, from, 0), about)
 	return finish(append(request, number, 0, 0, 0), len(dst))
+}
+
+// AppendReferenceTime appends an extended report whose echo will show the round trip (RFC 3611, section 4.4).
+func AppendReferenceTime(dst []byte, from uint32, now mono.Time) []byte {
+	const blockOfTwoWords = 4<<24 | 2
+	report := begin(dst, 0, typeExtended, from, blockOfTwoWords)
+	return finish(binary.BigEndian.AppendUint64(report, uint64(ShortTime(now))<<16), len(dst))
+}
+
+// ShortTime is an instant as such an echo states it: in 65,536ths of a second.
+func ShortTime(at mono.Time) uint32 {
+	return uint32(time.Duration(at)/time.Second<<16 + time.Duration(at)%time.Second<<16/time.Second)
 }
 
 // AppendNACK appends a request for the packets seqs, which are in order, of the stream about.
