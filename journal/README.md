@@ -51,7 +51,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [One client core for applications and for the lab](client-as-state-machine.md)
 - [How a client leaves a relay and finds the next](client-failover.md), and [silence and stutter](silence-and-stutter.md)
 - [Leaving a draining relay without a gap](leaving-a-draining-relay.md)
-- [Failover in a browser](failover-in-a-browser.md)
+- [Failover in a browser](failover-in-a-browser.md), and [a dead relay's clients, back in half a second](back-in-half-a-second.md)
 - [The browser draws on canvases](pictures-on-canvases.md)
 - [Lip sync when voices and cameras change slots](lip-sync.md)
 - [A page that can be trusted: the hosts' list, reloads and the head count](the-meeting-page.md)

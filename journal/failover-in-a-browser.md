@@ -11,7 +11,7 @@ send its own ICE checks as the Go client does. Pinging every 200 ms would be 60,
 - **Silence starts a search, and ends nothing.** The old connection is dropped only when another relay has said hello. If
   the client's own network was down, it carries on where it was.
 - **Two late checks, not one.** After the page itself has stood still, its timer runs before the waiting pong.
-- **No standby connection.** It would double every relay's sockets. A killed relay costs a viewer 147 to 439 ms without it
+- **No standby connection,** though [there is one now](back-in-half-a-second.md). It would double every relay's sockets. A killed relay costs a viewer 147 to 439 ms without it
   (three runs in Chromium, on loopback), and a paused one 619 to 775 ms.
 
 ## What failed

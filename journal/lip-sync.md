@@ -54,3 +54,25 @@ The price is that a prompt speaker's picture is usually held 20 to 40 ms, to mat
 
 We suspected the 350 ms to come of a wrong first tie. In 16 more turns with four senders each, no later capture time was 40 ms off the tie in use, and in 30 turns the fault
 did not return. Under load, two traces show a smaller one of the same kind: just after the switch the picture itself came 120 to 220 ms later than usual, while the sound was still being stretched.
+
+## The start of a turn
+
+A change of colour every 700 ms could not show what happened between changes. The camera now shows a clock in bars, and the microphone's pitch rises with it, so every picture has an error of its own.
+That showed two faults at once.
+
+**A late picture's turn began 130 to 150 ms out,** and took 8 to 12 pictures to come within 80 ms. The page learns the gap only once the voice plays, and Chromium then stretches the sound.
+
+| Option | Verdict |
+|---|---|
+| A delay node in the page | It still learns the gap too late, and may hide the sound from echo cancellers. Not built. |
+| Delay the sound at each listener's relay | A queue for each listener. Not built. |
+| Delay it at the speaker's home, which has both clocks before anybody speaks | Chosen. Such turns now start within 70 ms, and no voice inherits a long hold. It also serves Firefox and plain players. |
+
+The price is that everybody hears that speaker later, also those who do not watch them. Senders whose pictures are under 50 ms late pay nothing.
+
+**The picture could go back in time.** A stage that changed layer started at once from a cached keyframe, and replayed from there. In a test of the edge, with a keyframe that another viewer
+had asked for 400 ms before, it went back by 339 ms. The replay's timestamps are squeezed, so the page cannot tell, and on a line with little room it lasts as long as the backlog does.
+That fits the error of 350 ms in size and in coming just after a switch. The run itself was not recorded, so this is not proof. While a client that takes dates hears the voice, its slot now waits for a fresh keyframe.
+A slot with no picture still takes the cached one: in Chromium that was one picture, 280 to 290 ms old, in 2 of 4 such starts.
+
+**A wrong lead.** The first picture of a run was often 150 to 200 ms ahead of its sound. The test took a picture's speaker from the stage's label, which changes first. Each picture now names its speaker in two more bars, and that error went.

@@ -108,6 +108,12 @@ func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay) {
 
 func (l *relayList) rank(relay protocol.Relay) int { return slices.Index(l.order, unique.Make(relay)) }
 
+func (l *relayList) hasNeighbour(of protocol.Relay) bool {
+	return slices.ContainsFunc(l.order, func(h unique.Handle[protocol.Relay]) bool {
+		return h.Value().Region == of.Region && h.Value().URL != of.URL
+	})
+}
+
 // isNear reports whether a relay is of the same region as the best one.
 func (l *relayList) isNear(relay protocol.Relay) bool {
 	return relay.Region == l.order[0].Value().Region

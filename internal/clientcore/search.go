@@ -264,10 +264,10 @@ func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 }
 
 // homeOutdoes reports whether a stranded home is still a better place than another relay. While it reaches other
-// regions their senders stay where they are, so the client keeps to its region unless that has no room.
+// regions their senders stay where they are, so the client keeps to its region unless that has no room, or no other relay.
 func (c *Client) homeOutdoes(relay protocol.Relay, company protocol.Company) bool {
 	h := c.home
-	return company.Relays < h.company.Relays || h.company.Regions > 1 && relay.Region != h.relay.Region && c.search.refusal == nil
+	return company.Relays < h.company.Relays || h.company.Regions > 1 && relay.Region != h.relay.Region && c.search.refusal == nil && c.relays.hasNeighbour(h.relay)
 }
 
 // isOnlyChoice reports whether this round has nothing else left than the home that was just lost.

@@ -119,3 +119,12 @@ func TestAClientThatIsRefusedElsewhereGoesStraightBackToAHomeThatHasRecovered(t 
 		w.wantHome(2*soon, "east-1")
 	})
 }
+
+func TestARegionsOnlyRelayIsLeftThoughItReachesOtherRegions(t *testing.T) {
+	simulate(t, "east-1 west-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("west-1").company = protocol.Company{Relays: 9, Regions: 3}
+		w.strand(2, 2)
+		w.wantHome(2*soon, "west-1")
+	})
+}

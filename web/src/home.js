@@ -49,6 +49,8 @@ export class Home {
   #silences;
   /** @type {Deferred<Message>} */
   #answer = new Deferred();
+  /** A stranded relay replies to a join only when that has timed out, so its move stands in for the reply. @type {Deferred<boolean>} */
+  #moved = new Deferred();
 
   /**
    * @param {Door} door
@@ -70,6 +72,7 @@ export class Home {
     door.line.onmessage = (message) => {
       if (message.type === "move" || message.type === "stay") {
         this.#noteStanding(message);
+        if (this.stranded) this.#moved.resolve(false);
         onchange();
       }
       if (message.type === "status") this.#noteStatus(message);
@@ -114,7 +117,7 @@ export class Home {
     const media = this.#answer.promise.then(async ({ sdp, deflated }) => this.transport.accept(deflated ? await inflate(deflated) : sdp)).then(() => this.transport.connected.promise);
     const timer = setTimeout(() => this.close(this.answered ? blocked() : new MeetingError("timed_out", "the join was not answered")), connectTimeout);
     try {
-      const [saved] = await Promise.race([Promise.all([reply, media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
+      const [saved] = await Promise.race([Promise.all([Promise.race([reply, this.#moved.promise]), media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
       this.connected = true;
       return saved;
     } finally {

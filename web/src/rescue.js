@@ -32,8 +32,9 @@ export class Rescue {
     if (hello.reason && hello.reason !== "stranded") this.#refused = true;
     if (hello.reason && !(hello.reason === "stranded" && lead > 0)) throw refusalOf(hello);
     if (!stranded) return; // any relay is better than a home that has failed since
-    // While the home reaches other regions their senders stay where they are, so the client keeps to its own unless that has no room.
-    if (hello.starting || lead < 0 || (company.regions > 1 && !near && !this.#refused)) {
+    // While the home reaches other regions their senders stay where they are, so the client keeps to its own unless that has no room, or no other relay.
+    const hasNeighbour = door.hello.relays?.some(({ region }) => region === door.relay.region);
+    if (hello.starting || lead < 0 || (company.regions > 1 && !near && !this.#refused && hasNeighbour)) {
       throw new MeetingError("stranded", "the relay does not reach the cluster either");
     }
     if (hello.apart || (this.#neighbourWaits && !near)) {

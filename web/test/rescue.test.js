@@ -16,12 +16,12 @@ async function rescue(standing, hellos, meanwhile = () => {}) {
   globalThis.WebSocket = class {
     constructor(url) {
       const name = new URL(url).host;
-      setTimeout(() => this.onmessage?.({ data: JSON.stringify({ type: "hello", relay: relay(name), ...reaching(1), ...hellos[name] }) }));
+      setTimeout(() => this.onmessage?.({ data: JSON.stringify({ type: "hello", relay: relay(name), ...reaching(1), ...hellos[name] }) }), hellos[name].after);
     }
     close() {}
   };
   const line = { ping() {}, close() {}, closed: { promise: new Promise(() => {}) } };
-  const home = new Home({ line, relay: relay("east-1"), hello: { reason: "stranded", ...standing } }, { close() {} }, undefined, () => {}, () => {});
+  const home = new Home({ line, relay: relay("east-1"), hello: { reason: "stranded", relays: [relay("east-2")], ...standing } }, { close() {} }, undefined, () => {}, () => {});
   const relays = new Relays(Object.keys(hellos).map((name) => `ws://${name}`));
   const search = new AbortController();
   const found = relays.find(search.signal, new Rescue(home));
@@ -46,6 +46,7 @@ test("a relay that is starting is no refuge, unless the home has failed", async 
 test("a home that reaches other regions is left only for its own, unless that has no room", async () => {
   const west = { "west-1": reaching(9, 3) };
   assert.equal(await rescue(reaching(2, 2), west), "");
+  assert.equal(await rescue({ ...reaching(2, 2), relays: [] }, west), "west-1");
   assert.equal(await rescue(reaching(2, 1), west), "west-1");
   assert.equal(await rescue(reaching(2, 2), { "east-2": { reason: "full" }, ...west }), "west-1");
 });
@@ -54,4 +55,18 @@ test("a relay that is apart waits for the home to recover, and only a neighbour 
   assert.equal(await rescue(reaching(1), { "east-2": { apart: true }, "west-1": {} }), "east-2");
   assert.equal(await rescue(reaching(1), { "asia-1": { apart: true }, "west-1": {} }), "west-1");
   assert.equal(await rescue(reaching(1), { "east-2": { apart: true } }, (_, search) => setTimeout(() => search.abort(), 50)), "");
+});
+
+test("of other regions that are apart, the first in the home's list is taken, whichever answers first", async () => {
+  const standing = { ...reaching(1), relays: ["west-1", "west-2", "asia-1"].map(relay) };
+  assert.equal(await rescue(standing, { "west-1": { apart: true, after: 200 }, "asia-1": { apart: true } }), "west-1");
+});
+
+test("a join does not wait for the reply of a relay that says it is stranded", async () => {
+  const never = new Promise(() => {});
+  const line = { ping() {}, close() {}, request: () => never, closed: { promise: never } };
+  const home = new Home({ line, hello: {} }, { offer: async () => "", accept() {}, close() {}, connected: {} }, undefined, () => {}, () => {});
+  const saved = home.join({}, () => ({}));
+  for (const message of [{ type: "answer" }, { type: "move", reason: "stranded" }]) line.onmessage(message);
+  assert.equal(await saved.finally(() => home.close()), false);
 });

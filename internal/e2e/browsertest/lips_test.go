@@ -28,7 +28,7 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), script+"observe()").enter()
 	names := []string{"Prompt", "Late picture", "Late sound", "Fourth"} // one more than there are slots for voices
 	var speakers []*tab
-	for i, act := range []string{"perform()", "perform('video', 200)", "perform('audio', 200)", "perform()"} {
+	for i, act := range []string{"perform(0)", "perform(1, 'video', 200)", "perform(2, 'audio', 200)", "perform(3)"} {
 		speakers = append(speakers, open.prepared(c.invitation(names[i], token.Speaker, "east-1"), script+act).enter())
 		speakers[i].do("stopDrawing()")
 	}
@@ -40,8 +40,8 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 		}
 		since := eval[float64](viewer, "performance.now()")
 		speaker.do("speak(true)")
-		viewer.await("soundLateBy(%s, %s).length >= %s", name, since, picturesPerTurn)
-		late := eval[[]int](viewer, "soundLateBy(%s, %s)", name, since)
+		viewer.await("soundLateBy(%s, %s).length >= %s", who, since, picturesPerTurn)
+		late := eval[[]int](viewer, "soundLateBy(%s, %s)", who, since)
 		speaker.do("speak(false)")
 		t.Logf("%s: the sound is late by %v ms", name, late)
 		for first := range len(late) - span + 1 {

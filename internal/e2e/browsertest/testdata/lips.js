@@ -2,10 +2,11 @@
 // microphone's pitch rises with the same clock. With each picture that it draws, a viewer compares the two.
 
 const [lowPitch, hertzPerMs, tick, bars] = [1000, 1, 10, 8];
+const nameBars = 2; // after the clock's, so that a picture says whose it is
 const period = tick * 2 ** bars;
 
 /** Replaces the devices. Encoded media of the kind that is `late` leaves so many milliseconds later, as from a slow encoder. */
-window.perform = (late, by) => {
+window.perform = (speaker, late, by) => {
   // A speaker neither watches nor is drawn, so that five pages fit two cores.
   Object.defineProperty(document, "hidden", { value: true });
   window.stopDrawing = () => void (document.body.hidden = true);
@@ -20,9 +21,9 @@ window.perform = (late, by) => {
     const pen = canvas.getContext("2d");
     tone.frequency.cancelScheduledValues(sound.currentTime).setValueAtTime(lowPitch + clock * hertzPerMs, sound.currentTime);
     tone.frequency.linearRampToValueAtTime(lowPitch + (clock + period) * hertzPerMs, sound.currentTime + period / 1000);
-    for (let bar = 0; bar < bars; bar++) {
-      pen.fillStyle = (Math.round(clock / tick) >> bar) & 1 ? "white" : "black";
-      pen.fillRect((bar * canvas.width) / bars, 0, canvas.width / bars, canvas.height);
+    for (let bar = 0; bar < bars + nameBars; bar++) {
+      pen.fillStyle = ((Math.floor(clock / tick) | (speaker << bars)) >> bar) & 1 ? "white" : "black";
+      pen.fillRect((bar * canvas.width) / (bars + nameBars), 0, canvas.width / (bars + nameBars), canvas.height);
     }
   }, 50);
   navigator.mediaDevices.getUserMedia = async ({ video }) => (video ? canvas.captureStream() : output.stream.clone());
@@ -50,11 +51,12 @@ window.observe = () => {
     const at = performance.now();
     if (!this.canvas.closest("#stage") || heard.length < 3 || at - heard.at(-1).at > 3 * tick) return;
     const { data } = this.getImageData(0, 8, this.canvas.width, 1);
-    let clock = 0;
-    for (let bar = 0; bar < bars; bar++) if (data[4 * Math.round(((bar + 0.5) * this.canvas.width) / bars)] > 128) clock += tick << bar;
+    let shown = 0;
+    for (let bar = 0; bar < bars + nameBars; bar++) if (data[4 * Math.round(((bar + 0.5) * this.canvas.width) / (bars + nameBars))] > 128) shown |= 1 << bar;
+    const clock = (shown % 2 ** bars) * tick + tick / 2;
     const apart = heard.map((sound) => ((clock - (sound.clock + at - sound.at) + 2.5 * period) % period) - period / 2);
     const late = Math.round(apart.sort((a, b) => a - b)[apart.length >> 1]);
-    queueMicrotask(() => window.drawn.push({ at, speaker: document.querySelector("#stage bdi").textContent, late }));
+    window.drawn.push({ at, speaker: shown >> bars, late });
   };
 
   const { play } = HTMLMediaElement.prototype;
