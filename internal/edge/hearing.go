@@ -30,6 +30,7 @@ type hearing struct {
 	ears             []ear
 	next             uint64 // the meeting's next sound for this client
 	participant      string
+	stopped          *source // the microphone by which it was told that it gets no sound
 	payloadType, red uint8
 	extensions       Extensions
 }
@@ -157,6 +158,7 @@ func (c *Client) gatherSound(now mono.Time, b *batch) {
 	if h == nil || c.handover.given {
 		return
 	}
+	c.tellOfSound()
 	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
 		next := &k.ring[h.next%soundsKept]
 		src := next.source

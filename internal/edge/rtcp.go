@@ -112,8 +112,14 @@ func (r reference) appendEcho(dst []byte, now mono.Time, from uint32) []byte {
 
 // sendReports ties each slot's clock to the date, in as few datagrams as will hold them.
 func (c *Client) sendReports(now mono.Time) {
-	if c.reportAt = now.Add(senderReportInterval); c.shard.shed >= shedding.SomeTiles {
+	givenUp := c.shard.givenUp(c.place)
+	switch {
+	case givenUp: // at each review, since that costs less than the probes of a client that hears nothing
+		c.reportAt = now.Add(calmInterval)
+	case c.shard.shed >= shedding.SomeTiles:
 		c.reportAt = now.Add(rareReportInterval)
+	default:
+		c.reportAt = now.Add(senderReportInterval)
 	}
 	ntp := c.shard.ntp(now)
 	reports := c.link.Buffer()
@@ -128,7 +134,7 @@ func (c *Client) sendReports(now mono.Time) {
 		reports = appendSenderReport(reports, s.SSRC, ntp, s.clock(now), s.packets, s.octets)
 	}
 	c.sendNamed(now, reports)
-	if c.hearing != nil {
+	if c.hearing != nil && !givenUp {
 		c.reportSound(now, ntp)
 	}
 }

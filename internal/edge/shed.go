@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -85,6 +86,24 @@ func (s *slot) thinsFor(ration shedding.Ration, rank int) bool {
 		thinned = ration.ThinnedTiles && rank > 0
 	}
 	return thinned && s.target != noLayer && s.thinnedCost(s.target) != 0
+}
+
+// tellOfSound tells a listener that has been given up, and tells it again once it is served. One microphone stands for all.
+func (c *Client) tellOfSound() {
+	h, givenUp := c.hearing, c.shard.givenUp(c.place)
+	if h.stopped != nil && (!givenUp || !h.stopped.listed) {
+		if h.stopped.listed {
+			c.tell(h.stopped.key.ID, status{layer: protocol.Low})
+		}
+		h.stopped = nil
+	}
+	if !givenUp || h.stopped != nil {
+		return
+	}
+	if i := slices.IndexFunc(c.meeting.listed, func(src *source) bool { return src.voice.wanted && src.Participant != h.participant }); i >= 0 {
+		h.stopped = c.meeting.listed[i]
+		c.tell(h.stopped.key.ID, status{noLayer, protocol.Overloaded})
+	}
 }
 
 // givenUp reports whether the relay has no CPU even for a client's stage and sound.

@@ -10,23 +10,22 @@ import (
 	"trunkline/internal/sys/schedule"
 )
 
-// visitSlices is how many slices of a turn the viewers get when their stages are waiting.
-const visitSlices = 4
+const (
+	packedTick = 12 * time.Millisecond
+	// Under a limit a loop wakes less often, and a change of speaker keeps it busy for longer.
+	shortTick     = 24 * time.Millisecond
+	shortPatience = 400 * time.Millisecond
+	// While stages are waiting, visits get mostVisits of each turn. Under a limit they get visitShare of what a tick allows.
+	mostVisits = 2 * time.Millisecond
+	visitShare = 2.0 / 3
+)
 
 // Timing is that of the loops of a relay that is packed, or has a limit of so many cores.
-// Under a limit, a turn takes no more CPU than its tick allows, and a change of speaker takes longer.
 func Timing(limit float64, packed bool) schedule.Timing {
-	const (
-		packedTick    = 12 * time.Millisecond
-		shortTick     = 24 * time.Millisecond
-		shortPatience = 400 * time.Millisecond
-		leastSlice    = 250 * time.Microsecond
-	)
 	timing := schedule.Usual
 	switch {
 	case limit > 0:
-		slice := time.Duration(limit*float64(shortTick)) / (visitSlices + 2)
-		timing = schedule.Timing{Tick: shortTick, Slice: min(max(slice, leastSlice), timing.Slice), Patience: shortPatience, Scarce: true}
+		timing.Tick, timing.Patience, timing.Scarce = shortTick, shortPatience, true
 	case packed:
 		timing.Tick = packedTick
 	}
@@ -66,6 +65,18 @@ type economy struct {
 	share  shedding.Share
 	limit  float64 // the Governor's
 	packed bool
+	loops  int
+}
+
+// oneThread reports whether the limit leaves no use for more, so that all shards share the first one's wakes.
+func (e economy) oneThread() bool { return e.limit > 0 && e.limit <= fullLoad }
+
+// visits is how long a shard may go on with them in one turn, while stages are waiting.
+func (e economy) visits() time.Duration {
+	if !e.oneThread() {
+		return mostVisits
+	}
+	return min(mostVisits, time.Duration(e.limit*visitShare*float64(shortTick))) / time.Duration(e.loops)
 }
 
 // measure ends a span of the loop's load. That of a probe is left out.
@@ -143,7 +154,7 @@ func (p *Pool) Shed() shedding.Step {
 // economise tells the loops of any change. It needs the mutex.
 func (p *Pool) economise() {
 	was, clients := p.economy, p.attached()
-	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients}
+	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients, len(p.loops)}
 	if p.economy == was {
 		return
 	}
@@ -159,8 +170,12 @@ func (p *Pool) economise() {
 }
 
 func (l *loop) adopt(e economy) {
+	if e.oneThread() {
+		l.runner.Store(l.pool.config.Loop)
+	} else {
+		l.runner.Store(l.own)
+	}
 	l.post(func(now mono.Time) {
-		l.schedule.SetTiming(Timing(e.limit, e.packed))
 		l.shard.SetPacked(e.packed)
 		if e.share != l.economy.share {
 			l.shard.Shed(now, e.share)

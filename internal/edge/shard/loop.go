@@ -3,6 +3,7 @@ package shard
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,14 +22,19 @@ const sweepInterval = 250 * time.Millisecond
 
 // loop is one shard's task.
 type loop struct {
-	pool     *Pool
-	schedule *schedule.Loop
-	remove   func(last func())
-	mail     mailbox
-	clients  atomic.Int32
-	meter    loadMeter
+	pool *Pool
+	// A further shard is a task of its own schedule and of the first one's. runner says which of them runs it now.
+	own     *schedule.Loop
+	runner  atomic.Pointer[schedule.Loop]
+	remove  func(last func())
+	unshare func(last func()) // from the first one's
+	mail    mailbox
+	clients atomic.Int32
+	meter   loadMeter
 
-	// The loop's goroutine owns the rest.
+	// Whoever holds turn owns the rest.
+	turn     sync.Mutex
+	schedule *schedule.Loop // that runs this turn
 	now      mono.Time
 	shard    *edge.Shard
 	tap      Tap
@@ -43,8 +49,9 @@ type loop struct {
 
 // newLoop starts a shard. The one that reads the port must run after the cascade, on the same schedule.
 func newLoop(pool *Pool, on *schedule.Loop, reads bool) *loop {
-	l := &loop{pool: pool, schedule: on, writer: udp.NewWriter(), attached: map[*Client]struct{}{}, economy: economy{share: shedding.All}}
-	task := schedule.Task{Run: l.run}
+	l := &loop{pool: pool, own: on, schedule: on, writer: udp.NewWriter(), attached: map[*Client]struct{}{}, economy: economy{share: shedding.All}}
+	l.runner.Store(on)
+	task := l.taskOf(on)
 	if reads {
 		l.port = newPort(l)
 		task.Socket, task.Receive = pool.socket, l.port.dispatch
@@ -57,14 +64,32 @@ func newLoop(pool *Pool, on *schedule.Loop, reads bool) *loop {
 	})
 	l.tap = pool.config.Tap(func(events []feed.Event) {
 		l.mail.addEvents(events)
-		if !reads && slices.ContainsFunc(events, isUrgent) {
+		switch {
+		case l.runner.Load() == pool.config.Loop: // it runs later in this turn
+		case slices.ContainsFunc(events, isUrgent):
 			on.Wake()
-		} else if !reads {
+		default:
 			on.Nudge()
 		}
 	})
-	l.remove = on.Add(task)
+	if l.remove = on.Add(task); !reads {
+		l.unshare = pool.config.Loop.Add(l.taskOf(pool.config.Loop))
+	}
 	return l
+}
+
+func (l *loop) taskOf(on *schedule.Loop) schedule.Task {
+	return schedule.Task{Run: func(mono.Time) mono.Time {
+		if l.runner.Load() != on {
+			return mono.Never
+		}
+		l.turn.Lock()
+		defer l.turn.Unlock()
+		if l.schedule != on {
+			l.schedule, l.meter.since = on, 0
+		}
+		return l.run()
+	}}
 }
 
 // isUrgent is false for a camera's lower layers, which mostly go into tiles.
@@ -76,11 +101,12 @@ func isUrgent(event feed.Event) bool {
 // post has the loop make a call. Calls are made in order.
 func (l *loop) post(call func(now mono.Time)) {
 	l.mail.addCall(call)
-	l.schedule.Wake()
+	l.runner.Load().Wake()
 }
 
-func (l *loop) run(mono.Time) mono.Time {
+func (l *loop) run() mono.Time {
 	l.takeMail()
+	l.schedule.SetTiming(Timing(l.economy.limit, l.economy.packed))
 	if l.now >= l.sweepAt {
 		l.sweepAt = l.now.Add(sweepInterval)
 		for c := range l.attached {
@@ -102,7 +128,7 @@ func (l *loop) poll() mono.Time {
 	next := l.shard.Poll(now)
 	var slice time.Duration
 	if l.shard.Hurried() {
-		slice = visitSlices * l.schedule.Timing().Slice
+		slice = l.economy.visits()
 	}
 	for end := now.Add(slice); next <= now && now < end; next = l.shard.Poll(now) {
 		l.writer.Flush()
@@ -113,6 +139,9 @@ func (l *loop) poll() mono.Time {
 
 // stop ends every client. Their sources may resume elsewhere.
 func (l *loop) stop() {
+	if l.unshare != nil {
+		l.unshare(func() {})
+	}
 	l.remove(func() {
 		l.takeMail()
 		for c := range l.attached {

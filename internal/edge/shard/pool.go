@@ -102,7 +102,8 @@ func (p *Pool) place() *loop {
 		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
 	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
-	if fullness(best) >= 1 && len(p.loops) < p.config.Shards && !p.closed {
+	hasCore := p.economy.limit == 0 || p.economy.limit > fullLoad*float64(len(p.loops))
+	if fullness(best) >= 1 && hasCore && len(p.loops) < p.config.Shards && !p.closed {
 		if on, err := schedule.Start(); err != nil {
 			p.config.Log.Warn("cannot start another shard", "error", err)
 		} else {
@@ -126,7 +127,7 @@ func (p *Pool) Close() {
 	}
 	for _, l := range loops[1:] {
 		l.stop()
-		l.schedule.Stop()
+		l.own.Stop()
 	}
 	p.first.stop()
 	_ = p.socket.Close()

@@ -93,13 +93,13 @@ func (p *port) dispatch(packets []udp.Packet) {
 		}
 		c.loop.mail.addPacket(c, packet)
 		if rtc.IsRTCP(packet.Data) {
-			c.loop.schedule.Nudge()
+			c.loop.runner.Load().Nudge()
 		} else if !slices.Contains(p.handed, c.loop) {
 			p.handed = append(p.handed, c.loop)
 		}
 	}
 	for _, l := range p.handed {
-		l.schedule.Wake()
+		l.runner.Load().Wake()
 	}
 	deliver(p.own)
 	p.loop.tellCascade()

@@ -148,6 +148,19 @@ func TestClientsOfEveryShardShareThePort(t *testing.T) {
 	}
 }
 
+func TestAShardServesOnWhileItChangesThreads(t *testing.T) {
+	f := start(t)
+	for range 300 {
+		f.attach()
+	}
+	for _, limit := range []float64{0.2, 0} {
+		if f.pool.Limit(limit); f.taps != 2 || !f.watch(f.attach()) {
+			t.Errorf("under a limit of %v a client of shard %d got no picture", limit, f.taps)
+		}
+	}
+	f.pool.Limit(0.2)
+}
+
 func TestCallsAfterTheEndAreHarmless(t *testing.T) {
 	f := start(t)
 	gone, _ := f.attach()

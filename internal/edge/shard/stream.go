@@ -52,7 +52,7 @@ func (p *Pool) ServeStream(tcp *icetcp.Stream) {
 			return
 		}
 		c.loop.mail.addPacket(c, udp.Packet{Path: s.path, Data: packet, At: mono.Now()})
-		c.loop.schedule.Wake()
+		c.loop.runner.Load().Wake()
 	}
 }
 
