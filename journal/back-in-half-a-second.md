@@ -32,7 +32,7 @@ A spare whose relay has hung unseen is joined in vain, which costs about a secon
 ## The keyframe
 
 In the simulator: 12 relays, 130 attendees, a third of them on slower lines, and the speaker's relay killed twice a run. Half of the displaced resume with their token alone. The figures are
-of displaced streams that froze, in ms, as the median and the worst of eight seeds.
+of displaced streams that froze, in ms, as the median and the worst of eight seeds. Other changes to the relay landed between the rows, except the second and third.
 
 | | p50 | p99 |
 |---|---|---|

@@ -44,6 +44,8 @@ A relay that is stopped for 370 ms at a time answers just often enough not to be
 The first was removed: 90 lines that added nothing, and a spare handshake for everybody on a slow line. It also did little while frames came in bursts
 (11 s), because the jitter buffer smoothed them and no ping was sent. What remains in the browser is a notice: a camera with no frame for 2.2 s is `not_arriving`.
 
+That notice lapsed at a move and left screens out. Extended to screens, it fired on every still one, because a calm relay takes up to 2.4 s to say `source_still`. It now waits 2.6 s, as the Go client does.
+
 ## Beside the crowd
 
 `lab run --browsers 3` on smoke.yaml, lengthened to 30 s and with `east-1` crashing. The machine was busy and the run was void,

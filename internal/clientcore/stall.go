@@ -20,6 +20,7 @@ const (
 // to say so, and each new one starts counting afresh.
 type stalls struct {
 	waits   []wait
+	screens []protocol.SourceID
 	floor   protocol.SourceID
 	checkAt mono.Time
 }
@@ -30,6 +31,7 @@ type wait struct {
 	since     mono.Time         // when it was asked for, or last had media
 	told      *protocol.Message // the present relay's last status, if that has a reason
 	toldAt    mono.Time         // of any relay's
+	screen    bool              // it may be still, which a relay does not say while it gives another reason
 	announced bool              // by this client
 }
 
@@ -37,6 +39,13 @@ func (s *stalls) note(message *protocol.Message, view *protocol.View, now mono.T
 	switch message.Type {
 	case protocol.Floor:
 		s.floor = message.Source
+	case protocol.Sources:
+		s.screens = slices.DeleteFunc(s.screens, func(id protocol.SourceID) bool { return slices.Contains(message.Gone, id) })
+		for _, source := range message.Sources {
+			if source.Kind == protocol.Screen && !slices.Contains(s.screens, source.ID) {
+				s.screens = append(s.screens, source.ID)
+			}
+		}
 	case protocol.Answer:
 		for i := range s.waits {
 			s.waits[i].told = nil
@@ -64,7 +73,8 @@ func (s *stalls) follow(view *protocol.View, now mono.Time) {
 		if i := s.find(tile.Source); i >= 0 {
 			w = s.waits[i]
 		}
-		if w.Tile = tile; tile.Source != 0 && !slices.ContainsFunc(waits, func(w wait) bool { return w.Source == tile.Source }) {
+		w.Tile, w.screen = tile, slices.Contains(s.screens, tile.Source)
+		if tile.Source != 0 && !slices.ContainsFunc(waits, func(w wait) bool { return w.Source == tile.Source }) {
 			waits = append(waits, w)
 		}
 	}
@@ -81,7 +91,7 @@ func (s *stalls) follow(view *protocol.View, now mono.Time) {
 
 // explained reports whether a relay has said why no media comes. Its word that none will can overtake the last packets.
 func (w *wait) explained() bool {
-	return w.toldAt >= w.since || w.told != nil && (w.told.Layer == nil || w.told.Reason == protocol.SourceStill)
+	return w.toldAt >= w.since || w.told != nil && (w.told.Layer == nil || w.told.Reason == protocol.SourceStill || w.screen)
 }
 
 // review returns the status to raise, or nil.

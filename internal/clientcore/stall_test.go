@@ -57,3 +57,15 @@ func TestAStallIsJudgedByWhatTheRelayLastSaid(t *testing.T) {
 		}
 	}
 }
+
+func TestALoweredScreenMayBeStill(t *testing.T) {
+	for kind, want := range map[protocol.Kind]bool{protocol.Screen: false, protocol.Camera: true} {
+		var s stalls
+		view := &protocol.View{Stage: &protocol.Tile{Source: 1}}
+		s.note(&protocol.Message{Type: protocol.Sources, Sources: []protocol.Source{{ID: 1, Kind: kind}}}, view, 1)
+		s.note(&protocol.Message{Type: protocol.Status, Source: 1, Layer: new(protocol.Low), Reason: protocol.TrunkCongested}, view, 1)
+		if stalled := s.waits[0].review(2, mono.Time(time.Minute)) != nil; stalled != want {
+			t.Errorf("a %s is taken for stalled: %t", kind, stalled)
+		}
+	}
+}

@@ -10,7 +10,7 @@ export class Directory {
   /** @type {Map<number, Status>} */
   statuses = new Map();
   /** The screens that have nothing new to show. @type {Set<number>} */
-  still = new Set();
+  #still = new Set();
   floor = 0;
   floorPinned = false;
   count = 0;
@@ -37,7 +37,7 @@ export class Directory {
     switch (message.type) {
       case "answer":
         this.statuses.clear();
-        this.still.clear();
+        this.#still.clear();
         break;
       case "sources":
         this.#list(message);
@@ -64,8 +64,8 @@ export class Directory {
       case "status":
         if (reason && reason !== "source_still") this.statuses.set(source, { reason, layer, ...(thinned && { thinned }) });
         else this.statuses.delete(source);
-        if (reason === "source_still") this.still.add(source);
-        else this.still.delete(source);
+        if (reason === "source_still") this.#still.add(source);
+        else this.#still.delete(source);
         break;
       default:
         return;
@@ -79,9 +79,14 @@ export class Directory {
     return [...this.sources.values()].findLast((source) => source.kind === "camera" && source.participant === participant)?.id;
   }
 
+  /** A relay gives one reason at a time, so it does not say that a screen is still if it has lowered it. @param {number} source */
+  mayBeStill(source) {
+    return this.#still.has(source) || (this.sources.get(source)?.kind === "screen" && Boolean(this.statuses.get(source)?.layer));
+  }
+
   /** A status lapses when its source leaves the view. @param {(source: number) => boolean} watched */
   keepStatuses(watched) {
-    for (const told of [this.statuses, this.still]) for (const source of told.keys()) if (!watched(source)) told.delete(source);
+    for (const told of [this.statuses, this.#still]) for (const source of told.keys()) if (!watched(source)) told.delete(source);
   }
 
   /** @param {Message} message */

@@ -262,7 +262,7 @@ export class Meeting extends Emitter {
       const own = [...this.#session.sourceIds.values()];
       this.#directory.keepStatuses((source) => this.#watched.includes(source) || own.includes(source));
       this.#session.setView(view);
-      this.#stalls.expect(this.#ended ? [] : this.#watched.flatMap((id) => (id && !this.#directory.still.has(id) ? id : [])));
+      this.#stalls.expect(this.#ended ? [] : this.#watched.flatMap((id) => (id && !this.#directory.mayBeStill(id) ? id : [])));
     });
   }
 

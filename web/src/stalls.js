@@ -1,5 +1,5 @@
-/** A relay says itself that it has nothing to send a little sooner than this, in milliseconds. */
-const stalledAfter = 2200;
+/** Later than a healthy relay's word that a source has stalled or is still, and within the 3 s that are promised. In milliseconds. */
+const stalledAfter = 2600;
 
 /**
  * Notices a source whose frames do not come, which a relay in trouble may be unable to say. It counts on

@@ -159,3 +159,10 @@ test("the next relay is told to start when the draining one gives no marks", asy
   assert.deepEqual([next.sent, Boolean(former.cause)], [[{ type: "take_over", marks: [] }], true]);
   next.close();
 });
+
+test("a screen that is lowered may be still, and a camera may not", () => {
+  const directory = new Directory(() => {});
+  directory.apply({ type: "sources", sources: [{ id: 1, kind: "screen" }, { id: 2, kind: "camera" }, { id: 3, kind: "screen" }] });
+  for (const source of [1, 2]) directory.apply({ type: "status", source, layer: "low", reason: "trunk_congested" });
+  assert.deepEqual([1, 2, 3].map((id) => directory.mayBeStill(id)), [true, false, false]);
+});

@@ -97,11 +97,11 @@ func TestAPictureThatStandsKeepsItsNoticeAcrossAMove(t *testing.T) {
 	viewer.plays("red", "red", 0)
 	viewer.plays("screen", "white", 0)
 	const told = "['camera', 'screen'].every((kind) => meeting.status(sourceOf('red', kind).id)?.reason %s)"
-	red.do("(window.WebSocket = class { close() {} }, true)") // so that the sender stays away
+	red.do("void (RTCPeerConnection.prototype.setLocalDescription = () => new Promise(() => {}))") // so that the sender stays away
 
 	defer w.process(red.relay()).Pause()()
 	viewer.await(fmt.Sprintf(told, "?.startsWith('source_')"))
-	viewer.await("Date.now() - shownAt.red.at(-1) > 2500") // for so long a picture may stand with no notice
+	viewer.await("Date.now() - shownAt.red.at(-1) > 3000") // for so long a picture may stand with no notice
 	viewer.do("(window.lapses = 0, meeting.on('change', () => " + fmt.Sprintf(told, "") + " || lapses++), true)")
 	home := viewer.relay()
 	w.process(home).Kill()
