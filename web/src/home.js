@@ -75,6 +75,10 @@ export class Home {
         if (this.stranded) this.#moved.resolve(false);
         onchange();
       }
+      if (message.type === "keyframe") {
+        transport.makeKeyframe(message);
+        door.line.tell({ ...message, type: "keyframe_taken" });
+      }
       if (message.type === "status") this.#noteStatus(message);
       if (message.type === "answer") {
         this.answered = true;
@@ -159,7 +163,8 @@ export class Home {
     const servers = hello.has_ice_servers ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
     const offer = await this.transport.offer(servers?.ice_servers);
     const described = hello.deflates && offer ? { deflated: await deflate(offer) } : { offer };
-    return line.request({ type: "join", ...credentials, ...described, last_resort: hello.reason === "stranded" || hello.reason === "overloaded", ...wishes() });
+    const lastResort = hello.reason === "stranded" || hello.reason === "overloaded";
+    return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, ...wishes() });
   }
 
   /** @param {Message} message A hello, a move or a stay. */

@@ -52,6 +52,11 @@ export class Line {
     return reply.promise;
   }
 
+  /** Sends a message that gets no reply. @param {Message} message */
+  tell(message) {
+    if (!this.#cause) this.#socket.send(JSON.stringify(message));
+  }
+
   /** Measures the round trip. */
   async ping() {
     const sentAt = performance.now();

@@ -56,6 +56,8 @@
  * @property {boolean} [apart]
  * @property {string} [prefer]
  * @property {boolean} [thinned]
+ * @property {string} [mid]
+ * @property {string} [rid]
  * @property {Record<string, number>} [shares]
  * @property {{relays: number, regions: number}} [company]
  * @property {string} [sdp]

@@ -117,6 +117,33 @@ export class Transport {
     return Promise.race([this.#changes, this.#closed.promise]);
   }
 
+  /**
+   * Makes a keyframe of one layer.
+   * @param {{mid?: string, rid?: string}} request
+   */
+  makeKeyframe({ mid, rid }) {
+    const sender = [...this.#uplinks.values()].find((uplink) => uplink.mid === mid)?.sender;
+    const change = () => {
+      const parameters = sender?.getParameters();
+      return parameters && sender?.setParameters(parameters, { encodingOptions: parameters.encodings.map((one) => ({ keyFrame: one.rid === rid })) });
+    };
+    this.#changes = this.#changes.then(change, change).catch(() => {}); // the relay then asks by RTCP
+  }
+
+  /** Whether makeKeyframe works in this browser. One that knows the option reads it before it refuses the rest. */
+  get makesKeyframes() {
+    let read = false;
+    const options = {
+      get encodingOptions() {
+        read = true;
+        return [];
+      },
+    };
+    const sender = this.#uplinks.get("camera")?.sender;
+    sender?.setParameters({ transactionId: "", codecs: [], encodings: [], headerExtensions: [], rtcp: {} }, options).catch(() => {});
+    return read;
+  }
+
   stats() {
     return Promise.race([this.#connection.getStats(), this.#closed.promise]);
   }
