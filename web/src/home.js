@@ -175,7 +175,7 @@ export class Home {
 
   /** Each holds until some source is as asked again. @param {Message} message */
   #noteStatus({ reason, layer }) {
-    this.thin = reason === "last_mile_congested" || (this.thin && Boolean(reason));
+    this.transport.thin = this.thin = reason === "last_mile_congested" || (this.thin && Boolean(reason));
     this.#liveness.overloaded = (reason === "overloaded" && !layer) || (this.#liveness.overloaded && Boolean(reason));
   }
 

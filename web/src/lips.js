@@ -38,10 +38,11 @@ export const capturedApart = (soundDate, rtpTimestamp) => ((Math.round(soundDate
  * @param {number} gap How much longer the sound must wait than the picture.
  * @param {Wait} sound
  * @param {Wait} picture
+ * @param {number} [floor] The least that the line needs of both.
  */
-export function holdsFor(gap, sound, picture) {
-  const hold = (/** @type {number} */ wait, /** @type {Wait} */ own) => (wait - slack > own.least ? Math.min(wait, longestHold) : 0);
-  return { sound: hold(picture.least + gap, sound), picture: hold(sound.actual - gap + drawing, picture) };
+export function holdsFor(gap, sound, picture, floor = 0) {
+  const hold = (/** @type {number} */ wait, /** @type {Wait} */ own) => Math.max(wait - slack > own.least ? Math.min(wait, longestHold) : 0, floor);
+  return { sound: hold(Math.max(picture.least, floor - drawing) + gap, sound), picture: hold(sound.actual - gap + drawing, picture) };
 }
 
 /** Turns a browser's running totals into recent averages. */
@@ -87,7 +88,7 @@ export class LipSync {
   #timer = setInterval(() => this.#adjust(), adjustEvery);
 
   /**
-   * @param {{voices: RTCRtpReceiver[], slots: VideoSlot[], stats: () => Promise<RTCStatsReport | undefined>}} connection
+   * @param {{voices: RTCRtpReceiver[], slots: VideoSlot[], playout: {delay: number}, stats: () => Promise<RTCStatsReport | undefined>}} connection
    * @param {(microphone: number) => number | undefined} cameraOf
    */
   constructor(connection, cameraOf) {
@@ -102,7 +103,7 @@ export class LipSync {
   async #adjust() {
     for (const [slot, camera] of this.#held) {
       if (slot.frame?.source === camera) continue;
-      slot.receiver.jitterBufferTarget = 0;
+      slot.receiver.jitterBufferTarget = this.#connection.playout.delay;
       this.#held.delete(slot);
     }
     const pairs = this.#connection.voices.flatMap((voice) => this.#pairOf(voice) ?? []);
@@ -114,7 +115,7 @@ export class LipSync {
       const before = this.#readings.get(voice);
       const gaps = [...(before?.microphone === microphone ? before.gaps : []), reading].slice(-readings);
       this.#readings.set(voice, { microphone, gaps });
-      const holds = holdsFor(gaps.toSorted((a, b) => a - b)[gaps.length >> 1] ?? reading, sound, picture);
+      const holds = holdsFor(gaps.toSorted((a, b) => a - b)[gaps.length >> 1] ?? reading, sound, picture, this.#connection.playout.delay);
       voice.jitterBufferTarget = holds.sound;
       slot.receiver.jitterBufferTarget = holds.picture;
       this.#held.set(slot, camera);

@@ -1,6 +1,7 @@
 import { Deferred } from "./async.js";
 import { encodingsFor, videoFormats, withoutSentOrientation } from "./encodings.js";
 import { captureTimeExtension, LipSync } from "./lips.js";
+import { Playout } from "./playout.js";
 import { doubleLossySound } from "./redundancy.js";
 import { VideoSlot } from "./slot.js";
 
@@ -31,6 +32,9 @@ export class Transport {
   slots = [];
   /** @type {RTCRtpReceiver[]} */
   voices = [];
+  playout = new Playout();
+  /** The client's own line is too thin for its view. */
+  thin = false;
 
   #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   /** @type {Map<Kind, RTCRtpTransceiver>} */
@@ -43,6 +47,7 @@ export class Transport {
   #lossTimer = setInterval(() => {
     const microphone = this.#uplinks.get("microphone");
     if (microphone) doubleLossySound(microphone.sender).catch(() => {}); // it is tried again
+    this.#setPlayout().catch(() => {}); // and so is this
   }, lossCheckEvery);
 
   /**
@@ -160,6 +165,11 @@ export class Transport {
     for (const slot of this.slots) slot.close();
     this.#connection.close();
     this.#closed.resolve(undefined);
+  }
+
+  async #setPlayout() {
+    if (!this.playout.update((await this.stats())?.values() ?? [], this.thin)) return;
+    for (const receiver of [...this.slots.map((slot) => slot.receiver), ...this.voices]) receiver.jitterBufferTarget = this.playout.delay;
   }
 }
 
