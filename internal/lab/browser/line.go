@@ -12,12 +12,13 @@ import (
 	"trunkline/internal/sys/udp"
 )
 
-// line is a last mile for one connection's media: a port that stands in for the relay's.
-type line struct {
+// Line is a last mile for one connection's media: a port that stands in for the relay's.
+type Line struct {
 	socket *net.UDPConn
 	relay  netip.AddrPort
 
 	mutex    sync.Mutex
+	up, down *netem.Link
 	inFlight []parcel // in the order of their arrival
 }
 
@@ -27,48 +28,65 @@ type parcel struct {
 	data []byte
 }
 
-// openLine carries datagrams until its socket is closed.
-func openLine(relay netip.AddrPort, shape netem.Shape, seed, stream uint64) (*line, error) {
+// OpenLine carries datagrams until Close.
+func OpenLine(relay netip.AddrPort, shape netem.Shape, seed, stream uint64) (*Line, error) {
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(relay.Addr(), 0)))
 	if err != nil {
 		return nil, err
 	}
-	l := &line{socket: socket, relay: relay}
-	go l.carry(netem.NewLink(shape, seed, 2*stream), netem.NewLink(shape, seed, 2*stream+1))
+	l := &Line{socket: socket, relay: relay, up: netem.NewLink(shape, seed, 2*stream), down: netem.NewLink(shape, seed, 2*stream+1)}
+	go l.carry()
 	return l, nil
 }
 
-func (l *line) carry(up, down *netem.Link) {
+// Port is the one to use in place of the relay's.
+func (l *Line) Port() uint16 { return netip.MustParseAddrPort(l.socket.LocalAddr().String()).Port() }
+
+// SetShape changes both ways.
+func (l *Line) SetShape(shape netem.Shape) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.up.SetShape(shape)
+	l.down.SetShape(shape)
+}
+
+// Close ends it.
+func (l *Line) Close() { _ = l.socket.Close() }
+
+func (l *Line) carry() {
 	var browser netip.AddrPort
 	for buffer := make([]byte, udp.MaxPacket); ; {
 		size, from, err := l.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
 		}
-		link, to := down, browser
-		if from != l.relay {
-			link, to, browser = up, l.relay, from
-		}
-		now := mono.Now()
-		if fate := link.Send(now, size); fate.Outcome == netem.Delivered {
-			l.hold(parcel{fate.At, to, slices.Clone(buffer[:size])})
-			time.AfterFunc(fate.At.Sub(now), l.deliver)
+		if from == l.relay {
+			l.send(l.down, browser, buffer[:size])
+		} else {
+			browser = from
+			l.send(l.up, l.relay, buffer[:size])
 		}
 	}
 }
 
-func (l *line) hold(p parcel) {
+func (l *Line) send(link *netem.Link, to netip.AddrPort, datagram []byte) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	now := mono.Now()
+	fate := link.Send(now, len(datagram))
+	if fate.Outcome != netem.Delivered {
+		return
+	}
 	place := len(l.inFlight)
-	for place > 0 && l.inFlight[place-1].at > p.at {
+	for place > 0 && l.inFlight[place-1].at > fate.At {
 		place--
 	}
-	l.inFlight = slices.Insert(l.inFlight, place, p)
+	l.inFlight = slices.Insert(l.inFlight, place, parcel{fate.At, to, slices.Clone(datagram)})
+	time.AfterFunc(fate.At.Sub(now), l.deliver)
 }
 
 // deliver is called once for each parcel. Timers may run in any order, so it takes the one that is due first.
-func (l *line) deliver() {
+func (l *Line) deliver() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	_, _ = l.socket.WriteToUDPAddrPort(l.inFlight[0].data, l.inFlight[0].to) // it may have closed

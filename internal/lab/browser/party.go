@@ -48,7 +48,7 @@ type member struct {
 
 	mutex sync.Mutex
 	logs  []frameLog
-	lines []*line
+	lines []*Line
 }
 
 // Start returns once so many browsers have joined.
@@ -111,7 +111,7 @@ func (p *Party) Close() {
 		m.stop()
 		m.mutex.Lock()
 		for _, l := range m.lines {
-			_ = l.socket.Close()
+			l.Close()
 		}
 		m.mutex.Unlock()
 	}
@@ -163,15 +163,14 @@ func (p *Party) serveLine(index int, w http.ResponseWriter, r *http.Request) err
 		return err
 	}
 	m := p.browsers[index]
-	l, err := openLine(relay, m.view.Access, p.cast.Scenario.Seed, uint64(index))
+	l, err := OpenLine(relay, m.view.Access, p.cast.Scenario.Seed, uint64(index))
 	if err != nil {
 		return err
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.lines = append(m.lines, l)
-	_, port, _ := net.SplitHostPort(l.socket.LocalAddr().String())
-	_, err = fmt.Fprint(w, port)
+	_, err = fmt.Fprint(w, l.Port())
 	return err
 }
 

@@ -13,13 +13,14 @@ function colourOf(canvas) {
   return Object.keys(colours).find((name) => colours[name].every((value, i) => Math.abs(value - pixel[i]) <= tolerance)) ?? `rgba(${pixel})`;
 }
 
-function film(colour, width, interval) {
+function film(colour, width, interval, busy = false) {
   const canvas = Object.assign(document.createElement("canvas"), { width, height: (width * 9) / 16 });
   const context = canvas.getContext("2d");
   const paint = () => {
     context.fillStyle = `rgb(${colours[colour]})`;
     context.fillRect(0, 0, canvas.width, canvas.height);
     context.fillStyle = "black";
+    for (let i = 0; busy && i < 300; i++) context.fillRect(Math.random() * width, Math.random() * width * 0.2, 5, 5);
     context.font = `${width / 12}px sans-serif`;
     context.fillText(Math.round(performance.now()), 10, width / 10);
   };
@@ -36,10 +37,17 @@ window.RTCPeerConnection = class extends RTCPeerConnection {
     super(...args);
     connections.push(this);
   }
+
+  // Behind a line, the relay's candidates give way to its port.
+  setRemoteDescription({ type, sdp }) {
+    if (window.linePort) sdp = sdp.replace(/^a=candidate:\S+ 1 tcp.*\r\n/gm, "").replace(/ \d+ typ host/g, ` ${window.linePort} typ host`);
+    return super.setRemoteDescription({ type, sdp });
+  }
 };
 
 Object.assign(window, {
   Meeting,
+  connection: () => connections.at(-1),
   states: [],
   wrongPictures: [],
   /** The times at which each participant's frames were shown. */
@@ -64,6 +72,8 @@ Object.assign(window, {
   },
 
   startCamera: (width = 960) => window.meeting.publish("camera", film(window.meeting.me.participant, width, 100)),
+  /** One layer, with so much movement that it fills its rate. */
+  startBusyCamera: () => window.meeting.publish("camera", film(window.meeting.me.participant, 320, 33, true)),
   startScreen: (interval) => window.meeting.publish("screen", film("white", 1280, interval)),
 
   /** A microphone that hums, or is silent. */
