@@ -37,6 +37,7 @@ type world struct {
 	crossed map[crossing]int
 	missed  map[crossing]bool // it has crossed to a dead one
 	traffic []bool            // for each packet on any trunk: it had been missed
+	across  int               // packets of any kind that were sent to another region
 	// reached counts what each relay has been sent, but for what found it dead.
 	reached map[arrival]int
 	late    map[[2]string]time.Duration // holds up the media that one relay sends to another, in order
@@ -166,6 +167,9 @@ func (r *relay) advance() {
 }
 
 func (r *relay) transmit(id cluster.RelayID, packet []byte) {
+	if other, _ := r.world.layout.Find(id); other.Region != r.Region {
+		r.world.across++
+	}
 	w, kind := r.world, wire.Type(packet[0]&7)
 	to, _ := w.layout.Find(id)
 	if far := w.relays[to.Name]; kind == wire.Media && (far == nil || !far.dead) {

@@ -101,3 +101,17 @@ func TestALateNoticeOfADeathSparesTheNextProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewaysDeathDoesNotMakeItsWholeRegionDial(t *testing.T) {
+	crossing := func(size int) int {
+		w := newWorld(t, []int{size, size}, "ab")
+		w.run(3 * time.Second)
+		victim := w.gateway("a", "b")
+		victim.down, victim.dead, w.across = true, true, 0
+		w.run(time.Second)
+		return w.across
+	}
+	if small, large := crossing(4), crossing(24); small == 0 || large > 2*small {
+		t.Errorf("%d packets crossed with small regions, and %d with large ones", small, large)
+	}
+}

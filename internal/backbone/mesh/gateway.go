@@ -51,6 +51,7 @@ type trunk struct {
 	limitAt    mono.Time
 	legacy     congestion.Legacy // of a link that has retired, while that lives
 	dialled    int
+	shortAt    mono.Time // since when this relay has been a candidate, or zero
 	cost       cost
 	reached    places // the greatest far part that this part has links with
 	reachedAt  mono.Time

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ const (
 	standbys = 2
 	// spareLife lets both ends say whether they want a new link before it is closed as spare.
 	spareLife = time.Second
+	// firstDial is how long the best relays have to fill a standby's place, before the others try.
+	firstDial = time.Second
 	// A link that has been silent for quietSpan may be about to end, so others are dialled already.
 	quietSpan = link.Lease * 2 / 5
 )
@@ -79,6 +82,10 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 	}
 	_, quiet := m.links(now, m.self.Region)
 	if !m.isCandidate(t, quiet) {
+		t.shortAt = 0
+		return
+	}
+	if t.shortAt = cmp.Or(t.shortAt, now); now.Sub(t.shortAt) < firstDial && m.othersDialFirst(t, quiet) {
 		return
 	}
 	_, farQuiet := m.links(now, t.far)
@@ -89,6 +96,21 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 	}
 	m.open(wanted[t.dialled%len(wanted)])
 	t.dialled++
+}
+
+// othersDialFirst keeps a whole region from dialling for one standby's place, while the trunk still has a link.
+func (m *Mesh) othersDialFirst(t *trunk, absent places) bool {
+	usable := func(p pair) bool { return !p.draining && !p.farDraining && !absent.has(p.near) }
+	if !slices.ContainsFunc(t.pairs, usable) || slices.ContainsFunc(t.pairs, func(p pair) bool { return p.near == m.self }) {
+		return false
+	}
+	better := 0
+	for _, relay := range m.roster.regions[m.self.Region] {
+		if (m.part &^ absent).has(relay) && t.rank[relay] < t.rank[m.self] && !m.statusOf(relay).draining {
+			better++
+		}
+	}
+	return better >= standbys
 }
 
 // wanted lists the far relays that are worth a dial, best first.

@@ -25,7 +25,7 @@ import (
 	"trunkline/protocol"
 )
 
-var meetingCount = flag.Int("meetings", 40, "how many meetings TestManyMeetings holds at once")
+var meetingCount = flag.Int("meetings", 40, "how many meetings TestManyMeetings holds at once; one process can drive some hundreds")
 
 const slowFrames = 200 * time.Millisecond
 
@@ -37,7 +37,7 @@ type smallMeeting struct {
 	wantKey        atomic.Bool
 }
 
-// application counts webhooks by type and meeting, and visits by participant.
+// application counts webhooks by type and meeting, and visits by role and end.
 type application struct {
 	mu     sync.Mutex
 	ids    map[string]bool
@@ -61,7 +61,7 @@ func (a *application) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 	a.ids[event.ID] = true
 	count(event.Type, event.Meeting)
 	for _, visit := range event.Visits {
-		count(fmt.Sprint(visit.Participant, " ", visit.Stays[len(visit.Stays)-1].End), visit.Meeting)
+		count(fmt.Sprint(visit.Role, " ", visit.Stays[len(visit.Stays)-1].End), visit.Meeting)
 	}
 }
 
@@ -86,7 +86,7 @@ func (a *application) has(t *testing.T, kinds ...string) {
 
 // The first relay reports, and is killed while all play. Then every viewer is removed, and every meeting ended.
 func TestManyMeetings(t *testing.T) {
-	size := 6 + *meetingCount/2500
+	const size = 6 // one relay of each region is no keeper of a meeting
 	app := &application{ids: map[string]bool{}, counts: map[string]map[string]int{}}
 	receiver := httptest.NewServer(app)
 	t.Cleanup(receiver.Close)
@@ -163,7 +163,7 @@ func TestManyMeetings(t *testing.T) {
 		}
 		return nil
 	})
-	app.has(t, "viewer removed")
+	app.has(t, "audience removed")
 	if app.mu.Lock(); len(app.counts[webhook.SourceEnded])+len(app.counts[webhook.MeetingEnded]) > 0 {
 		t.Errorf("%d sources and %d meetings are said to have ended", len(app.counts[webhook.SourceEnded]), len(app.counts[webhook.MeetingEnded]))
 	}
@@ -171,7 +171,11 @@ func TestManyMeetings(t *testing.T) {
 	each("ending", func(i int, m *smallMeeting) error {
 		return remove(t, c.HTTP(relay(i))+admin.Prefix+"/meetings/"+m.name, bearer)
 	})
-	app.has(t, "sender meeting_ended", webhook.SourceEnded, webhook.MeetingEnded, webhook.MeetingStarted, webhook.SourceStarted)
+	app.has(t, "speaker meeting_ended", webhook.SourceEnded, webhook.MeetingEnded, webhook.MeetingStarted, webhook.SourceStarted)
+	if app.mu.Lock(); len(app.counts["host removed"]) > 0 {
+		t.Errorf("those who were removed have been in %v again", app.counts["host removed"])
+	}
+	app.mu.Unlock()
 	if log, err := os.Stat(filepath.Join(c.Config.Relays[1].DataDir, "moderation", "rulings.log")); err == nil {
 		t.Logf("a relay has %d bytes of rulings", log.Size())
 	}

@@ -105,7 +105,7 @@ func (b *Book) expectsClaims() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for v := range b.watched {
-		if v.dueAt.After(v.Left) && time.Since(v.Left) < claimPatience {
+		if v.dueAt.Sub(v.Left) > claimPatience && time.Since(v.Left) < claimPatience {
 			return true
 		}
 	}

@@ -127,6 +127,8 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 	v.close(cmp.Or(why, disconnected))
 	if resumable {
 		v.dueAt = v.dueAt.Add(v.book.config.ResumeSpan)
+	} else if why != left { // a client that was moving is put out by its next relay too, whose claim may be on its way
+		v.dueAt = v.dueAt.Add(claimPatience)
 	}
 	v.book.watch(v)
 }
@@ -162,10 +164,9 @@ func (v *visit) follow(earlier *part) {
 func (v *visit) give() part {
 	if !v.closed {
 		v.close(moved)
-		v.dueAt = v.dueAt.Add(v.book.config.ResumeSpan)
 		v.book.watch(v)
 	}
-	v.given = true
+	v.given, v.dueAt = true, v.Left.Add(v.book.config.ResumeSpan)
 	given := v.part
 	given.Stays, given.Spells = slices.Clone(v.Stays), slices.Clone(v.Spells)
 	return given

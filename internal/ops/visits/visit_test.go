@@ -113,6 +113,12 @@ func TestAVisitLeavesOneRecord(t *testing.T) {
 			w.stay("c", "b").Closed("", false)
 			a.Closed(protocol.TimedOut, true)
 		},
+		"| 10s, 0 frozen, 0 low: a removed b removed": func(w *world) { // in the middle of a move
+			a, b := w.stay("a", ""), w.arrive("b", "a")
+			b.Connected()
+			a.Closed(protocol.Removed, false)
+			b.Closed(protocol.Removed, false)
+		},
 		"| 20s, 0 frozen, 0 low: a left": func(w *world) { // a resume that its client had given up
 			a, b := w.stay("a", ""), w.arrive("b", "a")
 			time.Sleep(10 * time.Second)

@@ -15,6 +15,8 @@ const (
 	// While it starts, a relay asks its fellow keepers and startSources others in turn, every startRetry.
 	startSources = 4
 	startRetry   = 50 * time.Millisecond
+	// Most relays of a large region look beyond it only every farEvery times.
+	farEvery = 8
 )
 
 // Past is what a relay's book is known to hold. Its numbers are in messages.
@@ -39,11 +41,12 @@ type word struct {
 }
 
 type catchUp struct {
-	past  Past
-	kept  shelves                  // those that the log had whole
-	heard map[cluster.RelayID]word // whose books have been pulled to the end
-	askAt mono.Time
-	turn  int
+	past                   Past
+	kept                   shelves                  // those that the log had whole
+	heard                  map[cluster.RelayID]word // whose books have been pulled to the end
+	othersRun              bool                     // one of them is current
+	askAt                  mono.Time
+	rounds, turn, nearTurn int
 }
 
 func (n *Node) word() word {
@@ -62,7 +65,7 @@ func (n *Node) hear(relay cluster.RelayID, says word) {
 	if n.current == n.held {
 		return
 	}
-	n.start.heard[relay] = says
+	n.start.heard[relay], n.start.othersRun = says, n.start.othersRun || says.past == caughtUp
 	if n.firstStart() {
 		n.held, n.current = allShelves, allShelves // there is nothing to miss, and others can have that from here
 	}
@@ -73,6 +76,7 @@ func (n *Node) hear(relay cluster.RelayID, says word) {
 	}
 	if n.current == n.held {
 		n.start = catchUp{past: caughtUp}
+		n.pulls = slices.DeleteFunc(n.pulls, func(p *pull) bool { return p.meeting == "" && p.before == pastTheEnd })
 		n.rewrite()
 	}
 }
@@ -118,9 +122,14 @@ func (n *Node) askAround(now mono.Time) mono.Time {
 			ask(keeper)
 		}
 	}
-	for range min(startSources, len(n.others)) {
-		ask(n.others[s.turn%len(n.others)])
-		s.turn++
+	// While nobody is current, a few relays of each region go round the whole cluster. The rest can have from them what they find.
+	round, turn := n.others, &s.turn
+	if s.rounds++; n.behind >= farGossips && !s.othersRun && s.rounds%farEvery > 0 {
+		round, turn = n.near, &s.nearTurn
+	}
+	for range min(startSources, len(round)) {
+		ask(round[*turn%len(round)])
+		*turn++
 	}
 	return s.askAt
 }

@@ -122,3 +122,23 @@ func TestACurrentRelayHasEveryRulingThatWasEverywhere(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitingForTheRestOfAClusterLoadsTrunksLittle(t *testing.T) {
+	w := newWorld(t, 1, 8, 25)
+	w.stopAll()
+	for _, r := range w.relays[:25] {
+		r.disk = nil
+		w.start(r)
+	}
+	w.wait(5 * time.Second)
+	w.across = 0
+	if w.wait(5 * time.Second); w.across/5 > 600 {
+		t.Errorf("one region sends %d datagrams a second", w.across/5)
+	}
+	t.Logf("%d datagrams a second", w.across/5)
+	for _, r := range w.relays[25:] {
+		r.disk = nil
+		w.start(r)
+	}
+	w.within(3*time.Second, "the first start", w.allCurrent)
+}

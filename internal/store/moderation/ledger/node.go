@@ -50,6 +50,7 @@ type Node struct {
 	disk   disk
 	others []cluster.RelayID // the nearest first
 	near   []cluster.RelayID // the others of this region
+	behind int               // how many of those have a lower id
 
 	keepers  [shelfCount]quorum.Cell // this region's
 	assigned map[cluster.RelayID]shelves
@@ -107,6 +108,7 @@ func (n *Node) Reload(layout *cluster.Layout) {
 			}
 		}
 	}
+	n.behind = len(slices.DeleteFunc(slices.Clone(n.near), func(id cluster.RelayID) bool { return id > self.ID }))
 	n.assign(layout, self.Region)
 	n.held |= n.assigned[self.ID]
 	n.pulls, n.taken, n.start.heard = nil, map[cluster.RelayID]shelves{}, map[cluster.RelayID]word{}

@@ -89,7 +89,9 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(p.scope, n.book.search(p.before)),
 				meeting: p.meeting, without: ^p.shelves, offer: p.offer,
 			})
-			p.sendAt = now.Add(pullRetry)
+			if p.sendAt = now.Add(pullRetry); p.before == pastTheEnd && n.current != n.held {
+				p.sendAt = p.giveUpAt // askAround comes back to it
+			}
 		}
 		next = min(next, p.sendAt)
 	}
