@@ -47,7 +47,6 @@ type Receiver struct {
 	feedbackDue mono.Time
 	recoveryDue mono.Time
 	roundTrip   roundTrip
-	quietUntil  mono.Time // see QuietUntil
 
 	rtcp []byte
 	seqs []uint16
@@ -72,12 +71,6 @@ func NewReceiver(config Config, playout *Playout) *Receiver {
 
 // Deadline is when Advance is next needed.
 func (r *Receiver) Deadline() mono.Time { return min(r.feedbackDue, r.recoveryDue) }
-
-// QuietUntil is when it next has something to send, if media goes on as it has.
-// That is after Deadline while packets come with no transport-wide numbers.
-func (r *Receiver) QuietUntil() mono.Time {
-	return min(max(r.feedbackDue, r.quietUntil), r.recoveryDue)
-}
 
 // Advance sends the feedback and the requests that are due.
 func (r *Receiver) Advance(now mono.Time) {

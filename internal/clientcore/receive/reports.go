@@ -28,9 +28,6 @@ func (r *Receiver) send(rtcp []byte) {
 // sendFeedback sends transport-wide feedback, behind the slots' reports that are due.
 func (r *Receiver) sendFeedback(now mono.Time) {
 	compound, active := r.rtcp[:0], r.arrivals.Pending()
-	if r.quietUntil = mono.Never; active {
-		r.quietUntil = now
-	}
 	for i := range r.slots {
 		s := &r.slots[i]
 		if s.reportDue == 0 { // spread the slots over the interval
@@ -39,9 +36,6 @@ func (r *Receiver) sendFeedback(now mono.Time) {
 		active = active || now < s.reportUntil
 		if now >= s.reportDue && len(compound) < mostReportBytes {
 			compound = r.appendReport(compound, s, now)
-		}
-		if now < s.reportUntil {
-			r.quietUntil = min(r.quietUntil, s.reportDue)
 		}
 	}
 	compound = r.roundTrip.appendReference(compound, r.config.SSRC, now)

@@ -39,11 +39,11 @@ type loop struct {
 	stopped            bool
 	virtual            *Virtual // nil on real sockets
 
-	reader, sipper *udp.Reader
-	writer         *udp.Writer
-	waiter         *udp.Waiter
-	switchboard    switchboard
-	spare          [][]byte // buffers for datagrams on a last mile
+	reader      *udp.Reader
+	writer      *udp.Writer
+	waiter      *udp.Waiter
+	switchboard switchboard
+	spare       [][]byte // buffers for datagrams on a last mile
 
 	strain  Strain
 	lags    audit.Batch // for strain
@@ -58,7 +58,7 @@ func newLoop(venue *venue, grain mono.Time) (*loop, error) {
 	waiter, err := udp.NewParkedWaiter()
 	return &loop{
 		venue: venue, grain: grain, grid: grain, book: witness.NewBook(venue.cast), lastAck: make([]int64, len(venue.URLs)),
-		reader: udp.NewReader(readBatch), sipper: udp.NewReader(1), writer: udp.NewWriter(), waiter: waiter, switchboard: switchboard{lines: map[int]line{}},
+		reader: udp.NewReader(readBatch), writer: udp.NewWriter(), waiter: waiter, switchboard: switchboard{lines: map[int]line{}},
 	}, err
 }
 

@@ -66,7 +66,6 @@ type role interface {
 type member struct {
 	footprint footprint
 	sweepAt   mono.Time // when its socket is next read as a routine
-	quiet     bool      // it is expected to have nothing to send then
 	// clock is the member's own time, which follows the machine's a little behind, or is ahead by its last mile's delay.
 	clock    mono.Time
 	cue      mono.Time          // when its script next acts

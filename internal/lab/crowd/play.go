@@ -26,26 +26,19 @@ func (m *member) hurry(now mono.Time) bool {
 		p.call != m.home || !p.call.connected || m.phase != present || m.cue <= p.at {
 		return false
 	}
-	played := m.clock
+	behind := m.clock
 	m.hurried = now
-	if m.clock = max(played, p.at); p.message.Type == protocol.Floor {
+	if m.clock = max(behind, p.at); p.message.Type == protocol.Floor {
 		m.switchedAt = p.at
 	}
 	m.role.answerAhead(p.message)
-	m.clock, p.answered = played, true
+	m.clock, p.answered = behind, true
 	return true
 }
 
 // sweep serves a member that is not due yet.
 func (m *member) sweep(now mono.Time) {
-	if m.quiet && now.Sub(m.sweepAt) > behind { // it gives way once, to those that have feedback to send
-		m.quiet, m.sweepAt = false, m.sweepAt.Add(relaxedSweep)
-		m.loop.routine.move(m.number, m.sweepAt)
-		return
-	}
-	if now.Sub(m.sweepAt) > behind && m.down.plain && m.former == nil {
-		m.playPart(now, m.sweepAt)
-	} else if m.sweepAt <= now {
+	if m.sweepAt <= now {
 		m.play(now)
 	}
 	m.answer(now)
@@ -77,29 +70,6 @@ func (m *member) play(now mono.Time) {
 			}
 		}
 	}
-	m.settle(now)
-}
-
-// playPart is play that stops at the first datagram after an instant.
-func (m *member) playPart(now, until mono.Time) {
-	m.warm()
-	m.swept = now
-	c, reader := m.home, m.loop.sipper
-	for more := true; more && !c.hungUp; more = reader.More() {
-		var last mono.Time
-		for _, packet := range reader.Read(c.socket) {
-			m.heard, last = m.swept, audit.FromMono(packet.At)
-			m.offer(c, last, packet.Data, now)
-		}
-		if last > until && reader.More() {
-			m.settle(min(now, last))
-			return
-		}
-	}
-	m.settle(now)
-}
-
-func (m *member) settle(now mono.Time) {
 	m.runUntil(now)
 	if m.clock = max(m.clock, now); m.woken != mono.Never && m.client != nil {
 		m.client.Advance(m.clock)

@@ -12,8 +12,6 @@ const (
 	// While only routine feedback waits, a member is swept when that would reach its relay, and at
 	// least every relaxedSweep. Such sweeps give way to all else.
 	relaxedSweep = 60 * time.Millisecond
-	// A loop that comes so late to a sweep is behind.
-	behind = 8 * time.Millisecond
 	// longestSweep is more than any member's clock can be behind its next sweep.
 	longestSweep = 600 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
@@ -39,7 +37,7 @@ const (
 func (m *member) reschedule() {
 	m.cue = m.nextCue()
 	m.playAt = min(m.cue, m.woken, m.down.nextUrgent())
-	m.sweepAt, m.quiet = mono.Never, false
+	m.sweepAt = mono.Never
 	switch {
 	case m.home == nil || m.home.socket == nil:
 		m.playAt = min(m.playAt, m.clientDeadline())
@@ -59,7 +57,6 @@ func (m *member) reschedule() {
 		}
 		if !m.sends {
 			m.sweepAt = min(m.swept.Add(relaxedSweep), m.clientDeadline().Add(m.up.shape.Delay+m.up.shape.Jitter))
-			m.quiet = m.down.plain && m.up.next() == mono.Never && m.client != nil && m.client.QuietUntil() > m.sweepAt
 		}
 	}
 	// What is in the member's past already is due at once, and not late.
