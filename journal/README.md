@@ -9,6 +9,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Trees, demand and the directory](trees-and-demand.md)
 - [Electing a trunk's gateways without terms](gateway-election.md)
 - [One copy by tickets, not by timeouts](tickets.md)
+- [A ration for parity](a-ration-for-parity.md)
 - [When a relay dies: ask its kernel, and take the tickets back](when-a-relay-dies.md)
 - [Moving a tree that still flows](moving-a-tree.md)
 - [Trees that go round trouble](going-round-trouble.md)
@@ -80,6 +81,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Auditing the links while the run goes on](auditing-links.md)
 - [What the client-side audit takes as evidence](auditing-clients.md)
 - [A stricter judge](a-stricter-judge.md)
+- [Packets that the lab's kernel reorders](packets-that-the-kernel-reorders.md)
 - [The lab's client beside Chromium](client-beside-chromium.md)
 - [Policers, CPU quotas and a real LAN](quotas-and-a-real-lan.md)
 - [Keeping the shaper on time](shaper-timing.md)
@@ -92,6 +94,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 - [A simulator made of the lab's own parts](simulator.md)
 - [The fault matrix](fault-matrix.md)
+- [The seeds that still failed](the-last-seeds.md)
 - [The known pitfalls: where each is handled, and what shows it](pitfalls.md)
 - [An independent check](independent-check.md), [a third](third-check.md) and [a fourth](fourth-check.md)
 - [Are the tests still as strict?](review-of-tests.md)

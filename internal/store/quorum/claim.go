@@ -12,13 +12,13 @@ import (
 // guessAfter is how long a resume waits for a majority before it offers the best that it has found.
 const guessAfter = 200 * time.Millisecond
 
-// blindTimeout is the Timeout of a resume that has heard every member that a path leads to, and lacks a majority. What it has
-// found may be old. Its client restates its view only when it is refused, and must play that within three seconds.
+// blindTimeout is the Timeout of a resume that has found nothing, and has heard every member that a path leads to.
+// Its client has no media until it is refused and restates its view, and must play again within three seconds.
 const blindTimeout = time.Second
 
 func (n *Node) patience(h *Holder) time.Duration {
 	c := h.claim
-	if c == nil || h.born != 0 || h.established || c.rival != (epoch{}) {
+	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) || c.rival != (epoch{}) {
 		return Timeout
 	}
 	patience := guessAfter // if no path leads to any copy
