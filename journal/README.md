@@ -11,6 +11,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [One copy by tickets, not by timeouts](tickets.md)
 - [A ration for parity](a-ration-for-parity.md)
 - [When a relay dies: ask its kernel, and take the tickets back](when-a-relay-dies.md)
+- [The burst of control after a gateway's death](dialling-for-a-standby.md)
 - [Moving a tree that still flows](moving-a-tree.md)
 - [Trees that go round trouble](going-round-trouble.md)
 - [At a takeover: the live edge, or a replay of the gap](takeover-replay.md)
@@ -45,7 +46,8 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [What a connection costs, and what its replies wait for](desk.md), [signalling as a state machine](signalling-as-state-machine.md) and [on the loop](signalling-on-the-loop.md), [expired tokens](expired-tokens.md), and [placement](placement.md)
 - [Sessions: a quorum with no leader, on disks that may be old](sessions-without-a-leader.md)
 - [Lost disks and late resumes, by proof](lost-disks-and-late-resumes.md)
-- [Keeping a removal on every relay](rulings-on-every-relay.md)
+- [Keeping a removal on every relay](rulings-on-every-relay.md), and then [on five keepers in each region](keepers-of-rulings.md)
+- [Tokens from an identity provider](tokens-of-other-issuers.md)
 
 ## Clients
 
@@ -59,6 +61,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 ## Operation
 
+- [A record for each visit](a-record-for-each-visit.md)
+- [Relays nudge the reporter of webhooks](nudges-for-webhooks.md)
+- [The switches that a rolling restart missed](missed-switches-in-a-restart.md)
 - [One socket for everybody, on a stock kernel](one-socket-for-everybody.md)
 - [Changing a running cluster](changing-a-running-cluster.md)
 - [Inspection asks, and keeps nothing](inspection.md)

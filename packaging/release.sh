@@ -26,6 +26,16 @@ notices() {
 		done
 }
 
+# unlink_missing turns a staged archive's links to files that it lacks, such as source code, into plain text.
+unlink_missing() {
+	local page target
+	find "$1" -name '*.md' | while read -r page; do
+		{ grep -oE '\]\([^):#]+' "$page" || true; } | cut -c3- | sort -u | while read -r target; do
+			[[ -e $(dirname "$page")/$target ]] || sed -i -E "s|\[([^]]*)\]\($target(#[^)]*)?\)|\1|g" "$page"
+		done
+	done
+}
+
 # deb packs a staged archive for an architecture.
 deb() {
 	local stage=$1 arch=$2 root=$work/deb-$2
@@ -34,7 +44,7 @@ deb() {
 	install -Dm644 packaging/sysctl.conf "$root/usr/lib/sysctl.d/60-trunkline.conf"
 	install -Dm644 "$work/completion.bash" "$root/usr/share/bash-completion/completions/trunkline"
 	install -Dm644 LICENSE "$root/usr/share/doc/trunkline/copyright"
-	cp -r "$stage"/{docs,deploy,scenarios,NOTICES} "$root/usr/share/doc/trunkline"
+	cp -r "$stage"/{docs,journal,deploy,scenarios,NOTICES,*.md} "$root/usr/share/doc/trunkline"
 	install -D packaging/deb/{postinst,postrm} -t "$root/DEBIAN"
 	sed "s/@VERSION@/$version/; s/@ARCH@/$arch/" packaging/deb/control >"$root/DEBIAN/control"
 	dpkg-deb --root-owner-group --build "$root" "$out/trunkline_${version}_$arch.deb" >/dev/null
@@ -47,8 +57,9 @@ for target in ${TARGETS:-linux/amd64 linux/arm64 darwin/arm64}; do
 	mkdir "$work/$name"
 	GOOS=$os GOARCH=$arch go build -trimpath -ldflags "-w -X trunkline/internal/ops/version.release=$version" -o "$work/$name/" ./cmd/trunkline
 	GOOS=$os GOARCH=$arch notices >"$work/$name/NOTICES"
-	cp -r LICENSE docs deploy scenarios "$work/$name"
+	cp -r LICENSE docs journal deploy scenarios "$work/$name"
 	find . -maxdepth 1 -name '*.md' -exec cp {} "$work/$name" \;
+	unlink_missing "$work/$name"
 	tar -C "$work" --sort=name --owner=0 --group=0 --mtime="@$SOURCE_DATE_EPOCH" -czf "$out/$name.tar.gz" "$name"
 	[[ $os != linux ]] || deb "$work/$name" "$arch"
 done

@@ -29,6 +29,9 @@ TARGETS=linux/$arch "$checkout/packaging/release.sh" 0.0.0 dist
 tar -xf dist/*.tar.gz
 [[ $(trunkline_*/trunkline version | sed -n 1p) == "trunkline 0.0.0" ]]
 demo trunkline_*/trunkline
+{ grep -roE --include='*.md' '\]\([^):#]+[)#]' trunkline_*/ || true; } | sed 's,.$,,' | while IFS=: read -r page link; do
+	[[ -e $(dirname "$page")/${link:2} ]] || { echo "$page has a dead link to ${link:2}" && exit 1; }
+done
 
 dpkg-deb --extract dist/*.deb root
 demo root/usr/bin/trunkline
