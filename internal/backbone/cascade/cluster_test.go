@@ -61,25 +61,26 @@ type arrival struct {
 type relay struct {
 	cluster.Relay
 	*cascade.Node
-	world   *world
-	log     strings.Builder
-	down    bool
-	dead    bool // it is down, and its kernel says so
-	due     mono.Time
-	behind  time.Duration // how long media is said to have lain unread
-	sources map[protocol.SourceID]feed.SourceChanged
-	floor   protocol.SourceID
-	pinned  bool
-	sound   []*media.Frame
-	recent  []*media.Frame // in the last Frames
-	count   int
-	vouched []feed.Vouched
-	frames  [protocol.LayerCount][]*media.Frame
-	asked   [protocol.LayerCount]int // keyframes
-	key     [protocol.LayerCount]bool
-	gated   bool           // its sender is not asked for keyframes
-	paused  media.LayerSet // its sender leaves these out
-	control int            // bytes that it has sent and been sent, but for media, parity and probes
+	world        *world
+	log          strings.Builder
+	down         bool
+	dead         bool // it is down, and its kernel says so
+	stoppedUntil mono.Time
+	due          mono.Time
+	behind       time.Duration // how long media is said to have lain unread
+	sources      map[protocol.SourceID]feed.SourceChanged
+	floor        protocol.SourceID
+	pinned       bool
+	sound        []*media.Frame
+	recent       []*media.Frame // in the last Frames
+	count        int
+	vouched      []feed.Vouched
+	frames       [protocol.LayerCount][]*media.Frame
+	asked        [protocol.LayerCount]int // keyframes
+	key          [protocol.LayerCount]bool
+	gated        bool           // its sender is not asked for keyframes
+	paused       media.LayerSet // its sender leaves these out
+	control      int            // bytes that it has sent and been sent, but for media, parity and probes
 }
 
 // newWorld takes the regions' sizes, and trunks such as "ab", each of 30 ms. Every test ends by checking for copies.
@@ -156,6 +157,10 @@ func (w *world) run(d time.Duration) {
 }
 
 func (r *relay) advance() {
+	if r.world.now < r.stoppedUntil {
+		r.world.at(r.stoppedUntil+1, r.advance) // after it has read what has come
+		return
+	}
 	if due := r.Advance(r.world.now); due < r.due || r.due <= r.world.now {
 		r.due = max(due, r.world.now+1)
 		r.world.at(r.due, func() {
@@ -216,19 +221,25 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 		}
 	}
 	if packet = slices.Clone(packet); fate.Outcome == netem.Delivered {
-		w.at(fate.At, func() {
-			if far := w.relays[to.Name]; far != nil && !far.down {
-				arrived := w.now
+		var arrive func()
+		arrive = func() {
+			if far := w.relays[to.Name]; far != nil && w.now < far.stoppedUntil {
+				w.at(far.stoppedUntil, arrive)
+			} else if far != nil && !far.down {
+				arrived := fate.At
 				if kind := wire.Type(packet[0] & 7); kind == wire.Media || kind == wire.Parity {
 					arrived = arrived.Add(-far.behind)
 				}
 				far.Mesh.Receive(w.now, arrived, packet)
-				far.advance()
+				if w.now > far.stoppedUntil {
+					far.advance()
+				}
 			} else if far != nil && far.dead && r.Region == far.Region && !r.down {
 				r.Mesh.Refused(w.now, to.ID, packet)
 				r.advance()
 			}
-		})
+		}
+		w.at(fate.At, arrive)
 	}
 }
 

@@ -29,15 +29,15 @@ import (
 func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
 	var claimed, routed mesh.Tickets
 	for _, b := range takers {
-		routed = routed.Or(b.claims.And(b.ways))
+		routed = routed.Or(b.claimed().And(b.ways))
 	}
 	for _, b := range takers {
 		if own := b.peer.Ticket(); b.ways.Has(own) || !routed.Has(own) { // or it gets no copy to carry its claims
-			claimed = claimed.Or(b.claims)
+			claimed = claimed.Or(b.claimed())
 		}
 	}
 	for _, b := range slices.Backward(takers) {
-		share := b.claims.And(b.ways).Or(b.claims.Without(routed)).Or(b.ways.Without(claimed))
+		share := b.claimed().And(b.ways).Or(b.claimed().Without(routed)).Or(b.ways.Without(claimed))
 		n.send(now, b.peer, c, c.trail, share)
 	}
 }
@@ -66,12 +66,20 @@ func (c *cached) ticketsFor(to *neighbour) mesh.Tickets {
 	return c.tickets
 }
 
+// claimed is the tickets that a branch is to get. A gateway that seems to have stopped would only lose those of other regions.
+func (b *branch) claimed() mesh.Tickets {
+	if b.peer.Suspected() {
+		return mesh.Tickets{Relays: b.claims.Relays}
+	}
+	return b.claims
+}
+
 // due is what a branch claims, less the tickets that another claims on their route.
 func (s *source) due(b *branch) mesh.Tickets {
-	due := b.claims
+	due := b.claimed()
 	for _, other := range s.branches {
 		if other != b {
-			due = due.Without(other.claims.And(other.ways))
+			due = due.Without(other.claimed().And(other.ways))
 		}
 	}
 	return due.Or(b.peer.Ticket())

@@ -76,5 +76,5 @@ func (s *source) leaveFormer() {
 
 // bridged reports whether the old way still brings a stream.
 func (s *source) bridged(now mono.Time, st *stream) bool {
-	return s.former != nil && now.Sub(st.newestAt) < flowSpan
+	return s.former != nil && !s.former.Suspected() && now.Sub(st.newestAt) < flowSpan
 }

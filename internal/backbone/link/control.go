@@ -47,7 +47,7 @@ type pulse struct {
 	skew       uint32    // added to this clock, it gives the peer's stamp as it would arrive now
 	echoing    bool
 	watch      time.Duration // see Watch
-	mediaAt    mono.Time     // when media last came
+	mediaAt    mono.Time     // see LastMedia
 	rtt        time.Duration
 	least      [2]time.Duration
 	leastSince mono.Time
@@ -91,7 +91,7 @@ func (l *Link) flushControl(now mono.Time) {
 }
 
 func (l *Link) controlDue() mono.Time {
-	due := min(l.pulse.next, l.outbox.due(), l.nextAsk())
+	due := min(l.pulse.next, l.outbox.due(), l.nextAsk(), l.askDue())
 	if l.heard != 0 {
 		due = min(due, max(l.heard.Add(suspectAfter), l.pulse.last.Add(pingEvery)))
 	}
@@ -103,7 +103,7 @@ func (l *Link) sendControl(now mono.Time) {
 	if l.pulse.echoing {
 		echo = stampOf(now) + l.pulse.skew
 	}
-	w := tagged.Writer(l.scratch.body[:0]).Bool(controlPing, l.heard != 0 && now.Sub(l.heard) >= suspectAfter).
+	w := tagged.Writer(l.scratch.body[:0]).Bool(controlPing, l.asks(now)).
 		Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
 		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
 	if l.trunk {

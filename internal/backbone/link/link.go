@@ -62,6 +62,7 @@ type Link struct {
 	header  wire.MediaHeader
 
 	pulse    pulse
+	mind     mind
 	outbox   outbox
 	inbox    inbox
 	arrivals arrivals
@@ -102,6 +103,9 @@ func (l *Link) Alive(now mono.Time) bool { return now < l.expires }
 // LastHeard is when the peer's last packet came, or zero.
 func (l *Link) LastHeard() mono.Time { return l.heard }
 
+// LastMedia is when media last came, or left over a trunk, or zero.
+func (l *Link) LastMedia() mono.Time { return l.pulse.mediaAt }
+
 // Deadline is when Flush must next be called, or Alive may turn false. It may be in the past.
 func (l *Link) Deadline() mono.Time { return min(l.due, l.expires) }
 
@@ -125,6 +129,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	}
 	first := l.heard == 0
 	l.now, l.heard, l.expires = now, now, now.Add(Lease)
+	l.mind.hear(arrived)
 	if first {
 		l.confirm = nil
 		l.handler.Heard(now)

@@ -173,6 +173,7 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 		counter: l.sealer.next,
 	}
 	if l.trunk {
+		l.pulse.mediaAt = now
 		l.guard.protect(now, header, l.transmit(now, packet, payload))
 		return
 	}

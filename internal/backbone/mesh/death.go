@@ -29,12 +29,13 @@ const watchPerRelay, leastWatch = 3 * time.Millisecond, 10 * time.Millisecond
 
 // watchGateways has the relays that a gateway feeds ask after it often. What reaches it between its death and the
 // news may have been read, so each stream with a packet in that time takes a keyframe.
-func (m *Mesh) watchGateways() {
+func (m *Mesh) watchGateways(now mono.Time) {
 	every := max(leastWatch, watchPerRelay*time.Duration(m.part.count()))
 	for _, peer := range m.peers {
 		if peer.Link.Watch(0); slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
 			peer.Link.Watch(every)
 		}
+		peer.Link.Mind(now, m.inherits(peer) && m.statusOf(peer.Relay).busy)
 	}
 }
 

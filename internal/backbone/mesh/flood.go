@@ -47,7 +47,9 @@ type record struct {
 type status struct {
 	hears     places
 	knows     places // has in its file
+	accused   places
 	draining  bool
+	busy      bool // with media on a trunk
 	crossings []crossing
 	doubted   bool // its origin may have restarted since
 }
@@ -108,7 +110,7 @@ func (m *Mesh) doubt(relay *Relay) {
 }
 
 func (m *Mesh) ownStatus() status {
-	own := status{draining: m.draining}
+	own := status{draining: m.draining, busy: m.busy(), accused: m.accused}
 	for _, peer := range m.peers {
 		if peer.greeted {
 			theirs := &peer.theirs

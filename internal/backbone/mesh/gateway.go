@@ -38,7 +38,7 @@ type trunk struct {
 	chosen     *Peer             // this relay's link, if it is in the best pair
 	lastEnd    *Relay            // that, or this side's end of the last
 	farGateway *Relay            // the other end of the active link, or of the last
-	goneAt     mono.Time         // when either was last known to have died
+	goneAt     mono.Time         // when either was last known to have died, or the far one to have stopped
 	lostAt     mono.Time         // when a gateway last fell silent
 	farWholeAt mono.Time         // when every link last said that the far part is its whole region
 	spurns     bool              // the far side last said that it favours another part
@@ -97,12 +97,15 @@ func (m *Mesh) trunkTo(region int) *trunk {
 }
 
 func (m *Mesh) activate(now mono.Time, peer *Peer) {
-	if peer.mine.offer && peer.theirs.offer && !peer.carrying && !peer.mine.retired {
+	if !peer.mine.offer || peer.mine.retired || peer.carrying {
+		return
+	}
+	if peer.theirs.offer {
 		if t := peer.trunk; t != nil && !t.legacy.Measured && t.limitAt != 0 && now.Sub(t.limitAt) < inheritSpan {
 			peer.Link.Succeed(now, t.limit)
 		}
 		m.carry(now, peer)
-	} else if peer.mine.offer && peer.theirs.holds {
+	} else if peer.theirs.holds {
 		m.introduce(now, peer)
 	}
 }
@@ -133,7 +136,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		}
 		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
-		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.draining, yields: outranked, unheard: m.part &^ m.self.only() &^ heard}
+		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.draining, yields: outranked, unheard: m.part&^m.self.only()&^heard | m.suspects}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		if !t.merging {
@@ -172,24 +175,27 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 				continue
 			}
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
-			if !c.offered || !c.accepted {
-				continue
-			}
-			if c.legacy.Capacity != 0 {
-				t.limit, t.limitAt = c.legacy, now
-			}
-			if c.wide {
-				t.wideAt, t.limitAt = now, 0
-			}
-			if t.gateway != m.self {
-				t.gateway, t.lastEnd, t.farGateway = near, near, c.far
-			}
+		}
+	}
+	suspected := t.dropSuspect(m.suspects)
+	for _, p := range t.pairs {
+		if p.weight() == 0 {
+			continue
+		}
+		if p.legacy.Capacity != 0 {
+			t.limit, t.limitAt = p.legacy, now
+		}
+		if p.wide {
+			t.wideAt, t.limitAt = now, 0
+		}
+		if t.gateway != m.self {
+			t.gateway, t.lastEnd, t.farGateway = p.near, p.near, p.far
 		}
 	}
 	for i := range t.pairs { // a far relay's links bring the news one by one
 		p := &t.pairs[i]
 		p.draining = p.draining || slices.ContainsFunc(t.pairs, func(q pair) bool { return q.far == p.far && q.farDraining })
-		p.survives = (p.near == t.lastEnd || p.far == t.farGateway) && now.Sub(t.goneAt) < inheritSpan
+		p.survives = (p.near == t.lastEnd || p.far == t.farGateway) && (suspected || now.Sub(t.goneAt) < inheritSpan)
 	}
 	if previous != nil && !m.part.has(previous) {
 		t.lostAt = now

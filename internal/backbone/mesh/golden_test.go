@@ -59,6 +59,8 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 			far: b0, farPart: 3, farReach: 5, farDraining: true, offered: true, accepted: true, others: claimant{4, 6}, spurned: true, joins: 4,
 			wide: true, retired: true, legacy: congestion.Legacy{Measured: true, Capacity: 2e6, Queue: 50 * time.Millisecond},
 		}}})
+		feed(near, "010da7b8241c104e1a082a041d24ba3a3001")
+		expect(a1.report.status, status{accused: 4, busy: true})
 
 		feed(near, "020da7b8241c104d1a1f0a081b24b7141c24b8a712130d4f262c8d12088d2c264f8c2c24bc60b0ea01")
 		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, ends: []trunkEnd{{far: b0, farPart: 3, delay: 30 * time.Millisecond}}})

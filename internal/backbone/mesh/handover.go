@@ -22,7 +22,7 @@ func (p *Peer) Retired() bool { return p.mine.retired }
 // leaver returns this relay's active link on a trunk during the first step, and then retires it.
 func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
 	i := slices.IndexFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.carrying })
-	if i < 0 || m.stutter.since != 0 { // one that stutters would only hold the next pair up, so it just closes its link
+	if i < 0 || m.stutter.since != 0 || m.suspects.has(m.self) { // one that has been stopped would only hold the next pair up, so it just closes its link
 		return nil
 	}
 	peer := m.peers[i]
@@ -34,12 +34,16 @@ func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
 	if peer.stepEnds = cmp.Or(peer.stepEnds, now.Add(peer.partingStep())); now < peer.stepEnds && !peer.theirs.retired {
 		return peer
 	}
+	m.retire(now, peer)
+	return nil
+}
+
+func (m *Mesh) retire(now mono.Time, peer *Peer) {
 	peer.mine.retired, peer.carrying, m.changed = true, false, true
 	peer.legacy, peer.stepEnds = peer.Link.Retire(), now.Add(peer.partingStep())
 	m.sendGreeting(peer)
 	m.config.Log.Info("trunk handed over", "peer", peer.Name)
 	m.upper.PeerRetired(now, peer)
-	return nil
 }
 
 // Drain makes this relay give its trunks to others, where there are any.

@@ -97,6 +97,10 @@ type Mesh struct {
 	trunks   []*trunk
 	routes   routes
 
+	accused      places // the gateways that this relay has found stopped
+	accusedUntil mono.Time
+	suspects     places // those that any relay of the part has, and that this one does not hear
+
 	shuttingDown bool
 	stutter      stutter
 	draining     bool // it gives its trunks away, for either of those causes
@@ -104,6 +108,7 @@ type Mesh struct {
 	awake      mono.Time // since when this relay has been running without a pause
 	warm       bool
 	lastSettle mono.Time
+	stoppedAt  mono.Time // the end of the last gap between turns for which a gateway is suspected
 	lastStayed mono.Time // the last settling before it began to drain
 	nextTick   mono.Time
 	changed    bool      // links or records, since the last Settle
@@ -178,6 +183,9 @@ func (m *Mesh) Settle(now mono.Time) {
 	if now.Sub(m.lastSettle) > link.Lease {
 		m.awake, m.warm, m.minority = now, false, 0
 	}
+	if now.Sub(m.lastSettle) > link.LeastStop {
+		m.stoppedAt = now
+	}
 	m.watchStutter(now, now.Sub(m.lastSettle))
 	m.lastSettle = now
 	if !m.draining {
@@ -186,6 +194,8 @@ func (m *Mesh) Settle(now mono.Time) {
 	for i := len(m.peers) - 1; i >= 0; i-- {
 		if peer := m.peers[i]; !peer.Link.Alive(now) || peer.mine.retired && now >= peer.stepEnds {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
+		} else if peer.Link.Stopped(now) {
+			m.suspect(now, peer)
 		}
 	}
 	for _, t := range m.trunks {
@@ -212,7 +222,7 @@ func (m *Mesh) Settle(now mono.Time) {
 	if rerouted {
 		m.findHops()
 		m.findWays()
-		m.watchGateways()
+		m.watchGateways(now)
 		m.judgeStanding(now)
 		m.upper.RoutesChanged(now)
 	}
@@ -230,7 +240,9 @@ func (m *Mesh) reconsider(now mono.Time) {
 	if m.unknown = m.shunned(); m.unknown {
 		m.leaveTrunks(now)
 	}
+	m.findSuspects(now)
 	for _, t := range m.trunks {
+		m.leaveSuspect(now, t)
 		m.gatherPairs(now, t)
 	}
 	m.reach = m.ownReach(now)

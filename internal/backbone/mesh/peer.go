@@ -171,6 +171,11 @@ func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	if peer.carrying {
 		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
 	}
+	m.disown(now, peer)
+}
+
+// disown ends what a link stood for in the Upper layer.
+func (m *Mesh) disown(now mono.Time, peer *Peer) {
 	if peer.known {
 		peer.known, peer.carrying = false, false
 		m.returnTickets(peer)

@@ -22,6 +22,8 @@ const (
 	statusUnheard
 	statusDraining
 	statusCrossing // a list
+	statusAccused
+	statusBusy
 )
 
 // The fields of an advert.
@@ -59,7 +61,8 @@ const (
 func (m *Mesh) writeStatus(own status) []byte {
 	here := m.self.Region
 	w := tagged.Writer(nil).Bytes(statusHears, m.roster.write(here, own.hears)).
-		Bytes(statusUnheard, m.roster.write(here, m.roster.whole(here)&^own.hears&^m.self.only())).Bool(statusDraining, own.draining)
+		Bytes(statusUnheard, m.roster.write(here, m.roster.whole(here)&^own.hears&^m.self.only())).Bool(statusDraining, own.draining).
+		Bytes(statusAccused, m.roster.write(here, own.accused)).Bool(statusBusy, own.busy)
 	for _, c := range own.crossings {
 		w = w.Item(statusCrossing, m.writeFar(c.far, c.farPart).Uint(farReach, uint64(c.farReach)).
 			Bool(farDraining, c.farDraining).Bool(farOffered, c.offered).Bool(farAccepted, c.accepted).
@@ -74,6 +77,7 @@ func (m *Mesh) writeStatus(own status) []byte {
 func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 	read := status{hears: m.roster.read(region, f.Bytes(statusHears)), draining: f.Bool(statusDraining)}
 	read.knows = read.hears | m.roster.read(region, f.Bytes(statusUnheard))
+	read.accused, read.busy = m.roster.read(region, f.Bytes(statusAccused)), f.Bool(statusBusy)
 	for c := range f.Messages(statusCrossing) {
 		if far, part := m.readFar(&c); far != nil {
 			read.crossings = append(read.crossings, crossing{

@@ -1,0 +1,95 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/congestion"
+	"trunkline/internal/sys/mono"
+)
+
+// A gateway that hangs sends no ICMP, and its links last a lease. Its trunks need not wait for that. The relay that would
+// take one over minds it, and tells the region when it has stopped. The far gateway changes links only if it has heard
+// nothing either. The region's links to the suspect stay, and no ticket comes back, so a false alarm costs keyframes at most.
+
+// busySpan is how long after its last media a gateway is worth minding.
+const busySpan = 5 * time.Second
+
+// busy reports whether this relay's trunks have lately carried media.
+func (m *Mesh) busy() bool {
+	return slices.ContainsFunc(m.peers, func(p *Peer) bool {
+		return p.OnTrunk() && p.Link.LastMedia() != 0 && m.lastSettle.Sub(p.Link.LastMedia()) < busySpan
+	})
+}
+
+// inherits reports whether this relay could take a trunk from a neighbour at once.
+func (m *Mesh) inherits(from *Peer) bool {
+	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == from.Relay && m.peerOf(t.farGateway) != nil })
+}
+
+// suspect acts on a neighbour that has stopped. That lasts until the far side has acted too, or the suspect's links have all ended.
+func (m *Mesh) suspect(now mono.Time, peer *Peer) {
+	if !m.accused.has(peer.Relay) && m.hearsRegion(now, peer) {
+		m.accused, m.accusedUntil, m.changed = m.accused|peer.only(), now.Add(link.Lease), true
+		m.config.Log.Info("a gateway does not answer, so others take its trunks", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
+	}
+}
+
+// findSuspects gathers what the part reports, as far as this relay bears it out.
+func (m *Mesh) findSuspects(now mono.Time) {
+	if now >= m.accusedUntil {
+		m.accused = 0
+	}
+	var suspects places
+	for relay := range m.roster.each(m.self.Region, m.part) {
+		suspects |= m.statusOf(relay).accused
+	}
+	for _, peer := range m.peers {
+		if !peer.OnTrunk() && !peer.silent(now) {
+			suspects &^= peer.only() &^ m.accused
+		}
+	}
+	if now.Sub(m.stoppedAt) > link.Lease {
+		suspects &^= m.self.only()
+	}
+	m.suspects, m.changed = suspects, m.changed || m.suspects != suspects
+}
+
+// hearsRegion reports whether every neighbour in the region but one, which may be nil, is on time. If not, this may be a split.
+func (m *Mesh) hearsRegion(now mono.Time, but *Peer) bool {
+	const onTime = link.LocalHeartbeat * 9 / 8
+	return !slices.ContainsFunc(m.peers, func(p *Peer) bool { return p != but && !p.OnTrunk() && now.Sub(p.Link.LastHeard()) > onTime })
+}
+
+// silent reports whether a link bears out another relay's suspicion.
+func (p *Peer) silent(now mono.Time) bool { return now.Sub(p.Link.LastHeard()) >= link.LeastStop*3/4 }
+
+// Suspected reports whether the neighbour is a gateway of this region that seems to have stopped.
+func (p *Peer) Suspected() bool { return !p.OnTrunk() && p.mesh.suspects.has(p.Relay) }
+
+// dropSuspect takes a suspect's links out of the election, if another relay has one to its far end.
+func (t *trunk) dropSuspect(suspects places) (dropped bool) {
+	for _, old := range t.pairs {
+		heir := func(p pair) bool { return p.far == old.far && !suspects.has(p.near) }
+		if old.weight() != 0 && suspects.has(old.near) && slices.ContainsFunc(t.pairs, heir) {
+			t.pairs = slices.DeleteFunc(t.pairs, func(p pair) bool { return p.near == old.near })
+			return true
+		}
+	}
+	return false
+}
+
+// leaveSuspect retires a trunk's active link if its far end is silent, and a relay beside that end says so too and offers.
+// Nothing more is sent over it, but what still comes is taken.
+func (m *Mesh) leaveSuspect(now mono.Time, t *trunk) {
+	old := m.peerOf(t.farGateway)
+	if old == nil || !old.carrying || !old.silent(now) || !m.hearsRegion(now, nil) {
+		return
+	}
+	if slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.theirs.offer && p.theirs.unheard.has(old.Relay) }) {
+		m.retire(now, old)
+		m.disown(now, old)
+		t.goneAt, old.legacy = now, congestion.Legacy{} // the next link need not share the trunk with it
+	}
+}
