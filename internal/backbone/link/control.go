@@ -43,14 +43,14 @@ const (
 
 // pulse times the control packets, and measures the round trip with them.
 type pulse struct {
-	next, last mono.Time // of sending
-	skew       uint32    // added to this clock, it gives the peer's stamp as it would arrive now
-	echoing    bool
-	watch      time.Duration // see Watch
-	mediaAt    mono.Time     // see LastMedia
-	rtt        time.Duration
-	least      [2]time.Duration
-	leastSince mono.Time
+	next, last  mono.Time // of sending
+	skew        uint32    // added to this clock, it gives the peer's stamp as it would arrive now
+	echoing     bool
+	watch       time.Duration // see Watch
+	mediaAt     mono.Time     // see LastMedia
+	rtt, latest time.Duration
+	least       [2]time.Duration
+	leastSince  mono.Time
 }
 
 func stampOf(t mono.Time) uint32 { return uint32(t / mono.Time(time.Microsecond)) }
@@ -68,7 +68,7 @@ func (p *pulse) measure(now mono.Time, sample time.Duration) {
 	if now.Sub(p.leastSince) > leastRTTSpan {
 		p.least, p.leastSince = [2]time.Duration{sample, p.least[0]}, now
 	}
-	p.rtt += (sample - p.rtt) / 4
+	p.rtt, p.latest = p.rtt+(sample-p.rtt)/4, sample
 	p.least[0] = min(p.least[0], sample)
 }
 

@@ -26,9 +26,12 @@ type refill struct {
 	paid int // bytes
 }
 
-// Gap returns the packets that reached a trunk's far end after its death, given when the news of that came from there.
-// They are in the order of a refill, and all but the first few will be slow.
-func (l *Link) Gap(news mono.Time) (gap []wire.MediaHeader, few int) {
+// Gap returns the packets that reached a trunk's far end after its death, given when the news of that came over another link
+// of the trunk. They are those of the last round trip, in the order of a refill. All but the first few will be slow.
+func (l *Link) Gap(news mono.Time, over *Link) (gap []wire.MediaHeader, few int) {
+	// The news has measured its own way back, but an earlier way there. If the one has become quicker, so may the other.
+	p := &over.pulse
+	roundTrip := min(l.LeastRTT(), 2*p.latest-max(p.latest, p.rtt, p.least[1])) - roundTripSlack
 	type packet struct {
 		wire.MediaHeader
 		size int
@@ -36,7 +39,7 @@ func (l *Link) Gap(news mono.Time) (gap []wire.MediaHeader, few int) {
 	var packets []packet
 	total := 0
 	for seq := l.sent.First(); seq < l.sent.End(); seq++ {
-		if sent := l.sent.At(seq); news.Sub(sent.at) < l.LeastRTT()-roundTripSlack {
+		if sent := l.sent.At(seq); news.Sub(sent.at) < roundTrip {
 			header, _ := wire.ParseMediaHeader(sent.Header[:]) // this link wrote it
 			header.Replay = false
 			packets, total = append(packets, packet{header, sent.Size()}), total+sent.Size()
@@ -47,7 +50,7 @@ func (l *Link) Gap(news mono.Time) (gap []wire.MediaHeader, few int) {
 			cmp.Compare(a.Source.Meeting, b.Source.Meeting), cmp.Compare(a.Source.ID, b.Source.ID), cmp.Compare(a.Layer, b.Layer))
 	}
 	slices.SortStableFunc(packets, order)
-	left := float64(total) * refillSpan.Seconds() / l.LeastRTT().Seconds() / refillPrice
+	left := float64(total) * refillSpan.Seconds() / roundTrip.Seconds() / refillPrice
 	for _, p := range packets {
 		if gap, left = append(gap, p.MediaHeader), left-float64(p.size); left >= 0 {
 			few++

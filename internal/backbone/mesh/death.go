@@ -48,9 +48,19 @@ func (m *Mesh) Refused(now mono.Time, to cluster.RelayID, packet []byte) {
 	}
 }
 
-func (m *Mesh) receiveDeath(now mono.Time, message []byte) {
-	if f, ok := tagged.Parse(message); ok && m.Relay(cluster.RelayID(f.Uint32(deathRelay))) != nil {
-		m.bury(now, m.Relay(cluster.RelayID(f.Uint32(deathRelay))), f.Uint64(deathProcess))
+func (m *Mesh) receiveDeath(now mono.Time, from *Peer, message []byte) {
+	f, ok := tagged.Parse(message)
+	relay, process := m.Relay(cluster.RelayID(f.Uint32(deathRelay))), f.Uint64(deathProcess)
+	if !ok || relay == nil {
+		return
+	}
+	m.bury(now, relay, process)
+	if t := from.trunk; t != nil && t.dead != nil && t.dead.legend.process == process {
+		gap, few := t.dead.Link.Gap(now.Add(-m.unread), from.Link)
+		for i, header := range gap {
+			m.upper.Missed(now, &header, RegionSet(header.Regions)|from.Ticket().Regions, i >= few)
+		}
+		t.dead = nil
 	}
 }
 
@@ -68,10 +78,7 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 	if peer := m.peerOf(relay); peer != nil && peer.legend != nil && peer.legend.process == process {
 		m.config.Log.Info("a neighbour's process has died", "peer", relay.Name)
 		if peer.OnTrunk() && peer.known {
-			gap, few := peer.Link.Gap(now.Add(-m.unread))
-			for i, header := range gap {
-				m.upper.Missed(now, &header, RegionSet(header.Regions)|peer.Ticket().Regions, i >= few)
-			}
+			peer.trunk.dead = peer
 		}
 		m.hangUp(now, peer)
 		m.doubt(relay)

@@ -39,6 +39,7 @@ type trunk struct {
 	lastEnd    *Relay            // that, or this side's end of the last
 	farGateway *Relay            // the other end of the active link, or of the last
 	goneAt     mono.Time         // when either was last known to have died, or the far one to have stopped
+	dead       *Peer             // this relay's link to a far gateway that has died, until the news has also come over the trunk
 	lostAt     mono.Time         // when a gateway last fell silent
 	farWholeAt mono.Time         // when every link last said that the far part is its whole region
 	spurns     bool              // the far side last said that it favours another part
@@ -176,6 +177,9 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 			}
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
 		}
+	}
+	if now.Sub(t.goneAt) > inheritSpan {
+		t.dead = nil
 	}
 	suspected := t.dropSuspect(m.suspects)
 	for _, p := range t.pairs {

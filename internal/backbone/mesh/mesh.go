@@ -170,11 +170,11 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
 			m.unread = max(0, now.Sub(arrived))
 			peer.Link.Receive(now, arrived, prefix, packet)
+			for _, notice := range m.notices {
+				m.receiveDeath(now, peer, notice)
+			}
+			m.notices = nil
 		}
-		for _, notice := range m.notices {
-			m.receiveDeath(now, notice)
-		}
-		m.notices = nil
 	}
 }
 
