@@ -22,7 +22,7 @@ func (p *Peer) Retired() bool { return p.mine.retired }
 // leaver returns this relay's active link on a trunk during the first step, and then retires it.
 func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
 	i := slices.IndexFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.carrying })
-	if i < 0 || m.stutter.since != 0 || m.suspects.has(m.self) { // one that has been stopped would only hold the next pair up, so it just closes its link
+	if i < 0 || m.stutter.since != 0 { // one that stutters would only hold the next pair up, so it just closes its link
 		return nil
 	}
 	peer := m.peers[i]

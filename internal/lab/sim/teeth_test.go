@@ -38,6 +38,7 @@ var mutants = []struct {
 		{"backbone/mesh/gateway.go", " && q.claimant().beats(p.claimant(), t.byName)", " && false"},
 		{"backbone/mesh/gateway.go", "preferred; outranked {", "preferred; false {"},
 		{"backbone/mesh/gateway.go", "yields: outranked", "yields: false"},
+		{"backbone/mesh/mesh.go", "m.suspect(now, peer)", ""}, // or the greater parts wait for the lesser's gateways
 	}},
 	{"a write needs a majority", "last-ack", audit.AcksSurvive, []edit{
 		{"store/quorum/cell.go", "return int(c.size)/2 + 1", "return 1"},
@@ -69,7 +70,7 @@ var mutants = []struct {
 		{"edge/arrivals.go", "r := c.history.get(number)", "r := c.history.get(number); if r != nil && r.flags == 0 && number%500 == 499 { c.resend(now, &c.slots[r.slot], r.seq) }"},
 	}},
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
-		{"edge/gate.go", "g.tries == 0 || now < g.opensAt", "g.tries == 0"},
+		{"edge/gate.go", " || now < g.opensAt", ""},
 	}},
 	{"an entry expires", "last-ack", sim.NothingLeft, []edit{
 		{"backbone/cascade/directory.go", "now >= e.expires", "false"},
