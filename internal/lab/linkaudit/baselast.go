@@ -111,7 +111,7 @@ func (a *Auditor) judgeBaseLast() {
 	}
 	for _, s := range a.ordered {
 		for relay := range a.relays {
-			if w := a.withholder(s, relay, from); w != nil && w.judged && w.higherMidSecond() {
+			if w := a.withholder(s, relay, from); w != nil && w.judged && w.higherMidSecond() && !a.cutSince(w.near, w.midSecondCarrier(), from) {
 				w.violatedAt, w.judged = a.now, false
 				tally.Violate("%s: in this second, trunk %s>%s was offered %d packets of higher layers and nothing of source %d, whose base layer %s could decode and an attendee on %s wanted",
 					a.stamp(from), w.From, w.To, w.lastSecond().higher, s.key.ID, a.relays[w.near].Name, a.relays[relay].Name)
@@ -144,7 +144,7 @@ func (a *Auditor) withholder(s *source, relay int, from mono.Time) *way {
 		if w == nil {
 			w = a.leastDelayWay(home, region)
 		}
-		if w == nil || !a.ways[w.to][w.from].openAllSecond() || a.cutSince(relay, w.far, from) || a.cutSince(w.near, w.far, from) {
+		if w == nil || !a.ways[w.to][w.from].openAllSecond() || a.cutSince(relay, w.far, from) {
 			return nil
 		}
 		if has(w.from) {

@@ -88,6 +88,7 @@ type way struct {
 type traffic struct {
 	bytes, controlBytes                     int64
 	delivered, base, baseOverflowed, higher int64 // packets
+	higherFrom                              int   // the relay that offered the last of those
 	parityBytes
 }
 
@@ -127,7 +128,7 @@ func (w *way) countMedia(c *Crossing, now *traffic) {
 	}
 	w.near, w.far, w.carrier, w.hadMedia = int(c.From), int(c.To), int(c.From), true
 	if c.Header.Layer != protocol.Low {
-		now.higher++
+		now.higher, now.higherFrom = now.higher+1, int(c.From)
 		return
 	}
 	if now.base++; c.Outcome == Overflowed {
@@ -152,6 +153,9 @@ func (w *way) lastSecond() traffic {
 // packet is in the middle of one judged second. At an edge, it may only be that all media has just
 // stopped or started.
 func (w *way) higherMidSecond() bool { return w.slices[slicesPerSecond/2].higher > 0 }
+
+// midSecondCarrier is the relay that offered them. In a split it may have been cut off from the present near end, and from all that that has.
+func (w *way) midSecondCarrier() int { return w.slices[slicesPerSecond/2].higherFrom }
 
 // losesMuch reports whether a tenth of the last second's bytes were dropped, which parity may not make up for in time.
 func (w *way) losesMuch() bool {
