@@ -11,5 +11,6 @@ But every miss had had its first frame within 40 ms, and each counted as lowered
 | An empty `floor` to a viewer that moves | A relay that was new to the meeting said "nobody" before the directory had come. | It waits half a second for that. |
 
 That left 42, all of viewers who moved together with the speaker and so had no frame yet. For them the half second counts from their arrival.
+Nine relays were then restarted in turn, from the release before to this one, under 45 attendees: no miss, in two runs.
 
 The tool was right to count them, and right to print PASSED: a miss is a figure, and no promise.

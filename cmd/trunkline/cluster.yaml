@@ -30,16 +30,16 @@ regions:
         link: {listen: "127.0.0.1:7030"}
         media: {listen: "127.0.0.1:7031"}
         http: {listen: "127.0.0.1:7032"}
-      # A relay on a server of its own needs only this, given the defaults below. Browsers need HTTPS to use a camera.
+      # A relay on a server of its own looks like this. Browsers need HTTPS to use a camera.
       # - name: west-2
-      #   host: west-2.example.com
-
-# What a relay's entry leaves out is taken from here.
-# defaults:
-#   data_dir: /var/lib/trunkline
-#   link: {listen: ":7000"}
-#   media: {listen: ":7001"}
-#   http: {listen: ":443", tls: {cert_file: fullchain.pem, key_file: key.pem}}
+      #   data_dir: /var/lib/trunkline/west-2
+      #   link: {listen: ":7000", advertise: "192.0.2.2:7000"}
+      #   media: {listen: ":7001", advertise: ["198.51.100.2:7001"]}
+      #   http:
+      #     listen: ":443"
+      #     url: https://west-2.example.com
+      #     tls: {cert_file: fullchain.pem, key_file: key.pem}
+      # With what they share under a top-level "defaults", each takes one line: {name: west-3, host: west-3.example.com}
 
 # A trunk is the backbone link between two regions. Its capacity is measured.
 # The delay is one way, and only orders regions by nearness.

@@ -14,7 +14,7 @@ meetings:
     attendees: {east: 1}
     senders: {east: 1}
     join_over: 100s
-    media: {layers: [12kbps, 24kbps, 48kbps], fps: [6, 6, 6]}
+    media: {layers: [12kbps], fps: [6]}
     speaker: {every: never}
     views:
       - {share: 100%, mode: follow, stage: low, tiles: 0}

@@ -10,6 +10,9 @@ import (
 const (
 	// sendersJoinOver spreads the first senders' joins a little. They come before most attendees.
 	sendersJoinOver = 200 * time.Millisecond
+	// Beyond the first meetingsAtOnce, each meeting's senders come meetingEvery later, within its time for joins.
+	meetingsAtOnce = 256
+	meetingEvery   = 12 * time.Millisecond
 	// warmUp is how long after it starts a new sender may first be given the floor.
 	warmUp = 2 * time.Second
 	// lastWindow is how much of the run must be left to judge a switch by, unless they come faster.
@@ -28,11 +31,12 @@ type stage struct {
 func (c *Cast) addSenders(index int) {
 	s := stage{Cast: c, meeting: &c.Meetings[index], random: c.Random(forSenders, index)}
 	var founders []Person
+	opens := min(time.Duration(max(0, index-meetingsAtOnce))*meetingEvery, s.meeting.JoinOver)
 	for region, count := range s.meeting.Senders {
 		for _, rank := range deal(s.random, count, zipf(c.Scenario.Regions[region].Relays, 0)) {
 			founders = append(founders, Person{
 				Meeting: index, Region: region, Relay: c.firstRelay(region) + rank,
-				Founder: true, Joins: Within(s.random, sendersJoinOver),
+				Founder: true, Joins: opens + Within(s.random, sendersJoinOver),
 			})
 		}
 	}
