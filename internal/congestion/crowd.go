@@ -3,65 +3,53 @@ package congestion
 import (
 	"time"
 
-	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
 )
 
-// Behind a queue that a download fills, the delivered rate is only what was sent, and backing off gains nothing.
-// But packets that leave together still arrive spaced by the rate of the whole line. While a queue stands
-// in front of a line that is much faster than the estimate, the base layers may use lineShare of that line.
+// A download fills a queue until it overflows, whatever we send. It shows in a least delay that climbs.
+// Jitter and pauses leave the least delay alone, and a longer route raises it in one step.
 const (
-	lineShare = 0.75
-	lineLead  = 1.5
+	// It has climbed when the least of a window, which moves on in windowParts, has risen by a stair crowdStairs times.
+	windowParts = 3
+	stair       = 2 * millisecond
+	crowdStairs = 3
 	// crowdMemory is longer than a download takes to fill a queue again.
 	crowdMemory = 10 * time.Second
 )
 
-// crowd is what is known of a line that others use too.
 type crowd struct {
-	line   units.Rate
-	until  mono.Time
-	behind bool // the latest train waited behind other traffic
+	least  [windowParts]micros // newest first
+	partAt mono.Time
+	top    micros // the last stair
+	stairs int
+
+	climbingUntil, crowdedUntil mono.Time
 }
 
-// measure takes a rate of the line. Jitter makes each rough, so those of one crowd that are alike are averaged.
-func (c *crowd) measure(now mono.Time, rate units.Rate) {
-	if now < c.until && rate > c.line/2 && rate < 2*c.line {
-		rate = (rate + 2*c.line) / 3
+// add takes the least delay of a report.
+func (c *crowd) add(now mono.Time, delay, jitter micros) {
+	if c.partAt == 0 {
+		c.least, c.top = [windowParts]micros{delay, delay, delay}, delay
 	}
-	c.line = rate
+	if now.Sub(c.partAt) >= windowSpan.duration()/windowParts {
+		c.least, c.partAt = [windowParts]micros{delay, c.least[0], c.least[1]}, now
+	} else if delay-c.least[0] < 0 {
+		c.least[0] = delay
+	}
+	switch rise, step := min(c.least[0]-c.top, c.least[1]-c.top, c.least[2]-c.top), stair+jitter/4; {
+	case rise < -2*step || rise < 0 && c.stairs == 0:
+		c.top, c.stairs = c.top+rise, 0
+	case rise >= step:
+		if c.top, c.stairs = c.top+rise, c.stairs+1; c.climbed() {
+			c.climbingUntil = now.Add(crowdMemory)
+		}
+	}
 }
 
-// observeWindow takes the rate of the bursts that have waited in a queue.
-func (c *crowd) observeWindow(now mono.Time, w *window) {
-	if w.queue >= standingQueue && w.together.count >= fewPairs && w.together.time >= int64(w.together.count*togetherSlack) {
-		c.measure(now, w.together.rate())
-		c.until = now.Add(crowdMemory)
-	}
-}
+func (c *crowd) climbed() bool { return c.stairs >= crowdStairs }
 
-// observeTrain takes a train's rate. One that shows none lowers the last, since the line may have become thin.
-func (c *crowd) observeTrain(now mono.Time, train *trainResult, estimate units.Rate) {
-	if train.steps < leastProof {
-		c.line = c.line.Times(badNews)
-		return
-	}
-	c.measure(now, train.slope)
-	// A paused process also delays a train, but it leaves it in bunches, and seldom two in a row.
-	behind := train.waited-train.spread >= shallowQueue && train.slope > estimate.Times(lineLead)
-	if behind && (c.behind || now < c.until || 3*train.steps >= 2*(train.length-1)) {
-		c.until = now.Add(crowdMemory)
-	}
-	c.behind = behind
-}
+// Climbing reports whether the link's delay has climbed lately. Its queue may be nearly full, and drop the end of a burst.
+func (e *Estimator) Climbing() bool { return e.updated < e.crowd.climbingUntil }
 
-// mayBeCrowded reports whether the estimate is far below the line's last rate. Trains must then not wait for the queue to go.
-func (e *Estimator) mayBeCrowded() bool { return e.crowd.line >= e.capacity.Times(lineLead) }
-
-// crowdedRate is what base layers may use of a line that others fill, or zero.
-func (e *Estimator) crowdedRate() units.Rate {
-	if e.capacity == 0 || e.updated >= e.crowd.until || !e.mayBeCrowded() {
-		return 0
-	}
-	return e.crowd.line.Times(lineShare)
-}
+// Crowded reports whether others keep a queue standing in the link. The budget then has room for base layers only.
+func (e *Estimator) Crowded() bool { return e.updated < e.crowd.crowdedUntil }

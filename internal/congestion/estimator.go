@@ -1,13 +1,13 @@
 // Package congestion decides what a trunk or a last mile carries. An [Estimator] finds the link's
 // capacity, [Allocate] fits layers into it, and a [Pacer] keeps the queue on this side of the link.
 //
-// A link is unconstrained until it shows a bottleneck. The estimate then falls to the measured rate in one step.
-// Three parts move it:
+// A link is unconstrained until it shows a limit. The estimate is always a rate that the link has carried.
+// Three controllers move it:
 //
-//   - Delay (judge.go) lowers it when a queue stands or grows. Fainter signs (sounding.go, drag.go, bursts.go) raise a doubt.
-//   - Loss (loss.go) only ever raises a doubt.
-//   - Probing sends trains of padding. One kind settles every doubt (check.go, settle.go), and measures links that
-//     drop without a queue (bucket.go). A plainer kind raises the estimate to what it proves (probe.go).
+//   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
+//     Behind a queue that others fill, it leaves room for base layers only (crowd.go).
+//   - Loss (loss.go) raises a doubt when more is lost than usual.
+//   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 package congestion
 
 import (
@@ -23,28 +23,16 @@ const (
 	// link starts even if the estimate is 8% low.
 	keepShare  = 0.95
 	raiseShare = 0.87
-	// A queue that is not known to hold shallowQueue would overflow before it showed that the estimate
-	// is a little high. Such a link is paced at shallowPace of it, and keeps shallowKeep.
-	shallowPace = 0.95
-	shallowKeep = 0.92
-	// leastFall keeps the noise of measuring from wearing the estimate down.
-	leastFall = 0.97
+	// A wait of shallowQueue is more than timers and usual jitter add.
+	shallowQueue = 15 * millisecond
+	// A queue that is not known to hold deepQueue would overflow before it showed that the estimate
+	// is a little high. Such a link is used only to shallowShare.
+	deepQueue    = 60 * millisecond
+	shallowShare = 0.96
 	// minCapacity keeps audio and probes moving, whatever was measured.
 	minCapacity = 40 * units.Kbps
-
-	// A standing queue is emptied within about drainTime, by leaving a share of the link free.
-	drainTime  = 1200 * millisecond
-	minDrain   = 1 - keepShare
-	maxDrain   = 0.8
-	emptyQueue = 15 * millisecond
-	// maxPacingDrain is the most by which the pacer slows down for it.
-	maxPacingDrain = 0.1
-
-	// lossMemory is the time constant of the smoothed loss; on a thin link it is lossPackets packets.
-	lossMemory  = 2 * time.Second
-	lossPackets = 200
-	// longestBurst is the most that one run of lost packets counts. A longer one is an outage.
-	longestBurst = 32
+	// Two rates differ for sure when one is under apart times the other.
+	apart = 0.85
 )
 
 // Estimator finds a link's capacity from what was sent and what arrived. The zero value is ready,
@@ -54,33 +42,23 @@ type Estimator struct {
 	report   report
 	baseline baseline
 	updated  mono.Time
-	// watchUntil saves judging a link that has shown neither loss nor delay lately.
-	watchUntil mono.Time
-	lostLately float64 // packets, in about a window
-
-	capacity  units.Rate // zero when unconstrained
-	drain     float64    // share of the capacity that is left free to empty a long queue
-	changedAt int64      // the first packet sent under this capacity
-	raisedAt  int64      // the first packet sent since a probe raised it
-	lossAt    int64      // the newest packet reported lost
-	lossRun   int
-	holds     micros // the longest wait that the link is known to allow
-
-	rivalUntil mono.Time // zero unless the link may be shared
-
-	loss     float64
-	calmLoss float64 // as it was before the latest sign of congestion
-
-	losses   losses
-	bucket   bucket
-	crowd    crowd
+	uneasyAt mono.Time // when a report last showed a queue or a run of losses
 	demand   Demand
-	survey   survey
-	sounding sounding
-	drag     drag
-	bursts   bursts
-	prober   prober
-	check    check
+
+	capacity units.Rate // zero when unconstrained
+	holds    micros     // the longest wait that the link is known to allow
+	paidAt   mono.Time  // when the trains so far are within their share of the link
+
+	jitter jitter
+	delay  delay
+	queue  queue
+	crowd  crowd
+	loss   loss
+	bursts bursts
+	prober prober
+	search search
+	bucket bucket
+	trunk  trunkCare
 }
 
 // report sums up the feedback since the last Update.
@@ -93,13 +71,12 @@ type report struct {
 func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	packet := e.history.add(now, seq, bytes)
 	if bytes >= largePacket {
-		e.sounding.largeAt, e.sounding.latest = now, e.history.next-1
+		e.trunk.largeAt = now
 	}
-	if e.bucket.known() {
-		e.bucket.spend(packet)
-	}
-	if e.prober.unsent > 0 {
+	if e.bucket.spent += bytes; e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)
+	} else {
+		e.bursts.sent(packet, e.history.next-1)
 	}
 }
 
@@ -111,19 +88,15 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 		return
 	}
 	packet := e.history.at(index)
-	if packet.fate == arrived || packet.fate == overtaken {
+	if packet.came() {
 		return
 	}
 	if packet.fate == lost && !packet.probe {
 		e.report.lost--
 	}
-	e.history.arrive(index, microsOf(at))
-	if e.survey.wary {
-		if e.sound(packet); e.updated != 0 && packet.fate == arrived {
-			e.drag.add(packet, e.baseline.sample, cmp.Or(e.capacity, units.Unlimited))
-		}
-	} else if e.updated != 0 {
-		e.bursts.add(packet, e.baseline.sample)
+	follows := index == e.history.newest+1
+	if e.history.arrive(index, microsOf(at)); packet.fate == arrived && e.updated != 0 {
+		e.timePacket(packet, follows)
 	}
 	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
 		e.report.fastest = sample{packet.delay(), packet.bytes}
@@ -134,22 +107,11 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 // Lost records that a report named a packet as missing.
 func (e *Estimator) Lost(seq uint16) {
 	index, ok := e.history.find(seq)
-	if !ok {
+	if !ok || e.history.at(index).fate != unreported {
 		return
 	}
 	packet := e.history.at(index)
-	if packet.fate != unreported {
-		return
-	}
-	if packet.fate = lost; packet.probe {
-		return
-	}
-	e.bursts.lose(packet)
-	if index != e.lossAt+1 {
-		e.lossRun = 0
-	}
-	e.lossAt = index
-	if e.lossRun++; e.lossRun <= longestBurst {
+	if packet.fate = lost; !packet.probe && e.loss.counts(index) {
 		e.report.lost++
 	}
 }
@@ -160,68 +122,51 @@ func (e *Estimator) Update(now mono.Time) bool {
 		return false
 	}
 	before, report := e.Budget(), e.report
-	e.report = report.next()
+	e.report.arrived, e.report.lost = 0, min(0, report.lost) // losses that were taken back are carried over
 	e.baseline.add(now, report.fastest)
-	e.bursts.revise(microsOf(time.Duration(now)), e.baseline.sample)
 	queued := report.fastest.delay-e.baseline.delay >= standingQueue
-	fade := max(0, 1-float64(now.Sub(e.updated))/float64(2*windowSpan.duration()))
-	e.lostLately = fade*e.lostLately + float64(max(0, report.lost))
-	if queued || e.lostLately >= fewLosses-1 && float64(report.lost) > someLoss*float64(report.arrived) {
-		e.watchUntil = now.Add(windowSpan.duration())
-	}
 	e.smoothLoss(now, report, queued)
-	e.updated = now
+	if e.updated = now; queued || e.loss.runs >= lossRuns/2 {
+		e.uneasyAt = now
+	}
+	e.expireSearch(now)
 	e.readProbe(now)
-	e.expireCheck(now)
-	if now < e.watchUntil || e.capacity != 0 || e.survey.wary {
-		e.judge(now)
-	}
-	e.heedLosses(now, report.lost > 0)
-	if e.survey.wary {
-		e.searchOnce(now)
-		e.suspect(now)
-		e.heedDrag(now)
-	}
-	if e.capacity == 0 && e.check.cause != manyLosses && e.bursts.cutRate > 0 && e.bursts.cutRate < releaseRate/2 {
-		e.lower(now, e.bursts.cutRate)
-	}
-	e.bursts.cutRate = 0
-	e.heedBursts()
-	if e.drain > 0 && e.queueAhead(now) < emptyQueue {
-		e.drain = 0
-	}
+	e.readBurst(now)
+	e.crowd.add(now, report.fastest.delay, e.jitter.mean)
+	e.heedQueue(now, queued)
+	e.heedLoss(now, report.lost > 0)
+	e.heedDelay(now)
 	return e.Budget() != before
 }
 
-// next starts a report. Losses that were taken back beyond this report's own are carried over.
-func (r report) next() report { return report{lost: min(0, r.lost)} }
+// setCapacity takes a measured rate, which ends any doubt. The packets in flight no longer count against the link.
+func (e *Estimator) setCapacity(now mono.Time, capacity units.Rate) {
+	if h := &e.history; h.newest >= h.oldest {
+		newest := h.at(h.newest)
+		e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
+	}
+	e.capacity, e.search.cause, e.search.gap = max(capacity, minCapacity), noDoubt, 0
+	e.loss.restart(&e.history)
+	e.loss.share = e.loss.usual
+	e.delay.restart()
+}
 
-func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
-	lost := float64(max(0, report.lost))
-	packets := lost + float64(report.arrived)
-	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
-	if !queued {
-		e.loss += weight * (lost/packets - e.loss)
+// usable is the part of the capacity that may be used, or units.Unlimited.
+func (e *Estimator) usable() units.Rate {
+	if e.capacity != 0 && e.holds < deepQueue {
+		return e.capacity.Times(shallowShare)
 	}
-	if !queued && lost/packets < heavyLoss && e.check.cause != manyLosses && e.losses.runs < lossRuns/2 {
-		e.calmLoss += weight * (lost/packets - e.calmLoss)
-	}
+	return cmp.Or(e.capacity, units.Unlimited)
 }
 
 // Budget is the argument for Allocate.
 func (e *Estimator) Budget() Budget {
 	budget := Unconstrained
 	if e.capacity != 0 {
-		keep := keepShare
-		if e.holds < shallowQueue {
-			keep = shallowKeep
-		}
-		budget = Budget{Keep: e.capacity.Times(min(keep, 1-e.drain)), Raise: e.capacity.Times(min(raiseShare, 1-e.drain))}
+		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
+		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if floor := e.crowdedRate(); floor > budget.Keep {
-		budget = Budget{Keep: floor, Raise: floor.Times(raiseShare), Reserve: 1 - float64(budget.Keep)/float64(floor)}
-	}
-	if e.shared() {
+	if e.Crowded() || e.hasRival() {
 		budget.Reserve = 1
 	}
 	return budget
@@ -229,48 +174,36 @@ func (e *Estimator) Budget() Budget {
 
 // SetDemand passes on the result of Allocate.
 func (e *Estimator) SetDemand(demand Demand) {
-	e.demand, e.survey.inUse = demand, e.survey.wary
-	if e.survey.wary {
-		e.survey.followLoad(e.updated, demand.Used)
-	}
-	e.heedBursts()
-}
-
-// Queue is the longest wait that the link is known to allow, for the Pacer.
-func (e *Estimator) Queue() time.Duration {
-	if e.pacesWide() {
-		return wideQueue.duration()
-	}
-	return max(e.holds, e.bursts.longest).duration()
+	e.demand = demand
+	e.heedBursts(e.updated)
+	e.trunk.followLoad(e.updated, demand.Used)
 }
 
 // PacingRate is the rate for the Pacer: the estimated capacity, units.Unlimited, or a lower one while
 // a train finds out whether the link is thin.
 func (e *Estimator) PacingRate() units.Rate {
-	if e.check.caution != 0 {
-		return min(e.check.caution, e.settledRate(), e.widePace())
+	pace := e.widePace()
+	if e.capacity != 0 {
+		pace = e.ownShare(min(e.usable(), e.capacity.Times(1-min(e.queue.drain, maxPacingDrain))))
 	}
-	return min(e.settledRate(), e.widePace())
+	if e.search.cause != noDoubt {
+		return min(pace, e.search.pace)
+	}
+	return pace
 }
 
-// settledRate is PacingRate without its caution.
-func (e *Estimator) settledRate() units.Rate {
-	if e.survey.holding {
-		return holdRate
+// Queue is the longest wait that the link is known to allow, for the Pacer.
+func (e *Estimator) Queue() time.Duration {
+	if e.widePace() < units.Unlimited {
+		return wideQueue.duration()
 	}
-	if e.capacity == 0 {
-		return units.Unlimited
-	}
-	share := 1 - min(e.drain, maxPacingDrain)
-	if e.holds < shallowQueue {
-		share = min(share, shallowPace)
-	}
-	pace := e.capacity.Times(share)
-	if e.demand.Used > e.capacity.Times(min(keepShare, 1-e.drain)) { // only base layers are granted so much
-		pace = max(pace, min(e.crowdedRate(), 2*e.demand.Used))
-	}
-	return e.ownShare(pace)
+	return e.holds.duration()
 }
 
-// Loss is the smoothed share of packets lost for other reasons than congestion.
-func (e *Estimator) Loss() float64 { return e.loss }
+// Calm reports whether the link has shown no limit, and lately neither loss nor a queue.
+func (e *Estimator) Calm(now mono.Time) bool {
+	return e.capacity == 0 && now.Sub(e.uneasyAt) > windowSpan.duration() && !e.Crowded()
+}
+
+// Heard reports whether the far end has reported any arrival.
+func (e *Estimator) Heard() bool { return e.updated != 0 }

@@ -246,18 +246,6 @@ func TestAPolicerIsFoundAndOutlived(t *testing.T) {
 	each(t, "lossy home to 800kbps", home(), noise[3:5], police(800*units.Kbps, 30_000, 2))
 }
 
-// A shallow queue is released by one train that gets through, which a policer's saved tokens would allow.
-func TestJitterDoesNotMakeAPolicerAShallowQueue(t *testing.T) {
-	const room = 70_000
-	train := bucketTrain{head: trainResult{refused: true, bytes: 4360, waited: 9500}, tail: tail{most: 2 * units.Mbps, waited: 4250}}
-	if train.small(room) {
-		t.Error("a tail that waited less than half as long as its head has met no full queue")
-	}
-	if train.tail.waited = 9 * millisecond; !train.small(room) {
-		t.Error("a tail that waited as long as its head has")
-	}
-}
-
 func TestJoiningOnAThinLink(t *testing.T) {
 	each(t, "phone", phone(), slices.Concat(noise, queues), func(f *figures, s setup) {
 		checkThin(f, simulate(s, f.seed).moments, s.shape.Capacity)
@@ -453,7 +441,7 @@ func TestCautionEndsIfItsTrainIsNeverSent(t *testing.T) {
 		e.Sent(now, seq, 100)
 		e.Arrived(seq, time.Duration(now))
 		if e.Update(now); seq == 0 {
-			if e.doubt(now, units.Mbps, 0); e.PacingRate() != units.Mbps {
+			if e.doubt(now, search{cause: slowPackets, guess: units.Mbps, pace: units.Mbps}); e.PacingRate() != units.Mbps {
 				t.Fatalf("paced at %v while in doubt", e.PacingRate())
 			}
 		}

@@ -26,7 +26,7 @@ func (s *script) beat(delay time.Duration) {
 // train sends the padding that is due, a tail included. each is told of every packet as it leaves, and of how long after the first.
 func (s *script) train(each func(i, bytes int, after time.Duration)) {
 	start := s.now
-	for i := 0; i == 0 || s.prober.handed < s.prober.packets; {
+	for i := 0; i == 0 || s.prober.sending(); {
 		packets, bytes := s.Probe(s.now)
 		if packets == 0 {
 			break
@@ -36,7 +36,7 @@ func (s *script) train(each func(i, bytes int, after time.Duration)) {
 			each(i, bytes, s.now.Sub(start))
 			s.seq, i = s.seq+1, i+1
 		}
-		if s.prober.handed < s.prober.packets {
+		if s.prober.sending() {
 			s.now = s.NextProbe()
 		}
 	}
@@ -75,14 +75,14 @@ func TestATrainThatIsNeverReportedClearsNoLink(t *testing.T) {
 	const capacity = 600 * units.Kbps
 	s := script{now: simZero}
 	s.beat(0)
-	s.doubt(s.now, capacity, 0)
-	for range 2 * (checkRepeats + 1) {
+	s.suspect(capacity)
+	for range 2 * (searchTrains) {
 		s.train(func(i, bytes int, _ time.Duration) {
 			if i < 3 { // a full queue on the way back drops the rest of the report
 				s.Arrived(s.seq, time.Duration(s.now)+capacity.Time(bytes*(i+1)))
 			}
 		})
-		if s.beat(0); s.PacingRate() > capacity.Times(goodNews) {
+		if s.beat(0); s.PacingRate() > capacity.Times(1/apart) {
 			t.Fatalf("paced at %v", s.PacingRate())
 		}
 	}
@@ -95,7 +95,7 @@ func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
 	const capacity, farClock = 300 * units.Kbps, -time.Duration(simZero) - time.Minute
 	s := script{now: simZero}
 	s.beat(farClock)
-	s.doubt(s.now, capacity, 0)
+	s.suspect(capacity)
 	s.send(func(i, bytes int) (time.Duration, bool) { return farClock + capacity.Time(bytes*i), i > 0 })
 	if keep := s.Budget().Keep; keep > capacity || keep < capacity.Times(0.8) {
 		t.Errorf("the budget is %v of %v", keep, capacity)
@@ -105,8 +105,9 @@ func TestATrainThatLostItsFirstPacketIsTimedFromItsSecond(t *testing.T) {
 func TestOneLatePacketDoesNotRaiseACheckedRate(t *testing.T) {
 	const capacity, held, jitter = 6 * units.Mbps, 10, 8 * ms
 	s := script{now: simZero}
+	s.SetDemand(Demand{Used: capacity, Full: capacity})
 	s.beat(0)
-	s.doubt(s.now, capacity, 0)
+	s.suspect(capacity)
 	s.send(func(i, bytes int) (time.Duration, bool) {
 		if i < held {
 			return capacity.Time(bytes * (i + 1)), true
@@ -127,8 +128,8 @@ func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 	for range leadIn {
 		s.beat(ms)
 	}
-	s.doubt(s.now, capacity, 0)
-	for range checkRepeats + 1 {
+	s.suspect(capacity)
+	for range searchTrains {
 		s.send(func(i, _ int) (time.Duration, bool) { return 50 * ms, i == 0 })
 		s.beat(ms)
 	}
@@ -137,24 +138,11 @@ func TestATrainThatAFullQueueCutsToOnePacketClearsNoLink(t *testing.T) {
 	}
 }
 
-func TestASoundingThatIsNotReportedIsSoonRepeated(t *testing.T) {
-	s := script{now: simZero}
-	s.Inherit(s.now)
-	s.beat(0)
-	_, bytes := s.Probe(s.now)
-	s.Sent(s.now, s.seq, bytes)
-	s.seq++
-	usual := s.NextProbe()
-	if s.beat(0); s.NextProbe() > s.now || usual <= s.now {
-		t.Errorf("the next is due in %v, and was due in %v", s.NextProbe().Sub(s.now), usual.Sub(s.now))
-	}
-}
-
 func TestARunOfRandomLossesSpoilsNoCheck(t *testing.T) {
 	const capacity = units.Mbps
 	s := script{now: simZero}
 	s.beat(0)
-	s.doubt(s.now, capacity, 0)
+	s.suspect(capacity)
 	s.send(func(i, bytes int) (time.Duration, bool) { return capacity.Time(bytes * (i + 1)), i < 4 || i > 6 })
 	if keep := s.Budget().Keep; keep > capacity || keep < capacity.Times(0.8) {
 		t.Errorf("the budget is %v of %v", keep, capacity)
@@ -165,8 +153,8 @@ func TestATrainThatIsLostButForOneReportClearsNoLink(t *testing.T) {
 	const capacity = 300 * units.Kbps
 	s := script{now: simZero}
 	s.beat(0)
-	s.doubt(s.now, capacity, 0)
-	for range checkRepeats + 1 {
+	s.suspect(capacity)
+	for range searchTrains {
 		s.train(func(i, _ int, _ time.Duration) {
 			if i > 0 {
 				s.Lost(s.seq)
@@ -184,7 +172,7 @@ func TestASurveyRepeatsACutTrainWhoseRatesDisagree(t *testing.T) {
 	s.Survey()
 	s.beat(0)
 	s.send(func(i, _ int) (time.Duration, bool) { return time.Duration(6+2*i) * ms, i < 4 })
-	if !s.survey.holding {
+	if s.Legacy().Measured {
 		t.Errorf("four packets gave an estimate of %v", s.capacity)
 	}
 }
@@ -197,12 +185,17 @@ func TestJitterInAShortHeadDoesNotLowerTheEstimate(t *testing.T) {
 			s.beat(path + line.Time(100))
 		}
 		s.capacity = estimate
-		s.doubt(s.now, 450*units.Kbps, 0)
+		s.suspect(450 * units.Kbps)
 		s.send(func(i, bytes int) (time.Duration, bool) {
 			return path + line.Time((i+1)*bytes) + min(time.Duration(i)*ms, jitter), true
 		})
-		if s.Checking() || s.capacity < line.Times(badNews) || s.capacity > line {
+		if s.Checking() || s.capacity < line.Times(apart) || s.capacity > line {
 			t.Errorf("a line of %v is taken for %v; still in doubt: %v", line, s.capacity, s.Checking())
 		}
 	}
+}
+
+// suspect raises the doubt that slow packets do.
+func (s *script) suspect(rate units.Rate) {
+	s.doubt(s.now, search{cause: slowPackets, guess: rate, pace: rate})
 }

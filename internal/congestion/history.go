@@ -14,6 +14,9 @@ const millisecond micros = 1000
 
 func microsOf(d time.Duration) micros { return micros(d / time.Microsecond) }
 
+// within reports whether an instant is less than a span after another.
+func (m micros) within(span, earlier micros) bool { return uint32(m-earlier) < uint32(span) }
+
 func (m micros) duration() time.Duration { return time.Duration(m) * time.Microsecond }
 
 type fate uint8
@@ -36,6 +39,8 @@ type record struct {
 
 // delay is the one-way delay, plus the unknown offset between the clocks.
 func (r *record) delay() micros { return r.arrival - r.sent }
+
+func (r *record) came() bool { return r.fate == arrived || r.fate == overtaken }
 
 const (
 	minHistory = 64

@@ -15,11 +15,16 @@ type Legacy struct {
 	Queue    time.Duration // the longest wait that the path is known to allow
 }
 
+func (e *Estimator) measured() bool { return e.trunk.surveyed && e.search.cause != unmeasured }
+
+// Wide reports whether the link has been surveyed, and has shown no limit.
+func (e *Estimator) Wide() bool { return e.capacity == 0 && e.measured() }
+
 // Legacy returns what e has found.
 func (e *Estimator) Legacy() Legacy {
-	legacy := Legacy{Measured: e.survey.wary && !e.survey.holding, Capacity: e.capacity, Queue: e.holds.duration()}
+	legacy := Legacy{Measured: e.measured(), Capacity: e.capacity, Queue: e.holds.duration()}
 	if e.capacity == 0 {
-		legacy.Capacity, legacy.Open = e.survey.proved, true
+		legacy.Capacity, legacy.Open = e.trunk.proved, true
 	}
 	return legacy
 }
@@ -27,16 +32,15 @@ func (e *Estimator) Legacy() Legacy {
 // Limit is a Legacy for a link that may end without warning, or zero if the next had better measure afresh.
 // A capacity is a little low, and stays as it was last told while that is near enough, so that it seldom changes.
 func (e *Estimator) Limit(told Legacy) Legacy {
-	const low, near = 0.95, 1.15
 	switch {
-	case e.Wide() && e.survey.proved != 0:
-		return Legacy{Measured: true, Capacity: e.survey.proved, Open: true}
+	case e.Wide() && e.trunk.proved != 0:
+		return Legacy{Measured: true, Capacity: e.trunk.proved, Open: true}
 	case e.capacity == 0:
 		return Legacy{}
 	}
 	limit := Legacy{Measured: true, Capacity: told.Capacity}
-	if e.capacity < told.Capacity || e.capacity > told.Capacity.Times(near) {
-		limit.Capacity = e.capacity.Times(low)
+	if e.capacity < told.Capacity || e.capacity.Times(apart) > told.Capacity {
+		limit.Capacity = e.capacity.Times(keepShare)
 	}
 	if e.holds >= shallowQueue {
 		limit.Queue = shallowQueue.duration()
@@ -44,15 +48,23 @@ func (e *Estimator) Limit(told Legacy) Legacy {
 	return limit
 }
 
+// Inherit takes the place of Survey, for a link that follows a Wide one on the same path. It takes
+// the load at once, and no doubt paces it until that has had time to come back.
+func (e *Estimator) Inherit(now mono.Time) {
+	if !e.trunk.surveyed {
+		e.Survey()
+		e.search, e.prober = search{at: now, gap: 2 * searchGap}, prober{}
+	}
+}
+
 // Succeed takes the place of Survey, for a link that follows one which has Measured the same path.
 func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
 	if e.Inherit(now); legacy.Open || legacy.Capacity == 0 {
-		e.survey.proved, e.survey.loaded, e.survey.loadAt = legacy.Capacity, true, now
+		e.trunk.proved, e.trunk.loaded, e.trunk.loadAt = legacy.Capacity, true, now
 		return
 	}
-	e.capacity, e.holds, e.changedAt = legacy.Capacity, microsOf(legacy.Queue), e.history.next
-	if e.prober.restart(now); e.holds < shallowQueue { // it may be a policer, with any number of tokens
-		e.bucket = openBucket(now, e.capacity, e.capacity.Bytes(trainTime))
-		e.bucket.room = maxBucket
+	e.capacity, e.holds, e.prober = legacy.Capacity, microsOf(legacy.Queue), prober{dueAt: now.Add(leastProbeGap)}
+	if e.holds < shallowQueue { // it may be a policer, with any number of tokens
+		e.bucket = bucket{known: true, depth: e.capacity.Bytes(trainTime)}
 	}
 }

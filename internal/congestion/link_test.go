@@ -294,5 +294,6 @@ func (s *simulation) hear() {
 			s.allocate()
 		}
 		s.pacer.SetRate(s.estimator.PacingRate())
+		s.pacer.SetQueue(s.estimator.Queue())
 	}
 }

@@ -9,26 +9,33 @@ import (
 )
 
 // Random loss and a link that overflows look alike in any average, but not to a train: a link that has
-// no room cuts it off, and random loss does not. So losses only raise a doubt, and a train settles it.
+// no room drops a steady share of it, and random loss does not. So losses only raise a doubt.
 const (
-	// Losses raise a doubt when lossRuns more runs of them have come than are excused, over at least lossSpan.
+	// That takes lossRuns more runs of them than are excused, over at least lossSpan.
 	lossRuns = 4
 	lossSpan = 60 * millisecond
-	// Unless they are plainLoss of the packets, twice as many runs are needed.
-	plainLoss = 0.15
-	// A dense or lossy stream has more chances. It needs one more run for each runRate of it, and each runExcuse.
-	runRate   = 4 * units.Mbps
-	runExcuse = 0.1
-	// Each arrival excuses leastExcuse of a run. After a false alarm that is twice what it was, or twice what has been seen,
-	// up to mostExcuse, and
+	// heavyLoss is well above any random loss that a usable link has. Under half of it, twice as many runs are needed.
+	heavyLoss = 0.25
+	// A dense stream has more chances, so it needs one more run for each runRate of it.
+	runRate = 4 * units.Mbps
+	// Each arrival excuses leastExcuse of a run. A false alarm doubles that, up to heavyLoss, and
 	// it fades with the time constant excuseMemory.
 	leastExcuse  = 0.02
-	mostExcuse   = 0.25
 	excuseMemory = time.Minute
+
+	// lossMemory is the time constant of the smoothed loss; on a thin link it is lossPackets packets.
+	lossMemory  = 2 * time.Second
+	lossPackets = 200
+	// longestBurst is the most that one run of lost packets adds to that. A longer one is an outage.
+	longestBurst = 32
 )
 
-// losses follows the runs of lost packets. It is a CUSUM test.
-type losses struct {
+// loss follows the lost packets. Its runs are a CUSUM test.
+type loss struct {
+	share        float64 // smoothed
+	usual        float64 // the same, without the times of doubt
+	latest, from int64   // the newest packet reported lost, and the first of its run
+
 	next        int64   // the first packet that has not been counted
 	runs        float64 // beyond those that are excused
 	first, last int64   // the losses since runs was zero
@@ -36,13 +43,46 @@ type losses struct {
 	excusedAt   mono.Time
 }
 
-func (l *losses) excused(now mono.Time) float64 {
+// Loss is the smoothed share of packets lost for other reasons than congestion.
+func (e *Estimator) Loss() float64 { return e.loss.share }
+
+// counts takes a packet that is reported lost, and says whether the smoothed loss counts it.
+func (l *loss) counts(index int64) bool {
+	if index != l.latest+1 {
+		l.from = index
+	}
+	l.latest = index
+	return index-l.from < longestBurst
+}
+
+func (e *Estimator) smoothLoss(now mono.Time, report report, queued bool) {
+	l, lost := &e.loss, float64(max(0, report.lost))
+	if queued {
+		return
+	}
+	packets := lost + float64(report.arrived)
+	weight := min(float64(now.Sub(e.updated))/float64(lossMemory), packets/lossPackets, 0.25)
+	l.share += weight * (lost/packets - l.share)
+	if lost/packets < heavyLoss && e.search.cause == noDoubt && l.runs < lossRuns/2 {
+		l.usual += weight * (lost/packets - l.usual)
+	}
+}
+
+func (l *loss) excused(now mono.Time) float64 {
 	return leastExcuse + l.excuse*math.Exp(-float64(now.Sub(l.excusedAt))/float64(excuseMemory))
 }
 
+// restart forgets the losses so far, and those among the packets in flight.
+func (l *loss) restart(h *history) { l.runs, l.next = 0, h.next }
+
+// acquit takes the losses so far for random ones.
+func (l *loss) acquit(now mono.Time, h *history) {
+	l.excuse, l.excusedAt = min(2*max(l.excused(now), l.share), heavyLoss)-leastExcuse, now
+	l.restart(h)
+}
+
 // count reads the packets that have been reported since it was last called.
-func (l *losses) count(now mono.Time, h *history, most float64) {
-	excuse := l.excused(now)
+func (l *loss) count(h *history, excuse, most float64) {
 	for i := max(l.next, h.oldest+1); i <= h.newest; i++ {
 		switch packet := h.at(i); {
 		case packet.probe || packet.fate == unreported:
@@ -56,67 +96,37 @@ func (l *losses) count(now mono.Time, h *history, most float64) {
 			}
 		}
 	}
+}
+
+// heedLoss doubts a link that loses more than is excused. One that stands by would measure what another leaves over.
+func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
+	l, h := &e.loss, &e.history
+	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate)
+	if lostAny || l.runs > 0 {
+		l.count(h, l.excused(now), 2*enough)
+	}
 	l.next = max(l.next, h.newest+1)
-}
-
-// restart forgets the losses so far, and those among the packets in flight.
-func (l *losses) restart(h *history) { l.runs, l.next = 0, h.next }
-
-// acquit takes the losses so far for random ones.
-func (l *losses) acquit(now mono.Time, h *history, alarmed bool) {
-	var runs, arrivals float64
-	for i := h.oldest + 1; i <= h.newest; i++ {
-		if packet := h.at(i); packet.fate == arrived {
-			arrivals++
-		} else if packet.fate == lost && !packet.probe && h.at(i-1).fate != lost {
-			runs++
-		}
-	}
-	excuse := l.excused(now)
-	if alarmed {
-		excuse *= 2
-	}
-	l.excuse, l.excusedAt = min(max(excuse, 2*runs/max(1, arrivals)), mostExcuse)-leastExcuse, now
-}
-
-// heedLosses doubts the link if it loses more than is excused.
-func (e *Estimator) heedLosses(now mono.Time, lost bool) {
-	l, h := &e.losses, &e.history
-	if !lost && l.runs == 0 {
-		l.next = max(l.next, h.newest+1)
+	if l.runs < enough || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 {
 		return
 	}
-	// A link that takes long over one large packet drops the small ones that follow it, at any pace.
-	if e.capacity != 0 && e.capacity.Time(maxProbeBytes) > shallowQueue.duration() {
-		l.excuse, l.excusedAt = mostExcuse-leastExcuse, now
-	}
-	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate) + math.Floor(l.excused(now)/runExcuse)
-	l.count(now, h, 2*enough)
-	first := h.firstLoss(l.first, l.last)
-	if l.runs < enough || l.last < h.oldest || h.at(l.last).sent-h.at(first).sent < lossSpan || e.check.cause == manyLosses || e.check.cause == suspicion || e.check.proved != 0 {
-		return
-	}
-	if h.lossShare(first, l.last) >= plainLoss || l.runs >= 2*enough-1 {
-		e.doubtOverflow(now, h.passedRate(first, l.last))
-	}
-}
-
-// firstLoss is the first of the packets in a range that was lost within a window of the last.
-func (h *history) firstLoss(first, last int64) int64 {
-	first = max(first, h.oldest)
-	for first < last && (h.at(first).fate != lost || h.at(last).sent-h.at(first).sent > windowSpan) {
+	first := max(l.first, h.oldest)
+	for h.at(first).fate != lost && first < l.last || h.at(l.last).sent-h.at(first).sent > windowSpan {
 		first++
 	}
-	return first
-}
-
-// lossShare is the share that was lost of the packets between two.
-func (h *history) lossShare(first, last int64) float64 {
-	missing := 0
-	for i := first + 1; i < last; i++ {
-		if h.at(i).fate == lost {
-			missing++
-		}
+	passage := h.passage(first, l.last)
+	if passage.span < lossSpan || passage.loss < heavyLoss/2 && l.runs < 2*enough-1 {
+		return
 	}
-	return float64(missing) / float64(max(1, last-first-1))
+	// A bucket that is smaller than a frame passes less of bursts than its rate.
+	rate := min(max(passage.rate, minCapacity), e.usable(), max(e.demand.Used.Times(wideRoom), holdRate))
+	guess := min(max(rate, e.demand.Used.Times(0.75)), 2*rate)
+	head := guess.Bytes(trainTime)
+	if e.capacity == 0 {
+		head = guess.Bytes(windowSpan.duration() / 2)
+	}
+	pace := rate.Times(shallowShare)
+	if e.Crowded() { // sending less would not help
+		pace = units.Unlimited
+	}
+	e.doubt(now, search{cause: manyLosses, guess: guess, pace: pace, head: head})
 }

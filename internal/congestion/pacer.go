@@ -25,6 +25,7 @@ type Pacer struct {
 	paidUntil    mono.Time // when all that was spent has been earned
 	spentAt      mono.Time
 	backlog      bool
+	shortBy      time.Duration // of pacerBurst, before a queue that holds little
 	catchUp      time.Duration
 }
 
@@ -42,8 +43,11 @@ func (p *Pacer) SetRate(rate units.Rate) {
 	p.nanosPerByte = nanosPerByte
 }
 
-// SetQueue says how long a queue the link is known to hold. Catching up fills half of it at most.
-func (p *Pacer) SetQueue(holds time.Duration) { p.catchUp = min(holds/2, mostCatchUp) }
+// SetQueue says how long a queue the link is known to hold. A burst fills half of it at most.
+func (p *Pacer) SetQueue(holds time.Duration) {
+	p.catchUp = min(holds/2, mostCatchUp)
+	p.shortBy = min(max(0, pacerBurst-holds/2), pacerBurst*3/4)
+}
 
 // Ready reports whether a packet may leave now.
 func (p *Pacer) Ready(now mono.Time) bool { return p.paidUntil <= now }
@@ -57,7 +61,7 @@ func (p *Pacer) Next() mono.Time { return p.paidUntil }
 // Spend records bytes that left, whether or not the Pacer was ready.
 func (p *Pacer) Spend(now mono.Time, bytes int) {
 	if p.nanosPerByte != 0 {
-		saved, cost := pacerBurst, mono.Time(float64(bytes)*p.nanosPerByte)
+		saved, cost := pacerBurst-p.shortBy, mono.Time(float64(bytes)*p.nanosPerByte)
 		if p.spentAt = now; p.backlog {
 			saved = max(leastCatchUp, p.catchUp)
 		}

@@ -29,15 +29,6 @@ func (b Budget) Limit() units.Rate {
 	return b.Keep
 }
 
-// deliveredRate is that of the newest window, or zero if there is none.
-func (h *history) deliveredRate() units.Rate {
-	start, ok := h.windowStart(h.oldest)
-	if !ok {
-		return 0
-	}
-	return h.measure(start, situation{pacing: units.Unlimited}).delivered.rate()
-}
-
 // Unreported is how long ago the first packet left that is beyond all reported arrivals, or zero.
 func (e *Estimator) Unreported(now mono.Time) time.Duration {
 	h := &e.history

@@ -1,149 +1,101 @@
 package congestion
 
-import (
-	"math"
+import "trunkline/internal/base/units"
 
-	"trunkline/internal/base/units"
+// A train has a head, which leaves at once, and may have a tail, which follows at twice the rate in question.
+// A link that is slower shows its capacity in one of two ways. With a queue, it spreads the train out.
+// With no room left, in a queue or in a policer's bucket, it drops a steady share of the tail.
+const (
+	// A link with no room leaves tailHoles or more in a tail, and a run of random loss leaves one.
+	tailHoles = 4
+	// nearlyAll is a loss that leaves too few arrivals to part it into many runs.
+	nearlyAll = 0.7
 )
+
+// outcome is what a link did to a train.
+type outcome uint8
 
 const (
-	// arrivalResolution is that of WebRTC's transport-wide feedback.
-	arrivalResolution = 250
-	// leadIn is how many packets before a train may be counted with it, since it may have waited for them.
-	leadIn = 8
-	// shortHole is the longest run of losses in a burst that is taken to have used the link. A full
-	// queue drops only a burst's tail.
-	shortHole = 2
-	// beatSlack is how much the gaps of a train may differ through the clocks and timers on its way.
-	beatSlack = 2 * millisecond
+	passed     outcome = iota // it got through, so the link may be much faster
+	unheard                   // the report of much of it was lost
+	thinned                   // much was lost, but not steadily enough to tell from random loss
+	starved                   // too little got through to give a rate
+	spread                    // a queue spread it out
+	overflowed                // a steady share of its tail was dropped
 )
 
-type trainResult struct {
-	proved  units.Rate // the least capacity that can have carried it
-	length  int        // its packets up to the last that arrived
-	waited  micros     // its last packet to arrive, in the queue
-	cutOff  bool       // its tail was lost, or the report of it
-	dropped bool       // its tail was reported lost
-	unheard bool       // the report of a quarter of it or more was lost
-	refused bool       // most of its last quarter was reported lost
-	bytes   int        // that arrived
-	steps   int        // in which they arrived
-	spread  micros     // from the first arrival to the last
-	holes   int
-	spaced  bool       // a bottleneck spread it out
-	even    bool       // its packets came at one interval
-	slope   units.Rate // from its first arrival to its last
+// train is the reading of one.
+type train struct {
+	outcome outcome
+	// If it was spread or overflowed, the capacity lies between these. Otherwise least is a bound
+	// only for a link that is no policer, and most is the rate at which a tail that lost much got through.
+	least, most units.Rate
+	proved      units.Rate // by its head, which not even a pause can raise
+	waited      micros     // the longest that the link is shown to allow
+	cut         bool       // the end of its head was dropped
+	took        int        // bytes of the head that crossed
+	span        micros     // from the first of those to the last
+	last        int64
 }
 
-// train measures one. Its time counts from when a packet would have arrived over an empty link, not
-// from when its first one did. So jitter, pauses and queues, which can squeeze a train together,
-// only ever lower the result.
-func (h *history) train(first, last int64, empty sample, known units.Rate) trainResult {
-	if first < h.oldest {
-		return trainResult{}
+// readTrain reads the packets from first to last. Those up to end are its head.
+func (e *Estimator) readTrain(first, end, last int64) train {
+	h := &e.history
+	head, cut := e.timeArrivals(first, end), h.passage(end-(end-first)/4, end).loss >= nearlyAll
+	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
+	// Behind a crowd a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
+	if head.stretched || head.steps >= leastSteps && (e.Crowded() || cut && end == last && head.even) {
+		t.takeSpacing(&head)
 	}
-	result := h.timeTrain(first, last, empty)
-	var arrivals steps
-	unknown, bytes, missed := int64(0), 0, 0
-	for i := first; i <= last; i++ {
-		switch packet := h.at(i); packet.fate {
-		case unreported:
-			unknown++
-		case arrived:
-			arrivals.add(packet.arrival)
-			result.bytes += int(packet.bytes)
-			bytes, missed = bytes+missed+int(packet.bytes), 0
-		case lost:
-			if bytes > 0 { // a full queue drops only a burst's tail, so this one used the link
-				missed += int(packet.bytes)
-			}
-			if i == first || h.at(i-1).fate != lost {
-				result.holes++
-			}
-		default:
-		}
+	switch {
+	case end < last:
+		e.readTail(&t, first, end, last)
+	case t.outcome == spread:
+	case h.passage(first, last).unheard:
+		t.outcome = unheard
+	case cut:
+		t.outcome = starved
 	}
-	result.unheard, result.spaced = 4*unknown > last-first, arrivals.spaced()
-	result.steps, result.spread = arrivals.count, arrivals.spread
-	result.slope = rateOf(max(0, bytes-int(h.at(first).bytes)), int64(arrivals.spread))
-	result.refused = h.refused(last-(last-first)/4, last)
-	if rate, ok := h.beat(first, last); ok {
-		result.even = true
-		result.spaced = result.spaced || arrivals.count >= fewSteps && arrivals.spread >= 2*shallowQueue
-		// Then its holes have used the link too, and the empty link's delay hardly matters.
-		result.proved = max(result.proved, min(rate, rateOf(result.length*int(h.at(first).bytes), int64(result.waited))))
-	} else if arrivals.arrivals == result.length && (result.dropped || result.proved > known.Times(goodNews)) {
-		// Timed from a large packet, fewer bytes are left to share the train's own jitter. So both count.
-		result.proved = (result.proved + h.timeTrain(first, last, h.emptiest(empty, result.proved)).proved) / 2
-	}
-	return result
+	return t
 }
 
-// beat is the rate of a train whose neighbours arrived at one interval, as they do behind a bottleneck with no jitter.
-func (h *history) beat(first, last int64) (rate units.Rate, ok bool) {
-	var pairs tally
-	shortest, longest := micros(math.MaxInt32), micros(0)
-	for i := first + 1; i <= last; i++ {
-		if before, packet := h.at(i-1), h.at(i); before.fate == arrived && packet.fate == arrived {
-			gap := packet.arrival - before.arrival
-			pairs.add(packet.bytes, gap)
-			shortest, longest = min(shortest, gap), max(longest, gap)
-		}
-	}
-	return rateOf(pairs.bytes, pairs.time+int64(longest-shortest+arrivalResolution)), pairs.count >= leastProof && shortest >= leastStep && longest-shortest <= beatSlack+shortest/4
+func (t *train) takeSpacing(a *arrivals) {
+	t.outcome, t.least, t.waited = spread, max(t.least, a.least), max(t.waited, a.stretch)
+	t.most = max(t.least, a.most)
 }
 
-// emptiest is the packet whose delay is least once its own time at a rate is taken off. On a thin link the
-// least delay is that of a small packet, and where those are few it holds much jitter.
-func (h *history) emptiest(least sample, rate units.Rate) sample {
-	bare := func(s sample) micros { return s.delay - microsOf(rate.Time(int(s.bytes))) }
-	for i := h.oldest; i <= h.newest && rate > 0; i++ {
-		if packet := h.at(i); packet.fate == arrived && bare(sample{packet.delay(), packet.bytes})-bare(least) < 0 {
-			least = sample{packet.delay(), packet.bytes}
+func (e *Estimator) readTail(t *train, first, end, last int64) {
+	h, jitter := &e.history, e.jitter.mean
+	whole, tail := e.timeArrivals(first, last), h.passage(end, last)
+	if t.least = max(t.least, whole.proved); whole.stretched {
+		if tail.loss < heavyLoss { // what was lost at random has used the link too
+			whole.most = whole.most.Times(1 / (1 - tail.loss))
 		}
+		t.takeSpacing(&whole)
 	}
-	return least
-}
-
-func (h *history) timeTrain(first, last int64, empty sample) trainResult {
-	end := last
-	for end >= first && h.at(end).fate != arrived {
-		end--
+	t.most = max(t.most, t.least)
+	// Unless the head was cut or the tail has waited, its first losses may be random ones, with room left after them.
+	steady, holes := tail, tailHoles
+	if !t.cut && tail.least-e.baseline.delay < shallowQueue*2/3+2*jitter {
+		steady, holes = h.passage((end+last)/2, last), 2*tailHoles
 	}
-	if end < first {
-		return trainResult{cutOff: true}
-	}
-	took := func(from int64) micros { return h.at(end).arrival - h.at(from).sent - empty.delay + arrivalResolution }
-	result := trainResult{length: int(end-first) + 1, waited: took(end), cutOff: 4*(last-end) > last-first}
-	result.dropped = result.cutOff && h.at(end+1).fate == lost && h.at(last).fate == lost
-	bytes := -int(empty.bytes) // their time is part of the empty link's delay
-	var hole tally
-	for i := end; i >= max(first-leadIn, h.oldest); i-- {
-		packet := h.at(i)
-		if packet.fate != arrived && packet.fate != overtaken {
-			hole.add(packet.bytes, 0)
-			continue
+	dropped := h.passage(steady.firstLoss, steady.lastLoss)
+	full := steady.holes >= holes && steady.loss >= heavyLoss && dropped.holes > 2 && 3*(h.at(last).sent-h.at(steady.lastLoss).sent) < steady.span
+	switch {
+	case t.outcome == spread && (tail.unheard || !full || dropped.rate >= t.least/2): // or else a policer is behind the queue
+	case tail.unheard:
+		t.outcome = unheard
+	case full:
+		rate := dropped.rate.Times(1 / (1 - e.loss.usual))
+		unsure := rate.Times(0.5 / float64(steady.lastLoss-steady.firstLoss))
+		// No queue is shown if tokens let the head through, or if a pause and not a full queue delayed the tail.
+		if t.waited = max(0, dropped.least-e.baseline.delay); t.least > 2*rate || dropped.most-dropped.least > dropped.span/4+2*jitter {
+			t.waited, t.least = 0, 0
 		}
-		if end == last && packet.sent == h.at(end).sent && hole.count <= shortHole {
-			bytes += hole.bytes
-		}
-		bytes, hole = bytes+int(packet.bytes), tally{}
-		if i <= first+(end-first)/4 {
-			result.proved = max(result.proved, rateOf(bytes, int64(took(i))))
-		}
+		t.outcome, t.least, t.most = overflowed, min(max(t.least, rate-unsure), rate+unsure), rate+unsure
+	case tail.loss >= nearlyAll:
+		t.outcome, t.most = starved, tail.rate
+	case tail.loss >= heavyLoss:
+		t.outcome, t.most = thinned, tail.rate
 	}
-	return result
-}
-
-// refused reports whether at least three quarters of a range of packets were reported lost.
-func (h *history) refused(first, last int64) bool {
-	var missing, came int
-	for i := first; i <= last; i++ {
-		if fate := h.at(i).fate; fate == lost {
-			missing++
-		} else if fate != unreported {
-			came++
-		}
-	}
-	return missing > 0 && missing >= 3*came
 }

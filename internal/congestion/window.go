@@ -1,20 +1,15 @@
 package congestion
 
-import (
-	"math"
-
-	"trunkline/internal/base/units"
-)
+import "trunkline/internal/base/units"
 
 const (
-	// windowSpan is the stretch of arrivals that is judged. It is three times the longest pause of a
-	// busy machine, so a window always holds packets that no pause has delayed.
-	windowSpan = 250 * millisecond
-	// windowPackets is how many arrivals a window needs; on a very thin link it is longer.
+	// A window is the newest windowSpan of arrivals, and at least windowPackets of them.
+	windowSpan    = 250 * millisecond
 	windowPackets = 6
-	// togetherSlack is how far apart two packets of one burst may be sent.
-	togetherSlack = 100
-	deepPlace     = 4
+	// longestPacket is how long a link of 100 kbps takes over a large packet.
+	longestPacket = 100 * millisecond
+	// fewPairs is how many pairs of packets give a rough rate.
+	fewPairs = 4
 )
 
 // tally adds up packets and the time that they took.
@@ -36,136 +31,65 @@ func rateOf(bytes int, microseconds int64) units.Rate {
 	return units.Rate(int64(bytes) * 8e6 / max(1, microseconds))
 }
 
-// situation is what was known of a link before a window.
-type situation struct {
-	emptyDelay micros
-	pacing     units.Rate
-	usualLoss  float64 // the share that is lost at random
-	wary       bool
-}
-
-func (s *situation) paced() bool { return s.pacing < units.Unlimited }
-
-// window sums up the arrivals from one packet, not counted, to the newest.
+// window sums up the newest arrivals.
 type window struct {
-	situation
-	offered    tally  // all packets, over the time of sending
-	delivered  tally  // those that arrived, over the time of arriving
-	adjacent   tally  // those that arrived right after the packet before, over the gaps to it
-	train      tally  // those sent with no idle time since the arrival before, over the gaps to it
-	together   tally  // of train, those sent at the same instant
-	trainSent  tally  // the same, over the gaps in sending
-	deep       tally  // of train, those with deepPlace or more before them, whose gaps jitter hardly widens
-	deepSteps  int    // of them, those whose gap is leastStep or more
-	longest    micros // of train's gaps
-	stall      micros // the longest of adjacent's gaps
-	bunched    int    // of train, those that came in under half of the time that its rate gives them
-	lost       int    // probes apart
-	unreported int
-	queue      micros // the least that any packet waited
-	// By how much adjacent's gaps differ in all from those of an idle link, which are the gaps in
-	// sending, and from those of a busy one, which are each packet's own time.
-	offIdle, offBusy int64
+	whole     bool
+	offered   tally  // all packets, over the time of sending
+	delivered tally  // those that arrived, over the time of arriving; gaps whose reports were lost do not count
+	adjacent  tally  // those that arrived right after the packet before, over the gaps to it
+	together  tally  // of those, the larger ones that left with it
+	longest   micros // of adjacent's gaps
+	lost      int
+	stretch   micros // by how much the delay has grown
+	least     sample // of the delays
 }
 
-func (w *window) lossShare() float64 { return float64(w.lost) / float64(w.offered.count-w.unreported) }
+func (w *window) loss() float64 { return float64(w.lost) / float64(max(1, w.offered.count)) }
 
-// windowStart finds the first packet of the newest window, if enough have arrived since from.
-func (h *history) windowStart(from int64) (start int64, ok bool) {
-	if start, ok = h.stretchStart(from, windowSpan, windowPackets); ok {
-		return start, true
-	}
-	// Where most reports are lost, half a window spread over all that is remembered has to do.
-	start, ok = h.stretchStart(from, windowSpan/2, windowPackets)
-	return start, ok && h.at(h.newest).arrival-h.at(start).arrival >= windowSpan
+// stalled reports whether one gap is much of the window. A machine on the way has stood still then, which a busy link does not.
+func (w *window) stalled() bool {
+	return w.longest > longestPacket && 3*int64(w.longest) > w.delivered.time
 }
 
-// stretchStart goes back from the newest arrival by at least so much time and so many arrivals.
-// Gaps whose reports were lost do not count.
-func (h *history) stretchStart(from int64, span micros, packets int) (start int64, ok bool) {
-	after, count, known, unknown := h.at(h.newest).arrival, 0, micros(0), false
-	for start = h.newest - 1; start >= max(from, h.oldest); start-- {
-		switch packet := h.at(start); {
-		case packet.fate == unreported && packet.bytes > 0:
-			unknown = true
-		case packet.fate == arrived:
-			if !unknown {
-				count, known = count+1, known+(after-packet.arrival)
-			}
-			if count >= packets && known >= span {
-				return start, true
-			}
-			after, unknown = packet.arrival, false
-		}
-	}
-	return 0, false
+// busyRate is the rate of a link that was never idle. Packets lost at random, which are up to a share, have used
+// the link too, as the gaps between neighbours show.
+func (w *window) busyRate(randomLoss float64) units.Rate {
+	rate := w.delivered.rate()
+	return min(max(rate, w.adjacent.rate()), rate.Times(1/(1-min(randomLoss, heavyLoss))))
 }
 
-// measure sums up a window. The sender is taken to have been busy while it kept to pacing.
-func (h *history) measure(start int64, known situation) window {
-	w := window{queue: math.MaxInt32, situation: known}
-	perByte := 8e6 * 1.1 / float64(known.pacing)
-	together := func(before, packet *record) bool {
-		return packet.sent-before.sent <= togetherSlack+micros(perByte*float64(before.bytes))
-	}
-	place := 0                                  // of an arrival in its burst
-	before, unknown, untimed := start, false, 0 // the last arrival, and what lies between it and packet i
-	for i := start + 1; i <= h.newest; i++ {
-		previous, packet := h.at(i-1), h.at(i)
-		w.offered.add(packet.bytes, packet.sent-previous.sent)
+// window goes back from the newest arrival, of which there must be one.
+func (h *history) window() (w window) {
+	after, afterIndex := h.at(h.newest), h.newest
+	w.least = sample{after.delay(), after.bytes}
+	unknown, overtook := false, 0
+	for i := h.newest - 1; i >= h.oldest && !w.whole; i-- {
+		packet, next := h.at(i), h.at(i+1)
+		w.offered.add(next.bytes, next.sent-packet.sent)
 		switch packet.fate {
 		case unreported:
-			w.unreported++
-			unknown = unknown || packet.bytes > 0
+			unknown = true
 		case overtaken:
-			untimed += int(packet.bytes)
-		case lost:
-			if !packet.probe {
-				w.lost++
-			}
+			overtook += int(packet.bytes)
 		case arrived:
-			gap := packet.arrival - h.at(before).arrival
-			w.queue = min(w.queue, packet.delay()-known.emptyDelay)
+			gap := after.arrival - packet.arrival
 			if !unknown {
-				w.delivered.add(packet.bytes, gap)
-				w.delivered.bytes += untimed
+				w.delivered.add(after.bytes, gap)
+				w.delivered.bytes += overtook
 			}
-			if before == i-1 {
-				w.adjacent.add(packet.bytes, gap)
-				w.stall = max(w.stall, gap)
-			}
-			if place++; !together(previous, packet) {
-				place = 0
-			}
-			if before == i-1 && place >= deepPlace {
-				if w.deep.add(packet.bytes, gap); gap >= leastStep {
-					w.deepSteps++
+			if afterIndex == i+1 {
+				w.adjacent.add(after.bytes, gap)
+				if w.longest = max(w.longest, gap); after.sent == packet.sent && after.bytes > smallPacket {
+					w.together.add(after.bytes, gap)
 				}
 			}
-			if before == i-1 && place > 0 {
-				w.train.add(packet.bytes, gap)
-				if packet.sent-previous.sent <= togetherSlack {
-					w.together.add(packet.bytes, gap)
-				}
-				w.trainSent.add(packet.bytes, packet.sent-previous.sent)
-				w.longest = max(w.longest, gap)
-			}
-			before, unknown, untimed = i, false, 0
+			w.least = w.least.least(sample{packet.delay(), packet.bytes})
+			w.stretch = h.at(h.newest).delay() - packet.delay()
+			after, afterIndex, unknown, overtook = packet, i, false, 0
+			w.whole = w.delivered.count >= windowPackets && w.delivered.time >= int64(windowSpan)/2 && h.at(h.newest).arrival-packet.arrival >= windowSpan
+		case lost:
+			w.lost++
 		}
-	}
-	for i := start + 1; i <= h.newest; i++ {
-		before, packet := h.at(i-1), h.at(i)
-		if before.fate != arrived || packet.fate != arrived {
-			continue
-		}
-		gap := int64(packet.arrival - before.arrival)
-		if together(before, packet) && 2*gap*int64(w.train.bytes) <= int64(packet.bytes)*w.train.time {
-			w.bunched++
-		}
-		w.offIdle += distance(gap, int64(packet.sent-before.sent))
-		w.offBusy += distance(gap, int64(packet.bytes)*w.adjacent.time/int64(max(1, w.adjacent.bytes)))
 	}
 	return w
 }
-
-func distance(a, b int64) int64 { return max(a-b, b-a) }

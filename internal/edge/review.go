@@ -182,7 +182,9 @@ func (c *Client) allocate(now mono.Time) {
 
 	var total units.Rate
 	room := c.mile.budget.Keep
-	if room < units.Unlimited {
+	if c.mile.estimator.Crowded() { // the queue is about to overflow
+		room = 0
+	} else if room < units.Unlimited {
 		room = room.Times(overlapRoom)
 	}
 	for i, s := range c.showing {

@@ -37,9 +37,10 @@ func (t *trial) observe(now mono.Time, load units.Rate) {
 	t.at = now
 }
 
-// onTrial reports whether a new load has both kinds of layer, on a last mile that has shown no limit.
+// onTrial reports whether a last mile that has shown no limit carries both kinds of layer, and may drop the end of a burst.
+// Besides a policer, a queue that a download is filling does that.
 func (c *Client) onTrial() bool {
-	return c.mile.trial.left > 0 && !c.mile.limited &&
+	return (c.mile.trial.left > 0 || c.mile.estimator.Climbing()) && !c.mile.limited &&
 		slices.ContainsFunc(c.showing, func(s *slot) bool { return s.target != noLayer && s.target != protocol.Low }) &&
 		slices.ContainsFunc(c.showing, func(s *slot) bool { return s.target == protocol.Low })
 }

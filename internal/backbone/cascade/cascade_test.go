@@ -97,6 +97,8 @@ func TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone(t *testing.T) {
 
 func TestTheFloorBringsAKeyframeWithNoRoundTrip(t *testing.T) {
 	w := newWorld(t, []int{2, 2, 2}, "ab", "bc")
+	w.shape("ab", 0, 0) // a repair would take a round trip
+	w.shape("bc", 0, 0)
 	home, far := w.relays["a0"], w.relays["c1"]
 	home.publish(1, 1)
 	far.send(feed.Watch{Meeting: meeting, Clients: 1, FloorLayers: media.Only(protocol.High)})

@@ -1,0 +1,79 @@
+package congestion
+
+import (
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+)
+
+// A link takes a time over each packet that is in proportion to its size. That time runs from the arrival
+// before it, or from when it would have come had it no size. So a link that is slower than is thought shows
+// itself before a queue stands, even under a light load. Jitter hides that in one packet, but not in their sum.
+const (
+	// In units of the noise: the most that one packet counts for or against, and the sum that is a sign.
+	mostExcess = 3
+	sureExcess = 5
+	// slowFor is how long the sum must have stayed above zero.
+	slowFor = 200 * millisecond
+	// Keyframes seldom overflow a trunk of thinRate, or a viewer's link of headroom times its load and at least a quarter of that.
+	thinRate = 20 * units.Mbps
+	headroom = 2
+)
+
+// delay is a CUSUM test of whether packets take longer than a rate explains.
+type delay struct {
+	perKilobyte micros // at that rate
+	last        micros // the latest arrival
+	excess      micros
+	since       micros // the arrival at which excess was last zero
+	took        tally  // the packets since then
+	outran      bool   // since the latest train, a packet has taken a small part of its time
+}
+
+func (d *delay) time(bytes uint16) micros { return d.perKilobyte * micros(bytes) >> 10 }
+
+func (d *delay) restart() { d.excess, d.since, d.took = 0, d.last, tally{} }
+
+// timePacket takes one that has arrived in order. It follows the last one unless any between them is missing.
+func (e *Estimator) timePacket(packet *record, follows bool) {
+	d, noise := &e.delay, e.jitter.noise()
+	gap, own := packet.arrival-d.last, d.time(packet.bytes)
+	d.last = packet.arrival
+	if e.jitter.add(packet, own, e.queue.drain == 0 && d.excess < 2*noise); !follows || packet.bytes <= smallPacket || e.jitter.samples < jitterMemory/4 {
+		return
+	}
+	took := min(gap, packet.delay()-e.baseline.delay-e.jitter.mean)
+	excess := took - own - own/32
+	if took < gap { // the errors of packets in a row cancel out, and that of the first does not
+		excess -= (noise + own) / 4
+		d.outran = d.outran || 4*(max(0, took)+noise) < own-d.time(e.baseline.bytes)
+	}
+	d.took.add(packet.bytes, min(took, longestPacket))
+	if d.excess = min(d.excess+min(max(excess, -mostExcess*noise), mostExcess*noise), 2*sureExcess*noise); d.excess <= 0 {
+		d.restart()
+	}
+}
+
+// needed is the rate below which a link's slowness matters.
+func (e *Estimator) needed() units.Rate {
+	switch {
+	case e.capacity != 0:
+		return e.capacity
+	case e.trunk.surveyed:
+		return thinRate
+	}
+	return min(max(headroom*e.demand.Used, thinRate/4), thinRate)
+}
+
+// heedDelay doubts a link whose packets have been slow for long enough.
+func (e *Estimator) heedDelay(now mono.Time) {
+	d := &e.delay
+	d.perKilobyte = microsOf(e.needed().Time(1 << 10))
+	if d.excess < sureExcess*e.jitter.noise() || d.last-d.since < slowFor || !e.mayDoubt(now) {
+		return
+	}
+	if guess := max(d.took.rate(), minCapacity); guess < e.needed() && !e.Crowded() {
+		guess = max(guess, e.history.window().delivered.rate())
+		e.doubt(now, search{cause: slowPackets, guess: guess, pace: guess})
+	}
+	d.restart()
+}

@@ -1,0 +1,122 @@
+package congestion
+
+import (
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+)
+
+// When every packet of a window has waited, there is a queue or a longer route. Jitter and pauses delay many
+// packets, but not all. The queue is ours if the link was busy with our packets: it then delivers at its capacity.
+// If it had time to spare, the wait is a crowd's when it has climbed, and else a longer route's.
+const (
+	standingQueue = 20 * millisecond
+	// A queue of ours is emptied within about drainTime, by leaving a share of the link free.
+	drainTime = 1200 * millisecond
+	minDrain  = 1 - keepShare
+	maxDrain  = 0.8
+	// maxPacingDrain is the most by which the pacer slows down for it.
+	maxPacingDrain = 0.1
+)
+
+// queue is one of ours that is being emptied.
+type queue struct {
+	drain float64    // share of the capacity that is left free; zero when there is no such queue
+	wait  micros     // the latest that was seen
+	found units.Rate // the capacity when it first stood
+}
+
+// heedQueue takes whether all packets of a report have waited.
+func (e *Estimator) heedQueue(now mono.Time, queued bool) {
+	q := &e.queue
+	if q.drain > 0 && e.queueAhead(now) < shallowQueue {
+		q.drain = 0
+	}
+	if !queued {
+		return
+	}
+	w := e.history.window()
+	wait := w.least.delay - e.baseline.delay
+	if !w.whole || w.stalled() || wait < standingQueue+e.jitter.mean {
+		return
+	}
+	rate := w.busyRate(e.loss.usual + leastExcuse)
+	switch {
+	case q.drain > 0 && e.crowd.climbed() && rate < q.found.Times(apart*apart) && !e.trunk.surveyed:
+		// The less we send the less we get, so another takes what we leave.
+		e.crowd.crowdedUntil, q.drain, e.capacity = now.Add(crowdMemory), 0, q.found
+	case e.ownsQueue(&w, rate):
+		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
+			e.drainQueue(now, &w, rate)
+		}
+	case e.crowd.climbed():
+		e.crowd.crowdedUntil, q.drain = now.Add(crowdMemory), 0
+		if w.together.count >= fewPairs { // they show the rate of the whole line
+			e.capacity = max(e.capacity, min(w.together.rate().Times(apart*apart), 2*e.capacity))
+		}
+	case q.drain == 0 && !e.Crowded():
+		e.baseline.reset(now, w.least)
+	}
+}
+
+// ownsQueue reports whether a link that delivered a rate had no time to spare. Packets that left together
+// show what it can do. Without any, it must have fallen behind or dropped much.
+func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
+	switch pairs := w.together; {
+	case rateOf(pairs.bytes, pairs.time+int64(e.jitter.mean+e.jitter.noise())) > 2*rate:
+		return false
+	case e.capacity != 0 && rate > e.capacity.Times(apart) && !e.Crowded():
+		return true
+	case pairs.count >= fewPairs:
+		return rate > pairs.rate().Times(apart*apart)
+	}
+	return (w.stretch > shallowQueue+2*e.jitter.mean || w.lost >= lossRuns && w.loss() > heavyLoss) && !e.Crowded()
+}
+
+// drainQueue lowers the estimate to the rate of a link that is busy, and leaves room for its queue to empty.
+func (e *Estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
+	q := &e.queue
+	keptUp := w.offered.rate() < rate
+	// The end of a pause squeezes a window together, far more than a queue that empties does.
+	if rate = min(rate, rateOf(w.offered.bytes, w.offered.time+int64(max(w.stretch, -standingQueue)))); keptUp { // so it may have been idle at times
+		rate = max(rate, e.capacity)
+	}
+	if q.wait = e.history.at(e.history.newest).delay() - e.baseline.delay; q.drain == 0 {
+		q.found = rate
+	}
+	e.setCapacity(now, rate)
+	e.holds, e.bucket = max(e.holds, q.wait), bucket{}
+	ahead := e.queueAhead(now)
+	if w.loss() > heavyLoss { // the queue is full, so the packets in flight have not all joined it
+		ahead = min(ahead, q.wait)
+	}
+	q.drain = min(max(q.drain, minDrain, float64(ahead)/float64(drainTime)), maxDrain)
+	e.prober = prober{dueAt: now.Add(min(ahead, drainTime).duration() + leastProbeGap)}
+}
+
+// baseDrain is the share of the capacity that base layers leave free too. A viewer's base layer that is shed comes back only
+// with a keyframe, which fills the queue again. So while they all fit, they give way only to a wait that has been seen, and slowly.
+func (e *Estimator) baseDrain() float64 {
+	if e.trunk.surveyed || e.demand.ShedBase {
+		return e.queue.drain
+	}
+	return min(e.queue.drain, float64(max(0, e.queue.wait))/float64(2*drainTime))
+}
+
+// queueAhead is how long a packet sent now would wait, if none of those in flight was dropped.
+func (e *Estimator) queueAhead(now mono.Time) micros {
+	h := &e.history
+	if h.newest < h.oldest || e.capacity == 0 {
+		return 0
+	}
+	emptyAt := h.at(h.newest).arrival - e.baseline.delay // on our clock
+	for i := h.newest + 1; i < h.next; i++ {
+		packet := h.at(i)
+		if packet.sent-emptyAt > 0 {
+			emptyAt = packet.sent
+		}
+		emptyAt += microsOf(e.capacity.Time(int(packet.bytes)))
+	}
+	return emptyAt - microsOf(time.Duration(now))
+}
