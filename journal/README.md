@@ -80,6 +80,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 - [Shedding for CPU](shedding-for-cpu.md)
 - [What a switch costs to save](saving-a-switch.md)
 - [The baseline](baseline.md)
+- [Earlier measurements](earlier-measurements.md)
 
 ## The lab
 

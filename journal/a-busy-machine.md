@@ -3,7 +3,7 @@
 What this page chose has been replaced by [one schedule](one-schedule.md) and [shedding for CPU](shedding-for-cpu.md).
 
 **Problem.** On one 32-core machine the all-hands broke `base_last`, and its switch excess was 764 ms at p99, where
-[separate machines](../docs/hosts.md) give 110 to 130. So the protocol was not the limit. The question was what a relay should do when it is short of CPU.
+[separate machines](earlier-measurements.md#the-all-hands-on-15-hosts) give 110 to 130. So the protocol was not the limit. The question was what a relay should do when it is short of CPU.
 
 Runs are `harborline.yaml` at full size without events, cut to 16 to 30 s, one each unless said. Up to 5 cores of other work ran at the lowest
 priority. The same build varied by 1 core and by 200 ms of p99 between runs, so only large or repeated differences count.

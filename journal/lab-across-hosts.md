@@ -47,7 +47,7 @@ One host is a group of one. It makes the same record and the same merge, so ever
 
 ## Faults of whole machines
 
-The lab's own connections would not survive these, so they hit a plain cluster under `trunkline load`. [The results](../docs/hosts.md#faults-of-whole-machines) showed nothing new.
+The lab's own connections would not survive these, so they hit a plain cluster under `trunkline load`. [The results](earlier-measurements.md#faults-of-whole-machines) showed nothing new.
 
 The first disk test was too weak. It cut the power of relays whose cells had no majority, so every resume was refused with `no_quorum`, the clients
 stated their views again, and `acks_survive` was never checked. The second has a majority by the time that clients resume.

@@ -1,5 +1,5 @@
 // Command peers puts one load on Trunkline, LiveKit and mediasoup in turn, through the same stock pion
-// clients, and prints what each server cost. Everything stays on loopback. docs/cost.md has the method.
+// clients, and prints what each server cost. Everything stays on loopback. docs/figures.md has the method.
 package main
 
 import (
