@@ -140,7 +140,7 @@ func (c *Client) dueSlots(now mono.Time) []*slot {
 		return c.showing[:1]
 	case len(c.shard.batch.sounds) > 1 && now.Sub(c.tilesAt) >= c.shard.cadence.gap/2: // they need a second send anyway
 		return c.showing
-	case c.mile.limited || c.tilesAt < c.shard.lateFrameAt || now.Sub(c.tilesAt) >= c.shard.cadence.gap:
+	case c.mile.limited || c.mile.hurried || c.tilesAt < c.shard.lateFrameAt || now.Sub(c.tilesAt) >= c.shard.cadence.gap:
 		return c.showing
 	case len(c.showing) > 0 && c.showing[0].stage:
 		return c.showing[:1]

@@ -45,6 +45,7 @@ type lastMile struct {
 	pacer congestion.Pacer
 	// burst is how far the pacer may run into debt.
 	burst     time.Duration
+	hurried   bool // its frames wait for no company, since repairs and keyframes need the time
 	limited   bool
 	mute      bool // the client has reported nothing yet, and should have
 	resting   bool // packets go with no transport-wide number, so the client reports none

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -15,7 +16,9 @@ const (
 	// reveal its loss. It is longer than the gap between frames of any camera.
 	quietAfter = 300 * time.Millisecond
 	// oftenLost is the loss at which two in a row, or a lost resend, would freeze a tile every few minutes.
-	oftenLost = 0.01
+	oftenLost = 0.007
+	// lossRun outlasts most runs of lost packets.
+	lossRun = 10 * time.Millisecond
 	// A new last mile is loaded with its view's full rate for rehearsalSpan, which is long enough
 	// for a bottleneck to show.
 	rehearsalSpan = 600 * time.Millisecond
@@ -37,32 +40,55 @@ type rehearsal struct {
 }
 
 // losesOften reports whether a client has lately asked for repairs, on a last mile that is not known to lose little.
-// A relay that is short of CPU spends no packets on that.
 func (c *Client) losesOften(now mono.Time) bool {
-	return now < c.mile.restFrom && !c.shard.cadence.pressed && (c.wire.transportCC == 0 || c.mile.estimator.Loss() >= oftenLost)
+	if c.wire.transportCC == 0 {
+		return now < c.mile.restFrom && !c.shard.cadence.pressed
+	}
+	return c.witness.credible(now) && c.mile.estimator.Loss() >= oftenLost
+}
+
+// followFrame sends the padding that would show the loss of a frame's end, and returns when more is due.
+// A base frame would wait for the next one to show the gap, and then a round trip. Losses come in runs, so
+// where that round trip is long, a second packet follows the first.
+func (c *Client) followFrame(now mono.Time, s *slot) mono.Time {
+	if s.tail == nil || s.frame != nil {
+		return mono.Never
+	}
+	first, atOnce := s.followedAt < s.sentAt, s.playing == protocol.Low && (c.mile.lossy() || c.mile.hurried && !c.mile.limited)
+	switch due := s.followedAt.Add(lossRun); {
+	case !atOnce && now.Sub(s.frameAt) <= quietAfter:
+		return mono.Never
+	case !first && now < due:
+		return due
+	}
+	c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
+	if s.followedAt = now; first && atOnce && c.mile.hurried && c.mile.limited {
+		return now.Add(lossRun)
+	}
+	s.tail = nil
+	return mono.Never
 }
 
 // sendPadding sends the packets that carry no media, and returns when more are due.
 func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
+	next := mono.Never
 	for _, s := range slots {
-		// A base frame whose end is lost would wait for the next frame to show the gap, and then a round trip.
-		atOnce := s.playing == protocol.Low && (c.mile.lossy() || c.losesOften(now))
-		if s.tail != nil && s.frame == nil && (atOnce || now.Sub(s.frameAt) > quietAfter) {
-			c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
-			s.tail = nil
-		}
+		next = min(next, c.followFrame(now, s))
 	}
 	if c.handover.given {
 		return mono.Never
 	}
-	if c.mile.estimator.NextProbe() <= now {
+	if c.mile.estimator.NextProbe() <= now && !slices.ContainsFunc(c.showing, (*slot).midSmallFrame) {
 		if s := c.paddingSlot(); s != nil {
 			packets, size := c.mile.estimator.Probe(now)
 			c.pad(now, s, packets*size)
 		}
 	}
-	return min(c.rehearse(now), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
+	return min(next, c.rehearse(now), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
 }
+
+// midSmallFrame is true of a slot whose frame a probe would hold up, and which is soon done.
+func (s *slot) midSmallFrame() bool { return s.midFrame() && s.frame.Bytes < largeFrame }
 
 func (c *Client) rehearse(now mono.Time) mono.Time {
 	r := &c.mile.rehearsal

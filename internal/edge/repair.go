@@ -19,6 +19,8 @@ const (
 	keyInFlight = 150 * time.Millisecond
 	// rtxPrefix is the original sequence number that opens a resend's payload.
 	rtxPrefix = 2
+	// A base layer's resends may run repairLead ahead of the pacer.
+	repairLead = 30 * time.Millisecond
 	// mostOwed is how many resends may wait for the pacer.
 	mostOwed = 64
 )
@@ -73,6 +75,8 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	}
 	// Many at once would overflow a thin link again, and a higher layer may not pass slots that are kept waiting.
 	switch m, higher := &c.mile, r.packet.Layer != protocol.Low; {
+	case m.limited && !higher && m.pacer.Ready(now.Add(repairLead)):
+		c.resendRecord(now, s, r, number)
 	case m.thin() && (len(m.owed) > 0 || !m.clear(now)) || higher && c.overdue(now):
 		c.oweResend(s, seq, now)
 	case higher && c.onTrial(): // it would take a policer's tokens from the next base frames

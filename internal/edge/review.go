@@ -9,6 +9,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -90,6 +91,7 @@ func (c *Client) review(now mono.Time) {
 		c.tellWholeList(now)
 	}
 	c.allocate(now)
+	c.mile.hurried = c.shard.shed == shedding.Nothing && (c.mile.limited || c.losesOften(now))
 	if muteAt := c.mile.muteAt(); muteAt > now {
 		c.reviewAt = min(c.reviewAt, muteAt)
 	}
@@ -212,7 +214,7 @@ func (c *Client) allocate(now mono.Time) {
 		unafforded := !s.afforded.Has(s.playing) && (c.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor || c.shard.visitedAt[c.place].Sub(s.sentAt) > longestGap)
 		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded)) {
 			s.stop()
-			if unafforded {
+			if unafforded || s.target != noLayer && total > room { // its base layer comes back before any higher one starts
 				c.mile.shedAt = now
 			}
 		}

@@ -29,8 +29,9 @@ type rewriter struct {
 	begun                     bool
 
 	packets, octets uint32 // for sender reports
-	// tail is the last packet of media, until a packet of padding has followed it.
-	tail *media.Packet
+	// tail is the last packet of media, until all its padding has followed it.
+	tail       *media.Packet
+	followedAt mono.Time // when the last packet of padding did
 }
 
 // newRewriter starts sequence numbers well before their wrap, where SRTP could misjudge a first loss.

@@ -115,7 +115,7 @@ func (s *slot) want(layers media.LayerSet) {
 	if s.thins {
 		seat.thinned = only(s.playing)
 	}
-	if s.stage {
+	if s.stage || s.client.mile.hurried {
 		seat.atOnce = seat.held
 	}
 }

@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// People notice a picture that stands still for freeze.
+	freeze = 200 * time.Millisecond
 	// yieldTime puts a layer that is to be lowered behind those that fit. A replay must not starve it.
 	yieldTime = 150 * time.Millisecond
 	// A picture that has yet to appear can wait better than one that is playing: a new stage by
@@ -18,7 +20,7 @@ const (
 
 // takeTurns sends the frames of a limited last mile, where a keyframe holds the line for a
 // good part of a freeze. The allocation has made room for them all, so the next frame is that of
-// the slot whose picture has stood still the longest, though a short frame may pass a long one.
+// the slot whose picture has stood still the longest.
 func (c *Client) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *batch) (cutShort bool) {
 	for {
 		var next *slot
@@ -27,7 +29,7 @@ func (c *Client) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *
 			if !c.hasFrame(now, s) || s.playing > top {
 				continue
 			}
-			if turn := s.turn(); turn < first {
+			if turn := s.turn(now); turn < first {
 				next, first = s, turn
 			}
 		}
@@ -43,9 +45,14 @@ func (c *Client) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *
 	}
 }
 
-func (s *slot) turn() mono.Time {
+// turn is since when a slot counts as waiting. A frame that will come too late anyway, as a large keyframe
+// does, lets shorter ones pass.
+func (s *slot) turn(now mono.Time) mono.Time {
 	packets := len(s.frame.Packets)
-	turn := max(s.finishedAt, s.seatedAt).Add(s.client.mile.pace.Time(s.frame.Bytes * (packets - s.sent) / packets))
+	turn, left := max(s.finishedAt, s.seatedAt), s.client.mile.pace.Time(s.frame.Bytes*(packets-s.sent)/packets)
+	if now.Add(left).Sub(turn) >= freeze {
+		turn = turn.Add(left)
+	}
 	switch fresh := s.finishedAt < s.seatedAt; {
 	case s.playing > s.target:
 		return turn.Add(yieldTime)
