@@ -128,7 +128,7 @@ func (a *attendee) hear(message *protocol.Message) {
 		return
 	case protocol.Status:
 		if sender := a.choice.sender(message.Source); sender != cast.Nobody {
-			a.viewer.Notice(a.clock, sender, message.Reason)
+			a.viewer.Status(a.clock, sender, message.Reason, message.Layer != nil)
 		}
 		a.ears.Notice(a.clock, message.Source, message.Reason)
 		return

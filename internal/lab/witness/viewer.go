@@ -64,6 +64,7 @@ type source struct {
 	chains [protocol.LayerCount]chain
 
 	notice   protocol.Reason // that stands now
+	served   bool            // in spite of it
 	noticed  mono.Time       // when a notice last stood
 	gone     bool
 	listed   mono.Time // when it changed its id while it was watched
@@ -188,12 +189,17 @@ func (v *Viewer) Want(at mono.Time, wants []Want) {
 
 // Notice records what the relay said of a source: a reason, or none when all is as asked.
 func (v *Viewer) Notice(at mono.Time, sender int, reason protocol.Reason) {
+	v.Status(at, sender, reason, false)
+}
+
+// Status is Notice for a source that may still be served, at a lower layer.
+func (v *Viewer) Status(at mono.Time, sender int, reason protocol.Reason, served bool) {
 	v.Tick(at)
 	s := v.source(sender)
 	if s.notice != "" || reason != "" {
 		s.noticed = at
 	}
-	s.notice = reason
+	s.notice, s.served = reason, served
 	if reason != "" {
 		v.switches.lowered(sender, reason)
 	}
@@ -324,7 +330,7 @@ func (v *Viewer) checkJoined(now mono.Time) {
 	}
 	var last mono.Time
 	for _, s := range v.watched {
-		if s.firstFrame == 0 && s.notice == "" {
+		if s.firstFrame == 0 && (s.notice == "" || s.served) {
 			return
 		}
 		last = max(last, s.firstFrame)
