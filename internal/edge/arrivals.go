@@ -94,6 +94,7 @@ func (c *Client) receiveArrivals(now mono.Time, report []byte) {
 }
 
 func (c *Client) noteArrival(now mono.Time, number uint16, arrived bool, at time.Duration) {
+	c.noteReported(now, number)
 	r := c.history.get(number)
 	if arrived && r != nil && r.flags&onRTX != 0 {
 		r.flags |= confirmed

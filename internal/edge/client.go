@@ -74,6 +74,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	if session.Resumed || len(session.Marks)+len(session.Gone) > 0 {
 		c.arrivedAt = now
 	}
+	c.mile.opening.over = c.arrivedAt != 0 || c.wire.transportCC == 0
 	if len(session.Tracks) > 0 {
 		c.sender = newSender(now, &session)
 		s.senders = append(s.senders, c)

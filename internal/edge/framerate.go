@@ -63,12 +63,15 @@ func (t *temporal) note(frame *media.Frame) (spare bool) {
 	return spare
 }
 
-// mayLack is the lowest level that another relay may have left out.
-func (t *temporal) mayLack() uint8 {
+// levels is a set of temporal layers.
+type levels uint8
+
+// mayLack is those that another relay may have left out.
+func (t *temporal) mayLack() levels {
 	if t.frames < knownAfter {
-		return 1
+		return ^levels(1)
 	}
-	return t.top
+	return 1 << t.top &^ 1
 }
 
 // thinning is what is left of a stream that is thinned. It is zero if that saves little, or if the picture would seem frozen.
@@ -109,28 +112,34 @@ func (s *slot) stepCost(now mono.Time, layer protocol.Layer) units.Rate {
 	return 0
 }
 
-// leavesOut reports whether the frame that has been begun is not to be sent: it is spare, or it needs one that was left out.
+// leavesOut reports whether the frame that has been begun is not to be sent: it is spare, a replay can do without it, or it needs one that was left out.
 func (s *slot) leavesOut() bool {
-	if !s.thins && s.lacks == 0 {
+	if !s.thins && s.lacks == 0 && s.last >= s.rejoinAt {
 		return false
 	}
-	frame := codec.TemporalOf(s.frame)
-	stream := &s.source.streams[s.playing].temporal
-	switch top := stream.top; {
-	case s.frame.Key(), !stream.syncs && stream.frames == measuredFrames:
+	frame, stream := codec.TemporalOf(s.frame), &s.source.streams[s.playing].temporal
+	if s.frame.Key() || !stream.syncs && stream.frames == measuredFrames {
 		s.lacks = 0
-		return false
+	}
+	own := levels(1) << frame.Level
+	switch {
 	case frame.Level == 0:
 		return false
-	case s.thins && frame.Level >= top || s.lacks != 0 && frame.Level >= s.lacks && (frame.Level > s.lacks || !frame.Sync):
-		if s.lacks == 0 || frame.Level < s.lacks {
-			s.lacks = frame.Level
-		}
+	case s.thins && frame.Level >= stream.top, s.last < s.rejoinAt, !frame.Sync && s.lacks&(own<<1-1) != 0:
+		s.lacks |= own
 		return true
-	case frame.Level == s.lacks && frame.Level >= top && stream.frames >= knownAfter:
-		s.lacks = 0
-	case frame.Level == s.lacks:
-		s.lacks++
 	}
+	s.lacks &^= own
 	return false
+}
+
+// rejoinAt is where a replay takes up the higher temporal layers: at the newest frame from which the highest can start.
+// A player shows only a replay's last frame, so until there it needs only the lowest.
+func (st *stream) rejoinAt() media.Seq {
+	for i := len(st.recent) - 1; i >= 0 && st.temporal.syncs && !st.recent[i].Key(); i-- {
+		if frame := codec.TemporalOf(st.recent[i]); frame.Sync && frame.Level == st.temporal.top {
+			return st.recent[i].FirstSeq()
+		}
+	}
+	return 0
 }

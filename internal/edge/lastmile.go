@@ -51,6 +51,7 @@ type lastMile struct {
 	resting   bool // packets go with no transport-wide number, so the client reports none
 	restFrom  mono.Time
 	owed      []owedResend
+	opening   opening
 	rehearsal rehearsal
 	large     firstLarge
 

@@ -48,6 +48,7 @@ func TestLostEndOfAStillPictureIsRepaired(t *testing.T) {
 		w.cameras[0].layers[layer].off = true
 	}
 	w.run(700 * ms)
+	v.played = slices.DeleteFunc(v.played, func(p played) bool { return p.layer == protocol.Low }) // it opened with those
 	if sent := int(w.cameras[0].layers[protocol.High].frame); len(v.played) != sent || v.resent == 0 {
 		t.Errorf("played %d of %d frames after %d resends", len(v.played), sent, v.resent)
 	}

@@ -63,7 +63,7 @@ func TestARotationStatedOnceGoesWithEveryPicture(t *testing.T) {
 	camera := w.addCamera(1, 1)
 	camera.client.sender.formats.Orientation = sendersID
 	session := viewerSession(1)
-	session.Down.Orientation = viewersID
+	session.Down.Orientation, session.Down.TransportCC = viewersID, 0 // its reports would come too late
 	v := w.addViewer(session, netem.Shape{Delay: time.Second})
 	v.watch(1)
 	for _, turn := range []byte{quarterTurn, 0} {

@@ -55,6 +55,9 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		c.askKeyframes(now, due)
 	}
 	next := min(c.sendPadding(now, due), c.reviewAt.Add(reviewSlack))
+	if !c.mile.opening.over {
+		c.noteOpening(now)
+	}
 	left := len(due) < len(c.showing)
 	if !left && !cutShort {
 		c.tilesAt = now

@@ -12,16 +12,17 @@ const noLayer protocol.Layer = 0xff
 // slot is one outgoing RTP stream. It holds no queue: it is a place in its source's cache, from
 // which it takes the next frame whenever its client is served.
 type slot struct {
-	source *source
-	frame  *media.Frame // the one being sent, if pacing has cut it short
-	sent   int          // of frame's packets
-	last   media.Seq    // the end of the last frame that was begun
+	source   *source
+	frame    *media.Frame // the one being sent, if pacing has cut it short
+	sent     int          // of frame's packets
+	rejoinAt media.Seq    // a replay has only the lowest temporal layer before this
+	last     media.Seq    // the end of the last frame that was begun
 
 	playing  protocol.Layer // whose chain the client is following
 	target   protocol.Layer // what it should be playing
 	switched bool           // frame does not follow the last that was sent or left out
 	thins    bool           // it leaves out the highest temporal layer
-	lacks    uint8          // the lowest temporal layer of which the client has missed a frame, or zero
+	lacks    levels         // the temporal layers of which the client has missed a frame since it could start them
 	number   uint8
 	rewriter
 	progress   *progress
@@ -137,6 +138,9 @@ func (s *slot) ready(now mono.Time) bool {
 }
 
 func (s *slot) beginNext(now mono.Time) bool {
+	if s.opensWithBase(now) {
+		return s.frame != nil || s.playOn(now)
+	}
 	if s.target == noLayer && !s.parting {
 		s.stop()
 	}
@@ -174,6 +178,9 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	}
 	// A client that goes on from a mark may have been thinned by its last relay.
 	s.playing, s.thins, s.lacks = layer, false, s.source.streams[layer].temporal.mayLack()
+	if s.rejoinAt = 0; frame.Key() {
+		s.rejoinAt = s.source.streams[layer].rejoinAt()
+	}
 	s.begin(now, frame, true)
 	s.client.reviewAt = now // to let go of the old layer, and to say that all is well again
 	return true

@@ -254,6 +254,7 @@ func TestPausedLayerGivesWayButAStillPictureDoesNot(t *testing.T) {
 	v.watch(1)
 	w.run(time.Second)
 	usual := camera.layers
+	v.played = nil // it opened with the base layer
 	for layer := range camera.layers {
 		camera.layers[layer].interval = 1500 * ms
 	}
