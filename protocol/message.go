@@ -157,6 +157,8 @@ type Mark struct {
 	Origin Origin   `json:"origin"`
 	// Intact says that the packet ended a decodable frame, so the stream can go on with no keyframe.
 	Intact bool `json:"intact,omitempty"`
+	// FullRate says that no frame has lately been left out. A stream with temporal layers needs that too.
+	FullRate bool `json:"full_rate,omitempty"`
 	// Playing says that the relay which gave the mark goes on with the stream, up to its next keyframe.
 	Playing bool `json:"playing,omitempty"`
 	// Complete, on the first mark of a list, says that the list names every stream of the session's last 2 s.

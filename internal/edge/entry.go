@@ -29,8 +29,9 @@ const (
 type progress [protocol.LayerCount]position
 
 type position struct {
-	origin protocol.Origin
-	intact bool // the client can decode the next frame
+	origin   protocol.Origin
+	intact   bool // the client can decode the next frame, if it has had all temporal layers
+	fullRate bool // it has
 	// elsewhere says that its last relay plays on from here, and stops at the next keyframe.
 	elsewhere bool
 	at        mono.Time
@@ -110,7 +111,8 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 				return nil
 			}
 			return frame
-		case hasHad && had.intact && protocol.NewOrigin(layer, first.Incarnation, uint32(frame.Previous)) == had.origin:
+		case hasHad && had.intact && (had.fullRate || s.source.streams[layer].temporal.flat()) &&
+			protocol.NewOrigin(layer, first.Incarnation, uint32(frame.Previous)) == had.origin:
 			return frame
 		}
 		backlog += frame.Bytes

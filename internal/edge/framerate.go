@@ -66,13 +66,8 @@ func (t *temporal) note(frame *media.Frame) (spare bool) {
 // levels is a set of temporal layers.
 type levels uint8
 
-// mayLack is those that another relay may have left out.
-func (t *temporal) mayLack() levels {
-	if t.frames < knownAfter {
-		return ^levels(1)
-	}
-	return 1 << t.top &^ 1
-}
+// flat reports whether no relay can have left out a frame of the stream.
+func (t *temporal) flat() bool { return t.frames >= knownAfter && t.top == 0 }
 
 // thinning is what is left of a stream that is thinned. It is zero if that saves little, or if the picture would seem frozen.
 type thinning struct {
@@ -118,7 +113,7 @@ func (s *slot) leavesOut() bool {
 		return false
 	}
 	frame, stream := codec.TemporalOf(s.frame), &s.source.streams[s.playing].temporal
-	if s.frame.Key() || !stream.syncs && stream.frames == measuredFrames {
+	if s.frame.Key() {
 		s.lacks = 0
 	}
 	own := levels(1) << frame.Level

@@ -96,29 +96,31 @@ func TestASlowStreamIsNotThinnedIntoAFreeze(t *testing.T) {
 }
 
 // The test viewer fails at any frame that needs one which it was not sent.
-func TestAThinnedStreamGoesOnFromItsMark(t *testing.T) {
-	for phase := range 8 {
-		w := newWorld(t)
+func TestOnlyAStreamAtItsFullRateGoesOnFromItsMark(t *testing.T) {
+	for phase := range 16 {
+		w, thinned := newWorld(t), phase >= 8
 		w.addTemporalCameras(1)
 		old := w.addViewer(viewerSession(1), line(4*units.Mbps))
 		old.watch(1)
-		w.run(5 * time.Second)
-		old.path.SetShape(line(1400 * units.Kbps))
-		w.run(4*time.Second + time.Duration(phase)*frameHold)
-		for old.expectRate(1, protocol.High, 15, true); old.client.showing[0].frame != nil; {
+		if w.run(5 * time.Second); thinned {
+			old.path.SetShape(line(1400 * units.Kbps))
+			w.run(4 * time.Second)
+			old.expectRate(1, protocol.High, 15, true)
+		}
+		for w.run(time.Duration(phase) * frameHold); old.client.showing[0].frame != nil; {
 			w.run(ms)
 		}
 		old.client.Detach(false)
 		w.viewers = nil
 		w.run(100 * ms)
 		session, asked := viewerSession(1), w.keyAsks
-		session.Marks = []protocol.Mark{{Source: 1, Origin: old.had[streamID{1, protocol.High}], Intact: true, Complete: true}}
+		session.Marks = []protocol.Mark{{Source: 1, Origin: old.had[streamID{1, protocol.High}], Intact: true, FullRate: !thinned, Complete: true}}
 		v := w.addViewer(session, netem.Shape{})
 		v.intact, v.had, v.chain, v.before = true, old.had, old.chain, old.before
 		v.watch(1)
-		w.run(400 * ms)
-		if v.expectRate(1, protocol.High, 30, false); w.keyAsks != asked {
-			t.Errorf("the move cost %d requests for keyframes", w.keyAsks-asked)
+		w.run(600 * ms)
+		if v.expectRate(1, protocol.High, 30, false); (w.keyAsks > asked) != thinned {
+			t.Errorf("thinned: %t; the move cost %d requests for keyframes", thinned, w.keyAsks-asked)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (c *Client) takeMarks(now mono.Time, marks []protocol.Mark) {
 	c.meeting.noteMove(now)
 	for _, mark := range marks {
 		if layer := mark.Origin.Layer(); layer < protocol.LayerCount {
-			c.progressOf(mark.Source)[layer] = position{origin: mark.Origin, intact: mark.Intact, elsewhere: mark.Playing, at: now}
+			c.progressOf(mark.Source)[layer] = position{origin: mark.Origin, intact: mark.Intact, fullRate: mark.FullRate, elsewhere: mark.Playing, at: now}
 		}
 	}
 }

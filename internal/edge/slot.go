@@ -176,8 +176,7 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	if frame == nil || s.client.handover.given || s.yieldsToBases(now, layer) {
 		return false
 	}
-	// A client that goes on from a mark may have been thinned by its last relay.
-	s.playing, s.thins, s.lacks = layer, false, s.source.streams[layer].temporal.mayLack()
+	s.playing, s.thins, s.lacks = layer, false, 0
 	if s.rejoinAt = 0; frame.Key() {
 		s.rejoinAt = s.source.streams[layer].rejoinAt()
 	}

@@ -16,6 +16,8 @@ const (
 	markSpan = 5 * time.Second
 	// completeAfter is how long a Playout must have played to know all that its session has had lately.
 	completeAfter = 2 * time.Second
+	// A relay that still leaves out a temporal layer does so within longestPattern frames.
+	longestPattern = 16
 	// streamsTogether are made at once, so that they lie on few pages of memory.
 	streamsTogether = 32
 )
@@ -43,6 +45,7 @@ type stream struct {
 	key       bool
 	ended     bool
 	decodable bool
+	doubted   uint8 // frames that may still need one which was left out
 }
 
 // NewPlayout returns a Playout that calls hooks.
@@ -60,7 +63,7 @@ func (p *Playout) Marks() []protocol.Mark {
 	var marks []protocol.Mark
 	for _, s := range p.streams {
 		if s.at != 0 && newest.Sub(s.at) <= markSpan {
-			marks = append(marks, protocol.Mark{Source: s.source, Origin: s.last, Intact: s.decodable && s.ended})
+			marks = append(marks, protocol.Mark{Source: s.source, Origin: s.last, Intact: s.decodable && s.ended, FullRate: s.doubted == 0})
 		}
 	}
 	if len(marks) > 0 {
@@ -125,6 +128,14 @@ func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
 	packet.First = packet.First && (s.ended || !linked)
 	packet.Key = packet.Key && packet.First
 	packet.Decodable = packet.Key || linked && s.decodable && packet.First == s.ended
+	switch {
+	case packet.Key:
+		s.doubted = 0
+	case !s.continuedBy(packet):
+		s.doubted = longestPattern
+	case packet.First && s.doubted > 0:
+		s.doubted--
+	}
 	if packet.First {
 		s.key = packet.Key
 	}

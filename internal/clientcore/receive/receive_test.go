@@ -263,7 +263,7 @@ func TestStreamContinuesOnAnotherConnection(t *testing.T) {
 	r.deliver(r.frame(otherFace, keyByte, 2)[0])
 	r.deliver(r.frame(source, keyByte, 2)...)
 	r.receiver.Flush(r.now)
-	want := []protocol.Mark{{Source: otherFace, Origin: 1, Complete: true}, {Source: source, Origin: 2, Intact: true}}
+	want := []protocol.Mark{{Source: otherFace, Origin: 1, FullRate: true, Complete: true}, {Source: source, Origin: 2, Intact: true, FullRate: true}}
 	if marks := r.playout.Marks(); !slices.Equal(marks, want) {
 		t.Fatalf("marks are %v, want %v", marks, want)
 	}
@@ -419,4 +419,16 @@ func FuzzReceiver(f *testing.F) {
 		}
 		r.receiver.Flush(r.now)
 	})
+}
+
+func TestAMarkSaysWhetherFramesHaveLatelyBeenLeftOut(t *testing.T) {
+	r := newRig(t)
+	r.deliver(r.frame(source, keyByte, 1)...)
+	r.origins[source]++
+	for frame := range longestPattern + 1 {
+		r.deliver(r.frame(source, deltaByte, 1)...)
+		if mark := r.playout.Marks()[0]; !mark.Intact || mark.FullRate != (frame == longestPattern) {
+			t.Fatalf("%d frames after one was left out, the mark is %+v", frame, mark)
+		}
+	}
 }
