@@ -64,12 +64,8 @@ func (s *slot) mayBeMoving(now mono.Time) bool {
 func (s *slot) frozenAt() mono.Time { return max(s.frameAt, s.client.arrivedAt).Add(frozenAfter) }
 
 func (s *slot) status(now mono.Time) status {
-	src, nearest := s.source, s.nearest()
-	waited := now.Sub(s.changedAt)
-	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > stalledAfter
-	still := silent && src.Kind == media.Screen && s.playing != noLayer
-	switch {
-	case !src.listed && waited < unknownAfter && src.ID == 0:
+	switch src := s.source; {
+	case !src.listed && now.Sub(s.changedAt) < unknownAfter && src.ID == 0:
 		return s.told
 	case !src.listed:
 		return status{noLayer, protocol.SourceUnknown}
@@ -79,6 +75,17 @@ func (s *slot) status(now mono.Time) status {
 		return s.told
 	case src.Unreachable:
 		return status{noLayer, protocol.SourceUnreachable}
+	}
+	return s.playStatus(now)
+}
+
+// playStatus is that of a source which the client could be sent.
+func (s *slot) playStatus(now mono.Time) status {
+	src, nearest := s.source, s.nearest()
+	waited := now.Sub(s.changedAt)
+	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > stalledAfter
+	still := silent && src.Kind == media.Screen && s.playing != noLayer
+	switch {
 	case nearest == noLayer:
 		return status{noLayer, protocol.SourceStalled}
 	case silent && !still && s.client.shard.shed > shedding.Nothing && src.streams[s.target].live(now):

@@ -59,7 +59,7 @@ type Service struct {
 // New returns a Service. It runs only while it is asked something.
 func New(config Config) *Service {
 	s := &Service{Config: config, started: time.Now(), tap: config.Backbone.Tap(func([]feed.Event) {})}
-	s.census.heard = map[cluster.RelayID]*outline{}
+	s.census.presences, s.census.heard = config.Backbone.Presences, map[cluster.RelayID]*outline{}
 	s.exchange = inquiry.New(config.Send, s.answerPeer)
 	return s
 }

@@ -20,6 +20,8 @@ var nudge = []byte{0x80}
 
 // census is one relay's part in that, on both sides.
 type census struct {
+	presences func() []inspect.Presence // this relay's
+
 	mu sync.Mutex
 	// told is what the relay toldTo has been told of this one.
 	told   outline
@@ -45,7 +47,7 @@ type changes struct {
 // outline leaves out all that changes without an event.
 func (s *Service) outline() map[string]inspect.Presence {
 	meetings := map[string]inspect.Presence{}
-	for _, p := range s.Backbone.Presences() {
+	for _, p := range s.census.presences() {
 		p.Clients = min(p.Clients, 1)
 		for i := range p.Sources {
 			p.Sources[i].Layers, p.Sources[i].HasFloor = nil, false
