@@ -40,3 +40,24 @@ the first whose near end has it. Higher layers must fall in the middle of the si
 may only be the last packets before a crash.
 
 Each of these has a planted fault and a near miss in `internal/lab/linkaudit/checks_test.go`.
+
+## The rules in full
+
+The manual gives only their idea.
+
+The shaper sits on every relay's advertised link address and reads only the open part of each header. Each
+media packet is matched to the frame that a sender sent, and followed hop by hop for at least 5 s after its
+capture, plus the scenario's longest pause, stutter or throttle. One that enters a trunk later than that matches nothing, and is followed afresh.
+
+- What a relay sends may descend from any copy that has reached it. If none has, it descends from one that was
+  dropped on the way there, which the relay rebuilt from parity. What the header says of its route is never used.
+- Sending a packet back breaks `no_loops` even if the path then drops it. A restarted relay is a new process.
+  A copy that reaches it by another path has not come back, and is counted in `second_arrivals`.
+- Parity over fewer than two packets breaks `one_copy`.
+- Seconds slide in steps of 200 ms. A base layer counts as withheld when nothing of its source came into a region
+  for a whole second, and higher layers were offered in the middle of that second. The trunk at fault is the one
+  that last brought the source there, or else the one on the path of least delay. It is not at fault while
+  the attendee's wish could not reach it.
+- For the unneeded share, a packet reaches those who are asking when it arrives at their relay, or within 100 ms.
+  A packet that is lost at random shares the fate of its repair.
+- Control counts both ways of a trunk together, and the peak rate one way.

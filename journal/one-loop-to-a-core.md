@@ -90,3 +90,16 @@ The grid makes routine feedback 1 ms later at the median, and nothing else later
 
 A thousand attendees now cost 0.80 cores, and 0.88 with sound. That is 10.6 cores for the all-hands with sound, too near the 12 that the crowd had of 32, so with sound
 it gets 13. That split follows from these figures, and has not been run at full size.
+
+## How it ended up
+
+An attendee is due at once for anything that it must answer: signalling, a loss, a thin or quiet line. When only routine
+feedback waits, its socket is read as each report is due to leave, and at least every 60 ms. That gives way to all else, and
+`crowd.feedback_lag_ms` says by how much. The kernel stamps each arrival, of signalling too, so late reading shifts no measurement.
+Receiver reports share the feedback's datagrams, which may cost relays less.
+Acknowledgements wait for a sweep too, unless an event names `last-ack`.
+
+On Linux the shaper and the senders ask for a short time slice and, where they have the privilege, a higher priority. From
+4,000 attendees on a host, the crowd gets 38% of the cores, with a worker on each, and the relays the rest. The workers
+pass their cores round every 100 ms, so that a slow core holds none of them up for long. With more than 8 relays to a core
+the crowd gets 29% and that priority too, and the shaper twice as many threads, in real time.
