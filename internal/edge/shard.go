@@ -158,6 +158,14 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 	}
 }
 
+// Audience is how many of the shard's clients are in a meeting.
+func (s *Shard) Audience(meeting string) int {
+	if m := s.meetings[meeting]; m != nil {
+		return len(m.clients)
+	}
+	return 0
+}
+
 // Poll sends what is due, and returns when to call it again, which may be now. Call it after any
 // other call. What it gave to the Links must have left before the next Poll's time is read.
 func (s *Shard) Poll(now mono.Time) mono.Time {

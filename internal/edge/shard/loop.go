@@ -20,6 +20,12 @@ import (
 // sweepInterval is how often a loop looks for connections that have timed out.
 const sweepInterval = 250 * time.Millisecond
 
+// A change of speaker that reaches largeAudience of a shard's clients hurries its loop for hurrySpan, in which their keyframe comes and is repaired.
+const (
+	largeAudience = 32
+	hurrySpan     = 150 * time.Millisecond
+)
+
 // loop is one shard's task.
 type loop struct {
 	pool *Pool
@@ -157,6 +163,9 @@ func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
 	l.now = mono.Now() // not before, or a stall would date a client's move too early
 	for _, event := range l.taken.events {
+		if floor, switched := event.(feed.FloorChanged); switched && l.shard.Audience(floor.Meeting) >= largeAudience {
+			l.schedule.Hurry(l.now.Add(hurrySpan))
+		}
 		l.shard.Handle(l.now, event)
 	}
 	for _, call := range l.taken.calls {

@@ -108,13 +108,13 @@ func (s *Server) visitOne(now mono.Time) bool {
 	return true
 }
 
-// offer has the loop run a task within a tick, after those offered before it. It reports false once the Server is closed.
+// offer has the loop run a task soon, after those offered before it. It reports false once the Server is closed.
 func (s *Server) offer(task func(mono.Time)) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.closed {
 		s.posted = append(s.posted, task)
-		s.loop.Nudge()
+		s.loop.Wake()
 	}
 	return !s.closed
 }

@@ -35,7 +35,7 @@ func Open(config Config, loop *schedule.Loop) (*Store, error) {
 	var s *Store
 	writer := keeper.StartWriter(log, logger, "sessions", func(err error) { s.Saved(err) })
 	s, err = New(config, Driver{
-		Now: mono.Now, Random: rand.Reader, Wake: loop.Nudge, Save: writer.Save,
+		Now: mono.Now, Random: rand.Reader, Wake: loop.Wake, Save: writer.Save,
 		Malformed: func(from cluster.RelayID, err error) {
 			logger.Debug("bad session datagram", "from", from, "error", err)
 		},

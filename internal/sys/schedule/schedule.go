@@ -22,6 +22,7 @@ const (
 	Batch = 32
 	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
 	mostBatches = 8
+	hurriedTick = 3 * time.Millisecond
 )
 
 // Timing is how finely a loop divides its time.
@@ -63,14 +64,15 @@ type Loop struct {
 	calls []func()
 
 	// The loop's goroutine owns the rest.
-	tasks     []*Task
-	reader    *udp.Reader
-	watching  bool
-	restUntil mono.Time
-	timing    Timing
-	calmAt    mono.Time // when the tasks that are not patient last had nothing due
-	slept     Sleep
-	stopped   bool
+	tasks      []*Task
+	reader     *udp.Reader
+	watching   bool
+	restUntil  mono.Time
+	hurryUntil mono.Time
+	timing     Timing
+	calmAt     mono.Time // when the tasks that are not patient last had nothing due
+	slept      Sleep
+	stopped    bool
 }
 
 // Sleep adds up a loop's waits.
@@ -135,6 +137,16 @@ func (l *Loop) SetTiming(timing Timing) { l.timing = timing }
 // Timing is the one in force.
 func (l *Loop) Timing() Timing { return l.timing }
 
+// Hurry shortens the ticks until an instant, unless CPU is scarce. Only a task may call it.
+func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = until }
+
+func (l *Loop) tick(now mono.Time) time.Duration {
+	if now < l.hurryUntil && !l.timing.Scarce {
+		return min(l.timing.Tick, hurriedTick)
+	}
+	return l.timing.Tick
+}
+
 // Rest has the loop do nothing from the end of this turn until an instant, whatever comes. Only a task may call it.
 func (l *Loop) Rest(until mono.Time) { l.restUntil = until }
 
@@ -154,7 +166,7 @@ func (l *Loop) run() {
 		began := mono.Now()
 		found, next := l.turn()
 		if found && began >= tickAt {
-			tickAt = began.Add(l.timing.Tick)
+			tickAt = began.Add(l.tick(began))
 		}
 		if now := mono.Now(); now < l.restUntil && !l.stopped {
 			l.rest(now, next)

@@ -66,6 +66,19 @@ func TestAQuietLoopWakesForAPacketAndABusyOneForItsTick(t *testing.T) {
 	await(t, "the second packet", func() bool { return packets.Load() == 2 })
 }
 
+func TestAHurriedLoopDoesNotWaitForItsUsualTick(t *testing.T) {
+	l := start(t)
+	l.call(func() {
+		l.timing.Tick = time.Hour
+		l.Hurry(mono.Never)
+	})
+	send, packets, _ := listen(t, l)
+	for sent := range int64(5) {
+		send()
+		await(t, "a packet", func() bool { return packets.Load() == sent+1 })
+	}
+}
+
 func TestNoPacketOrNudgeIsLeftWaiting(t *testing.T) {
 	l := start(t)
 	l.call(func() { l.timing.Tick = 200 * time.Microsecond })
