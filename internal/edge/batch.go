@@ -63,14 +63,21 @@ func (b *batch) send(now mono.Time, c *Client) {
 	b.packets, b.lanes, b.sounds = b.packets[:0], b.lanes[:0], b.sounds[:0]
 }
 
-// sendAsOneRun pads every packet to the full size. That spends bytes, which a wide last mile has, to save CPU.
+// sendAsOneRun pads every packet to the size of the largest. That spends bytes, which a wide last mile has, to save CPU.
 func (b *batch) sendAsOneRun(now mono.Time, c *Client) {
+	size := 0
+	for i := range b.packets {
+		size = max(size, b.packets[i].size)
+	}
 	for i := range b.sounds {
-		c.sendSound(now, &b.sounds[i], max(0, maxDatagram-b.sounds[i].size))
+		size = max(size, b.sounds[i].size)
+	}
+	for i := range b.sounds {
+		c.sendSound(now, &b.sounds[i], size-b.sounds[i].size)
 	}
 	for i := range b.lanes {
 		for l := &b.lanes[i]; l.start < l.end; {
-			b.emit(now, c, l, max(0, maxDatagram-b.packets[l.start].size))
+			b.emit(now, c, l, size-b.packets[l.start].size)
 		}
 	}
 }

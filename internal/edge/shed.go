@@ -60,19 +60,22 @@ func (s *Shard) TakeLateness() (lateness time.Duration) {
 func (c *Client) ration() shedding.Ration { return c.shard.share.Ration(c.place, len(c.showing)) }
 
 // afford sets the layers that each slot may have, and returns when a higher layer was last sent. No tile stops while
-// one plays, and that plays on until it can be replaced with no freeze, unless the relay is giving viewers up.
+// one plays, or while a new stage has yet to start. Each plays on until it can be replaced with no freeze, unless the relay is giving viewers up.
 func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Time) {
-	var lowering bool
+	var changing bool
 	for _, s := range c.showing {
 		if s.sentHigher {
 			higherAt = max(higherAt, s.sentAt)
 		}
-		lowering = lowering || s.playing != noLayer && s.playing > highest(s.offered()&-s.offered()) &&
-			(s.target >= s.playing || now.Sub(s.changedAt) <= unaffordedFor)
+		if s.playing == noLayer {
+			changing = changing || s.stage && (s.afforded == 0 || now.Sub(s.changedAt) <= unaffordedFor)
+		} else if s.playing > highest(s.offered()&-s.offered()) {
+			changing = changing || s.target >= s.playing || now.Sub(s.changedAt) <= unaffordedFor
+		}
 	}
 	for rank, s := range c.showing {
 		s.afforded = ration.Layers
-		if rank >= ration.Pictures && (!lowering || s.playing == noLayer || c.shard.shed >= shedding.SomeViewers) {
+		if rank >= ration.Pictures && (!changing || s.playing == noLayer || c.shard.shed >= shedding.SomeViewers) {
 			s.afforded, c.mile.shedAt = 0, now
 		}
 	}

@@ -1,12 +1,14 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -85,8 +87,10 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		src.meeting.thinnings[event.Layer] = st.thinning
 	}
 	stageHold, tileHold := shard.cadence.stage, shard.cadence.hold
-	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), tileHold) {
-		stageHold, tileHold, shard.lateFrameAt = 0, 0, now
+	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), cmp.Or(stageHold, tileHold)) {
+		if stageHold = 0; shard.shed == shedding.Nothing {
+			tileHold, shard.lateFrameAt = 0, now
+		}
 	}
 	for _, seat := range src.seats {
 		switch {

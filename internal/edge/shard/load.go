@@ -62,10 +62,11 @@ type loadMeter struct {
 
 // economy is what every loop is told of the relay's CPU.
 type economy struct {
-	share  shedding.Share
-	limit  float64 // the Governor's
-	packed bool
-	loops  int
+	share      shedding.Share
+	limit      float64 // the Governor's
+	packed     bool
+	loops      int
+	overloaded bool
 }
 
 // oneThread reports whether the limit leaves no use for more, so that all shards share the first one's wakes.
@@ -85,7 +86,7 @@ func (l *loop) measure(now mono.Time, probed bool) {
 	m, slept, lateness := &l.meter, l.schedule.Slept(), l.shard.TakeLateness()
 	if m.since != 0 && !probed {
 		span := now.Sub(m.since).Seconds()
-		idle, held := (slept.Idle-m.slept.Idle).Seconds()/span, (slept.Rested-m.slept.Rested+slept.Late-m.slept.Late).Seconds()/span
+		idle, held := (slept.Idle-m.slept.Idle).Seconds()/span, (slept.Late-m.slept.Late).Seconds()/span
 		m.late.Store(int64(lateness))
 		m.awake.set(1 - idle)
 		m.worked.set(1 - idle - held)
@@ -107,7 +108,7 @@ func (l *loop) govern() mono.Time {
 		l.measure(l.now, p.governor.Probing())
 		return l.now.Add(meterSpan)
 	}
-	if p.governor.Turn(l.now, schedule.ProcessTime(), slept.Idle+slept.Rested) {
+	if p.governor.Turn(l.now, schedule.ProcessTime(), slept.Idle) {
 		l.measure(l.now, p.governor.Probing())
 		p.governor.Measure(p.sample())
 		p.economise()
@@ -115,16 +116,14 @@ func (l *loop) govern() mono.Time {
 	return p.governor.Due()
 }
 
-// pace holds the loop to the relay's limit, and reports whether a probe wants it to turn again at once.
-func (l *loop) pace() (spin bool) {
+// spins reports whether a probe wants the loop to turn again at once.
+func (l *loop) spins() bool {
 	if l.economy.limit == 0 {
 		return false
 	}
 	l.pool.mu.Lock()
 	defer l.pool.mu.Unlock()
-	restUntil, spin := l.pool.governor.Pace(mono.Now(), schedule.ProcessTime())
-	l.schedule.Rest(restUntil)
-	return spin
+	return l.pool.governor.Spins(mono.Now(), schedule.ProcessTime())
 }
 
 // sample needs the mutex.
@@ -154,7 +153,7 @@ func (p *Pool) Shed() shedding.Step {
 // economise tells the loops of any change. It needs the mutex.
 func (p *Pool) economise() {
 	was, clients := p.economy, p.attached()
-	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients, len(p.loops)}
+	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients, len(p.loops), p.governor.Overloaded()}
 	if p.economy == was {
 		return
 	}
@@ -196,7 +195,7 @@ func (p *Pool) Load() float64 {
 	}
 	attached := float64(p.attached())
 	load := busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
-	if p.economy.limit > 0 && p.economy.share.Step() > shedding.Delay && attached > 0 {
+	if p.economy.overloaded && attached > 0 {
 		return max(load, 1)
 	}
 	return load

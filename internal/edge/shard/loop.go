@@ -122,7 +122,7 @@ func (l *loop) run() mono.Time {
 	next := min(l.govern(), l.poll(), l.sweepAt)
 	l.tellCascade()
 	l.writer.Flush()
-	if l.pace() {
+	if l.spins() {
 		return l.now
 	}
 	return next

@@ -42,7 +42,7 @@ func TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet(t *testing.T) {
 
 func TestARelayThatShedsIsFullOnlyIfItHasClients(t *testing.T) {
 	l := new(loop)
-	p := &Pool{loops: []*loop{l}, cores: 1, economy: economy{share: 0.6, limit: 0.2}}
+	p := &Pool{loops: []*loop{l}, cores: 1, economy: economy{overloaded: true}}
 	for clients, want := range map[int32]float64{0: 0, 1: 1} {
 		if l.clients.Store(clients); p.Load() != want {
 			t.Errorf("with %d clients the load is %v, want %v", clients, p.Load(), want)

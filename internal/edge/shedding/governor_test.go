@@ -1,6 +1,7 @@
 package shedding
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -18,7 +19,6 @@ type relay struct {
 	stopped     func(sinceStart time.Duration) bool
 	backlog     time.Duration
 	used, left  time.Duration
-	restUntil   mono.Time
 
 	since             mono.Time
 	slept, idle, late time.Duration
@@ -45,15 +45,9 @@ func (r *relay) run(d time.Duration) {
 		if r.least = min(r.least, r.Share()); r.Share().Step() > Delay {
 			r.longest += ms
 		}
-		switch {
-		case r.now < r.restUntil:
-			r.slept += ms
-			if r.backlog < time.Duration(rate*float64(2*leastRest)) {
-				r.idle += ms
-			}
-		case r.left <= 0 || r.stopped != nil && r.stopped(r.now.Sub(start)):
+		if r.left <= 0 || r.stopped != nil && r.stopped(r.now.Sub(start)) {
 			r.denied += ms
-		default:
+		} else {
 			r.turn(rate)
 		}
 	}
@@ -68,13 +62,12 @@ func (r *relay) turn(rate float64) {
 	}
 	worked := min(r.backlog, ms, r.left)
 	r.backlog -= worked
-	if _, spin := r.Pace(r.now, r.used); spin {
+	if r.Spins(r.now, r.used) {
 		worked = min(ms, r.left)
 	}
 	if r.used, r.left = r.used+worked, r.left-worked; r.left > 0 {
 		r.slept, r.idle = r.slept+ms-worked, r.idle+ms-worked
 	}
-	r.restUntil, _ = r.Pace(r.now, r.used)
 }
 
 func TestWithCPUToSpareNothingIsGivenUp(t *testing.T) {
@@ -100,7 +93,7 @@ func TestAQuotaIsMetAndLeftBehind(t *testing.T) {
 			if step := r.least.Step(); step < test.least || step > test.most || r.worst > 2*period {
 				t.Errorf("with %.2f of %.2f cores it gives up %v, and runs up to %v late", test.share, need, step, r.worst)
 			}
-			if r.denied > time.Second {
+			if r.denied > 1500*ms {
 				t.Errorf("with %.2f of %.2f cores its quota stops it for %v of 10 s", test.share, need, r.denied)
 			}
 			r.quota = 1
@@ -122,12 +115,35 @@ func TestAQuotaThatShrinksIsMetAgain(t *testing.T) {
 	}
 }
 
-func TestStopsThatNoPaceAvoidsDoNotStarveIt(t *testing.T) {
-	r := newRelay(0.7)
-	r.stopped = func(at time.Duration) bool { return at%(120*ms) < 60*ms }
-	r.run(10 * time.Second)
-	if r.run(10 * time.Second); r.least < stages {
-		t.Errorf("with half of a core for 0.7, its share fell to %.2f", r.least)
+func TestOnlyAQuotaStopsPictures(t *testing.T) {
+	for name, stopped := range map[string]func(time.Duration) bool{
+		"queues for a core": func(at time.Duration) bool { return at%(12*ms) >= 3*ms },
+		"is stolen from":    func(at time.Duration) bool { return at%(130*ms) >= 30*ms },
+	} {
+		r := newRelay(0.6)
+		r.stopped = stopped
+		if r.run(10 * time.Second); r.least.Step() != MediumLayer || r.Limit() != 0 {
+			t.Errorf("one that %s gives up %v, and believes in a quota of %.2f", name, r.least.Step(), r.Limit())
+		}
+		r.stopped = nil
+		if r.run(2 * time.Second); r.Share() != All {
+			t.Errorf("2 s after one %s it still gives up %v", name, r.Share().Step())
+		}
+	}
+}
+
+func TestChanceOnABusyMachineIsNotTakenForAQuota(t *testing.T) {
+	r, random := newRelay(0.3), rand.New(rand.NewPCG(1, 2))
+	var runsAt, stopsAt time.Duration
+	r.stopped = func(at time.Duration) bool {
+		if at >= stopsAt { // for 0.6 s after each change of speaker
+			runsAt = at + time.Duration(25+random.IntN(90))*ms
+			stopsAt = runsAt + time.Duration(8+random.IntN(20))*ms
+		}
+		return at%(2*time.Second) < 600*ms && at < runsAt
+	}
+	if r.run(10 * time.Minute); r.least != All {
+		t.Errorf("its share fell to %.2f", r.least)
 	}
 }
 

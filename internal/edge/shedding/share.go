@@ -1,9 +1,8 @@
 // Package shedding decides how much a relay sends when it is short of CPU.
 //
-// CPU is treated as one more link. The Governor estimates its capacity from what the relay gets when it wants more, whether
-// its own work, a quota, other programs or a hypervisor set the limit. It paces the relay's loops below that, so that work
-// queues where it can be ordered, and is not stopped all at once. It chooses the Share of the work that fits. To find
-// out whether there is room again it probes, as a link is probed with padding.
+// CPU is treated as one more link, and the Governor chooses the Share of the work that fits. Visits that come late are
+// its queue, whether the relay's own work, other programs or a hypervisor are the cause. A quota is its policer: it stops the
+// relay on a steady beat, which tells its size. To find out whether that has gone the Governor probes, as a link is probed with padding.
 package shedding
 
 import (
@@ -47,10 +46,12 @@ func (s Step) String() string {
 	return [...]string{"nothing", "delay", "the high layer", "all but the base layer", "some tiles", "all tiles", "some viewers", "most viewers"}[s]
 }
 
+const rounding = 1e-9
+
 // Step is what the share gives up.
 func (s Share) Step() Step {
 	for step, least := range [...]Share{All, allLayers, mediumLayers, thinnedTiles, stages + 0.01, stages, (stages + nobody) / 2} {
-		if s >= least {
+		if s >= least-rounding {
 			return Step(step)
 		}
 	}
@@ -69,7 +70,7 @@ type Ration struct {
 // Ration deals a viewer its part, out of so many pictures. Viewers are numbered from zero, and a greater share never gives one less.
 func (s Share) Ration(viewer int32, pictures int) Ration {
 	ration := Ration{Layers: media.AllLayers, Pictures: max(pictures, 1)}
-	if s >= allLayers {
+	if s.Step() <= Delay {
 		return ration
 	}
 	_, luck := math.Modf(float64(viewer) * math.Phi) // evenly spread, however many there are

@@ -13,13 +13,12 @@ const spinCost = time.Millisecond
 
 // load is what the shards' loop knows of its CPU, for the real Governor.
 type load struct {
-	governor  shedding.Governor
-	done      time.Duration // the CPU used before this turn
-	since     mono.Time     // the span began
-	used      time.Duration // by then
-	idle      time.Duration // in this span
-	slept     time.Duration // of its own will, in all
-	restUntil mono.Time     // on the world's clock
+	governor shedding.Governor
+	done     time.Duration // the CPU used before this turn
+	since    mono.Time     // the span began
+	used     time.Duration // by then
+	idle     time.Duration // in this span
+	slept    time.Duration // of its own will, in all
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
 	turnAt, wantedAt     mono.Time
 	messages, handshakes []chore   // beside the visits
@@ -30,9 +29,8 @@ type load struct {
 // wake accounts for the time since the last turn.
 func (p *process) wake() {
 	h, l := p.host, &p.load
-	from := max(l.turnAt, h.cpu.freeAt)
-	l.idle += max(0, min(l.wantedAt, h.now).Sub(from))
-	l.slept += max(0, min(max(l.wantedAt, l.restUntil), h.now).Sub(from))
+	slept := max(0, min(l.wantedAt, h.now).Sub(max(l.turnAt, h.cpu.freeAt)))
+	l.idle, l.slept = l.idle+slept, l.slept+slept
 	l.turnAt, l.wantedAt, l.done = h.now, mono.Never, h.cpu.used
 	if h.now >= l.tickEnds {
 		l.tickEnds = h.now.Add(shard.Timing(l.governor.Limit(), false).Tick)
@@ -58,10 +56,7 @@ func (p *process) govern(now mono.Time) mono.Time {
 		l.governor.Measure(sample)
 		p.shed(now, before)
 	}
-	restUntil, spin := l.governor.Pace(now, h.cpu.used)
-	if l.restUntil = restUntil.Add(-p.offset); restUntil == 0 {
-		l.restUntil = 0
-	}
+	spin := l.governor.Spins(now, h.cpu.used)
 	if spin {
 		h.spend(spinCost)
 	}

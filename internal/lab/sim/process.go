@@ -163,9 +163,8 @@ func (p *process) happen() {
 	if p.wakeAt = mono.Never; p.pauses > 0 {
 		return
 	}
-	if h.now <= h.cpu.freeAt || h.now < p.load.restUntil {
-		p.wakeAt = max(h.cpu.freeAt+1, p.load.restUntil)
-		h.agenda.Add(p.wakeAt, p)
+	if h.now <= h.cpu.freeAt {
+		p.wakeBy(h.cpu.freeAt + 1)
 		return
 	}
 	p.wake()

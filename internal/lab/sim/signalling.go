@@ -11,7 +11,6 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
-	"trunkline/internal/edge/shedding"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/signal/token"
@@ -46,7 +45,7 @@ type shardPool struct{ *process }
 
 // Load is all or nothing: a relay is full while it gives up its clients' layers.
 func (p shardPool) Load() float64 {
-	if p.load.governor.Share().Step() <= shedding.Delay {
+	if !p.load.governor.Overloaded() {
 		return 0
 	}
 	if watchers, senders, _ := p.signalling.Counts(); watchers+senders > 0 {

@@ -33,7 +33,7 @@ type Timing struct {
 	Slice time.Duration
 	// Patience is about as long as a change of speaker keeps the loop busy.
 	Patience time.Duration
-	// Scarce says that the loop is given rests, for want of CPU.
+	// Scarce says that the loop has a CPU quota, and uses it up.
 	Scarce bool
 }
 
@@ -67,7 +67,6 @@ type Loop struct {
 	tasks      []*Task
 	reader     *udp.Reader
 	watching   bool
-	restUntil  mono.Time
 	hurryUntil mono.Time
 	timing     Timing
 	calmAt     mono.Time // when the tasks that are not patient last had nothing due
@@ -77,8 +76,8 @@ type Loop struct {
 
 // Sleep adds up a loop's waits.
 type Sleep struct {
-	// It had nothing to do while Idle, and had to wait for Rest or for a core in the others.
-	Idle, Rested, Late time.Duration
+	// Idle is the part that it asked for. Late is the rest, in which it waited for a core.
+	Idle, Late time.Duration
 }
 
 // Start returns a running loop with no tasks.
@@ -147,9 +146,6 @@ func (l *Loop) tick(now mono.Time) time.Duration {
 	return l.timing.Tick
 }
 
-// Rest has the loop do nothing from the end of this turn until an instant, whatever comes. Only a task may call it.
-func (l *Loop) Rest(until mono.Time) { l.restUntil = until }
-
 // Slept is the loop's sleep so far. Only a task may call it.
 func (l *Loop) Slept() Sleep { return l.slept }
 
@@ -168,9 +164,7 @@ func (l *Loop) run() {
 		if found && began >= tickAt {
 			tickAt = began.Add(l.tick(began))
 		}
-		if now := mono.Now(); now < l.restUntil && !l.stopped {
-			l.rest(now, next)
-		} else if next > now {
+		if now := mono.Now(); next > now {
 			l.sleep(now, next, tickAt)
 		}
 	}
@@ -243,20 +237,6 @@ func (l *Loop) sleep(now, until, tickAt mono.Time) {
 	woke := mono.Now()
 	l.slept.Idle += min(woke, until).Sub(now)
 	l.slept.Late += max(woke, until).Sub(until)
-}
-
-// rest counts as idle until a task is due.
-func (l *Loop) rest(now, next mono.Time) {
-	l.ticking.Store(true)
-	l.watch(false)
-	woke := now
-	for ; woke < l.restUntil; woke = mono.Now() {
-		l.waiter.Wait(l.restUntil)
-	}
-	next = min(max(now, next), l.restUntil)
-	l.slept.Idle += next.Sub(now)
-	l.slept.Rested += l.restUntil.Sub(next)
-	l.slept.Late += woke.Sub(l.restUntil)
 }
 
 // watch says whether a packet is to end a sleep. A socket that cannot be watched is still read at every deadline.

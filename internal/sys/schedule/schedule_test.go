@@ -92,26 +92,6 @@ func TestNoPacketOrNudgeIsLeftWaiting(t *testing.T) {
 	}
 }
 
-func TestNothingEndsARest(t *testing.T) {
-	l := start(t)
-	var until mono.Time
-	early := make(chan bool, 1)
-	remove := l.Add(Task{Run: func(now mono.Time) mono.Time {
-		if until == 0 {
-			until = now.Add(30 * time.Millisecond)
-			l.Rest(until)
-			l.Wake()
-		} else if len(early) == 0 {
-			early <- now < until
-		}
-		return now
-	}})
-	defer remove(func() {})
-	if <-early {
-		t.Error("a task ran during a rest")
-	}
-}
-
 func TestATaskThatIsNeverDoneStarvesNoOther(t *testing.T) {
 	l := start(t)
 	l.Add(Task{Run: func(now mono.Time) mono.Time { return now }})
