@@ -112,11 +112,14 @@ func (s *slot) want(layers media.LayerSet) {
 	// A layer that waits to be lowered takes as little of a limited last mile as it can.
 	s.thins = s.playing != noLayer && s.source.thinning(s.playing).share != 0 &&
 		(s.playing >= s.target && s.thinned != "" || s.playing > s.target && (s.client.mile.limited || !s.afforded.Has(s.playing)))
-	seat.atOnce, seat.thinned = 0, 0
+	seat.atOnce, seat.thinned, seat.hurried = 0, 0, 0
+	if s.client.mile.hurried {
+		seat.hurried = seat.held
+	}
 	if s.thins {
 		seat.thinned = only(s.playing)
 	}
-	if s.stage || s.client.mile.hurried {
+	if s.stage {
 		seat.atOnce = seat.held
 	}
 }

@@ -51,6 +51,7 @@ type seat struct {
 	place   int32
 	atOnce  media.LayerSet // layers whose frames do not wait
 	held    media.LayerSet // layers whose frames wait for company
+	hurried media.LayerSet // layers whose frames wait for nothing, in a crowd too
 	thinned media.LayerSet // layers whose spare frames wake nobody
 }
 
@@ -97,6 +98,8 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		case seat.thinned&spare != 0:
 		case seat.atOnce&layer != 0 && frame.Key():
 			shard.visitFirst(now, seat.place)
+		case seat.hurried&layer != 0:
+			shard.visitWithin(now, seat.place, 0)
 		case seat.atOnce&layer != 0:
 			shard.visitWithin(now, seat.place, stageHold)
 		case seat.held&layer != 0:
