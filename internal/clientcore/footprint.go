@@ -1,9 +1,19 @@
 package clientcore
 
 import (
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
 	"trunkline/internal/webrtc/rtc"
 )
+
+// QuietUntil is when the client next has something to send, if media goes on as it has. A driver
+// of many that has fallen behind can serve the others first.
+func (c *Client) QuietUntil() mono.Time {
+	if h := c.home; h != nil && h.receiver != nil {
+		return min(c.due, h.receiver.QuietUntil())
+	}
+	return c.due
+}
 
 // Footprint adds the memory that receiving media uses now, for a driver of many clients to prefetch.
 func (c *Client) Footprint(l *prefetch.List) {

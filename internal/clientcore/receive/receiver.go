@@ -46,6 +46,7 @@ type Receiver struct {
 	arrivals    feedback.Arrivals
 	feedbackDue mono.Time
 	recoveryDue mono.Time
+	newsAt      mono.Time // when it next expects to have something to report
 	roundTrip   roundTrip
 
 	rtcp []byte
@@ -71,6 +72,15 @@ func NewReceiver(config Config, playout *Playout) *Receiver {
 
 // Deadline is when Advance is next needed.
 func (r *Receiver) Deadline() mono.Time { return min(r.feedbackDue, r.recoveryDue) }
+
+// QuietUntil is when it next has something to send, if media goes on as it has.
+// That is after Deadline while packets come with no transport-wide numbers.
+func (r *Receiver) QuietUntil() mono.Time {
+	if r.newsAt <= r.feedbackDue || r.newsAt == mono.Never {
+		return r.Deadline()
+	}
+	return min(r.recoveryDue, r.feedbackDue+(r.newsAt-r.feedbackDue).Ceil(feedbackInterval))
+}
 
 // Advance sends the feedback and the requests that are due.
 func (r *Receiver) Advance(now mono.Time) {

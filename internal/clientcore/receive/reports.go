@@ -28,6 +28,9 @@ func (r *Receiver) send(rtcp []byte) {
 // sendFeedback sends transport-wide feedback, behind the slots' reports that are due.
 func (r *Receiver) sendFeedback(now mono.Time) {
 	compound, active := r.rtcp[:0], r.arrivals.Pending()
+	if r.newsAt = mono.Never; active {
+		r.newsAt = now
+	}
 	for i := range r.slots {
 		s := &r.slots[i]
 		if s.reportDue == 0 { // spread the slots over the interval
@@ -36,6 +39,9 @@ func (r *Receiver) sendFeedback(now mono.Time) {
 		active = active || now < s.reportUntil
 		if now >= s.reportDue && len(compound) < mostReportBytes {
 			compound = r.appendReport(compound, s, now)
+		}
+		if now < s.reportUntil {
+			r.newsAt = min(r.newsAt, s.reportDue)
 		}
 	}
 	compound = r.roundTrip.appendReference(compound, r.config.SSRC, now)

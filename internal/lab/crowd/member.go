@@ -66,6 +66,7 @@ type role interface {
 type member struct {
 	footprint footprint
 	sweepAt   mono.Time // when its socket is next read as a routine
+	sweepBy   mono.Time // and when that is needed, for feedback to leave on time
 	// clock is the member's own time, which follows the machine's a little behind, or is ahead by its last mile's delay.
 	clock    mono.Time
 	cue      mono.Time          // when its script next acts
@@ -247,7 +248,7 @@ func (m *member) joining(id clientcore.ConnID, _ protocol.Relay) {
 }
 
 func (m *member) connected(clientcore.ConnID, protocol.Relay) {
-	m.alertUntil = m.clock.Add(2 * alertFor) // its relay waits for a first report
+	m.alertUntil = m.clock.Add(2 * relaxedSweep) // its relay waits for a first report
 	if m.home.connected = true; m.phase == present {
 		m.role.connected(m.home)
 		m.cue = m.nextCue()

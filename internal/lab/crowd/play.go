@@ -38,6 +38,11 @@ func (m *member) hurry(now mono.Time) bool {
 
 // sweep serves a member that is not due yet.
 func (m *member) sweep(now mono.Time) {
+	if m.mayGiveWay(now) {
+		m.sweepAt = m.sweepBy
+		m.loop.routine.move(m.number, min(m.sweepAt, m.up.next()))
+		return
+	}
 	if m.sweepAt <= now {
 		m.play(now)
 	}

@@ -83,6 +83,7 @@ func (o *Outcome) merge(other Outcome) {
 	o.Strain.SenderLag.Merge(&other.Strain.SenderLag)
 	o.Strain.RequestLag.Merge(&other.Strain.RequestLag)
 	o.Strain.FeedbackLag.Merge(&other.Strain.FeedbackLag)
+	o.Strain.NACKLag.Merge(&other.Strain.NACKLag)
 	o.Strain.Drops += other.Strain.Drops
 	o.Strain.Failure = cmp.Or(o.Strain.Failure, other.Strain.Failure)
 }
@@ -105,6 +106,7 @@ type Strain struct {
 	Lag, SenderLag audit.Distribution // how long after it was due an attendee, or a sender, was served
 	RequestLag     audit.Distribution // the same for requests alone, which come in bursts and count in the switch wait
 	FeedbackLag    audit.Distribution // how long after its instant routine feedback left
+	NACKLag        audit.Distribution // and a NACK
 	Drops          uint64             // by the clients' sockets
 	Failure        string             // the first thing that the system refused the crowd
 }
@@ -115,6 +117,7 @@ type Health struct {
 	SenderLag   audit.Summary `json:"sender_lag_ms"`
 	RequestLag  audit.Summary `json:"request_lag_ms"`
 	FeedbackLag audit.Summary `json:"feedback_lag_ms"`
+	NACKLag     audit.Summary `json:"nack_lag_ms"`
 	Drops       uint64        `json:"socket_drops"`
 	// Void says why the run is void, if the crowd makes it so.
 	Void string `json:"-"`
@@ -124,7 +127,7 @@ type Health struct {
 func (s *Strain) Health() Health {
 	h := Health{
 		Lag: s.Lag.Summary(), SenderLag: s.SenderLag.Summary(), RequestLag: s.RequestLag.Summary(),
-		FeedbackLag: s.FeedbackLag.Summary(), Drops: s.Drops,
+		FeedbackLag: s.FeedbackLag.Summary(), NACKLag: s.NACKLag.Summary(), Drops: s.Drops,
 	}
 	if s.Drops > 0 {
 		h.Void = fmt.Sprintf("the clients' sockets dropped %d packets", s.Drops)

@@ -12,6 +12,8 @@ const (
 	// While only routine feedback waits, a member is swept when that would reach its relay, and at
 	// least every relaxedSweep. Such sweeps give way to all else.
 	relaxedSweep = 60 * time.Millisecond
+	// A loop that comes behindBy late to one is behind. A member with nothing to report may then wait as long again.
+	behindBy = 8 * time.Millisecond
 	// longestSweep is more than any member's clock can be behind its next sweep.
 	longestSweep = 600 * time.Millisecond
 	// These bound the sweeps of a member that may have to answer at once.
@@ -28,8 +30,9 @@ const (
 	steadyHorizon = 29
 	switchHorizon = 77
 	switchSpan    = 250 * time.Millisecond
-	// It is alert for alertFor after a loss, or after a packet has queued for longer than longQueue.
-	alertFor  = 60 * time.Millisecond
+	// It is alert for alertFor after a loss, or after a packet has queued for longer than longQueue. A loss
+	// shows only with its stream's next packet, which may be a slow frame and a relay's visit later.
+	alertFor  = 150 * time.Millisecond
 	longQueue = 25 * time.Millisecond
 )
 
@@ -51,12 +54,15 @@ func (m *member) reschedule() {
 	default:
 		if interval := m.watchInterval(); interval > 0 {
 			m.playAt = min(m.playAt, m.nextSweep(interval))
+		} else if m.down.shape.Loss > 0 {
+			m.playAt = min(m.playAt, m.nearLossAt())
 		}
 		if m.swept.Sub(m.heard) >= quietSpan {
 			m.playAt = min(m.playAt, m.clientDeadline())
 		}
-		if !m.sends {
-			m.sweepAt = min(m.swept.Add(relaxedSweep), m.clientDeadline().Add(m.up.shape.Delay+m.up.shape.Jitter))
+		if way := m.up.shape.Delay + m.up.shape.Jitter; !m.sends && m.client != nil {
+			m.sweepAt = min(m.swept.Add(relaxedSweep), m.clientDeadline().Add(way))
+			m.sweepBy = min(m.swept.Add(2*relaxedSweep), m.client.QuietUntil().Add(way))
 		}
 	}
 	// What is in the member's past already is due at once, and not late.
@@ -65,6 +71,11 @@ func (m *member) reschedule() {
 		m.loop.agenda.move(m.number, due)
 	}
 	m.loop.routine.move(m.number, min(m.sweepAt, m.up.next()))
+}
+
+// mayGiveWay reports whether the loop is behind, and the member's sweep is not needed yet.
+func (m *member) mayGiveWay(now mono.Time) bool {
+	return now.Sub(m.sweepAt) >= behindBy && m.sweepBy > m.sweepAt
 }
 
 // watchInterval is how often a member that may have to answer at once is swept, or else zero.
@@ -83,6 +94,12 @@ func (m *member) lossHorizon() int {
 		return switchHorizon
 	}
 	return steadyHorizon
+}
+
+// nearLossAt is when the packets before the last mile's next loss may have come. A routine sweep
+// is sooner, unless the loop is behind, and a request for repair must not wait for that.
+func (m *member) nearLossAt() mono.Time {
+	return m.swept.Add(relaxedSweep + relaxedSweep*time.Duration(m.down.untilLoss-m.lossHorizon())/steadyHorizon)
 }
 
 // nextSweep keeps each sender to its own phase. An attendee gets one from its feedback.

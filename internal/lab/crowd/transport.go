@@ -105,6 +105,9 @@ func (t transport) SendDatagram(id clientcore.ConnID, packet []byte) {
 	default:
 		t.putDatagram(&t.up, c, fate, packet)
 	}
+	if t.nacking {
+		t.loop.strain.NACKLag.AddDuration(t.swept.Sub(t.clock.Add(t.up.shape.Delay + c.detour)))
+	}
 	t.nacking = false
 }
 

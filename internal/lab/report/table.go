@@ -130,6 +130,7 @@ func (r *Report) writeDistributions(t table) {
 		{"The attendees' own lag, ms", r.Lab.Lag, 2},
 		{"  their requests", r.Lab.RequestLag, 2},
 		{"  their routine feedback", r.Lab.FeedbackLag, 2},
+		{"  their NACKs", r.Lab.NACKLag, 2},
 	}, r.browserRows()...) {
 		absent := "miss"
 		if row.Count == 0 {

@@ -25,7 +25,7 @@ type gapEnd struct {
 	name   packetName
 }
 
-func (g gap) holds(ssrc int64, number uint16) bool {
+func (g *gap) holds(ssrc int64, number uint16) bool {
 	return g.ssrc == ssrc && number-g.before.number-1 < g.after.number-g.before.number-1
 }
 
@@ -70,6 +70,9 @@ func (m *LastMile) count(offer *Offer) {
 	case !offer.Numbered:
 		m.counting = false
 	case !m.counting:
+		if int16(offer.Number-m.number) > 0 {
+			m.leftOut = gap{before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At}
+		}
 		m.counting, m.number = true, offer.Number
 	case int16(offer.Number-m.number) > 0:
 		m.gaps.add(gap{ssrc: transportWide, before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At})

@@ -63,6 +63,7 @@ type LastMile struct {
 	gaps       gaps
 	number     uint16   // the highest transport-wide number
 	counting   bool     // the last packet had one
+	leftOut    gap      // the numbers that the relay last left out
 	strays     []uint32 // SSRCs
 }
 

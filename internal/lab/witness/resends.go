@@ -135,6 +135,9 @@ func (m *LastMile) NACKed(at mono.Time, ssrc uint32, seq uint16) {
 
 // Missed records that the client's transport-wide feedback named a number as not received.
 func (m *LastMile) Missed(at mono.Time, number uint16) {
+	if m.leftOut.holds(0, number) && at.Sub(m.leftOut.at) < time.Second { // these come by the thousand, and allow nothing
+		return
+	}
 	if lost, seen := m.resends.byNumber[number]; seen {
 		m.resends.allow(at, lost.packetName)
 	} else if m.gaps.find(transportWide, number) >= 0 {
