@@ -24,7 +24,8 @@ const (
 	// system would share them out unevenly, and could not tell urgent work from routine.
 	loopAttendees = 250
 	// loopSenders take about a third of a core.
-	loopSenders = 100
+	loopSenders   = 100
+	workerSenders = 1500
 	// spareThreads make handshakes and collect garbage beside the loops.
 	spareThreads = 3
 )
@@ -63,6 +64,14 @@ type Share struct {
 	Config
 	Index, Count int
 	HostOffset   time.Duration
+}
+
+// workerOf deals this host's senders beyond the first workerSenders to the other workers, for want of descriptors.
+func (s Share) workerOf(sender int) int {
+	if sender <= workerSenders || s.Count == 1 {
+		return 0
+	}
+	return 1 + sender%(s.Count-1)
 }
 
 // worker is the calls that a worker process answers.
@@ -104,10 +113,8 @@ func (w *worker) Assign(share Share, _ *bool) error {
 			newAttendee(l, attendees[i])
 		}
 	}
-	if share.Index == 0 {
-		if err := w.addSenders(venue, share); err != nil {
-			return err
-		}
+	if err := w.addSenders(venue, share); err != nil {
+		return err
 	}
 	runtime.GOMAXPROCS(len(w.loops) + min(spareThreads, runtime.NumCPU()-1))
 	for _, l := range w.loops {
@@ -118,9 +125,12 @@ func (w *worker) Assign(share Share, _ *bool) error {
 
 func (w *worker) addSenders(venue *venue, share Share) (err error) {
 	var l *loop
-	var count int
+	var here, count int
 	for i := range w.cast.Senders {
 		if !share.Placement.Here(w.cast.Senders[i].Relay) {
+			continue
+		}
+		if here++; share.workerOf(here) != share.Index {
 			continue
 		}
 		if count++; count%loopSenders == 1 {
