@@ -75,7 +75,7 @@ In that first run a trunk at 1 Mbps also shed base layers: 29 streams froze for 
 | Receiver reports share the feedback's datagram | As many reports, but with 9 slots a third fewer datagrams. We found no measurement that a browser does so. Not fixed; docs/lab.md says so. |
 | The crowd has cores of its own; its session checks are spread over 6 s at 12,000 | Yes, if a run lasts 7 s beyond its last crash or restart. The all-hands does. |
 | A withheld base layer needs others playing the asked layer or a lower one | Narrower than before, but it is the definition: a higher layer does not show that the base could be decoded. It is blind where nobody else on the relay plays that base. |
-| `internal/link`: two bytes of pad length in a region; new tests | Yes. The byte count is still exact, and unchanged on trunks. |
+| `internal/backbone/link`: two bytes of pad length in a region; new tests | Yes. The byte count is still exact, and unchanged on trunks. |
 | The edge's `viewer_test.go`, `world_test.go`, `TestResume` and `shard_test.go` | Strict as they stand: order, counters and decodability are checked on each packet. Their first drafts are not in the history, so we could not compare. |
 | The browser tests' pure colours; TURN set on every relay | Yes. The colours are further apart at the same tolerance, and the viewer may still use only TURN. |
 | `Event.Stated` | Yes. A planned event resolves as before, and no audit indexes the scenario directly. |

@@ -1,7 +1,7 @@
 # Overload and bad input: what a critical reading found
 
 The first limits were tested with bare WebSockets and nobody watching video. We read the relay again for anything
-that one client could make unbounded, and wrote `internal/guard`, where a meeting plays across a trunk during each abuse.
+that one client could make unbounded, and wrote `internal/e2e/guard`, where a meeting plays across a trunk during each abuse.
 
 ## Faults
 

@@ -8,7 +8,7 @@ over 12,000, against 313 and 398 ns for bare AES-GCM. So the gap looked like cac
 
 ## Options
 
-`go test -bench Protect ./internal/rtc/srtp`: 1,050-byte packets, another connection for each packet, 10 SSRCs
+`go test -bench Protect ./internal/webrtc/srtp`: 1,050-byte packets, another connection for each packet, 10 SSRCs
 a connection, reused buffers. Median of three, in ns a packet, on a 32-core AMD EPYC virtual machine that had other work.
 
 | Profile | Connections | pion/srtp 3.1.3 | Ours |

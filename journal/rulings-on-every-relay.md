@@ -30,7 +30,7 @@ The issuer pushes to all. For what that misses, a relay sends another the XOR of
 the other sends its newest rulings, and they compare what is older than those. What was missed is nearly always the
 newest, so this ends in a round trip or two, with no tree of hashes and no cursor to keep for each peer.
 
-On virtual time, 48 relays in a chain of four regions 40 ms apart, with 2% loss (`go test -v ./internal/moderation/ledger`):
+On virtual time, 48 relays in a chain of four regions 40 ms apart, with 2% loss (`go test -v ./internal/store/moderation/ledger`):
 
 | | |
 |---|---|
