@@ -1,5 +1,7 @@
 # What a connection costs, and what its replies wait for
 
+The desk was the WebSocket side of a relay. It is now `internal/signal`, and runs [on the relay's loop](signalling-on-the-loop.md).
+
 ## Problem
 
 At each speaker switch every attendee gets a notice, sends a view and gets an acknowledgement. A relay with 250

@@ -2,7 +2,7 @@
 
 ## The problem
 
-The promises had been checked on a few hand-made runs. `scenarios/faults/` has 45 scenarios, one for each fault, victim, shape
+The promises had been checked on a few single runs. `scenarios/faults/` has 45 scenarios, one for each fault, victim, shape
 and kind of link, and `lab invent` draws more. Each real run had a 4-core virtual machine to itself. Failures were traced in the
 simulator, which also ran seeds 1 to 20,480 after most changes.
 

@@ -1,33 +1,33 @@
 # The known pitfalls: where each is handled, and what shows it
 
-Before the design we listed what relays commonly get wrong. This is that list, held against the code. Paths are
-under `internal/`, but for `client` and `protocol`. `sim` `TestSeeds` checks the promises under random faults, and
+Before the design we listed what relays commonly get wrong. This is that list, held against the code. Paths give only
+a package's last folder; [the architecture](../docs/architecture.md#the-tree) says where each is. `sim` `TestSeeds` checks the promises under random faults, and
 backs most rows of the first table. A star marks a test that this review had to add.
 
 ## Cascade and failure
 
 | Pitfall | Code | Tests |
 |---|---|---|
-| Loops: one upstream, also while routes change | `cascade/demand.go` `reconcile`; `cascade/forward.go` `send` | `cascade` `TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone`; every `cascade` test ends by counting copies |
-| Every request is answered by a deadline | `desk/seat.go` `replyTimeout`; `edge/status.go` | `desk` `TestWithoutAMajorityRequestsAreRefusedAndTheConnectionStays`; `edge` `TestEveryShortfallHasItsReason` |
+| Loops: one upstream, also while routes change | `cascade/demand.go` `reconcile`; `cascade/tickets.go` `send` | `cascade` `TestTreesGoRoundACutWithOneKeyframeAndComeBackWithNone`; every `cascade` test ends by counting copies |
+| Every request is answered by a deadline | `signalling/conn.go` `replyTimeout`; `edge/status.go` | `server` `TestWithoutAMajorityRequestsAreRefusedAndTheConnectionStays`; `edge` `TestEveryShortfallHasItsReason` |
 | Stale routes | `cascade/directory.go` `compare`, `unpublish` | `cascade` `TestALaterIncarnationWins` |
 | Dead or hung relays | `link/link.go` `Lease`; `clientcore/liveness.go` | `link` `TestAOneWayCutEndsBothEnds`; `cascade` `TestAnotherPairTakesATrunkOver`; `clientcore` `TestPausedRelaysCostLittle` |
-| A relay that wakes drops what is stale | `link/link.go` `Alive`; `mesh/mesh.go` `Settle`; `edge/gate.go` `pass` | `sim` `TestSeeds` (pauses); `edge` `TestGate`; `session/quorum` `TestAHomeThatSleptThroughTheEndRevivesNothing` |
-| Migration, in both directions | `desk/seat.go` `adopt`; `clientcore/requests.go` | `client` `TestFailover`; `desk` `TestAcknowledgedViewSurvivesItsRelay`, `TestSourceKeepsItsIDAndRaisesItsIncarnation` |
+| A relay that wakes drops what is stale | `link/link.go` `Alive`; `mesh/mesh.go` `Settle`; `edge/gate.go` `pass` | `sim` `TestSeeds` (pauses); `edge` `TestGate`; `quorum` `TestAHomeThatSleptThroughTheEndRevivesNothing` |
+| Migration, in both directions | `signalling/session.go` `adopt`; `clientcore/requests.go` | `client` `TestFailover`; `server` `TestAcknowledgedViewSurvivesItsRelay`, `TestSourceKeepsItsIDAndRaisesItsIncarnation` |
 | Shared state: no relay ends a meeting | `cascade/meeting.go`: a meeting has no owner | `client` `TestFailover`, `TestOnlyRelayRestarts` |
 | Ghosts expire | `shard/client.go` `silentFor`; `cascade/directory.go` `entryLife` | `guard` `TestAGhostIsDroppedFromTheCountAndItsSourceFromTheDirectory`\*; `cascade` `TestNothingIsLeftAfterAMeeting` |
 | A fresh snapshot on reconnecting | `edge/meeting.go` `admit` | `guard` `TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory`\* |
-| Drains: joins, attendees, transit, a deadline | `relay/relay.go` `Drain`; `mesh/gateway.go` `merit` | `desk` `TestDrainMovesClientsAndRefusesJoins`; `cascade` `TestADrainingRelayHandsItsTransitOver`\*; `relay` `TestRunEndsEvenIfAClientStays` |
+| Drains: joins, attendees, transit, a deadline | `relay/relay.go` `Drain`; `mesh/gateway.go` `merit` | `server` `TestDrainMovesClientsAndRefusesJoins`; `cascade` `TestADrainingRelayHandsItsTransitOver`\*; `relay` `TestRunEndsEvenIfAClientStays` |
 
 ## Crowds
 
 | Pitfall | Code | Tests |
 |---|---|---|
-| Admission is counted at once | `desk/admission.go` `admit`; `shard/pool.go` `Load` | `guard` `TestBeyondEachLimitComesARefusalAndOthersPlayOn`\*, `TestJoinsAreRefusedBeforeTheCPUIsUsedUp`\*; `shard` `TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet`\* |
-| Rosters: publishers and a count | `cascade/meeting.go` `count` | `guard` `TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory`\* |
+| Admission is counted at once | `signalling/admission.go` `admit`; `shard/pool.go` `Load` | `guard` `TestBeyondEachLimitComesARefusalAndOthersPlayOn`\*, `TestJoinsAreRefusedBeforeTheCPUIsUsedUp`\*; `shard` `TestLoadCountsAQuotaAndClientsThatItHasNotFeltYet`\* |
+| Rosters: publishers and a count | `cascade/count.go` | `guard` `TestArrivalsAreOnlyCountedAndANewConnectionGetsTheWholeDirectory`\* |
 | Upstream hears only of combined demand | `edge/source.go` `tellWant`; `cascade/demand.go` `ask` | `edge` `TestTheCascadeHearsOnlyOfChangesToTheCombinedDemand`\* |
-| Slow consumers | `desk/outbox.go`; `edge/slot.go`, which has no queue; `client/events.go` | `guard` `TestAStalledReaderIsCutOffWhileOthersPlay`\*; `client` `TestSlowApplicationSkipsToKeyframe` |
-| Leaks, also of abandoned handshakes | `desk/conn.go` `closeLocked`; `shard/client.go` `detach`; `relay/lobby.go` | `relay` `TestEveryEndingReleasesGoroutinesAndDescriptors`; `guard` `TestAbandonedHandshakesTimeOutWithAReason`\*, `TestSoak`\* |
+| Slow consumers | `signal/server`; `edge/slot.go`, which has no queue; `client/events.go` | `guard` `TestAStalledReaderIsCutOffWhileOthersPlay`\*; `client` `TestSlowApplicationSkipsToKeyframe` |
+| Leaks, also of abandoned handshakes | `signalling/conn.go` `close`; `shard/client.go` `detach`; `relay/lobby.go` | `relay` `TestEveryEndingReleasesGoroutinesAndDescriptors`; `guard` `TestAbandonedHandshakesTimeOutWithAReason`\*, `TestSoak`\* |
 
 ## Feedback
 
@@ -44,8 +44,8 @@ backs most rows of the first table. A star marks a test that this review had to 
 | Pitfall | Code | Tests |
 |---|---|---|
 | Switching | `edge/slot.go` `ready`; `edge/rewriter.go`; `edge/rtcp.go` `sendReports` | `edge` `TestExplicitSwitch`, `TestRandomViews`, whose viewers check every counter and sender report |
-| Identity | `desk/requests.go` `identify`; `media/media.go` `SourceKey` | `edge` `TestRandomViews`, whose cameras all use the same SSRCs; `guard` `TestATokenOpensOnlyItsOwnRole`\*; `cascade` `TestAMeetingWithTheSameKeyDrawsNoMedia`\* |
-| Wrap-around | `edge/losses.go`; `edge/rewriter.go`; `window/window.go` `Nearest` | `edge` `TestRandomViews`, `TestASlotsClockRunsOnThroughAPauseThatWrapsIt`\*; `rtc/srtp` `TestMatchesPionAcrossRollovers`; `link` `TestRepairGoesOnAcrossBothWraps`\*; `protocol` `TestOriginsKeepTheirOrderAcrossWraps`\* |
+| Identity | `signalling/requests.go` `identify`; `media/media.go` `SourceKey` | `edge` `TestRandomViews`, whose cameras all use the same SSRCs; `guard` `TestATokenOpensOnlyItsOwnRole`\*; `cascade` `TestAMeetingWithTheSameKeyDrawsNoMedia`\* |
+| Wrap-around | `edge/losses.go`; `edge/rewriter.go`; `window/window.go` `Nearest` | `edge` `TestRandomViews`, `TestASlotsClockRunsOnThroughAPauseThatWrapsIt`\*; `srtp` `TestMatchesPionAcrossRollovers`; `link` `TestRepairGoesOnAcrossBothWraps`\*; `protocol` `TestOriginsKeepTheirOrderAcrossWraps`\* |
 | Stopped layers, still screens | `edge/publication.go` `measure` | `edge` `TestPausedLayerGivesWayButAStillPictureDoesNot` |
 | Padding is not loss | `cascade/stream.go` `isPadding` | `guard` `TestASendersPaddingIsNotLoss`\* |
 
@@ -57,8 +57,8 @@ backs most rows of the first table. A star marks a test that this review had to 
 | NAT rebinding | `rtc/ice.go` `answerCheck`; `rtc/seen_checks.go` | `rtc` `TestRelayFollowsANewAddressOnlyAfterACheck`; `guard` `TestMediaFollowsANewAddressOnlyAfterACheck`\*, `TestChangedAndReplayedPacketsChangeNothing`\* |
 | IPv6, and the address contacted | `udp/udp.go` `Path` | `udp` `TestWildcardRepliesFromTheAddressContacted`; `guard` `TestAMeetingPlaysOverIPv6`\* |
 | GSO | `udp/writer_linux.go` | `udp` `TestFailedOffloadLosesNothingAndIsReportedOnce`, on loopback only |
-| Expiry does not break a failover | `desk/join.go` `authenticate` | `desk` `TestExpiredTokenOnlyResumesItsHoldersSession` |
-| Removal holds everywhere | `moderation/store.go` | `desk` `TestRemovalHoldsEverywhereAndAcrossRestarts` |
+| Expiry does not break a failover | `signalling/resume_token.go` `authenticate` | `server` `TestExpiredTokenOnlyResumesItsHoldersSession` |
+| Removal holds everywhere | `moderation/store.go` | `server` `TestRemovalHoldsEverywhereAndAcrossRestarts` |
 | Tokens are never logged | `token/token.go`, whose errors quote nothing | `guard` `TestNoSecretIsLogged`\* |
 
 Blocked UDP was not part of this review.

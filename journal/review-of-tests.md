@@ -1,6 +1,6 @@
 # Are the tests still as strict?
 
-**Problem.** Whoever changes the product can loosen a test without noticing. So somebody who wrote none of the changes read each one,
+**Problem.** Whoever changes the product can loosen a test without noticing. So a model that wrote none of the changes read each one,
 and where in doubt took a guard out of the product to see whether a test failed. [Two earlier reviews](independent-check.md) did the same.
 
 ## A third check: review of changes to tests and checks
@@ -45,4 +45,4 @@ The audit counts both seeds as breaches of `acks_survive`, and was left as it is
 | 231627 | One returns with an empty disk. The other loses its own 272 ms later, 96 ms after their trunk came up, at a round trip of 88 ms. | **Yes, to the letter**, since they are never down together. So it is a breach, and [a listed limit](../docs/sessions.md#what-a-cell-survives). The first had not yet merged. |
 
 The reviewer's own changes were reviewed in turn. All were as strict but the demo's test, which had been the only one to show that a client stays on a near relay.
-`web/test/nearest.test.js` now holds that.
+The browser library's tests of placement now hold that.

@@ -1,5 +1,7 @@
 # Keeping a removal on every relay
 
+[Five keepers in each region](keepers-of-rulings.md) have since replaced this design.
+
 ## Problem
 
 A removal must hold on any relay that the person tries next, with a token that is still valid, and after crashes. Yet

@@ -1,7 +1,7 @@
 # Every run on many hosts
 
 Each table is in the order of time, and times are in ms. Hosts have 8 cores unless said, and the one that audits is not counted. Lag is the shaper's.
-[The design](lab-across-hosts.md) explains the changes in between. All of it, with the machine faults and three sweeps of the fault matrix, took 385 core-hours.
+[The design](lab-across-hosts.md) explains the changes in between.
 
 ## The all-hands
 

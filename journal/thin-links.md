@@ -88,7 +88,7 @@ fixes. So we also drew narrower scenarios, which are not committed, and counted 
 | A train whose first packet was lost was timed from an arrival that never was: 13 Gbps for 300 kbps. | It is timed from its first arrival. |
 | Leaving out a train's longest gap gave 16.9 Mbps for 12.9 under 4 ms of jitter. | Its slope is the ceiling. |
 | An idle trunk kept a squeeze's estimate of 296 kbps, and a fault brought it load 4 s later. | A large packet that arrives too soon brings a train forward. |
-| Jitter hid each large packet's time, or the small packets that it is compared with had waited behind a burst. | A CUSUM over all large packets, in `drag.go`. |
+| Jitter hid each large packet's time, or the small packets that it is compared with had waited behind a burst. | A CUSUM over all large packets. |
 | Before a drain, the next link sent three trains into a 10 ms queue that the old link was filling. | It stops at an even train, and sends no more until it carries. |
 
 The sum test did the most. These are 3,000 runs of one trunk whose capacity falls three times under a light load, with up to 5 ms of jitter and queues of 10 to 50 ms:
