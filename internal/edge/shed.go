@@ -59,24 +59,29 @@ func (s *Shard) TakeLateness() (lateness time.Duration) {
 
 func (c *Client) ration() shedding.Ration { return c.shard.share.Ration(c.place, len(c.showing)) }
 
-// afford sets the layers that each slot may have, and returns when a higher layer was last sent. No tile stops while
-// one plays, or while a new stage has yet to start. Each plays on until it can be replaced with no freeze, unless the relay is giving viewers up.
+// afford sets the layers that each slot may have, and returns when a higher layer was last sent. Unless the relay is giving viewers up,
+// a stage changes with no freeze: a higher layer plays until it can be replaced, and the last speaker until the next one does.
+// No tile stops beside a higher layer, but one that is to stop gets only a trickle.
 func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Time) {
-	var changing bool
+	var lowering, switching bool
 	for _, s := range c.showing {
 		if s.sentHigher {
 			higherAt = max(higherAt, s.sentAt)
 		}
 		if s.playing == noLayer {
-			changing = changing || s.stage && (s.afforded == 0 || now.Sub(s.changedAt) <= unaffordedFor)
+			switching = switching || s.stage && (s.afforded == 0 || now.Sub(s.changedAt) <= unaffordedFor)
 		} else if s.playing > highest(s.offered()&-s.offered()) {
-			changing = changing || s.target >= s.playing || now.Sub(s.changedAt) <= unaffordedFor
+			lowering = lowering || s.target >= s.playing || now.Sub(s.changedAt) <= unaffordedFor
 		}
 	}
 	for rank, s := range c.showing {
-		s.afforded = ration.Layers
-		if rank >= ration.Pictures && (!changing || s.playing == noLayer || c.shard.shed >= shedding.SomeViewers) {
+		s.afforded, s.trickles = ration.Layers, false
+		switch {
+		case rank < ration.Pictures:
+		case s.playing == noLayer || c.shard.shed >= shedding.SomeViewers || !lowering && !switching:
 			s.afforded, c.mile.shedAt = 0, now
+		default:
+			s.trickles = !switching || s.source.key.ID != c.meeting.lastFloor
 		}
 	}
 	return higherAt
@@ -86,7 +91,7 @@ func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Ti
 func (s *slot) thinsFor(ration shedding.Ration, rank int) bool {
 	thinned := ration.ThinnedHigher
 	if s.target == protocol.Low {
-		thinned = ration.ThinnedTiles && rank > 0
+		thinned = ration.ThinnedTiles && rank > 0 && rank < ration.Pictures
 	}
 	return thinned && s.target != noLayer && s.thinnedCost(s.target) != 0
 }

@@ -36,6 +36,7 @@ type slot struct {
 	asked       protocol.Layer
 	stage       bool
 	thinned     protocol.Reason // why its target is to have a lower frame rate, if it is
+	trickles    bool            // it is about to be given up, and gets one frame in each visit
 	parting     bool            // it has been given up, and gets one more frame so that no higher layer outlasts it
 	standIn     bool            // target is slow to come, so the base layer will do meanwhile
 	afforded    media.LayerSet  // what the relay has the CPU for
@@ -146,6 +147,9 @@ func (s *slot) beginNext(now mono.Time) bool {
 	}
 	if s.target == noLayer && !s.parting {
 		s.stop()
+	}
+	if s.trickles && s.sentAt == now {
+		return false
 	}
 	if s.target != s.playing && s.target != noLayer && s.start(now, s.target) || s.playOn(now) {
 		s.standIn = false
