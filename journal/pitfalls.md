@@ -1,7 +1,7 @@
 # The known pitfalls: where each is handled, and what shows it
 
 Before the design we listed what relays commonly get wrong. This is that list, held against the code. Paths give only
-a package's last folder; [the architecture](../docs/architecture.md#the-tree) says where each is. `sim` `TestSeeds` checks the promises under random faults, and
+a package's last folder; [the architecture](../docs/architecture.md#the-code) says where each is. `sim` `TestSeeds` checks the promises under random faults, and
 backs most rows of the first table. A star marks a test that this review had to add.
 
 ## Cascade and failure
