@@ -18,10 +18,10 @@ const (
 )
 
 type crowd struct {
-	least  [windowParts]micros // newest first
-	partAt mono.Time
-	top    micros // the last stair
-	stairs int
+	least     [windowParts]micros // newest first
+	partAt    mono.Time
+	foot, top micros // of the stairs
+	stairs    int
 
 	climbingUntil, crowdedUntil mono.Time
 }
@@ -29,7 +29,7 @@ type crowd struct {
 // add takes the least delay of a report.
 func (c *crowd) add(now mono.Time, delay, jitter micros) {
 	if c.partAt == 0 {
-		c.least, c.top = [windowParts]micros{delay, delay, delay}, delay
+		c.least, c.foot, c.top = [windowParts]micros{delay, delay, delay}, delay, delay
 	}
 	if now.Sub(c.partAt) >= windowSpan.duration()/windowParts {
 		c.least, c.partAt = [windowParts]micros{delay, c.least[0], c.least[1]}, now
@@ -38,10 +38,12 @@ func (c *crowd) add(now mono.Time, delay, jitter micros) {
 	}
 	switch rise, step := min(c.least[0]-c.top, c.least[1]-c.top, c.least[2]-c.top), stair+jitter/4; {
 	case rise < -2*step || rise < 0 && c.stairs == 0:
-		c.top, c.stairs = c.top+rise, 0
+		c.foot, c.top, c.stairs = c.top+rise, c.top+rise, 0
 	case rise >= step:
 		if c.top, c.stairs = c.top+rise, c.stairs+1; c.climbed() {
-			c.climbingUntil = now.Add(crowdMemory)
+			if c.climbingUntil = now.Add(crowdMemory); now < c.crowdedUntil && c.top-c.foot >= shallowQueue { // the download goes on
+				c.crowdedUntil = c.climbingUntil
+			}
 		}
 	}
 }

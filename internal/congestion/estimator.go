@@ -95,7 +95,7 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 		e.report.lost--
 	}
 	follows := index == e.history.newest+1
-	if e.history.arrive(index, microsOf(at)); packet.fate == arrived && e.updated != 0 {
+	if e.history.arrive(index, microsOf(at)); packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
 		e.timePacket(packet, follows)
 	}
 	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {

@@ -145,9 +145,12 @@ func (e *Estimator) readProbe(now mono.Time) {
 		return
 	}
 	t := e.readTrain(p.first, p.end, last)
-	if e.search.cause != noDoubt {
+	switch {
+	case t.shared && !e.trunk.surveyed:
+		e.crowd.crowdedUntil, e.search.cause = now.Add(crowdMemory), noDoubt
+	case e.search.cause != noDoubt:
 		e.settle(now, &t)
-	} else if e.capacity != 0 {
+	case e.capacity != 0:
 		e.raise(now, &t)
 	}
 }

@@ -9,7 +9,7 @@ import (
 
 // When every packet of a window has waited, there is a queue or a longer route. Jitter and pauses delay many
 // packets, but not all. The queue is ours if the link was busy with our packets: it then delivers at its capacity.
-// If it had time to spare, the wait is a crowd's when it has climbed, and else a longer route's.
+// If it had time to spare, the wait is a crowd's when it has climbed or overflows, and else a longer route's.
 const (
 	standingQueue = 20 * millisecond
 	// A queue of ours is emptied within about drainTime, by leaving a share of the link free.
@@ -50,7 +50,7 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
 			e.drainQueue(now, &w, rate)
 		}
-	case e.crowd.climbed():
+	case e.crowd.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
 		e.crowd.crowdedUntil, q.drain = now.Add(crowdMemory), 0
 		if w.together.count >= fewPairs { // they show the rate of the whole line
 			e.capacity = max(e.capacity, min(w.together.rate().Times(apart*apart), 2*e.capacity))
@@ -64,14 +64,19 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 // show what it can do. Without any, it must have fallen behind or dropped much.
 func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
 	switch pairs := w.together; {
-	case rateOf(pairs.bytes, pairs.time+int64(e.jitter.mean+e.jitter.noise())) > 2*rate:
+	case e.hasSpare(w, rate):
 		return false
 	case e.capacity != 0 && rate > e.capacity.Times(apart) && !e.Crowded():
 		return true
 	case pairs.count >= fewPairs:
 		return rate > pairs.rate().Times(apart*apart)
 	}
-	return (w.stretch > shallowQueue+2*e.jitter.mean || w.lost >= lossRuns && w.loss() > heavyLoss) && !e.Crowded()
+	return (w.stretch > shallowQueue+2*e.jitter.mean || w.overflows()) && !e.Crowded()
+}
+
+// hasSpare reports whether packets that left together surely crossed much faster than the link delivered.
+func (e *Estimator) hasSpare(w *window, rate units.Rate) bool {
+	return rateOf(w.together.bytes, w.together.time+int64(e.jitter.mean+e.jitter.noise())) > 2*rate
 }
 
 // drainQueue lowers the estimate to the rate of a link that is busy, and leaves room for its queue to empty.
@@ -88,17 +93,17 @@ func (e *Estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
 	e.setCapacity(now, rate)
 	e.holds, e.bucket = max(e.holds, q.wait), bucket{}
 	ahead := e.queueAhead(now)
-	if w.loss() > heavyLoss { // the queue is full, so the packets in flight have not all joined it
+	if w.overflows() { // the queue is full, so the packets in flight have not all joined it
 		ahead = min(ahead, q.wait)
 	}
 	q.drain = min(max(q.drain, minDrain, float64(ahead)/float64(drainTime)), maxDrain)
 	e.prober = prober{dueAt: now.Add(min(ahead, drainTime).duration() + leastProbeGap)}
 }
 
-// baseDrain is the share of the capacity that base layers leave free too. A viewer's base layer that is shed comes back only
+// baseDrain is the share of the capacity that base layers leave free too. One that is shed comes back only
 // with a keyframe, which fills the queue again. So while they all fit, they give way only to a wait that has been seen, and slowly.
 func (e *Estimator) baseDrain() float64 {
-	if e.trunk.surveyed || e.demand.ShedBase {
+	if e.demand.ShedBase {
 		return e.queue.drain
 	}
 	return min(e.queue.drain, float64(max(0, e.queue.wait))/float64(2*drainTime))

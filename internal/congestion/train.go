@@ -33,6 +33,7 @@ type train struct {
 	proved      units.Rate // by its head, which not even a pause can raise
 	waited      micros     // the longest that the link is shown to allow
 	cut         bool       // the end of its head was dropped
+	shared      bool       // its head crossed a queue much faster than its tail got into it, so others have the rest
 	took        int        // bytes of the head that crossed
 	span        micros     // from the first of those to the last
 	last        int64
@@ -50,6 +51,7 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 	switch {
 	case end < last:
 		e.readTail(&t, first, end, last)
+		t.shared = t.outcome == overflowed && t.waited >= shallowQueue && head.steps >= leastSteps && head.least.Times(apart*apart) > t.most
 	case t.outcome == spread:
 	case h.passage(first, last).unheard:
 		t.outcome = unheard

@@ -44,7 +44,10 @@ type window struct {
 	least     sample // of the delays
 }
 
-func (w *window) loss() float64 { return float64(w.lost) / float64(max(1, w.offered.count)) }
+// overflows reports whether much more was lost than chance explains.
+func (w *window) overflows() bool {
+	return w.lost >= lossRuns && float64(w.lost) > heavyLoss*float64(w.offered.count)
+}
 
 // stalled reports whether one gap is much of the window. A machine on the way has stood still then, which a busy link does not.
 func (w *window) stalled() bool {

@@ -99,8 +99,8 @@ func (s *Shard) takeFirst(now mono.Time) []int32 {
 // Hurried reports whether somebody's new stage is waiting for Poll.
 func (s *Shard) Hurried() bool { return len(s.first) > 0 }
 
-// A pressed shard measures a wide last mile for only measuredSpan of each restCycle, which saves most
-// of its reports. A queue brings them all back, and so does more than one NACKed packet in each usualLossGap.
+// A pressed shard measures a wide last mile for only measuredSpan of each restCycle, and a fast one half as often.
+// That saves most of its reports. A queue brings them all back, and so does more than one NACKed packet in each usualLossGap.
 const (
 	restCycle     = time.Second
 	measuredSpan  = restCycle / 5
@@ -110,8 +110,12 @@ const (
 
 func (c *Client) mayRest(now mono.Time) bool {
 	phase := time.Duration(now) + time.Duration(c.place)*measuredSpan/7
-	return c.shard.cadence.pressed && phase%restCycle > measuredSpan && now >= c.mile.restFrom &&
-		(c.mile.estimator.Fast() || c.mile.wide()) && c.mile.estimator.Calm(now)
+	cycle, fast := restCycle, c.mile.estimator.Fast()
+	if fast {
+		cycle *= 2
+	}
+	return c.shard.cadence.pressed && phase%cycle > measuredSpan && now >= c.mile.restFrom &&
+		(fast || c.mile.wide()) && c.mile.estimator.Calm(now)
 }
 
 // noteNACK follows a NACK for one packet.

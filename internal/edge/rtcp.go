@@ -150,7 +150,8 @@ func (c *Client) sendNamed(now mono.Time, reports []byte) {
 		compound = append(compound, zeros[:4-len(compound)%4]...)
 	}
 	binary.BigEndian.PutUint16(compound[len(reports)+2:], uint16((len(compound)-len(reports))/4-1))
-	if c.reference.at != 0 {
+	// Behind a queue that others fill, a round trip is too long to wait before asking for a lost resend again.
+	if c.reference.at != 0 && !c.mile.estimator.Climbing() {
 		compound, c.reference = c.reference.appendEcho(compound, now, binary.BigEndian.Uint32(reports[4:])), reference{}
 	}
 	c.link.SendRTCP(compound)
