@@ -133,9 +133,6 @@ func (m *Mesh) carry(now mono.Time, peer *Peer) {
 		} else if now.Sub(peer.trunk.wideAt) < inheritSpan {
 			peer.Link.Inherit(now)
 		}
-		if now.Sub(peer.trunk.goneAt) > inheritSpan { // the last link may carry until its far end has heard of the close
-			peer.heldUntil = now.Add(peer.Link.LeastRTT())
-		}
 		m.config.Log.Info("trunk taken", "peer", peer.Name)
 	}
 	m.introduce(now, peer)
@@ -146,6 +143,9 @@ func (m *Mesh) introduce(now mono.Time, peer *Peer) {
 		return
 	}
 	peer.known = true
+	if peer.OnTrunk() && now.Sub(peer.trunk.goneAt) > inheritSpan { // the last link may carry until its far end has heard of the close
+		peer.heldUntil = now.Add(peer.Link.LeastRTT())
+	}
 	m.upper.PeerUp(now, peer)
 }
 
@@ -210,7 +210,7 @@ func (h *handler) Message(now mono.Time, message []byte) {
 		h.mesh.receiveLegend(peer, r.Rest())
 	case kind == kindStatus || kind == kindAdvert:
 		h.mesh.receiveRecord(now, peer, kind, r.Rest())
-	case kind >= FirstUpperKind && h.known && h.held == nil:
+	case kind >= FirstUpperKind && h.known && h.held == nil && now >= h.heldUntil:
 		h.mesh.upper.Message(now, peer, message)
 	case kind >= FirstUpperKind && h.theirs.offer:
 		h.held = append(h.held, slices.Clone(message))
