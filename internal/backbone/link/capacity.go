@@ -106,7 +106,9 @@ func (l *Link) receiveArrivals(now mono.Time, r *pack.Reader) {
 			return
 		}
 		l.room.count(counter, step == 1)
-		l.ration.report(counter, step == 1)
+		if l.ration.report(counter, step == 1) {
+			l.noteFate(now, step == 1)
+		}
 		if step == 1 {
 			l.estimator.Lost(counter)
 			continue

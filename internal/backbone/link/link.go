@@ -82,6 +82,7 @@ type Link struct {
 	overlap   bool
 	strain    strain
 	room      room
+	flood     flood
 	sightedAt mono.Time // when the reports were last up to date
 }
 

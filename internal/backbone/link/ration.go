@@ -63,14 +63,16 @@ func (r *ration) settle(last int64) {
 }
 
 // report takes the peer's word on a packet. It bears on the debt from the next recount on.
-func (r *ration) report(counter uint16, lost bool) {
+// It says whether this is the first word on a packet of media.
+func (r *ration) report(counter uint16, lost bool) (media bool) {
 	n := window.Nearest(r.unreported.End(), uint32(counter), 16)
 	if c := r.unreported.At(n); c != nil {
-		if lost {
+		if media = c.bytes < 0; lost {
 			c.bytes -= 2 * c.size
 		}
 		r.settle(n)
 	}
+	return media
 }
 
 func (r *ration) recount() {
