@@ -131,7 +131,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, to := range n.neighbours {
 		if to.OnTrunk() && to.Active() && (to.reallocate || to.Link.BudgetChanged()) {
 			n.allocate(to)
-			if to.room.short && to.Bypassed() && to.Bars() == (mesh.Bars{}) {
+			if (to.room.short || to.Link.Flooded()) && to.Bypassed() && to.Bars() == (mesh.Bars{}) {
 				n.tendBars(now, to) // the first move does not wait for a tick
 			}
 		}

@@ -22,7 +22,7 @@ const (
 	firstHold, lastHold = 4 * time.Second, 32 * time.Second
 	calmSpan            = time.Minute
 	// Higher layers are barred a step at a time, so that a detour can show its limit before it has them all.
-	leastStep = 8 * units.Mbps
+	leastStep = 16 * units.Mbps
 	stepShare = 0.25
 	stepGap   = 2 * tick
 )
@@ -136,13 +136,16 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 // tendBars raises a trunk's bars as soon as it sheds, and lowers them when it has had room for a while.
 func (n *Node) tendBars(now mono.Time, to *neighbour) {
 	r, bars, room := &to.room, to.Bars(), cmp.Or(to.Link.Room(), units.Unlimited)
-	short := r.short && room != units.Unlimited
+	short, fullRoom := r.short && room != units.Unlimited, room
+	if to.Link.Flooded() { // whatever stays would lose packets until the limit is known, and then wait behind their repair
+		short, fullRoom = true, 0
+	}
 	if r.short = false; !short && bars == (mesh.Bars{}) {
 		r.barred, r.away = nil, 0
 		return
 	}
 	loads := n.loads(now, to)
-	fits := barsFor(loads, max(room, stepFrom(loads, bars.Full)), room)
+	fits := barsFor(loads, max(fullRoom, stepFrom(loads, bars.Full)), room)
 	if raised := (mesh.Bars{Full: max(bars.Full, fits.Full), Base: max(bars.Base, fits.Base)}); short && raised != bars {
 		if now.Sub(r.stepAt) >= stepGap {
 			r.rise(now)

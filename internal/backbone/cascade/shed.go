@@ -35,7 +35,6 @@ func (n *Node) allocate(to *neighbour) {
 	}
 	to.Link.SetRival(to.MayHaveRival(to.Link.LastHeard()))
 	to.roomy, to.reallocate = to.Link.Allocate(n.wants, to.room.away), false
-	to.room.short = to.room.short || to.Link.Flooded()
 	for i, g := range n.granted {
 		allowed := n.wants[i].Granted
 		g.branch.flowing = allowed & n.wants[i].Wanted

@@ -135,15 +135,21 @@ func (st *stream) expireFrames(now mono.Time) {
 	st.recent = nil
 }
 
-// stuck reports whether one missing packet has held the frames up for so long. It is called once a tick.
-func (st *stream) stuck(now mono.Time, patience time.Duration) bool {
+// firstHole is the missing packet that holds the frames up, or zero.
+func (st *stream) firstHole() media.Seq {
 	hole := st.next
 	for st.at(hole) != nil {
 		hole++
 	}
 	if st.next == 0 || hole > st.newest || st.cache.Len() == 0 {
-		hole = 0
+		return 0
 	}
+	return hole
+}
+
+// stuck reports whether one missing packet has held the frames up for so long. It is called once a tick.
+func (st *stream) stuck(now mono.Time, patience time.Duration) bool {
+	hole := st.firstHole()
 	if hole != st.hole {
 		st.hole, st.holeSince = hole, now
 	}

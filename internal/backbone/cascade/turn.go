@@ -39,7 +39,7 @@ func (n *Node) turn(now mono.Time, s *source) {
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		st := &s.streams[layer]
 		st.reask(now)
-		if broken := s.withheld.Has(layer) || st.hole != 0 && st.at(st.hole) == nil; broken && n.Mesh.Troubled(s.tree) {
+		if broken := s.withheld.Has(layer) || st.firstHole() != 0; broken && n.Mesh.Troubled(s.tree) {
 			st.newestAt = min(st.newestAt, now.Add(-flowSpan)) // so it is not bridged, and gets a keyframe at once
 		}
 	}

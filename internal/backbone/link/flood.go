@@ -3,24 +3,22 @@ package link
 import (
 	"time"
 
-	"trunkline/internal/base/units"
 	"trunkline/internal/sys/mono"
 )
 
 // The estimator checks before it believes in a limit, since it sheds by it. Routes can act on less, since a needless detour
-// costs only delay. A trunk is flooded when it loses floodShare more than usual of floodBatch media packets, in too many
-// runs for that to be a burst. It then counts as having room for what got through.
+// costs only delay. A trunk is flooded when it loses floodShare more than usual of floodBatch media packets or more, in too many
+// runs for that to be a burst.
 const (
 	floodBatch, floodRuns = 40, 4
 	floodShare            = 0.2
-	floodSpan             = 300 * time.Millisecond
+	floodSpan             = 200 * time.Millisecond
 )
 
 type flood struct {
 	packets, lost, runs int // of this batch
 	losing              bool
 	until               mono.Time
-	through             units.Rate
 }
 
 // noteFate takes the first report on a media packet.
@@ -34,8 +32,11 @@ func (l *Link) noteFate(now mono.Time, lost bool) {
 	if f.packets, f.losing = f.packets+1, lost; f.packets < floodBatch {
 		return
 	}
-	if share := float64(f.lost) / floodBatch; f.runs >= floodRuns && share >= floodShare+2*l.guard.loss && now >= f.until {
-		f.until, f.through, l.budgetNew = now.Add(floodSpan), l.estimator.SendRate(now).Times(1-share), true
+	if float64(f.lost)/float64(f.packets) >= floodShare+2*l.guard.loss {
+		if f.runs < floodRuns {
+			return
+		}
+		f.until, l.budgetNew = now.Add(floodSpan), true
 	}
 	f.packets, f.lost, f.runs = 0, 0, 0
 }

@@ -58,13 +58,10 @@ func (l *Link) TakeLoss(least int) (share float64, ok bool) {
 
 // Room is the payload within which a trunk starts new layers, or zero if it has shown no limit.
 func (l *Link) Room() units.Rate {
-	budget := l.budget()
-	if l.Flooded() {
-		budget.Raise = min(budget.Raise, l.flood.through)
-	} else if budget.Limit() == 0 {
-		return 0
+	if budget := l.budget(); budget.Limit() != 0 {
+		return budget.Raise.Times(1 / l.overhead())
 	}
-	return budget.Raise.Times(1 / l.overhead())
+	return 0
 }
 
 // overhead turns a rate of payload into one on the wire.

@@ -68,7 +68,8 @@ func (w *lossWatch) follow(now mono.Time, p *Peer) {
 	w.lookAt = now.Add(batchGap)
 	if !w.lossy {
 		w.sum = max(0, w.sum+min(loss-heavyLoss, mostExcess))
-		if w.sum >= lossyExcess {
+		// The sources leave a flooded trunk, and later batches would be seconds apart.
+		if w.sum >= lossyExcess || w.sum > 0 && p.Link.Flooded() {
 			*w = lossWatch{lossy: true, since: now}
 			p.mesh.changed = true
 			p.mesh.config.Log.Info("trunk loses too much, so trees go round it", "peer", p.Name)
