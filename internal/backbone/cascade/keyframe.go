@@ -57,13 +57,13 @@ func (st *stream) askRest(had position, bridged bool) {
 
 // resume asks for what a stream has missed since it last flowed, if that was lately.
 func (st *stream) resume(now mono.Time, bridged bool) {
-	st.need.askedAt = 0 // the parent has dropped any need that came without demand
+	st.reask(now) // the parent has dropped any need that came without demand
 	if now.Sub(st.newestAt) < resumeSpan {
 		st.askRest(st.position(), bridged)
 	}
 }
 
-// reask puts a need that the last parent did not meet to the next.
+// reask puts a need again that has not been met.
 func (st *stream) reask(now mono.Time) {
 	st.need.keyframe = st.need.keyframe || now.Sub(st.need.askedAt) < feed.KeyframeInterval
 	st.need.askedAt = 0

@@ -16,6 +16,10 @@ const (
 	// The allowance, as a share of media bytes: on a trunk with room, and on one that is short of it.
 	fullShare = 0.17
 	leanShare = 0.06
+	// Where a row's packets all leave within denseSpan, rows cover each other's losses in good time. So it is
+	// enough that they outnumber the losses by denseMargin, and add denseShare for bursts.
+	denseSpan               = 25 * time.Millisecond
+	denseShare, denseMargin = 0.04, 4
 	// Sound earns an allowance of its own, which a keyframe cannot use up.
 	soundShare = 0.45
 	// maxAllowance, in bytes, can pay for two keyframes.
@@ -43,7 +47,7 @@ const (
 )
 
 type guard struct {
-	lean bool
+	lean, dense bool
 
 	loss           float64
 	seen, blocks   int
@@ -84,6 +88,9 @@ func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 	share := leanShare
 	if !g.lean {
 		share = fullShare + min(fullShare, 2*max(0, g.loss-heavyLoss))
+	}
+	if g.dense {
+		share = min(share, denseShare+denseMargin*g.loss)
 	}
 	if header.Kind == media.Microphone {
 		g.sounds, g.soundAllowance = g.sounds+1, min(maxAllowance/4, g.soundAllowance+strength*soundShare*float64(size))

@@ -151,7 +151,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		case item.repair != run{} && waited > repairWait:
 		case item.repair != run{}:
 			l.sendParity(now, item.repair, 0)
-		case waited == 0 || l.handler.Carries(&l.header):
+		case waited <= time.Duration(tileBeat) || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
 			if !item.again {
 				l.earn(len(item.payload))
@@ -173,7 +173,8 @@ func (l *Link) sendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 		counter: l.sealer.next,
 	}
 	if l.trunk {
-		l.pulse.mediaAt = now
+		oldest := l.sent.At(seq - parity.MaxRun)
+		l.pulse.mediaAt, l.guard.dense = now, oldest != nil && now.Sub(oldest.at) < denseSpan
 		l.guard.protect(now, header, l.transmit(now, packet, payload))
 		return
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// repairSpan is how long a loss is worth repairing. The decoder remembers for longer.
 	repairSpan  = time.Second
-	decoderSpan = 2 * repairSpan
+	decoderSpan = repairSpan * 5 / 4
 	// On a trunk the first report waits for overtaken packets, and for the parity that is on its way.
 	trunkAskDelay = 15 * time.Millisecond
 	localAskDelay = time.Millisecond

@@ -69,7 +69,7 @@ var hasty = []edit{
 	{"backbone/link/link.go", "Lease = 400 * time.Millisecond", "Lease = 25 * time.Millisecond"},
 	{"backbone/link/control.go", "trunkHeartbeat = 50 * time.Millisecond", "trunkHeartbeat = 5 * time.Millisecond"},
 	{"backbone/link/control.go", "LocalHeartbeat = 100 * time.Millisecond", "LocalHeartbeat = 5 * time.Millisecond"},
-	{"backbone/link/repair.go", "decoderSpan = 2 * repairSpan", "decoderSpan = repairSpan / 100"},
+	{"backbone/link/repair.go", "decoderSpan = repairSpan * 5 / 4", "decoderSpan = repairSpan / 100"},
 	{"backbone/mesh/mesh.go", "warmUp = 300 * time.Millisecond", "warmUp = time.Millisecond"},
 	{"backbone/mesh/routes.go", "pathDelay = 20 * time.Millisecond", "pathDelay = time.Microsecond"},
 	{"backbone/mesh/cost.go", "flapSpan = 10 * time.Second", "flapSpan = time.Millisecond"},
