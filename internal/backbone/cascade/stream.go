@@ -126,9 +126,12 @@ func (st *stream) expireFrames(now mono.Time) {
 	for _, frame := range st.recent {
 		later += frame.Bytes
 	}
-	for ; len(st.recent) > 0; st.recent = st.recent[1:] {
-		later -= st.recent[0].Bytes
-		if age := now.Sub(st.recent[0].Ready); age <= feed.FrameSpan || age <= longest && later < st.keyframeBytes {
+	for i, frame := range st.recent {
+		later -= frame.Bytes
+		if age := now.Sub(frame.Ready); age <= feed.FrameSpan || age <= longest && later < st.keyframeBytes {
+			if i > 0 { // the taps share the old array, which would keep its frames alive for as long again
+				st.recent = append(make([]*media.Frame, 0, len(st.recent)+1), st.recent[i:]...)
+			}
 			return
 		}
 	}
