@@ -169,7 +169,8 @@ func (l *Link) blind() bool {
 
 // Retire ends a trunk link's probes, and returns what it has found for the next link to Succeed it with.
 func (l *Link) Retire() congestion.Legacy {
-	l.retired, l.ration.limit = true, mostRetiredDebt
+	l.retired = true
+	l.ration.retire()
 	l.SetOverlap(true)
 	return l.estimator.Legacy()
 }

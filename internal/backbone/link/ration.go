@@ -75,6 +75,13 @@ func (r *ration) report(counter uint16, lost bool) (media bool) {
 	return media
 }
 
+// retire lowers the limit for the spans that begin from now on. Earlier ones keep theirs, since the successor starts with nothing to spend.
+func (r *ration) retire() {
+	r.settle(r.unreported.End())
+	r.settled, r.limit = max(0, r.settled-(r.limit-mostRetiredDebt)), mostRetiredDebt
+	r.recount()
+}
+
 func (r *ration) recount() {
 	r.debt = r.settled
 	for n := r.unreported.First(); n < r.unreported.End(); n++ {
