@@ -199,18 +199,17 @@ func TestBurstsOfOrdinaryLossMoveNoTree(t *testing.T) {
 }
 
 func TestTreesLeaveAFloodedTrunkBeforeItsLimitIsKnown(t *testing.T) {
-	const tries = 8
-	var waited time.Duration
-	for try := range tries {
-		w, viewer := triangle(t, 6)
-		w.run(time.Duration(try) * 13 * time.Millisecond)
-		since := w.now
-		for w.shape("ab", 2*units.Mbps, 0); len(viewer.detours()) < 6 && w.now.Sub(since) < time.Second; {
-			w.run(10 * time.Millisecond)
-		}
-		waited += w.now.Sub(since) / tries
+	w, viewer := triangle(t, 6)
+	gateway, since := w.gateway("a", "b"), w.now
+	for w.shape("ab", 2*units.Mbps, 0); len(w.logged("short of room")) == 0 && w.now.Sub(since) < time.Second; {
+		w.run(time.Millisecond)
 	}
-	if t.Log(waited); waited > 350*time.Millisecond {
-		t.Errorf("the trees left after %v on average", waited)
+	for _, way := range gateway.Ways(w.now) {
+		if way.To == "b" && way.Capacity != 0 {
+			t.Errorf("the trunk was left only after %v, when its capacity was known", w.now.Sub(since))
+		}
+	}
+	if w.run(200 * time.Millisecond); len(viewer.detours()) != 6 {
+		t.Errorf("the detours are %v", viewer.detours())
 	}
 }

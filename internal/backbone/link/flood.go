@@ -7,16 +7,16 @@ import (
 )
 
 // The estimator checks before it believes in a limit, since it sheds by it. Routes can act on less, since a needless detour
-// costs only delay. A trunk is flooded when it loses floodShare more than usual of floodBatch media packets or more, in too many
-// runs for that to be a burst.
+// costs only delay. A trunk is flooded when it loses floodShare of floodBatch media packets or more, in too many runs for
+// that to be bursts. Twice its usual loss counts towards neither.
 const (
-	floodBatch, floodRuns = 40, 4
-	floodShare            = 0.2
+	floodBatch            = 40
+	floodShare, floodRuns = 0.2, 3.3
 	floodSpan             = 200 * time.Millisecond
 )
 
 type flood struct {
-	packets, lost, runs int // of this batch
+	packets, lost, runs float64 // of this batch
 	losing              bool
 	until               mono.Time
 }
@@ -32,9 +32,9 @@ func (l *Link) noteFate(now mono.Time, lost bool) {
 	if f.packets, f.losing = f.packets+1, lost; f.packets < floodBatch {
 		return
 	}
-	if float64(f.lost)/float64(f.packets) >= floodShare+2*l.guard.loss {
-		if f.runs < floodRuns {
-			return
+	if usual := 2 * l.guard.loss * f.packets; f.lost-usual >= floodShare*f.packets {
+		if f.runs-usual < floodRuns {
+			return // the batch goes on
 		}
 		f.until, l.budgetNew = now.Add(floodSpan), true
 	}
