@@ -16,5 +16,5 @@ While the trunk still has a usable link, the two best relays now get a second to
 
 Pictures came back as soon as before, and 400 seeds and 287 partitions had the same outcomes. A cold start still has everybody dial, and is now the worst second of large regions:
 2.0 Mbps on a trunk with 2 regions, and 5.3 with 16. Letting the best two go first there too gave 0.7 with 2 regions. But it changes which relays are gateways.
-The viewer of `TestAGatewaysDeathIsNoticedAtOnce` is then no longer on the next gateway, and its gap is mended without a keyframe in 200 to 260 ms, where the test allows 140.
-The change is left out until that gap is shorter.
+That uncovered a gap of 200 to 260 ms for a viewer who is not on the next gateway, which has been mended. Two regression seeds, a squeeze's recovery and
+a mutant of the simulator also fail with the other gateways. They were not traced, so the change is left out.
