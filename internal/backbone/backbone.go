@@ -46,6 +46,8 @@ import (
 // drainLimit is how long Drain waits for others to take the trunks.
 const drainLimit = 2 * time.Second
 
+var bell = wire.BellPacket()
+
 // Config is what a Backbone needs. Its callbacks run on the backbone's goroutine, and must not block.
 type Config struct {
 	Loop   *schedule.Loop
@@ -83,6 +85,7 @@ type Backbone struct {
 	taps     []*Tap
 	stranded bool
 	draining bool
+	ringing  bool    // the floor has changed in this turn, so a bell goes before each control packet
 	inputs   []input // trades places with inbox
 	refused  [wire.PrefixSize + wire.TagSize]byte
 
@@ -108,7 +111,7 @@ type Tap struct {
 
 // Start opens the link socket, and starts to look for the other relays.
 func Start(config Config) (*Backbone, error) {
-	socket, err := udp.Listen(config.Listen, udp.Options{Timestamps: true, GRO: true, Refusals: true, Log: config.Log})
+	socket, err := udp.Listen(config.Listen, udp.Options{Timestamps: true, GRO: true, Refusals: true, Bell: bell[0], Log: config.Log})
 	if err != nil {
 		return nil, fmt.Errorf("link address: %w", err)
 	}
@@ -218,7 +221,11 @@ func (b *Backbone) call(function func(now mono.Time)) {
 
 func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
 	if address := b.config.Addresses[to]; address.IsValid() { // or its name has not been found yet
-		b.writer.Send(b.socket, udp.Path{Remote: address, DSCP: b.marks[to]}, packet)
+		path := udp.Path{Remote: address, DSCP: b.marks[to]}
+		if b.ringing && wire.Type(packet[0]&7) == wire.Control {
+			b.writer.Send(b.socket, path, bell)
+		}
+		b.writer.Send(b.socket, path, packet)
 	}
 }
 
@@ -244,6 +251,8 @@ func (b *Backbone) takeRefusals(now mono.Time) {
 }
 
 func (b *Backbone) emit(tap cascade.Tap, event feed.Event) {
+	_, switched := event.(feed.FloorChanged)
+	b.ringing = b.ringing || switched
 	b.taps[tap].events = append(b.taps[tap].events, event)
 }
 
@@ -262,6 +271,7 @@ func (b *Backbone) run(mono.Time) mono.Time {
 	}
 	clear(b.inputs)
 	deadline := b.node.Advance(now)
+	b.ringing = false
 	b.writer.Flush()
 	b.report(now)
 	return deadline

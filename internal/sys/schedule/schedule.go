@@ -42,10 +42,10 @@ var Usual = Timing{Tick: 4 * time.Millisecond, Slice: 500 * time.Microsecond, Pa
 
 // Task is one state machine. Its functions run on the loop's goroutine.
 type Task struct {
-	// Socket may be nil. Its packets are valid while Receive runs.
+	// Socket may be nil. Its packets are valid while Receive runs. One at its Bell ends a tick, and hurries the next.
 	Socket  *udp.Socket
 	Receive func([]udp.Packet)
-	// Sockets, if set, are some that the task reads for itself. One that is ready ends a sleep as a packet does.
+	// Sockets, if set, are some that the task reads for itself. One that is ready ends a tick, unless the loop is hurried.
 	Sockets *udp.Waiter
 	// Run does a short piece of what is due, and returns when more will be, which may be now.
 	Run func(now mono.Time) mono.Time
@@ -66,7 +66,7 @@ type Loop struct {
 	// The loop's goroutine owns the rest.
 	tasks      []*Task
 	reader     *udp.Reader
-	watching   bool
+	watching   attention
 	hurryUntil mono.Time
 	timing     Timing
 	calmAt     mono.Time // when the tasks that are not patient last had nothing due
@@ -98,13 +98,13 @@ func (l *Loop) Add(task Task) (remove func(last func())) {
 		if task.Socket != nil && l.reader == nil {
 			l.reader = udp.NewReader(Batch)
 		}
-		l.watch(false)
+		l.watch(toNothing)
 		l.tasks = append(l.tasks, &task)
 	})
 	return func(last func()) {
 		removed := make(chan struct{})
 		l.call(func() {
-			l.watch(false)
+			l.watch(toNothing)
 			l.tasks = slices.DeleteFunc(l.tasks, func(other *Task) bool { return other == &task })
 			last()
 			close(removed)
@@ -137,7 +137,7 @@ func (l *Loop) SetTiming(timing Timing) { l.timing = timing }
 func (l *Loop) Timing() Timing { return l.timing }
 
 // Hurry shortens the ticks until an instant, unless CPU is scarce. Only a task may call it.
-func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = until }
+func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = max(l.hurryUntil, until) }
 
 func (l *Loop) tick(now mono.Time) time.Duration {
 	if now < l.hurryUntil && !l.timing.Scarce {
@@ -162,8 +162,9 @@ func (l *Loop) run() {
 		began := mono.Now()
 		found, next := l.turn()
 		if found && began >= tickAt {
-			tickAt = began.Add(l.tick(began))
+			tickAt = mono.Never
 		}
+		tickAt = min(tickAt, began.Add(l.tick(began)))
 		if now := mono.Now(); next > now {
 			l.sleep(now, next, tickAt)
 		}
@@ -176,6 +177,9 @@ func (l *Loop) run() {
 func (l *Loop) turn() (found bool, next mono.Time) {
 	next = mono.Never
 	for _, task := range l.tasks {
+		if task.Socket != nil && task.Socket.Bell() != nil && len(l.reader.Read(task.Socket.Bell())) > 0 {
+			l.Hurry(mono.Now().Add(hurriedTick))
+		}
 		for batches := 0; task.Socket != nil; batches++ {
 			if batches == mostBatches {
 				next = 0
@@ -227,40 +231,55 @@ func (l *Loop) runTasks(patient bool) mono.Time {
 func (l *Loop) sleep(now, until, tickAt mono.Time) {
 	ticking := now < tickAt
 	l.ticking.Store(ticking)
-	if ticking {
-		until = tickAt
-	} else if l.nudged.Load() {
+	switch {
+	case !ticking && l.nudged.Load():
 		return
+	case !ticking:
+		l.watch(toAll)
+	case now < l.hurryUntil || l.timing.Scarce:
+		until = tickAt
+		l.watch(toNothing)
+	default:
+		until = tickAt
+		l.watch(toUrgent)
 	}
-	l.watch(!ticking)
 	l.waiter.Wait(until)
 	woke := mono.Now()
 	l.slept.Idle += min(woke, until).Sub(now)
 	l.slept.Late += max(woke, until).Sub(until)
 }
 
-// watch says whether a packet is to end a sleep. A socket that cannot be watched is still read at every deadline.
-func (l *Loop) watch(wanted bool) {
-	if wanted == l.watching {
-		return
+// attention says which sockets end a sleep.
+type attention uint8
+
+const (
+	toNothing attention = iota
+	toUrgent
+	toAll
+)
+
+// watch sets the loop's attention. A socket that cannot be watched is still read at every deadline.
+func (l *Loop) watch(wanted attention) {
+	change := func(fd int, least attention) {
+		switch {
+		case wanted >= least && l.watching < least:
+			_ = l.waiter.AddDescriptor(fd, 0)
+		case wanted < least && l.watching >= least:
+			l.waiter.RemoveDescriptor(fd)
+		}
 	}
-	l.watching = wanted
 	for _, task := range l.tasks {
 		if task.Socket != nil {
-			l.watchDescriptor(task.Socket.Descriptor())
+			change(task.Socket.Descriptor(), toAll)
+			if bell := task.Socket.Bell(); bell != nil {
+				change(bell.Descriptor(), toUrgent)
+			}
 		}
 		if task.Sockets != nil {
-			l.watchDescriptor(task.Sockets.Descriptor())
+			change(task.Sockets.Descriptor(), toUrgent)
 		}
 	}
-}
-
-func (l *Loop) watchDescriptor(fd int) {
-	if l.watching {
-		_ = l.waiter.AddDescriptor(fd, 0)
-	} else {
-		l.waiter.RemoveDescriptor(fd)
-	}
+	l.watching = wanted
 }
 
 // ProcessTime is the CPU time that this process has used.

@@ -3,6 +3,7 @@ package schedule
 import (
 	"net"
 	"net/netip"
+	"runtime"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -30,8 +31,8 @@ func await(t *testing.T, what string, done func() bool) {
 }
 
 // listen adds a task that counts its packets and its turns, and returns how to send it one.
-func listen(t *testing.T, l *Loop) (send func(), packets, turns *atomic.Int64) {
-	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{})
+func listen(t *testing.T, l *Loop) (send func(text string), packets, turns *atomic.Int64) {
+	socket, err := udp.Listen(netip.MustParseAddrPort("127.0.0.1:0"), udp.Options{Bell: 'b'})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -49,21 +50,24 @@ func listen(t *testing.T, l *Loop) (send func(), packets, turns *atomic.Int64) {
 		remove(func() {})
 		_, _ = socket.Close(), conn.Close()
 	})
-	return func() { _, _ = conn.Write([]byte("packet")) }, packets, turns
+	return func(text string) { _, _ = conn.Write([]byte(text)) }, packets, turns
 }
 
 func TestAQuietLoopWakesForAPacketAndABusyOneForItsTick(t *testing.T) {
 	l := start(t)
 	l.call(func() { l.timing.Tick = time.Hour })
 	send, packets, _ := listen(t, l)
-	send()
+	send("packet")
 	await(t, "the first packet", func() bool { return packets.Load() == 1 && l.ticking.Load() })
-	send()
+	send("packet")
 	if time.Sleep(20 * time.Millisecond); packets.Load() != 1 {
 		t.Error("a packet did not wait for the tick")
 	}
 	l.Wake()
 	await(t, "the second packet", func() bool { return packets.Load() == 2 })
+	send("packet")
+	send("bell")
+	await(t, "the packet before a bell", func() bool { return packets.Load() >= 3 || runtime.GOOS != "linux" })
 }
 
 func TestAHurriedLoopDoesNotWaitForItsUsualTick(t *testing.T) {
@@ -74,7 +78,7 @@ func TestAHurriedLoopDoesNotWaitForItsUsualTick(t *testing.T) {
 	})
 	send, packets, _ := listen(t, l)
 	for sent := range int64(5) {
-		send()
+		send("packet")
 		await(t, "a packet", func() bool { return packets.Load() == sent+1 })
 	}
 }
@@ -84,7 +88,7 @@ func TestNoPacketOrNudgeIsLeftWaiting(t *testing.T) {
 	l.call(func() { l.timing.Tick = 200 * time.Microsecond })
 	send, packets, turns := listen(t, l)
 	for i := range int64(200) {
-		send()
+		send("packet")
 		await(t, "a packet", func() bool { return packets.Load() == i+1 })
 		before := turns.Load()
 		l.Nudge()
@@ -96,7 +100,7 @@ func TestATaskThatIsNeverDoneStarvesNoOther(t *testing.T) {
 	l := start(t)
 	l.Add(Task{Run: func(now mono.Time) mono.Time { return now }})
 	send, packets, _ := listen(t, l)
-	send()
+	send("packet")
 	await(t, "a packet", func() bool { return packets.Load() == 1 })
 	var turns atomic.Int64
 	l.Add(Task{Patient: true, Run: func(mono.Time) mono.Time { turns.Add(1); return mono.Never }})

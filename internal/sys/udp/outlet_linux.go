@@ -22,23 +22,19 @@ type outlet struct {
 func (s *Socket) renewOutlet() error {
 	s.outlet.mutex.Lock()
 	defer s.outlet.mutex.Unlock()
-	fresh := &Socket{ipv6: s.ipv6, wildcard: s.wildcard, log: slog.New(slog.DiscardHandler)}
-	if err := fresh.open(); err != nil {
+	fresh, err := s.openSibling()
+	if err != nil {
 		return err
 	}
-	err := s.shareAddress(fresh)
-	switch current := int(s.outlet.fd.Load()); {
-	case err != nil:
-	case current == s.fd:
+	current := int(s.outlet.fd.Load())
+	if current == s.fd {
 		s.outlet.fd.Store(int32(fresh.fd))
 		return nil
-	default:
-		err = unix.Dup3(fresh.fd, current, unix.O_CLOEXEC)
 	}
-	return errors.Join(err, unix.Close(fresh.fd))
+	return errors.Join(unix.Dup3(fresh.fd, current, unix.O_CLOEXEC), unix.Close(fresh.fd))
 }
 
-// shareAddress binds fresh to the Socket's address, and has all that arrives there still go to the Socket.
+// shareAddress binds fresh to the Socket's address, and has all that arrives there still go to the Socket or its bell.
 // That was bound without SO_REUSEPORT, so a second relay on its address fails as ever.
 func (s *Socket) shareAddress(fresh *Socket) error {
 	for _, fd := range []int{s.fd, fresh.fd} {
@@ -50,8 +46,33 @@ func (s *Socket) shareAddress(fresh *Socket) error {
 	if err := fresh.bind(s.addr, s.options); err != nil {
 		return err
 	}
-	alwaysFirst := unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}
-	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: 1, Filter: &alwaysFirst})
+	steer := []unix.SockFilter{{Code: unix.BPF_RET | unix.BPF_K}} // it returns a socket's place in the order of binding
+	if s.options.Bell != 0 {
+		steer = []unix.SockFilter{
+			{Code: unix.BPF_LD | unix.BPF_B | unix.BPF_ABS},
+			{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: uint32(s.options.Bell), Jf: 1},
+			{Code: unix.BPF_RET | unix.BPF_K, K: 1},
+			steer[0],
+		}
+	}
+	return unix.SetsockoptSockFprog(s.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(steer)), Filter: &steer[0]})
+}
+
+func (s *Socket) openBell() (err error) {
+	s.bell, err = s.openSibling()
+	return err
+}
+
+// openSibling returns another socket on the Socket's address.
+func (s *Socket) openSibling() (*Socket, error) {
+	fresh := &Socket{ipv6: s.ipv6, wildcard: s.wildcard, log: slog.New(slog.DiscardHandler)}
+	if err := fresh.open(); err != nil {
+		return nil, err
+	}
+	if err := s.shareAddress(fresh); err != nil {
+		return nil, errors.Join(err, unix.Close(fresh.fd))
+	}
+	return fresh, nil
 }
 
 func (s *Socket) closeOutlet() error {

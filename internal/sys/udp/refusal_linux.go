@@ -30,6 +30,9 @@ func (s *Socket) Refusal(buffer []byte) (Packet, bool) {
 		header.SetIovlen(1)
 		header.SetControllen(len(control))
 		n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&header)), unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
+		if errno != 0 && s.bell != nil { // the kernel gives errors to either
+			return s.bell.Refusal(buffer)
+		}
 		if errno != 0 {
 			return Packet{}, false
 		}

@@ -51,6 +51,8 @@ type Options struct {
 	Timestamps bool
 	// Refusals keeps the packets that come back from a closed port. The owner must call Socket.Refusal whenever it reads.
 	Refusals bool
+	// Bell, unless zero, is the first byte of the packets that go to Socket.Bell instead.
+	Bell byte
 	// Shared lets it bind an address that another socket has, if that allows it.
 	Shared bool
 	// NoOffload sends every packet by itself.
@@ -66,6 +68,7 @@ type Options struct {
 type Socket struct {
 	fd       int
 	outlet   outlet
+	bell     *Socket
 	options  Options
 	addr     netip.AddrPort
 	ipv6     bool
@@ -93,7 +96,11 @@ func Listen(addr netip.AddrPort, options Options) (*Socket, error) {
 	s.options.Buffer = cmp.Or(options.Buffer, defaultBuffer)
 	err := s.open()
 	if err == nil {
-		if err = s.bind(addr, s.options); err != nil {
+		err = s.bind(addr, s.options)
+		if err == nil && options.Bell != 0 {
+			err = s.openBell()
+		}
+		if err != nil {
 			_ = unix.Close(s.fd)
 		}
 	}
@@ -145,15 +152,19 @@ func (s *Socket) bind(addr netip.AddrPort, options Options) error {
 // Addr is the address that the socket is bound to.
 func (s *Socket) Addr() netip.AddrPort { return s.addr }
 
+// Bell is a second socket on the same address, for a loop to watch while it lets other packets wait.
+// It is nil without Options.Bell, and on systems other than Linux.
+func (s *Socket) Bell() *Socket { return s.bell }
+
 // Unsent counts the packets that the kernel refused to send.
 func (s *Socket) Unsent() uint64 { return s.unsent.Load() }
 
 // Close releases the socket. Stop every loop that uses it, and flush its Writers, first.
 func (s *Socket) Close() error {
-	if s.closed.Swap(true) {
+	if s == nil || s.closed.Swap(true) {
 		return nil
 	}
-	return errors.Join(s.closeOutlet(), unix.Close(s.fd))
+	return errors.Join(s.bell.Close(), s.closeOutlet(), unix.Close(s.fd))
 }
 
 // reaches reports whether the socket's family can address a peer.
