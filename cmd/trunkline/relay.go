@@ -55,7 +55,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(relayGCPercent)
 	}
-	go threads.Follow(ctx, running.Loops, running.CPULimits())
+	go threads.Follow(ctx, running.Loops, running.Quotas())
 	go func() {
 		for range hangups {
 			if err := c.reload(running); err != nil {

@@ -56,7 +56,7 @@ type Relay struct {
 	server     *http.Server
 	doors      net.Listener // the server's
 	mediaTCP   net.Listener // nil unless ICE-TCP has a port of its own
-	cpuLimits  chan float64
+	quotas     chan float64
 	served     chan error
 	close      func() error
 	release    func() error // the part of close that lets another process take this relay's place
@@ -81,7 +81,7 @@ func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1), cpuLimits: make(chan float64, 1)}
+	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1), quotas: make(chan float64, 1)}
 	r.cluster.Store(c)
 	running, stop := context.WithCancel(context.Background())
 	r.stopChores = stop
@@ -144,7 +144,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	r.shards, err = shard.Start(shard.Config{
 		Loop:   r.loop,
 		Listen: self.Media.Listen.AddrPort, Identity: identity, Log: r.log, MaxSources: c.Limits.MaxSources,
-		OnLimit: r.tellCPULimit,
+		OnQuota: r.tellQuota,
 		Tap:     func(deliver func([]feed.Event)) shard.Tap { return b.Tap(deliver) },
 	})
 	if err != nil {
@@ -225,15 +225,16 @@ func (r *Relay) Drain() {
 // Loops is how many goroutines forward media.
 func (r *Relay) Loops() int { return r.shards.Shards() }
 
-// CPULimits brings the latest of shard.Config.OnLimit.
-func (r *Relay) CPULimits() <-chan float64 { return r.cpuLimits }
+// Quotas brings the latest of shard.Config.OnQuota.
+func (r *Relay) Quotas() <-chan float64 { return r.quotas }
 
-func (r *Relay) tellCPULimit(cores float64) {
+func (r *Relay) tellQuota(cores float64) {
+	r.backbone.Load().SetHalting(cores > 0)
 	select {
-	case <-r.cpuLimits:
+	case <-r.quotas:
 	default:
 	}
-	r.cpuLimits <- cores
+	r.quotas <- cores
 }
 
 // Census counts the meetings, sources, demand and packets that the relay holds.

@@ -24,6 +24,7 @@ const (
 	controlChunkOffset
 	controlChunk   // of the stream of messages
 	controlPoliced // the rate of a policer that the sender has found on its way, in kbps
+	controlHalting // the sender has a CPU quota
 )
 
 const (
@@ -45,6 +46,7 @@ const (
 type pulse struct {
 	next, last  mono.Time // of sending
 	skew        uint32    // added to this clock, it gives the peer's stamp as it would arrive now
+	halting     halting
 	echoing     bool
 	watch       time.Duration // see Watch
 	mediaAt     mono.Time     // see LastMedia
@@ -93,7 +95,7 @@ func (l *Link) flushControl(now mono.Time) {
 func (l *Link) controlDue() mono.Time {
 	due := min(l.pulse.next, l.outbox.due(), l.nextAsk(), l.askDue())
 	if l.heard != 0 {
-		due = min(due, max(l.heard.Add(suspectAfter), l.pulse.last.Add(pingEvery)))
+		due = min(due, max(l.heard.Add(l.suspectAfter()), l.pulse.last.Add(pingEvery)))
 	}
 	return due
 }
@@ -104,7 +106,7 @@ func (l *Link) sendControl(now mono.Time) {
 		echo = stampOf(now) + l.pulse.skew
 	}
 	w := tagged.Writer(l.scratch.body[:0]).Bool(controlPing, l.asks(now)).
-		Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
+		Bool(controlHalting, l.pulse.halting.self).Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
 		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
 	if l.trunk {
 		w = w.Uint(controlPoliced, uint64(l.estimator.Bucket()/units.Kbps))
@@ -138,6 +140,8 @@ func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
 		return
 	}
 	stamp, echo, acked, end := f.Uint32(controlStamp), f.Uint32(controlEcho), f.Uint(controlReceived), uint16(f.Uint(controlNextSeq))
+	l.pulse.halting.peer = f.Bool(controlHalting)
+	l.renew(now)
 	if f.Bool(controlPing) || !l.pulse.echoing {
 		l.controlBy(now)
 	}

@@ -129,7 +129,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 		return
 	}
 	first := l.heard == 0
-	l.now, l.heard, l.expires = now, now, now.Add(Lease)
+	l.now, l.heard, l.expires = now, now, now.Add(l.lease())
 	l.mind.hear(arrived)
 	if first {
 		l.confirm = nil

@@ -50,7 +50,7 @@ func (l *Link) Stopped(now mono.Time) bool {
 
 // askDue is when the peer is next to be asked after.
 func (l *Link) askDue() mono.Time {
-	if l.mind.since == 0 {
+	if l.mind.since == 0 || l.lease() > Lease {
 		return mono.Never
 	}
 	return max(l.heard, l.mind.lastAsk).Add(askGap)
@@ -65,7 +65,7 @@ func (l *Link) asks(now mono.Time) bool {
 		m.lastAsk = now
 		return true
 	}
-	return l.heard != 0 && now.Sub(l.heard) >= suspectAfter
+	return l.heard != 0 && now.Sub(l.heard) >= l.suspectAfter()
 }
 
 // hear takes the arrival of any packet.

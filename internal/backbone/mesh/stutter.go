@@ -24,6 +24,7 @@ type stutter struct {
 	since, lastStop mono.Time // since is zero while it is steady
 	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
 	shared bool
+	halts  bool // see SetHalting
 }
 
 func (s *stutter) note(now mono.Time, gap time.Duration) {
@@ -35,13 +36,32 @@ func (s *stutter) note(now mono.Time, gap time.Duration) {
 	switch {
 	case now.Sub(s.lastStop) >= steadyAfter:
 		s.since, s.shared = 0, false
-	case s.since == 0 && s.behind > link.Lease:
+	case s.since == 0 && s.behind > s.tolerance():
 		s.since = now
+	}
+}
+
+// tolerance is how far behind it may fall. A quota's stops are over once the relay has shed, so they get longer.
+func (s *stutter) tolerance() time.Duration {
+	if s.halts {
+		return link.HaltingLease
+	}
+	return link.Lease
+}
+
+// SetHalting says whether a CPU quota may stop the relay at any moment. Its links then bear with longer silences.
+func (m *Mesh) SetHalting(now mono.Time, halts bool) {
+	m.stutter.halts = halts
+	for _, p := range m.peers {
+		p.Link.SetHalting(now, halts)
 	}
 }
 
 // watchStutter is told the time since the last turn.
 func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
+	if m.stutter.halts {
+		m.SetHalting(now, true) // new links too
+	}
 	was := m.stutter.since != 0
 	m.stutter.note(now, gap)
 	stutters := m.stutter.since != 0

@@ -13,8 +13,10 @@ import (
 const (
 	packedTick = 12 * time.Millisecond
 	// Under a limit a loop wakes less often, and a change of speaker keeps it busy for longer.
-	shortTick     = 24 * time.Millisecond
-	shortPatience = 400 * time.Millisecond
+	// Each wake is to be worth leastTurn of CPU.
+	shortTick, longestTick = 24 * time.Millisecond, 60 * time.Millisecond
+	leastTurn              = 1500 * time.Microsecond
+	shortPatience          = 400 * time.Millisecond
 	// While stages are waiting, visits get mostVisits of each turn. Under a limit they get visitShare of what a tick allows.
 	mostVisits = 2 * time.Millisecond
 	visitShare = 2.0 / 3
@@ -25,7 +27,8 @@ func Timing(limit float64, packed bool) schedule.Timing {
 	timing := schedule.Usual
 	switch {
 	case limit > 0:
-		timing.Tick, timing.Patience, timing.Scarce = shortTick, shortPatience, true
+		timing.Tick = min(max(time.Duration(float64(leastTurn)/limit), shortTick), longestTick)
+		timing.Patience, timing.Scarce = shortPatience, true
 	case packed:
 		timing.Tick = packedTick
 	}
@@ -67,6 +70,25 @@ type economy struct {
 	packed     bool
 	loops      int
 	overloaded bool
+	stutters   bool
+	halts      bool
+}
+
+// timing lets signalling go first on a relay that stutters, since its clients need to be told to leave.
+func (e economy) timing() schedule.Timing {
+	timing := Timing(e.limit, e.packed)
+	if e.stutters && e.limit == 0 {
+		timing.Slice = 2 * mostVisits
+	}
+	return timing
+}
+
+// quota is what Config.OnQuota is told.
+func (e economy) quota() float64 {
+	if e.limit == 0 && e.halts {
+		return math.Inf(1)
+	}
+	return e.limit
 }
 
 // oneThread reports whether the limit leaves no use for more, so that all shards share the first one's wakes.
@@ -74,10 +96,7 @@ func (e economy) oneThread() bool { return e.limit > 0 && e.limit <= fullLoad }
 
 // visits is how long a shard may go on with them in one turn, while stages are waiting.
 func (e economy) visits() time.Duration {
-	switch {
-	case e.limit == 0 && !e.overloaded && e.share.Step() > shedding.Delay: // it stutters, and its clients need to be told to leave
-		return 0
-	case !e.oneThread():
+	if !e.oneThread() {
 		return mostVisits
 	}
 	return min(mostVisits, time.Duration(e.limit*visitShare*float64(shortTick))) / time.Duration(e.loops)
@@ -156,15 +175,15 @@ func (p *Pool) Shed() shedding.Step {
 // economise tells the loops of any change. It needs the mutex.
 func (p *Pool) economise() {
 	was, clients := p.economy, p.attached()
-	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients, len(p.loops), p.governor.Overloaded()}
+	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients, len(p.loops), p.governor.Overloaded(), p.governor.Stutters(), p.governor.Halts()}
 	if p.economy == was {
 		return
 	}
 	if step, before := p.economy.share.Step(), was.share.Step(); step != before && max(step, before) > shedding.Delay {
 		p.config.Log.Warn("the CPU that this relay gets has changed what it sends", "given_up", step, "cores", math.Round(100*p.economy.limit)/100)
 	}
-	if p.economy.limit != was.limit && p.config.OnLimit != nil {
-		p.config.OnLimit(p.economy.limit)
+	if p.economy.quota() != was.quota() && p.config.OnQuota != nil {
+		p.config.OnQuota(p.economy.quota())
 	}
 	for _, l := range p.loops {
 		l.adopt(p.economy)

@@ -112,7 +112,7 @@ func (l *loop) post(call func(now mono.Time)) {
 
 func (l *loop) run() mono.Time {
 	l.takeMail()
-	l.schedule.SetTiming(Timing(l.economy.limit, l.economy.packed))
+	l.schedule.SetTiming(l.economy.timing())
 	if l.now >= l.sweepAt {
 		l.sweepAt = l.now.Add(sweepInterval)
 		for c := range l.attached {

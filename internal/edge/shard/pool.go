@@ -49,8 +49,8 @@ type Config struct {
 	Shards int
 	// MaxSources is edge.Config's.
 	MaxSources int
-	// OnLimit, if set, is told how many cores the relay can get, or zero once it has all that it needs. It must not block.
-	OnLimit func(cores float64)
+	// OnQuota, if set, is told the relay's CPU quota in cores: infinity while its size is unknown, and zero for none. It must not block.
+	OnQuota func(cores float64)
 	Log     *slog.Logger
 }
 

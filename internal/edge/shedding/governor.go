@@ -25,7 +25,7 @@ const (
 	mostDenied = 80 * time.Millisecond
 
 	// The viewers are dealt dealtShare of the CPU that there is. The rest is for changes of speaker.
-	dealtShare = 0.8
+	dealtShare = 0.72
 	// A share changes only by over leastChange, since that takes keyframes. Without a quota it can rise in every riseEvery.
 	leastChange = 1.06
 	riseEvery   = 600 * time.Millisecond
@@ -69,11 +69,19 @@ func (g *Governor) Share() Share {
 
 func (g *Governor) dealt() Share { return All - g.given }
 
+// Stutters reports whether the process has lately been stopped for long.
+func (g *Governor) Stutters() bool { return g.stutters }
+
 // Overloaded reports whether layers are given up because there is too much work. A stutter alone is not that.
 func (g *Governor) Overloaded() bool { return g.dealt().Step() > Delay }
 
 // Limit is the relay's quota in cores, or zero while it meets none.
 func (g *Governor) Limit() float64 { return g.quota.limit }
+
+// Halts reports whether the relay has a quota, or has just been stopped as if it had. The next stop may be much longer.
+func (g *Governor) Halts() bool {
+	return g.quota.suspectedAt != 0 && g.last.at.Sub(g.quota.suspectedAt) < stutterGap
+}
 
 // Probing reports whether a probe is under way.
 func (g *Governor) Probing() bool { return g.quota.probeSpans > 0 }
@@ -130,7 +138,7 @@ func (g *Governor) Measure(sample Sample) {
 	switch {
 	case shown:
 		g.fitQuota(probed)
-	case !limited && sample.Awake > steadyShare && g.isDenied():
+	case !limited && g.isDenied(sample):
 		g.quota.meet(g.last)
 		g.need, g.lateFor = max(g.need, g.quota.limit), 0
 		g.deal(min(g.dealt(), g.fitting()))
@@ -165,7 +173,7 @@ func (g *Governor) noteWork(sample Sample) {
 	}
 	if g.quota.limit > 0 || g.span.stop == 0 {
 		cores := min(g.span.to.coresSince(g.span.from), sample.Working*withUpkeep)
-		g.need += min(1, length.Seconds()/needSpan.Seconds()) * (cores/float64(g.dealt()) - g.need)
+		g.need += min(1, length.Seconds()/needSpan.Seconds()) * (cores/float64(g.Share()) - g.need)
 	}
 	if g.quota.limit == 0 {
 		g.usual = g.need
@@ -173,13 +181,13 @@ func (g *Governor) noteWork(sample Sample) {
 }
 
 // isDenied reports whether a quota is keeping the relay from its work. It waits for one beat less when much is denied.
-func (g *Governor) isDenied() bool {
-	if g.quota.beatsMissing() > 1 {
+func (g *Governor) isDenied(sample Sample) bool {
+	if g.quota.beatsMissing() > 1 || sample.Awake < steadyShare {
 		return false
 	}
 	lasted := g.last.at.Sub(g.quota.from.at)
-	denied := time.Duration(float64(lasted) * (1 - g.last.coresSince(g.quota.from)/(g.need*float64(g.dealt()))))
-	return denied > 3*mostDenied || g.quota.beatsMissing() <= 0 && (denied > mostDenied || g.lateFor > burstLength/3)
+	denied := time.Duration(float64(lasted) * (1 - g.last.coresSince(g.quota.from)/(g.need*float64(g.Share()))))
+	return denied > 3*mostDenied || g.quota.beatsMissing() <= 0 && (denied > mostDenied || sample.Awake == 1 && g.lateFor > burstLength/3)
 }
 
 // fitQuota follows news of the limit. Only a probe shows room for more.

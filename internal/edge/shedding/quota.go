@@ -54,9 +54,11 @@ type quota struct {
 	limit  float64   // in cores; zero while there is none
 	beatAt mono.Time // the end of its last stop
 	// The spans in a row that look like a quota that is used up, and where the first began.
-	beats  int
-	from   reading
-	strays float64
+	beats       int
+	brief       bool // one of their stops was shorter than a period
+	from        reading
+	suspectedAt mono.Time // the end of the last stop that may well have been a quota's
+	strays      float64
 
 	used  [slices + 1]time.Duration // at each slice of the last period
 	slice int64                     // of the latest reading
@@ -88,9 +90,13 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 		q.strays++
 	}
 	if !onTime || (s.stop+s.to.used-s.from.used).Seconds() < steadyShare*s.length().Seconds() {
-		q.beats, q.from = 0, s.to
+		q.beats, q.from, q.brief = 0, s.to, false
 	} else {
 		q.beats++
+	}
+	q.brief = q.brief || s.stop > 0 && s.stop < period
+	if q.limit > 0 || s.stop > 0 && s.stop < period && q.beatsMissing() <= leastBeats {
+		q.suspectedAt = s.to.at
 	}
 	if q.limit == 0 {
 		return false
@@ -102,7 +108,9 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 	case s.to.at.Sub(q.beatAt) > forgetAfter:
 		q.limit, q.probeSpans = 0, 0
 	case q.probeSpans > 0 && q.lag(s) > probeSlack:
-		q.limit = max(q.limit, min(q.asked, s.to.coresSince(s.from)))
+		if q.probeSpans > 1 { // it has run out of cores first
+			q.limit = max(q.limit, s.to.coresSince(s.from))
+		}
 		q.endProbe(s.to.at)
 		return true
 	case q.probeSpans > 0: // a span can hold more than a quota, by lying across two of its periods, so only two in a row are proof
@@ -117,9 +125,13 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 	return false
 }
 
-// beatsMissing is how many more it takes to rule chance out. The first stop of a quota is a stray too.
+// beatsMissing is how many more it takes to rule chance out. The first stop of a quota is a stray too, and long stops alone may be a stutter.
 func (q *quota) beatsMissing() int {
-	return min(leastBeats+max(0, int(q.strays-0.5)), mostBeats) - q.beats
+	needed := leastBeats + max(0, int(q.strays-0.5))
+	if !q.brief {
+		needed += leastBeats
+	}
+	return min(needed, mostBeats) - q.beats
 }
 
 // hit takes a span that the quota has ended. The period up to then holds the quota, unless that was overdrawn.

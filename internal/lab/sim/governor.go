@@ -55,6 +55,7 @@ func (p *process) govern(now mono.Time) mono.Time {
 		h.noteUse()
 		l.governor.Measure(sample)
 		p.shed(now, before)
+		p.cascade.Mesh.SetHalting(now, l.governor.Halts())
 	}
 	spin := l.governor.Spins(now, h.cpu.used)
 	if spin {

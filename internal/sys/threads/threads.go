@@ -21,13 +21,13 @@ const (
 	busyShare = 0.6
 	// keepFor is how long a thread stays after it was last needed. A change stops all goroutines for a moment.
 	keepFor = 3 * time.Second
-	// A collection can take all of a small quota's period, so under a limit the heap grows rareCollections times as far between two.
+	// A collection can take all of a small quota's period, so under a quota the heap grows rareCollections times as far between two.
 	rareCollections = 4
 )
 
 // Follow sets GOMAXPROCS until ctx ends, to at most what it is now. It keeps a thread for each loop, and one for all else.
-// limits brings how many cores the process can get, or zero when it has all that it needs. It has no more threads than those keep busy.
-func Follow(ctx context.Context, loops func() int, limits <-chan float64) {
+// quotas brings its CPU quota in cores, or zero for none. It then has no more threads than that keeps busy.
+func Follow(ctx context.Context, loops func() int, quotas <-chan float64) {
 	most, gcPercent := runtime.GOMAXPROCS(0), debug.SetGCPercent(100)
 	debug.SetGCPercent(gcPercent)
 	ticker := time.NewTicker(measureEvery)
@@ -36,7 +36,7 @@ func Follow(ctx context.Context, loops func() int, limits <-chan float64) {
 	var limit float64
 	for ctx.Err() == nil {
 		select {
-		case next := <-limits:
+		case next := <-quotas:
 			if next > 0 && limit == 0 {
 				debug.SetGCPercent(gcPercent * rareCollections)
 				hugepages.Allow(false)
@@ -44,7 +44,7 @@ func Follow(ctx context.Context, loops func() int, limits <-chan float64) {
 				debug.SetGCPercent(gcPercent)
 				hugepages.Allow(true)
 			}
-			if limit = next; limit > 0 {
+			if limit = next; limit > 0 && limit < float64(most) {
 				runtime.GOMAXPROCS(min(most, threadsFor(limit)))
 			}
 		case <-ticker.C:
@@ -52,7 +52,7 @@ func Follow(ctx context.Context, loops func() int, limits <-chan float64) {
 			cores := (total - used).Seconds() / now.Sub(since).Seconds()
 			since, used = now, total
 			needed := min(most, max(loops()+1, threadsFor(cores)))
-			if limit == 0 && (needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor) {
+			if (limit == 0 || limit >= float64(most)) && (needed >= runtime.GOMAXPROCS(0) || now.Sub(neededAt) > keepFor) {
 				neededAt = now
 				runtime.GOMAXPROCS(needed)
 			}
