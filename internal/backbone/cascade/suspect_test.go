@@ -30,7 +30,7 @@ func TestAGatewayThatHangsLosesItsTrunkLongBeforeItsLinks(t *testing.T) {
 		w, viewer, gateway := watchedChain(t, ends)
 		since := w.now
 		gateway.stop(2 * time.Second)
-		if gap := viewer.longestGap(protocol.High, since); gap > link.Lease*3/4 {
+		if gap := viewer.longestGap(protocol.High, since); gap > link.Lease {
 			t.Errorf("%s hung, and the picture stood for %v", gateway.Name, gap)
 		}
 	}
@@ -51,7 +51,7 @@ func TestAGatewayThatIsOftenStoppedKeepsItsTrunk(t *testing.T) {
 
 func TestAFalseAlarmCostsNoLinkInTheRegion(t *testing.T) {
 	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
-		for stop := 130 * time.Millisecond; stop < 300*time.Millisecond; stop += 30 * time.Millisecond {
+		for stop := link.LeastStop + 25*time.Millisecond; stop < 300*time.Millisecond; stop += 15 * time.Millisecond {
 			w, viewer, gateway := watchedChain(t, ends)
 			since := w.now
 			gateway.stop(stop)

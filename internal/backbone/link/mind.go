@@ -11,8 +11,8 @@ import (
 // since a stop of this end is no news of the other.
 const (
 	askGap = 20 * time.Millisecond
-	// LeastStop is longer than a CPU quota stops a process for.
-	LeastStop = 100 * time.Millisecond
+	// A stop shorter than LeastStop freezes no picture, so a false alarm would do more harm than the stop.
+	LeastStop = 200 * time.Millisecond
 	// A peer has stopped when it is lateFactor times as late as it has been. That counts half for each lateSpan since.
 	lateFactor = 4
 	lateSpan   = 30 * time.Second
