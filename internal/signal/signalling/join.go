@@ -76,6 +76,10 @@ func (c *Conn) join(r request) *refusal {
 	}))
 	s.list(m.Raised)
 	s.tellStanding()
+	// On a relay that is short of CPU, a cell that seems cut off may only have lost its links for a moment.
+	if m.Resume != "" && m.View == nil && len(agreed.Slots) > 0 && n.config.Shards.Load() < fullLoad {
+		s.record.Hasten()
+	}
 	s.begin(r)
 	return nil
 }

@@ -81,6 +81,7 @@ type Session interface {
 	Write(state session.State, done func(error))
 	Recall(done func(session.State, error))
 	InUse()
+	Hasten()
 	End(done func(error))
 	Detach()
 }

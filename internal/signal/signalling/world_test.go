@@ -127,6 +127,7 @@ func (record) ID() session.ID      { return session.ID{} }
 func (record) Token() string       { return "stored" }
 func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
+func (record) Hasten()             {}
 
 func (r record) Write(_ session.State, done func(error)) {
 	if !r.world.silent {

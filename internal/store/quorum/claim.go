@@ -16,9 +16,15 @@ const guessAfter = 200 * time.Millisecond
 // Its client has no media until it is refused and restates its view, and must play again within three seconds.
 const blindTimeout = time.Second
 
+// Hasten gives a resume no more patience for having found a copy.
+func (n *Node) Hasten(now mono.Time, h *Holder) {
+	h.hasty = true
+	n.driveBy(now)
+}
+
 func (n *Node) patience(h *Holder) time.Duration {
 	c := h.claim
-	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) || c.rival != (epoch{}) {
+	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) && !h.hasty || c.rival != (epoch{}) {
 		return Timeout
 	}
 	patience := guessAfter // if no path leads to any copy

@@ -184,3 +184,23 @@ func TestAnEndedSessionThatResumesOutOfItsCellsReachIsFencedWhenTheCellIsBack(t 
 	}
 	c.readOn(w.relays[1]).fails(ErrEnded)
 }
+
+func TestOnlyAHastyResumeThatHasFoundACopyIsRefusedEarly(t *testing.T) {
+	for _, hasty := range []bool{false, true} {
+		w := runningWorld(t, 3)
+		c, last := w.join(w.relays[0], "view"), w.relays[2]
+		w.run(10 * time.Millisecond)
+		w.isolate(last)
+		c, resume := c.resumeOn(last)
+		w.on(last, last.node, func(now mono.Time) {
+			last.node.Undeliverable(now, w.relays[0].ID)
+			last.node.Undeliverable(now, w.relays[1].ID)
+			if hasty {
+				last.node.Hasten(now, c.holder)
+			}
+		})
+		if w.run(blindTimeout + guessAfter); resume.answered != hasty || len(c.found) == 0 {
+			t.Errorf("hasty %v: answered %v, having found %q", hasty, resume.answered, c.found)
+		}
+	}
+}

@@ -59,8 +59,8 @@ type Holder struct {
 
 	wrote bool // entry has a value of its own, not one that it found
 
-	seated, active, established, inUse, lost, detached, leaving bool
-	closed                                                      error
+	seated, active, established, inUse, hasty, lost, detached, leaving bool
+	closed                                                             error
 }
 
 type verb uint8

@@ -159,6 +159,10 @@ func (s *Session) Recall(done func(State, error)) {
 // Until then this one does not displace another that had the same token.
 func (s *Session) InUse() { s.store.do(func(now mono.Time) { s.store.node.InUse(now, s.holder) }) }
 
+// Hasten says that the client plays what a resume finds, which may be old, until it is answered. So the resume is
+// refused early if no path leads to a majority.
+func (s *Session) Hasten() { s.store.do(func(now mono.Time) { s.store.node.Hasten(now, s.holder) }) }
+
 // End ends the session for good.
 func (s *Session) End(done func(error)) {
 	s.store.do(func(now mono.Time) {
