@@ -86,18 +86,9 @@ func (st *stream) live(now mono.Time) bool {
 	return len(st.recent) > 0 && now.Sub(st.recent[len(st.recent)-1].Ready) <= liveWithin
 }
 
-// entry returns the frame at which the slot should start a layer, or nil if it must wait.
-func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
-	frame := s.cachedEntry(now, layer)
-	if frame == nil && s.hasLadder(now, layer) {
-		return s.source.streams[layer].ladder[0]
-	}
-	return frame
-}
-
-// cachedEntry returns the cached frame at which the slot should start a layer, or nil if it must wait.
+// entry returns the cached frame at which the slot should start a layer, or nil if it must wait.
 // That is the newest keyframe, or the frame after an intact mark, and never one that the client has had.
-func (s *slot) cachedEntry(now mono.Time, layer protocol.Layer) *media.Frame {
+func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 	recent, had := s.source.streams[layer].recent, &s.progress[layer]
 	if !s.source.streams[layer].live(now) {
 		return nil

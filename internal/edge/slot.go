@@ -2,7 +2,6 @@ package edge
 
 import (
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -14,11 +13,10 @@ const noLayer protocol.Layer = 0xff
 // which it takes the next frame whenever its client is served.
 type slot struct {
 	source   *source
-	frame    *media.Frame   // the one being sent, if pacing has cut it short
-	sent     int            // of frame's packets
-	rungs    []*media.Frame // of a ladder, yet to be sent
-	rejoinAt media.Seq      // a replay has only the lowest temporal layer before this
-	last     media.Seq      // the end of the last frame that was begun
+	frame    *media.Frame // the one being sent, if pacing has cut it short
+	sent     int          // of frame's packets
+	rejoinAt media.Seq    // a replay has only the lowest temporal layer before this
+	last     media.Seq    // the end of the last frame that was begun
 
 	playing  protocol.Layer // whose chain the client is following
 	target   protocol.Layer // what it should be playing
@@ -97,7 +95,6 @@ func (s *slot) vacate() {
 
 // stop gives up the chain that is playing. Only a keyframe starts the slot again.
 func (s *slot) stop() {
-	s.rungs = nil
 	s.playing, s.frame, s.keyWanted, s.parting = noLayer, nil, false, false
 }
 
@@ -163,11 +160,6 @@ func (s *slot) beginNext(now mono.Time) bool {
 
 // playOn begins the next frame of the layer that is playing, if it has come.
 func (s *slot) playOn(now mono.Time) bool {
-	if len(s.rungs) > 0 {
-		s.begin(now, s.rungs[0], false)
-		s.rungs, s.lacks = s.rungs[1:], ^levels(1)
-		return true
-	}
 	if s.playing == noLayer || s.source.streams[s.playing].newest <= s.last {
 		return false
 	}
@@ -188,18 +180,12 @@ func (s *slot) playOn(now mono.Time) bool {
 // start switches to a layer if the client can decode it from a frame in the cache.
 func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 	frame := s.entry(now, layer)
-	if !s.client.mile.opening.over && frame != nil && now.Sub(frame.Ready) > feed.CacheSpan && s.hasLadder(now, layer) {
-		return false
-	}
 	if frame == nil || s.client.handover.given || s.yieldsToBases(now, layer) {
 		return false
 	}
-	s.playing, s.thins, s.lacks, s.rungs = layer, false, 0, nil
+	s.playing, s.thins, s.lacks = layer, false, 0
 	if s.rejoinAt = 0; frame.Key() {
 		s.rejoinAt = s.source.streams[layer].rejoinAt()
-	}
-	if st := &s.source.streams[layer]; len(st.ladder) > 0 && frame == st.ladder[0] && s.rejoinAt != 0 {
-		s.rungs = st.climb(s.rejoinAt)
 	}
 	s.begin(now, frame, true)
 	s.client.reviewAt = now // to let go of the old layer, and to say that all is well again

@@ -41,7 +41,6 @@ type stream struct {
 	newest   media.Seq // the last of recent
 	askedAt  mono.Time // for a keyframe that has not come
 	datings  []feed.Dating
-	ladder   []*media.Frame
 	temporal temporal
 	thinning thinning
 }
@@ -76,9 +75,6 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 		return
 	}
 	st, frame := &src.streams[event.Layer], event.Recent[len(event.Recent)-1]
-	if event.Layer == protocol.Low {
-		src.extendLadder(frame)
-	}
 	st.recent, st.newest = event.Recent, frame.LastSeq()
 	if frame.Key() {
 		st.askedAt = 0
@@ -138,7 +134,7 @@ func (src *source) dropStale(now mono.Time) {
 		st := &src.streams[layer]
 		behind := func(s seat) bool { return s.slot.playing == layer && s.slot.frame != nil }
 		if len(st.recent) > 0 && now.Sub(st.recent[len(st.recent)-1].Ready) > feed.CacheSpan && !slices.ContainsFunc(src.seats, behind) {
-			st.recent, st.ladder = nil, nil
+			st.recent = nil
 		}
 	}
 }
