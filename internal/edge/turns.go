@@ -12,10 +12,8 @@ const (
 	freeze = 200 * time.Millisecond
 	// yieldTime puts a layer that is to be lowered behind those that fit. A replay must not starve it.
 	yieldTime = 150 * time.Millisecond
-	// A picture that has yet to appear can wait better than one that is playing: a new stage by
-	// stageGrace, and a new tile by tileGrace.
-	stageGrace = 80 * time.Millisecond
-	tileGrace  = 250 * time.Millisecond
+	// A picture that has yet to appear can wait better than one that is playing, by freshGrace.
+	freshGrace = 250 * time.Millisecond
 )
 
 // takeTurns sends the frames of a limited last mile, where a keyframe holds the line for a
@@ -53,13 +51,11 @@ func (s *slot) turn(now mono.Time) mono.Time {
 	if now.Add(left).Sub(turn) >= freeze {
 		turn = turn.Add(left)
 	}
-	switch fresh := s.finishedAt < s.seatedAt; {
+	switch {
 	case s.playing > s.target:
 		return turn.Add(yieldTime)
-	case fresh && s.stage:
-		return turn.Add(stageGrace)
-	case fresh:
-		return turn.Add(tileGrace)
+	case s.finishedAt < s.seatedAt:
+		return turn.Add(freshGrace)
 	}
 	return turn
 }
