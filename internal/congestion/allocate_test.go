@@ -68,16 +68,20 @@ func randomWants(random *rand.Rand, count int) []Want {
 	return wants
 }
 
+func addThinnedRates(wants []Want) {
+	for i := range wants {
+		for layer, rate := range wants[i].Rates {
+			wants[i].ThinnedRates[layer] = rate.Times(0.7)
+		}
+	}
+}
+
 func TestAllocationsKeepTheRules(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 3000 {
 		mode, wants := Mode(round%2), randomWants(random, 1+random.IntN(12))
-		for i := range wants {
-			for layer, rate := range wants[i].Rates {
-				if mode == LastMile && round%4 == 1 {
-					wants[i].ThinnedRates[layer] = rate.Times(0.7)
-				}
-			}
+		if round%4 == 1 { // a last mile
+			addThinnedRates(wants)
 		}
 		keep := units.Rate(random.Int64N(int64(8 * units.Mbps)))
 		budget := Budget{Keep: keep, Raise: keep.Times(raiseShare / keepShare)}

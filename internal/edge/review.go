@@ -181,14 +181,6 @@ func (c *Client) allocate(now mono.Time) {
 	}
 	c.shard.wants = wants
 	c.mile.allocate(now, wants)
-
-	var total units.Rate
-	room := c.mile.budget.Keep
-	if c.mile.estimator.Crowded() { // the queue is about to overflow
-		room = 0
-	} else if room < units.Unlimited {
-		room = room.Times(overlapRoom)
-	}
 	for i, s := range c.showing {
 		if s.target == noLayer && s.told.reason != "" {
 			s.shedAt = now
@@ -202,11 +194,24 @@ func (c *Client) allocate(now mono.Time) {
 		} else if s.thinsFor(ration, i) {
 			s.thinned = protocol.Overloaded
 		}
+	}
+	c.stopOldLayers(now)
+}
+
+// stopOldLayers lets an old layer play on until the new one can be decoded, unless it no longer comes or has no room.
+func (c *Client) stopOldLayers(now mono.Time) {
+	var total units.Rate
+	room := c.mile.budget.Keep
+	if c.mile.estimator.Crowded() { // the queue is about to overflow
+		room = 0
+	} else if room < units.Unlimited {
+		room = room.Times(overlapRoom)
+	}
+	for _, s := range c.showing {
 		if total += max(s.leastCost(s.target), s.leastCost(s.playing)); s.target == noLayer && s.served() != 0 {
 			room = 0
 		}
 	}
-	// An old layer plays on until the new one can be decoded, unless it no longer comes or has no room.
 	for _, s := range c.showing {
 		if s.parting = s.parting && now.Sub(s.changedAt) < unaffordedFor; s.parting {
 			continue

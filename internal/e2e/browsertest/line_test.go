@@ -42,18 +42,29 @@ func TestASpeakerOnALossyLineIsAskedForKeyframesByMessage(t *testing.T) {
 }
 
 func TestChromiumPlaysItsOwnThinnedVideoWithNoKeyframe(t *testing.T) {
+	for _, codec := range []string{"VP8", "H264"} {
+		t.Run(codec, func(t *testing.T) { playThinned(t, codec) })
+	}
+}
+
+func playThinned(t *testing.T, codec string) {
 	const (
 		status    = "meeting.status(sourceOf('red').id)"
 		video     = "(await stats('inbound-rtp', 'video')).find((s) => s.framesDecoded)"
 		undecoded = video + ".framesReceived - " + video + ".framesDecoded"
 	)
 	w := newWorldOn(t, startChromium(t), startRelays(t, "regions: {east: 1}"))
-	red := w.join("red", token.Speaker, "east-1")
+	red := w.person()
+	if !eval[bool](red, "RTCRtpSender.getCapabilities('video').codecs.some((format) => format.mimeType === %s)", "video/"+codec) {
+		t.Skip("this browser cannot encode", codec)
+	}
+	red.do("join({relays: [%s], token: %s, codec: %s})", w.url("east-1"), w.token("red", token.Speaker), codec)
 	red.do("startBusyCamera().then(() => tune((layers) => Object.assign(layers[0], {maxBitrate: 400_000, maxFramerate: 30, scalabilityMode: 'L1T3'})))")
 	roomy := netem.Shape{Capacity: 2 * units.Mbps, Queue: time.Second, Delay: 10 * time.Millisecond}
 	viewer, line := w.joinBehind("viewer", token.Audience, roomy)
 	viewer.watch("red", "camera", small)
 	viewer.await(video + "?.framesDecoded > 120")
+	viewer.expect("video/"+codec, video+".codec")
 	keyframes := eval[int](viewer, video+".keyFramesDecoded")
 	playsOn := func() {
 		t.Helper()

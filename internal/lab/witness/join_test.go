@@ -14,7 +14,7 @@ func TestAJoinWaitsForALoweredSlotButNotForOneThatIsShed(t *testing.T) {
 		v.Status(at(100*ms), stage.Sender, protocol.LastMileCongested, served)
 		r.play(v, 200*ms, time.Second, tile)
 		r.play(v, time.Second, 2*time.Second, tile, lowered)
-		if got := time.Duration(*r.finish(2*time.Second).Join.Max) * ms; got != want {
+		if got := time.Duration(*r.finish(2 * time.Second).Join.Max) * ms; got != want {
 			t.Errorf("with the stage served: %t, the join took %v; want %v", served, got, want)
 		}
 	}
