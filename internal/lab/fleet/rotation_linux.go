@@ -29,8 +29,11 @@ func Rotate(pids []int) (stop func()) {
 				return
 			case <-time.After(rotateEvery):
 			}
-			for i, pid := range pids { // each makes room for the one before it
-				for _, thread := range threadsOf(pid) {
+			// Each makes room for the one before it. The first one's core stands idle meanwhile, and draws
+			// other work that the last must then share it with. So they take turns at being last.
+			for step := range pids {
+				i := (turn + step) % len(pids)
+				for _, thread := range threadsOf(pids[i]) {
 					_ = unix.SchedSetaffinity(thread, &cores[(i+turn)%len(cores)])
 				}
 			}
