@@ -2,6 +2,8 @@ package link
 
 import (
 	"bytes"
+	"crypto/ecdh"
+	"io"
 	"slices"
 
 	"github.com/flynn/noise"
@@ -13,7 +15,34 @@ import (
 // A link's keys come from Noise_NNpsk0_25519_AESGCM_SHA256, so a cluster key that is learnt later opens no
 // recorded link. The relay with the lesser id is the initiator, whichever dials. Each of its hellos carries
 // the first Noise message, and each of the other's but an open carries the second.
-var noiseSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+func newSuite() noise.CipherSuite {
+	return noise.NewCipherSuite(&ephemeral{DHFunc: noise.DH25519}, noise.CipherAESGCM, noise.HashSHA256)
+}
+
+// ephemeral is noise.DH25519 for one key, at half the cost: that works the public key out again at each use.
+type ephemeral struct {
+	noise.DHFunc
+	key *ecdh.PrivateKey
+}
+
+func (e *ephemeral) GenerateKeypair(random io.Reader) (_ noise.DHKey, err error) {
+	private := make([]byte, e.DHLen())
+	if _, err = io.ReadFull(random, private); err != nil {
+		return noise.DHKey{}, err
+	}
+	if e.key, err = ecdh.X25519().NewPrivateKey(private); err != nil {
+		return noise.DHKey{}, err
+	}
+	return noise.DHKey{Private: private, Public: e.key.PublicKey().Bytes()}, nil
+}
+
+func (e *ephemeral) DH(_, public []byte) ([]byte, error) {
+	theirs, err := ecdh.X25519().NewPublicKey(public)
+	if err != nil {
+		return nil, err
+	}
+	return e.key.ECDH(theirs)
+}
 
 // agreedKeys are what an exchange gives one end.
 type agreedKeys struct{ out, in [32]byte }
@@ -49,7 +78,7 @@ func (e *exchange) run(self, other cluster.RelayID) ([]byte, *agreedKeys) {
 		answered = nil
 	}
 	state, err := noise.NewHandshakeState(noise.Config{
-		CipherSuite: noiseSuite, Pattern: noise.HandshakeNN, Initiator: initiator, PresharedKey: psk,
+		CipherSuite: newSuite(), Pattern: noise.HandshakeNN, Initiator: initiator, PresharedKey: psk,
 		Prologue: pack.Writer("trunkline link").Uint32(uint32(min(self, other))).Uint32(uint32(max(self, other))),
 		Random:   bytes.NewReader(derive(e.seed, "ephemeral", slices.Concat(psk, answered))),
 	})
