@@ -27,6 +27,8 @@ const (
 	// readyTimeout is generous: hundreds of relays may start at once on a few cores.
 	readyTimeout = time.Minute
 	readyPoll    = 25 * time.Millisecond
+	// Each core starts one of those every startPace. All at once, they would starve each other of their links.
+	startPace = time.Second
 	// attendeesPerThread is well within what one core serves.
 	attendeesPerThread = 600
 	// The system shares busy cores by thread. crowdedThreads gives each shard of the fullest relays one of
@@ -157,12 +159,16 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 	if err != nil {
 		return nil, err
 	}
+	packed := f.options.Placement.Packed(f.scenario)
 	for _, relay := range f.Relays {
 		if relay.ports == nil {
 			continue
 		}
 		if err := relay.Start(); err != nil {
 			return nil, err
+		}
+		if packed && ctx.Err() == nil {
+			time.Sleep(startPace / time.Duration(runtime.NumCPU()))
 		}
 	}
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("waited %v", readyTimeout))

@@ -115,6 +115,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.shaper.Close()) }()
+	defer fleet.PreferCaller()() // the senders' worker inherits it
 	cluster, err := r.startRelays(ctx)
 	if ctx.Err() != nil {
 		return nil, ErrInterrupted
@@ -130,7 +131,6 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 	if r.OnReady != nil {
 		r.OnReady(cluster)
 	}
-	defer fleet.PreferCaller()() // the senders' worker inherits it
 	r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement})
 	if err != nil {
 		return nil, err
