@@ -39,8 +39,8 @@ func TestAGatewayThatHangsLosesItsTrunkLongBeforeItsLinks(t *testing.T) {
 func TestAGatewayThatIsOftenStoppedKeepsItsTrunk(t *testing.T) {
 	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		w, _, gateway := watchedChain(t, ends)
-		for _, stop := range []time.Duration{50, 95, 200, 280, 120, 290} {
-			gateway.stop(stop * time.Millisecond)
+		for _, stop := range []int{50, 95, 200, 280, 120, 290} {
+			gateway.stop(time.Duration(stop) * time.Millisecond)
 			w.run(time.Second)
 		}
 		if len(w.logged("link lost"))+len(w.logged("does not answer")) > 0 {

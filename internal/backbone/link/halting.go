@@ -29,7 +29,9 @@ func (l *Link) lease() time.Duration {
 	return Lease
 }
 
-func (l *Link) suspectAfter() time.Duration { return suspectAfter * (l.lease() / Lease) }
+func (l *Link) suspectAfter() time.Duration {
+	return suspectAfter * time.Duration(int64(l.lease()/Lease))
+}
 
 // renew lengthens the present lease, if the link is alive and is now due a longer one.
 func (l *Link) renew(now mono.Time) {

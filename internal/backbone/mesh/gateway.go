@@ -182,20 +182,7 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 		t.dead = nil
 	}
 	suspected := t.dropSuspect(m.suspects)
-	for _, p := range t.pairs {
-		if p.weight() == 0 {
-			continue
-		}
-		if p.legacy.Capacity != 0 {
-			t.limit, t.limitAt = p.legacy, now
-		}
-		if p.wide {
-			t.wideAt, t.limitAt = now, 0
-		}
-		if t.gateway != m.self {
-			t.gateway, t.lastEnd, t.farGateway = p.near, p.near, p.far
-		}
-	}
+	m.noteActive(now, t)
 	for i := range t.pairs { // a far relay's links bring the news one by one
 		p := &t.pairs[i]
 		p.draining = p.draining || slices.ContainsFunc(t.pairs, func(q pair) bool { return q.far == p.far && q.farDraining })
@@ -214,6 +201,24 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 	}
 	t.noteReached(now)
 	t.noteMerging(now, before)
+}
+
+// noteActive finds the gateways, and what their link has measured.
+func (m *Mesh) noteActive(now mono.Time, t *trunk) {
+	for _, p := range t.pairs {
+		if p.weight() == 0 {
+			continue
+		}
+		if p.legacy.Capacity != 0 {
+			t.limit, t.limitAt = p.legacy, now
+		}
+		if p.wide {
+			t.wideAt, t.limitAt = now, 0
+		}
+		if t.gateway != m.self {
+			t.gateway, t.lastEnd, t.farGateway = p.near, p.near, p.far
+		}
+	}
 }
 
 // best is the pair that should run the trunk, or nil. Both sides reach the same answer.

@@ -178,7 +178,7 @@ func (o *turnover) abandon(ctx context.Context, random *rand.Rand) error {
 		linger(ctx, random, stay)
 		return tcp.Close()
 	}
-	socket, _, err := websocket.Dial(ctx, o.cluster.URL(relay), nil)
+	socket, _, err := websocket.Dial(ctx, o.cluster.URL(relay), nil) //nolint:bodyclose // the library closes it
 	if err != nil {
 		return err
 	}

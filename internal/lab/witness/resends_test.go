@@ -24,7 +24,9 @@ func TestARepairOfUnknownPlaceDoesNotUseUpAnothersReport(t *testing.T) {
 
 func TestOnlyTheKernelsDateExcusesALatePacket(t *testing.T) {
 	unasked := []string{"without having asked"}
-	late := func(sent time.Duration, seq uint16, origin uint32) *Offer { return offer(sent*ms, stage, seq, origin) }
+	late := func(sent int, seq uint16, origin uint32) *Offer {
+		return offer(time.Duration(sent)*ms, stage, seq, origin)
+	}
 	for name, test := range map[string]struct {
 		nacked bool
 		offers []*Offer // after packet 10 at 10 ms, and packet 13 at 20 ms

@@ -179,7 +179,7 @@ func TestAnEndedSessionThatResumesOutOfItsCellsReachIsFencedWhenTheCellIsBack(t 
 	c.write(1, "back").fails(ErrNoQuorum)
 	w.run(time.Minute)
 	w.isolate()
-	if w.run(2 * time.Second); c.fenced != ErrEnded {
+	if w.run(2 * time.Second); c.fenced != ErrEnded { //nolint:errorlint // ErrLost, which wraps it, would be wrong
 		t.Fatalf("its holder was told %v", c.fenced)
 	}
 	c.readOn(w.relays[1]).fails(ErrEnded)
