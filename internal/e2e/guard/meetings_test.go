@@ -69,6 +69,15 @@ func (a *application) ServeHTTP(_ http.ResponseWriter, r *http.Request) {
 func (a *application) has(t *testing.T, kinds ...string) {
 	t.Helper()
 	began := time.Now()
+	defer func() {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		for kind, meetings := range a.counts {
+			if t.Failed() {
+				t.Logf("%d meetings have had %s", len(meetings), kind)
+			}
+		}
+	}()
 	for _, kind := range kinds {
 		relaytest.Await(t, kind, func() bool {
 			a.mu.Lock()

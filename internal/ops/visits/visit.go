@@ -118,6 +118,9 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 	if v.closed {
 		return
 	}
+	if v.idle() && (why == protocol.Removed || why == protocol.MeetingEnded) {
+		v.connectedAt = now() // the visit ends here, though its media never came
+	}
 	switch {
 	case why == protocol.Superseded:
 		why = moved

@@ -119,6 +119,11 @@ func TestAVisitLeavesOneRecord(t *testing.T) {
 			a.Closed(protocol.Removed, false)
 			b.Closed(protocol.Removed, false)
 		},
+		"| 10s, 0 frozen, 0 low: a moved b removed": func(w *world) { // before its media is up
+			a, b := w.stay("a", ""), w.arrive("b", "a")
+			a.Closed(protocol.Superseded, true)
+			b.Closed(protocol.Removed, false)
+		},
 		"| 20s, 0 frozen, 0 low: a left": func(w *world) { // a resume that its client had given up
 			a, b := w.stay("a", ""), w.arrive("b", "a")
 			time.Sleep(10 * time.Second)
