@@ -14,6 +14,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Moving a tree](moving-a-tree.md) | Empty the old way before asking the new. **Overturned** by tickets. |
 | [Replay at a takeover](takeover-replay.md) | A new gateway replays the gap that its clock says is safe. **Overturned** by tickets. |
 | [When a relay dies](when-a-relay-dies.md) | "Port unreachable" shows a crash at once, and gives back the tickets of what was never read. |
+| [Refilling a gap](refilling-a-gap.md) | Demand follows the heir's offer, and what crossed to a dead gateway crosses again, paid for beforehand. |
+| [A gateway that hangs](a-gateway-that-hangs.md) | The heir learns how late a gateway answers, and takes its trunks before its links end. |
+| [A full gateway](a-full-gateway.md) | One loop carries 400 Mbps each way, once parity is thinned and old frames are let go. |
 | [The failure timeout](failure-timeout.md) | 400 ms of silence ends a link. **Overturned in part:** tickets replaced its fence against a stalled gateway. |
 | [Dialling for a standby](dialling-for-a-standby.md) | Only the best two relays dial after a gateway's death. The burst of control was the whole region dialling. |
 | [Going round trouble](going-round-trouble.md) | A full trunk advertises a cut-off in one order of all sources, so every relay finds the same detours. |

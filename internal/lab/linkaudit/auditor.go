@@ -125,6 +125,7 @@ func (a *Auditor) Observe(c *Crossing) {
 	w := a.ways[a.relays[c.From].Region][a.relays[c.To].Region]
 	if w != nil {
 		w.count(c)
+		a.countLoad(c, w)
 	}
 	if c.Outcome == Cut {
 		a.cutAt[[2]int{int(c.From), int(c.To)}] = c.At

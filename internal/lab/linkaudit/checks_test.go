@@ -82,6 +82,22 @@ func TestOneCopy(t *testing.T) {
 	})
 }
 
+func TestATrunksBytesAfterAFaultAreReported(t *testing.T) {
+	s := &story{events: crash(2*time.Second, time.Minute)}
+	for when := time.Duration(0); when < 6*time.Second; when += 100 * ms {
+		h := s.send(when, 1, protocol.High)
+		if s.route(when, h, a1, b1); when == 3*time.Second {
+			s.route(when+ms, h, a1, b2)
+			s.other(when+ms, Control, b1, a1, Delivered)
+		}
+	}
+	_, figures := s.audit(t)
+	want := FaultLoad{"the start of events[0]", [2]string{"a", "b"}, 31_100, 1000, 30_000}
+	if figures.AfterFaults[0] != want {
+		t.Errorf("got %+v, want %+v", figures.AfterFaults[0], want)
+	}
+}
+
 func TestCopiesThatPassEachOtherAreCounted(t *testing.T) {
 	s := &story{}
 	h := s.send(0, 1, protocol.Low)

@@ -21,6 +21,38 @@ type faultWindow struct {
 type faultBytes struct {
 	media, copies int64
 	firstCopy     string
+	all, before   int64
+}
+
+// FaultLoad is what one trunk was offered, both ways together, in the 3 s after an event's start or end.
+type FaultLoad struct {
+	After     string    `json:"after"`
+	Between   [2]string `json:"between"`
+	Bytes     int64     `json:"bytes"`
+	CopyBytes int64     `json:"copy_bytes"`
+	// BytesBefore is what the rate just before would have made.
+	BytesBefore int64 `json:"bytes_before"`
+}
+
+func (w *faultWindow) covers(at mono.Time) bool {
+	return w.trunks != nil && at >= w.from && at < w.from.Add(audit.Settling)
+}
+
+// countLoad takes any packet that enters a trunk.
+func (a *Auditor) countLoad(c *Crossing, w *way) {
+	for _, window := range a.windows {
+		if !window.covers(c.At) {
+			continue
+		}
+		bytes, ways := &window.trunks[w.trunk], &a.trunks[w.trunk].ways
+		if bytes.all == 0 {
+			const whole = slicesPerSecond - 1
+			for i := range whole {
+				bytes.before += (ways[0].slices[i].bytes + ways[1].slices[i].bytes) * int64(audit.Settling/sliceLength) / whole
+			}
+		}
+		bytes.all += int64(c.Bytes)
+	}
 }
 
 func (a *Auditor) openFaultWindows() {
@@ -53,7 +85,7 @@ func (a *Auditor) checkCopy(c *Crossing, w *way, p path) {
 	}
 	steady := true
 	for _, window := range a.windows {
-		if window.trunks == nil || c.At < window.from || c.At >= window.from.Add(audit.Settling) {
+		if !window.covers(c.At) {
 			continue
 		}
 		steady = false
@@ -87,10 +119,12 @@ func (a *Auditor) closeFaultWindows(now mono.Time) {
 			continue
 		}
 		for index, bytes := range window.trunks {
+			w := &a.trunks[index].ways[0]
+			a.figures.AfterFaults = append(a.figures.AfterFaults, FaultLoad{window.cause, [2]string{w.From, w.To}, bytes.all, bytes.copies, bytes.before})
 			if bytes.copies == 0 {
 				continue
 			}
-			share, w := float64(bytes.copies)/float64(bytes.media), &a.trunks[index].ways[0]
+			share := float64(bytes.copies) / float64(bytes.media)
 			a.figures.CopyShareInFaultsMax = max(a.figures.CopyShareInFaultsMax, share)
 			if share > maxCopyShare {
 				a.promises[audit.OneCopy].Violate("%s: in the 3 s after %s, %.0f%% of the media bytes between %s and %s were copies; the first, %s",

@@ -30,6 +30,7 @@ type Figures struct {
 	SilentPackets int64 `json:"trunk_silent_packets"`
 	// UnmatchedPackets are media on any link, also inside regions, that no sender sent.
 	UnmatchedPackets int64          `json:"link_unmatched_packets"`
+	AfterFaults      []FaultLoad    `json:"trunk_bytes_after_faults"`
 	Ways             []WayFigures   `json:"trunks"`
 	Switches         []*SwitchTrace `json:"switch_keyframes"`
 }
