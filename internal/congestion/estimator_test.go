@@ -164,6 +164,7 @@ func TestNoiseLowersNobody(t *testing.T) {
 	conditions := append(slices.Clone(noise),
 		condition{"jitter 30ms", func(s *setup) { s.shape.Jitter = 30 * ms }},
 		condition{"many pauses", func(s *setup) { s.pauses, s.shape.Loss = 200*ms, 0.05 }},
+		condition{"long stops", func(s *setup) { s.pauses, s.stops = 2*time.Second, 100*ms }},
 		condition{"everything", func(s *setup) {
 			s.shape.Loss, s.shape.Burst, s.shape.Jitter, s.shape.Reorder, s.shape.Duplicate = 0.1, 3, 5*ms, 0.05, 0.05
 			s.pauses = time.Second

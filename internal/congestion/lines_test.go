@@ -2,6 +2,7 @@ package congestion
 
 import (
 	"flag"
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"testing"
@@ -11,7 +12,10 @@ import (
 	"trunkline/internal/lab/netem"
 )
 
-var lines = flag.Uint64("lines", 12, "how many lines of each kind TestDrawnLines draws")
+var (
+	lines     = flag.Uint64("lines", 12, "how many lines of each kind are drawn")
+	firstLine = flag.Uint64("first-line", 0, "the seed of the first of them")
+)
 
 // drawLine is a last mile of 0.8 to 30 Mbps that has room for its base layers.
 func drawLine(random *rand.Rand) setup {
@@ -25,41 +29,58 @@ func drawLine(random *rand.Rand) setup {
 	return s
 }
 
-// TestDrawnLines runs lines that are drawn at random, so that no constant has been fitted to them.
+// lineKinds each add one kind of trouble to a drawn line.
+var lineKinds = map[string]func(*setup, *rand.Rand){
+	"plain": func(*setup, *rand.Rand) {},
+	"outages": func(s *setup, r *rand.Rand) {
+		s.shape.Loss, s.shape.Outage = 0.05*r.Float64(), time.Duration(20+r.IntN(200))*ms
+	},
+	"stalls": func(s *setup, r *rand.Rand) {
+		s.shape.Stall, s.shape.StallEvery = time.Duration(50+r.IntN(350))*ms, 2*time.Second
+	},
+	"download": func(s *setup, _ *rand.Rand) { s.shape.Download = true },
+	"policer":  func(s *setup, r *rand.Rand) { s.shape.Policer = units.Size(10_000 + r.IntN(150_000)) },
+}
+
+// score holds the means over some lines.
+type score struct{ shed, overflowing, used, padding, queued float64 }
+
+func (s score) String() string {
+	return fmt.Sprintf("base shed %.3f of the time; base packets overflow on %.3f of the lines; %.2f used; padding %.3f; a long queue %.3f of the time",
+		s.shed, s.overflowing, s.used, s.padding, s.queued)
+}
+
+// scoreLines draws lines of a kind. It leaves out the first 3 s of each.
+func scoreLines(kind string, run func(setup, uint64) *simulation) (total score) {
+	n := float64(*lines)
+	for seed := *firstLine; seed < *firstLine+*lines; seed++ {
+		random := rand.New(rand.NewPCG(seed, 3))
+		s := drawLine(random)
+		lineKinds[kind](&s, random)
+		moments := run(s, seed).between(3*time.Second, s.duration)
+		total.shed += share(moments, func(m moment) bool { return m.shedBase }) / n
+		total.queued += share(moments, func(m moment) bool { return m.queue > 100*ms }) / n
+		total.overflowing += min(1, overflowEnds(moments)*10) / n
+		for _, m := range moments {
+			total.used += min(1, float64(m.used)/float64(min(m.full, s.shape.Capacity))) / float64(len(moments)) / n
+			total.padding += float64(m.padding) / float64(s.shape.Capacity.Bytes(momentLength)) / float64(len(moments)) / n
+		}
+	}
+	return total
+}
+
+// TestDrawnLines runs lines that are drawn at random.
 func TestDrawnLines(t *testing.T) {
-	for name, kind := range map[string]func(*netem.Shape, *rand.Rand){
-		"plain": func(*netem.Shape, *rand.Rand) {},
-		"outages": func(s *netem.Shape, r *rand.Rand) {
-			s.Loss, s.Outage = 0.05*r.Float64(), time.Duration(20+r.IntN(200))*ms
-		},
-		"stalls": func(s *netem.Shape, r *rand.Rand) {
-			s.Stall, s.StallEvery = time.Duration(50+r.IntN(350))*ms, 2*time.Second
-		},
-		"download": func(s *netem.Shape, _ *rand.Rand) { s.Download = true },
-		"policer":  func(s *netem.Shape, r *rand.Rand) { s.Policer = units.Size(10_000 + r.IntN(150_000)) },
-	} {
-		t.Run(name, func(t *testing.T) {
+	for kind := range lineKinds {
+		t.Run(kind, func(t *testing.T) {
 			t.Parallel()
-			var shed, overflowing, used, padding float64
-			for seed := range *lines {
-				random := rand.New(rand.NewPCG(seed, 3))
-				s := drawLine(random)
-				kind(&s.shape, random)
-				moments := simulate(s, seed).between(3*time.Second, s.duration)
-				shed += share(moments, func(m moment) bool { return m.shedBase })
-				overflowing += min(1, overflowEnds(moments)*10)
-				for _, m := range moments {
-					used += min(1, float64(m.used)/float64(min(m.full, s.shape.Capacity))) / float64(len(moments))
-					padding += float64(m.padding) / float64(s.shape.Capacity.Bytes(momentLength)) / float64(len(moments))
-				}
-			}
-			n := float64(*lines)
-			t.Logf("base shed %.3f of the time; base packets overflow on %.3f of the lines; %.2f used; padding %.3f", shed/n, overflowing/n, used/n, padding/n)
+			got := scoreLines(kind, simulate)
+			t.Log(got)
 			mostShed, mostOverflowing, leastUsed := 0.005, 0.02, 0.8
-			if name == "download" { // it overflows the queue by itself, and takes its share
-				mostShed, mostOverflowing, leastUsed = 0.2, 1, 0.5
+			if kind == "download" { // it overflows the queue by itself, and leaves room for base layers only
+				mostShed, mostOverflowing, leastUsed = 0.1, 0.3, 0.4
 			}
-			if shed/n > mostShed || overflowing/n > mostOverflowing || used/n < leastUsed || padding/n > 0.1 {
+			if got.shed > mostShed || got.overflowing > mostOverflowing || got.used < leastUsed || got.padding > 0.1 {
 				t.Fail()
 			}
 		})

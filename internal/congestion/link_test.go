@@ -33,7 +33,22 @@ type setup struct {
 	changes  []change
 	duration time.Duration
 	pauses   time.Duration // mean time between pauses of each of the sender, the path and the receiver
-	drift    float64       // of the far clock
+	stops    time.Duration // the least length of a pause; the longest is four times that. Zero gives 10 to 80 ms
+	other    controller
+	drift    float64 // of the far clock
+}
+
+// controller is what a sender needs of an Estimator.
+type controller interface {
+	Sent(now mono.Time, seq uint16, bytes int)
+	Arrived(seq uint16, at time.Duration)
+	Lost(seq uint16)
+	Update(now mono.Time) bool
+	Budget() Budget
+	SetDemand(demand Demand)
+	PacingRate() units.Rate
+	Queue() time.Duration
+	Probe(now mono.Time) (packets, bytes int)
 }
 
 type change struct {
@@ -75,18 +90,18 @@ type feedback struct {
 	arrivals []arrival
 }
 
-// pauser stops a process for 10 to 80 ms now and then.
+// pauser stops a process now and then.
 type pauser struct {
-	random   *rand.Rand
-	every    time.Duration
-	from, to mono.Time
+	random       *rand.Rand
+	every, least time.Duration
+	from, to     mono.Time
 }
 
 // after is when something due at t happens. t must not fall by much.
 func (p *pauser) after(t mono.Time) mono.Time {
 	for p.every > 0 && t >= p.to {
 		p.from = max(p.to, simZero).Add(ms + time.Duration(p.random.ExpFloat64()*float64(p.every)))
-		p.to = p.from.Add(10*ms + time.Duration(p.random.Int64N(int64(70*ms))))
+		p.to = p.from.Add(cmp.Or(p.least, 10*ms) + time.Duration(p.random.Int64N(int64(cmp.Or(3*p.least, 70*ms)))))
 	}
 	if t >= p.from && t < p.to {
 		return p.to
@@ -104,6 +119,7 @@ type simulation struct {
 	receiver      pauser
 
 	estimator Estimator
+	control   controller // the estimator, unless the setup has another
 	pacer     Pacer
 	demand    Demand
 	wants     []Want
@@ -124,8 +140,8 @@ func simulate(s setup, seed uint64) *simulation {
 	sim := &simulation{
 		setup: s, random: random, now: simZero, seq: 65000, reported: 65000,
 		forward: netem.NewLink(s.shape, seed, 1), back: netem.NewLink(back, seed, 2),
-		sender: pauser{random: random, every: s.pauses}, path: pauser{random: random, every: s.pauses},
-		receiver: pauser{random: random, every: s.pauses},
+		sender: pauser{random: random, every: s.pauses, least: s.stops}, path: pauser{random: random, every: s.pauses, least: s.stops},
+		receiver: pauser{random: random, every: s.pauses, least: s.stops},
 		keyDue:   make([]media.LayerSet, len(s.wanted)), moments: make([]moment, s.duration/momentLength),
 	}
 	for rank, wanted := range s.wanted {
@@ -136,6 +152,9 @@ func simulate(s setup, seed uint64) *simulation {
 		}
 		sim.nextFrame = append(sim.nextFrame, phases)
 		sim.wants = append(sim.wants, Want{Rank: rank, Wanted: wanted})
+	}
+	if sim.control = s.other; s.other == nil {
+		sim.control = &sim.estimator
 	}
 	if s.mode == Trunk {
 		sim.estimator.Survey()
@@ -171,7 +190,7 @@ func (s *simulation) run() {
 		}
 		m := s.moment()
 		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
-		m.paced = m.paced || s.estimator.PacingRate() < units.Unlimited
+		m.paced = m.paced || s.control.PacingRate() < units.Unlimited
 	}
 }
 
@@ -181,8 +200,8 @@ func (s *simulation) allocate() {
 			s.wants[i].Rates[layer] = rate.Times(1.03 + 0.06*s.random.Float64())
 		}
 	}
-	s.demand = Allocate(s.estimator.Budget(), s.mode, s.wants)
-	s.estimator.SetDemand(s.demand)
+	s.demand = Allocate(s.control.Budget(), s.mode, s.wants)
+	s.control.SetDemand(s.demand)
 	for i := range s.wants {
 		if want := &s.wants[i]; want.Granted != want.Flowing {
 			s.keyDue[i] |= want.Granted &^ want.Flowing
@@ -217,7 +236,7 @@ func (s *simulation) capture() {
 
 func (s *simulation) send(leaves mono.Time) {
 	m := s.moment()
-	packets, bytes := s.estimator.Probe(s.now)
+	packets, bytes := s.control.Probe(s.now)
 	for range packets {
 		s.transmit(leaves, bytes)
 		m.padding += bytes
@@ -243,7 +262,7 @@ func (s *simulation) send(leaves mono.Time) {
 }
 
 func (s *simulation) transmit(leaves mono.Time, bytes int) (overflowed bool) {
-	s.estimator.Sent(s.now, uint16(s.seq), bytes)
+	s.control.Sent(s.now, uint16(s.seq), bytes)
 	s.pacer.Spend(s.now, bytes)
 	fate := s.forward.Send(leaves, bytes-netem.HeaderBytes)
 	if m := s.moment(); m.media+m.padding == 0 || fate.Queued < m.queue {
@@ -284,16 +303,16 @@ func (s *simulation) hear() {
 		next := s.reports[0].from
 		for _, packet := range s.reports[0].arrivals {
 			for ; next < packet.seq; next++ {
-				s.estimator.Lost(uint16(next))
+				s.control.Lost(uint16(next))
 			}
 			next = max(next, packet.seq+1)
 			far := 1000*time.Hour + time.Duration(float64(packet.at.Sub(simZero))*(1+s.drift))
-			s.estimator.Arrived(uint16(packet.seq), far.Truncate(250*time.Microsecond))
+			s.control.Arrived(uint16(packet.seq), far.Truncate(250*time.Microsecond))
 		}
-		if s.estimator.Update(s.now) {
+		if s.control.Update(s.now) {
 			s.allocate()
 		}
-		s.pacer.SetRate(s.estimator.PacingRate())
-		s.pacer.SetQueue(s.estimator.Queue())
+		s.pacer.SetRate(s.control.PacingRate())
+		s.pacer.SetQueue(s.control.Queue())
 	}
 }

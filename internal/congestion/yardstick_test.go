@@ -1,0 +1,106 @@
+package congestion
+
+import (
+	"flag"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/pion/interceptor"
+	"github.com/pion/interceptor/pkg/gcc"
+	"github.com/pion/interceptor/pkg/twcc"
+	"github.com/pion/rtp"
+	"github.com/pion/sdp/v3"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+)
+
+var withYardstick = flag.Bool("yardstick", false, "run pion's GCC on the drawn lines")
+
+// yardstick drives pion's Google Congestion Control, on the clock of a synctest bubble. That sends no
+// probes and rises only with what is sent, so while a layer is lowered it is given padding up to its target.
+type yardstick struct {
+	gcc      *gcc.SendSideBWE
+	writer   interceptor.RTPWriter
+	recorder *twcc.Recorder
+	now      mono.Time
+	demand   Demand
+	padder   Pacer
+}
+
+func newYardstick(t *testing.T) *yardstick {
+	bwe, err := gcc.NewSendSideBWE(gcc.SendSideBWEInitialBitrate(int(4*units.Mbps)), gcc.SendSideBWEPacer(gcc.NewNoOpPacer()))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = bwe.Close() })
+	stream := interceptor.StreamInfo{RTPHeaderExtensions: []interceptor.RTPHeaderExtension{{URI: sdp.TransportCCURI, ID: 1}}}
+	discard := func(*rtp.Header, []byte, interceptor.Attributes) (int, error) { return 0, nil }
+	return &yardstick{gcc: bwe, writer: bwe.AddStream(&stream, interceptor.RTPWriterFunc(discard)), recorder: twcc.NewRecorder(1), now: simZero}
+}
+
+func (y *yardstick) advance(now mono.Time) {
+	time.Sleep(now.Sub(y.now))
+	y.now = now
+}
+
+func (y *yardstick) Sent(now mono.Time, seq uint16, bytes int) {
+	y.advance(now)
+	var header rtp.Header
+	_ = header.SetExtension(1, []byte{byte(seq >> 8), byte(seq)})
+	_, _ = y.writer.Write(&header, make([]byte, bytes-header.MarshalSize()), nil)
+}
+
+func (y *yardstick) Update(now mono.Time) bool {
+	y.advance(now)
+	_ = y.gcc.WriteRTCP(y.recorder.BuildFeedbackPacket(), nil)
+	synctest.Wait()
+	return true
+}
+
+func (y *yardstick) Probe(now mono.Time) (packets, bytes int) {
+	spare := y.target() - y.demand.Used
+	if y.demand.Next == 0 || spare <= 0 || !y.padder.Ready(now) {
+		return 0, 0
+	}
+	y.padder.SetRate(spare)
+	y.padder.Spend(now, minProbeBytes)
+	return 1, minProbeBytes
+}
+
+func (y *yardstick) Arrived(seq uint16, at time.Duration) {
+	y.recorder.Record(0, seq, (at % time.Hour).Microseconds())
+}
+
+func (y *yardstick) Budget() Budget {
+	return Budget{Keep: y.target().Times(keepShare), Raise: y.target().Times(raiseShare)}
+}
+
+func (y *yardstick) target() units.Rate      { return units.Rate(y.gcc.GetTargetBitrate()) }
+func (y *yardstick) Lost(uint16)             {}
+func (y *yardstick) SetDemand(demand Demand) { y.demand = demand }
+func (y *yardstick) PacingRate() units.Rate  { return y.target().Times(1.5) }
+func (y *yardstick) Queue() time.Duration    { return 0 }
+
+func TestBaseLayersFareNoWorseThanWithGCC(t *testing.T) {
+	if !*withYardstick {
+		t.Skip("it needs -yardstick")
+	}
+	for kind := range lineKinds {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			theirs := scoreLines(kind, func(s setup, seed uint64) (sim *simulation) {
+				synctest.Test(t, func(t *testing.T) {
+					s.other = newYardstick(t)
+					sim = simulate(s, seed)
+				})
+				return sim
+			})
+			ours := scoreLines(kind, simulate)
+			if t.Logf("\nGCC:  %v\nours: %v", theirs, ours); ours.shed+ours.overflowing > theirs.shed+theirs.overflowing {
+				t.Fail()
+			}
+		})
+	}
+}
