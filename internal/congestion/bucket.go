@@ -20,7 +20,6 @@ type bucket struct {
 	known  bool
 	small  bool      // it is a shallow queue
 	depth  int       // the bytes that it is known to take at once
-	room   int       // the most that it can have had for the latest head
 	fullAt mono.Time // when it last had no room
 	spent  int       // bytes sent since
 	passed int       // tails in a row that got through
@@ -28,8 +27,8 @@ type bucket struct {
 
 // shape gives the bytes of the next train's head, and the speed of its tail.
 func (b *bucket) shape(now mono.Time, capacity units.Rate) (head int, speed units.Rate) {
-	b.room = (capacity << b.passed).Times(1/apart).Bytes(min(now.Sub(b.fullAt), maxBucketGap)) - b.spent
-	if head = min(b.room, b.depth<<b.passed) * 3 / 2; b.passed == clearTails-1 {
+	room := (capacity << b.passed).Times(1/apart).Bytes(min(now.Sub(b.fullAt), maxBucketGap)) - b.spent
+	if head = min(room, b.depth<<b.passed) * 3 / 2; b.passed == clearTails-1 {
 		head = max(head, usualBucket)
 	}
 	return max(head, capacity.Bytes(trainTime)), capacity << (b.passed + 1)
@@ -45,12 +44,10 @@ func (e *Estimator) learnQueue(now mono.Time, t *train) {
 		*b = bucket{}
 		return
 	}
-	// A wait that jitter could explain shows a queue too, if a policer would have taken much more.
-	tookLittle := e.search.at < b.fullAt && 2*t.took < b.room && t.took < e.capacity.Bytes(trainTime)+2*minProbeBytes
-	switch jitter := e.jitter.mean; {
+	switch {
 	case !t.cut:
 		b.depth, b.small = 2*t.took, false
-	case t.waited > shallowQueue/4+2*jitter, tookLittle && t.waited > 2*leastNoise+jitter/2:
+	case t.waited > 2*e.jitter.noise():
 		b.depth, b.small = t.took, true
 	default:
 		b.depth, b.small = max(b.depth, t.took, e.capacity.Bytes(trainTime/2)), b.small && t.waited > 0

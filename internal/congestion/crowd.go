@@ -50,6 +50,11 @@ func (c *crowd) add(now mono.Time, delay, jitter micros) {
 
 func (c *crowd) climbed() bool { return c.stairs >= crowdStairs }
 
+// yield takes the link for crowded. Sending less would not empty its queue, and a search would find only our share.
+func (e *Estimator) yield(now mono.Time) {
+	e.crowd.crowdedUntil, e.queue.drain, e.search.cause = now.Add(crowdMemory), 0, noDoubt
+}
+
 // Climbing reports whether the link's delay has climbed lately. Its queue may be nearly full, and drop the end of a burst.
 func (e *Estimator) Climbing() bool { return e.updated < e.crowd.climbingUntil }
 

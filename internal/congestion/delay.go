@@ -24,14 +24,14 @@ type delay struct {
 	perKilobyte micros // at that rate
 	last        micros // the latest arrival
 	excess      micros
-	since       micros // the arrival at which excess was last zero
+	since       micros // when excess left zero, on the far clock
 	took        tally  // the packets since then
 	outran      bool   // since the latest train, a packet has taken a small part of its time
 }
 
 func (d *delay) time(bytes uint16) micros { return d.perKilobyte * micros(bytes) >> 10 }
 
-func (d *delay) restart() { d.excess, d.since, d.took = 0, d.last, tally{} }
+func (d *delay) restart() { d.excess, d.took = 0, tally{} }
 
 // timePacket takes one that has arrived in order. It follows the last one unless any between them is missing.
 func (e *Estimator) timePacket(packet *record, follows bool) {
@@ -47,7 +47,9 @@ func (e *Estimator) timePacket(packet *record, follows bool) {
 		excess -= (noise + own) / 4
 		d.outran = d.outran || 4*(max(0, took)+noise) < own-d.time(e.baseline.bytes)
 	}
-	d.took.add(packet.bytes, min(took, longestPacket))
+	if d.took.add(packet.bytes, min(took, longestPacket)); d.excess == 0 {
+		d.since = packet.arrival - max(0, min(took, longestPacket))
+	}
 	if d.excess = min(d.excess+min(max(excess, -mostExcess*noise), mostExcess*noise), 2*sureExcess*noise); d.excess <= 0 {
 		d.restart()
 	}

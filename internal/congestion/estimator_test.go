@@ -264,7 +264,7 @@ func TestAShallowQueueGivesBaseLayersBackSoon(t *testing.T) {
 		s.changes = []change{{to, trunk().shape}}
 		mean += until(simulate(s, uint64(run)).between(to, s.duration), func(m moment) bool { return m.shedBase }) / runs
 	}
-	if t.Logf("%.2f s", mean); mean > 1.8 {
+	if t.Logf("%.2f s", mean); mean > 0.6 {
 		t.Error("base layers come back too late on average")
 	}
 }

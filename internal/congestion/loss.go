@@ -98,7 +98,7 @@ func (l *loss) count(h *history, excuse, most float64) {
 	}
 }
 
-// heedLoss doubts a link that loses more than is excused. One that stands by would measure what another leaves over.
+// heedLoss doubts a link that loses more than is excused. One that stands by, or is crowded, would measure what others leave over.
 func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 	l, h := &e.loss, &e.history
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate)
@@ -106,7 +106,7 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 		l.count(h, l.excused(now), 2*enough)
 	}
 	l.next = max(l.next, h.newest+1)
-	if l.runs < enough || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 {
+	if l.runs < enough || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
 		return
 	}
 	first := max(l.first, h.oldest)
@@ -124,9 +124,5 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 	if e.capacity == 0 {
 		head = guess.Bytes(windowSpan.duration() / 2)
 	}
-	pace := rate.Times(shallowShare)
-	if e.Crowded() { // sending less would not help
-		pace = units.Unlimited
-	}
-	e.doubt(now, search{cause: manyLosses, guess: guess, pace: pace, head: head})
+	e.doubt(now, search{cause: manyLosses, guess: guess, pace: rate.Times(shallowShare), head: head})
 }

@@ -59,12 +59,12 @@ func (p *prober) sent(packet *record, index int64) {
 }
 
 // start plans a train, and returns the packets of its head. A speed of zero gives it no tail.
-func (p *prober) start(now mono.Time, head int, speed units.Rate, leastTail int) (packets int) {
+func (p *prober) start(now mono.Time, head int, speed units.Rate) (packets int) {
 	head, tail := min(head, maxTrainBytes), min(speed.Bytes(tailTime), maxTrainBytes)
 	*p = prober{startAt: now, partAt: now, bytes: min(max(head/headPackets, minProbeBytes), maxProbeBytes)}
 	if speed != 0 {
 		p.bytes = min(max(tail/(2*tailPackets), minProbeBytes), maxProbeBytes)
-		p.gap, p.tail, p.parts = max(1, speed.Time(p.bytes)), max(tail/p.bytes, leastTail), tailParts
+		p.gap, p.tail, p.parts = max(1, speed.Time(p.bytes)), max(tail/p.bytes, tailPackets), tailParts
 	}
 	packets = max(head/p.bytes, leastPackets)
 	p.size = (packets + p.tail) * p.bytes
@@ -123,12 +123,8 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 
 // startTrain returns the packets of its head. Trains that come ahead of their turn put the later ones off.
 func (e *Estimator) startTrain(now mono.Time) (packets int) {
-	leastTail := tailPackets
-	if e.search.cause != noDoubt && e.search.trains > 0 {
-		leastTail += tailPackets / 2
-	}
 	head, speed := e.shapeTrain(now)
-	packets, e.delay.outran = e.prober.start(now, head, speed, leastTail), false
+	packets, e.delay.outran = e.prober.start(now, head, speed), false
 	cost := max(e.capacity, e.demand.Used, minCapacity).Times(probeShare).Time(e.prober.size)
 	e.paidAt = min(max(now, e.paidAt), now.Add(maxProbeGap)).Add(min(cost, maxBucketGap))
 	return packets
@@ -147,7 +143,7 @@ func (e *Estimator) readProbe(now mono.Time) {
 	t := e.readTrain(p.first, p.end, last)
 	switch {
 	case t.shared && !e.trunk.surveyed:
-		e.crowd.crowdedUntil, e.search.cause = now.Add(crowdMemory), noDoubt
+		e.yield(now)
 	case e.search.cause != noDoubt:
 		e.settle(now, &t)
 	case e.capacity != 0:

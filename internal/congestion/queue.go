@@ -45,13 +45,14 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 	switch {
 	case q.drain > 0 && e.crowd.climbed() && rate < q.found.Times(apart*apart) && !e.trunk.surveyed:
 		// The less we send the less we get, so another takes what we leave.
-		e.crowd.crowdedUntil, q.drain, e.capacity = now.Add(crowdMemory), 0, q.found
+		e.capacity = q.found
+		e.yield(now)
 	case e.ownsQueue(&w, rate):
 		if wait >= standingQueue+microsOf(rate.Time(int(w.least.bytes))) {
 			e.drainQueue(now, &w, rate)
 		}
 	case e.crowd.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
-		e.crowd.crowdedUntil, q.drain = now.Add(crowdMemory), 0
+		e.yield(now)
 		if w.together.count >= fewPairs { // they show the rate of the whole line
 			e.capacity = max(e.capacity, min(w.together.rate().Times(apart*apart), 2*e.capacity))
 		}
@@ -64,14 +65,14 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 // show what it can do. Without any, it must have fallen behind or dropped much.
 func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
 	switch pairs := w.together; {
-	case e.hasSpare(w, rate):
+	case e.hasSpare(w, rate), e.Crowded() && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
 		return false
-	case e.capacity != 0 && rate > e.capacity.Times(apart) && !e.Crowded():
+	case e.capacity != 0 && rate > e.capacity.Times(apart):
 		return true
 	case pairs.count >= fewPairs:
 		return rate > pairs.rate().Times(apart*apart)
 	}
-	return (w.stretch > shallowQueue+2*e.jitter.mean || w.overflows()) && !e.Crowded()
+	return w.stretch > shallowQueue+2*e.jitter.mean || w.overflows()
 }
 
 // hasSpare reports whether packets that left together surely crossed much faster than the link delivered.
@@ -93,9 +94,6 @@ func (e *Estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
 	e.setCapacity(now, rate)
 	e.holds, e.bucket = max(e.holds, q.wait), bucket{}
 	ahead := e.queueAhead(now)
-	if w.overflows() { // the queue is full, so the packets in flight have not all joined it
-		ahead = min(ahead, q.wait)
-	}
 	q.drain = min(max(q.drain, minDrain, float64(ahead)/float64(drainTime)), maxDrain)
 	e.prober = prober{dueAt: now.Add(min(ahead, drainTime).duration() + leastProbeGap)}
 }

@@ -79,24 +79,11 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 	case unheard:
 		p.dueAt = p.startAt.Add(min(e.trainGap(), maxProbeGap) / 2)
 	case spread, overflowed:
-		if t.most < before.Times(apart) && (!e.Crowded() || t.most < e.demand.Used) {
-			e.doubt(now, search{cause: slowPackets, guess: max(t.most, minCapacity), pace: max(t.most, minCapacity)})
-			return
-		}
-		if t.outcome == spread && !e.Crowded() {
-			t.least = min(t.least, t.proved.Times(1/apart))
-		}
 		e.capacity = max(before, t.least)
 		e.learnQueue(now, t)
 	case thinned, starved:
-		switch {
-		case e.Crowded():
-		case !b.known: // the next one needs a tail
+		if b.passed = 0; !b.known && !e.Crowded() { // the next one needs a tail
 			*b, p.dueAt = bucket{known: true, small: true, depth: t.took}, now.Add(leastProbeGap)
-		case t.outcome == thinned && b.passed == 0: // or a faster one
-			b.passed, p.dueAt = 1, now
-		default:
-			b.passed = 0
 		}
 	case passed:
 		if b.known && !b.small && b.passed+1 < clearTails {

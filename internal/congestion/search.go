@@ -75,17 +75,13 @@ func (e *Estimator) settle(now mono.Time, t *train) {
 		e.adopt(now, t)
 		return
 	case thinned, starved:
-		if !e.Crowded() {
-			s.retry(t, e.prober.gap != 0)
-		}
+		s.retry(t, e.prober.gap != 0)
 	case passed:
 		if e.clears(t) {
 			e.acquit(now, t)
 			return
 		}
-		if s.guess, s.head = max(2*s.guess, min(t.least, 4*s.guess)), 0; s.cause != manyLosses && !e.bucket.known && !t.cut {
-			s.pace = max(s.pace, t.least)
-		}
+		s.guess, s.head = max(2*s.guess, min(t.least, 4*s.guess)), 0
 	}
 	if s.trains++; s.trains < searchTrains {
 		e.prober.dueAt = now
@@ -158,7 +154,7 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 		e.trunk.proved = t.least // a policer has let that through on its tokens
 		e.doubt(now, search{cause: maybePoliced, guess: wideRate, head: usualBucket, pace: units.Unlimited})
 	}
-	if e.capacity != 0 && e.demand.Next != 0 && t.least > e.capacity.Times(1/apart) {
+	if e.capacity != 0 && e.demand.Next != 0 && t.least > e.capacity.Times(1/apart) { // it may have room for more
 		e.prober.dueAt = now
 	}
 }
@@ -166,10 +162,9 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 // adopt takes the capacity that a search has found.
 func (e *Estimator) adopt(now mono.Time, t *train) {
 	before := e.capacity
-	if roomy := t.outcome == spread && before == 0 && !e.trunk.surveyed && t.least > e.needed(); roomy || e.Crowded() && t.most > e.demand.Used {
-		if e.acquit(now, t); roomy {
-			e.bursts.prove(t)
-		}
+	if t.outcome == spread && before == 0 && !e.trunk.surveyed && t.least > e.needed() {
+		e.acquit(now, t)
+		e.bursts.prove(t)
 		return
 	}
 	switch middle := (t.least + t.most) / 2; {

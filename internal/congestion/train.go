@@ -30,12 +30,11 @@ type train struct {
 	// If it was spread or overflowed, the capacity lies between these. Otherwise least is a bound
 	// only for a link that is no policer, and most is the rate at which a tail that lost much got through.
 	least, most units.Rate
-	proved      units.Rate // by its head, which not even a pause can raise
-	waited      micros     // the longest that the link is shown to allow
-	cut         bool       // the end of its head was dropped
-	shared      bool       // its head crossed a queue much faster than its tail got into it, so others have the rest
-	took        int        // bytes of the head that crossed
-	span        micros     // from the first of those to the last
+	waited      micros // the longest that the link is shown to allow
+	cut         bool   // the end of its head was dropped
+	shared      bool   // its head crossed a queue much faster than its tail got into it, so others have the rest
+	took        int    // bytes of the head that crossed
+	span        micros // from the first of those to the last
 	last        int64
 }
 
@@ -43,7 +42,7 @@ type train struct {
 func (e *Estimator) readTrain(first, end, last int64) train {
 	h := &e.history
 	head, cut := e.timeArrivals(first, end), h.passage(end-(end-first)/4, end).loss >= nearlyAll
-	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
+	t := train{least: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
 	// Behind a crowd a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
 	if head.stretched || head.steps >= leastSteps && (e.Crowded() || cut && end == last && head.even) {
 		t.takeSpacing(&head)
@@ -51,7 +50,7 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 	switch {
 	case end < last:
 		e.readTail(&t, first, end, last)
-		t.shared = t.outcome == overflowed && t.waited >= shallowQueue && head.steps >= leastSteps && head.least.Times(apart*apart) > t.most
+		t.shared = t.outcome == overflowed && (t.waited >= shallowQueue || e.Climbing()) && head.steps >= leastSteps && head.least.Times(apart*apart) > t.most
 	case t.outcome == spread:
 	case h.passage(first, last).unheard:
 		t.outcome = unheard
