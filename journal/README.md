@@ -123,6 +123,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The shaper's timing](shaper-timing.md) | Wake for each packet, at a raised priority. |
 | [A crowd on its own clock](crowd-on-its-own-clock.md) | Sweep sockets, and replay at the kernel's timestamps. **Overturned in part** by the next page. |
 | [One loop to a core](one-loop-to-a-core.md) | Each loop of the crowd has a core, and does urgent work first. |
+| [The crowd's floor](the-crowds-floor.md) | The crowd could not be halved. When it is behind, it serves losses and due reports first. |
 | [One lab on many hosts](lab-across-hosts.md) | Shapers carry packets between hosts by TCP, on the first host's clock. |
 | [Runs on many hosts](runs-on-many-hosts.md) | No decision: every such run. |
 

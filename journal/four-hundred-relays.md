@@ -167,6 +167,26 @@ Control work does matter once a starved machine is losing links. In a void run o
 looked up every pair of record and neighbour in a map at each change. It now uses a slice. In `BenchmarkGatewayCrash` a crash and restart add 1.2 s of work
 over 400 relays, where they added 1.9, one run each.
 
+## When it no longer started
+
+After [one schedule](one-schedule.md) and [the key exchange](link-handshake.md#forward-secrecy), `global.yaml --audience 0.05` did not come up within a minute, where `1f9a429` took 6 s. Nobody had run it in between.
+Starved relays lost links, and new links starved them: 4 of 19 cores went to key exchanges, and the shaper carried 1.3 million packets a second.
+
+| Attempt | Result | Kept |
+|---|---|---|
+| Ignore a hello that has lain in the socket for 100 ms | We took the key exchange for the cause. It still did not start, and side by side 100 relays on 3 cores lost 8,828 links with it and 7,852 without. | No |
+| No huge pages; the shaper's priority from the start | Neither started within 24 s. | The priority |
+| Each core starts one relay a second | Up in 20 s, with 40 links lost | Yes |
+| Five curve operations for a link instead of ten | Not measured alone | Yes |
+| Only a few relays of a region ask the whole cluster for rulings | 498 datagrams a second from a starting region, for 12,300 | Yes |
+| A loop's tick grows with its wait for a core | See below | Yes |
+
+One schedule had also removed the slow beat of a starved relay. It is back as a rule of the loop itself, which needs no guess at why the machine is full. On a quarter of the scenario,
+with 100 relays on 8 cores and one crash, the fixed tick collapsed with 10,662 violations. Ticks of up to 12, 16 and 24 ms each gave a valid run with none, on 3.6, 3.7 and 3.6 cores of relays.
+Twelve is what a packed relay has anyway, so the all-hands is not touched.
+
+A relay with no clients in a region of 25 still takes 0.023 cores on a machine that has room, nearly all to wake for 240 heartbeats a second.
+
 ## Left
 
 - A second level of fan-out. One gateway sends to 24 relays with a fifth of a core, so nothing asks for it.

@@ -23,6 +23,9 @@ const (
 	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
 	mostBatches = 8
 	hurriedTick = 3 * time.Millisecond
+	// On a crowded machine each wake costs the others too, so a tick lasts crowdedWaits times the wait for a core, up to crowdedTick.
+	crowdedWaits = 30
+	crowdedTick  = 12 * time.Millisecond
 )
 
 // Timing is how finely a loop divides its time.
@@ -71,6 +74,7 @@ type Loop struct {
 	timing     Timing
 	calmAt     mono.Time // when the tasks that are not patient last had nothing due
 	slept      Sleep
+	waits      time.Duration // for a core, a recent mean
 	stopped    bool
 }
 
@@ -143,7 +147,7 @@ func (l *Loop) tick(now mono.Time) time.Duration {
 	if now < l.hurryUntil && !l.timing.Scarce {
 		return min(l.timing.Tick, hurriedTick)
 	}
-	return l.timing.Tick
+	return max(l.timing.Tick, min(crowdedWaits*l.waits, crowdedTick))
 }
 
 // Slept is the loop's sleep so far. Only a task may call it.
@@ -246,7 +250,16 @@ func (l *Loop) sleep(now, until, tickAt mono.Time) {
 	l.waiter.Wait(until)
 	woke := mono.Now()
 	l.slept.Idle += min(woke, until).Sub(now)
-	l.slept.Late += max(woke, until).Sub(until)
+	if woke >= until {
+		l.noteWait(woke.Sub(until))
+	}
+}
+
+// noteWait takes how long the loop waited for a core after a sleep.
+func (l *Loop) noteWait(wait time.Duration) {
+	const weight = 16
+	l.slept.Late += wait
+	l.waits += (min(wait, crowdedTick) - l.waits) / weight
 }
 
 // attention says which sockets end a sleep.
