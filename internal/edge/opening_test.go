@@ -47,3 +47,22 @@ func TestAReplayLeavesOutTheHigherTemporalLayers(t *testing.T) {
 	}
 	v.expectRate(2, protocol.Low, 15, false)
 }
+
+func TestANewcomersTilesKeepUpWithTheirKeyframesOnAPackedRelay(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(7)
+	w.shard.SetPacked(true)
+	v := w.addViewer(viewerSession(7), netem.Shape{})
+	v.watch(1, 2, 3, 4, 5, 6, 7)
+	w.run(700 * ms)
+	for _, c := range w.cameras[1:4] {
+		c.layers[protocol.Low].key = true
+	}
+	w.run(600 * ms)
+	for id := protocol.SourceID(2); id <= 7; id++ {
+		frames := v.frames(id, 0)
+		if last := frames[len(frames)-1]; last.at.Sub(last.captured) > 100*ms {
+			t.Errorf("source %d is %v behind", id, last.at.Sub(last.captured))
+		}
+	}
+}

@@ -91,5 +91,5 @@ func (c *Client) affordsBase(now mono.Time, s *slot, rate units.Rate) bool {
 		return true
 	}
 	cost := rate.Time(len(s.frame.Packets[s.sent].Payload))
-	return c.mile.trial.bases.take(now, cost, max(cost, frameHold))
+	return c.mile.trial.bases.take(now, cost, max(cost, frameHold, c.shard.cadence.stage))
 }
