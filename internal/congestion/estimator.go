@@ -5,7 +5,7 @@
 // Three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     Behind a queue that others fill, it leaves room for base layers only (crowd.go).
+//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 package congestion
@@ -132,7 +132,9 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.expireSearch(now)
 	e.readProbe(now)
 	e.readBurst(now)
-	e.crowd.add(now, report.fastest.delay, e.jitter.mean)
+	if !e.trunk.surveyed { // a whole region is not held to base layers for a delay that climbs
+		e.crowd.add(now, report.fastest.delay, e.jitter.mean)
+	}
 	e.heedQueue(now, queued)
 	e.heedLoss(now, report.lost > 0)
 	e.heedDelay(now)

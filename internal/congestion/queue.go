@@ -43,7 +43,7 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 	}
 	rate := w.busyRate(e.loss.usual + leastExcuse)
 	switch {
-	case q.drain > 0 && e.crowd.climbed() && rate < q.found.Times(apart*apart) && !e.trunk.surveyed:
+	case q.drain > 0 && e.crowd.climbed() && rate < q.found.Times(apart*apart):
 		// The less we send the less we get, so another takes what we leave.
 		e.capacity = q.found
 		e.yield(now)

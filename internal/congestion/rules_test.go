@@ -150,6 +150,15 @@ func TestAWaitOnALinkWithTimeToSpareIsNotOurs(t *testing.T) {
 	}
 }
 
+func TestADelayThatClimbsCrowdsNoTrunk(t *testing.T) {
+	s := quietLink(0)
+	s.Inherit(s.now)
+	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, _ int) time.Duration { return 30*ms + elapsed/25 })
+	if s.Budget() != Unconstrained {
+		t.Errorf("the budget is %v", s.Budget())
+	}
+}
+
 func TestAQueueThatEmptiesLowersNothingAndShedsNoBaseLayer(t *testing.T) {
 	s := quietLink(units.Mbps)
 	s.flow(300*ms, 10*ms, 1, 1050, func(elapsed time.Duration, _ int) time.Duration { return 400*ms - elapsed/10 })
