@@ -102,8 +102,9 @@ func (m *Mesh) compareStutter(now mono.Time) {
 	}
 }
 
-// stuttersAlone reports whether the relay stutters while others could do better. They get a tick to say that they cannot.
+// stuttersAlone reports whether the relay stutters while others could do better. They get a tick to say that they cannot,
+// unless it is so far behind that its next turn may be long in coming.
 func (m *Mesh) stuttersAlone(now mono.Time) bool {
 	s := &m.stutter
-	return s.since != 0 && now.Sub(s.since) >= tick && !s.shared && len(m.roster.byID) > 1
+	return s.since != 0 && (now.Sub(s.since) >= tick || s.behind > 2*link.Lease) && !s.shared && len(m.roster.byID) > 1
 }

@@ -96,7 +96,10 @@ func (e economy) oneThread() bool { return e.limit > 0 && e.limit <= fullLoad }
 
 // visits is how long a shard may go on with them in one turn, while stages are waiting.
 func (e economy) visits() time.Duration {
-	if !e.oneThread() {
+	switch {
+	case e.stutters && e.limit == 0:
+		return 0
+	case !e.oneThread():
 		return mostVisits
 	}
 	return min(mostVisits, time.Duration(e.limit*visitShare*float64(shortTick))) / time.Duration(e.loops)

@@ -143,7 +143,7 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 		}
 	}
 	if b.shortOfCPU(now) {
-		return mostMoves
+		return min(int(math.Ceil(moveShare/2*float64(self.Attendees))), mostMoves)
 	}
 	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
 }
