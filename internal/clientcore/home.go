@@ -215,6 +215,9 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 // The home has refused only that session, so it counts as untried.
 func (c *Client) startAfresh(why error, now mono.Time) {
 	s, url := &c.search, c.home.relay.URL
+	if len(c.publications) > 0 { // or its sources would stay listed until they expire
+		c.home.request(&protocol.Message{Type: protocol.Leave}, now)
+	}
 	c.resume, c.publications, c.again = "", nil, true
 	if c.leaveHome(why, now); c.ended {
 		return
