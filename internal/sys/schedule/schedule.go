@@ -3,7 +3,7 @@
 //
 // A turn reads every task's socket, and then runs every task, in the order in which they were added.
 // To wake costs more than to handle a packet, so a loop that has found packets sleeps for a tick,
-// whatever comes. One that has found none sleeps until a packet or a deadline comes.
+// unless something urgent comes. One that has found none sleeps until a packet or a deadline comes.
 package schedule
 
 import (
@@ -23,6 +23,8 @@ const (
 	// mostBatches bounds one turn's visit to a socket, so that a flood cannot keep the loop from its other work.
 	mostBatches = 8
 	hurriedTick = 3 * time.Millisecond
+	// hurriedSlice tells a few hundred clients of a new speaker in one turn, where tiles would otherwise come between.
+	hurriedSlice = 4 * time.Millisecond
 	// On a crowded machine each wake costs the others too, so a tick lasts crowdedWaits times the wait for a core, up to crowdedTick.
 	crowdedWaits = 30
 	crowdedTick  = 12 * time.Millisecond
@@ -138,13 +140,21 @@ func (l *Loop) Nudge() {
 func (l *Loop) SetTiming(timing Timing) { l.timing = timing }
 
 // Timing is the one in force.
-func (l *Loop) Timing() Timing { return l.timing }
+func (l *Loop) Timing() Timing {
+	timing := l.timing
+	if l.hurried(mono.Now()) {
+		timing.Slice = hurriedSlice
+	}
+	return timing
+}
 
-// Hurry shortens the ticks until an instant, unless CPU is scarce. Only a task may call it.
+// Hurry shortens the ticks and lengthens the slices until an instant, unless CPU is scarce. Only a task may call it.
 func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = max(l.hurryUntil, until) }
 
+func (l *Loop) hurried(now mono.Time) bool { return now < l.hurryUntil && !l.timing.Scarce }
+
 func (l *Loop) tick(now mono.Time) time.Duration {
-	if now < l.hurryUntil && !l.timing.Scarce {
+	if l.hurried(now) {
 		return min(l.timing.Tick, hurriedTick)
 	}
 	return max(l.timing.Tick, min(crowdedWaits*l.waits, crowdedTick))
