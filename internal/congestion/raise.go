@@ -79,6 +79,13 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 	case unheard:
 		p.dueAt = p.startAt.Add(min(e.trainGap(), maxProbeGap) / 2)
 	case spread, overflowed:
+		if rate := max(t.most, minCapacity); rate < before.Times(apart) && !e.Crowded() {
+			e.doubt(now, search{cause: slowPackets, guess: rate, pace: rate})
+			return
+		}
+		if t.outcome == spread && !e.Crowded() { // jitter that has just begun may have squeezed it together
+			t.least = min(t.least, t.proved.Times(1/apart))
+		}
 		e.capacity = max(before, t.least)
 		e.learnQueue(now, t)
 	case thinned, starved:

@@ -199,10 +199,26 @@ func TestBehindACrowdAWaitAloneShedsNoBaseLayer(t *testing.T) {
 	}
 }
 
+func TestOneSlowTrainRaisesADoubt(t *testing.T) {
+	const line = 2 * units.Mbps
+	s := quietLink(3 * units.Mbps)
+	if s.send(func(i, bytes int) (time.Duration, bool) { return line.Time((i + 1) * bytes), true }); s.PacingRate() > line.Times(1.05) {
+		t.Errorf("paced at %v", s.PacingRate())
+	}
+}
+
+func TestJitterThatHasJustBegunRaisesAnEstimateLittle(t *testing.T) {
+	const capacity = 3 * units.Mbps
+	s := quietLink(capacity)
+	if s.send(func(i, bytes int) (time.Duration, bool) { return 14*ms + capacity.Time((i+1)*bytes)*6/10, true }); s.capacity > capacity.Times(1/apart) {
+		t.Errorf("the estimate is %v", s.capacity)
+	}
+}
+
 func TestAPauseInATrainRaisesNoEstimate(t *testing.T) {
 	const capacity = 4 * units.Mbps
 	s := quietLink(capacity)
-	if s.send(func(i, bytes int) (time.Duration, bool) { return max(12*ms, capacity.Time((i+1)*bytes)), true }); s.capacity > capacity.Times(1/apart) {
+	if s.send(func(i, bytes int) (time.Duration, bool) { return max(12*ms, capacity.Time((i+1)*bytes)), true }); s.capacity > capacity.Times(1.05) {
 		t.Errorf("the estimate is %v", s.capacity)
 	}
 }

@@ -30,11 +30,12 @@ type train struct {
 	// If it was spread or overflowed, the capacity lies between these. Otherwise least is a bound
 	// only for a link that is no policer, and most is the rate at which a tail that lost much got through.
 	least, most units.Rate
-	waited      micros // the longest that the link is shown to allow
-	cut         bool   // the end of its head was dropped
-	shared      bool   // its head crossed a queue much faster than its tail got into it, so others have the rest
-	took        int    // bytes of the head that crossed
-	span        micros // from the first of those to the last
+	proved      units.Rate // by its head, which no jitter can raise
+	waited      micros     // the longest that the link is shown to allow
+	cut         bool       // the end of its head was dropped
+	shared      bool       // its head crossed a queue much faster than its tail got into it, so others have the rest
+	took        int        // bytes of the head that crossed
+	span        micros     // from the first of those to the last
 	last        int64
 }
 
@@ -42,7 +43,7 @@ type train struct {
 func (e *Estimator) readTrain(first, end, last int64) train {
 	h := &e.history
 	head, cut := e.timeArrivals(first, end), h.passage(end-(end-first)/4, end).loss >= nearlyAll
-	t := train{least: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
+	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
 	// Behind a crowd a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
 	if head.stretched || head.steps >= leastSteps && (e.Crowded() || cut && end == last && head.even) {
 		t.takeSpacing(&head)
