@@ -34,6 +34,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The bandwidth estimate](bandwidth-estimate.md) | Fall in one step to the measured rate of arrivals, and rise only on a probe. |
 | [Thin links](thin-links.md) | A faint sign paces the link and orders a probe. Only strong evidence sheds a layer. |
 | [Policers and downloads](policers.md) | Loss alone lowers nobody. A probe tells a rate limit from random loss. |
+| [Three controllers](three-controllers.md) | One test of delay and one reading of a probe replace the detectors of the pages above. Beside a download, only base layers are sent. |
 
 ## Media to clients
 
