@@ -174,7 +174,7 @@ Starved relays lost links, and new links starved them: 4 of 19 cores went to key
 
 | Attempt | Result | Kept |
 |---|---|---|
-| Ignore a hello that has lain in the socket for 100 ms | We took the key exchange for the cause. It still did not start, and side by side 100 relays on 3 cores lost 8,828 links with it and 7,852 without. | No |
+| Ignore a hello that has lain in the socket for 100 ms | We took the key exchange for the cause. It still did not start, and side by side 100 relays on 3 cores lost 8,828, 104 and 538 links with it, and 7,852, 96 and 35 without. | No |
 | No huge pages; the shaper's priority from the start | Neither started within 24 s. | The priority |
 | Each core starts one relay a second | Up in 20 s, with 40 links lost | Yes |
 | Five curve operations for a link instead of ten | Not measured alone | Yes |
