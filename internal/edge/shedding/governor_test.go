@@ -180,6 +180,14 @@ func TestABurstOfWorkCostsNothing(t *testing.T) {
 	}
 }
 
+func TestALongBurstOnAQuietMachineCostsNothing(t *testing.T) {
+	r := newRelay(0.2)
+	r.backlog = 400 * ms
+	if r.run(3 * time.Second); r.least != All {
+		t.Errorf("its share fell to %.2f", r.least)
+	}
+}
+
 func TestViewersLoseLittleByLittle(t *testing.T) {
 	const viewers, pictures = 200, 9
 	worth := func(r Ration) (worth int) {

@@ -202,7 +202,8 @@ func TestARulingOutlivesItsIssuer(t *testing.T) {
 	w.within(10*time.Second, "handing over", w.handedOver)
 	for _, r := range w.relays[12:] {
 		r.node.Use(w.now, "all-hands", +1)
-		r.cut = w.until(time.Second, func() bool { return r.node.Knows(w.now, "all-hands") }) >= 0
+		w.within(time.Second, "fetching the meeting", func() bool { return r.node.Knows(w.now, "all-hands") })
+		r.cut = true
 	}
 	if err := w.rule(w.relays[0], removal("ada"), true); err != nil {
 		t.Fatal(err)
