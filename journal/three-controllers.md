@@ -59,7 +59,7 @@ It is no longer told that round trip while the delay climbs. Six runs of six the
 - Draining a queue by pacing at 30 to 60% made joins on thin lines worse: 5 and 12 late resumes in 1,440, against 1.
 - Pooling the slopes of several trains, to see through jitter, changed nothing. Nor did letting base layers fill 99% of the estimate (8 thin seeds of 3,000, against 6).
 - A tail's rate from its first loss to its last was biased low. The losses just before an arrival are when the bucket was nearest to a packet's size, and they made a second train needless.
-- We switched 72 rules off one at a time. 41 failed no test. Those that had a case got a test, and the rest were deleted. Five of those came back within the hour,
+- We switched 72 rules off one at a time. 38 failed no test. Those that had a case got a test, and the rest were deleted. Six of those came back within the hour,
   when more seeds showed what they were for. Eight seeds of the emulated link are too few to call a rule useless.
 
 ## What cannot be fixed this way

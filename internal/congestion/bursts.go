@@ -53,11 +53,15 @@ func (e *Estimator) readBurst(now mono.Time) {
 		if last < b.last && t.span < deepQueue {
 			return
 		}
-		if t.outcome == spread || t.took >= ProofBytes {
+		switch cutOff := last-b.first >= lossRuns && h.passage(last-lossRuns+1, last).loss == 1; {
+		case t.outcome == spread || t.took >= ProofBytes && !cutOff:
 			b.prove(&t)
-			e.holds = max(e.holds, t.waited)
+			e.holds, b.fast = max(e.holds, t.waited), t.took >= 2*ProofBytes && t.span <= fastSpan
+		case cutOff && b.proved == 0 && e.capacity == 0 && e.search.cause == noDoubt:
+			// A queue may have overflowed, whose spacing a pause has hidden. Nothing else is known of the link yet.
+			guess := max(e.demand.Used, holdRate)
+			e.doubt(now, search{cause: manyLosses, guess: guess, pace: guess / 2, head: guess.Bytes(windowSpan.duration() / 2)})
 		}
-		b.fast = t.took >= 2*ProofBytes && t.span <= fastSpan
 	}
 	b.last = 0
 	e.heedBursts(now)

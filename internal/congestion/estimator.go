@@ -148,6 +148,7 @@ func (e *Estimator) setCapacity(now mono.Time, capacity units.Rate) {
 		e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	}
 	e.capacity, e.search.cause, e.search.gap = max(capacity, minCapacity), noDoubt, 0
+	e.bursts.fast = false
 	e.loss.restart(&e.history)
 	e.loss.share = e.loss.usual
 	e.delay.restart()

@@ -306,6 +306,17 @@ func TestAFloodIsMeasuredFromItsFirstReport(t *testing.T) {
 	}
 }
 
+func TestAFirstBurstThatAPauseHidesAndAQueueCutsOffProvesNothing(t *testing.T) {
+	s := &script{now: simZero}
+	s.SetDemand(Demand{Used: 2 * units.Mbps, Full: 2 * units.Mbps})
+	s.flow(10*ms, 10*ms, 30, 1200, func(_ time.Duration, place int) time.Duration {
+		return []time.Duration{300 * ms, lostOnTheWay}[place/23]
+	})
+	if s.beat(290 * ms); s.Fast() || s.BurstRate() != 0 || s.PacingRate() > units.Mbps {
+		t.Errorf("fast: %v; it has proved %v, and is paced at %v", s.Fast(), s.BurstRate(), s.PacingRate())
+	}
+}
+
 func TestALoadThatGrowsIsHeldToWhatBurstsHaveShown(t *testing.T) {
 	const capacity = 8 * units.Mbps
 	s := quietLink(0)
