@@ -53,6 +53,25 @@ We kept the early keyframe, only while a trunk is in trouble, since it cost a dr
 With real processes, five seeds of `detour.yaml` were frozen for 1.38, 2.03, 1.61, 2.04 and 2.04 s, against a target of 2. The build before the last two changes above had 1.20 to 1.83 s.
 We have not shown whether that difference is chance. The worst cases that we traced in the simulator waited 0.5 to 0.7 s for the estimate to fall.
 
+## Leaving before the limit is known
+
+The estimator checks a limit before it believes in it, which took 0.35 s. Routes can act on less, since a needless detour costs only delay.
+So a trunk that loses a fifth of its media, in too many runs for bursts, now counts as flooded. Frozen seconds in the whole of `detour.yaml`, over ten simulated seeds:
+
+| | Mean | Worst |
+|---|---|---|
+| Waiting for the estimate | 2.01 | 2.61 |
+| A flooded trunk has room for what got through (`5363ace`) | 1.67 | 2.77 |
+| It has no room at all | 1.61 | 2.29 |
+| With that, steps of 16 Mbps and not 8, and holes looked for at the turn | 1.41 | 2.37 |
+| With that, more runs needed where loss is usual (kept) | 1.49 | 1.97 |
+
+Streams that stayed on a flooded trunk waited behind the repair of the others, so sharing it out at once was no gain. Four runs alone moved a tree on a trunk with 3% loss in bursts.
+Once its load has left, a trunk takes seconds to show that it is lossy, so a flood now counts towards that too.
+
+What is left is keyframes that were on their way for somebody else when the trouble began. They are lost, and the next comes a second later. Holding back requests for sources that are leaving changed nothing.
+Only sending again what the trunk dropped would help. The far side would first have to renounce those packets, or parity could still rebuild them.
+
 ## Against the best assignment
 
 `TestRoutesComeNearTheBestAssignment` searches all paths and layers on 40 random rings with chords, where every trunk is thin. The search knows the true capacities. It serves 480 base layers, and so did every variant.

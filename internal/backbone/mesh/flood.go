@@ -135,10 +135,10 @@ func (m *Mesh) originate(now mono.Time) {
 			continue
 		}
 		t.chosen.Link.SetCap(t.cost.stated.Cap)
-		if m.draining && m.part == m.self.only() && t.cost.bypassed { // nobody can take the trunk over
-			t.cost.until = max(t.cost.until, now.Add(2*tick))
-		}
 		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
+			if m.shuttingDown && m.part == m.self.only() && t.cost.bypassed { // nobody can take it over, so even one that flaps is better
+				delay += 2 * flapCost
+			}
 			end := trunkEnd{t.chosen.Relay, t.chosen.theirs.part, delay, t.cost.stated.Cost, t.cost.loss.lossy, t.cost.bars}
 			own.part, own.ends, own.terminal = m.part, append(own.ends, end), t.cost.terminal
 		}
