@@ -9,17 +9,23 @@ import (
 	"trunkline/protocol"
 )
 
+// beforeADeath runs a stream from region a to b, up to a moment of its frames that differs with each try.
+func beforeADeath(t *testing.T, ends [2]string, try int) (w *world, home, viewer, victim *relay) {
+	w = newChain(t)
+	home, viewer, victim = w.inland(0)[0], w.inland(1)[0], w.gateway(ends[0], ends[1])
+	home.publish(1, 1)
+	viewer.watch(protocol.High)
+	w.run(3*time.Second + time.Duration(try)*13*time.Millisecond)
+	return w, home, viewer, victim
+}
+
 // The world fails the test if a running relay is sent a packet twice, or two copies of one cross to running relays.
 func TestAGatewaysDeathIsNoticedAtOnce(t *testing.T) {
 	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		const tries = 8
 		keyframes := 0
 		for try := range tries {
-			w := newChain(t)
-			home, viewer, victim := w.inland(0)[0], w.inland(1)[0], w.gateway(ends[0], ends[1])
-			home.publish(1, 1)
-			viewer.watch(protocol.High)
-			w.run(3*time.Second + time.Duration(try)*13*time.Millisecond)
+			w, home, viewer, victim := beforeADeath(t, ends, try)
 			since, asked := w.now, home.asked[protocol.High]
 			victim.down, victim.dead = true, true
 			w.run(2 * time.Second)
@@ -28,7 +34,7 @@ func TestAGatewaysDeathIsNoticedAtOnce(t *testing.T) {
 				t.Errorf("%s died, and the picture stood for %v", victim.Name, gap)
 			}
 		}
-		// In b, the packets that it missed have had their one crossing, so each death takes one.
+		// In b, a trunk with one stream pays slowly for its refill, so each death may take one too.
 		if t.Logf("%d keyframes", keyframes); keyframes > map[string]int{"a": tries / 2, "b": tries}[ends[0]] {
 			t.Errorf("%d deaths in region %s took %d keyframes", tries, ends[0], keyframes)
 		}
@@ -40,11 +46,7 @@ func TestAGatewaysDeathIsMostlyMendedWithoutAKeyframe(t *testing.T) {
 		const tries = 8
 		mended := 0
 		for try := range tries {
-			w := newChain(t)
-			home, viewer, victim := w.inland(0)[0], w.inland(1)[0], w.gateway(ends[0], ends[1])
-			home.publish(1, 1)
-			viewer.watch(protocol.High)
-			w.run(3*time.Second + time.Duration(try)*13*time.Millisecond)
+			w, home, viewer, victim := beforeADeath(t, ends, try)
 			since := w.now
 			victim.down, victim.dead, home.gated = true, true, true
 			if w.run(2 * time.Second); viewer.longestGap(protocol.High, since) < 400*time.Millisecond {
