@@ -32,7 +32,7 @@ var mutants = []struct {
 		{"backbone/cascade/forward.go", " && c.tickets.Has(b.peer.Ticket())", ""},
 	}},
 	{"a link has a lease", "split", audit.Resume3s, []edit{
-		{"backbone/link/link.go", "now, now, now.Add(Lease)", "now, now, now.Add(time.Hour)"},
+		{"backbone/link/link.go", "now, now, now.Add(l.lease())", "now, now, now.Add(time.Hour)"},
 	}},
 	{"all sides favour one part of a split region", "split", sim.OneLink, []edit{
 		{"backbone/mesh/gateway.go", " && q.claimant().beats(p.claimant(), t.byName)", " && false"},
