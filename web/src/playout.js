@@ -4,11 +4,13 @@
 /** All times are in milliseconds. */
 const longestDelay = 300;
 /** A keyframe takes about this long on a line that is too thin for its view. */
-const thinDelay = 250;
+const thinDelay = 220;
 /** A loss takes this long to show, besides the round trip of its repair. */
 const noticing = 70;
 /** The delay moves by this much or more, since sound must be stretched to follow it. */
 const step = 50;
+/** It rises by no more than this at a time, since the picture stands still meanwhile. */
+const longestRise = 110;
 /** The requests for repairs that make a line lossy, for each packet of so many readings. */
 const leastLoss = 0.003;
 const readings = 10;
@@ -16,7 +18,7 @@ const readings = 10;
 /** Works out the least playout delay of one connection. */
 export class Playout {
   delay = 0;
-  /** Running totals. @type {{packets: number, lost: number}[]} */
+  /** The last readings, with running totals. @type {{packets: number, lost: number, thin: boolean}[]} */
   #totals = [];
 
   /**
@@ -25,7 +27,7 @@ export class Playout {
    * @param {boolean} thin
    */
   update(stats, thin) {
-    const total = { packets: 0, lost: 0 };
+    const total = { packets: 0, lost: 0, thin };
     let roundTrip = 0;
     for (const one of stats) {
       if (one.type === "candidate-pair" && one.nominated && one.responsesReceived) roundTrip = (1000 * one.totalRoundTripTime) / one.responsesReceived;
@@ -36,9 +38,10 @@ export class Playout {
     const [first = total] = (this.#totals = [...this.#totals, total].slice(-readings - 1));
     // Once it has begun, a fifth of the loss keeps it.
     const lossy = total.lost - first.lost > (total.packets - first.packets) * (this.delay ? leastLoss / 5 : leastLoss);
-    const wanted = Math.min(Math.max(lossy ? roundTrip + noticing : 0, thin ? thinDelay : 0), longestDelay);
+    const wasThin = this.#totals.some((reading) => reading.thin); // notices come and go with the speaker
+    const wanted = Math.min(Math.max(lossy ? roundTrip + noticing : 0, wasThin ? thinDelay : 0), longestDelay);
     if (Math.abs(wanted - this.delay) < step) return false;
-    this.delay = Math.round(wanted);
+    this.delay = Math.round(Math.min(wanted, this.delay + longestRise));
     return true;
   }
 }
