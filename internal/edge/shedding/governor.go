@@ -30,7 +30,7 @@ const (
 	leastChange = 1.06
 	riseEvery   = 600 * time.Millisecond
 	// Viewers are given up only with less than deepShare of the usual CPU. With more, a speaker who stutters is better than none.
-	deepShare = 0.4
+	deepShare = 0.34
 	// Rare wakes and visits alone can make the need seem mostThrift times smaller than it is without a quota.
 	mostThrift = 2.5
 	// The need is a mean over needSpan, which holds a change of speaker.

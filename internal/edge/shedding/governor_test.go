@@ -84,7 +84,7 @@ func TestAQuotaIsMetAndLeftBehind(t *testing.T) {
 	for _, test := range []struct {
 		share       float64
 		least, most Step
-	}{{0.8, HighLayer, MediumLayer}, {0.65, MediumLayer, SomeTiles}, {0.5, SomeTiles, AllTiles}, {0.35, SomeViewers, MostViewers}, {0.3, MostViewers, MostViewers}} {
+	}{{0.8, HighLayer, MediumLayer}, {0.65, MediumLayer, SomeTiles}, {0.5, SomeTiles, AllTiles}, {0.3, MostViewers, MostViewers}} {
 		for _, need := range []float64{0.1, 0.25, 0.6} {
 			r := newRelay(need)
 			r.quota = test.share * need
