@@ -100,6 +100,7 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 	n, m := c.node, in.Message
 	n.now = now
 	switch why := cmp.Or(c.meter(), in.flaw); {
+	case m.Type == protocol.Ping && c.reservedBy != nil && n.config.Shards.Load() >= fullLoad: // a pong would have it leave its home, to be refused here
 	case m.Type == protocol.Ping: // also when closed, since a host may be waiting for a last reply
 		if why == nil {
 			c.send(&protocol.Message{Type: protocol.Pong, ID: m.ID})

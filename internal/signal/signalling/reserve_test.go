@@ -49,6 +49,17 @@ func TestAReserveNeedsATokenAndIsBounded(t *testing.T) {
 	w.reserve(w.token("ada")).want(7, "")
 }
 
+func TestAnOverloadedRelayDrawsNobodyOverItsReserve(t *testing.T) {
+	for load, answers := range map[float64]bool{0.5: true, 1: false} {
+		w := readyWorld(t)
+		p := w.reserve(w.token("ada"))
+		w.load = load
+		if p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.Ping}}); p.has(protocol.Pong) != answers {
+			t.Errorf("at a load of %v it got a pong: %t", load, !answers)
+		}
+	}
+}
+
 func TestARelayThatWouldRefuseAJoinClosesItsReserve(t *testing.T) {
 	for reason, worsen := range map[protocol.Reason]func(*Node){protocol.Draining: (*Node).Drain, protocol.Stranded: func(n *Node) { n.SetStranded(true) }} {
 		w := readyWorld(t)
