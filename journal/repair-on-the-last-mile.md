@@ -91,4 +91,4 @@ the relay's own queue explains about a quarter, and we take the rest to be repai
 ## Without the repeated request
 
 Eight other fresh seeds of `ordinary-lines.yaml` in the simulator, at a tenth of the audience, broke no promise. The switch excess p99 had a median of 354 ms and a worst of 1,244,
-against 318 and 431 with the repeats. The frozen share's p99 was 0.011. A channel that does not lose the request is not built.
+against 318 and 431 with the repeats. The frozen share's p99 was 0.011. [The second round](thin-and-lossy-lines.md) built a channel that does not lose the request.
