@@ -28,4 +28,4 @@ The saturated hosts were not run again, so that this was their cause is an infer
 
 Between two hosts the date is that of arrival, so a network that reorders would still raise an alarm.
 
-The first guess was a real gap too. A report of a number that never reached the lab allowed nothing, so a socket that overflowed caused alarms in void runs. It now allows one resend, as a NACK does.
+The first guess was a real gap too. A report of a number that never reached the lab allowed nothing, so a socket that overflowed caused alarms in void runs. It now allows one resend, of a packet that the lab has not seen delivered.

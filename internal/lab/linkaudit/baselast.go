@@ -111,13 +111,19 @@ func (a *Auditor) judgeBaseLast() {
 	}
 	for _, s := range a.ordered {
 		for relay := range a.relays {
-			if w := a.withholder(s, relay, from); w != nil && w.judged && w.higherMidSecond() && !a.cutSince(w.near, w.midSecondCarrier(), from) {
+			if w := a.withholder(s, relay, from); w != nil && w.judged && w.higherMidSecond() && !a.carrierLacked(s, w, from) {
 				w.violatedAt, w.judged = a.now, false
 				tally.Violate("%s: in this second, trunk %s>%s was offered %d packets of higher layers and nothing of source %d, whose base layer %s could decode and an attendee on %s wanted",
 					a.stamp(from), w.From, w.To, w.lastSecond().higher, s.key.ID, a.relays[w.near].Name, a.relays[relay].Name)
 			}
 		}
 	}
+}
+
+// carrierLacked reports whether the higher layers came from another part of a split region than the near end, which did not have a source.
+func (a *Auditor) carrierLacked(s *source, w *way, from mono.Time) bool {
+	carrier := w.midSecondCarrier()
+	return a.cutSince(w.near, carrier, from) && !a.decodableAt(s, carrier, from)
 }
 
 // adapting reports whether a trunk's capacity changed after a second before from.

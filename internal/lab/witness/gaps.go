@@ -1,9 +1,11 @@
 package witness
 
 import (
+	"maps"
 	"slices"
 
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // gaps are the numbers that a connection has skipped before its last mile. The relay may never have sent
@@ -56,8 +58,35 @@ func (all *gaps) fill(offer *Offer) bool {
 	return true
 }
 
+func (n packetName) sameStream(other packetName) bool {
+	return n.source != 0 && n.source == other.source && n.origin.Layer() == other.origin.Layer()
+}
+
 func (n packetName) mayFollow(earlier packetName) bool {
-	return n.source == 0 || n.source != earlier.source || n.origin.Layer() != earlier.origin.Layer() || n.origin.After(earlier.origin)
+	return !n.sameStream(earlier) || n.origin.After(earlier.origin)
+}
+
+// spendNeverSeen uses up a report of a number that did not reach the lab, for a packet that the client may lack.
+func (m *LastMile) spendNeverSeen(offer *Offer) bool {
+	return m.resends.allowed[neverSeen].count > 0 && m.mayLack(offer) && take(m.resends.allowed, neverSeen)
+}
+
+// mayLack is false of a packet that the lab has seen delivered.
+func (m *LastMile) mayLack(offer *Offer) bool {
+	name, layer := nameOf(offer), offer.Origin.Layer()
+	switch {
+	case slices.ContainsFunc(slices.Collect(maps.Values(m.resends.bySeq)), func(lost lostPacket) bool { return lost.packetName == name }):
+		return true
+	case !offer.Repair:
+		return m.gaps.find(int64(offer.SSRC), offer.Seq) >= 0
+	case offer.Source == 0 || layer >= protocol.LayerCount:
+		return false
+	}
+	order := m.source(offer.Source)
+	return !order.seen[layer] || offer.Origin.After(order.last[layer]) || slices.ContainsFunc(m.gaps, func(g gap) bool {
+		before, after := g.before.name, g.after.name
+		return (name.sameStream(before) || name.sameStream(after)) && name.mayFollow(before) && after.mayFollow(name)
+	})
 }
 
 func (all *gaps) forget(oldest mono.Time) {

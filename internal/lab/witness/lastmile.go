@@ -221,7 +221,7 @@ func (m *LastMile) inSequence(offer *Offer) bool {
 // checkResend wants a report of its own for each older packet, whether or not the last mile then drops it.
 func (m *LastMile) checkResend(offer *Offer) {
 	m.viewer.book.order.Checked++
-	if !m.resends.spend(offer) {
+	if !m.resends.spend(offer) && !m.spendNeverSeen(offer) {
 		m.violate(audit.OrderedOnce, offer.At, "was sent packet %d of SSRC %d (%s, origin %#x) late or again, without having asked for it",
 			offer.Seq, offer.SSRC, m.describe(offer.Source), uint32(offer.Origin))
 	}

@@ -37,7 +37,7 @@ type packetName struct {
 	unseen bool
 }
 
-// neverSeen names any packet whose transport-wide number did not reach the lab.
+// neverSeen stands for a packet whose transport-wide number did not reach the lab.
 var neverSeen = packetName{unseen: true}
 
 type lostPacket struct {
@@ -83,7 +83,7 @@ func (r *resends) spend(offer *Offer) bool {
 		return true
 	}
 	if own := (packetName{slotSeq: slotSeq{offer.SSRC, offer.Seq}, unseen: true}); !offer.Repair {
-		if take(r.allowed, own) || take(r.allowed, neverSeen) {
+		if take(r.allowed, own) {
 			return true
 		}
 		if !take(r.guessed, own) {
@@ -93,7 +93,7 @@ func (r *resends) spend(offer *Offer) bool {
 	// A repair's place in its slot is encrypted, so it may be any packet that the lab did not see.
 	// One that was guessed wrongly has left its own report behind.
 	for name, left := range r.allowed {
-		if name.unseen {
+		if name.unseen && name != neverSeen {
 			r.guessed[name] = allowance{r.guessed[name].count + 1, left.at}
 			return take(r.allowed, name)
 		}

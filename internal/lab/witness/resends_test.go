@@ -68,12 +68,14 @@ func TestAReportOfANumberThatNeverReachedTheLabAllowsOneResend(t *testing.T) {
 		resends []*Offer
 		words   []string
 	}{
-		"a repair":             {502, false, []*Offer{repair(2)}, nil},
-		"in its own stream":    {502, false, []*Offer{offer(0, stage, 2, 2)}, nil},
-		"twice":                {502, false, []*Offer{repair(2), offer(0, stage, 2, 2)}, unasked},
-		"a number that came":   {501, false, []*Offer{repair(1)}, unasked},
-		"a number not yet due": {504, false, []*Offer{repair(2)}, unasked},
-		"a number left out":    {502, true, []*Offer{repair(2)}, unasked},
+		"a repair":                  {502, false, []*Offer{repair(2)}, nil},
+		"in its own stream":         {502, false, []*Offer{offer(0, stage, 2, 2)}, nil},
+		"twice":                     {502, false, []*Offer{repair(2), offer(0, stage, 2, 2)}, unasked},
+		"a repair of one that came": {502, false, []*Offer{repair(1)}, unasked},
+		"one that came, again":      {502, false, []*Offer{offer(0, stage, 1, 1)}, unasked},
+		"a number that came":        {501, false, []*Offer{repair(1)}, unasked},
+		"a number not yet due":      {504, false, []*Offer{repair(2)}, unasked},
+		"a number left out":         {502, true, []*Offer{repair(2)}, unasked},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, nil)
