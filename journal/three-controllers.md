@@ -32,7 +32,7 @@ The kinds themselves were known to both of ours. Pion's GCC has no probing, so i
 | A policer | 2.9%; 0; 0 | 29%; 0; 0 | 0.78; 0.89; 0.89 | 12%; 5.2%; 5.1% |
 | A download | 77%; 4.1%; 2.0% | 17%; 63%; 5.7% | 0.28; 0.65; 0.50 | 5.9%; 1.6%; 0.5% |
 
-In the simulator, 3,000 fresh `-thin` seeds failed 12 times before and 6 times after. With `-harsh` too, 49 of 600 failed both before and after. The emulated link misses
+In the simulator, 3,000 fresh `-thin` seeds failed 12 times before and 6 times after. Two more such sweeps of the new code gave 7 and 11, so the gain is modest. With `-harsh` too, 49 of 600 failed both before and after. The emulated link misses
 17 limits in 20 seeds, against 15. A report costs 29 ns a packet against 21, so a line that has shown itself fast now skips the timing.
 
 ## A download
@@ -57,6 +57,8 @@ It is no longer told that round trip while the delay climbs. Six runs of six the
 
 - Jitter measured against the baseline took a join's queue for 20 ms of jitter, or froze behind a download. The zigzag needs no baseline.
 - Draining a queue by pacing at 30 to 60% made joins on thin lines worse: 5 and 12 late resumes in 1,440, against 1.
+- A pause can squeeze a newcomer's first burst together, and a phone then passed for a fast line. A burst whose end is lost now raises a doubt: 6 breaches in 1,920 stalling phones, against 17.
+- Under 25 ms of jitter, a join's own queue sometimes passed for a download. A link that still delivers what it was found to carry is now never taken for crowded.
 - Pooling the slopes of several trains, to see through jitter, changed nothing. Nor did letting base layers fill 99% of the estimate (8 thin seeds of 3,000, against 6).
 - A tail's rate from its first loss to its last was biased low. The losses just before an arrival are when the bucket was nearest to a packet's size, and they made a second train needless.
 - We switched 72 rules off one at a time. 38 failed no test. Those that had a case got a test, and the rest were deleted. Six of those came back within the hour,

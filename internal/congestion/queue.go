@@ -53,7 +53,7 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 		}
 	case e.crowd.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
 		e.yield(now)
-		if w.together.count >= fewPairs { // they show the rate of the whole line
+		if e.demand.ShedBase && w.together.count >= fewPairs { // they show the rate of the whole line
 			e.capacity = max(e.capacity, min(w.together.rate().Times(apart*apart), 2*e.capacity))
 		}
 	case q.drain == 0 && !e.Crowded():
@@ -65,6 +65,8 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 // show what it can do. Without any, it must have fallen behind or dropped much.
 func (e *Estimator) ownsQueue(w *window, rate units.Rate) bool {
 	switch pairs := w.together; {
+	case e.queue.drain > 0 && rate > e.queue.found.Times(apart): // it is as busy as when the queue was found
+		return true
 	case e.hasSpare(w, rate), e.Crowded() && (!w.overflows() || pairs.count < fewPairs): // base layers are shed only for sure signs
 		return false
 	case e.capacity != 0 && rate > e.capacity.Times(apart):

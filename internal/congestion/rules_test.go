@@ -140,8 +140,18 @@ func TestALongerRouteSoonHidesNoCapacity(t *testing.T) {
 	}
 }
 
+func TestJitterMakesNoCrowdOfAQueueThatIsOurs(t *testing.T) {
+	s := quietLink(units.Mbps)
+	s.queue = queue{drain: 0.2, found: units.Mbps}
+	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, _ int) time.Duration { return 200*ms + elapsed/25 })
+	if s.Crowded() || s.capacity > units.Mbps.Times(1.05) {
+		t.Errorf("crowded: %v; the estimate is %v", s.Crowded(), s.capacity)
+	}
+}
+
 func TestAWaitOnALinkWithTimeToSpareIsNotOurs(t *testing.T) {
 	s := quietLink(units.Mbps)
+	s.SetDemand(Demand{Used: units.Mbps, Full: 2 * units.Mbps, ShedBase: true})
 	s.flow(time.Second, 33*ms, 4, 1000, func(elapsed time.Duration, place int) time.Duration {
 		return 30*ms + elapsed/25 + time.Duration(place)*ms
 	})
