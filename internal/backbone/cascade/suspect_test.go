@@ -67,3 +67,19 @@ func TestAFalseAlarmCostsNoLinkInTheRegion(t *testing.T) {
 		}
 	}
 }
+
+// A neighbour with a quota keeps its link to the gateway for longer, and so keeps the gateway's last report in force.
+func TestAnHeirKeepsItsTrunkWhileAnotherRelayStillWaitsForTheGateway(t *testing.T) {
+	for _, name := range []string{"a0", "a1", "a2", "a3", "b0", "b1", "b2", "b3"} {
+		ends := map[byte][2]string{'a': {"a", "b"}, 'b': {"b", "a"}}[name[0]]
+		w, _, gateway := watchedChain(t, ends)
+		w.relays[name].Mesh.SetHalting(w.now, true)
+		w.run(200 * time.Millisecond)
+		gateway.stop(2 * time.Second)
+		for _, r := range w.relays {
+			if r.Region == gateway.Region && strings.Contains(r.log.String(), `"link lost" peer=`+ends[1]) {
+				t.Errorf("with a quota on %s, %s gave the trunk up:\n%s", name, r.Name, r.log.String())
+			}
+		}
+	}
+}

@@ -136,6 +136,9 @@ func (m *Mesh) carry(now mono.Time, peer *Peer) {
 		m.config.Log.Info("trunk taken", "peer", peer.Name)
 	}
 	m.introduce(now, peer)
+	if peer.trunk != nil {
+		peer.trunk.goneAt = 0 // whoever follows this link follows a living gateway
+	}
 }
 
 func (m *Mesh) introduce(now mono.Time, peer *Peer) {
@@ -144,7 +147,7 @@ func (m *Mesh) introduce(now mono.Time, peer *Peer) {
 	}
 	peer.known = true
 	if peer.OnTrunk() && now.Sub(peer.trunk.goneAt) > inheritSpan { // the last link may carry until its far end has heard of the close
-		peer.heldUntil = now.Add(peer.Link.LeastRTT())
+		peer.heldUntil = now.Add(max(peer.Link.LeastRTT(), 2*peer.trunk.cost.delay)) // a new link has measured nothing
 	}
 	m.upper.PeerUp(now, peer)
 }

@@ -28,7 +28,7 @@ func (m *Mesh) inherits(from *Peer) bool {
 	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == from.Relay && m.peerOf(t.farGateway) != nil })
 }
 
-// suspect acts on a neighbour that has stopped. That lasts until the far side has acted too, or the suspect's links have all ended.
+// suspect acts on a neighbour that has stopped. That lasts until the far side has had the time to act too.
 func (m *Mesh) suspect(now mono.Time, peer *Peer) {
 	if !m.accused.has(peer.Relay) && m.hearsRegion(now, peer) {
 		m.accused, m.accusedUntil, m.changed = m.accused|peer.only(), now.Add(link.Lease), true
@@ -38,8 +38,10 @@ func (m *Mesh) suspect(now mono.Time, peer *Peer) {
 
 // findSuspects gathers what the part reports, as far as this relay bears it out.
 func (m *Mesh) findSuspects(now mono.Time) {
-	if now >= m.accusedUntil {
-		m.accused = 0
+	for relay := range m.roster.each(m.self.Region, m.accused) {
+		if now >= m.accusedUntil && !m.replaced(relay) {
+			m.accused &^= relay.only()
+		}
 	}
 	var suspects places
 	for relay := range m.roster.each(m.self.Region, m.part) {
@@ -54,6 +56,14 @@ func (m *Mesh) findSuspects(now mono.Time) {
 		suspects &^= m.self.only()
 	}
 	m.suspects, m.changed = suspects, m.changed || m.suspects != suspects
+}
+
+// replaced reports whether a relay of the part still claims a trunk that this one has taken from it.
+func (m *Mesh) replaced(relay *Relay) bool {
+	return m.part.has(relay) && slices.ContainsFunc(m.statusOf(relay).crossings, func(c crossing) bool {
+		own := m.peerOf(c.far)
+		return c.offered && c.accepted && !c.retired && own != nil && own.carrying
+	})
 }
 
 // hearsRegion reports whether every neighbour in the region but one, which may be nil, is on time. If not, this may be a split.
