@@ -29,6 +29,8 @@ type Config struct {
 	Token string
 	// Resume continues the session of an earlier client: see Client.ResumeToken.
 	Resume string
+	// Again says that this client takes the place of one whose session has ended. It is told only of sources that are known to be live.
+	Again bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client
 
@@ -112,7 +114,7 @@ func (t Track) resolve() (clientcore.Track, error) {
 
 // resolve fills in the defaults. The core checks the rest.
 func (c *Config) resolve() (clientcore.Config, error) {
-	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
+	core := clientcore.Config{Nearest: true, Spare: true, Token: c.Token, Resume: c.Resume, Again: c.Again, Slots: c.Slots, Standby: c.Standby, Seed: rand.Uint64()}
 	if c.SendOnly && (c.Slots != 0 || c.View != nil || c.OnSound != nil) {
 		return core, errors.New("a client that only sends has no slots, no view and no OnSound")
 	}

@@ -11,6 +11,7 @@ Each failure of 5,000 plain seeds, 2,500 with sound and some 3,600 partitions wa
 | A sender moves, and its tree is reversed | 1 | Below. |
 | A relay loses the far gateway before its own neighbours, and takes the trunk as if its region were whole | 1 partition | Silent neighbours count as gone for that decision. |
 | A sender gives up a session that was never saved, and its first source stays listed for 20 s | 1 | The Go client leaves that session first. |
+| A session is lost with its disks, its client is replaced, and a relay that wakes from a stall lists a source that the last one saw end | 2 with stalls | The new client says `again`, which the Go client had no way to do. |
 | The audit blamed a relay that had been cut off from the trunk for most of the second | 3 | The audit was wrong. |
 
 **The reversed tree.** A relay asks its former parent for a keyframe too, since that may hold the tickets. One that had the keyframe but not the tickets asked for a newer one.

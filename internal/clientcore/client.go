@@ -64,7 +64,7 @@ func New(config Config, transport Transport) (*Client, error) {
 	}
 	random := rand.New(rand.NewPCG(config.Seed, 0))
 	c := &Client{
-		config: config, transport: transport, random: random, identity: certificate, resume: config.Resume,
+		config: config, transport: transport, random: random, identity: certificate, resume: config.Resume, again: config.Again,
 		playout: receive.NewPlayout(config.Media), relays: newRelayList(config.Relays), due: 1,
 		keyframes: keyframeRequests{askedAt: map[trackLayer]mono.Time{}},
 	}

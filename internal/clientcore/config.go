@@ -52,6 +52,8 @@ type Config struct {
 	Token   string
 	// Resume continues the session of an earlier client.
 	Resume string
+	// Again says that this client takes the place of one whose session has ended. It is told only of sources that are known to be live.
+	Again bool
 	// Slots is how many sources can be watched at once.
 	Slots int
 	// Voices is how many can be heard at once.

@@ -312,3 +312,11 @@ func TestAClusterOfSlowRelaysIsNotStormed(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientInPlaceOfAnEarlierOneSaysSo(t *testing.T) {
+	simulate(t, "east-1", Config{Again: true}, func(w *world) {
+		if w.wantHome(soon, "east-1"); !w.take(protocol.Join)[0].Again {
+			t.Error("its join does not")
+		}
+	})
+}

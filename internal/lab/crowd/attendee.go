@@ -56,7 +56,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 		}
 	}
 	a.viewer.NewSession()
-	a.stated = nil
+	a.stated, config.Again = nil, a.admitted
 	config.Slots = max(1, a.choice.slots())
 	config.Media = receive.Hooks{Packet: a.handUp, NACK: a.nacked, Missed: a.missed, Sound: a.sound}
 	config.Voices = a.choice.meeting.Audio.Voices
