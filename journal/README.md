@@ -13,7 +13,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Tickets](tickets.md) | Each packet has one ticket for each region. One copy then holds by proof, and not by timeouts. |
 | [Moving a tree](moving-a-tree.md) | Empty the old way before asking the new. **Overturned** by tickets. |
 | [Replay at a takeover](takeover-replay.md) | A new gateway replays the gap that its clock says is safe. **Overturned** by tickets. |
-| [When a relay dies](when-a-relay-dies.md) | "Port unreachable" shows a crash at once, and gives back the tickets of what was never read. |
+| [When a relay dies](when-a-relay-dies.md) | "Port unreachable" shows a crash at once, and gives back the tickets of what was never read. **Overturned in part:** the refill that it rejected is back, paid for. |
 | [Refilling a gap](refilling-a-gap.md) | Demand follows the heir's offer, and what crossed to a dead gateway crosses again, paid for beforehand. |
 | [A gateway that hangs](a-gateway-that-hangs.md) | The heir learns how late a gateway answers, and takes its trunks before its links end. |
 | [A full gateway](a-full-gateway.md) | One loop carries 400 Mbps each way, once parity is thinned and old frames are let go. |
@@ -31,9 +31,9 @@ One page for each design decision: the problem, what was tried, and what failed.
 
 | Page | What it decided |
 |---|---|
-| [The bandwidth estimate](bandwidth-estimate.md) | Fall in one step to the measured rate of arrivals, and rise only on a probe. |
-| [Thin links](thin-links.md) | A faint sign paces the link and orders a probe. Only strong evidence sheds a layer. |
-| [Policers and downloads](policers.md) | Loss alone lowers nobody. A probe tells a rate limit from random loss. |
+| [The bandwidth estimate](bandwidth-estimate.md) | Fall in one step to the measured rate of arrivals, and rise only on a probe. **Overturned in part:** three controllers replaced its detectors. |
+| [Thin links](thin-links.md) | A faint sign paces the link and orders a probe. Only strong evidence sheds a layer. **Overturned in part:** three controllers replaced its detectors. |
+| [Policers and downloads](policers.md) | Loss alone lowers nobody. A probe tells a rate limit from random loss. **Overturned in part:** three controllers replaced its detectors. |
 | [Three controllers](three-controllers.md) | One test of delay and one reading of a probe replace the detectors of the pages above. Beside a download, only base layers are sent. |
 
 ## Media to clients
