@@ -46,7 +46,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Ranking layers](ranking-layers.md) | Start in the offer's order, and correct it by the sizes of the pictures. |
 | [Whole frames](whole-frames.md) | The sender's relay frames H.264, and a large keyframe expires as a whole. |
 | [Repair on the last mile](repair-on-the-last-mile.md) | Resend on transport-wide feedback, and send sound twice. **Overturned in part:** keyframe requests now can go over the WebSocket. |
-- [Thin and lossy lines, second round](thin-and-lossy-lines.md)
+| [Thin and lossy lines, second round](thin-and-lossy-lines.md) | Thin streams by temporal layers, ask for keyframes by message, open with base layers, and play later on lossy lines. |
 | [Other stacks](other-stacks.md) | Accept GStreamer's offers, keep some unwanted sections inactive, and carry rotation. |
 | [Ten more reports](ten-more-reports.md) | The sender's relay mends wrong markers, large packets and new SSRCs, and refuses B-frames. |
 | [Colour space](colour-space.md) | VP8's colour space travels behind the payload of its keyframes. |
