@@ -87,6 +87,6 @@ Moving wins clearly where there is room. We kept the middle way, at four times i
 - At 15% and below, a busy relay cannot pay its fixed costs, and answers and notices come late.
 - Under a stutter one attendee of 250 takes 3.0 to 3.5 s to play again, in about half of the runs, as with the ladder. The relay needs 2 s of such short runs to send everybody away.
 - A viewer whose last visit had a higher layer, and whose next is a second later, breaks `base_last`.
-- Twelve light relays at 50% still broke `resume_3s` in 2 of 12 runs.
+- Twelve light relays at 50% still broke a promise in 5 of 40 runs, one with `no_quorum`. An independent check found them giving viewers up, because a quota of 3 ms is measured so noisily. That now goes by its mean.
 - The simulator's harsh seeds fail as often as before, 95 of 2,000. Its clients are weighted, so one handshake can take a nearly idle relay's quota for seconds.
 - Stolen time was imitated with busy processes on the relay's core. No real hypervisor was controlled.

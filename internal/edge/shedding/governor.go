@@ -30,7 +30,8 @@ const (
 	leastChange = 1.06
 	riseEvery   = 600 * time.Millisecond
 	// Viewers are given up only with less than deepShare of the usual CPU. With more, a speaker who stutters is better than none.
-	deepShare = 0.34
+	// They come back with deepSlack times that.
+	deepShare, deepSlack = 0.34, 1.15
 	// Rare wakes and visits alone can make the need seem mostThrift times smaller than it is without a quota.
 	mostThrift = 2.5
 	// The need is a mean over needSpan, which holds a change of speaker.
@@ -175,7 +176,7 @@ func (g *Governor) noteWork(sample Sample) {
 		cores := min(g.span.to.coresSince(g.span.from), sample.Working*withUpkeep)
 		g.need += min(1, length.Seconds()/needSpan.Seconds()) * (cores/float64(g.Share()) - g.need)
 	}
-	if g.quota.limit == 0 {
+	if g.quota.limit == 0 && g.given == 0 {
 		g.usual = g.need
 	}
 }
@@ -197,6 +198,8 @@ func (g *Governor) fitQuota(probed bool) {
 		g.quota, g.given = quota{}, 0
 	case probed && (fitting > share*leastChange || share < stages), fitting < share*lateCut:
 		g.deal(fitting)
+	default: // viewers come back as soon as the quota is not small after all, since a relay that keeps using it up never probes
+		g.deal(share)
 	}
 }
 
@@ -208,7 +211,7 @@ func (g *Governor) deal(share Share) {
 	switch limit := g.quota.limit; {
 	case limit == 0:
 		least, most = thinnedTiles, All
-	case limit < g.usual*deepShare:
+	case max(limit, g.quota.mean) < g.usual*deepShare, g.dealt() < stages-rounding && g.quota.mean < g.usual*deepShare*deepSlack:
 		least = nobody
 	}
 	g.given = All - min(max(share, least), most)

@@ -115,6 +115,20 @@ func TestAQuotaThatShrinksIsMetAgain(t *testing.T) {
 	}
 }
 
+func TestViewersComeBackWithoutAProbe(t *testing.T) {
+	r := newRelay(0.1)
+	r.quota = 0.02
+	r.run(3 * time.Second)
+	if r.Share() >= stages {
+		t.Fatalf("with a fifth of its CPU its share is %.2f", r.Share())
+	}
+	r.quota, r.need = 0.05, 0.3 // it is stopped in every period
+	r.run(2 * time.Second)
+	if r.run(5 * time.Second); r.least.Step() > AllTiles {
+		t.Errorf("with half of its usual CPU it gives up %v", r.least.Step())
+	}
+}
+
 func TestOnlyAQuotaStopsPictures(t *testing.T) {
 	for name, stopped := range map[string]func(time.Duration) bool{
 		"queues for a core": func(at time.Duration) bool { return at%(12*ms) >= 3*ms },

@@ -18,6 +18,7 @@ const (
 	strayLife             = 5 * time.Second
 	// Each stop moves the limit by limitWeight. A quota that has stopped nothing for forgetAfter has gone.
 	limitWeight = 0.3
+	meanSpan    = 600 * time.Millisecond
 	forgetAfter = 2200 * time.Millisecond
 
 	// probeEvery leaves time for a keyframe within three seconds of the CPU coming back.
@@ -52,6 +53,7 @@ func (s span) length() time.Duration { return s.to.at.Sub(s.from.at) }
 // virtual machine, or by signals.
 type quota struct {
 	limit  float64   // in cores; zero while there is none
+	mean   float64   // of the limit, over about meanSpan
 	beatAt mono.Time // the end of its last stop
 	// The spans in a row that look like a quota that is used up, and where the first began.
 	beats       int
@@ -142,6 +144,7 @@ func (q *quota) hit(s span) {
 	case s.stop < period:
 		q.limit += limitWeight * ((s.to.used-q.used[(q.slice+1)%(slices+1)]).Seconds()/period.Seconds() - q.limit)
 	}
+	q.mean += min(1, s.length().Seconds()/meanSpan.Seconds()) * (q.limit - q.mean)
 	q.beatAt = s.to.at
 	q.endProbe(s.to.at)
 }
@@ -149,6 +152,7 @@ func (q *quota) hit(s span) {
 // meet sets the limit from the beats so far.
 func (q *quota) meet(now reading) {
 	q.limit, q.beatAt = now.coresSince(q.from), now.at
+	q.mean = q.limit
 	q.endProbe(now.at)
 }
 
