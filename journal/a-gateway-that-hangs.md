@@ -45,6 +45,7 @@ Where relays are late, the heir has learnt so before a stop is long enough.
 ## What went wrong on the way
 
 - **The suspicion ended with the link.** At the lease the heir lost its link a moment before its neighbours did, believed the old status again, and closed the new trunk.
+- **It then ended too soon in another way,** which only real processes showed. A neighbour with a longer lease kept the gateway in the part, and one pause froze 4.5 s. It now lasts while the gateway's status claims the trunk.
 - **The hung gateway's demand still took tickets.** A keyframe that one region had asked for went to it with the tickets of the others, which then waited 1.3 s.
 - **A stream counted as bridged** by its old way for 150 ms, so nobody asked for a keyframe.
 - **Splits looked like hangs,** and skipped the waits that keep two pairs of parts off one trunk. Both ends now act only if the rest of their region is on time.

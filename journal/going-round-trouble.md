@@ -66,6 +66,8 @@ So a trunk that loses a fifth of its media, in too many runs for bursts, now cou
 | With that, steps of 16 Mbps and not 8, and holes looked for at the turn | 1.41 | 2.37 |
 | With that, more runs needed where loss is usual (kept) | 1.49 | 1.97 |
 
+**Real processes did not show this gain.** Five seeds were frozen for 1.66, 1.83, 1.15, 2.21 and 2.25 s, with the same mean as the earlier five above. One event's freeze varies by more than the gain, so five runs cannot settle it.
+
 Streams that stayed on a flooded trunk waited behind the repair of the others, so sharing it out at once was no gain. Four runs alone moved a tree on a trunk with 3% loss in bursts.
 Once its load has left, a trunk takes seconds to show that it is lossy, so a flood now counts towards that too.
 
