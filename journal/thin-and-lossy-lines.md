@@ -83,6 +83,10 @@ The first 100 ms sent 250 kB of replays into a 47 kB queue.
 
 With the waits of a packed relay forced on, the simulator also showed newcomers' tiles freezing on clean lines. Their allowance had been sized for shorter visits.
 
+That allowance also froze a newcomer's tiles once, when all eight had keyframes together. Letting a tile pass just before it freezes broke `base_last`
+in 4 of 64 runs of `policers.yaml`, against none. Doing so only in the trial's last third broke it in none, and is kept. On `one-relay.yaml` the frozen share's p99
+went from 0.27, 0.61 and 0.27% to 0.25, 0.33 and 0%.
+
 ## Playout delay
 
 It is set in the page, where lip sync can allow for it and the relay pays nothing. WHEP players therefore get none.

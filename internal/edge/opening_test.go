@@ -66,3 +66,23 @@ func TestANewcomersTilesKeepUpWithTheirKeyframesOnAPackedRelay(t *testing.T) {
 		}
 	}
 }
+
+func TestKeyframesOfAllTilesAtOnceFreezeNoneLateInATrial(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(9)
+	v := w.addViewer(viewerSession(9), netem.Shape{})
+	v.watch(1, 2, 3, 4, 5, 6, 7, 8, 9)
+	for w.run(700 * ms); v.client.mile.trial.left > trialBytes/3; {
+		w.run(ms)
+	}
+	start := w.now
+	for _, c := range w.cameras {
+		c.layers[protocol.Low].key = true
+	}
+	w.run(500 * ms)
+	for id := protocol.SourceID(2); id <= 9; id++ {
+		if gap := v.longestGap(id, start.Add(-70*ms)); gap > freeze {
+			t.Errorf("source %d stood still for %v", id, gap)
+		}
+	}
+}

@@ -90,6 +90,10 @@ func (c *Client) affordsBase(now mono.Time, s *slot, rate units.Rate) bool {
 	if s.finishedAt == 0 || s.sentHigher || now < c.mile.rehearsal.ends {
 		return true
 	}
+	// Late in a trial most policers have shown, so a tile is no longer held until it freezes.
+	if left := c.mile.trial.left; left > 0 && left < trialBytes/3 && now.Sub(s.finishedAt)+max(frameHold, c.shard.cadence.stage) > longestGap {
+		return true
+	}
 	cost := rate.Time(len(s.frame.Packets[s.sent].Payload))
 	return c.mile.trial.bases.take(now, cost, max(cost, frameHold, c.shard.cadence.stage))
 }
