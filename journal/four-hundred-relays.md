@@ -185,6 +185,17 @@ One schedule had also removed the slow beat of a starved relay. It is back as a 
 with 100 relays on 8 cores and one crash, the fixed tick collapsed with 10,662 violations. Ticks of up to 12, 16 and 24 ms each gave a valid run with none, on 3.6, 3.7 and 3.6 cores of relays.
 Twelve is what a packed relay has anyway, so the all-hands is not touched.
 
+That quarter, with both crashes, was then valid and unbroken on seeds 1 to 3. **The whole still does not fit 32 cores.** The quarter takes 6.2 of 8 cores, but the whole takes 30 and not 25: a full machine's threads are slower.
+
+| `global.yaml --audience 0.05` at `592dc5c` | Core-seconds withheld | Relays and lab before the end, cores | Result |
+|---|---|---|---|
+| Seeds 1, 2 and 3 | 24, 15, 3 | 18.1 + 12.0, 18.1 + 12.4, 17.9 + 11.6 | Collapsed at 5, 5 and 30 s, when the 200 small meetings change speaker together. We stopped them. |
+| Ticks of up to 48 ms, and 8 cores for the crowd | 31 | 16.3 + 12.1 | Collapsed as the joins ended |
+| Ticks of up to 100 ms, and 7 cores | 27 | 15.9 + 11.9 | No collapse, but void by feedback's lag, with 33 of `base_last`, 2 of `resume_3s` and 1 of `explicit_refusal` |
+
+The last is the only thing that has ever damped a collapse. It is one run, and such a tick would also hit a relay under a quota, so it is not kept.
+With a third of the attendees the relays already take 15 cores and the lab 10. So the bound is the 400 relays, the 480 senders and the shaper's 5 cores, and not the audience.
+
 A relay with no clients in a region of 25 still takes 0.023 cores on a machine that has room, nearly all to wake for 240 heartbeats a second.
 
 ## Left
