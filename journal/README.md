@@ -108,7 +108,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Waiting out a switch](waiting-out-a-switch.md) | Put saves and garbage collection off. **Overturned** by the same. |
 | [One schedule](one-schedule.md) | Links, media and saves share one loop, and viewers are visited less often. |
 | [The burst at a switch](the-burst-at-a-switch.md) | No part is large, so cut several and order the rest: news first, by a bell, then stages, then tiles. |
-| [Shedding for CPU](shedding-for-cpu.md) | CPU is one more link, and lateness is its queue. |
+| [Shedding for CPU](shedding-for-cpu.md) | CPU is one more link. Pictures are lowered a few viewers at a time, and stopped only under a quota. |
 | [Saving a switch](saving-a-switch.md) | Write to a bare majority first, from the relay's loop. |
 | [The baseline](baseline.md) | The build against which later ones are timed, with its runs. |
 | [Earlier measurements](earlier-measurements.md) | No decision: tables that the manual no longer has. |
