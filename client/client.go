@@ -93,7 +93,8 @@ func start(config Config) (*Client, error) {
 		Reply: c.onReply, Keyframe: c.onKeyframe, Ended: c.onEnded,
 	}
 	c.driver = newDriver(config.HTTPClient)
-	if c.core, err = clientcore.New(coreConfig, c.driver); err != nil {
+	c.core, err = clientcore.New(coreConfig, c.driver)
+	if err != nil {
 		return nil, err
 	}
 	if config.View != nil {
@@ -204,7 +205,8 @@ func (c *Client) snapshot() state {
 }
 
 func cloneView(view protocol.View) protocol.View {
-	if view.Tiles = slices.Clone(view.Tiles); view.Stage != nil {
+	view.Tiles = slices.Clone(view.Tiles)
+	if view.Stage != nil {
 		view.Stage = new(*view.Stage)
 	}
 	return view

@@ -92,7 +92,8 @@ func (t Track) resolve() (clientcore.Track, error) {
 		track.Kind = protocol.Camera
 	case protocol.Camera, protocol.Screen:
 	case protocol.Microphone:
-		if track.Codec, track.Layers = media.Opus, cmp.Or(t.Layers, 1); t.Codec != "" && t.Codec != Opus {
+		track.Codec, track.Layers = media.Opus, cmp.Or(t.Layers, 1)
+		if t.Codec != "" && t.Codec != Opus {
 			return track, fmt.Errorf("a microphone cannot be %s: use Opus", t.Codec)
 		}
 		return track, nil

@@ -55,7 +55,8 @@ func newDriver(httpClient *http.Client) *driver {
 }
 
 func (d *driver) start(core *clientcore.Client) (err error) {
-	if d.waiter, err = udp.NewWaiter(); err != nil {
+	d.waiter, err = udp.NewWaiter()
+	if err != nil {
 		return err
 	}
 	d.core, d.reader, d.writer = core, udp.NewReader(readBatch), udp.NewWriter()
@@ -108,7 +109,8 @@ func (d *driver) readMedia(id clientcore.ConnID) {
 				d.core.HandleDatagram(id, packet.Data, min(packet.At, now), now)
 			}
 		}
-		if d.writer.Flush(); !d.reader.More() {
+		d.writer.Flush()
+		if !d.reader.More() {
 			return
 		}
 	}
@@ -204,7 +206,8 @@ func (d *driver) SendDatagram(id clientcore.ConnID, packet []byte) {
 func (d *driver) Hangup(id clientcore.ConnID, why error) {
 	conn := d.connections[id]
 	delete(d.connections, id)
-	if conn.cancel(why); conn.socket != nil {
+	conn.cancel(why)
+	if conn.socket != nil {
 		d.writer.Flush()
 		d.waiter.Remove(conn.socket)
 		_ = conn.socket.Close()

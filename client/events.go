@@ -141,7 +141,8 @@ func (c *Client) onReply(reply clientcore.Reply) {
 	}
 	if reply.Request == protocol.Join {
 		c.admitted = c.admitted || reply.Admitted
-		if c.finishJoin(); err != nil {
+		c.finishJoin()
+		if err != nil {
 			return // the core tries again, or ends
 		}
 		reply.Request = protocol.SetView // a Join saves a view too

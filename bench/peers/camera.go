@@ -48,7 +48,8 @@ func (c *camera) name() string { return fmt.Sprint("camera-", c.number) }
 
 func newCamera(r *run, number int) (c *camera, err error) {
 	c = &camera{number: number}
-	if c.peer, err = r.newPeer(nil, 0); err != nil {
+	c.peer, err = r.newPeer(nil, 0)
+	if err != nil {
 		return nil, err
 	}
 	for i, rid := range rids {
@@ -56,7 +57,8 @@ func newCamera(r *run, number int) (c *camera, err error) {
 		if err != nil {
 			return nil, err
 		}
-		if c.layers[i].track = track; i == 0 {
+		c.layers[i].track = track
+		if i == 0 {
 			c.out, err = c.peer.AddTransceiverFromTrack(track, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly})
 		} else {
 			err = c.out.Sender().AddEncoding(track)

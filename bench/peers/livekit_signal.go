@@ -95,7 +95,8 @@ func (l *liveKit) join(r *run, name string, down, up *webrtc.PeerConnection) (*l
 		run: r, down: down, up: up, joined: make(chan struct{}), published: make(chan string, 1),
 		early: map[*webrtc.PeerConnection][]webrtc.ICECandidateInit{},
 	}
-	if c.socket, err = r.dial("ws://"+l.address+"/rtc?"+query.Encode(), http.Header{"Authorization": {"Bearer " + signed}}); err != nil {
+	c.socket, err = r.dial("ws://"+l.address+"/rtc?"+query.Encode(), http.Header{"Authorization": {"Bearer " + signed}})
+	if err != nil {
 		return nil, err
 	}
 	go func() { r.fail(fmt.Errorf("%s: %w", name, c.read())) }()

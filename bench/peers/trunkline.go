@@ -74,13 +74,16 @@ func (t *trunkline) watch(r *run, v *viewer) (func(int) error, error) {
 
 func (t *trunkline) join(r *run, peer *webrtc.PeerConnection, name string, role token.Role, publish []protocol.Publication) (socket *websocket.Conn, answer protocol.Message, err error) {
 	request := protocol.Message{Type: protocol.Join, ID: 1, Publish: publish}
-	if request.Token, err = token.Issue(t.cluster.Key, token.Claims{Meeting: meetingName, Subject: name, Role: role, Expires: time.Now().Add(time.Hour)}); err != nil {
+	request.Token, err = token.Issue(t.cluster.Key, token.Claims{Meeting: meetingName, Subject: name, Role: role, Expires: time.Now().Add(time.Hour)})
+	if err != nil {
 		return nil, answer, err
 	}
-	if request.Offer, err = makeOffer(peer); err != nil {
+	request.Offer, err = makeOffer(peer)
+	if err != nil {
 		return nil, answer, err
 	}
-	if socket, err = r.dial(config.SignalURL(t.cluster.Relays[0].HTTP.URL), nil); err != nil {
+	socket, err = r.dial(config.SignalURL(t.cluster.Relays[0].HTTP.URL), nil)
+	if err != nil {
 		return nil, answer, err
 	}
 	for err = wsjson.Write(r.ctx, socket, request); err == nil && answer.Type != protocol.Answer; {
@@ -100,7 +103,8 @@ func (t *trunkline) join(r *run, peer *webrtc.PeerConnection, name string, role 
 }
 
 func readMessage(ctx context.Context, socket *websocket.Conn) (m protocol.Message, err error) {
-	if err = wsjson.Read(ctx, socket, &m); err == nil && (m.Type == protocol.Refused || m.Type == protocol.Closed) {
+	err = wsjson.Read(ctx, socket, &m)
+	if err == nil && (m.Type == protocol.Refused || m.Type == protocol.Closed) {
 		err = fmt.Errorf("%s: %s: %s", m.Type, m.Reason, m.Detail)
 	}
 	return m, err

@@ -48,7 +48,8 @@ func newViewer(r *run, number int) (v *viewer, err error) {
 	for i := range v.streams {
 		v.streams[i].seen = map[uint32]bool{}
 	}
-	if v.peer, err = r.newPeer(v, r.loss); err == nil {
+	v.peer, err = r.newPeer(v, r.loss)
+	if err == nil {
 		v.peer.OnTrack(v.play)
 	}
 	return v, err

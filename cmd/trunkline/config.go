@@ -71,7 +71,8 @@ func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	if advice != "" {
 		report += "warning: " + advice + "\n"
 	}
-	if _, err = io.WriteString(stdout, report); err != nil || !c.Peers {
+	_, err = io.WriteString(stdout, report)
+	if err != nil || !c.Peers {
 		return err
 	}
 	return checkPeers(ctx, cluster, stdout)

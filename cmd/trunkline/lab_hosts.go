@@ -59,7 +59,8 @@ func (f *hostFlags) members(ctx context.Context) (hosts.Members, error) {
 func resolveHost(ctx context.Context, host string) (netip.AddrPort, error) {
 	port := uint64(hostPort)
 	if name, given, err := net.SplitHostPort(host); err == nil {
-		if port, err = strconv.ParseUint(given, 10, 16); err != nil || port == 0 {
+		port, err = strconv.ParseUint(given, 10, 16)
+		if err != nil || port == 0 {
 			return netip.AddrPort{}, errors.New("a port is from 1 to 65535")
 		}
 		host = name
@@ -78,11 +79,13 @@ func resolveHost(ctx context.Context, host string) (netip.AddrPort, error) {
 // runShare exits 0 if this host played its part to the end. Only the merge tells how the run went.
 func (f *hostFlags) runShare(ctx context.Context, s *scenario.Scenario, options runner.Options, stdout io.Writer) (err error) {
 	var record *runner.Record
-	if options.Hosts, err = f.members(ctx); err == nil {
+	options.Hosts, err = f.members(ctx)
+	if err == nil {
 		record, err = runner.Observe(ctx, s, showProgress(s, options))
 	}
 	if record != nil {
-		if err = errors.Join(err, record.Write(f.Record)); record.Void != "" {
+		err = errors.Join(err, record.Write(f.Record))
+		if record.Void != "" {
 			err = errors.Join(err, errors.New(record.Void))
 		}
 	}

@@ -48,7 +48,8 @@ func (c *labMatrixCommand) Run(ctx context.Context, stdout io.Writer) error {
 		if err == nil && c.Reports != "" {
 			err = result.WriteJSON(filepath.Join(c.Reports, stem(files[i])+".json"))
 		}
-		if err = errors.Join(err, ctx.Err()); err != nil {
+		err = errors.Join(err, ctx.Err())
+		if err != nil {
 			return exitError{report.ExitVoid, fmt.Errorf("%s: %w", files[i], err)}
 		}
 		byCode[result.ExitCode()]++

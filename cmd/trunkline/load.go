@@ -112,7 +112,8 @@ func (c *loadCommand) plan(status *admin.Status) (*scenario.Scenario, []string, 
 		if relay.Health == nil || !relay.Health.Ready {
 			continue
 		}
-		if relays[relay.Region]++; relays[relay.Region] == 1 {
+		relays[relay.Region]++
+		if relays[relay.Region] == 1 {
 			regions = append(regions, relay.Region)
 		}
 		urls, homes = append(urls, config.SignalURL(relay.URL)), append(homes, relay.Region)

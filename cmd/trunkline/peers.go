@@ -65,7 +65,8 @@ func knock(key cluster.Key, relay config.Relay) (time.Duration, error) {
 	for range knocks {
 		sent := time.Now()
 		_, err := conn.Write(link.Knock(key, id))
-		if err = errors.Join(err, conn.SetReadDeadline(sent.Add(knockPatience))); err != nil {
+		err = errors.Join(err, conn.SetReadDeadline(sent.Add(knockPatience)))
+		if err != nil {
 			return 0, fmt.Errorf("fails (%w)", err)
 		}
 		size, err := conn.Read(answer)

@@ -34,7 +34,8 @@ func (f reportFlags) truncate() error {
 func (f reportFlags) conclude(result *report.Report, err error, stdout io.Writer) error {
 	if result != nil {
 		_, printErr := fmt.Fprint(stdout, "\n", result.Table())
-		if err = errors.Join(err, printErr); f.Report != "" {
+		err = errors.Join(err, printErr)
+		if f.Report != "" {
 			err = errors.Join(err, result.WriteJSON(f.Report))
 		}
 		if f.HTML != "" {

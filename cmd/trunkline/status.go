@@ -29,7 +29,8 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 	var cluster *config.Cluster
 	if c.Config != "" {
 		var err error
-		if cluster, err = config.Load(c.Config); err != nil {
+		cluster, err = config.Load(c.Config)
+		if err != nil {
 			return exitError{exitBadInput, err}
 		}
 	}

@@ -209,7 +209,8 @@ func (c *Client) end(err error) {
 	c.hangUpFormer(why)
 	c.hangUpHome(why)
 	ended := c.config.Hooks.Ended
-	if c.config.Hooks = (Hooks{}); ended != nil {
+	c.config.Hooks = (Hooks{})
+	if ended != nil {
 		ended(err)
 	}
 }

@@ -46,7 +46,8 @@ func (c *Config) receives() bool { return c.Slots+c.Voices > 0 }
 // advanceHandover asks for the marks once the home can play, and does without them if the former relay is gone.
 func (c *Client) advanceHandover(now mono.Time) {
 	if f := c.former; f != nil {
-		if f.receiver.Advance(now); c.former == f && (now >= f.until || f.gave && c.playout.Relieved()) {
+		f.receiver.Advance(now)
+		if c.former == f && (now >= f.until || f.gave && c.playout.Relieved()) {
 			c.dropFormer(now)
 		}
 	}

@@ -106,7 +106,8 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	c.dropSpare(errNotSpare)
 	c.relays.lot = c.random.IntN(protocol.AllShares)
 	c.relays.drawFallback(hello.Shares, relay)
-	if c.home = h; c.config.Hooks.Joining != nil {
+	c.home = h
+	if c.config.Hooks.Joining != nil {
 		c.config.Hooks.Joining(conn, relay)
 	}
 	if c.home != h {
@@ -122,7 +123,8 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
 	}
 	w := &c.wishes
-	if h.viewAtJoin = w.version(); !w.inherited && (!c.config.TokenAlone || !c.established) {
+	h.viewAtJoin = w.version()
+	if !w.inherited && (!c.config.TokenAlone || !c.established) {
 		join.View = w.view
 	} else if !w.inherited {
 		h.viewAtJoin = w.saved
@@ -173,7 +175,8 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 			c.advanceSearch(now)
 		}
 	case protocol.Stay:
-		if h.moveWanted = false; h.settled {
+		h.moveWanted = false
+		if h.settled {
 			c.stopSearch(errStaying)
 			c.search = search{}
 		}
@@ -219,7 +222,8 @@ func (c *Client) startAfresh(why error, now mono.Time) {
 		c.home.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
 	c.resume, c.publications, c.again = "", nil, true
-	if c.leaveHome(why, now); c.ended {
+	c.leaveHome(why, now)
+	if c.ended {
 		return
 	}
 	s.running, s.nextDial = true, now
@@ -266,7 +270,8 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 // loseHome drops the home and looks for another at once.
 func (c *Client) loseHome(why error, now mono.Time) {
 	h := c.home
-	if c.leaveHome(why, now); c.ended {
+	c.leaveHome(why, now)
+	if c.ended {
 		return
 	}
 	switch {

@@ -87,7 +87,8 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 			h.check(now)
 		}
 	case now >= h.probeAt():
-		if h.steppedAt, h.patience = now, pongPatience+pongTrips*roundTrip+forbearance; !h.connected {
+		h.steppedAt, h.patience = now, pongPatience+pongTrips*roundTrip+forbearance
+		if !h.connected {
 			h.patience *= 2
 		}
 		h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})
@@ -96,8 +97,11 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 	if h.connected && now >= h.reviewAt {
 		if heard := h.link.Heard(); heard != h.udpHeardAt {
 			h.udpHeardAt, h.udpSilent = heard, 0
-		} else if h.udpSilent++; h.udpSilent >= maxUDPSilent {
-			return errUDPSilent
+		} else {
+			h.udpSilent++
+			if h.udpSilent >= maxUDPSilent {
+				return errUDPSilent
+			}
 		}
 		h.reviewAt = now.Add(checkInterval)
 		h.check(now)

@@ -43,7 +43,8 @@ func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Ti
 	kind, plain := h.link.Receive(arrived, h.path, packet)
 	if !h.connected && h.link.Ready() {
 		c.connect(h, now)
-		if c.schedule(); c.home != h {
+		c.schedule()
+		if c.home != h {
 			return
 		}
 	}

@@ -134,7 +134,8 @@ func (l *relayList) next(tried []string, lastURL string) (best protocol.Relay, f
 	}
 	for _, handle := range l.order {
 		if relay := handle.Value(); !slices.Contains(tried, relay.URL) {
-			if best, found = relay, true; relay.URL != lastURL {
+			best, found = relay, true
+			if relay.URL != lastURL {
 				break
 			}
 		}

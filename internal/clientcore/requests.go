@@ -101,7 +101,8 @@ func (c *Client) sendView(now mono.Time) {
 
 // TakeFloor gives the floor to this client.
 func (c *Client) TakeFloor(now mono.Time) {
-	if c.wishes.floorAskedAt = now; c.home.answered() && c.home.connected {
+	c.wishes.floorAskedAt = now
+	if c.home.answered() && c.home.connected {
 		c.sendTakeFloor(now)
 	}
 }
@@ -120,7 +121,8 @@ func (c *Client) sendTakeFloor(now mono.Time) {
 
 // Recall asks for the view that a majority has on disk.
 func (c *Client) Recall(now mono.Time) {
-	if c.wishes.recall = true; c.home.answered() {
+	c.wishes.recall = true
+	if c.home.answered() {
 		c.home.request(&protocol.Message{Type: protocol.Recall}, now)
 	}
 }
@@ -133,7 +135,8 @@ func (c *Client) Leave(now mono.Time) {
 	if c.ended || c.wishes.leaveBy != 0 {
 		return
 	}
-	if c.wishes.leaveBy = now.Add(leavePatience); c.home.answered() {
+	c.wishes.leaveBy = now.Add(leavePatience)
+	if c.home.answered() {
 		c.home.request(&protocol.Message{Type: protocol.Leave}, now)
 	}
 	c.schedule()
@@ -233,7 +236,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 		w.recall = false
 	default:
 	}
-	if c.reply(reply); reason == protocol.Ended {
+	c.reply(reply)
+	if reason == protocol.Ended {
 		c.refusedByHome(reply.Refusal, now)
 	}
 }
@@ -242,7 +246,8 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	// A resume that is only not saved keeps its media, and the view is stated again below.
 	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.promised
 	if reply.Refusal != nil && !unsaved {
-		if c.reply(reply); c.home == h {
+		c.reply(reply)
+		if c.home == h {
 			c.refusedByHome(reply.Refusal, now)
 		}
 		return
@@ -250,7 +255,8 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	w := &c.wishes
 	switch held := reply.Held; {
 	case unsaved:
-		if w.saved = 0; w.inherited {
+		w.saved = 0
+		if w.inherited {
 			w.above = uint64(h.incarnation) << 32
 			w.renumber(w.above)
 		}

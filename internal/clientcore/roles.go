@@ -20,7 +20,8 @@ func (c *Client) Order(message protocol.Message, done func(*protocol.Message, *R
 		c.wishes.handRaised = message.Raised
 	}
 	o := &order{message, done}
-	if c.wishes.orders = append(c.wishes.orders, o); c.home.answered() {
+	c.wishes.orders = append(c.wishes.orders, o)
+	if c.home.answered() {
 		c.home.sendOrder(o, max(c.home.heard, c.home.steppedAt)) // which is about now
 	}
 }

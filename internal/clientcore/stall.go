@@ -102,7 +102,8 @@ func (w *wait) review(playedAt, now mono.Time) *protocol.Message {
 		return nil
 	}
 	status := &protocol.Message{Type: protocol.Status, Source: w.Source, Layer: new(w.Layer), Detail: ownDetail}
-	if w.announced = stalled; stalled {
+	w.announced = stalled
+	if stalled {
 		status.Layer, status.Reason = nil, protocol.SourceStalled
 	} else if w.told != nil {
 		status.Layer, status.Reason = w.told.Layer, w.told.Reason

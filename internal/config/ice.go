@@ -60,7 +60,8 @@ func (c *checker) addICEServer(at strictyaml.Place, server ICEServer) error {
 	}
 	turn := false
 	for i, url := range server.URLs {
-		if turn = turn || strings.HasPrefix(url, "turn"); !iceURL.MatchString(url) {
+		turn = turn || strings.HasPrefix(url, "turn")
+		if !iceURL.MatchString(url) {
 			return at.At("urls", i).Errorf("must be like turn:turn.example.com:3478, turns:turn.example.com:443?transport=tcp or stun:stun.example.com")
 		}
 	}

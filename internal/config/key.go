@@ -44,7 +44,8 @@ func (f *File) readKeys(root strictyaml.Place, dir string) ([]cluster.Key, error
 		}
 		text = string(data)
 	case given[0] == "key_env":
-		if text = os.Getenv(f.KeyEnv); text == "" {
+		text = os.Getenv(f.KeyEnv)
+		if text == "" {
 			return nil, at.Errorf("this environment variable is not set")
 		}
 	}

@@ -75,7 +75,8 @@ func (r *Relay) fillTCP(at strictyaml.Place) error {
 		return at.At("listen").Errorf("the port must not be 0: others have to find it")
 	}
 	own := tcp.Listen.IsValid()
-	if tcp.Listen = cmp.Or(tcp.Listen, r.HTTP.Listen); len(tcp.Advertise) == 0 && (own || r.HTTP.direct()) {
+	tcp.Listen = cmp.Or(tcp.Listen, r.HTTP.Listen)
+	if len(tcp.Advertise) == 0 && (own || r.HTTP.direct()) {
 		tcp.Advertise = r.publicAddresses(tcp.Listen)
 	}
 	for i, address := range tcp.Advertise {

@@ -95,7 +95,8 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 			steps = append(steps, step{want: i, layers: wants[i].Granted})
 		}
 	}
-	if a.ShedBase = !a.take(steps) || a.ShedBase; a.ShedBase {
+	a.ShedBase = !a.take(steps) || a.ShedBase
+	if a.ShedBase {
 		return a.Demand
 	}
 	a.budget, steps = budget.Higher(), steps[:0]

@@ -67,7 +67,8 @@ func (e *Estimator) timeArrivals(first, last int64) (a arrivals) {
 	for i := first; ; bytes += int(h.at(i).bytes) {
 		took := max(0, end.arrival-h.at(i).sent-empty.delay)
 		a.proved = max(a.proved, rateOf(bytes, int64(took+min(jitter/2, took/8)+arrivalResolution))) // the empty link's delay holds some jitter
-		if i--; i < max(first-leadIn, h.oldest) || !h.at(i).came() {
+		i--
+		if i < max(first-leadIn, h.oldest) || !h.at(i).came() {
 			return a
 		}
 	}

@@ -28,7 +28,8 @@ type bucket struct {
 // shape gives the bytes of the next train's head, and the speed of its tail.
 func (b *bucket) shape(now mono.Time, capacity units.Rate) (head int, speed units.Rate) {
 	room := (capacity << b.passed).Times(1/apart).Bytes(min(now.Sub(b.fullAt), maxBucketGap)) - b.spent
-	if head = min(room, b.depth<<b.passed) * 3 / 2; b.passed == clearTails-1 {
+	head = min(room, b.depth<<b.passed) * 3 / 2
+	if b.passed == clearTails-1 {
 		head = max(head, usualBucket)
 	}
 	return max(head, capacity.Bytes(trainTime)), capacity << (b.passed + 1)
@@ -40,7 +41,8 @@ func (e *Estimator) learnQueue(now mono.Time, t *train) {
 	if t.outcome == overflowed || t.cut {
 		e.holds = 0
 	}
-	if e.holds = max(e.holds, t.waited); t.outcome == spread || e.holds.duration() >= trainTime {
+	e.holds = max(e.holds, t.waited)
+	if t.outcome == spread || e.holds.duration() >= trainTime {
 		*b = bucket{}
 		return
 	}

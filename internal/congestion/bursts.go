@@ -28,7 +28,8 @@ func (b *bursts) sent(packet *record, index int64) {
 	if packet.sent != b.at {
 		b.at, b.from, b.bytes = packet.sent, index, 0
 	}
-	if b.bytes += int(packet.bytes); b.bytes >= ProofBytes && !b.fast && (b.last == 0 || b.first == b.from) {
+	b.bytes += int(packet.bytes)
+	if b.bytes >= ProofBytes && !b.fast && (b.last == 0 || b.first == b.from) {
 		b.first, b.last = b.from, index
 	}
 }

@@ -40,8 +40,10 @@ func (c *crowd) add(now mono.Time, delay, jitter micros) {
 	case rise < -2*step || rise < 0 && c.stairs == 0:
 		c.foot, c.top, c.stairs = c.top+rise, c.top+rise, 0
 	case rise >= step:
-		if c.top, c.stairs = c.top+rise, c.stairs+1; c.climbed() {
-			if c.climbingUntil = now.Add(crowdMemory); now < c.crowdedUntil && c.top-c.foot >= shallowQueue { // the download goes on
+		c.top, c.stairs = c.top+rise, c.stairs+1
+		if c.climbed() {
+			c.climbingUntil = now.Add(crowdMemory)
+			if now < c.crowdedUntil && c.top-c.foot >= shallowQueue { // the download goes on
 				c.crowdedUntil = c.climbingUntil
 			}
 		}

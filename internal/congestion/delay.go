@@ -38,7 +38,8 @@ func (e *Estimator) timePacket(packet *record, follows bool) {
 	d, noise := &e.delay, e.jitter.noise()
 	gap, own := packet.arrival-d.last, d.time(packet.bytes)
 	d.last = packet.arrival
-	if e.jitter.add(packet, own, e.queue.drain == 0 && d.excess < 2*noise); !follows || packet.bytes <= smallPacket || e.jitter.samples < jitterMemory/4 {
+	e.jitter.add(packet, own, e.queue.drain == 0 && d.excess < 2*noise)
+	if !follows || packet.bytes <= smallPacket || e.jitter.samples < jitterMemory/4 {
 		return
 	}
 	took := min(gap, packet.delay()-e.baseline.delay-e.jitter.mean)
@@ -47,10 +48,12 @@ func (e *Estimator) timePacket(packet *record, follows bool) {
 		excess -= (noise + own) / 4
 		d.outran = d.outran || 4*(max(0, took)+noise) < own-d.time(e.baseline.bytes)
 	}
-	if d.took.add(packet.bytes, min(took, longestPacket)); d.excess == 0 {
+	d.took.add(packet.bytes, min(took, longestPacket))
+	if d.excess == 0 {
 		d.since = packet.arrival - max(0, min(took, longestPacket))
 	}
-	if d.excess = min(d.excess+min(max(excess, -mostExcess*noise), mostExcess*noise), 2*sureExcess*noise); d.excess <= 0 {
+	d.excess = min(d.excess+min(max(excess, -mostExcess*noise), mostExcess*noise), 2*sureExcess*noise)
+	if d.excess <= 0 {
 		d.restart()
 	}
 }

@@ -73,7 +73,8 @@ func (e *Estimator) Sent(now mono.Time, seq uint16, bytes int) {
 	if bytes >= largePacket {
 		e.trunk.largeAt = now
 	}
-	if e.bucket.spent += bytes; e.prober.unsent > 0 {
+	e.bucket.spent += bytes
+	if e.prober.unsent > 0 {
 		e.prober.sent(packet, e.history.next-1)
 	} else {
 		e.bursts.sent(packet, e.history.next-1)
@@ -95,7 +96,8 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 		e.report.lost--
 	}
 	follows := index == e.history.newest+1
-	if e.history.arrive(index, microsOf(at)); packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
+	e.history.arrive(index, microsOf(at))
+	if packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
 		e.timePacket(packet, follows)
 	}
 	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
@@ -111,7 +113,8 @@ func (e *Estimator) Lost(seq uint16) {
 		return
 	}
 	packet := e.history.at(index)
-	if packet.fate = lost; !packet.probe && e.loss.counts(index) {
+	packet.fate = lost
+	if !packet.probe && e.loss.counts(index) {
 		e.report.lost++
 	}
 }
@@ -126,7 +129,8 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.baseline.add(now, report.fastest)
 	queued := report.fastest.delay-e.baseline.delay >= standingQueue
 	e.smoothLoss(now, report, queued)
-	if e.updated = now; queued || e.loss.runs >= lossRuns/2 {
+	e.updated = now
+	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
 	}
 	e.expireSearch(now)

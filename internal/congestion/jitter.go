@@ -30,7 +30,8 @@ func (j *jitter) add(packet *record, own micros, steady bool) {
 		j.freeAt += own
 		return
 	}
-	if j.freeAt = packet.sent + own; packet.bytes <= smallPacket {
+	j.freeAt = packet.sent + own
+	if packet.bytes <= smallPacket {
 		j.smallAt = packet.sent
 	} else if packet.sent.within(historyBehind, j.smallAt) {
 		return
@@ -41,7 +42,8 @@ func (j *jitter) add(packet *record, own micros, steady bool) {
 	step := packet.delay() - own - j.delay
 	zigzag := min(max(0, min(step, -j.step), min(-step, j.step)), 2*j.noise())
 	j.sampledAt, j.delay, j.step = packet.sent, j.delay+step, step
-	if j.samples = min(j.samples+1, jitterMemory); j.samples <= 2 {
+	j.samples = min(j.samples+1, jitterMemory)
+	if j.samples <= 2 {
 		j.mean = usualJitter
 	} else if steady {
 		j.mean = min(j.mean+(3*zigzag-j.mean)/j.samples, mostJitter)

@@ -59,7 +59,8 @@ func (e *Estimator) Inherit(now mono.Time) {
 
 // Succeed takes the place of Survey, for a link that follows one which has Measured the same path.
 func (e *Estimator) Succeed(now mono.Time, legacy Legacy) {
-	if e.Inherit(now); legacy.Open || legacy.Capacity == 0 {
+	e.Inherit(now)
+	if legacy.Open || legacy.Capacity == 0 {
 		e.trunk.proved, e.trunk.loaded, e.trunk.loadAt = legacy.Capacity, true, now
 		return
 	}

@@ -91,7 +91,8 @@ func (l *loss) count(h *history, excuse, most float64) {
 		case l.runs == 0:
 			l.runs, l.first, l.last = 1, i, i
 		default:
-			if l.last = i; h.at(i-1).fate != lost {
+			l.last = i
+			if h.at(i-1).fate != lost {
 				l.runs = min(l.runs+1, most)
 			}
 		}

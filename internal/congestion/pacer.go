@@ -62,7 +62,8 @@ func (p *Pacer) Next() mono.Time { return p.paidUntil }
 func (p *Pacer) Spend(now mono.Time, bytes int) {
 	if p.nanosPerByte != 0 {
 		saved, cost := pacerBurst-p.shortBy, mono.Time(float64(bytes)*p.nanosPerByte)
-		if p.spentAt = now; p.backlog {
+		p.spentAt = now
+		if p.backlog {
 			saved = max(leastCatchUp, p.catchUp)
 		}
 		p.paidUntil = max(p.paidUntil, now.Add(-saved)) + cost

@@ -28,7 +28,8 @@ func (h *history) passage(first, last int64) passage {
 		case unreported:
 			unknown++
 		case lost:
-			if reported, missing = reported+bytes, missing+1; missing == 1 || h.at(i-1).fate != lost {
+			reported, missing = reported+bytes, missing+1
+			if missing == 1 || h.at(i-1).fate != lost {
 				p.holes++
 			}
 		case arrived, overtaken:

@@ -137,7 +137,8 @@ func (e *Estimator) readProbe(now mono.Time) {
 		return
 	}
 	last := p.last
-	if p.last = 0; p.first < e.history.oldest || p.end < p.first {
+	p.last = 0
+	if p.first < e.history.oldest || p.end < p.first {
 		return
 	}
 	t := e.readTrain(p.first, p.end, last)

@@ -87,10 +87,12 @@ func (e *Estimator) drainQueue(now mono.Time, w *window, rate units.Rate) {
 	q := &e.queue
 	keptUp := w.offered.rate() < rate
 	// The end of a pause squeezes a window together, far more than a queue that empties does.
-	if rate = min(rate, rateOf(w.offered.bytes, w.offered.time+int64(max(w.stretch, -standingQueue)))); keptUp { // so it may have been idle at times
+	rate = min(rate, rateOf(w.offered.bytes, w.offered.time+int64(max(w.stretch, -standingQueue))))
+	if keptUp { // so it may have been idle at times
 		rate = max(rate, e.capacity)
 	}
-	if q.wait = e.history.at(e.history.newest).delay() - e.baseline.delay; q.drain == 0 {
+	q.wait = e.history.at(e.history.newest).delay() - e.baseline.delay
+	if q.drain == 0 {
 		q.found = rate
 	}
 	e.setCapacity(now, rate)

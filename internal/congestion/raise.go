@@ -40,7 +40,8 @@ func (e *Estimator) trainGap() time.Duration {
 			longest = 4 * leastProbeGap
 		}
 	case e.demand.Next == 0 || e.Crowded():
-		if gap, longest = max(e.demand.Used.Times(idleProbeShare), 1).Time(p.size), maxIdleProbeGap; b.known {
+		gap, longest = max(e.demand.Used.Times(idleProbeShare), 1).Time(p.size), maxIdleProbeGap
+		if b.known {
 			return maxBucketGap
 		}
 	case b.known:
@@ -89,7 +90,8 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 		e.capacity = max(before, t.least)
 		e.learnQueue(now, t)
 	case thinned, starved:
-		if b.passed = 0; !b.known && !e.Crowded() { // the next one needs a tail
+		b.passed = 0
+		if !b.known && !e.Crowded() { // the next one needs a tail
 			*b, p.dueAt = bucket{known: true, small: true, depth: t.took}, now.Add(leastProbeGap)
 		}
 	case passed:
@@ -97,7 +99,8 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 			b.passed, b.depth, p.dueAt = b.passed+1, max(b.depth, p.size), now
 			return
 		}
-		if *b, e.capacity = (bucket{}), max(before, t.least); t.least >= max(releaseFactor*e.demand.Full, releaseRate) {
+		*b, e.capacity = (bucket{}), max(before, t.least)
+		if t.least >= max(releaseFactor*e.demand.Full, releaseRate) {
 			e.capacity, e.queue.drain, e.trunk.proved = 0, 0, t.least
 		}
 	}

@@ -83,7 +83,8 @@ func (e *Estimator) settle(now mono.Time, t *train) {
 		}
 		s.guess, s.head = max(2*s.guess, min(t.least, 4*s.guess)), 0
 	}
-	if s.trains++; s.trains < searchTrains {
+	s.trains++
+	if s.trains < searchTrains {
 		e.prober.dueAt = now
 	} else {
 		e.endSearch(now)
@@ -122,7 +123,8 @@ func (e *Estimator) clears(t *train) bool {
 // expireSearch ends one whose trains cannot be sent or are not reported. A survey's time runs from the first report.
 func (e *Estimator) expireSearch(now mono.Time) {
 	if s := &e.search; s.cause != noDoubt {
-		if s.at = cmp.Or(s.at, now); now.Sub(s.at) > searchLimit {
+		s.at = cmp.Or(s.at, now)
+		if now.Sub(s.at) > searchLimit {
 			e.endSearch(now)
 		}
 	}

@@ -69,7 +69,8 @@ func (t *train) takeSpacing(a *arrivals) {
 func (e *Estimator) readTail(t *train, first, end, last int64) {
 	h, jitter := &e.history, e.jitter.mean
 	whole, tail := e.timeArrivals(first, last), h.passage(end, last)
-	if t.least = max(t.least, whole.proved); whole.stretched {
+	t.least = max(t.least, whole.proved)
+	if whole.stretched {
 		if tail.loss < heavyLoss { // what was lost at random has used the link too
 			whole.most = whole.most.Times(1 / (1 - tail.loss))
 		}
@@ -91,7 +92,8 @@ func (e *Estimator) readTail(t *train, first, end, last int64) {
 		rate := dropped.rate.Times(1 / (1 - e.loss.usual))
 		unsure := rate.Times(0.5 / float64(steady.lastLoss-steady.firstLoss))
 		// No queue is shown if tokens let the head through, or if a pause and not a full queue delayed the tail.
-		if t.waited = max(0, dropped.least-e.baseline.delay); t.least > 2*rate || dropped.most-dropped.least > dropped.span/4+2*jitter {
+		t.waited = max(0, dropped.least-e.baseline.delay)
+		if t.least > 2*rate || dropped.most-dropped.least > dropped.span/4+2*jitter {
 			t.waited, t.least = 0, 0
 		}
 		t.outcome, t.least, t.most = overflowed, min(max(t.least, rate-unsure), rate+unsure), rate+unsure

@@ -75,7 +75,8 @@ func (e *Estimator) nextSounding() mono.Time {
 
 // followLoad takes the load of the latest allocation.
 func (t *trunkCare) followLoad(now mono.Time, used units.Rate) {
-	if t.inUse = t.surveyed; t.inUse {
+	t.inUse = t.surveyed
+	if t.inUse {
 		most := max(t.load, t.proved.Times(1/wideRoom)).Times(1 + loadGrowth*min(max(0, now.Sub(t.loadAt)), time.Second).Seconds())
 		t.load, t.loadAt, t.loaded = min(used, most), now, t.loaded || used >= wideRate
 	}

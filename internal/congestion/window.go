@@ -82,7 +82,8 @@ func (h *history) window() (w window) {
 			}
 			if afterIndex == i+1 {
 				w.adjacent.add(after.bytes, gap)
-				if w.longest = max(w.longest, gap); after.sent == packet.sent && after.bytes > smallPacket {
+				w.longest = max(w.longest, gap)
+				if after.sent == packet.sent && after.bytes > smallPacket {
 					w.together.add(after.bytes, gap)
 				}
 			}

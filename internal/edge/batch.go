@@ -86,7 +86,8 @@ func (b *batch) sendAsOneRun(now mono.Time, c *Client) {
 // lane, takes all that is cheap to pad to that size, and ends with one shorter packet, which needs no padding.
 // That is a packet of sound while there is one, which so needs no send of its own.
 func (b *batch) sendInRuns(now mono.Time, c *Client) {
-	if c.padCredit = min(c.padCredit, mostWideCredit); !c.mile.wide() {
+	c.padCredit = min(c.padCredit, mostWideCredit)
+	if !c.mile.wide() {
 		c.padCredit = min(c.padCredit, mostPadCredit)
 	}
 	sounds := b.sounds

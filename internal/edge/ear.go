@@ -48,7 +48,8 @@ func (e *ear) advance(now mono.Time, src *source, packet *media.Packet, opens bo
 	switched := src != e.source || packet.Incarnation != e.incarnation
 	timestamp, clock := packet.Timestamp+e.timestampShift, e.clock(now)
 	if switched || int32(timestamp-e.timestamp) <= 0 || opens && distance(timestamp, clock) > mostStray {
-		if timestamp = clock; e.source != nil && e.timestamp+soundStep-clock < audioClockRate {
+		timestamp = clock
+		if e.source != nil && e.timestamp+soundStep-clock < audioClockRate {
 			timestamp = e.timestamp + soundStep
 		}
 		e.timestampShift = timestamp - packet.Timestamp

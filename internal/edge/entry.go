@@ -69,7 +69,8 @@ func (st *stream) after(last media.Seq) *media.Frame {
 	for i := len(st.recent) - 1; i >= 0 && st.recent[i].FirstSeq() > last; i-- {
 		frame := st.recent[i]
 		if key != nil {
-			if behind++; behind >= skipAhead {
+			behind++
+			if behind >= skipAhead {
 				break
 			}
 		} else if frame.Key() {

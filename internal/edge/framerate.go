@@ -41,7 +41,8 @@ func (t *temporal) note(frame *media.Frame) (spare bool) {
 	place, timestamp := codec.TemporalOf(frame), frame.Packets[0].Timestamp
 	level := place.Level
 	t.syncs = t.syncs || place.Sync && level > 0
-	if t.sinceTop++; level >= t.top || t.sinceTop > knownAfter {
+	t.sinceTop++
+	if level >= t.top || t.sinceTop > knownAfter {
 		t.top, t.sinceTop = level, 0
 	}
 	spare = level > 0 && level == t.top
@@ -57,7 +58,8 @@ func (t *temporal) note(frame *media.Frame) (spare bool) {
 		average(&t.kept, kept)
 		average(&t.ticks, float32(min(timestamp-t.timestamp, videoClockRate)))
 	}
-	if t.timestamp = timestamp; frame.Key() {
+	t.timestamp = timestamp
+	if frame.Key() {
 		t.keyBytes, t.keyAt = frame.Bytes, frame.Ready
 	}
 	return spare

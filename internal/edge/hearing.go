@@ -101,7 +101,8 @@ func (src *source) wantVoice() {
 	if wanted == src.voice.wanted {
 		return
 	}
-	if src.voice.wanted = wanted; wanted {
+	src.voice.wanted = wanted
+	if wanted {
 		src.wants.move(0, media.Only(protocol.Low))
 	} else {
 		src.wants.move(media.Only(protocol.Low), 0)

@@ -109,7 +109,8 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 		packet.SequenceNumber, packet.Payload = binary.BigEndian.Uint16(packet.Payload), packet.Payload[rtxPrefix:]
 	case packet.PayloadType != format.PayloadType:
 		var earlier codec.Earlier
-		if earlier, packet.Payload = codec.ParseRED(packet.Payload); len(earlier.Payload) > 0 {
+		earlier, packet.Payload = codec.ParseRED(packet.Payload)
+		if len(earlier.Payload) > 0 {
 			again := *packet
 			again.SequenceNumber, again.Timestamp, again.Payload = packet.SequenceNumber-1, packet.Timestamp-earlier.By, earlier.Payload
 			c.ingest(now, t, u, &again, format.Codec, true)

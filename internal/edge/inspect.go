@@ -31,7 +31,8 @@ func (s *Shard) Tally(tally *inspect.Tally) {
 			continue
 		}
 		for _, slot := range c.showing {
-			if tally.Playing.Add(only(slot.playing)); slot.told.reason != "" {
+			tally.Playing.Add(only(slot.playing))
+			if slot.told.reason != "" {
 				tally.Degraded[slot.told.reason]++
 			}
 		}

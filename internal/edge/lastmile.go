@@ -71,15 +71,18 @@ type lastMile struct {
 
 func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 	m.budget = m.estimator.Budget()
-	if m.mute = now >= m.muteAt() && now.Sub(m.muteAt()) < muteSpan; m.mute {
+	m.mute = now >= m.muteAt() && now.Sub(m.muteAt()) < muteSpan
+	if m.mute {
 		m.budget = congestion.Budget{Keep: muteRate, Raise: muteRate}
 	}
 	demand := congestion.Allocate(m.budget, congestion.LastMile, wants)
 	m.estimator.SetDemand(demand)
-	if m.used = demand.Used; demand.ShedBase {
+	m.used = demand.Used
+	if demand.ShedBase {
 		m.shedAt = now
 	}
-	if m.trial.observe(now, m.used); m.trial.left > 0 { // its losses must be reported
+	m.trial.observe(now, m.used)
+	if m.trial.left > 0 { // its losses must be reported
 		m.restFrom = max(m.restFrom, now.Add(2*calmInterval))
 	}
 	m.setPace()
@@ -98,12 +101,14 @@ func (m *lastMile) setPace() {
 	if proved := m.estimator.BurstRate(); m.estimator.Fast() {
 		open = max(open, fastRate)
 	} else if proved != 0 && proved < open {
-		if open = max(proved, slowFactor*m.used); proved < slowRate {
+		open = max(proved, slowFactor*m.used)
+		if proved < slowRate {
 			burst = slowBurst
 		}
 	}
 	m.pace, m.burst = m.estimator.PacingRate(), paceStep
-	if m.limited = m.pace < max(open, openRate); !m.limited {
+	m.limited = m.pace < max(open, openRate)
+	if !m.limited {
 		m.pace, m.burst = open, burst
 	}
 	m.pacer.SetRate(m.pace)

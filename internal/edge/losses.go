@@ -52,7 +52,8 @@ func (l *losses) arrive(now mono.Time, number uint16, resent bool) (media.Seq, b
 	}
 	ahead := int(int16(number - uint16(l.highest)))
 	if ahead < -4*maxMissing && !resent {
-		if l.behind++; l.behind >= restartAfter {
+		l.behind++
+		if l.behind >= restartAfter {
 			ahead += 1 << 16
 		}
 	}
@@ -116,7 +117,8 @@ func (l *losses) due(now, keyAt mono.Time, numbers []uint16) ([]uint16, mono.Tim
 		if m.askAt <= now {
 			numbers = append(numbers, uint16(m.seq))
 			m.askAt = now.Add(max(leastRetry, l.roundTrip*3/2))
-			if m.tries++; m.tries == nackTries {
+			m.tries++
+			if m.tries == nackTries {
 				m.askAt = mono.Never
 			}
 		}

@@ -86,7 +86,8 @@ func (m *meeting) admit(now mono.Time, c *Client) {
 	c.meeting = m
 	m.clients = append(m.clients, c)
 	m.tellWatch() // at once, since a Publish must follow its Watch
-	if c.listOwed = c.arrivedAt != 0; !c.listOwed {
+	c.listOwed = c.arrivedAt != 0
+	if !c.listOwed {
 		c.notify(m.list())
 	}
 	if m.floorNotice != nil && c.mayKnowSpeaker(m.floor) {

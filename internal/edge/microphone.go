@@ -64,7 +64,8 @@ type heldSound struct {
 
 // threshold takes a packet's level into account, and returns the faintest that counts as sound.
 func (m *microphone) threshold(now mono.Time, level media.Level) media.Level {
-	if level = min(level, neverSound+overNoise); level >= m.noise || m.noiseAt == 0 {
+	level = min(level, neverSound+overNoise)
+	if level >= m.noise || m.noiseAt == 0 {
 		m.noise, m.noiseAt = level, now
 		if m.soundAt == 0 { // it may have been switched on in the middle of a word
 			m.noise = max(level, neverSound+overNoise)
@@ -139,7 +140,8 @@ func (c *Client) tendMicrophone(now mono.Time, t *track) mono.Time {
 		measured, _ := m.meter.rate(now)
 		*rate, next = max(*rate, 2*voiceStep, (measured+voiceHeaders+voiceStep-1)/voiceStep*voiceStep), rests
 	}
-	if t.source.Voice.Loudness = m.speech.loudness(now); t.source.Voice.Loudness != 0 {
+	t.source.Voice.Loudness = m.speech.loudness(now)
+	if t.source.Voice.Loudness != 0 {
 		next = min(next, m.speech.endsAt())
 	}
 	c.tieClocks(now, t)

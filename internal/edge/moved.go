@@ -128,7 +128,8 @@ func (c *Client) tellWholeList(now mono.Time) bool {
 	case now.Sub(c.arrivedAt) < gatherFor:
 		return false
 	default:
-		if c.notify(m.listSince(c.arrivedAt)); !c.mayKnowSpeaker(m.floor) {
+		c.notify(m.listSince(c.arrivedAt))
+		if !c.mayKnowSpeaker(m.floor) {
 			c.notify(newNotice(protocol.Message{Type: protocol.Floor}))
 		}
 	}

@@ -80,7 +80,8 @@ func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
 		s.seq++
 		s.packets++
 	}
-	if r.flags &^= unnumbered; c.mile.resting {
+	r.flags &^= unnumbered
+	if c.mile.resting {
 		r.flags |= unnumbered
 	}
 	number := c.history.add(r)

@@ -62,7 +62,8 @@ func (c *Client) followFrame(now mono.Time, s *slot) mono.Time {
 		return due
 	}
 	c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
-	if s.followedAt = now; first && atOnce && c.mile.hurried && c.mile.limited {
+	s.followedAt = now
+	if first && atOnce && c.mile.hurried && c.mile.limited {
 		return now.Add(lossRun)
 	}
 	s.tail = nil

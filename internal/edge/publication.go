@@ -182,7 +182,8 @@ func (c *Client) measure(now mono.Time, t *track) {
 			rates[i], u.meter = 0, meter{}
 		} else if u.meter.ends != 0 {
 			rate, ok := u.meter.rate(now)
-			if u.peak = max(u.peak, rate); ok && max(rate-rates[i], rates[i]-rate) > rates[i]/10 {
+			u.peak = max(u.peak, rate)
+			if ok && max(rate-rates[i], rates[i]-rate) > rates[i]/10 {
 				rates[i] = rate
 			}
 		}

@@ -79,7 +79,8 @@ func (t *track) seat() (moved []*uplink) {
 			continue
 		}
 		u.gate.restart()
-		if u.layer, u.rebased, u.start = layer, false, 0; layer != noLayer {
+		u.layer, u.rebased, u.start = layer, false, 0
+		if layer != noLayer {
 			moved = append(moved, u)
 		}
 	}

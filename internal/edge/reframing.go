@@ -82,7 +82,8 @@ func (c *Client) reframe(now mono.Time, t *track, u *uplink, a *arrival) {
 	added := -len(a.payload)
 	for _, piece := range pieces {
 		out := arrival{Header: a.Header, payload: piece.Payload, gradual: piece.Gradual}
-		if out.Timestamp, out.First, out.Key, out.Last = piece.Timestamp, piece.First, piece.Key, piece.Last; out.Last {
+		out.Timestamp, out.First, out.Key, out.Last = piece.Timestamp, piece.First, piece.Key, piece.Last
+		if out.Last {
 			out.notes = codec.Notes{Colour: a.notes.Colour, Orientation: u.orientation}
 		}
 		if out.Key && a.Codec == media.VP8 {

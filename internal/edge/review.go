@@ -108,7 +108,8 @@ func (c *Client) review(now mono.Time) {
 			floorLayers = only(s.target)
 		}
 		due := s.standInAt()
-		if s.standIn = now >= due; !s.standIn {
+		s.standIn = now >= due
+		if !s.standIn {
 			c.reviewAt = min(c.reviewAt, due)
 		}
 		s.want(s.demand(lowered))
@@ -189,7 +190,8 @@ func (c *Client) allocate(now mono.Time) {
 			s.target, s.changedAt = target, now
 			s.parting = s.afforded == 0 && !s.sentHigher && s.sentAt <= higherAt
 		}
-		if s.thinned = ""; wants[i].Thinned {
+		s.thinned = ""
+		if wants[i].Thinned {
 			s.thinned = protocol.LastMileCongested
 		} else if s.thinsFor(ration, i) {
 			s.thinned = protocol.Overloaded
@@ -208,12 +210,14 @@ func (c *Client) stopOldLayers(now mono.Time) {
 		room = room.Times(overlapRoom)
 	}
 	for _, s := range c.showing {
-		if total += max(s.leastCost(s.target), s.leastCost(s.playing)); s.target == noLayer && s.served() != 0 {
+		total += max(s.leastCost(s.target), s.leastCost(s.playing))
+		if s.target == noLayer && s.served() != 0 {
 			room = 0
 		}
 	}
 	for _, s := range c.showing {
-		if s.parting = s.parting && now.Sub(s.changedAt) < unaffordedFor; s.parting {
+		s.parting = s.parting && now.Sub(s.changedAt) < unaffordedFor
+		if s.parting {
 			continue
 		}
 		unafforded := !s.afforded.Has(s.playing) && (c.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor || c.shard.visitedAt[c.place].Sub(s.sentAt) > longestGap)

@@ -101,7 +101,8 @@ func (c *Client) askSender(t *track, u *uplink) {
 	unanswered := g.sentAt != 0
 	s.lossy = s.lossy || unanswered
 	g.byMessage = s.takesMessages && s.lossy && (!unanswered || !g.byMessage) && (u.RID != "" || len(t.uplinks) == 1)
-	if g.untaken = g.byMessage; g.byMessage {
+	g.untaken = g.byMessage
+	if g.byMessage {
 		c.notify(newNotice(protocol.Message{Type: protocol.Keyframe, MID: t.mid, RID: u.RID}))
 	} else {
 		c.link.SendRTCP(u.appendRequest(c.link.Buffer()))

@@ -148,7 +148,8 @@ func (c *Client) gatherPacket(now mono.Time, s *slot, b *batch) {
 	b.add(s, &r, size)
 	c.mile.pacer.Spend(now, size+networkHeaders)
 	s.tail, s.sentAt, c.mile.trial.left = packet, now, c.mile.trial.left-size
-	if s.sent++; s.sent == len(s.frame.Packets) {
+	s.sent++
+	if s.sent == len(s.frame.Packets) {
 		s.octets += uint32(s.frame.Bytes)
 		s.frame, s.finishedAt, s.sentHigher = nil, now, packet.Layer != protocol.Low
 	}
@@ -174,7 +175,8 @@ func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
 				s.source.askKeyframe(now, s.target)
 			}
 		case s.keyWanted:
-			if s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, keyAskBurst*keyAskInterval); s.keyGranted {
+			s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, keyAskBurst*keyAskInterval)
+			if s.keyGranted {
 				s.source.askKeyframe(now, s.target)
 			}
 		}

@@ -203,14 +203,18 @@ func (s *Shard) serveViewers(now mono.Time) mono.Time {
 		next = now
 	}
 	for i := 0; i < len(s.wakes) && !s.stageOnly; i++ {
-		if s.cursor++; s.cursor >= len(s.wakes) {
+		s.cursor++
+		if s.cursor >= len(s.wakes) {
 			s.cursor = 0
 		}
 		if wake := s.wakes[s.cursor]; wake > now {
 			next = min(next, wake)
-		} else if due = append(due, int32(s.cursor)); len(due) == pollBatch {
-			next = now
-			break
+		} else {
+			due = append(due, int32(s.cursor))
+			if len(due) == pollBatch {
+				next = now
+				break
+			}
 		}
 	}
 	for i, place := range due {
@@ -220,7 +224,8 @@ func (s *Shard) serveViewers(now mono.Time) mono.Time {
 		s.fetchAhead(due[i:])
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.visitedAt[place])))
 		s.wakes[place], s.visitedAt[place] = s.clients[place].visit(now), now
-		if next = min(next, s.wakes[place]); s.stageOnly { // its tiles wait on
+		next = min(next, s.wakes[place])
+		if s.stageOnly { // its tiles wait on
 			s.lateness = max(s.lateness, now.Sub(s.wakes[place]))
 		}
 	}

@@ -184,7 +184,8 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 		return false
 	}
 	s.playing, s.thins, s.lacks = layer, false, 0
-	if s.rejoinAt = 0; frame.Key() {
+	s.rejoinAt = 0
+	if frame.Key() {
 		s.rejoinAt = s.source.streams[layer].rejoinAt()
 	}
 	s.begin(now, frame, true)

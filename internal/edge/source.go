@@ -84,12 +84,14 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 	if st.temporal.note(frame) {
 		spare = layer
 	}
-	if st.thinning = st.temporal.thinning(); st.temporal.frames >= knownAfter && src.Kind == media.Camera {
+	st.thinning = st.temporal.thinning()
+	if st.temporal.frames >= knownAfter && src.Kind == media.Camera {
 		src.meeting.thinnings[event.Layer] = st.thinning
 	}
 	stageHold, tileHold := shard.cadence.stage, shard.cadence.hold
 	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), cmp.Or(stageHold, tileHold)) {
-		if stageHold = 0; shard.shed == shedding.Nothing {
+		stageHold = 0
+		if shard.shed == shedding.Nothing {
 			tileHold, shard.lateFrameAt = 0, now
 		}
 	}

@@ -47,7 +47,8 @@ type speech struct {
 func (s *speech) hear(now mono.Time, timestamp uint32, level, threshold media.Level) {
 	const weight = 1.0 / 16
 	lasts := min(time.Duration(timestamp-s.timestamp)*time.Second/audioClockRate, longestPacket)
-	if s.timestamp = timestamp; level > min(threshold-overSound, faintestSpeech) {
+	s.timestamp = timestamp
+	if level > min(threshold-overSound, faintestSpeech) {
 		s.heard = max(0, s.heard-lasts/2)
 		return
 	}

@@ -38,7 +38,8 @@ func (s *still) keep(header media.Header, payload []byte) {
 			s.keptBytes += max(len(p.Payload), leastCharge)
 		}
 	}
-	if s.keptBytes += max(len(payload), leastCharge); s.keptBytes > mostKept {
+	s.keptBytes += max(len(payload), leastCharge)
+	if s.keptBytes > mostKept {
 		s.kept, s.keptBytes = nil, mostKept
 		return
 	}

@@ -51,7 +51,8 @@ func (c *Client) sendOnTrial(now mono.Time, due []*slot) (others []*slot, held b
 	var rate units.Rate
 	others = c.shard.others[:0]
 	for _, s := range c.showing {
-		if c.hasFrame(now, s); s.playing == protocol.Low && !s.stage {
+		c.hasFrame(now, s)
+		if s.playing == protocol.Low && !s.stage {
 			rate += s.cost(protocol.Low)
 		} else if slices.Contains(due, s) {
 			others = append(others, s)

@@ -68,7 +68,8 @@ func (u *uplink) restart() {
 func (u *uplink) notesOf(seq media.Seq, packet *rtp.Packet, formats *Formats) codec.Notes {
 	notes := codec.Notes{Colour: extension(packet, formats.Colour)}
 	if stated := extension(packet, formats.Orientation); len(stated) > 0 {
-		if notes.Orientation = stated[0]; seq > u.orientedAt {
+		notes.Orientation = stated[0]
+		if seq > u.orientedAt {
 			u.orientation, u.orientedAt = stated[0], seq
 		}
 	} else if packet.Marker {

@@ -77,7 +77,8 @@ func (c *Client) checkScout(now mono.Time) {
 	}
 	if scout.entry(now, scout.target) == nil && (!scout.standIn || scout.entry(now, protocol.Low) == nil) &&
 		now.Sub(since) < scoutFor && src.listed && !src.Unreachable {
-		if src.askKeyframe(now, scout.target); scout.standIn {
+		src.askKeyframe(now, scout.target)
+		if scout.standIn {
 			src.askKeyframe(now, protocol.Low)
 		}
 		return
@@ -135,7 +136,8 @@ func (c *Client) assign(now mono.Time) {
 			picks[i].slot = s
 			continue
 		}
-		if s.vacate(); s.stage {
+		s.vacate()
+		if s.stage {
 			stageSlot = s
 		}
 	}
@@ -145,7 +147,8 @@ func (c *Client) assign(now mono.Time) {
 		s := p.slot
 		if s == nil {
 			// The stage keeps its slot where it can, so that a browser keeps its large decoder.
-			if s = stageSlot; s == nil || !p.stage {
+			s = stageSlot
+			if s == nil || !p.stage {
 				for c.slots[vacant].source != nil {
 					vacant++
 				}

@@ -25,7 +25,8 @@ func (p *peers) take(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
 	fresh := map[cluster.RelayID]netip.AddrPort{}
 	for _, peer := range c.Relays {
 		id := cluster.IDOf(peer.Name)
-		if fresh[id] = p.addresses[id]; peer.Unresolved == nil {
+		fresh[id] = p.addresses[id]
+		if peer.Unresolved == nil {
 			fresh[id] = peer.Link.Advertise.AddrPort
 		}
 	}

@@ -73,7 +73,8 @@ type Relay struct {
 // Start opens the sockets and data directory of the named relay, and serves until Close.
 func Start(c *config.Cluster, name string, log *slog.Logger) (*Relay, error) {
 	self, err := c.Relay(name)
-	if err = cmp.Or(err, self.Unresolved); err != nil {
+	err = cmp.Or(err, self.Unresolved)
+	if err != nil {
 		return nil, err
 	}
 	c = c.For(self)
@@ -111,7 +112,8 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	if err != nil {
 		return err
 	}
-	if r.loop, err = schedule.Start(); err != nil {
+	r.loop, err = schedule.Start()
+	if err != nil {
 		return err
 	}
 	r.sessions, err = session.Open(session.Config{

@@ -215,7 +215,8 @@ func (n *Node) announce(s *source) {
 	if fresh == s.announced {
 		return
 	}
-	if s.announced = fresh; e.state == ended {
+	s.announced = fresh
+	if e.state == ended {
 		n.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID})
 	} else {
 		n.tell(e.meeting, fresh)

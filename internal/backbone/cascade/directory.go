@@ -138,7 +138,8 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
 	if e := n.ownEntry(request.Source); e != nil && e.Incarnation == request.Incarnation && e.state != ended {
 		last := e.listing
-		if last.state = lost; request.Ended {
+		last.state = lost
+		if request.Ended {
 			last.state = ended
 		}
 		n.originate(now, e.meeting, e.key, last)
@@ -241,7 +242,8 @@ func (n *Node) dropEntry(now mono.Time, e *entry) {
 	e.meeting.entries.Delete(e.key)
 	n.staleEntries.Delete(e)
 	e.state = ended
-	if n.noteListing(now, e); e.source != nil {
+	n.noteListing(now, e)
+	if e.source != nil {
 		e.source.entry = nil
 	}
 	if e.home == n.Mesh.Self() {

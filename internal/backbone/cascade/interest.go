@@ -99,7 +99,8 @@ func (n *Node) receiveInterest(now mono.Time, from *neighbour, f *tagged.Fields)
 
 func (n *Node) noteInterest(now mono.Time, m *meeting, changed interest) {
 	before := changed.theirs
-	if changed.theirs = changed.asSaid.translated(changed.peer); changed.theirs.question()&^before.question() != 0 {
+	changed.theirs = changed.asSaid.translated(changed.peer)
+	if changed.theirs.question()&^before.question() != 0 {
 		changed.askedAt = now
 		n.tended.Set(m.name, m)
 	}
@@ -134,7 +135,8 @@ func (n *Node) findLeads() (changed bool) {
 // shareInterest passes the combined interest on, and has every entry looked at again.
 func (n *Node) shareInterest(now mono.Time, m *meeting) {
 	n.noteWriting(now, m)
-	if m.regions = n.wantedBesides(m, nil); len(m.watches) > 0 {
+	m.regions = n.wantedBesides(m, nil)
+	if len(m.watches) > 0 {
 		m.regions = mesh.AllRegions
 	}
 	own := mesh.RegionSet(1) << n.Mesh.Self().Region

@@ -113,7 +113,8 @@ func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 	for _, e := range m.entries.All() {
 		if m.regions != mesh.AllRegions && e.home.Region == n.Mesh.Self().Region && (e.state == lost || e.state == live && !n.Mesh.Reachable(e.home)) {
 			spoke := e.ID == m.floor
-			if n.dropEntry(now, e); spoke {
+			n.dropEntry(now, e)
+			if spoke {
 				n.rejudgeFloor(now, m) // the others may never have heard of its claim
 			}
 		}
@@ -178,7 +179,8 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 		n.shareInterest(now, m)
 	}
 	if len(m.watches) == 0 && m.entries.Len() == 0 && m.orphaned == 0 && !asked {
-		if n.tended.Delete(m.name); len(m.interests) == 0 {
+		n.tended.Delete(m.name)
+		if len(m.interests) == 0 {
 			n.meetings.Delete(m.name)
 		}
 	}

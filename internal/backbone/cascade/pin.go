@@ -43,7 +43,8 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh pin) {
 		return
 	}
 	before := m.floorEvent()
-	if m.pin = fresh; m.floorEvent() != before {
+	m.pin = fresh
+	if m.floorEvent() != before {
 		n.tell(m, m.floorEvent())
 	}
 	n.report(now, m, presenceEntry, m.clients())

@@ -91,7 +91,8 @@ func barsFor(loads []load, fullRoom, baseRoom units.Rate) (bars mesh.Bars) {
 		bars.Base = loads[i].lot
 	}
 	if i := slices.IndexFunc(loads, func(l load) bool { return l.full > fullRoom }); i >= 0 {
-		if bars.Full = loads[i].lot; i == 0 || loads[i-1].full == 0 {
+		bars.Full = loads[i].lot
+		if i == 0 || loads[i-1].full == 0 {
 			bars.Full = mesh.TopLot
 		}
 	}
@@ -114,7 +115,8 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 			d = b.demand
 		}
 		if lotOf(key) <= bar {
-			if d = d.plus(known[key]); d != (demand{}) {
+			d = d.plus(known[key])
+			if d != (demand{}) {
 				r.barred[key] = d
 				n.follow(now, s, s.entry.home)
 			} else if s.entry.meeting.wanting(s.entry.home.Region).has(to) {
@@ -125,7 +127,8 @@ func (n *Node) loads(now mono.Time, to *neighbour) (loads []load) {
 			continue
 		}
 		l := s.load(d)
-		if loads = append(loads, l); b == nil {
+		loads = append(loads, l)
+		if b == nil {
 			r.away += max(l.full, 1)
 		}
 	}
@@ -140,7 +143,8 @@ func (n *Node) tendBars(now mono.Time, to *neighbour) {
 	if to.Link.Flooded() { // whatever stays would lose packets until the limit is known, and then wait behind their repair
 		short, fullRoom = true, 0
 	}
-	if r.short = false; !short && bars == (mesh.Bars{}) {
+	r.short = false
+	if !short && bars == (mesh.Bars{}) {
 		r.barred, r.away = nil, 0
 		return
 	}

@@ -24,7 +24,8 @@ func (n *Node) tendFlooding(now mono.Time) {
 		n.cutSince = now
 	}
 	was := n.flooding
-	if n.flooding = n.cutSince != 0 && now.Sub(n.cutSince) >= cutAfter; was == n.flooding {
+	n.flooding = n.cutSince != 0 && now.Sub(n.cutSince) >= cutAfter
+	if was == n.flooding {
 		return
 	}
 	for _, m := range n.tended.All() {
@@ -144,7 +145,8 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	if !known || fresh.home == nil || fresh.home == n.Mesh.Self() {
 		return
 	}
-	if fresh.key.id = uint32(fresh.ID); fresh.key.kind != sourceEntry {
+	fresh.key.id = uint32(fresh.ID)
+	if fresh.key.kind != sourceEntry {
 		fresh.key = keyOf(fresh.key.kind, fresh.home)
 	}
 	m := n.meetings.Get(name)

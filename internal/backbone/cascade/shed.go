@@ -42,7 +42,8 @@ func (n *Node) allocate(to *neighbour) {
 		if to.roomy {
 			allowed = media.AllLayers
 		}
-		if g.branch.allowed = allowed; g.source.withheldFrom(g.branch) != g.branch.withheld {
+		g.branch.allowed = allowed
+		if g.source.withheldFrom(g.branch) != g.branch.withheld {
 			n.touch(g.source)
 		}
 	}

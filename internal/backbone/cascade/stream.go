@@ -178,7 +178,8 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 		start := st.next
 		end := st.frameEnd(start)
 		if end == 0 {
-			if start, end = st.keyframe, st.frameEnd(st.keyframe); start <= st.next || end == 0 {
+			start, end = st.keyframe, st.frameEnd(st.keyframe)
+			if start <= st.next || end == 0 {
 				return
 			}
 			st.previous = 0

@@ -44,7 +44,8 @@ func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
 
 // send is the only way by which media reaches a link. The copy gets those of share that c still holds.
 func (n *Node) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail, share mesh.Tickets) {
-	if share = share.And(c.ticketsFor(to)); !share.Has(to.Ticket()) {
+	share = share.And(c.ticketsFor(to))
+	if !share.Has(to.Ticket()) {
 		return
 	}
 	header, again := &wire.MediaHeader{Header: c.Header, Trail: trail}, !c.tickets.Has(to.Ticket())
@@ -98,7 +99,8 @@ func (u *upper) Returned(header *wire.MediaHeader, tickets mesh.Tickets) {
 
 func (u *upper) Missed(now mono.Time, header *wire.MediaHeader, regions mesh.RegionSet, slow bool) {
 	if c := u.cached(header); c != nil {
-		if c.missed |= regions; slow && c.Kind != media.Microphone { // the viewers take whichever comes first
+		c.missed |= regions
+		if slow && c.Kind != media.Microphone { // the viewers take whichever comes first
 			(*Node)(u).needKeyframe(now, u.sources.Get(c.Source), c.Layer, c.Seq)
 		}
 	}

@@ -32,7 +32,8 @@ func (n *Node) assembleSound(now mono.Time, s *source) {
 		if seq != st.next && !c.Key && waited < soundWait {
 			return
 		}
-		if st.next = seq + 1; waited > soundStale {
+		st.next = seq + 1
+		if waited > soundStale {
 			continue
 		}
 		frame := &n.frames.Take(1, 32)[0]

@@ -138,7 +138,8 @@ func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
 			return
 		}
 	}
-	if q.via, q.incarnation = via, s.incarnation; via != nil || home == n.Mesh.Self() {
+	q.via, q.incarnation = via, s.incarnation
+	if via != nil || home == n.Mesh.Self() {
 		q.tries = append(q.tries[max(0, len(q.tries)+1-maxTries):], now)
 		n.post(home, s.letter(kindQuestion, home, serialOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
 	}

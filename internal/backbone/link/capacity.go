@@ -59,7 +59,8 @@ func (a *arrivals) report(now mono.Time, w pack.Writer) pack.Writer {
 	end, overtaken := a.times.End(), false
 	for counter := end - 1; counter >= a.times.First(); counter-- {
 		if at := *a.times.At(counter); at != 0 {
-			if overtaken = now.Sub(at) < reorderSlack; !overtaken {
+			overtaken = now.Sub(at) < reorderSlack
+			if !overtaken {
 				break
 			}
 		} else if overtaken {
@@ -74,17 +75,20 @@ func (a *arrivals) report(now mono.Time, w pack.Writer) pack.Writer {
 	for previous := int64(0); counter < end && len(w) < limit; counter++ {
 		at := int64(*a.times.At(counter)) / int64(arrivalUnit)
 		if at == 0 {
-			if w = w.Int(1); counter >= a.reported {
+			w = w.Int(1)
+			if counter >= a.reported {
 				lost++
 			}
 			continue
 		}
 		w, previous = w.Int(2*(at-previous)), at
 	}
-	if a.repeats--; lost >= heavyLosses && 4*lost >= counter-a.reported {
+	a.repeats--
+	if lost >= heavyLosses && 4*lost >= counter-a.reported {
 		a.repeats = reportRepeats
 	}
-	if a.reported = max(a.reported, counter); a.repeats > 0 {
+	a.reported = max(a.reported, counter)
+	if a.repeats > 0 {
 		counter -= repeatedArrivals
 	}
 	a.times.DropBefore(counter)
@@ -145,7 +149,8 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	}
 	l.estimator.Survey()
 	budget := l.budget()
-	if budget.Reserve = max(budget.Reserve, l.strain.present()); l.blind() {
+	budget.Reserve = max(budget.Reserve, l.strain.present())
+	if l.blind() {
 		budget.Reserve = 1
 	}
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)

@@ -27,10 +27,12 @@ type ephemeral struct {
 
 func (e *ephemeral) GenerateKeypair(random io.Reader) (_ noise.DHKey, err error) {
 	private := make([]byte, e.DHLen())
-	if _, err = io.ReadFull(random, private); err != nil {
+	_, err = io.ReadFull(random, private)
+	if err != nil {
 		return noise.DHKey{}, err
 	}
-	if e.key, err = ecdh.X25519().NewPrivateKey(private); err != nil {
+	e.key, err = ecdh.X25519().NewPrivateKey(private)
+	if err != nil {
 		return noise.DHKey{}, err
 	}
 	return noise.DHKey{Private: private, Public: e.key.PublicKey().Bytes()}, nil
@@ -90,8 +92,11 @@ func (e *exchange) run(self, other cluster.RelayID) ([]byte, *agreedKeys) {
 	if initiator {
 		message, _, _, _ = state.WriteMessage(nil, nil) // the first message cannot fail
 		_, out, in, err = state.ReadMessage(nil, e.theirs)
-	} else if _, _, _, err = state.ReadMessage(nil, e.theirs); err == nil {
-		message, in, out, err = state.WriteMessage(nil, nil)
+	} else {
+		_, _, _, err = state.ReadMessage(nil, e.theirs)
+		if err == nil {
+			message, in, out, err = state.WriteMessage(nil, nil)
+		}
 	}
 	if err != nil {
 		return message, nil

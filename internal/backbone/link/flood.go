@@ -25,11 +25,13 @@ type flood struct {
 func (l *Link) noteFate(now mono.Time, lost bool) {
 	f := &l.flood
 	if lost {
-		if f.lost++; !f.losing {
+		f.lost++
+		if !f.losing {
 			f.runs++
 		}
 	}
-	if f.packets, f.losing = f.packets+1, lost; f.packets < floodBatch {
+	f.packets, f.losing = f.packets+1, lost
+	if f.packets < floodBatch {
 		return
 	}
 	if usual := 2 * l.guard.loss * f.packets; f.lost-usual >= floodShare*f.packets {

@@ -97,14 +97,16 @@ func (g *guard) protect(now mono.Time, header *wire.MediaHeader, size int) {
 	} else {
 		g.sounds, g.allowance = 0, min(maxAllowance, g.allowance+strength*share*float64(size))
 	}
-	if g.bare++; g.bare == 1 {
+	g.bare++
+	if g.bare == 1 {
 		g.bareSince = now
 	}
 	if !header.Floor && header.Kind != media.Microphone {
 		return
 	}
 	if header.Key && header.Kind != media.Microphone {
-		if g.keyframeStamp = header.Timestamp; header.Source != g.opener {
+		g.keyframeStamp = header.Timestamp
+		if header.Source != g.opener {
 			g.opener, g.openedAt = header.Source, now
 		}
 	}

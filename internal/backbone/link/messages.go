@@ -96,7 +96,8 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
 	}
 	from := o.sent
-	if o.overdrawn = o.paidUntil > now.Add(repeatBurst); o.repeating() {
+	o.overdrawn = o.paidUntil > now.Add(repeatBurst)
+	if o.repeating() {
 		from = max(o.acked, min(o.sent, o.end()-maxRepeated))
 		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
@@ -120,7 +121,8 @@ func (o *outbox) acknowledge(now mono.Time, received int64, rtt time.Duration) b
 	o.acked, o.sent = received, max(o.sent, received)
 	// The next bytes' round trip began when they left, and not with this acknowledgement. But while
 	// acknowledgements keep coming, those bytes are more likely queued than lost.
-	if o.sendings = slices.DeleteFunc(o.sendings, func(f sending) bool { return f.end <= received }); len(o.sendings) > 0 {
+	o.sendings = slices.DeleteFunc(o.sendings, func(f sending) bool { return f.end <= received })
+	if len(o.sendings) > 0 {
 		o.resendAt = max(o.sendings[0].at.Add(resendAfter(rtt)), now.Add(resendSlack))
 	}
 	return o.sent < o.end()

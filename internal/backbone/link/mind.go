@@ -59,7 +59,8 @@ func (l *Link) askDue() mono.Time {
 // asks reports whether the control packet that leaves now is to ask after the peer.
 func (l *Link) asks(now mono.Time) bool {
 	if m := &l.mind; now >= l.askDue() {
-		if m.asks++; m.asks == 1 {
+		m.asks++
+		if m.asks == 1 {
 			m.firstAsk = now
 		}
 		m.lastAsk = now

@@ -67,7 +67,8 @@ func (r *ration) settle(last int64) {
 func (r *ration) report(counter uint16, lost bool) (media bool) {
 	n := window.Nearest(r.unreported.End(), uint32(counter), 16)
 	if c := r.unreported.At(n); c != nil {
-		if media = c.bytes < 0; lost {
+		media = c.bytes < 0
+		if lost {
 			c.bytes -= 2 * c.size
 		}
 		r.settle(n)

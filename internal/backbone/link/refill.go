@@ -52,7 +52,8 @@ func (l *Link) Gap(news mono.Time, over *Link) (gap []wire.MediaHeader, few int)
 	slices.SortStableFunc(packets, order)
 	left := float64(total) * refillSpan.Seconds() / roundTrip.Seconds() / refillPrice
 	for _, p := range packets {
-		if gap, left = append(gap, p.MediaHeader), left-float64(p.size); left >= 0 {
+		gap, left = append(gap, p.MediaHeader), left-float64(p.size)
+		if left >= 0 {
 			few++
 		}
 	}

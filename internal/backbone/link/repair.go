@@ -100,7 +100,8 @@ func (l *Link) expect(now mono.Time, end int64) {
 func (l *Link) receiveMedia(now mono.Time, readable, payload []byte) {
 	if !l.trunk {
 		var ok bool
-		if payload, ok = unpad(payload); !ok {
+		payload, ok = unpad(payload)
+		if !ok {
 			return
 		}
 	}
@@ -125,7 +126,8 @@ func (l *Link) receiveParity(now mono.Time, readable, sum []byte) {
 
 func (l *Link) deliver(symbol *parity.Symbol) {
 	var err error
-	if l.header, err = wire.ParseMediaHeader(symbol.Header[:]); err == nil {
+	l.header, err = wire.ParseMediaHeader(symbol.Header[:])
+	if err == nil {
 		l.handler.Media(l.now, &l.header, symbol.Payload)
 	}
 }

@@ -54,7 +54,8 @@ func (s *sealer) open(prefix wire.Prefix, packet []byte, readable int) (secret [
 		return nil, 0, false
 	}
 	binary.BigEndian.PutUint64(s.nonce[4:], uint64(counter))
-	if secret, ok = s.decrypt(prefix.KeyID, packet, readable); !ok {
+	secret, ok = s.decrypt(prefix.KeyID, packet, readable)
+	if !ok {
 		return nil, 0, false
 	}
 	for skipped := max(s.newest+1, counter-replayWindow); skipped < counter; skipped++ {

@@ -28,7 +28,8 @@ func (s *strain) present() float64 { return max(0, s.share-strainRelief*s.now.Su
 
 // observe takes how long a packet waited, and reports whether the budget has fallen.
 func (s *strain) observe(now mono.Time, waited time.Duration) bool {
-	if s.now = now; waited < strainWait || now.Sub(s.since) < strainGap {
+	s.now = now
+	if waited < strainWait || now.Sub(s.since) < strainGap {
 		return false
 	}
 	s.share, s.since = min(maxStrain, s.present()+strainStep), now

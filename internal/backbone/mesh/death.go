@@ -32,7 +32,8 @@ const watchPerRelay, leastWatch = 3 * time.Millisecond, 10 * time.Millisecond
 func (m *Mesh) watchGateways(now mono.Time) {
 	every := max(leastWatch, watchPerRelay*time.Duration(m.part.count()))
 	for _, peer := range m.peers {
-		if peer.Link.Watch(0); slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
+		peer.Link.Watch(0)
+		if slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.gateway == peer.Relay }) {
 			peer.Link.Watch(every)
 		}
 		peer.Link.Mind(now, m.inherits(peer) && m.statusOf(peer.Relay).busy)

@@ -209,7 +209,8 @@ func (m *Mesh) store(now mono.Time, key recordKey, fresh *record) {
 	} else {
 		fresh.changed = old.changed
 	}
-	if fresh.came = now; key.kind == kindStatus {
+	fresh.came = now
+	if key.kind == kindStatus {
 		key.origin.report = fresh
 	}
 	m.records.Set(key, fresh)

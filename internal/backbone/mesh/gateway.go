@@ -119,7 +119,8 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	if best != nil && best.near == m.self {
 		preferred = m.peerOf(best.far)
 	}
-	if t.chosen = preferred; outranked {
+	t.chosen = preferred
+	if outranked {
 		t.chosen = nil
 	} else {
 		t.chosen = cmp.Or(m.leaver(now, t, best), preferred)

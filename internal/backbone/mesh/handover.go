@@ -31,7 +31,8 @@ func (m *Mesh) leaver(now mono.Time, t *trunk, best *pair) *Peer {
 		peer.stepEnds = 0
 		return nil
 	}
-	if peer.stepEnds = cmp.Or(peer.stepEnds, now.Add(peer.partingStep())); now < peer.stepEnds && !peer.theirs.retired {
+	peer.stepEnds = cmp.Or(peer.stepEnds, now.Add(peer.partingStep()))
+	if now < peer.stepEnds && !peer.theirs.retired {
 		return peer
 	}
 	m.retire(now, peer)

@@ -30,7 +30,8 @@ type glossary struct {
 }
 
 func (g *glossary) translate(theirs Tickets) (mine Tickets) {
-	if theirs = theirs.And(g.known); !g.differs {
+	theirs = theirs.And(g.known)
+	if !g.differs {
 		return theirs
 	}
 	for region := range theirs.Regions.each {
@@ -78,7 +79,8 @@ func (m *Mesh) receiveLegend(peer *Peer, message []byte) {
 		return
 	}
 	first := peer.legend == nil
-	if peer.legend = fresh; first {
+	peer.legend = fresh
+	if first {
 		m.translate(peer)
 	} else {
 		m.reacquaint(peer)
@@ -89,7 +91,8 @@ func (m *Mesh) receiveLegend(peer *Peer, message []byte) {
 func (m *Mesh) reacquaint(peer *Peer) {
 	m.translate(peer)
 	clear(peer.told)
-	if m.changed = true; peer.known && !peer.mine.retired {
+	m.changed = true
+	if peer.known && !peer.mine.retired {
 		m.upper.PeerReloaded(peer)
 	}
 }
@@ -135,7 +138,8 @@ func (p *Peer) Claims(theirs Tickets) Tickets {
 			*places = admit(*places, id, wire.MaxRelaysPerRegion)
 		}
 	}
-	if m.translate(p); p.glossary.known != known {
+	m.translate(p)
+	if p.glossary.known != known {
 		for _, peer := range m.peers {
 			m.translate(peer)
 			m.sendLegend(peer)

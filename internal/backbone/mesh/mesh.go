@@ -237,7 +237,8 @@ func (m *Mesh) Settle(now mono.Time) {
 func (m *Mesh) reconsider(now mono.Time) {
 	m.findPart(now)
 	m.warm = m.warm || m.part == m.roster.whole(m.self.Region) || now.Sub(m.awake) >= warmUp
-	if m.unknown = m.shunned(); m.unknown {
+	m.unknown = m.shunned()
+	if m.unknown {
 		m.leaveTrunks(now)
 	}
 	m.findSuspects(now)

@@ -133,7 +133,8 @@ func (r *roster) load(layout *cluster.Layout, self cluster.RelayID) (added []*Re
 func renumber[T comparable](before, items []T, limit int) (owners []T, reused bool) {
 	owners = slices.Clone(before)
 	for _, item := range items {
-		if owners = admit(owners, item, limit); slices.Contains(owners, item) {
+		owners = admit(owners, item, limit)
+		if slices.Contains(owners, item) {
 			continue
 		}
 		for i, owner := range owners {

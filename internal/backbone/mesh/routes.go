@@ -122,7 +122,8 @@ func (m *Mesh) findPart(now mono.Time) {
 		m.doubt(gone)
 	}
 	for _, t := range m.trunks {
-		if t.reached = 0; part&^m.part != 0 {
+		t.reached = 0
+		if part&^m.part != 0 {
 			t.noteGrowth(now)
 		}
 	}

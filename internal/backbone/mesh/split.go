@@ -72,7 +72,8 @@ func (m *Mesh) ownReach(now mono.Time) (total reach) {
 	count(m.self.Region, m.part)
 	var behind RegionSet
 	for _, t := range m.trunks {
-		if count(t.far, t.reached); t.reached != 0 {
+		count(t.far, t.reached)
+		if t.reached != 0 {
 			behind |= m.roster.joined(t.far, AllRegions&^onlyRegion(m.self.Region))
 		}
 	}

@@ -85,7 +85,8 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 		t.shortAt = 0
 		return
 	}
-	if t.shortAt = cmp.Or(t.shortAt, now); now.Sub(t.shortAt) < firstDial && m.othersDialFirst(t, quiet) {
+	t.shortAt = cmp.Or(t.shortAt, now)
+	if now.Sub(t.shortAt) < firstDial && m.othersDialFirst(t, quiet) {
 		return
 	}
 	_, farQuiet := m.links(now, t.far)

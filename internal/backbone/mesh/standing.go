@@ -112,7 +112,8 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 		}
 		for _, relay := range m.roster.regions[number] {
 			reachable := m.Reachable(relay)
-			if relay.awaited = relay.awaited && !reachable; relay.awaited {
+			relay.awaited = relay.awaited && !reachable
+			if relay.awaited {
 				continue // it may not have been started yet
 			}
 			if number == m.self.Region {
@@ -136,7 +137,8 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 		rival, lead := company{}, 0
 		joined := m.roster.joined(lacking.first(), lacking)
 		for number := range joined.each {
-			if rival.add(missing[number]); present[number] > 0 {
+			rival.add(missing[number])
+			if present[number] > 0 {
 				lead += present[number] - missing[number].size
 			}
 		}

@@ -109,7 +109,8 @@ func (d *Decoder) solve(fresh *equation, deliver func(*Symbol)) {
 	for _, old := range d.equations {
 		fresh.subtract(fresh.at(old.first), old)
 	}
-	if fresh.trim(); len(fresh.coefficients) > 0 {
+	fresh.trim()
+	if len(fresh.coefficients) > 0 {
 		inverse := reedsolomon.Inv(fresh.coefficients[0])
 		field.GalMulSlice(inverse, fresh.coefficients, fresh.coefficients)
 		field.GalMulSlice(inverse, fresh.sum, fresh.sum)

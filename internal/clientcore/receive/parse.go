@@ -67,7 +67,8 @@ func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) 
 			continue
 		}
 		id, size := block[0]>>4, int(block[0]&0x0f)+1
-		if block = block[1:]; id == filler {
+		block = block[1:]
+		if id == filler {
 			continue
 		}
 		if id == stop || size > len(block) {

@@ -28,7 +28,8 @@ func (r *Receiver) send(rtcp []byte) {
 // sendFeedback sends transport-wide feedback, behind the slots' reports that are due.
 func (r *Receiver) sendFeedback(now mono.Time) {
 	compound, active := r.rtcp[:0], r.arrivals.Pending()
-	if r.newsAt = mono.Never; active {
+	r.newsAt = mono.Never
+	if active {
 		r.newsAt = now
 	}
 	for i := range r.slots {

@@ -147,7 +147,8 @@ func (r *Receiver) release(s *slot, places int, at mono.Time) {
 	}
 	s.next += uint16(places)
 	const keptPlaces = 32 // a keyframe's worth of places is not worth keeping
-	if s.window = slices.Delete(s.window, 0, places); len(s.window) == 0 && cap(s.window) > keptPlaces {
+	s.window = slices.Delete(s.window, 0, places)
+	if len(s.window) == 0 && cap(s.window) > keptPlaces {
 		s.window = nil
 	}
 }

@@ -39,7 +39,8 @@ func (p *Playout) playSound(voice *stream, packet *Packet) {
 	if voice.had(packet) {
 		return
 	}
-	if voice.last, voice.at = packet.Origin, packet.At; p.hooks.Sound != nil {
+	voice.last, voice.at = packet.Origin, packet.At
+	if p.hooks.Sound != nil {
 		p.hooks.Sound(packet)
 	}
 }

@@ -99,7 +99,8 @@ func (s *Sender) pump(now mono.Time) {
 				continue
 			}
 			for l := &t.layers[index]; l.unsent != l.next; l.unsent++ {
-				if s.control.waiting = !s.control.pacer.Ready(now); s.control.waiting {
+				s.control.waiting = !s.control.pacer.Ready(now)
+				if s.control.waiting {
 					return
 				}
 				s.transmit(t, index, &l.history[l.unsent%historyLen], now)
@@ -114,7 +115,8 @@ func (s *Sender) allocate() {
 	for i, t := range s.tracks {
 		want := congestion.Want{Rank: i, Audio: t.Kind == protocol.Microphone, Wanted: media.AllLayers}
 		for index, l := range t.layers {
-			if want.Rates[index] = max(1, l.offered.rate); !l.shed {
+			want.Rates[index] = max(1, l.offered.rate)
+			if !l.shed {
 				want.Flowing |= media.Only(protocol.Layer(index))
 			}
 		}
@@ -128,7 +130,8 @@ func (s *Sender) allocate() {
 			if shed := !c.wants[i].Granted.Has(protocol.Layer(index)); shed == l.shed {
 				continue
 			}
-			if l.shed = !l.shed; l.shed {
+			l.shed = !l.shed
+			if l.shed {
 				l.restart()
 			} else {
 				s.wantKeyframe(t, index, false)
@@ -156,7 +159,8 @@ func (s *Sender) handleArrivals(report *rtcp.TransportLayerCC, now mono.Time) {
 		}
 	}
 	changed := c.estimator.Update(now)
-	if c.pacer.SetRate(c.estimator.PacingRate()); changed {
+	c.pacer.SetRate(c.estimator.PacingRate())
+	if changed {
 		s.allocate()
 	}
 }

@@ -133,7 +133,8 @@ func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint3
 	}
 	packet := &l.history[l.next%historyLen]
 	*packet = sentPacket{payload: append(packet.payload[:0], payload...), at: now, timestamp: timestamp, seq: l.next, last: last}
-	if l.next++; timestamp != l.timestamp || l.packets == 0 {
+	l.next++
+	if timestamp != l.timestamp || l.packets == 0 {
 		l.timestamp, l.timestampAt = timestamp, now
 	}
 	l.packets++

@@ -83,7 +83,8 @@ func (f *files) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
 func (f *files) read() (changed bool, err error) {
 	cert, certErr := os.ReadFile(f.certPath)
 	key, keyErr := os.ReadFile(f.keyPath)
-	if f.readAt = time.Now(); f.certificate != nil && bytes.Equal(cert, f.cert) && bytes.Equal(key, f.key) {
+	f.readAt = time.Now()
+	if f.certificate != nil && bytes.Equal(cert, f.cert) && bytes.Equal(key, f.key) {
 		return false, nil
 	}
 	f.cert, f.key = cert, key

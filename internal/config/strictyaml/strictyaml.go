@@ -130,7 +130,8 @@ func Decode(name string, data []byte, target any) (Place, error) {
 		}
 		return root, root.Errorf("%v", err)
 	}
-	if root.node, err = buildTree(name, file); err != nil {
+	root.node, err = buildTree(name, file)
+	if err != nil {
 		return root, err
 	}
 	return root, root.Decode(target)

@@ -81,7 +81,8 @@ func (b *treeBuilder) build(source ast.Node) (*node, error) {
 		b.anchors[source.Name.GetToken().Value] = built
 	case *ast.AliasNode:
 		name := source.Value.GetToken().Value
-		if built = b.anchors[name]; built == nil {
+		built = b.anchors[name]
+		if built == nil {
 			err = b.errorf(source, "*%s has no anchor &%s above it", name, name)
 		}
 	case *ast.LiteralNode:

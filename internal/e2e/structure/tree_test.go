@@ -58,3 +58,18 @@ func TestFilesAreShort(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIfHeaderOnlyDeclares(t *testing.T) {
+	files, packages := parseTree(t)
+	for _, file := range slices.Concat(slices.Collect(maps.Values(packages))...) {
+		for node := range ast.Preorder(file) {
+			statement, isIf := node.(*ast.IfStmt)
+			if !isIf || statement.Init == nil {
+				continue
+			}
+			if init, assigns := statement.Init.(*ast.AssignStmt); !assigns || init.Tok != token.DEFINE {
+				t.Errorf("%s: put this statement on a line of its own", files.Position(statement.Pos()))
+			}
+		}
+	}
+}

@@ -207,7 +207,8 @@ func (c *Client) receive(packet udp.Packet) {
 	case rtc.RTP:
 		c.edge.ReceiveRTP(packet.At, plain)
 	case rtc.RTCP:
-		if c.edge.ReceiveRTCP(c.loop.now, plain); c.footprint == nil {
+		c.edge.ReceiveRTCP(c.loop.now, plain)
+		if c.footprint == nil {
 			prefetch.Add(&c.footprint, c.edge)
 			c.conn.FeedbackFootprint(&c.footprint)
 		}

@@ -78,7 +78,8 @@ func newLoop(pool *Pool, on *schedule.Loop, reads bool) *loop {
 			on.Nudge()
 		}
 	})
-	if l.remove = on.Add(task); !reads {
+	l.remove = on.Add(task)
+	if !reads {
 		l.unshare = pool.config.Loop.Add(l.taskOf(pool.config.Loop))
 	}
 	return l

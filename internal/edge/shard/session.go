@@ -16,7 +16,8 @@ func SessionOf(a Attachment) edge.Session {
 	}
 	for _, section := range a.Peer.Slots {
 		if section.Audio {
-			if session.Voices = append(session.Voices, section.SSRC); len(session.Voices) == 1 {
+			session.Voices = append(session.Voices, section.SSRC)
+			if len(session.Voices) == 1 {
 				addFormats(&session.Sound, section)
 			}
 			continue

@@ -48,7 +48,8 @@ func (p *Pool) ServeStream(tcp *icetcp.Stream) {
 	s.SetReadDeadline(time.Time{})
 	go s.Write(func() { c.loop.post(c.choosePath) })
 	for pace := rate.NewLimiter(streamPackets, streamPackets); ; time.Sleep(pace.Reserve().Delay()) {
-		if packet, err = s.Read(); err != nil {
+		packet, err = s.Read()
+		if err != nil {
 			return
 		}
 		c.loop.mail.addPacket(c, udp.Packet{Path: s.path, Data: packet, At: mono.Now()})
@@ -70,7 +71,8 @@ func (c *Client) addStream(s *stream, check udp.Packet) bool {
 		return false
 	}
 	c.streams = append(c.streams, s)
-	if c.receive(check); s.proven && len(c.streams) > mostPaths {
+	c.receive(check)
+	if s.proven && len(c.streams) > mostPaths {
 		c.streams[slices.IndexFunc(c.streams, func(other *stream) bool { return other != c.link.stream })].Close()
 	}
 	return s.proven

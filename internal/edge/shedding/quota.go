@@ -88,7 +88,8 @@ func isBeat(s span, earlier mono.Time) bool {
 // follow takes a span. It reports whether that has shown what the limit is.
 func (q *quota) follow(s span, afterStop bool) (shown bool) {
 	onTime := afterStop && isBeat(s, s.from.at)
-	if q.strays *= max(0, 1-s.length().Seconds()/strayLife.Seconds()); s.stop > 0 && !onTime && q.limit == 0 {
+	q.strays *= max(0, 1-s.length().Seconds()/strayLife.Seconds())
+	if s.stop > 0 && !onTime && q.limit == 0 {
 		q.strays++
 	}
 	if !onTime || (s.stop+s.to.used-s.from.used).Seconds() < steadyShare*s.length().Seconds() {
@@ -117,7 +118,8 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 		return true
 	case q.probeSpans > 0: // a span can hold more than a quota, by lying across two of its periods, so only two in a row are proof
 		q.limit, q.asked, q.asks = max(q.limit, q.asked), q.asks, q.asks*probeGrowth
-		if q.probeSpans++; q.probeSpans > 2 {
+		q.probeSpans++
+		if q.probeSpans > 2 {
 			q.asks *= probeGrowth
 		}
 		return true

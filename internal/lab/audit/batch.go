@@ -16,7 +16,8 @@ type Batch struct {
 // AddDuration is into.AddDuration, by the next Flush at the latest.
 func (b *Batch) AddDuration(into *Distribution, value time.Duration) {
 	b.samples[b.held].into, b.samples[b.held].value = into, value
-	if b.held++; b.held == len(b.samples) {
+	b.held++
+	if b.held == len(b.samples) {
 		b.Flush()
 	}
 }

@@ -182,7 +182,8 @@ func (p *Party) takeLog(index int, _ http.ResponseWriter, r *http.Request) error
 	m := p.browsers[index]
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.logs = append(m.logs, log); len(m.logs) == 1 {
+	m.logs = append(m.logs, log)
+	if len(m.logs) == 1 {
 		close(m.joined)
 	}
 	return nil

@@ -143,7 +143,8 @@ func (a *attendee) cue() mono.Time { return min(a.reviewAt, a.pageAt, a.pesterAt
 func (a *attendee) act() {
 	switch view := a.script.View; {
 	case a.pesterAt <= a.clock:
-		if a.pesterAt = a.pesterAt.Add(view.KeyframeRequests); a.client != nil {
+		a.pesterAt = a.pesterAt.Add(view.KeyframeRequests)
+		if a.client != nil {
 			a.client.RequestKeyframes(a.clock)
 		}
 	case a.pageAt <= a.clock:

@@ -124,7 +124,8 @@ func (c *choice) decide() ([]witness.Want, protocol.View) {
 		if explicit && sender == speaker && speaker != cast.Nobody {
 			sender = c.seated(c.seats[tiles])
 		}
-		if wants = append(wants, witness.Want{Sender: sender, Layer: layer}); sender != cast.Nobody {
+		wants = append(wants, witness.Want{Sender: sender, Layer: layer})
+		if sender != cast.Nobody {
 			view.Tiles = append(view.Tiles, protocol.Tile{Source: c.listing(sender).id, Layer: layer})
 		}
 	}

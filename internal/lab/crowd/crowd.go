@@ -136,7 +136,8 @@ func broadcast[Reply any](c *Crowd, method string, argument func(index int) any)
 	}
 	var failure error
 	for i, call := range calls {
-		if <-call.Done; call.Error != nil && failure == nil {
+		<-call.Done
+		if call.Error != nil && failure == nil {
 			failure = fmt.Errorf("crowd worker %d: %w", i, call.Error)
 		}
 	}

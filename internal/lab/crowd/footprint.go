@@ -28,7 +28,8 @@ func (m *member) warm() {
 // survey follows a play, when what it looks at is at hand.
 func (m *member) survey() {
 	c, l := m.home, &m.footprint.list
-	if m.footprint.plays++; m.footprint.plays%surveyEvery != 0 || c == nil || c.socket == nil || m.phase != present {
+	m.footprint.plays++
+	if m.footprint.plays%surveyEvery != 0 || c == nil || c.socket == nil || m.phase != present {
 		return
 	}
 	*l = m.footprint.room[:0]

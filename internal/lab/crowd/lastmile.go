@@ -67,7 +67,8 @@ func (l *lane) send(at mono.Time, packet []byte) netem.Fate {
 		return netem.Fate{At: at}
 	}
 	fate := l.link.Send(at, len(packet))
-	if l.untilLoss--; l.untilLoss < 0 && l.shape.Loss > 0 && l.shape.Outage+l.shape.Stall == 0 { // those depend on when packets come
+	l.untilLoss--
+	if l.untilLoss < 0 && l.shape.Loss > 0 && l.shape.Outage+l.shape.Stall == 0 { // those depend on when packets come
 		l.foresee()
 	}
 	return fate

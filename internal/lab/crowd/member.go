@@ -161,7 +161,8 @@ func (m *member) act() {
 		m.checkSession()
 	case m.leavesAt() <= m.clock:
 		m.retire()
-		if m.phase = gone; m.client != nil {
+		m.phase = gone
+		if m.client != nil {
 			m.phase = leaving
 			m.client.Leave(m.clock)
 		}
@@ -193,7 +194,8 @@ func (m *member) start(config clientcore.Config, door int, grant token.Role) {
 	hooks.Joining, hooks.Connected, hooks.Disconnected = m.joining, m.connected, m.disconnected
 	hooks.Reply, hooks.Ended = m.replied, m.ended
 	var err error
-	if config.Token, err = m.loop.token(m.person, grant); err == nil {
+	config.Token, err = m.loop.token(m.person, grant)
+	if err == nil {
 		m.client, err = m.newClient(config)
 	}
 	if err != nil {
@@ -242,14 +244,16 @@ func (m *member) hear(message *protocol.Message) {
 }
 
 func (m *member) joining(id clientcore.ConnID, _ protocol.Relay) {
-	if m.home = (transport{m}).find(id); m.phase == present {
+	m.home = (transport{m}).find(id)
+	if m.phase == present {
 		m.role.joining(m.home)
 	}
 }
 
 func (m *member) connected(clientcore.ConnID, protocol.Relay) {
 	m.alertUntil = m.clock.Add(2 * relaxedSweep) // its relay waits for a first report
-	if m.home.connected = true; m.phase == present {
+	m.home.connected = true
+	if m.phase == present {
 		m.role.connected(m.home)
 		m.cue = m.nextCue()
 	}
@@ -259,7 +263,8 @@ func (m *member) disconnected(clientcore.ConnID, error) {
 	if !m.home.hungUp {
 		m.former = m.home
 	}
-	if m.home = nil; m.phase == present {
+	m.home = nil
+	if m.phase == present {
 		m.role.disconnected()
 	}
 }

@@ -28,7 +28,8 @@ func (m *member) hurry(now mono.Time) bool {
 	}
 	behind := m.clock
 	m.hurried = now
-	if m.clock = max(behind, p.at); p.message.Type == protocol.Floor {
+	m.clock = max(behind, p.at)
+	if p.message.Type == protocol.Floor {
 		m.switchedAt = p.at
 	}
 	m.role.answerAhead(p.message)
@@ -76,7 +77,8 @@ func (m *member) play(now mono.Time) {
 		}
 	}
 	m.runUntil(now)
-	if m.clock = max(m.clock, now); m.woken != mono.Never && m.client != nil {
+	m.clock = max(m.clock, now)
+	if m.woken != mono.Never && m.client != nil {
 		m.client.Advance(m.clock)
 	}
 	m.woken = mono.Never
@@ -99,7 +101,8 @@ func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
 		return
 	}
 	fate := m.down.send(at, packet)
-	if offer.Outcome = fate.Outcome; watched {
+	offer.Outcome = fate.Outcome
+	if watched {
 		c.witness.Offered(&offer)
 	}
 	if fate.Outcome != netem.Delivered || fate.Queued > longQueue {
@@ -137,7 +140,8 @@ func (m *member) runUntil(until mono.Time) {
 			m.act()
 			m.cue = m.nextCue()
 		default:
-			if m.client.Advance(m.clock); m.clientDeadline() <= m.clock {
+			m.client.Advance(m.clock)
+			if m.clientDeadline() <= m.clock {
 				m.clock++ // a timer that is set for the present must not stop the clock
 			}
 		}

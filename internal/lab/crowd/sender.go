@@ -84,7 +84,8 @@ func (s *sender) connected(c *call) {
 }
 
 func (s *sender) keyframe(_ protocol.Kind, layer protocol.Layer, asked bool) {
-	if s.layers[layer].RequestKeyframe(); asked {
+	s.layers[layer].RequestKeyframe()
+	if asked {
 		s.camera.KeyframeRequest(s.clock, s.home.Relay, layer)
 	}
 }
@@ -115,7 +116,8 @@ func (s *sender) cue() mono.Time {
 
 func (s *sender) act() {
 	if s.switchAt() <= s.clock {
-		if s.speaking = s.meeting.Switches[s.next].Sender == s.script.Number; s.speaking && s.client != nil {
+		s.speaking = s.meeting.Switches[s.next].Sender == s.script.Number
+		if s.speaking && s.client != nil {
 			s.claimed = true
 			// Being late matters only once the request would have crossed the last mile.
 			s.camera.TookFloor(max(s.clock, s.swept.Add(-s.up.shape.Delay)), s.next, s.client.Publication(protocol.Camera).Source)
@@ -154,7 +156,8 @@ func (s *sender) capture(l *layer, layer protocol.Layer) {
 }
 
 func (s *sender) count(status *Status, relay int) {
-	if status.Senders++; s.speaking {
+	status.Senders++
+	if s.speaking {
 		status.Audience[relay]++ // so that a meeting with no attendees still has a speaker's home
 		for _, attendees := range s.meeting.Attendees {
 			status.Audience[relay] += int64(attendees)

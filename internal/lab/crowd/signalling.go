@@ -57,7 +57,8 @@ func (m *member) dial(ctx context.Context, c *call) {
 	m.loop.post(func() {
 		if err == nil {
 			c.webSocket = conn
-			if err = m.loop.waiter.AddDescriptor(conn.Descriptor(), conn.Descriptor()); err != nil {
+			err = m.loop.waiter.AddDescriptor(conn.Descriptor(), conn.Descriptor())
+			if err != nil {
 				m.loop.fail(m.person.Name, err)
 			}
 		} else if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
@@ -90,7 +91,8 @@ func (m *member) listen(c *call) {
 			m.descend(c, audit.FromMono(at), parcel{kind: text, message: m.loop.keepOnHost(message)})
 		}
 	})
-	if err = errors.Join(malformed, err); err != nil {
+	err = errors.Join(malformed, err)
+	if err != nil {
 		m.loseWebSocket(c, audit.Now(), err)
 	}
 	m.reschedule()

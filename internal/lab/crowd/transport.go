@@ -124,7 +124,8 @@ func (m *member) putDatagram(l *lane, c *call, fate netem.Fate, packet []byte) {
 
 func (t transport) Hangup(id clientcore.ConnID, why error) {
 	c := t.find(id)
-	if c.hungUp = true; c == t.former {
+	c.hungUp = true
+	if c == t.former {
 		t.former = nil
 	}
 	if !t.answered {

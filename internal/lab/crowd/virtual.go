@@ -78,7 +78,8 @@ func (v *Virtual) Deadline() mono.Time { return v.loop.agenda.first() }
 // Step serves the member that is due first.
 func (v *Virtual) Step(now mono.Time) {
 	m := v.loop.members[v.loop.agenda.next()]
-	if m.runUntil(now); now.Sub(m.swept) >= virtualTick {
+	m.runUntil(now)
+	if now.Sub(m.swept) >= virtualTick {
 		m.play(now)
 	}
 	for m.up.next() <= now {
@@ -89,7 +90,8 @@ func (v *Virtual) Step(now mono.Time) {
 
 func (v *Virtual) plan(m *member) {
 	m.cue = m.nextCue()
-	if m.due = min(m.cue, m.down.next(), m.up.next(), m.clientDeadline()); m.phase == present {
+	m.due = min(m.cue, m.down.next(), m.up.next(), m.clientDeadline())
+	if m.phase == present {
 		m.due = min(m.due, m.swept.Add(virtualTick))
 	}
 	v.loop.agenda.move(m.number, m.due)

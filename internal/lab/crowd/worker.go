@@ -130,11 +130,14 @@ func (w *worker) addSenders(venue *venue, share Share) (err error) {
 		if !share.Placement.Here(w.cast.Senders[i].Relay) {
 			continue
 		}
-		if here++; share.workerOf(here) != share.Index {
+		here++
+		if share.workerOf(here) != share.Index {
 			continue
 		}
-		if count++; count%loopSenders == 1 {
-			if l, err = w.addLoop(venue, senderGrain); err != nil {
+		count++
+		if count%loopSenders == 1 {
+			l, err = w.addLoop(venue, senderGrain)
+			if err != nil {
 				return err
 			}
 		}

@@ -55,7 +55,8 @@ func (o operator) askRelay(w http.ResponseWriter, r *http.Request) {
 	for range o.cluster.Relays {
 		turn := o.asked.Load()
 		relay := o.cluster.Relays[int(turn)%len(o.cluster.Relays)]
-		if err = passOn(w, r, relay.HTTP.URL, bearer); err == nil || r.Context().Err() != nil {
+		err = passOn(w, r, relay.HTTP.URL, bearer)
+		if err == nil || r.Context().Err() != nil {
 			return
 		}
 		o.asked.CompareAndSwap(turn, turn+1)

@@ -123,7 +123,8 @@ func (f *Fault) String() string {
 		for _, side := range f.Record.Sides {
 			sides = append(sides, strings.Join(side, " "))
 		}
-		if what = "partition " + strings.Join(sides, " | "); f.OneWay {
+		what = "partition " + strings.Join(sides, " | ")
+		if f.OneWay {
 			what = "one-way " + what
 		}
 	case scenario.SetTrunk:
@@ -161,7 +162,8 @@ func Conditions(s *scenario.Scenario, inForce []*Fault) *shaper.Conditions {
 	cut := func(from, to []int, bothWays bool) {
 		for _, a := range from {
 			for _, b := range to {
-				if conditions.Cut[[2]int{a, b}] = true; bothWays {
+				conditions.Cut[[2]int{a, b}] = true
+				if bothWays {
 					conditions.Cut[[2]int{b, a}] = true
 				}
 			}

@@ -268,7 +268,8 @@ func (d *director) apply(f *Fault, instant *mono.Time, at mono.Time) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	*instant = cmp.Or(at, audit.Now())
-	if d.inForce = slices.DeleteFunc(d.inForce, func(other *Fault) bool { return other == f }); f.Record.End == 0 {
+	d.inForce = slices.DeleteFunc(d.inForce, func(other *Fault) bool { return other == f })
+	if f.Record.End == 0 {
 		d.inForce = append(d.inForce, f)
 		slices.SortStableFunc(d.inForce, func(a, b *Fault) int { return cmp.Compare(a.Record.Start, b.Record.Start) })
 	}

@@ -18,7 +18,8 @@ func (r *Relay) copyDir(label string) string {
 // CopyDisk keeps a copy of the relay's data as it is now, as a backup of a running machine would.
 func (r *Relay) CopyDisk(label string) (err error) {
 	for range copyAttempts {
-		if err = os.RemoveAll(r.copyDir(label)); err == nil {
+		err = os.RemoveAll(r.copyDir(label))
+		if err == nil {
 			err = os.CopyFS(r.copyDir(label), os.DirFS(r.dataDir()))
 		}
 		if !errors.Is(err, fs.ErrNotExist) {

@@ -85,7 +85,8 @@ func (f *Fleet) prepare() (err error) {
 	relays := f.scenario.Relays()
 	f.cores = relayCores(f.scenario, f.options.Placement)
 	if f.options.Binary == "" {
-		if f.options.Binary, err = os.Executable(); err != nil {
+		f.options.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
@@ -108,13 +109,16 @@ func (f *Fleet) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	if f.guard, err = startGuard(temporary); err != nil {
+	f.guard, err = startGuard(temporary)
+	if err != nil {
 		return err
 	}
 	for index, named := range relays {
 		relay := &Relay{Name: named.Name, fleet: f}
-		if f.Relays = append(f.Relays, relay); f.options.Placement.Here(index) {
-			if relay.ports, err = ports.Reserve(cmp.Or(f.options.Address, ports.Loopback)); err != nil {
+		f.Relays = append(f.Relays, relay)
+		if f.options.Placement.Here(index) {
+			relay.ports, err = ports.Reserve(cmp.Or(f.options.Address, ports.Loopback))
+			if err != nil {
 				return err
 			}
 			f.Roster.Clients[index] = relay.ports.Clients

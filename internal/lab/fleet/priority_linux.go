@@ -70,7 +70,8 @@ func (c Cores) Start(command *exec.Cmd) error {
 			if !all.IsSet(cpu) {
 				continue
 			}
-			if rank++; rank > c.from {
+			rank++
+			if rank > c.from {
 				chosen.Set(cpu)
 			}
 		}

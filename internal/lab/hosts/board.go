@@ -60,7 +60,8 @@ func (g *Group) pin(topic string, host int, body []byte) {
 	if bodies == nil {
 		bodies = map[int][]byte{}
 	}
-	if bodies[host] = body; g.Self == First && len(bodies) < g.Count() {
+	bodies[host] = body
+	if g.Self == First && len(bodies) < g.Count() {
 		b.partial[topic] = bodies
 		return
 	}

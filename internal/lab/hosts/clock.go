@@ -59,7 +59,8 @@ func (g *Group) startClock(ctx context.Context) error {
 func tellTime(conn net.Conn) (err error) {
 	for question := make([]byte, 1); err == nil; {
 		_ = conn.SetDeadline(time.Now().Add(silenceLimit)) // fails only if the reading will too
-		if _, err = conn.Read(question); err == nil {
+		_, err = conn.Read(question)
+		if err == nil {
 			err = binary.Write(conn, binary.BigEndian, int64(audit.Now().Add(-audit.HostOffset())))
 		}
 	}
@@ -83,7 +84,8 @@ func (f *follower) read(conn net.Conn) (wrongBy time.Duration, err error) {
 	_ = conn.SetDeadline(time.Now().Add(silenceLimit)) // fails only if the reading will too
 	was := audit.HostOffset()
 	asked := audit.Now().Add(-was)
-	if _, err = conn.Write([]byte{0}); err == nil {
+	_, err = conn.Write([]byte{0})
+	if err == nil {
 		err = binary.Read(conn, binary.BigEndian, &reading)
 	}
 	if err != nil {

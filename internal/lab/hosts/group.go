@@ -134,7 +134,8 @@ func (g *Group) admit(conn net.Conn) {
 func (g *Group) greet(conn net.Conn, purpose Purpose) (theirs greeting, err error) {
 	context.AfterFunc(g.life, func() { _ = conn.Close() })
 	_ = conn.SetDeadline(time.Now().Add(silenceLimit)) // fails only if the reading will too
-	if err = binary.Write(conn, binary.BigEndian, greeting{g.plan, uint16(g.Self), purpose}); err == nil {
+	err = binary.Write(conn, binary.BigEndian, greeting{g.plan, uint16(g.Self), purpose})
+	if err == nil {
 		err = binary.Read(conn, binary.BigEndian, &theirs)
 	}
 	if err == nil && theirs.Plan != g.plan {
@@ -147,8 +148,11 @@ func (g *Group) greet(conn net.Conn, purpose Purpose) (theirs greeting, err erro
 func (g *Group) Connect(ctx context.Context, host int, purpose Purpose) (conn net.Conn, err error) {
 	if host > g.Self {
 		conn, err = g.callers.take(ctx, g.life, caller{host, purpose})
-	} else if conn, err = g.dial(ctx, host); err == nil {
-		_, err = g.greet(conn, purpose)
+	} else {
+		conn, err = g.dial(ctx, host)
+		if err == nil {
+			_, err = g.greet(conn, purpose)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("connect with %s: %w", g.Name(host), err)

@@ -283,7 +283,8 @@ func (a *Auditor) retire(before mono.Time) {
 			a.traceKeyframe(f)
 		}
 		for _, p := range f.paths {
-			if a.countUnneeded(f, p); p != nil {
+			a.countUnneeded(f, p)
+			if p != nil {
 				a.spare = append(a.spare, p[:0])
 			}
 		}

@@ -96,7 +96,8 @@ func (a *Auditor) judgeBaseLast() {
 		for end := range a.trunks[i].ways {
 			w := &a.trunks[i].ways[end]
 			second := w.lastSecond()
-			if w.judged = w.violatedAt <= from && second.base+second.higher > 0 && !a.adapting(i, from); !w.judged {
+			w.judged = w.violatedAt <= from && second.base+second.higher > 0 && !a.adapting(i, from)
+			if !w.judged {
 				continue
 			}
 			if a.slice%slicesPerSecond == 0 {
@@ -159,7 +160,8 @@ func (a *Auditor) withholder(s *source, relay int, from mono.Time) *way {
 			}
 			return nil
 		}
-		if region, relay = w.from, w.near; !w.openAllSecond() {
+		region, relay = w.from, w.near
+		if !w.openAllSecond() {
 			return nil
 		}
 	}

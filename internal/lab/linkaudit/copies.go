@@ -71,7 +71,8 @@ func (a *Auditor) checkCopy(c *Crossing, w *way, p path) {
 	distinct, passed := true, -1
 	for i := range p {
 		if other := a.wayOf(&p[i]); other != nil && other.trunk == w.trunk {
-			if distinct = false; p[i].outcome == Delivered {
+			distinct = false
+			if p[i].outcome == Delivered {
 				passed = i
 			}
 		}
@@ -90,8 +91,10 @@ func (a *Auditor) checkCopy(c *Crossing, w *way, p path) {
 		}
 		steady = false
 		bytes := &window.trunks[w.trunk]
-		if bytes.media += int64(c.Bytes); passed >= 0 {
-			if bytes.copies += int64(c.Bytes); bytes.firstCopy == "" {
+		bytes.media += int64(c.Bytes)
+		if passed >= 0 {
+			bytes.copies += int64(c.Bytes)
+			if bytes.firstCopy == "" {
 				bytes.firstCopy = example()
 			}
 		}

@@ -132,7 +132,8 @@ func (w *way) countMedia(c *Crossing, now *traffic) {
 		now.higher, now.higherFrom = now.higher+1, int(c.From)
 		return
 	}
-	if now.base++; c.Outcome == Overflowed {
+	now.base++
+	if c.Outcome == Overflowed {
 		now.baseOverflowed++
 	}
 }

@@ -84,7 +84,8 @@ func (l *Link) Shape() Shape { return l.shape }
 
 // SetShape applies to the packets that enter from now on.
 func (l *Link) SetShape(shape Shape) {
-	if l.shape = shape; !shape.Download || shape.Capacity == 0 {
+	l.shape = shape
+	if !shape.Download || shape.Capacity == 0 {
 		l.download = download{}
 	}
 }
@@ -108,13 +109,15 @@ func (l *Link) Send(now mono.Time, bytes int) Fate {
 			l.runDownload(now)
 		}
 		var ok bool
-		if fate.Queued, ok = l.enqueue(now, bytes+HeaderBytes); !ok {
+		fate.Queued, ok = l.enqueue(now, bytes+HeaderBytes)
+		if !ok {
 			fate.Outcome = Overflowed
 			return fate
 		}
 		sent = l.busyUntil
 	}
-	if l.losing = l.loses(sent); l.losing {
+	l.losing = l.loses(sent)
+	if l.losing {
 		fate.Outcome = Lost
 		return fate
 	}
@@ -133,7 +136,8 @@ func (l *Link) Send(now mono.Time, bytes int) Fate {
 
 // enqueue returns how long a packet must wait for the capacity, and false if that is too long.
 func (l *Link) enqueue(now mono.Time, bytes int) (queued time.Duration, ok bool) {
-	if queued = max(0, l.busyUntil.Sub(now)); queued > l.shape.Queue {
+	queued = max(0, l.busyUntil.Sub(now))
+	if queued > l.shape.Queue {
 		return queued, false
 	}
 	l.busyUntil = now.Add(queued + l.shape.Capacity.Time(bytes))

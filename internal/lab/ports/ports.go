@@ -44,10 +44,12 @@ func Reserve(clients netip.Addr) (*Pair, error) {
 	for start, i := rand.IntN(pairs), 0; i < pairs; i++ {
 		port := uint16(firstPort + (start+i)%pairs*2)
 		reserved := &Pair{Link: netip.AddrPortFrom(Loopback, port), Clients: netip.AddrPortFrom(clients, port+1)}
-		if reserved.lock, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(reserved.Link)); err != nil {
+		reserved.lock, err = net.ListenTCP("tcp", net.TCPAddrFromAddrPort(reserved.Link))
+		if err != nil {
 			continue
 		}
-		if err = reserved.probe(); err == nil {
+		err = reserved.probe()
+		if err == nil {
 			return reserved, nil
 		}
 		_ = reserved.lock.Close()

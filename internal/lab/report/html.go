@@ -49,7 +49,8 @@ func (r *Report) plotSwitches() *plot {
 	for _, change := range r.Clients.Switches {
 		var worst *float64
 		for _, region := range change.Regions {
-			if misses += region.Misses; region.Excess.P50 == nil || region.Excess.Max == nil {
+			misses += region.Misses
+			if region.Excess.P50 == nil || region.Excess.Max == nil {
 				continue
 			}
 			if byRegion[region.Region] == nil {

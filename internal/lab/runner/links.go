@@ -120,7 +120,8 @@ func (w *linkWatch) finish(end mono.Time) (*linkaudit.Figures, error) {
 	time.Sleep(end.Add(auditDelay).Sub(audit.Now()))
 	seen, err := w.look()
 	seen.Until = mono.Never
-	if w.pass(seen); err != nil || w.auditor == nil {
+	w.pass(seen)
+	if err != nil || w.auditor == nil {
 		return nil, err
 	}
 	for w.inbox.complete() != mono.Never && w.run.group.Err() == nil {

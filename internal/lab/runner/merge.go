@@ -135,7 +135,8 @@ func voidIfCutShort(result *report.Report, records []*Record) {
 		if record.Void == "" || slices.Contains(given, record.Void) {
 			continue
 		}
-		if given = append(given, record.Void); len(records) == 1 {
+		given = append(given, record.Void)
+		if len(records) == 1 {
 			result.Void(record.Void)
 		} else {
 			result.Void(fmt.Sprintf("on host %d: %s", record.Hosts.Self, record.Void))

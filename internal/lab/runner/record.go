@@ -67,7 +67,8 @@ func (r *run) record(ctx context.Context, first, last *sample, health *shaper.He
 		}
 	}
 	record.Relays, _ = r.describeRelays(first, last, crowd.Status{})
-	if record.Links, err = r.links.finish(last.at); err != nil {
+	record.Links, err = r.links.finish(last.at)
+	if err != nil {
 		return nil, err
 	}
 	if record.Links != nil {
@@ -105,7 +106,8 @@ func ReadRecord(path string) (*Record, error) {
 	unpacker, err := gzip.NewReader(bufio.NewReader(file))
 	if err == nil {
 		var text []byte
-		if text, err = io.ReadAll(unpacker); err == nil { // to its end, where the checksum is
+		text, err = io.ReadAll(unpacker)
+		if err == nil { // to its end, where the checksum is
 			err = json.Unmarshal(text, &record)
 		}
 	}

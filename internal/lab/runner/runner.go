@@ -92,14 +92,16 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*report.Re
 func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Record, err error) {
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastThreads))
 	r := &run{Options: options, scenario: s}
-	if r.placement, err = hosts.Place(s, r.Hosts.Self, r.Hosts.Count()); err != nil {
+	r.placement, err = hosts.Place(s, r.Hosts.Self, r.Hosts.Count())
+	if err != nil {
 		return nil, err
 	}
 	plan, err := json.Marshal([]any{s, version.String()})
 	if err != nil {
 		return nil, err
 	}
-	if r.group, err = hosts.Join(ctx, r.Hosts, plan); err != nil {
+	r.group, err = hosts.Join(ctx, r.Hosts, plan)
+	if err != nil {
 		return nil, err
 	}
 	defer r.group.Close()
@@ -107,11 +109,13 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		crowd.ReserveHeap(sharedHeap)
 	}
 	r.Fleet.Placement, r.Fleet.Address = r.placement, r.Hosts.Address()
-	if r.fleet, err = fleet.New(s, r.Fleet); err != nil {
+	r.fleet, err = fleet.New(s, r.Fleet)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.fleet.Close()) }()
-	if r.shaper, err = shaper.Start(ctx, s, r.fleet.LinkAddresses(), r.group, r.placement); err != nil {
+	r.shaper, err = shaper.Start(ctx, s, r.fleet.LinkAddresses(), r.group, r.placement)
+	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, r.shaper.Close()) }()
@@ -123,7 +127,8 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		return nil, err
 	}
 	if r.Browsers > 0 && r.Hosts.Self == hosts.First {
-		if r.browsers, err = browser.Start(ctx, s, cluster, r.Browsers); err != nil {
+		r.browsers, err = browser.Start(ctx, s, cluster, r.Browsers)
+		if err != nil {
 			return nil, err
 		}
 		defer r.browsers.Close()
@@ -178,7 +183,8 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 		return nil, err
 	}
 	r.shaper.Reset() // starting hundreds of processes is no part of the run
-	if r.links, err = newLinkWatch(outer, r, launch); err != nil {
+	r.links, err = newLinkWatch(outer, r, launch)
+	if err != nil {
 		return nil, err
 	}
 	r.setTimeline(audit.Timeline{Launch: launch})
@@ -191,7 +197,8 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 	last, health := r.measure(), r.shaper.Health()
 	stop(errOver)
 	clients, err := r.crowd.Stop(r.currentTimeline()) // at once, since the audit of links may be seconds behind
-	if watchers.Wait(); err != nil {
+	watchers.Wait()
+	if err != nil {
 		return nil, fmt.Errorf("collect the clients' records: %w", err)
 	}
 
@@ -289,7 +296,8 @@ func (r *run) rank(victim string) []int64 {
 	defer r.mutex.Unlock()
 	bytes := make([]int64, len(r.fleet.Relays))
 	for relay := range bytes {
-		if bytes[relay] = r.shaper.TrunkBytes(relay); len(r.samples) > 0 {
+		bytes[relay] = r.shaper.TrunkBytes(relay)
+		if len(r.samples) > 0 {
 			bytes[relay] -= r.samples[0].trunkBytes[relay]
 		}
 	}

@@ -112,7 +112,8 @@ func (f *file) build(root strictyaml.Place) (*Scenario, error) {
 	b := &builder{Scenario: Scenario{Name: f.Name, Seed: f.Seed, Duration: f.Duration.Std(), MaxAttendees: f.Relay.MaxAttendees}}
 	b.require(f.Duration > 0 && f.Duration < units.Never, root.At("duration"), "must be a time above zero, like 60s")
 	b.require(b.MaxAttendees >= 0, root.At("relay", "max_attendees"), "must not be negative; 0 is the product's default")
-	if b.addRegions(root.At("regions"), f.Regions); b.err != nil {
+	b.addRegions(root.At("regions"), f.Regions)
+	if b.err != nil {
 		return nil, b.err
 	}
 	b.LAN, b.RealLAN = b.path(root.At("lan"), f.LAN.Shape, defaultPath), f.LAN.Real

@@ -101,7 +101,8 @@ func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
 		return
 	}
 	for i := range keys.Copies {
-		if meeting.Name = keys.Name; keys.Copies > 1 {
+		meeting.Name = keys.Name
+		if keys.Copies > 1 {
 			meeting.Name = fmt.Sprintf("%s-%d", keys.Name, i+1)
 		}
 		taken := slices.ContainsFunc(b.Meetings, func(other Meeting) bool { return other.Name == meeting.Name })

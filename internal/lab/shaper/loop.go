@@ -186,7 +186,8 @@ func (l *loop) enter(p parcel) {
 		p.late = path.entered.Sub(p.at)
 		l.carry(p, path.link.Send(path.entered, len(p.packet)), &crossing)
 	}
-	if crossing.Read(p.packet); path.trunk >= 0 || crossing.Class == linkaudit.Media || crossing.Outcome == linkaudit.Cut {
+	crossing.Read(p.packet)
+	if path.trunk >= 0 || crossing.Class == linkaudit.Media || crossing.Outcome == linkaudit.Cut {
 		l.seen = append(l.seen, crossing)
 	}
 }
@@ -201,7 +202,8 @@ func (l *loop) carry(p parcel, fate netem.Fate, crossing *linkaudit.Crossing) {
 	case netem.Delivered:
 		crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At
 		p.at, p.shaped = fate.At, true
-		if l.deliver(p); fate.Twice {
+		l.deliver(p)
+		if fate.Twice {
 			l.deliver(p)
 		}
 	}
@@ -218,7 +220,8 @@ func (l *loop) deliver(p parcel) {
 
 func (l *loop) forward(host int, p parcel) {
 	peer := l.shaper.peers[host]
-	if peer.queue(p); !slices.Contains(l.fed, peer) {
+	peer.queue(p)
+	if !slices.Contains(l.fed, peer) {
 		l.fed = append(l.fed, peer)
 	}
 }

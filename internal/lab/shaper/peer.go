@@ -80,7 +80,8 @@ func (s *Shaper) connect(ctx context.Context, group *hosts.Group) error {
 			return err
 		}
 		p := &peer{host: host, lose: group.Lose, unread: make([]byte, 0, readBuffer)}
-		if p.socket, err = detach(conn); err != nil {
+		p.socket, err = detach(conn)
+		if err != nil {
 			return err
 		}
 		s.peers[host] = p

@@ -118,7 +118,8 @@ func (s *Shaper) open() error {
 			regions = append(regions, relay.Region)
 		}
 	}
-	if s.onlyRegion = -1; len(regions) == 1 && len(s.scenario.Regions) > 1 {
+	s.onlyRegion = -1
+	if len(regions) == 1 && len(s.scenario.Regions) > 1 {
 		s.onlyRegion = regions[0]
 	}
 	loops := runtime.NumCPU() / coresPerLoop

@@ -56,7 +56,8 @@ func (c *cleartext) Receive(now mono.Time, _ udp.Path, packet []byte) (rtc.Kind,
 	case isFlight(packet) && packet[0] == checkFlight:
 		return rtc.Checked, nil
 	case isFlight(packet) && packet[0] == c.flight:
-		if c.flight++; c.Ready() {
+		c.flight++
+		if c.Ready() {
 			return rtc.Control, nil
 		}
 		c.Check(now)

@@ -49,7 +49,8 @@ func (f *fault) begin() {
 	case f.Kind == scenario.Pause:
 		f.pause()
 	}
-	if f.announce(); f.Lasts > 0 {
+	f.announce()
+	if f.Lasts > 0 {
 		w.after(f.Lasts, f.end)
 	}
 }

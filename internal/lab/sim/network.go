@@ -54,7 +54,8 @@ func newNetwork(w *world) *network {
 func (n *network) path(from, to *host) *path {
 	pair := from.index*len(n.hosts) + to.index
 	if n.paths[pair] == nil {
-		if n.paths[pair] = n.trunks[[2]int{from.Region, to.Region}]; from.Region == to.Region {
+		n.paths[pair] = n.trunks[[2]int{from.Region, to.Region}]
+		if from.Region == to.Region {
 			n.paths[pair] = &path{netem.NewLink(n.scenario.LAN, n.scenario.Seed, uint64(pair)), -1}
 		}
 	}
@@ -93,7 +94,8 @@ func (n *network) send(from, to *host, data []byte) {
 			crossing.Outcome = linkaudit.Overflowed
 		case netem.Delivered:
 			crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At.Add(wireDelay)
-			if n.deliver(crossing.Arrives, from, to, data); fate.Twice {
+			n.deliver(crossing.Arrives, from, to, data)
+			if fate.Twice {
 				n.deliver(crossing.Arrives, from, to, data)
 			}
 		}

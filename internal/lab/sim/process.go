@@ -160,7 +160,8 @@ func (p *process) happen() {
 	if h.process != p || p.wakeAt != h.now {
 		return
 	}
-	if p.wakeAt = mono.Never; p.pauses > 0 {
+	p.wakeAt = mono.Never
+	if p.pauses > 0 {
 		return
 	}
 	if h.now <= h.cpu.freeAt {
@@ -170,7 +171,8 @@ func (p *process) happen() {
 	p.wake()
 	idle := len(p.packets)+len(p.tasks)+len(p.chores) == 0
 	deadline := p.turn(p.now())
-	if p.spins++; !idle || deadline > p.now() {
+	p.spins++
+	if !idle || deadline > p.now() {
 		p.spins = 0
 	} else if p.spins == maxSpins {
 		h.violate(KeepsRunning, "%s asked for %d turns in a row with nothing to wait for", h.Name, maxSpins)
@@ -180,7 +182,8 @@ func (p *process) happen() {
 }
 
 func (p *process) turn(now mono.Time) mono.Time {
-	if p.read(now); p.stallsAt(afterReading) {
+	p.read(now)
+	if p.stallsAt(afterReading) {
 		return mono.Never
 	}
 	tasks := len(p.tasks)

@@ -134,7 +134,8 @@ func (w *world) runUntil(end mono.Time) {
 			return
 		}
 		w.result.Steps++
-		if w.now = max(w.now, min(planned, due)); planned <= due {
+		w.now = max(w.now, min(planned, due))
+		if planned <= due {
 			w.agenda.Take().happen()
 		} else {
 			w.crowd.Step(w.now)
@@ -145,7 +146,8 @@ func (w *world) runUntil(end mono.Time) {
 // await runs until a condition holds, which it tests every so often, or for limit.
 func (w *world) await(limit, every time.Duration, holds func() bool) bool {
 	for end := w.now.Add(limit); w.now < end; {
-		if w.runUntil(w.now.Add(every)); holds() {
+		w.runUntil(w.now.Add(every))
+		if holds() {
 			return true
 		}
 	}

@@ -48,13 +48,15 @@ func (p *process) stallsAt(here step) bool {
 	}
 	length := time.Duration(float64(shortestStall) * math.Pow(float64(longestStall/shortestStall), h.random.Float64()))
 	whole := h.random.IntN(2) == 0
-	if s.holding, s.backbone = true, !whole; whole {
+	s.holding, s.backbone = true, !whole
+	if whole {
 		p.pauses++
 	}
 	h.logf("%s stalls for %v at step %d; its backbone alone: %t", h.Name, length, here, !whole)
 	h.after(length, func() {
 		held := s.held
-		if *s = (stall{}); whole {
+		*s = (stall{})
+		if whole {
 			p.pauses--
 		}
 		for i := 0; i < len(held) && h.process == p; i++ {

@@ -36,7 +36,7 @@ var mutants = []struct {
 	}},
 	{"all sides favour one part of a split region", "split", sim.OneLink, []edit{
 		{"backbone/mesh/gateway.go", " && q.claimant().beats(p.claimant(), t.byName)", " && false"},
-		{"backbone/mesh/gateway.go", "preferred; outranked {", "preferred; false {"},
+		{"backbone/mesh/gateway.go", "if outranked {", "if false {"},
 		{"backbone/mesh/gateway.go", "yields: outranked", "yields: false"},
 		{"backbone/mesh/mesh.go", "m.suspect(now, peer)", ""}, // or the greater parts wait for the lesser's gateways
 	}},

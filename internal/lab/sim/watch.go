@@ -190,7 +190,8 @@ func (w *watch) networkChanged() {
 		for queue := []*host{first}; len(queue) > 0; queue = queue[1:] {
 			for _, other := range w.hosts {
 				if parts[other.index] == 0 && w.network.open(queue[0], other) && w.network.open(other, queue[0]) {
-					if parts[other.index] = parts[first.index]; other.running() {
+					parts[other.index] = parts[first.index]
+					if other.running() {
 						queue = append(queue, other)
 					}
 				}

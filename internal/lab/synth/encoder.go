@@ -76,10 +76,12 @@ func (e *Encoder) Encode(source protocol.SourceID, captured mono.Time) Frame {
 		e.keyWanted, e.lastKey, e.sinceKey = false, captured, 0
 	}
 	at := e.pattern[e.sinceKey%len(e.pattern)]
-	if e.sinceKey++; at.level == 0 {
+	e.sinceKey++
+	if at.level == 0 {
 		e.baseFrames++
 	}
-	if tag.Needs = at.needs; tag.Key {
+	tag.Needs = at.needs
+	if tag.Key {
 		tag.Needs = 0
 	}
 	bytes := max(minPayload, e.drawSize(tag.Key, at.level))

@@ -99,7 +99,8 @@ func NewLastMile(viewer *Viewer, relay int) *LastMile {
 // TakeOver says that the relay may begin to send. With a former connection that plays on, all that
 // it sends of a stream must come before all that this one does.
 func (m *LastMile) TakeOver(former *LastMile) {
-	if m.inherit(); former != nil {
+	m.inherit()
+	if former != nil {
 		m.former, former.former, former.next = former, nil, m
 	}
 }

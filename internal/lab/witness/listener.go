@@ -110,7 +110,8 @@ func (l *Listener) Home(at mono.Time, relay int) {
 	for i := range l.voices {
 		l.ask(at, &l.voices[i], -1)
 	}
-	if l.listens = relay != Nowhere; !l.listens {
+	l.listens = relay != Nowhere
+	if !l.listens {
 		return
 	}
 	l.relay, l.since = relay, at
@@ -193,7 +194,8 @@ func (l *Listener) hearSpeech(at mono.Time, sound synth.Sound, v *heardVoice) {
 	}
 	b.delays.AddDuration(&records.Delay, excess)
 	if sound.Spoken == missed+1 {
-		if records.Turns++; missed > 0 {
+		records.Turns++
+		if missed > 0 {
 			records.Clipped++
 		}
 	}

@@ -128,7 +128,8 @@ func (j *onlookerJudge) freezes(slot []Sighting) (frozen, calm time.Duration) {
 	for _, frame := range append(slot, Sighting{At: j.end}) {
 		at := min(frame.At, j.end)
 		if gap := at.Sub(last); gap > 0 && j.timeline.Calm(last, at) {
-			if calm += gap; gap > freeze {
+			calm += gap
+			if gap > freeze {
 				frozen += gap
 			}
 		}

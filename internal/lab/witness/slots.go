@@ -96,7 +96,8 @@ func (s *slot) play(at, captured mono.Time, done func(*probe)) *Standstill {
 			since, open = min(since, p.At), append(open, *p)
 			continue
 		}
-		if done(p); p.measured && p.resumed.Sub(p.At) > deadline {
+		done(p)
+		if p.measured && p.resumed.Sub(p.At) > deadline {
 			late = append(late, p.Interruption)
 		}
 	}
@@ -105,7 +106,8 @@ func (s *slot) play(at, captured mono.Time, done func(*probe)) *Standstill {
 		return nil
 	}
 	still := s.standstill(at, late)
-	if s.since = since; still != nil {
+	s.since = since
+	if still != nil {
 		still.Resumed = true
 	}
 	return still
@@ -120,7 +122,8 @@ func (s *slot) close(at mono.Time, done func(*probe)) *Standstill {
 			continue
 		}
 		p.resumed = 0
-		if done(p); p.measured {
+		done(p)
+		if p.measured {
 			late = append(late, p.Interruption)
 		}
 	}

@@ -260,7 +260,8 @@ func (j *judge) stagesOf(samples []judged) Stages {
 		if s.Asked != Never {
 			ready = max(ready, s.Asked+j.cast.Attendees[s.Attendee].View.Access.Delay)
 		}
-		if stages.Serve += part(max(0, s.FirstPacket-ready)); s.Wait > s.FirstFrame {
+		stages.Serve += part(max(0, s.FirstPacket-ready))
+		if s.Wait > s.FirstFrame {
 			stages.Froze++
 		}
 	}

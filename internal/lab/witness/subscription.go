@@ -117,7 +117,8 @@ func (v *Viewer) standIn(s *source, layer protocol.Layer, at mono.Time) {
 	if s.standIn != protocol.Low {
 		v.book.need(s.track, s.standIn, at, -1)
 	}
-	if s.standIn = layer; layer != protocol.Low {
+	s.standIn = layer
+	if layer != protocol.Low {
 		v.book.need(s.track, layer, at, +1)
 	}
 }

@@ -97,7 +97,8 @@ func (v *Viewer) HeardFloor(at mono.Time, sender int) {
 func (w *switchWatch) packet(v *Viewer, at mono.Time, tag *synth.Tag) {
 	w.advance(v, at)
 	if w.sample.FirstPacket == Never && tag.Sender == w.speaker && tag.Layer == w.layer {
-		if w.mark(&w.sample.FirstPacket, at); w.viewDue >= w.at && w.viewSent <= at {
+		w.mark(&w.sample.FirstPacket, at)
+		if w.viewDue >= w.at && w.viewSent <= at {
 			w.sample.Asked, w.sample.LabLate = w.viewSent.Sub(w.at), w.viewSent.Sub(w.viewDue)
 		}
 	}

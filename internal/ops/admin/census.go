@@ -137,14 +137,16 @@ func (s *Service) follow(ctx context.Context, relay cluster.Relay) *answer {
 }
 
 func (o *outline) take(a *answer) {
-	if o.edition = 0; a.Changes != nil {
+	o.edition = 0
+	if a.Changes != nil {
 		o.edition = a.Changes.Edition
 	}
 	if a.Changes == nil || !a.Changes.Partial {
 		o.meetings = map[string]inspect.Presence{}
 	}
 	for _, p := range a.Presences {
-		if o.meetings[p.Meeting] = p; p.Clients == 0 && len(p.Sources) == 0 {
+		o.meetings[p.Meeting] = p
+		if p.Clients == 0 && len(p.Sources) == 0 {
 			delete(o.meetings, p.Meeting)
 		}
 	}

@@ -64,7 +64,8 @@ func mergeMeetings(answers []*answer) []*Meeting {
 				m = &Meeting{Name: presence.Meeting, Relays: map[string]int{}, Sources: []inspect.Source{}}
 				byName[m.Name] = m
 			}
-			if m.Clients += presence.Clients; presence.Clients > 0 {
+			m.Clients += presence.Clients
+			if presence.Clients > 0 {
 				m.Relays[a.relay.Name] = presence.Clients
 			}
 			m.Sources = append(m.Sources, presence.Sources...)
@@ -104,7 +105,8 @@ func (s *Service) attendees(ctx context.Context, meeting, prefix, after string, 
 		if all[i].Participant == all[i-1].Participant {
 			continue
 		}
-		if limit--; limit == 0 {
+		limit--
+		if limit == 0 {
 			return &Page{coverage, all[:i], all[i-1].Participant}
 		}
 	}

@@ -132,7 +132,8 @@ func (c collector) collectClients(s scrape) {
 	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
 	tally, err := c.Shards.Tally(ctx)
-	if s.gauge("shards_responsive", "1 if every shard answered this scrape in time.", oneIf(err == nil)); err != nil {
+	s.gauge("shards_responsive", "1 if every shard answered this scrape in time.", oneIf(err == nil))
+	if err != nil {
 		return
 	}
 	s.perLayer("slots_playing", "Streams that clients are being sent.", tally.Playing)

@@ -41,7 +41,8 @@ func (s *Status) Troubles() (troubles []string) {
 			continue
 		}
 		layouts[relay.Health.Layout] = append(layouts[relay.Health.Layout], relay.Name)
-		if epochs[relay.Health.Epoch] = true; !relay.Health.Ready {
+		epochs[relay.Health.Epoch] = true
+		if !relay.Health.Ready {
 			troubles = append(troubles, fmt.Sprintf("%s is not ready: %s", relay.Name, relay.Health.Trouble))
 		}
 	}
@@ -106,7 +107,8 @@ func (s *Status) Table() string {
 		line("%q\t%d\t%d\t%d", meeting.Name, meeting.Clients, meeting.Sources, meeting.Relays)
 	}
 	troubles := s.Troubles()
-	if line(""); len(troubles) == 0 {
+	line("")
+	if len(troubles) == 0 {
 		line("All is well, says %s.", s.AnsweredBy)
 	}
 	for _, trouble := range troubles {

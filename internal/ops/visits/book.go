@@ -124,7 +124,8 @@ func (b *Book) watch(v *visit) {
 
 func (b *Book) forget(v *visit) {
 	delete(b.watched, v)
-	if b.bySession[v.session] = slices.DeleteFunc(b.bySession[v.session], func(other *visit) bool { return other == v }); len(b.bySession[v.session]) == 0 {
+	b.bySession[v.session] = slices.DeleteFunc(b.bySession[v.session], func(other *visit) bool { return other == v })
+	if len(b.bySession[v.session]) == 0 {
 		delete(b.bySession, v.session)
 	}
 }
@@ -140,7 +141,8 @@ func (b *Book) tend(ctx context.Context, last bool) {
 		switch {
 		case v.asking:
 		case over:
-			if b.forget(v); len(v.Stays) > 0 {
+			b.forget(v)
+			if len(v.Stays) > 0 {
 				due = append(due, v.finish(b.config.Layout()))
 			}
 		case lacks:
@@ -203,7 +205,8 @@ func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit
 		b.watch(v)
 	}
 	b.mu.Unlock()
-	if visits = taken; len(taken) > 0 {
+	visits = taken
+	if len(taken) > 0 {
 		_, _ = ask(true) // or it writes them as well
 	}
 }

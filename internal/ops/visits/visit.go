@@ -54,7 +54,8 @@ func newVisit(b *Book, a inspect.Arrival) *visit {
 func (v *visit) Connected() {
 	v.book.mu.Lock()
 	defer v.book.mu.Unlock()
-	if v.connectedAt = now(); v.Previous != 0 {
+	v.connectedAt = now()
+	if v.Previous != 0 {
 		v.book.watch(v)
 	}
 }
@@ -105,7 +106,8 @@ func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
 	if frozen {
 		since = v.notedAt
 	}
-	if v.Frozen = round(v.Frozen + at.Sub(since).Seconds()); downgraded {
+	v.Frozen = round(v.Frozen + at.Sub(since).Seconds())
+	if downgraded {
 		v.Downgraded = round(v.Downgraded + at.Sub(v.notedAt).Seconds())
 	}
 	v.notedAt = at

@@ -47,7 +47,8 @@ func Speak(ctx context.Context, config client.Config) (s *Speaker, err error) {
 		s.Keyframes.Add(1)
 		s.wantKey[layer].Store(true)
 	}
-	if s.Client, err = client.Join(ctx, config); err != nil {
+	s.Client, err = client.Join(ctx, config)
+	if err != nil {
 		return nil, err
 	}
 	s.ID = s.Source(protocol.Camera)

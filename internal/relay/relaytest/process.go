@@ -108,7 +108,8 @@ func runChild(path, name, artifacts string) error {
 	}
 	for asks := bufio.NewScanner(os.Stdin); asks.Scan(); {
 		held, err := measure(running, self.DataDir)
-		if err = errors.Join(err, writeHeapProfile(filepath.Join(artifacts, name+".heap")), json.NewEncoder(os.Stdout).Encode(held)); err != nil {
+		err = errors.Join(err, writeHeapProfile(filepath.Join(artifacts, name+".heap")), json.NewEncoder(os.Stdout).Encode(held))
+		if err != nil {
 			return err
 		}
 	}

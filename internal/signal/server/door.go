@@ -25,7 +25,8 @@ func (s *Server) InTurn(listener net.Listener) net.Listener {
 func (d *door) Accept() (net.Conn, error) {
 	if d.left == 0 {
 		d.server.call(func(mono.Time) {
-			if d.left = doorBatch; d.server.loop.Timing().Scarce {
+			d.left = doorBatch
+			if d.server.loop.Timing().Scarce {
 				d.left = 1
 			}
 		})

@@ -106,7 +106,8 @@ func (n *Node) all() iter.Seq[client] {
 	return func(yield func(client) bool) {
 		for next := n.clients.Front(); next != nil; {
 			c := next.Value.(client)
-			if next = next.Next(); !yield(c) {
+			next = next.Next()
+			if !yield(c) {
 				return
 			}
 		}

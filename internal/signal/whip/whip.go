@@ -83,13 +83,15 @@ func (s *sessions) create(w http.ResponseWriter, r *http.Request, watches bool) 
 	}
 	var err error
 	if watches {
-		if request.Stage, err = stageOf(r.URL.Query()); err != nil {
+		request.Stage, err = stageOf(r.URL.Query())
+		if err != nil {
 			problem(w, http.StatusBadRequest, err.Error())
 			return
 		}
 	}
 	var ok bool
-	if request.Offer, ok = s.body(w, r, sdpType); !ok {
+	request.Offer, ok = s.body(w, r, sdpType)
+	if !ok {
 		return
 	}
 	s.mu.Lock()
@@ -132,7 +134,8 @@ func stageOf(query url.Values) (*protocol.Tile, error) {
 	stage := &protocol.Tile{Layer: protocol.High}
 	if query.Has("source") {
 		id, err := strconv.ParseUint(query.Get("source"), 10, 32)
-		if stage.Source = protocol.SourceID(id); err != nil {
+		stage.Source = protocol.SourceID(id)
+		if err != nil {
 			return nil, errors.New("source must be a source's id, in decimal")
 		}
 	}

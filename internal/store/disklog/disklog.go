@@ -90,7 +90,8 @@ func (l *Log) Replace(data []byte) error {
 		return err
 	}
 	l.file, l.size, l.frame = file, 0, nil
-	if err = l.commit(appendFrame(header(identity(file)), data)); err == nil {
+	err = l.commit(appendFrame(header(identity(file)), data))
+	if err == nil {
 		err = os.Rename(draft, l.path)
 	}
 	if err == nil {

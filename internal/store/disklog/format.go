@@ -103,7 +103,8 @@ func sealedAfter(log []byte, at int) bool {
 		if skip < 0 {
 			return false
 		}
-		if at += skip; bytes.HasPrefix(log[at:], seal(int64(at))) {
+		at += skip
+		if bytes.HasPrefix(log[at:], seal(int64(at))) {
 			return true
 		}
 		at++

@@ -52,7 +52,8 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	}
 	recent := ledger.DateOf(time.Now().Add(-ledger.StageSpan))
 	if onStage, found := find(ledger.OnStage, recent); found && claims.Role != protocol.Host {
-		if standing.Role, standing.SentBack = protocol.Speaker, !onStage; !onStage {
+		standing.Role, standing.SentBack = protocol.Speaker, !onStage
+		if !onStage {
 			standing.Role = protocol.Audience
 		}
 	}
@@ -101,7 +102,8 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 		q.Topic = ledger.Removed
 		return q, request.Type == protocol.Remove, nil
 	case protocol.SetRole:
-		if q.Topic = ledger.OnStage; request.Role != protocol.Speaker && request.Role != protocol.Audience {
+		q.Topic = ledger.OnStage
+		if request.Role != protocol.Speaker && request.Role != protocol.Audience {
 			err = errors.New("the role must be speaker or audience; only a token makes a host")
 		}
 		return q, request.Role == protocol.Speaker, err

@@ -26,7 +26,8 @@ func (n *Node) outbid(rival epoch) epoch {
 
 // InUse says that the holder's client has had the token that leads to the next counter.
 func (n *Node) InUse(now mono.Time, h *Holder) {
-	if h.inUse = true; h.active {
+	h.inUse = true
+	if h.active {
 		n.driveBy(now)
 	}
 }

@@ -198,7 +198,8 @@ func (n *Node) close(h *Holder, why error) {
 	if h.closed != nil {
 		return
 	}
-	if h.closed = why; h.seated {
+	h.closed = why
+	if h.seated {
 		n.holders.remove(h.key)
 	}
 	for len(h.operations) > 0 {

@@ -126,7 +126,8 @@ func (n *Node) onAsk(now mono.Time, p *peer, m *message) {
 		return
 	}
 	rep := n.store(now, &record{key: m.key, cell: m.cell, keep: n.age(now) + ageOf(Lease)})
-	if n.resolve(now, rep); rep.doubt != nil && !rep.doubt.declared {
+	n.resolve(now, rep)
+	if rep.doubt != nil && !rep.doubt.declared {
 		rep.doubt = &doubt{pulled: true, declared: true}
 	}
 	answer := copyOf(rep)

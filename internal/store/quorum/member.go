@@ -65,7 +65,8 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	if !counts || repeat && m.kind == kindPrepare && !n.disk.clean() {
 		p.outbox.add(&answer) // what we hold is of use at once, even if our word is not
 	}
-	if answer.counts = counts; counts {
+	answer.counts = counts
+	if counts {
 		n.disk.whenSaved(p, &answer)
 	}
 }

@@ -102,7 +102,8 @@ func (m *message) append(w tagged.Writer) tagged.Writer {
 // read fills in an empty message. One of an unknown kind gets only that.
 func (m *message) read(data []byte) error {
 	f, whole := tagged.Parse(data)
-	if m.kind = kind(f.Uint(tagKind)); m.kind > lastKind {
+	m.kind = kind(f.Uint(tagKind))
+	if m.kind > lastKind {
 		return nil
 	}
 	key, members := f.Bytes(tagKey), f.Bytes(tagMembers)

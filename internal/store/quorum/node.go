@@ -154,7 +154,8 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 	}
 	p.ageZero, p.unanswered, p.cutOffAt = now.Add(-h.age.duration()), 0, 0
 	if leap := n.ageZero.Sub(p.ageZero); p.merge != nil && leap > 0 {
-		if n.ageZero = p.ageZero; leap > renewAfter {
+		n.ageZero = p.ageZero
+		if leap > renewAfter {
 			n.renew(now, 0) // the leases granted before the leap may have run out with it
 		}
 	}

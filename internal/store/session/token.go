@@ -79,7 +79,8 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 		cell:    quorum.ReadCell(&r),
 		meeting: r.Text(),
 	}
-	if c.record = c.id; r.More() {
+	c.record = c.id
+	if r.More() {
 		c.record = quorum.Key(r.Fixed(len(c.record)))
 	}
 	if r.More() {

@@ -36,7 +36,8 @@ func (f *frames) take(source *bytes.Reader, data []byte, handle func(ws.OpCode, 
 		header, err := f.readHeader(source)
 		switch {
 		case errors.Is(err, io.EOF), errors.Is(err, io.ErrUnexpectedEOF), err == nil && header.Length > int64(source.Len()):
-			if f.rest = data; !held {
+			f.rest = data
+			if !held {
 				f.rest = bytes.Clone(data)
 			}
 			return nil
@@ -78,7 +79,8 @@ func (f *frames) join(header ws.Header, payload []byte, handle func(ws.OpCode, [
 		}
 		f.op = header.OpCode
 	}
-	if f.message = append(f.message, payload...); !header.Fin {
+	f.message = append(f.message, payload...)
+	if !header.Fin {
 		return nil
 	}
 	op, message := f.op, f.message

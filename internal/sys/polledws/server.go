@@ -136,7 +136,8 @@ func (c *ServerConn) Backlog() int { return len(c.stream.unsent) + c.out.Len() }
 func (c *ServerConn) Flush() error {
 	if s := c.stream; len(s.unsent) > 0 {
 		sent, err := s.offer(s.unsent)
-		if s.unsent = s.unsent[sent:]; err != nil || len(s.unsent) > 0 {
+		s.unsent = s.unsent[sent:]
+		if err != nil || len(s.unsent) > 0 {
 			return err
 		}
 		s.unsent = nil

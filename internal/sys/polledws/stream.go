@@ -30,7 +30,8 @@ type stream struct {
 
 func (s *stream) dial(ctx context.Context, network, address string) (_ net.Conn, err error) {
 	// Clients have their own keep-alive.
-	if s.Conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address); err != nil {
+	s.Conn, err = (&net.Dialer{KeepAlive: -1}).DialContext(ctx, network, address)
+	if err != nil {
 		return nil, err
 	}
 	return s, nil
@@ -77,7 +78,8 @@ func (s *stream) Write(data []byte) (int, error) {
 	}
 	for written, limit := 0, mono.Time(0); ; {
 		n, err := send(s.fd, data[written:])
-		if written += max(n, 0); written == len(data) {
+		written += max(n, 0)
+		if written == len(data) {
 			return written, nil
 		}
 		if limit == 0 {

@@ -44,7 +44,8 @@ func Follow(ctx context.Context, loops func() int, quotas <-chan float64) {
 				debug.SetGCPercent(gcPercent)
 				hugepages.Allow(true)
 			}
-			if limit = next; limit > 0 && limit < float64(most) {
+			limit = next
+			if limit > 0 && limit < float64(most) {
 				runtime.GOMAXPROCS(min(most, threadsFor(limit)))
 			}
 		case <-ticker.C:

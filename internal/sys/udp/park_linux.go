@@ -43,7 +43,8 @@ func (p *poller) park() error {
 		k.events = p.look()
 		return k.events > 0
 	}
-	if k.raw, err = k.file.SyscallConn(); err != nil {
+	k.raw, err = k.file.SyscallConn()
+	if err != nil {
 		return err
 	}
 	return k.file.SetReadDeadline(time.Time{}) // fails if Go's poller has not taken the descriptor

@@ -98,11 +98,13 @@ type poller struct {
 }
 
 func (p *poller) open() (err error) {
-	if p.queue, err = unix.Kqueue(); err != nil {
+	p.queue, err = unix.Kqueue()
+	if err != nil {
 		return err
 	}
 	p.ids = make(map[uint64]int)
-	if err = p.change(unix.Kevent_t{Filter: unix.EVFILT_USER, Flags: unix.EV_ADD | unix.EV_CLEAR}); err != nil {
+	err = p.change(unix.Kevent_t{Filter: unix.EVFILT_USER, Flags: unix.EV_ADD | unix.EV_CLEAR})
+	if err != nil {
 		return errors.Join(err, p.close())
 	}
 	return nil

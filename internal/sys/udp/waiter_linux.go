@@ -21,15 +21,18 @@ type poller struct {
 }
 
 func (p *poller) open() (err error) {
-	if p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+	p.epoll, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
 		return err
 	}
-	if p.event, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+	p.event, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
+	if err != nil {
 		return errors.Join(err, unix.Close(p.epoll))
 	}
 	// Edge-triggered, so that the counter never needs reading.
 	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: wakeID}
-	if err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, p.event, &event); err != nil {
+	err = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, p.event, &event)
+	if err != nil {
 		return errors.Join(err, p.close())
 	}
 	return nil

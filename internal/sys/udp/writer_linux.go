@@ -70,7 +70,8 @@ func (b *sender) sendmmsg(s *Socket, from, to int) (int, unix.Errno) {
 	for stale := mostStaleErrors; ; { // a fresh socket has room, unless other loops have filled it meanwhile
 		n, _, errno := unix.RawSyscall6(unix.SYS_SENDMMSG, uintptr(s.outlet.fd.Load()),
 			uintptr(unsafe.Pointer(&b.headers[from])), uintptr(to-from), unix.MSG_DONTWAIT, 0, 0)
-		if stale--; errno != 0 && errno != unix.EAGAIN && s.options.Refusals && stale >= 0 {
+		stale--
+		if errno != 0 && errno != unix.EAGAIN && s.options.Refusals && stale >= 0 {
 			continue
 		}
 		if errno != unix.EAGAIN {

@@ -44,12 +44,14 @@ func (f *Framer) Take(pieces []Piece, format media.Codec, payload []byte, timest
 	pieces, f.held = append(pieces, f.held...), nil
 	var opening Piece
 	if !same || f.marked && !resumes {
-		if pieces = f.cutter.flush(pieces); len(pieces) > from {
+		pieces = f.cutter.flush(pieces)
+		if len(pieces) > from {
 			pieces[len(pieces)-1].Last = true
 		}
 		f.begun = false
 		if format == media.H264 {
-			if payload = f.absorb(payload); payload == nil {
+			payload = f.absorb(payload)
+			if payload == nil {
 				return pieces
 			}
 			info, _ = inspectH264(payload)
@@ -63,7 +65,8 @@ func (f *Framer) Take(pieces []Piece, format media.Codec, payload []byte, timest
 		}
 	}
 	ends := marker && f.doubt == 0
-	if pieces = f.cutter.cut(pieces, format, payload, ends); opening.First {
+	pieces = f.cutter.cut(pieces, format, payload, ends)
+	if opening.First {
 		first := &pieces[from]
 		first.First, first.Key, first.Gradual = true, opening.Key, opening.Gradual
 	}

@@ -53,7 +53,8 @@ func (p *ParameterSets) Learn(unit []byte) {
 	}
 	p.sets = append(p.sets, fresh)
 	for size, i := 1, len(p.sets)-1; i >= 0; i-- {
-		if size += 2 + len(p.sets[i].unit); size > pieceSize {
+		size += 2 + len(p.sets[i].unit)
+		if size > pieceSize {
 			p.sets = slices.Delete(p.sets, 0, i+1)
 			break
 		}

@@ -87,7 +87,8 @@ func (a *Arrivals) Append(dst []byte, from, about uint32) []byte {
 		if delta < math.MinInt16 || delta > math.MaxInt16 {
 			break // the next report has a reference of its own
 		}
-		if previous = at; delta >= 0 && delta <= math.MaxUint8 {
+		previous = at
+		if delta >= 0 && delta <= math.MaxUint8 {
 			symbols, deltas = append(symbols, smallDelta), append(deltas, byte(delta))
 		} else {
 			symbols, deltas = append(symbols, largeDelta), binary.BigEndian.AppendUint16(deltas, uint16(delta))

@@ -99,7 +99,8 @@ func (s *Stream) peek() ([]byte, error) {
 	if length > udp.MaxPacket {
 		return nil, errors.New("a packet is too long")
 	}
-	if framed, err = s.reader.Peek(lengthSize + length); err != nil {
+	framed, err = s.reader.Peek(lengthSize + length)
+	if err != nil {
 		return nil, err
 	}
 	return framed[lengthSize:], nil

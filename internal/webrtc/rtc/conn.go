@@ -118,7 +118,8 @@ func IsRTCP(packet []byte) bool {
 
 func (c *Conn) receiveMedia(now mono.Time, path udp.Path, packet []byte) (Kind, []byte) {
 	if c.srtp == nil {
-		if c.collectHandshake(); c.srtp == nil {
+		c.collectHandshake()
+		if c.srtp == nil {
 			return Ignored, nil
 		}
 	}

@@ -58,7 +58,8 @@ func (h *handshake) run(session *Session, identity *Identity) {
 	var keys *srtp.Context
 	conn, err := h.open(session, identity)
 	if err == nil {
-		if err = conn.HandshakeContext(h.ctx); err == nil {
+		err = conn.HandshakeContext(h.ctx)
+		if err == nil {
 			keys, err = exportKeys(conn, session.DTLSClient)
 		}
 		// It stays open until stop, to repeat its last flight if the peer asks.

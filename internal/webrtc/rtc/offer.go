@@ -90,7 +90,8 @@ func (d *description) addSection(direction string, formats []Format) *Section {
 	for _, kind := range feedbackTypes {
 		section.readFeedback("*", kind)
 	}
-	if section.Audio = formats[0].Codec == media.Opus; section.Audio {
+	section.Audio = formats[0].Codec == media.Opus
+	if section.Audio {
 		section.name.Media = "audio"
 	} else {
 		section.Extensions.AudioLevel = 0

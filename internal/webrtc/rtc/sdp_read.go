@@ -206,7 +206,8 @@ func readSection(defaults *mediaSection, lines *sdp.MediaDescription) mediaSecti
 			}
 		case "ssrc-group":
 			if primary, repair, ok := strings.Cut(rest, " "); ok && first == "FID" {
-				if repairs[number(primary)] = number(repair); s.RTXSSRC == 0 {
+				repairs[number(primary)] = number(repair)
+				if s.RTXSSRC == 0 {
 					s.SSRC, s.RTXSSRC = number(primary), number(repair)
 				}
 			} else if first == "SIM" {

@@ -30,7 +30,8 @@ func Join(t *testing.T, count int) []*hosts.Group {
 	t.Helper()
 	addresses, groups := Addresses(t, count), make([]*hosts.Group, count)
 	Each(t, count, func(host int) (err error) {
-		if groups[host], err = hosts.Join(t.Context(), hosts.Members{Addresses: addresses, Self: host}, nil); err == nil {
+		groups[host], err = hosts.Join(t.Context(), hosts.Members{Addresses: addresses, Self: host}, nil)
+		if err == nil {
 			t.Cleanup(groups[host].Close)
 		}
 		return err

@@ -52,7 +52,8 @@ func (e *entry) size() int { return len(e.Participant) + len(e.Name) + len(e.Rol
 func (s *statement) pages(meeting string) [][]byte {
 	pages, used := []tagged.Writer{nil}, 0
 	for _, e := range s.entries {
-		if used += e.size(); used > pageBytes {
+		used += e.size()
+		if used > pageBytes {
 			pages, used = append(pages, nil), e.size()
 		}
 		item := tagged.Writer(nil).Text(tagParticipant, e.Participant).Text(tagName, e.Name).Text(tagRole, string(e.Role))
@@ -101,7 +102,8 @@ func (b *binder) add(p *page) *statement {
 	if p.version > b.version || len(b.pages) != p.count {
 		*b = binder{p.version, make([]*page, p.count)}
 	}
-	if b.pages[p.index] = p; slices.Contains(b.pages, nil) {
+	b.pages[p.index] = p
+	if slices.Contains(b.pages, nil) {
 		return nil
 	}
 	whole := &statement{version: p.version, hands: p.hands}

@@ -124,7 +124,8 @@ func (n *Node) askAround(now mono.Time) mono.Time {
 	}
 	// While nobody is current, a few relays of each region go round the whole cluster. The rest can have from them what they find.
 	round, turn := n.others, &s.turn
-	if s.rounds++; n.behind >= farGossips && !s.othersRun && s.rounds%farEvery > 0 {
+	s.rounds++
+	if n.behind >= farGossips && !s.othersRun && s.rounds%farEvery > 0 {
 		round, turn = n.near, &s.nearTurn
 	}
 	for range min(startSources, len(round)) {

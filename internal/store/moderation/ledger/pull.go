@@ -89,7 +89,8 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(p.scope, n.book.search(p.before)),
 				meeting: p.meeting, without: ^p.shelves, offer: p.offer,
 			})
-			if p.sendAt = now.Add(pullRetry); p.before == pastTheEnd && n.current != n.held {
+			p.sendAt = now.Add(pullRetry)
+			if p.before == pastTheEnd && n.current != n.held {
 				p.sendAt = p.giveUpAt // askAround comes back to it
 			}
 		}
@@ -115,7 +116,8 @@ func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 		if !part.has(l.Meeting, l.shelf) {
 			continue
 		}
-		if room -= l.encodedSize(); room < 0 {
+		room -= l.encodedSize()
+		if room < 0 {
 			break
 		}
 		page.rulings = append(page.rulings, l.Ruling)
