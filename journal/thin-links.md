@@ -127,7 +127,7 @@ The asked-layer share stayed at 0.9998 or more. The extra freezes in the swings 
 
 ### Result
 
-Seeds 200,001 to 220,480 went from 13 breaches of `base_last` to 3, with other work landing too. Seeds 100,001 to 120,480, which guided nothing in this round, went from 12 at `835f8f2` to 6.
+Seeds 200,001 to 220,480 went from 13 breaches of `base_last` to 3, with other work landing too. Seeds 100,001 to 120,480, which guided nothing here, went from 12 at `835f8f2` to 6.
 On real processes, on a busy machine, `link-shallow-queue`, `last-miles` and `squeeze-swings` held in 5 runs each.
 
 Of the missing base layers that we traced, the most frequent cause was a tree that moved onto a squeezed trunk. Routes that heed capacity would end that, and we did not try them.

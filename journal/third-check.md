@@ -26,7 +26,7 @@ The simulator's workload had shown none of 1, 3, 4 and 5: its clients are never 
 
 ## After the fixes
 
-Another checker, who also read none of the relay's code, ran the ten plans once on `00a4f65`, and caught every plant again. No promise broke, and none of the six findings recurred.
+Another model, which also read none of the relay's code, ran the ten plans once on `00a4f65`, and caught every plant again. No promise broke, and none of the six findings recurred.
 Three of them are races and the last is unfixed, so one run says little of those.
 
 | Promise | Checked | Worst |
