@@ -42,6 +42,9 @@ func (f *follower) add(asked, reading, answered mono.Time) (offset, doubt time.D
 func (g *Group) ClockError() time.Duration { return time.Duration(g.clock.worstError.Load()) }
 
 func (g *Group) startClock(ctx context.Context) error {
+	if _, err := Share(ctx, g, "arrival", true); err != nil { // the first host tells the time only once all are there
+		return err
+	}
 	conns, err := g.Spokes(ctx, forClock)
 	for host, conn := range conns {
 		if host != First {

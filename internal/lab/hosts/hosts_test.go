@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/hosts/hoststest"
@@ -73,5 +74,20 @@ func TestAHostWithAnotherPlanIsToldSo(t *testing.T) {
 			return fmt.Errorf("host %d: %w", host, err)
 		}
 		return nil
+	})
+}
+
+func TestAHostMayStartLongAfterTheOthers(t *testing.T) {
+	t.Parallel()
+	addresses := hoststest.Addresses(t, 3)
+	hoststest.Each(t, len(addresses), func(host int) error {
+		if host == 2 {
+			time.Sleep(11 * time.Second) // longer than a host may be silent once it has joined
+		}
+		g, err := hosts.Join(t.Context(), hosts.Members{Addresses: addresses, Self: host}, nil)
+		if err == nil {
+			t.Cleanup(g.Close)
+		}
+		return err
 	})
 }
