@@ -53,7 +53,8 @@ func (c *Client) redirect(from attempt, hello *protocol.Message, now mono.Time) 
 	if !named {
 		next = from.relay
 	}
-	c.dial(next, now)
+	s.tried = append(s.tried, next.URL)
+	c.open(attempt{relay: next, dialed: now, advised: named})
 	c.schedule()
 	return true
 }

@@ -67,6 +67,8 @@ type attempt struct {
 	dialed mono.Time
 	knock  bool // it is no part of the round
 	rival  bool // and it is to show whether its region is nearer
+	// advised says that another relay preferred it, whose news may be old.
+	advised bool
 	// A spare has said Hello already, which took so long.
 	hello *protocol.Message
 	took  time.Duration
@@ -325,7 +327,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case hello.Reason != "" && !c.waives(hello):
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
-	case s.optional && (hello.Starting || hello.Apart), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
+	case (s.optional || winner.advised) && (hello.Starting || hello.Apart), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	case rescue && hello.Apart && now < s.choosyUntil:
