@@ -7,18 +7,21 @@ import (
 	"trunkline/internal/signal/token"
 )
 
-// paddedSpans sums the growth of each counter over the tenths of a second in which packets of sound had long headers.
+// paddedSpans sums the growth of each counter over the tenths of a second in which its packets had long headers.
 const paddedSpans = `(() => {
 	window.padded = { packets: 0, energy: 0, frames: 0, videoPackets: 0, videoHeaders: 0 };
 	let before, soundLost = 0;
 	setInterval(async () => {
-		const [[sound], [video]] = [await stats("inbound-rtp", "audio"), await stats("inbound-rtp", "video")].map((all) => all.filter((s) => s.packetsReceived));
+		const [[sound], videos] = [await stats("inbound-rtp", "audio"), await stats("inbound-rtp", "video")].map((all) => all.filter((s) => s.packetsReceived));
+		const [video] = videos.sort((a, b) => a.mid - b.mid); // red's, which came first
 		if (!sound || !video) return;
 		const now = {
 			packets: sound.packetsReceived, headers: sound.headerBytesReceived, energy: sound.totalAudioEnergy, lost: sound.packetsLost,
 			frames: video.framesDecoded, videoPackets: video.packetsReceived, videoHeaders: video.headerBytesReceived,
 		};
-		if (before && now.headers - before.headers > 800 * (now.packets - before.packets)) for (const key in padded) padded[key] += now[key] - before[key];
+		const add = (...keys) => keys.forEach((key) => (padded[key] += now[key] - before[key]));
+		if (before && now.headers - before.headers > 800 * (now.packets - before.packets)) add("packets", "energy");
+		if (before && now.videoHeaders - before.videoHeaders > 300 * (now.videoPackets - before.videoPackets)) add("frames", "videoPackets", "videoHeaders");
 		// The first sound after a stop has a gap, where the relay has dropped what was too old to play.
 		now.stopped = now.packets === before?.packets;
 		if (!before?.stopped) soundLost += now.lost - (before?.lost ?? 0);
@@ -27,7 +30,7 @@ const paddedSpans = `(() => {
 	}, 100);
 })()`
 
-// A relay that is short of CPU pads every packet to one size, in its header extension.
+// A relay that is short of CPU pads every packet of a visit to one size, in its header extension.
 func TestPacketsThatArePaddedToFullSizePlay(t *testing.T) {
 	w := newWorldOn(t, startBrowser(t), startRelays(t, "regions: {east: 1}")) // with no other to move to
 	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "east-1")
@@ -35,6 +38,10 @@ func TestPacketsThatArePaddedToFullSizePlay(t *testing.T) {
 	viewer.watch("red", "camera", large)
 	viewer.plays("red", "red", highWidth)
 	viewer.hears("red")
+	red.do("tune((layers) => (layers.find((l) => l.scaleResolutionDownBy > 2).maxBitrate = 30000))") // a base frame is one short packet
+	w.join("green", token.Speaker, "east-1").do("startBusyCamera()")                                 // whose packets are the largest
+	viewer.watch("green", "camera", small)
+	viewer.plays("green", "green", 0)
 	viewer.do(paddedSpans)
 	viewer.describe = "JSON.stringify(padded)"
 
@@ -46,7 +53,7 @@ func TestPacketsThatArePaddedToFullSizePlay(t *testing.T) {
 		resume := w.process("east-1").Pause()
 		time.Sleep(400 * time.Millisecond)
 		resume()
-		time.Sleep(2 * time.Second)
+		time.Sleep(800 * time.Millisecond) // stops that are further apart are no shortage
 	}
 	t.Log(eval[string](viewer, viewer.describe))
 	viewer.expect(0, "lost")
