@@ -37,8 +37,8 @@ The recorder is that of the fourth check. It shares no code with the product and
 |---|---|
 | 1. All relays are throttled to 25% at once, which is as little as 1.5 ms in 100 ms. Some fall silent, their clients leave, and no relay takes them for up to 10 s. Every breach but `base_last` is from this one fault. One relay at 25% broke nothing. | **Open.** The recorder's clients are less patient than the product's: they hang up after 0.6 s of silence, and wait 0.5 s for a `hello`. |
 | 2. Base packets overflow a thin line while higher layers are sent. Four times it was the first second that is judged after a client connected, with 4 to 56 packets. Once it was on a 0.8 Mbps line during another relay's pause. | **Open**, and not traced. |
-| 3. With all relays at 50%, a relay with 2 to 3 ms in 100 ms stops the stage and sound, with a notice. The lab allows that only below 50%. On `573eb82` and a busy machine, the recorder's one run and both of the lab's showed it. One of those also refused two saved sessions. | **Not shown to be fixed.** On `04590ba` it did not come in two faults of the recorder, nor in three seeds of the lab. Links now hold, which they did not in the fourth check. |
-| 4. The Go client's first join follows `prefer` to a relay whose `hello` says `apart` or `starting`. The browser library does not. | **Open.** Adding those two cases to `protocol/testdata/placement.json` shows it. |
+| 3. With all relays at 50%, a relay with 2 to 3 ms in 100 ms stops the stage and sound, with a notice. The lab allows that only below 50%. On `573eb82` and a busy machine, the recorder's one run and both of the lab's showed it. One of those also refused two saved sessions. | `088a2cc` and `42ffff8` give viewers up later. On `04590ba` it did not come in two faults of the recorder, nor in three seeds of the lab. [It remains a known breach](../docs/promises.md#known-breaches). Links now hold, which they did not in the fourth check. |
+| 4. The Go client's first join follows `prefer` to a relay whose `hello` says `apart` or `starting`. The browser library does not. | Fixed in `d752419`, which changes no relay. Both clients pass the lost cases, and the lab passed `crash-kept-disk.yaml` on it. |
 
 ## False alarms
 
@@ -78,9 +78,10 @@ The last two ran before the final commit. The same scenario passes with no bug. 
 | The governor's deepest quota is 30%, not 23%, and one pause of 1 s is no longer a case | Weaker. At 23% it runs 1 s late in that model. |
 | A hung gateway's gap may be 400 ms, not 300 | Weaker, [by design](a-gateway-that-hangs.md). Both limits are from this round. |
 | A test of the floor's keyframe has lossless trunks | Right. With loss it fails 8 of 200 seeds, both at `b0c024c` and now. |
-| Placement cases moved to shared transcripts | Three were lost, and two of them show finding 4. |
+| Placement cases moved to shared transcripts | Three were lost, and two of them showed finding 4. All are back. |
+| The browser's test of padded packets has a stutter and a second camera | As strict, with the same limits. It fails when the relay does not pad. |
 
-The other changes follow a rename, a new rule or a deleted mechanism, or are stricter. They were read, not mutated. The browser tests' changes were judged from their authors' notes alone.
+The other changes follow a rename, a new rule or a deleted mechanism, or are stricter. They were read, not mutated. The other browser tests' changes were judged from their authors' notes alone.
 
 ## Whole machines
 
