@@ -80,7 +80,7 @@ func (p *placing) deadline() mono.Time {
 
 // outdoes reports whether a rival's Hello shows a better region. It must not win only because the client's own is out of order.
 func (p *placing) outdoes(rival attempt, hello *protocol.Message, now mono.Time) bool {
-	return now.Sub(rival.dialed)+headStart < p.toBeat && hello.Relay != nil && !hello.Starting && !hello.Apart && hello.Reason != protocol.Stranded
+	return now.Sub(rival.dialed)+headStart < p.toBeat && hello.Relay != nil && !unsettled(hello) && hello.Reason != protocol.Stranded
 }
 
 // tryPreferred dials the one relay that the home has named. A client on a thin line stays, since it could not move without a gap.

@@ -292,6 +292,9 @@ func (c *Client) waives(hello *protocol.Message) bool {
 	}
 }
 
+// unsettled reports whether a relay may lack some of the meeting for now.
+func unsettled(hello *protocol.Message) bool { return hello.Starting || hello.Apart }
+
 // handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
 func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.Time) bool {
 	c.followSilence(now)
@@ -327,7 +330,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case hello.Reason != "" && !c.waives(hello):
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
-	case (s.optional || winner.advised) && (hello.Starting || hello.Apart), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
+	case (s.optional || winner.advised) && unsettled(hello), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	case rescue && hello.Apart && now < s.choosyUntil:

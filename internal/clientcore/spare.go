@@ -55,7 +55,7 @@ func (c *Client) advanceSpare(now mono.Time) {
 
 func (c *Client) handleSpareMessage(message *protocol.Message, now mono.Time) {
 	switch s := &c.spare; {
-	case message.Type == protocol.Hello && message.Reason == "" && !message.Starting && !message.Apart:
+	case message.Type == protocol.Hello && message.Reason == "" && !unsettled(message):
 		s.hello, s.took = message, now.Sub(s.dialed)
 		c.transport.SendMessage(s.id, &protocol.Message{Type: protocol.Reserve, ID: 1, Token: c.config.Token, Resume: c.resume})
 	case message.Type == protocol.Ack && s.hello != nil:
