@@ -81,3 +81,24 @@ All have seed 1, and all let displaced clients leave their hosts. The relay's co
 | The same, larger; the crowd was late | 15,900 | 16 | void | 2.6 / 69 | 0 | 168 / 636 | 1,985 | 413 |
 | Full size | 106,000 | 100 | no report: the first host was killed, its audit far behind | | | | | |
 | Full size, the audit's backlog in small lists | 106,000 | 100 | void | 19.1 / 250 | 0 | 90 / 248 | 2,137 | 942 |
+
+## On 14 hosts
+
+These are of `04590ba`, on the only machines that could be had. The full size needs about a hundred. `global.yaml` had `lan: {real: true}`, and `audio: {murmur: 5%}` in every meeting.
+"Withheld" is the most core-seconds that the hypervisor took from one host.
+
+| Run | Attendees | Hosts | Withheld | | Lag p99 / worst | Violations | Excess p50 / p99 | Worst resume | Attendees a core |
+|---|---|---|---|---|---|---|---|---|---|
+| All-hands, seed 1 | 12,000 | 13 | 9 | valid | 4.5 / 95 | 0 | 70 / 170 | 2,623 | 981 |
+| With sound, seed 1 | 12,000 | 13 | 6 | valid | 4.4 / 85 | 0 | 74 / 131 | 2,635 | 828 |
+| All-hands, seed 2 | 12,000 | 13 | 21 | void | 4.8 / 200 | 0 | 69 / 120 | 1,890 | 950 |
+| Global, seed 1 | 5,300 | 8 | 3 | void | 9.0 / 330 | 0 | 162 / 490 | 1,264 | 238 |
+| Global, seed 1 | 10,600 | 14 | 5 | valid | 1.7 / 72 | 1 `base_last` | 164 / 1,168 | 1,426 | 320 |
+| Global, seed 2 | 10,600 | 14 | 28 | void | 12.3 / 3,940 | 7,150 `acks_survive`, 113 `base_last`, 5,897 `explicit_refusal`, 1 `ordered_once`, 57,146 `resume_3s` | 146 / miss | never | 280 |
+| Global, seed 1 | 15,900 | 14 | 67 | void | 2.3 / 356 | 62 `acks_survive`, 277 `base_last`, 3,513 `explicit_refusal`, 76,017 `resume_3s` | 276 / miss | over 3,000 | 428 |
+
+- In the all-hands' seed 1, four fifths of the slowest 1% are one switch, about 5 s after the speaker's relay crashed. Their notice came 155 ms late. With sound, the same switch has a third of them.
+- In the valid run of 400 relays the slowest 1% are all one switch, at 54 s, after which the regions behind `us-west` froze for a second. The `base_last` is of that second too. No shaper was late then, and the cause is not traced.
+- A region of 25 with its crowd takes 5 to 6.6 cores of the busiest hosts at 10,600 attendees. The two void runs that broke promises are not traced, and we kept no relay's log of them. The `ordered_once` is a resend that no report allowed.
+- With a region or two to a host, the first host gets the largest region and the audit too. On 8 hosts its shaper was the latest by far, so on 14 we put the fastest machine first.
+- The first attempt never began: hosts that started over 10 s before the last one asked for the time, and gave up. Until then they had always been started together.
