@@ -48,6 +48,28 @@ No item is large, so we cut several a little, and put the rest in a better order
 - **That more threads get a large relay a fairer share.** They do, and the handing over between them costs more.
 - **That a relay should pace itself under what it got in a burst.** That suits a quota. On a machine that shares fairly it [collapsed](shedding-for-cpu.md).
 
+## Against earlier releases
+
+`harborline.yaml` on one 32-core machine, each build with its own lab, in turn with `1ea029f`. The two halves ran on different machines. "Stolen" is core-seconds that the hypervisor withheld.
+
+| Build | Seed | Stolen | Valid | Violations | Switch excess p50 / p99, ms | Frozen share p99 | Relays' cores |
+|---|---|---|---|---|---|---|---|
+| New | 1 | 203, with the warm-up | No | Over 700,000 | Missed | 0.72 | 16.9 |
+| `1f9a429` | 1 | 25 | Yes | 12 | 177 / missed | 0.192 | 15.9 |
+| New | 2 | 3 | No | 0 | 137 / 570 | 0.113 | 13.6 |
+| `1f9a429` | 2 | 3 | Yes | 0 | 149 / 1,020 | 0.101 | 15.7 |
+| New | 3 | 4 | No | 1 | 123 / 526 | 0.097 | 13.5 |
+| `1f9a429` | 3 | 13 | Yes | 2 | 167 / 1,656 | 0.125 | 15.7 |
+| New, with sound | 1 | 1 | No | 32,926 | 276 / missed | 0.308 | 15.6 |
+| `ba52ad0` | 1 | 5 | Yes | 0 | 166 / 852 | 0.110 | 15.1 |
+| New | 4 | 4 | Yes | 0 | 114 / 497 | 0.079 | 13.2 |
+| `ba52ad0` | 2 | 1 | Yes | 2 | 157 / 734 | 0.085 | 15.0 |
+| New | 5 | 1 | Yes | 0 | 108 / 532 | 0.078 | 12.8 |
+| `ba52ad0` | 3 | 2 | Yes | 1 | 166 / 768 | 0.089 | 15.0 |
+
+The p99 is better, and freezes are not. Against [the build before this work](one-schedule.md#against-the-release-before), which was not run beside it, the cores are the same and the frozen share is worse: 0.057 to 0.071 then.
+We take that for the price of putting stages before tiles, and did not show it. The sends that were saved do not show in the total either.
+
 ## What is left
 
 The relays' cost is now mostly sealing and sending, so the machine stays full for some hundreds of milliseconds at each switch. [The measurements](../docs/figures.md#the-all-hands) have the result.
