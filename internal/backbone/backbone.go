@@ -222,7 +222,7 @@ func (b *Backbone) call(function func(now mono.Time)) {
 func (b *Backbone) transmit(to cluster.RelayID, packet []byte) {
 	if address := b.config.Addresses[to]; address.IsValid() { // or its name has not been found yet
 		path := udp.Path{Remote: address, DSCP: b.marks[to]}
-		if b.ringing && wire.Type(packet[0]&7) == wire.Control {
+		if b.ringing && wire.TypeOf(packet) == wire.Control {
 			b.writer.Send(b.socket, path, bell)
 		}
 		b.writer.Send(b.socket, path, packet)

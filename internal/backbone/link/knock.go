@@ -17,7 +17,7 @@ func Knock(key cluster.Key, to cluster.RelayID) []byte {
 
 // AnswerKnock returns nil for any packet but a knock for this relay.
 func AnswerKnock(packet []byte, keys []cluster.Key, self cluster.RelayID) []byte {
-	if len(packet) < 2 || wire.Type(packet[0]&7) != wire.Hello || stage(packet[1]) != stageKnock || wire.VersionOf(packet) != wire.Version {
+	if len(packet) < 2 || wire.TypeOf(packet) != wire.Hello || stage(packet[1]) != stageKnock || wire.VersionOf(packet) != wire.Version {
 		return nil
 	}
 	knock, err := ParseHello(packet, keys)
@@ -35,7 +35,7 @@ func AnswersKnock(packet []byte, key cluster.Key, from cluster.RelayID) bool {
 
 // ClaimedSender is who a hello says that it is from, or zero. Every version keeps that in one place.
 func ClaimedSender(packet []byte) cluster.RelayID {
-	if len(packet) < 6 || wire.Type(packet[0]&7) != wire.Hello {
+	if len(packet) < 6 || wire.TypeOf(packet) != wire.Hello {
 		return 0
 	}
 	return cluster.RelayID(binary.BigEndian.Uint32(packet[2:]))

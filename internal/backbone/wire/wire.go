@@ -60,6 +60,9 @@ const lateUnit = 16 * time.Millisecond
 // Type says what a packet carries.
 type Type uint8
 
+// TypeOf reads the type of a packet that is not empty.
+func TypeOf(packet []byte) Type { return Type(packet[0] & 7) }
+
 // The packet types.
 const (
 	Hello    Type = iota // the handshake
@@ -113,7 +116,7 @@ func ParsePrefix(packet []byte) (Prefix, error) {
 		return Prefix{}, versionError(VersionOf(packet))
 	}
 	return Prefix{
-		Type:    Type(packet[0] & 7),
+		Type:    TypeOf(packet),
 		KeyID:   packet[0] >> 3 & 3,
 		LinkID:  binary.BigEndian.Uint16(packet[1:]),
 		Counter: binary.BigEndian.Uint32(packet[2:]) & 0xffffff,
