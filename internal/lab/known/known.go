@@ -1,0 +1,55 @@
+// Package known marks the test of an open bug as expected to fail. Each mark names the bug's page in
+// the journal, and the README's known issues have a line for it.
+package known
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// bare is set, to a test's name, in the process that runs that test without its mark.
+const bare = "TRUNKLINE_UNMARKED_TEST"
+
+// Bug runs a deterministic test that must fail with symptom in its output. Once the test passes, Bug
+// fails, so that the mark cannot outlive the bug. It must be all that its caller does.
+func Bug(t *testing.T, page, symptom string, test func(*testing.T)) {
+	t.Helper()
+	out, failed, marked := run(t, test)
+	switch {
+	case !marked:
+	case !failed:
+		t.Errorf("journal/%s.md no longer shows: remove the mark and the known issue", page)
+	case !strings.Contains(out, symptom):
+		t.Errorf("this failed without %q, so not by journal/%s.md:\n%s", symptom, page, out)
+	default:
+		t.Logf("failed as expected, by journal/%s.md:\n%s", page, out)
+	}
+}
+
+// TimedBug is Bug for a test whose result depends on timing. It reports, and never fails.
+func TimedBug(t *testing.T, page string, test func(*testing.T)) {
+	t.Helper()
+	if out, failed, marked := run(t, test); marked {
+		t.Logf("journal/%s.md showed: %v\n%s", page, failed, out)
+	}
+}
+
+// run runs the calling test again in a process of its own, where it may fail or panic. There it calls
+// test, and marked is false.
+func run(t *testing.T, test func(*testing.T)) (out string, failed, marked bool) {
+	if os.Getenv(bare) == t.Name() {
+		test(t)
+		return "", false, false
+	}
+	levels := strings.Split(t.Name(), "/")
+	for i, name := range levels {
+		levels[i] = "^" + regexp.QuoteMeta(name) + "$"
+	}
+	cmd := exec.CommandContext(t.Context(), os.Args[0], "-test.run="+strings.Join(levels, "/"), "-test.timeout=10m")
+	cmd.Env = append(os.Environ(), bare+"="+t.Name())
+	output, err := cmd.CombinedOutput()
+	return string(output), err != nil, true
+}
