@@ -91,6 +91,8 @@ type Message struct {
 	Again bool `json:"again,omitempty"`
 	// Prefer names one of Relays that has more room. In a Hello it is advice for a first Join.
 	Prefer string `json:"prefer,omitempty"`
+	// Shut, in an Overloaded Hello, says that the relay's neighbours have no CPU for a new attendee either.
+	Shut bool `json:"shut,omitempty"`
 	// Shares, in a Hello or a Fallback, say where to go when this relay fails.
 	Shares Shares `json:"shares,omitempty"`
 	// Starting says that the relay has not found the rest of the cluster yet.

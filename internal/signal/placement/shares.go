@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -52,6 +53,11 @@ func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 		}
 	}
 	return shares
+}
+
+// Full reports whether no neighbour is known to have room for even one more attendee.
+func (b *Board) Full(now mono.Time) bool {
+	return !slices.ContainsFunc(b.neighbours, func(n neighbour) bool { return n.takes(now) && n.spare > 0 })
 }
 
 // takes reports whether nothing but room decides how many clients a neighbour can take.
