@@ -72,7 +72,7 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 		if m := &b.marks[c.Layer]; !c.trail.Replay && m.from == 0 {
 			m.from = c.Seq
 		}
-		if !c.trail.Replay && c.Seq+overtakenBy <= st.newest {
+		if !c.trail.Replay && st.newest-c.Seq >= overtakenBy {
 			b.peer.Link.Hurry()
 		}
 	}

@@ -110,7 +110,7 @@ func (n *Node) openFloor(s *source) {
 
 func (n *Node) receiveNeed(from *neighbour, f *tagged.Fields) {
 	s := n.sources.Get(readKey(f))
-	incarnation, layer, rest, after := uint32(f.Uint(needIncarnation)), protocol.Layer(f.Uint(needLayer)), f.Bool(needRest), media.Seq(f.Uint(needAfter))
+	incarnation, layer, rest, after := uint32(f.Uint(needIncarnation)), protocol.Layer(f.Uint(needLayer)), f.Bool(needRest), readSeq(f, needAfter)
 	had := position{after, f.Uint(needMissing)}
 	if s != nil && s.entry == nil && s.incarnation == 0 {
 		s.incarnation = incarnation // at a new transit relay the need comes ahead of the entry

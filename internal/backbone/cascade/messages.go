@@ -123,3 +123,8 @@ func (s *source) message(kind byte) tagged.Writer { return writeKey(tagged.Write
 func readLayers(f *tagged.Fields, tag tagged.Tag) media.LayerSet {
 	return media.LayerSet(f.Uint(tag)) & media.AllLayers
 }
+
+// readSeq returns a Seq that has a number after it.
+func readSeq(f *tagged.Fields, tag tagged.Tag) media.Seq {
+	return media.Seq(min(f.Uint(tag), uint64(endSeq-1)))
+}

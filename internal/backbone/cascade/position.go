@@ -29,7 +29,7 @@ func (p position) and(q position) position {
 // position leaves out the holes that a keyframe has made harmless.
 func (st *stream) position() position {
 	p, first := position{after: st.newest}, max(st.keyframe, st.next, media.Seq(st.cache.First()))
-	for i := media.Seq(1); i < positionSpan && st.cache.Len() > 0 && first+i <= st.newest; i++ {
+	for i := media.Seq(1); i < positionSpan && st.cache.Len() > 0 && int64(first)+int64(i) <= int64(st.newest); i++ {
 		if st.at(st.newest-i) == nil {
 			p.missing |= 1 << i
 		}

@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"math"
 	"time"
 
 	"trunkline/internal/backbone/mesh"
@@ -16,6 +17,8 @@ import (
 const (
 	// maxCached is the most sequence numbers that one stream's cache spans.
 	maxCached = 8192
+	// endSeq is never taken, so every packet that a relay holds or passes on has a number after its own.
+	endSeq media.Seq = math.MaxUint32
 	// repairWait is how long a missing packet holds a stream up before a keyframe is asked for as
 	// well. It covers two tries on a long trunk.
 	repairWait = 400 * time.Millisecond
@@ -41,9 +44,14 @@ type stream struct {
 	previous  media.Seq
 	hole      media.Seq
 	holeSince mono.Time
+	// Of the frames that begin at next and at keyframe.
+	nextScan, keyframeScan scan
 
 	need need
 }
+
+// scan is how far a frame has been found to have no gap and no end, so that its next packet need not look again.
+type scan struct{ start, reached media.Seq }
 
 type cached struct {
 	*media.Packet // nil for one that has not come
@@ -64,7 +72,7 @@ func (st *stream) at(seq media.Seq) *cached {
 // add returns nil for a packet that has been here before, or may have been.
 func (st *stream) add(arrival cached) *cached {
 	seq := arrival.Seq
-	if seq <= st.forgot || int64(seq) <= int64(st.newest)-maxCached || st.at(seq) != nil {
+	if seq <= st.forgot || seq == endSeq || int64(seq) <= int64(st.newest)-maxCached || st.at(seq) != nil {
 		return nil
 	}
 	if first := int64(seq) - maxCached; st.cache.Len() > 0 && first > st.cache.First() {
@@ -176,9 +184,9 @@ func (n *Node) assemble(now mono.Time, s *source, layer protocol.Layer) {
 			st.next++
 		}
 		start := st.next
-		end := st.frameEnd(start)
+		end := st.frameEnd(start, &st.nextScan)
 		if end == 0 {
-			start, end = st.keyframe, st.frameEnd(st.keyframe)
+			start, end = st.keyframe, st.frameEnd(st.keyframe, &st.keyframeScan)
 			if start <= st.next || end == 0 {
 				return
 			}
@@ -204,16 +212,22 @@ func isPadding(packet *media.Packet) bool {
 }
 
 // frameEnd returns one more than the last Seq of the frame that begins at start, or zero if it is not whole.
-func (st *stream) frameEnd(start media.Seq) media.Seq {
+func (st *stream) frameEnd(start media.Seq, last *scan) media.Seq {
 	first := st.at(start)
-	for seq := start; ; seq++ {
-		switch c := st.at(seq); {
+	if first == nil {
+		return 0
+	}
+	if last.start != start {
+		*last = scan{start, start}
+	}
+	for ; ; last.reached++ {
+		switch c := st.at(last.reached); {
 		case c == nil:
 			return 0
 		case !isPadding(c.Packet) && c.Timestamp != first.Timestamp: // its sender set no marker
-			return seq
+			return c.Seq
 		case c.Last:
-			return seq + 1
+			return c.Seq + 1
 		}
 	}
 }

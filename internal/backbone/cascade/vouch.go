@@ -216,7 +216,7 @@ func (n *Node) vouch(s *source, q *question, asked mono.Time, f *tagged.Fields) 
 	event, incarnation := feed.Vouched{Source: s.key, Asked: asked}, uint32(f.Uint(letterIncarnation))
 	standings := slices.Collect(f.Messages(letterStanding))
 	for layer, standing := range standings[:min(len(standings), protocol.LayerCount)] {
-		newest := media.Seq(standing.Uint(standingNewest))
+		newest := readSeq(&standing, standingNewest)
 		event.Datings[layer][1] = feed.Dating{From: newest + 1, After: asked}
 		if age := time.Duration(uint32(standing.Uint(standingKeyframeAgeMs))) * time.Millisecond; age != 0 {
 			event.Datings[layer][0] = feed.Dating{From: newest - media.Seq(standing.Uint(standingSinceKeyframe)), After: asked.Add(-age)}
