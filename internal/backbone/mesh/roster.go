@@ -185,10 +185,11 @@ func (r *roster) whole(region int) (all places) {
 	return all
 }
 
+// each leaves out the relays that a reload has removed since the set was made.
 func (r *roster) each(region int, set places) iter.Seq[*Relay] {
 	return func(yield func(*Relay) bool) {
-		for ; set != 0; set &= set - 1 {
-			if !yield(r.byPlace[region][bits.TrailingZeros64(uint64(set))]) {
+		for relays := r.byPlace[region]; set != 0; set &= set - 1 {
+			if place := bits.TrailingZeros64(uint64(set)); place < len(relays) && relays[place] != nil && !yield(relays[place]) {
 				return
 			}
 		}
