@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"errors"
@@ -19,7 +20,10 @@ import (
 //	confirm  both nonces, repeated until the peer is heard
 //
 // A link starts only on a hello that echoes a nonce which has not been used yet, so a replayed
-// hello changes nothing. Two opens that cross end in the same link. The hellos carry the key exchange.
+// hello changes nothing. The hellos carry the key exchange.
+//
+// Two opens that cross must end in the same link, so both handshakes must be under one key. That is the first key of the
+// relay with the lesser id, unless the other's open shows that it lacks that.
 type stage uint8
 
 const (
@@ -30,7 +34,7 @@ const (
 	stageKnockAnswer
 )
 
-const macSize = 16
+const macSize, fingerprintSize = 16, 4
 
 // ErrForeignKey says that a hello is not signed with a key of this cluster.
 var ErrForeignKey = errors.New("hello is not signed with this cluster's key")
@@ -42,6 +46,7 @@ const (
 	helloEchoNonce
 	helloEchoLinkID
 	helloExchange
+	helloAccepts // in an open: see fingerprint
 )
 
 // offer is the public part of a Half.
@@ -72,12 +77,27 @@ type Hello struct {
 	keys         []cluster.Key // all that the receiver accepts
 	sender, echo offer
 	exchange     []byte
+	accepts      []byte
 }
 
-// Open returns the packet that starts a handshake.
-func Open(key cluster.Key, from, to cluster.RelayID, mine *Half) []byte {
-	message, _ := mine.exchange.step(key, from, to, nil)
-	return Hello{From: from, To: to, key: key, sender: mine.offer, exchange: message}.marshal()
+// Open returns the packet that starts a handshake. accepted are all the keys that this relay has.
+func Open(key cluster.Key, from, to cluster.RelayID, mine *Half, accepted ...cluster.Key) []byte {
+	open := Hello{From: from, To: to, key: key, sender: mine.offer}
+	open.exchange, _ = mine.exchange.step(key, from, to, nil)
+	for _, key := range accepted {
+		open.accepts = append(open.accepts, open.fingerprint(key)...)
+	}
+	return open.marshal()
+}
+
+// fingerprint names a key to those who have it.
+func (h Hello) fingerprint(key cluster.Key) []byte {
+	return derive(key, "fingerprint", h.sender.Nonce[:])[:fingerprintSize]
+}
+
+// senderAccepts takes an open that names no keys to accept any, as each relay does in a rotation.
+func (h Hello) senderAccepts(key cluster.Key) bool {
+	return len(h.accepts) == 0 || bytes.Contains(h.accepts, h.fingerprint(key))
 }
 
 // Respond takes the next step with the half that this relay holds ready for h's sender. It returns
@@ -85,6 +105,9 @@ func Open(key cluster.Key, from, to cluster.RelayID, mine *Half) []byte {
 func (h Hello) Respond(mine *Half) (reply []byte, secrets *Secrets) {
 	if h.stage != stageOpen && h.echo != mine.offer {
 		return nil, nil
+	}
+	if h.stage == stageOpen && h.To < h.From && h.key != h.keys[0] && h.senderAccepts(h.keys[0]) {
+		h.key = h.keys[0]
 	}
 	message, agreed := mine.exchange.step(h.key, h.To, h.From, h.exchange)
 	next := Hello{From: h.To, To: h.From, stage: min(h.stage+1, stageConfirm), key: h.key, sender: mine.offer, echo: h.sender, exchange: message}
@@ -125,6 +148,7 @@ func ParseHello(packet []byte, keys []cluster.Key) (Hello, error) {
 		copy(h.sender.Nonce[:], f.Bytes(helloNonce))
 		copy(h.echo.Nonce[:], f.Bytes(helloEchoNonce))
 		h.sender.LinkID, h.echo.LinkID, h.exchange = uint16(f.Uint(helloLinkID)), uint16(f.Uint(helloEchoLinkID)), f.Bytes(helloExchange)
+		h.accepts = f.Bytes(helloAccepts)
 		return h, nil
 	}
 	return Hello{}, ErrForeignKey
@@ -134,7 +158,8 @@ func (h Hello) marshal() []byte {
 	w := pack.Writer(wire.Prefix{Type: wire.Hello, KeyID: keyID(h.key)}.Append(nil)[:1])
 	w = w.Byte(byte(h.stage)).Uint32(uint32(h.From)).Uint32(uint32(h.To))
 	w = w.Fixed(tagged.Writer(nil).Bytes(helloNonce, h.sender.Nonce[:]).Uint(helloLinkID, uint64(h.sender.LinkID)).
-		Bytes(helloEchoNonce, h.echo.Nonce[:]).Uint(helloEchoLinkID, uint64(h.echo.LinkID)).Bytes(helloExchange, h.exchange))
+		Bytes(helloEchoNonce, h.echo.Nonce[:]).Uint(helloEchoLinkID, uint64(h.echo.LinkID)).Bytes(helloExchange, h.exchange).
+		Bytes(helloAccepts, h.accepts))
 	return append(w, derive(h.key, "hello", w)[:macSize]...)
 }
 

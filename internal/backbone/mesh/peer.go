@@ -87,7 +87,7 @@ func (m *Mesh) dial(now mono.Time) {
 }
 
 func (m *Mesh) open(relay *Relay) {
-	m.config.Transmit(relay.ID, link.Open(m.config.Keys[0], m.self.ID, relay.ID, m.half(relay)))
+	m.config.Transmit(relay.ID, link.Open(m.config.Keys[0], m.self.ID, relay.ID, m.half(relay), m.config.Keys...))
 }
 
 func (m *Mesh) receiveHello(now mono.Time, packet []byte) {
