@@ -83,6 +83,7 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 	}
 	if warning != nil {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
+		hello.Shut = warning == refusedOverloaded && n.board.Full(now)
 	}
 	if turnedAway == nil {
 		hello.Prefer, hello.Shares = n.place(c), n.board.Shares()
