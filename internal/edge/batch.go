@@ -170,6 +170,7 @@ func (b *batch) fill(now mono.Time, c *Client, l *lane, size int) {
 func (b *batch) emit(now mono.Time, c *Client, l *lane, padding int) {
 	next := &b.packets[l.start]
 	l.start++
+	padding = allowedPadding(next.size, padding, c.wire.extends())
 	next.padding = uint16(padding)
 	c.padCredit = max(0, c.padCredit+next.size/paddingShare-padding)
 	c.send(now, l.slot, &next.record, 0)

@@ -106,6 +106,7 @@ func (c *Client) numberSound(now mono.Time, e *ear, h *heard) queuedSound {
 func (c *Client) sendSound(now mono.Time, q *queuedSound, padding int) {
 	from, sound := q.packet, q.sound
 	h := c.hearing
+	padding = allowedPadding(q.size, padding, true)
 	packet := c.link.Buffer()[:fixedHeader]
 	packet[0], packet[1] = rtpVersion|rtpExtension|1, h.payloadType
 	if q.opens {

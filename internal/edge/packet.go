@@ -56,6 +56,18 @@ func (w *wireFormat) carries(format media.Codec) bool {
 	return int(format) < codecCount && w.carried[format]
 }
 
+// extends reports whether packets of video have a header extension.
+func (w *wireFormat) extends() bool { return w.headerLen > fixedHeader }
+
+// allowedPadding is the padding that is wanted for a packet of a size, or none: it must stay within every path,
+// and only one that has a header extension can hold more than maxPadding.
+func allowedPadding(size, wanted int, extended bool) int {
+	if size+wanted > maxDatagram || wanted > maxPadding && !extended {
+		return 0
+	}
+	return wanted
+}
+
 // size is the length of a record's packet of media on the wire, before any padding.
 func (w *wireFormat) size(r *record) int {
 	payload, notes := codec.Detach(r.packet)
