@@ -44,7 +44,9 @@ type Config struct {
 	Datagram func(from cluster.RelayID, payload []byte)
 	// Undeliverable, unless nil, tells that a datagram was dropped because no path leads to its relay.
 	Undeliverable func(to cluster.RelayID)
-	Log           *slog.Logger
+	// Queued, unless nil, is how long the process has so far waited for a core.
+	Queued func() time.Duration
+	Log    *slog.Logger
 }
 
 // Upper is the layer above. It sees only the links that may carry media: those inside the region,

@@ -10,6 +10,8 @@ import (
 // A relay stutters when its process is stopped again and again, for longer than it runs. Each stop may be too short
 // for its links or clients to give it up, while it serves them nothing of use. Only the relay itself can tell, so it
 // yields its trunks as a draining relay does, and sends its clients away as if it were stranded.
+//
+// A wait for a core is no stop. The relay then sends less, and to give its work away would only load the machine more.
 const (
 	// stopGap is a gap between two turns that a running relay never has.
 	stopGap = tick * 3 / 2
@@ -24,11 +26,14 @@ type stutter struct {
 	since, lastStop mono.Time // since is zero while it is steady
 	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
 	shared bool
-	halts  bool // see SetHalting
+	halts  bool          // see SetHalting
+	queued time.Duration // Config.Queued at the last turn
 }
 
-func (s *stutter) note(now mono.Time, gap time.Duration) {
-	if gap < stopGap {
+func (s *stutter) note(now mono.Time, gap, queued time.Duration) {
+	waited := queued - s.queued
+	s.queued = queued
+	if gap < stopGap || waited > gap/2 {
 		s.behind = max(0, s.behind-gap)
 	} else {
 		s.behind, s.lastStop = min(s.behind+min(gap, link.Lease), steadyAfter), now
@@ -63,7 +68,11 @@ func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
 		m.SetHalting(now, true) // new links too
 	}
 	was := m.stutter.since != 0
-	m.stutter.note(now, gap)
+	var queued time.Duration
+	if m.config.Queued != nil {
+		queued = m.config.Queued()
+	}
+	m.stutter.note(now, gap, queued)
 	stutters := m.stutter.since != 0
 	if stutters && m.stutter.lastStop.Add(stopGap) > now {
 		m.compareStutter(now)

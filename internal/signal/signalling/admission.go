@@ -17,8 +17,6 @@ const (
 	maxLoad = 0.8
 	// fullLoad is reached when they have no CPU to spare, or give layers up for want of it.
 	fullLoad = 1
-	// overloadedHandshakes is how many resumes the relay then sets up at a time.
-	overloadedHandshakes = 8
 	// joinBurst is how many seconds' worth of new sessions may come at once.
 	joinBurst = 10
 	// strangerGrace is how long a connection with no join keeps its place from a newcomer.
@@ -87,19 +85,17 @@ func (n *Node) Obstacle() protocol.Reason {
 	return ""
 }
 
-// checkCPU comes before any work on a join. At fullLoad the relay takes only the resumes that have
-// nowhere else to go. Those that send come first, since everybody watches them.
+// checkCPU comes before any work on a join. One that publishes may turn out only to send, so it is left to admit.
 func (n *Node) checkCPU(join *protocol.Message) *refusal {
-	load, handshakes := n.config.Shards.Load(), n.halfOpen-n.strangers.Len()
-	switch {
-	case join.Resume == "" && load > maxLoad:
-		return refusedOverloaded
-	case load < fullLoad:
-		return nil
-	case !join.LastResort || len(join.Publish) == 0 && handshakes >= overloadedHandshakes:
+	if len(join.Publish) == 0 && n.lacksCPU(join) {
 		return refusedOverloaded
 	}
 	return nil
+}
+
+// lacksCPU is never true of one who is in the meeting already. It would only dial others, which are often as short.
+func (n *Node) lacksCPU(join *protocol.Message) bool {
+	return join.Resume == "" && !join.Again && n.config.Shards.Load() > maxLoad
 }
 
 // admit counts a join at the moment that it is accepted.
@@ -107,6 +103,9 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	count, who := &n.senders, holder{claims.Meeting, claims.Subject}
 	if watches {
 		count = &n.watchers
+	}
+	if watches && n.lacksCPU(join) { // a sender costs little, and everybody watches it
+		return refusedOverloaded
 	}
 	if why := n.obstacle(count, join.LastResort); why != nil {
 		return why

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/base/media"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
@@ -108,31 +107,6 @@ func TestOneSubjectCannotFillARelay(t *testing.T) {
 	w.join(w.token("bo"), "").want(1, "")
 	first.conn.Disconnected()
 	w.join(entry, first.resume).want(1, "")
-}
-
-func TestAnOverloadedRelayTakesOnlyLastResortsAndFewAtATime(t *testing.T) {
-	w := readyWorld(t)
-	w.load = 1
-	refused := w.joinWith(protocol.Message{Token: w.token("ada"), Resume: "stored", Offer: "not even read"})
-	refused.want(1, protocol.Overloaded)
-	if hello := refused.got[0]; hello.Reason != protocol.Overloaded {
-		t.Errorf("the hello was %+v", hello)
-	}
-	lastResort := func(n int) *peer {
-		return w.joinWith(protocol.Message{Token: w.token(strconv.Itoa(n)), Resume: "stored", LastResort: true})
-	}
-	first := lastResort(0)
-	for n := 1; n < overloadedHandshakes; n++ {
-		lastResort(n).want(1, "")
-	}
-	lastResort(100).want(1, protocol.Overloaded)
-	first.conn.Disconnected()
-	lastResort(100).want(1, "")
-	w.joinWith(protocol.Message{
-		Token: w.token("sender"), Resume: "stored", LastResort: true, Standby: true,
-		Offer:   must(rtc.NewOffer(identity, rtc.Shape{Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}})).SDP,
-		Publish: []protocol.Publication{{MID: "0", Kind: protocol.Camera}},
-	}).want(1, "")
 }
 
 func TestAJoinWaitsForRulingsAndHasItsReplyInTime(t *testing.T) {

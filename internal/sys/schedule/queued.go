@@ -1,0 +1,74 @@
+package schedule
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// queuedLife is how long one reading of the threads serves.
+	queuedLife = 50 * time.Millisecond
+	// threadsLife is how long a new thread may go unseen. To list them costs more than to read them all.
+	threadsLife = time.Second
+)
+
+var processQueue = runQueue{tasks: "/proc/self/task", threads: map[string]*thread{}}
+
+// QueuedTime is how long this process's threads have waited for a core, added up. Only Linux tells: elsewhere it is zero.
+func QueuedTime() time.Duration { return processQueue.time(mono.Now()) }
+
+// runQueue follows the schedstat files in a folder of threads.
+type runQueue struct {
+	tasks string
+
+	mu               sync.Mutex
+	threads          map[string]*thread
+	listedAt, readAt mono.Time
+	total            time.Duration
+}
+
+type thread struct {
+	schedstat *os.File
+	queued    time.Duration
+}
+
+func (q *runQueue) time(now mono.Time) time.Duration {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if now.Sub(q.readAt) < queuedLife {
+		return q.total
+	}
+	q.readAt = now
+	if now.Sub(q.listedAt) >= threadsLife {
+		q.listedAt = now
+		q.list()
+	}
+	for id, t := range q.threads {
+		var text [64]byte
+		var ran, queued time.Duration
+		size, _ := t.schedstat.ReadAt(text[:], 0)                                // a short read is an error too
+		if _, err := fmt.Sscan(string(text[:size]), &ran, &queued); err != nil { // the thread has ended
+			_ = t.schedstat.Close()
+			delete(q.threads, id)
+			continue
+		}
+		q.total, t.queued = q.total+queued-t.queued, queued
+	}
+	return q.total
+}
+
+func (q *runQueue) list() {
+	entries, _ := os.ReadDir(q.tasks) // those that are known go on counting
+	for _, entry := range entries {
+		if id := entry.Name(); q.threads[id] == nil {
+			if file, err := os.Open(filepath.Join(q.tasks, id, "schedstat")); err == nil {
+				q.threads[id] = &thread{schedstat: file}
+			}
+		}
+	}
+}
