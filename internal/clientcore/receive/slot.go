@@ -9,8 +9,13 @@ import (
 	"trunkline/internal/webrtc/feedback"
 )
 
-// maxWindow bounds a slot's memory. It is some seconds of the highest layer.
-const maxWindow = 2048
+const (
+	// maxWindow bounds a slot's memory. It is some seconds of the highest layer.
+	maxWindow = 2048
+	// maxHold is how long a packet may wait and still be handed up. Its stream may go on in another slot meanwhile,
+	// and the Playout must not have forgotten how far.
+	maxHold = streamMemory / 2
+)
 
 // slot puts one RTP stream of the relay back in order. A gap holds up all behind it, until it is
 // repaired or a packet comes that needs nothing before it.
@@ -141,8 +146,12 @@ func (r *Receiver) release(s *slot, places int, at mono.Time) {
 			s.adjacent = false
 			continue
 		}
-		held.At = max(at, held.At)
-		r.handUp(s, &held.Packet)
+		if at.Sub(held.At) > maxHold {
+			s.adjacent = false
+		} else {
+			held.At = max(at, held.At)
+			r.handUp(s, &held.Packet)
+		}
 		heldPackets.Put(held)
 	}
 	s.next += uint16(places)
