@@ -40,7 +40,7 @@ type state struct {
 	own     map[protocol.Kind]protocol.SourceID
 	sources map[protocol.SourceID]protocol.Source
 	floor   protocol.SourceID
-	err     error // why the core ended; nil for Close, and for a Leave that was acknowledged
+	err     error // why the core ended; nil for a Leave that was acknowledged
 
 	role      protocol.Role
 	muted     []protocol.Kind
@@ -92,7 +92,7 @@ func start(config Config) (*Client, error) {
 		Message: c.onMessage, OwnStatus: c.onMessage, Connected: c.onConnected, Disconnected: c.onDisconnected,
 		Reply: c.onReply, Keyframe: c.onKeyframe, Ended: c.onEnded,
 	}
-	c.driver = newDriver(config.HTTPClient)
+	c.driver = newDriver(config.HTTPClient, c.assembler.askForKeyframes)
 	c.core, err = clientcore.New(coreConfig, c.driver)
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func start(config Config) (*Client, error) {
 
 // SetView replaces all that the client watches. Media follows at once. The call returns when the
 // view, or a later one, would survive a crash; if the context ends first, the view still stands.
-// The view's Version is ignored.
+// One that is refused as protocol.BadRequest changes nothing. The view's Version is ignored.
 func (c *Client) SetView(ctx context.Context, view protocol.View) error {
 	view = cloneView(view)
 	return c.await(ctx, protocol.SetView, func(now mono.Time) uint64 { return c.core.SetView(view, now) })
@@ -140,7 +140,8 @@ func (c *Client) outcome(ctx context.Context, result <-chan error) error {
 	}
 }
 
-// Leave ends the session for good, and closes the client whatever the outcome.
+// Leave ends the session for good, and closes the client whatever the outcome. It returns nil only
+// if a relay has confirmed that, to this call or an earlier one.
 func (c *Client) Leave(ctx context.Context) error {
 	c.driver.post(c.core.Leave)
 	select {
@@ -155,7 +156,12 @@ func (c *Client) Leave(ctx context.Context) error {
 // Close hangs up and leaves the session to be resumed, or to expire. Callbacks that are already
 // queued still run.
 func (c *Client) Close() {
-	c.driver.post(func(mono.Time) { c.core.Close() })
+	c.driver.post(func(mono.Time) {
+		if !c.core.Ended() {
+			c.core.Close()
+			c.onEnded(ErrClosed)
+		}
+	})
 	<-c.Done()
 }
 

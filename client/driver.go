@@ -31,6 +31,7 @@ const (
 // so every call on the driver's Transport methods.
 type driver struct {
 	httpClient *http.Client
+	afterTurn  func(now mono.Time) // a client that has a relay has several turns a second
 	waiter     *udp.Waiter
 	done       chan struct{}
 
@@ -50,8 +51,8 @@ type connection struct {
 	path   udp.Path
 }
 
-func newDriver(httpClient *http.Client) *driver {
-	return &driver{httpClient: httpClient, done: make(chan struct{}), connections: map[clientcore.ConnID]*connection{}}
+func newDriver(httpClient *http.Client, afterTurn func(mono.Time)) *driver {
+	return &driver{httpClient: httpClient, afterTurn: afterTurn, done: make(chan struct{}), connections: map[clientcore.ConnID]*connection{}}
 }
 
 func (d *driver) start(core *clientcore.Client) (err error) {
@@ -91,7 +92,9 @@ func (d *driver) run() {
 		for _, work := range posted {
 			work(mono.Now())
 		}
-		d.core.Advance(mono.Now())
+		now := mono.Now()
+		d.core.Advance(now)
+		d.afterTurn(now)
 		d.writer.Flush()
 	}
 }

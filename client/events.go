@@ -87,6 +87,9 @@ func (c *Client) onMessage(message *protocol.Message) {
 		c.state.floor = message.Source
 	case protocol.Standing:
 		c.state.role, c.state.muted = message.Role, message.Muted
+		if message.Role != protocol.Host {
+			c.state.hands, c.state.handCount = nil, 0
+		}
 	case protocol.Hands:
 		c.state.hands, c.state.handCount = message.Hands, message.Count
 	case protocol.Ack:
@@ -148,7 +151,7 @@ func (c *Client) onReply(reply clientcore.Reply) {
 		reply.Request = protocol.SetView // a Join saves a view too
 	}
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter) bool {
-		settled := w.request == reply.Request && w.version <= reply.Version
+		settled := w.request == reply.Request && w.version <= reply.Version && (reply.Spared == 0 || w.version > reply.Spared)
 		if settled {
 			w.result <- err
 		}

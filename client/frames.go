@@ -2,12 +2,14 @@ package client
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore/receive"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
@@ -41,9 +43,14 @@ type assembler struct {
 	callbacks        *callbackQueue
 	requestKeyframes func()
 	partial          map[protocol.SourceID]*partialFrame
-	// skipping has the streams that lost a frame to a slow application, and whether a keyframe was asked for.
-	skipping map[protocol.Tile]bool
+	// skipping has the sources that lost a frame to a slow application, and how many more times to ask for their keyframe.
+	skipping map[protocol.SourceID]int
+	askAt    mono.Time
 }
+
+// A request for a keyframe may be lost, so it is made every askEvery. A source that has fallen silent may be resting
+// or out of the view, and gets silentAsks.
+const askEvery, silentAsks = time.Second, 5
 
 type partialFrame struct {
 	depacketizer rtp.Depacketizer
@@ -54,7 +61,7 @@ type partialFrame struct {
 func newAssembler(config *Config, callbacks *callbackQueue, requestKeyframes func()) *assembler {
 	return &assembler{
 		config: config, callbacks: callbacks, requestKeyframes: requestKeyframes,
-		partial: map[protocol.SourceID]*partialFrame{}, skipping: map[protocol.Tile]bool{},
+		partial: map[protocol.SourceID]*partialFrame{}, skipping: map[protocol.SourceID]int{},
 	}
 }
 
@@ -91,24 +98,37 @@ func (a *assembler) onFrame(whole *receive.Frame) {
 		return
 	}
 	last := whole.Last
-	stream, assembled := protocol.Tile{Source: last.Source, Layer: last.Origin.Layer()}, a.partial[last.Source]
+	assembled := a.partial[last.Source]
 	delete(a.partial, last.Source)
-	if asked, skipping := a.skipping[stream]; skipping && !whole.Key {
-		if !asked && a.callbacks.hasRoom() {
-			a.skipping[stream] = true
-			a.requestKeyframes()
-		}
+	_, skipping := a.skipping[last.Source]
+	a.skipping[last.Source] = silentAsks
+	if skipping && !whole.Key {
+		a.askForKeyframes(last.At)
 		return
 	}
-	a.skipping[stream] = false
 	if assembled == nil || assembled.failed {
 		return
 	}
 	frame := Frame{
-		Source: stream.Source, Layer: stream.Layer, Codec: Codec(codec.Name(last.Codec)),
+		Source: last.Source, Layer: last.Origin.Layer(), Codec: Codec(codec.Name(last.Codec)),
 		Key: whole.Key, Timestamp: last.Timestamp, Data: assembled.data,
 	}
 	if a.callbacks.push(len(frame.Data), func() { a.config.OnFrame(frame) }) {
-		delete(a.skipping, stream)
+		delete(a.skipping, last.Source)
+	}
+}
+
+// askForKeyframes asks for those that sources are skipping to, if that is due and the application has caught up.
+func (a *assembler) askForKeyframes(now mono.Time) {
+	if len(a.skipping) == 0 || now < a.askAt || !a.callbacks.hasRoom() {
+		return
+	}
+	a.askAt = now.Add(askEvery)
+	wanted := false
+	for source, asks := range a.skipping {
+		a.skipping[source], wanted = max(0, asks-1), wanted || asks > 0
+	}
+	if wanted {
+		a.requestKeyframes()
 	}
 }

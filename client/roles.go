@@ -22,6 +22,7 @@ func (c *Client) Hands() (listed []protocol.Hand, count int) {
 }
 
 // SetHand raises or lowers the client's hand. Being brought on stage lowers it too.
+// If the context ends first, the request still stands. So does that of Renew.
 func (c *Client) SetHand(ctx context.Context, raised bool) error {
 	return c.order(ctx, protocol.Message{Type: protocol.SetHand, Raised: raised})
 }
@@ -32,6 +33,7 @@ func (c *Client) Renew(ctx context.Context, token string) error {
 }
 
 // The rest are for hosts. Each returns once it holds on every relay in reach and across a crash.
+// If its context ends first, it may or may not hold, and is sent to no further relay.
 
 // Unreached names the relays that did not have the client's last ruling when it was acknowledged. One that is cut
 // off still admits a person whom that removes. Repeat the ruling to see which are left.
@@ -69,20 +71,25 @@ func (c *Client) EndMeeting(ctx context.Context) error {
 
 func (c *Client) order(ctx context.Context, message protocol.Message) error {
 	result := make(chan error, 1)
-	c.driver.post(func(mono.Time) {
-		c.core.Order(message, func(reply *protocol.Message, refusal *clientcore.Refusal) {
+	own := message.Type == protocol.SetHand || message.Type == protocol.Renew
+	var withdraw func()
+	c.driver.post(func(now mono.Time) {
+		withdraw = c.core.Order(message, now, func(reply *protocol.Message, refusal *clientcore.Refusal) {
 			if refusal != nil {
 				result <- publicError(refusal)
 				return
 			}
 			c.mu.Lock()
 			c.state.resume = c.core.Resume()
-			if message.Type != protocol.SetHand && message.Type != protocol.Renew {
+			if !own && message.Type != protocol.PinFloor && message.Type != protocol.UnpinFloor {
 				c.state.unreached = reply.Unreached
 			}
 			c.mu.Unlock()
 			result <- nil
 		})
 	})
+	if !own { // done later, it could undo what another host has decided since
+		defer c.driver.post(func(mono.Time) { withdraw() })
+	}
 	return c.outcome(ctx, result)
 }

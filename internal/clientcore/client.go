@@ -49,7 +49,8 @@ type Client struct {
 	gone         goneList
 	stalls       stalls
 	promised     bool // its session has been acknowledged, to it or to an earlier client
-	established  bool // it has been in, with media
+	established  bool // it has been in, with media, or is leaving a stranded relay that has not replied yet
+	entered      bool // a relay has admitted it, with media
 	ended        bool
 }
 
@@ -154,7 +155,7 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 	if h := c.home; h != nil && h.id == conn {
 		h.hear(now)
 		if c.config.Hooks.OwnStatus != nil {
-			c.stalls.note(message, c.wishes.view, now)
+			c.noteStatuses(message, now)
 		}
 		c.handleHomeMessage(h, message, now)
 	} else if f := c.former; f != nil && f.id == conn {

@@ -84,7 +84,7 @@ type Hooks struct {
 	// has acted on it. The Transport sees those of all connections, in both directions.
 	Message func(*protocol.Message)
 	// OwnStatus is given a Status that the client raises itself, for a source that has had no media
-	// and no reason for nearly three seconds, and another when that is over.
+	// and no reason for nearly three seconds, and another when that, or a status of an earlier relay, is over.
 	OwnStatus func(*protocol.Message)
 	// Joining says that conn won the race and that a Join is about to be sent on it. Slots count afresh.
 	// Media of earlier connections has all been handed up, unless one has not been hung up: see receive.Receiver.Retire.
@@ -110,6 +110,8 @@ type Reply struct {
 	Request protocol.Type
 	// Version is that of the view which the request carried, or zero. It settles earlier views too.
 	Version uint64
+	// Spared is set when that view is refused as invalid: it settles none up to this version.
+	Spared uint64
 	// Held is the view that the session held, for a resuming Join or a Recall.
 	Held *protocol.View
 	// Refusal is nil for an acknowledgement.

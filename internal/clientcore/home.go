@@ -117,14 +117,15 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP, Gone: c.gone.ids(now),
 		Linger: c.config.receives(), Overlap: overlap, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		KeyframeMessages: len(c.config.Tracks) > 0,
-		Marks:            c.playout.Marks(), LastResort: c.search.lastResort || stranded, Standby: c.config.Standby, Raised: c.wishes.handRaised,
+		Marks:            c.playout.Marks(), LastResort: c.search.lastResort || stranded, Raised: c.wishes.hand(),
+		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	for i, track := range c.config.Tracks {
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
 	}
 	w := &c.wishes
 	h.viewAtJoin = w.version()
-	if !w.inherited && (!c.config.TokenAlone || !c.established) {
+	if !w.inherited && !w.viewApart && (!c.config.TokenAlone || !c.established) {
 		join.View = w.view
 	} else if !w.inherited {
 		h.viewAtJoin = w.saved
@@ -154,7 +155,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Prefer:
 		c.tryPreferred(h, message.Prefer, now)
 	case protocol.Standing:
-		c.noteStanding(message.Role)
+		c.noteStanding(message.Role, now)
 		return
 	case protocol.RelayList:
 		c.relays.learn(message, h.relay.URL, c.random)
@@ -181,7 +182,12 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 			c.search = search{}
 		}
 	case protocol.Closed:
-		c.refusedByHome(refusalOf(message), now)
+		if message.Reason == protocol.BadRequest {
+			c.refuseLongest(h, message, now)
+		}
+		if c.home == h {
+			c.refusedByHome(refusalOf(message), now)
+		}
 	default:
 		return
 	}
@@ -207,11 +213,35 @@ func (c *Client) refusedByHome(refusal *Refusal, now mono.Time) {
 		c.end(fmt.Errorf("the session has ended: %w", refusal))
 	case protocol.Superseded:
 		c.end(fmt.Errorf("the session has resumed elsewhere: %w", refusal))
-	case protocol.BadRequest, protocol.BadToken, protocol.Forbidden, protocol.Removed, protocol.MeetingEnded:
+	case protocol.Removed, protocol.MeetingEnded:
 		c.end(refusal)
+	case protocol.BadRequest, protocol.Forbidden:
+		if !c.entered {
+			c.end(refusal)
+			return
+		}
+		c.wishes.viewApart = !c.home.answered()
+		c.loseHome(refusal, now)
+	case protocol.BadToken:
+		c.refusedToken(refusal, now)
 	default:
 		c.loseHome(refusal, now)
 	}
+}
+
+// refusedToken tries a token that waits to be renewed. Otherwise a client that has been in asks a second relay,
+// since the first may have a wrong clock or old keys.
+func (c *Client) refusedToken(refusal *Refusal, now mono.Time) {
+	switch renewal := c.wishes.latest(protocol.Renew); {
+	case renewal != nil && renewal.Token != c.config.Token:
+		c.config.Token = renewal.Token
+	case !c.entered || c.search.badToken != nil:
+		c.end(refusal)
+		return
+	default:
+		c.search.badToken = refusal
+	}
+	c.loseHome(refusal, now)
 }
 
 // startAfresh gives up a session that an earlier relay began and never acknowledged, and that the home cannot find.
@@ -235,6 +265,7 @@ func (c *Client) startAfresh(why error, now mono.Time) {
 // settle ends the search once the Join has its reply and media can flow. A client that is told to move does not wait
 // for that reply, which a stranded relay gives only when it has timed out, unless it is a first join's last resort.
 func (c *Client) settle(h *home, now mono.Time) {
+	c.entered = c.entered || h.connected && h.joinSettled
 	if c.home != h || h.settled || !h.connected || !h.joinSettled && (!h.moveWanted || !c.established && c.search.lastResort) {
 		return
 	}
@@ -274,9 +305,10 @@ func (c *Client) loseHome(why error, now mono.Time) {
 	if c.ended {
 		return
 	}
+	c.established = c.entered
 	switch {
-	case h.rivalled && h.silent(): // the search is under way
-	case h.settled:
+	case c.entered && h.rivalled && h.silent(): // the search is under way
+	case c.entered && h.settled:
 		c.startSearch(h.relay, now)
 	default:
 		c.search.running = true

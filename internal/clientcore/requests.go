@@ -24,6 +24,10 @@ var errLeaveUnsaved = errors.New("no relay acknowledged the leave, so the sessio
 // wishes are the requests that outlive a connection.
 type wishes struct {
 	view *protocol.View // the latest; it is never changed in place
+	// earlier are those to fall back on if it is invalid, back to the last that a relay has taken.
+	earlier []*protocol.View
+	// viewApart keeps it out of a Join, since one has been refused that carried it.
+	viewApart bool
 	// inherited says that an earlier client's versions are not known yet, so no view can be sent.
 	inherited bool
 	above     uint64 // every earlier client's versions, once one has had to be chosen without them
@@ -36,8 +40,8 @@ type wishes struct {
 	recall       bool
 	leaveBy      mono.Time
 
-	orders     []*order // that have no reply
-	handRaised bool
+	orders     []*order      // that have no reply
+	handRaised bool          // as last acknowledged
 	role       protocol.Role // as last told
 }
 
@@ -46,6 +50,7 @@ type request struct {
 	id, version uint64
 	kind        protocol.Type
 	order       *order
+	message     *protocol.Message
 	at          mono.Time
 }
 
@@ -77,7 +82,7 @@ func (w *wishes) deadline() mono.Time {
 func (h *home) request(message *protocol.Message, now mono.Time) {
 	h.lastID++
 	message.ID = h.lastID
-	sent := request{id: message.ID, kind: message.Type, at: now}
+	sent := request{id: message.ID, kind: message.Type, message: message, at: now}
 	if message.View != nil {
 		sent.version, h.viewSent = message.View.Version, message.View.Version
 	}
@@ -88,6 +93,9 @@ func (h *home) request(message *protocol.Message, now mono.Time) {
 // SetView states what to watch and returns the version that it gave the view. It keeps the view's slices.
 func (c *Client) SetView(view protocol.View, now mono.Time) uint64 {
 	view.Version = max(c.wishes.version(), c.wishes.above) + 1
+	if c.wishes.view != nil {
+		c.wishes.earlier = append(c.wishes.earlier, c.wishes.view)
+	}
 	c.wishes.view, c.wishes.restateAt = &view, 0
 	c.sendView(now)
 	return view.Version
@@ -207,6 +215,9 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	} else {
 		w.saved = max(w.saved, reply.Version)
 	}
+	if reason == "" || reason == protocol.NoQuorum {
+		w.noteTaken(reply.Version)
+	}
 	if order != nil {
 		c.finishOrder(order, message, reply.Refusal)
 		return
@@ -224,6 +235,9 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	case protocol.SetView:
 		if reply.Version == w.version() && (reason == protocol.NoQuorum || reason == protocol.RateLimited) {
 			w.restateAt = now.Add(saveRetry)
+		}
+		if reason == protocol.BadRequest {
+			reply.Spared = c.forgetView(reply.Version, now)
 		}
 	case protocol.TakeFloor:
 		if w.floorAskedAt != 0 && w.floorSince != 0 { // it has claimed the floor anew
@@ -268,7 +282,7 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	case held.Version == w.view.Version:
 		reply.Version, h.viewSent, w.saved = held.Version, held.Version, held.Version
 	}
-	w.inherited, h.joinSettled, c.promised = false, true, true
+	w.inherited, w.viewApart, h.joinSettled, c.promised = false, false, true, true
 	if h.viewSent < w.version() {
 		c.sendView(now)
 	} else if unsaved {

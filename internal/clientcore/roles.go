@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"slices"
 
 	"trunkline/internal/sys/mono"
@@ -13,16 +14,26 @@ type order struct {
 	done    func(*protocol.Message, *Refusal)
 }
 
+// opposites has, for each request that undoes another, that other.
+var opposites = map[protocol.Type]protocol.Type{protocol.Unmute: protocol.Mute, protocol.Readmit: protocol.Remove, protocol.UnpinFloor: protocol.PinFloor}
+
+// replaces reports whether two orders decide the same thing.
+func (o *order) replaces(other *order) bool {
+	a, b := &o.message, &other.message
+	return cmp.Or(opposites[a.Type], a.Type) == cmp.Or(opposites[b.Type], b.Type) && a.Participant == b.Participant &&
+		cmp.Or(a.Kind, protocol.Microphone) == cmp.Or(b.Kind, protocol.Microphone)
+}
+
 // Order sends a SetHand, a Renew or a host's request. done is given the reply, and nil for an acknowledgement. It is
-// not called if the client ends first.
-func (c *Client) Order(message protocol.Message, done func(*protocol.Message, *Refusal)) {
-	if message.Type == protocol.SetHand {
-		c.wishes.handRaised = message.Raised
-	}
+// not called if the client ends first. After withdraw, the order goes to no further relay.
+func (c *Client) Order(message protocol.Message, now mono.Time, done func(*protocol.Message, *Refusal)) (withdraw func()) {
 	o := &order{message, done}
 	c.wishes.orders = append(c.wishes.orders, o)
 	if c.home.answered() {
-		c.home.sendOrder(o, max(c.home.heard, c.home.steppedAt)) // which is about now
+		c.home.sendOrder(o, now)
+	}
+	return func() {
+		c.wishes.orders = slices.DeleteFunc(c.wishes.orders, func(other *order) bool { return other == o })
 	}
 }
 
@@ -31,19 +42,54 @@ func (h *home) sendOrder(o *order, now mono.Time) {
 	h.requests[len(h.requests)-1].order = o
 }
 
+// finishOrder takes a reply. Replies come in any order, so one that took effect also settles the orders that it replaces:
+// sent to the next home, they would undo it.
 func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal) {
-	c.wishes.orders = slices.DeleteFunc(c.wishes.orders, func(other *order) bool { return other == o })
+	w := &c.wishes
+	var settled, waiting []*order
+	last := slices.Index(w.orders, o)
+	for i, other := range w.orders {
+		if i == last || i < last && o.replaces(other) && (refusal == nil || refusal.Reason == protocol.NoQuorum) {
+			settled = append(settled, other)
+		} else {
+			waiting = append(waiting, other)
+		}
+	}
+	w.orders = waiting
 	if o.message.Type == protocol.Renew && refusal == nil {
 		c.config.Token, c.resume = o.message.Token, reply.Resume
 	}
-	o.done(reply, refusal)
+	if o.message.Type == protocol.SetHand && refusal == nil {
+		w.handRaised = o.message.Raised
+	}
+	for _, o := range settled {
+		o.done(reply, refusal)
+	}
 }
 
-// noteStanding lowers the hand of a client that has been brought on stage, as its relay does.
-func (c *Client) noteStanding(role protocol.Role) {
+// latest is the last order of a type that has no reply, or nil.
+func (w *wishes) latest(kind protocol.Type) *protocol.Message {
+	for _, o := range slices.Backward(w.orders) {
+		if o.message.Type == kind {
+			return &o.message
+		}
+	}
+	return nil
+}
+
+// hand reports whether the client wants its hand up.
+func (w *wishes) hand() bool {
+	if asked := w.latest(protocol.SetHand); asked != nil {
+		return asked.Raised
+	}
+	return w.handRaised
+}
+
+// noteStanding lowers the hand of a client that has been brought on stage. Its relay does so only if it saw that happen.
+func (c *Client) noteStanding(role protocol.Role, now mono.Time) {
 	w := &c.wishes
-	if role.MaySend() && w.role == protocol.Audience {
-		w.handRaised = false
+	if role.MaySend() && w.role == protocol.Audience && w.hand() {
+		c.Order(protocol.Message{Type: protocol.SetHand}, now, func(*protocol.Message, *Refusal) {})
 	}
 	w.role = role
 }

@@ -57,6 +57,7 @@ type search struct {
 	overloaded bool  // or that
 	refusal    error // the last of this round, but for stranded relays
 	failure    error // the last of any kind
+	badToken   error // by which a relay of this round has refused the token
 	placing    placing
 }
 
@@ -180,10 +181,12 @@ func (c *Client) knock(now mono.Time) {
 func (c *Client) endRound(now mono.Time) {
 	s := &c.search
 	lastResort := !s.lastResort && (s.stranded && !c.served() || s.overloaded && c.established && c.home == nil)
-	if !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
+	if s.badToken != nil || !c.established && !lastResort && (s.refusal != nil || !c.config.Patient) {
 		switch {
 		case len(s.attempts) > 0:
 			s.nextDial = now.Add(roundGrace)
+		case s.badToken != nil:
+			c.end(s.badToken)
 		case s.refusal != nil:
 			c.end(s.refusal)
 		default:

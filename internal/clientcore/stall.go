@@ -20,6 +20,7 @@ const (
 // to say so, and each new one starts counting afresh.
 type stalls struct {
 	waits   []wait
+	others  []protocol.SourceID // are not in the view, and have a status: the client's own, and microphones
 	screens []protocol.SourceID
 	floor   protocol.SourceID
 	checkAt mono.Time
@@ -31,6 +32,7 @@ type wait struct {
 	since     mono.Time         // when it was asked for, or last had media
 	told      *protocol.Message // the present relay's last status, if that has a reason
 	toldAt    mono.Time         // of any relay's
+	lapsedAt  mono.Time         // when the relay was left whose status the application still holds, or zero
 	screen    bool              // it may be still, which a relay does not say while it gives another reason
 	announced bool              // by this client
 }
@@ -48,14 +50,20 @@ func (s *stalls) note(message *protocol.Message, view *protocol.View, now mono.T
 		}
 	case protocol.Answer:
 		for i := range s.waits {
-			s.waits[i].told = nil
+			if w := &s.waits[i]; w.told != nil {
+				w.told, w.lapsedAt = nil, now
+			}
 		}
 	case protocol.Status:
 		s.follow(view, now)
-		if i := s.find(message.Source); i >= 0 && message.Reason != "" {
-			s.waits[i].told, s.waits[i].toldAt, s.waits[i].announced = message, now, false
-		} else if i >= 0 {
+		s.others = slices.DeleteFunc(s.others, func(id protocol.SourceID) bool { return id == message.Source })
+		switch i := s.find(message.Source); {
+		case i >= 0 && message.Reason != "":
+			s.waits[i].told, s.waits[i].toldAt, s.waits[i].lapsedAt, s.waits[i].announced = message, now, 0, false
+		case i >= 0:
 			s.waits[i] = wait{Tile: s.waits[i].Tile, since: s.waits[i].since}
+		case message.Reason != "":
+			s.others = append(s.others, message.Source)
 		}
 	default:
 	}
@@ -102,13 +110,34 @@ func (w *wait) review(playedAt, now mono.Time) *protocol.Message {
 		return nil
 	}
 	status := &protocol.Message{Type: protocol.Status, Source: w.Source, Layer: new(w.Layer), Detail: ownDetail}
-	w.announced = stalled
+	w.announced, w.lapsedAt = stalled, 0
 	if stalled {
 		status.Layer, status.Reason = nil, protocol.SourceStalled
 	} else if w.told != nil {
 		status.Layer, status.Reason = w.told.Layer, w.told.Reason
 	}
 	return status
+}
+
+// outlived returns the end of an earlier relay's status once the next relay plays the source, since that has nothing to take back.
+func (w *wait) outlived(playedAt mono.Time) *protocol.Message {
+	if w.lapsedAt == 0 || playedAt <= w.lapsedAt {
+		return nil
+	}
+	w.lapsedAt = 0
+	return &protocol.Message{Type: protocol.Status, Source: w.Source, Layer: new(w.Layer), Detail: ownDetail}
+}
+
+// noteStatuses takes a message of the home. A new home ends what the last one said of sources outside the view.
+func (c *Client) noteStatuses(message *protocol.Message, now mono.Time) {
+	s := &c.stalls
+	s.note(message, c.wishes.view, now)
+	if message.Type != protocol.Answer {
+		return
+	}
+	for ; len(s.others) > 0 && !c.ended; s.others = s.others[1:] {
+		c.config.Hooks.OwnStatus(&protocol.Message{Type: protocol.Status, Source: s.others[0], Detail: ownDetail})
+	}
 }
 
 func (c *Client) watchesStalls() bool {
@@ -123,7 +152,8 @@ func (c *Client) advanceStalls(now mono.Time) {
 	s.checkAt = now.Add(stallCheck)
 	s.follow(c.wishes.view, now)
 	for i := 0; i < len(s.waits) && !c.ended; i++ {
-		if status := s.waits[i].review(c.playout.PlayedAt(s.waits[i].Source), now); status != nil {
+		w, playedAt := &s.waits[i], c.playout.PlayedAt(s.waits[i].Source)
+		if status := cmp.Or(w.review(playedAt, now), w.outlived(playedAt)); status != nil {
 			c.config.Hooks.OwnStatus(status)
 		}
 	}

@@ -1,0 +1,91 @@
+package clientcore
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/protocol"
+)
+
+// order returns where its outcome will be: "ack", or the reason of its refusal.
+func (w *world) order(message protocol.Message) (outcome *protocol.Reason, withdraw func()) {
+	outcome = new(protocol.Reason)
+	return outcome, w.client.Order(message, w.now, func(_ *protocol.Message, refusal *Refusal) {
+		if *outcome = "ack"; refusal != nil {
+			*outcome = refusal.Reason
+		}
+	})
+}
+
+func TestARulingIsNotRepeatedAfterItsOppositeWasAcknowledged(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-1").mute = true
+		ada, _ := w.order(protocol.Message{Type: protocol.Mute, Participant: "ada"})
+		w.order(protocol.Message{Type: protocol.Mute, Participant: "bo"})
+		w.run(soon)
+		w.relay("east-1").mute = false
+		w.order(protocol.Message{Type: protocol.Unmute, Participant: "ada", Kind: protocol.Microphone})
+		w.run(soon)
+		w.take(protocol.Mute)
+		w.crash("east-1")
+		w.wantHome(soon, "east-2")
+		if again := w.take(protocol.Mute); len(again) != 1 || again[0].Participant != "bo" || *ada != "ack" {
+			t.Errorf("repeated %+v, and the first mute has the outcome %q", again, *ada)
+		}
+	})
+}
+
+func TestAWithdrawnRulingGoesToNoFurtherRelay(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.crash("east-1")
+		_, withdraw := w.order(protocol.Message{Type: protocol.Remove, Participant: "ada"})
+		withdraw()
+		if w.wantHome(soon, "east-2"); len(w.take(protocol.Remove)) != 1 {
+			t.Error("it was repeated")
+		}
+	})
+}
+
+func TestARefusedHandIsNotRaisedByAFailover(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-1").refuse = refusing(protocol.RateLimited, protocol.SetHand)
+		w.order(protocol.Message{Type: protocol.SetHand, Raised: true})
+		w.run(soon)
+		w.crash("east-1")
+		if w.wantHome(soon, "east-2"); w.take(protocol.Join)[1].Raised {
+			t.Error("the join raises it")
+		}
+	})
+}
+
+func TestAHandDropsIfItsOwnerWasBroughtOnStageBetweenRelays(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.tellHome(protocol.Message{Type: protocol.Standing, Role: protocol.Audience})
+		w.order(protocol.Message{Type: protocol.SetHand, Raised: true})
+		w.run(soon)
+		w.crash("east-1")
+		w.wantHome(soon, "east-2")
+		w.tellHome(protocol.Message{Type: protocol.Standing, Role: protocol.Speaker})
+		w.run(soon)
+		if hands := w.take(protocol.SetHand); hands[len(hands)-1].Raised {
+			t.Error("the new relay was never told")
+		}
+	})
+}
+
+func TestARenewalThatNoRelayHasHeardReplacesARefusedToken(t *testing.T) {
+	simulate(t, "east-1 east-2 west-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").refuse = refusing(protocol.BadToken, protocol.Join)
+		w.crash("east-1")
+		renewed, _ := w.order(protocol.Message{Type: protocol.Renew, Token: "fresh"})
+		w.wantHome(time.Second, "west-1")
+		if joins := w.take(protocol.Join); joins[2].Token != "fresh" || *renewed != "ack" {
+			t.Errorf("the last join has the token %q, and the renewal the outcome %q", joins[2].Token, *renewed)
+		}
+	})
+}
