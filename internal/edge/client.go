@@ -54,6 +54,7 @@ type Client struct {
 	resumed   bool
 	listOwed  bool // it has not had the full list of sources yet
 	gone      bool
+	err       error
 }
 
 // Attach admits a client, and tells it of the meeting. Media starts after Connect.
@@ -107,6 +108,9 @@ func (c *Client) Connect(now mono.Time, link Link) {
 	}
 	c.reviewSoon(now)
 }
+
+// Err is why the connection cannot go on, or nil. The driver then ends it, and the client resumes.
+func (c *Client) Err() error { return c.err }
 
 // Detach ends the client. ended says that its sources will not resume elsewhere.
 func (c *Client) Detach(ended bool) {

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/pion/rtp"
@@ -33,7 +34,9 @@ type sender struct {
 	encoder           bool
 	takesMessages     bool // as requests for keyframes
 	lossy             bool // its line has lost a packet
+	strayed           bool // it has sent a packet that named no track, while one was not published
 	tracks            []*track
+	numberings        map[protocol.SourceID]*numbering
 	doubts            []feed.SenderDoubted // that its next packet may settle
 
 	formats Formats
@@ -54,7 +57,7 @@ type sender struct {
 func newSender(now mono.Time, session *Session) *sender {
 	s := &sender{
 		participant: session.Participant, name: session.Name, encoder: session.Encoder, takesMessages: session.KeyframeMessages,
-		formats: session.Up, wakeAt: mono.Never, feedbackAt: mono.Never,
+		formats: session.Up, numberings: map[protocol.SourceID]*numbering{}, wakeAt: mono.Never, feedbackAt: mono.Never,
 	}
 	for _, section := range session.Tracks {
 		t := &track{mid: section.MID}
@@ -98,7 +101,14 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	resent := format.RTX != 0 && packet.PayloadType == format.RTX
 	t, u := s.route(now, packet, format.Codec, resent)
-	if t == nil || t.source.ID == 0 || t.refused {
+	if t == nil {
+		s.strayed = s.strayed || !resent && slices.ContainsFunc(s.tracks, func(t *track) bool { return t.source.ID == 0 })
+		return
+	}
+	if t.source.ID == 0 || t.refused {
+		if !resent {
+			u.past.note(packet.SequenceNumber)
+		}
 		return
 	}
 	u.clock.startFrom(packet, s.formats.CaptureTime)
@@ -173,7 +183,7 @@ func (s *sender) route(now mono.Time, packet *rtp.Packet, format media.Codec, re
 		u.gate.want(now, 0)
 		u.RTX = 0
 	}
-	u.SSRC, u.packetAt = packet.SSRC, now
+	u.SSRC, u.packetAt, u.past = packet.SSRC, now, past{}
 	return t, u
 }
 
@@ -206,6 +216,12 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	if len(payload) == 0 || ok && info.Filler && !packet.Marker {
 		payload = nil
 	} else if !ok {
+		return
+	}
+	if u.usedUp(t) {
+		c.renumber(now, t)
+	}
+	if c.err != nil || u.losses.highest == 0 && u.past.has(number) {
 		return
 	}
 	if !t.announced {

@@ -37,9 +37,8 @@ type track struct {
 	mid     string
 	uplinks []*uplink // smallest first
 	layers  []*uplink // those that are forwarded, by layer
-	// newest is the highest number of each layer, also in an earlier publication, which relays may still remember.
-	newest [protocol.LayerCount]media.Seq
 
+	*numbering                         // its source's
 	source                 feed.Source // its ID is zero while the track is not published
 	key                    media.SourceKey
 	announced              bool
@@ -63,6 +62,7 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		var p protocol.Publication
 		if i := slices.IndexFunc(publications, func(p protocol.Publication) bool { return p.MID == t.mid }); i >= 0 {
 			p = publications[i]
+			p.Incarnation += c.sender.numberingOf(p.Source).laps
 		}
 		if p.Source == t.source.ID && p.Incarnation == t.source.Incarnation {
 			t.stated = cmp.Or(p.Layers, t.stated) // the next measure tells of it
@@ -72,7 +72,7 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		if p.Source == 0 {
 			continue
 		}
-		t.key, t.stated = media.KeyOf(c.meeting.name, p.Source), p.Layers
+		t.key, t.stated, t.numbering = media.KeyOf(c.meeting.name, p.Source), p.Layers, c.sender.numberingOf(p.Source)
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
@@ -98,9 +98,14 @@ func (c *Client) unpublish(t *track, ended bool) {
 	if key := (incarnationKey{t.key, t.source.Incarnation}); c.shard.publishers[key] == c {
 		delete(c.shard.publishers, key)
 	}
-	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers, newest: t.newest}
+	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers}
 	for _, u := range t.uplinks {
+		before := u.past
+		if u.losses.highest != 0 {
+			before = past{true, uint16(u.losses.highest)}
+		}
 		u.restart()
+		u.past = before
 	}
 }
 

@@ -31,7 +31,7 @@ type reframing struct {
 
 func (c *Client) ingestInOrder(now mono.Time, t *track, u *uplink, a arrival, info codec.Info) {
 	whole := a.Codec == media.VP8 && info.Key || a.Codec == media.H264 && a.payload != nil && codec.HasSPS(a.payload)
-	if opens := whole || u.framer.Complete() && (info.MayStart || info.Filler); !opens && u.next == 0 && u.losses.awaitBefore(now, a.Seq) {
+	if opens := whole || u.framer.Complete() && (info.MayStart || info.Filler); !opens && u.next == 0 && c.sender.awaitBefore(now, u, a.Seq) {
 		c.wakeSender(now)
 	}
 	if len(u.held) == 0 && !u.losses.awaitsBefore(a.Seq) {

@@ -44,7 +44,11 @@ func newRewriter(track SlotTrack, random *rand.Rand) rewriter {
 
 // clock is the slot's timestamp for now.
 func (r *rewriter) clock(now mono.Time) uint32 {
-	return r.clockOrigin + uint32(time.Duration(now).Microseconds()*(videoClockRate/1000)/1000)
+	return r.clockOrigin + videoTicks(time.Duration(now))
+}
+
+func videoTicks(d time.Duration) uint32 {
+	return uint32(d.Microseconds() * (videoClockRate / 1000) / 1000)
 }
 
 // nextFrame sets the counters for the frame that starts with first.

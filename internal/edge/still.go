@@ -50,31 +50,49 @@ func (s *still) keep(header media.Header, payload []byte) {
 func (c *Client) noteCount(now mono.Time, t *track, u *uplink, count uint32) {
 	rests := count == u.reported && !slices.ContainsFunc(t.uplinks, func(other *uplink) bool { return now.Sub(other.heardAt) < restsAfter })
 	u.reported = count
-	if rests && u.gate.tries > 0 && u.layer != noLayer && u.hasKeptAll(t) && u.repeats.take(now, feed.KeyframeInterval, feed.KeyframeInterval) {
+	if rests && u.gate.tries > 0 && u.layer != noLayer && u.repeats.take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll(t) {
 		c.repeatKept(now, t, u)
 	}
 }
 
 func (u *uplink) hasKeptAll(t *track) bool {
 	slices.SortFunc(u.kept, func(a, b media.Packet) int { return cmp.Compare(a.Seq, b.Seq) })
-	if len(u.kept) == 0 || !u.rebased {
+	if !u.rebased || u.keptWhole() == 0 || u.usedUp(t) {
 		return false
 	}
 	first := &u.kept[0]
 	return first.Key && first.Layer == u.layer && first.Seq+media.Seq(len(u.kept)-1) == t.newest[u.layer]
 }
 
-// repeatKept gives the frames timestamps that are close together, so that a viewer shows only the last.
+// keptWhole is how many of the kept packets come before the end of the last whole frame.
+func (s *still) keptWhole() int {
+	count := len(s.kept)
+	for count > 0 && !s.kept[count-1].Last {
+		count--
+	}
+	return count
+}
+
+// repeatKept dates the frames now, and close together, so that a viewer shows only the last and shows it at once.
+// A frame whose end is missing keeps its date, which that end will have.
 func (c *Client) repeatKept(now mono.Time, t *track, u *uplink) {
-	count, timestamp := media.Seq(len(u.kept)), u.startTimestamp
+	whole, step := u.keptWhole(), media.Seq(len(u.kept))
+	if slices.ContainsFunc(u.kept[whole:], func(p media.Packet) bool { return len(p.Payload) > 0 }) {
+		step++ // an unused number keeps relays from taking that frame's head for all of it
+	}
+	timestamp := u.startTimestamp + videoTicks(now.Sub(u.startAt))
 	for i := range u.kept {
 		p := &u.kept[i]
 		if p.First {
 			timestamp++
 		}
-		p.Seq, p.Timestamp = p.Seq+count, timestamp
+		p.Seq += step
+		if i < whole {
+			p.Timestamp = timestamp
+		}
 		c.shard.pass(now, p.Header, p.Payload)
 	}
-	u.shift, t.newest[u.layer] = u.shift+count, t.newest[u.layer]+count
+	u.losses.forgetBefore(u.lastKey) // their numbers have gone to the copies
+	u.shift, t.newest[u.layer] = u.shift+step, t.newest[u.layer]+step
 	u.gate.keyframe(now, u.kept[0].Seq)
 }

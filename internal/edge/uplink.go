@@ -22,6 +22,7 @@ type uplink struct {
 	transit    transit
 	reception  feedback.Reception
 	losses     losses
+	past       past
 	meter      meter
 	heardAt    mono.Time // when it last had media
 	packetAt   mono.Time // when its SSRC last had a packet
@@ -45,6 +46,7 @@ type uplink struct {
 	start          media.Seq
 	startTimestamp uint32
 	startKey       bool
+	startAt        mono.Time
 	lastKey        media.Seq // where the newest keyframe starts, by the sender's numbers
 }
 
@@ -62,6 +64,26 @@ func (u *uplink) restart() {
 	sets := u.framer.ParameterSets
 	*u = uplink{SendLayer: u.SendLayer, layer: u.layer, gate: u.gate, firs: u.firs}
 	u.framer.ParameterSets = sets
+}
+
+// past is how far an uplink's packets had got when they were last not published. None up to there may be forwarded.
+type past struct {
+	any    bool
+	number uint16
+}
+
+func (p *past) note(number uint16) {
+	if !p.has(number) {
+		*p = past{true, number}
+	}
+}
+
+// has is false of a number so far back that the sender must have jumped.
+func (p *past) has(number uint16) bool { return p.any && p.number-number <= 4*maxMissing }
+
+// awaitBefore is that of losses, unless what came before may be from a time when the uplink was not published.
+func (s *sender) awaitBefore(now mono.Time, u *uplink, seq media.Seq) bool {
+	return !u.past.any && !s.strayed && u.losses.awaitBefore(now, seq)
 }
 
 // notesOf returns what a packet must say of its picture. A sender may state the orientation only when it changes.
@@ -83,7 +105,7 @@ func (c *Client) ingestVP8(now mono.Time, t *track, u *uplink, a arrival, info c
 	if a.Key {
 		c.noteArea(now, t, u, codec.VP8Area(a.payload))
 	}
-	if a.payload != nil && !a.First && u.losses.awaitBefore(now, a.Seq) {
+	if a.payload != nil && !a.First && c.sender.awaitBefore(now, u, a.Seq) {
 		c.wakeSender(now)
 	}
 	c.forward(now, t, u, &a)
@@ -116,25 +138,10 @@ func (c *Client) forward(now mono.Time, t *track, u *uplink, a *arrival) {
 	c.shard.pass(now, header, payload)
 }
 
-// number turns one of the sender's numbers into the layer's.
-func (u *uplink) number(t *track, seq media.Seq) media.Seq {
-	newest := &t.newest[u.layer]
-	if !u.rebased && *newest != 0 {
-		if used := *newest + mostBeforeFirst + 1; seq+u.shift <= used {
-			u.shift += (used-seq-u.shift)&^0xffff + 1<<16 // whole cycles, which keep the sender's 16 bits
-		}
-		if seq != u.losses.first {
-			u.losses.forgetBefore(seq) // those were of its last layer
-		}
-	}
-	u.rebased, *newest = true, max(*newest, seq+u.shift)
-	return seq + u.shift
-}
-
 // noteMedia counts a packet towards its layer's life and rate.
 func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Header, bytes int) {
 	if header.First && header.Seq > u.start {
-		u.start, u.startTimestamp, u.startKey = header.Seq, header.Timestamp, header.Key
+		u.start, u.startTimestamp, u.startKey, u.startAt = header.Seq, header.Timestamp, header.Key, now
 		t.frames++
 	}
 	u.meter.add(now, bytes, u.startKey || header.Timestamp != u.startTimestamp) // a frame whose start is late may be a keyframe

@@ -40,8 +40,8 @@ type Attachment struct {
 	Troubled func([]inspect.Trouble)
 	// Connected, if set, is called once SRTP is keyed.
 	Connected func()
-	// Lost, if set, is called at most once, when the handshake fails or the path has been silent for
-	// too long. The caller then calls Detach.
+	// Lost, if set, is called at most once, when the handshake fails, the path has been silent for
+	// too long, or the edge cannot go on with it. The caller then calls Detach.
 	Lost func(reason protocol.Reason, detail string)
 }
 
@@ -154,6 +154,8 @@ func (c *Client) poll(now mono.Time) {
 	switch {
 	case c.conn.Err() != nil:
 		c.lose(c.conn.Err().Error())
+	case c.edge.Err() != nil:
+		c.lose(c.edge.Err().Error())
 	case !c.connected && c.conn.Ready():
 		c.connected = true
 		c.edge.Connect(now, &c.link)

@@ -1,0 +1,66 @@
+package edge
+
+import (
+	"errors"
+	"math"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// lastSeq is where an incarnation's numbers end. The rest is room for the packets that its home still holds.
+const lastSeq media.Seq = math.MaxUint32 - 1<<24
+
+var errNumbersUsedUp = errors.New("a source has used up its sequence numbers: resume the session")
+
+// numbering is how far one source has got on a connection, on whatever track. It outlasts a publication, as relays' memory of it does.
+type numbering struct {
+	newest [protocol.LayerCount]media.Seq
+	laps   uint32 // how many incarnations have used up their numbers
+}
+
+func (s *sender) numberingOf(id protocol.SourceID) *numbering {
+	if s.numberings[id] == nil {
+		s.numberings[id] = new(numbering)
+	}
+	return s.numberings[id]
+}
+
+// number turns one of the sender's numbers into the layer's.
+func (u *uplink) number(t *track, seq media.Seq) media.Seq {
+	const cycle = 1 << 16
+	newest := &t.newest[u.layer]
+	if !u.rebased && *newest != 0 {
+		if used := *newest + mostBeforeFirst + 1; seq+u.shift <= used || seq+u.shift > used+cycle {
+			u.shift += (used-seq-u.shift)&^(cycle-1) + cycle // whole cycles, which keep the sender's 16 bits
+		}
+		if seq != u.losses.first {
+			u.losses.forgetBefore(seq) // those were of its last layer
+		}
+	}
+	u.rebased, *newest = true, max(*newest, seq+u.shift)
+	return seq + u.shift
+}
+
+// usedUp reports whether the sender's numbers, or those of its layer, have reached their end.
+func (u *uplink) usedUp(t *track) bool {
+	return u.losses.highest > lastSeq || u.layer != noLayer && t.newest[u.layer] > lastSeq
+}
+
+// renumber gives a source a new incarnation, in which its numbers start again. The next one of a
+// session belongs to its next resume, so only an encoder, which never resumes, can be given it here.
+func (c *Client) renumber(now mono.Time, t *track) {
+	if !c.sender.encoder {
+		c.err = errNumbersUsedUp
+		return
+	}
+	source, key, stated, numbers := t.source, t.key, t.stated, t.numbering
+	c.unpublish(t, false)
+	*numbers = numbering{laps: numbers.laps + 1}
+	source.Incarnation++
+	t.source, t.key, t.stated, t.numbering = source, key, stated, numbers
+	for _, u := range t.layers {
+		u.gate.want(now, 0)
+	}
+}
