@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -28,11 +29,11 @@ const (
 	// window is how many pieces one request brings. They leave at once, ahead of a trunk's media.
 	window = 16
 	// maxPieces and maxAnswer bound an answer, as it is sent and as it is read.
-	maxPieces = 2048
-	maxAnswer = 32 << 20
+	maxPieces = 1 << 15
+	maxAnswer = 128 << 20
 	// askAgain is above the round trip of most paths.
 	askAgain = 300 * time.Millisecond
-	// An answer is kept for keepFor, and at most maxKept at once. A relay ignores what is beyond that.
+	// An answer is kept for keepFor after it was last asked for, and at most maxKept at once. A relay ignores what is beyond that.
 	keepFor = 5 * time.Second
 	maxKept = 1024
 )
@@ -55,7 +56,12 @@ type Exchange struct {
 
 	mu     sync.Mutex
 	asking map[key]chan piece
-	kept   map[key][][]byte // an answer's datagrams; nil while it is being made
+	kept   map[key]*keptAnswer // nil while it is being made
+}
+
+type keptAnswer struct {
+	datagrams [][]byte
+	expiry    *time.Timer
 }
 
 type key struct {
@@ -70,11 +76,16 @@ type piece struct {
 
 // New returns an Exchange. send must not block. answer runs on a goroutine of its own.
 func New(send func(cluster.RelayID, []byte), answer func(context.Context, cluster.RelayID, []byte) []byte) *Exchange {
-	return &Exchange{send: send, answer: answer, asking: map[key]chan piece{}, kept: map[key][][]byte{}}
+	return &Exchange{send: send, answer: answer, asking: map[key]chan piece{}, kept: map[key]*keptAnswer{}}
 }
 
 // Ask returns a relay's answer, and keeps trying until ctx ends.
 func (e *Exchange) Ask(ctx context.Context, to cluster.RelayID, question []byte) ([]byte, error) {
+	return e.AskWhileAnswered(ctx, to, question, math.MaxInt64)
+}
+
+// AskWhileAnswered is Ask that also gives up when no piece has come for patience.
+func (e *Exchange) AskWhileAnswered(ctx context.Context, to cluster.RelayID, question []byte, patience time.Duration) ([]byte, error) {
 	if len(question) > MaxQuestion {
 		return nil, fmt.Errorf("a question has at most %d bytes", MaxQuestion)
 	}
@@ -92,6 +103,8 @@ func (e *Exchange) Ask(ctx context.Context, to cluster.RelayID, question []byte)
 	var missing, requested int // the first piece that has not come, and the end of the last window
 	retry := time.NewTimer(askAgain)
 	defer retry.Stop()
+	silence := time.NewTimer(patience)
+	defer silence.Stop()
 	for pieces == nil || missing < len(pieces) {
 		if missing >= requested {
 			e.send(to, append(pack.Writer{kindRequest}.Uint(call.id).Uint(uint64(missing)), question...))
@@ -101,9 +114,12 @@ func (e *Exchange) Ask(ctx context.Context, to cluster.RelayID, question []byte)
 		select {
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		case <-silence.C:
+			return nil, context.DeadlineExceeded
 		case <-retry.C:
 			requested = 0
 		case arrived := <-arrivals:
+			silence.Reset(patience)
 			if pieces == nil {
 				pieces = make([][]byte, arrived.count)
 			}
@@ -127,9 +143,10 @@ func (e *Exchange) Handle(from cluster.RelayID, datagram []byte) {
 	switch {
 	case !r.OK():
 	case kind == kindRequest:
-		if datagrams, known := e.kept[call]; known {
-			e.sendWindow(from, datagrams, index)
-		} else if index == 0 && len(e.kept) < maxKept {
+		if kept, known := e.kept[call]; kept != nil {
+			kept.expiry.Reset(keepFor)
+			e.sendWindow(from, kept.datagrams, index)
+		} else if !known && index == 0 && len(e.kept) < maxKept {
 			e.kept[call] = nil
 			go e.respond(call, slices.Clone(r.Rest()))
 		}
@@ -160,13 +177,12 @@ func (e *Exchange) respond(call key, question []byte) {
 	}
 	e.mu.Lock()
 	defer e.mu.Unlock()
-	e.kept[call] = datagrams
 	e.sendWindow(call.peer, datagrams, 0)
-	time.AfterFunc(keepFor, func() {
+	e.kept[call] = &keptAnswer{datagrams, time.AfterFunc(keepFor, func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		delete(e.kept, call)
-	})
+	})}
 }
 
 // compress never returns nothing, so that every answer has a piece.

@@ -18,11 +18,11 @@ const (
 	emptyFor = 5 * time.Second
 	// A source that is missing for goneFor has ended. It may be between two homes until then.
 	goneFor = 2 * time.Second
-	// unreachedFor replaces both while the relays that last had it do not answer.
+	// A relay that does not answer is taken to have what it last had, for unreachedFor.
 	unreachedFor = 30 * time.Second
 	// maxQueue bounds the events that wait for a receiver. The oldest go first.
 	maxQueue = 32768
-	// A copy that lacks more than maxRecent events is sent the whole book.
+	// A copy that lacks more than the queue and maxRecent events before it is sent the whole book.
 	maxRecent = 1024
 )
 
@@ -43,6 +43,8 @@ type Event struct {
 	Meeting string          `json:"meeting,omitempty"`
 	Source  *Source         `json:"source,omitempty"`
 	Visits  []visits.Record `json:"visits,omitempty"`
+
+	version uint64 // of the book, if this relay made the event
 }
 
 // Source is a sender's camera, microphone or screen.
@@ -78,21 +80,37 @@ type source struct {
 
 // sighting is when and where this reporter last saw something. It is not passed on.
 type sighting struct {
-	at     time.Time
-	relays []string // empty for something that came with the book
-	missed bool     // by a look since
+	at     time.Time // zero for something that came with the book
+	places []place   // where it may still be
+	missed bool      // by a look since
+}
+
+type place struct {
+	relay string
+	at    time.Time
+}
+
+// look begins a new look, which keeps only the places that it cannot see.
+func (s *sighting) look(now time.Time, unreached []string) {
+	if s.at.IsZero() {
+		s.see(now, unreached...)
+	}
+	s.places = slices.DeleteFunc(s.places, func(p place) bool {
+		return now.Sub(p.at) >= unreachedFor || !slices.Contains(unreached, p.relay)
+	})
+}
+
+func (s *sighting) see(now time.Time, relays ...string) {
+	s.at, s.missed = now, false
+	for _, relay := range relays {
+		s.places = append(s.places, place{relay, now})
+	}
 }
 
 // over reports whether something that is missing now has been so for long enough. One look is never
 // enough: relays answer at different instants, and a sender may move in between.
-func (s *sighting) over(now time.Time, grace time.Duration, unreached []string) bool {
-	if s.at.IsZero() {
-		s.at = now
-	}
-	if slices.ContainsFunc(unreached, func(relay string) bool { return len(s.relays) == 0 || slices.Contains(s.relays, relay) }) {
-		grace = unreachedFor
-	}
-	over := s.missed && now.Sub(s.at) >= grace
+func (s *sighting) over(now time.Time, grace time.Duration) bool {
+	over := s.missed && len(s.places) == 0 && now.Sub(s.at) >= grace
 	s.missed = now.After(s.at)
 	return over
 }
@@ -100,22 +118,29 @@ func (s *sighting) over(now time.Time, grace time.Duration, unreached []string) 
 // observe queues an event for each change, and returns how many older ones had to make room.
 func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []string) (dropped int) {
 	b.sighted = true
+	for _, m := range b.Meetings {
+		m.look(now, unreached)
+		for _, s := range m.Sources {
+			s.look(now, unreached)
+		}
+	}
 	for _, seen := range meetings {
 		if b.Meetings[seen.Name] == nil {
 			b.add(now, MeetingStarted, seen.Name, nil)
 		}
 		m := b.Meetings[seen.Name]
-		m.sighting = sighting{at: now, relays: slices.AppendSeq(m.relays[:0], maps.Keys(seen.Relays))}
+		m.see(now, slices.Collect(maps.Keys(seen.Relays))...)
 		for _, s := range seen.Sources {
 			if m.Sources[s.ID] == nil && !s.Lost {
 				b.add(now, SourceStarted, seen.Name, &Source{ID: s.ID, Kind: s.Kind, Participant: s.Participant, Name: s.Name})
 			}
 			if kept := m.Sources[s.ID]; kept != nil {
-				kept.sighting = sighting{at: now, relays: append(kept.relays[:0], s.Home)}
+				kept.places = kept.places[:0] // a source has one home
+				kept.see(now, s.Home)
 			}
 		}
 	}
-	for _, end := range b.ends(now, unreached) {
+	for _, end := range b.ends(now) {
 		b.add(now, end.Type, end.Meeting, end.Source)
 	}
 	dropped = max(0, len(b.Queue)-maxQueue)
@@ -124,16 +149,16 @@ func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []str
 }
 
 // ends lists what has ended, in the order that every reporter would.
-func (b *book) ends(now time.Time, unreached []string) (ends []Event) {
+func (b *book) ends(now time.Time) (ends []Event) {
 	for name, m := range b.Meetings {
 		first := len(ends)
 		for _, s := range m.Sources {
-			if s.over(now, goneFor, unreached) {
+			if s.over(now, goneFor) {
 				ends = append(ends, Event{Type: SourceEnded, Meeting: name, Source: &s.Source})
 			}
 		}
 		slices.SortFunc(ends[first:], func(a, b Event) int { return cmp.Compare(a.Source.ID, b.Source.ID) })
-		if m.over(now, emptyFor, unreached) && len(ends[first:]) == len(m.Sources) {
+		if m.over(now, emptyFor) && len(ends[first:]) == len(m.Sources) {
 			ends = append(ends, Event{Type: MeetingEnded, Meeting: name})
 		}
 	}
@@ -147,8 +172,8 @@ func (b *book) add(now time.Time, kind, meeting string, about *Source) {
 		source = about.ID
 	}
 	id := fmt.Sprintf("evt_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", b.Last, kind, source, meeting)))
-	b.apply(Event{ID: id, Type: kind, Time: now.UTC().Truncate(time.Millisecond), Meeting: meeting, Source: about})
-	b.touch(now)
+	b.Version++
+	b.apply(Event{ID: id, Type: kind, Time: now.UTC().Truncate(time.Millisecond), Meeting: meeting, Source: about, version: b.Version})
 }
 
 // apply takes the event that follows Last. Nothing else changes what the book says of meetings.
@@ -164,8 +189,11 @@ func (b *book) apply(event Event) {
 		delete(b.Meetings[event.Meeting].Sources, event.Source.ID)
 	}
 	b.Last, b.Queue = event.ID, append(b.Queue, event)
-	b.recent = append(b.recent[max(0, len(b.recent)+1-maxRecent):], event)
+	b.recent = append(b.recent[max(0, len(b.recent)-len(b.Queue)-maxRecent):], event)
 }
 
-// touch raises the version. The clock lifts a book that began afresh above any from before.
-func (b *book) touch(now time.Time) { b.Version = max(b.Version+1, uint64(now.UnixMilli())) }
+// sent takes the oldest events off the queue.
+func (b *book) sent(count int) {
+	b.Queue = b.Queue[count:]
+	b.Version++
+}

@@ -54,7 +54,7 @@ func (c *courier) reset() { c.wait, c.retryAt = 0, time.Time{} }
 func (c *courier) deliver(ctx context.Context, event Event, log *slog.Logger) bool {
 	switch err := c.post(ctx, event); {
 	case err == nil:
-	case time.Since(event.Time) < giveUpAfter:
+	case time.Since(event.Time) < giveUpAfter || errors.Is(err, context.Canceled):
 		log.Warn("webhook failed, and will be tried again", "event", event.ID, "type", event.Type, "cause", err)
 		return false
 	default:

@@ -69,12 +69,13 @@ func TestAnUpdateGivesWhatTheWholeBookWould(t *testing.T) {
 	reporter := books[0]
 	for range 1000 {
 		if now = now.Add(time.Second); random.IntN(20) == 0 {
+			ballot := ballotAbove(max(books[0].Version, books[1].Version, books[2].Version))
 			reporter = books[random.IntN(len(books))]
+			reporter.Version = ballot
 		}
 		reporter.observe(now, all[random.IntN(100):][:random.IntN(100)], nil)
 		if delivered := random.IntN(len(reporter.Queue) + 1); delivered > 0 {
-			reporter.Queue = reporter.Queue[delivered:]
-			reporter.touch(now)
+			reporter.sent(delivered)
 		}
 		deputy := books[random.IntN(len(books))]
 		if deputy.Version >= reporter.Version {

@@ -4,6 +4,7 @@ import "slices"
 
 // edition names what a relay's book says. Two books with one Last have had the same events.
 type edition struct {
+	// Version starts at its reporter's ballot, and rises by one with each change.
 	Version uint64 `json:"version"`
 	Last    string `json:"last"`
 }
@@ -39,6 +40,7 @@ func (b *book) take(version uint64, u *update) {
 	case u == nil || version <= b.Version:
 	case u.Whole != nil:
 		*b = *u.Whole
+		b.recent = slices.Clone(b.Queue)
 	case u.After == b.Last:
 		b.forgetSightings()
 		for _, event := range u.Events {

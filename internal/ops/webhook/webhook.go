@@ -1,19 +1,21 @@
 // Package webhook tells an operator's application when meetings and sources start and end.
 //
 // Only the whole cluster knows whether a meeting has ended, so one relay reports: the first of the
-// cluster file that can be reached, if it reaches a majority. The others tell it when their
-// meetings change, and once a second it compares what they have with its book. An event is sent only when one of the next two relays
-// has a copy of the book, so whichever reports next sends it again with the same id.
+// cluster file that can be reached, once a majority has put it in office. The others tell it when
+// their meetings change, and once a second it compares what they have with its book. An event is
+// sent only when its deputies have a copy of the book, so whichever reports next sends it again
+// with the same id.
 package webhook
 
 import (
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
@@ -25,11 +27,6 @@ const (
 	pollEvery = time.Second
 	// nudgeEvery gives a sender's new relay several tries before its old one's word would end it.
 	nudgeEvery = pollEvery / 2
-	// warmUp lets the reporter before this one notice that it no longer is.
-	warmUp   = 3 * time.Second
-	deputies = 2
-	// copyPatience covers a deputy's question in return.
-	copyPatience = 2 * time.Second
 )
 
 // Config describes a Reporter.
@@ -55,21 +52,16 @@ type Reporter struct {
 	courier  courier
 	stop     context.CancelFunc
 	running  sync.WaitGroup
+	fetches  singleflight.Group
+	// Each part of a round runs in one round at a time, so a slow one holds up no other.
+	looking, copying, posting sync.Mutex
 
-	mu   sync.Mutex
-	book *book
-}
-
-// offer tells a relay which book the asker has. The relay answers with an update if its own is newer.
-type offer struct {
-	edition
-	// Copy has it fetch the asker's first, if that is newer.
-	Copy bool `json:"copy,omitempty"`
-}
-
-type receipt struct {
-	Version uint64  `json:"version"`
-	Update  *update `json:"update,omitempty"`
+	mu     sync.Mutex
+	book   *book
+	votes  votes
+	office *office // nil while another relay may report
+	// missedSince is when this relay first found the newest book out of reach.
+	missedSince time.Time
 }
 
 // Start runs a Reporter until Close.
@@ -96,26 +88,16 @@ func (r *Reporter) Close() {
 }
 
 func (r *Reporter) run(ctx context.Context) {
-	var since time.Time
 	for ticks := time.Tick(pollEvery); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticks:
 		}
-		reachable := r.config.Reachable()
-		if !r.leads(reachable) {
-			since = time.Time{}
-			r.config.ForgetMeetings()
-			continue
-		}
-		if since.IsZero() {
-			since = time.Now()
-		}
-		if others := reachable[1:]; time.Since(since) < warmUp {
-			r.compare(ctx, others, false) // any of them may have been a deputy
+		if reachable := r.config.Reachable(); r.leads(reachable) {
+			r.running.Go(func() { r.report(ctx, reachable[1:]) })
 		} else {
-			r.report(ctx, others[:min(len(others), deputies)])
+			alone(&r.looking, r.resign)
 		}
 	}
 }
@@ -139,9 +121,28 @@ func (r *Reporter) leads(reachable []cluster.Relay) bool {
 		(2*len(reachable) > len(all) || 2*len(reachable) == len(all) && reachable[0].ID == all[0].ID)
 }
 
-func (r *Reporter) report(ctx context.Context, deputies []cluster.Relay) {
-	// A relay that was paused learns here what was reported meanwhile.
-	if !r.compare(ctx, deputies, true) {
+// report is one round. others are the relays in reach, which make a majority with this one.
+func (r *Reporter) report(ctx context.Context, others []cluster.Relay) {
+	alone(&r.looking, func() { r.look(ctx, others) })
+	alone(&r.copying, func() { r.copyBook(ctx) })
+	alone(&r.posting, func() { r.deliver(ctx) })
+}
+
+// alone does nothing while an earlier round is still at that work.
+func alone(busy *sync.Mutex, work func()) {
+	if busy.TryLock() {
+		defer busy.Unlock()
+		work()
+	}
+}
+
+// look writes what has changed in the cluster into the book.
+func (r *Reporter) look(ctx context.Context, others []cluster.Relay) {
+	o := r.inOffice()
+	if o == nil || o.outdated(others) {
+		o = r.takeOffice(ctx, others)
+	}
+	if o == nil {
 		return
 	}
 	meetings, coverage := r.config.Meetings(ctx)
@@ -150,84 +151,29 @@ func (r *Reporter) report(ctx context.Context, deputies []cluster.Relay) {
 	if !r.leads(slices.DeleteFunc(r.config.Layout().Relays(), unreached)) {
 		return
 	}
-	r.mu.Lock()
-	before := r.book.Version
-	if dropped := r.book.observe(time.Now(), meetings, coverage.Unreached); dropped > 0 {
-		r.config.Log.Error("webhook events dropped, since too many wait", "count", dropped)
-	}
-	changed := r.book.Version != before
-	r.mu.Unlock()
-	if !changed || r.compare(ctx, deputies, true) {
-		r.deliver(ctx)
-	}
+	r.during(o, func() {
+		if dropped := r.book.observe(time.Now(), meetings, coverage.Unreached); dropped > 0 {
+			r.config.Log.Error("webhook events dropped, since too many wait", "count", dropped)
+		}
+	})
 }
 
-// deliver sends events in order, until one fails or it is time to look at the cluster again.
+// deliver sends the events that the deputies have, in order, until one fails.
 func (r *Reporter) deliver(ctx context.Context) {
-	for began := time.Now(); time.Since(began) < pollEvery && r.courier.due(); {
-		r.mu.Lock()
-		waiting := r.book.Queue
-		r.mu.Unlock()
-		if len(waiting) == 0 {
+	for o := r.inOffice(); r.courier.due(); {
+		var event Event
+		r.during(o, func() {
+			if queue := r.book.Queue; len(queue) > 0 && o.copied > 0 && queue[0].version <= o.copied {
+				event = queue[0]
+			}
+		})
+		if event.ID == "" || !r.courier.deliver(ctx, event, r.config.Log) {
 			return
 		}
-		event := waiting[0]
-		if !r.courier.deliver(ctx, event, r.config.Log) {
-			return
-		}
-		r.mu.Lock()
-		if queue := r.book.Queue; len(queue) > 0 && queue[0].ID == event.ID {
-			r.book.Queue = queue[1:]
-			r.book.touch(time.Now())
-		}
-		r.mu.Unlock()
+		r.during(o, func() {
+			if queue := r.book.Queue; len(queue) > 0 && queue[0].ID == event.ID {
+				r.book.sent(1)
+			}
+		})
 	}
-}
-
-// compare takes the newest of the relays' books. It reports whether one of them, if there are any,
-// has the same as this relay.
-func (r *Reporter) compare(ctx context.Context, relays []cluster.Relay, copyMine bool) bool {
-	ctx, cancel := context.WithTimeout(ctx, copyPatience)
-	defer cancel()
-	versions := make([]*uint64, len(relays))
-	var asking sync.WaitGroup
-	for i, relay := range relays {
-		asking.Go(func() { versions[i] = r.ask(ctx, relay.ID, copyMine) })
-	}
-	asking.Wait()
-	own := r.edition().Version
-	return len(relays) == 0 || slices.ContainsFunc(versions, func(version *uint64) bool { return version != nil && *version == own })
-}
-
-// ask returns the version that a relay has, or nil if it did not say.
-func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, copyMine bool) *uint64 {
-	question, _ := json.Marshal(offer{r.edition(), copyMine}) // it is plain data
-	var theirs receipt
-	if text, err := r.exchange.Ask(ctx, relay, question); err != nil || json.Unmarshal(text, &theirs) != nil {
-		return nil
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.book.take(theirs.Version, theirs.Update)
-	return &theirs.Version
-}
-
-func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []byte) []byte {
-	var theirs offer
-	if json.Unmarshal(question, &theirs) != nil {
-		return nil
-	}
-	if theirs.Copy && theirs.Version > r.edition().Version {
-		r.ask(ctx, from, false)
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	text, _ := json.Marshal(receipt{r.book.Version, r.book.updateFor(theirs.edition)}) // it is plain data
-	return text
-}
-
-func (r *Reporter) edition() edition {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.book.edition
 }

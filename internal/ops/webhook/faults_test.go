@@ -1,0 +1,218 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/admin"
+)
+
+// world runs a Reporter for each of east-1 to east-3 and west-1 to west-4, and their receiver, on virtual time.
+type world struct {
+	layout cluster.Layout
+
+	mu        sync.Mutex
+	reporters map[cluster.RelayID]*Reporter
+	apart     []string          // relays that reach only each other
+	homes     map[string]string // each meeting's one relay
+	answerIn  time.Duration
+	refusing  bool
+	ids       []string
+	story     []string // each id once
+}
+
+func inWorld(t *testing.T, play func(*testing.T, *world)) {
+	synctest.Test(t, func(t *testing.T) {
+		w := &world{reporters: map[cluster.RelayID]*Reporter{}, homes: map[string]string{}}
+		for i, name := range []string{"east", "west"} {
+			w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: name})
+			for n := range 3 + i {
+				relay := fmt.Sprint(name, "-", n+1)
+				w.layout.Regions[i].Relays = append(w.layout.Regions[i].Relays, cluster.Relay{ID: cluster.IDOf(relay), Name: relay, Region: i})
+			}
+		}
+		for _, relay := range w.layout.Relays() {
+			w.restart(relay)
+		}
+		play(t, w)
+		for _, r := range w.reporters {
+			r.Close()
+		}
+		time.Sleep(time.Minute) // for copies that are under way
+	})
+}
+
+func (w *world) restart(self cluster.Relay) {
+	if old := w.reporter(self.ID); old != nil {
+		old.Close()
+	}
+	r := Start(Config{
+		Target: config.WebhookTarget{URL: "http://app.test/hook"}, Layout: func() *cluster.Layout { return &w.layout }, Self: self.ID,
+		Reachable: func() []cluster.Relay { return w.reachable(self) },
+		Meetings:  func(context.Context) ([]*admin.Meeting, admin.Coverage) { return w.look(self) },
+		Send: func(to cluster.RelayID, payload []byte) {
+			payload = bytes.Clone(payload)
+			time.AfterFunc(40*time.Millisecond, func() {
+				if slices.ContainsFunc(w.reachable(self), func(r cluster.Relay) bool { return r.ID == to }) {
+					w.reporter(to).HandleDatagram(self.ID, payload)
+				}
+			})
+		},
+		ForgetMeetings: func() {}, Nudge: func(cluster.RelayID) {}, Log: slog.New(slog.DiscardHandler),
+	})
+	r.posting.Lock()
+	r.courier.client.Transport = w
+	r.posting.Unlock()
+	w.after(0, func() { w.reporters[self.ID] = r })
+}
+
+func (w *world) reporter(id cluster.RelayID) (r *Reporter) {
+	w.after(0, func() { r = w.reporters[id] })
+	return r
+}
+
+func (w *world) reachable(from cluster.Relay) []cluster.Relay {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.DeleteFunc(w.layout.Relays(), func(r cluster.Relay) bool {
+		return slices.Contains(w.apart, r.Name) != slices.Contains(w.apart, from.Name)
+	})
+}
+
+func (w *world) look(from cluster.Relay) (meetings []*admin.Meeting, coverage admin.Coverage) {
+	reachable := w.reachable(from)
+	for _, relay := range w.layout.Relays() {
+		if !slices.Contains(reachable, relay) {
+			coverage.Unreached = append(coverage.Unreached, relay.Name)
+		}
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, name := range slices.Sorted(maps.Keys(w.homes)) {
+		if !slices.Contains(coverage.Unreached, w.homes[name]) {
+			meetings = append(meetings, &admin.Meeting{Name: name, Relays: map[string]int{w.homes[name]: 1}})
+		}
+	}
+	return meetings, coverage
+}
+
+func (w *world) RoundTrip(request *http.Request) (*http.Response, error) {
+	var event Event
+	err := json.NewDecoder(request.Body).Decode(&event)
+	var wait time.Duration
+	w.after(0, func() {
+		if wait = w.answerIn; w.refusing {
+			err = io.ErrUnexpectedEOF
+		} else if !slices.Contains(w.ids, event.ID) {
+			w.ids, w.story = append(w.ids, event.ID), append(w.story, event.Type+" "+event.Meeting)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	time.Sleep(wait)
+	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil
+}
+
+func (w *world) after(wait time.Duration, change func()) {
+	time.Sleep(wait)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	change()
+}
+
+func (w *world) expect(t *testing.T, within time.Duration, want ...string) {
+	t.Helper()
+	w.after(within, func() {
+		if !slices.Equal(w.story, want) {
+			t.Errorf("with repeated ids left out, the receiver has\n%q, want\n%q", w.story, want)
+		}
+	})
+}
+
+func TestACutLosesAndRepeatsNoEvent(t *testing.T) {
+	for name, apart := range map[string][]string{
+		"the first region": {"east-1", "east-2", "east-3"}, "every holder of the book": {"east-1", "east-2", "west-1"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, func(t *testing.T, w *world) {
+				w.after(0, func() { w.homes["eastern"], w.homes["western"] = "east-2", "west-2" })
+				w.after(7*time.Second, func() { w.apart = apart; delete(w.homes, "eastern") })
+				w.after(10*time.Second, func() { w.apart = nil })
+				w.expect(t, 15*time.Second, "meeting.started eastern", "meeting.started western", "meeting.ended eastern")
+			})
+		})
+	}
+}
+
+func TestReportsGoOnWithoutAnyHolderOfTheBook(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(7*time.Second, func() { w.apart, w.homes["late"] = []string{"east-1", "east-2", "west-1"}, "west-2" })
+		w.expect(t, unreachedFor+5*time.Second, "meeting.started late")
+	})
+}
+
+func TestASlowReceiverMissesNoMeeting(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(0, func() { w.answerIn, w.homes["first"] = 4500*time.Millisecond, "east-2" })
+		for told := false; !told; {
+			w.after(20*time.Millisecond, func() { told = len(w.story) > 0 })
+		}
+		w.after(0, func() { w.homes["second"] = "east-2" })
+		w.after(4*time.Second, func() { delete(w.homes, "second") })
+		w.expect(t, 15*time.Second, "meeting.started first", "meeting.started second", "meeting.ended second")
+	})
+}
+
+// Each meeting outlasts the fault that it begins in, and a fault lasts under unreachedFor.
+func TestEachMeetingStartsAndEndsOnceThroughRandomFaults(t *testing.T) {
+	for seed := range uint64(8) {
+		inWorld(t, func(t *testing.T, w *world) {
+			random, relays := rand.New(rand.NewPCG(seed, 0)), w.layout.Relays()
+			upTo := func(most time.Duration) time.Duration { return time.Duration(random.Int64N(int64(most))) }
+			const meetings = 12
+			for i := range meetings {
+				w.after(0, func() {
+					delete(w.homes, fmt.Sprint(i-1))
+					w.homes[fmt.Sprint(i)] = relays[random.IntN(len(relays))].Name
+					w.refusing, w.answerIn = random.IntN(3) == 0, upTo(2*time.Second)
+				})
+				w.after(upTo(3*time.Second), func() {
+					for _, r := range random.Perm(len(relays))[:random.IntN(4)] {
+						w.apart = append(w.apart, relays[r].Name)
+					}
+				})
+				time.Sleep(upTo(8 * time.Second))
+				if random.IntN(2) == 0 {
+					w.restart(relays[random.IntN(len(relays))])
+				}
+				w.after(upTo(8*time.Second), func() { w.apart = nil })
+				time.Sleep(8 * time.Second)
+			}
+			w.after(0, func() { clear(w.homes); w.refusing = false })
+			w.after(2*time.Minute, func() {
+				for i := range meetings {
+					start, end := slices.Index(w.story, fmt.Sprint("meeting.started ", i)), slices.Index(w.story, fmt.Sprint("meeting.ended ", i))
+					if start < 0 || end < start || len(w.story) != 2*meetings {
+						t.Errorf("seed %d, meeting %d: the receiver has %q", seed, i, w.story)
+						return
+					}
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,102 @@
+package webhook
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"trunkline/internal/config/cluster"
+)
+
+const (
+	// patience is how long another relay may be silent. A long book takes as long as it needs.
+	patience = 2 * time.Second
+	// A deputy that is still fetching after fetchWait answers with the version that it has.
+	fetchWait = patience / 2
+)
+
+// noBookWanted is newer than any.
+var noBookWanted = edition{Version: math.MaxUint64}
+
+// offer tells a relay which book the asker has. The relay answers with an update if its own is newer.
+type offer struct {
+	edition
+	votes
+	// Copy has it fetch the asker's first, if that is newer.
+	Copy bool `json:"copy,omitempty"`
+}
+
+type receipt struct {
+	Version uint64  `json:"version"`
+	Update  *update `json:"update,omitempty"`
+}
+
+type reply struct {
+	receipt
+	votes
+}
+
+// poll asks relays at once. It returns those that answered, and the version of each.
+func (r *Reporter) poll(ctx context.Context, relays []cluster.Relay, mine offer) (answered []cluster.Relay, versions []uint64) {
+	receipts := make([]*receipt, len(relays))
+	var asking sync.WaitGroup
+	for i, relay := range relays {
+		asking.Go(func() { receipts[i] = r.ask(ctx, relay.ID, mine) })
+	}
+	asking.Wait()
+	for i, theirs := range receipts {
+		if theirs != nil {
+			answered, versions = append(answered, relays[i]), append(versions, theirs.Version)
+		}
+	}
+	return answered, versions
+}
+
+// fetch takes a relay's book, if that is newer.
+func (r *Reporter) fetch(ctx context.Context, from cluster.RelayID) {
+	r.ask(ctx, from, offer{edition: r.edition()})
+}
+
+// ask returns nil if the relay did not answer.
+func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, mine offer) *receipt {
+	question, _ := json.Marshal(mine) // it is plain data
+	var theirs reply
+	if text, err := r.exchange.AskWhileAnswered(ctx, relay, question, patience); err != nil || json.Unmarshal(text, &theirs) != nil {
+		return nil
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hear(theirs.votes)
+	if theirs.Update != nil && theirs.Version > r.book.Version {
+		r.office = nil
+		r.book.take(theirs.Version, theirs.Update)
+	}
+	return &theirs.receipt
+}
+
+func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []byte) []byte {
+	var theirs offer
+	if json.Unmarshal(question, &theirs) != nil {
+		return nil
+	}
+	if theirs.Copy && theirs.Version > r.edition().Version {
+		select {
+		case <-r.fetches.DoChan(fmt.Sprint(from), func() (any, error) { r.fetch(context.WithoutCancel(ctx), from); return nil, nil }):
+		case <-time.After(fetchWait):
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hear(theirs.votes)
+	text, _ := json.Marshal(reply{receipt{r.book.Version, r.book.updateFor(theirs.edition)}, r.votes}) // it is plain data
+	return text
+}
+
+func (r *Reporter) edition() edition {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.book.edition
+}
