@@ -30,7 +30,7 @@ var (
 	ErrEnded      = quorum.ErrEnded
 	ErrLost       = quorum.ErrLost // which is an ErrEnded
 	ErrTooLarge   = quorum.ErrTooLarge
-	ErrBadToken   = errors.New("the resume token was not issued by this cluster for this meeting")
+	ErrBadToken   = errors.New("the resume token was not issued by this cluster for this meeting and participant")
 )
 
 // Reason is what to tell a client of an error from this package.
@@ -49,8 +49,10 @@ func Reason(err error) protocol.Reason {
 	}
 }
 
-// Events are what a session's holder is told unasked.
+// Events say who holds a session, and are what they are told unasked.
 type Events struct {
+	// Holder has their names. The session's tokens then serve only somebody who has the first.
+	Holder []string
 	// Found gives a resumed session's newest reachable state, so that media need not wait for the
 	// acknowledgement. It comes before a resume succeeds, may come again with a newer state, and may
 	// come after ErrNoQuorum.
@@ -96,6 +98,7 @@ type Session struct {
 // Create starts a session. Its join is acknowledged by its first Write.
 func (s *Store) Create(meeting string, events Events) *Session {
 	session := &Session{store: s, events: events, claims: claims{counter: 1, cell: *s.cell.Load(), meeting: meeting}}
+	session.claims.handTo(events.Holder)
 	session.claims.id = s.newKey()
 	session.claims.record = session.claims.id
 	first := (&State{Meeting: meeting}).Value()
@@ -110,7 +113,7 @@ func (s *Store) Create(meeting string, events Events) *Session {
 // with ErrBadToken. The session can be used before done is called.
 func (s *Store) Resume(token, meeting string, events Events, done func(State, error)) (*Session, error) {
 	c, err := s.keys.Load().verify(token)
-	if err != nil || c.meeting != meeting {
+	if err != nil || c.meeting != meeting || !c.handTo(events.Holder) {
 		return nil, ErrBadToken
 	}
 	c.counter++

@@ -14,6 +14,13 @@ type State struct {
 	Meeting      string
 	View         protocol.View
 	Publications []protocol.Publication
+	Hand         Hand
+}
+
+// Hand is zero unless it is raised.
+type Hand struct {
+	At      uint64 // milliseconds since 1970
+	OnStage bool   // its owner could send already
 }
 
 // Value ranks a state by its view's version, so an old view never replaces a newer one.
@@ -29,6 +36,9 @@ func (s *State) Value() quorum.Value {
 	w = w.Uint(uint64(len(s.Publications)))
 	for _, p := range s.Publications {
 		w = w.Text(p.MID).Text(string(p.Kind)).Uint32(uint32(p.Source)).Uint(uint64(p.Incarnation))
+	}
+	if s.Hand.At != 0 {
+		w = w.Uint(s.Hand.At).Bool(s.Hand.OnStage)
 	}
 	return quorum.Value{Rank: s.View.Version, Data: w}
 }
@@ -50,6 +60,9 @@ func StateOf(value quorum.Value) (State, error) {
 			Source:      protocol.SourceID(r.Uint32()),
 			Incarnation: uint32(r.UintUpTo(math.MaxUint32)),
 		})
+	}
+	if r.More() {
+		s.Hand = Hand{At: r.Uint(), OnStage: r.Bool()}
 	}
 	if !r.OK() {
 		return State{}, fmt.Errorf("saved session: %w", r.Err())

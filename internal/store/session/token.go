@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved: its id, until it moves to another cell
@@ -31,6 +31,26 @@ type claims struct {
 	// relay issued the token, and began is when the session did, in milliseconds since 1970. See Arrive.
 	relay cluster.RelayID
 	began uint64
+	// holder is a hash of whose session it is, or zero if the token does not say.
+	holder holderHash
+}
+
+type holderHash [8]byte
+
+func hashHolder(name string) holderHash {
+	sum := sha256.Sum256([]byte(name))
+	return holderHash(sum[:])
+}
+
+// handTo gives a session to somebody who has these names, unless it is another's.
+func (c *claims) handTo(names []string) bool {
+	if c.holder != (holderHash{}) && !slices.ContainsFunc(names, func(name string) bool { return hashHolder(name) == c.holder }) {
+		return false
+	}
+	if len(names) > 0 {
+		c.holder = hashHolder(names[0])
+	}
+	return true
 }
 
 // tokenKeys are derived from the cluster keys. The first signs, and any verifies.
@@ -51,11 +71,15 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	if c.record != c.id || c.relay != 0 {
+	held := c.holder != holderHash{}
+	if c.record != c.id || c.relay != 0 || held {
 		body = body.Fixed(c.record[:])
 	}
-	if c.relay != 0 {
+	if c.relay != 0 || held {
 		body = body.Uint32(uint32(c.relay)).Uint(c.began)
+	}
+	if held {
+		body = body.Fixed(c.holder[:])
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -85,6 +109,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 	}
 	if r.More() {
 		c.relay, c.began = cluster.RelayID(r.Uint32()), r.Uint()
+	}
+	if r.More() {
+		c.holder = holderHash(r.Fixed(len(c.holder)))
 	}
 	if !r.OK() {
 		return claims{}, ErrBadToken

@@ -43,10 +43,14 @@ type push struct {
 // The Node must know the meeting. With no name, that of the ruling which it replaces is kept.
 func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error)) {
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
-	ruling := Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}
+	n.Issue(now, Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}, done)
+}
+
+// Issue is Rule for a ruling that has its date.
+func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string, err error)) {
 	p := &push{
 		ruling: ruling, hash: ruling.position().hash,
-		missing: append(slices.Clone(n.others), n.config.Self), cell: n.keepers[shelfOf(question.Meeting)], began: now, done: done,
+		missing: append(slices.Clone(n.others), n.config.Self), cell: n.keepers[shelfOf(ruling.Meeting)], began: now, done: done,
 	}
 	n.pushes = append(n.pushes, p)
 	n.take(now, n.config.Self, ruling)

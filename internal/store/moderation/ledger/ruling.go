@@ -23,6 +23,7 @@ const (
 	MicrophoneMuted
 	CameraMuted
 	ScreenMuted
+	Voided // of the whole meeting: its ending also bars the tokens that are dated up to this ruling
 )
 
 const (
