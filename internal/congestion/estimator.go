@@ -48,6 +48,8 @@ type Estimator struct {
 	capacity units.Rate // zero when unconstrained
 	holds    micros     // the longest wait that the link is known to allow
 	paidAt   mono.Time  // when the trains so far are within their share of the link
+	// allowedAt is when they are within a viewer's allowance.
+	allowedAt mono.Time
 
 	jitter jitter
 	delay  delay

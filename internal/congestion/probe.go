@@ -21,6 +21,9 @@ const (
 	// A tail lasts tailTime. Packets that leave together leave one hole, so it goes on until it has left in tailParts.
 	tailTime  = 20 * time.Millisecond
 	tailParts = 8
+	// Whatever a viewer reports, its trains take half of its view's rate or leastTrainRate, saved up for trainSavings.
+	leastTrainRate = 1000 * units.Kbps
+	trainSavings   = 10 * time.Second
 )
 
 // prober sends trains of padding, one at a time.
@@ -80,7 +83,15 @@ func (p *prober) nextPart(now mono.Time) (packets int) {
 }
 
 // NextProbe is when to call Probe next, or mono.Never.
-func (e *Estimator) NextProbe() mono.Time { return min(e.nextTrain(), e.nextSounding()) }
+func (e *Estimator) NextProbe() mono.Time { return min(e.nextAllowedTrain(), e.nextSounding()) }
+
+// nextAllowedTrain keeps a viewer's trains within their allowance, since its reports say when one is due and how large.
+func (e *Estimator) nextAllowedTrain() mono.Time {
+	if e.trunk.surveyed || e.prober.sending() {
+		return e.nextTrain()
+	}
+	return max(e.nextTrain(), e.allowedAt.Add(-trainSavings))
+}
 
 func (e *Estimator) nextTrain() mono.Time {
 	p, doubts := &e.prober, e.search.cause != noDoubt
@@ -104,7 +115,7 @@ func (e *Estimator) Probe(now mono.Time) (packets, bytes int) {
 	switch {
 	case now < e.NextProbe():
 		return 0, 0
-	case now < e.nextTrain():
+	case now < e.nextAllowedTrain():
 		e.trunk.largeAt = now
 		return 1, maxProbeBytes
 	case p.sending():
@@ -126,6 +137,7 @@ func (e *Estimator) startTrain(now mono.Time) (packets int) {
 	head, speed := e.shapeTrain(now)
 	packets, e.delay.outran = e.prober.start(now, head, speed), false
 	cost := max(e.capacity, e.demand.Used, minCapacity).Times(probeShare).Time(e.prober.size)
+	e.allowedAt = max(now, e.allowedAt).Add(max(e.demand.Full/2, leastTrainRate).Time(e.prober.size))
 	e.paidAt = min(max(now, e.paidAt), now.Add(maxProbeGap)).Add(min(cost, maxBucketGap))
 	return packets
 }
