@@ -15,6 +15,7 @@ import (
 
 	"trunkline/internal/backbone"
 	"trunkline/internal/backbone/cascade"
+	"trunkline/internal/base/media"
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
@@ -127,6 +128,11 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
 		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel),
 		Listen: func(meeting string, listens bool) { r.backbone.Load().Listen(meeting, listens) }, // no host comes before the backbone
+		Forbid: func(meeting, participant string, kinds []media.Kind) {
+			if b := r.backbone.Load(); b != nil {
+				b.Forbid(meeting, participant, kinds)
+			}
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("open the hosts' rulings: %w", err)
@@ -155,7 +161,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
 	started, err := server.Start(signalling.Config{
-		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin,
+		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, EndEarlier: b.EndEarlier,
 		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	}, r.loop, r.sessions, r.shards, r.moderation)

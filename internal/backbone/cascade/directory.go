@@ -87,6 +87,8 @@ type entry struct {
 	recalled bool
 	heralded bool // see heralds
 	doubt    doubt
+	// forbidden is the edition that it had when a host last ruled against it. See Forbid.
+	forbidden edition
 	// Of a count: when this version's home was first found out of reach, and whether it was at the last look.
 	lostAt     mono.Time
 	outOfReach bool
@@ -230,7 +232,7 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 func (n *Node) tendEntry(now mono.Time, e *entry) {
 	if e.home == n.Mesh.Self() && e.state == live && e.expires.Sub(now) <= entryLife-entryRenewal {
 		n.originate(now, e.meeting, e.key, e.listing)
-	} else if now >= e.expires {
+	} else if now >= e.expires || e.forbidden == e.edition() && n.senderAbsent(e) {
 		if m := e.meeting; e.source != nil && len(m.watches) > 0 {
 			m.gone[e.key] = e.edition()
 		}

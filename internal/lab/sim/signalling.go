@@ -35,6 +35,9 @@ func (p *process) startSignalling(random *rand.Rand) {
 			return signalling.Reach{Starting: !p.joined, Apart: p.joined && p.cascade.Mesh.Apart(), Company: p.cascade.Mesh.Company()}
 		},
 		Sessions: sessionStore{p.sessions}, Shards: shardPool{p}, Rulings: noRulings{}, SendPlacement: p.sender(placementChannel),
+		EndEarlier: func(meeting string, id protocol.SourceID, incarnation uint32) {
+			p.post(func(now mono.Time) { p.cascade.EndEarlier(now, meeting, id, incarnation) })
+		},
 		Post: p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
 	})
 	p.signalling.SetRulingsCurrent(p.now())

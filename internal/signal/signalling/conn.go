@@ -9,6 +9,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/time/rate"
 
+	"trunkline/internal/signal/token"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -32,7 +33,7 @@ type Conn struct {
 	departing bool      // it has been told of a relay with more room
 	askedAt   mono.Time // when, if that was after its join
 
-	reservedBy *holder // nil unless it is held in reserve
+	reservedBy *token.Claims // nil unless it is held in reserve
 
 	limiter *rate.Limiter
 	excess  int // messages over the rate, less those within it since

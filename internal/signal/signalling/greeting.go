@@ -16,9 +16,11 @@ const (
 	relaysPerFarRegion = 2
 )
 
-// Reload gives the clients their failover list again, if the cluster file has changed that.
+// Reload gives the clients their failover list and resume tokens again, if the cluster file has changed those.
+// The session store must have been reloaded.
 func (n *Node) Reload() {
 	n.loadNeighbours()
+	n.followKey()
 	old := n.hello.Relays
 	n.hello = greeting(n.config.Cluster(), n.config.Name)
 	if !slices.Equal(old, n.hello.Relays) {

@@ -83,15 +83,13 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	if err != nil {
 		return nil, tokenRefusal(err)
 	}
-	if !n.config.Rulings.Knows(g.claims.Meeting) {
-		return nil, refusedUnfetched
-	}
-	standing, answerer := n.config.Rulings.Standing(g.claims), n.answerer()
+	standing, why := n.standingOf(g.claims)
+	answerer := n.answerer()
 	switch answerer.Use = rtc.WHEP; {
 	case g.claims.Meeting != request.Meeting:
 		return nil, &refusal{protocol.Forbidden, "the token is for another meeting"}
-	case standing.Barred != "":
-		return nil, barred(standing)
+	case why != nil:
+		return nil, why
 	case request.Stage == nil && !standing.Role.MaySend():
 		return nil, &refusal{protocol.Forbidden, "this token's role may not send media"}
 	case request.Stage == nil:

@@ -19,11 +19,8 @@ func (c *Conn) join(r request) *refusal {
 		return why
 	}
 	claims := shown.claims
-	if !n.config.Rulings.Knows(claims.Meeting) {
-		return refusedUnfetched
-	}
-	standing := n.config.Rulings.Standing(claims)
-	if why := barred(standing); why != nil {
+	standing, why := n.standingOf(claims)
+	if why != nil {
 		return why
 	}
 	offer, why := n.offerOf(m)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"trunkline/internal/base/ordered"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/signal/placement"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
@@ -28,6 +29,7 @@ const sweepInterval = 20 * time.Millisecond
 type Node struct {
 	config Config
 	hello  protocol.Message
+	key    cluster.Key // that signed the clients' resume tokens
 	board  *placement.Board
 	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
 	joins    *rate.Limiter
@@ -68,6 +70,7 @@ func New(config Config) *Node {
 	n := &Node{
 		board:        placement.New(placement.Config{Send: config.SendPlacement, Random: config.Random}),
 		config:       config,
+		key:          config.Cluster().Key,
 		hello:        greeting(config.Cluster(), config.Name),
 		joins:        rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
 		refusals:     map[protocol.Reason]int{},

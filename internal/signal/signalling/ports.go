@@ -41,6 +41,9 @@ type Config struct {
 	// Visit, if set, opens the diary of each connection that is admitted.
 	Visit func(inspect.Arrival) inspect.Diary
 
+	// EndEarlier, if set, is the backbone's.
+	EndEarlier func(meeting string, id protocol.SourceID, incarnation uint32)
+
 	// SendPlacement offers a datagram to ReceivePlacement on another relay.
 	SendPlacement func(to cluster.RelayID, payload []byte)
 

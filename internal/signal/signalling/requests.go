@@ -38,7 +38,7 @@ func (s *clientSession) handle(r request) *refusal {
 			return why
 		}
 		s.publish(m.Publish)
-		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)}, r.due)
+		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)}, r.due, nil)
 	case protocol.TakeFloor:
 		return s.takeFloor(m)
 	case protocol.PinFloor, protocol.UnpinFloor:
@@ -69,13 +69,14 @@ func (s *clientSession) setView(m request) *refusal {
 	if why := checkView(m.View, s.node.config.Cluster().Limits.MaxSlots); why != nil {
 		return why
 	}
-	switch {
-	case replaces(m.View, &s.state.View):
-		s.show(*m.View)
-	case !sameView(m.View, &s.state.View):
+	if supersedes(&s.state.View, m.View) {
 		return &refusal{protocol.Superseded, fmt.Sprintf("the session already has view %d", s.state.View.Version)}
 	}
-	s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID}, m.due)
+	s.viewed = true
+	if replaces(m.View, &s.state.View) {
+		s.show(*m.View)
+	}
+	s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID}, m.due, m.View)
 	return nil
 }
 
@@ -127,6 +128,7 @@ func (s *clientSession) takeOver(m *protocol.Message) *refusal {
 func (s *clientSession) leave(id uint64) {
 	s.leaving = true
 	s.media.Detach(true)
+	s.endEarlier()
 	s.record.End(later(s.node, func(err error) {
 		for len(s.waiting) > 0 {
 			s.settle(s.waiting[0].Message, err)
@@ -149,6 +151,11 @@ func checkView(view *protocol.View, maxTiles int) *refusal {
 // replaces reports whether view is later than held. Any view replaces having none.
 func replaces(view, held *protocol.View) bool {
 	return view.Version > held.Version || sameView(held, &protocol.View{})
+}
+
+// supersedes reports whether held stands against another view that is stated after it.
+func supersedes(held, view *protocol.View) bool {
+	return !replaces(view, held) && !sameView(view, held)
 }
 
 func sameView(a, b *protocol.View) bool {

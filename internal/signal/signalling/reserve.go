@@ -19,6 +19,9 @@ func (c *Conn) reserve(m *protocol.Message) *refusal {
 	if why != nil {
 		return why
 	}
+	if _, why := n.standingOf(shown.claims); why != nil {
+		return why
+	}
 	if why := n.obstacle(&n.reserved, false); why != nil {
 		return why
 	}
@@ -31,22 +34,22 @@ func (c *Conn) reserve(m *protocol.Message) *refusal {
 	n.endHandshake(c)
 	n.reserved++
 	n.reservations[who]++
-	c.reservedBy, c.opened = &who, n.now
+	c.reservedBy, c.opened = &shown.claims, n.now
 	c.ack(m.ID)
 	return nil
 }
 
 // endReservation does nothing to a connection that has none.
 func (c *Conn) endReservation() {
-	n, who := c.node, c.reservedBy
-	if who == nil {
+	if c.reservedBy == nil {
 		return
 	}
+	n, who := c.node, holder{c.reservedBy.Meeting, c.reservedBy.Subject}
 	c.reservedBy = nil
 	n.reserved--
-	n.reservations[*who]--
-	if n.reservations[*who] == 0 {
-		delete(n.reservations, *who)
+	n.reservations[who]--
+	if n.reservations[who] == 0 {
+		delete(n.reservations, who)
 	}
 }
 
@@ -78,6 +81,22 @@ func (c *Conn) keepReserved() mono.Time {
 func (n *Node) closeReserved(why *refusal) {
 	for c := range n.all() {
 		if conn, signalled := c.(*Conn); signalled && conn.reservedBy != nil {
+			conn.close(why)
+		}
+	}
+}
+
+// closeBarredReserves takes what Ruled does.
+func (n *Node) closeBarredReserves(meeting, participant string) {
+	if participant != "" && n.reservations[holder{meeting, participant}] == 0 {
+		return
+	}
+	for c := range n.all() {
+		conn, signalled := c.(*Conn)
+		if !signalled || conn.reservedBy == nil || conn.reservedBy.Meeting != meeting || participant != "" && conn.reservedBy.Subject != participant {
+			continue
+		}
+		if why := barred(n.config.Rulings.Standing(*conn.reservedBy)); why != nil {
 			conn.close(why)
 		}
 	}

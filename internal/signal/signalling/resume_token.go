@@ -97,3 +97,17 @@ func (s *clientSession) restate() mono.Time {
 	}
 	return s.restateAt
 }
+
+// followKey replaces the resume tokens when the signing key changes, since the old one may be retired next.
+func (n *Node) followKey() {
+	key := n.config.Cluster().Key
+	if key == n.key {
+		return
+	}
+	n.key = key
+	for c := range n.all() {
+		if conn, signalled := c.(*Conn); signalled && conn.session != nil && !conn.session.superseded {
+			conn.session.sendResumeToken()
+		}
+	}
+}

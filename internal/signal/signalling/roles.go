@@ -21,6 +21,15 @@ func barred(standing moderation.Standing) *refusal {
 	return &refusal{standing.Barred, barredDetails[standing.Barred]}
 }
 
+// standingOf judges a genuine token at the door.
+func (n *Node) standingOf(claims token.Claims) (moderation.Standing, *refusal) {
+	if !n.config.Rulings.Knows(claims.Meeting) {
+		return moderation.Standing{}, refusedUnfetched
+	}
+	standing := n.config.Rulings.Standing(claims)
+	return standing, barred(standing)
+}
+
 // allowed leaves out the publications that a standing withholds.
 func allowed(standing moderation.Standing, publications []protocol.Publication) []protocol.Publication {
 	return slices.DeleteFunc(slices.Clone(publications), func(p protocol.Publication) bool {
@@ -37,6 +46,7 @@ func (n *Node) Ruled(meeting, participant string) {
 	for _, c := range concerned {
 		c.review()
 	}
+	n.closeBarredReserves(meeting, participant)
 }
 
 // review tells the client of its standing, if that has changed.
@@ -122,13 +132,10 @@ func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
 	if why != nil {
 		return why
 	}
-	if !c.node.config.Rulings.Knows(claims.Meeting) {
-		return refusedUnfetched
-	}
-	standing := c.node.config.Rulings.Standing(claims)
-	if standing.Barred == "" {
+	standing, why := c.node.standingOf(claims)
+	if why == nil {
 		servers := c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())
 		c.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, ICEServers: servers, Role: standing.Role, Muted: standing.Muted})
 	}
-	return barred(standing)
+	return why
 }

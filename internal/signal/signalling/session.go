@@ -38,10 +38,12 @@ type clientSession struct {
 
 	// state is what the client has asked for, saved or not. Its publications have no ids.
 	state session.State
-	// whole says that state was restated or has taken in what the session held, so saving it loses nothing.
+	// whole says that state is a new session's, or has taken in what the session held, so saving it loses nothing.
 	whole bool
-	// published says that this connection has stated its publications.
-	published bool
+	// These say that this connection has stated its view, and its publications.
+	viewed, published bool
+	// mayHaveSent says that sources of an earlier connection may still be listed.
+	mayHaveSent bool
 	// unsaved marks a new session of which nothing has been acknowledged. Its sources end with its connection.
 	unsaved  bool
 	resuming bool
@@ -49,23 +51,36 @@ type clientSession struct {
 	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain, or as asked.
 	linger, superseded bool
 	// waiting are the acknowledgements that depend on the store, oldest first.
-	waiting []request
+	waiting []pendingAck
 	joinAck *protocol.Message
+}
+
+// pendingAck is an acknowledgement that waits for the store.
+type pendingAck struct {
+	request
+	view *protocol.View // if it is for one
 }
 
 // begin applies what a join states.
 func (s *clientSession) begin(join request) {
 	if join.View != nil {
+		s.viewed = true
 		s.show(*join.View)
 	}
-	if len(join.Publish) > 0 {
+	if join.Publish != nil {
 		s.publish(join.Publish)
 	}
-	s.whole = join.Resume == "" || (join.View != nil && (s.published || len(s.uplinks) == 0))
+	s.whole = join.Resume == ""
 	s.resuming, s.unsaved = join.Resume != "", join.Resume == ""
+	s.mayHaveSent = s.resuming && (s.standing.Role.MaySend() || s.standing.SentBack)
 	s.joinAck = &protocol.Message{Type: protocol.Ack, ID: join.ID}
-	s.save(s.joinAck, join.due)
+	s.save(s.joinAck, join.due, nil)
 }
+
+// restated reports whether the connection has stated all of its session, so that it needs nothing that was saved.
+func (s *clientSession) restated() bool { return s.viewed && s.knowsPublications() }
+
+func (s *clientSession) knowsPublications() bool { return s.published || len(s.uplinks) == 0 }
 
 func (s *clientSession) show(view protocol.View) {
 	s.state.View = view
@@ -81,12 +96,12 @@ func (s *clientSession) publish(publications []protocol.Publication) {
 }
 
 // save sends ack once the present state is on a majority's disks, or else a refusal by due.
-func (s *clientSession) save(ack *protocol.Message, due mono.Time) {
-	s.waiting = append(s.waiting, request{ack, due})
+func (s *clientSession) save(ack *protocol.Message, due mono.Time, view *protocol.View) {
+	s.waiting = append(s.waiting, pendingAck{request{ack, due}, view})
 	s.node.sweepBy(due)
 	switch {
 	case s.resuming:
-	case s.whole:
+	case s.whole || s.restated():
 		s.record.Write(s.state, later(s.node, func(err error) { s.settle(ack, err) }))
 	default:
 		s.settle(ack, session.ErrNoQuorum)
@@ -96,13 +111,25 @@ func (s *clientSession) save(ack *protocol.Message, due mono.Time) {
 // adopt starts media from a state that the session held, which a majority may not have confirmed yet.
 func (s *clientSession) adopt(held session.State) {
 	s.whole = true
-	if s.conn.closed || s.leaving {
+	if s.conn.closed {
 		return
 	}
-	if replaces(&held.View, &s.state.View) && !sameView(&held.View, &s.state.View) {
+	s.mayHaveSent = s.mayHaveSent || len(held.Publications) > 0
+	for _, ack := range slices.Clone(s.waiting) {
+		if ack.view != nil && supersedes(&held.View, ack.view) {
+			s.settle(ack.Message, session.ErrSuperseded)
+		}
+	}
+	if s.leaving {
+		return
+	}
+	if supersedes(&held.View, &s.state.View) {
 		s.show(held.View)
 	}
-	if !s.published && len(held.Publications) > 0 && s.checkPublications(held.Publications) == nil {
+	if s.checkPublications(held.Publications) != nil {
+		held.Publications = nil
+	}
+	if !s.published && !slices.Equal(held.Publications, s.state.Publications) {
 		s.publish(held.Publications)
 		s.published = false // a newer state may yet be found
 	}
@@ -124,6 +151,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 	}
 	if err == nil && !s.conn.closed {
 		s.adopt(held)
+		s.endEarlier()
 		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
 		if !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) {
 			if !s.leaving { // else the leave's outcome is theirs too
@@ -132,11 +160,14 @@ func (s *clientSession) resumed(held session.State, err error) {
 			return
 		}
 	}
+	if errors.Is(err, session.ErrNoQuorum) && s.restated() && !s.conn.closed && !s.leaving {
+		s.record.Write(s.state, func(error) {}) // the store saves it when it can
+	}
 	settle(err)
 }
 
 func (s *clientSession) indexOf(ack *protocol.Message) int {
-	return slices.IndexFunc(s.waiting, func(r request) bool { return r.Message == ack })
+	return slices.IndexFunc(s.waiting, func(r pendingAck) bool { return r.Message == ack })
 }
 
 // settle tells the outcome of a save, unless the request has had its reply.
@@ -161,6 +192,9 @@ func (s *clientSession) sweep() mono.Time {
 // connected is told when media is up, which shows that the client has had its answer.
 func (s *clientSession) connected() {
 	s.record.InUse()
+	if !s.conn.closed && !s.superseded && s.knowsPublications() {
+		s.endEarlier()
+	}
 	s.diary.Connected()
 	s.node.endHandshake(s.conn)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
@@ -20,8 +21,23 @@ var (
 
 var muteTopics = []struct {
 	kind  protocol.Kind
+	media media.Kind
 	topic ledger.Topic
-}{{protocol.Microphone, ledger.MicrophoneMuted}, {protocol.Camera, ledger.CameraMuted}, {protocol.Screen, ledger.ScreenMuted}}
+}{
+	{protocol.Microphone, media.Microphone, ledger.MicrophoneMuted},
+	{protocol.Camera, media.Camera, ledger.CameraMuted},
+	{protocol.Screen, media.Screen, ledger.ScreenMuted},
+}
+
+// forbiddenBy lists what a ruling stops its participant from sending.
+func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
+	for _, mute := range muteTopics {
+		if r.Yes && (r.Topic == mute.topic || r.Topic == ledger.Removed) || !r.Yes && r.Topic == ledger.OnStage {
+			kinds = append(kinds, mute.media)
+		}
+	}
+	return kinds
+}
 
 // Standing is what a token is good for, given the rulings.
 type Standing struct {

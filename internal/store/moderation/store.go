@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/keeper"
@@ -42,6 +43,8 @@ type Config struct {
 	SendRulings, SendAttendance func(to cluster.RelayID, payload []byte)
 	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
 	Listen func(meeting string, listens bool)
+	// Forbid, if set, is told of each ruling that stops a participant's sources of some kinds. It must not block.
+	Forbid func(meeting, participant string, kinds []media.Kind)
 	Log    *slog.Logger
 }
 
@@ -98,6 +101,9 @@ func Open(config Config) (*Store, error) {
 		Fetched: func() { s.tell(Watcher.Retry) },
 		Changed: func(r ledger.Ruling) {
 			s.board.Touch(r.Meeting)
+			if kinds := forbiddenBy(r); len(kinds) > 0 && config.Forbid != nil {
+				config.Forbid(r.Meeting, r.Participant, kinds)
+			}
 			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
 		},
 	}, contents.Frames)

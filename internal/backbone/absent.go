@@ -1,0 +1,17 @@
+package backbone
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// EndEarlier is cascade.Node's.
+func (b *Backbone) EndEarlier(meeting string, id protocol.SourceID, incarnation uint32) {
+	b.call(func(now mono.Time) { b.node.EndEarlier(now, meeting, id, incarnation) })
+}
+
+// Forbid is cascade.Node's.
+func (b *Backbone) Forbid(meeting, participant string, kinds []media.Kind) {
+	b.call(func(now mono.Time) { b.node.Forbid(now, meeting, participant, kinds) })
+}

@@ -1,0 +1,41 @@
+package cascade
+
+import (
+	"slices"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A source whose sender is absent stays listed, since it may resume. These end one that is known not to.
+
+func (n *Node) senderAbsent(e *entry) bool { return e.state == lost || !n.Mesh.Reachable(e.home) }
+
+// EndEarlier ends a source, if there is one, that its session has not brought to its present incarnation.
+func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, incarnation uint32) {
+	m, key := n.meeting(meeting), entryKey{id: uint32(id)}
+	if e := m.entries.Get(key); e != nil && (e.state == ended || e.Incarnation == incarnation && !n.senderAbsent(e)) {
+		return
+	}
+	last := listing{Source: feed.Source{Meeting: meeting, ID: id, Incarnation: incarnation}, state: ended}
+	if n.originate(now, m, key, last) != nil && m.pin.source == id {
+		n.pinFloor(now, feed.PinFloor{Meeting: meeting})
+	}
+}
+
+// Forbid has a participant's sources of these kinds expire as soon as their sender is absent. Every relay does that
+// for itself, so a home that is alive still has the last word: its next version of the entry stands.
+func (n *Node) Forbid(now mono.Time, meeting, participant string, kinds []media.Kind) {
+	m := n.meetings.Get(meeting)
+	if m == nil {
+		return
+	}
+	for _, e := range m.entries.All() {
+		if e.source != nil && e.state != ended && e.Participant == participant && slices.Contains(kinds, e.Kind) {
+			e.forbidden = e.edition()
+			n.tendEntry(now, e)
+		}
+	}
+}

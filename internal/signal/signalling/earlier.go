@@ -1,0 +1,28 @@
+package signalling
+
+import (
+	"slices"
+
+	"trunkline/protocol"
+)
+
+var everyKind = []protocol.Publication{{Kind: protocol.Camera}, {Kind: protocol.Screen}, {Kind: protocol.Microphone}}
+
+// endEarlier ends the sources of a session's earlier connections that do not go on here. It goes by kind,
+// since the last publications may not have been saved. Call it only for a resume that is known not to be given up.
+func (s *clientSession) endEarlier() {
+	end := s.node.config.EndEarlier
+	if !s.mayHaveSent || end == nil {
+		return
+	}
+	s.mayHaveSent = false
+	var continued []protocol.Publication
+	if !s.leaving {
+		continued = allowed(s.standing, s.state.Publications)
+	}
+	for _, p := range s.identify(everyKind) {
+		if !slices.ContainsFunc(continued, func(q protocol.Publication) bool { return q.Kind == p.Kind }) {
+			end(s.claims.Meeting, p.Source, p.Incarnation)
+		}
+	}
+}
