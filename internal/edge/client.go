@@ -36,6 +36,7 @@ type Client struct {
 	view        protocol.View
 	followed    protocol.SourceID // who is on a follower's stage
 	unslotted   []protocol.SourceID
+	leftTold    []protocol.SourceID // the latest; see leaveTold
 	floorLayers media.LayerSet
 	tracking    bool // its explicit stage has been keeping up with the floor
 	progress    map[protocol.SourceID]*progress

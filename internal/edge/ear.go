@@ -18,6 +18,8 @@ const (
 	mostStray = audioClockRate / 5
 	// mostGap is the longest loss that is shown as one, so that the decoder conceals it.
 	mostGap = 10
+	// longestStep is such a loss of the longest packets, which have 120 ms.
+	longestStep = mostGap * 6 * soundStep
 )
 
 // ear is an audio slot: one outgoing RTP stream, whose counters run on whatever voice it carries.
@@ -26,6 +28,7 @@ type ear struct {
 	incarnation uint32
 	last        media.Seq
 	opus        []byte    // of the last packet
+	datedAt     mono.Time // when it had that
 	had         *position // the client's, in that source
 
 	ssrc                      uint32
@@ -47,11 +50,10 @@ func (e *ear) clock(now mono.Time) uint32 {
 func (e *ear) advance(now mono.Time, src *source, packet *media.Packet, opens bool) bool {
 	switched := src != e.source || packet.Incarnation != e.incarnation
 	timestamp, clock := packet.Timestamp+e.timestampShift, e.clock(now)
-	if switched || int32(timestamp-e.timestamp) <= 0 || opens && distance(timestamp, clock) > mostStray {
-		timestamp = clock
-		if e.source != nil && e.timestamp+soundStep-clock < audioClockRate {
-			timestamp = e.timestamp + soundStep
-		}
+	ticks := int32(timestamp - e.timestamp)
+	leaps := ticks > longestStep && int32(timestamp-clock) > mostStray // which would leave the slot ahead for every later voice
+	if switched || ticks <= 0 || leaps || opens && distance(timestamp, clock) > mostStray {
+		timestamp = runOn(now, e.datedAt, clock, e.timestamp+soundStep)
 		e.timestampShift = timestamp - packet.Timestamp
 	}
 	if step := packet.Seq - e.last; !switched && !opens && step > 1 && step <= mostGap {
@@ -59,7 +61,7 @@ func (e *ear) advance(now mono.Time, src *source, packet *media.Packet, opens bo
 	} else {
 		e.seq++
 	}
-	e.source, e.incarnation, e.last, e.timestamp = src, packet.Incarnation, packet.Seq, timestamp
+	e.source, e.incarnation, e.last, e.timestamp, e.datedAt = src, packet.Incarnation, packet.Seq, timestamp, now
 	return switched || opens
 }
 

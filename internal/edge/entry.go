@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -15,6 +16,8 @@ const (
 	// quietReplay is the oldest keyframe to which a tile that is already playing is switched.
 	// It can wait for a fresh one, and then its picture does not jump back.
 	quietReplay = 250 * time.Millisecond
+	// keySlack is how much longer than the frames around it a fresh keyframe may take to come.
+	keySlack = 100 * time.Millisecond
 	// leastKeyframeWait is a modest guess at the time that a fresh keyframe takes once it is asked for.
 	leastKeyframeWait = 100 * time.Millisecond
 	// skipAhead is how many frames a slot must be behind a keyframe to leave them out.
@@ -112,7 +115,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 				return nil
 			}
 			return frame
-		case hasHad && had.intact && (had.fullRate || s.source.streams[layer].temporal.flat()) &&
+		case hasHad && s.mayGoOn(layer) && (had.fullRate || s.source.streams[layer].temporal.flat()) &&
 			protocol.NewOrigin(layer, first.Incarnation, uint32(frame.Previous)) == had.origin:
 			return frame
 		}
@@ -121,12 +124,21 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 	return nil
 }
 
+// mayGoOn reports whether a layer can start after an intact mark. Once the slot or the source has had other frames, it needs a keyframe.
+func (s *slot) mayGoOn(layer protocol.Layer) bool {
+	mark := s.progress[layer]
+	return mark.intact && !s.begun && !slices.ContainsFunc(s.progress[:], func(other position) bool { return other.at > mark.at })
+}
+
 // worthReplaying reports whether frames, which start with a keyframe and have so many bytes after it,
 // lead to a live picture sooner than a fresh keyframe would.
 func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int) bool {
 	key, newest := frames[0], frames[len(frames)-1]
 	span := time.Duration(int32(newest.Packets[0].Timestamp-key.Packets[0].Timestamp)) * time.Second / videoClockRate
 	age := max(now.Sub(key.Ready), span+now.Sub(newest.Ready))
+	// A keyframe that has only waited for this visit is no older than the picture that plays.
+	stood := now.Sub(s.frameAt)
+	stepsBack := s.playing != noLayer && stood < liveWithin && age > stood+keySlack
 	switch {
 	case len(frames) == 1:
 		return true
@@ -134,11 +146,11 @@ func (s *slot) worthReplaying(now mono.Time, frames []*media.Frame, backlog int)
 		return true // a fresh one would hold up every viewer
 	case key.Packets[0].Layer == protocol.Low && s.playing == noLayer && now.Sub(max(s.frameAt, s.seatedAt)) > blankFor:
 		return true // a base layer does not wait for the gate while higher ones flow
-	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && s.client.matchesLips(now, s.source):
+	case stepsBack && s.client.matchesLips(now, s.source):
 		return false // the picture would fall behind its voice until the replay is over
 	case s.playing == protocol.High && !s.stage && s.client.shard.cadence.pressed:
 		return true // the last speaker costs ten times as much while it waits
-	case s.playing != noLayer && now.Sub(s.frameAt) < liveWithin && !s.stage && age > quietReplay:
+	case stepsBack && !s.stage && age > quietReplay:
 		return false
 	default:
 		return s.client.mile.spare().Time(backlog) < max(feed.KeyframeInterval-age, leastKeyframeWait)

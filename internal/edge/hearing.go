@@ -178,6 +178,9 @@ func (c *Client) mayHaveHeard(now mono.Time, src *source, packet *media.Packet) 
 			return !originOf(packet).After(p[protocol.Low].origin)
 		}
 	}
+	if packet.Incarnation != src.Incarnation { // the datings are of another's numbers
+		return c.move.at != 0
+	}
 	return c.mayHaveHad(now, &src.streams[protocol.Low], packet.Seq)
 }
 

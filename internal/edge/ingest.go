@@ -50,6 +50,8 @@ type sender struct {
 	warnings allowance
 	nacks    allowance
 
+	overRateAt mono.Time // when a packet was last dropped for that
+
 	wakeAt, feedbackAt, reportAt mono.Time
 }
 
@@ -130,13 +132,27 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 }
 
 func (c *Client) warnOverRate(now mono.Time) {
+	c.sender.overRateAt = now
 	if !c.sender.warnings.take(now, overRateNotice, overRateNotice) {
 		return
 	}
 	for _, t := range c.sender.tracks {
-		if t.source.ID != 0 {
-			c.tell(t.source.ID, status{layer: noLayer, reason: protocol.RateLimited})
+		if t.source.ID != 0 && !t.refused {
+			t.warned = protocol.RateLimited
+			c.tell(t.source.ID, status{layer: noLayer, reason: t.warned})
 		}
+	}
+}
+
+// endWarning takes back what a sender was told of its own source, once that is listed and has been within its rate for a while.
+func (c *Client) endWarning(now mono.Time, t *track) {
+	if t.warned == "" || !t.announced || t.warned == protocol.RateLimited && now.Sub(c.sender.overRateAt) < overRateNotice {
+		return
+	}
+	t.warned = ""
+	c.tell(t.source.ID, status{layer: protocol.Low})
+	if s := c.slotOf(t.source.ID); s != nil {
+		s.tellAgain()
 	}
 }
 

@@ -44,7 +44,8 @@ type track struct {
 	announced              bool
 	announcedAt, settledAt mono.Time
 	refusals               allowance
-	stated                 uint8 // how many layers its sender says that it has, or zero
+	warned                 protocol.Reason // what its sender was last told of it
+	stated                 uint8           // how many layers its sender says that it has, or zero
 	turnings               allowance
 	refused                bool          // until it is published as another source
 	wantsFloor             bool          // asked for before the source was announced
@@ -98,7 +99,7 @@ func (c *Client) unpublish(t *track, ended bool) {
 	if key := (incarnationKey{t.key, t.source.Incarnation}); c.shard.publishers[key] == c {
 		delete(c.shard.publishers, key)
 	}
-	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers}
+	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers, warned: t.warned}
 	for _, u := range t.uplinks {
 		before := u.past
 		if u.losses.highest != 0 {
@@ -141,7 +142,8 @@ func (c *Client) findsRoom(now mono.Time, t *track) bool {
 		return true
 	}
 	if t.refusals.take(now, overRateNotice, overRateNotice) {
-		c.tell(t.source.ID, status{layer: noLayer, reason: protocol.Full})
+		t.warned = protocol.Full
+		c.tell(t.source.ID, status{layer: noLayer, reason: t.warned})
 	}
 	return false
 }

@@ -27,6 +27,7 @@ type rewriter struct {
 	pictureID                 uint16
 	tl0, tl0Shift             uint8
 	begun                     bool
+	datedAt                   mono.Time // the present frame
 
 	packets, octets uint32 // for sender reports
 	// tail is the last packet of media, until all its padding has followed it.
@@ -51,6 +52,16 @@ func videoTicks(d time.Duration) uint32 {
 	return uint32(d.Microseconds() * (videoClockRate / 1000) / 1000)
 }
 
+// runOn returns a slot's clock, or the least timestamp that can follow its last packet if that is later.
+// lastAt is when it had that packet, or zero.
+func runOn(now, lastAt mono.Time, clock, least uint32) uint32 {
+	const span = time.Hour // far less than half of any clock's round
+	if lastAt != 0 && now.Sub(lastAt) < span && int32(least-clock) > 0 {
+		return least
+	}
+	return clock
+}
+
 // nextFrame sets the counters for the frame that starts with first.
 //
 // Timestamps keep the source's spacing, but never get far ahead of the slot's clock. So a replay is
@@ -59,12 +70,10 @@ func (r *rewriter) nextFrame(now mono.Time, first *media.Packet, switched bool) 
 	timestamp, clock := first.Timestamp+r.timestampShift, r.clock(now)
 	lead, step := int32(timestamp-clock), int32(timestamp-r.timestamp)
 	if switched || lead > mostLead || step <= 0 {
-		if behind := clock - r.timestamp; r.begun && behind+videoClockRate < videoClockRate+leastFrameStep {
-			clock = r.timestamp + leastFrameStep
-		}
-		timestamp, r.timestampShift = clock, clock-first.Timestamp
+		timestamp = runOn(now, r.datedAt, clock, r.timestamp+leastFrameStep)
+		r.timestampShift = timestamp - first.Timestamp
 	}
-	r.timestamp, r.begun = timestamp, true
+	r.timestamp, r.datedAt, r.begun = timestamp, now, true
 	r.pictureID++
 	if tl0, ok := descriptorOf(first).TL0(first.Payload); ok {
 		if switched {

@@ -136,6 +136,7 @@ func (c *Client) reportReception(now mono.Time) {
 	reports := c.link.Buffer()
 	for _, t := range c.sender.tracks {
 		c.measure(now, t)
+		c.endWarning(now, t)
 		for _, u := range t.uplinks {
 			if u.reception.Pending() {
 				reports = u.reception.Append(reports, relaySSRC, u.SSRC, now)

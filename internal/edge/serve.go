@@ -168,16 +168,17 @@ func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
 		if s.standIn && s.playing != protocol.Low && s.entry(now, protocol.Low) == nil {
 			s.source.askKeyframe(now, protocol.Low)
 		}
-		switch {
-		case s.target == noLayer:
-		case s.target != s.playing:
-			if s.entry(now, s.target) == nil {
-				s.source.askKeyframe(now, s.target)
-			}
-		case s.keyWanted:
+		if s.target == noLayer {
+			continue
+		}
+		if s.target != s.playing && s.entry(now, s.target) == nil {
+			s.source.askKeyframe(now, s.target)
+		}
+		// A layer that is to be lowered is not worth a keyframe, unless the lower one does not come.
+		if s.keyWanted && (s.playing <= s.target || now.Sub(s.changedAt) > stalledAfter) {
 			s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, keyAskBurst*keyAskInterval)
 			if s.keyGranted {
-				s.source.askKeyframe(now, s.target)
+				s.source.askKeyframe(now, s.playing)
 			}
 		}
 	}

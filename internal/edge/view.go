@@ -26,6 +26,8 @@ func (c *Client) SetView(now mono.Time, view protocol.View) {
 	}
 	if !c.follows() {
 		c.followed = c.meeting.floor
+	} else if s := c.slotOf(c.followed); s != nil && c.followed != c.meeting.floor {
+		s.tellAgain()
 	}
 	c.view = view
 	if stage := view.Stage; stage != nil {
@@ -136,6 +138,9 @@ func (c *Client) assign(now mono.Time) {
 			picks[i].slot = s
 			continue
 		}
+		if s.told != (status{}) {
+			c.leaveTold(s.source.key.ID)
+		}
 		s.vacate()
 		if s.stage {
 			stageSlot = s
@@ -157,6 +162,8 @@ func (c *Client) assign(now mono.Time) {
 			s.take(now, c.meeting.source(p.Source))
 			if slices.Contains(c.unslotted, p.Source) {
 				s.told = status{layer: noLayer, reason: protocol.NoSlot}
+			} else if i := slices.Index(c.leftTold, p.Source); i >= 0 {
+				s.told.layer, c.leftTold = retell, slices.Delete(c.leftTold, i, i+1)
 			}
 		} else if p.Layer != s.asked || s.stage && !p.stage && c.follows() {
 			s.tellAgain()
@@ -175,9 +182,22 @@ func (c *Client) refuseSurplus(surplus []pick) {
 			c.tell(p.Source, status{layer: noLayer, reason: protocol.NoSlot})
 		}
 	}
+	for _, id := range c.unslotted {
+		if c.slotOf(id) == nil && !slices.ContainsFunc(surplus, func(p pick) bool { return p.Source == id }) {
+			c.leaveTold(id)
+		}
+	}
 	c.unslotted = c.unslotted[:0]
 	for _, p := range surplus {
 		c.unslotted = append(c.unslotted, p.Source)
+	}
+}
+
+// leaveTold remembers a source that has no slot and a status. That ends if the source leaves the client's view, but a follower's
+// stage changes before its slot does, and a status may cross a view on its way. So if the source gets a slot, its status is stated anew.
+func (c *Client) leaveTold(id protocol.SourceID) {
+	if !slices.Contains(c.leftTold, id) {
+		c.leftTold = append(c.leftTold[max(0, len(c.leftTold)+1-MaxSlots):], id)
 	}
 }
 
