@@ -128,6 +128,9 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 			c.ingest(now, t, u, &again, format.Codec, true)
 		}
 	}
+	if !resent && len(packet.Payload) > 0 {
+		c.settleDoubts(now, func(media.SourceKey) bool { return true })
+	}
 	c.ingest(now, t, u, packet, format.Codec, resent)
 }
 

@@ -1,0 +1,48 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/protocol"
+)
+
+func TestOnlyMediaShowsThatASenderIsStillHereUnlessItMayRest(t *testing.T) {
+	for kind, rests := range map[protocol.Kind]bool{protocol.Camera: false, protocol.Screen: true} {
+		w := newWorld(t)
+		sender := w.addCamera(1, 1)
+		sender.client.Publish([]protocol.Publication{{MID: "0", Kind: kind, Source: 2, Incarnation: 1}})
+		w.run(time.Second)
+		heard, pass := false, w.shard.request
+		w.shard.request = func(request feed.Request) {
+			_, is := request.(feed.SenderHeard)
+			heard = heard || is
+			pass(request)
+		}
+		w.shard.Handle(w.now, feed.SenderDoubted{Source: media.KeyOf(room, 2), Incarnation: 1, Since: w.now})
+		if sender.client.Heard(w.now); heard != rests {
+			t.Errorf("a keepalive vouches for a %s: %t", kind, heard)
+		}
+		if w.run(100 * time.Millisecond); !heard {
+			t.Errorf("media does not vouch for a %s", kind)
+		}
+	}
+}
+
+func TestAKeepaliveVouchesForAScreenBesideASilentMicrophone(t *testing.T) {
+	p := newParty(t, 1, 0)
+	sender := p.people[0].client
+	sender.Publish([]protocol.Publication{
+		{MID: "0", Kind: protocol.Screen, Source: 2, Incarnation: 1}, {MID: "1", Kind: protocol.Microphone, Source: 101, Incarnation: 1},
+	})
+	p.talk(time.Second)
+	for _, id := range []protocol.SourceID{2, 101} {
+		p.shard.Handle(p.now, feed.SenderDoubted{Source: media.KeyOf(room, id), Incarnation: 1, Since: p.now})
+	}
+	p.requests = nil
+	if sender.Heard(p.now); len(p.requests) != 1 || p.requests[0] != (feed.SenderHeard{Source: media.KeyOf(room, 2), At: p.now}) {
+		t.Errorf("it led to %+v", p.requests)
+	}
+}
