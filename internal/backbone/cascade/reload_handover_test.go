@@ -73,6 +73,7 @@ func TestAnyReloadAtAnyMomentLeavesAClusterThatRecovers(t *testing.T) {
 			for _, name := range names {
 				if r := w.relays[name]; r.down || r.Mesh.Draining() {
 					r.down = true
+					w.run(10 * time.Millisecond)
 					w.start(r.Relay)
 				} else {
 					r.Mesh.Reload(w.now, &w.layout, keys)
