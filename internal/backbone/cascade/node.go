@@ -68,6 +68,7 @@ type neighbour struct {
 	roomy        bool           // all that is asked for may cross
 	reallocate   bool
 	room         room
+	backlog      backlog
 	unaffordable media.LayerSet // as the Node's
 }
 
@@ -125,6 +126,9 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, m := range n.staleMeetings.Drain() {
 		n.shareInterest(now, m)
 	}
+	for _, to := range n.neighbours {
+		n.sendBacklog(now, to)
+	}
 	for e := range n.staleEntries.Drain() {
 		n.shareEntry(now, e)
 	}
@@ -139,7 +143,11 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for _, s := range n.staleSources.Drain() {
 		n.reconcile(now, s)
 	}
-	return min(n.nextTick, n.advanceVouching(now), n.Mesh.Flush(now))
+	deadline := min(n.nextTick, n.advanceVouching(now), n.Mesh.Flush(now))
+	if slices.ContainsFunc(n.neighbours, (*neighbour).hasRoomForBacklog) {
+		return now
+	}
+	return deadline
 }
 
 func (n *Node) tick(now mono.Time) {

@@ -44,25 +44,41 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 		e.heralded = false // its region is known
 	}
 	var message tagged.Writer
-	for _, to := range n.neighbours {
-		owed := !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to) || n.heralds(e, to)) && !n.holdsBack(now, e, to)
-		if !owed && (!e.recalled || to.OnTrunk()) {
-			continue
-		}
+	marshalled := func() tagged.Writer {
 		if message == nil {
 			message = e.marshal(now)
 		}
-		// Renewals, drifting rates and head counts ride with the heartbeats.
-		counts := e.key.kind == presenceEntry || e.key.kind == tallyEntry
-		to.Link.SendMessage(message, link.Urgency(!counts && !e.current.has(to)))
-		if owed {
-			e.told.add(to)
-			e.current.add(to)
-		} else {
+		return message
+	}
+	for _, to := range n.neighbours {
+		switch owed := n.isOwed(now, e, to, wanting); {
+		case owed && !to.Link.Backlogged():
+			to.tell(e, marshalled())
+		case owed && e.isNewsTo(to):
+			to.backlog.news.join(e)
+		case owed:
+			to.backlog.renewals.join(e)
+		case e.recalled && !to.OnTrunk():
+			to.tell(e, marshalled())
 			e.untell(to)
 		}
 	}
 	e.recalled = false
+}
+
+// isNewsTo is false of renewals, drifting rates and head counts, which ride with the heartbeats.
+func (e *entry) isNewsTo(to *neighbour) bool {
+	return e.key.kind != presenceEntry && e.key.kind != tallyEntry && !e.current.has(to)
+}
+
+func (to *neighbour) tell(e *entry, message []byte) {
+	to.Link.SendMessage(message, link.Urgency(e.isNewsTo(to)))
+	e.told.add(to)
+	e.current.add(to)
+}
+
+func (n *Node) isOwed(now mono.Time, e *entry, to *neighbour, wanting peerSet) bool {
+	return !e.told.has(to) && to.Relay != e.home && n.owes(to, e, wanting.has(to) || n.heralds(e, to)) && !n.holdsBack(now, e, to)
 }
 
 func (n *Node) owes(to *neighbour, e *entry, wanted bool) bool {

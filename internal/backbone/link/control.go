@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/backbone/wire"
@@ -83,6 +84,9 @@ func (l *Link) controlBy(at mono.Time) {
 }
 
 func (l *Link) flushControl(now mono.Time) {
+	if l.trunk {
+		l.outbox.rate = min(mostMessageRate, min(l.estimator.PacingRate(), cmp.Or(l.room.cap, units.Unlimited)).Times(messageShare))
+	}
 	for now >= l.controlDue() {
 		if l.confirm != nil {
 			l.handler.Transmit(l.confirm)

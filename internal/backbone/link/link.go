@@ -92,8 +92,9 @@ func New(now mono.Time, secrets *Secrets, trunk bool, handler Handler, scratch *
 		handler: handler, scratch: scratch, sealer: newSealer(secrets), trunk: trunk,
 		confirm: secrets.confirm, expires: now.Add(firstLease), guard: newGuard(), ration: newRation(trunk),
 	}
+	l.outbox.window = localWindow
 	if trunk {
-		l.estimator = new(congestion.Estimator)
+		l.estimator, l.outbox.window = new(congestion.Estimator), trunkWindow
 	}
 	return l
 }

@@ -12,8 +12,13 @@ import (
 
 // Messages are a reliable stream of bytes, each message after its length.
 const (
-	// messageWindow is the most bytes in sending.
-	messageWindow = 32 << 10
+	// These are the most bytes in sending. A trunk needs more, for its round trip.
+	localWindow, trunkWindow = 32 << 10, 512 << 10
+	// Beyond a burst of localWindow, a trunk's messages take messageShare of its pace at most, and no more than mostMessageRate.
+	messageShare    = 0.5
+	mostMessageRate = 8 * units.Mbps
+	// A link that has mostUnacked waiting will never catch up, and ends. The next one starts from the present state.
+	mostUnacked = 16 << 20
 	// While urgent bytes await their acknowledgement, and are no more than maxRepeated, every
 	// control packet repeats them. On a trunk urgentRepeats extra packets follow the first,
 	// urgentGap apart, so that a loss costs milliseconds and not a round trip. Of more bytes they repeat the last.
@@ -43,6 +48,9 @@ const (
 func (l *Link) SendMessage(message []byte, urgency Urgency) {
 	o := &l.outbox
 	o.unacked = pack.Writer(o.unacked).Bytes(message)
+	if len(o.unacked) > mostUnacked {
+		l.expires = 0
+	}
 	if urgency == Urgent {
 		o.urgentEnd = o.end()
 		if l.trunk {
@@ -52,7 +60,13 @@ func (l *Link) SendMessage(message []byte, urgency Urgency) {
 	}
 }
 
+// Backlogged reports whether messages are waiting for room. What can wait, or may be outdated meanwhile, should then be kept back.
+func (l *Link) Backlogged() bool { return l.outbox.end()-l.outbox.sent > localWindow/4 }
+
 type outbox struct {
+	window    int64
+	rate      units.Rate // of a trunk's messages
+	sendFrom  mono.Time  // when the bytes so far have been earned, but for a burst
 	unacked   []byte
 	acked     int64 // the offset of unacked in the stream
 	sent      int64
@@ -80,18 +94,21 @@ func (o *outbox) repeating() bool {
 // due is when the outbox needs a control packet of its own.
 func (o *outbox) due() mono.Time {
 	switch {
-	case o.sent-o.acked < messageWindow && (o.sent < o.urgentEnd || o.end()-o.sent > maxRepeated):
-		return 0
+	case o.sent-o.acked < o.window && (o.sent < o.urgentEnd || o.end()-o.sent > maxRepeated):
+		return o.sendFrom
 	case o.sent == o.acked:
 		return mono.Never
 	case o.repeating() && o.repeats > 0:
-		return min(o.repeatAt, o.resendAt)
+		return max(o.sendFrom, min(o.repeatAt, o.resendAt))
 	}
-	return o.resendAt
+	return max(o.sendFrom, o.resendAt)
 }
 
 // appendChunk appends an offset and as many bytes as the packet has room for, if any are to be sent.
 func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) tagged.Writer {
+	if now < o.sendFrom {
+		return w
+	}
 	if o.sent == o.acked || now >= o.resendAt {
 		o.sent, o.resendAt, o.sendings = o.acked, now.Add(resendAfter(rtt)), o.sendings[:0]
 	}
@@ -102,9 +119,12 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 		o.paidUntil = max(o.paidUntil, now).Add(repeatRate.Time(int(o.sent - from)))
 		o.repeats, o.repeatAt = o.repeats-1, now.Add(urgentGap)
 	}
-	end := min(o.end(), o.acked+messageWindow, from+int64(maxBody-len(w)-chunkOverhead))
+	end := min(o.end(), o.acked+o.window, from+int64(maxBody-len(w)-chunkOverhead))
 	if end <= from {
 		return w
+	}
+	if o.rate != 0 {
+		o.sendFrom = max(o.sendFrom, now.Add(-o.rate.Time(localWindow))).Add(o.rate.Time(int(end - from)))
 	}
 	if end > o.sent {
 		o.sent, o.sendings = end, append(o.sendings, sending{end, now})
@@ -147,7 +167,7 @@ type chunk struct {
 }
 
 func (in *inbox) receive(offset int64, data []byte, deliver func([]byte)) {
-	if offset < 0 || offset > in.received+messageWindow {
+	if offset < 0 || offset > in.received+trunkWindow {
 		return
 	}
 	if offset > in.received {
