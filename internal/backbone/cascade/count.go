@@ -105,7 +105,7 @@ func (n *Node) writeTally(now mono.Time, m *meeting) {
 	}
 }
 
-// report writes a count with the pin, unless the directory says that already.
+// report writes a count with the pin and any vacated claim, unless the directory says that already.
 func (n *Node) report(now mono.Time, m *meeting, kind entryKind, clients int) (written bool) {
 	key := keyOf(kind, n.Mesh.Self())
 	var reported listing
@@ -115,7 +115,7 @@ func (n *Node) report(now mono.Time, m *meeting, kind entryKind, clients int) (w
 	if clients == 0 && reported.clients > 0 {
 		return n.originate(now, m, key, listing{state: ended, pin: m.pin}) != nil
 	}
-	fresh := listing{clients: clients, pin: m.pin}
+	fresh := listing{clients: clients, pin: m.pin, vacated: m.vacated()}
 	return clients > 0 && fresh != reported && n.originate(now, m, key, fresh) != nil
 }
 

@@ -205,7 +205,7 @@ func (n *Node) relist(now mono.Time, s *source) {
 // announce tells the taps how a source stands, if that has changed.
 func (n *Node) announce(s *source) {
 	e := s.entry
-	if e == nil {
+	if e == nil || e.backAt != 0 {
 		return
 	}
 	var fresh feed.SourceChanged
@@ -247,6 +247,9 @@ func (n *Node) tendSource(now mono.Time, s *source) {
 	}
 	if s.entry != nil && now >= s.entry.doubt.until {
 		n.trust(s.entry)
+	}
+	if s.entry != nil && s.entry.backAt != 0 {
+		n.confirmReturn(s)
 	}
 	if s.tree != n.treeOf(s) {
 		n.touch(s)

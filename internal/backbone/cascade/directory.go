@@ -56,7 +56,8 @@ type listing struct {
 	yields  bool   // an encoder that is silent, or whose home drains
 	ahead   bool   // it takes the speaker's tree
 	clients int
-	pin     pin
+	pin     choice
+	vacated choice // see meeting.vacated
 }
 
 // driftsTo reports whether next differs only in rates, and in none by more than half. Every keyframe
@@ -89,6 +90,9 @@ type entry struct {
 	doubt    doubt
 	// forbidden is the edition that it had when a host last ruled against it. See Forbid.
 	forbidden edition
+	// backAt is when a source that had gone came back from another home, until that home has vouched for it. The first
+	// home's news of an end can overtake the second's entries, which may have been followed by an end of their own.
+	backAt mono.Time
 	// Of a count: when this version's home was first found out of reach, and whether it was at the last look.
 	lostAt     mono.Time
 	outOfReach bool
@@ -174,7 +178,10 @@ func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) 
 func (n *Node) update(now mono.Time, fresh *entry) *entry {
 	m := fresh.meeting
 	e := m.entries.Get(fresh.key)
-	if last, gone := m.gone[fresh.key]; e == nil && gone && fresh.compare(last) <= 0 {
+	last, gone := m.gone[fresh.key]
+	if e != nil {
+		last, gone = e.edition(), e.state == ended
+	} else if gone && fresh.compare(last) <= 0 {
 		return nil
 	}
 	if e == nil {
@@ -191,13 +198,19 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		}
 		m.entries.Set(e.key, e)
 		n.tended.Set(m.name, m)
-	} else if order := fresh.compare(e.edition()); order < 0 {
+	} else if order := fresh.compare(last); order < 0 {
 		return nil
 	} else if order == 0 {
 		n.trust(e)
 		return e
 	}
 	e.doubt, e.lostAt = doubt{}, 0
+	if fresh.state == ended || fresh.home == n.Mesh.Self() {
+		e.backAt = 0
+	} else if gone && e.source != nil && fresh.home.ID != last.home {
+		e.backAt = now
+		n.confirmReturn(e.source)
+	}
 	if e.home == nil || e.Incarnation != fresh.Incarnation {
 		e.born = fresh.born
 	}

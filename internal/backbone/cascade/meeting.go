@@ -31,8 +31,8 @@ type meeting struct {
 	orphanedUntil mono.Time
 
 	floor   protocol.SourceID
-	floorAt uint64 // the newest claim; a source that had the floor before never gets it back unasked
-	pin     pin
+	claim   choice // the newest; a source that had the floor before never gets it back unasked
+	pin     choice
 	heads   headCount
 	countAt mono.Time // of this relay's last report
 }
@@ -121,20 +121,10 @@ func (n *Node) dropDoubtful(now mono.Time, m *meeting) {
 	}
 }
 
-// rejudgeFloor goes by the entries that are left, as a relay that is new to the meeting would.
-func (n *Node) rejudgeFloor(now mono.Time, m *meeting) {
-	m.floorAt = 0
-	for _, e := range m.entries.All() {
-		if e.source != nil {
-			n.judgeFloor(now, m, e)
-		}
-	}
-}
-
 // greet tells a new tap all that is known.
 func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 	for _, e := range m.entries.All() {
-		if e.source == nil || e.state == ended {
+		if e.source == nil || e.source.announced.ID == 0 {
 			continue
 		}
 		n.emit(tap, e.source.announced)
@@ -183,50 +173,5 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 		if len(m.interests) == 0 {
 			n.meetings.Delete(m.name)
 		}
-	}
-}
-
-// takeFloor keeps the date of a claim that is only restated, so it loses to a later one, known here or not.
-func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
-	dated := now.Add(-r.Ago)
-	if e := n.ownEntry(r.Source); e != nil && r.Ago > 0 {
-		if m := e.meeting; m.floor != 0 && m.floor != e.ID && m.floorAt >= n.Mesh.Version(dated, 0) {
-			return
-		}
-	}
-	n.claimFloor(now, dated, r.Source)
-}
-
-// claimFloor makes a claim that beats all that are known here, and any other from before dated.
-func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
-	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
-		claim := e.listing
-		claim.floorAt = n.Mesh.Version(dated, e.meeting.floorAt)
-		n.originate(now, e.meeting, e.key, claim)
-	}
-}
-
-// judgeFloor takes a changed entry into account. The newest claim wins, then the highest id.
-func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
-	floor := m.floor
-	if e.floorAt > m.floorAt || e.floorAt == m.floorAt && e.floorAt != 0 && e.ID > floor {
-		m.floorAt, floor = e.floorAt, e.ID
-	}
-	if e.ID == floor && e.state == ended {
-		floor = 0
-	}
-	if floor == m.floor {
-		return
-	}
-	if old := n.sources.Get(media.KeyOf(m.name, m.floor)); old != nil {
-		old.floorUntil = now.Add(floorLinger)
-	}
-	m.floor = floor
-	n.tell(m, m.floorEvent())
-	for _, to := range n.neighbours {
-		to.reallocate = to.reallocate || !to.roomy
-	}
-	if floor != 0 && e.home == n.Mesh.Self() {
-		n.openFloor(e.source)
 	}
 }

@@ -47,6 +47,8 @@ const (
 	entryPinAt
 	entryPinSource
 	entrySource // a listing
+	entryVacatedAt
+	entryVacatedSource
 )
 
 const (

@@ -4,19 +4,12 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
-// pin is a host's choice of speaker; the newest wins. Every relay with clients in the meeting repeats
+// A pin is a host's choice of speaker, or of no source for a floor that is free. Every relay with clients in the meeting repeats
 // it in its count of them, so it outlives the host's relay and ends with the meeting.
 //
 // The floor still moves only by claims: the pinned source's home makes one, and the others make none.
-type pin struct {
-	at     uint64
-	source protocol.SourceID // zero for a floor that is free
-}
-
-func (p pin) after(q pin) bool { return p.at > q.at || p.at == q.at && p.source > q.source }
 
 func (m *meeting) floorEvent() feed.FloorChanged {
 	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor != 0 && m.floor == m.pin.source}
@@ -31,14 +24,14 @@ func (n *Node) pinnedAgainst(e *entry) bool {
 
 func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 	if m := n.meetings.Get(request.Meeting); m != nil {
-		n.adoptPin(now, m, pin{n.Mesh.Version(now, m.pin.at), request.Source})
+		n.adoptPin(now, m, choice{n.Mesh.Version(now, m.pin.at), request.Source})
 		if m.clients() > 0 {
 			n.writeTally(now, m)
 		}
 	}
 }
 
-func (n *Node) adoptPin(now mono.Time, m *meeting, fresh pin) {
+func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
 	if !fresh.after(m.pin) {
 		return
 	}

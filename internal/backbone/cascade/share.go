@@ -114,7 +114,8 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(entryTicksLeft, uint64(max(0, e.expires.Sub(now))/tick)).Uint(entryState, uint64(e.state)).Uint(entryKindOf, uint64(e.key.kind)).
 		Bool(entryFlooded, e.flooded).Bool(entryHeralded, e.heralded)
 	if e.key.kind != sourceEntry {
-		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source))
+		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source)).
+			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source))
 	}
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
@@ -152,7 +153,8 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 		expires: now.Add(time.Duration(uint8(f.Uint(entryTicksLeft))) * tick), flooded: f.Bool(entryFlooded), heralded: f.Bool(entryHeralded),
 	}
 	fresh.state, fresh.key.kind = state(f.Uint(entryState)), entryKind(f.Uint(entryKindOf))
-	fresh.clients, fresh.pin = int(uint32(f.Uint(entryClients))), pin{f.Uint(entryPinAt), protocol.SourceID(f.Uint32(entryPinSource))}
+	fresh.clients, fresh.pin = int(uint32(f.Uint(entryClients))), choice{f.Uint(entryPinAt), protocol.SourceID(f.Uint32(entryPinSource))}
+	fresh.vacated = choice{f.Uint(entryVacatedAt), protocol.SourceID(f.Uint32(entryVacatedSource))}
 	known := f.Uint(entryKindOf) <= uint64(listenerEntry)
 	if known && fresh.key.kind == sourceEntry {
 		known = fresh.readListing(now, name, f.Bytes(entrySource))
@@ -176,5 +178,6 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	fresh.meeting = n.meeting(name)
 	n.find(fresh.meeting, 1<<fresh.home.Region)
 	n.update(now, &fresh)
+	n.adoptVacated(now, fresh.meeting, fresh.vacated)
 	n.adoptPin(now, fresh.meeting, fresh.pin)
 }

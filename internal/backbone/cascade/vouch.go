@@ -74,6 +74,16 @@ func (n *Node) askHome(request feed.AskHome) {
 	q.since, q.answered, n.vouching.due = max(q.since, request.Since), false, 0
 }
 
+// confirmReturn asks after a source that is back, unless nobody is left here who has seen it go.
+func (n *Node) confirmReturn(s *source) {
+	if e := s.entry; len(e.meeting.watches) > 0 {
+		n.askHome(feed.AskHome{Source: s.key, Since: e.backAt})
+	} else {
+		e.backAt = 0
+		n.touch(s)
+	}
+}
+
 // advanceVouching returns when it must next be called. Answers wait for it because its time was read after
 // their questions came: on an earlier reading, a relay that had stalled would make its keyframes too young.
 func (n *Node) advanceVouching(now mono.Time) mono.Time {
@@ -222,9 +232,11 @@ func (n *Node) vouch(s *source, q *question, asked mono.Time, f *tagged.Fields) 
 			event.Datings[layer][0] = feed.Dating{From: newest - media.Seq(standing.Uint(standingSinceKeyframe)), After: asked.Add(-age)}
 		}
 	}
-	if len(standings) < protocol.LayerCount || s.entry == nil || s.entry.state != live || incarnation != s.incarnation {
+	if len(standings) < protocol.LayerCount || s.entry == nil || s.entry.state != live || incarnation != s.incarnation || asked < s.entry.backAt {
 		return
 	}
+	s.entry.backAt = 0
+	n.announce(s)
 	n.tell(s.entry.meeting, event)
 	q.answered = q.answered || asked >= q.since
 }

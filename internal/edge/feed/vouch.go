@@ -21,7 +21,7 @@ type Vouched struct {
 	Datings [protocol.LayerCount][2]Dating
 }
 
-// SenderDoubted asks a source's shard for a SenderHeard, once a packet of any kind has come from the sender after Since.
+// SenderDoubted asks a source's shard for a SenderHeard, once it has a sign from after Since that the sender is still there.
 // A home cannot tell otherwise that a sender has not left it without a word.
 type SenderDoubted struct {
 	Source      media.SourceKey

@@ -1,0 +1,97 @@
+package cascade
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// The floor goes to the newest claim, which its source's entry carries. When that source has ended, nobody has the
+// floor. Every relay with clients then repeats the claim in its count of them, so that one which comes later
+// gives the floor to no earlier claim, and makes none that the others would take for earlier.
+
+// choice is a source that was chosen to speak, by its own claim or by a pin. The newest wins, then the highest id.
+type choice struct {
+	at     uint64
+	source protocol.SourceID
+}
+
+func (c choice) after(d choice) bool { return c.at > d.at || c.at == d.at && c.source > d.source }
+
+// takeFloor keeps the date of a claim that is only restated, so it loses to a later one, known here or not.
+func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
+	dated := now.Add(-r.Ago)
+	if e := n.ownEntry(r.Source); e != nil && r.Ago > 0 {
+		if m := e.meeting; m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
+			return
+		}
+	}
+	n.claimFloor(now, dated, r.Source)
+}
+
+// claimFloor makes a claim that beats all that are known here, and any other from before dated.
+func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
+	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
+		claim := e.listing
+		claim.floorAt = n.Mesh.Version(dated, e.meeting.claim.at)
+		n.originate(now, e.meeting, e.key, claim)
+	}
+}
+
+// judgeFloor takes a source's changed entry into account.
+func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
+	floor := m.floor
+	if claim := (choice{e.floorAt, e.ID}); claim.at != 0 && !m.claim.after(claim) {
+		m.claim, floor = claim, e.ID
+	}
+	if e.ID == floor && e.state == ended {
+		floor = 0
+	}
+	if n.moveFloor(now, m, floor) && floor != 0 && e.home == n.Mesh.Self() {
+		n.openFloor(e.source)
+	}
+}
+
+// vacated is the newest claim, if its source has gone.
+func (m *meeting) vacated() choice {
+	if m.floor != 0 {
+		return choice{}
+	}
+	return m.claim
+}
+
+// adoptVacated takes another relay's vacated claim. That relay may only be cut off from a source that is still listed here.
+func (n *Node) adoptVacated(now mono.Time, m *meeting, claim choice) {
+	if claim.after(m.claim) {
+		m.claim = claim
+		n.moveFloor(now, m, 0)
+	}
+}
+
+// rejudgeFloor goes by the entries that are left, as a relay that is new to the meeting would.
+func (n *Node) rejudgeFloor(now mono.Time, m *meeting) {
+	m.claim = choice{}
+	for _, e := range m.entries.All() {
+		if e.source != nil {
+			n.judgeFloor(now, m, e)
+		} else if e.home != n.Mesh.Self() {
+			n.adoptVacated(now, m, e.vacated)
+		}
+	}
+}
+
+func (n *Node) moveFloor(now mono.Time, m *meeting, floor protocol.SourceID) (moved bool) {
+	if floor == m.floor {
+		return false
+	}
+	if old := n.sources.Get(media.KeyOf(m.name, m.floor)); old != nil {
+		old.floorUntil = now.Add(floorLinger)
+	}
+	m.floor = floor
+	n.tell(m, m.floorEvent())
+	for _, to := range n.neighbours {
+		to.reallocate = to.reallocate || !to.roomy
+	}
+	return true
+}

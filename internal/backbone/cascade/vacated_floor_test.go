@@ -1,0 +1,82 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+)
+
+// Source 1 speaks, then source 2, which leaves. A relay gets its first client once the entry of 2 has expired.
+func TestALateRelayAgreesThatNobodyHasTheFloor(t *testing.T) {
+	w := newWorld(t, []int{2, 1}, "ab")
+	home, other, late := w.relays["a0"], w.relays["a1"], w.relays["b0"]
+	home.camera(meeting, 1, 1)
+	other.camera(meeting, 2, 1)
+	w.run(time.Second)
+	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 1)})
+	w.run(time.Second)
+	other.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+	w.run(time.Second)
+	other.send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 2), Incarnation: 1, Ended: true})
+	w.run(30 * time.Second)
+
+	late.send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.run(time.Minute)
+	if late.floor != home.floor || late.floor != other.floor {
+		t.Errorf("after a minute the floor is with %d on a0, %d on a1 and %d on b0", home.floor, other.floor, late.floor)
+	}
+}
+
+// An Ago below zero dates a claim as a clock that is ahead would.
+func TestAClaimBeatsAVacatedOneFromAClockThatIsAhead(t *testing.T) {
+	w := newWorld(t, []int{2, 1}, "ab")
+	stays, ahead, late := w.relays["a0"], w.relays["a1"], w.relays["b0"]
+	stays.send(feed.Watch{Meeting: meeting, Clients: 1})
+	ahead.camera(meeting, 2, 1)
+	ahead.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2), Ago: -time.Hour})
+	w.run(time.Second)
+	ahead.send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 2), Incarnation: 1, Ended: true})
+	w.run(30 * time.Second)
+	late.camera(meeting, 3, 1)
+	w.run(time.Second)
+	late.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
+	if w.run(time.Second); stays.floor != 3 || ahead.floor != 3 || late.floor != 3 {
+		t.Errorf("the floor is with %d on a0, %d on a1 and %d on b0", stays.floor, ahead.floor, late.floor)
+	}
+}
+
+func TestTheLoserOfATieDoesNotInheritTheFloor(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	loser, winner := w.relays["a0"], w.relays["b0"]
+	loser.camera(meeting, 2, 1)
+	winner.camera(meeting, 3, 1)
+	w.run(time.Second)
+	loser.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+	winner.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
+	w.run(time.Second)
+	winner.send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 3), Incarnation: 1, Ended: true})
+	w.run(time.Second)
+	loser.send(feed.Publish{Source: feed.Source{Meeting: meeting, ID: 2, Incarnation: 1, Turns: 1}})
+	if w.run(time.Second); loser.floor != 0 || winner.floor != 0 {
+		t.Errorf("the floor is with %d on a0 and %d on b0", loser.floor, winner.floor)
+	}
+}
+
+func TestASpeakerThatHasExpiredBehindACutHasTheFloorAgain(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	home, far := w.relays["a0"], w.relays["b0"]
+	home.camera(meeting, 2, 1)
+	far.send(feed.Watch{Meeting: meeting, Clients: 1})
+	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+	w.run(time.Second)
+	w.shape("ab", 0, 1)
+	if w.run(30 * time.Second); far.floor != 0 {
+		t.Fatal("the speaker has not expired")
+	}
+	w.shape("ab", 0, 0)
+	if w.run(10 * time.Second); home.floor != 2 || far.floor != 2 {
+		t.Errorf("the floor is with %d on a0 and %d on b0", home.floor, far.floor)
+	}
+}
