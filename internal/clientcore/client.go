@@ -154,6 +154,7 @@ func (c *Client) schedule() {
 func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.Time) {
 	if h := c.home; h != nil && h.id == conn {
 		h.hear(now)
+		h.pinged = false
 		if c.config.Hooks.OwnStatus != nil {
 			c.noteStatuses(message, now)
 		}

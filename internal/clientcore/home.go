@@ -65,9 +65,9 @@ func (h *home) answered() bool { return h != nil && h.link != nil }
 
 func (h *home) deadline() mono.Time {
 	if !h.connected {
-		return min(h.liveness.deadline(), h.connectBy, h.pollAt)
+		return min(h.liveness.deadline(), h.replyBy(), h.connectBy, h.pollAt)
 	}
-	return min(h.liveness.deadline(), h.reviewAt)
+	return min(h.liveness.deadline(), h.replyBy(), h.reviewAt)
 }
 
 // join makes conn the home. Unless it drains, the old one plays until this moment, and the marks are taken after it.
@@ -117,7 +117,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP, Gone: c.gone.ids(now),
 		Linger: c.config.receives(), Overlap: overlap, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		KeyframeMessages: len(c.config.Tracks) > 0,
-		Marks:            c.playout.Marks(), LastResort: c.search.lastResort || stranded, Raised: c.wishes.hand(),
+		Marks:            c.playout.Marks(), LastResort: c.search.lastResort || stranded || hello.Reason == protocol.Overloaded, Raised: c.wishes.hand(),
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	for i, track := range c.config.Tracks {

@@ -29,12 +29,13 @@ const (
 	// maxUDPSilent is how many of those checks may fail while the WebSocket still works.
 	maxUDPSilent = 3
 	maxRoundTrip = time.Second
-	// A relay answers every request within 3 s or loses the client. One that is silent by replyLimit will not.
+	// A relay answers every request within 3 s or loses the client. One that has not by replyLimit will not.
 	replyLimit = 2900 * time.Millisecond
 )
 
 var (
 	errSilent    = errors.New("the relay has gone silent")
+	errNoReply   = errors.New("the relay has not replied to a request")
 	errUDPSilent = errors.New("UDP from the relay has stopped")
 )
 
@@ -45,6 +46,7 @@ type liveness struct {
 	overloaded bool      // by its last Status
 	steppedAt  mono.Time // zero unless a probe waits for its answer
 	patience   time.Duration
+	pinged     bool      // and the WebSocket has delivered nothing since. More pings would only put pongs ahead of notices.
 	checkAt    mono.Time // of the last ICE check
 	unanswered int       // ICE checks since the last response
 	reviewAt   mono.Time // of the next periodic check
@@ -74,13 +76,29 @@ func (l *liveness) deadline() mono.Time {
 	return l.probeAt()
 }
 
+// replyBy is when the oldest request is overdue.
+func (h *home) replyBy() mono.Time {
+	if len(h.requests) == 0 {
+		return mono.Never
+	}
+	return h.requests[0].at.Add(replyLimit)
+}
+
 // watch probes a quiet home, and returns an error when it is time to hang up, with or without another relay.
 func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error {
+	if now >= h.replyBy() {
+		if h.steppedAt != 0 || now.Sub(h.replyBy()) <= maxStep {
+			return errNoReply
+		}
+		for i := range h.requests { // this process has not run, and the replies may be waiting
+			h.requests[i].at = max(h.requests[i].at, now.Add(step-replyLimit))
+		}
+	}
 	switch {
 	case h.steppedAt != 0:
 		h.patience -= min(now.Sub(h.steppedAt), maxStep)
 		h.steppedAt = now
-		if h.patience <= -lostAfter || h.silent() && !h.settled || len(h.requests) > 0 && now.Sub(h.requests[0].at) >= replyLimit {
+		if h.patience <= -lostAfter || h.silent() && !h.settled {
 			return errSilent
 		}
 		if now.Sub(h.checkAt) >= roundTrip+2*step {
@@ -91,7 +109,10 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 		if !h.connected {
 			h.patience *= 2
 		}
-		h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})
+		if !h.pinged {
+			h.pinged = true
+			h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})
+		}
 		h.check(now)
 	}
 	if h.connected && now >= h.reviewAt {

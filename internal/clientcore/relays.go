@@ -114,6 +114,25 @@ func (l *relayList) hasNeighbour(of protocol.Relay) bool {
 	})
 }
 
+// nextIn returns the best relay of a region whose URL is not in tried.
+func (l *relayList) nextIn(region string, tried []string) (protocol.Relay, bool) {
+	for _, handle := range l.order {
+		if relay := handle.Value(); relay.Region == region && !slices.Contains(tried, relay.URL) {
+			return relay, true
+		}
+	}
+	return protocol.Relay{}, false
+}
+
+func (l *relayList) urlsIn(region string) (urls []string) {
+	for _, handle := range l.order {
+		if relay := handle.Value(); relay.Region == region {
+			urls = append(urls, relay.URL)
+		}
+	}
+	return urls
+}
+
 // isNear reports whether a relay is of the same region as the best one.
 func (l *relayList) isNear(relay protocol.Relay) bool {
 	return relay.Region == l.order[0].Value().Region

@@ -132,14 +132,14 @@ func (c *Client) advanceSearch(now mono.Time) {
 		c.dial(relay, now)
 	}
 	for s.running && now >= s.nextDial {
-		relay, found := c.relays.next(s.tried, s.left)
+		relay, found := c.nextToDial()
 		if !found {
 			c.endRound(now)
 			continue
 		}
 		c.dial(relay, now)
 		wait := stagger<<min(max(0, len(s.attempts)-freeRivals), mostDoublings) + c.backoff.extra(now)/2
-		if _, more := c.relays.next(s.tried, ""); !more && !s.stranded {
+		if _, more := c.nextToDial(); !more && !s.stranded {
 			wait = roundGrace
 		}
 		s.nextDial = now.Add(wait + helloTrips*c.roundTrip)
@@ -154,6 +154,15 @@ func (c *Client) advanceSearch(now mono.Time) {
 	if s.running && s.knockAt != 0 && now >= s.knockAt {
 		c.knock(now)
 	}
+}
+
+// nextToDial is the best relay that this round has not tried, and that the client could take.
+func (c *Client) nextToDial() (protocol.Relay, bool) {
+	s := &c.search
+	if c.keepsToRegion() {
+		return c.relays.nextIn(c.home.relay.Region, s.tried)
+	}
+	return c.relays.next(s.tried, s.left)
 }
 
 func (c *Client) dial(relay protocol.Relay, now mono.Time) {
@@ -238,7 +247,7 @@ func (c *Client) dropAttempt(index int, why error, now mono.Time) {
 	s.noteFailure(failed.relay, why, now)
 	if failed.knock {
 		s.nextDial = planned
-	} else if _, more := c.relays.next(s.tried, ""); !more && len(s.attempts) > 0 && !s.stranded {
+	} else if _, more := c.nextToDial(); !more && len(s.attempts) > 0 && !s.stranded {
 		s.nextDial = max(planned, s.attempts[len(s.attempts)-1].dialed.Add(roundGrace)) // the others keep their time
 	}
 	c.transport.Hangup(failed.id, why)
@@ -268,11 +277,17 @@ func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 	c.schedule()
 }
 
-// homeOutdoes reports whether a stranded home is still a better place than another relay. While it reaches other
-// regions their senders stay where they are, so the client keeps to its region unless that has no room, or no other relay.
+// keepsToRegion reports whether a stranded home is to be left only for a neighbour. While it reaches other regions
+// their senders stay where they are, so the client keeps to its region unless that has no room, or no other relay.
+func (c *Client) keepsToRegion() bool {
+	h := c.home
+	return c.served() && h.stranded && h.company.Regions > 1 && c.search.refusal == nil && c.relays.hasNeighbour(h.relay)
+}
+
+// homeOutdoes reports whether a stranded home is still a better place than another relay.
 func (c *Client) homeOutdoes(relay protocol.Relay, company protocol.Company) bool {
 	h := c.home
-	return company.Relays < h.company.Relays || h.company.Regions > 1 && relay.Region != h.relay.Region && c.search.refusal == nil && c.relays.hasNeighbour(h.relay)
+	return company.Relays < h.company.Relays || relay.Region != h.relay.Region && c.keepsToRegion()
 }
 
 // isOnlyChoice reports whether this round has nothing else left than the home that was just lost.
@@ -288,10 +303,10 @@ func (c *Client) waives(hello *protocol.Message) bool {
 	switch hello.Reason {
 	case protocol.Stranded:
 		return c.search.lastResort || c.served() && c.home.stranded && hello.Company.Relays > c.home.company.Relays
-	case protocol.Overloaded:
-		return c.search.lastResort && c.home == nil
+	case protocol.Overloaded: // it refuses only new attendees
+		return !c.config.receives() || c.established && (c.home == nil || c.served() && c.home.moveWanted && !c.search.optional)
 	default:
-		return hello.Reason == protocol.Full && c.config.Slots == 0 // those who only send are counted apart
+		return hello.Reason == protocol.Full && !c.config.receives() // those who only send are counted apart
 	}
 }
 
@@ -331,6 +346,9 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	}
 	switch {
 	case hello.Reason != "" && !c.waives(hello):
+		if hello.Shut && !c.established {
+			s.tried = append(s.tried, c.relays.urlsIn(winner.relay.Region)...)
+		}
 		c.failAttempt(conn, refusalOf(hello), now)
 		return false
 	case (s.optional || winner.advised) && unsettled(hello), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):

@@ -55,8 +55,9 @@ func (c *Client) advanceSpare(now mono.Time) {
 
 func (c *Client) handleSpareMessage(message *protocol.Message, now mono.Time) {
 	switch s := &c.spare; {
-	case message.Type == protocol.Hello && message.Reason == "" && !unsettled(message):
-		s.hello, s.took = message, now.Sub(s.dialed)
+	case message.Type == protocol.Hello && (message.Reason == "" || message.Reason == protocol.Overloaded) && !unsettled(message):
+		s.hello, s.took = new(*message), now.Sub(s.dialed)
+		s.hello.Reason, s.hello.Detail, s.hello.Shut = "", "", false // it answers a ping only once it has room again
 		c.transport.SendMessage(s.id, &protocol.Message{Type: protocol.Reserve, ID: 1, Token: c.config.Token, Resume: c.resume})
 	case message.Type == protocol.Ack && s.hello != nil:
 		s.reserved, s.failures = true, 0

@@ -68,7 +68,7 @@ func (script *transcript) play(w *world, sees map[string][]string) (homes []stri
 	for _, relay := range w.relays {
 		hello := script.Hellos[relay.Name]
 		relay.down, relay.paused, relay.greeting, relay.apart = hello.Down, hello.Paused, hello.Reason, hello.Apart
-		relay.prefer, relay.shares, relay.starting = hello.Prefer, hello.Shares, hello.Starting
+		relay.prefer, relay.shares, relay.starting, relay.shut = hello.Prefer, hello.Shares, hello.Starting, hello.Shut
 		relay.dial = time.Duration(script.DialMs[relay.Region]) * time.Millisecond
 	}
 	settle := func() {

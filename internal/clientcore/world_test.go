@@ -60,6 +60,7 @@ type fakeRelay struct {
 	protocol.Relay
 	down, paused, noUDP bool
 	starting, apart     bool
+	shut                bool
 	company             protocol.Company
 	forgetful           bool          // it finds no session to resume
 	lacksQuorum         bool          // it reaches too few copies of one
@@ -197,7 +198,7 @@ func (w *world) Dial(id ConnID, target protocol.Relay) {
 		w.after(2*oneWay, func() { w.client.HandleClosed(id, errReset, w.now) })
 		return
 	}
-	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Starting: relay.starting, Apart: relay.apart, Company: relay.company, Prefer: relay.prefer, Shares: relay.shares}
+	hello := protocol.Message{Type: protocol.Hello, Relay: &relay.Relay, Reason: relay.greeting, Shut: relay.shut, Starting: relay.starting, Apart: relay.apart, Company: relay.company, Prefer: relay.prefer, Shares: relay.shares}
 	for _, near := range []bool{true, false} {
 		for _, other := range w.relays {
 			if other != relay && (other.Region == relay.Region) == near && (near || w.sees == nil || slices.Contains(w.sees[relay.Region], other.Region)) {

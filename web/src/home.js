@@ -186,8 +186,9 @@ export class Home {
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
     const [silent, lost] = [verdict === "silent" || verdict === "lost", verdict === "lost"];
-    if (verdict === "ping") void line.ping();
-    else if (verdict !== "alive" && this.connected) void this.#arrivals.look(performance.now());
+    if (this.connected && line.overdue() && !this.thin) return this.close(new MeetingError("timed_out", "the relay has not replied to a request"));
+    if (verdict === "ping" && !line.pinging) void line.ping();
+    if (verdict !== "ping" && verdict !== "alive" && this.connected) void this.#arrivals.look(performance.now());
     if (silent && !this.connected) return this.close(new MeetingError("unreachable", "the relay has gone silent"));
     if (this.silent !== silent || this.#lost !== lost) {
       this.silent = silent;

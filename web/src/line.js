@@ -5,6 +5,8 @@ import { MeetingError, refusalOf } from "./protocol.js";
 
 /** Covers TLS from the far side of the world, with a loss. */
 const helloTimeout = 3000;
+/** A relay replies to every request within this, or loses the client. */
+const replyLimit = 3000;
 
 /** One WebSocket to one relay. It matches replies to requests. */
 export class Line {
@@ -23,8 +25,9 @@ export class Line {
   #socket;
   #timer = setTimeout(() => this.close(new MeetingError("unreachable", "the relay did not say hello")), helloTimeout);
   #lastId = 0;
-  /** @type {Map<number, Deferred<Message>>} */
+  /** Oldest first. @type {Map<number, Deferred<Message> & {type: string, length: number, sentAt: number}>} */
   #waiting = new Map();
+  #checkedAt = 0;
   /** @type {MeetingError | undefined} */
   #cause;
 
@@ -46,10 +49,28 @@ export class Line {
     if (this.#cause) {
       reply.reject(this.#cause);
     } else {
-      this.#waiting.set(++this.#lastId, reply);
-      this.#socket.send(JSON.stringify({ ...request, id: this.#lastId }));
+      const text = JSON.stringify({ ...request, id: ++this.#lastId });
+      this.#waiting.set(this.#lastId, Object.assign(reply, { type: request.type, length: text.length, sentAt: performance.now() }));
+      this.#socket.send(text);
     }
     return reply.promise;
+  }
+
+  /** Why the line has ended, if it has. */
+  get cause() {
+    return this.#cause;
+  }
+
+  /** Whether a ping is in flight. More would only put pongs ahead of notices. */
+  get pinging() {
+    return [...this.#waiting.values()].some(({ type, sentAt }) => type === "ping" && sentAt >= this.heardAt);
+  }
+
+  /** Whether a request has had no reply in time. It goes by the last call: if the page itself stood still, the reply is next in its queue. */
+  overdue() {
+    const before = this.#checkedAt;
+    this.#checkedAt = performance.now();
+    return [...this.#waiting.values()].some(({ type, sentAt }) => type !== "ping" && before - sentAt >= replyLimit);
   }
 
   /** Sends a message that gets no reply. @param {Message} message */

@@ -57,7 +57,7 @@ export class Meeting extends Emitter {
   constructor({ relays, token, slots = 10, voices = 3, codec = "VP8" }) {
     super();
     this.#tokens = new Tokens(token);
-    this.#session = new Session(new Relays(relays), this.#tokens, {
+    this.#session = new Session(new Relays(relays, slots + voices === 0), this.#tokens, {
       shape: () => ({ slots, voices, codec, sends: this.role !== "audience" }),
       tracks: this.#tracks,
       onmessage: (message) => this.#receive(message),

@@ -54,6 +54,7 @@
  * @property {Relay[]} [relays]
  * @property {boolean} [starting]
  * @property {boolean} [apart]
+ * @property {boolean} [shut]
  * @property {string} [prefer]
  * @property {boolean} [thinned]
  * @property {string} [mid]

@@ -40,6 +40,8 @@ export function signalURL(address) {
 /** Knows where a client may go, and finds a relay that will take it. */
 export class Relays {
   #seeds;
+  /** The reasons of a hello that do not apply to this client. @type {string[]} */
+  #waived;
   /** Best first. @type {Relay[]} */
   #known = [];
   /** The client's own: that of the relay which it chose first. */
@@ -51,8 +53,12 @@ export class Relays {
   /** When each URL last failed. @type {Map<string, number>} */
   #failedAt = new Map();
 
-  /** @param {string[]} addresses */
-  constructor(addresses) {
+  /**
+   * @param {string[]} addresses
+   * @param {boolean} [onlySends] Such a client is no attendee, so a relay that has no room for those takes it.
+   */
+  constructor(addresses, onlySends = false) {
+    this.#waived = onlySends ? ["full", "overloaded"] : [];
     if (addresses.length === 0) throw new TypeError("give the address of at least one relay");
     this.#seeds = addresses.map(signalURL);
   }
@@ -111,19 +117,19 @@ export class Relays {
    * Tries every relay once. It accepts a stranded one only if no other will do, or if a rescue admits it.
    * @param {AbortSignal} signal
    * @param {Rescue} [rescue]
-   * @param {boolean} [homeless] The client has lost its relay, and so accepts an overloaded one in the same way.
+   * @param {boolean} [displaced] The client has lost its relay or is told to move, so an overloaded one takes it.
    * @returns {Promise<Door>}
    */
-  async find(signal, rescue, homeless = false) {
+  async find(signal, rescue, displaced = false) {
     const spacing = stagger + 2 * this.#roundTrip;
-    if (rescue) return this.#race(this.order(), spacing, (hello) => rescue.admit(hello), signal);
-    if (this.#region) return this.#anyOf(spacing, signal, homeless);
-    const door = await this.#place(await this.#race(this.#seeds, 0, async () => {}, signal), signal);
+    if (rescue) return this.#race(this.#neighboursFirst(rescue.region), spacing, (hello) => rescue.admit(hello), signal);
+    if (this.#region) return this.#anyOf(spacing, signal, displaced);
+    const door = await this.#place(await this.#race([...this.#seeds], stagger, async () => {}, signal), signal);
     this.#roundTrip = Math.min(door.line.dialTime / 2, longestRoundTrip);
     if (!door.hello.reason) return door;
     door.line.close();
     this.shun(door);
-    return this.#anyOf(stagger + door.line.dialTime, signal);
+    return this.#anyOf(stagger + door.line.dialTime, signal, false, door.hello);
   }
 
   /**
@@ -140,9 +146,30 @@ export class Relays {
    * Dials one relay. The result is undefined unless it is in good shape.
    * @param {string | undefined} url
    * @param {AbortSignal} signal
+   * @param {Admit} [admit]
    */
-  settled(url, signal) {
-    return this.#race(url ? [url] : [], 0, admitSettled, signal).catch(() => undefined);
+  settled(url, signal, admit = admitSettled) {
+    return this.#race(url ? [url] : [], 0, admit, signal).catch(() => undefined);
+  }
+
+  /**
+   * The same for a spare, which may be overloaded: it answers a ping only once it has room again.
+   * @param {Door} home
+   * @param {AbortSignal} signal
+   */
+  spareFor(home, signal) {
+    return this.settled(this.after(home), signal, admitSpare);
+  }
+
+  /** @param {string | undefined} region */
+  #urlsIn(region) {
+    return this.#known.filter((one) => one.region === region).map(({ url }) => url);
+  }
+
+  /** @param {string | undefined} region */
+  #neighboursFirst(region) {
+    const near = this.#urlsIn(region);
+    return this.order().sort((a, b) => Number(near.includes(b)) - Number(near.includes(a)));
   }
 
   /**
@@ -184,21 +211,35 @@ export class Relays {
   /**
    * @param {number} spacing
    * @param {AbortSignal} signal
-   * @param {boolean} [homeless]
+   * @param {boolean} displaced
+   * @param {Message} [refusal] A hello that has been passed over already.
    */
-  #anyOf(spacing, signal, homeless = false) {
+  #anyOf(spacing, signal, displaced, refusal) {
     const urls = this.order();
-    const lastResorts = homeless ? ["stranded", "overloaded"] : ["stranded"];
+    /** @param {Message} hello */
+    const skipIfShut = ({ shut, relay }) => {
+      const skipped = shut ? this.#urlsIn(relay?.region) : [];
+      urls.splice(0, urls.length, ...urls.filter((url) => !skipped.includes(url)));
+    };
+    /** @type {Admit} */
+    const admit = async (hello) => {
+      if (displaced) return admitDisplaced(hello);
+      skipIfShut(hello);
+      return admitWilling(hello);
+    };
+    if (refusal) skipIfShut(refusal);
+    if (refusal && urls.length === 0) throw refusalOf(refusal);
     const far = urls[0] === this.#fallback?.url && this.#fallback?.region !== this.#region;
-    return this.#race(urls, spacing, admitWilling, signal, far ? farPatience : spacing).catch((error) => {
-      if (!lastResorts.includes(reasonOf(error))) throw error;
-      return this.#race(this.order(), stagger, async (hello) => (lastResorts.includes(hello.reason ?? "") ? undefined : admitWilling(hello)), signal);
+    return this.#race(urls, spacing, admit, signal, far ? farPatience : spacing).catch((error) => {
+      if (refusal && reasonOf(error) === "unreachable" && refusal.shut) throw refusalOf(refusal);
+      if (reasonOf(error) !== "stranded") throw error;
+      return this.#race(this.order(), stagger, async (hello, took) => (hello.reason === "stranded" ? undefined : admit(hello, took)), signal);
     });
   }
 
   /**
    * Dials in order, each when the last has failed or had its time. The first welcome wins.
-   * @param {string[]} urls
+   * @param {string[]} urls Each is taken out as it is dialled. The caller may take out others meanwhile.
    * @param {number} spacing
    * @param {Admit} admit
    * @param {AbortSignal} signal
@@ -208,7 +249,7 @@ export class Relays {
     signal.throwIfAborted();
     /** @type {Deferred<Door>} */
     const outcome = new Deferred();
-    const waiting = [...urls];
+    const [first] = urls;
     /** @type {Set<Line>} */
     const open = new Set();
     /** @type {unknown} */
@@ -217,15 +258,16 @@ export class Relays {
 
     const dialNext = async () => {
       clearTimeout(timer);
-      const url = waiting.shift();
+      const url = urls.shift();
       if (!url) return open.size === 0 ? outcome.reject(failure) : undefined;
-      timer = setTimeout(dialNext, url === urls[0] ? lead : spacing);
+      timer = setTimeout(dialNext, url === first ? lead : spacing);
       /** @type {Line | undefined} */
       let line;
       try {
         open.add((line = new Line(url)));
         const hello = await line.hello.promise;
-        if (admit !== admitSettled) this.learn(hello); // which would shuffle the order that chose it
+        if (this.#waived.includes(hello.reason ?? "")) delete hello.reason;
+        if (admit !== admitSettled && admit !== admitSpare) this.learn(hello); // which would shuffle the order that chose it
         if (!hello.relay) throw refusalOf(hello);
         await admit(hello, line.dialTime);
         outcome.resolve({ line, relay: hello.relay, hello });
@@ -259,9 +301,19 @@ async function admitWilling(hello) {
 }
 
 /** @param {Message} hello */
+async function admitDisplaced(hello) {
+  if (hello.reason !== "overloaded") await admitWilling(hello);
+}
+
+/** @param {Message} hello */
 async function admitSettled(hello) {
   if (hello.starting || hello.apart) throw new MeetingError("stranded");
   await admitWilling(hello);
+}
+
+/** @param {Message} hello */
+function admitSpare(hello) {
+  return admitSettled(hello.reason === "overloaded" ? { ...hello, reason: undefined } : hello);
 }
 
 /**

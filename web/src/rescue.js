@@ -21,6 +21,11 @@ export class Rescue {
     this.#home = home;
   }
 
+  /** The region to dial first, if the client keeps to it. */
+  get region() {
+    return this.#home.company.regions > 1 ? this.#home.door.relay.region : undefined;
+  }
+
   /**
    * Resolves once the relay that said this hello is to be joined, and rejects if it is not.
    * @param {Message} hello
@@ -29,8 +34,9 @@ export class Rescue {
     const { company, stranded, door } = this.#home;
     const near = hello.relay?.region === door.relay.region;
     const lead = (hello.company?.relays ?? 0) - company.relays;
-    if (hello.reason && hello.reason !== "stranded") this.#refused = true;
-    if (hello.reason && !(hello.reason === "stranded" && lead > 0)) throw refusalOf(hello);
+    const reason = hello.reason === "overloaded" ? undefined : hello.reason; // it refuses only new attendees
+    if (reason && reason !== "stranded") this.#refused = true;
+    if (reason && !(reason === "stranded" && lead > 0)) throw refusalOf(hello);
     if (!stranded) return; // any relay is better than a home that has failed since
     // While the home reaches other regions their senders stay where they are, so the client keeps to its own unless that has no room, or no other relay.
     const hasNeighbour = door.hello.relays?.some(({ region }) => region === door.relay.region);

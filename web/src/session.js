@@ -160,8 +160,8 @@ export class Session {
     if (this.home?.silent) this.#relays.shun(this.home.door);
     const { signal } = (this.#search = new AbortController());
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
-    const homeless = this.established && !this.home?.serving;
-    const find = () => this.#relays.find(signal, rescue, homeless).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const displaced = this.established && (!this.home?.serving || Boolean(this.home.moveReason) || this.home.leaving);
+    const find = () => this.#relays.find(signal, rescue, displaced).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
     const door = (await answering(spare)) ?? (await find());
     if (signal.aborted) door?.line.close();
     else if (door) await this.#join(door);

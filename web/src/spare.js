@@ -35,7 +35,7 @@ export class Spare {
     const { signal } = this.#keeping;
     for (let failures = 0; ; failures++) {
       await sleep(pause * 2 ** Math.min(failures, mostDoublings) * (1 + Math.random()));
-      const door = await this.#relays.settled(this.#relays.after(home), signal);
+      const door = await this.#relays.spareFor(home, signal);
       const reserved = await door?.line.request({ type: "reserve", ...this.#credentials() }).catch(() => undefined);
       if (reserved && !signal.aborted) {
         [this.#door, failures] = [door, 0];
