@@ -44,6 +44,7 @@ type Client struct {
 	arrivedAt   mono.Time // from another relay; zero for a new client
 	connectedAt mono.Time
 
+	items     allowance // of its RTCP
 	witness   witness
 	reference reference
 	cname     string

@@ -21,7 +21,7 @@ const MaxSendRate = 20 * units.Mbps
 
 const (
 	sendBurst = 500 * time.Millisecond
-	// leastCharge is the least that a packet counts towards MaxSendRate, which bounds tiny packets too.
+	// leastCharge is the least that a packet, or a unit of an H.264 aggregate, counts towards MaxSendRate.
 	leastCharge    = 400
 	overRateNotice = 5 * time.Second
 	// replacedAfter is how long an uplink's SSRC must be silent before another may take its place.
@@ -134,6 +134,9 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	c.ingest(now, t, u, packet, format.Codec, resent)
 }
 
+// charge counts bytes that a packet has cost beyond its own. Later packets pay for them.
+func (s *sender) charge(bytes int) { s.rate += allowance(MaxSendRate.Time(max(bytes, 0))) }
+
 func (c *Client) warnOverRate(now mono.Time) {
 	c.sender.overRateAt = now
 	if !c.sender.warnings.take(now, overRateNotice, overRateNotice) {
@@ -236,6 +239,9 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		payload = nil
 	} else if !ok {
 		return
+	}
+	if format == media.H264 && payload != nil {
+		c.sender.charge(codec.CountUnits(payload)*leastCharge - max(len(payload), leastCharge))
 	}
 	if u.usedUp(t) {
 		c.renumber(now, t)

@@ -33,6 +33,9 @@ const (
 	unknownLevel = media.Level(alwaysSound)
 	// dtxBytes is the longest Opus packet that holds no sound (RFC 6716, section 3.2.1).
 	dtxBytes = 2
+	// A microphone may send as often as the shortest Opus frame lasts. More would push other voices out of a meeting's chorus.
+	shortestSound = 2500 * time.Microsecond
+	soundBurst    = time.Second
 
 	// Trunks and last miles keep room for a voice in steps of voiceStep, until it has been silent for voiceRest.
 	voiceStep    = 32 * units.Kbps
@@ -50,6 +53,7 @@ type microphone struct {
 	held    []heldSound
 	passed  media.Seq // the newest packet that it has let through
 	meter   meter
+	packets allowance
 
 	speech speech
 	synced mono.Time // when its clock was last tied to the camera's
@@ -92,6 +96,10 @@ func (c *Client) levelOf(packet *rtp.Packet, opus []byte) (level media.Level, st
 
 func (c *Client) ingestSound(now mono.Time, t *track, header media.Header, packet *rtp.Packet, opus []byte) {
 	if len(opus) == 0 || len(opus) >= media.MaxPayload {
+		return
+	}
+	if !t.microphone.packets.take(now, shortestSound, soundBurst) {
+		c.warnOverRate(now)
 		return
 	}
 	level, stated := c.levelOf(packet, opus)

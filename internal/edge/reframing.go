@@ -96,5 +96,5 @@ func (c *Client) reframe(now mono.Time, t *track, u *uplink, a *arrival) {
 		added += len(piece.Payload)
 	}
 	u.shift--
-	c.sender.rate += allowance(MaxSendRate.Time(max(added, 0)))
+	c.sender.charge(added)
 }

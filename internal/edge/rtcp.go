@@ -37,6 +37,9 @@ const (
 	// A client may send 1,000 datagrams of RTCP a second.
 	reportCost  = time.Millisecond
 	reportBurst = time.Second
+	// Those may hold 50,000 items a second. Each word is one, as is each packet that transport-wide feedback names, and a report counts reportItems more.
+	itemCost    = 20 * time.Microsecond
+	reportItems = 8
 
 	senderReportInterval = time.Second
 	// rareReportInterval saves sends on a relay that is short of CPU. It is the least that RFC 3550 recommends.
@@ -56,10 +59,22 @@ func (c *Client) ReceiveRTCP(now mono.Time, compound []byte) {
 			return
 		}
 		if length >= feedbackHeader {
+			if !c.items.take(now, time.Duration(itemsOf(compound[:length]))*itemCost, reportBurst) {
+				return
+			}
 			c.receiveReport(now, compound[:length])
 		}
 		compound = compound[length:]
 	}
+}
+
+// itemsOf measures the work that one report causes.
+func itemsOf(packet []byte) int {
+	items, body := reportItems+len(packet)/4, packet[feedbackHeader:]
+	if packet[1] == typeTransport && packet[0]&0x1f == formatTransportWide && len(body) >= arrivalsHeader {
+		items += min(int(binary.BigEndian.Uint16(body[2:])), mostHistory)
+	}
+	return items
 }
 
 func (c *Client) receiveReport(now mono.Time, packet []byte) {

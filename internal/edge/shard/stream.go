@@ -72,8 +72,12 @@ func (c *Client) addStream(s *stream, check udp.Packet) bool {
 	}
 	c.streams = append(c.streams, s)
 	c.receive(check)
-	if s.proven && len(c.streams) > mostPaths {
-		c.streams[slices.IndexFunc(c.streams, func(other *stream) bool { return other != c.link.stream })].Close()
+	if !s.proven {
+		c.removeStream(check.At, s)
+	} else if len(c.streams) > mostPaths {
+		oldest := c.streams[slices.IndexFunc(c.streams, func(other *stream) bool { return other != c.link.stream })]
+		oldest.Close()
+		c.removeStream(check.At, oldest)
 	}
 	return s.proven
 }

@@ -21,6 +21,18 @@ func (s *Socket) keepErrors() error {
 // Refusal returns the next packet that has come back from a closed port: where it was sent, and as much of its
 // start as fits buffer. Other errors from the network are dropped.
 func (s *Socket) Refusal(buffer []byte) (Packet, bool) {
+	// The kernel gives an error to any of the sockets that share the address.
+	packet, ok := readRefusal(s.fd, buffer)
+	if !ok && s.bell != nil {
+		packet, ok = readRefusal(s.bell.fd, buffer)
+	}
+	if outlet := int(s.outlet.fd.Load()); !ok && outlet != s.fd {
+		packet, ok = readRefusal(outlet, buffer)
+	}
+	return packet, ok
+}
+
+func readRefusal(fd int, buffer []byte) (Packet, bool) {
 	for {
 		var e envelope
 		var control [2 * controlSize]byte
@@ -29,10 +41,7 @@ func (s *Socket) Refusal(buffer []byte) (Packet, bool) {
 		header := unix.Msghdr{Name: &e.name[0], Namelen: unix.SizeofSockaddrInet6, Iov: &e.iovec, Control: &control[0]}
 		header.SetIovlen(1)
 		header.SetControllen(len(control))
-		n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(s.fd), uintptr(unsafe.Pointer(&header)), unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
-		if errno != 0 && s.bell != nil { // the kernel gives errors to either
-			return s.bell.Refusal(buffer)
-		}
+		n, _, errno := unix.RawSyscall(unix.SYS_RECVMSG, uintptr(fd), uintptr(unsafe.Pointer(&header)), unix.MSG_ERRQUEUE|unix.MSG_DONTWAIT)
 		if errno != 0 {
 			return Packet{}, false
 		}

@@ -83,6 +83,14 @@ func inspectUnit(kind byte, body []byte) Info {
 
 func isSlice(header byte) bool { return header&nalTypeMask >= nalSlice && header&nalTypeMask <= nalIDR }
 
+// CountUnits is how many NAL units a payload that Inspect accepts has, or has a part of.
+func CountUnits(payload []byte) (count int) {
+	for range units(payload) {
+		count++
+	}
+	return count
+}
+
 // units yields those of an aggregate that Inspect accepts, or else the payload itself.
 func units(payload []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {

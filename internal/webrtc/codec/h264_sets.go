@@ -25,9 +25,11 @@ type parameterSet struct {
 	sent, changed bool
 }
 
-// LearnFromSDP takes the value of sprop-parameter-sets (RFC 6184).
+// LearnFromSDP takes the value of sprop-parameter-sets (RFC 6184), up to as many sets as a stream can have.
 func (p *ParameterSets) LearnFromSDP(list string) {
-	for text := range strings.SplitSeq(list, ",") {
+	const most = 32 + 256
+	texts := strings.SplitN(list, ",", most+1)
+	for _, text := range texts[:min(len(texts), most)] {
 		if unit, err := base64.RawStdEncoding.DecodeString(strings.TrimRight(text, "=")); err == nil && len(unit) > 0 {
 			p.Learn(unit)
 		}

@@ -1,0 +1,76 @@
+package edge
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/webrtc/feedback"
+	"trunkline/protocol"
+)
+
+func TestRTCPIsChargedForAllThatItNames(t *testing.T) {
+	for name, report := range map[string][]byte{
+		"arrivals": {0x8f, typeTransport, 0, 5, 0, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0x1f, 0xff, 0, 0, 0, 0, 0x1f, 0xff, 0, 0},
+		"entries":  append([]byte{0x80 | formatFIR, typePayloadSpecific, 0, 2 + 2*100}, make([]byte, 8+8*100)...),
+		"reports":  feedback.AppendPLI(nil, 1, 1),
+	} {
+		w := newWorld(t)
+		w.addCameras(1)
+		v := w.addViewer(viewerSession(1), netem.Shape{})
+		v.watch(1)
+		w.run(3 * time.Second)
+		// heeds sends a datagram full of the report, and tells whether a request at its end is read.
+		heeds := func() bool {
+			v.client.slots[0].keyWanted = false
+			v.sendRTCP(feedback.AppendPLI(bytes.Repeat(report, 1200/len(report)), 1, firstSlotSSRC))
+			return v.client.slots[0].keyWanted
+		}
+		for range 500 {
+			heeds()
+		}
+		if heeds() {
+			t.Errorf("500 datagrams full of %s have not used up its allowance", name)
+		}
+		w.run(time.Second)
+		if v.sendRTCP(feedback.AppendPLI(nil, 1, firstSlotSSRC)); !v.client.slots[0].keyWanted {
+			t.Errorf("a second after the %s it is still ignored", name)
+		}
+	}
+}
+
+// Each unit of an aggregate that is too large becomes a packet of its own, for every relay and viewer.
+func TestAnAggregateIsChargedForEachOfItsUnits(t *testing.T) {
+	s := newLoneSender(t, protocol.Camera, false)
+	s.payloadType = h264Payload
+	aggregate := append([]byte{24}, bytes.Repeat([]byte{0, 2, 0x41, 0x1a}, 340)...)
+	s.send(0, 3000, false, 0x67, 0x42, 0xe0, 0x1f, 0x80)
+	for seq := range uint16(1000) {
+		s.now = s.now.Add(time.Millisecond)
+		s.send(seq+1, 3000, false, aggregate...)
+	}
+	if most := MaxSendRate.Bytes(time.Second+sendBurst)/leastCharge + 340; len(s.passed) == 0 || len(s.passed) > most {
+		t.Errorf("in a second %d packets were passed on, of at most %d", len(s.passed), most)
+	}
+}
+
+// A meeting keeps only so many packets of sound for its listeners' next visits.
+func TestAFloodOfSoundDrownsNoOtherVoice(t *testing.T) {
+	p := newParty(t, 3, 3)
+	p.shard.SetPacked(true)
+	flood := func(d time.Duration) {
+		for range d / packetTime {
+			for range 100 {
+				p.people[1].sayBytes(20)
+			}
+			p.talk(packetTime, usual, usual)
+		}
+	}
+	flood(time.Second)
+	p.people[2].voices()
+	flood(2 * time.Second)
+	if heard := p.people[2].voices()[101]; heard < 95 {
+		t.Errorf("%d of its 100 packets were heard", heard)
+	}
+}
