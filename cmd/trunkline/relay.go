@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"io"
 	"log/slog"
 	"os"
 	"os/signal"
@@ -41,13 +42,10 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
-	options := &slog.HandlerOptions{Level: c.LogLevel}
-	var handler slog.Handler = slog.NewTextHandler(os.Stderr, options)
-	if c.LogFormat == "json" {
-		handler = slog.NewJSONHandler(os.Stderr, options)
-	}
 	hugepages.Prefer(relayHugeBytes)
-	log := slog.New(logs.Limit(handler))
+	signal.Ignore(syscall.SIGPIPE) // or the relay ends with its log's reader
+	log, flush := logs.New(os.Stderr, c.format)
+	defer flush()
 	running, err := relay.Start(cluster, c.Name, log)
 	if err != nil {
 		return err
@@ -64,6 +62,14 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		}
 	}()
 	return running.Run(ctx)
+}
+
+func (c *relayCommand) format(out io.Writer) slog.Handler {
+	options := &slog.HandlerOptions{Level: c.LogLevel}
+	if c.LogFormat == "json" {
+		return slog.NewJSONHandler(out, options)
+	}
+	return slog.NewTextHandler(out, options)
 }
 
 func (c *relayCommand) reload(running *relay.Relay) error {

@@ -1,8 +1,9 @@
-// Package logs keeps a relay's log from flooding, whatever its clients and peers do.
+// Package logs keeps a relay's log from flooding, whatever its clients and peers do, and from holding the relay up.
 package logs
 
 import (
 	"context"
+	"io"
 	"log/slog"
 	"sync"
 	"time"
@@ -19,18 +20,27 @@ const (
 	maxMessages = 256
 )
 
-// Visit is the message of a visit's record. It is never dropped: the limit on joins bounds it.
+// Visit is the message of a visit's record. It is never dropped: the limit on joins and Full bound it.
 const Visit = "visit"
 
-// Limit returns a handler that drops what is beyond each message's allowance. The next line with
-// that message says how many were "dropped".
-func Limit(next slog.Handler) slog.Handler {
-	return limiter{next, &allowances{byMessage: map[string]*allowance{}}}
+// New returns a log that never waits for out. It drops what is beyond each message's allowance, or beyond
+// the backlog. The next line with that message says how many were "dropped".
+// flush returns when every visit's record is written, and waits only briefly for other lines.
+func New(out io.Writer, format func(io.Writer) slog.Handler) (log *slog.Logger, flush func()) {
+	q := newQueue(out)
+	return slog.New(limiter{format(q), &allowances{byMessage: map[string]*allowance{}}, q}), q.flush
+}
+
+// Full reports whether so much of a log is unwritten that no new visit should begin.
+func Full(log *slog.Logger) bool {
+	l, queued := log.Handler().(limiter)
+	return queued && l.queue.backlog() > fullBacklog
 }
 
 type limiter struct {
 	slog.Handler
 	*allowances
+	queue *queue
 }
 
 type allowances struct {
@@ -43,7 +53,7 @@ type allowance struct {
 	dropped int
 }
 
-func (a *allowances) take(now time.Time, message string) (allowed bool, dropped int) {
+func (a *allowances) take(now time.Time, message string, room bool) (allowed bool, dropped int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.byMessage[message] == nil && len(a.byMessage) >= maxMessages {
@@ -54,7 +64,7 @@ func (a *allowances) take(now time.Time, message string) (allowed bool, dropped 
 		own = &allowance{Limiter: rate.NewLimiter(rate.Every(interval), burst)}
 		a.byMessage[message] = own
 	}
-	if !own.AllowN(now, 1) {
+	if !room || !own.AllowN(now, 1) {
 		own.dropped++
 		return false, 0
 	}
@@ -64,9 +74,10 @@ func (a *allowances) take(now time.Time, message string) (allowed bool, dropped 
 
 func (l limiter) Handle(ctx context.Context, record slog.Record) error {
 	if record.Message == Visit {
+		defer l.queue.keep()
 		return l.Handler.Handle(ctx, record)
 	}
-	allowed, dropped := l.take(record.Time, record.Message)
+	allowed, dropped := l.take(record.Time, record.Message, l.queue.backlog() < maxBacklog)
 	if !allowed {
 		return nil
 	}
@@ -78,11 +89,11 @@ func (l limiter) Handle(ctx context.Context, record slog.Record) error {
 }
 
 func (l limiter) WithAttrs(attrs []slog.Attr) slog.Handler {
-	return limiter{l.Handler.WithAttrs(attrs), l.allowances}
+	return limiter{l.Handler.WithAttrs(attrs), l.allowances, l.queue}
 }
 
 func (l limiter) WithGroup(name string) slog.Handler {
-	return limiter{l.Handler.WithGroup(name), l.allowances}
+	return limiter{l.Handler.WithGroup(name), l.allowances, l.queue}
 }
 
 // Writer logs each write as a warning with one fixed message, for a library that takes a log.Logger.
