@@ -72,7 +72,8 @@ func (c *linksCommand) link() (*stafflist.List, error) {
 			err = fmt.Errorf("%q is on line %d too", claims.Subject, line)
 		}
 		seen[claims.Subject] = row.Line
-		return c.door(cluster, row.Cell(region)) + "/#token=" + signed, err
+		door, doorErr := c.door(cluster, row.Cell(region))
+		return door + "/#token=" + signed, cmp.Or(err, doorErr)
 	})
 }
 
@@ -100,12 +101,17 @@ func (c *linksCommand) read() (*stafflist.List, error) {
 }
 
 // door is the URL for somebody of a region. Its relay spreads those who come over the others there.
-func (c *linksCommand) door(cluster *config.Cluster, region string) string {
-	relay := cluster.Relays[0]
-	for _, known := range cluster.Layout.Regions {
-		if strings.EqualFold(known.Name, region) {
-			relay, _ = cluster.Relay(known.Relays[0].Name)
-		}
+func (c *linksCommand) door(cluster *config.Cluster, region string) (string, error) {
+	if c.URL != "" {
+		return strings.TrimRight(c.URL, "/"), nil
 	}
-	return cmp.Or(strings.TrimRight(c.URL, "/"), relay.HTTP.URL)
+	var names []string
+	for _, known := range cluster.Layout.Regions {
+		if region == "" || strings.EqualFold(known.Name, region) {
+			relay, err := cluster.Relay(known.Relays[0].Name)
+			return relay.HTTP.URL, err
+		}
+		names = append(names, known.Name)
+	}
+	return "", fmt.Errorf("there is no region %q: use one of %s, leave it empty, or give --url", region, strings.Join(names, ", "))
 }

@@ -27,7 +27,12 @@ func TestLinksForAListAsPeopleSaveIt(t *testing.T) {
 		{"sep=;\n\"a,b,c\";id;Region\n\"two\nlines\";007;WEST;", "", "a,b,c;id;Region;link\n\"two\nlines\";007;WEST;<west 007  audience>\n"},
 		{wide, "", "\ufeffid\tname\trole\tlink\r\n7\t\tHost\t<east 7  host>\r\n"},
 		{"Nr, link, Wer\r1, old, \"Roe, Bo\"\r", "--subject=nr --name=Wer --url=https://meet.test/", "Nr,link,Wer\n1,<own 1 Roe, Bo audience>,\"Roe, Bo\"\n"},
+		{"id,name,tel\n@a,=D2,+1 (555) 010-9\nb, =D2,-2+A1\nc,x;=A2;,\n'@d,\"=HYPERLINK(\"\"u\"\"&D2)\",\n", "",
+			"id,name,tel,link\n'@a,'=D2,+1 (555) 010-9,<east @a =D2 audience>\nb,'=D2,'-2+A1,<east b =D2 audience>\nc,x;'=A2;,,<east c x;=A2; audience>\n" +
+				"'@d,\"'=HYPERLINK(\"\"u\"\"&D2)\",,<east @d =HYPERLINK(\"u\"&D2) audience>\n"},
+		{"id,region\n1,EMEA\n", "--url=https://meet.test", "id,region,link\n1,EMEA,<own 1  audience>\n"},
 
+		{"id,region\n1,\n2,wset\n", "", `:3: there is no region "wset": use one of east, west`},
 		{"id,name\n1,M\xfcller\n", "", `line 2 is not UTF-8 text: save the list as "CSV UTF-8"`},
 		{"id,name\n1,Roe, Bo\n", "", "line 2 has 3 cells"},
 		{"id,name\n1,\"Bo\n2,Cy\n", "", "line 2"},

@@ -39,7 +39,7 @@ func (r Row) Cell(column int) string {
 	if column < 0 {
 		return ""
 	}
-	return strings.TrimSpace(r.cells[column])
+	return strings.TrimSpace(restore(r.cells[column]))
 }
 
 // Read takes UTF-8, or UTF-16 with a byte order mark; any line endings; and commas, semicolons or tabs. It skips empty rows.
@@ -157,7 +157,7 @@ func (l *List) AddColumn(file, heading string, fill func(Row) (string, error)) e
 	return errors.Join(failures...)
 }
 
-// Write gives UTF-8, with a byte order mark if the list had one.
+// Write gives UTF-8, with a byte order mark if the list had one. No cell of it is a formula.
 func (l *List) Write(to io.Writer) error {
 	if l.marked {
 		if _, err := io.WriteString(to, "\ufeff"); err != nil {
@@ -168,6 +168,11 @@ func (l *List) Write(to io.Writer) error {
 	writer.Comma, writer.UseCRLF = l.comma, l.crlf
 	for _, row := range l.Rows {
 		table = append(table, row.cells)
+	}
+	for _, cells := range table {
+		for i := range cells {
+			cells[i] = defuse(cells[i])
+		}
 	}
 	return writer.WriteAll(table)
 }
