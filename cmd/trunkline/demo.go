@@ -35,6 +35,7 @@ func (c *demoCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return exitError{exitBadInput, fmt.Errorf("serve the pages: %w (choose another address with --listen)", err)}
 	}
 	site := demo.NewSite()
+	site.Name, _, _ = net.SplitHostPort(c.Listen) // Listen has taken it
 	server := &http.Server{Handler: site, ReadHeaderTimeout: 10 * time.Second}
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	defer func() { _ = server.Close() }()

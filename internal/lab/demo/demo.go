@@ -6,6 +6,9 @@ import (
 	"context"
 	_ "embed"
 	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -44,6 +47,9 @@ func Scenario(duration time.Duration) (*scenario.Scenario, error) {
 // Site is the demo's web site.
 type Site struct {
 	*http.ServeMux
+	// Name is a host name that it answers to, beside localhost and any address.
+	Name string
+
 	status atomic.Pointer[runner.Status]
 	opened chan struct{}
 	pages  http.Handler
@@ -64,6 +70,16 @@ func NewSite() *Site {
 	})
 	site.Handle("GET /status/", http.RedirectHandler(console.Path, http.StatusFound))
 	return site
+}
+
+// ServeHTTP refuses other names. A site whose name has come to resolve to this machine is same-origin to a browser.
+func (s *Site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	host := (&url.URL{Host: r.Host}).Hostname()
+	if _, err := netip.ParseAddr(host); err != nil && !strings.EqualFold(host, "localhost") && !strings.EqualFold(host, s.Name) {
+		http.Error(w, "the demo answers only to an address, localhost, or the name in --listen", http.StatusMisdirectedRequest)
+		return
+	}
+	s.ServeMux.ServeHTTP(w, r)
 }
 
 // Faults brings those that the console's buttons ask for, and those of Killed.

@@ -41,7 +41,7 @@ func TestButtonsStartOnlyRealFaultsFromTheDemosOwnPage(t *testing.T) {
 		{"squeeze?target=-1", "same-origin", http.StatusBadRequest},
 	} {
 		path, form, _ := strings.Cut(c.path, "?")
-		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/demo/"+path, strings.NewReader(form)), httptest.NewRecorder()
+		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/demo/"+path, strings.NewReader(form)), httptest.NewRecorder()
 		request.Header.Set("Content-Type", "application/x-www-form-urlencoded")
 		request.Header.Set("Sec-Fetch-Site", c.from)
 		if site.ServeHTTP(response, request); response.Code != c.want {
