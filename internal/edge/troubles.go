@@ -11,13 +11,20 @@ import (
 	"trunkline/protocol"
 )
 
-// frozenAfter is a pause that anybody notices.
-const frozenAfter = 500 * time.Millisecond
+const (
+	// frozenAfter is a pause that anybody notices.
+	frozenAfter = 500 * time.Millisecond
+	// A client that watches reports about once a second, and any other checks its path about every five.
+	watcherUnheardAfter = 2 * time.Second
+	unheardAfter        = 7 * time.Second
+)
 
 // troubles is what a client's diary has last been told.
 type troubles struct {
 	tell func([]inspect.Trouble) // or nil
 	told []inspect.Trouble
+	// heardAt is when the client's last packet came.
+	heardAt mono.Time
 }
 
 // noteTroubles reads what a review has found anyway, so it costs a packet nothing.
@@ -33,6 +40,9 @@ func (c *Client) noteTroubles(now mono.Time) {
 				Symptom: symptom, Sender: s.source.Participant, For: frozenFor, Loss: c.mile.estimator.Loss(), Capacity: int64(c.mile.budget.Limit()),
 			})
 		}
+	}
+	if silence := now.Sub(c.troubles.heardAt); c.troubles.heardAt != 0 && (silence > unheardAfter || silence > watcherUnheardAfter && len(c.showing) > 0) {
+		found = append(found, inspect.Trouble{Symptom: inspect.Symptom{Reason: inspect.Unheard}, For: silence})
 	}
 	if !slices.EqualFunc(found, c.troubles.told, func(a, b inspect.Trouble) bool { return a.Symptom == b.Symptom }) {
 		c.troubles.told = found

@@ -27,8 +27,9 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 }
 
 func (r *Relay) startVisits(c *config.Cluster) {
+	self, _ := c.Relay(r.name)
 	described := visits.Config{
-		Name: r.name, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, ResumeSpan: quorum.Lease,
+		Name: r.name, Dir: self.DataDir, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, ResumeSpan: quorum.Lease,
 		Send: r.sender(visitChannel), Log: r.log,
 	}
 	if c.Webhook != nil && c.Webhook.Visits {

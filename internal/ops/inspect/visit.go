@@ -52,6 +52,8 @@ type Trouble struct {
 const (
 	// LastMileLoss says that the client cannot decode what it has, and has asked for a keyframe.
 	LastMileLoss protocol.Reason = "last_mile_loss"
+	// Unheard is no spell. It says that the client has sent nothing for a while, so its stay ends then unless it is heard again.
+	Unheard protocol.Reason = "unheard"
 	// Reconnecting is the time between one connection and the next.
 	Reconnecting protocol.Reason = "reconnecting"
 )

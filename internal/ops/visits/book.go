@@ -8,6 +8,7 @@ package visits
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync"
@@ -34,7 +35,9 @@ const (
 
 // Config describes a Book.
 type Config struct {
-	Name   string
+	Name string
+	// Dir, if set, keeps across a restart which records were written at the stop.
+	Dir    string
 	Layout func() *cluster.Layout
 	// ResumeSpan is how long a session outlives its connection.
 	ResumeSpan time.Duration
@@ -56,11 +59,13 @@ type Book struct {
 	mu        sync.Mutex
 	bySession map[[16]byte][]*visit
 	watched   map[*visit]struct{} // those that are closed, or lack an earlier part
+	written   written             // by the process before this one
 }
 
 // Start runs a Book until Close.
 func Start(config Config) *Book {
 	b := &Book{config: config, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
+	b.written = b.takeWritten()
 	b.exchange = inquiry.New(config.Send, b.answer)
 	ctx, stop := context.WithCancel(context.Background())
 	b.stop = stop
@@ -98,14 +103,14 @@ func (b *Book) Close() {
 	}
 	b.stop()
 	b.running.Wait()
-	b.tend(context.Background(), true)
+	b.saveWritten(b.tend(context.Background(), true))
 }
 
 func (b *Book) expectsClaims() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for v := range b.watched {
-		if v.dueAt.Sub(v.Left) > claimPatience && time.Since(v.Left) < claimPatience {
+		if v.dueAt.Sub(v.closedAt) > claimPatience && time.Since(v.closedAt) < claimPatience {
 			return true
 		}
 	}
@@ -130,9 +135,8 @@ func (b *Book) forget(v *visit) {
 	}
 }
 
-// tend makes the claims and writes the records that are due.
-func (b *Book) tend(ctx context.Context, last bool) {
-	var due []Record
+// tend makes the claims and writes the records that are due. It returns those.
+func (b *Book) tend(ctx context.Context, last bool) (due []Record) {
 	claims, at := map[cluster.RelayID][]*visit{}, now()
 	b.mu.Lock()
 	for v := range b.watched {
@@ -164,6 +168,7 @@ func (b *Book) tend(ctx context.Context, last bool) {
 			b.config.Written(record)
 		}
 	}
+	return due
 }
 
 // logged is JSON in a log of either format.
@@ -190,7 +195,9 @@ func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit
 	}
 	var parts [][]part
 	var taken []*visit
+	sent := now()
 	text, err := ask(false)
+	received := now()
 	answered := err == nil && json.Unmarshal(text, &parts) == nil && len(parts) == len(visits)
 	b.mu.Lock()
 	for i, v := range visits {
@@ -199,7 +206,7 @@ func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit
 			taken = append(taken, v)
 			v.refused = len(parts[i]) == 0 // it has restarted, or has written its part
 			for _, earlier := range slices.Backward(parts[i]) {
-				v.follow(&earlier)
+				v.follow(&earlier, earlier.skew(sent, received))
 			}
 		}
 		b.watch(v)
@@ -226,6 +233,11 @@ func (b *Book) answer(_ context.Context, _ cluster.RelayID, question []byte) []b
 			case !confirmed:
 				found = append(found, v.give())
 			}
+		}
+		if id := fmt.Sprintf("%x", session); confirmed {
+			delete(b.written, id)
+		} else if left, known := b.written[id]; known {
+			found = slices.Insert(found, 0, part{Record: Record{Joined: left, Left: left}, GivenAt: now(), Written: true})
 		}
 		parts = append(parts, found)
 	}

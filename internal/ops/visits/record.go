@@ -111,6 +111,35 @@ func (r *Record) prepend(earlier *Record) {
 	r.trimStays()
 }
 
+// endAt takes out what was noted after the client had gone from its last stay.
+func (r *Record) endAt(end time.Time) {
+	last := &r.Stays[len(r.Stays)-1]
+	if end.Before(last.From) {
+		end = last.From
+	}
+	if !end.Before(r.Left) {
+		return
+	}
+	r.Left, last.To = end, end
+	r.Frozen, r.Downgraded = round(max(0, r.Frozen-r.cutSpells("freeze", end))), round(max(0, r.Downgraded-r.cutSpells("downgrade", end)))
+}
+
+// cutSpells ends the spells of one kind, and returns the seconds that this takes from their total. They may overlap.
+func (r *Record) cutSpells(kind string, end time.Time) (seconds float64) {
+	counted := end
+	for i := range r.Spells {
+		s := &r.Spells[i]
+		if s.Kind != kind || !s.To.After(end) {
+			continue
+		}
+		seconds += min(s.Seconds, max(0, min(s.To.Sub(counted), s.To.Sub(s.From)).Seconds()))
+		counted = slices.MaxFunc([]time.Time{counted, s.To}, time.Time.Compare)
+		s.To, s.Seconds = end, round(max(0, s.Seconds-s.To.Sub(end).Seconds()))
+	}
+	r.Spells = slices.DeleteFunc(r.Spells, func(s Spell) bool { return s.Kind == kind && s.To.Equal(end) && !s.From.Before(end) })
+	return seconds
+}
+
 func (r *Record) trimStays() {
 	if excess := len(r.Stays) - maxStays; excess > 0 {
 		r.Stays, r.StaysLeftOut = slices.Delete(r.Stays, 1, 1+excess), r.StaysLeftOut+excess

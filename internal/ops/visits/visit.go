@@ -22,7 +22,9 @@ type visit struct {
 	connectedAt time.Time
 	open        map[inspect.Symptom]Spell
 	notedAt     time.Time
+	unheardFrom time.Time // zero while the client is heard
 	closed      bool
+	closedAt    time.Time
 	// dueAt is when it is written, if no other relay has claimed it by then.
 	dueAt time.Time
 	// asking says that Previous is being asked, and asked that it has been.
@@ -37,16 +39,27 @@ type part struct {
 	Record
 	// Previous has what came before, or is zero.
 	Previous cluster.RelayID `json:"previous,omitempty"`
+	// GivenAt is the giver's clock, and Written says that the visit up to Joined is in a log already.
+	GivenAt time.Time `json:"given_at,omitzero"`
+	Written bool      `json:"written,omitempty"`
+}
+
+// skew is the least by which the giver's clock must be ahead, if it answered between two times of this relay's.
+func (p *part) skew(sent, received time.Time) time.Duration {
+	if p.GivenAt.IsZero() {
+		return 0
+	}
+	return min(0, p.GivenAt.Sub(sent)) + max(0, p.GivenAt.Sub(received))
 }
 
 func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
 
 func newVisit(b *Book, a inspect.Arrival) *visit {
 	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: now()}}
-	v.part = part{Record{
+	v.part = part{Record: Record{
 		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
 		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},
-	}, a.Previous}
+	}, Previous: a.Previous}
 	return v
 }
 
@@ -83,7 +96,12 @@ func (v *visit) note(at time.Time, troubles []inspect.Trouble) {
 	}
 	v.addSpells(over...)
 	since := at // of the freezes that were only now noticed
+	v.unheardFrom = time.Time{}
 	for _, t := range troubles {
+		if t.Reason == inspect.Unheard {
+			v.unheardFrom = at.Add(-t.For).Truncate(time.Millisecond)
+			continue
+		}
 		if _, known := v.open[t.Symptom]; known {
 			continue
 		}
@@ -139,28 +157,38 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 }
 
 func (v *visit) close(why protocol.Reason) {
-	at := now()
+	at, unheardFrom := now(), v.unheardFrom
 	v.note(at, nil)
-	v.closed, v.dueAt, v.Left, v.stay.To, v.stay.End = true, at, at, at, why
+	v.closed, v.closedAt, v.dueAt, v.Left, v.stay.To, v.stay.End = true, at, at, at, at, why
 	if !v.idle() {
 		v.Stays = append(v.Stays, v.stay)
 		v.trimStays()
+		if !unheardFrom.IsZero() && why != left {
+			v.endAt(unheardFrom)
+		}
 	}
 }
 
 // idle says that it was a try to resume that came to nothing. That is no stay.
 func (v *visit) idle() bool { return v.connectedAt.IsZero() && v.incarnation > 1 }
 
-// follow takes in the part before, and counts any time between the two as a freeze.
-func (v *visit) follow(earlier *part) {
+// follow takes in the part before, and counts any time between the two as a freeze. The giver's clock is ahead by skew.
+func (v *visit) follow(earlier *part, skew time.Duration) {
 	v.Previous, v.asked = earlier.Previous, false
-	if len(earlier.Stays) == 0 {
+	if len(earlier.Stays) == 0 && !earlier.Written {
 		return
 	}
-	v.prepend(&earlier.Record)
-	if gap := v.connectedAt.Sub(earlier.Left); gap > 0 && !v.followed {
+	arrived := v.connectedAt.Add(skew)
+	if len(earlier.Stays) > 0 {
+		earlier.endAt(arrived) // a relay that was paused notices late
+		v.prepend(&earlier.Record)
+	}
+	if earlier.Written {
+		v.Written, v.Joined = true, earlier.Joined
+	}
+	if gap := arrived.Sub(earlier.Left); gap > 0 && !v.followed {
 		v.Frozen = round(v.Frozen + gap.Seconds())
-		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: inspect.Reconnecting, From: earlier.Left, To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
+		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: inspect.Reconnecting, From: v.connectedAt.Add(-gap), To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
 	}
 	v.followed = true
 }
@@ -171,8 +199,9 @@ func (v *visit) give() part {
 		v.close(moved)
 		v.book.watch(v)
 	}
-	v.given, v.dueAt = true, v.Left.Add(v.book.config.ResumeSpan)
+	v.given, v.dueAt = true, v.closedAt.Add(v.book.config.ResumeSpan)
 	given := v.part
+	given.GivenAt = now()
 	given.Stays, given.Spells = slices.Clone(v.Stays), slices.Clone(v.Spells)
 	return given
 }

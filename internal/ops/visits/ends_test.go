@@ -1,0 +1,82 @@
+package visits
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/inspect"
+	"trunkline/protocol"
+)
+
+// A relay that was paused notes a freeze as it wakes. Its client has been playing on another for most of that time.
+func TestAPausedRelayAddsNoFreezeThatItsClientDidNotHave(t *testing.T) {
+	const moving, paused = 500 * time.Millisecond, 10 * time.Second
+	records := play(t, func(w *world) {
+		a := w.stay("a", "")
+		w.cut.Store(uint32(cluster.IDOf("a")))
+		time.Sleep(moving)
+		b := w.arrive("b", "a")
+		b.Connected()
+		time.Sleep(paused - moving)
+		a.Troubled([]inspect.Trouble{{Symptom: inspect.Symptom{Frozen: true, Stage: true, Reason: protocol.SourceUnreachable}, For: paused}})
+		a.Closed("", true)
+		w.cut.Store(0)
+		time.Sleep(10 * time.Second)
+		b.Closed("", false)
+	})
+	if len(records) != 1 || records[0].Frozen > (moving+500*time.Millisecond).Seconds() {
+		t.Errorf("its picture stood for %v, and the record says %s", moving, story(records))
+	}
+}
+
+func TestAStayEndsWhenItsClientWasLastHeard(t *testing.T) {
+	unheard := inspect.Trouble{Symptom: inspect.Symptom{Reason: inspect.Unheard}, For: 2 * time.Second}
+	low := inspect.Trouble{Symptom: inspect.Symptom{Reason: protocol.LastMileCongested}}
+	for want, then := range map[string]func(*world, inspect.Diary){
+		"| 8s, 0 frozen, 0 low: a timed_out":                                 func(_ *world, a inspect.Diary) { a.Closed(protocol.TimedOut, true) },
+		"| 25s, 7 frozen, 0 low: a moved b left, freeze reconnecting 8s-15s": func(w *world, _ inspect.Diary) { w.stay("b", "a").Closed("", false) },
+		"| 15s, 0 frozen, 5 low: a disconnected, downgrade last_mile_congested 10s-15s": func(_ *world, a inspect.Diary) {
+			a.Troubled(nil)
+			a.Closed("", true)
+		},
+	} {
+		records := play(t, func(w *world) {
+			a := w.stay("a", "")
+			a.Troubled([]inspect.Trouble{low, unheard})
+			time.Sleep(5 * time.Second)
+			then(w, a)
+		})
+		if got := story(records); got != want {
+			t.Errorf("got  %s\nwant %s", got, want)
+		}
+	}
+}
+
+func TestTheRecordsOfAVisitThroughARestartDoNotOverlap(t *testing.T) {
+	dir := t.TempDir()
+	records := play(t, func(w *world) {
+		id := cluster.IDOf("a")
+		restart := func() {
+			config := w.books[id].config
+			w.books[id].Close()
+			config.Dir = dir
+			w.books[id] = Start(config)
+		}
+		restart()
+		previous := ""
+		for range 2 {
+			w.stay("a", previous).Closed(protocol.Draining, true)
+			restart()
+			time.Sleep(2*time.Second - parting)
+			previous = "a"
+		}
+		w.stay("a", "a").Closed(protocol.Superseded, true)
+		w.stay("a", "a").Closed("", false)
+	})
+	const want = "| 10s, 0 frozen, 0 low: a draining| 12s, 2 frozen, 0 low: a draining, freeze reconnecting 0s-2s" +
+		"| 22s, 2 frozen, 0 low: a moved a left, freeze reconnecting 0s-2s"
+	if got := story(records); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
