@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -24,17 +25,12 @@ type checkCommand struct {
 func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {
 	cluster, err := config.Load(c.Config)
 	if err == nil {
-		err = cluster.Unresolved()
+		err = cmp.Or(cluster.Unresolved(), cluster.Unjoined())
 	}
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
 	layout := cluster.Layout
-	for i, region := range layout.Regions {
-		if len(layout.Regions) > 1 && len(layout.Nearest(i)) == 1 {
-			return exitError{exitBadInput, fmt.Errorf("%s: no trunk leads to the region %s: add one under trunks", c.Config, region.Name)}
-		}
-	}
 	report := fmt.Sprintf("epoch %d, at most %d attendees a relay\n", layout.Epoch, cluster.Limits.MaxAttendees)
 	for i, member := range layout.Relays() {
 		relay := cluster.Relays[i]

@@ -43,7 +43,7 @@ func (c *statusCommand) Run(ctx context.Context, stdout io.Writer) error {
 		return err
 	}
 	if cluster != nil {
-		status.Expect(cluster.Layout)
+		status.Expect(cluster)
 	}
 	if c.JSON {
 		encoder := json.NewEncoder(stdout)

@@ -52,6 +52,7 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 	if err := c.checkPaths(root.At("regions")); err != nil {
 		return nil, err
 	}
+	c.noteUnjoined(root.At("regions"))
 	for i, server := range f.ICEServers {
 		if err := c.addICEServer(root.At("ice_servers", i), server); err != nil {
 			return nil, err

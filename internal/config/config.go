@@ -123,6 +123,8 @@ type Cluster struct {
 	ICEServers ICEServers
 	Issuers    []Issuer
 	Webhook    *WebhookTarget // nil unless the file names one
+
+	unjoined error
 }
 
 // Keys are all that are accepted, the one that signs first.

@@ -46,7 +46,7 @@ func TestMistakesAtTheDoors(t *testing.T) {
 		"needs a url with a host name":          append(tls(`acme: {directory: "https://ca.example", accept_terms: true}`), "west-1.example.com", "192.0.2.2"),
 		"urls[0]: must be like turn:":           server(`urls: ["https://turn.example"]`),
 		"a TURN server needs username":          server(`urls: ["turn:turn.example"]`),
-		"NO_SUCH_SECRET is empty or not set":    server(`urls: ["turn:turn.example"], secret_env: NO_SUCH_SECRET`),
+		"secret_env: this environment variable is not set":    server(`urls: ["turn:turn.example"], secret_env: NO_SUCH_SECRET`),
 	} {
 		if _, err := loadEdited(t, NewKey(), edits...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)

@@ -33,21 +33,18 @@ func (f *File) readKeys(root strictyaml.Place, dir string) ([]cluster.Key, error
 	if len(given) == 0 {
 		return nil, root.Errorf("the cluster key is missing: give key, key_file or key_env (`trunkline key` makes one)")
 	}
+	var err error
 	at, text := root.At(given[len(given)-1]), f.Key
 	switch {
 	case len(given) > 1:
 		return nil, at.Errorf("%s already gives the cluster key: keep one of them", given[0])
 	case given[0] == "key_file":
-		data, err := os.ReadFile(resolve(dir, f.KeyFile))
-		if err != nil {
-			return nil, at.Errorf("%v", err)
-		}
-		text = string(data)
+		text, err = readSecretFile(at, dir, f.KeyFile)
 	case given[0] == "key_env":
-		text = os.Getenv(f.KeyEnv)
-		if text == "" {
-			return nil, at.Errorf("this environment variable is not set")
-		}
+		text, err = readSecretVariable(at, f.KeyEnv)
+	}
+	if err != nil {
+		return nil, err
 	}
 	keys, err := parseKeys(text)
 	if err != nil {

@@ -62,3 +62,15 @@ func (c *checker) checkPaths(at strictyaml.Place) error {
 	}
 	return nil
 }
+
+// noteUnjoined finds the first region of several that has no trunk.
+func (c *checker) noteUnjoined(at strictyaml.Place) {
+	for i, region := range c.Layout.Regions {
+		if c.unjoined == nil && len(c.Layout.Regions) > 1 && len(c.Layout.Nearest(i)) == 1 {
+			c.unjoined = at.At(i, "name").Errorf("no trunk leads to the region %s: add one under trunks", region.Name)
+		}
+	}
+}
+
+// Unjoined says which region has no trunk, if one has none. A relay starts on such a file, since it can serve its own region.
+func (c *Cluster) Unjoined() error { return c.unjoined }

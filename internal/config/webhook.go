@@ -3,7 +3,6 @@ package config
 import (
 	"encoding/base64"
 	"net/url"
-	"os"
 	"strings"
 
 	"trunkline/internal/config/strictyaml"
@@ -49,20 +48,4 @@ func (c *checker) setWebhook(at strictyaml.Place, hook *Webhook) error {
 	}
 	c.Webhook = &WebhookTarget{URL: hook.URL, Secret: secret, Visits: hook.Visits}
 	return nil
-}
-
-// readSecret returns the text in a file or an environment variable, or nothing if neither is named.
-func (c *checker) readSecret(at strictyaml.Place, file, variable string) (string, error) {
-	secret := os.Getenv(variable)
-	if file != "" {
-		text, err := os.ReadFile(resolve(c.dir, file))
-		if err != nil {
-			return "", at.At("secret_file").Errorf("%v", err)
-		}
-		secret = strings.TrimSpace(strings.TrimPrefix(string(text), "\ufeff"))
-	}
-	if secret == "" && file+variable != "" {
-		return "", at.Errorf("the secret in %s is empty or not set", file+variable)
-	}
-	return secret, nil
 }

@@ -45,10 +45,12 @@ func checkChange(old, fresh *config.Cluster, name string) error {
 		return fmt.Errorf("the file moves this relay from %s to %s: restart it instead", from, fresh.Layout.Regions[is.Region].Name)
 	case fresh.Layout.Epoch < old.Layout.Epoch:
 		return fmt.Errorf("the file is of epoch %d, and this relay already has %d: to go back, raise the old file's epoch", fresh.Layout.Epoch, old.Layout.Epoch)
+	case fresh.Layout.Epoch == old.Layout.Epoch && !fresh.Layout.Covers(old.Layout):
+		return fmt.Errorf("the file lacks a relay or a trunk, and is still of epoch %d: if it is whole, raise its epoch", fresh.Layout.Epoch)
 	case !slices.Contains(old.Keys(), fresh.Key):
 		return errors.New("the first cluster key is new, so other relays may not have it: put it second, and reload every relay first")
 	}
-	return nil
+	return fresh.Unjoined()
 }
 
 // keepFixed returns fresh with the settings that are read only at a start as they were, and names those that differ.

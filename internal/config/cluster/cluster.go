@@ -67,17 +67,36 @@ func (l *Layout) Relays() []Relay {
 	return relays
 }
 
+// members names each relay and each trunk.
+func (l *Layout) members() (names []string) {
+	for _, relay := range l.Relays() {
+		names = append(names, relay.Name+" in "+l.Regions[relay.Region].Name)
+	}
+	for _, trunk := range l.Trunks {
+		names = append(names, l.TrunkName(trunk))
+	}
+	return names
+}
+
+// TrunkName is the same whichever end comes first.
+func (l *Layout) TrunkName(trunk Trunk) string {
+	a, b := l.Regions[trunk.Between[0]].Name, l.Regions[trunk.Between[1]].Name
+	return min(a, b) + " to " + max(a, b)
+}
+
 // Digest is the same for layouts with the same epoch, relays, regions and trunks, in whatever order.
 func (l *Layout) Digest() uint32 {
 	digest := l.Epoch
-	for _, relay := range l.Relays() {
-		digest += crc32.ChecksumIEEE([]byte(relay.Name + " in " + l.Regions[relay.Region].Name))
-	}
-	for _, trunk := range l.Trunks {
-		a, b := l.Regions[trunk.Between[0]].Name, l.Regions[trunk.Between[1]].Name
-		digest += crc32.ChecksumIEEE([]byte(min(a, b) + " to " + max(a, b)))
+	for _, name := range l.members() {
+		digest += crc32.ChecksumIEEE([]byte(name))
 	}
 	return digest
+}
+
+// Covers reports whether it has every relay and trunk of another.
+func (l *Layout) Covers(other *Layout) bool {
+	own := l.members()
+	return !slices.ContainsFunc(other.members(), func(name string) bool { return !slices.Contains(own, name) })
 }
 
 // Find returns the relay with this id, if there is one.

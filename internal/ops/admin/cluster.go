@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
 )
@@ -36,11 +37,11 @@ type Status struct {
 	Trunks   []Trunk   `json:"trunks"`
 	Meetings []Summary `json:"meetings"`
 
-	expected string // the digest of the asker's own cluster file, if it has one
+	expected *config.Cluster // the asker's own file, if it has one
 }
 
-// Expect makes it a trouble if no relay runs with this layout.
-func (s *Status) Expect(layout *cluster.Layout) { s.expected = digestOf(layout) }
+// Expect makes it a trouble if no relay runs with this file.
+func (s *Status) Expect(file *config.Cluster) { s.expected = file }
 
 func digestOf(layout *cluster.Layout) string { return fmt.Sprintf("%08x", layout.Digest()) }
 

@@ -35,12 +35,15 @@ func (s *Status) Troubles() (troubles []string) {
 		}
 		troubles = append(troubles, trouble)
 	}
-	epochs, layouts := map[uint32]bool{}, map[string][]string{}
+	epochs, layouts, settings := map[uint32]bool{}, map[string][]string{}, map[string][]string{}
 	for _, relay := range s.Relays {
 		if relay.Health == nil {
 			continue
 		}
 		layouts[relay.Health.Layout] = append(layouts[relay.Health.Layout], relay.Name)
+		if digest := relay.Health.Settings; digest != "" {
+			settings[digest] = append(settings[digest], relay.Name)
+		}
 		epochs[relay.Health.Epoch] = true
 		if !relay.Health.Ready {
 			troubles = append(troubles, fmt.Sprintf("%s is not ready: %s", relay.Name, relay.Health.Trouble))
@@ -49,23 +52,41 @@ func (s *Status) Troubles() (troubles []string) {
 	if len(epochs) > 1 {
 		troubles = append(troubles, "the relays' cluster files are of different epochs")
 	}
-	if len(layouts) > 1 {
-		var groups []string
-		for _, names := range layouts {
-			groups = append(groups, strings.Join(names, ", "))
-		}
-		slices.Sort(groups)
-		troubles = append(troubles, "the relays' cluster files disagree: one is on "+strings.Join(groups, "; another on "))
-	}
-	if s.expected != "" && len(layouts) > 0 && layouts[s.expected] == nil {
-		troubles = append(troubles, "no relay runs with the epoch, relays and trunks of this cluster file: copy it to each, and send them SIGHUP")
-	}
+	troubles = append(troubles, s.fileTroubles(layouts, settings)...)
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {
 			troubles = append(troubles, fmt.Sprintf("the trunk between %s and %s is not known to be up", trunk.Between[0], trunk.Between[1]))
 		}
 	}
 	return troubles
+}
+
+// fileTroubles takes the relays by each digest of their files. Other layouts are reason enough for other settings.
+func (s *Status) fileTroubles(layouts, settings map[string][]string) (troubles []string) {
+	const what = "keys, token issuers, ICE servers or trunks' settings"
+	switch {
+	case len(layouts) > 1:
+		troubles = append(troubles, "the relays' cluster files disagree: "+groups(layouts))
+	case len(settings) > 1:
+		troubles = append(troubles, "the relays' "+what+" disagree: "+groups(settings))
+	}
+	switch {
+	case s.expected == nil:
+	case len(layouts) > 0 && layouts[digestOf(s.expected.Layout)] == nil:
+		troubles = append(troubles, "no relay runs with the epoch, relays and trunks of this cluster file: copy it to each, and send them SIGHUP")
+	case len(settings) > 0 && settings[s.expected.SettingsDigest()] == nil:
+		troubles = append(troubles, "every relay has other "+what+" than this cluster file: copy it and its key file to each, and send them SIGHUP")
+	}
+	return troubles
+}
+
+func groups(relaysByDigest map[string][]string) string {
+	var groups []string
+	for _, names := range relaysByDigest {
+		groups = append(groups, strings.Join(names, ", "))
+	}
+	slices.Sort(groups)
+	return "one is on " + strings.Join(groups, "; another on ")
 }
 
 func (r Relay) apartByVersion() bool { return r.Health == nil && r.LinkVersion != 0 }

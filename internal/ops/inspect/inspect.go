@@ -17,7 +17,9 @@ type Health struct {
 	Epoch   uint32 `json:"epoch"`
 	// Layout is the same on relays whose files have the same epoch, relays, regions and trunks.
 	Layout string `json:"layout"`
-	Uptime int64  `json:"uptime_s"`
+	// Settings is the same on relays with the same keys, issuers, ICE servers and trunks' settings. An older relay has none.
+	Settings string `json:"settings,omitempty"`
+	Uptime   int64  `json:"uptime_s"`
 	// Attendees receive. Senders only send, and Connecting have no media connection yet.
 	Attendees  int `json:"attendees"`
 	Senders    int `json:"senders"`

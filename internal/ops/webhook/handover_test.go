@@ -147,7 +147,7 @@ func TestAReporterThatWasPausedInARequestLosesNoEvent(t *testing.T) {
 			for began := time.Now(); time.Since(began) < emptyFor+time.Second; time.Sleep(500 * time.Millisecond) {
 				w.round(t.Context(), 2)
 			}
-				w.refusing = false
+			w.refusing = false
 		}
 		for range 4 {
 			w.round(t.Context(), 1)

@@ -1,0 +1,46 @@
+package main
+
+import (
+	"strings"
+	"testing"
+
+	"trunkline/internal/config"
+	"trunkline/internal/relay/relaytest"
+)
+
+// The operator takes a way in away, and east-2 misses the reload, so that way is still open there.
+func TestStatusTellsOfARelayThatStillTrustsWhatTheFileDoesNot(t *testing.T) {
+	for name, change := range map[string]func(*config.File){
+		"a retired key":    func(f *config.File) { f.Key, _, _ = strings.Cut(f.Key, " ") },
+		"a removed issuer": func(f *config.File) { f.Issuers = nil },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 2})
+			c.Amend(func(f *config.File) {
+				f.Key += " " + config.NewKey()
+				f.Issuers = []config.Issuer{{Issuer: "https://login.test", Audience: "video", JWKSURL: c.HTTP("east-1") + "/no-keys"}}
+			})
+			c.StartAll()
+			status := func() (int, string) {
+				var stdout, stderr strings.Builder
+				return run(t.Context(), []string{"status", "--config", c.File()}, &stdout, &stderr), stdout.String()
+			}
+			relaytest.Await(t, "all to be well", func() bool { code, _ := status(); return code == 0 })
+
+			c.Amend(change)
+			if code, printed := status(); code == 0 {
+				t.Errorf("before any reload, status exits 0:\n%s", printed)
+			}
+			if err := c.Relays["east-1"].Reload(c.Config); err != nil {
+				t.Fatal(err)
+			}
+			if code, printed := status(); code == 0 {
+				t.Errorf("status exits 0:\n%s", printed)
+			}
+			if err := c.Relays["east-2"].Reload(c.Config); err != nil {
+				t.Fatal(err)
+			}
+			relaytest.Await(t, "all to be well again", func() bool { code, _ := status(); return code == 0 })
+		})
+	}
+}
