@@ -53,6 +53,7 @@ func (s *Set) Reload(issuers []config.Issuer) {
 			var ctx context.Context
 			ctx, p.stop = context.WithCancel(context.Background())
 			s.running.Go(func() { p.run(ctx) })
+			s.running.Go(func() { p.keep(ctx) })
 		}
 		fresh[issuer.Issuer] = p
 	}

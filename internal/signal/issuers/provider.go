@@ -10,7 +10,6 @@ import (
 	"io"
 	"maps"
 	"net/http"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -44,7 +43,9 @@ type provider struct {
 	path   string
 	wake   chan struct{}
 	stop   func()
-	saved  string // the text of keys
+	// unsaved takes the text of each fetch to the disk. It holds only the latest.
+	unsaved chan []byte
+	fetched string // the text of keys
 
 	mu   sync.Mutex
 	keys []jose.JSONWebKey
@@ -55,13 +56,10 @@ type provider struct {
 }
 
 func newProvider(issuer config.Issuer, config Config) *provider {
-	p := &provider{
-		Issuer: issuer, config: config, wake: make(chan struct{}, 1), doubts: map[string]time.Time{},
+	return &provider{
+		Issuer: issuer, config: config, wake: make(chan struct{}, 1), unsaved: make(chan []byte, 1), doubts: map[string]time.Time{},
 		path: filepath.Join(config.Dir, fmt.Sprintf("issuer-%.8x.json", sha256.Sum256([]byte(issuer.JWKSURL)))),
 	}
-	text, _ := os.ReadFile(p.path) // without it, or with a part of it, tokens wait for the first fetch
-	p.keys, _ = parseKeys(text)
-	return p
 }
 
 func (p *provider) verify(signed string, parsed *jwt.Token) error {
@@ -142,13 +140,15 @@ func (p *provider) refresh(ctx context.Context, client *http.Client) error {
 	p.keys, p.asked = keys, asked
 	p.mu.Unlock()
 	p.config.Fetched()
-	if string(text) != p.saved {
-		p.saved = string(text)
+	if string(text) != p.fetched {
+		p.fetched = string(text)
 		p.config.Log.Info("fetched a token issuer's keys", "issuer", p.Issuer.Issuer, "usable", len(keys))
-		if err := os.WriteFile(p.path, text, 0o600); err != nil {
-			p.config.Log.Warn("cannot save a token issuer's keys for the next start", "cause", err)
-		}
 	}
+	select {
+	case <-p.unsaved:
+	default:
+	}
+	p.unsaved <- text
 	return nil
 }
 
