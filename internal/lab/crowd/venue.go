@@ -18,10 +18,12 @@ type venue struct {
 	cast    *cast.Cast
 	relays  map[string]int // by URL
 	senders map[string]int // by name
+	// opened dates its tokens. In the simulator a later reading of the real clock could be ahead of the relays'.
+	opened time.Time
 }
 
 func newVenue(config Config, c *cast.Cast) *venue {
-	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}}
+	v := &venue{Config: config, cast: c, relays: map[string]int{}, senders: map[string]int{}, opened: time.Now()}
 	for relay, url := range config.URLs {
 		v.relays[url] = relay
 	}
@@ -76,6 +78,6 @@ func (v *venue) keepOnHost(hello *protocol.Message) *protocol.Message {
 func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 	return token.Issue(v.Key, token.Claims{
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,
-		Expires: time.Now().Add(v.Scenario.Duration + tokenMargin),
+		Issued: v.opened, Expires: time.Now().Add(v.Scenario.Duration + tokenMargin),
 	})
 }

@@ -3,6 +3,7 @@
 package issuers
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,14 +75,15 @@ func (s *Set) Close() {
 }
 
 // Verify is token.Verify for a token that has had token.ErrSignature. A token with no role is the audience's.
+// With several providers, its Subject is the holder's full name.
 func (s *Set) Verify(signed string, now time.Time) (token.Claims, error) {
-	read := token.Payload{Role: token.Audience}
+	var read token.Payload
 	parsed, _, err := jwt.NewParser().ParseUnverified(signed, &read)
 	if err != nil {
 		return token.Claims{}, token.ErrMalformed
 	}
 	s.mu.Lock()
-	p := s.providers[read.Issuer]
+	p, several := s.providers[read.Issuer], len(s.providers) > 1
 	s.mu.Unlock()
 	switch {
 	case parsed.Method == jwt.SigningMethodHS256:
@@ -96,5 +98,14 @@ func (s *Set) Verify(signed string, now time.Time) (token.Claims, error) {
 	if err := p.verify(signed, parsed); err != nil {
 		return token.Claims{}, err
 	}
-	return read.Judge(now)
+	read.Role = cmp.Or(read.Role, token.Audience)
+	claims, err := read.Judge(now)
+	if err != nil && !errors.Is(err, token.ErrExpired) {
+		return token.Claims{}, err
+	}
+	claims.Issuer, claims.Sub = read.Issuer, claims.Subject
+	if several {
+		claims.Subject = token.FullName(claims.Issuer, claims.Sub)
+	}
+	return claims, err
 }

@@ -35,8 +35,8 @@ type Conn struct {
 
 	reservedBy *token.Claims // nil unless it is held in reserve
 
-	limiter *rate.Limiter
-	excess  int // messages over the rate, less those within it since
+	limiter, costly *rate.Limiter
+	excess          int // messages over the rate, less those within it since
 	// held is a request that waits for something to be fetched, and those behind it. heldFor says for what.
 	held    []request
 	heldFor *refusal
@@ -75,7 +75,7 @@ func Decode(text []byte) Input {
 func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 	n.now = now
 	perSecond := n.config.Cluster().Limits.MaxMessagesPerSecond
-	c := &Conn{node: n, socket: socket, limiter: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond)}
+	c := &Conn{node: n, socket: socket, limiter: rate.NewLimiter(rate.Limit(perSecond), 2*perSecond), costly: newCostlyLimiter(perSecond)}
 	hello, reach, turnedAway := n.hello, n.config.Reach(), n.enter(c)
 	hello.Starting, hello.Apart, hello.Company = reach.Starting || !n.rulingsCurrent, reach.Apart, reach.Company
 	warning := cmp.Or(turnedAway, n.obstacle(&n.watchers, false))
@@ -101,7 +101,7 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 func (c *Conn) Receive(now mono.Time, in Input) {
 	n, m := c.node, in.Message
 	n.now = now
-	switch why := cmp.Or(c.meter(), in.flaw); {
+	switch why := cmp.Or(c.meter(), in.flaw, c.meterCostly(m)); {
 	case m.Type == protocol.Ping && c.reservedBy != nil && n.config.Shards.Load() >= fullLoad: // a pong would have it leave its home, to be refused here
 	case m.Type == protocol.Ping: // also when closed, since a host may be waiting for a last reply
 		if why == nil {

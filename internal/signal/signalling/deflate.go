@@ -16,7 +16,7 @@ var deflaters = sync.Pool{New: func() any {
 	return w
 }}
 
-// offerOf returns a join's offer, which is bound by the limit on messages however it came.
+// offerOf returns a join's offer, which is bound by the limit on messages however it came. With a refusal it returns what it has read.
 func (n *Node) offerOf(join *protocol.Message) (string, *refusal) {
 	if join.Deflated == nil {
 		return join.Offer, nil
@@ -24,10 +24,10 @@ func (n *Node) offerOf(join *protocol.Message) (string, *refusal) {
 	limit := int64(n.config.Cluster().Limits.MaxMessageBytes)
 	offer, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(join.Deflated)), limit+1))
 	if err != nil {
-		return "", badRequest("the deflated offer cannot be read: %v", err)
+		return string(offer), badRequest("the deflated offer cannot be read: %v", err)
 	}
 	if int64(len(offer)) > limit {
-		return "", badRequest("the offer is longer than %d bytes", limit)
+		return string(offer), badRequest("the offer is longer than %d bytes", limit)
 	}
 	return string(offer), nil
 }

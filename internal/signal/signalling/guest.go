@@ -7,6 +7,7 @@ import (
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -31,6 +32,7 @@ type Guest struct {
 	place
 	node         *Node
 	claims       token.Claims
+	standing     moderation.Standing
 	publications []protocol.Publication
 	onClosed     func()
 	media        Media
@@ -95,6 +97,10 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 	case request.Stage == nil:
 		answerer.Use = rtc.WHIP
 	}
+	if why := n.mayOffer(g.claims); why != nil {
+		return nil, why
+	}
+	n.chargeOffer(g.claims, request.Offer)
 	agreed, answer, err := answerer.Answer(request.Offer)
 	if err != nil {
 		return nil, badRequest("%v", err)
@@ -114,16 +120,17 @@ func (g *Guest) negotiate(request GuestRequest) (*rtc.Session, *refusal) {
 func (g *Guest) HeldBy(now mono.Time, signed string) bool {
 	g.node.now = now
 	claims, err := g.node.verify(signed)
-	return (err == nil || errors.Is(err, token.ErrExpired)) && claims.Meeting == g.claims.Meeting && claims.Subject == g.claims.Subject
+	return (err == nil || errors.Is(err, token.ErrExpired)) && claims.SameHolder(g.claims)
 }
 
 func (g *Guest) review() {
-	if standing := g.node.config.Rulings.Standing(g.claims); standing.Barred != "" {
+	g.standing = g.node.config.Rulings.Standing(g.claims).Keeping(g.standing)
+	if standing := g.standing; standing.Barred != "" {
 		g.close(barred(standing))
 	} else {
 		g.media.Publish(allowed(standing, g.publications))
 		if len(g.publications) > 0 {
-			g.listing.show(g.node.config.Rulings, g.claims.Meeting, standing.Attendee(g.claims, false))
+			g.listing.show(g.node.config.Rulings, g.claims.Meeting, standing.Attendee(g.claims, 0))
 		}
 	}
 }

@@ -33,8 +33,8 @@ func (l *listing) show(rulings Rulings, meeting string, who attendance.Attendee)
 func (l *listing) hide() { l.show(nil, "", attendance.Attendee{}) }
 
 // list brings the client's row up to date with its standing and its hand.
-func (s *clientSession) list(raised bool) {
-	s.listing.show(s.node.config.Rulings, s.claims.Meeting, s.standing.Attendee(s.claims, raised))
+func (s *clientSession) list() {
+	s.listing.show(s.node.config.Rulings, s.claims.Meeting, s.standing.Attendee(s.claims, s.raisedAt()))
 }
 
 // hosting is the part of a session that is told of its meeting's list.

@@ -44,8 +44,7 @@ func (c *Conn) describe() Attendee {
 }
 
 func (g *Guest) describe() Attendee {
-	role := g.node.config.Rulings.Standing(g.claims).Role
-	return Attendee{inspect.Attendee{Participant: g.claims.Subject, Name: g.claims.Name, Role: role}, g.media}
+	return Attendee{inspect.Attendee{Participant: g.claims.Subject, Name: g.claims.Name, Role: g.standing.Role}, g.media}
 }
 
 // Refusals counts the requests that were refused since the relay started.

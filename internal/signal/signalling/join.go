@@ -23,7 +23,11 @@ func (c *Conn) join(r request) *refusal {
 	if why != nil {
 		return why
 	}
+	if why := n.mayOffer(claims); why != nil {
+		return why
+	}
 	offer, why := n.offerOf(m)
+	n.chargeOffer(claims, offer)
 	if why != nil {
 		return why
 	}
@@ -42,14 +46,14 @@ func (c *Conn) join(r request) *refusal {
 		return why
 	}
 
-	events := session.Events{Found: later(n, s.adopt), Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) }}
+	events := session.Events{Holder: claims.Names(), Found: later(n, s.adopt), Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) }}
 	if m.Resume == "" {
 		s.record = n.config.Sessions.Create(claims.Meeting, events)
 	} else {
 		s.record, err = n.config.Sessions.Resume(shown.storeToken, claims.Meeting, events, laterPair(n, s.resumed))
 	}
 	if err != nil {
-		why = &refusal{protocol.BadToken, "the resume token is not of this cluster and meeting"}
+		why = &refusal{protocol.BadToken, "the resume token is not of this cluster, meeting and participant"}
 		c.refuse(m.ID, why)
 		c.close(why)
 		return nil
@@ -71,7 +75,7 @@ func (c *Conn) join(r request) *refusal {
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
 		Resume: s.resumeToken(), Publish: s.identify(m.Publish),
 	}))
-	s.list(m.Raised)
+	s.setHand(m.Raised)
 	s.tellStanding()
 	// On a relay that is short of CPU, a cell that seems cut off may only have lost its links for a moment.
 	if m.Resume != "" && m.View == nil && len(agreed.Slots) > 0 && n.config.Shards.Load() < fullLoad {

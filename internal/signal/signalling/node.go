@@ -33,6 +33,7 @@ type Node struct {
 	board  *placement.Board
 	// joins bounds new sessions, each of which is kept for minutes however soon it ends.
 	joins    *rate.Limiter
+	offers   offerDebts
 	refusals map[protocol.Reason]int
 
 	now, lastSweep, nextSweep mono.Time
@@ -73,6 +74,7 @@ func New(config Config) *Node {
 		key:          config.Cluster().Key,
 		hello:        greeting(config.Cluster(), config.Name),
 		joins:        rate.NewLimiter(rate.Limit(perSecond), joinBurst*perSecond),
+		offers:       offerDebts{paidAt: map[holder]mono.Time{}},
 		refusals:     map[protocol.Reason]int{},
 		joined:       map[holder][]client{},
 		reservations: map[holder]int{},

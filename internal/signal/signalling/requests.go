@@ -50,7 +50,7 @@ func (s *clientSession) handle(r request) *refusal {
 	case protocol.Leave:
 		s.leave(m.ID)
 	case protocol.SetHand:
-		s.list(m.Raised)
+		s.changeHand(m.Raised)
 		s.conn.ack(m.ID)
 	case protocol.Renew:
 		return s.renew(m)

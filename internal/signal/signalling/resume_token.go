@@ -31,7 +31,7 @@ const (
 
 func seal(key cluster.Key, storeToken string, alive time.Time, holder token.Claims) string {
 	mac := hmac.New(sha256.New, key[:])
-	_, _ = fmt.Fprintf(mac, "trunkline session alive %q %d %q %q", storeToken, alive.Unix(), holder.Subject, holder.Role)
+	_, _ = fmt.Fprintf(mac, "trunkline session alive %q %d %q %q", storeToken, alive.Unix(), holder.ShortName(), holder.Role)
 	tag := base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:sealSize])
 	return strings.Join([]string{storeToken, strconv.FormatInt(alive.Unix(), 10), tag}, sealSeparator)
 }

@@ -39,6 +39,15 @@ func allowed(standing moderation.Standing, publications []protocol.Publication) 
 
 // Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
 func (n *Node) Ruled(meeting, participant string) {
+	n.reviewAll(meeting, participant)
+	if participant != "" {
+		for _, issuer := range n.config.Cluster().Issuers {
+			n.reviewAll(meeting, token.OtherName(issuer.Issuer, participant))
+		}
+	}
+}
+
+func (n *Node) reviewAll(meeting, participant string) {
 	concerned := slices.Clone(n.joined[holder{meeting, participant}])
 	if participant == "" {
 		concerned = slices.DeleteFunc(slices.Collect(n.all()), func(c client) bool { return c.counted().meeting != meeting })
@@ -55,14 +64,15 @@ func (c *Conn) review() {
 	if s.leaving {
 		return
 	}
-	before, now := s.standing, s.node.config.Rulings.Standing(s.claims)
+	before, now := s.standing, s.node.config.Rulings.Standing(s.claims).Keeping(s.standing)
 	s.standing = now
 	if why := barred(now); why != nil {
 		s.conn.close(why)
 		return
 	}
 	broughtOnStage := now.Role.MaySend() && !before.Role.MaySend()
-	s.list(s.listing.shown.Raised && !broughtOnStage)
+	s.hand.answered = s.hand.answered || broughtOnStage
+	s.list()
 	if now.Role == before.Role && slices.Equal(now.Muted, before.Muted) {
 		return
 	}
@@ -103,12 +113,13 @@ func (s *clientSession) rule(m *protocol.Message) *refusal {
 func (s *clientSession) renew(m *protocol.Message) *refusal {
 	n := s.node
 	claims, err := n.verify(m.Token)
-	if err == nil && (claims.Meeting != s.claims.Meeting || claims.Subject != s.claims.Subject) {
+	if err == nil && !claims.SameHolder(s.claims) {
 		err = errors.New("the token is for another meeting or participant")
 	}
 	if err != nil {
 		return tokenRefusal(err)
 	}
+	claims.Subject, claims.Issuer, claims.Sub = s.claims.Subject, s.claims.Issuer, s.claims.Sub
 	s.claims = claims
 	s.setEntitled(n.date())
 	s.conn.send(&protocol.Message{Type: protocol.Ack, ID: m.ID, Resume: s.resumeToken()})

@@ -28,6 +28,7 @@ type clientSession struct {
 	standby  bool // it may state publications while in the audience
 	listing  listing
 	hosting  hosting
+	hand     hand
 	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
 	rulings  int
 	farewell *refusal
@@ -72,6 +73,7 @@ func (s *clientSession) begin(join request) {
 	}
 	s.whole = join.Resume == ""
 	s.resuming, s.unsaved = join.Resume != "", join.Resume == ""
+	s.hand.restated = join.Raised
 	s.mayHaveSent = s.resuming && (s.standing.Role.MaySend() || s.standing.SentBack)
 	s.joinAck = &protocol.Message{Type: protocol.Ack, ID: join.ID}
 	s.save(s.joinAck, join.due, nil)
@@ -126,6 +128,7 @@ func (s *clientSession) adopt(held session.State) {
 	if supersedes(&held.View, &s.state.View) {
 		s.show(held.View)
 	}
+	s.adoptHand(held.Hand)
 	if s.checkPublications(held.Publications) != nil {
 		held.Publications = nil
 	}
@@ -153,7 +156,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 		s.adopt(held)
 		s.endEarlier()
 		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
-		if !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) {
+		if !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) || s.state.Hand != held.Hand {
 			if !s.leaving { // else the leave's outcome is theirs too
 				s.record.Write(s.state, later(s.node, settle))
 			}

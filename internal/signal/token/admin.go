@@ -46,7 +46,7 @@ func VerifyAdmin(key cluster.Key, token string, now time.Time) (Scope, error) {
 	var read adminPayload
 	_, err := jwt.ParseWithClaims(token, &read, func(*jwt.Token) (any, error) { return derive(key, adminLabel), nil },
 		jwt.WithValidMethods([]string{jwt.SigningMethodHS256.Alg()}), jwt.WithExpirationRequired(),
-		jwt.WithLeeway(clockSkew), jwt.WithTimeFunc(func() time.Time { return now }))
+		jwt.WithLeeway(ClockSkew), jwt.WithTimeFunc(func() time.Time { return now }))
 	switch {
 	case errors.Is(err, jwt.ErrTokenSignatureInvalid):
 		return "", fmt.Errorf("%w, or is not an admin token", ErrSignature)

@@ -12,6 +12,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/golang-jwt/jwt/v5"
 
 	"trunkline/internal/config/cluster"
@@ -25,8 +27,8 @@ const (
 	maxText = 128
 	// maxToken bounds the work done for a stranger, in bytes. It leaves room for the groups that identity providers list.
 	maxToken = 16 << 10
-	// clockSkew is how far the issuer's clock may be from a relay's.
-	clockSkew = 5 * time.Second
+	// ClockSkew is how far the issuer's clock may be from a relay's.
+	ClockSkew = 5 * time.Second
 )
 
 // Why a token is refused. The errors never quote it.
@@ -59,6 +61,8 @@ type Claims struct {
 	// Issued tells the tokens of a meeting that was ended from those of the next under its name.
 	// Issue takes zero to mean now, and Verify gives zero for a token that does not say.
 	Issued time.Time
+	// Issuer and Sub are set only in an identity provider's token. Subject is then one of its Names.
+	Issuer, Sub string
 }
 
 func (c Claims) check() error {
@@ -99,6 +103,12 @@ type Payload struct {
 	Name    string `json:"name,omitempty"`
 	Role    Role   `json:"role"`
 	jwt.RegisteredClaims
+}
+
+// UnmarshalJSON tells names apart by case, as RFC 7519 does and encoding/json does not.
+func (read *Payload) UnmarshalJSON(text []byte) error {
+	type plain Payload
+	return json.Unmarshal(text, (*plain)(read), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
 }
 
 // SigningKey is the HS256 key. A service that holds it can issue tokens, and nothing else.
@@ -157,10 +167,13 @@ func (read *Payload) Judge(now time.Time) (Claims, error) {
 	if err := claims.check(); err != nil {
 		return Claims{}, fmt.Errorf("%w: %w", ErrMalformed, err)
 	}
-	if read.NotBefore != nil && now.Add(clockSkew).Before(read.NotBefore.Time) {
+	if now.Add(ClockSkew).Before(claims.Issued) { // no ending could void it
+		return Claims{}, fmt.Errorf("%w: its iat, which is in seconds, is ahead of this relay's clock", ErrTooEarly)
+	}
+	if read.NotBefore != nil && now.Add(ClockSkew).Before(read.NotBefore.Time) {
 		return Claims{}, ErrTooEarly
 	}
-	if now.Add(-clockSkew).After(claims.Expires) {
+	if now.Add(-ClockSkew).After(claims.Expires) {
 		return claims, ErrExpired
 	}
 	return claims, nil

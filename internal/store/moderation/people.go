@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/attendance"
@@ -26,11 +25,27 @@ type HostList struct {
 }
 
 // Attendee is how hosts see a connection with this standing. It is zero for the plain audience, whom they are not told of.
-func (s Standing) Attendee(claims token.Claims, raised bool) attendance.Attendee {
-	if !raised && !s.Role.MaySend() && !s.SentBack && len(s.Muted) == 0 {
+func (s Standing) Attendee(claims token.Claims, raisedAt uint64) attendance.Attendee {
+	if raisedAt == 0 && !s.Role.MaySend() && !s.SentBack && len(s.Muted) == 0 {
 		return attendance.Attendee{}
 	}
-	return attendance.Attendee{Participant: claims.Subject, Name: claims.Name, Role: s.Role, Raised: raised}
+	who := attendance.Attendee{Participant: claims.Subject, Name: claims.Name, Role: s.Role, Raised: raisedAt != 0, RaisedAt: raisedAt}
+	for i, mute := range muteTopics {
+		if slices.Contains(s.Muted, mute.kind) {
+			who.Muted |= 1 << i
+		}
+	}
+	return who
+}
+
+// mutedOf is what an attendee's own relay withholds.
+func mutedOf(who attendance.Attendee) (muted []protocol.Kind) {
+	for i, mute := range muteTopics {
+		if who.Muted&(1<<i) != 0 {
+			muted = append(muted, mute.kind)
+		}
+	}
+	return muted
 }
 
 // Attend shows somebody to the meeting's hosts until leave is called.
@@ -68,13 +83,12 @@ func (s *Store) HostList(ctx context.Context, meeting string, statements []atten
 // hostList joins who is present with what has been ruled.
 func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
 	s.mu.Lock()
-	rulings, ended := s.ledger.Rulings(meeting), s.ledger.Lookup(ledger.Question{Meeting: meeting, Topic: ledger.Ended})
+	rulings := s.ledger.Rulings(meeting)
 	s.mu.Unlock()
-	// Whoever is in the meeting has a token from after its last ending.
-	claims := token.Claims{Meeting: meeting, Issued: time.UnixMilli(int64(ended.At) + 1)}
 	describe := func(who attendance.Attendee, present bool) protocol.Person {
-		claims.Subject, claims.Role = who.Participant, who.Role
-		standing := s.Standing(claims)
+		s.mu.Lock()
+		standing := s.ruledOn(token.Claims{Meeting: meeting, Subject: who.Participant, Role: who.Role}).Keeping(Standing{Muted: mutedOf(who)})
+		s.mu.Unlock()
 		removed := standing.Barred == protocol.Removed
 		return protocol.Person{
 			Participant: who.Participant, Name: who.Name, Present: present && !removed, Role: standing.Role, Raised: who.Raised && !removed,

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -19,6 +17,7 @@ var (
 	ErrInvalid  = errors.New("not a valid ruling")
 )
 
+// Their order gives the bits of attendance.Attendee.Muted.
 var muteTopics = []struct {
 	kind  protocol.Kind
 	media media.Kind
@@ -37,48 +36,6 @@ func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
 		}
 	}
 	return kinds
-}
-
-// Standing is what a token is good for, given the rulings.
-type Standing struct {
-	// Barred is protocol.Removed, protocol.MeetingEnded or empty.
-	Barred protocol.Reason
-	Role   protocol.Role
-	// SentBack says that a host has taken the holder off the stage.
-	SentBack bool
-	Muted    []protocol.Kind
-}
-
-// Standing judges a genuine token, of a meeting that the store Knows. An ending bars the tokens issued up to
-// then, and sets aside all earlier rulings for those issued later.
-func (s *Store) Standing(claims token.Claims) Standing {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	standing := Standing{Role: claims.Role}
-	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
-	find := func(topic ledger.Topic, since ledger.Date) (yes, found bool) {
-		ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: claims.Subject, Topic: topic})
-		found = ruling.At > max(since, ended.At)
-		return found && ruling.Yes, found
-	}
-	if ended.Yes && ledger.DateOf(claims.Issued) <= ended.At {
-		standing.Barred = protocol.MeetingEnded
-	} else if removed, _ := find(ledger.Removed, 0); removed {
-		standing.Barred = protocol.Removed
-	}
-	recent := ledger.DateOf(time.Now().Add(-ledger.StageSpan))
-	if onStage, found := find(ledger.OnStage, recent); found && claims.Role != protocol.Host {
-		standing.Role, standing.SentBack = protocol.Speaker, !onStage
-		if !onStage {
-			standing.Role = protocol.Audience
-		}
-	}
-	for _, mute := range muteTopics {
-		if muted, _ := find(mute.topic, recent); muted {
-			standing.Muted = append(standing.Muted, mute.kind)
-		}
-	}
-	return standing
 }
 
 // Submit starts a host's request, on the caller's authority, in a meeting that the store Knows.

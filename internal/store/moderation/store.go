@@ -68,6 +68,7 @@ type Store struct {
 	mu      sync.Mutex
 	ledger  *ledger.Node
 	board   *attendance.Board
+	shown   shownTokens
 	watcher Watcher
 	calls   []func() // to make without the lock
 	lastKey uint64
@@ -79,7 +80,7 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{logger: cmp.Or(config.Log, slog.Default()), current: make(chan struct{})}
+	s := &Store{logger: cmp.Or(config.Log, slog.Default()), current: make(chan struct{}), shown: shownTokens{newest: map[string]shownToken{}}}
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.keeper = keeper.New(keeper.Config{
 		Log: log, Logger: s.logger, Contents: "hosts' rulings", Turn: s.turn,
@@ -101,6 +102,9 @@ func Open(config Config) (*Store, error) {
 		Fetched: func() { s.tell(Watcher.Retry) },
 		Changed: func(r ledger.Ruling) {
 			s.board.Touch(r.Meeting)
+			if r.Topic == ledger.Ended {
+				s.completeEnding(r)
+			}
 			if kinds := forbiddenBy(r); len(kinds) > 0 && config.Forbid != nil {
 				config.Forbid(r.Meeting, r.Participant, kinds)
 			}

@@ -102,6 +102,9 @@ func readDescription(text string) (*description, error) {
 	}
 	var transport *sdp.MediaDescription // the first section in use speaks for the bundle
 	bundle := bundledMIDs(&parsed)
+	if len(bundle) > MaxSlots+MaxUplinks {
+		return nil, fmt.Errorf("more than %d media sections in the BUNDLE group", MaxSlots+MaxUplinks)
+	}
 	d := &description{bundled: bundle != nil}
 	defaults := readSection(&mediaSection{direction: sendRecv}, &sdp.MediaDescription{Attributes: parsed.Attributes})
 	for _, lines := range parsed.MediaDescriptions {
@@ -259,6 +262,13 @@ func (s *mediaSection) readExtension(idAndDirection, rest string) {
 func (s *mediaSection) readFormats() {
 	video := s.name.Media == "video"
 	var seen [128]bool
+	repairs := map[string]uint8{} // by the format that they repair
+	for repair, encoding := range s.encodings {
+		if strings.EqualFold(encoding, "rtx/90000") {
+			of := parameter(s.parameters[repair], "apt")
+			repairs[of] = max(repairs[of], repair)
+		}
+	}
 	for _, field := range s.name.Formats {
 		format := Format{PayloadType: payloadType(field)}
 		if seen[format.PayloadType] {
@@ -277,10 +287,8 @@ func (s *mediaSection) readFormats() {
 		default:
 			continue
 		}
+		format.RTX = repairs[field]
 		for repair, encoding := range s.encodings {
-			if strings.EqualFold(encoding, "rtx/90000") && parameter(s.parameters[repair], "apt") == field {
-				format.RTX = max(format.RTX, repair)
-			}
 			if s.Audio && strings.EqualFold(encoding, "red/48000/2") && strings.HasPrefix(s.parameters[repair], field+"/") {
 				format.RED = max(format.RED, repair)
 			}

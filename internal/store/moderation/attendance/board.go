@@ -37,6 +37,9 @@ type Attendee struct {
 	Participant, Name string
 	Role              protocol.Role
 	Raised            bool
+	// RaisedAt is the Date of a raised hand. Add takes zero to mean now.
+	RaisedAt uint64
+	Muted    uint8 // a bit for each kind that their relay withholds
 }
 
 // Roll is what a meeting's hosts are told.
@@ -69,8 +72,8 @@ type Board struct {
 
 type entry struct {
 	Attendee
-	raisedAt, since uint64 // dates
-	key             uint64 // tells this relay's connections apart
+	since uint64 // a date
+	key   uint64 // tells this relay's connections apart
 }
 
 // report is what another relay has said.
@@ -107,7 +110,7 @@ func (b *Board) meeting(name string) *meeting {
 func (b *Board) Add(now mono.Time, name string, key uint64, who Attendee) {
 	m, e := b.meeting(name), entry{Attendee: who, since: b.config.Date(now), key: key}
 	if who.Raised {
-		e.raisedAt = max(1, e.since)
+		e.RaisedAt = cmp.Or(who.RaisedAt, e.since, 1)
 	}
 	m.own, m.stale = append(m.own, e), true
 }
@@ -248,7 +251,7 @@ func RollOf(statements []Statement) Roll {
 // state names the first hands from the audience, and everybody else.
 func state(own []entry, version uint64) statement {
 	s, handBytes := statement{version: version}, 0
-	for _, e := range own {
+	for _, e := range slices.SortedFunc(slices.Values(own), inOrder) {
 		onlyHand := e.Raised && !e.Role.MaySend()
 		if e.Raised {
 			s.hands++
@@ -261,14 +264,13 @@ func state(own []entry, version uint64) statement {
 			s.entries = append(s.entries, e)
 		}
 	}
-	slices.SortFunc(s.entries, inOrder)
 	s.entries = s.entries[:min(len(s.entries), MaxPresent)]
 	return s
 }
 
 func inOrder(a, b entry) int {
 	// A hand that is down wraps round to the last place.
-	return cmp.Or(cmp.Compare(a.raisedAt-1, b.raisedAt-1), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Participant, b.Participant))
+	return cmp.Or(cmp.Compare(a.RaisedAt-1, b.RaisedAt-1), cmp.Compare(a.Name, b.Name), cmp.Compare(a.Participant, b.Participant))
 }
 
 func (m *meeting) roll() Roll {
@@ -302,8 +304,8 @@ func onceEach(all []entry) []entry {
 		last := len(merged) - 1
 		if last < 0 || merged[last].Participant != e.Participant {
 			merged = append(merged, e)
-		} else if e.Raised {
-			merged[last].Raised, merged[last].raisedAt = true, e.raisedAt
+		} else if e.Raised && (!merged[last].Raised || e.RaisedAt < merged[last].RaisedAt) {
+			merged[last].Raised, merged[last].RaisedAt = true, e.RaisedAt
 		}
 	}
 	slices.SortFunc(merged, inOrder)

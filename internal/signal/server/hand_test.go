@@ -1,0 +1,82 @@
+package server_test
+
+import (
+	"slices"
+	"testing"
+
+	"trunkline/internal/config"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+// queue is a meeting in which ada and then bo have raised a hand.
+type queue struct {
+	*relaytest.Cluster
+	t         *testing.T
+	host, ada *relaytest.Signal
+	resume    string // ada's
+}
+
+func newQueue(t *testing.T) *queue {
+	q := &queue{Cluster: start(t, 3, config.Limits{}), t: t}
+	q.host = q.Dial("east-3")
+	q.host.Must(protocol.Message{Type: protocol.Join, Token: q.Token("host", token.Host), Offer: watching})
+	q.ada, q.resume = attend(q.Cluster)
+	q.ada.Must(protocol.Message{Type: protocol.SetHand, Raised: true})
+	q.await("ada")
+	q.raise("bo")
+	q.await("ada", "bo")
+	return q
+}
+
+func (q *queue) raise(subject string) {
+	q.Dial("east-2").Must(protocol.Message{Type: protocol.Join, Token: q.Token(subject, token.Audience), Offer: watching, Raised: true})
+}
+
+func (q *queue) await(want ...string) {
+	q.t.Helper()
+	q.host.Next("the hands", func(m protocol.Message) bool {
+		return m.Type == protocol.Hands && slices.EqualFunc(m.Hands, want, func(hand protocol.Hand, who string) bool { return hand.Participant == who })
+	})
+}
+
+// failOver brings ada back beside bo, with her hand up. A later hand shows that the hosts' list has taken that in.
+func (q *queue) failOver() {
+	join := attendee(q.Cluster, q.resume)
+	join.Raised = true
+	q.Dial("east-2").Must(join)
+	q.raise("cy")
+}
+
+func TestAHandKeepsItsPlaceThroughAFailover(t *testing.T) {
+	q := newQueue(t)
+	q.ada.Must(setView(1)) // which is saved after the hand
+	check(t, q.Relays["east-1"].Close())
+	q.await("bo") // her last relay's word has run out
+	q.failOver()
+	q.await("ada", "bo", "cy")
+}
+
+func TestAHandKeepsItsPlaceThroughAMute(t *testing.T) {
+	q := newQueue(t)
+	q.host.Must(protocol.Message{Type: protocol.Mute, Participant: "ada"})
+	q.ada.Next("the mute", func(m protocol.Message) bool { return len(m.Muted) > 0 })
+	q.Dial("east-1").Must(protocol.Message{Type: protocol.Join, Token: q.Token("cy", token.Audience), Offer: watching, Raised: true})
+	q.await("ada", "bo", "cy")
+}
+
+func TestAHandDropsIfItsOwnerCameOnStageDuringAFailover(t *testing.T) {
+	for name, relayDies := range map[string]bool{"her relay dies": true, "her line dies": false} {
+		t.Run(name, func(t *testing.T) {
+			q := newQueue(t)
+			q.ada.Must(setView(1))
+			if relayDies {
+				check(t, q.Relays["east-1"].Close())
+			}
+			q.host.Must(protocol.Message{Type: protocol.SetRole, Participant: "ada", Role: protocol.Speaker})
+			q.failOver()
+			q.await("bo", "cy")
+		})
+	}
+}

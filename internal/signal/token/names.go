@@ -1,0 +1,50 @@
+package token
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+)
+
+// A sub is unique only within its issuer. So a provider's user has two names: the sub, which stands for
+// all who have it, and a full name, which is theirs alone.
+
+const issuerSeparator = "#"
+
+// FullName is that of a provider's user. One that would be too long is hashed.
+func FullName(issuer, sub string) string {
+	name := issuer + issuerSeparator + sub
+	if len(name) > maxText {
+		sum := sha256.Sum256([]byte(name))
+		return hex.EncodeToString(sum[:])
+	}
+	return name
+}
+
+// OtherName turns a sub into the full name of that issuer's user, and the reverse.
+func OtherName(issuer, name string) string {
+	if sub, full := strings.CutPrefix(name, issuer+issuerSeparator); full {
+		return sub
+	}
+	return FullName(issuer, name)
+}
+
+// Names are those by which a ruling can mean the holder. Subject comes first.
+func (c Claims) Names() []string {
+	switch {
+	case c.Issuer == "":
+		return []string{c.Subject}
+	case c.Subject == c.Sub:
+		return []string{c.Subject, FullName(c.Issuer, c.Sub)}
+	}
+	return []string{c.Subject, c.Sub}
+}
+
+// ShortName is the token's sub.
+func (c Claims) ShortName() string { return cmp.Or(c.Sub, c.Subject) }
+
+// SameHolder reports whether two tokens are of one meeting and one person. The cluster's own may stand for a provider's user.
+func (c Claims) SameHolder(other Claims) bool {
+	return c.Meeting == other.Meeting && c.ShortName() == other.ShortName() && (c.Issuer == other.Issuer || c.Issuer == "" || other.Issuer == "")
+}

@@ -1,0 +1,91 @@
+package moderation
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/protocol"
+)
+
+// Standing is what a token is good for, given the rulings.
+type Standing struct {
+	// Barred is protocol.Removed, protocol.MeetingEnded or empty.
+	Barred protocol.Reason
+	Role   protocol.Role
+	// Staged and SentBack say that a host has brought the holder on stage, or taken them off it.
+	Staged, SentBack bool
+	// A kind is in neither of these if no ruling on it stands.
+	Muted, Unmuted []protocol.Kind
+}
+
+// Standing judges a genuine token, of a meeting that the store Knows. An ending bars the tokens issued up to
+// then, and sets aside all earlier rulings for those issued later.
+func (s *Store) Standing(claims token.Claims) Standing {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	standing := s.ruledOn(claims)
+	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
+	voided := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Voided})
+	if ended.Yes && ledger.DateOf(claims.Issued) <= max(ended.At, voided.At) {
+		standing.Barred = protocol.MeetingEnded
+	}
+	s.shown.note(time.Now(), claims, ended.At)
+	return standing
+}
+
+// ruledOn is Standing for a token that no ending bars. The caller holds the lock.
+func (s *Store) ruledOn(claims token.Claims) Standing {
+	standing, names := Standing{Role: claims.Role}, claims.Names()
+	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
+	find := func(topic ledger.Topic, since ledger.Date) (yes, found bool) {
+		since = max(since, ended.At)
+		for _, name := range names {
+			if ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: name, Topic: topic}); ruling.At > since {
+				since, yes, found = ruling.At, ruling.Yes, true
+			}
+		}
+		return yes, found
+	}
+	if removed, _ := find(ledger.Removed, 0); removed {
+		standing.Barred = protocol.Removed
+	}
+	recent := ledger.DateOf(time.Now().Add(-ledger.StageSpan))
+	if onStage, found := find(ledger.OnStage, recent); found {
+		standing.stage(onStage)
+	}
+	for _, mute := range muteTopics {
+		if muted, found := find(mute.topic, recent); muted {
+			standing.Muted = append(standing.Muted, mute.kind)
+		} else if found {
+			standing.Unmuted = append(standing.Unmuted, mute.kind)
+		}
+	}
+	return standing
+}
+
+func (s *Standing) stage(on bool) {
+	if s.Role == protocol.Host {
+		return
+	}
+	s.Role, s.Staged, s.SentBack = protocol.Audience, on, !on
+	if on {
+		s.Role = protocol.Speaker
+	}
+}
+
+// Keeping is the standing of a connection that had another before. A ruling that has lapsed still holds for it.
+func (s Standing) Keeping(before Standing) Standing {
+	if !s.Staged && !s.SentBack && (before.Staged || before.SentBack) {
+		s.stage(before.Staged)
+	}
+	var muted []protocol.Kind
+	for _, mute := range muteTopics {
+		if slices.Contains(s.Muted, mute.kind) || slices.Contains(before.Muted, mute.kind) && !slices.Contains(s.Unmuted, mute.kind) {
+			muted = append(muted, mute.kind)
+		}
+	}
+	s.Muted = muted
+	return s
+}

@@ -1,0 +1,51 @@
+package moderation
+
+import (
+	"reflect"
+	"testing"
+	"time"
+
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/protocol"
+)
+
+func TestALapsedRulingHoldsUntilItsOpposite(t *testing.T) {
+	camera := []protocol.Kind{protocol.Camera}
+	staged, sentBack := Standing{Role: protocol.Speaker, Staged: true}, Standing{Role: protocol.Audience, SentBack: true}
+	for _, c := range []struct{ before, now, want Standing }{
+		{staged, Standing{Role: protocol.Audience}, staged},
+		{sentBack, Standing{Role: protocol.Speaker}, sentBack},
+		{sentBack, staged, staged},
+		{sentBack, Standing{Role: protocol.Host}, Standing{Role: protocol.Host}},
+		{Standing{Muted: camera}, Standing{}, Standing{Muted: camera}},
+		{Standing{Muted: camera}, Standing{Unmuted: camera}, Standing{Unmuted: camera}},
+	} {
+		if got := c.now.Keeping(c.before); !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%+v after %+v gives %+v", c.now, c.before, got)
+		}
+	}
+}
+
+func TestOnlyATokenThatCameBeforeAnEndingIsVoidedBeyondIt(t *testing.T) {
+	after := func(seconds int) time.Time { return time.Unix(int64(2e9+seconds), 0) }
+	ending := ledger.Ruling{Question: ledger.Question{Meeting: "m"}, Yes: true, At: ledger.DateOf(after(0))}
+	for name, c := range map[string]struct {
+		issued, shown, heard int // seconds after the ending's date
+		known                ledger.Date
+		voided               bool
+	}{
+		"the issuer's clock is ahead":  {3, -1, 0, 0, true},
+		"and the ending is heard late": {3, -1, 60, 0, true},
+		"the host's relay is behind":   {3, 3, 4, 0, true},
+		"of the next meeting":          {3, 3, 60, 0, false},
+		"the ending is told again":     {3, 3, 4, ending.At, false},
+		"the ending covers it":         {-1, -1, 0, 0, false},
+	} {
+		shown := shownTokens{newest: map[string]shownToken{}}
+		shown.note(after(c.shown), token.Claims{Meeting: "m", Issued: after(c.issued)}, c.known)
+		if voided := shown.missedBy(after(c.heard), ending) != 0; voided != c.voided {
+			t.Errorf("%s: voided is %t", name, voided)
+		}
+	}
+}
