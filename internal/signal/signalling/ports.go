@@ -40,6 +40,8 @@ type Config struct {
 
 	// Visit, if set, opens the diary of each connection that is admitted.
 	Visit func(inspect.Arrival) inspect.Diary
+	// LogFull, if set, reports that the log cannot take the record of another visit.
+	LogFull func() bool
 
 	// EndEarlier, if set, is the backbone's.
 	EndEarlier func(meeting string, id protocol.SourceID, incarnation uint32)
