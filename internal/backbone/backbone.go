@@ -271,6 +271,7 @@ func (b *Backbone) run(mono.Time) mono.Time {
 	}
 	clear(b.inputs)
 	deadline := b.node.Advance(now)
+	b.config.Loop.WakeBy(b.node.Mesh.SendBy())
 	b.ringing = false
 	b.writer.Flush()
 	b.report(now)

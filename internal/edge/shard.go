@@ -73,6 +73,7 @@ type Shard struct {
 	clients    []*Client
 	wakes      []mono.Time
 	visitedAt  []mono.Time
+	sendBy     []mono.Time // of its pacer, after its last visit
 	vacant     []int32
 	cursor     int
 	due        [pollBatch]int32
@@ -224,6 +225,7 @@ func (s *Shard) serveViewers(now mono.Time) mono.Time {
 		s.fetchAhead(due[i:])
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.visitedAt[place])))
 		s.wakes[place], s.visitedAt[place] = s.clients[place].visit(now), now
+		s.noteBacklog(place)
 		next = min(next, s.wakes[place])
 		if s.stageOnly { // its tiles wait on
 			s.lateness = max(s.lateness, now.Sub(s.wakes[place]))

@@ -121,6 +121,7 @@ func (l *loop) run() mono.Time {
 		}
 	}
 	next := min(l.govern(), l.poll(), l.sweepAt)
+	l.schedule.WakeBy(l.shard.SendBy())
 	l.tellCascade()
 	l.writer.Flush()
 	if l.spins() {

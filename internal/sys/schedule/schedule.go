@@ -73,6 +73,7 @@ type Loop struct {
 	reader     *udp.Reader
 	watching   attention
 	hurryUntil mono.Time
+	wakeBy     mono.Time
 	timing     Timing
 	calmAt     mono.Time // when the tasks that are not patient last had nothing due
 	slept      Sleep
@@ -151,6 +152,9 @@ func (l *Loop) Timing() Timing {
 // Hurry shortens the ticks and lengthens the slices until an instant, unless CPU is scarce. Only a task may call it.
 func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = max(l.hurryUntil, until) }
 
+// WakeBy ends the sleep after this turn at an instant, though that is within a tick. Only a task may call it.
+func (l *Loop) WakeBy(at mono.Time) { l.wakeBy = min(l.wakeBy, at) }
+
 func (l *Loop) hurried(now mono.Time) bool { return now < l.hurryUntil && !l.timing.Scarce }
 
 func (l *Loop) tick(now mono.Time) time.Duration {
@@ -189,7 +193,7 @@ func (l *Loop) run() {
 
 // turn reports whether packets or nudges had come, and when a task must next run.
 func (l *Loop) turn() (found bool, next mono.Time) {
-	next = mono.Never
+	next, l.wakeBy = mono.Never, mono.Never
 	for _, task := range l.tasks {
 		if task.Socket != nil && task.Socket.Bell() != nil && len(l.reader.Read(task.Socket.Bell())) > 0 {
 			l.Hurry(mono.Now().Add(hurriedTick))
@@ -257,6 +261,7 @@ func (l *Loop) sleep(now, until, tickAt mono.Time) {
 		until = tickAt
 		l.watch(toUrgent)
 	}
+	until = max(now, min(until, l.wakeBy))
 	l.waiter.Wait(until)
 	woke := mono.Now()
 	l.slept.Idle += min(woke, until).Sub(now)
