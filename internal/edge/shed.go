@@ -27,7 +27,7 @@ func (s *Shard) Shed(now mono.Time, share shedding.Share) {
 		s.affordAt = now.Add(linksGrace)
 	}
 	for _, c := range s.clients {
-		if c != nil && c.ration() != before.Ration(c.place, len(c.showing)) {
+		if c != nil && c.ration() != c.rationOf(before) {
 			c.reviewAt = now
 			s.visitWithin(now, c.place, s.cadence.stage)
 		}
@@ -57,7 +57,16 @@ func (s *Shard) TakeLateness() (lateness time.Duration) {
 	return lateness
 }
 
-func (c *Client) ration() shedding.Ration { return c.shard.share.Ration(c.place, len(c.showing)) }
+func (c *Client) ration() shedding.Ration { return c.rationOf(c.shard.share) }
+
+// rationOf leaves a limited last mile no higher layer once anything is given up. Sends are then too uneven to fill it to the brim.
+func (c *Client) rationOf(share shedding.Share) shedding.Ration {
+	ration := share.Ration(c.place, len(c.showing))
+	if c.mile.limited && share.Step() > shedding.Nothing {
+		ration.Layers &= media.Only(protocol.Low)
+	}
+	return ration
+}
 
 // afford sets the layers that each slot may have, and returns when a higher layer was last sent. Unless the relay is giving viewers up,
 // a stage changes with no freeze: a higher layer plays until it can be replaced, and the last speaker until the next one does.

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,9 @@ const (
 	shortTick, longestTick = 24 * time.Millisecond, 60 * time.Millisecond
 	leastTurn              = 1500 * time.Microsecond
 	shortPatience          = 400 * time.Millisecond
+	// A crowded loop's turns are far apart, and requests must still be answered and saved in time.
+	crowdedSlice    = 10 * time.Millisecond
+	crowdedPatience = 40 * time.Millisecond
 	// While stages are waiting, visits get mostVisits of each turn. Under a limit they get visitShare of what a tick allows.
 	mostVisits = 2 * time.Millisecond
 	visitShare = 2.0 / 3
@@ -67,9 +71,11 @@ type loadMeter struct {
 type economy struct {
 	share      shedding.Share
 	limit      float64 // the Governor's
+	need       float64 // the Governor's CrowdedNeed, in whole shards
 	packed     bool
 	loops      int
 	overloaded bool
+	crowded    bool
 	stutters   bool
 	halts      bool
 }
@@ -77,7 +83,10 @@ type economy struct {
 // timing lets signalling go first on a relay that stutters, since its clients need to be told to leave.
 func (e economy) timing() schedule.Timing {
 	timing := Timing(e.limit, e.packed)
-	if e.stutters && e.limit == 0 {
+	switch {
+	case e.crowded:
+		timing.Tick, timing.Slice, timing.Patience, timing.Scarce = shortTick, crowdedSlice, crowdedPatience, true
+	case e.stutters && e.limit == 0:
 		timing.Slice = 2 * mostVisits
 	}
 	return timing
@@ -85,21 +94,24 @@ func (e economy) timing() schedule.Timing {
 
 // quota is what Config.OnQuota is told.
 func (e economy) quota() float64 {
-	if e.limit == 0 && e.halts {
+	if e.cores() == 0 && e.halts {
 		return math.Inf(1)
 	}
-	return e.limit
+	return e.cores()
 }
 
-// oneThread reports whether the limit leaves no use for more, so that all shards share the first one's wakes.
-func (e economy) oneThread() bool { return e.limit > 0 && e.limit <= fullLoad }
+// cores is what a relay that is short can use, or zero.
+func (e economy) cores() float64 { return cmp.Or(e.limit, e.need) }
+
+// oneThread reports whether there is no use for more, so that all shards share the first one's wakes.
+func (e economy) oneThread() bool { return e.cores() > 0 && e.cores() <= fullLoad }
 
 // visits is how long a shard may go on with them in one turn, while stages are waiting.
 func (e economy) visits() time.Duration {
 	switch {
 	case e.stutters && e.limit == 0:
 		return 0
-	case !e.oneThread():
+	case !e.oneThread() || e.crowded:
 		return mostVisits
 	}
 	return min(mostVisits, time.Duration(e.limit*visitShare*float64(shortTick))) / time.Duration(e.loops)
@@ -153,6 +165,11 @@ func (l *loop) spins() bool {
 
 // sample needs the mutex.
 func (p *Pool) sample() (sample shedding.Sample) {
+	queued := schedule.QueuedTime()
+	sample.Queued, sample.Loops, p.queued = queued-p.queued, len(p.loops), queued
+	if p.economy.oneThread() {
+		sample.Loops = 1
+	}
 	for _, l := range p.loops {
 		sample.Working += l.meter.worked.get()
 		sample.Awake, sample.Late = max(sample.Awake, l.meter.awake.get()), max(sample.Late, time.Duration(l.meter.late.Load()))
@@ -178,7 +195,11 @@ func (p *Pool) Shed() shedding.Step {
 // economise tells the loops of any change. It needs the mutex.
 func (p *Pool) economise() {
 	was, clients := p.economy, p.attached()
-	p.economy = economy{p.governor.Share(), p.governor.Limit(), clients >= packedClients || was.packed && clients > unpackedClients, len(p.loops), p.governor.Overloaded(), p.governor.Stutters(), p.governor.Halts()}
+	g := &p.governor
+	p.economy = economy{
+		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: clients >= packedClients || was.packed && clients > unpackedClients,
+		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
+	}
 	if p.economy == was {
 		return
 	}
@@ -220,8 +241,11 @@ func (p *Pool) Load() float64 {
 	}
 	attached := float64(p.attached())
 	load := busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
-	if p.economy.overloaded && attached > 0 {
+	switch {
+	case p.economy.overloaded && attached > 0:
 		return max(load, 1)
+	case p.economy.crowded: // its loops' time is mostly waiting, and no measure of its work
+		return crowdedLoad
 	}
 	return load
 }

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shedding"
@@ -32,6 +33,8 @@ const (
 	quotaShare = 0.75
 	// mostGrowth bounds how far Load runs ahead of what was measured, which in a rush is largely handshakes.
 	mostGrowth = 1.5
+	// crowdedLoad is the Load of a relay that waits for cores and keeps up. It takes who comes, and nobody is sent to it.
+	crowdedLoad = 0.7
 )
 
 // Tap is one shard's way into the cascade. Send must not block, nor keep the slice.
@@ -49,7 +52,8 @@ type Config struct {
 	Shards int
 	// MaxSources is edge.Config's.
 	MaxSources int
-	// OnQuota, if set, is told the relay's CPU quota in cores: infinity while its size is unknown, and zero for none. It must not block.
+	// OnQuota, if set, is told how many cores a relay that is short of CPU can use: infinity while that is unknown, and zero if it is not short.
+	// It must not block.
 	OnQuota func(cores float64)
 	Log     *slog.Logger
 }
@@ -64,6 +68,7 @@ type Pool struct {
 	mu       sync.Mutex
 	loops    []*loop
 	governor shedding.Governor
+	queued   time.Duration // schedule.QueuedTime, at the Governor's last sample
 	economy  economy
 	closed   bool
 }
@@ -102,7 +107,7 @@ func (p *Pool) place() *loop {
 		return max(float64(l.clients.Load())/fullClients, l.meter.working.get()/fullLoad)
 	}
 	best := slices.MinFunc(p.loops, func(a, b *loop) int { return cmp.Compare(fullness(a), fullness(b)) })
-	hasCore := p.economy.limit == 0 || p.economy.limit > fullLoad*float64(len(p.loops))
+	hasCore := p.economy.limit == 0 && p.governor.HasCore() || p.economy.limit > fullLoad*float64(len(p.loops))
 	if fullness(best) >= 1 && hasCore && len(p.loops) < p.config.Shards && !p.closed {
 		if on, err := schedule.Start(); err != nil {
 			p.config.Log.Warn("cannot start another shard", "error", err)

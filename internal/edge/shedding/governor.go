@@ -21,6 +21,12 @@ const (
 	burstLength = 1600 * time.Millisecond
 	lateCut     = 0.88
 	cutEvery    = 300 * time.Millisecond
+	// A crowded relay is late in fits, so their time adds up to crowdedBurst, and is forgiven lateLeak times as slowly.
+	crowdedBurst = 500 * time.Millisecond
+	lateLeak     = 4
+	// Its idle time says nothing of the machine's. So it keeps a cut for crowdedHold, and then takes back crowdedRise a second.
+	crowdedHold = 6 * time.Second
+	crowdedRise = 0.02
 	// A quota is believed once it has denied the relay mostDenied of its usual work.
 	mostDenied = 80 * time.Millisecond
 
@@ -47,6 +53,9 @@ type Governor struct {
 	usual float64 // the need before it met a quota
 	quota quota
 
+	crowding crowding
+	cutAt    mono.Time
+
 	// The first loop's last turn.
 	last  reading
 	slept time.Duration
@@ -62,8 +71,11 @@ type Governor struct {
 
 // Share is how much to send now.
 func (g *Governor) Share() Share {
-	if g.stutters { // its sends come in bursts that a last mile may not carry
+	switch {
+	case g.stutters: // its sends come in bursts that a last mile may not carry
 		return min(g.dealt(), baseLayers)
+	case g.Crowded():
+		return min(g.dealt(), allLayers)
 	}
 	return g.dealt()
 }
@@ -73,15 +85,21 @@ func (g *Governor) dealt() Share { return All - g.given }
 // Stutters reports whether the process has lately been stopped for long.
 func (g *Governor) Stutters() bool { return g.stutters }
 
-// Overloaded reports whether layers are given up because there is too much work. A stutter alone is not that.
-func (g *Governor) Overloaded() bool { return g.dealt().Step() > Delay }
+// Overloaded reports whether there is too much work to take more. A stutter alone is not that.
+// A crowded relay gives higher layers up first, since its neighbours are likely to be as short.
+func (g *Governor) Overloaded() bool {
+	if g.Crowded() {
+		return g.dealt() < baseLayers || g.span.to.at < g.crowding.shutUntil
+	}
+	return g.dealt().Step() > Delay
+}
 
 // Limit is the relay's quota in cores, or zero while it meets none.
 func (g *Governor) Limit() float64 { return g.quota.limit }
 
-// Halts reports whether the relay has a quota, or has just been stopped as if it had. The next stop may be much longer.
+// Halts reports whether the relay is crowded, has a quota, or has just been stopped as if it had. The next stop may be much longer.
 func (g *Governor) Halts() bool {
-	return g.quota.suspectedAt != 0 && g.last.at.Sub(g.quota.suspectedAt) < stutterGap
+	return g.Crowded() || g.quota.suspectedAt != 0 && g.last.at.Sub(g.quota.suspectedAt) < stutterGap
 }
 
 // Probing reports whether a probe is under way.
@@ -126,6 +144,9 @@ type Sample struct {
 	Working float64
 	// Late is the longest that a visit was overdue.
 	Late time.Duration
+	// Queued is how long its threads were on a run queue, added up. Loops is how many ran side by side.
+	Queued time.Duration
+	Loops  int
 }
 
 // Measure ends a span.
@@ -133,6 +154,11 @@ func (g *Governor) Measure(sample Sample) {
 	g.noteStutter()
 	probed, limited := g.Probing(), g.quota.limit > 0
 	shown := g.quota.follow(g.span, g.afterStop)
+	if limited { // a kernel may count a quota's stops as waits
+		g.crowding = crowding{}
+	} else {
+		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual)
+	}
 	if !probed {
 		g.noteWork(sample)
 	}
@@ -146,13 +172,31 @@ func (g *Governor) Measure(sample Sample) {
 	case limited && g.quota.limit == 0:
 		g.deal(g.dealt())
 	case !limited && g.given > 0 && g.calmFor >= riseEvery:
-		g.deal(g.dealt() * Share(max(1, dealtShare*g.calmFor.Seconds()/max(g.awakeFor, time.Millisecond).Seconds())))
-		g.calmFor, g.awakeFor = 0, 0
+		g.rise()
 	}
-	if g.lateFor > burstLength {
+	g.cutIfLate()
+}
+
+// rise takes back some of what was given up with no quota.
+func (g *Governor) rise() {
+	switch {
+	case !g.Crowded():
+		g.deal(g.dealt() * Share(max(1, dealtShare*g.calmFor.Seconds()/max(g.awakeFor, time.Millisecond).Seconds())))
+	case g.crowding.waiting < spareWaiting && g.last.at.Sub(g.cutAt) > crowdedHold:
+		g.deal(g.dealt() + Share(crowdedRise*g.calmFor.Seconds()))
+	}
+	g.calmFor, g.awakeFor = 0, 0
+}
+
+func (g *Governor) cutIfLate() {
+	burst := burstLength
+	if g.Crowded() {
+		burst = crowdedBurst
+	}
+	if g.lateFor > burst {
 		before := g.dealt()
 		g.deal(before * lateCut)
-		g.need, g.lateFor = g.need*float64(before/g.dealt()), burstLength-cutEvery
+		g.need, g.lateFor, g.cutAt = g.need*float64(before/g.dealt()), burst-cutEvery, g.last.at
 	}
 }
 
@@ -170,7 +214,10 @@ func (g *Governor) noteWork(sample Sample) {
 	if sample.Awake > fullShare && sample.Late > lateLimit {
 		g.lateFor, g.calmFor, g.awakeFor = g.lateFor+min(length, longStop), 0, 0
 	} else {
-		g.lateFor, g.calmFor, g.awakeFor = 0, g.calmFor+length, g.awakeFor+time.Duration(sample.Awake*float64(length))
+		g.lateFor, g.calmFor, g.awakeFor = max(0, g.lateFor-length/lateLeak), g.calmFor+length, g.awakeFor+time.Duration(sample.Awake*float64(length))
+		if !g.Crowded() {
+			g.lateFor = 0
+		}
 	}
 	if g.quota.limit > 0 || g.span.stop == 0 {
 		cores := min(g.span.to.coresSince(g.span.from), sample.Working*withUpkeep)

@@ -17,11 +17,12 @@ type relay struct {
 	now         mono.Time
 	need, quota float64 // in cores
 	stopped     func(sinceStart time.Duration) bool
+	queues      bool // its stops are spent on a run queue
 	backlog     time.Duration
 	used, left  time.Duration
 
-	since             mono.Time
-	slept, idle, late time.Duration
+	since                     mono.Time
+	slept, idle, late, queued time.Duration
 
 	// Of the last run: how late it was at worst, how long layers were given up, its least share, and how long its quota stopped it.
 	worst, longest, denied time.Duration
@@ -47,6 +48,9 @@ func (r *relay) run(d time.Duration) {
 		}
 		if r.left <= 0 || r.stopped != nil && r.stopped(r.now.Sub(start)) {
 			r.denied += ms
+			if r.queues {
+				r.queued += ms
+			}
 		} else {
 			r.turn(rate)
 		}
@@ -57,8 +61,8 @@ func (r *relay) turn(rate float64) {
 	r.late = max(r.late, time.Duration(float64(r.backlog)/rate))
 	r.worst = max(r.worst, r.late)
 	if r.Turn(r.now, r.used, r.slept) {
-		r.Measure(Sample{Working: 1, Awake: 1 - r.idle.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late})
-		r.since, r.idle, r.late = r.now, 0, 0
+		r.Measure(Sample{Working: 1, Awake: 1 - r.idle.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late, Queued: r.queued})
+		r.since, r.idle, r.late, r.queued = r.now, 0, 0, 0
 	}
 	worked := min(r.backlog, ms, r.left)
 	r.backlog -= worked

@@ -3,6 +3,8 @@ package placement
 import (
 	"testing"
 	"time"
+
+	"trunkline/protocol"
 )
 
 func TestARegionIsFullOnlyWhenNoNeighbourHasRoom(t *testing.T) {
@@ -15,5 +17,17 @@ func TestARegionIsFullOnlyWhenNoNeighbourHasRoom(t *testing.T) {
 	r.states[2] = r.states[1]
 	if r.run(2 * time.Second); !r.boards[0].Full(r.now) {
 		t.Error("it is not full, though every neighbour is overloaded")
+	}
+}
+
+func TestTheDisplacedStayInARegionThatIsShortOfCPUAsAWhole(t *testing.T) {
+	r, short := newRegion(200, 200, 200), State{Attendees: 200, Serving: true, Busy: true, Overloaded: true}
+	r.states[1], r.states[2] = short, short
+	for _, want := range []int{0, protocol.AllShares / 2} {
+		r.run(restateEvery)
+		if r.boards[0].ReviseShares(r.now, 200); r.boards[0].Shares()["1"] != want {
+			t.Errorf("overloaded: %t, its shares are %v", r.states[0].Overloaded, r.boards[0].Shares())
+		}
+		r.states[0] = short
 	}
 }

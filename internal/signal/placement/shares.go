@@ -32,6 +32,7 @@ func (b *Board) ReviseShares(now mono.Time, attendees int) bool {
 }
 
 // deal gives each share of the attendees in turn to the emptiest neighbour that has room for it.
+// A relay that is short of CPU itself disregards room: the cause is then likely shared, and a far relay only slower to reach.
 func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 	shares, each := protocol.Shares{}, float64(max(attendees, fewClients))/protocol.AllShares
 	dealt := make([]int, len(b.neighbours))
@@ -39,7 +40,8 @@ func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 		emptiest, least := -1, 0.0
 		for i, n := range b.neighbours {
 			given := each * float64(dealt[i])
-			if level := float64(n.attendees) + given; n.takes(now) && given < float64(n.spare) && (emptiest < 0 || level < least) {
+			hasRoom := given < float64(n.spare) || b.overloadedSince != 0
+			if level := float64(n.attendees) + given; n.takes(now) && hasRoom && (emptiest < 0 || level < least) {
 				emptiest, least = i, level
 			}
 		}

@@ -1,0 +1,66 @@
+package shedding
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// crowd has the relay wait for a core at random, for so much of the time, whenever the machine is busy.
+func (r *relay) crowd(share float64, busy func(time.Duration) bool) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var runsAt, stopsAt, last time.Duration
+	r.queues, r.stopped = true, func(at time.Duration) bool {
+		if at >= stopsAt || at < last {
+			turn := time.Duration(10+random.IntN(30)) * ms
+			runsAt, stopsAt = at+time.Duration(share*float64(turn)), at+turn
+		}
+		last = at
+		return at < runsAt && busy(at)
+	}
+}
+
+func always(time.Duration) bool { return true }
+
+func TestARelayThatWaitsForACoreSavesCPUAndThenShuts(t *testing.T) {
+	for _, test := range []struct {
+		waits         float64
+		crowded, shut bool
+	}{{0.1, false, false}, {0.45, true, false}, {0.8, true, true}} {
+		r := newRelay(0.1)
+		r.crowd(test.waits, always)
+		r.run(10 * time.Second)
+		if r.Crowded() != test.crowded || r.Halts() != test.crowded || r.HasCore() == test.crowded || (r.Share() < All) != test.crowded {
+			t.Errorf("waiting for %.2f of the time, it is crowded: %t, and has a share of %.2f", test.waits, r.Crowded(), r.Share())
+		}
+		if r.Overloaded() != test.shut || r.least.Step() > Delay || r.Limit() != 0 {
+			t.Errorf("waiting for %.2f of the time, it is overloaded: %t, and gives up %v", test.waits, r.Overloaded(), r.least.Step())
+		}
+		r.stopped = nil
+		if r.run(6 * time.Second); r.Share() != All || r.Overloaded() || r.Crowded() || !r.HasCore() {
+			t.Errorf("6 s after waiting for %.2f of the time, it has not recovered", test.waits)
+		}
+	}
+}
+
+func TestLatenessAtEachChangeOfSpeakerIsMetAndDoesNotFlap(t *testing.T) {
+	r := newRelay(0.3)
+	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
+	r.run(10 * time.Second)
+	if r.run(20 * time.Second); r.longest < 20*time.Second || r.least.Step() != MediumLayer {
+		t.Errorf("it gave layers up for %v of 20 s, and at most %v", r.longest, r.least.Step())
+	}
+	r.stopped = nil
+	if r.run(7 * time.Second); r.Share() != All {
+		t.Errorf("7 s after the machine has room it still gives up %v", r.Share().Step())
+	}
+}
+
+func TestStopsAreNotTakenForACrowd(t *testing.T) {
+	r := newRelay(0.1)
+	r.crowd(0.8, always)
+	r.queues = false
+	if r.run(10 * time.Second); r.Crowded() {
+		t.Error("it is crowded, though it was never on a run queue")
+	}
+}
