@@ -87,6 +87,8 @@ type Shard struct {
 	lateFrameAt mono.Time     // when a frame last came that must not be held
 	lateness    time.Duration // see TakeLateness
 
+	surveys allowance // of time spent on surveys of new last miles
+
 	senders    []*Client
 	senderWake mono.Time
 
