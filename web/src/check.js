@@ -1,28 +1,26 @@
-import { Line } from "./line.js";
 import { MeetingError } from "./protocol.js";
-import { signalURL } from "./relays.js";
+import { Relays } from "./relays.js";
 import { readToken } from "./tokens.js";
 
 /** @import { Kind, Role } from "./protocol.js" */
 
-/** Covers the hello and one more round trip, in milliseconds. */
-const checkTimeout = 5000;
+/** Covers a relay's limit on a reply, in milliseconds. */
+const checkTimeout = 3000;
 
 /**
  * Asks a relay what a token is good for, without joining. It rejects as a join would: with `bad_token`,
  * `removed` or `meeting_ended`, or with another reason if that relay cannot tell.
- * @param {string} relay An address, as a `Meeting` takes.
+ * @param {string | string[]} relays One address or several, as a `Meeting` takes. The first to say hello is asked.
  * @param {string} token
- * @returns {Promise<{role: Role, muted: Kind[]}>}
+ * @returns {Promise<{role: Role, muted: Kind[], relays: string[]}>} `relays` has that relay and those that it names, for a `Meeting`.
  */
-export async function checkToken(relay, token) {
+export async function checkToken(relays, token) {
   const claims = readToken(token);
-  const line = new Line(signalURL(relay));
+  const { line, hello } = await new Relays([relays].flat()).first(new AbortController().signal);
   const timer = setTimeout(() => line.close(new MeetingError("unreachable", "the relay did not answer")), checkTimeout);
   try {
-    await line.hello.promise;
     const { role = claims.role, muted = [] } = await line.request({ type: "ice_servers", token });
-    return { role, muted };
+    return { role, muted, relays: [line.url, ...(hello.relays ?? []).map(({ url }) => url)] };
   } finally {
     clearTimeout(timer);
     line.close();

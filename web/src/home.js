@@ -129,12 +129,6 @@ export class Home {
     }
   }
 
-  /** A request that is made while the join is under way waits for its answer. @param {{type: string} & Record<string, unknown>} request */
-  async request(request) {
-    if (!this.answered) await Promise.race([this.#answer.promise, this.door.line.closed.promise]);
-    return this.door.line.request(request);
-  }
-
   /** Counts a frame as a sign of life. */
   noteFrame() {
     this.#frameAt = performance.now();

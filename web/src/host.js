@@ -4,7 +4,8 @@
 /**
  * A host's actions. A participant is the subject of a token. Each action resolves when the relay has
  * acknowledged it, and rejects with `forbidden` for anybody else. A ruling resolves with the names of
- * the relays that are `unreached`, where it is not in force yet.
+ * the relays that are `unreached`, where it is not in force yet. An action waits out a failover. If that
+ * takes too long, it rejects with `disconnected` if it was not done, and with `unconfirmed` if it may have been.
  */
 export class HostControls {
   #request;

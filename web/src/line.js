@@ -100,6 +100,12 @@ export class Line {
     this.closed.resolve(cause);
   }
 
+  /** A relay cannot read the id of a message that is too long. @param {Message} closed */
+  #refuseLongest(closed) {
+    const [longest] = [...this.#waiting.values()].sort((a, b) => b.length - a.length);
+    longest?.reject(refusalOf(closed));
+  }
+
   /** @param {Message} message */
   #receive(message) {
     const before = this.heardAt;
@@ -111,6 +117,7 @@ export class Line {
         this.dialTime = this.heardAt - before;
         return this.hello.resolve(message);
       case "closed":
+        if (message.reason === "bad_request") this.#refuseLongest(message);
         return this.close(refusalOf(message));
       case "ack":
       case "pong":

@@ -2,7 +2,7 @@ import { Emitter } from "./async.js";
 import { Directory } from "./directory.js";
 import { HostControls } from "./host.js";
 import { Pictures } from "./pictures.js";
-import { MeetingError } from "./protocol.js";
+import { MeetingError, reasonOf } from "./protocol.js";
 import { Relays } from "./relays.js";
 import { Session } from "./session.js";
 import { Stalls } from "./stalls.js";
@@ -32,6 +32,9 @@ import { Voices } from "./voices.js";
  * @property {unknown} ended The meeting is over for this client. The value is why, usually a `MeetingError`.
  */
 
+/** How long a leave may keep the person waiting for `ended`, in milliseconds. */
+const farewellPatience = 1000;
+
 /**
  * One person's place in a meeting. It changes relay by itself when one fails.
  * @extends {Emitter<Events>}
@@ -44,6 +47,7 @@ export class Meeting extends Emitter {
   /** @type {Map<Kind, MediaStreamTrack>} */
   #tracks = new Map();
   #tokens;
+  #relays;
   #session;
   /** The sources in the view. @type {(number | undefined)[]} */
   #watched = [];
@@ -57,7 +61,8 @@ export class Meeting extends Emitter {
   constructor({ relays, token, slots = 10, voices = 3, codec = "VP8" }) {
     super();
     this.#tokens = new Tokens(token);
-    this.#session = new Session(new Relays(relays, slots + voices === 0), this.#tokens, {
+    this.#relays = new Relays(relays, slots + voices === 0);
+    this.#session = new Session(this.#relays, this.#tokens, {
       shape: () => ({ slots, voices, codec, sends: this.role !== "audience" }),
       tracks: this.#tracks,
       onmessage: (message) => this.#receive(message),
@@ -68,7 +73,7 @@ export class Meeting extends Emitter {
       },
       watches: (source) => this.#watched.includes(source),
       cameraOf: (microphone) => this.#directory.cameraOf(microphone),
-      onhome: (home) => this.#voices.play(home.transport.voices),
+      onhome: (home) => this.#voices.play(this.#ended ? [] : home.transport.voices),
       onchange: () => this.#changeSoon(),
     });
   }
@@ -114,6 +119,12 @@ export class Meeting extends Emitter {
     return this.#session.home?.door.relay;
   }
 
+  /** The addresses of the relays that this client knows of, its own first. They suit the option `relays` of a later meeting. */
+  get relays() {
+    const own = this.#session.home?.connected ? this.relay?.url : undefined;
+    return [...new Set([own ?? [], this.#relays.order()].flat())];
+  }
+
   /** Every camera, screen and microphone, this client's too, by id. @returns {ReadonlyMap<number, Source>} */
   get sources() {
     return this.#directory.sources;
@@ -144,11 +155,19 @@ export class Meeting extends Emitter {
     return this.#session.joined.promise;
   }
 
-  /** Ends this client's session for good. Its tracks are the caller's to stop. */
-  async leave() {
+  /**
+   * Ends this client's session for good, and rejects if no relay has confirmed that. The meeting ends either way,
+   * so nobody has to wait for the outcome. Its tracks are the caller's to stop.
+   */
+  leave() {
     const left = new MeetingError("left");
-    await this.#session.leave(left);
-    this.#end(left);
+    const timer = setTimeout(() => this.#end(left), farewellPatience);
+    const outcome = this.#session.leave(left).finally(() => {
+      clearTimeout(timer);
+      this.#end(left);
+    });
+    outcome.catch(() => {});
+    return outcome;
   }
 
   /**
@@ -189,6 +208,7 @@ export class Meeting extends Emitter {
 
   /**
    * Sends a track, in place of any other of its kind, or with null stops sending. It may come before the join.
+   * After that, a new track's call resolves when a relay has taken it. One that a relay refuses is dropped.
    * @param {Kind} kind
    * @param {MediaStreamTrack | null} track
    */
@@ -198,13 +218,18 @@ export class Meeting extends Emitter {
     if (track && !this.mayPublish(kind)) throw new MeetingError("forbidden", `this client may not send a ${kind}`);
     if (track) {
       if (kind === "screen") track.contentHint ||= "detail";
-      track.addEventListener("ended", () => this.#tracks.get(kind) === track && this.publish(kind, null));
+      track.addEventListener("ended", () => this.#tracks.get(kind) === track && this.#drop(kind));
       this.#tracks.set(kind, track);
     } else {
       this.#tracks.delete(kind);
     }
     this.#changeSoon();
-    await this.#session.setTracks();
+    try {
+      await this.#session.setTracks(Boolean(track));
+    } catch (error) {
+      if (track && this.#tracks.get(kind) === track && ["bad_request", "forbidden"].includes(reasonOf(error))) this.#drop(kind);
+      throw error;
+    }
   }
 
   /** The track that is being sent. @param {Kind} kind */
@@ -223,11 +248,10 @@ export class Meeting extends Emitter {
     await this.#session.takeFloor();
   }
 
-  /** Asks the hosts to be brought on stage, or stops asking. @param {boolean} raised */
+  /** Asks the hosts to be brought on stage, or stops asking. It resolves when a relay knows. @param {boolean} raised */
   async raiseHand(raised) {
-    await this.#session.request({ type: "hand", raised });
-    this.#session.raised = raised;
     this.#changeSoon();
+    await this.#session.setHand(raised).finally(() => this.#changeSoon());
   }
 
   /** Plays the meeting's sound on another device. @param {string} deviceId */
@@ -246,8 +270,14 @@ export class Meeting extends Emitter {
     const before = this.role;
     this.#directory.apply(message);
     if (message.type !== "standing") return;
-    if (before === "audience" && this.role !== before) this.#session.raised = false;
-    for (const kind of this.#tracks.keys()) if (!this.mayPublish(kind)) void this.publish(kind, null);
+    // A relay lowers the hand only if it saw its owner come on stage.
+    if (before === "audience" && this.role !== before && this.handRaised) this.raiseHand(false).catch(() => {});
+    for (const kind of this.#tracks.keys()) if (!this.mayPublish(kind)) this.#drop(kind);
+  }
+
+  /** @param {Kind} kind */
+  #drop(kind) {
+    this.publish(kind, null).catch(() => {}); // a refusal is of another track, whose caller has it
   }
 
   /** Gathers the changes of one task into one view and one event. */

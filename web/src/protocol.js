@@ -90,7 +90,7 @@ export const signalPath = "/v1/signal";
 /** Why a request failed or a meeting ended. */
 export class MeetingError extends Error {
   /**
-   * @param {string} reason One of the protocol's reasons, or `unreachable`, `media_blocked`, `disconnected` or `left`.
+   * @param {string} reason One of the protocol's reasons, or `unreachable`, `media_blocked`, `disconnected`, `unconfirmed` or `left`.
    * @param {string} [detail]
    */
   constructor(reason, detail) {

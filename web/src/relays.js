@@ -124,12 +124,17 @@ export class Relays {
     const spacing = stagger + 2 * this.#roundTrip;
     if (rescue) return this.#race(this.#neighboursFirst(rescue.region), spacing, (hello) => rescue.admit(hello), signal);
     if (this.#region) return this.#anyOf(spacing, signal, displaced);
-    const door = await this.#place(await this.#race([...this.#seeds], stagger, async () => {}, signal), signal);
+    const door = await this.#place(await this.first(signal), signal);
     this.#roundTrip = Math.min(door.line.dialTime / 2, longestRoundTrip);
     if (!door.hello.reason) return door;
     door.line.close();
     this.shun(door);
     return this.#anyOf(stagger + door.line.dialTime, signal, false, door.hello);
+  }
+
+  /** The first of the given addresses to say hello, whatever it says. @param {AbortSignal} signal */
+  first(signal) {
+    return this.#race([...this.#seeds], stagger, async () => {}, signal);
   }
 
   /**

@@ -3,9 +3,11 @@ import { FloorClaim } from "./claim.js";
 import { GoneList } from "./gone.js";
 import { Handover } from "./handover.js";
 import { Home } from "./home.js";
-import { MeetingError, reasonOf } from "./protocol.js";
+import { Orders } from "./orders.js";
+import { reasonOf } from "./protocol.js";
 import { Rescue } from "./rescue.js";
 import { answering, Spare } from "./spare.js";
+import { Statements } from "./statements.js";
 import { Transport } from "./transport.js";
 
 /** @import { Kind, Message, View } from "./protocol.js" */
@@ -27,18 +29,23 @@ import { Transport } from "./transport.js";
  */
 
 /** Every relay would say the same. */
-const final = ["bad_request", "bad_token", "forbidden", "superseded", "removed", "meeting_ended"];
-/** A first join gives up after this many relays have failed it. A client that has been in never does. */
-const firstTries = 3;
+const final = ["superseded", "removed", "meeting_ended"];
+/** These end only a first join. */
+const invalid = ["bad_request", "forbidden"];
+/** A first join gives up after this many relays have failed it, and any client after this many have refused its newest token. */
+const mostTries = 3;
 /** The pause after a failure grows between these, in milliseconds, so that a cluster that is starting again is not flooded. */
 const leastPause = 100;
 const mostPause = 1000;
 /** Every dial adds to the load of a cluster that is short of CPU. */
 const mostOverloadedPause = 5000;
-/** The wait before stating again what could not be saved. */
-const saveRetry = 1000;
-/** How long a leave waits for its acknowledgement. Without one, the session expires by itself. */
-const leavePatience = 1000;
+/** How long the application's server has to give a token in place of a refused one. */
+const tokenPatience = 5000;
+/** How long a request waits for a relay. Done later, it could undo what somebody else has decided since. */
+const requestPatience = 10_000;
+const floorPatience = 1500;
+/** Covers a failover. If no relay hears of a leave, the session expires by itself. */
+const leavePatience = 4000;
 
 /** Keeps a client at one relay after another, and tells each what the client wants. */
 export class Session {
@@ -47,7 +54,6 @@ export class Session {
   /** @type {Deferred<void>} */
   joined = new Deferred();
   established = false;
-  raised = false;
   /** The ids of this session's sources, as far as they are known. @type {Map<Kind, number | undefined>} */
   sourceIds = new Map();
 
@@ -61,10 +67,15 @@ export class Session {
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
   #handover;
   #floor = new FloorClaim();
-  /** @type {View & {version: number}} */
-  #view = { version: 1, tiles: [] };
-  /** What the home has been told, as JSON. */
-  #stated = { view: "", publish: "" };
+  #orders = new Orders();
+  #statements = new Statements(
+    (ack) => this.#noteSourceIds(ack),
+    () => this.#restate(),
+  );
+  /** How many times in a row a relay has refused the newest token. */
+  #tokenRefusals = 0;
+  /** Set once the client is leaving. @type {{cause: unknown, outcome: Promise<void>} | undefined} */
+  #leaving;
   /** @type {unknown} */
   #cause;
   /** Resolves at the next change of the home's health. @type {Deferred<void>} */
@@ -102,52 +113,90 @@ export class Session {
     return this.#cause;
   }
 
+  get raised() {
+    return this.#orders.raised;
+  }
+
   /** @param {unknown} cause */
   stop(cause) {
-    this.#cause ??= cause;
+    this.#cause ??= this.#leaving?.cause ?? cause;
     this.joined.reject(cause);
+    this.#orders.end(cause);
     this.#search.abort();
     this.#spare.take()?.line.close();
     this.#tokens.stop();
     this.#handover?.former.close();
     this.home?.close();
+    this.#noteChange();
   }
 
-  /** @param {unknown} cause */
-  async leave(cause) {
-    this.#cause ??= cause;
-    await Promise.race([this.request({ type: "leave" }).catch(() => {}), sleep(leavePatience)]);
-    this.stop(cause);
+  /**
+   * Stops sending at once, and tells a relay, after a failover if need be. It rejects if the session may live on.
+   * @param {unknown} cause
+   */
+  leave(cause) {
+    if (this.#leaving) return this.#leaving.outcome;
+    const begun = this.#resume || (this.home && !this.home.cause);
+    const told = begun ? this.#orders.ask({ type: "leave" }, leavePatience) : Promise.resolve();
+    const outcome = told
+      .catch((error) => (["ended", "removed", "meeting_ended"].includes(reasonOf(error)) ? undefined : Promise.reject(error)))
+      .finally(() => this.stop(cause));
+    this.#leaving = { cause, outcome: outcome.then(() => {}) };
+    this.joined.reject(cause);
+    this.#handover?.silence();
+    this.home?.transport.send(new Map()).catch(() => {}); // it may have closed
+    return this.#leaving.outcome;
   }
 
   async takeFloor() {
-    await this.request({ type: "take_floor" });
+    await this.#orders.ask({ type: "take_floor" }, floorPatience);
     this.#floor.renew(performance.now());
+  }
+
+  /** The wish stands until a relay replies. @param {boolean} raised */
+  setHand(raised) {
+    return this.#orders.ask({ type: "hand", raised });
   }
 
   /** @param {View} view */
   setView(view) {
-    const { version } = this.#view;
-    if (JSON.stringify({ version, ...view }) !== JSON.stringify(this.#view)) this.#view = { version: version + 1, ...view };
-    this.#restate();
+    this.#statements.setView(view);
+    if (this.home?.answered && !this.#leaving) this.#statements.tellView(this.home.door.line);
   }
 
-  /** Sends the owner's tracks, and no others. */
-  async setTracks() {
-    const { home } = this;
-    this.#handover?.silence();
-    if (!home || home.cause) return;
-    if (!home.transport.sends && this.#owner.tracks.size > 0) return home.leave(); // only a new offer can add sections
-    const published = this.#restate();
-    await home.transport.send(this.#owner.tracks).catch((error) => home.cause ?? Promise.reject(error));
-    const refusal = await published;
-    if (refusal) throw refusal;
+  /**
+   * Sends the owner's tracks, and no others.
+   * @param {boolean} starts One is new. That holds only once a relay has taken it, while one that stops is not sent whatever relays know.
+   */
+  async setTracks(starts) {
+    for (;;) {
+      const changed = this.#changed.promise;
+      if ((await this.#sendTracks()) || !starts || !this.established) return;
+      if (this.#cause) throw this.#cause;
+      await changed;
+    }
   }
 
   /** @param {{type: string} & Record<string, unknown>} request */
-  async request(request) {
-    if (!this.home?.answered && !this.home?.serving) throw new MeetingError("disconnected", "there is no relay just now");
-    return this.home.request(request);
+  request(request) {
+    return this.#orders.ask(request, requestPatience);
+  }
+
+  /** Resolves with whether the home has taken them. */
+  async #sendTracks() {
+    const { home } = this;
+    const { tracks } = this.#owner;
+    this.#handover?.silence();
+    if (!home || home.cause || this.#leaving) return false;
+    if (!home.transport.sends && tracks.size > 0) {
+      if (!home.leaving) home.leave(); // only a new offer can add sections
+      return false;
+    }
+    const [taken] = await Promise.all([
+      home.answered && this.#statements.tellPublications(home.door.line, home.transport.publications(tracks)),
+      home.transport.send(tracks).catch((error) => home.cause ?? Promise.reject(error)),
+    ]);
+    return taken && home.connected;
   }
 
   /** Joins another relay, unless the present one answers again first. */
@@ -197,6 +246,7 @@ export class Session {
 
   /** @param {Door} door */
   async #join(door) {
+    this.#orders.turnTo(undefined);
     const handover = this.#stepAside();
     this.#relays.drawFallback(door.hello, door.relay);
     const transport = new Transport(this.#owner.shape(), {
@@ -215,18 +265,17 @@ export class Session {
       await handover.finish(home);
       if (!home.cause) this.#owner.onhome(home);
     });
+    /** @type {ReturnType<Statements["forJoin"]> | undefined} */
+    let stated;
     const wishes = () => {
-      const publish = transport.publications(this.#owner.tracks);
-      // A resuming join that names no publications gets the session's old ones back, so that is said again.
-      const unsaid = this.#resume && transport.sends && publish.length === 0;
-      this.#stated = { view: JSON.stringify(this.#view), publish: unsaid ? "" : JSON.stringify(publish) };
+      stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
       const gone = this.#gone.ids(performance.now());
-      return { view: this.#view, publish, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
+      return { ...stated, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
     };
     try {
-      await transport.send(this.#owner.tracks);
+      if (!this.#leaving) await transport.send(this.#owner.tracks);
       const saved = await home.join({ token: this.#tokens.current, resume: this.#resume }, wishes);
-      if (!saved) this.#stated.view = "";
+      if (stated) this.#statements.noteJoined(stated.view, saved);
     } catch (error) {
       const cause = home.cause ?? error;
       home.close();
@@ -234,12 +283,11 @@ export class Session {
       throw cause;
     }
     this.established = true;
+    this.#tokenRefusals = 0;
     this.joined.resolve();
-    this.#owner.onchange();
     this.#restate();
-    this.setTracks().catch(() => {}); // its caller has had the outcome of each change
     const claim = this.#floor.restatement(home, performance.now());
-    if (claim) this.request(claim).catch(() => {}); // the source may have ended
+    if (claim) home.door.line.request(claim).catch(() => {}); // the source may have ended
   }
 
   /**
@@ -250,16 +298,32 @@ export class Session {
   async #recover(error, failures) {
     const reason = reasonOf(error);
     if (this.home?.cause && this.home.connected && failures === 0) this.#relays.shun(this.home.door);
-    if (reason === "ended") {
-      this.#resume = ""; // it expired while the client was away
-      this.#again = true;
-      this.sourceIds.clear();
-    } else if (reason === "bad_token" && failures < firstTries && (await this.#tokens.renew().catch(() => false))) {
-      return;
-    } else if (final.includes(reason) || (!this.established && failures + 1 >= firstTries)) {
-      return this.stop(error);
-    }
-    if (failures > 0) await sleep(Math.min(leastPause * 2 ** failures, reason === "overloaded" ? mostOverloadedPause : mostPause) * (0.5 + Math.random() / 2));
+    if (this.#cause) return;
+    if (reason === "bad_token") return this.#replaceToken(error);
+    if (final.includes(reason) || (reason === "ended" && this.#leaving)) return this.stop(error);
+    if (reason === "ended") this.#startAfresh(); // it expired while the client was away
+    else if (!this.established && (invalid.includes(reason) || failures + 1 >= mostTries)) return this.stop(error);
+    if (invalid.includes(reason)) this.#statements.cautious = true;
+    if (failures > 0) await pause(Math.min(leastPause * 2 ** failures, reason === "overloaded" ? mostOverloadedPause : mostPause));
+  }
+
+  /**
+   * Follows a refused token. A client that has been in waits for the application's server. It then asks a second relay,
+   * since the first may have a wrong clock or old keys, and a third without its resume token.
+   * @param {unknown} refusal
+   */
+  async #replaceToken(refusal) {
+    const isNew = await Promise.race([this.#tokens.renew().catch(() => undefined), sleep(tokenPatience)]);
+    if (this.established && isNew === undefined) return pause(tokenPatience);
+    const left = mostTries - ++this.#tokenRefusals;
+    if (left === 0 || (!this.established && !isNew) || (left === 1 && this.#leaving)) this.stop(refusal);
+    else if (left === 1 && this.#resume) this.#startAfresh();
+  }
+
+  #startAfresh() {
+    this.#resume = "";
+    this.#again = true;
+    this.sourceIds.clear();
   }
 
   #noteChange() {
@@ -272,6 +336,7 @@ export class Session {
   /** @param {Message} message */
   #receive(message) {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
+    if (message.type === "answer") this.#orders.turnTo(this.home);
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);
@@ -287,33 +352,13 @@ export class Session {
     for (const { kind, source } of publish) this.sourceIds.set(kind, source);
   }
 
-  /** Tells the home what has changed. The result is a refusal of the publications, if there is one. */
+  /** Tells the home what has changed. */
   #restate() {
-    const { home } = this;
-    if (!home?.answered || home.cause) return undefined;
-    void this.#state(home, "view", this.#view);
-    return this.#state(home, "publish", home.transport.publications(this.#owner.tracks));
-  }
-
-  /**
-   * @param {Home} home
-   * @param {"view" | "publish"} type
-   * @param {unknown} value
-   */
-  async #state(home, type, value) {
-    const stated = this.#stated;
-    if (stated[type] === JSON.stringify(value)) return undefined;
-    stated[type] = JSON.stringify(value);
-    try {
-      this.#noteSourceIds(await home.door.line.request({ type, [type]: value }));
-    } catch (error) {
-      if (home.cause) return undefined; // the next home is told
-      if (!["no_quorum", "rate_limited"].includes(reasonOf(error))) return error;
-      void sleep(saveRetry).then(() => {
-        stated[type] = "";
-        this.#restate();
-      });
-    }
-    return undefined;
+    if (this.home?.answered && !this.#leaving) this.#statements.tellView(this.home.door.line);
+    this.#sendTracks().catch(() => {}); // whoever changed them has the outcome
+    this.#noteChange();
   }
 }
+
+/** Waits for at least half of a time, so that clients do not come back together. @param {number} milliseconds */
+const pause = (milliseconds) => sleep(milliseconds * (0.5 + Math.random() / 2));

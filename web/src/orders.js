@@ -1,0 +1,106 @@
+import { Deferred } from "./async.js";
+import { MeetingError, reasonOf } from "./protocol.js";
+
+/** @import { Home } from "./home.js" */
+/** @import { Message } from "./protocol.js" */
+/** @typedef {{type: string} & Record<string, unknown>} Request */
+/** @typedef {{request: Request, reply: Deferred<Message>, sentTo?: Home, expired?: boolean}} Order */
+
+/** For each request that undoes another, that other. @type {Record<string, string>} */
+const opposites = { unmute: "mute", readmit: "remove", unpin_floor: "pin_floor" };
+
+/** What a request decides. @param {Request} request */
+const matterOf = ({ type, participant, kind }) => JSON.stringify([opposites[type] ?? type, participant, kind]);
+
+/** The requests that are safe to repeat. Each is sent to every home until one replies. */
+export class Orders {
+  /** Oldest first. @type {Order[]} */
+  #waiting = [];
+  /** The one that takes requests. @type {Home | undefined} */
+  #home;
+  /** As last acknowledged. */
+  #raised = false;
+  /** @type {unknown} */
+  #cause;
+
+  /** Whether the client wants its hand up. */
+  get raised() {
+    return Boolean(this.#waiting.findLast(({ request }) => request.type === "hand")?.request.raised ?? this.#raised);
+  }
+
+  /**
+   * Resolves with the acknowledgement, and rejects with a refusal.
+   * @param {Request} request
+   * @param {number} [patience] After so many milliseconds it goes to no further relay. It then fails as `disconnected`
+   *   if it was never sent, and else as `unconfirmed`.
+   */
+  ask(request, patience) {
+    if (this.#cause) return Promise.reject(this.#cause);
+    /** @type {Order} */
+    const order = { request, reply: new Deferred() };
+    this.#waiting.push(order);
+    if (this.#home) void this.#send(order, this.#home);
+    if (patience === undefined) return order.reply.promise;
+    const timer = setTimeout(() => {
+      order.expired = true;
+      this.#dropExpired();
+    }, patience);
+    return order.reply.promise.finally(() => clearTimeout(timer));
+  }
+
+  /** Turns to a home that has answered its join, or with none away from the last, whose replies then count no more. @param {Home} [home] */
+  turnTo(home) {
+    this.#home = home;
+    this.#dropExpired();
+    if (home) for (const order of this.#waiting) void this.#send(order, home);
+  }
+
+  /** Fails all, from now on too. @param {unknown} cause */
+  end(cause) {
+    this.#cause ??= cause;
+    for (const { reply } of this.#waiting.splice(0)) reply.reject(cause);
+  }
+
+  /**
+   * @param {Order} order
+   * @param {Home} home
+   */
+  async #send(order, home) {
+    const { line } = home.door;
+    if (line.cause) return;
+    order.sentTo = home;
+    try {
+      const ack = await line.request(order.request);
+      for (const { reply } of this.#take(order, home, true)) reply.resolve(ack);
+    } catch (error) {
+      if (error === line.cause) return this.#dropExpired();
+      for (const { reply } of this.#take(order, home, reasonOf(error) === "no_quorum")) reply.reject(error);
+    }
+  }
+
+  /**
+   * Takes out the orders that a reply settles. Replies come in any order, so one that took effect also settles
+   * the earlier orders on its matter: sent to the next home, they would undo it.
+   * @param {Order} order
+   * @param {Home} from
+   * @param {boolean} tookEffect
+   */
+  #take(order, from, tookEffect) {
+    const { request } = order;
+    const upTo = from === this.#home ? this.#waiting.slice(0, this.#waiting.indexOf(order) + 1) : [];
+    const settled = upTo.filter((one) => one === order || (tookEffect && matterOf(one.request) === matterOf(request)));
+    this.#waiting = this.#waiting.filter((one) => !settled.includes(one));
+    if (tookEffect && settled.length > 0 && request.type === "hand") this.#raised = Boolean(request.raised);
+    return settled;
+  }
+
+  /** One that a live home has still gets its reply. */
+  #dropExpired() {
+    const live = this.#home?.silent || this.#home?.door.line.cause ? undefined : this.#home;
+    const dropped = this.#waiting.filter(({ expired, sentTo }) => expired && (!live || sentTo !== live));
+    this.#waiting = this.#waiting.filter((one) => !dropped.includes(one));
+    for (const { reply, sentTo } of dropped) {
+      reply.reject(sentTo ? new MeetingError("unconfirmed", "the relay was lost before it replied") : new MeetingError("disconnected", "there is no relay just now"));
+    }
+  }
+}

@@ -1,0 +1,204 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { checkToken } from "../src/index.js";
+import { outcomeOf, relays, tokenFor, trackOf, World } from "./world.js";
+
+async function joined(mock, role) {
+  const world = new World(mock, () => tokenFor(3600, role));
+  await world.pass(1000);
+  assertConnected(world);
+  return world;
+}
+
+function assertConnected({ cause, meeting }) {
+  assert.deepEqual([cause?.reason, meeting.state], [undefined, "connected"]);
+}
+
+const showTiles = ({ meeting }, count) => Array.from({ length: count }, (_, index) => meeting.show({}, { source: index + 1, layer: "low" }));
+
+test("a client whose token expired while it was offline fetches another and comes back", async ({ mock }) => {
+  const world = new World(mock, ({ offline }) => (offline ? Promise.reject(new TypeError("offline")) : tokenFor(60)));
+  await world.pass(1000);
+  assertConnected(world);
+  world.goOffline();
+  await world.pass(240_000);
+  world.offline = false;
+  await world.pass(70_000);
+  assertConnected(world);
+});
+
+for (const [how, fetch] of Object.entries({ fails: () => Promise.reject(new TypeError("down")), hangs: () => new Promise(() => {}) })) {
+  test(`a client whose token is refused waits for an application server that ${how}`, async ({ mock }) => {
+    const world = new World(mock, ({ serverDown }) => (serverDown ? fetch() : tokenFor(3600)));
+    await world.pass(1000);
+    world.serverDown = true;
+    world.refuses = () => (world.serverDown ? "bad_token" : undefined);
+    world.crash();
+    await world.pass(40_000);
+    world.serverDown = false;
+    await world.pass(11_000);
+    assertConnected(world);
+  });
+}
+
+test("a token ends a meeting only if more than one relay refuses it", async ({ mock }) => {
+  const token = tokenFor(1e6);
+  const world = new World(mock, () => token);
+  await world.pass(1000);
+  let refusals = 1;
+  world.refuses = ({ type }) => (type === "join" && refusals-- > 0 ? "bad_token" : undefined);
+  world.crash();
+  await world.pass(3000);
+  assertConnected(world);
+  refusals = Infinity;
+  world.crash();
+  await world.pass(3000);
+  assert.equal(world.cause?.reason, "bad_token");
+});
+
+for (const [when, wait] of Object.entries({ "before a failover": 1000, "during one": 0 })) {
+  test(`a view that is refused ${when} does not end the meeting`, async ({ mock }) => {
+    const world = await joined(mock);
+    showTiles(world, 1);
+    await world.pass(1000);
+    showTiles(world, 65);
+    await world.pass(wait);
+    world.crash();
+    await world.pass(3000);
+    assertConnected(world);
+    assert.equal(world.held.view.tiles.length, 1);
+  });
+}
+
+test("a request that is too long to read fails alone", async ({ mock }) => {
+  const world = await joined(mock, "host");
+  world.delays = ({ type }) => (type === "mute" ? 500 : 0);
+  world.refuses = ({ participant = "" }) => (participant.length > 1000 ? (world.held.socket.tell({ type: "closed", reason: "bad_request" }), "bad_request") : undefined);
+  const outcomes = ["ada", "x".repeat(100_000)].map((participant) => outcomeOf(world.meeting.host.setMuted(participant, true)));
+  await world.pass(3000);
+  assertConnected(world);
+  assert.deepEqual(outcomes.map(({ state }) => state), ["done", "bad_request"]);
+});
+
+test("a track that a relay refuses is dropped", async ({ mock }) => {
+  const world = await joined(mock, "speaker");
+  world.refuses = ({ publish }) => (publish?.length > 0 ? "bad_request" : undefined);
+  const publishing = outcomeOf(world.meeting.publish("camera", trackOf("video")));
+  await world.pass(100);
+  world.crash();
+  await world.pass(3000);
+  assertConnected(world);
+  assert.deepEqual([publishing.state, world.meeting.published("camera")], ["bad_request", undefined]);
+});
+
+test("a track that starts while there is no relay waits for one, and one that stops does not", async ({ mock }) => {
+  const world = await joined(mock, "speaker");
+  world.goOffline();
+  await world.pass(100);
+  const outcomes = [world.meeting.publish("camera", trackOf("video")), world.meeting.publish("screen", null)].map(outcomeOf);
+  await world.pass(20_000);
+  assert.deepEqual(outcomes.map(({ state }) => state), ["pending", "done"]);
+  world.offline = false;
+  await world.pass(2000);
+  assert.deepEqual([outcomes[0].state, world.held.publish], ["done", ["camera"]]);
+});
+
+test("a leave during a failover reaches a relay, and sends it no media", async ({ mock }) => {
+  const world = await joined(mock, "speaker");
+  void world.meeting.publish("camera", trackOf("video"));
+  await world.pass(100);
+  world.senders = [];
+  world.crash();
+  await world.pass(10);
+  const leaving = outcomeOf(world.meeting.leave());
+  await world.pass(5000);
+  assert.deepEqual([leaving.state, world.held.left, world.cause.reason], ["done", true, "left"]);
+  assert.ok(world.senders.length > 0 && world.senders.every(({ track }) => !track));
+});
+
+test("a leave that no relay hears ends the meeting, and rejects each time", async ({ mock }) => {
+  const world = await joined(mock);
+  world.goOffline();
+  const first = outcomeOf(world.meeting.leave());
+  await world.pass(1100);
+  assert.equal(world.meeting.state, "ended");
+  await world.pass(4000);
+  const second = outcomeOf(world.meeting.leave());
+  await world.pass(5000);
+  assert.deepEqual([first.state, second.state, world.sockets.size], ["disconnected", "disconnected", 0]);
+});
+
+for (const greeting of ["full", "overloaded"]) {
+  test(`a client that only sends joins a relay that is ${greeting}`, async ({ mock }) => {
+    const world = new World(mock, () => tokenFor(3600, "speaker"));
+    world.greeting = greeting;
+    await world.pass(5000);
+    assertConnected(world);
+    assert.equal(world.requests.filter(({ type }) => type === "join").length, 1);
+  });
+}
+
+test("a hand that is raised during a hand-over reaches the next relay", async ({ mock }) => {
+  const world = await joined(mock);
+  world.roundTrip = 40;
+  world.drain();
+  await world.pass(100); // the next relay's hello is half a round trip away
+  const raising = outcomeOf(world.meeting.raiseHand(true));
+  await world.pass(3000);
+  assert.notEqual(world.held.socket.relay.name, "east-1");
+  assert.deepEqual([raising.state, world.held.raised], ["done", true]);
+});
+
+test("a hand drops if its owner was brought on stage between relays", async ({ mock }) => {
+  const world = await joined(mock);
+  void world.meeting.raiseHand(true);
+  await world.pass(100);
+  world.crash();
+  world.held.role = "speaker";
+  await world.pass(1000);
+  assert.deepEqual([world.meeting.handRaised, world.held.raised], [false, false]);
+});
+
+test("a ruling is not repeated after its opposite was acknowledged", async ({ mock }) => {
+  const world = await joined(mock, "host");
+  world.delays = ({ type }) => (type === "mute" ? 500 : 0);
+  const outcomes = [true, false].map((muted) => outcomeOf(world.meeting.host.setMuted("ada", muted)));
+  await world.pass(100);
+  world.crash();
+  await world.pass(3000);
+  assert.deepEqual([...outcomes.map(({ state }) => state), world.held.muted.ada], ["done", "done", false]);
+});
+
+test("a ruling that finds no relay in time says whether it may hold, and is not made later", async ({ mock }) => {
+  const world = await joined(mock, "host");
+  const sent = outcomeOf(world.meeting.host.setMuted("ada", true));
+  world.goOffline();
+  await world.pass(100);
+  const unsent = outcomeOf(world.meeting.host.setMuted("bo", true));
+  await world.pass(11_000);
+  world.offline = false;
+  await world.pass(3000);
+  assertConnected(world);
+  assert.deepEqual([sent.state, unsent.state, world.held.muted], ["unconfirmed", "disconnected", {}]);
+});
+
+test("a relay that answers pings but not a request is left", async ({ mock }) => {
+  const world = await joined(mock);
+  world.delays = ({ type }) => (type === "hand" && world.meeting.relay.name === "east-1" ? 60_000 : 0);
+  const raising = outcomeOf(world.meeting.raiseHand(true));
+  await world.pass(3500);
+  assert.equal(raising.state, "done");
+});
+
+test("a meeting and a check of a token name the other relays, which serve when the first is down", async ({ mock }) => {
+  const world = await joined(mock);
+  world.crash();
+  await world.pass(1000);
+  const known = world.meeting.relays;
+  assert.deepEqual([known[0], known.toSorted()], [world.meeting.relay.url, relays.map(({ url }) => url)]);
+  world.refuses = () => "";
+  const checking = checkToken([relays[0].url, relays[1].url], tokenFor(3600));
+  await world.pass(1000);
+  assert.deepEqual((await checking).relays, [1, 0, 2].map((index) => relays[index].url));
+});

@@ -1,0 +1,154 @@
+import { setImmediate } from "node:timers";
+
+import { Meeting } from "../src/index.js";
+
+export const relays = ["east-1", "east-2", "east-3"].map((name) => ({ name, region: "east", url: `ws://${name}/v1/signal` }));
+
+/** A token that expires so many seconds from now. */
+export const tokenFor = (seconds, role) => `header.${btoa(JSON.stringify({ meeting: "all-hands", sub: "viewer", role, exp: Date.now() / 1000 + seconds }))}.seal`;
+
+export const trackOf = (kind) => Object.assign(new EventTarget(), { kind, getSettings: () => ({}) });
+
+/** Follows a call. Its `state` is "pending", "done", or the reason of its error. */
+export function outcomeOf(promise) {
+  const outcome = { state: "pending" };
+  promise.then(() => (outcome.state = "done"), (error) => (outcome.state = error.reason));
+  return outcome;
+}
+
+/** Three scripted relays and one client, on a clock that `pass` moves. Media comes up as soon as it has its answer. */
+export class World {
+  offline = false;
+  down = [];
+  paused = [];
+  roundTrip = 10;
+  /** The reason in every hello. */
+  greeting = undefined;
+  /** Gives the reason to refuse a request, if any. */
+  refuses = () => undefined;
+  /** Gives how much longer the reply to a request takes. */
+  delays = () => 0;
+  sockets = new Set();
+  /** Those that reached a relay. */
+  requests = [];
+  senders = [];
+  /** What the cluster holds, and so what others see. */
+  held = { muted: {}, publish: [] };
+
+  constructor(mock, token, options = {}) {
+    mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
+    mock.method(performance, "now", Date.now);
+    this.mock = mock;
+    installBrowser(this);
+    this.meeting = new Meeting({ relays: [relays[0].url], token: () => token(this), slots: 0, voices: 0, ...options });
+    this.meeting.on("ended", (cause) => (this.cause = cause));
+    this.meeting.join().catch(() => {});
+  }
+
+  async pass(milliseconds) {
+    for (let passed = 0; passed < milliseconds; passed += 10) {
+      await new Promise(setImmediate);
+      this.mock.timers.tick(10);
+    }
+  }
+
+  cut(applies = () => true) {
+    for (const socket of [...this.sockets].filter(applies)) socket.onclose?.();
+  }
+
+  crash(name = this.meeting.relay.name) {
+    this.down.push(name);
+    this.cut((socket) => socket.relay.name === name);
+  }
+
+  drain() {
+    this.down.push(this.held.socket.relay.name);
+    this.held.socket.tell({ type: "move", reason: "draining" });
+  }
+
+  pause() {
+    this.paused.push(this.meeting.relay.name);
+  }
+
+  goOffline() {
+    this.offline = true;
+    this.cut();
+  }
+
+  serve(socket, request) {
+    const { type, id } = request;
+    if (type === "ping") return socket.tell({ type: "pong", id });
+    this.requests.push(request);
+    const reason = this.refuses(request, socket.relay.name) ?? this.#refusal(socket, request);
+    if (!reason) this.#apply(socket, request);
+    socket.tell({ type: reason ? "refused" : "ack", id, reason }, this.delays(request));
+  }
+
+  #refusal(socket, { type, token, view }) {
+    const outlived = type === "join" && 1000 * JSON.parse(atob(token.split(".")[1])).exp < Date.now() - 150_000; // no resume token stands in for that long
+    if (outlived) return "bad_token";
+    if (view?.tiles.length > 64) return "bad_request";
+    if (type === "join") return this.held.left ? "ended" : undefined;
+    return socket === this.held.socket || ["reserve", "hand_over"].includes(type) ? undefined : "superseded";
+  }
+
+  #apply(socket, request) {
+    const { held } = this;
+    const { type, id, view, publish, raised, token, participant } = request;
+    if (type === "join") {
+      held.socket = socket;
+      socket.tell({ type: "answer", id, sdp: "", resume: `of ${socket.relay.name}` });
+      if (held.role) socket.tell({ type: "standing", role: held.role });
+    }
+    if (view && !(view.version < held.view?.version)) held.view = view;
+    if (publish) held.publish = publish.map(({ kind }) => kind);
+    if (type === "join" || type === "hand") held.raised = raised;
+    if (type === "join" || type === "renew") held.token = token;
+    if (type === "mute" || type === "unmute") held.muted[participant] = type === "mute";
+    if (type === "pin_floor" || type === "unpin_floor") held.pinned = request.source;
+    if (type === "leave") held.left = true;
+  }
+}
+
+function installBrowser(world) {
+  globalThis.WebSocket = class {
+    constructor(url) {
+      this.relay = relays.find((relay) => relay.url === url);
+      world.sockets.add(this);
+      if (world.offline || world.down.includes(this.relay.name)) setTimeout(() => this.onclose?.(), 10);
+      else this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: relays.filter((relay) => relay !== this.relay) }, 1.5 * world.roundTrip);
+    }
+    #travel(milliseconds, arrive) {
+      if (!world.paused.includes(this.relay.name)) setTimeout(arrive, world.roundTrip / 2 + milliseconds);
+    }
+    tell(message, delay = 0) {
+      this.#travel(delay, () => this.onmessage?.({ data: JSON.stringify(message) }));
+    }
+    send(text) {
+      this.#travel(0, () => world.sockets.has(this) && world.serve(this, JSON.parse(text)));
+    }
+    close() {
+      world.sockets.delete(this);
+    }
+  };
+  globalThis.RTCRtpReceiver = globalThis.RTCRtpSender = { getCapabilities: () => null };
+  globalThis.RTCPeerConnection = class {
+    localDescription = { sdp: "offer" };
+    addTransceiver() {
+      const sender = { track: null, getParameters: () => ({ encodings: [] }), setParameters: async () => {}, replaceTrack: async (track) => (sender.track = track) };
+      world.senders.push(sender);
+      return { setCodecPreferences() {}, sender };
+    }
+    getTransceivers = () => [];
+    getStats = async () => new Map();
+    setLocalDescription = async () => {};
+    setRemoteDescription = async () => Object.assign(this, { connectionState: "connected" }).onconnectionstatechange();
+    close() {}
+  };
+  globalThis.document = new EventTarget();
+  globalThis.ResizeObserver = class {
+    observe() {}
+    unobserve() {}
+    disconnect() {}
+  };
+}
