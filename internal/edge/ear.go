@@ -32,14 +32,15 @@ type ear struct {
 	had         *position // the client's, in that source
 
 	ssrc                      uint32
+	format                    Format
 	seq                       uint16 // of the last packet
 	timestamp, timestampShift uint32 // of the last packet, and from its source's
 	clockOrigin               uint32
 	packets, octets           uint32
 }
 
-func newEar(ssrc uint32, random *rand.Rand) ear {
-	return ear{ssrc: ssrc, seq: uint16(random.IntN(1 << 15)), clockOrigin: random.Uint32()}
+func newEar(ssrc uint32, format Format, random *rand.Rand) ear {
+	return ear{ssrc: ssrc, format: format, seq: uint16(random.IntN(1 << 15)), clockOrigin: random.Uint32()}
 }
 
 func (e *ear) clock(now mono.Time) uint32 {
@@ -68,6 +69,7 @@ func (e *ear) advance(now mono.Time, src *source, packet *media.Packet, opens bo
 // queuedSound is a packet that has its place in an audio slot, and has yet to leave.
 type queuedSound struct {
 	*heard
+	format          Format
 	ssrc, timestamp uint32
 	seq             uint16
 	opens           bool
@@ -96,8 +98,8 @@ func (c *Client) numberSound(now mono.Time, e *ear, h *heard) queuedSound {
 	e.packets, e.octets = e.packets+1, e.octets+uint32(len(h.sound.Opus))
 	e.opus, earlier.By = h.sound.Opus, e.timestamp-before
 	headers := c.hearing.headerLen() + c.wire.overhead
-	q := queuedSound{heard: h, ssrc: e.ssrc, timestamp: e.timestamp, seq: e.seq, opens: opens, size: headers + len(e.opus)}
-	doubles := c.hearing.red != 0 && !c.mile.limited && c.mile.estimator.Loss() >= codec.REDLoss
+	q := queuedSound{heard: h, format: e.format, ssrc: e.ssrc, timestamp: e.timestamp, seq: e.seq, opens: opens, size: headers + len(e.opus)}
+	doubles := e.format.RED != 0 && !c.mile.limited && c.mile.estimator.Loss() >= codec.REDLoss
 	if doubles && follows && !opens && earlier.Fits(e.opus, maxDatagram-headers) {
 		q.earlier, q.size = earlier, q.size+codec.REDOverhead+len(earlier.Payload)
 	}
@@ -110,7 +112,7 @@ func (c *Client) sendSound(now mono.Time, q *queuedSound, padding int) {
 	h := c.hearing
 	padding = allowedPadding(q.size, padding, true)
 	packet := c.link.Buffer()[:fixedHeader]
-	packet[0], packet[1] = rtpVersion|rtpExtension|1, h.payloadType
+	packet[0], packet[1] = rtpVersion|rtpExtension|1, q.format.PayloadType
 	if q.opens {
 		packet[1] |= rtpMarker
 	}
@@ -142,8 +144,8 @@ func (c *Client) sendSound(now mono.Time, q *queuedSound, padding int) {
 	if q.earlier.Payload == nil {
 		packet = append(packet, sound.Opus...)
 	} else {
-		packet[1] = h.red
-		packet = codec.AppendRED(packet, h.payloadType, q.earlier, sound.Opus)
+		packet[1] = q.format.RED
+		packet = codec.AppendRED(packet, q.format.PayloadType, q.earlier, sound.Opus)
 	}
 	c.link.SendRTP(appendPadding(packet, rest), headerLen)
 

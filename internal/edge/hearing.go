@@ -27,12 +27,11 @@ const (
 
 // hearing is the part of a client that receives sound.
 type hearing struct {
-	ears             []ear
-	next             uint64 // the meeting's next sound for this client
-	participant      string
-	stopped          *source // the microphone by which it was told that it gets no sound
-	payloadType, red uint8
-	extensions       Extensions
+	ears        []ear
+	next        uint64 // the meeting's next sound for this client
+	participant string
+	stopped     *source // the microphone by which it was told that it gets no sound
+	extensions  Extensions
 }
 
 // voice is how a microphone sounds at this shard.
@@ -62,15 +61,12 @@ func (c *Client) listen(session *Session) {
 	if len(session.Voices) == 0 || len(session.Sound.Codecs) == 0 {
 		return
 	}
-	h := &hearing{
-		next: c.meeting.chorus.count, participant: session.Participant, payloadType: session.Sound.Codecs[0].PayloadType, extensions: session.Sound.Extensions,
-		red: session.Sound.Codecs[0].RED,
-	}
+	h := &hearing{next: c.meeting.chorus.count, participant: session.Participant, extensions: session.Sound.Extensions}
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0
 	}
-	for _, ssrc := range session.Voices[:min(len(session.Voices), protocol.MaxVoices)] {
-		h.ears = append(h.ears, newEar(ssrc, c.shard.random))
+	for i, ssrc := range session.Voices[:min(len(session.Voices), protocol.MaxVoices)] {
+		h.ears = append(h.ears, newEar(ssrc, session.Sound.Codecs[min(i, len(session.Sound.Codecs)-1)], c.shard.random))
 	}
 	m := c.meeting
 	c.hearing, m.listeners = h, append(m.listeners, c.place)

@@ -217,6 +217,11 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 			}
 		}
 	}
+	if !wasListed || before.Codec != event.Codec {
+		for _, c := range m.clients {
+			c.refit(now, src)
+		}
+	}
 	// A mere change of rates waits for each viewer's next review.
 	if !wasListed || before.Incarnation != event.Incarnation {
 		src.restart(now)

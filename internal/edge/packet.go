@@ -56,6 +56,19 @@ func (w *wireFormat) carries(format media.Codec) bool {
 	return int(format) < codecCount && w.carried[format]
 }
 
+// format is the one in which the slot is sent a codec, or zero if its section has none.
+func (s *slot) format(of media.Codec) Format {
+	if s.Formats == nil {
+		return s.client.wire.formats[of]
+	}
+	for _, format := range s.Formats {
+		if format.Codec == of {
+			return format
+		}
+	}
+	return Format{}
+}
+
 // extends reports whether packets of video have a header extension.
 func (w *wireFormat) extends() bool { return w.headerLen > fixedHeader }
 
@@ -107,7 +120,7 @@ func (c *Client) send(now mono.Time, s *slot, r *record, original uint16) int {
 
 // write builds a record's packet, hands it to the link, and returns its size on the network.
 func (c *Client) write(s *slot, r *record, number, original uint16) int {
-	w, format := &c.wire, c.wire.formats[r.packet.Codec]
+	w, format := &c.wire, s.format(r.packet.Codec)
 	hasMedia := r.flags&empty == 0
 	payload, notes := codec.Detach(r.packet)
 	packet := c.link.Buffer()[:fixedHeader]

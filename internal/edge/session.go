@@ -33,7 +33,8 @@ type Session struct {
 	// Slots are where the client receives, in the formats of Down. At most MaxSlots are used.
 	Slots []SlotTrack
 	Down  Formats
-	// Voices are the SSRCs of the audio slots, in the format of Sound. At most protocol.MaxVoices are used.
+	// Voices are the SSRCs of the audio slots, each in the format of Sound that has its place, or else the last.
+	// At most protocol.MaxVoices are used.
 	Voices []uint32
 	Sound  Formats
 	// Tracks are where the client sends, in the formats of Up.
@@ -50,6 +51,8 @@ type Session struct {
 type SlotTrack struct {
 	SSRC uint32
 	RTX  uint32 // the SSRC of resends, or zero
+	// Formats are those of Down that its section has. Nil means all.
+	Formats []Format
 }
 
 // SendTrack is a section on which the client sends.

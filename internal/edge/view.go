@@ -129,35 +129,33 @@ func (c *Client) listPicks() []pick {
 
 // assign puts the view's sources into slots. A source that stays in the view stays in its slot.
 func (c *Client) assign(now mono.Time) {
-	all := c.listPicks()
-	defer clear(all)
-	picks, surplus := all[:min(len(all), len(c.slots))], all[min(len(all), len(c.slots)):]
+	picks := c.listPicks()
+	defer clear(picks)
 	var stageSlot *slot
 	for _, s := range c.showing {
-		if i := slices.IndexFunc(picks, func(p pick) bool { return p.Source == s.source.key.ID }); i >= 0 {
+		if i := slices.IndexFunc(picks, func(p pick) bool { return p.Source == s.source.key.ID }); i >= 0 && s.fits(s.source) {
 			picks[i].slot = s
 			continue
 		}
-		if s.told != (status{}) {
-			c.leaveTold(s.source.key.ID)
-		}
-		s.vacate()
+		s.release()
 		if s.stage {
 			stageSlot = s
 		}
 	}
 	c.showing = c.showing[:0]
-	vacant := 0
-	for _, p := range picks {
+	var surplus []pick
+	for rank, p := range picks {
 		s := p.slot
 		if s == nil {
 			// The stage keeps its slot where it can, so that a browser keeps its large decoder.
+			src := c.meeting.sources[p.Source]
 			s = stageSlot
-			if s == nil || !p.stage {
-				for c.slots[vacant].source != nil {
-					vacant++
-				}
-				s = &c.slots[vacant]
+			if s == nil || !p.stage || !s.fits(src) {
+				s = c.freeSlot(src, picks[rank+1:])
+			}
+			if s == nil {
+				surplus = append(surplus, p)
+				continue
 			}
 			s.take(now, c.meeting.source(p.Source))
 			if slices.Contains(c.unslotted, p.Source) {
@@ -174,6 +172,41 @@ func (c *Client) assign(now mono.Time) {
 	c.refuseSurplus(surplus)
 	c.forgetProgress(now)
 	c.reviewSoon(now)
+}
+
+// fits is false of a source whose codec only the client's other slots have. Nil is one that is not listed.
+func (s *slot) fits(src *source) bool {
+	return src == nil || !src.listed || !s.client.wire.carries(src.Codec) || s.format(src.Codec).PayloadType != 0
+}
+
+// freeSlot returns the vacant slot with the fewest formats that fits a source, or else takes that of the least important of lesser, or is nil.
+func (c *Client) freeSlot(src *source, lesser []pick) (free *slot) {
+	for i := range c.slots {
+		if s := &c.slots[i]; s.source == nil && s.fits(src) && (free == nil || len(s.Formats) < len(free.Formats)) {
+			free = s
+		}
+	}
+	for i := len(lesser) - 1; i >= 0 && free == nil; i-- {
+		if s := lesser[i].slot; s != nil && s.fits(src) {
+			s.release()
+			free, lesser[i].slot = s, nil
+		}
+	}
+	return free
+}
+
+func (s *slot) release() {
+	if s.told != (status{}) {
+		s.client.leaveTold(s.source.key.ID)
+	}
+	s.vacate()
+}
+
+// refit moves a source whose codec has just become known, if it needs another slot.
+func (c *Client) refit(now mono.Time, src *source) {
+	if s := c.slotOf(src.key.ID); s != nil && !s.fits(src) || slices.Contains(c.unslotted, src.key.ID) {
+		c.assign(now)
+	}
 }
 
 func (c *Client) refuseSurplus(surplus []pick) {

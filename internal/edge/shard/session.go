@@ -17,15 +17,12 @@ func SessionOf(a Attachment) edge.Session {
 	for _, section := range a.Peer.Slots {
 		if section.Audio {
 			session.Voices = append(session.Voices, section.SSRC)
-			if len(session.Voices) == 1 {
-				addFormats(&session.Sound, section)
-			}
+			addSlot(&session.Sound, section.Extensions, formatsOf(section)[:1])
 			continue
 		}
-		if len(session.Slots) == 0 {
-			addFormats(&session.Down, section)
-		}
-		session.Slots = append(session.Slots, edge.SlotTrack{SSRC: section.SSRC, RTX: section.RTXSSRC})
+		slot := edge.SlotTrack{SSRC: section.SSRC, RTX: section.RTXSSRC, Formats: formatsOf(section)}
+		addSlot(&session.Down, section.Extensions, slot.Formats)
+		session.Slots = append(session.Slots, slot)
 	}
 	for _, section := range a.Peer.Uplinks {
 		addFormats(&session.Up, section)
@@ -49,21 +46,44 @@ func SessionOf(a Attachment) edge.Session {
 	return session
 }
 
-// addFormats merges a section into its direction. Within a bundle, a number means the same in every section.
-func addFormats(formats *edge.Formats, section rtc.Section) {
-	for _, format := range section.Formats {
-		formats.Codecs = append(formats.Codecs, edge.Format(format))
+func formatsOf(section rtc.Section) []edge.Format {
+	formats := make([]edge.Format, len(section.Formats))
+	for i, format := range section.Formats {
+		formats[i] = edge.Format(format)
 	}
-	have, more := formats.Extensions, section.Extensions
-	formats.Extensions = edge.Extensions{
-		MID:         cmp.Or(have.MID, more.MID),
-		RID:         cmp.Or(have.RID, more.RID),
-		RepairedRID: cmp.Or(have.RepairedRID, more.RepairedRID),
-		TransportCC: cmp.Or(have.TransportCC, more.TransportCC),
-		AudioLevel:  cmp.Or(have.AudioLevel, more.AudioLevel),
-		Origin:      cmp.Or(have.Origin, more.Origin),
-		Colour:      cmp.Or(have.Colour, more.Colour),
-		Orientation: cmp.Or(have.Orientation, more.Orientation),
-		CaptureTime: cmp.Or(have.CaptureTime, more.CaptureTime),
+	return formats
+}
+
+// addSlot merges a slot into those of its kind. They are sent only the extensions that all of them have.
+func addSlot(formats *edge.Formats, extensions rtc.Extensions, codecs []edge.Format) {
+	if len(formats.Codecs) == 0 {
+		formats.Extensions = edge.Extensions(extensions)
+	}
+	formats.Codecs = append(formats.Codecs, codecs...)
+	formats.Extensions = mergeExtensions(formats.Extensions, extensions, func(have, more uint8) uint8 {
+		if have != more {
+			return 0
+		}
+		return have
+	})
+}
+
+// addFormats merges a sending section into the others. Within a bundle, a number means the same in every section.
+func addFormats(formats *edge.Formats, section rtc.Section) {
+	formats.Codecs = append(formats.Codecs, formatsOf(section)...)
+	formats.Extensions = mergeExtensions(formats.Extensions, section.Extensions, func(have, more uint8) uint8 { return cmp.Or(have, more) })
+}
+
+func mergeExtensions(have edge.Extensions, more rtc.Extensions, merge func(have, more uint8) uint8) edge.Extensions {
+	return edge.Extensions{
+		MID:         merge(have.MID, more.MID),
+		RID:         merge(have.RID, more.RID),
+		RepairedRID: merge(have.RepairedRID, more.RepairedRID),
+		TransportCC: merge(have.TransportCC, more.TransportCC),
+		AudioLevel:  merge(have.AudioLevel, more.AudioLevel),
+		Origin:      merge(have.Origin, more.Origin),
+		Colour:      merge(have.Colour, more.Colour),
+		Orientation: merge(have.Orientation, more.Orientation),
+		CaptureTime: merge(have.CaptureTime, more.CaptureTime),
 	}
 }
