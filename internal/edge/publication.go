@@ -225,6 +225,7 @@ func (c *Client) senderDoubted(event feed.SenderDoubted) {
 // Heard takes the time at which the system got any authentic packet of the client's. A connection that its sender
 // has left may still be kept alive, so that vouches only for a screen, which may rest, or an encoder, which never moves.
 func (c *Client) Heard(arrived mono.Time) {
+	c.troubles.heardAt = arrived
 	if s := c.sender; s != nil {
 		c.settleDoubts(arrived, func(source media.SourceKey) bool {
 			return s.encoder || slices.ContainsFunc(s.tracks, func(t *track) bool { return t.key == source && t.mayRest() })
