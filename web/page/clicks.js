@@ -5,13 +5,17 @@ import { byId, setText } from "./dom.js";
 /** The usual longest time between the two clicks of a double click, in milliseconds. */
 const doubleClickSpan = 500;
 
-/** By the second click a button may mean the opposite, or another may be in its place. Only those marked `data-repeats` take it. */
+/**
+ * By the second click a button may mean the opposite, or another may be in its place. Only those marked `data-repeats` take it.
+ * A button that rests fires `refused` in place of `click`.
+ */
 export function ignoreSecondClicks() {
   const filter = (/** @type {MouseEvent} */ event) => {
     const button = event.target instanceof Element && event.target.closest("button");
     if (!button || button.hasAttribute("data-repeats") || (event.detail < 2 && !button.closest("[data-resting]"))) return;
     event.preventDefault();
     event.stopPropagation();
+    if (event.detail < 2) button.dispatchEvent(new Event("refused", { bubbles: true }));
   };
   addEventListener("click", filter, { capture: true });
 }
@@ -23,10 +27,10 @@ const restTimers = new WeakMap();
  * Has a part of the page take no click for a moment. That covers taps and keys, which a browser does not count in pairs.
  * @param {HTMLElement} part
  */
-export function rest(part) {
+export function rest(part, span = doubleClickSpan) {
   clearTimeout(restTimers.get(part));
   part.toggleAttribute("data-resting", true);
-  restTimers.set(part, setTimeout(() => part.removeAttribute("data-resting"), doubleClickSpan));
+  restTimers.set(part, setTimeout(() => part.removeAttribute("data-resting"), span));
 }
 
 /**

@@ -13,15 +13,20 @@ const choices = /** @type {const} */ ([
 
 /**
  * The person's own camera, microphone and screen. One that is off is released, so its light goes out.
- * @extends {Emitter<{track: Kind, output: string, problem: string}>}
+ * @extends {Emitter<{wish: Kind, track: Kind, output: string, problem: string}>}
  */
 export class Devices extends Emitter {
   /** @type {Map<Kind, MediaStreamTrack>} */
   tracks = new Map();
   /** Whether the person may turn a kind on. @type {(kind: Kind) => boolean} */
   allowed = () => false;
-  /** The latest request for each kind. An earlier one that is granted late is dropped. @type {Map<Kind, object>} */
+  /** The latest request for each kind. An earlier one that is granted late is dropped. @type {Map<Kind, {on: boolean}>} */
   #requests = new Map();
+
+  /** Whether a kind is on, or on its way. @param {Kind} kind */
+  wanted(kind) {
+    return this.#requests.get(kind)?.on ?? false;
+  }
 
   /**
    * Turns a kind on or off, also for after a reload.
@@ -42,7 +47,7 @@ export class Devices extends Emitter {
   /** Turns off what is not allowed. It stays off when it is allowed again. */
   dropForbidden() {
     for (const kind of /** @type {const} */ (["camera", "microphone", "screen"])) {
-      const on = kind === "screen" ? this.tracks.has(kind) : memory[kind];
+      const on = kind === "screen" ? this.wanted(kind) : memory[kind];
       if (on && !this.allowed(kind)) void this.set(kind, false);
     }
   }
@@ -52,15 +57,16 @@ export class Devices extends Emitter {
    * @param {boolean} on
    */
   async #switch(kind, on) {
-    const request = {};
+    const request = { on };
     this.#requests.set(kind, request);
+    this.emit("wish", kind);
     this.tracks.get(kind)?.stop(); // a phone opens one camera at a time
     let track;
     try {
       track = on ? (await this.#open(kind)).getTracks()[0] : undefined;
     } catch (error) {
       const cancelled = kind === "screen" && error instanceof Error && error.name === "NotAllowedError";
-      if (!cancelled) this.emit("problem", deviceWords(kind === "screen" ? "screen sharing" : kind, error));
+      if (!cancelled && this.#requests.get(kind) === request) this.emit("problem", deviceWords(kind === "screen" ? "screen sharing" : kind, error));
     }
     if (this.#requests.get(kind) !== request) return track?.stop();
     if (on && !track && kind !== "screen") remember({ [kind]: false }); // it is shown as off
@@ -69,13 +75,15 @@ export class Devices extends Emitter {
       this.tracks.set(kind, track);
     } else {
       this.tracks.delete(kind);
+      request.on = false;
+      this.emit("wish", kind);
     }
     this.emit("track", kind);
   }
 
   /** @param {Kind} kind */
   toggle(kind) {
-    return this.set(kind, !this.tracks.has(kind));
+    return this.set(kind, !this.wanted(kind));
   }
 
   stop() {
@@ -90,12 +98,12 @@ export class Devices extends Emitter {
   bindButton(button, kind) {
     const [turnOff, turnOn] = kind === "camera" ? ["Turn camera off", "Turn camera on"] : ["Mute", "Unmute"];
     const draw = () => {
-      if (this.tracks.has(kind)) dress(button, kind, turnOff);
+      if (this.wanted(kind)) dress(button, kind, turnOff);
       else dress(button, `${kind}-off`, turnOn, "off");
-      button.toggleAttribute("data-repeats", this.tracks.has(kind)); // any click may turn it off
+      button.toggleAttribute("data-repeats", this.wanted(kind)); // any click may turn it off
     };
     button.onclick = () => this.toggle(kind);
-    this.on("track", draw);
+    this.on("wish", draw);
     draw();
   }
 
@@ -130,7 +138,7 @@ export class Devices extends Emitter {
   #choose(name, deviceId) {
     remember({ chosen: { ...memory.chosen, [name]: deviceId } });
     if (name === "output") this.emit("output", deviceId);
-    else if (this.tracks.has(name)) void this.set(name, true);
+    else if (this.wanted(name)) void this.set(name, true);
   }
 
   /** @param {Kind} kind */

@@ -17,8 +17,8 @@ export class Lobby {
   #token = byId("token", HTMLInputElement);
   #name = byId("name", HTMLInputElement);
   #rooms = byId("room-choice", HTMLSelectElement);
-  /** Whether the invitation is worth a try, once its relay has said. */
-  #usable = Promise.resolve(false);
+  /** Counts reviews, so that the answer to an earlier one is dropped. */
+  #reviews = 0;
   #refused = false;
   #stopLevel = () => {};
 
@@ -34,6 +34,7 @@ export class Lobby {
     devices.bindButton(byId("lobby-microphone"), "microphone");
     devices.bindChoices(byId("lobby-devices"));
     devices.on("track", (kind) => this.#preview(kind));
+    devices.on("wish", () => this.#notePreview());
     devices.on("problem", (words) => setText(byId("lobby-problem"), words));
 
     for (const id of ["name-field", "room-field", "status-link"]) byId(id).hidden = !demo;
@@ -75,32 +76,33 @@ export class Lobby {
 
   /** Finds out what the person may do, and shows it. */
   #review() {
+    this.#reviews++;
     setText(byId("lobby-problem"), "");
     setText(byId("lobby-title"), (!this.#demo && this.#claims()?.meeting) || "Join a meeting");
     if (this.#demo) {
       const sends = !this.#demo.rooms[this.#rooms.selectedIndex]?.watch_only;
       this.#offer("Open this page in a second tab to meet yourself from another region.", () => sends);
-      this.#usable = Promise.resolve(true);
     } else {
-      this.#usable = this.#checkInvitation();
+      void this.#checkInvitation();
     }
   }
 
   async #checkInvitation() {
     const token = tokenIn(this.#token.value);
     const claims = this.#claims();
+    const review = this.#reviews;
     if (!claims) return this.#refuse(token && "That invitation is cut short or damaged. Copy the whole link, or ask for a new one.");
     this.#refused = false;
     this.#offer("Checking your invitation…");
+    showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
     const outcome = await checkToken(ownRelay, token).catch((error) => ({ error }));
-    if (token !== tokenIn(this.#token.value)) return false;
+    if (review !== this.#reviews) return;
     if ("error" in outcome && bars(outcome.error)) return this.#refuse(failureWords(outcome.error));
     // A relay that cannot tell leaves it to the join, which tries others too.
     const { role, muted } = "error" in outcome ? { role: claims.role, muted: /** @type {Kind[]} */ ([]) } : outcome;
     const sends = role !== "audience";
     const manner = !sends ? ", to watch and listen" : muted.includes("microphone") ? ". A host has muted you" : "";
     this.#offer(`You join as ${claims.name || claims.participant}${manner}.`, (kind) => sends && !muted.includes(kind));
-    return true;
   }
 
   /** @param {string} words */
@@ -109,7 +111,6 @@ export class Lobby {
     this.#offer("Open the link in your invitation, or paste it here.");
     byId("token-field").hidden = false;
     setText(byId("lobby-problem"), words);
-    return false;
   }
 
   /**
@@ -118,10 +119,15 @@ export class Lobby {
    */
   #offer(note, allowed = () => false) {
     setText(byId("lobby-note"), note);
-    setText(byId("preview-note"), "Starting your camera…");
+    showBusy("");
     byId("preview").hidden = !allowed("camera") && !allowed("microphone");
     this.#devices.allowed = allowed;
     this.#devices.restore();
+  }
+
+  #notePreview() {
+    const note = !this.#devices.wanted("camera") ? "Your camera is off" : this.#devices.tracks.has("camera") ? "" : "Starting your camera…";
+    setText(byId("preview-note"), note);
   }
 
   /** @param {string} kind */
@@ -130,7 +136,7 @@ export class Lobby {
     if (kind === "camera") {
       const track = shown ? this.#devices.tracks.get(kind) : undefined;
       byId("preview-video", HTMLVideoElement).srcObject = track ? new MediaStream([track]) : null;
-      setText(byId("preview-note"), track ? "" : "Your camera is off");
+      this.#notePreview();
     } else if (kind === "microphone") {
       const track = shown ? this.#devices.tracks.get(kind) : undefined;
       this.#stopLevel();
@@ -141,15 +147,13 @@ export class Lobby {
 
   /** @param {(entry: Entry) => Promise<void>} join */
   async #submit(join) {
-    const button = byId("join");
-    if (button.ariaDisabled === "true") return;
+    if (byId("join").ariaDisabled === "true") return;
     if (!this.#demo && !this.#claims()) return setText(byId("lobby-problem"), "That is not an invitation link or a token.");
     if (this.#refused) return this.#review(); // a host may have let the person back in, who has yet to see their preview
-    button.ariaDisabled = "true"; // a disabled button would lose the focus
-    setText(button, "Joining…");
+    showBusy("Joining…");
+    this.#token.readOnly = true;
     setText(byId("lobby-problem"), "");
     try {
-      if (!(await this.#usable)) return;
       this.#keepFields();
       this.#devices.dropForbidden();
       await join(this.#demo ? await demoEntry(memory.room, memory.name) : invitedEntry(memory.token));
@@ -159,10 +163,16 @@ export class Lobby {
       if (bars(error) && !this.#demo) this.#refuse(failureWords(error));
       else setText(byId("lobby-problem"), failureWords(error));
     } finally {
-      button.ariaDisabled = null;
-      setText(button, "Join");
+      showBusy("");
+      this.#token.readOnly = false;
     }
   }
+}
+
+/** Has the button say what it waits for, or with nothing offer to join. @param {string} words */
+function showBusy(words) {
+  byId("join").ariaDisabled = words ? "true" : null; // a disabled button would lose the focus
+  setText(byId("join"), words || "Join");
 }
 
 /**

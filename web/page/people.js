@@ -1,3 +1,4 @@
+import { Aim } from "./aim.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { actionLabels, actions, stateWords } from "./rows.js";
@@ -11,6 +12,8 @@ const ending = {
   consequence: "Everybody is put out, and their links stop working. This cannot be undone.",
   yes: "End it for everyone",
 };
+
+const listChanged = "The list changed as you clicked, so that click did nothing. Look again.";
 
 /** @param {string} name */
 const removal = (name) => ({ question: `Remove ${name}?`, consequence: "They cannot join again until a host lets them back in.", yes: "Remove" });
@@ -32,21 +35,28 @@ export class People {
   /** @type {Map<string, Row>} */
   #rows = new Map();
   #hands = 0;
+  #aim;
+  /** Why actions failed, by their names, until each is tried again or the list is closed. @type {Map<string, string>} */
+  #problems = new Map();
 
   /**
    * @param {Meeting} meeting
    * @param {(words: string) => void} tell
+   * @param {AbortSignal} signal Says that the meeting is over.
    */
-  constructor(meeting, tell) {
+  constructor(meeting, tell, signal) {
     this.#meeting = meeting;
     this.#tell = tell;
-    byId("end").onclick = () => confirmThen(ending, () => this.#attempt(meeting.host.endMeeting().then(tellOfUnreached)));
+    this.#aim = new Aim(this.#dialog, { refused: () => this.#report("", listChanged), idle: () => this.draw() }, signal);
+    byId("confirm").onsubmit = () => this.#aim.uncover(byId("confirm"));
+    byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached)));
     setText(byId("farewell-problem"), "");
     byId("open-people").onclick = () => {
-      setText(byId("people-problem"), "");
+      this.#problems.clear();
+      this.#rows.clear();
+      this.#drawList();
       rest(byId("people-list"));
       this.#dialog.showModal();
-      this.draw();
     };
   }
 
@@ -59,7 +69,7 @@ export class People {
     dress(button, "people", "Host controls");
     if (count > 0) button.dataset.hands = String(count);
     else delete button.dataset.hands;
-    if (this.#dialog.open) this.#drawList();
+    if (this.#dialog.open) this.#aim.redraw(() => this.#drawList());
 
     const more = count > this.#hands;
     this.#hands = count;
@@ -68,7 +78,10 @@ export class People {
 
   #drawList() {
     const { people: { listed, full }, hands } = this.#meeting.host;
-    this.#rows = new Map(listed.map(({ participant }) => [participant, this.#rows.get(participant) ?? new Row()]));
+    const ids = listed.map(({ participant }) => participant);
+    const order = this.#aim.working ? new Set([...this.#rows.keys(), ...ids]) : ids;
+    this.#rows = new Map([...order].map((id) => [id, this.#rows.get(id) ?? new Row(this.#aim)]));
+    for (const [id, { root }] of this.#rows) root.classList.toggle("vacant", !ids.includes(id));
     for (const person of listed) this.#drawRow(person, full);
     setChildren(byId("people-list"), [...this.#rows.values()].map(({ root }) => root));
     const unlisted = hands.count - listed.filter(({ raised }) => raised).length;
@@ -78,6 +91,7 @@ export class People {
       listed.length > 0 && !full && "There are more people than this list can show.",
     ];
     setText(byId("people-note"), notes.filter(Boolean).join(" "));
+    setText(byId("people-problem"), [...this.#problems.values()].join("\n"));
   }
 
   /**
@@ -99,28 +113,45 @@ export class People {
     this.#rows.get(participant)?.draw(
       { name: nameOf(person), self: context.self, state: stateWords(person, context), unconfirmed: person.unconfirmed ?? false },
       actionLabels(person, context),
-      (action) => (action === "floor" ? this.#attempt(this.#meeting.host.pinFloor(context.spotlit ? null : (video?.id ?? null))) : this.#rule(person, action)),
+      (action, name) => {
+        if (action === "floor") this.#attempt(name, this.#meeting.host.pinFloor(context.spotlit ? null : (video?.id ?? null)));
+        else this.#rule(person, action, name);
+      },
     );
   }
 
   /**
    * @param {Person} person As their row showed them.
    * @param {Exclude<Action, "floor">} action
+   * @param {string} name Of its button.
    */
-  #rule(person, action) {
+  #rule(person, action, name) {
     const { host } = this.#meeting;
     const { participant, role, muted = [], removed } = person;
-    if (action === "stage") this.#attempt(host.setRole(participant, role === "speaker" ? "audience" : "speaker"));
-    else if (action !== "remove") this.#attempt(host.setMuted(participant, !muted.includes(action), action));
-    else if (removed) this.#attempt(host.readmit(participant));
-    else confirmThen(removal(nameOf(person)), () => this.#attempt(host.remove(participant)));
+    if (action === "stage") this.#attempt(name, host.setRole(participant, role === "speaker" ? "audience" : "speaker"));
+    else if (action !== "remove") this.#attempt(name, host.setMuted(participant, !muted.includes(action), action));
+    else if (removed) this.#attempt(name, host.readmit(participant));
+    else confirmThen(removal(nameOf(person)), () => this.#attempt(name, host.remove(participant)));
   }
 
-  /** @param {Promise<unknown>} action */
-  #attempt(action) {
-    rest(byId("people-list")); // its rows are about to change
-    setText(byId("people-problem"), "");
-    action.catch((error) => setText(byId("people-problem"), failureWords(error)));
+  /**
+   * @param {string} name
+   * @param {Promise<unknown>} action
+   */
+  #attempt(name, action) {
+    for (const outdated of ["", name]) this.#problems.delete(outdated);
+    this.draw();
+    action.catch((error) => this.#report(name, `${name}. ${failureWords(error)}`));
+  }
+
+  /**
+   * @param {string} name Of the action, or empty for a click that was refused.
+   * @param {string} words
+   */
+  #report(name, words) {
+    if (!this.#dialog.open) return this.#tell(words);
+    this.#problems.set(name, words);
+    this.draw();
   }
 }
 
@@ -133,19 +164,26 @@ class Row {
   #buttons = new Map(actions.map((action) => [action, element("button", { type: "button" })]));
   root = element("li", {}, element("div", {}, this.#name, this.#self, this.#state, this.#unconfirmed), ...this.#buttons.values());
 
+  /** @param {Aim} aim */
+  constructor(aim) {
+    this.#unconfirmed.onanimationend = () => aim.redraw(() => this.#unconfirmed.classList.add("overdue"));
+  }
+
   /**
    * @param {{name: string, self: boolean, state: string, unconfirmed: boolean}} texts
    * @param {Partial<Record<Action, string | false>>} labels
-   * @param {(action: Action) => void} act
+   * @param {(action: Action, name: string) => void} act
    */
   draw({ name, self, state, unconfirmed }, labels, act) {
     setText(this.#name, name);
     setText(this.#state, state);
     this.#self.hidden = !self;
     this.#unconfirmed.hidden = !unconfirmed;
+    if (!unconfirmed) this.#unconfirmed.classList.remove("overdue");
     for (const [action, button] of this.#buttons) {
       const label = labels[action] || "";
-      Object.assign(button, { hidden: !label, onclick: () => act(action), ariaLabel: `${label}: ${name}` });
+      const ariaLabel = `${label}: ${name}`;
+      Object.assign(button, { hidden: !label, onclick: () => act(action, ariaLabel), ariaLabel });
       setText(button, label);
     }
   }

@@ -34,7 +34,7 @@ export class Room {
     this.#meeting = meeting;
     this.#devices = devices;
     this.#gallery = new Gallery(meeting, this.#draw);
-    this.#people = new People(meeting, (words) => this.tell(words));
+    this.#people = new People(meeting, (words) => this.tell(words), this.#closing.signal);
     this.#standing = standingIn(meeting, false);
     devices.allowed = (kind) => meeting.mayPublish(kind);
     if (memory.raisedAs === meeting.role) this.attempt(meeting.raiseHand(true));
@@ -42,7 +42,7 @@ export class Room {
     const speaking = setInterval(() => this.#gallery.markSpeaking(meeting.speaking().map(({ participant }) => participant)), speakingEvery);
     signal.addEventListener("abort", () => clearInterval(speaking));
     signal.addEventListener("abort", meeting.on("change", () => this.#heedHosts()));
-    signal.addEventListener("abort", devices.on("track", () => devices.dropForbidden()));
+    signal.addEventListener("abort", devices.on("wish", this.#draw));
     signal.addEventListener("abort", devices.on("problem", (words) => this.tell(words)));
     addEventListener("resize", this.#draw, { signal });
     addEventListener("keydown", (event) => this.#press(event), { signal });
@@ -102,7 +102,7 @@ export class Room {
   #draw = () => {
     if (this.#closing.signal.aborted) return;
     const { state, me, role, relay, count, handRaised, soundBlocked } = this.#meeting;
-    const sharing = this.#devices.tracks.has("screen");
+    const sharing = this.#devices.wanted("screen");
     const watches = role === "audience";
     byId("room").dataset.state = state;
     document.title = `${me?.meeting} · Trunkline`;

@@ -35,8 +35,7 @@ func (p *tab) lists(want ...string) {
 // clickTwice clicks where a button is, as a mouse does, or with counted unset as two taps do.
 func (p *tab) clickTwice(name string, counted bool) {
 	p.t.Helper()
-	p.await("ready(%s)", name)
-	at := eval[[2]float64](p, "(({x, y, width, height}) => [x + width / 2, y + height / 2])(ready(%s).getBoundingClientRect())", name)
+	at := p.centreOf(name)
 	if counted {
 		p.act(chromedp.MouseClickXY(at[0], at[1]))
 		time.Sleep(600 * time.Millisecond) // a slow one, by which the rows have moved

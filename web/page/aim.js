@@ -1,0 +1,80 @@
+// Others change the hosts' list while a host aims at it. A click must do what its host saw, or else nothing.
+
+import { rest } from "./clicks.js";
+
+/** How long a person may take to notice a change, and how long after its last move a pointer is at work, in milliseconds. */
+const noticeSpan = 1000;
+const workSpan = 3000;
+
+/** @typedef {{button: HTMLElement, label: string, box: DOMRect}} Place */
+
+/** @param {HTMLElement} part @returns {Place[]} */
+const placesIn = (part) =>
+  [...part.querySelectorAll("button:not([hidden], .vacant *)")].flatMap((button) =>
+    button instanceof HTMLElement ? { button, label: button.textContent ?? "", box: button.getBoundingClientRect() } : []);
+
+/** Refuses a click on a spot of a dialog where another button, or another meaning, was a moment ago. */
+export class Aim {
+  #dialog;
+  /** @type {Set<Place>} */
+  #former = new Set();
+  #workTimer = 0;
+  /** Whether a pointer is at work in the dialog, so that rows should keep their places. */
+  working = false;
+
+  /**
+   * @param {HTMLDialogElement} dialog
+   * @param {{refused: () => void, idle: () => void}} owner
+   * @param {AbortSignal} signal
+   */
+  constructor(dialog, { refused, idle }, signal) {
+    this.#dialog = dialog;
+    const work = () => {
+      this.working = true;
+      clearTimeout(this.#workTimer);
+      this.#workTimer = setTimeout(() => {
+        this.working = false;
+        if (!signal.aborted) idle();
+      }, workSpan);
+    };
+    const filter = (/** @type {MouseEvent} */ event) => {
+      if (!this.#misses(event)) return;
+      event.preventDefault();
+      event.stopPropagation();
+      refused();
+    };
+    for (const type of ["pointermove", "pointerdown"]) dialog.addEventListener(type, work, { signal });
+    dialog.addEventListener("click", filter, { capture: true, signal });
+    dialog.addEventListener("refused", refused, { signal });
+  }
+
+  /** Makes a change to the dialog, and notes what that has moved or renamed. @param {() => void} change */
+  redraw(change) {
+    const before = this.#dialog.open ? placesIn(this.#dialog) : [];
+    change();
+    const after = new Map(placesIn(this.#dialog).map((place) => [place.button, place]));
+    for (const place of before) {
+      const now = after.get(place.button);
+      if (now && now.label !== place.label) rest(place.button, noticeSpan); // for keys too, which have no spot
+      if (JSON.stringify(now) !== JSON.stringify(place)) this.#remember(place);
+    }
+  }
+
+  /** Notes the buttons of a dialog that is about to uncover this one. @param {HTMLElement} cover */
+  uncover(cover) {
+    for (const place of placesIn(cover)) this.#remember(place);
+  }
+
+  /** @param {Place} place */
+  #remember(place) {
+    if (place.box.bottom < 0 || place.box.top > innerHeight) return;
+    this.#former.add(place);
+    setTimeout(() => this.#former.delete(place), noticeSpan);
+  }
+
+  /** @param {MouseEvent} event */
+  #misses({ detail, target, clientX: x, clientY: y }) {
+    const byPointer = detail > 0;
+    return byPointer && [...this.#former].some(({ button, box }) => button !== target && x >= box.left && x <= box.right && y >= box.top && y <= box.bottom);
+  }
+}
