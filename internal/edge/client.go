@@ -52,6 +52,7 @@ type Client struct {
 	sender    *sender
 	hearing   *hearing // nil without audio slots
 	notify    func(*Notice)
+	panicked  func(cause any)
 	troubles  troubles
 	resumed   bool
 	listOwed  bool // it has not had the full list of sources yet
@@ -62,7 +63,7 @@ type Client struct {
 // Attach admits a client, and tells it of the meeting. Media starts after Connect.
 func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	c := &Client{
-		shard: s, notify: session.Notify, resumed: session.Resumed, cname: session.CNAME,
+		shard: s, notify: session.Notify, panicked: session.Panicked, resumed: session.Resumed, cname: session.CNAME,
 		wire: newWireFormat(session.Down), progress: map[protocol.SourceID]*progress{},
 		slots: make([]slot, min(len(session.Slots), MaxSlots)),
 	}
@@ -124,8 +125,8 @@ func (c *Client) Detach(ended bool) {
 	if c.sender != nil {
 		s.senders = slices.DeleteFunc(s.senders, func(other *Client) bool { return other == c })
 	}
-	for _, slot := range c.showing {
-		slot.vacate()
+	for i := range c.slots { // a panic may have left one out of showing
+		c.slots[i].vacate()
 	}
 	c.scout.vacate()
 	c.wantOfFloor(0)

@@ -45,6 +45,8 @@ type Session struct {
 	Notify func(*Notice)
 	// Troubled, if set, is an inspect.Diary's.
 	Troubled func([]inspect.Trouble)
+	// Panicked, if set, is told of a panic that Client.Contain has stopped, while its stack is still there.
+	Panicked func(cause any)
 }
 
 // SlotTrack is a video section on which the client receives.

@@ -187,7 +187,7 @@ func (s *Shard) Poll(now mono.Time) mono.Time {
 		s.senderWake = mono.Never
 		for _, c := range s.senders {
 			if now >= c.sender.wakeAt && c.link != nil {
-				c.sender.wakeAt = c.serveSender(now)
+				c.sender.wakeAt = c.run(now, (*Client).serveSender)
 			}
 			s.senderWake = min(s.senderWake, c.sender.wakeAt)
 		}
@@ -226,7 +226,7 @@ func (s *Shard) serveViewers(now mono.Time) mono.Time {
 		}
 		s.fetchAhead(due[i:])
 		s.lateness = max(s.lateness, now.Sub(max(s.wakes[place], s.visitedAt[place])))
-		s.wakes[place], s.visitedAt[place] = s.clients[place].visit(now), now
+		s.wakes[place], s.visitedAt[place] = s.clients[place].run(now, (*Client).visit), now
 		s.noteBacklog(place)
 		next = min(next, s.wakes[place])
 		if s.stageOnly { // its tiles wait on

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"runtime/debug"
 	"time"
 
 	"trunkline/internal/edge"
@@ -70,6 +71,9 @@ func (p *Pool) Attach(a Attachment) *Client {
 	l := p.place()
 	c := &Client{loop: l, ufrag: a.Peer.Local.Ufrag, guest: a.Guest, onConnect: a.Connected, onLost: a.Lost}
 	session := SessionOf(a)
+	session.Panicked = func(cause any) {
+		p.config.Log.Error(edge.PanicMessage, "meeting", a.Meeting, "participant", a.Participant, "cause", cause, "stack", string(debug.Stack()))
+	}
 	l.post(func(now mono.Time) {
 		c.edge = l.shard.Attach(now, session)
 		c.conn = rtc.NewConn(a.Peer, rtc.Config{
@@ -192,9 +196,10 @@ func deliver(packets []addressed) {
 }
 
 func (c *Client) receive(packet udp.Packet) {
-	if c.conn == nil {
+	if c.conn == nil || c.edge.Err() != nil {
 		return
 	}
+	defer c.edge.Contain()
 	kind, plain := c.conn.Receive(packet.At, packet.Path, packet.Data)
 	if len(c.streams) > 0 || c.link.overTCP {
 		c.choosePath(packet.At)

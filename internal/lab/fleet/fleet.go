@@ -230,13 +230,16 @@ func ready(ctx context.Context, url string) bool {
 	return response.StatusCode == http.StatusOK
 }
 
-// Failures describes each relay process that ended without being told to.
+// Failures describes each relay process that ended without being told to, and each relay that has outlived a panic.
 func (f *Fleet) Failures() []string {
 	var failures []string
 	for _, relay := range f.Relays {
 		relay.mutex.Lock()
 		failures = append(failures, relay.failures...)
 		relay.mutex.Unlock()
+		if report := relay.outlivedPanic(); report != "" {
+			failures = append(failures, fmt.Sprintf("relay %s failed: %s", relay.Name, report))
+		}
 	}
 	return failures
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"trunkline/internal/config"
+	"trunkline/internal/edge"
 	"trunkline/internal/lab/scenario"
 )
 
@@ -43,6 +44,9 @@ func must[T any](value T, err error) T {
 func standInForRelay(file, name string) {
 	if name == "doomed-1" {
 		panic("as planned")
+	}
+	if name == "shaken-1" {
+		fmt.Println(edge.PanicMessage, "as planned")
 	}
 	if strings.HasPrefix(name, "busy-") {
 		go func() {
@@ -107,6 +111,14 @@ func TestRestartsFindTheirDiskAndAddUpTheirUsage(t *testing.T) {
 	}
 	if failures := f.Failures(); len(failures) > 0 {
 		t.Error(failures)
+	}
+}
+
+func TestAPanicThatARelayOutlivesIsAFailure(t *testing.T) {
+	f, _ := start(t.Context(), "shaken") // which may already see it
+	defer func() { _ = f.Close() }()
+	if failures := f.Failures(); len(failures) != 1 || !strings.Contains(failures[0], "as planned") {
+		t.Errorf("the failures are %q", failures)
 	}
 }
 

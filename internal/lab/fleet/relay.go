@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"trunkline/internal/edge"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/ports"
 )
@@ -40,6 +41,9 @@ type Relay struct {
 	recent   []reading // of its CPU, oldest first
 	stops    []audit.Span
 }
+
+// mostWords is how many bytes of a log a failure quotes.
+const mostWords = 1500
 
 // life is one process.
 type life struct {
@@ -99,16 +103,24 @@ func (r *Relay) await(command *exec.Cmd, life *life) {
 
 // lastWords returns the start of a crash's report, or else the end of the log.
 func (r *Relay) lastWords() string {
-	const most = 1500
 	log, err := os.ReadFile(r.logPath())
 	if err != nil {
 		return err.Error()
 	}
 	if crash := max(bytes.LastIndex(log, []byte("panic: ")), bytes.LastIndex(log, []byte("fatal error: "))); crash >= 0 {
-		return string(log[crash:min(len(log), crash+most)])
+		return string(log[crash:min(len(log), crash+mostWords)])
 	}
 	log = bytes.TrimSpace(log)
-	return string(log[max(bytes.LastIndexByte(log, '\n')+1, len(log)-most):])
+	return string(log[max(bytes.LastIndexByte(log, '\n')+1, len(log)-mostWords):])
+}
+
+// outlivedPanic returns the start of the report of the first panic that the relay has gone on from, or nothing.
+func (r *Relay) outlivedPanic() string {
+	log, _ := os.ReadFile(r.logPath()) // one that has not been started here has none
+	if at := bytes.Index(log, []byte(edge.PanicMessage)); at >= 0 {
+		return string(log[at:min(len(log), at+mostWords)])
+	}
+	return ""
 }
 
 // State returns what the relay is doing.

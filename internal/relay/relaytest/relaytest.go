@@ -106,7 +106,7 @@ func (c *Cluster) Restart(name string) {
 	if old := c.Relays[name]; old != nil {
 		c.must(old.Close())
 	}
-	running, err := relay.Start(c.Config, name, slog.New(slog.NewTextHandler(c.t.Output(), nil)))
+	running, err := relay.Start(c.Config, name, slog.New(slog.NewTextHandler(testLog{c.t}, nil)))
 	c.must(err)
 	c.t.Cleanup(func() { c.must(running.Close()) })
 	c.Relays[name] = running
