@@ -192,6 +192,13 @@ func (p *Pool) Shed() shedding.Step {
 	return p.economy.share.Step()
 }
 
+// Crowded reports whether the relay waits much for a core.
+func (p *Pool) Crowded() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.economy.crowded
+}
+
 // economise tells the loops of any change. It needs the mutex.
 func (p *Pool) economise() {
 	was, clients := p.economy, p.attached()

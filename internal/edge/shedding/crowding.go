@@ -26,10 +26,11 @@ type crowding struct {
 	need                    float64 // the most cores that it has needed while crowded
 }
 
-func (c *crowding) follow(s span, waiting, need float64) {
+// follow is told whether layers are given up. Short waits then do not show that the machine has room for them.
+func (c *crowding) follow(s span, waiting, need float64, cut bool) {
 	now := s.to.at
 	c.waiting += min(1, s.length().Seconds()/waitingSpan.Seconds()) * (waiting - c.waiting)
-	if c.waiting > crowdedWaiting || c.waiting > roomyWaiting && s.from.at < c.crowdedUntil {
+	if c.waiting > crowdedWaiting || (c.waiting > roomyWaiting || cut) && s.from.at < c.crowdedUntil {
 		c.crowdedUntil = now.Add(roomyFor)
 	}
 	c.need = max(c.need, need)

@@ -51,8 +51,8 @@ func TestLatenessAtEachChangeOfSpeakerIsMetAndDoesNotFlap(t *testing.T) {
 		t.Errorf("it gave layers up for %v of 20 s, and at most %v", r.longest, r.least.Step())
 	}
 	r.stopped = nil
-	if r.run(7 * time.Second); r.Share() != All {
-		t.Errorf("7 s after the machine has room it still gives up %v", r.Share().Step())
+	if r.run(13 * time.Second); r.Share() != All {
+		t.Errorf("13 s after the machine has room it still gives up %v", r.Share().Step())
 	}
 }
 

@@ -24,9 +24,9 @@ const (
 	// A crowded relay is late in fits, so their time adds up to crowdedBurst, and is forgiven lateLeak times as slowly.
 	crowdedBurst = 500 * time.Millisecond
 	lateLeak     = 4
-	// Its idle time says nothing of the machine's. So it keeps a cut for crowdedHold, and then takes back crowdedRise a second.
-	crowdedHold = 6 * time.Second
-	crowdedRise = 0.02
+	// Its idle time says nothing of the machine's. So it keeps a cut for crowdedHold, and then takes back up to crowdedRise a second, by how little it waits.
+	crowdedHold = 4 * time.Second
+	crowdedRise = 0.1
 	// A quota is believed once it has denied the relay mostDenied of its usual work.
 	mostDenied = 80 * time.Millisecond
 
@@ -89,7 +89,7 @@ func (g *Governor) Stutters() bool { return g.stutters }
 // A crowded relay gives higher layers up first, since its neighbours are likely to be as short.
 func (g *Governor) Overloaded() bool {
 	if g.Crowded() {
-		return g.dealt() < baseLayers || g.span.to.at < g.crowding.shutUntil
+		return g.dealt() < thinnedTiles+rounding || g.span.to.at < g.crowding.shutUntil
 	}
 	return g.dealt().Step() > Delay
 }
@@ -157,7 +157,7 @@ func (g *Governor) Measure(sample Sample) {
 	if limited { // a kernel may count a quota's stops as waits
 		g.crowding = crowding{}
 	} else {
-		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual)
+		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual, g.dealt() < allLayers)
 	}
 	if !probed {
 		g.noteWork(sample)
@@ -183,7 +183,7 @@ func (g *Governor) rise() {
 	case !g.Crowded():
 		g.deal(g.dealt() * Share(max(1, dealtShare*g.calmFor.Seconds()/max(g.awakeFor, time.Millisecond).Seconds())))
 	case g.crowding.waiting < spareWaiting && g.last.at.Sub(g.cutAt) > crowdedHold:
-		g.deal(g.dealt() + Share(crowdedRise*g.calmFor.Seconds()))
+		g.deal(g.dealt() + Share(crowdedRise*(1-g.crowding.waiting/spareWaiting)*g.calmFor.Seconds()))
 	}
 	g.calmFor, g.awakeFor = 0, 0
 }
@@ -211,7 +211,11 @@ func (g *Governor) noteStutter() {
 
 func (g *Governor) noteWork(sample Sample) {
 	length := g.span.length()
-	if sample.Awake > fullShare && sample.Late > lateLimit {
+	late := sample.Late
+	if g.Crowded() { // frames wait in the socket too, before any visit is due for them
+		late += g.span.stop
+	}
+	if sample.Awake > fullShare && late > lateLimit {
 		g.lateFor, g.calmFor, g.awakeFor = g.lateFor+min(length, longStop), 0, 0
 	} else {
 		g.lateFor, g.calmFor, g.awakeFor = max(0, g.lateFor-length/lateLeak), g.calmFor+length, g.awakeFor+time.Duration(sample.Awake*float64(length))

@@ -79,3 +79,6 @@ func (p *process) shed(now mono.Time, before shedding.Share) {
 		s.Shed(now, share)
 	}
 }
+
+// Crowded is never true, since each simulated relay has cores of its own.
+func (p shardPool) Crowded() bool { return p.load.governor.Crowded() }

@@ -62,6 +62,8 @@ type State struct {
 	Attendees int
 	// Fit says that it would take a newcomer. Busy says that it should not be sent any, and Overloaded that it is short of CPU.
 	Fit, Busy, Overloaded bool
+	// Crowded says that it waits for cores, which its neighbours may share.
+	Crowded bool
 	// Serving says that it is not starting, draining or cut off. Spare is how many more attendees it could then carry.
 	Serving bool
 	Spare   int
@@ -88,6 +90,7 @@ type Board struct {
 	told                      report
 	polledAt, refreshAt       mono.Time
 	roomFrom, overloadedSince mono.Time
+	crowded                   bool
 
 	shares    protocol.Shares
 	restateAt mono.Time
@@ -125,7 +128,7 @@ func (b *Board) Deadline() mono.Time {
 
 // Poll reports the relay's state, and returns how many of its clients it should ask to move.
 func (b *Board) Poll(now mono.Time, self State) (moves int) {
-	b.polledAt = now
+	b.polledAt, b.crowded = now, self.Crowded
 	if self.Overloaded {
 		b.roomFrom = min(max(b.roomFrom, now).Add((1+waryFactor)*Interval), now.Add(mostWary))
 		b.overloadedSince = cmp.Or(b.overloadedSince, now)
@@ -144,6 +147,9 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 	}
 	if b.shortOfCPU(now) {
 		return min(int(math.Ceil(moveShare/2*float64(self.Attendees))), mostMoves)
+	}
+	if b.crowded { // a move costs CPU, and may free none
+		return 0
 	}
 	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
 }

@@ -40,7 +40,7 @@ func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 		emptiest, least := -1, 0.0
 		for i, n := range b.neighbours {
 			given := each * float64(dealt[i])
-			hasRoom := given < float64(n.spare) || b.overloadedSince != 0
+			hasRoom := given < float64(n.spare) || b.overloadedSince != 0 || b.crowded
 			if level := float64(n.attendees) + given; n.takes(now) && hasRoom && (emptiest < 0 || level < least) {
 				emptiest, least = i, level
 			}

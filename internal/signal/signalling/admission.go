@@ -113,6 +113,9 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit {
 		return &refusal{protocol.Full, fmt.Sprintf("this token's subject has %d connections to the meeting on this relay, which is the limit", limit)}
 	}
+	if join.Resume == "" && n.config.LogFull != nil && n.config.LogFull() {
+		return &refusal{protocol.Overloaded, "the relay cannot write its log"}
+	}
 	if join.Resume == "" && !n.allow(n.joins) {
 		return &refusal{protocol.Overloaded, "too many sessions are beginning at once"}
 	}

@@ -31,3 +31,5 @@ func TestAnOverloadedRelayRefusesOnlyNewAttendees(t *testing.T) {
 	w.load = maxLoad
 	w.join(w.token("ada"), "").want(1, "")
 }
+
+func (w *world) Crowded() bool { return false }

@@ -45,7 +45,7 @@ func (n *Node) placementState() placement.State {
 	return placement.State{
 		Attendees: n.watchers + n.strangers.Len() - n.departing,
 		Fit:       serving && places > 0 && load <= maxLoad,
-		Busy:      load > busyLoad, Overloaded: load >= fullLoad,
+		Busy:      load > busyLoad, Overloaded: load >= fullLoad, Crowded: n.config.Shards.Crowded(),
 		Serving: serving, Spare: int(min(places, float64(max(n.watchers, leastCounted))*(mostDisplacedLoad/load-1))),
 	}
 }
