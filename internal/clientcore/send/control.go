@@ -19,7 +19,7 @@ const (
 	// A layer's rate is measured every meterStep, and averaged over about meterSteps of them.
 	meterStep  = 250 * time.Millisecond
 	meterSteps = 8
-	// maxBacklog is the wait for the pacer after which a layer starts afresh from a keyframe.
+	// maxBacklog is the wait for the pacer, beyond the time of a keyframe, after which a layer starts afresh from a keyframe.
 	maxBacklog = time.Second
 	// maxPadding is all the RTP padding that a packet can hold.
 	maxPadding = 255
@@ -66,8 +66,7 @@ func (m *meter) step(elapsed time.Duration) {
 }
 
 func (l *layer) backlogged(now mono.Time) bool {
-	waiting := l.next - l.unsent
-	return waiting >= historyLen || waiting > 0 && now.Sub(l.history[l.unsent%historyLen].at) > maxBacklog
+	return l.unsent != l.next && !l.sendingKeyframe() && now.Sub(l.packet(l.unsent).at) > maxBacklog+l.keyframe.delay
 }
 
 func (s *Sender) advanceControl(now mono.Time) {
@@ -103,13 +102,16 @@ func (s *Sender) pump(now mono.Time) {
 				if s.control.waiting {
 					return
 				}
-				s.transmit(t, index, &l.history[l.unsent%historyLen], now)
+				packet := l.packet(l.unsent)
+				l.noteSent(packet, now)
+				s.transmit(t, index, packet, now)
 			}
 		}
 	}
 }
 
 // allocate sheds the layers that do not fit, and calls for a keyframe of each that fits again.
+// A base layer first finishes its keyframe.
 func (s *Sender) allocate() {
 	c := s.control
 	for i, t := range s.tracks {
@@ -127,7 +129,7 @@ func (s *Sender) allocate() {
 		t := &s.tracks[i]
 		for index := range t.layers {
 			l := &t.layers[index]
-			if shed := !c.wants[i].Granted.Has(protocol.Layer(index)); shed == l.shed {
+			if shed := !c.wants[i].Granted.Has(protocol.Layer(index)); shed == l.shed || index == 0 && l.sendingKeyframe() {
 				continue
 			}
 			l.shed = !l.shed

@@ -12,6 +12,8 @@ import (
 const (
 	// historyLen is a power of two. It is about three seconds of a 1.5 Mbps layer.
 	historyLen = 512
+	// maxHistoryLen is what it grows to behind a keyframe that does not fit. That is 4 MiB.
+	maxHistoryLen = 4096
 	// historySpan is how long a packet is worth repairing.
 	historySpan = 1500 * time.Millisecond
 	// resendGap keeps a duplicated NACK from costing two repairs.
@@ -43,6 +45,7 @@ type layer struct {
 	shed             bool   // the uplink has no room for it
 	history          []sentPacket
 	offered          meter
+	keyframe         keyframe
 	sound            []byte // a microphone's last packet
 
 	// For sender reports.
@@ -53,23 +56,41 @@ type layer struct {
 
 type sentPacket struct {
 	payload      []byte
-	at, resentAt mono.Time // at is zero for one that was dropped unsent
+	at, resentAt mono.Time // at is when it was written, and then sent. It is zero for one that was dropped unsent.
 	timestamp    uint32
 	seq          uint16
-	last         bool
+	last, key    bool
+}
+
+func (l *layer) packet(seq uint16) *sentPacket { return &l.history[int(seq)&(len(l.history)-1)] }
+
+// makeRoom reports whether another packet can wait.
+func (l *layer) makeRoom() bool {
+	if int(l.next-l.unsent) < len(l.history) {
+		return true
+	}
+	if len(l.history) == maxHistoryLen || !l.sendingKeyframe() {
+		return false
+	}
+	full := l.history
+	l.history = make([]sentPacket, 2*len(full))
+	for _, packet := range full {
+		*l.packet(packet.seq) = packet
+	}
+	return true
 }
 
 // restart drops what waits, and sends nothing more until a keyframe.
 func (l *layer) restart() {
 	for ; l.unsent != l.next; l.unsent++ {
-		l.history[l.unsent%historyLen].at = 0
+		l.packet(l.unsent).at = 0
 	}
-	l.open = false
+	l.open, l.keyframe.leavingSince = false, 0
 }
 
 // sent returns a packet that has left and is still worth repairing, or nil.
 func (l *layer) sent(seq uint16, now mono.Time) *sentPacket {
-	packet := &l.history[seq%historyLen]
+	packet := l.packet(seq)
 	if packet.seq != seq || now.Sub(packet.at) > historySpan || int16(seq-l.unsent) >= 0 {
 		return nil
 	}

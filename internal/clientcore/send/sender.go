@@ -117,22 +117,17 @@ func (s *Sender) Write(kind protocol.Kind, layer protocol.Layer, timestamp uint3
 		return false
 	}
 	l := &t.layers[layer]
-	l.offered.bytes += len(payload) + packetOverhead
-	if l.backlogged(now) {
+	key, opens := l.noteWritten(t.Codec, payload, last, now)
+	if l.backlogged(now) || !l.makeRoom() {
 		l.restart()
 		s.wantKeyframe(t, int(layer), false)
 	}
-	if l.shed || s.wire == nil {
+	if l.shed || s.wire == nil || !l.open && !opens {
 		return false
 	}
-	if !l.open {
-		if info, _ := codec.Inspect(t.Codec, payload); !info.MayStart || !info.Key {
-			return false
-		}
-		l.open = true
-	}
-	packet := &l.history[l.next%historyLen]
-	*packet = sentPacket{payload: append(packet.payload[:0], payload...), at: now, timestamp: timestamp, seq: l.next, last: last}
+	l.open = true
+	packet := l.packet(l.next)
+	*packet = sentPacket{payload: append(packet.payload[:0], payload...), at: now, timestamp: timestamp, seq: l.next, last: last, key: key}
 	l.next++
 	if timestamp != l.timestamp || l.packets == 0 {
 		l.timestamp, l.timestampAt = timestamp, now
