@@ -34,9 +34,9 @@ var lent = map[string][]string{
 
 	"config":     {"Cluster"},
 	"moderation": {"Standing", "HostList"},
-	"session":    strings.Fields("ID State Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
+	"session":    strings.Fields("ID State Hand Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
-	"token":      strings.Fields("Claims Verify UnderAny ErrExpired ErrSignature ErrAwaitingKeys"),
+	"token":      strings.Fields("Claims Verify UnderAny OtherName ErrExpired ErrSignature ErrAwaitingKeys"),
 }
 
 // excused has, by file, exactly the impurities that are meant.

@@ -44,7 +44,7 @@ var mutants = []struct {
 		{"store/quorum/cell.go", "return int(c.size)/2 + 1", "return 1"},
 	}},
 	{"an acknowledgement waits for its save", "rejoin", audit.AcksSurvive, []edit{
-		{"signal/signalling/requests.go", "s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID}, m.due)", "s.conn.ack(m.ID); s.record.Write(s.state, func(error) {})"},
+		{"signal/signalling/requests.go", "s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID}, m.due, m.View)", "s.conn.ack(m.ID); s.record.Write(s.state, func(error) {})"},
 	}},
 	{"a resume finds its session", "blip-then-crash", audit.AcksSurvive, []edit{
 		{"signal/signalling/session.go", "resumed(held session.State, err error) {", "resumed(held session.State, err error) { err = session.ErrEnded"},
