@@ -17,11 +17,12 @@ var errNotStarted = errors.New("a log must be replaced before it is added to")
 
 // Log is an open log. It is for one goroutine at a time.
 type Log struct {
-	dir   *os.File // locked, to keep other processes out
-	path  string
-	file  *os.File // nil until Replace, and after any failure
-	size  int64
-	frame []byte // reused by Append
+	dir    *os.File // locked, to keep other processes out
+	path   string
+	file   *os.File // nil until Replace, and after any failure
+	size   int64
+	marked string // the name of the file's mark
+	frame  []byte // reused by Append
 }
 
 // Open locks a log's directory, creating it if need be, and reads the log.
@@ -74,11 +75,13 @@ func read(path string) (Contents, error) {
 		return Contents{}, err
 	}
 	data, err := io.ReadAll(file)
-	id := identity(file)
+	id, synced := identity(file), markedSize(file)
 	if err := errors.Join(err, file.Close()); err != nil {
 		return Contents{}, err
 	}
-	return parse(data, id)
+	contents, err := parse(data, id)
+	contents.Copied = contents.Copied || !contents.Corrupt && len(data) < synced
+	return contents, err
 }
 
 // Replace makes data the only frame. A crash leaves either the old log or the new one.
@@ -89,7 +92,7 @@ func (l *Log) Replace(data []byte) error {
 	if err != nil {
 		return err
 	}
-	l.file, l.size, l.frame = file, 0, nil
+	l.file, l.size, l.marked, l.frame = file, 0, "", nil
 	err = l.commit(appendFrame(header(identity(file)), data))
 	if err == nil {
 		err = os.Rename(draft, l.path)
@@ -125,6 +128,7 @@ func (l *Log) commit(b []byte) error {
 	if err := syncData(l.file); err != nil {
 		return fmt.Errorf("sync %s: %w", l.path, err)
 	}
+	l.mark()
 	return l.write(seal(l.size))
 }
 

@@ -52,7 +52,7 @@ type Contents struct {
 	// Corrupt says that synced data was damaged. Then there are no Frames: what was lost may have
 	// overruled any of them. A write that was torn before its sync is merely left out.
 	Corrupt bool
-	// Copied says that the file is not the one that was written, but a copy: it may be a backup.
+	// Copied says that the file is not the one that was written, or has been cut back: it may be a backup.
 	Copied bool
 }
 

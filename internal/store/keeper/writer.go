@@ -1,10 +1,15 @@
 package keeper
 
 import (
+	"errors"
 	"log/slog"
+	"sync/atomic"
+	"time"
 
 	"trunkline/internal/store/quorum"
 )
+
+var errHung = errors.New("the disk does not answer")
 
 // Writer is the goroutine that waits for a log's disk.
 type Writer struct {
@@ -17,18 +22,22 @@ type Writer struct {
 // holds, as a plural noun for the operator.
 func StartWriter(log Log, logger *slog.Logger, contents string, saved func(error)) *Writer {
 	w := &Writer{log: log, commits: make(chan quorum.Commit, 1), done: make(chan struct{})}
+	var failing atomic.Bool
+	report := func(err error) {
+		if was := failing.Swap(err != nil); err != nil && !was {
+			logger.Error(contents+" cannot be saved on this relay", "error", err)
+		} else if err == nil && was {
+			logger.Info(contents + " are being saved on this relay again")
+		}
+	}
 	go func() {
 		defer close(w.done)
-		failing := false
 		for commit := range w.commits {
+			hangs := time.AfterFunc(quorum.Timeout, func() { report(errHung) })
 			err := log.Save(commit.Data, commit.Snapshot)
-			if err != nil && !failing {
-				logger.Error(contents+" cannot be saved on this relay", "error", err)
-			} else if err == nil && failing {
-				logger.Info(contents + " are being saved on this relay again")
-			}
-			failing = err != nil
+			hangs.Stop()
 			saved(err)
+			report(err)
 		}
 	}()
 	return w
