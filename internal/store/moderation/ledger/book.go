@@ -1,8 +1,11 @@
 package ledger
 
 import (
+	"maps"
 	"slices"
 	"time"
+
+	"trunkline/internal/sys/mono"
 )
 
 // MaxPerMeeting bounds what one meeting's hosts can make its keepers keep. It is four for each of a large crowd.
@@ -15,6 +18,14 @@ type book struct {
 	lines      []*line            // in order of position
 	digests    [shelfCount]uint64 // the XOR of each shelf's hashes
 	midnight   Date               // the last one
+	lapsed     map[Question]lapsed
+	now        mono.Time
+}
+
+// lapsed is a ruling whose time is over, by a date that may be wrong.
+type lapsed struct {
+	Ruling
+	since mono.Time
 }
 
 type line struct {
@@ -63,7 +74,7 @@ func (b *book) expired(r *Ruling) bool {
 // add reports whether the ruling is news.
 func (b *book) add(ruling Ruling) bool {
 	fresh, old := &line{ruling, ruling.position(), shelfOf(ruling.Meeting)}, b.byQuestion[ruling.Question]
-	if b.expired(&ruling) || old != nil && fresh.compare(old.position) <= 0 {
+	if b.setAside(ruling) || old != nil && fresh.compare(old.position) <= 0 {
 		return false
 	}
 	if old != nil {
@@ -110,10 +121,35 @@ func (b *book) forget(unwanted func(*line) bool) {
 	})
 }
 
-func (b *book) setDate(date Date) {
+// setDate sets aside the rulings whose time is over. It returns those whose time is not, after all.
+func (b *book) setDate(date Date) (back []Ruling) {
 	const day = Date(24 * time.Hour / time.Millisecond)
-	if midnight := date / day * day; midnight != b.midnight {
-		b.midnight = midnight
-		b.forget(func(l *line) bool { return b.expired(&l.Ruling) })
+	midnight := date / day * day
+	if midnight == b.midnight {
+		return nil
 	}
+	b.midnight = midnight
+	maps.DeleteFunc(b.lapsed, func(_ Question, l lapsed) bool {
+		if !b.expired(&l.Ruling) {
+			back = append(back, l.Ruling)
+			return true
+		}
+		return b.now.Sub(l.since) > lapsedSpan
+	})
+	b.forget(func(l *line) bool { return b.setAside(l.Ruling) })
+	return back
+}
+
+// setAside keeps a ruling apart if its time is over, and reports whether it is.
+func (b *book) setAside(ruling Ruling) bool {
+	if !b.expired(&ruling) {
+		return false
+	}
+	if b.lapsed == nil {
+		b.lapsed = map[Question]lapsed{}
+	}
+	if ruling.At >= b.lapsed[ruling.Question].At {
+		b.lapsed[ruling.Question] = lapsed{ruling, b.now}
+	}
+	return true
 }

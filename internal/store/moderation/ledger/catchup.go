@@ -17,6 +17,8 @@ const (
 	startRetry   = 50 * time.Millisecond
 	// Most relays of a large region look beyond it only every farEvery times.
 	farEvery = 8
+	// Those who are awaited for a likely shelf are asked every surveyEvery times.
+	surveyEvery = 2
 )
 
 // Past is what a relay's book is known to hold. Its numbers are in messages.
@@ -41,38 +43,66 @@ type word struct {
 }
 
 type catchUp struct {
-	past                   Past
-	kept                   shelves                  // those that the log had whole
-	heard                  map[cluster.RelayID]word // whose books have been pulled to the end
-	othersRun              bool                     // one of them is current
+	past      Past
+	kept      shelves                  // those that the log had whole
+	heard     map[cluster.RelayID]word // whose books have been pulled to the end
+	othersRun bool                     // one of them is current
+	vouched   shelves                  // by one that has caught up meanwhile, and so has heard enough itself
+	news      bool                     // since they were last weighed
+	// A shelf is likely once only relays that may be out of reach are awaited. Those get reachWait to answer.
+	likely                 shelves
+	waitsUntil             [shelfCount]mono.Time
 	askAt                  mono.Time
 	rounds, turn, nearTurn int
 }
 
 func (n *Node) word() word {
-	if n.Current() {
+	if n.caughtUp() {
 		return word{caughtUp, n.current}
 	}
 	return word{n.start.past, n.start.kept}
 }
 
-// Current reports whether the relay has caught up since it started. Until then it writes nothing to its
+// caughtUp reports whether the relay has, since it started. Until then it writes nothing to its
 // disk, so that a restart finds the same Past.
-func (n *Node) Current() bool { return n.start.past == caughtUp }
+func (n *Node) caughtUp() bool { return n.start.past == caughtUp }
+
+// Current reports whether the relay can take joins: it has caught up, or has its own disk and will within reachWait.
+// Knows holds a join back until it has.
+func (n *Node) Current() bool {
+	return n.caughtUp() || n.start.past == Kept && !n.start.othersRun && n.held&^n.current&^n.start.likely == 0
+}
 
 // hear notes that all that a relay has on this one's shelves is in this book.
 func (n *Node) hear(relay cluster.RelayID, says word) {
+	s := &n.start
 	if n.current == n.held {
 		return
 	}
-	n.start.heard[relay], n.start.othersRun = says, n.start.othersRun || says.past == caughtUp
-	if n.firstStart() {
-		n.held, n.current = allShelves, allShelves // there is nothing to miss, and others can have that from here
+	before, heard := s.heard[relay]
+	if heard && before.past != caughtUp && says.past == caughtUp {
+		s.vouched |= says.of
 	}
+	s.heard[relay], s.othersRun, s.news = says, s.othersRun || says.past == caughtUp, s.news || !heard || says != before
+}
+
+// weigh makes the shelves current of which enough has been heard.
+func (n *Node) weigh(now mono.Time) {
+	s, first := &n.start, n.firstStart()
+	s.news, n.current = false, n.current|n.held&s.vouched
 	for shelf := range (n.held &^ n.current).all() {
-		if says.past == caughtUp && says.of.has(shelf) || n.heardEnough(shelf) {
+		likely, sure := n.verdict(shelf, first)
+		if !likely {
+			s.likely &^= 1 << shelf
+		} else if !s.likely.has(shelf) {
+			s.likely, s.waitsUntil[shelf] = s.likely|1<<shelf, now.Add(reachWait)
+		}
+		if sure || likely && now >= s.waitsUntil[shelf] {
 			n.current |= 1 << shelf
 		}
+	}
+	if first && n.current != 0 {
+		n.held, n.current = allShelves, allShelves // there is nothing to miss, and others can have that from here
 	}
 	if n.current == n.held {
 		n.start = catchUp{past: caughtUp}
@@ -90,21 +120,12 @@ func (n *Node) firstStart() bool {
 	return len(n.start.heard) > (len(n.others)+1)/2
 }
 
-// heardEnough decides for a shelf on which nobody is current yet.
-func (n *Node) heardEnough(shelf int) bool {
-	kept, cell := 0, &n.keepers[shelf]
-	for relay, says := range n.start.heard {
-		local := relay == n.config.Self || slices.Contains(n.near, relay) || slices.Contains(cell.Members(), relay)
-		if local && says.past == Kept && says.of.has(shelf) {
-			kept++
-		}
-	}
-	return kept >= cell.Witnesses() || len(n.start.heard) > len(n.others)
-}
-
 // askAround returns when it must next be called.
 func (n *Node) askAround(now mono.Time) mono.Time {
 	s := &n.start
+	if s.news || now >= s.askAt && s.likely != 0 {
+		n.weigh(now)
+	}
 	if n.current == n.held {
 		return mono.Never
 	}
@@ -121,6 +142,9 @@ func (n *Node) askAround(now mono.Time) mono.Time {
 		for _, keeper := range n.keepers[shelf].Members() {
 			ask(keeper)
 		}
+	}
+	if s.rounds%surveyEvery == 0 {
+		n.survey(ask)
 	}
 	// While nobody is current, a few relays of each region go round the whole cluster. The rest can have from them what they find.
 	round, turn := n.others, &s.turn

@@ -83,7 +83,7 @@ func (n *Node) rewrite() {
 func (n *Node) commit(now mono.Time) mono.Time {
 	d := &n.disk
 	switch {
-	case d.busy || !n.Current() || len(d.unsaved)+len(d.owed) == 0:
+	case d.busy || !n.caughtUp() || len(d.unsaved)+len(d.owed) == 0:
 		return mono.Never
 	case now < d.retryAt:
 		return d.retryAt
@@ -94,6 +94,11 @@ func (n *Node) commit(now mono.Time) mono.Time {
 		commit.Data = appendShelves(nil, n.current)
 		for _, l := range n.book.lines {
 			if n.held.has(l.shelf) {
+				commit.Data = appendSaved(commit.Data, &l.Ruling)
+			}
+		}
+		for _, l := range n.book.lapsed {
+			if n.held.has(shelfOf(l.Meeting)) {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)
 			}
 		}

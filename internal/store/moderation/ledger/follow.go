@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -13,16 +14,21 @@ const (
 	linger = pushSpan
 	// refreshes is how many meetings a relay compares with their keepers at each gossip, at most.
 	refreshes = 32
+	// keeperWait is how long after one keeper has answered the others still may: several tries, within a region.
+	keeperWait = 5 * startRetry
 )
 
 // following is a meeting that this relay serves, is asked about, or has just had a ruling of.
 type following struct {
 	users int
 	until mono.Time
-	// known says that a keeper has given all its rulings. Pushes bring the later ones.
-	known bool
-	askAt mono.Time
-	turn  int
+	// known says that enough keepers have given all its rulings. Pushes bring the later ones.
+	known      bool
+	vouchers   []cluster.RelayID // the keepers here that have
+	began      mono.Time         // the fetch
+	waitsUntil mono.Time         // for more of them, once any keeper has
+	askAt      mono.Time
+	turn       int
 }
 
 func (n *Node) follow(now mono.Time, meeting string) *following {
@@ -36,10 +42,14 @@ func (n *Node) follow(now mono.Time, meeting string) *following {
 }
 
 // Knows reports whether Lookup is right for a meeting, and keeps it so for a minute. If not, it asks the meeting's
-// keepers, and Config.Fetched tells when one has answered. No length of silence takes the place of that.
+// keepers, and Config.Fetched tells when enough have answered. No length of silence takes the place of that.
 func (n *Node) Knows(now mono.Time, meeting string) bool {
-	if n.knows(meeting, n.follow(now, meeting)) {
+	f := n.follow(now, meeting)
+	if n.knows(meeting, f) {
 		return true
+	}
+	if _, begun := n.fetching[meeting]; !begun {
+		f.began, f.waitsUntil, f.vouchers = now, 0, nil
 	}
 	n.fetching[meeting] = now.Add(pullPatience)
 	return false
@@ -47,6 +57,22 @@ func (n *Node) Knows(now mono.Time, meeting string) bool {
 
 func (n *Node) knows(meeting string, f *following) bool {
 	return f.known || n.current.has(shelfOf(meeting))
+}
+
+// vouch notes that a keeper has given all its rulings of a meeting. It may have missed one, so the others
+// get time to answer, until they include one of every majority.
+func (n *Node) vouch(now mono.Time, f *following, keeper cluster.RelayID, shelf int) {
+	if f.known {
+		return
+	}
+	cell := &n.keepers[shelf]
+	if slices.Contains(cell.Members(), keeper) && !slices.Contains(f.vouchers, keeper) {
+		f.vouchers = append(f.vouchers, keeper)
+	}
+	if f.waitsUntil == 0 {
+		f.waitsUntil = max(f.began.Add(reachWait), now.Add(keeperWait))
+	}
+	f.known = len(f.vouchers) >= cell.Witnesses()
 }
 
 // Use counts a client of a meeting in, with +1, or out. A meeting that has one stays known.
@@ -57,6 +83,9 @@ func (n *Node) fetch(now mono.Time) mono.Time {
 	next := mono.Never
 	for meeting, giveUpAt := range n.fetching {
 		f, shelf := n.followed[meeting], shelfOf(meeting)
+		if f != nil && f.waitsUntil != 0 && now >= f.waitsUntil {
+			f.known = true
+		}
 		if f == nil || now >= giveUpAt || n.knows(meeting, f) {
 			delete(n.fetching, meeting)
 			n.config.Fetched()
@@ -65,10 +94,13 @@ func (n *Node) fetch(now mono.Time) mono.Time {
 		if now >= f.askAt {
 			ask := n.keepers[shelf].Members()
 			if all := n.keepersOf(shelf, n.others); f.turn > 0 && len(all) > 0 {
-				ask = append(slices.Clip(ask), all[(len(ask)+f.turn-1)%len(all)])
+				first := len(ask) + (f.turn-1)*farVoices
+				for i := range farVoices {
+					ask = append(slices.Clip(ask), all[(first+i)%len(all)])
+				}
 			}
 			for _, keeper := range ask {
-				if keeper != n.config.Self {
+				if keeper != n.config.Self && !slices.Contains(f.vouchers, keeper) {
 					n.pullFrom(now, keeper, scope{meeting: meeting}).sendAt = now
 				}
 			}

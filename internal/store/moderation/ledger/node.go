@@ -54,6 +54,7 @@ type Node struct {
 
 	keepers  [shelfCount]quorum.Cell // this region's
 	assigned map[cluster.RelayID]shelves
+	regionOf map[cluster.RelayID]int
 	// held shelves go to this relay's disk. It has caught up on the current ones, which are among them.
 	held, current shelves
 	taken         map[cluster.RelayID]shelves // on the keeper's disk just as they are here
@@ -63,6 +64,7 @@ type Node struct {
 	pushes []*push
 	pulls  []*pull
 	start  catchUp
+	clocks []clock // the latest first
 
 	gossipAt mono.Time
 }
@@ -111,8 +113,12 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	n.behind = len(slices.DeleteFunc(slices.Clone(n.near), func(id cluster.RelayID) bool { return id > self.ID }))
 	n.assign(layout, self.Region)
 	n.held |= n.assigned[self.ID]
-	n.pulls, n.taken, n.start.heard = nil, map[cluster.RelayID]shelves{}, map[cluster.RelayID]word{}
-	n.hear(self.ID, n.word())
+	n.clocks = slices.DeleteFunc(n.clocks, func(c clock) bool { return !slices.Contains(n.others, c.of) })
+	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
+	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
+	if n.hear(self.ID, n.word()); n.start.news {
+		n.weigh(n.book.now)
+	}
 }
 
 // Rulings returns those that stand in a meeting, oldest first.
@@ -150,7 +156,9 @@ func (n *Node) learn(ruling Ruling) {
 
 // take learns a ruling from its issuer, and tells it so: once that is on disk, if it is to be kept here.
 func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling) {
-	n.learn(ruling)
+	if n.learn(ruling); n.book.expired(&ruling) {
+		return
+	}
 	hash := ruling.position().hash
 	if n.held.has(shelfOf(ruling.Meeting)) {
 		n.disk.owe(receipt{issuer, hash})
@@ -168,11 +176,16 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 	}
 }
 
-func (n *Node) send(to cluster.RelayID, m message) { n.config.Send(to, m.encode()) }
+func (n *Node) send(to cluster.RelayID, m message) {
+	m.date = n.config.Date(n.book.now)
+	n.config.Send(to, m.encode())
+}
 
 // Receive handles a datagram from another relay. It does not keep packet.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
+	n.hearDate(now, from, m.date)
+	n.followDate(now)
 	switch m.kind {
 	case kindPush:
 		for _, ruling := range m.rulings {
@@ -190,11 +203,11 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 
 // Poll sends and saves what is due, and returns when to call it again.
 func (n *Node) Poll(now mono.Time) mono.Time {
+	n.followDate(now)
 	if now >= n.gossipAt {
-		n.book.setDate(n.config.Date(now))
 		n.handOver(now)
 		n.gossip(now)
 		n.tend(now)
 	}
-	return min(n.commit(now), n.drivePushes(now), n.askAround(now), n.fetch(now), n.drivePulls(now), n.gossipAt)
+	return min(n.askAround(now), n.commit(now), n.drivePushes(now), n.fetch(now), n.drivePulls(now), n.gossipAt)
 }

@@ -151,6 +151,6 @@ func (n *Node) onPage(now mono.Time, from cluster.RelayID, m *message) {
 	case p.meeting == "":
 		n.hear(from, p.says)
 	case f != nil && p.says.past == caughtUp && p.says.of.has(shelfOf(p.meeting)):
-		f.known = true
+		n.vouch(now, f, from, shelfOf(p.meeting))
 	}
 }

@@ -43,7 +43,7 @@ type push struct {
 // The Node must know the meeting. With no name, that of the ruling which it replaces is kept.
 func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error)) {
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
-	n.Issue(now, Ruling{Question: question, Yes: yes, At: max(n.config.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}, done)
+	n.Issue(now, Ruling{Question: question, Yes: yes, At: max(n.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}, done)
 }
 
 // Issue is Rule for a ruling that has its date.

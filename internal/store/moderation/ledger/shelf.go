@@ -38,9 +38,12 @@ func (s shelves) all() iter.Seq[int] {
 
 // assign finds every shelf's keepers.
 func (n *Node) assign(layout *cluster.Layout, ownRegion int) {
-	n.assigned = map[cluster.RelayID]shelves{}
+	n.assigned, n.regionOf = map[cluster.RelayID]shelves{}, map[cluster.RelayID]int{}
 	for i, region := range layout.Regions {
 		ring := slices.SortedFunc(slices.Values(region.Relays), func(a, b cluster.Relay) int { return cmp.Compare(a.ID, b.ID) })
+		for _, relay := range ring {
+			n.regionOf[relay.ID] = i
+		}
 		for shelf := range shelfCount {
 			cell := quorum.CellOf(layout, ring[shelf*len(ring)/shelfCount].ID)
 			for _, keeper := range cell.Members() {

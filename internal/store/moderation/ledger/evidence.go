@@ -1,0 +1,102 @@
+package ledger
+
+import (
+	"slices"
+
+	"trunkline/internal/config/cluster"
+)
+
+// farVoices is how many keepers speak for another region. One alone may have just restarted, or have been cut off.
+const farVoices = 2
+
+// evidence sums up what a relay that is catching up has heard about one shelf, itself included.
+type evidence struct {
+	witnesses int // how many keepers it takes to include one of every majority
+	// These count the books that have all that their relays ever confirmed, and those of them that have caught up.
+	whole, wholeHere, running, runningHere int
+
+	ownWhole                       bool
+	heardCell, heardNear, heardAll bool
+}
+
+func (n *Node) evidenceOn(shelf int) evidence {
+	cell, heard, home := &n.keepers[shelf], n.start.heard, n.regionOf[n.config.Self]
+	e, keepers, near := evidence{witnesses: cell.Witnesses(), heardAll: len(heard) > len(n.others)}, 0, 0
+	for relay, says := range heard {
+		keeps, isNear := slices.Contains(cell.Members(), relay), n.regionOf[relay] == home
+		keepers, near = keepers+count(keeps), near+count(isNear)
+		if says.past < Kept || !says.of.has(shelf) {
+			continue
+		}
+		here, runs := keeps || isNear, says.past == caughtUp
+		e.whole, e.wholeHere = e.whole+1, e.wholeHere+count(here)
+		e.running, e.runningHere = e.running+count(runs), e.runningHere+count(runs && here)
+		e.ownWhole = e.ownWhole || relay == n.config.Self
+	}
+	e.heardCell, e.heardNear = keepers == len(cell.Members()), near > len(n.near)
+	return e
+}
+
+func count(yes bool) int {
+	if yes {
+		return 1
+	}
+	return 0
+}
+
+// verdict says whether the shelf is sure to be current, or likely: as current as it can be, if no other relay is in reach.
+func (n *Node) verdict(shelf int, firstStart bool) (likely, sure bool) {
+	switch e := n.evidenceOn(shelf); {
+	case e.heardAll:
+		return true, true
+	case firstStart:
+		return true, e.heardNear && len(n.unsurveyed(shelf)) == 0
+	case e.wholeHere >= e.witnesses:
+		return true, e.running > 0 || len(n.unsurveyed(shelf)) == 0
+	case e.running == 0:
+		return false, false
+	case e.heardCell:
+		return true, e.runningHere > 0 || e.running >= farVoices
+	default:
+		return e.ownWhole || e.whole >= e.witnesses, false
+	}
+}
+
+// unsurveyed picks keepers of a shelf in the other regions of which too few have been heard.
+func (n *Node) unsurveyed(shelf int) (ask []cluster.RelayID) {
+	for i, region := range n.config.Layout.Regions {
+		if i == n.regionOf[n.config.Self] {
+			continue
+		}
+		wanted, silent := farVoices, make([]cluster.RelayID, 0, farVoices)
+		for _, relay := range region.Relays {
+			if !n.assigned[relay.ID].has(shelf) {
+				continue
+			}
+			if _, heard := n.start.heard[relay.ID]; heard {
+				wanted--
+			} else {
+				silent = append(silent, relay.ID)
+			}
+		}
+		for j := range min(wanted, len(silent)) {
+			ask = append(ask, silent[(n.start.rounds/surveyEvery*farVoices+j)%len(silent)])
+		}
+	}
+	return ask
+}
+
+// survey asks those who could make the likely shelves sure.
+func (n *Node) survey(ask func(cluster.RelayID)) {
+	s := &n.start
+	due := s.likely &^ n.current
+	if due == 0 && n.behind < farGossips && s.rounds%farEvery == 0 && len(s.heard) > len(n.near)+1 {
+		due = n.held &^ n.current // the rest of the cluster is starting
+		due &= -due               // any one shelf shows a first start
+	}
+	for shelf := range due.all() {
+		for _, relay := range n.unsurveyed(shelf) {
+			ask(relay)
+		}
+	}
+}
