@@ -61,6 +61,8 @@ func (r *Relay) unready() string {
 		return "connecting to other relays"
 	case !isClosed(r.sessions.Ready()):
 		return "recovering sessions"
+	case !r.sessions.CanSave():
+		return "most of the relays that save its sessions are out of reach, or their disks fail"
 	case !isClosed(r.moderation.Current()):
 		return "fetching hosts' rulings"
 	}

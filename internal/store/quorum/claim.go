@@ -12,7 +12,7 @@ import (
 // guessAfter is how long a resume waits for a majority before it offers the best that it has found.
 const guessAfter = 200 * time.Millisecond
 
-// blindTimeout is the Timeout of a resume that has found nothing, and has heard every member that a path leads to.
+// blindTimeout is the Timeout of a resume that has found nothing, and has heard every member that a path leads to: too few.
 // Its client has no media until it is refused and restates its view, and must play again within three seconds.
 const blindTimeout = time.Second
 
@@ -27,28 +27,38 @@ func (n *Node) patience(h *Holder) time.Duration {
 	if c == nil || h.born != 0 || h.established || c.best.liveAt(c.age) && !h.hasty || c.rival != (epoch{}) {
 		return Timeout
 	}
-	patience := guessAfter // if no path leads to any copy
+	cutOff, able := 0, 0
 	for i, member := range h.cell.Members() {
 		switch p := n.peerByID[member]; {
 		case p != nil && p.cutOffAt >= c.began:
+			cutOff++
 		case c.heard&(1<<i) == 0:
 			return Timeout // it may only be slow
-		default:
-			patience = blindTimeout
+		case c.unsure&(1<<i) == 0:
+			able++
 		}
 	}
-	return patience
+	switch {
+	case cutOff == int(h.cell.size):
+		return guessAfter
+	case cutOff == 0 || able >= h.cell.majority():
+		return Timeout // only disks or merges are awaited
+	}
+	return blindTimeout
 }
 
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
 	began    mono.Time
-	held     epoch // under which the holder has written, if this is not its first claim
-	rival    epoch // for whom the holder stands back, if it does
+	held     epoch          // under which the holder has written, if this is not its first claim
+	rival    epoch          // for whom the holder stands back, if it does
+	buried   [MaxCell]epoch // the rival whose tombstone each member has saved
 	best     entry
 	age      age            // the highest among those who answered
 	heard    uint8          // a bit for each member that has told what it holds
+	unsure   uint8          // and for each whose word did not count yet, when it last did
 	promises [MaxCell]entry // what each member held, by its latest answer that counted
+	ages     [MaxCell]age   // and its age then
 	offered  entry
 }
 
@@ -76,15 +86,19 @@ func (h *Holder) offer() {
 // that no later holder finds less. If nothing was found, a tombstone is, for the same reason.
 func (n *Node) adopt(now mono.Time, h *Holder) {
 	c, gone := h.claim, ErrEnded
-	c.best = entry{} // an answer that no longer counts may be from before a loss of disks
+	c.best, c.age = entry{}, 0 // an answer that no longer counts may be from before a loss of disks
 	for member, vote := range h.round.votes {
 		if vote.answered != 0 && vote.answered >= h.round.floor {
 			c.best.absorb(&c.promises[member])
+			c.age = max(c.age, c.ages[member])
 		}
 	}
 	switch {
 	case c.best.void():
 		gone = ErrLost
+	case h.led():
+		n.follow(now, h)
+		return
 	case c.held != (epoch{}) && c.best.epoch.displaces(c.held):
 		n.close(h, ErrSuperseded) // the rival has written
 		return
@@ -93,11 +107,38 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		return
 	}
 	h.offer()
-	found, live := c.best.value, c.best.liveAt(c.age)
+	live := c.best.liveAt(c.age)
+	outlived := !live && h.outlives(now)
+	n.endClaim(now, h, live || outlived, gone)
+	if outlived {
+		h.lose()
+	}
+}
+
+// outlives reports whether a holder goes on though its record has run out, or is void. Its client has stayed, and only the
+// cell was away. The record itself is not revived, since a tombstone of it may have been forgotten.
+func (h *Holder) outlives(now mono.Time) bool {
+	c, had := h.claim, h.established || h.born != 0
 	switch {
+	case !h.inUse || h.entry.ended || c.best.ended && !c.best.void():
+		return false
+	case c.best.void():
+		return had
+	}
+	return had || now.Sub(c.began) >= Timeout && (h.wrote || c.best.version > 0)
+}
+
+// endClaim makes the holder's value, and the outcomes of its operations, agree with what its claim has found.
+func (n *Node) endClaim(now mono.Time, h *Holder, live bool, gone error) {
+	found := h.claim.best.value
+	if best := &h.claim.best; live && h.established && (best.ended || best.version == 0) {
+		found = h.entry.value
+	}
+	switch {
+	case h.entry.ended:
 	case !live:
 		h.entry.ended, h.entry.value = true, Value{}
-	case !h.entry.ended && (!h.wrote || h.entry.value.Rank < found.Rank):
+	case !h.wrote || h.entry.value.Rank < found.Rank:
 		h.entry.value = found
 	}
 	h.saved = found
@@ -133,6 +174,12 @@ func (n *Node) onRefused(now mono.Time, p *peer, m *message) {
 		n.close(h, ErrSuperseded)
 	case h.claim != nil && (yields || !h.established):
 		n.standBackFor(now, h.claim, rival)
+		if c := h.claim; m.last && rival == c.rival {
+			c.buried[member] = rival
+			if len(slices.DeleteFunc(slices.Clone(c.buried[:]), func(e epoch) bool { return e != rival })) >= h.cell.majority() {
+				n.close(h, ErrEnded)
+			}
+		}
 	default:
 		if r.rivals&(1<<member) == 0 {
 			r.rivals, r.waitsSince = r.rivals|1<<member, now

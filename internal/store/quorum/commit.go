@@ -38,7 +38,7 @@ type disk struct {
 	dirty                []*replica
 	data                 pack.Writer // of the last commit but a snapshot, for its room
 	started, saved       uint64
-	saving               bool
+	saving, failed       bool
 	startedAt, notBefore mono.Time
 
 	appendable, compact, tick bool // the log can be added to; a snapshot is due; a commit is due
@@ -62,6 +62,10 @@ func (d *disk) covering() uint64 {
 }
 
 func (d *disk) clean() bool { return d.saved >= d.covering() }
+
+func (d *disk) failing(now mono.Time) bool {
+	return d.failed || d.saving && now.Sub(d.startedAt) > Timeout
+}
 
 // whenSaved sends an answer once all that it may reflect is on disk.
 func (d *disk) whenSaved(to *peer, answer *message) {
@@ -132,7 +136,7 @@ func sizeOf(replicas []*replica) int {
 // acknowledged here until a whole snapshot has been saved.
 func (n *Node) Saved(now mono.Time, err error) {
 	d := &n.disk
-	d.saving = false
+	d.saving, d.failed = false, err != nil
 	if err != nil {
 		d.appendable, d.notBefore = false, now.Add(brokenInterval)
 	} else {

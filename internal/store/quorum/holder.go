@@ -32,14 +32,16 @@ func (outranked) Unwrap() error { return ErrSuperseded }
 // Done is told how an operation went, exactly once. Operations on one holder finish in order.
 type Done func(Value, error)
 
-// Events tell a holder's user what it did not ask. All must be set.
+// Events tell a holder's user what it did not ask. All that can happen must be set.
 type Events struct {
 	// Found gives the newest value that a resume has reached so far. It is not confirmed.
 	Found func(Value)
 	// Fenced says that the holder is finished, with ErrSuperseded or ErrEnded.
 	Fenced func(error)
-	// Lost says that the record is void. Operations wait for a HandOver.
+	// Lost says that the record can take no more writes. Operations wait for a HandOver.
 	Lost func()
+	// Followed says that a resume found its record moved, and now holds the copy.
+	Followed func(Key, Cell)
 }
 
 // Holder is the right to write one record, for one epoch.
@@ -59,8 +61,8 @@ type Holder struct {
 
 	wrote bool // entry has a value of its own, not one that it found
 
-	seated, active, established, inUse, hasty, lost, detached, leaving bool
-	closed                                                             error
+	seated, active, established, inUse, hasty, lost, detached, leaving, forwarding bool
+	closed                                                                         error
 }
 
 type verb uint8
@@ -103,13 +105,17 @@ func (n *Node) CreateIn(now mono.Time, key Key, cell Cell, first Value, events E
 func (n *Node) Resume(now mono.Time, key Key, cell Cell, counter uint32, events Events, done Done) *Holder {
 	h := newHolder(now, key, cell, n.outbid(epoch{counter: counter}), events)
 	n.startClaim(now, h)
+	n.seatClaim(now, h)
+	n.Recall(now, h, done)
+	return h
+}
+
+func (n *Node) seatClaim(now mono.Time, h *Holder) {
 	if old := n.localRival(h); old != nil {
 		n.standBackFor(now, h.claim, old.entry.epoch)
 	} else {
 		n.seat(h)
 	}
-	n.Recall(now, h, done)
-	return h
 }
 
 func newHolder(now mono.Time, key Key, cell Cell, e epoch, events Events) *Holder {
@@ -152,8 +158,10 @@ func (n *Node) Recall(now mono.Time, h *Holder, done Done) {
 }
 
 // End ends the record for good. A client that asks for that has no use for any rival.
-func (n *Node) End(now mono.Time, h *Holder, done Done) {
-	h.leaving, h.inUse, h.lost, h.entry.ended, h.entry.value = true, true, false, true, Value{}
+func (n *Node) End(now mono.Time, h *Holder, done Done) { n.endWith(now, h, Value{}, done) }
+
+func (n *Node) endWith(now mono.Time, h *Holder, last Value, done Done) {
+	h.leaving, h.inUse, h.lost, h.entry.ended, h.entry.value = true, true, false, true, last
 	h.entry.version++
 	n.submit(now, h, operation{verb: end, done: done})
 }

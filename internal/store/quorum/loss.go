@@ -37,7 +37,7 @@ func (n *Node) takeCopy(now mono.Time, from *peer, m *message) *replica {
 		return nil
 	}
 	rep := n.store(now, m.record())
-	n.noteShared(rep, from, m.entry.value)
+	n.noteShared(rep, from, &m.entry)
 	if d := rep.doubt; d != nil {
 		d.pulled = true
 		if !m.unsure {
@@ -149,11 +149,12 @@ func (n *Node) resolveAll(now mono.Time) {
 	if !n.partial {
 		return
 	}
-	partial := false
+	n.doubts = false
 	for rep := range n.replica.all() {
 		n.resolve(now, rep)
-		partial = partial || rep.doubt != nil
+		n.doubts = n.doubts || rep.doubt != nil
 	}
+	partial := n.doubts
 	for i := range n.cells {
 		sure, allMerged := n.vouchers(&n.cells[i])
 		partial = partial || !allMerged && bits.OnesCount8(sure) < n.vouchersNeeded(&n.cells[i])
@@ -163,15 +164,19 @@ func (n *Node) resolveAll(now mono.Time) {
 	}
 }
 
-// Lost reports whether the holder's record is void. Its latest write is then only in its memory.
+// Lost reports whether the holder's record can take no more writes. Its latest write is then only in its memory.
 func (h *Holder) Lost() bool { return h.lost }
 
 // noteVoid tells a holder, once, that its record is void. One that has not read it yet will find that out.
 func (h *Holder) noteVoid() {
 	if !h.lost && h.claim == nil && !h.entry.ended {
-		h.lost = true
-		h.events.Lost()
+		h.lose()
 	}
+}
+
+func (h *Holder) lose() {
+	h.lost = true
+	h.events.Lost()
 }
 
 // renewWith has the holders of a member's records learn at once whether those are void.

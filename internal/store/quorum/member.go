@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"bytes"
 	"time"
 
 	"trunkline/internal/config/cluster"
@@ -15,8 +16,8 @@ type replica struct {
 	record
 	home  cluster.RelayID // who asked last, to be told when it is fenced
 	dirty bool
-	// shared is the highest rank that another member is known to have had. See answerAlone.
-	shared uint64
+	// shared is the latest value that the other member of a pair is known to have had. See answerAlone.
+	shared *Value
 	doubt  *doubt // nil if the member is sure that it has all that it acknowledged
 	// whole says that the key is younger than this process, which therefore has forgotten nothing
 	// of it. So a cell that cannot finish recovering still takes new records.
@@ -38,6 +39,9 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	}
 	if rep != nil && (asked.compare(rep.promised) < 0 || m.kind == kindPrepare && asked.yieldsTo(rep.promised)) {
 		p.outbox.add(&message{kind: kindRefused, key: m.key, promised: rep.promised})
+		if e := &rep.entry; e.ended && !e.forwards() && e.epoch == rep.promised && rep.doubt == nil {
+			n.disk.whenSaved(p, &message{kind: kindRefused, key: m.key, promised: rep.promised, last: true})
+		}
 		return
 	}
 	if m.kind == kindAccept {
@@ -53,7 +57,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	m.entry.expires = min(m.entry.expires, clock+ageOf(Lease))
 	rep = n.storeIn(now, rep, &record{key: m.key, cell: m.cell, promised: asked, keep: clock + ageOf(Retention), entry: m.entry})
 	rep.home = p.id
-	n.noteShared(rep, p, m.entry.value)
+	n.noteShared(rep, p, &m.entry)
 	rep.whole = rep.whole || m.fresh && h.yourBoot == n.boot
 	n.resolve(now, rep)
 
@@ -62,6 +66,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		answer.kind, answer.entry = kindPromised, rep.entry
 	}
 	counts := rep.doubt == nil && (rep.whole || n.recovered(&rep.cell))
+	answer.unsure = !counts && m.kind == kindPrepare
 	if !counts || repeat && m.kind == kindPrepare && !n.disk.clean() {
 		p.outbox.add(&answer) // what we hold is of use at once, even if our word is not
 	}
@@ -94,10 +99,21 @@ func (n *Node) objection(now mono.Time, p *peer, h *header, m *message, rep *rep
 	return 0
 }
 
-func (n *Node) noteShared(rep *replica, with *peer, value Value) {
-	if rep != nil && with.id != n.config.Self && rep.cell.has(with.id) {
-		rep.shared = max(rep.shared, value.Rank)
+// noteShared takes note of a write that another member has shown, if it is what this one holds.
+func (n *Node) noteShared(rep *replica, with *peer, shown *entry) {
+	if rep != nil && with.id != n.config.Self && rep.cell.has(with.id) && shown.version > 0 && !shown.ended && shown.value.equal(rep.entry.value) {
+		rep.share(shown.value)
 	}
+}
+
+func (rep *replica) share(value Value) {
+	if rep != nil && rep.cell.size == 2 && !rep.shares(value) {
+		rep.shared = &Value{value.Rank, bytes.Clone(value.Data)}
+	}
+}
+
+func (rep *replica) shares(value Value) bool {
+	return rep != nil && rep.shared != nil && rep.shared.equal(value)
 }
 
 // store merges news into the replica of its key, and has any change saved.

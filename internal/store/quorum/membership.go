@@ -3,6 +3,7 @@ package quorum
 import (
 	"slices"
 
+	"trunkline/internal/base/pack"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -10,6 +11,7 @@ import (
 // A record never leaves its cell. When the cluster changes or the record is void, its holder copies it to a new key in a
 // new cell, and hands over to the copy. Both are ordinary records, so there is no joint state to
 // recover. It is for the holder's user to tell its client the new key before any later outcome.
+// The former record then ends, with a tombstone that leads to the copy.
 
 // Reload takes a changed layout, which has this relay. New records go to its new cell once that has been heard.
 func (n *Node) Reload(now mono.Time, layout *cluster.Layout) {
@@ -49,6 +51,61 @@ func (n *Node) Outgrown(cell Cell) bool {
 // Settled returns the holder's latest write and its version, if the record is live and its value is known.
 func (h *Holder) Settled() (value Value, version uint64, ok bool) {
 	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && (h.lost || h.established && h.round.rivals == 0)
+}
+
+// abandon gives up a claim that cannot end, because the members that it needs have left the cluster. The holder's own write goes on.
+func (n *Node) abandon(now mono.Time, h *Holder) {
+	c := h.claim
+	if c == nil || !h.inUse || !h.wrote && !h.established || h.entry.ended || c.rival != (epoch{}) || !n.depleted(&h.cell) {
+		return
+	}
+	staying, silent := 0, false
+	for i, member := range h.cell.Members() {
+		if _, stays := n.config.Layout.Find(member); stays {
+			staying++
+			silent = silent || c.heard&(1<<i) == 0 && h.round.rivals&(1<<i) == 0
+		}
+	}
+	switch waited := now.Sub(c.began) >= Timeout; {
+	case staying >= h.cell.majority() && (silent || !waited), silent && !waited:
+	case h.led():
+	case c.best.ended && !c.best.void():
+		n.close(h, ErrEnded)
+	default:
+		n.endClaim(now, h, true, nil)
+		h.lose()
+	}
+}
+
+// Forward ends a record that has been handed over. A resume that comes to it is led to the copy.
+func (n *Node) Forward(now mono.Time, h, successor *Holder, done Done) {
+	h.forwarding, successor.inUse = true, successor.inUse || h.inUse
+	n.endWith(now, h, Value{Data: successor.cell.Append(pack.Writer{}.Fixed(successor.key[:]))}, done)
+}
+
+func (e *entry) forwards() bool { return e.ended && len(e.value.Data) > 0 }
+
+// led reports whether a resume has come upon the way to a copy of its record.
+func (h *Holder) led() bool {
+	return h.claim.held == (epoch{}) && h.claim.best.forwards() && !h.forwarding
+}
+
+// follow has a resume claim the copy that its record was handed over to.
+func (n *Node) follow(now mono.Time, h *Holder) {
+	r := pack.NewReader(h.claim.best.value.Data)
+	key, cell := readKey(&r), ReadCell(&r)
+	if !r.OK() {
+		n.close(h, ErrEnded)
+		return
+	}
+	if h.seated {
+		n.holders.remove(h.key)
+	}
+	h.key, h.cell, h.seated = key, cell, false
+	h.entry.epoch, h.claim, h.round = n.outbid(epoch{counter: h.entry.epoch.counter}), &claim{began: now}, round{}
+	n.ask(now, h)
+	h.events.Followed(key, cell)
+	n.seatClaim(now, h)
 }
 
 // HandOver says that a copy of the holder's latest write is saved. Its waiting operations succeed by that.

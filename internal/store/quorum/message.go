@@ -17,10 +17,10 @@ type kind uint64
 
 const (
 	kindPrepare  kind = iota + 1 // key, ticket, cell, promised: promise this epoch and tell what you hold
-	kindPromised                 // key, ticket, counts, entry
+	kindPromised                 // key, ticket, counts, unsure, entry
 	kindAccept                   // key, ticket, cell, fresh, claimed, entry: save this
 	kindAccepted                 // key, ticket, counts
-	kindRefused                  // key, promised: this epoch has been promised instead
+	kindRefused                  // key, promised, last: this epoch has been promised instead, and with last its tombstone is on disk
 	kindPull                     // key, ticket: send what we share, from this key to the end of its lane
 	kindPage                     // key, ticket, last, copies: the answer; key is where to go on
 	kindCopy                     // a whole record, unsure: one of a page, or with a ticket the answer to kindAsk

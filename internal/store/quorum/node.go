@@ -56,9 +56,16 @@ type Node struct {
 	cells    []Cell // all of the layout's that have this relay
 	boot     uint32
 	partial  bool // it started with no log, and may still lack records that it had
+	doubts   bool // about some of those that it has, when it last looked
+	canSave  bool
+	refill   refill
 
 	ticketZero, lastTicket ticket
-	ageZero                mono.Time // when the age was zero
+	ageZero                mono.Time // when the age was zero, had it never stopped
+	ageStops               mono.Time
+	stopped                age       // how long it has stood still, less the leaps since
+	wentOn                 mono.Time // when it last went on after that
+	skipped                age       // in all, since the start
 	disturbed              mono.Time // the start, or the latest start of a recovery served here
 
 	peers    []*peer // in order of first contact
@@ -71,7 +78,7 @@ type Node struct {
 	replica table[replica]
 	disk    disk
 
-	lastDrive, nextDrive, nextSweep, doubtsAt mono.Time
+	lastDrive, nextDrive, nextSweep, doubtsAt, pingAt mono.Time
 
 	// Tests break the protocol through these, to show that their checks notice.
 	votesNeeded    func(*Cell) int
@@ -88,6 +95,7 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 		boot:           config.Random.Uint32() | 1,
 		ticketZero:     ticket(config.Random.Uint64() >> 1),
 		ageZero:        now,
+		ageStops:       now.Add(reachSpan),
 		disturbed:      now,
 		peerByID:       map[cluster.RelayID]*peer{},
 		nextSweep:      now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
@@ -108,9 +116,6 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 
 // Cell returns the cell that records created here live in.
 func (n *Node) Cell() Cell { return n.cell }
-
-// Ready reports whether a majority of this relay's cell has been heard, so that new records can be saved.
-func (n *Node) Ready() bool { return n.heard(&n.cell) >= n.cell.majority() }
 
 func (n *Node) heard(cell *Cell) (heard int) {
 	for _, member := range cell.Members() {
@@ -147,18 +152,17 @@ func (n *Node) Undeliverable(now mono.Time, to cluster.RelayID) {
 
 func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 	if p.boot != h.boot {
-		p.boot, p.bootSeen = h.boot, n.newTicket(now)
+		p.boot, p.bootSeen, p.skipped = h.boot, n.newTicket(now), 0
+		n.hurryMerge(now, p)
 		if h.partial {
 			n.renewWith(now, p)
 		}
 	}
-	p.ageZero, p.unanswered, p.cutOffAt = now.Add(-h.age.duration()), 0, 0
-	if leap := n.ageZero.Sub(p.ageZero); p.merge != nil && leap > 0 {
-		n.ageZero = p.ageZero
-		if leap > renewAfter {
-			n.renew(now, 0) // the leases granted before the leap may have run out with it
-		}
+	p.ageZero, p.unanswered, p.cutOffAt, p.failing = now.Add(-h.age.duration()), 0, 0, h.failing
+	if p.merge != nil {
+		n.followAge(now, p, h)
 	}
+	p.heardAt = now
 	list, _ := tagged.Parse(body)
 	for item := range list.Items(tagMessage) {
 		var m message
@@ -166,7 +170,7 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 			return err
 		}
 		if (m.kind == kindPong || m.kind == kindPage) && n.issued(m.ticket, p.pulledAt) {
-			p.running = h.boot
+			p.running, p.answeredAt = h.boot, now
 		}
 		switch m.kind {
 		case kindPing:
@@ -198,6 +202,7 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 // Poll sends and saves what is due, and returns when to call it again.
 func (n *Node) Poll(now mono.Time) mono.Time {
 	n.changeCell()
+	pingAt := n.watchCell(now)
 	if now >= n.nextSweep {
 		n.nextSweep = now.Add(sweepInterval)
 		n.renew(now, renewAfter)
@@ -212,7 +217,7 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		n.driveBy(min(n.driveHolders(now), n.driveMerges(now), n.driveDoubts(now)))
 	}
 	n.flush(now)
-	return min(n.commit(now), n.nextDrive, n.nextSweep)
+	return min(n.commit(now), n.nextDrive, n.nextSweep, pingAt)
 }
 
 // driveBy has requests and deadlines looked at by then, or as soon after as batching allows.
@@ -236,7 +241,10 @@ func (n *Node) flush(now mono.Time) {
 }
 
 func (n *Node) headerFor(now mono.Time, p *peer) header {
-	return header{boot: n.boot, yourBoot: p.boot, age: n.age(now), settled: ageOf(now.Sub(n.disturbed)), partial: n.partial}
+	return header{
+		boot: n.boot, yourBoot: p.boot, age: n.age(now), skipped: n.skipped, settled: ageOf(now.Sub(n.disturbed)),
+		partial: n.partial, failing: n.disk.failing(now),
+	}
 }
 
 func (n *Node) peer(now mono.Time, id cluster.RelayID) *peer {
@@ -251,8 +259,6 @@ func (n *Node) peer(now mono.Time, id cluster.RelayID) *peer {
 	}
 	return p
 }
-
-func (n *Node) age(now mono.Time) age { return ageOf(now.Sub(n.ageZero)) }
 
 func (n *Node) ticketAt(t mono.Time) ticket { return n.ticketZero + ticket(max(t, 0)) }
 

@@ -23,8 +23,10 @@ type header struct {
 	boot     uint32 // random for each start of the sender
 	yourBoot uint32 // the receiver's, as the sender last saw it
 	age      age
+	skipped  age  // how much of that it has skipped since it started
 	settled  age  // how long ago the sender started, or began to serve a recovery
 	partial  bool // the sender may lack records that it once had
+	failing  bool // its disk fails or hangs
 	pieces   uint8
 	piece    uint8
 	split    uint32 // the same in all pieces of one message
@@ -42,10 +44,13 @@ const (
 	tagPiece
 	tagSplit
 	tagPieceData // together they are a list of one tagMessage
+	tagSkipped
+	tagFailing
 )
 
 func (h *header) append(w tagged.Writer) tagged.Writer {
 	w = w.Uint32(tagBoot, h.boot).Uint32(tagYourBoot, h.yourBoot).Uint(tagAge, uint64(h.age)).Uint(tagSettled, uint64(h.settled))
+	w = w.Uint(tagSkipped, uint64(h.skipped)).Bool(tagFailing, h.failing)
 	return w.Bool(tagPartial, h.partial).Uint(tagPieces, uint64(h.pieces)).Uint(tagPiece, uint64(h.piece)).Uint32(tagSplit, h.split)
 }
 
@@ -56,9 +61,10 @@ func parsePacket(packet []byte) (h header, body []byte, err error) {
 	h = header{
 		boot: f.Uint32(tagBoot), yourBoot: f.Uint32(tagYourBoot), age: age(f.Uint(tagAge)), settled: age(f.Uint(tagSettled)),
 		partial: f.Bool(tagPartial), pieces: uint8(pieces), piece: uint8(piece), split: f.Uint32(tagSplit),
+		skipped: age(f.Uint(tagSkipped)), failing: f.Bool(tagFailing),
 	}
 	switch {
-	case !whole || h.boot == 0 || max(h.age, h.settled) > maxAge || pieces > maxPieces || piece >= max(pieces, 1):
+	case !whole || h.boot == 0 || max(h.age, h.skipped, h.settled) > maxAge || pieces > maxPieces || piece >= max(pieces, 1):
 		return h, nil, errMalformed
 	case pieces > 0:
 		return h, f.Bytes(tagPieceData), nil

@@ -38,6 +38,11 @@ type peer struct {
 	running  uint32    // the boot that has answered a request sent since then, if any
 	merge    *merge    // nil unless it shares a cell with this relay
 
+	met                 bool // it has been heard since it has shared one
+	skipped             age  // the most that this boot has stated
+	failing             bool // its disk is
+	heardAt, answeredAt mono.Time
+
 	rtt, rttSpread time.Duration
 	unanswered     mono.Time // the first request since it was last heard
 	cutOffAt       mono.Time // when no path last led to it, or zero if it has been heard since

@@ -1,9 +1,9 @@
 package quorum
 
 import (
+	"bytes"
 	"cmp"
 	"math"
-	"time"
 
 	"trunkline/internal/base/pack"
 )
@@ -13,18 +13,6 @@ const MaxValue = 4096
 
 // Key names a record. Keys are random or hashed, so their first byte spreads them evenly.
 type Key [16]byte
-
-// age is the time that leases are measured in: milliseconds of running. It advances with the
-// monotonic clock, is saved with every commit, and leaps to that of any fellow member that is
-// ahead. So it ignores the wall clock, and an old disk's leases run out as soon as it meets its cell.
-type age uint64
-
-// maxAge keeps an age within a time.Duration, with room to add to it.
-const maxAge = 1 << 42
-
-func ageOf(d time.Duration) age { return age(max(0, d.Milliseconds())) }
-
-func (a age) duration() time.Duration { return time.Duration(a) * time.Millisecond }
 
 // epoch orders the successive holders of a record.
 type epoch struct {
@@ -47,6 +35,10 @@ type Value struct {
 	// Rank is the holder's own order: a value never replaces one of higher rank, in any epoch.
 	Rank uint64
 	Data []byte // never changed once handed over
+}
+
+func (v Value) equal(other Value) bool {
+	return v.Rank == other.Rank && bytes.Equal(v.Data, other.Data)
 }
 
 // entry is one write. The zero entry is that of a record that has had none.

@@ -22,6 +22,7 @@ type merge struct {
 	lanes   []lane // those that are unfinished
 	commit  uint64 // the one that holds all that was pulled
 	partial bool   // the peer was, at some page
+	begun   bool   // a page has come
 }
 
 type lane struct {
@@ -40,14 +41,31 @@ func (n *Node) join(now mono.Time, cell *Cell) {
 			continue
 		}
 		if p := n.peer(now, member); p.merge == nil {
-			p.merge = &merge{lanes: make([]lane, lanes)}
-			for i := range p.merge.lanes {
-				p.merge.lanes[i].next[0] = byte(i * laneWidth)
-			}
-			n.driveBy(now)
+			n.startMerge(now, p)
 		}
 	}
 	n.peer(now, n.config.Self)
+}
+
+func (n *Node) startMerge(now mono.Time, p *peer) {
+	p.merge = &merge{lanes: make([]lane, lanes)}
+	since := n.newTicket(now)
+	for i := range p.merge.lanes {
+		p.merge.lanes[i] = lane{next: Key{byte(i * laneWidth)}, since: since}
+	}
+	n.driveBy(now)
+}
+
+// hurryMerge asks a peer that has just started at once, however long it has been silent.
+func (n *Node) hurryMerge(now mono.Time, p *peer) {
+	if p.merge == nil || p.unanswered == 0 || now.Sub(p.unanswered) < maxTimeout {
+		return
+	}
+	p.refill = now
+	for i := range p.merge.lanes {
+		p.merge.lanes[i].retry = retry{}
+	}
+	n.driveBy(now)
 }
 
 func (n *Node) recovered(cell *Cell) bool {
@@ -133,7 +151,7 @@ func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
 		for j := range m.copies {
 			n.takeCopy(now, p, &m.copies[j])
 		}
-		p.merge.partial = p.merge.partial || h.partial
+		p.merge.partial, p.merge.begun = p.merge.partial || h.partial, true
 		if m.last {
 			p.merge.lanes = append(p.merge.lanes[:i], p.merge.lanes[i+1:]...)
 		} else {

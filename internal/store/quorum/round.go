@@ -78,6 +78,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 // expire does what is due by the clock, and returns when more will be.
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 	n.contest(now, h)
+	n.abandon(now, h)
 	next := min(n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
 	for len(h.operations) > 0 {
 		if deadline := h.operations[0].began.Add(n.patience(h)); now < deadline {
@@ -90,7 +91,7 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 	// would revive it, so the holder reads first.
 	if lapsed := now.Sub(h.confirmed) > Lease; lapsed && len(h.operations) == 0 && (h.detached || h.leaving) {
 		n.close(h, ErrNoQuorum)
-	} else if lapsed && h.claim == nil {
+	} else if lapsed && h.claim == nil && !h.lost {
 		n.startClaim(now, h)
 	}
 	if h.claim != nil && h.closed == nil {
@@ -98,6 +99,9 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 			return min(next, guess)
 		}
 		h.offer()
+		if h.led() { // the former cell may have no majority any more
+			n.follow(now, h)
+		}
 	}
 	return next
 }
@@ -112,13 +116,13 @@ func (n *Node) answerAlone(now mono.Time, h *Holder) mono.Time {
 			return due
 		}
 		value, known := h.saved, h.established || h.born == 0
-		if h.claim != nil {
-			value, known = h.claim.value(), h.claim.best.liveAt(h.claim.age)
+		if c := h.claim; c != nil && !h.established {
+			value, known = c.value(), c.best.liveAt(c.age)
 		}
-		if rep := n.replica.get(h.key); !h.established && (rep == nil || rep.shared < value.Rank) {
+		if !h.established && !n.replica.get(h.key).shares(value) {
 			break
 		}
-		if !known || h.entry.ended || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
+		if !known || op.err != nil || h.round.rivals != 0 || h.round.reached(1) < max(op.since, h.round.began) {
 			break
 		}
 		h.finish(value, nil)
@@ -170,6 +174,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		return
 	}
 	p.measure(now.Sub(n.timeOf(m.ticket)))
+	p.answeredAt = now
 	h := n.holders.get(m.key)
 	if h == nil || !h.active || m.ticket < h.round.began || (m.kind == kindPromised) != (h.claim != nil) {
 		return
@@ -179,13 +184,16 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		return
 	}
 	if h.cell.size == 2 {
-		n.noteShared(n.replica.get(m.key), p, m.entry.value)
+		n.noteShared(n.replica.get(m.key), p, &m.entry)
 	}
 	if m.kind == kindUnknown {
 		h.round.strangers |= 1 << member
 	}
 	if c := h.claim; c != nil {
-		c.heard |= 1 << member
+		c.heard, c.unsure = c.heard|1<<member, c.unsure&^(1<<member)
+		if m.unsure {
+			c.unsure |= 1 << member
+		}
 		c.best.absorb(&m.entry)
 		c.age = max(c.age, from.age)
 		n.driveBy(c.began.Add(guessAfter))
@@ -204,7 +212,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 	}
 	vote := &h.round.votes[member]
 	if h.claim != nil && m.ticket > vote.answered {
-		h.claim.promises[member] = entry{}
+		h.claim.promises[member], h.claim.ages[member] = entry{}, from.age
 		h.claim.promises[member].absorb(&m.entry)
 	}
 	vote.answered = max(vote.answered, m.ticket)
@@ -222,11 +230,7 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 	}
 	for len(h.operations) > 0 && h.operations[0].since <= reached {
 		h.saved, h.established = h.operations[0].value, true
-		if h.cell.size == 2 {
-			if rep := n.replica.get(h.key); rep != nil {
-				rep.shared = max(rep.shared, h.saved.Rank)
-			}
-		}
+		n.noteSaved(h, h.saved)
 		h.finish(h.saved, h.operations[0].err)
 	}
 	if reached < h.round.since {
@@ -234,6 +238,15 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 	}
 	if h.entry.ended {
 		n.close(h, ErrEnded)
+	} else {
+		n.noteSaved(h, h.entry.value)
 	}
 	n.driveBy(now)
+}
+
+func (n *Node) noteSaved(h *Holder, value Value) {
+	if h.cell.size == 2 {
+		h.saved = value
+		n.replica.get(h.key).share(value)
+	}
 }

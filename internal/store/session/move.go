@@ -3,6 +3,7 @@ package session
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -11,25 +12,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-const (
-	// reviewEvery is how often sessions are looked at for a cell that they have outgrown, or a void record.
-	reviewEvery = time.Second
-	// formerSpan is how long a session's former record is still held. A client that has not had its
-	// new token by then has lost its connection, and the record's lease is its time to resume.
-	formerSpan = 30 * time.Second
-)
-
-// move is a session's way from one record to another. It belongs to the store's goroutine.
-type move struct {
-	copy    *quorum.Holder // while it is being saved
-	formers []former       // oldest first
-}
-
-// former is a record that the session has moved out of.
-type former struct {
-	holder *quorum.Holder
-	until  mono.Time
-}
+// reviewEvery is how often sessions are looked at for a cell that they have outgrown, or a lost record.
+const reviewEvery = time.Second
 
 // Reload takes a changed cluster file.
 func (s *Store) Reload(layout *cluster.Layout, keys []cluster.Key) {
@@ -46,7 +30,7 @@ func (s *Store) review(now mono.Time) {
 		if _, judged := outgrown[cell]; !judged {
 			outgrown[cell] = s.node.Outgrown(cell)
 		}
-		if outgrown[cell] || session.holder.Lost() || len(session.move.formers) > 0 {
+		if session.successor == nil && (outgrown[cell] || session.holder.Lost()) {
 			due = append(due, session)
 		}
 	}
@@ -54,14 +38,7 @@ func (s *Store) review(now mono.Time) {
 		return cmp.Or(bytes.Compare(a.claims.record[:], b.claims.record[:]), cmp.Compare(a.claims.counter, b.claims.counter))
 	})
 	for _, session := range due {
-		m := &session.move
-		for len(m.formers) > 0 && now >= m.formers[0].until {
-			s.node.Detach(m.formers[0].holder)
-			m.formers = slices.Delete(m.formers, 0, 1)
-		}
-		if m.copy == nil && (outgrown[session.claims.cell] || session.holder.Lost()) {
-			session.startMove(now)
-		}
+		session.startMove(now)
 	}
 }
 
@@ -72,21 +49,21 @@ func (s *Session) startMove(now mono.Time) {
 	}
 	target := s.claims
 	target.record, target.cell = s.store.newKey(), s.store.node.Cell()
-	s.move.copy = s.store.node.Create(now, target.record, value, s.quorumEvents())
+	s.successor = s.store.node.Create(now, target.record, value, s.quorumEvents())
 	s.copyOver(now, target)
 }
 
 // copyOver saves the session's latest write in the copy, until that is still the latest when it is saved.
 func (s *Session) copyOver(now mono.Time, target claims) {
-	node, successor := s.store.node, s.move.copy
+	node, successor := s.store.node, s.successor
 	value, copied, _ := s.holder.Settled()
 	node.Write(now, successor, value, func(_ quorum.Value, err error) {
 		s.store.do(func(now mono.Time) {
 			switch _, latest, ok := s.holder.Settled(); {
-			case s.move.copy != successor:
+			case s.successor != successor:
 			case err != nil || !ok:
 				node.Detach(successor)
-				s.move.copy = nil
+				s.successor = nil
 			case latest != copied:
 				s.copyOver(now, target)
 			default:
@@ -96,31 +73,34 @@ func (s *Session) copyOver(now mono.Time, target claims) {
 	})
 }
 
-// finishMove keeps the former record too: a client may resume with the old token, which must fence this relay.
+// finishMove ends the former record. A client that has missed its new token resumes there, and is led on.
 func (s *Session) finishMove(now mono.Time, target claims) {
-	old := s.holder
-	s.holder, s.move = s.move.copy, move{formers: append(s.move.formers, former{old, now.Add(formerSpan)})}
+	node, former := s.store.node, s.holder
+	s.holder, s.successor = s.successor, nil
+	s.moveTo(target.record, target.cell)
+	former.HandOver()
+	node.Forward(now, former, s.holder, func(_ quorum.Value, err error) {
+		if _, held := s.store.held[s]; held && errors.Is(err, ErrSuperseded) { // such a resume came first
+			s.quorumEvents().Fenced(err)
+		}
+	})
+	node.Detach(former)
+}
+
+func (s *Session) moveTo(record quorum.Key, cell quorum.Cell) {
 	s.mu.Lock()
-	s.claims.record, s.claims.cell = target.record, target.cell
+	s.claims.record, s.claims.cell = record, cell
 	s.mu.Unlock()
 	if s.events.Moved != nil {
 		s.events.Moved()
 	}
-	old.HandOver()
 }
 
-// release gives up the records other than the session's own. One that has ended must not resume from them.
-func (s *Session) release(now mono.Time, ended bool) {
-	others := s.move.formers
-	if s.move.copy != nil {
-		others = append(others, former{holder: s.move.copy})
+// release gives up a copy that is being saved, which no token names.
+func (s *Session) release() {
+	if s.successor != nil {
+		s.store.node.Detach(s.successor)
+		s.successor = nil
 	}
-	for _, other := range others {
-		if ended {
-			s.store.node.End(now, other.holder, func(quorum.Value, error) {})
-		}
-		s.store.node.Detach(other.holder)
-	}
-	s.move = move{}
 	delete(s.store.held, s)
 }

@@ -68,7 +68,8 @@ type Events struct {
 func (s *Session) quorumEvents() quorum.Events {
 	e := s.events
 	return quorum.Events{
-		Lost: func() { s.store.do(func(now mono.Time) { s.store.reviewAt = now }) },
+		Lost:     func() { s.store.do(func(now mono.Time) { s.store.reviewAt = now }) },
+		Followed: s.moveTo,
 		Found: func(value quorum.Value) {
 			if state, err := StateOf(value); err == nil && e.Found != nil {
 				e.Found(state)
@@ -91,8 +92,8 @@ type Session struct {
 	claims claims
 
 	// These belong to the store's goroutine.
-	holder *quorum.Holder
-	move   move
+	holder    *quorum.Holder
+	successor *quorum.Holder // a copy in another record, while it is being saved
 }
 
 // Create starts a session. Its join is acknowledged by its first Write.
@@ -169,15 +170,15 @@ func (s *Session) Hasten() { s.store.do(func(now mono.Time) { s.store.node.Haste
 // End ends the session for good.
 func (s *Session) End(done func(error)) {
 	s.store.do(func(now mono.Time) {
-		s.release(now, true)
+		s.release()
 		s.store.node.End(now, s.holder, withoutState(done))
 	})
 }
 
 // Detach says that the connection is gone. The session can resume until its lease runs out.
 func (s *Session) Detach() {
-	s.store.do(func(now mono.Time) {
-		s.release(now, false)
+	s.store.do(func(mono.Time) {
+		s.release()
 		s.store.node.Detach(s.holder)
 	})
 }

@@ -42,11 +42,12 @@ type Driver struct {
 
 // Store is one relay's share of the cluster's sessions.
 type Store struct {
-	keys   atomic.Pointer[tokenKeys]
-	cell   atomic.Pointer[quorum.Cell] // for new sessions
-	close  func() error                // set by Open
-	driver Driver
-	ready  chan struct{}
+	keys    atomic.Pointer[tokenKeys]
+	cell    atomic.Pointer[quorum.Cell] // for new sessions
+	close   func() error                // set by Open
+	driver  Driver
+	ready   chan struct{}
+	canSave atomic.Bool
 
 	// These belong to the protocol's goroutine.
 	node            *quorum.Node
@@ -114,8 +115,11 @@ func (s *Store) Saved(err error) {
 // Size counts the records that this relay holds for clients, and those that it stores. Only the Driver may ask, between turns.
 func (s *Store) Size() (held, stored int) { return s.node.Size() }
 
-// Ready is closed once enough relays have been heard for a new session to be saved.
+// Ready is closed once the store has been refilled after its start, and can save a new session.
 func (s *Store) Ready() <-chan struct{} { return s.ready }
+
+// CanSave reports whether most of the relays that would save a new session are in reach, with disks that work.
+func (s *Store) CanSave() bool { return s.canSave.Load() }
 
 // HandleDatagram takes what another relay's store has sent. It does not keep payload.
 func (s *Store) HandleDatagram(from cluster.RelayID, payload []byte) {
@@ -177,6 +181,7 @@ func (s *Store) Turn() mono.Time {
 	if cell := s.node.Cell(); cell != *s.cell.Load() {
 		s.cell.Store(new(cell))
 	}
+	s.canSave.Store(s.node.CanSave())
 	if !s.isReady && s.node.Ready() {
 		s.isReady = true
 		close(s.ready)

@@ -1,0 +1,101 @@
+package quorum
+
+import (
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// Fellow members share one age, by leaping to the highest. A leap is mostly time that the relay has missed, and its
+// records grow older by it. But regions count apart until a cell joins them, and a cell with no majority stands still.
+// Then the younger skips, and takes its records along.
+
+// maxIdleRecords bounds what a relay keeps for a cell that is not running. With more, its age goes on.
+const maxIdleRecords = 100000
+
+// age is the time that leases are measured in: milliseconds of running with a majority. It advances with the
+// monotonic clock and is saved with every commit. So it ignores the wall clock, and an old disk's leases run out
+// as soon as it meets its cell.
+type age uint64
+
+// maxAge keeps an age within a time.Duration, with room to add to it.
+const maxAge = 1 << 42
+
+func ageOf(d time.Duration) age { return age(max(0, d.Milliseconds())) }
+
+func (a age) duration() time.Duration { return time.Duration(a) * time.Millisecond }
+
+func (n *Node) age(now mono.Time) age { return ageOf(min(now, n.ageStops).Sub(n.ageZero)) }
+
+// keepAging has the age go on, from where it may have stopped, for as long as the cell runs.
+func (n *Node) keepAging(now mono.Time) {
+	if !n.running(now) && n.replica.size <= maxIdleRecords {
+		return
+	}
+	if stop := now.Sub(n.ageStops); stop > 0 {
+		n.ageZero, n.stopped, n.wentOn = n.ageZero.Add(stop), n.stopped+ageOf(stop), now
+	}
+	n.ageStops = now.Add(reachSpan)
+}
+
+// upToDate reports whether a cell cannot have run without this relay's knowing.
+func (n *Node) upToDate(now mono.Time, cell *Cell) bool {
+	heard := 0
+	for _, member := range cell.Members() {
+		if member == n.config.Self || n.peerByID[member].heardAt >= n.wentOn.Add(-reachSpan) {
+			heard++
+		}
+	}
+	return now <= n.ageStops && heard >= cell.majority() && n.recovered(cell)
+}
+
+// followAge leaps to a fellow member's age, if that is ahead.
+func (n *Node) followAge(now mono.Time, p *peer, h *header) {
+	own := n.age(now)
+	leap := max(h.age, own) - own
+	skip := leap
+	if p.met {
+		skip = min(leap, max(h.skipped, p.skipped)-p.skipped+n.stopped)
+	}
+	p.met, p.skipped = true, max(p.skipped, h.skipped)
+	n.ageZero, n.stopped = n.ageZero.Add(-leap.duration()), n.stopped-min(leap, n.stopped)
+	if skip.duration() > leaseSlack {
+		n.skip(now, skip)
+	}
+	if leap.duration() > renewAfter {
+		n.renew(now, 0) // the leases granted before the leap may have run out with it
+	}
+}
+
+// skip takes records along on a leap. Those of a cell that may have run without this relay stay behind, and a merge of them starts again.
+func (n *Node) skip(now mono.Time, span age) {
+	n.skipped += span
+	left := map[Cell]bool{}
+	for rep := range n.replica.all() {
+		if !n.recovered(&rep.cell) {
+			left[rep.cell] = true
+		}
+		if !n.upToDate(now, &rep.cell) {
+			continue
+		}
+		rep.keep = min(rep.keep+span, maxAge)
+		if rep.entry.expires != 0 {
+			rep.entry.expires = min(rep.entry.expires+span, maxAge)
+		}
+		n.disk.mark(rep)
+	}
+	for _, p := range n.peers {
+		p.outbox.reset() // these have leases from before the skip, and will be sent or asked for again
+		p.held[0].reset()
+		p.held[1].reset()
+		if p.merge == nil {
+			continue
+		}
+		p.outbox.add(&message{kind: kindPing, ticket: n.newTicket(now)}) // so that it skips too
+		for cell := range left {
+			if cell.has(p.id) && p.merge.begun && p.inReach(now) {
+				n.startMerge(now, p)
+			}
+		}
+	}
+}

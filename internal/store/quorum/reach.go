@@ -1,0 +1,96 @@
+package quorum
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// A member of this relay's cell that has not answered for quietSpan is pinged, every pingInterval.
+	quietSpan    = time.Second
+	pingInterval = 500 * time.Millisecond
+	// reachSpan is how long a member is in reach after its last answer.
+	reachSpan = 3 * time.Second
+)
+
+// refill is a relay's way from its start to having, on its disk, all that the members in reach can give it.
+type refill struct {
+	since  mono.Time // when the cell was first seen to run
+	commit uint64    // the one that completes it, once that is known
+}
+
+func (p *peer) inReach(now mono.Time) bool {
+	return p.answeredAt != 0 && now.Sub(p.answeredAt) < reachSpan
+}
+
+// mostOfCell reports whether a majority of this relay's cell is in reach, and passes a test.
+func (n *Node) mostOfCell(now mono.Time, test func(*peer) bool) bool {
+	count := 0
+	for _, member := range n.cell.Members() {
+		if p := n.peerByID[member]; (member == n.config.Self || p.inReach(now)) && test(p) {
+			count++
+		}
+	}
+	return count >= n.cell.majority()
+}
+
+func (n *Node) running(now mono.Time) bool {
+	return n.mostOfCell(now, func(*peer) bool { return true })
+}
+
+// CanSave reports whether, at the last Poll, a majority of this relay's cell was in reach and had working disks.
+func (n *Node) CanSave() bool { return n.canSave }
+
+// Refilled reports whether the relay has saved what it has missed or lost before its start.
+func (n *Node) Refilled() bool { return n.refill.commit != 0 && n.disk.saved >= n.refill.commit }
+
+// Ready reports whether the relay is Refilled and CanSave.
+func (n *Node) Ready() bool { return n.Refilled() && n.CanSave() }
+
+// watchCell keeps track of who is in reach, and returns when it must next be called.
+func (n *Node) watchCell(now mono.Time) mono.Time {
+	if now >= n.pingAt {
+		n.pingAt = now.Add(pingInterval)
+		for _, member := range n.cell.Members() {
+			if p := n.peerByID[member]; member != n.config.Self && now.Sub(p.answeredAt) >= quietSpan {
+				p.outbox.add(&message{kind: kindPing, ticket: n.newTicket(now)})
+			}
+		}
+	}
+	n.keepAging(now)
+	n.peerByID[n.config.Self].failing = n.disk.failing(now)
+	n.canSave = n.mostOfCell(now, func(p *peer) bool { return !p.failing })
+	if n.refill.commit == 0 && n.running(now) {
+		if n.refill.since == 0 {
+			n.refill.since = now
+		}
+		if n.mergedAllInReach(now) {
+			n.refill.commit = n.disk.covering()
+			if n.disk.compact { // the log may still have the mark of a partial one
+				n.refill.commit = n.disk.started + 1
+			}
+		}
+	}
+	return n.pingAt
+}
+
+// mergedAllInReach gives the members that are needed, and have not answered yet, a quietSpan to do so.
+func (n *Node) mergedAllInReach(now mono.Time) bool {
+	firstStart := n.partial && n.replica.size == 0
+	for _, p := range n.peers {
+		switch m := p.merge; {
+		case m == nil:
+		case len(m.lanes) == 0:
+			firstStart = firstStart && m.partial
+		case p.inReach(now):
+			return false
+		}
+	}
+	wanting := n.partial || slices.ContainsFunc(n.cells, func(cell Cell) bool { return !n.recovered(&cell) })
+	if wanting && !firstStart && now.Sub(n.refill.since) < quietSpan {
+		return false
+	}
+	return !n.doubts
+}

@@ -1,0 +1,14 @@
+# Connected sessions ended when their cell came back
+
+A cell had no majority for over two minutes. When it was back, every connected session was told `ended`.
+
+**Cause.** The lease ran on in the minority. The holder's next claim found the record expired, and wrote a tombstone.
+
+**Fix.** A relay's age stands still while most of its cell is silent, so nothing expires in a cell that is not running.
+A holder that was cut off from a running cell finds its record run out. If it is in use, and finds no tombstone or rival, it copies the session to a new key.
+The old key is not revived, since its tombstone may have been forgotten. A copy is in use if its original was, or the second outage would end it.
+
+**Tests.** `session/outage_test.go`, and `TestSessionsThroughLongOutagesAndReloads`.
+
+**Cost.** Each relay pings the quiet members of its cell about once a second. A cell that is not running keeps up to 100,000 records.
+A client that leaves, resumes out of its cell's reach and stays there for over 6 minutes goes on as a new record. By then nothing tells it from one that never left.
