@@ -9,7 +9,7 @@ import (
 
 // On a packed relay a visit often finds a fresh keyframe with another frame after it.
 func TestASpeakingTileChangesItsLayerOnAPackedRelay(t *testing.T) {
-	for phase := range time.Duration(12) {
+	for phase := range 12 {
 		p := newParty(t, 2, 0)
 		p.shard.SetPacked(true)
 		speaker := p.people[0]
@@ -23,7 +23,7 @@ func TestASpeakingTileChangesItsLayerOnAPackedRelay(t *testing.T) {
 		view := viewOf(1, 2, speaker.id)
 		c.SetView(p.now, view)
 		p.talk(4*time.Second, usual)
-		p.run(phase * 7 * time.Millisecond)
+		p.run(time.Duration(7*phase) * time.Millisecond)
 
 		before := len(speaker.layers[protocol.Medium].asked)
 		c.SetView(p.now, protocol.View{Version: 2, Stage: view.Stage, Tiles: []protocol.Tile{{Source: speaker.id, Layer: protocol.Medium}}})
