@@ -9,11 +9,11 @@
 
 1. A source that has gone and comes back from another home is announced only when that home has vouched for it since. It is done in the cascade, once for all of a relay's clients.
    The same home's own news is in order, so an unmute does not wait.
-2. A home vouches on fresh media from the sender, who sends to one relay at a time. Any packet will do only for a sender that has nothing but screens, which may rest.
+2. A home vouches on fresh media from the sender, who sends to one relay at a time. Any packet will do only for a screen, which may rest, or an encoder.
 
 **Tests.** `TestASourceThatHasEndedIsNotListedAgain` in the simulator, `return_test.go` in `internal/backbone/cascade`, and `TestOnlyMediaShowsThatASenderIsStillHereUnlessItMayRest` in `internal/edge`.
 
-**Cost.** Such a source is listed a round trip later. A client that has moved does not see a sender whose cameras and microphones are all silent, until one of them sends.
+**Cost.** Such a source is listed a round trip later. A client that has moved does not see the camera or microphone of a sender that is wholly silent, until it sends.
 
 **Not done.** Hiding what a join names as `gone`. A source that expired or was withheld comes back under its id, and a resting screen could never prove that.
 So a former home that is cut off cannot tell a resting screen from one whose sender has gone and keeps the connection alive. Both of our clients close it.

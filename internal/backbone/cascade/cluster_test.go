@@ -33,14 +33,13 @@ type world struct {
 	layout cluster.Layout
 	relays map[string]*relay
 	trunks map[[2]int]*netem.Link
-	// crossed counts the media that each trunk has carried to a living relay, in either direction.
+	// crossed counts the media that each trunk has carried, in either direction.
 	crossed map[crossing]int
-	missed  map[crossing]bool // it has crossed to a dead one
-	traffic []bool            // for each packet on any trunk: it had been missed
-	across  int               // packets of any kind that were sent to another region
+	across  int // packets of any kind that were sent to another region
 	// reached counts what each relay has been sent, but for what found it dead.
 	reached map[arrival]int
 	late    map[[2]string]time.Duration // holds up the media that one relay sends to another, in order
+	longer  map[[2]string]time.Duration // the path from one relay to another, than its trunk
 	// misled says that a relay has been lied to, so that media need not be right.
 	misled bool
 	sender map[[2]int]*relay  // of the last media on each way of each trunk
@@ -87,7 +86,7 @@ type relay struct {
 func newWorld(t testing.TB, sizes []int, trunks ...string) *world {
 	w := &world{
 		t: t, now: mono.Time(time.Hour), relays: map[string]*relay{}, trunks: map[[2]int]*netem.Link{},
-		crossed: map[crossing]int{}, missed: map[crossing]bool{}, sender: map[[2]int]*relay{}, reached: map[arrival]int{}, late: map[[2]string]time.Duration{},
+		crossed: map[crossing]int{}, sender: map[[2]int]*relay{}, reached: map[arrival]int{}, late: map[[2]string]time.Duration{},
 	}
 	for region, size := range sizes {
 		w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: string(rune('a' + region))})
@@ -206,17 +205,10 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 	fate := netem.Fate{At: w.now.Add(100 * time.Microsecond)}
 	if way := [2]int{r.Region, to.Region}; way[0] != way[1] {
 		fate = w.trunks[way].Send(w.now, len(packet))
+		fate.At = fate.At.Add(w.longer[[2]string{r.Name, to.Name}])
 		if wire.Type(packet[0]&7) == wire.Media && fate.Outcome == netem.Delivered {
 			header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])
-			packet := crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}
-			w.traffic = append(w.traffic, w.missed[packet])
-			w.at(fate.At, func() {
-				if far := w.relays[to.Name]; far != nil && far.dead {
-					w.missed[packet] = true
-				} else {
-					w.crossed[packet]++
-				}
-			})
+			w.crossed[crossing{[2]int{min(way[0], way[1]), max(way[0], way[1])}, header.Header}]++
 			w.sender[way] = r
 		}
 	}

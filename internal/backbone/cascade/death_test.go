@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/base/media"
 	"trunkline/protocol"
 )
 
@@ -19,7 +18,7 @@ func beforeADeath(t *testing.T, ends [2]string, try int) (w *world, home, viewer
 	return w, home, viewer, victim
 }
 
-// The world fails the test if a running relay is sent a packet twice, or two copies of one cross to running relays.
+// The world fails the test if a running relay is sent a packet twice, or one crosses a trunk twice.
 func TestAGatewaysDeathIsNoticedAtOnce(t *testing.T) {
 	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
 		const tries = 8
@@ -34,56 +33,26 @@ func TestAGatewaysDeathIsNoticedAtOnce(t *testing.T) {
 				t.Errorf("%s died, and the picture stood for %v", victim.Name, gap)
 			}
 		}
-		// In b, a trunk with one stream pays slowly for its refill, so each death may take one too.
+		// In b, what has crossed to the dead relay is lost, so each death takes one.
 		if t.Logf("%d keyframes", keyframes); keyframes > map[string]int{"a": tries / 2, "b": tries}[ends[0]] {
 			t.Errorf("%d deaths in region %s took %d keyframes", tries, ends[0], keyframes)
 		}
 	}
 }
 
-func TestAGatewaysDeathIsMostlyMendedWithoutAKeyframe(t *testing.T) {
-	for _, ends := range [][2]string{{"a", "b"}, {"b", "a"}} {
-		const tries = 8
-		mended := 0
-		for try := range tries {
-			w, home, viewer, victim := beforeADeath(t, ends, try)
-			since := w.now
-			victim.down, victim.dead, home.gated = true, true, true
-			if w.run(2 * time.Second); viewer.longestGap(protocol.High, since) < 400*time.Millisecond {
-				mended++
-			}
-		}
-		if mended < tries*3/4 {
-			t.Errorf("of %d deaths in region %s, %d were mended", tries, ends[0], mended)
+func TestASendingGatewaysDeathIsMostlyMendedWithoutAKeyframe(t *testing.T) {
+	const tries = 8
+	mended := 0
+	for try := range tries {
+		w, home, viewer, victim := beforeADeath(t, [2]string{"a", "b"}, try)
+		since := w.now
+		victim.down, victim.dead, home.gated = true, true, true
+		if w.run(2 * time.Second); viewer.longestGap(protocol.High, since) < 400*time.Millisecond {
+			mended++
 		}
 	}
-}
-
-// The sender stops at each moment of the refill in turn, so that nothing later makes up for the copies.
-func TestARefillIsAtMostASixthOfATrunksMediaWheneverThatEnds(t *testing.T) {
-	refilled := 0
-	for stop := time.Duration(0); stop < 400*time.Millisecond; stop += 20 * time.Millisecond {
-		w := newChain(t)
-		home, victim := w.inland(0)[0], w.gateway("b", "a")
-		home.publish(1, 1)
-		w.inland(1)[0].watch(protocol.High)
-		w.run(3 * time.Second)
-		victim.down, victim.dead, w.traffic = true, true, nil
-		w.run(stop)
-		home.paused = media.AllLayers
-		w.run(time.Second)
-		copies := 0
-		for _, again := range w.traffic {
-			if again {
-				copies++
-			}
-		}
-		if refilled += copies; 6*copies > len(w.traffic) {
-			t.Errorf("the sender stopped after %v, and %d of %d packets were copies", stop, copies, len(w.traffic))
-		}
-	}
-	if refilled == 0 {
-		t.Error("nothing was refilled")
+	if mended < tries*3/4 {
+		t.Errorf("of %d deaths, %d were mended", tries, mended)
 	}
 }
 

@@ -57,9 +57,8 @@ type cached struct {
 	*media.Packet // nil for one that has not come
 	trail         wire.Trail
 	at            mono.Time
-	tickets       mesh.Tickets   // that have not been dealt
-	missed        mesh.RegionSet // tickets that are good for a refill alone
-	sent          peerSet        // on links that still live
+	tickets       mesh.Tickets // that have not been dealt
+	sent          peerSet      // on links that still live
 }
 
 func (st *stream) at(seq media.Seq) *cached {

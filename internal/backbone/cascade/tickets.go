@@ -5,7 +5,6 @@ import (
 
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/backbone/wire"
-	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 )
 
@@ -18,8 +17,8 @@ import (
 //
 // So each ticket exists once and is spent once, and a packet is sent to no region or relay twice, nor back to one
 // that had it. That needs no clock and no right route. A ticket that is lost with a link or a relay is never made
-// again: the stream goes on there from its next keyframe. Only one that met a dead process comes back: it is
-// Returned inside a region, and Missed across a trunk, whose next link alone takes it, at a price.
+// again: the stream goes on there from its next keyframe. One is Returned only if it was never sent,
+// or met a closed port inside the region.
 //
 // So that nobody starves, demand claims the tickets of all that lies behind it. The unclaimed ones follow
 // the routes for as far as the packet goes, and wait in that cache for a newcomer.
@@ -44,27 +43,13 @@ func (n *Node) deal(now mono.Time, c *cached, takers []*branch) {
 
 // send is the only way by which media reaches a link. The copy gets those of share that c still holds.
 func (n *Node) send(now mono.Time, to *neighbour, c *cached, trail wire.Trail, share mesh.Tickets) {
-	share = share.And(c.ticketsFor(to))
+	share = share.And(c.tickets)
 	if !share.Has(to.Ticket()) {
 		return
 	}
-	header, again := &wire.MediaHeader{Header: c.Header, Trail: trail}, !c.tickets.Has(to.Ticket())
 	c.tickets = c.tickets.Without(share)
-	c.missed &^= share.Regions
 	c.sent.add(to)
-	if onwards := share.Without(to.Ticket()); again {
-		to.Refill(now, header, onwards.Regions, c.Payload)
-	} else {
-		to.SendMedia(now, header, onwards, c.Payload)
-	}
-}
-
-// ticketsFor is those that a copy for a neighbour may have.
-func (c *cached) ticketsFor(to *neighbour) mesh.Tickets {
-	if to.OnTrunk() && c.missed.Has(to.Region) {
-		return c.tickets.Or(mesh.Tickets{Regions: c.missed})
-	}
-	return c.tickets
+	to.SendMedia(now, &wire.MediaHeader{Header: c.Header, Trail: trail}, share.Without(to.Ticket()), c.Payload)
 }
 
 // claimed is the tickets that a branch is to get. A gateway that seems to have stopped would only lose those of other regions.
@@ -88,35 +73,22 @@ func (s *source) due(b *branch) mesh.Tickets {
 
 // reaches reports whether a cached packet has gone to a branch, or can still go to all that lies behind it.
 func (s *source) reaches(c *cached, b *branch) bool {
-	return c.sent.has(b.peer) || c.ticketsFor(b.peer).Has(s.due(b))
+	return c.sent.has(b.peer) || c.tickets.Has(s.due(b))
 }
 
 func (u *upper) Returned(header *wire.MediaHeader, tickets mesh.Tickets) {
-	if c := u.cached(header); c != nil {
+	s := u.sources.Get(header.Source)
+	if s == nil || (s.incarnation^header.Incarnation)&wire.IncarnationMask != 0 {
+		return
+	}
+	if c := s.streams[header.Layer].at(header.Seq); c != nil {
 		c.tickets = c.tickets.Or(tickets)
 	}
-}
-
-func (u *upper) Missed(now mono.Time, header *wire.MediaHeader, regions mesh.RegionSet, slow bool) {
-	if c := u.cached(header); c != nil {
-		c.missed |= regions
-		if slow && c.Kind != media.Microphone { // the viewers take whichever comes first
-			(*Node)(u).needKeyframe(now, u.sources.Get(c.Source), c.Layer, c.Seq)
-		}
-	}
-}
-
-// cached returns a packet that this relay has sent, or nil if it no longer has it.
-func (u *upper) cached(header *wire.MediaHeader) *cached {
-	if s := u.sources.Get(header.Source); s != nil && (s.incarnation^header.Incarnation)&wire.IncarnationMask == 0 {
-		return s.streams[header.Layer].at(header.Seq)
-	}
-	return nil
 }
 
 func (u *upper) Renumbered() {
 	for _, s := range u.sources.All() {
 		s.early = nil
-		s.eachCached(func(c *cached) { c.tickets, c.missed = mesh.Tickets{}, 0 })
+		s.eachCached(func(c *cached) { c.tickets = mesh.Tickets{} })
 	}
 }

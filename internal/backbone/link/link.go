@@ -69,7 +69,6 @@ type Link struct {
 
 	queue     queue // of media
 	repairs   queue
-	refill    refill
 	sent      history
 	guard     guard
 	ration    ration

@@ -60,7 +60,6 @@ type queued struct {
 	header  wire.MediaHeader
 	payload []byte
 	repair  run
-	again   bool // see refill
 	at      mono.Time
 }
 
@@ -139,7 +138,7 @@ func (l *Link) flushMedia(now mono.Time) {
 		line.DropBefore(line.First() + 1)
 		l.header = item.header
 		l.header.Late += now.Sub(item.at)
-		if l.trunk && item.repair == (run{}) && !item.again && l.strain.observe(now, now.Sub(item.at)) {
+		if l.trunk && item.repair == (run{}) && l.strain.observe(now, now.Sub(item.at)) {
 			l.budgetNew = true
 		}
 		waited := now.Sub(item.at)
@@ -153,9 +152,6 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.sendParity(now, item.repair, 0)
 		case waited <= time.Duration(tileBeat) || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
-			if !item.again {
-				l.earn(len(item.payload))
-			}
 		}
 	}
 	l.pacer.SetBacklog(l.queueDue() != mono.Never)

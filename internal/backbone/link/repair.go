@@ -110,7 +110,6 @@ func (l *Link) receiveMedia(now mono.Time, readable, payload []byte) {
 	symbol := parity.Symbol{Header: [wire.MediaHeaderSize]byte(readable[2:]), Payload: l.scratch.arena.Bytes(len(payload))}
 	copy(symbol.Payload, payload)
 	l.decoder.Packet(now, seq, symbol, l.deliver)
-	l.earn(len(payload))
 	if l.arrivals.times.Len() >= earlyReport {
 		l.controlBy(now.Add(time.Millisecond))
 	}

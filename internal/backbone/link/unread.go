@@ -30,7 +30,7 @@ func (l *Link) Unread() iter.Seq[wire.MediaHeader] {
 		}
 		for c := range l.queue {
 			for line := &l.queue[c]; line.Len() > 0; line.DropBefore(line.First() + 1) {
-				if item := line.At(line.First()); !item.again && !yield(item.header) {
+				if !yield(line.At(line.First()).header) {
 					return
 				}
 			}

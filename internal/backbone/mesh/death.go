@@ -16,7 +16,7 @@ import (
 // by a number that it drew at its start, so it cannot end a link with the next one.
 //
 // What reached the port after the death was read by nobody, so its tickets go back to the sender's cache. Inside the
-// region the refusal says where that begins. Across a trunk it is all that was sent in the round trip before the notice came.
+// region the refusal says where that begins. Across a trunk nothing does, so those tickets stay lost.
 
 // The fields of a death notice.
 const (
@@ -49,19 +49,11 @@ func (m *Mesh) Refused(now mono.Time, to cluster.RelayID, packet []byte) {
 	}
 }
 
-func (m *Mesh) receiveDeath(now mono.Time, from *Peer, message []byte) {
+func (m *Mesh) receiveDeath(now mono.Time, message []byte) {
 	f, ok := tagged.Parse(message)
 	relay, process := m.Relay(cluster.RelayID(f.Uint32(deathRelay))), f.Uint64(deathProcess)
-	if !ok || relay == nil {
-		return
-	}
-	m.bury(now, relay, process)
-	if t := from.trunk; t != nil && t.dead != nil && t.dead.legend.process == process {
-		gap, few := t.dead.Link.Gap(now.Add(-m.unread), from.Link)
-		for i, header := range gap {
-			m.upper.Missed(now, &header, RegionSet(header.Regions)|from.Ticket().Regions, i >= few)
-		}
-		t.dead = nil
+	if ok && relay != nil {
+		m.bury(now, relay, process)
 	}
 }
 
@@ -78,9 +70,6 @@ func (m *Mesh) bury(now mono.Time, relay *Relay, process uint64) {
 	local := relay.Region == m.self.Region
 	if peer := m.peerOf(relay); peer != nil && peer.legend != nil && peer.legend.process == process {
 		m.config.Log.Info("a neighbour's process has died", "peer", relay.Name)
-		if peer.OnTrunk() && peer.known {
-			peer.trunk.dead = peer
-		}
 		m.hangUp(now, peer)
 		m.doubt(relay)
 	}

@@ -39,7 +39,6 @@ type trunk struct {
 	lastEnd    *Relay            // that, or this side's end of the last
 	farGateway *Relay            // the other end of the active link, or of the last
 	goneAt     mono.Time         // when either was last known to have died, or the far one to have stopped
-	dead       *Peer             // this relay's link to a far gateway that has died, until the news has also come over the trunk
 	lostAt     mono.Time         // when a gateway last fell silent
 	farWholeAt mono.Time         // when every link last said that the far part is its whole region
 	spurns     bool              // the far side last said that it favours another part
@@ -63,7 +62,7 @@ type pair struct {
 	near *Relay
 	crossing
 	draining bool
-	survives bool // one of its ends ran the trunk until just now, and has the cache for a refill
+	survives bool // one of its ends ran the trunk until just now, and has the cache
 }
 
 // weight is zero unless the link is active. Of two that are, the one that joined more relays stays.
@@ -178,9 +177,6 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 			}
 			t.pairs = append(t.pairs, pair{near: near, crossing: c, draining: status.draining || c.farDraining})
 		}
-	}
-	if now.Sub(t.goneAt) > inheritSpan {
-		t.dead = nil
 	}
 	suspected := t.dropSuspect(m.suspects)
 	m.noteActive(now, t)

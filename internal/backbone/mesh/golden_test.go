@@ -73,7 +73,7 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		feed(near, "03080c15630000001a01621a016122081c24b8a71b24b714290900000000000000")
 		expect(near.legend.process, uint64(9))
 		feed(near, "040d4f262c8d110700000000000000")
-		m.receiveDeath(1, near, m.notices[0])
+		m.receiveDeath(1, m.notices[0])
 		expect(b0.buried[0], uint64(7))
 	}
 }

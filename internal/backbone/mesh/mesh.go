@@ -58,9 +58,6 @@ type Upper interface {
 	PeerDown(now mono.Time, peer *Peer)
 	// Returned gives back tickets that left with a packet, which nobody has had.
 	Returned(header *wire.MediaHeader, tickets Tickets)
-	// Missed gives back the tickets of a packet that has crossed a trunk to a dead process. They are good for Peer.Refill
-	// alone, which may be slow.
-	Missed(now mono.Time, header *wire.MediaHeader, regions RegionSet, slow bool)
 	// Renumbered says that all Tickets from before are void. Every link has ended.
 	Renumbered()
 	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
@@ -173,7 +170,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 			m.unread = max(0, now.Sub(arrived))
 			peer.Link.Receive(now, arrived, prefix, packet)
 			for _, notice := range m.notices {
-				m.receiveDeath(now, peer, notice)
+				m.receiveDeath(now, notice)
 			}
 			m.notices = nil
 		}

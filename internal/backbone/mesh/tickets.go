@@ -52,12 +52,6 @@ func (p *Peer) SendMedia(now mono.Time, header *wire.MediaHeader, tickets Ticket
 	p.Link.SendMedia(now, header, payload)
 }
 
-// Refill is SendMedia for a packet that has crossed this trunk before. See Upper.Missed.
-func (p *Peer) Refill(now mono.Time, header *wire.MediaHeader, regions RegionSet, payload []byte) {
-	header.Regions, header.Detour = uint32(regions), false
-	p.Link.Refill(now, header, payload)
-}
-
 // Media gives a packet its tickets. One that has crossed a trunk is the only copy that ever
 // enters this region, so the tickets for the region's relays are made here.
 func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte) {
