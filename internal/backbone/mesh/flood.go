@@ -23,6 +23,8 @@ const (
 	// A relay that has had a record and a link for deliveredAfter has sent the one over the other. So
 	// when that link is lost, the rest of the region need not all send the record again.
 	deliveredAfter = 2 * link.Lease
+	// forwarders is how many relays pass a status on to one that its origin does not hear.
+	forwarders = 2
 )
 
 type recordKey struct {
@@ -256,7 +258,11 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 			if !peer.shares(key) {
 				continue
 			}
-			if peer.trunk == nil && covered.has(peer.Relay) {
+			if key.kind == kindStatus && !m.passesOn(now, key.origin, peer.Relay) {
+				record.spread = record.spread && !young
+				continue
+			}
+			if key.kind == kindAdvert && peer.trunk == nil && covered.has(peer.Relay) {
 				if young || now.Sub(peer.since) < deliveredAfter {
 					record.spread = false
 				} else if !settled {
@@ -273,4 +279,31 @@ func (m *Mesh) spread(now mono.Time, changed bool) {
 			peer.noteTold(record, record.version)
 		}
 	}
+}
+
+// passesOn reports whether this relay is to send a status to a neighbour. If all did whenever its origin lacks that link, a region
+// that had lost its links would lose them again to that work. So a few of those that hear both do. If there are none, all
+// do, but only once the status has stood for a tick.
+func (m *Mesh) passesOn(now mono.Time, origin, to *Relay) bool {
+	if origin == m.self || origin == to {
+		return true
+	}
+	if m.Hears(origin, to) {
+		return false
+	}
+	between := origin.report.status.hears & m.statusOf(to).hears
+	if between == 0 {
+		return now.Sub(origin.report.came) >= tick
+	}
+	byName := m.roster.regions[m.self.Region]
+	first, ahead := slices.Index(byName, origin), 0
+	for i := 0; i < len(byName) && ahead < forwarders; i++ {
+		if relay := byName[(first+i)%len(byName)]; between.has(relay) {
+			if relay == m.self {
+				return true
+			}
+			ahead++
+		}
+	}
+	return false
 }
