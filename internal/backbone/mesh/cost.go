@@ -3,6 +3,7 @@ package mesh
 import (
 	"time"
 
+	"trunkline/internal/backbone/link"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	// hopCost is added for each trunk, since every hop loses packets and takes some time of its own.
 	hopCost = 1500 * time.Microsecond
+	// A round trip that is more than longestQueue above its least is no passing queue: the trunk lags.
+	longestQueue = 300 * time.Millisecond
 	// A trunk that goes down twice within flapSpan costs flapCost more until it has been up that long.
 	flapSpan = 10 * time.Second
 	flapCost = time.Second
@@ -105,6 +108,9 @@ func (c *cost) inherit(end *trunkEnd) {
 	}
 	c.bars, c.loss = end.bars, lossWatch{lossy: end.lossy}
 }
+
+// measuredDelay leaves out queues. The least round trip does that, but is seconds behind one that climbs.
+func measuredDelay(l *link.Link) time.Duration { return max(l.LeastRTT(), l.RTT()-longestQueue) / 2 }
 
 // advertised takes the measured delay, or zero for none, and returns zero while it knows of none.
 func (c *cost) advertised(now mono.Time, measured time.Duration) time.Duration {

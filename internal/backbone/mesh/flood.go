@@ -137,7 +137,7 @@ func (m *Mesh) originate(now mono.Time) {
 			continue
 		}
 		t.chosen.Link.SetCap(t.cost.stated.Cap)
-		if delay := t.cost.advertised(now, t.chosen.Link.LeastRTT()/2); delay > 0 {
+		if delay := t.cost.advertised(now, measuredDelay(t.chosen.Link)); delay > 0 {
 			if m.shuttingDown && m.part == m.self.only() && t.cost.bypassed { // nobody can take it over, so even one that flaps is better
 				delay += 2 * flapCost
 			}
