@@ -56,6 +56,7 @@ type Link struct {
 	confirm []byte // repeated until the peer is heard
 	heard   mono.Time
 	expires mono.Time
+	lingers mono.Time // see Linger
 	refused int64     // one more than the counter of a packet that met a closed port
 	due     mono.Time // when Flush next has work
 	now     mono.Time // of the Receive in progress
@@ -121,7 +122,8 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 		readable += wire.ParityHeaderSize
 	default:
 	}
-	if !l.Alive(now) {
+	ended := !l.Alive(now)
+	if ended && (!l.Lingers(now) || prefix.Type != wire.Media && prefix.Type != wire.Parity) {
 		return
 	}
 	body, counter, ok := l.sealer.open(prefix, packet, readable)
@@ -130,6 +132,9 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	}
 	first := l.heard == 0
 	l.now, l.heard, l.expires = now, now, now.Add(l.lease())
+	if ended {
+		l.expires = 0
+	}
 	l.mind.hear(arrived)
 	if first {
 		l.confirm = nil
@@ -180,6 +185,13 @@ func (l *Link) Close(now mono.Time) {
 	}
 	l.expires = now
 }
+
+// Linger has a link that has ended still deliver the media that is on its way, since nobody can send that again.
+// The peer may send until it hears of the end, or its lease is over.
+func (l *Link) Linger() { l.expires, l.lingers = 0, l.heard.Add(l.RTT()+Lease) }
+
+// Lingers reports whether that still lasts.
+func (l *Link) Lingers(now mono.Time) bool { return now < l.lingers }
 
 func (l *Link) wakeAt(at mono.Time) { l.due = min(l.due, at) }
 

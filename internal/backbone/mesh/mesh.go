@@ -206,6 +206,7 @@ func (m *Mesh) Settle(now mono.Time) {
 	if ticked {
 		m.nextTick = now - now%mono.Time(tick) + mono.Time(tick)
 		m.reconsider(now)
+		m.forgetEnded(now)
 		m.dial(now)
 		m.compareFiles(now)
 	}

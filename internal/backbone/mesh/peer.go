@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"trunkline/internal/backbone/link"
@@ -36,6 +37,7 @@ type Peer struct {
 	linkID   uint16
 	trunk    *trunk // nil inside the region
 	since    mono.Time
+	ended    bool     // it is among the mesh's peers no more
 	known    bool     // to the Upper layer
 	carrying bool     // on a trunk: both ends have offered, and it has not retired
 	told     []uint64 // the versions that it has, by the records' numbers
@@ -73,6 +75,11 @@ func (m *Mesh) half(relay *Relay) *link.Half {
 		m.halves[relay.ID] = link.NewHalf(m.config.Random)
 	}
 	return m.halves[relay.ID]
+}
+
+// forgetEnded forgets the links that have ended, and linger no longer.
+func (m *Mesh) forgetEnded(now mono.Time) {
+	maps.DeleteFunc(m.byLinkID, func(_ uint16, p *Peer) bool { return p.ended && !p.Link.Lingers(now) })
 }
 
 func (m *Mesh) dial(now mono.Time) {
@@ -169,7 +176,12 @@ func (m *Mesh) hangUp(now mono.Time, peer *Peer) {
 
 func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	m.peers = slices.DeleteFunc(m.peers, func(p *Peer) bool { return p == peer })
-	delete(m.byLinkID, peer.linkID)
+	peer.ended = true
+	if peer.mine.offer {
+		peer.Link.Linger()
+	} else {
+		delete(m.byLinkID, peer.linkID)
+	}
 	m.changed = true
 	if peer.carrying {
 		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))

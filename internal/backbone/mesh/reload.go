@@ -28,6 +28,7 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 			m.hangUp(now, peer)
 		}
 	}
+	m.forgetEnded(mono.Never) // their glossaries and keys are those of the last file
 	// What others have said may name relays that were not known then, or no longer are.
 	for key, record := range m.records.All() {
 		if key.origin.gone {
