@@ -41,10 +41,11 @@ type world struct {
 	late    map[[2]string]time.Duration // holds up the media that one relay sends to another, in order
 	longer  map[[2]string]time.Duration // the path from one relay to another, than its trunk
 	// misled says that a relay has been lied to, so that media need not be right.
-	misled bool
-	sender map[[2]int]*relay  // of the last media on each way of each trunk
-	cut    map[[2]string]bool // from one relay to another
-	probes map[int]int        // packets, by the region that sent them; nil when they are not counted
+	misled   bool
+	sender   map[[2]int]*relay  // of the last media on each way of each trunk
+	cut      map[[2]string]bool // from one relay to another
+	probes   map[int]int        // packets, by the region that sent them; nil when they are not counted
+	overhead map[int]int        // bytes of control and hellos, by the region that sent them over a trunk; nil likewise
 }
 
 type crossing struct {
@@ -205,6 +206,9 @@ func (r *relay) put(to cluster.Relay, packet []byte) {
 	fate := netem.Fate{At: w.now.Add(100 * time.Microsecond)}
 	if way := [2]int{r.Region, to.Region}; way[0] != way[1] {
 		fate = w.trunks[way].Send(w.now, len(packet))
+		if kind := wire.TypeOf(packet); w.overhead != nil && (kind == wire.Control || kind == wire.Hello) {
+			w.overhead[r.Region] += len(packet) + netem.HeaderBytes
+		}
 		fate.At = fate.At.Add(w.longer[[2]string{r.Name, to.Name}])
 		if wire.Type(packet[0]&7) == wire.Media && fate.Outcome == netem.Delivered {
 			header, _ := wire.ParseMediaHeader(packet[wire.MediaStart:])

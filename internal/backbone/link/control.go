@@ -36,6 +36,8 @@ const (
 	// After suspectAfter of silence a link pings every pingEvery, so that a few lost heartbeats do not end it.
 	suspectAfter = 170 * time.Millisecond
 	pingEvery    = 25 * time.Millisecond
+	// thinGap is the least time between two control packets on a thin trunk.
+	thinGap = 40 * time.Millisecond
 	// ackDelay lets one packet acknowledge several messages.
 	ackDelay = 10 * time.Millisecond
 	// The least round trip is taken over one to two of these, so that a queue does not count as distance.
@@ -78,6 +80,10 @@ func (p *pulse) measure(now mono.Time, sample time.Duration) {
 // Watch has heartbeats leave this often while media comes, so that a closed port is soon found. Zero ends that.
 func (l *Link) Watch(every time.Duration) { l.pulse.watch = every }
 
+// SetThin says whether a trunk has so little room that control would crowd its base layers out. Loss then
+// brings no flurry of pings and answers, and messages are not repeated ahead of loss.
+func (l *Link) SetThin(thin bool) { l.outbox.thin = thin }
+
 func (l *Link) controlBy(at mono.Time) {
 	l.pulse.next = min(l.pulse.next, at)
 	l.wakeAt(at)
@@ -100,6 +106,9 @@ func (l *Link) controlDue() mono.Time {
 	due := min(l.pulse.next, l.outbox.due(), l.nextAsk(), l.askDue())
 	if l.heard != 0 {
 		due = min(due, max(l.heard.Add(l.suspectAfter()), l.pulse.last.Add(pingEvery)))
+	}
+	if l.outbox.thin {
+		due = max(due, l.pulse.last.Add(thinGap))
 	}
 	return due
 }

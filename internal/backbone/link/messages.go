@@ -66,7 +66,9 @@ func (l *Link) Backlogged() bool { return l.outbox.end()-l.outbox.sent > localWi
 type outbox struct {
 	window    int64
 	rate      units.Rate // of a trunk's messages
-	sendFrom  mono.Time  // when the bytes so far have been earned, but for a burst
+	spent     int        // of the burst, as of spentAt
+	spentAt   mono.Time
+	thin      bool // see SetThin
 	unacked   []byte
 	acked     int64 // the offset of unacked in the stream
 	sent      int64
@@ -87,26 +89,34 @@ type sending struct {
 
 func (o *outbox) end() int64 { return o.acked + int64(len(o.unacked)) }
 
+// sendFrom is when the rate allows more bytes.
+func (o *outbox) sendFrom() mono.Time {
+	if o.spent <= localWindow {
+		return 0
+	}
+	return o.spentAt.Add(o.rate.Time(o.spent - localWindow))
+}
+
 func (o *outbox) repeating() bool {
-	return o.acked < o.urgentEnd && !o.overdrawn && (len(o.unacked) <= maxRepeated || o.repeats > 0)
+	return o.acked < o.urgentEnd && !o.overdrawn && !o.thin && (len(o.unacked) <= maxRepeated || o.repeats > 0)
 }
 
 // due is when the outbox needs a control packet of its own.
 func (o *outbox) due() mono.Time {
 	switch {
 	case o.sent-o.acked < o.window && (o.sent < o.urgentEnd || o.end()-o.sent > maxRepeated):
-		return o.sendFrom
+		return o.sendFrom()
 	case o.sent == o.acked:
 		return mono.Never
 	case o.repeating() && o.repeats > 0:
-		return max(o.sendFrom, min(o.repeatAt, o.resendAt))
+		return max(o.sendFrom(), min(o.repeatAt, o.resendAt))
 	}
-	return max(o.sendFrom, o.resendAt)
+	return max(o.sendFrom(), o.resendAt)
 }
 
 // appendChunk appends an offset and as many bytes as the packet has room for, if any are to be sent.
 func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) tagged.Writer {
-	if now < o.sendFrom {
+	if now < o.sendFrom() {
 		return w
 	}
 	if o.sent == o.acked || now >= o.resendAt {
@@ -124,7 +134,8 @@ func (o *outbox) appendChunk(now mono.Time, w tagged.Writer, rtt time.Duration) 
 		return w
 	}
 	if o.rate != 0 {
-		o.sendFrom = max(o.sendFrom, now.Add(-o.rate.Time(localWindow))).Add(o.rate.Time(int(end - from)))
+		earned := o.rate.Bytes(min(now.Sub(o.spentAt), time.Minute))
+		o.spent, o.spentAt = max(0, o.spent-earned)+int(end-from), now
 	}
 	if end > o.sent {
 		o.sent, o.sendings = end, append(o.sendings, sending{end, now})

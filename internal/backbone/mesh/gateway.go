@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/pack"
+	"trunkline/internal/base/units"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
 )
@@ -26,6 +27,10 @@ import (
 
 // A link that becomes active within inheritSpan of a wide one, or of one with a known limit, need not measure the trunk first.
 const inheritSpan = time.Second
+
+// On a trunk of less than thinRate all links spare their control packets, and dials are fewer. That outlasts the
+// link that has measured it by thinSpan, since such a trunk loses links.
+const thinRate, thinSpan = 1000 * units.Kbps, 5 * time.Second
 
 type trunk struct {
 	far        int      // the other region
@@ -49,8 +54,10 @@ type trunk struct {
 	wideAt     mono.Time         // when an active link was last reported to be wide
 	limit      congestion.Legacy // as an active link last reported it, at limitAt
 	limitAt    mono.Time
+	thinUntil  mono.Time         // see thinRate
 	legacy     congestion.Legacy // of a link that has retired, while that lives
 	dialled    int
+	dialledAt  mono.Time
 	shortAt    mono.Time // since when this relay has been a candidate, or zero
 	cost       cost
 	reached    places // the greatest far part that this part has links with
@@ -135,6 +142,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		if peer.trunk != t || peer.mine.retired {
 			continue
 		}
+		peer.Link.SetThin(now < t.thinUntil)
 		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
 		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.draining, yields: outranked, unheard: m.part&^m.self.only()&^heard | m.suspects}
@@ -185,7 +193,7 @@ func (m *Mesh) gatherPairs(now mono.Time, t *trunk) {
 		p.draining = p.draining || slices.ContainsFunc(t.pairs, func(q pair) bool { return q.far == p.far && q.farDraining })
 		p.survives = (p.near == t.lastEnd || p.far == t.farGateway) && (suspected || now.Sub(t.goneAt) < inheritSpan)
 	}
-	if previous != nil && !m.part.has(previous) {
+	if suspected || previous != nil && !m.part.has(previous) {
 		t.lostAt = now
 	}
 	if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.farPart != m.roster.whole(t.far) }) {
@@ -207,10 +215,13 @@ func (m *Mesh) noteActive(now mono.Time, t *trunk) {
 			continue
 		}
 		if p.legacy.Capacity != 0 {
-			t.limit, t.limitAt = p.legacy, now
+			t.limit, t.limitAt, t.thinUntil = p.legacy, now, 0
+			if p.legacy.Capacity < thinRate {
+				t.thinUntil = now.Add(thinSpan)
+			}
 		}
 		if p.wide {
-			t.wideAt, t.limitAt = now, 0
+			t.wideAt, t.limitAt, t.thinUntil = now, 0, 0
 		}
 		if t.gateway != m.self {
 			t.gateway, t.lastEnd, t.farGateway = p.near, p.near, p.far

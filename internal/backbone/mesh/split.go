@@ -162,7 +162,9 @@ func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
 	if m.part == m.roster.whole(m.self.Region) {
 		since = now.Sub(t.farWholeAt)
 	}
-	return slices.ContainsFunc(m.trunks, func(other *trunk) bool { return other != t && since < other.dialTime() })
+	// Both ends wait, since the far one may have offered before it knew how many are cut off.
+	return m.roster.adjacent[t.far].count() > 1 && since < t.dialTime() ||
+		slices.ContainsFunc(m.trunks, func(other *trunk) bool { return other != t && since < other.dialTime() })
 }
 
 // otherParts returns the other parts of this region that are joined to this one through other regions,

@@ -16,6 +16,8 @@ const (
 	spareLife = time.Second
 	// firstDial is how long the best relays have to fill a standby's place, before the others try.
 	firstDial = time.Second
+	// thinDialGap spaces the dials for a standby on a thin trunk.
+	thinDialGap = time.Second
 	// A link that has been silent for quietSpan may be about to end, so others are dialled already.
 	quietSpan = link.Lease * 2 / 5
 )
@@ -95,8 +97,11 @@ func (m *Mesh) tendStandbys(now mono.Time, t *trunk) {
 		t.dialled = 0
 		return
 	}
+	if now < t.thinUntil && t.gateway != nil && now.Sub(t.dialledAt) < thinDialGap {
+		return
+	}
 	m.open(wanted[t.dialled%len(wanted)])
-	t.dialled++
+	t.dialled, t.dialledAt = t.dialled+1, now
 }
 
 // othersDialFirst keeps a whole region from dialling for one standby's place, while the trunk still has a link.

@@ -91,10 +91,10 @@ func (t *trunk) dropSuspect(suspects places) (dropped bool) {
 }
 
 // leaveSuspect retires a trunk's active link if its far end is silent, and a relay beside that end says so too and offers.
-// Nothing more is sent over it, but what still comes is taken.
+// Nothing more is sent over it, but what still comes is taken. A neighbour that is late or just lost may mean a split, and a far end that still sends.
 func (m *Mesh) leaveSuspect(now mono.Time, t *trunk) {
 	old := m.peerOf(t.farGateway)
-	if old == nil || !old.carrying || !old.silent(now) || !m.hearsRegion(now, nil) {
+	if old == nil || !old.carrying || !old.silent(now) || !m.hearsRegion(now, nil) || now.Sub(m.partSince) < link.Lease {
 		return
 	}
 	if slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.theirs.offer && p.theirs.unheard.has(old.Relay) }) {

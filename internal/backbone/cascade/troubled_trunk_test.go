@@ -1,0 +1,62 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/netem"
+	"trunkline/protocol"
+)
+
+func TestRoutesLeaveATrunkWhoseDelayClimbs(t *testing.T) {
+	w := newWorld(t, []int{1, 1, 1}, "ab", "bc", "ac")
+	w.run(3 * time.Second)
+	for step := range time.Duration(4) {
+		for _, way := range [][2]int{{0, 1}, {1, 0}} {
+			w.trunks[way].SetShape(netem.Shape{Delay: 230*time.Millisecond + step*200*time.Millisecond})
+		}
+		w.run(400 * time.Millisecond)
+	}
+	m := w.relays["b0"].Mesh
+	if next := m.NextHop(m.Relay(cluster.IDOf("a0"))); next == nil || next.Name != "c0" {
+		t.Error("b0 does not go to a0 by way of c0")
+	}
+}
+
+// The far gateway sends until it hears of the close. The tickets of those packets are spent, so nobody can send them again.
+func TestMediaThatIsOnItsWayWhenALinkClosesIsTaken(t *testing.T) {
+	for try := range time.Duration(4) {
+		w := newWorld(t, []int{1, 1}, "ab")
+		w.shape("ab", 0, 0)
+		home, viewer := w.relays["a0"], w.relays["b0"]
+		home.publish(1, 1)
+		viewer.watch(protocol.High)
+		w.run(3*time.Second + try*9*time.Millisecond)
+		since := w.now
+		home.gated = true
+		viewer.Mesh.Close(w.now)
+		if w.run(2 * time.Second); viewer.longestGap(protocol.High, since) > 800*time.Millisecond {
+			t.Errorf("with no keyframe, the picture stood for %v", viewer.longestGap(protocol.High, since))
+		}
+	}
+}
+
+// The trunk loses so much that its links fall silent again and again.
+func TestControlLeavesAThinTrunkToItsMedia(t *testing.T) {
+	const capacity = 400 * units.Kbps
+	w := newWorld(t, []int{3, 3}, "ab")
+	w.relays["a0"].publish(1, 1)
+	w.relays["b0"].watch(protocol.High)
+	w.shape("ab", capacity, 0)
+	w.run(5 * time.Second)
+	w.trunks[[2]int{1, 0}].SetShape(netem.Shape{Delay: 30 * time.Millisecond, Loss: 0.4, Burst: 3})
+	for range 10 {
+		w.overhead = map[int]int{}
+		w.run(time.Second)
+		if rate := units.RateOf(w.overhead[0], time.Second); rate > capacity/4 {
+			t.Errorf("control and hellos took %v", rate)
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package sim_test
+
+import (
+	"fmt"
+	"path"
+	"testing"
+
+	"trunkline/internal/lab/scenario"
+)
+
+// A scenario that passes only on its own seed shows no fix. Each of these failed on some of the seeds that it is run with.
+func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
+	for name, seeds := range map[string]uint64{
+		"one_link/a-spurned-part-hears-so-only-at-its-next-handshake-19429": 27,
+		"one_link/two-links-after-a-short-partition-7501532":                27,
+		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
+	} {
+		for seed := uint64(1); seed <= seeds; seed++ {
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				s, err := scenario.Load("testdata/regressions/" + name + ".yaml")
+				if err != nil {
+					t.Fatal(err)
+				}
+				s.Seed = seed
+				result := run(s)
+				if checked, violations := tallyOf(result, path.Dir(name)); checked == 0 || violations > 0 {
+					t.Errorf("%d in %d checks\n%s", violations, checked, result.Failure())
+				}
+			})
+		}
+	}
+}
