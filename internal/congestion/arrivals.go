@@ -58,6 +58,9 @@ func (e *Estimator) timeArrivals(first, last int64) (a arrivals) {
 	}
 	a.bytes, a.span, a.stretch = bytes+int(begin.bytes), end.arrival-begin.arrival, end.delay()-begin.delay()
 	a.even = widest*micros(a.steps) < a.span*5/4
+	if e.jitter.samples == 0 && !a.even { // a line's first burst comes before its jitter is measured
+		jitter = usualJitter
+	}
 	a.stretched = a.steps >= leastSteps && a.stretch >= shallowQueue+jitter && 2*steepest < a.stretch && 4*(end.delay()-midway.delay()) >= a.stretch
 	a.most = rateOf(bytes, int64(max(a.span/2, a.span-jitter)))
 	// A pause may have squeezed the first half together.

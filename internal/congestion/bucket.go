@@ -27,10 +27,10 @@ type bucket struct {
 
 // shape gives the bytes of the next train's head, and the speed of its tail.
 func (b *bucket) shape(now mono.Time, capacity units.Rate) (head int, speed units.Rate) {
-	room := (capacity << b.passed).Times(1/apart).Bytes(min(now.Sub(b.fullAt), maxBucketGap)) - b.spent
-	head = min(room, b.depth<<b.passed) * 3 / 2
+	earned := capacity.Times(1 / apart).Bytes(min(now.Sub(b.fullAt), maxBucketGap))
+	head = min(earned<<b.passed-b.spent, b.depth<<b.passed) * 3 / 2
 	if b.passed == clearTails-1 {
-		head = max(head, usualBucket)
+		head = max(head, usualBucket, earned-b.spent)
 	}
 	return max(head, capacity.Bytes(trainTime)), capacity << (b.passed + 1)
 }

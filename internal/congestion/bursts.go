@@ -61,7 +61,7 @@ func (e *Estimator) readBurst(now mono.Time) {
 		case cutOff && b.proved == 0 && e.capacity == 0 && e.search.cause == noDoubt:
 			// A queue may have overflowed, whose spacing a pause has hidden. Nothing else is known of the link yet.
 			guess := max(e.demand.Used, holdRate)
-			e.doubt(now, search{cause: manyLosses, guess: guess, pace: guess / 2, head: guess.Bytes(windowSpan.duration() / 2)})
+			e.doubtLosses(now, guess, guess/2)
 		}
 	}
 	b.last = 0
@@ -84,3 +84,6 @@ func (e *Estimator) BurstRate() units.Rate { return e.bursts.proved }
 // Fast reports whether a large burst has arrived all at once. Unlike BurstRate it does not rest on
 // send times, which are early when the sender is short of CPU.
 func (e *Estimator) Fast() bool { return e.bursts.fast }
+
+// Bottleneck reports whether a queue has spread bursts out to less than thinRate.
+func (e *Estimator) Bottleneck() bool { return e.bursts.spread && e.bursts.proved < thinRate }

@@ -131,6 +131,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.baseline.add(now, report.fastest)
 	queued := report.fastest.delay-e.baseline.delay >= standingQueue
 	e.smoothLoss(now, report, queued)
+	e.queue.brims = e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
 	e.updated = now
 	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
@@ -193,7 +194,11 @@ func (e *Estimator) SetDemand(demand Demand) {
 func (e *Estimator) PacingRate() units.Rate {
 	pace := e.widePace()
 	if e.capacity != 0 {
-		pace = e.ownShare(min(e.usable(), e.capacity.Times(1-min(e.queue.drain, maxPacingDrain))))
+		pace = min(e.usable(), e.capacity.Times(1-min(e.queue.drain, maxPacingDrain)))
+		if e.queue.brims {
+			pace = e.usable().Times(1 - maxPacingDrain)
+		}
+		pace = e.ownShare(pace)
 	}
 	if e.search.cause != noDoubt {
 		return min(pace, e.search.pace)

@@ -14,6 +14,8 @@ const (
 	// That takes lossRuns more runs of them than are excused, over at least lossSpan.
 	lossRuns = 4
 	lossSpan = 60 * millisecond
+	// On a last mile so do cutPackets at the end of a burst, since a policer may drop nothing else until the next keyframe.
+	cutPackets = 6
 	// heavyLoss is well above any random loss that a usable link has. Under half of it, twice as many runs are needed.
 	heavyLoss = 0.25
 	// A dense stream has more chances, so it needs one more run for each runRate of it.
@@ -41,6 +43,7 @@ type loss struct {
 	first, last int64   // the losses since runs was zero
 	excuse      float64 // beyond leastExcuse, at excusedAt
 	excusedAt   mono.Time
+	cut         bool // the latest report has shown a burst cut off
 }
 
 // Loss is the smoothed share of packets lost for other reasons than congestion.
@@ -95,8 +98,47 @@ func (l *loss) count(h *history, excuse, most float64) {
 			if h.at(i-1).fate != lost {
 				l.runs = min(l.runs+1, most)
 			}
+			l.cut = l.cut || h.endsCutBurst(i)
 		}
 	}
+}
+
+// endsCutBurst reports whether a lost packet ends a burst whose start arrived. A run of random loss seldom ends just there.
+func (h *history) endsCutBurst(last int64) bool {
+	end := h.at(last)
+	if next := h.at(last + 1); end.bytes <= smallPacket || next.sent == end.sent && next.bytes > smallPacket {
+		return false
+	}
+	var came, missing, bytes int
+	for i := last; i >= h.oldest && h.at(i).sent == end.sent; i-- {
+		bytes += int(h.at(i).bytes)
+		switch {
+		case h.at(i).came():
+			came++
+		case came <= missing/4:
+			missing++
+		}
+	}
+	return missing >= cutPackets && came > 0 && bytes >= ProofBytes
+}
+
+// surge is the most by which what has lately been sent ran ahead of a rate.
+func (h *history) surge(rate units.Rate) (most int) {
+	for i, ahead := h.oldest+1, 0; i < h.next; i++ {
+		ahead = max(0, ahead-rate.Bytes((h.at(i).sent-h.at(i-1).sent).duration())) + int(h.at(i).bytes)
+		most = max(most, ahead)
+	}
+	return most
+}
+
+// doubtLosses starts a search for a limit at about a rate. On a link that has shown none, its train uses up more
+// of a policer's tokens than the burst did that lost packets.
+func (e *Estimator) doubtLosses(now mono.Time, guess, pace units.Rate) {
+	head := guess.Bytes(trainTime)
+	if e.capacity == 0 {
+		head = max(guess.Bytes(windowSpan.duration()/2), min(e.history.surge(guess)*3/2, usualBucket))
+	}
+	e.doubt(now, search{cause: manyLosses, guess: guess, pace: pace, head: head})
 }
 
 // heedLoss doubts a link that loses more than is excused. One that stands by, or is crowded, would measure what others leave over.
@@ -107,7 +149,8 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 		l.count(h, l.excused(now), 2*enough)
 	}
 	l.next = max(l.next, h.newest+1)
-	if l.runs < enough || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
+	cut := l.cut && !e.trunk.surveyed && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
+	if l.cut = false; l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
 		return
 	}
 	first := max(l.first, h.oldest)
@@ -115,15 +158,13 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 		first++
 	}
 	passage := h.passage(first, l.last)
-	if passage.span < lossSpan || passage.loss < heavyLoss/2 && l.runs < 2*enough-1 {
-		return
+	if l.runs < enough || passage.span < lossSpan || passage.loss < heavyLoss/2 && l.runs < 2*enough-1 {
+		if !cut {
+			return
+		}
+		passage.rate = units.Unlimited // too little was lost to give one
 	}
 	// A bucket that is smaller than a frame passes less of bursts than its rate.
 	rate := min(max(passage.rate, minCapacity), e.usable(), max(e.demand.Used.Times(wideRoom), holdRate))
-	guess := min(max(rate, e.demand.Used.Times(0.75)), 2*rate)
-	head := guess.Bytes(trainTime)
-	if e.capacity == 0 {
-		head = guess.Bytes(windowSpan.duration() / 2)
-	}
-	e.doubt(now, search{cause: manyLosses, guess: guess, pace: rate.Times(shallowShare), head: head})
+	e.doubtLosses(now, min(max(rate, e.demand.Used.Times(0.75)), 2*rate), rate.Times(shallowShare))
 }

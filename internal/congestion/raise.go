@@ -95,8 +95,11 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 			*b, p.dueAt = bucket{known: true, small: true, depth: t.took}, now.Add(leastProbeGap)
 		}
 	case passed:
-		if b.known && !b.small && b.passed+1 < clearTails {
+		if b.known && b.passed+1 < clearTails {
 			b.passed, b.depth, p.dueAt = b.passed+1, max(b.depth, p.size), now
+			if b.small && e.demand.ShedBase { // under jitter a policer can pass for a shallow queue, so only a base layer goes ahead
+				e.capacity = max(before, min(t.least, e.demand.Next.Times(1/apart)))
+			}
 			return
 		}
 		*b, e.capacity = (bucket{}), max(before, t.least)

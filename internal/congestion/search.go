@@ -42,6 +42,9 @@ type search struct {
 	gap time.Duration
 }
 
+// InDoubt reports whether a sign of a limit has yet to be settled.
+func (e *Estimator) InDoubt() bool { return e.search.cause != noDoubt }
+
 func (e *Estimator) mayDoubt(now mono.Time) bool {
 	return e.search.cause == noDoubt && now.Sub(e.search.at) >= max(searchGap, e.search.gap)
 }
@@ -81,7 +84,9 @@ func (e *Estimator) settle(now mono.Time, t *train) {
 			e.acquit(now, t)
 			return
 		}
-		s.guess, s.head = max(2*s.guess, min(t.least, 4*s.guess)), 0
+		if s.guess = max(2*s.guess, min(t.least, 4*s.guess)); !t.cut {
+			s.head = 0
+		}
 	}
 	s.trains++
 	if s.trains < searchTrains {
@@ -114,8 +119,8 @@ func (e *Estimator) clears(t *train) bool {
 		return t.least >= e.needed().Times(apart)
 	case unmeasured:
 		return t.least >= thinRate
-	case manyLosses: // its tail must have been well above the load
-		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > e.needed())
+	case manyLosses: // its tail must have been well above the load, and above the pace of keyframes if its head had no room
+		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > cmp.Or(e.capacity, max(e.needed(), thinRate/2)))
 	}
 	return true
 }
@@ -149,6 +154,7 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 	case slowPackets:
 		s.gap = min(2*max(s.gap, searchGap), maxSearchGap)
 	case manyLosses:
+		s.gap = min(2*max(s.gap, searchGap), maxSearchGap)
 		e.loss.acquit(now, &e.history)
 	case maybePoliced:
 		e.trunk.proved = max(e.trunk.proved, t.least)

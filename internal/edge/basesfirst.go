@@ -17,7 +17,12 @@ const basesFirstSpan = 2*feed.KeyframeInterval + 800*time.Millisecond
 func (s *slot) yieldsToBases(now mono.Time, layer protocol.Layer) bool {
 	c := s.client
 	lostAt := max(c.move.unmarkedAt(), c.mile.shedAt)
-	if lostAt == 0 || now.Sub(lostAt) > basesFirstSpan || s.offered()&upTo(layer) == only(layer) {
+	switch {
+	case s.offered()&upTo(layer) == only(layer):
+		return false
+	case c.mile.estimator.InDoubt() && (s.playing == noLayer || layer > s.playing):
+		return true
+	case lostAt == 0 || now.Sub(lostAt) > basesFirstSpan:
 		return false
 	}
 	return slices.ContainsFunc(c.showing, func(other *slot) bool { return other != s && other.awaitsBase(now) })

@@ -124,6 +124,7 @@ func TestOverheadAndDelayOfAUsualView(t *testing.T) {
 	v := w.addViewer(viewerSession(9), netem.Shape{})
 	v.watch(1, 2, 3, 4, 5, 6, 7, 8, 9)
 	w.run(5 * time.Second)
+	v.wireBytes -= surveyBytes // once for each connection
 	for _, p := range v.played[30:] {
 		if delay := p.at.Sub(p.captured); p.layer == protocol.High && delay > 0 || delay > frameHold {
 			t.Fatalf("a frame of %v waited %v", p.streamID, delay)

@@ -48,11 +48,13 @@ type lastMile struct {
 	hurried   bool // its frames wait for no company, since repairs and keyframes need the time
 	limited   bool
 	mute      bool // the client has reported nothing yet, and should have
+	unread    bool // the relay is too late to tell whether the client reports
 	resting   bool // packets go with no transport-wide number, so the client reports none
 	restFrom  mono.Time
 	owed      []owedResend
 	opening   opening
 	rehearsal rehearsal
+	survey    survey
 	large     firstLarge
 
 	budget  congestion.Budget
@@ -90,7 +92,7 @@ func (m *lastMile) allocate(now mono.Time, wants []congestion.Want) {
 
 // muteAt is when the client must have reported, or mono.Never.
 func (m *lastMile) muteAt() mono.Time {
-	if m.rehearsal.ends == 0 || m.estimator.Heard() {
+	if m.rehearsal.ends == 0 || m.unread || m.estimator.Heard() {
 		return mono.Never
 	}
 	return m.rehearsal.ends.Add(muteAfter - rehearsalSpan)

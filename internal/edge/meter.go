@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"slices"
 	"time"
 
 	"trunkline/internal/base/units"
@@ -11,6 +10,8 @@ import (
 const (
 	meterStep  = 250 * time.Millisecond
 	meterSteps = 16
+	// paybackSpan is longer than an encoder takes to pay for a keyframe.
+	paybackSpan = 1500 * time.Millisecond
 	// leastRate is what a live layer is said to send, however still its picture.
 	leastRate = 10 * units.Kbps
 	// Links allow for headers with headerShare. Beyond fewPackets in a step, a packet whose packetHeaders exceed that counts for more.
@@ -50,26 +51,24 @@ func (m *meter) advance(now mono.Time) {
 	}
 }
 
-// rate reports false until it has seen enough. Encoders pay for a keyframe with smaller frames after
-// it, so keyframes count, but thinly spread: over the whole window even while that is still filling.
-// What most steps have of them is steady too.
+// rate reports false until it has seen enough. Encoders pay for a keyframe with smaller frames after it, so keyframes that
+// keep coming count in full. A lone one is no rate, nor are a few slides. Those are spread thinly: over the whole window
+// even while that is still filling.
 func (m *meter) rate(now mono.Time) (units.Rate, bool) {
 	m.advance(now)
 	ended := min(m.count, meterSteps-1)
-	if ended < 2 {
-		return 0, false
-	}
-	var key, other int
-	keys := make([]int, 0, meterSteps)
+	var key, other, keySteps, largest int
 	for i := m.count - ended; i < m.count; i++ {
-		keys = append(keys, m.steps[i%meterSteps].key)
-		other += m.steps[i%meterSteps].other
+		step := m.steps[i%meterSteps]
+		key, other, keySteps, largest = key+step.key, other+step.other, keySteps+min(step.key, 1), max(largest, step.key)
 	}
-	slices.Sort(keys)
-	for _, bytes := range keys {
-		usual := min(bytes, keys[(ended-1)/2])
-		key, other = key+bytes-usual, other+usual
+	span := time.Duration(ended) * meterStep
+	switch {
+	case ended < 2 || key > other && span < paybackSpan:
+		return 0, false
+	case 2*keySteps > ended || keySteps > 1 && largest < largeFrame && span >= paybackSpan:
+		return max(leastRate, units.RateOf(key+other, span)), true
 	}
-	steady := units.RateOf(other, time.Duration(ended)*meterStep)
+	steady := units.RateOf(other, span)
 	return max(leastRate, steady+min(units.RateOf(key, (meterSteps-1)*meterStep), steady/2)), true
 }

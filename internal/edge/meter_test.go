@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/base/units"
 	"trunkline/internal/lab/netem"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -62,5 +63,20 @@ func TestASourceThatCostsMoreThanItsLineStarvesNoOtherTile(t *testing.T) {
 			}
 			v.expect(2, noLayer, protocol.LastMileCongested)
 		})
+	}
+}
+
+func TestKeyframesThatAnEncoderPaysForLeaveItsRateAlone(t *testing.T) {
+	const mean, ratio, fps = 1250, 12, 15
+	var m meter
+	for frame := range 10 * fps {
+		now, bytes := mono.Time(time.Hour).Add(time.Duration(frame)*time.Second/fps), mean*(fps-ratio)/(fps-1)
+		if frame%fps == 0 {
+			bytes = ratio * mean
+		}
+		m.add(now, bytes, frame%fps == 0)
+		if rate, ok := m.rate(now); ok && (rate < 120*units.Kbps || rate > 200*units.Kbps) || !ok && frame > 2*fps {
+			t.Fatalf("after %d frames 150 kbps are measured as %v (%t)", frame, rate, ok)
+		}
 	}
 }

@@ -17,21 +17,24 @@ type opening struct {
 	over bool
 }
 
-// noteOpening follows each visit.
+// noteOpening is called before and after each visit.
 func (c *Client) noteOpening(now mono.Time) {
 	o := &c.mile.opening
+	if o.over {
+		return
+	}
 	if o.ends == 0 && c.history.ring != nil {
 		o.ends, o.last = now.Add(muteAfter), c.history.next-1
 	}
-	if o.ends != 0 && now >= o.ends || c.mile.limited {
+	if !c.mile.estimator.InDoubt() && (o.ends != 0 && now >= o.ends || c.mile.limited) {
 		o.over = true
 	}
 }
 
 // noteReported takes a number that transport-wide feedback has named.
 func (c *Client) noteReported(now mono.Time, number uint16) {
-	if o := &c.mile.opening; !o.over && o.ends != 0 && int16(number-o.last) >= 0 {
-		o.over = true
+	if o := &c.mile.opening; !o.over && o.ends > now && int16(number-o.last) >= 0 {
+		o.ends = now
 		c.wake(now)
 	}
 }

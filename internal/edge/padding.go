@@ -79,13 +79,13 @@ func (c *Client) sendPadding(now mono.Time, slots []*slot) mono.Time {
 	if c.handover.given {
 		return mono.Never
 	}
-	if c.mile.estimator.NextProbe() <= now && !slices.ContainsFunc(c.showing, (*slot).midSmallFrame) {
+	if c.mile.estimator.NextProbe() <= now && (c.mile.estimator.InDoubt() || !slices.ContainsFunc(c.showing, (*slot).midSmallFrame)) {
 		if s := c.paddingSlot(); s != nil {
 			packets, size := c.mile.estimator.Probe(now)
 			c.pad(now, s, packets*size)
 		}
 	}
-	return min(next, c.rehearse(now), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
+	return min(next, c.rehearse(now), c.survey(now), max(c.mile.estimator.NextProbe(), now.Add(time.Millisecond)))
 }
 
 // midSmallFrame is true of a slot whose frame a probe would hold up, and which is soon done.

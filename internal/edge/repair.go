@@ -146,7 +146,7 @@ func (s *slot) hasShed(packet *media.Packet) bool {
 }
 
 func (c *Client) hasRTX(s *slot, format media.Codec) bool {
-	return s.RTX != 0 && c.wire.formats[format].RTX != 0
+	return s.RTX != 0 && s.format(format).RTX != 0
 }
 
 // requestKeyframe answers a PLI or FIR. The slot plays on, in case the client can still use it.

@@ -164,6 +164,7 @@ func (s *slot) demand(lowered bool) media.LayerSet {
 func (c *Client) allocate(now mono.Time) {
 	wants, ration := c.shard.wants[:0], c.ration()
 	higherAt := c.afford(now, ration)
+	c.mile.unread = c.shard.shed != shedding.Nothing
 	for rank, s := range c.showing {
 		offered := s.served()
 		want := congestion.Want{Rank: rank, Wanted: only(highest(offered)), Flowing: only(s.target), Thinned: s.thinned == protocol.LastMileCongested}
@@ -200,6 +201,12 @@ func (c *Client) allocate(now mono.Time) {
 	c.stopOldLayers(now)
 }
 
+// lags reports whether a limited last mile has too little to spare for the slot's frame to leave before it is a freeze.
+func (s *slot) lags(now mono.Time) bool {
+	m := &s.client.mile
+	return m.limited && s.frame != nil && now.Sub(s.frame.Ready)+(m.spare()+s.cost(s.target)).Time(s.unsent()) > 2*freeze
+}
+
 // stopOldLayers lets an old layer play on until the new one can be decoded, unless it no longer comes or has no room.
 func (c *Client) stopOldLayers(now mono.Time) {
 	var total units.Rate
@@ -221,7 +228,7 @@ func (c *Client) stopOldLayers(now mono.Time) {
 			continue
 		}
 		unafforded := !s.afforded.Has(s.playing) && (c.mile.shedAt == now || now.Sub(s.changedAt) > unaffordedFor || c.shard.visitedAt[c.place].Sub(s.sentAt) > longestGap)
-		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded)) {
+		if s.playing != noLayer && (s.target == noLayer || s.source.Withheld.Has(s.playing) || s.playing > s.target && (total > room || unafforded || s.lags(now))) {
 			s.stop()
 			if unafforded || s.target != noLayer && total > room { // its base layer comes back before any higher one starts
 				c.mile.shedAt = now

@@ -39,6 +39,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		return c.reviewAt
 	}
 	c.mile.resting = c.mayRest(now)
+	c.noteOpening(now)
 	due := c.dueSlots(now)
 	rest, held := due, false
 	if c.onTrial() {
@@ -55,9 +56,7 @@ func (c *Client) serve(now mono.Time) mono.Time {
 		c.askKeyframes(now, due)
 	}
 	next := min(c.sendPadding(now, due), c.reviewAt.Add(reviewSlack))
-	if !c.mile.opening.over {
-		c.noteOpening(now)
-	}
+	c.noteOpening(now)
 	left := len(due) < len(c.showing)
 	if !left && !cutShort {
 		c.tilesAt = now

@@ -47,6 +47,8 @@ type slot struct {
 	told        status
 	toldThinned bool
 
+	slow slowKey
+
 	// A client's own requests for keyframes.
 	keyWanted  bool
 	keyGranted bool
@@ -95,7 +97,7 @@ func (s *slot) vacate() {
 
 // stop gives up the chain that is playing. Only a keyframe starts the slot again.
 func (s *slot) stop() {
-	s.playing, s.frame, s.keyWanted, s.parting = noLayer, nil, false, false
+	s.playing, s.frame, s.keyWanted, s.parting, s.slow = noLayer, nil, false, false, slowKey{}
 }
 
 // want sets the layers that the slot needs the relay to have, and which of their frames wake it.
@@ -130,6 +132,7 @@ func (s *slot) ready(now mono.Time) bool {
 	if s.frame != nil {
 		if s.sent > 0 && s.frame.Key() {
 			s.keyAt = now.Add(now.Sub(s.frameAt) / 4) // its repairs take longer too
+			s.tendSlowKey(now)
 		}
 		return true
 	}
@@ -163,7 +166,10 @@ func (s *slot) playOn(now mono.Time) bool {
 	if s.playing == noLayer || s.source.streams[s.playing].newest <= s.last {
 		return false
 	}
-	frame := s.source.streams[s.playing].after(s.last)
+	frame := s.slow.next(s.last)
+	if frame == nil {
+		frame = s.source.streams[s.playing].after(s.last)
+	}
 	if frame == nil { // it has fallen so far behind that the cache has moved on
 		s.stop()
 		s.client.reviewSoon(now)
@@ -184,7 +190,7 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 		return false
 	}
 	s.playing, s.thins, s.lacks = layer, false, 0
-	s.rejoinAt = 0
+	s.rejoinAt, s.slow = 0, slowKey{}
 	if frame.Key() {
 		s.rejoinAt = s.source.streams[layer].rejoinAt()
 	}

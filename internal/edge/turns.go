@@ -46,8 +46,7 @@ func (c *Client) takeTurns(now mono.Time, slots []*slot, top protocol.Layer, b *
 // turn is since when a slot counts as waiting. A frame that will come too late anyway, as a large keyframe
 // does, lets shorter ones pass.
 func (s *slot) turn(now mono.Time) mono.Time {
-	packets := len(s.frame.Packets)
-	turn, left := max(s.finishedAt, s.seatedAt), s.client.mile.pace.Time(s.frame.Bytes*(packets-s.sent)/packets)
+	turn, left := max(s.finishedAt, s.seatedAt), s.client.mile.pace.Time(s.unsent())
 	if now.Add(left).Sub(turn) >= freeze {
 		turn = turn.Add(left)
 	}
@@ -58,4 +57,9 @@ func (s *slot) turn(now mono.Time) mono.Time {
 		return turn.Add(freshGrace)
 	}
 	return turn
+}
+
+// unsent is about how many bytes of the slot's frame have yet to leave.
+func (s *slot) unsent() int {
+	return s.frame.Bytes * (len(s.frame.Packets) - s.sent) / len(s.frame.Packets)
 }

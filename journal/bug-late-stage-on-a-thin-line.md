@@ -1,0 +1,16 @@
+# A newcomer on a thin line got its stage only after 3 to 4 s
+
+| Cause | Fix | Test |
+|---|---|---|
+| The high layer began before the line was measured. Once lowered, its keyframe trickled out last of all, and the lower layer waited behind it. | The opening lasts while the line is in doubt. A layer that is to be lowered stops if its frame would freeze the picture anyway. | `a-lowered-layers-keyframe-holds-the-stage` |
+| Joins draw a keyframe every second, and encoders pay for each with small frames. Keyframes counted for at most half of those, so 150 kbps was listed as 45. | Keyframes that keep coming count in full. | `TestKeyframesThatAnEncoderPaysForLeaveItsRateAlone` |
+| A slide takes 2 s on the line. The slot then skipped to the next keyframe, which took as long. | It changes to the newer one early, or keeps the frames between the two. | `a-second-large-keyframe-follows-the-first-16` |
+
+Thin lines also overflowed after a join. The first burst was read as if the line had no jitter, up to a fifth too high, and a 30 ms queue overflowed before it had stood for a window.
+That burst now allows for the usual jitter, and a shallow queue that fills slows the pace at once (`shallow_test.go`).
+
+On 2,400 drawn lines of 0.6 to 3.5 Mbps, 12 slots came late before and none after. The slides' scenario failed on 3 of 60 seeds, and then on none of 120.
+
+**Cost.** Lines with only a quarter to spare have the asked layer 0.97 of the time, against 0.99. Their estimates and their layers' rates were both too hopeful.
+
+**Still seen.** With a 30 ms queue, 8 ms of jitter and sound, about 1 line in 1,000 loses four or five base packets in a second. A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.
