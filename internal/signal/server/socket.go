@@ -32,6 +32,7 @@ type socket struct {
 	// bytes slows a client that sends too many. That bounds the work which no count of messages
 	// sees: parsing huge ones, and frames that never end a message.
 	bytes *rate.Limiter
+	ahead []signalling.Input // read, and not yet acted on
 
 	longest int // the longest message in the backlog: a large meeting's directory alone is none
 	// These say that it is in the server's list of that name.
@@ -79,7 +80,7 @@ func (k *socket) watch(now mono.Time) {
 
 func (k *socket) read(now mono.Time) {
 	s := k.server
-	taken, err := k.wire.Read(&s.buffers, func(op ws.OpCode, payload []byte) error { return k.handle(now, op, payload) })
+	taken, err := k.readAhead(now)
 	switch {
 	case errors.Is(err, polledws.ErrTooLong):
 		k.conn.ReceiveTooLong(now)
@@ -106,7 +107,7 @@ func (k *socket) handle(now mono.Time, op ws.OpCode, payload []byte) error {
 			k.queue(ws.OpPong, payload, true)
 		}
 	default:
-		k.conn.Receive(now, signalling.Decode(payload))
+		k.receive(now, signalling.Decode(payload))
 	}
 	return nil
 }
