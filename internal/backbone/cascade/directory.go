@@ -133,7 +133,13 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	fresh := listing{Source: described}
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
-		fresh.floorAt, fresh.yields, fresh.ahead = old.floorAt, old.yields, old.ahead
+		fresh.floorAt, fresh.yields, fresh.ahead, fresh.Since = old.floorAt, old.yields, old.ahead, old.Since
+	} else if described.Kind == media.Screen {
+		var newest uint64
+		for _, other := range m.entries.All() {
+			newest = max(newest, other.Since)
+		}
+		fresh.Since = n.Mesh.Version(now, newest)
 	}
 	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {

@@ -92,7 +92,8 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
 			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
-			m.heads = headCount{lookedAt: now.Add(tick - lookEvery)}
+			// Its first client may be the first of a dead relay's, so the region's tally waits for the rest.
+			m.heads = headCount{lookedAt: now.Add(tick - lookEvery), talliedAt: now}
 		}
 		n.greet(now, tap, m)
 		m.watches = append(m.watches, watch{tap, request})

@@ -67,6 +67,7 @@ const (
 	listingVoice = listingRate + protocol.LayerCount
 	listingTurns = listingVoice + 1
 	listingAhead = listingTurns + 1
+	listingSince = listingAhead + 1
 )
 
 const (

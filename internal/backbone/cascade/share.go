@@ -121,7 +121,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
-		Bool(listingAhead, e.ahead)
+		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -137,7 +137,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) bool 
 		Participant: f.Text(listingParticipant), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
 	}
 	e.Encoder, e.yields, e.ahead = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead)
-	e.Turns = uint8(f.Uint(listingTurns) % 4)
+	e.Turns, e.Since = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince)
 	e.Absent = readLayers(&f, listingAbsent) &^ media.Only(protocol.Low)
 	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
 	for layer := range e.Rates {
