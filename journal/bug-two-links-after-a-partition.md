@@ -14,3 +14,6 @@
 
 **Cost.** When both regions of a trunk have just lost relays, a region with no other trunk may now wait too, for up to 250 ms and four one-way delays.
 A hang within 400 ms of a change in the far region is found by the lease.
+
+**A sibling.** Where both regions stay whole by way of relays that hear both sides, that wait never ended, and the trunk was advertised but not taken. It now ends after a lease.
+`TestATrunkIsTakenWhileBothEndsLackSomeOfTheirNeighbours` shows it.

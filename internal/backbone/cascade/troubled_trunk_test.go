@@ -1,6 +1,7 @@
 package cascade_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -58,5 +59,25 @@ func TestControlLeavesAThinTrunkToItsMedia(t *testing.T) {
 		if rate := units.RateOf(w.overhead[0], time.Second); rate > capacity/4 {
 			t.Errorf("control and hellos took %v", rate)
 		}
+	}
+}
+
+// Each region is whole only by way of its last relay. The pairs that are left on the trunk hear less than half of them.
+func TestATrunkIsTakenWhileBothEndsLackSomeOfTheirNeighbours(t *testing.T) {
+	w := newWorld(t, []int{5, 5, 1}, "ab", "ac")
+	near, far := w.gateway("a", "b"), w.gateway("b", "a")
+	bridges := []*relay{w.inland(0)[0], w.inland(1)[0]}
+	w.cut = map[[2]string]bool{}
+	for _, from := range w.relays {
+		for _, to := range w.relays {
+			bridged := slices.Contains(bridges, from) || slices.Contains(bridges, to)
+			across := from.Region+to.Region == 1
+			w.cut[[2]string{from.Name, to.Name}] = from.Region == to.Region && !bridged ||
+				across && (bridged || from == near || to == near || from == far || to == far)
+		}
+	}
+	w.run(4 * time.Second)
+	if !slices.ContainsFunc(w.layout.Regions[1].Relays, func(r cluster.Relay) bool { return len(w.relays[r.Name].Ways(w.now)) > 0 }) {
+		t.Error("no relay runs the trunk")
 	}
 }

@@ -47,8 +47,9 @@ type Peer struct {
 	// On a trunk:
 	mine, theirs greeting
 	greeted      bool
-	greeting     []byte   // theirs, as it came
-	held         [][]byte // the Upper layer's messages that have come ahead of this end's offer
+	greeting     []byte    // theirs, as it came
+	held         [][]byte  // the Upper layer's messages that have come ahead of this end's offer
+	doubtedAt    mono.Time // since when both ends have lacked some of their neighbours; see mustWait
 	heldUntil    mono.Time
 	joins        uint64            // see crossing
 	legacy       congestion.Legacy // once it has retired

@@ -1,9 +1,11 @@
 package mesh
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"trunkline/internal/backbone/link"
 	"trunkline/internal/sys/mono"
 )
 
@@ -152,8 +154,10 @@ func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
 	heard, _ := m.links(now, m.self.Region) // the leases of one cut do not end together
 	t, near, far := peer.trunk, m.part&(heard|m.self.only()), peer.theirs.part&^peer.theirs.unheard
 	if near == m.roster.whole(m.self.Region) || far == m.roster.whole(t.far) {
+		peer.doubtedAt = 0
 		return false
 	}
+	peer.doubtedAt = cmp.Or(peer.doubtedAt, now)
 	mayCarryOn := t.farGateway != nil && !far.has(t.farGateway) && now.Sub(t.lostAt) < meetCluster
 	if !mayCarryOn && 2*(near.count()+far.count()) > len(m.roster.regions[m.self.Region])+len(t.ranked) {
 		return false
@@ -161,6 +165,9 @@ func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
 	since := now.Sub(min(m.partSince, t.farWholeAt))
 	if m.part == m.roster.whole(m.self.Region) {
 		since = now.Sub(t.farWholeAt)
+		if since == 0 && now.Sub(peer.doubtedAt) > link.Lease { // both regions are whole, by way of relays that hear both sides
+			return false
+		}
 	}
 	// Both ends wait, since the far one may have offered before it knew how many are cut off.
 	return m.roster.adjacent[t.far].count() > 1 && since < t.dialTime() ||
