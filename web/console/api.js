@@ -46,17 +46,17 @@ async function get(path) {
   return response.json();
 }
 
-/** @param {string} meeting */
-const pathOf = (meeting) => `meetings/${encodeURIComponent(meeting)}`;
+/** Names go in the query, since a browser folds `..` out of a path. @param {Record<string, string>} values */
+const query = (values) => new URLSearchParams(values).toString();
 
 /** @type {() => Promise<Status | undefined>} */
 export const getStatus = () => get("status");
 
 /** @type {(meeting: string) => Promise<Meeting | undefined>} */
-export const getMeeting = (meeting) => get(pathOf(meeting));
+export const getMeeting = (meeting) => get(`meetings/-?${query({ meeting })}`);
 
 /** @type {(meeting: string, prefix: string, limit: number) => Promise<Page | undefined>} */
-export const findAttendees = (meeting, prefix, limit) => get(`${pathOf(meeting)}/attendees?limit=${limit}&prefix=${encodeURIComponent(prefix)}`);
+export const findAttendees = (meeting, prefix, limit) => get(`meetings/-/attendees?${query({ meeting, prefix, limit: String(limit) })}`);
 
 /** @type {(meeting: string, participant: string) => Promise<{connections: Connection[]} | undefined>} */
-export const getParticipant = (meeting, participant) => get(`${pathOf(meeting)}/attendees/${encodeURIComponent(participant)}`);
+export const getParticipant = (meeting, participant) => get(`meetings/-/attendees/-?${query({ meeting, participant })}`);

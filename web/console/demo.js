@@ -10,6 +10,9 @@ import { count, duration } from "./format.js";
  */
 
 const eventsShown = 3;
+/** The same fault is not asked for again within the span of a double click or tap. */
+const repeatMs = 500;
+let last = { what: "", at: 0 };
 
 const promises = {
   one_copy: "A packet crosses a trunk once",
@@ -22,16 +25,19 @@ const promises = {
   explicit_refusal: "Every request is answered",
 };
 
-/** @type {(fault: string, target: string) => Promise<void>} */
-async function request(fault, target) {
+/** @type {(click: MouseEvent, fault: string, target: string) => Promise<void>} */
+async function request({ detail, timeStamp }, fault, target) {
+  const what = `${fault} ${target}`;
+  if (detail > 1 || (what === last.what && timeStamp - last.at < repeatMs)) return;
+  last = { what, at: timeStamp };
   const response = await fetch(`../demo/${fault}`, { method: "POST", body: new URLSearchParams({ target }) }).catch(() => undefined);
   show("fault-refusal", response?.ok ? "" : ((await response?.text()) ?? "The demo has stopped."));
 }
 
 export function startDemo() {
   for (const part of document.querySelectorAll(".demo")) part.removeAttribute("hidden");
-  byId("kill").onclick = () => request("kill", field("victim").value);
-  byId("squeeze").onclick = () => request("squeeze", field("squeezed").value);
+  byId("kill").onclick = (click) => request(click, "kill", field("victim").value);
+  byId("squeeze").onclick = (click) => request(click, "squeeze", field("squeezed").value);
 }
 
 /** @type {(words: string, tally?: Tally) => Element} */

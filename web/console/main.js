@@ -18,6 +18,8 @@ const { demo } = await (await fetch("site.json")).json();
 
 /** What the operator is looking at. A source of zero is whoever has the floor. */
 const chosen = { meeting: "", source: 0, participant: "" };
+/** Whether the operator has chosen any of that. It then holds, since a meeting is unlisted while its clients change relay. */
+let byOperator = false;
 let timer = 0;
 /** Counts refreshes, so that a slow one does not draw over a later one. */
 let round = 0;
@@ -37,10 +39,10 @@ function drawTree(status, { sources, hops }, connections) {
 async function update(current) {
   const status = await getStatus();
   if (!status) throw new Error("this server has no API");
-  if (!status.meetings.some(({ name }) => name === chosen.meeting)) {
-    const [largest] = status.meetings.toSorted((a, b) => b.clients - a.clients);
-    Object.assign(chosen, { meeting: largest?.name ?? "", source: 0, participant: "" });
-  }
+  const isChosen = (/** @type {{name: string}} */ { name }) => name === chosen.meeting;
+  const holds = byOperator || status.meetings.some(isChosen) || (chosen.meeting && status.unreached.length > 0);
+  if (!holds) chosen.meeting = status.meetings.toSorted((a, b) => b.clients - a.clients)[0]?.name ?? "";
+  const meetings = !chosen.meeting || status.meetings.some(isChosen) ? status.meetings : [...status.meetings, { name: chosen.meeting, clients: 0 }];
   const [meeting = { sources: [], hops: [] }, page, { connections } = { connections: [] }] = await Promise.all([
     chosen.meeting ? getMeeting(chosen.meeting) : undefined,
     chosen.meeting ? findAttendees(chosen.meeting, field("search").value, attendeesListed) : undefined,
@@ -50,7 +52,7 @@ async function update(current) {
   showSignedIn(true);
   drawCluster(status);
   drawTree(status, meeting, connections);
-  showOptions("meeting", status.meetings.map(({ name, clients }) => [name, `${name} (${count(clients)})`]), chosen.meeting);
+  showOptions("meeting", meetings.map(({ name, clients }) => [name, `${name} (${count(clients)})`]), chosen.meeting);
   drawSources(meeting.sources, chosen.source);
   drawAttendees(page, chosen.participant);
   drawAttendee(chosen.participant, connections, meeting.sources);
@@ -101,13 +103,16 @@ byId("sign-out").onclick = () => signOut("");
 byId("search").oninput = () => refresh(typingMs);
 byId("meeting").onchange = () => {
   Object.assign(chosen, { meeting: field("meeting").value, source: 0, participant: "" });
+  byOperator = true;
   refresh();
 };
 byId("cluster").onclick = ({ target }) => {
   const { source, participant } = target instanceof HTMLElement ? target.dataset : /** @type {DOMStringMap} */ ({});
   if (source) chosen.source = Number(source);
   if (participant) chosen.participant = participant === chosen.participant ? "" : participant;
-  if (source || participant) refresh();
+  if (!source && !participant) return;
+  byOperator = true;
+  refresh();
 };
 
 if (demo) startDemo();

@@ -71,6 +71,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 			needed = token.Read
 		}
 		mux.Handle(route.method+" "+Prefix+route.path, s.guard(needed, func(w http.ResponseWriter, r *http.Request) {
+			takeNamesFromQuery(r)
 			if problem := checkNames(r); problem != nil {
 				reply(w, problem)
 			} else {
@@ -135,6 +136,15 @@ func reply(w http.ResponseWriter, body any) {
 		w.WriteHeader(http.StatusAccepted)
 	}
 	_ = json.NewEncoder(w).Encode(body) // fails only when the reader has gone
+}
+
+// takeNamesFromQuery replaces a "-" in the path, for names that no path can hold.
+func takeNamesFromQuery(r *http.Request) {
+	for _, name := range []string{"meeting", "participant"} {
+		if given := r.URL.Query().Get(name); given != "" && r.PathValue(name) == "-" {
+			r.SetPathValue(name, given)
+		}
+	}
 }
 
 // checkNames refuses what no token could say, which also keeps every question within one datagram.

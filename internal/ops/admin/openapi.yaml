@@ -4,7 +4,8 @@ info:
   version: "1"
   description: >-
     Any relay answers for the whole cluster. A reply leaves out what is on the relays that it lists
-    as unreached. Names in a path are percent-encoded.
+    as unreached. Names in a path are percent-encoded. A name of "-" gives way to the query parameter
+    meeting or participant, if that is given, since a path cannot hold ".", ".." or "/".
   license: {name: Apache-2.0}
 servers: [{url: /api/v1}]
 security: [{adminToken: []}]

@@ -1,0 +1,80 @@
+package browsertest
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"trunkline/client"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+// seat keeps an attendee in a meeting until the test ends.
+func (c *cluster) seat(meeting, subject, relay string) {
+	claims := token.Claims{Meeting: meeting, Subject: subject, Role: token.Audience, Expires: time.Now().Add(time.Hour)}
+	config := client.Config{Relays: []string{c.url(relay)}, Token: must(token.Issue(c.Key, claims))(c.t), Slots: 1}
+	watcher := must(relaytest.Watch(c.t.Context(), config))(c.t)
+	c.t.Cleanup(func() { watcher.Close() })
+}
+
+func (c *cluster) console(open opener, relay string) *tab {
+	p := openConsole(open, c.url(relay))
+	p.signIn(must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(c.t))
+	return p
+}
+
+func TestTheConsoleKeepsTheChosenMeetingWhileItsRelaysAreDown(t *testing.T) {
+	open, c := startChromium(t), startRelays(t, "regions: {east: 1}")
+	c.seat("large", "Ada", "east-1")
+	c.seat("large", "Bo", "east-1")
+	c.seat("small", "Gil", "east-1")
+	p := c.console(open, "east-1")
+	p.await("button('Ada') && says('small (1)')")
+	p.fill("#meeting", "small")
+	p.press("Gil")
+	p.await("says('Gil, audience')")
+
+	// A meeting is unlisted between the death of its relay and its clients' return, which is too brief to catch.
+	p.do(`(() => {
+		const { json } = Response.prototype;
+		window.unlisted = true;
+		Response.prototype.json = async function () {
+			const body = await json.call(this);
+			return unlisted && body.meetings ? { ...body, meetings: body.meetings.filter(({ name }) => name !== "small") } : body;
+		};
+	})()`)
+	p.await("!says('small (1)')")
+	p.expect("small", "visible('#meeting')[0].value")
+	p.do("unlisted = false")
+	p.await("says('small (1)')")
+	p.expect(true, "visible('#meeting')[0].value === 'small' && says('Gil, audience')")
+}
+
+func TestTheConsoleShowsNamesThatAPathCannotHold(t *testing.T) {
+	open, c := startChromium(t), startLoneRelay(t)
+	names := []string{"..", ".", "-"}
+	for _, name := range names {
+		c.seat("..", name, "east-1")
+	}
+	p := c.console(open, "east-1")
+	for _, name := range names {
+		p.press(name)
+		p.await("visible('#attendee b')[0]?.textContent === %s", name)
+	}
+	p.screenshot("console-dots")
+}
+
+func TestADoubleClickInTheDemoMakesOneFault(t *testing.T) {
+	p := openConsole(startChromium(t), strings.TrimSuffix(startDemo(t), "/"))
+	p.await("says('of 7')")
+	p.do("void (window.faults = [], window.ask = fetch, window.fetch = (url, how) => how?.method === 'POST' ? (faults.push(url), Promise.resolve(new Response())) : ask(url, how))")
+	p.do("button('Kill relay').scrollIntoView()")
+	p.do(aiming)
+	at := eval[[2]float64](p, "centreOf('Kill relay')")
+	p.act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
+	p.do("[1, 2].forEach(() => button('Squeeze trunk').click())") // two taps
+	p.expect([]string{"../demo/kill", "../demo/squeeze"}, "faults")
+}
