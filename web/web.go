@@ -24,9 +24,9 @@ var files embed.FS
 // Site says where the page runs.
 type Site struct {
 	// Relays gives the http or https URLs of the cluster's relays. The page may connect to no others.
-	Relays func() []string `json:"-"`
+	Relays func() []string
 	// Demo has the page ask its server for a token. No relay sets it.
-	Demo *Demo `json:"demo,omitempty"`
+	Demo *Demo
 }
 
 // Demo is what the demo offers in its lobby.
@@ -44,30 +44,43 @@ type Room struct {
 
 // Register adds the page at /, and its files under /page/ and /src/.
 func (s Site) Register(mux *http.ServeMux) {
-	serve := func(pattern, name string, content []byte) {
-		tag := fmt.Sprintf(`"%.12x"`, sha256.Sum256(content))
-		mux.HandleFunc("GET "+pattern, func(w http.ResponseWriter, r *http.Request) {
-			header := w.Header()
-			header.Set("Content-Security-Policy", s.policy())
-			header.Set("X-Content-Type-Options", "nosniff")
-			header.Set("Referrer-Policy", "no-referrer")
-			header.Set("Cache-Control", "no-cache") // with the tag, so that a new release never runs beside old files
-			header.Set("ETag", tag)
-			http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
-		})
-	}
-	// None of these can fail: the files are in the binary, and a Site is plain data.
-	description, _ := json.Marshal(s)
-	serve("/site.json", "site.json", description)
+	mux.HandleFunc("GET /site.json", func(w http.ResponseWriter, r *http.Request) { s.file("site.json", s.describe())(w, r) })
+	// Neither read can fail: the files are in the binary.
 	names, _ := fs.Glob(files, "*/*")
 	for _, name := range names {
 		content, _ := files.ReadFile(name)
 		if name == "page/index.html" {
-			serve("/{$}", name, content)
+			mux.Handle("GET /{$}", s.file(name, content))
 		} else {
-			serve("/"+name, name, content)
+			mux.Handle("GET /"+name, s.file(name, content))
 		}
 	}
+}
+
+func (s Site) file(name string, content []byte) http.HandlerFunc {
+	tag := fmt.Sprintf(`"%.12x"`, sha256.Sum256(content))
+	return func(w http.ResponseWriter, r *http.Request) {
+		header := w.Header()
+		header.Set("Content-Security-Policy", s.policy())
+		header.Set("X-Content-Type-Options", "nosniff")
+		header.Set("Referrer-Policy", "no-referrer")
+		header.Set("Cache-Control", "no-cache") // with the tag, so that a new release never runs beside old files
+		header.Set("ETag", tag)
+		http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(content))
+	}
+}
+
+// describe names the relays too, so that a page whose own relay dies before it has said hello can still join.
+func (s Site) describe() []byte {
+	description := struct {
+		Demo   *Demo    `json:"demo,omitempty"`
+		Relays []string `json:"relays,omitempty"`
+	}{Demo: s.Demo}
+	if s.Relays != nil {
+		description.Relays = s.Relays()
+	}
+	text, _ := json.Marshal(description) // of plain data
+	return text
 }
 
 func (s Site) policy() string {

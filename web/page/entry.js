@@ -5,13 +5,22 @@ import { memory, remember } from "./memory.js";
 /**
  * What the page's server says of itself.
  * @typedef {object} Site
+ * @property {string[]} [relays] The addresses of all its cluster's relays.
  * @property {{rooms: {name: string, title: string, watch_only?: boolean}[], status: string}} [demo]
  */
 
 /** @typedef {{relays: string[], token: string}} Entry */
 
 /** The relay that has served this page, under whatever folder a proxy has put it. */
-export const ownRelay = new URL(".", location.href).href;
+const ownRelay = new URL(".", location.href).href;
+
+/** Where to ask, best first. The page outlives its own relay. */
+export let knownRelays = [ownRelay];
+
+/** @param {string[]} addresses They go before those that were learnt earlier. */
+export function learnRelays(addresses) {
+  knownRelays = [...new Set([ownRelay, ...addresses, ...knownRelays])];
+}
 
 /** @returns {Promise<Site>} */
 export const fetchSite = () => fetch("site.json").then((response) => response.json());
@@ -34,7 +43,7 @@ export function takeInvitation() {
  * @param {string} token
  * @returns {Entry}
  */
-export const invitedEntry = (token) => ({ relays: [ownRelay], token });
+export const invitedEntry = (token) => ({ relays: knownRelays, token });
 
 /**
  * @param {string} room

@@ -1,6 +1,6 @@
 import { checkToken, readToken } from "../src/index.js";
 import { byId, setText, showScreen } from "./dom.js";
-import { demoEntry, invitedEntry, ownRelay, tokenIn } from "./entry.js";
+import { demoEntry, invitedEntry, knownRelays, learnRelays, tokenIn } from "./entry.js";
 import { memory, remember } from "./memory.js";
 import { bars, failureWords } from "./words.js";
 
@@ -95,9 +95,10 @@ export class Lobby {
     this.#refused = false;
     this.#offer("Checking your invitation…");
     showBusy("Checking…"); // a join now would send devices that the person has had no chance to turn off
-    const outcome = await checkToken(ownRelay, token).catch((error) => ({ error }));
+    const outcome = await checkToken(knownRelays, token).catch((error) => ({ error }));
     if (review !== this.#reviews) return;
     if ("error" in outcome && bars(outcome.error)) return this.#refuse(failureWords(outcome.error));
+    if ("relays" in outcome) learnRelays(outcome.relays);
     // A relay that cannot tell leaves it to the join, which tries others too.
     const { role, muted } = "error" in outcome ? { role: claims.role, muted: /** @type {Kind[]} */ ([]) } : outcome;
     const sends = role !== "audience";

@@ -4,12 +4,13 @@ import { Meeting, MeetingError } from "../src/index.js";
 import { ignoreSecondClicks } from "./clicks.js";
 import { Devices } from "./devices.js";
 import { byId, setText, showScreen } from "./dom.js";
-import { fetchSite, takeInvitation } from "./entry.js";
+import { fetchSite, learnRelays, takeInvitation } from "./entry.js";
 import { Lobby } from "./lobby.js";
 import { memory, remember } from "./memory.js";
 import { Room } from "./room.js";
 import { bars, failureWords } from "./words.js";
 
+/** @import { Kind } from "../src/index.js" */
 /** @import { Entry } from "./entry.js" */
 
 /** The latest meeting. In the console: `(await import("./page/main.js")).meeting`. @type {Meeting | undefined} */
@@ -25,12 +26,22 @@ async function join(entry) {
   /** @type {Room | undefined} */
   let room = undefined;
   const attempt = (/** @type {Promise<void>} */ action) => (room ? room.attempt(action) : action.catch(() => {}));
+  const publish = (/** @type {Kind} */ kind) => {
+    const track = devices.tracks.get(kind);
+    const outcome = joining.publish(kind, track ?? null);
+    // A device that the meeting has refused must not look as if it were sent.
+    outcome.catch(() => {
+      if (room && track && track === devices.tracks.get(kind) && !joining.published(kind)) void devices.set(kind, false);
+    });
+    return attempt(outcome);
+  };
   const unbind = [
-    devices.on("track", (kind) => attempt(joining.publish(kind, devices.tracks.get(kind) ?? null))),
+    devices.on("track", publish),
     devices.on("output", (deviceId) => attempt(joining.setAudioOutput(deviceId))),
   ];
   joining.on("ended", (cause) => {
     for (const stop of unbind) stop();
+    learnRelays(joining.relays);
     if (!room) return; // the lobby says why
     room.close();
     devices.stop();
@@ -40,7 +51,7 @@ async function join(entry) {
     if (reason === "left") farewell("You have left the meeting", "", true);
     else farewell(reason === "meeting_ended" ? "The meeting is over" : "You are no longer in the meeting", failureWords(cause), !bars(cause));
   });
-  const publishAll = () => Promise.all([...devices.tracks].map(([kind, track]) => joining.mayPublish(kind) && attempt(joining.publish(kind, track))));
+  const publishAll = () => Promise.all([...devices.tracks.keys()].map((kind) => joining.mayPublish(kind) && publish(kind)));
   await publishAll();
   await joining.setAudioOutput(memory.chosen.output);
   await joining.join();
@@ -86,7 +97,9 @@ function farewell(title, note, mayReturn) {
 if ("RTCPeerConnection" in window && "requestVideoFrameCallback" in HTMLVideoElement.prototype) {
   takeInvitation();
   ignoreSecondClicks();
-  const lobby = new Lobby(await fetchSite(), devices, join);
+  const site = await fetchSite();
+  learnRelays(site.relays ?? []);
+  const lobby = new Lobby(site, devices, join);
   devices.bindButton(byId("camera"), "camera");
   devices.bindButton(byId("microphone"), "microphone");
   devices.bindChoices(byId("room-devices"));

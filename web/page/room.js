@@ -111,7 +111,7 @@ export class Room {
     setText(byId("relay"), state === "connected" ? `via ${relay?.name}` : "Reconnecting");
     setText(byId("standing"), lastingWords(this.#standing));
     byId("play-sound").hidden = !soundBlocked; // any click starts it
-    setText(byId("notice"), state === "reconnecting" ? "Connection lost. Reconnecting…" : this.#notice);
+    setText(byId("notice"), `${state === "reconnecting" ? "Connection lost. Reconnecting…" : ""} ${this.#notice}`.trim());
     byId("microphone").hidden = byId("camera").hidden = watches;
     byId("screen").hidden = watches || !navigator.mediaDevices?.getDisplayMedia;
     dress(byId("screen"), "screen", sharing ? "Stop sharing your screen" : "Share your screen", sharing ? "on" : "");

@@ -40,6 +40,7 @@ const failures = {
   unreachable: "The meeting's servers cannot be reached. Check your connection.",
   media_blocked: "Your network lets no sound or video through. Try another network, or ask its administrator.",
   disconnected: "That did not work, because you are reconnecting. Try again.",
+  unconfirmed: "That may not have worked, because the connection was lost. Try again.",
   full: "The meeting's servers are full. Try again in a moment.",
   overloaded: busy,
   draining: busy,

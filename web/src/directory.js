@@ -2,6 +2,8 @@
 
 /** A relay that is new to a meeting learns its sources within this many milliseconds. */
 const settleTime = 2000;
+/** It has counted those who came with this client within so many. */
+const countTime = 5000;
 
 /** What the relays have said of a meeting. It outlasts a change of relay. */
 export class Directory {
@@ -25,6 +27,9 @@ export class Directory {
   /** Sources that only the last relay has named. They stay a moment, so that tiles do not blink. @type {Set<number>} */
   #doubted = new Set();
   #timer = 0;
+  /** The newest count, which `count` follows unless it is being held. */
+  #counted = 0;
+  #countHold = 0;
 
   /** @param {() => void} onchange */
   constructor(onchange) {
@@ -38,6 +43,7 @@ export class Directory {
       case "answer":
         this.statuses.clear();
         this.#still.clear();
+        if (this.count > 0) this.#holdCount();
         break;
       case "sources":
         this.#list(message);
@@ -59,7 +65,8 @@ export class Directory {
         this.people = { listed: message.people ?? [], full: message.full ?? false };
         break;
       case "count":
-        this.count = message.count ?? 0;
+        this.#counted = message.count ?? 0;
+        if (!this.#countHold) this.count = this.#counted;
         break;
       case "status":
         if (reason && reason !== "source_still") this.statuses.set(source, { reason, layer, ...(thinned && { thinned }) });
@@ -87,6 +94,15 @@ export class Directory {
   /** A status lapses when its source leaves the view. @param {(source: number) => boolean} watched */
   keepStatuses(watched) {
     for (const told of [this.statuses, this.#still]) for (const source of told.keys()) if (!watched(source)) told.delete(source);
+  }
+
+  /** A change of relay changes no count, but the new relay's first ones lack those who are still on their way. */
+  #holdCount() {
+    clearTimeout(this.#countHold);
+    this.#countHold = setTimeout(() => {
+      this.#countHold = 0;
+      this.apply({ type: "count", count: this.#counted });
+    }, countTime);
   }
 
   /** @param {Message} message */

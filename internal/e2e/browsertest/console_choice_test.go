@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,12 +13,14 @@ import (
 	"trunkline/internal/signal/token"
 )
 
-// seat keeps an attendee in a meeting until the test ends.
-func (c *cluster) seat(meeting, subject, relay string) {
+// seat keeps an attendee in a meeting until it leaves or the test ends.
+func (c *cluster) seat(meeting, subject, relay string) (leave func()) {
 	claims := token.Claims{Meeting: meeting, Subject: subject, Role: token.Audience, Expires: time.Now().Add(time.Hour)}
 	config := client.Config{Relays: []string{c.url(relay)}, Token: must(token.Issue(c.Key, claims))(c.t), Slots: 1}
 	watcher := must(relaytest.Watch(c.t.Context(), config))(c.t)
-	c.t.Cleanup(func() { watcher.Close() })
+	leave = sync.OnceFunc(func() { watcher.Close() })
+	c.t.Cleanup(leave)
+	return leave
 }
 
 func (c *cluster) console(open opener, relay string) *tab {

@@ -1,0 +1,142 @@
+package browsertest
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/fleet"
+	"trunkline/internal/signal/token"
+)
+
+// noteTexts gathers in window.noted, from now on, each text that an element has.
+func (p *tab) noteTexts(id string) {
+	p.do(`(() => {
+		const node = document.getElementById(%s);
+		window.noted = [node.textContent];
+		new MutationObserver(() => noted.includes(node.textContent) || noted.push(node.textContent)).observe(node, { childList: true });
+	})()`, id)
+}
+
+func (c *cluster) relayOf(p *tab) *fleet.Relay {
+	return c.process(eval[string](p, pageMeeting+".relay.name"))
+}
+
+// asItsRelayDies presses buttons when the page's relay has stopped, kills that, and waits for the page to be on another.
+func (c *cluster) asItsRelayDies(p *tab, buttons ...string) {
+	c.t.Helper()
+	for _, name := range buttons {
+		p.await("ready(%s)", name)
+	}
+	relay := c.relayOf(p)
+	relay.Pause()
+	p.do("%s.forEach((name) => ready(name).click())", append([]string{}, buttons...))
+	relay.Kill()
+	p.await("says('via ') && !says(%s)", "via "+relay.Name)
+}
+
+func TestAHostsMuteOutlivesTheHostsRelay(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
+	hana.noteTexts("people-problem")
+	c.asItsRelayDies(hana, "Mute: Ada")
+	ada.await("says('A host has muted you')")
+	hana.await("button('Allow to unmute: Ada')")
+	hana.expect([]string{""}, "noted")
+}
+
+func TestWhatIsAskedWithNoRelayIsDoneOrReported(t *testing.T) {
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-1")
+	hana.await("ready('Mute: Ada')")
+	c.process("east-1").Kill()
+	for _, p := range []*tab{hana, ada} {
+		p.await("says('Reconnecting')")
+	}
+	ada.press("Raise your hand")
+	ada.expect(true, "Boolean(button('Lower your hand'))")
+	hana.press("Mute: Ada")
+	hana.press("Done")
+	hana.await("/Mute: Ada.*Try again/.test(document.body.innerText) && says('Reconnecting…')")
+	hana.screenshot("host-action-failed")
+	if err := c.process("east-1").Start(); err != nil {
+		t.Fatal(err)
+	}
+	hana.press("Host controls")
+	hana.lists("Ada: On stage, hand raised, microphone off", "Hana: Host, microphone off")
+	ada.expect(true, "Boolean(button('Lower your hand'))")
+}
+
+func TestStoppingAsTheRelayDiesShowsNoError(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	gil, ada := c.attend(open, "Gil", token.Audience, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
+	ada.press("Unmute")
+	ada.press("Share your screen")
+	gil.await(pageMeeting + ".sources.size === 2")
+	ada.noteTexts("notice")
+	c.asItsRelayDies(ada, "Mute", "Stop sharing your screen")
+	ada.expect([]string{}, "noted.filter((words) => !['', 'Connection lost. Reconnecting…'].includes(words))")
+	gil.await(pageMeeting + ".sources.size === 0")
+}
+
+func TestAHandKeepsItsPlaceInAFailoverAndDropsOnStage(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	hana := c.attend(open, "Hana", token.Host, "east-1")
+	gil, bo := c.attend(open, "Gil", token.Audience, "west-1"), c.attend(open, "Bo", token.Audience, "east-2")
+	const host, hand = "Hana: Host, microphone off", ": In the audience, hand raised"
+	gil.press("Raise your hand")
+	hana.lists("Gil"+hand, host)
+	bo.press("Raise your hand")
+	hana.lists("Gil"+hand, "Bo"+hand, host)
+	first := c.relayOf(gil)
+	c.asItsRelayDies(gil)
+	if err := first.Start(); err != nil {
+		t.Fatal(err)
+	}
+	time.Sleep(5 * time.Second) // by when the hosts have forgotten what the dead relay told them
+	hana.lists("Gil"+hand, "Bo"+hand, host)
+
+	gil.do(holdSends)
+	c.relayOf(gil).Kill()
+	hana.do(pageMeeting + ".host.setRole('id-Gil', 'speaker')")
+	gil.do("releaseSends()")
+	gil.await("says('You are on stage') && button('Raise your hand')")
+	hana.lists("Bo"+hand, "Gil: On stage, microphone off", host)
+}
+
+func TestALinkOutlivesItsRelay(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	waiting := open.page(c.invitation("Gil", token.Audience, "east-1"))
+	uninvited := open.page(c.url("east-1"))
+	returning := c.attend(open, "Bo", token.Audience, "east-1")
+	returning.reload()
+	returning.await(inside)
+	c.process("east-1").Kill()
+	waiting.enter()
+	uninvited.fill("#token", c.token("Ada", token.Audience))
+	uninvited.enter()
+
+	returning.await("says('via ') && !says('via east-1')")
+	returning.press("Leave the meeting")
+	returning.press("Join again")
+	returning.enter()
+}
+
+func TestThePagesHeadCountHoldsThroughACrash(t *testing.T) {
+	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
+	bo := c.attend(open, "Bo", token.Audience, "east-1")
+	first := c.relayOf(bo)
+	leave := c.seat(meetingName, "Gil", first.Name)
+	bo.await("says('2 people')")
+	bo.noteTexts("count")
+
+	first.Pause()
+	leave()
+	first.Kill()
+	bo.await("says('via ') && !says(%s)", "via "+first.Name)
+	time.Sleep(500 * time.Millisecond) // Gil comes back when Bo's new relay has counted Bo alone
+	for _, name := range []string{"Gil", "Ada"} {
+		c.seat(meetingName, name, c.relayOf(bo).Name)
+	}
+	bo.await("says('3 people')")
+	bo.expect([]string{"2 people", "3 people"}, "noted")
+}
