@@ -208,7 +208,7 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 		m.shard.sources[src.key] = src
 		src.wantVoice()
 	}
-	if !wasListed || liveLayers(before.Rates) != liveLayers(event.Rates) || before.Name != event.Name || before.Codec != event.Codec || before.Turns != event.Turns {
+	if !wasListed || liveLayers(before.Rates) != liveLayers(event.Rates) || before.Name != event.Name || before.Codec != event.Codec || before.Turns != event.Turns || before.Since != event.Since {
 		m.directory = nil
 		listing := src.listing()
 		for _, c := range m.clients {
@@ -250,7 +250,7 @@ func (src *source) listing() *Notice {
 func (src *source) describe() protocol.Source {
 	described := protocol.Source{
 		ID: src.key.ID, Kind: src.Kind.Name(), Participant: src.Participant, Name: src.Name,
-		Codec: codec.Name(src.Codec), Layers: []protocol.Layer{}, Rotation: 90 * int(src.Turns),
+		Codec: codec.Name(src.Codec), Layers: []protocol.Layer{}, Rotation: 90 * int(src.Turns), Since: src.Since,
 	}
 	for layer, rate := range src.Rates {
 		if rate > 0 {

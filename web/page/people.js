@@ -2,6 +2,7 @@ import { Aim } from "./aim.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
 import { actionLabels, actions, stateWords } from "./rows.js";
+import { isUpstaged } from "./seats.js";
 import { failureWords } from "./words.js";
 
 /** @import { Meeting, Person } from "../src/index.js" */
@@ -103,18 +104,20 @@ export class People {
     const { participant } = person;
     const sent = person.present ? [...sources.values()].filter((source) => source.participant === participant) : [];
     const video = sent.findLast(({ kind }) => kind === "camera") ?? sent.findLast(({ kind }) => kind === "screen");
+    const spotlit = floorPinned && floor?.participant === participant;
     const context = {
       full,
       self: participant === me?.participant,
       hasMicrophone: sent.some(({ kind }) => kind === "microphone"),
       hasVideo: Boolean(video),
-      spotlit: floorPinned && floor?.participant === participant,
+      spotlit,
+      upstaged: spotlit && isUpstaged(sources.values(), participant),
     };
     this.#rows.get(participant)?.draw(
       { name: nameOf(person), self: context.self, state: stateWords(person, context), unconfirmed: person.unconfirmed ?? false },
       actionLabels(person, context),
       (action, name) => {
-        if (action === "floor") this.#attempt(name, this.#meeting.host.pinFloor(context.spotlit ? null : (video?.id ?? null)));
+        if (action === "floor") this.#attempt(name, this.#meeting.host.pinFloor(spotlit ? null : (video?.id ?? null)));
         else this.#rule(person, action, name);
       },
     );

@@ -16,6 +16,7 @@ const bans = {
  * @property {boolean} hasMicrophone
  * @property {boolean} hasVideo
  * @property {boolean} spotlit
+ * @property {boolean} upstaged By somebody else's screen.
  * @property {boolean} full Whether the list has everybody who is present.
  */
 
@@ -28,7 +29,7 @@ export const actions = ["stage", "microphone", "camera", "screen", "floor", "rem
  * @param {Person} person
  * @param {Context} context
  */
-export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, spotlit, full }) {
+export function stateWords({ present, role, raised, muted = [], removed }, { hasMicrophone, spotlit, upstaged, full }) {
   if (removed) return "Removed";
   const onStage = role !== undefined && role !== "audience";
   const place = role === "host" ? "Host" : onStage ? "On stage" : "In the audience";
@@ -36,7 +37,7 @@ export function stateWords({ present, role, raised, muted = [], removed }, { has
     present ? place : full ? "Not in the meeting" : "Perhaps not in the meeting",
     !present && onStage && "may speak",
     raised && "hand raised",
-    spotlit && "in the spotlight",
+    spotlit && (upstaged ? "in the spotlight after the shared screen" : "in the spotlight"),
     present && onStage && !hasMicrophone && !muted.includes("microphone") && "microphone off",
     ...muted.map((kind) => bans[kind]?.[0]),
   ];

@@ -37,6 +37,19 @@ export function seatsOf(sources) {
   return [...seats.values()];
 }
 
+/** Of screens that no relay has dated, the one that was listed last is the newest. @param {Seat[]} seats */
+const newestScreen = (seats) => seats.filter(({ screen }) => screen).sort((a, b) => (a.video?.since ?? 0) - (b.video?.since ?? 0)).at(-1);
+
+/**
+ * Whether somebody else's screen keeps a person off the stage.
+ * @param {Iterable<Source>} sources
+ * @param {string | undefined} participant
+ */
+export function isUpstaged(sources, participant) {
+  const screen = newestScreen(seatsOf([...sources]));
+  return screen !== undefined && screen.participant !== participant;
+}
+
 /**
  * The stage has the pinned seat, or else the newest screen, or else the last other person who had the floor.
  * @param {Seat[]} seats
@@ -47,7 +60,7 @@ export function stageOf(seats, pinned, speaker) {
   const others = seats.filter((seat) => !seat.own);
   return (
     seats.find(({ key }) => key === pinned) ??
-    others.findLast(({ screen }) => screen) ??
+    newestScreen(others) ??
     others.find(({ key }) => key === speaker) ??
     others.find(({ video }) => video) ??
     others[0] ??

@@ -1,5 +1,7 @@
 // What hosts have done to this person, in words. Nothing here touches the page.
 
+import { isUpstaged } from "./seats.js";
+
 /** @import { Kind, Meeting } from "../src/index.js" */
 
 /** @type {[Kind, string, string][]} The words while a kind is forbidden, and when it is allowed again. */
@@ -9,7 +11,7 @@ const bans = [
   ["screen", "A host has stopped you from sharing your screen.", "You may share your screen again."],
 ];
 
-/** @typedef {{onStage: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, sends: boolean}} Standing */
+/** @typedef {{onStage: boolean, invitedToSpeak: boolean, wasStaged: boolean, forbidden: Kind[], spotlit: boolean, upstaged: boolean, sends: boolean}} Standing */
 
 /**
  * @param {Meeting} meeting
@@ -24,17 +26,18 @@ export function standingIn(meeting, wasStaged) {
     invitedToSpeak: meeting.me?.role !== "audience",
     forbidden: bans.map(([kind]) => kind).filter((kind) => onStage && !meeting.mayPublish(kind)),
     spotlit: meeting.floorPinned && meeting.floor?.participant === meeting.me?.participant,
+    upstaged: isUpstaged(meeting.sources.values(), meeting.me?.participant),
     sends: bans.some(([kind]) => meeting.published(kind)),
   };
 }
 
 /** What is said for as long as it holds. @param {Standing} standing */
-export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, sends }) {
+export function lastingWords({ onStage, invitedToSpeak, wasStaged, forbidden, spotlit, upstaged, sends }) {
   const sentences = [
     !onStage && (invitedToSpeak || wasStaged) && "A host has moved you to the audience.",
     onStage && !invitedToSpeak && "You are on stage.",
     onStage && !invitedToSpeak && !sends && forbidden.length === 0 && "Turn on your microphone and camera when you are ready.",
-    spotlit && "You are in the spotlight, for everybody.",
+    spotlit && (upstaged ? "A shared screen has the stage. The spotlight is yours when that ends." : "You are in the spotlight, for everybody."),
     ...bans.map(([kind, words]) => forbidden.includes(kind) && words),
   ];
   return sentences.filter(Boolean).join(" ");

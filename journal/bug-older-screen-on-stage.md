@@ -1,0 +1,13 @@
+# A newcomer saw the older of two screens, and a spotlight was announced behind a screen
+
+**Cause.** The page took the last screen in its list for the newest. A relay that is new to a meeting lists sources in the order that it learns of them.
+Sorting there would not do, since it tells its clients of each as it comes.
+
+**Fix.** A screen's home dates it, later than any screen that it knows of. The date stays through a move, and reaches clients as `since`.
+
+A screen goes before a spotlight, as documented. The person and the hosts are now told that the spotlight waits for it.
+
+**Cost.** A new field in a screen's listing and in `sources`. Screens that pass through a relay of the last release have no date, and count as older.
+A screen is dated anew if its sender resumes where no relay remembers it.
+
+**Tests.** `TestTheNewestScreenHasTheStageForANewcomerToo`, `TestNobodyIsToldOfASpotlightThatAScreenHides`.
