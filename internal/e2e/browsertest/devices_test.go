@@ -55,19 +55,19 @@ func TestADeviceThatIsCancelledWhileItOpensStaysOff(t *testing.T) {
 	p.await(pageMeeting + ".published('camera')?.readyState === 'live' && button('Turn camera off')")
 }
 
-// slowCheck keeps back what the page sends to a relay, until the call of answerCheck.
-const slowCheck = `{
+// holdSends keeps back what the page sends to relays, until the call of releaseSends.
+const holdSends = `(() => {
 	const { send } = WebSocket.prototype, waiting = [];
 	WebSocket.prototype.send = function (text) { waiting.push(() => send.call(this, text)); };
-	window.answerCheck = () => { WebSocket.prototype.send = send; waiting.forEach((go) => go()); };
-}`
+	window.releaseSends = () => { WebSocket.prototype.send = send; waiting.forEach((go) => go()); };
+})()`
 
 func TestNobodyGoesLiveWithoutBeingOfferedAPreview(t *testing.T) {
 	open, c := startChromium(t), startLoneRelay(t)
-	p := open.prepared(c.url("east-1"), slowCheck)
+	p := open.prepared(c.url("east-1"), holdSends)
 	p.do("(() => { const [field] = visible('#token'); field.value = %s; field.oninput(); visible('#join')[0].click(); })()", c.token("Ada", token.Speaker))
 	p.screenshot("lobby-checking")
-	p.do("answerCheck()")
+	p.do("releaseSends()")
 	p.await("visible('#preview-video')[0]?.videoWidth && button('Join') || " + inside)
 	p.expect(false, "Boolean("+pageMeeting+")")
 	p.enter()

@@ -1,0 +1,56 @@
+package browsertest
+
+import (
+	"testing"
+
+	"trunkline/internal/signal/token"
+)
+
+// smallScreen shares a camera's small picture in place of a screen, which costs less.
+const smallScreen = "void (navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: { width: 320, height: 180 } }))"
+
+func TestTheNewestScreenHasTheStageForANewcomerToo(t *testing.T) {
+	open, c := startChromium(t), startCluster(t)
+	ada, bo := c.attend(open, "Ada", token.Speaker, "east-1"), c.attend(open, "Bo", token.Speaker, "east-2")
+	gil := c.attend(open, "Gil", token.Audience, "west-1")
+	share := func(p *tab, name string) {
+		p.do(smallScreen)
+		p.press("Share your screen")
+		gil.await("names('#stage')[0] === %s", name+"’s screen")
+	}
+	stages := func(p *tab, name string) {
+		t.Helper()
+		p.await("names('#pictures').length === 2")
+		p.expect(name+"’s screen", "names('#stage')[0]")
+	}
+	share(ada, "Ada")
+	share(bo, "Bo")
+	stages(c.attend(open, "Jo", token.Audience, "west-2"), "Bo")
+	ada.press("Stop sharing your screen")
+	gil.await("!says('Ada')")
+	share(ada, "Ada")
+	stages(c.attend(open, "Kim", token.Audience, "west-3"), "Ada")
+	c.asItsRelayDies(bo) // which makes the older screen no newer
+	gil.reload()
+	stages(gil, "Ada")
+}
+
+func TestNobodyIsToldOfASpotlightThatAScreenHides(t *testing.T) {
+	open, c := startChromium(t), startLoneRelay(t)
+	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-1")
+	bo := c.attend(open, "Bo", token.Speaker, "east-1")
+	ada.press("Turn camera on")
+	hana.press("Spotlight: Ada")
+	const shown = "says('You are in the spotlight, for everybody')"
+	ada.await(shown)
+	bo.do(smallScreen)
+	bo.press("Share your screen")
+	for _, p := range []*tab{ada, hana} {
+		p.await("names('#stage')[0] === 'Bo’s screen'")
+	}
+	ada.expect(true, "!"+shown+" && says('spotlight')")
+	hana.expect(true, "says('in the spotlight after the shared screen')")
+	ada.screenshot("spotlight-behind-screen")
+	bo.press("Stop sharing your screen")
+	ada.await(shown)
+}
