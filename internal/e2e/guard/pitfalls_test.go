@@ -133,7 +133,7 @@ func TestNoSecretIsLogged(t *testing.T) {
 
 	s := sceneOn(t, c)
 	join := s.attendee().join
-	join.Resume = s.speaker.ResumeToken()
+	join.Token, join.Resume = c.Token("speaker", token.Speaker), s.speaker.ResumeToken()
 	s.Dial(east).Must(join) // which supersedes the speaker
 	secrets := []string{join.Token, join.Resume}
 	join.Resume = "x" + join.Resume
