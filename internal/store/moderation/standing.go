@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -51,7 +52,7 @@ func (s *Store) ruledOn(claims token.Claims) Standing {
 	if removed, _ := find(ledger.Removed, 0); removed {
 		standing.Barred = protocol.Removed
 	}
-	recent := ledger.DateOf(time.Now().Add(-ledger.StageSpan))
+	recent := ledger.DateOf(time.UnixMilli(int64(s.ledger.Date(mono.Now()))).Add(-ledger.StageSpan))
 	if onStage, found := find(ledger.OnStage, recent); found {
 		standing.stage(onStage)
 	}
