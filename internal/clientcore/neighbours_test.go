@@ -23,3 +23,12 @@ func TestAStrandedClientDialsNoRegionThatItWouldTurnDown(t *testing.T) {
 		}
 	})
 }
+
+func TestTheNearestOfStrandedRelaysIsTheLastResort(t *testing.T) {
+	simulate(t, "east-1 east-2 west-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.relay("east-2").greeting, w.relay("west-1").greeting = protocol.Stranded, protocol.Stranded
+		w.relay("east-1").paused = true
+		w.wantHome(time.Second, "east-2")
+	})
+}

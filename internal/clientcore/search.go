@@ -52,13 +52,14 @@ type search struct {
 	left        string         // the URL of the last home
 	retrying    bool           // a round has failed
 	// lastResort marks a round that accepts a stranded or overloaded relay. It follows one in which all refused.
-	lastResort bool
-	stranded   bool  // a relay of this round was
-	overloaded bool  // or that
-	refusal    error // the last of this round, but for stranded relays
-	failure    error // the last of any kind
-	badToken   error // by which a relay of this round has refused the token
-	placing    placing
+	lastResort   bool
+	stranded     bool  // a relay of this round was
+	strandedNear bool  // and it was of the nearest region
+	overloaded   bool  // a relay of this round was
+	refusal      error // the last of this round, but for stranded relays
+	failure      error // the last of any kind
+	badToken     error // by which a relay of this round has refused the token
+	placing      placing
 }
 
 // attempt is a WebSocket that has not said Hello yet.
@@ -338,8 +339,14 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		c.relays.learn(hello, s.attempts[index].relay.URL, c.random)
 	}
 	if hello.Reason == protocol.Stranded && !c.served() && c.established && c.isOnlyChoice(conn) {
+		if !s.lastResort && s.strandedNear && !c.relays.isNear(winner.relay) { // which is as good, and nearer
+			s.lastResort, s.tried = true, []string{winner.relay.URL}
+			c.failAttempt(conn, errNoBetter, now)
+			return false
+		}
 		s.lastResort = true
 	}
+	s.strandedNear = s.strandedNear || hello.Reason == protocol.Stranded && c.relays.isNear(winner.relay)
 	rescue := c.served() && c.home.stranded
 	if c.redirect(winner, hello, now) {
 		return false

@@ -226,8 +226,16 @@ export class Relays {
       const skipped = shut ? this.#urlsIn(relay?.region) : [];
       urls.splice(0, urls.length, ...urls.filter((url) => !skipped.includes(url)));
     };
+    const round = new AbortController();
+    /** With a last resort at hand, a paused relay is not waited out. @param {Message} hello */
+    const endRound = async (hello) => {
+      do await sleep(farPatience);
+      while (urls.length > 0);
+      round.abort(refusalOf(hello));
+    };
     /** @type {Admit} */
     const admit = async (hello) => {
+      if (hello.reason === "stranded") void endRound(hello);
       if (displaced) return admitDisplaced(hello);
       skipIfShut(hello);
       return admitWilling(hello);
@@ -235,7 +243,8 @@ export class Relays {
     if (refusal) skipIfShut(refusal);
     if (refusal && urls.length === 0) throw refusalOf(refusal);
     const far = urls[0] === this.#fallback?.url && this.#fallback?.region !== this.#region;
-    return this.#race(urls, spacing, admit, signal, far ? farPatience : spacing).catch((error) => {
+    const willing = this.#race(urls, spacing, admit, AbortSignal.any([signal, round.signal]), far ? farPatience : spacing);
+    return willing.finally(() => urls.splice(0)).catch((error) => {
       if (refusal && reasonOf(error) === "unreachable" && refusal.shut) throw refusalOf(refusal);
       if (reasonOf(error) !== "stranded") throw error;
       return this.#race(this.order(), stagger, async (hello, took) => (hello.reason === "stranded" ? undefined : admit(hello, took)), signal);

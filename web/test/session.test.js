@@ -202,3 +202,11 @@ test("a meeting and a check of a token name the other relays, which serve when t
   await world.pass(1000);
   assert.deepEqual((await checking).relays, [1, 0, 2].map((index) => relays[index].url));
 });
+
+test("a paused relay is not waited out when all others are stranded", async ({ mock }) => {
+  const world = await joined(mock);
+  world.greeting = "stranded";
+  world.pause();
+  await world.pass(1800);
+  assert.notEqual(world.held.socket.relay.name, "east-1");
+});
