@@ -7,6 +7,6 @@
 **Fix:** lines go to a queue with a writer of its own, which waits out a full disk. Beyond 4 MiB only records of visits are taken, and the rest are counted as `dropped`.
 Those records may never be dropped, so at 64 MiB the relay refuses new sessions instead. SIGPIPE is ignored.
 
-**Tests:** `TestARelayWhoseLogIsNotReadGoesOn`, `TestARelayOutlivesTheReaderOfItsLog` and `TestALogThatIsNotWrittenLosesNoVisit`.
+**Tests:** `TestARelayWhoseLogIsNotReadGoesOn`, `TestARelayOutlivesTheReaderOfItsLog`, `TestARelayWithAFullLogBeginsNoVisit` and `TestALogThatIsNotWrittenLosesNoVisit`.
 
 **Cost:** a crash loses the lines that are queued. A relay that stops with records unwritten frees its ports, but exits only when they are written, or at a second signal.

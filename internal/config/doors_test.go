@@ -39,14 +39,14 @@ func TestMistakesAtTheDoors(t *testing.T) {
 	server := func(fields string) []string { return []string{beforeKeys, "ice_servers: [{" + fields + "}]"} }
 	tls := func(fields string) []string { return []string{proxied, proxied + ", tls: {" + fields + "}"} }
 	for want, edits := range map[string][]string{
-		"give both cert_file and key_file":      tls("cert_file: c"),
-		"directory must be the authority's URL": tls("acme: {accept_terms: true}"),
-		"set accept_terms: true":                tls(`acme: {directory: "https://ca.example"}`),
-		"must start with https://":              append(tls("cert_file: c, key_file: k"), "https://", "http://"),
-		"needs a url with a host name":          append(tls(`acme: {directory: "https://ca.example", accept_terms: true}`), "west-1.example.com", "192.0.2.2"),
-		"urls[0]: must be like turn:":           server(`urls: ["https://turn.example"]`),
-		"a TURN server needs username":          server(`urls: ["turn:turn.example"]`),
-		"secret_env: this environment variable is not set":    server(`urls: ["turn:turn.example"], secret_env: NO_SUCH_SECRET`),
+		"give both cert_file and key_file":                 tls("cert_file: c"),
+		"directory must be the authority's URL":            tls("acme: {accept_terms: true}"),
+		"set accept_terms: true":                           tls(`acme: {directory: "https://ca.example"}`),
+		"must start with https://":                         append(tls("cert_file: c, key_file: k"), "https://", "http://"),
+		"needs a url with a host name":                     append(tls(`acme: {directory: "https://ca.example", accept_terms: true}`), "west-1.example.com", "192.0.2.2"),
+		"urls[0]: must be like turn:":                      server(`urls: ["https://turn.example"]`),
+		"a TURN server needs username":                     server(`urls: ["turn:turn.example"]`),
+		"secret_env: this environment variable is not set": server(`urls: ["turn:turn.example"], secret_env: NO_SUCH_SECRET`),
 	} {
 		if _, err := loadEdited(t, NewKey(), edits...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %s", err, want)

@@ -21,6 +21,7 @@ import (
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/logs"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
 	"trunkline/internal/signal/issuers"
@@ -161,7 +162,7 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
 	started, err := server.Start(signalling.Config{
-		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, EndEarlier: b.EndEarlier,
+		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier,
 		Cluster: r.cluster.Load, Name: self.Name, Identity: identity, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
 		Candidates: addrPorts(self.Media.Advertise), TCPCandidates: addrPorts(self.Media.TCP.Advertise),
 	}, r.loop, r.sessions, r.shards, r.moderation)

@@ -1,0 +1,50 @@
+package relay_test
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/config"
+	"trunkline/internal/ops/logs"
+	"trunkline/internal/relay"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+func TestARelayWithAFullLogBeginsNoVisit(t *testing.T) {
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
+	unread, out := io.Pipe()
+	defer unread.Close()
+	log, _ := logs.New(out, func(w io.Writer) slog.Handler { return slog.NewTextHandler(w, nil) })
+	running, err := relay.Start(c.Config, "east-1", log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer running.Close()
+	relaytest.Await(t, "the relay", running.Ready)
+	for record := strings.Repeat("x", 1<<20); !logs.Full(log); {
+		log.Info(logs.Visit, "record", record)
+	}
+	join := func(patience time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), patience)
+		defer cancel()
+		viewer, err := relaytest.Watch(ctx, client.Config{Relays: []string{c.URL("east-1")}, Token: c.Token("bo", token.Audience)})
+		if err == nil {
+			viewer.Close()
+		}
+		return err
+	}
+	if join(2*time.Second) == nil {
+		t.Error("it began a visit that it cannot record")
+	}
+	go func() { _, _ = io.Copy(io.Discard, unread) }()
+	relaytest.Await(t, "the log", func() bool { return !logs.Full(log) })
+	if err := join(time.Minute); err != nil {
+		t.Error(err)
+	}
+}
