@@ -83,12 +83,14 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 	r.mu.Unlock()
 
 	voters, versions := r.poll(ctx, others, offer{edition: noBookWanted, votes: votes{Promised: o.ballot}})
-	if o.silent = len(voters) < len(others); o.silent && !r.mostWith(voters) {
+	o.silent = len(voters) < len(others)
+	if o.silent && !r.mostWith(voters) {
 		return nil
 	}
 	var newest uint64
 	if len(voters) > 0 {
-		if newest = slices.Max(versions); newest > r.edition().Version {
+		newest = slices.Max(versions)
+		if newest > r.edition().Version {
 			r.fetch(ctx, voters[slices.Index(versions, newest)].ID)
 		}
 	}
