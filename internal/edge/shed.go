@@ -34,6 +34,30 @@ func (s *Shard) Shed(now mono.Time, share shedding.Share) {
 	}
 }
 
+// Explain makes the reviews that wait for a late visit, so that no notice depends on the CPU to send media. Call it a few times a second.
+func (s *Shard) Explain(now mono.Time) {
+	if s.shed == shedding.Nothing {
+		return
+	}
+	for _, c := range s.clients {
+		if c != nil {
+			c.wake(c.run(now, (*Client).explain))
+		}
+	}
+}
+
+// explain returns when the client needs a visit for what it has changed.
+func (c *Client) explain(now mono.Time) mono.Time {
+	if c.hearing != nil && !c.handover.given {
+		c.tellOfSound()
+	}
+	if c.reviewAt == 0 || now.Sub(c.reviewAt) <= reviewSlack {
+		return mono.Never
+	}
+	c.review(now)
+	return now
+}
+
 // forLinks is the layers that other relays get. One send to them serves many viewers, so they keep
 // their higher layers until somebody here has to lose a picture.
 func forLinks(share shedding.Share) media.LayerSet {

@@ -93,7 +93,7 @@ func (s *slot) playStatus(now mono.Time) status {
 	case silent && !still:
 		return status{noLayer, protocol.SourceStalled}
 	case s.client.link == nil && now.Sub(s.seatedAt) > stalledAfter:
-		return status{noLayer, protocol.LastMileCongested}
+		return status{noLayer, s.client.shard.causeOfSlowHandshake()}
 	case s.target != highest(s.offered()) && s.target == highest(s.served()):
 		return status{s.target, protocol.Overloaded}
 	case s.target != highest(s.offered()) || s.client.mile.mute:
@@ -102,7 +102,7 @@ func (s *slot) playStatus(now mono.Time) status {
 		return status{s.target, protocol.TrunkCongested}
 	case s.target != s.due():
 		return status{s.target, protocol.LayerNotSent}
-	case s.playing < s.target && waited > stalledAfter:
+	case s.playing < s.target && (waited > stalledAfter || s.cameLowered(now)):
 		return status{s.playing, protocol.SourceStalled}
 	case s.thinned != "":
 		return status{s.target, s.thinned}
@@ -111,6 +111,20 @@ func (s *slot) playStatus(now mono.Time) status {
 	default:
 		return status{}
 	}
+}
+
+// causeOfSlowHandshake blames the client's line only on a relay that keeps up.
+func (s *Shard) causeOfSlowHandshake() protocol.Reason {
+	if s.shed > shedding.Nothing {
+		return protocol.Overloaded
+	}
+	return protocol.LastMileCongested
+}
+
+// cameLowered reports whether the client has just moved, and had not been playing the target. Its last relay may have waited to say so too.
+func (s *slot) cameLowered(now mono.Time) bool {
+	arrivedAt := s.client.arrivedAt
+	return arrivedAt != 0 && now.Sub(arrivedAt) < usualHandshake+stalledAfter && s.target != noLayer && !s.progress[s.target].known(now)
 }
 
 func (c *Client) tell(id protocol.SourceID, st status) {

@@ -54,10 +54,10 @@ func (t *trunk) noteHope(now mono.Time, usable bool) {
 // Apart reports whether more relays may be together without this one. It may still keep its clients.
 func (m *Mesh) Apart() bool { return !m.greatest }
 
-// Company is what this relay reaches. One that stutters is of no use as a way to others, and counts only itself.
+// Company is what this relay reaches. One that is unsteady does not count even itself, so any other is a better place.
 func (m *Mesh) Company() protocol.Company {
-	if m.stuttersAlone(m.lastSettle) {
-		return protocol.Company{Relays: 1, Regions: 1}
+	if m.unsteady() {
+		return protocol.Company{Regions: 1}
 	}
 	return m.company
 }

@@ -11,7 +11,7 @@ import (
 // for its links or clients to give it up, while it serves them nothing of use. Only the relay itself can tell, so it
 // yields its trunks as a draining relay does, and sends its clients away as if it were stranded.
 //
-// A wait for a core is no stop. The relay then sends less, and to give its work away would only load the machine more.
+// A wait for a core is no stop, nor is a short one for a quota. The relay then sends less, and to give its work away would only load the machine more.
 const (
 	// stopGap is a gap between two turns that a running relay never has.
 	stopGap = tick * 3 / 2
@@ -26,6 +26,7 @@ type stutter struct {
 	since, lastStop mono.Time // since is zero while it is steady
 	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
 	shared bool
+	wokeAt mono.Time     // from a stop that outlasted its links
 	halts  bool          // see SetHalting
 	queued time.Duration // Config.Queued at the last turn
 }
@@ -33,10 +34,13 @@ type stutter struct {
 func (s *stutter) note(now mono.Time, gap, queued time.Duration) {
 	waited := queued - s.queued
 	s.queued = queued
-	if gap < stopGap || waited > gap/2 {
+	if gap < stopGap || s.halts && gap < link.Lease || waited > gap/2 {
 		s.behind = max(0, s.behind-gap)
 	} else {
 		s.behind, s.lastStop = min(s.behind+min(gap, link.Lease), steadyAfter), now
+	}
+	if s.lastStop == now && gap > s.tolerance() {
+		s.wokeAt = now
 	}
 	switch {
 	case now.Sub(s.lastStop) >= steadyAfter:
@@ -116,4 +120,10 @@ func (m *Mesh) compareStutter(now mono.Time) {
 func (m *Mesh) stuttersAlone(now mono.Time) bool {
 	s := &m.stutter
 	return s.since != 0 && (now.Sub(s.since) >= tick || s.behind > 2*link.Lease) && !s.shared && len(m.roster.byID) > 1
+}
+
+// unsteady reports whether the relay stutters alone, or has only just woken from a long stop and may be about to.
+func (m *Mesh) unsteady() bool {
+	woke := m.stutter.wokeAt != 0 && m.lastSettle.Sub(m.stutter.wokeAt) < meetCluster
+	return woke || m.stuttersAlone(m.lastSettle)
 }

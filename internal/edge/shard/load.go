@@ -13,14 +13,13 @@ import (
 
 const (
 	packedTick = 12 * time.Millisecond
-	// Under a limit a loop wakes less often, and a change of speaker keeps it busy for longer.
-	// Each wake is to be worth leastTurn of CPU.
+	// Under a limit a loop wakes less often. Each wake is to be worth leastTurn of CPU.
 	shortTick, longestTick = 24 * time.Millisecond, 60 * time.Millisecond
 	leastTurn              = 1500 * time.Microsecond
-	shortPatience          = 400 * time.Millisecond
-	// A crowded loop's turns are far apart, and requests must still be answered and saved in time.
-	crowdedSlice    = 10 * time.Millisecond
-	crowdedPatience = 40 * time.Millisecond
+	// The turns of a loop that is short of CPU are far apart. Answers, notices and saves have deadlines, so they go before media.
+	// A slice is the CPU that the limit gives in sliceSpan, so that links and saves still get a turn in each period.
+	sliceSpan, longestSlice = 50 * time.Millisecond, 10 * time.Millisecond
+	shortPatience           = 40 * time.Millisecond
 	// While stages are waiting, visits get mostVisits of each turn. Under a limit they get visitShare of what a tick allows.
 	mostVisits = 2 * time.Millisecond
 	visitShare = 2.0 / 3
@@ -32,6 +31,7 @@ func Timing(limit float64, packed bool) schedule.Timing {
 	switch {
 	case limit > 0:
 		timing.Tick = min(max(time.Duration(float64(leastTurn)/limit), shortTick), longestTick)
+		timing.Slice = min(max(time.Duration(limit*float64(sliceSpan)), timing.Slice), longestSlice)
 		timing.Patience, timing.Scarce = shortPatience, true
 	case packed:
 		timing.Tick = packedTick
@@ -44,6 +44,11 @@ const (
 	packedClients   = 112
 	unpackedClients = 96
 )
+
+// Packed reports whether a relay with so many clients is packed, given whether it was.
+func Packed(was bool, clients int) bool {
+	return clients >= packedClients || was && clients > unpackedClients
+}
 
 // meterSpan is how often a loop but the first measures its load. The first does so for the Governor.
 const meterSpan = 100 * time.Millisecond
@@ -85,7 +90,7 @@ func (e economy) timing() schedule.Timing {
 	timing := Timing(e.limit, e.packed)
 	switch {
 	case e.crowded:
-		timing.Tick, timing.Slice, timing.Patience, timing.Scarce = shortTick, crowdedSlice, crowdedPatience, true
+		return Timing(e.need, e.packed)
 	case e.stutters && e.limit == 0:
 		timing.Slice = 2 * mostVisits
 	}
@@ -131,6 +136,7 @@ func (l *loop) measure(now mono.Time, probed bool) {
 		m.clients.set(m.clients.get() + weight*(float64(len(l.attached))-m.clients.get()))
 	}
 	m.since, m.slept = now, slept
+	l.shard.Explain(now)
 }
 
 // govern brings the loop's load up to date, and in the first loop the relay's economy. It returns when to call it again.
@@ -204,7 +210,7 @@ func (p *Pool) economise() {
 	was, clients := p.economy, p.attached()
 	g := &p.governor
 	p.economy = economy{
-		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: clients >= packedClients || was.packed && clients > unpackedClients,
+		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: Packed(was.packed, clients),
 		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
 	}
 	if p.economy == was {

@@ -35,9 +35,9 @@ const (
 	// A share changes only by over leastChange, since that takes keyframes. Without a quota it can rise in every riseEvery.
 	leastChange = 1.06
 	riseEvery   = 600 * time.Millisecond
-	// Viewers are given up only with less than deepShare of the usual CPU. With more, a speaker who stutters is better than none.
-	// They come back with deepSlack times that.
-	deepShare, deepSlack = 0.34, 1.15
+	// Viewers are given up only once their stages alone stall, and with less than deepShare of the usual CPU.
+	// With more, a speaker who stutters is better than none.
+	deepShare = 0.44
 	// Rare wakes and visits alone can make the need seem mostThrift times smaller than it is without a quota.
 	mostThrift = 2.5
 	// The need is a mean over needSpan, which holds a change of speaker.
@@ -60,11 +60,12 @@ type Governor struct {
 	last  reading
 	slept time.Duration
 
-	span       span // the last that has ended
-	afterStop  bool // the one before it ended with a stop
-	longStopAt mono.Time
-	stutters   bool
-	lateFor    time.Duration
+	span        span // the last that has ended
+	afterStop   bool // the one before it ended with a stop
+	longStopAt  mono.Time
+	stutters    bool
+	failsStages bool
+	lateFor     time.Duration
 	// How long it has been since it was last late or took something back, and how much of that it was awake.
 	calmFor, awakeFor time.Duration
 }
@@ -162,6 +163,7 @@ func (g *Governor) Measure(sample Sample) {
 	if !probed {
 		g.noteWork(sample)
 	}
+	g.failsStages = g.failsStages || g.dealt() <= stages+rounding && sample.Late >= stallLength
 	switch {
 	case shown:
 		g.fitQuota(probed)
@@ -259,11 +261,12 @@ func (g *Governor) fitting() Share { return Share(g.quota.limit * dealtShare / g
 // deal stops a picture only under a quota. A relay that queues for a core gets one as soon as others are done.
 func (g *Governor) deal(share Share) {
 	least, most := stages, allLayers
-	switch limit := g.quota.limit; {
-	case limit == 0:
+	switch {
+	case g.quota.limit == 0:
 		least, most = thinnedTiles, All
-	case max(limit, g.quota.mean) < g.usual*deepShare, g.dealt() < stages-rounding && g.quota.mean < g.usual*deepShare*deepSlack:
+	case g.failsStages && g.quota.mean < g.usual*deepShare:
 		least = nobody
 	}
+	g.failsStages = g.failsStages && least == nobody
 	g.given = All - min(max(share, least), most)
 }

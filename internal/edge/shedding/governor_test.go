@@ -88,7 +88,7 @@ func TestAQuotaIsMetAndLeftBehind(t *testing.T) {
 	for _, test := range []struct {
 		share       float64
 		least, most Step
-	}{{0.8, HighLayer, MediumLayer}, {0.65, MediumLayer, SomeTiles}, {0.5, SomeTiles, AllTiles}, {0.3, MostViewers, MostViewers}} {
+	}{{0.8, HighLayer, MediumLayer}, {0.65, MediumLayer, SomeTiles}, {0.5, SomeTiles, AllTiles}, {0.35, SomeViewers, MostViewers}, {0.3, MostViewers, MostViewers}, {0.23, MostViewers, MostViewers}} {
 		for _, need := range []float64{0.1, 0.25, 0.6} {
 			r := newRelay(need)
 			r.quota = test.share * need
@@ -236,5 +236,43 @@ func TestViewersLoseLittleByLittle(t *testing.T) {
 	}
 	if stages.Ration(7, pictures).Pictures != 1 || nobody.Ration(0, pictures).Pictures != 0 {
 		t.Error("the shares do not leave what they are named for")
+	}
+}
+
+func TestOnlyALongPauseCostsLayers(t *testing.T) {
+	for pause, want := range map[time.Duration]Step{period: Nothing, 10 * period: MediumLayer} {
+		r := newRelay(0.2)
+		r.quota = 0
+		r.run(pause)
+		r.quota = 1
+		if r.run(period); r.Share().Step() != want {
+			t.Errorf("after a pause of %v it gives up %v", pause, r.Share().Step())
+		}
+		if r.run(2 * time.Second); r.Share() != All {
+			t.Errorf("2 s after a pause of %v it gives up %v", pause, r.Share().Step())
+		}
+	}
+}
+
+func TestEveryQuotaIsSettledOn(t *testing.T) {
+	for share := 0.23; share < 0.6; share += 0.01 {
+		r := newRelay(0.25)
+		r.quota = share * r.need
+		r.run(12 * time.Second)
+		if r.run(10 * time.Second); r.worst > 2*period || share >= 0.48 && r.least.Step() > AllTiles {
+			t.Errorf("with %.2f of its CPU it gives up %v, and runs up to %v late", share, r.least.Step(), r.worst)
+		}
+	}
+}
+
+func TestAQuotaThatWasChanceIsGivenUp(t *testing.T) {
+	r := newRelay(0.3)
+	r.stopped = func(at time.Duration) bool { return at%period >= 15*ms }
+	if r.run(time.Second); r.Limit() == 0 {
+		t.Fatal("ten stops on the beat were not taken for a quota")
+	}
+	r.stopped = func(at time.Duration) bool { return at%(73*ms) >= 15*ms }
+	if r.run(time.Second); r.Limit() != 0 || r.Share().Step() > MediumLayer {
+		t.Errorf("after a second of stops off the beat it believes in a quota of %.2f, and gives up %v", r.Limit(), r.Share().Step())
 	}
 }

@@ -16,6 +16,8 @@ const (
 	// It takes leastBeats in a row to show a quota, and one more for each stop that has lately come off the beat, up to mostBeats.
 	leastBeats, mostBeats = 2, 6
 	strayLife             = 5 * time.Second
+	// A quota was only chance once mostDoubt more of its stops have come off the beat than twice those on it.
+	mostDoubt = 3
 	// Each stop moves the limit by limitWeight. A quota that has stopped nothing for forgetAfter has gone.
 	limitWeight = 0.3
 	meanSpan    = 600 * time.Millisecond
@@ -61,6 +63,7 @@ type quota struct {
 	from        reading
 	suspectedAt mono.Time // the end of the last stop that may well have been a quota's
 	strays      float64
+	doubt       int
 
 	used  [slices + 1]time.Duration // at each slice of the last period
 	slice int64                     // of the latest reading
@@ -104,10 +107,16 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 	if q.limit == 0 {
 		return false
 	}
-	switch stopped := q.beats > 0 || isBeat(s, q.beatAt); {
+	stopped := q.beats > 0 || isBeat(s, q.beatAt)
+	if s.stop > 0 && !stopped {
+		q.doubt++
+	}
+	switch {
 	case stopped:
 		q.hit(s)
 		return true
+	case q.doubt > mostDoubt:
+		q.limit, q.probeSpans, q.strays = 0, 0, mostBeats
 	case s.to.at.Sub(q.beatAt) > forgetAfter:
 		q.limit, q.probeSpans = 0, 0
 	case q.probeSpans > 0 && q.lag(s) > probeSlack:
@@ -147,14 +156,14 @@ func (q *quota) hit(s span) {
 		q.limit += limitWeight * ((s.to.used-q.used[(q.slice+1)%(slices+1)]).Seconds()/period.Seconds() - q.limit)
 	}
 	q.mean += min(1, s.length().Seconds()/meanSpan.Seconds()) * (q.limit - q.mean)
-	q.beatAt = s.to.at
+	q.beatAt, q.doubt = s.to.at, max(0, q.doubt-2)
 	q.endProbe(s.to.at)
 }
 
 // meet sets the limit from the beats so far.
 func (q *quota) meet(now reading) {
 	q.limit, q.beatAt = now.coresSince(q.from), now.at
-	q.mean = q.limit
+	q.mean, q.doubt = q.limit, 0
 	q.endProbe(now.at)
 }
 

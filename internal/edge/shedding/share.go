@@ -24,7 +24,7 @@ const (
 	baseLayers    Share = 0.68
 	thinnedTiles  Share = 0.56
 	stages        Share = 0.4
-	nobody        Share = 0.24
+	nobody        Share = 0.2
 )
 
 // Step names the most that some viewer has lost at a Share. Each includes those before it.

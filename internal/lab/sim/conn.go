@@ -106,6 +106,9 @@ func (c *conn) sendDatagram(packet []byte) {
 	}
 	kept := bytes.Clone(packet)
 	c.process.addChore(&c.process.chores, work, func() { c.deliver(kept) })
+	if !isFlight(packet) {
+		c.process.load.visits = len(c.process.chores)
+	}
 }
 
 func (c *conn) deliver(packet []byte) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/edge/shard"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
@@ -148,13 +149,15 @@ func (p *process) addChore(queue *[]chore, work time.Duration, do func()) {
 // doChores gives a slice each to visits, messages and handshakes, as their goroutines would share the CPU.
 // The links are served between slices, and the shards visit nobody until all their visits are done.
 func (p *process) doChores() {
-	for _, queue := range []*[]chore{&p.load.messages, &p.chores, &p.load.handshakes} {
-		p.doSlice(queue)
-	}
+	p.doSlice(&p.load.messages, max(choreSlice, shard.Timing(p.load.governor.Limit(), false).Slice))
+	before := len(p.chores)
+	p.doSlice(&p.chores, choreSlice)
+	p.load.visits = max(0, p.load.visits-before+len(p.chores))
+	p.doSlice(&p.load.handshakes, choreSlice)
 }
 
-func (p *process) doSlice(queue *[]chore) {
-	for left := choreSlice; len(*queue) > 0; *queue = (*queue)[1:] {
+func (p *process) doSlice(queue *[]chore, slice time.Duration) {
+	for left := slice; len(*queue) > 0; *queue = (*queue)[1:] {
 		next := &(*queue)[0]
 		if next.work > left {
 			next.work -= left

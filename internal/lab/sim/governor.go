@@ -22,6 +22,7 @@ type load struct {
 	// Its last turn was at turnAt, and it has had something to do since wantedAt. Both are on the world's clock.
 	turnAt, wantedAt     mono.Time
 	messages, handshakes []chore   // beside the visits
+	visits               int       // how many of the chores come up to the last of a visit. Answers to ICE checks behind those hold up no visit.
 	polledAt             mono.Time // when the shards last began a round of visits
 	tickEnds             mono.Time
 }
@@ -41,7 +42,7 @@ func (p *process) wake() {
 // govern does what the first shard's loop does to choose a share, and returns when to call it again.
 func (p *process) govern(now mono.Time) mono.Time {
 	h, l := p.host, &p.load
-	if len(p.chores) == 0 {
+	if l.visits == 0 {
 		l.polledAt = now
 	}
 	if before := l.governor.Share(); l.governor.Turn(now, l.done, l.slept) {
@@ -55,6 +56,9 @@ func (p *process) govern(now mono.Time) mono.Time {
 		h.noteUse()
 		l.governor.Measure(sample)
 		p.shed(now, before)
+		for _, s := range p.shards {
+			s.Explain(now)
+		}
 		p.cascade.Mesh.SetHalting(now, l.governor.Halts())
 	}
 	spin := l.governor.Spins(now, h.cpu.used)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/cascade"
+	"trunkline/internal/backbone/link"
 	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge"
@@ -44,6 +45,7 @@ type process struct {
 	host      *host
 	offset    time.Duration // from the world's clock to its own
 	pauses    int
+	ranAt     mono.Time
 	stall     stall
 	chores    []chore
 	load      load
@@ -186,6 +188,10 @@ func (p *process) turn(now mono.Time) mono.Time {
 	if p.stallsAt(afterReading) {
 		return mono.Never
 	}
+	if p.ranAt != 0 && now.Sub(p.ranAt) > link.Lease { // a real loop's backbone runs first, so it has seen a stop before any client is greeted
+		p.advanceBackbone(now)
+	}
+	p.ranAt = now
 	tasks := len(p.tasks)
 	for _, task := range p.tasks[:tasks] {
 		task(now)
@@ -201,7 +207,7 @@ func (p *process) turn(now mono.Time) mono.Time {
 	}
 	p.events = p.events[:0]
 	deadline = min(deadline, p.govern(now))
-	if len(p.chores) == 0 {
+	if p.load.visits == 0 {
 		for _, shard := range p.shards {
 			deadline = min(deadline, shard.Poll(now))
 		}

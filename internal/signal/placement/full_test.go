@@ -31,3 +31,15 @@ func TestTheDisplacedStayInARegionThatIsShortOfCPUAsAWhole(t *testing.T) {
 		r.states[0] = short
 	}
 }
+
+func TestACrowdedRelayMovesNobodyForBalance(t *testing.T) {
+	r := newRegion(200, 0)
+	r.states[0].Crowded = true
+	if r.run(5 * time.Second); r.moves > 0 {
+		t.Errorf("%d moves", r.moves)
+	}
+	r.states[0].Crowded = false
+	if r.run(5 * time.Second); r.moves == 0 {
+		t.Error("nobody moves once it has room")
+	}
+}

@@ -1,0 +1,35 @@
+package shard
+
+import (
+	"testing"
+
+	"trunkline/internal/edge/shedding"
+	"trunkline/internal/sys/schedule"
+)
+
+func TestALoopThatIsShortOfCPUWakesLessAndSavesNoLater(t *testing.T) {
+	for name, e := range map[string]economy{"under a quota": {limit: 0.1}, "crowded": {crowded: true, need: fullLoad}} {
+		timing, usual := e.timing(), schedule.Usual
+		if timing.Tick < shortTick || timing.Slice <= usual.Slice || timing.Patience > usual.Patience || !e.oneThread() || e.quota() == 0 {
+			t.Errorf("%s it has %+v, one thread: %t, and tells of %v cores", name, timing, e.oneThread(), e.quota())
+		}
+	}
+	if large := (economy{crowded: true, need: 3}); large.oneThread() || large.quota() != 3 {
+		t.Error("a crowded relay that needs three cores gives up its threads")
+	}
+}
+
+func TestACrowdedRelayTakesWhoComesUntilItIsOverloaded(t *testing.T) {
+	l := new(loop)
+	l.clients.Store(100)
+	l.meter.clients.set(100)
+	l.meter.working.set(0.95) // most of it waiting
+	p := &Pool{cores: 1, loops: []*loop{l}, economy: economy{share: shedding.All, crowded: true}}
+	if load := p.Load(); load != crowdedLoad {
+		t.Errorf("crowded, its load is %v", load)
+	}
+	p.economy.overloaded = true
+	if load := p.Load(); load < 1 {
+		t.Errorf("overloaded, its load is %v", load)
+	}
+}

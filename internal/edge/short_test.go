@@ -1,0 +1,73 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/edge/shedding"
+	"trunkline/internal/lab/netem"
+	"trunkline/protocol"
+)
+
+// fewerVisits is the greatest share at which anything is given up.
+const fewerVisits = shedding.All - 0.01
+
+func TestANoticeDoesNotWaitForAVisit(t *testing.T) {
+	for share, within := range map[shedding.Share]time.Duration{0: 200 * ms, fewerVisits: 2400 * ms} {
+		w := newWorld(t)
+		w.addCameras(2)
+		v := w.addViewer(viewerSession(2), netem.Shape{})
+		v.watch(1, 2)
+		w.run(3 * time.Second)
+		w.stalled = w.now.Add(time.Minute)
+		w.shard.Shed(w.now, share)
+		for range within / (100 * ms) {
+			w.run(100 * ms)
+			w.shard.Explain(w.now)
+		}
+		for _, source := range []protocol.SourceID{1, 2} {
+			if told := v.statuses(source); len(told) != 1 || told[0].Reason != protocol.Overloaded || told[0].Layer != nil {
+				t.Errorf("with a share of %v, of source %d it was told %v", share, source, told)
+			}
+		}
+	}
+}
+
+func TestALateRelayDoesNotBlameALineForASlowHandshake(t *testing.T) {
+	for share, want := range map[shedding.Share]protocol.Reason{shedding.All: protocol.LastMileCongested, fewerVisits: protocol.Overloaded} {
+		w := newWorld(t)
+		w.addCameras(1)
+		w.run(2 * time.Second)
+		w.shard.Shed(w.now, share)
+		var told protocol.Reason
+		session := viewerSession(1)
+		session.Notify = func(n *Notice) {
+			if n.Type == protocol.Status {
+				told = n.Reason
+			}
+		}
+		w.shard.Attach(w.now, session).SetView(w.now, viewOf(1, 1))
+		if w.run(2500 * ms); told != want {
+			t.Errorf("with a share of %v it was told %q", share, told)
+		}
+	}
+}
+
+func TestALimitedLastMileGetsOnlyBaseLayersFromARelayThatIsShort(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(4)
+	w.run(1500 * ms)
+	thin := w.addViewer(viewerSession(4), netem.Shape{Capacity: 1400 * units.Kbps, Queue: 150 * ms, Delay: 30 * ms})
+	wide := w.addViewer(viewerSession(4), netem.Shape{})
+	thin.watch(1, 2, 3, 4)
+	wide.watch(1, 2, 3, 4)
+	w.run(5 * time.Second)
+	w.shard.Shed(w.now, fewerVisits)
+	w.run(3 * time.Second)
+	thin.expect(1, protocol.Low, protocol.Overloaded)
+	wide.expect(1, protocol.High, "")
+	w.shard.Shed(w.now, shedding.All)
+	w.run(6 * time.Second)
+	thin.expect(1, protocol.Medium, protocol.LastMileCongested)
+}

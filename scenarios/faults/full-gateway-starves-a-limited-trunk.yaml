@@ -1,0 +1,22 @@
+# A relay with so many clients that it wakes only every 12 ms must still fill a trunk with a policer. The base layers need 4.8 of these 8 Mbps.
+name: full-gateway-starves-a-limited-trunk
+seed: 1
+duration: 15s
+regions: {east: 1, west: 1}
+trunks:
+  - {between: [east, west], delay: 20ms, capacity: 8Mbps, policer: 80kB}
+meetings:
+  - name: across
+    copies: 4
+    senders: {east: 8}
+    attendees: {west: 1}
+    join_over: 1s
+    speaker: {every: 4s}
+    views:
+      - {share: 100%, mode: follow, stage: low, tiles: 7, tile_layer: low}
+  - name: local
+    senders: {east: 1}
+    attendees: {east: 100}
+    join_over: 3s
+    views:
+      - {share: 100%, mode: follow, stage: low, tiles: 0}
