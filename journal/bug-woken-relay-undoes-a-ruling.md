@@ -5,11 +5,10 @@
 **Cause.** The request had waited in the paused relay's socket. The client repeated it on another relay, and went on. The woken relay read it as new, and gave it the latest date.
 
 **Fix.** A client hangs up before it repeats a request, and that hang-up waits right behind it. So before a host's request or `take_floor`, the relay reads all that has arrived, and drops the request if its client has gone.
-This needs no clock and no quorum, and works with older clients.
+That alone failed for a hang-up that is late or lost. So a relay that has just been stopped for 400 ms also closes a connection on which it reads a host's request. A client that is still there resumes, and repeats it.
 
-**Tests.** `TestARulingThatIsReadWithItsClientsHangUpIsDropped`, and `TestChangesAroundAFaultAreWhatEverybodySees`, which takes `-seeds`.
+**Tests.** `TestARulingThatIsReadWithItsClientsHangUpIsDropped`, `TestAWokenRelayDoesNotUndoARemovalWithAnOldRequest`, and `TestChangesAroundAFaultAreWhatEverybodySees`, which takes `-seeds`.
 
-**Cost.** One more system call for such a request. A client that hangs up without waiting for the reply may lose it.
+**Cost.** One more system call for such a request, and a timer of 100 ms. A client that hangs up without waiting for the reply may lose its request. A host who acts during such a stop reconnects.
 
-**What is left.** The request still takes effect late if the relay stops between that read and acting on it, or if the hang-up is lost on the way while the request gets through.
-Closing that needs a ruling to carry its client's date or an id, which is a change of the protocol and of the rulings' log.
+**Not covered.** A stop in the microseconds between that check and the ruling's date, and a `take_floor` whose hang-up is lost. Only an id for each request, in the protocol and in the rulings' log, would rule those out.

@@ -25,9 +25,9 @@ import (
 
 // Server serves protocol.Path. Any goroutine may call its methods. All but SetStranded, HandlePlacement and the Watcher's wait for the loop.
 type Server struct {
-	config signalling.Config
-	loop   *schedule.Loop
-	remove func(last func())
+	config              signalling.Config
+	loop                *schedule.Loop
+	remove, removeWatch func(last func())
 	// These are closed when the Node has drained, and when the last socket of a closing Server has gone.
 	drained, empty         chan struct{}
 	noteDrained, noteEmpty func()
@@ -47,6 +47,7 @@ type Server struct {
 	urgent   fifo[*socket] // those that are to be written in this turn
 	waiting  fifo[visit]
 	closing  bool
+	stops    stops
 }
 
 // Start serves on a loop until Close. It fills in config's stores, shards, clock, randomness and Post.
@@ -69,6 +70,7 @@ func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Stor
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	s.config, s.node = config, signalling.New(config)
 	s.remove = loop.Add(schedule.Task{Sockets: poller, Run: s.run})
+	s.removeWatch = loop.Add(schedule.Task{Run: s.watchStops})
 	rulings.SetWatcher(s)
 	go func() {
 		select {
@@ -122,6 +124,7 @@ func (s *Server) Close() error {
 		s.node.Close()
 	})
 	<-s.empty
+	s.removeWatch(func() {})
 	s.remove(s.finish)
 	return s.poller.Close()
 }
