@@ -182,16 +182,20 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 			c.search = search{}
 		}
 	case protocol.Closed:
-		if message.Reason == protocol.BadRequest {
-			c.refuseLongest(h, message, now)
-		}
-		if c.home == h {
-			c.refusedByHome(refusalOf(message), now)
-		}
+		c.handleFarewell(h, message, now)
 	default:
 		return
 	}
 	c.schedule()
+}
+
+func (c *Client) handleFarewell(h *home, closed *protocol.Message, now mono.Time) {
+	if closed.Reason == protocol.BadRequest {
+		c.refuseLongest(h, closed, now)
+	}
+	if c.home == h {
+		c.refusedByHome(refusalOf(closed), now)
+	}
 }
 
 func refusalOf(message *protocol.Message) *Refusal {

@@ -18,8 +18,8 @@ type meeting struct {
 	t       *testing.T
 	cluster *relaytest.Cluster
 
-	host, farHost, asker                         *relaytest.Viewer
-	ada, farBo, muted, staged, renewed, departer *relaytest.Speaker
+	host, farHost, asker                       *relaytest.Viewer
+	ada, farBo, muted, staged, renewed, leaver *relaytest.Speaker
 }
 
 func newMeeting(t *testing.T, cluster *relaytest.Cluster) *meeting {
@@ -27,7 +27,7 @@ func newMeeting(t *testing.T, cluster *relaytest.Cluster) *meeting {
 	m.host, m.farHost, m.asker = m.watch(victim, "host", token.Host), m.watch("east-2", "far host", token.Host), m.watch(victim, "asker", token.Audience)
 	m.ada, m.farBo = m.speak(victim, "ada", token.Speaker), m.speak("east-3", "bo", token.Speaker)
 	m.muted, m.staged = m.speak(victim, "muted", token.Speaker), m.speak(victim, "staged", token.Audience)
-	m.renewed, m.departer = m.speak(victim, "renewed", token.Speaker), m.speak(victim, "departer", token.Speaker)
+	m.renewed, m.leaver = m.speak(victim, "renewed", token.Speaker), m.speak(victim, "leaver", token.Speaker)
 	relaytest.Await(t, "the sources", func() bool { return len(m.host.Sources()) == 5 && len(m.farHost.Sources()) == 5 })
 	must(t, m.farBo.TakeFloor(t.Context()))
 	return m
@@ -135,8 +135,8 @@ func (m *meeting) ownMatters() []*matter {
 		},
 	}, {
 		name: "a leave", once: true,
-		set:   func(ctx context.Context, _ bool) error { return m.departer.Leave(ctx) },
-		wrong: func(bool) error { return m.listed(m.departer, false) },
+		set:   func(ctx context.Context, _ bool) error { return m.leaver.Leave(ctx) },
+		wrong: func(bool) error { return m.listed(m.leaver, false) },
 	}}
 }
 
