@@ -28,6 +28,9 @@ const (
 const (
 	// A packet that has waited this long is no use to anybody.
 	maxQueueWait = 700 * time.Millisecond
+	// A base layer's replay yields only to live packets that came within replayYields of it. On a full trunk it would
+	// otherwise wait until it is dropped, and its stream's live packets would cross for nothing.
+	replayYields = 250 * time.Millisecond
 	// The peer asks again for a repair that has waited this long, so rows would pile up and starve what is live.
 	repairWait = 150 * time.Millisecond
 	// While live base layers wait this long, parity ahead of loss would only hold them up.
@@ -71,12 +74,20 @@ type queue [classCount]window.Window[queued]
 
 func (q *queue) push(c class, item queued) { *q[c].Cover(q[c].End()) = item }
 
+func (q *queue) replayIsOverdue() bool {
+	live, replay := &q[classBase], &q[classBaseReplay]
+	return live.Len() > 0 && replay.Len() > 0 && live.At(live.First()).at.Sub(replay.At(replay.First()).at) >= replayYields
+}
+
 // next returns the line whose first item is to leave next, or nil. A repair goes before the media of
 // its class once the ration allows it, and holds none up until then.
 func (l *Link) next() *window.Window[queued] {
 	for c := range classCount {
 		if rows := &l.repairs[c]; rows.Len() > 0 && l.ration.allows(l.sent.rowCost(rows.At(rows.First()).repair)) {
 			return rows
+		}
+		if c == classBase && l.queue.replayIsOverdue() {
+			return &l.queue[classBaseReplay]
 		}
 		if l.queue[c].Len() > 0 {
 			return &l.queue[c]

@@ -13,6 +13,7 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 	for name, seeds := range map[string]uint64{
 		"one_link/a-spurned-part-hears-so-only-at-its-next-handshake-19429": 27,
 		"one_link/two-links-after-a-short-partition-7501532":                27,
+		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
 	} {
 		for seed := uint64(1); seed <= seeds; seed++ {
