@@ -208,7 +208,7 @@ export class Meeting extends Emitter {
 
   /**
    * Sends a track, in place of any other of its kind, or with null stops sending. It may come before the join.
-   * After that, a new track's call resolves when a relay has taken it. One that a relay refuses is dropped.
+   * With no relay it resolves at once, and the next is told. A track that the present relay refuses is dropped.
    * @param {Kind} kind
    * @param {MediaStreamTrack | null} track
    */
@@ -225,7 +225,7 @@ export class Meeting extends Emitter {
     }
     this.#changeSoon();
     try {
-      await this.#session.setTracks(Boolean(track));
+      await this.#session.setTracks();
     } catch (error) {
       if (track && this.#tracks.get(kind) === track && ["bad_request", "forbidden"].includes(reasonOf(error))) this.#drop(kind);
       throw error;

@@ -164,39 +164,22 @@ export class Session {
     if (this.home?.answered && !this.#leaving) this.#statements.tellView(this.home.door.line);
   }
 
-  /**
-   * Sends the owner's tracks, and no others.
-   * @param {boolean} starts One is new. That holds only once a relay has taken it, while one that stops is not sent whatever relays know.
-   */
-  async setTracks(starts) {
-    for (;;) {
-      const changed = this.#changed.promise;
-      if ((await this.#sendTracks()) || !starts || !this.established) return;
-      if (this.#cause) throw this.#cause;
-      await changed;
-    }
+  /** Sends the owner's tracks, and no others. With no relay it does not wait, since each join states them. */
+  async setTracks() {
+    const { home } = this;
+    const { tracks } = this.#owner;
+    this.#handover?.silence();
+    if (!home || home.cause || this.#leaving) return;
+    if (!home.transport.sends && tracks.size > 0) return home.leave(); // only a new offer can add sections
+    await Promise.all([
+      home.answered && this.#statements.tellPublications(home.door.line, home.transport.publications(tracks)),
+      home.transport.send(tracks).catch((error) => home.cause ?? Promise.reject(error)),
+    ]);
   }
 
   /** @param {{type: string} & Record<string, unknown>} request */
   request(request) {
     return this.#orders.ask(request, requestPatience);
-  }
-
-  /** Resolves with whether the home has taken them. */
-  async #sendTracks() {
-    const { home } = this;
-    const { tracks } = this.#owner;
-    this.#handover?.silence();
-    if (!home || home.cause || this.#leaving) return false;
-    if (!home.transport.sends && tracks.size > 0) {
-      if (!home.leaving) home.leave(); // only a new offer can add sections
-      return false;
-    }
-    const [taken] = await Promise.all([
-      home.answered && this.#statements.tellPublications(home.door.line, home.transport.publications(tracks)),
-      home.transport.send(tracks).catch((error) => home.cause ?? Promise.reject(error)),
-    ]);
-    return taken && home.connected;
   }
 
   /** Joins another relay, unless the present one answers again first. */
@@ -285,6 +268,7 @@ export class Session {
     this.established = true;
     this.#tokenRefusals = 0;
     this.joined.resolve();
+    this.#owner.onchange();
     this.#restate();
     const claim = this.#floor.restatement(home, performance.now());
     if (claim) home.door.line.request(claim).catch(() => {}); // the source may have ended
@@ -355,8 +339,7 @@ export class Session {
   /** Tells the home what has changed. */
   #restate() {
     if (this.home?.answered && !this.#leaving) this.#statements.tellView(this.home.door.line);
-    this.#sendTracks().catch(() => {}); // whoever changed them has the outcome
-    this.#noteChange();
+    this.setTracks().catch(() => {}); // whoever changed them has the outcome
   }
 }
 

@@ -92,16 +92,16 @@ test("a track that a relay refuses is dropped", async ({ mock }) => {
   assert.deepEqual([publishing.state, world.meeting.published("camera")], ["bad_request", undefined]);
 });
 
-test("a track that starts while there is no relay waits for one, and one that stops does not", async ({ mock }) => {
+test("tracks that change while there is no relay reach the next", async ({ mock }) => {
   const world = await joined(mock, "speaker");
   world.goOffline();
   await world.pass(100);
   const outcomes = [world.meeting.publish("camera", trackOf("video")), world.meeting.publish("screen", null)].map(outcomeOf);
   await world.pass(20_000);
-  assert.deepEqual(outcomes.map(({ state }) => state), ["pending", "done"]);
+  assert.deepEqual(outcomes.map(({ state }) => state), ["done", "done"]);
   world.offline = false;
   await world.pass(2000);
-  assert.deepEqual([outcomes[0].state, world.held.publish], ["done", ["camera"]]);
+  assert.deepEqual(world.held.publish, ["camera"]);
 });
 
 test("a leave during a failover reaches a relay, and sends it no media", async ({ mock }) => {
