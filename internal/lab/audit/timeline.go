@@ -49,6 +49,7 @@ type Timeline struct {
 	Start  mono.Time // when every first join was answered; zero until then
 	Events []Event   // in the order that they started
 	Stops  []Stop    // known only when the run is over
+	Stalls []Stop    // likewise: the stops that a simulator adds to the scenario's
 }
 
 // With returns the timeline with event added, or replacing the one with the same Index.

@@ -16,9 +16,9 @@ import (
 // Nobody stands for no sender.
 const Nobody = -1
 
-// headroom is how much more than it asks for a last mile must carry for its attendees to be in
+// Headroom is how much more than it asks for a last mile must carry for its attendees to be in
 // the main figures.
-const headroom = 1.25
+const Headroom = 1.25
 
 // Cast is everybody in a run.
 type Cast struct {
@@ -138,7 +138,7 @@ func (m *Meeting) carries(view *scenario.View, stage, tile protocol.Layer) bool 
 	}
 	asked += units.Rate(tiles) * m.Media.Layers[m.Layer(tile)]
 	asked += units.Rate(min(m.Audio.Voices, m.Seats)) * m.Audio.Rate
-	return view.Access.Capacity == 0 || view.Access.Capacity >= asked.Times(headroom)
+	return view.Access.Capacity == 0 || view.Access.Capacity >= asked.Times(Headroom)
 }
 
 // group returns the index of a view's group, adding it if it is new.

@@ -48,6 +48,7 @@ func (a *attendee) enter(config *clientcore.Config) token.Role {
 		a.choice.page(a.picks)
 		vacant, _ := a.choice.decide()
 		a.viewer.Want(a.clock, vacant)
+		a.viewer.Seats(a.clock, a.choice.tileSeats())
 		if view.PageEvery > 0 {
 			a.pageAt = a.clock.Add(cast.Within(a.picks, view.PageEvery))
 		}
@@ -74,6 +75,7 @@ func (a *attendee) joining(c *call) {
 
 func (a *attendee) connected(c *call) {
 	c.witness.Connected(a.clock)
+	a.viewer.Seated(a.clock)
 	a.ears.Home(a.clock, c.Relay)
 	if !a.admitted {
 		a.admitted = true
@@ -84,6 +86,11 @@ func (a *attendee) connected(c *call) {
 func (a *attendee) disconnected() {
 	a.viewer.Home(a.clock, witness.Nowhere)
 	a.ears.Home(a.clock, witness.Nowhere)
+}
+
+func (a *attendee) turnedAway() {
+	a.viewer.TurnedAway(a.clock)
+	a.ears.TurnedAway(a.clock)
 }
 
 func (a *attendee) sound(packet *receive.Packet) {
@@ -117,7 +124,7 @@ func (a *attendee) hear(message *protocol.Message) {
 		a.choice.hear(message, a.loop.senders, func(sender int, id protocol.SourceID, present bool) {
 			a.viewer.Listed(a.clock, sender, id, present)
 		})
-		a.ears.Told(a.clock, message)
+		a.ears.Told(a.clock, message, a.loop.senders)
 	case protocol.Floor:
 		if speaker := a.choice.speaker(); message.Source == 0 && speaker != cast.Nobody && a.script.View.Follow {
 			a.viewer.Notice(a.clock, speaker, nobodySpeaks)
@@ -129,6 +136,7 @@ func (a *attendee) hear(message *protocol.Message) {
 	case protocol.Status:
 		if sender := a.choice.sender(message.Source); sender != cast.Nobody {
 			a.viewer.Status(a.clock, sender, message.Reason, message.Layer != nil)
+			a.ears.CameraNotice(a.clock, sender, message.Reason)
 		}
 		a.ears.Notice(a.clock, message.Source, message.Reason)
 		return
@@ -162,6 +170,7 @@ func (a *attendee) review() {
 	a.viewer.HeardFloor(a.clock, a.choice.speaker())
 	wants, view := a.choice.decide()
 	a.viewer.Want(a.clock, wants)
+	a.viewer.Seats(a.clock, a.choice.tileSeats())
 	if !a.down.holdsAnswered() {
 		a.state(view)
 	}
@@ -211,9 +220,6 @@ func (a *attendee) retire() {
 	a.viewer.Close(a.clock)
 	a.ears.Close(a.clock)
 	for _, c := range a.calls {
-		if c.witness != nil && !c.hungUp {
-			c.witness.HungUp(a.clock, c.layout.ssrcs())
-		}
 		c.witness = nil
 	}
 }

@@ -104,11 +104,22 @@ func (c *choice) seated(seat int) int {
 	return cast.Nobody
 }
 
-// decide returns what each slot shows, and the view that asks for it. In explicit mode the next
-// pick takes the speaker's tile. In follow mode the view does not depend on who speaks.
+// tileSeats returns the seat of each tile. In explicit mode the next pick takes the speaker's tile.
+func (c *choice) tileSeats() []int {
+	tiles, speaker := c.meeting.Tiles(c.view), c.speaker()
+	seats := slices.Clone(c.seats[:tiles])
+	for i, seat := range seats {
+		if !c.view.Gallery && !c.view.Follow && speaker != cast.Nobody && c.seated(seat) == speaker {
+			seats[i] = c.seats[tiles]
+		}
+	}
+	return seats
+}
+
+// decide returns what each slot shows, and the view that asks for it. In follow mode the view does not depend on who speaks.
 func (c *choice) decide() ([]witness.Want, protocol.View) {
 	wants, view := make([]witness.Want, 0, c.slots()), protocol.View{}
-	speaker, explicit := c.speaker(), !c.view.Gallery && !c.view.Follow
+	speaker := c.speaker()
 	if !c.view.Gallery {
 		layer := c.meeting.Layer(c.view.Stage)
 		wants = append(wants, witness.Want{Sender: speaker, Layer: layer})
@@ -118,12 +129,9 @@ func (c *choice) decide() ([]witness.Want, protocol.View) {
 			view.Stage = &protocol.Tile{Source: c.floor, Layer: layer}
 		}
 	}
-	tiles, layer := c.meeting.Tiles(c.view), c.meeting.Layer(c.view.TileLayer)
-	for _, seat := range c.seats[:tiles] {
+	layer := c.meeting.Layer(c.view.TileLayer)
+	for _, seat := range c.tileSeats() {
 		sender := c.seated(seat)
-		if explicit && sender == speaker && speaker != cast.Nobody {
-			sender = c.seated(c.seats[tiles])
-		}
 		wants = append(wants, witness.Want{Sender: sender, Layer: layer})
 		if sender != cast.Nobody {
 			view.Tiles = append(view.Tiles, protocol.Tile{Source: c.listing(sender).id, Layer: layer})

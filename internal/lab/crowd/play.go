@@ -156,12 +156,16 @@ func (m *member) arrive(p parcel) {
 		return
 	case c.hungUp:
 	case p.kind == closing:
+		m.session.Died(m.clock, &c.Call)
 		m.client.HandleClosed(c.id, p.why, m.clock)
 	default:
 		if p.message.Type == protocol.Answer {
 			c.layout = readLayout(p.message.SDP)
 		}
 		m.session.Received(m.clock, &c.Call, p.message)
+		if a, watches := m.role.(*attendee); watches && p.message.Reason == protocol.Full && m.phase == present && (m.home == nil || m.home == c) {
+			a.turnedAway()
+		}
 		m.client.HandleMessage(c.id, p.message, m.clock)
 	}
 	m.cue = m.nextCue()

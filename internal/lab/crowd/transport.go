@@ -132,8 +132,8 @@ func (t transport) Hangup(id clientcore.ConnID, why error) {
 		t.loop.trouble = fmt.Sprintf("%s: %v", t.person.Name, why)
 	}
 	t.session.Hangup(t.clock, &c.Call)
-	if c.witness != nil {
-		c.witness.HungUp(t.clock, c.layout.ssrcs())
+	if !t.sends {
+		t.loop.book.HungUp(t.clock, c.layout.ssrcs())
 	}
 	t.up.put(parcel{at: t.up.signal(t.clock, c.detour, &c.lastUp), kind: closing, call: c})
 }

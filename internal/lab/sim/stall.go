@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/audit"
 	"trunkline/internal/sys/mono"
 )
 
@@ -49,6 +50,7 @@ func (p *process) stallsAt(here step) bool {
 	length := time.Duration(float64(shortestStall) * math.Pow(float64(longestStall/shortestStall), h.random.Float64()))
 	whole := h.random.IntN(2) == 0
 	s.holding, s.backbone = true, !whole
+	h.timeline.Stalls = append(h.timeline.Stalls, audit.Stop{Relay: h.index, Span: audit.Span{From: h.now, To: h.now.Add(length)}})
 	if whole {
 		p.pauses++
 	}

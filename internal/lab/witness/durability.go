@@ -1,6 +1,7 @@
 package witness
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,96 +12,134 @@ import (
 )
 
 const (
-	// leastKeepers is the smallest region that can keep a session through a crash with no other's help.
-	leastKeepers = 3
+	// A session is stored on so many relays of its region. One that has too few borrows from the nearest.
+	leastKeepers, mostKeepers = 3, 5
 	// restartTime is how long a relay still counts as out once its process has started.
 	restartTime = time.Second
 	// cutTime is how long after its stated instant a cut holds on every host.
 	cutTime = 100 * time.Millisecond
 )
 
+// cell is where the sessions that begin in one region are stored.
+type cell struct {
+	size int
+	// It is drawn from these relays. Which of equally near ones is the product's own choice.
+	own, borrowed []int
+}
+
+func (j *judge) cellOf(home int) (c cell) {
+	region := j.cast.Relays[home].Region
+	distance := func(relay scenario.Relay) time.Duration { return j.cast.Delays[region][relay.Region] }
+	nearest := slices.SortedFunc(slices.Values(j.cast.Relays), func(a, b scenario.Relay) int { return cmp.Compare(distance(a), distance(b)) })
+	farthest := distance(nearest[min(leastKeepers, len(nearest))-1])
+	for number, relay := range j.cast.Relays {
+		switch {
+		case relay.Region == region:
+			c.own = append(c.own, number)
+		case j.cast.Scenario.Regions[region].Relays < leastKeepers && distance(relay) <= farthest && distance(relay) < scenario.NoPath:
+			c.borrowed = append(c.borrowed, number)
+		}
+	}
+	c.size = max(min(len(c.own), mostKeepers), min(len(c.own)+len(c.borrowed), leastKeepers))
+	return c
+}
+
+func (c cell) relays() []int { return slices.Concat(c.own, c.borrowed) }
+
+func (c cell) majority() int { return c.size/2 + 1 }
+
+// count returns how many of the cell's members may be among some relays.
+func (c cell) count(among func(relay int) bool) int {
+	in := func(relays []int) (count int) {
+		for _, relay := range relays {
+			if among(relay) {
+				count++
+			}
+		}
+		return count
+	}
+	return in(c.own) + min(in(c.borrowed), max(0, c.size-len(c.own)))
+}
+
 // lostSession breaks acks_survive unless the session's disks were lost. While an outage keeps them out
 // of reach it may be refused too, but not as ended, which would be a wrong answer.
 func (j *judge) lostSession(lost LostSession) {
-	keepers := j.keepers(lost.Homes)
-	if j.disksLost(keepers, lost) || lost.Reason == protocol.NoQuorum && j.keptApart(keepers, lost) {
-		return
+	unfound := lost.Reason == protocol.NoQuorum
+	for _, home := range lost.Homes {
+		c := j.cellOf(home)
+		if (unfound || lost.Reason == protocol.Ended || lost.Reason == protocol.BadToken) && j.disksLost(c, lost) || unfound && j.keptApart(c, lost) {
+			return
+		}
 	}
-	if lost.Reason == protocol.NoQuorum {
+	if unfound {
 		j.unanswered++
+	}
+	if lost.Request == protocol.Closed {
+		j.violate(audit.AcksSurvive, lost.To, lost.Client, lost.Relay, "its acknowledged session was closed as %s", lost.Reason)
+		return
 	}
 	j.violate(audit.AcksSurvive, lost.To, lost.Client, lost.Relay, "a %s of its acknowledged session was refused as %s", lost.Request, lost.Reason)
 }
 
-// keepers returns the relays that may store a session: those of the regions that it has been in, or
-// all if one of these is too small.
-func (j *judge) keepers(homes []int) (keepers []int) {
-	for number, relay := range j.cast.Relays {
-		if slices.ContainsFunc(homes, func(home int) bool {
-			region := j.cast.Relays[home].Region
-			return region == relay.Region || j.cast.Scenario.Regions[region].Relays < leastKeepers
-		}) {
-			keepers = append(keepers, number)
-		}
-	}
-	return keepers
-}
-
-// keptApart reports whether several keepers were out of the refusing relay's reach while it had the request, or
-// in the 3 s before. Of two keepers one is enough if it is cut off, or if a change was to be saved too.
-func (j *judge) keptApart(keepers []int, lost LostSession) bool {
+// keptApart reports whether no majority of a cell was in the refusing relay's reach while it had the request, or
+// in the 3 s before. Of two keepers, one that is down is enough only if a change was to be saved too.
+func (j *judge) keptApart(c cell, lost LostSession) bool {
 	return slices.ContainsFunc(j.changes(lost.From.Add(-audit.Settling), lost.To), func(at mono.Time) bool {
-		n, out := j.network(at), 0
-		for _, keeper := range keepers {
-			if !n.near(keeper, lost.Relay) || j.restarting(keeper, at) {
-				out++
-			}
-		}
-		return out >= 2 || out == 1 && len(keepers) == 2 && (lost.Unsaved || !slices.Contains(n.down, true))
+		n := j.network(at)
+		out := c.count(func(keeper int) bool { return !n.near(keeper, lost.Relay) || j.restarting(c, keeper, at) })
+		return c.size-out < c.majority() && (out > 1 || c.size == 2 && (lost.Unsaved || !slices.Contains(n.down, true)))
 	})
 }
 
-// restarting reports whether a relay has only just started, or another has been out ever since then:
-// it cannot have learnt yet what it missed.
-func (j *judge) restarting(relay int, at mono.Time) bool {
+// restarting reports whether a relay has only just started, or has reached too few of its cell ever since then:
+// it cannot have learnt yet what it missed. That takes one other member of every majority that it was in.
+func (j *judge) restarting(c cell, relay int, at mono.Time) bool {
+	learns := func(at mono.Time) bool {
+		n := j.network(at)
+		return c.count(func(other int) bool { return !n.near(other, relay) }) <= max(0, c.majority()-2)
+	}
 	return slices.ContainsFunc(j.timeline.Events, func(e audit.Event) bool {
 		if e.Relay != j.cast.Relays[relay].Name || e.Kind != scenario.Crash && e.Kind != scenario.Drain || e.End == 0 || e.End > at {
 			return false
 		}
 		back := e.End.Add(restartTime)
-		return at < back || !slices.ContainsFunc(j.changes(back, at), func(t mono.Time) bool { return j.network(t).whole() })
+		return at < back || !slices.ContainsFunc(j.changes(back, at), learns)
 	})
 }
 
-// disksLost reports whether the only keeper lost its disk in the session's life, or two did with no
-// time between in which the first could have been filled again.
-func (j *judge) disksLost(keepers []int, lost LostSession) bool {
-	var losses []audit.Event
+// disksLost reports whether most of a cell lost their disks, with no time between in which they could have
+// been filled again, and the session has not been saved since.
+func (j *judge) disksLost(c cell, lost LostSession) bool {
+	var wiped []int
+	var back mono.Time // the last of those
 	for _, event := range j.timeline.Events {
-		disk := event.Stated(j.cast.Scenario).Disk
-		if (disk == scenario.EmptyDisk || disk == scenario.OldDisk) && event.End != 0 && event.End <= lost.To &&
-			slices.Contains(keepers, relayNumber(j.cast, event.Relay)) {
-			losses = append(losses, event)
+		disk, relay := event.Stated(j.cast.Scenario).Disk, relayNumber(j.cast, event.Relay)
+		if disk != scenario.EmptyDisk && disk != scenario.OldDisk || event.End == 0 || event.End > lost.To || !slices.Contains(c.relays(), relay) {
+			continue
 		}
-	}
-	for i, second := range losses {
-		if len(keepers) == 1 && second.End > lost.Began {
+		if back != 0 && j.settled(c.relays(), back, event.Start) {
+			wiped = nil
+		}
+		wiped, back = append(wiped, relay), max(back, event.End)
+		if back > lost.Saved && c.count(func(relay int) bool { return slices.Contains(wiped, relay) }) >= c.majority() {
 			return true
-		}
-		for _, first := range losses[:i] {
-			if first.Relay != second.Relay && max(first.End, second.End) > lost.Began && !j.settled(keepers, first.End, second.Start) {
-				return true
-			}
 		}
 	}
 	return false
 }
 
-// settled reports whether some relays were all connected for 3 s on end, between two instants.
+// settled reports whether some relays all ran for 3 s while they stayed connected, between two instants.
 func (j *judge) settled(relays []int, from, to mono.Time) bool {
+	var stalls audit.Spans
+	for _, stall := range j.timeline.Stalls {
+		if slices.Contains(relays, stall.Relay) {
+			stalls = append(stalls, stall.Span)
+		}
+	}
+	stalls = stalls.Union()
 	since := mono.Never
 	for _, at := range append(j.changes(from, to), to) {
-		if since != mono.Never && at.Sub(since) >= audit.Settling {
+		if since != mono.Never && stalls.Outside(since, at) >= audit.Settling {
 			return true
 		}
 		n := j.network(at)

@@ -20,7 +20,8 @@ type judge struct {
 	spent      []audit.Spans // see spentTimes
 	decodable  map[sourceAt]audit.Spans
 	keyframes  map[sourceAt][]mono.Time
-	unanswered int64 // see Figures.SessionsOutOfReach
+	stills     map[int][]*Standstill // by attendee
+	unanswered int64                 // see Figures.SessionsOutOfReach
 }
 
 type sourceAt struct {
@@ -48,6 +49,10 @@ func Judge(c *cast.Cast, timeline audit.Timeline, end mono.Time, records *Record
 	}
 	j.spent = j.spentTimes()
 
+	j.stills = map[int][]*Standstill{}
+	for i, still := range records.Standstills {
+		j.stills[still.Attendee] = append(j.stills[still.Attendee], &records.Standstills[i])
+	}
 	for i := range records.Standstills {
 		j.standstill(&records.Standstills[i])
 	}
@@ -57,11 +62,31 @@ func Judge(c *cast.Cast, timeline audit.Timeline, end mono.Time, records *Record
 	for _, ack := range records.HastyAcks {
 		j.hastyAck(ack)
 	}
+	for _, request := range records.Unanswered {
+		j.givenUp(request)
+	}
+	for _, late := range records.Latecomers {
+		j.latecomer(late)
+	}
 	for _, starved := range records.Starved {
 		j.starved(starved)
 	}
 	j.strays()
 	return j.figures(end)
+}
+
+// givenUp breaks explicit_refusal unless the relay was stopped, which is as good as a dead connection.
+func (j *judge) givenUp(request Exchange) {
+	if !slices.ContainsFunc(j.changes(request.From, request.To), func(at mono.Time) bool { return j.conditions(at).down[request.Relay] }) {
+		j.violate(audit.ExplicitRefusal, request.From, request.Client, request.Relay, "it hung up after %v with no answer to a %s", patience, request.Request)
+	}
+}
+
+// latecomer breaks acks_survive unless the source may be of a later session, whose news is slow.
+func (j *judge) latecomer(late Latecomer) {
+	if !slices.Contains(j.records.Rejoined, j.cast.Senders[late.Sender].Name) {
+		j.violate(audit.AcksSurvive, late.At, j.cast.Attendees[late.Attendee].Name, late.Relay, "%s had ended, and is listed again as a new source", j.describe(late.Sender))
+	}
 }
 
 // starved is a violation if the source could be decoded at the relay, as its links or its other attendees show.
@@ -70,8 +95,13 @@ func (j *judge) starved(s Starved) {
 	track := j.records.Track(s.Relay, s.Sender)
 	// An attendee that had a higher layer can decode the base layer only from a keyframe on.
 	here := sourceAt{s.Source, s.Relay}
-	canBegin := s.Had == protocol.Low || s.From.Sub(s.HadAt) > keyframeWait ||
-		slices.ContainsFunc(j.keyframes[here], func(at mono.Time) bool { return s.HadAt <= at && at <= s.From })
+	keyframeSince := func(since mono.Time) bool {
+		return s.From.Sub(since) > keyframeWait || slices.ContainsFunc(j.keyframes[here], func(at mono.Time) bool { return since <= at && at <= s.From })
+	}
+	if !keyframeSince(s.WantedAt) { // nor can one to whom the source is new
+		return
+	}
+	canBegin := s.Had == protocol.Low || keyframeSince(s.HadAt)
 	if (!canBegin || !j.decodable[here].Covers(s.From, until)) && (track == nil || !track.Played[s.Asked].Covers(s.From, until)) {
 		return
 	}

@@ -17,6 +17,8 @@ const (
 	// keyframeWait is how long a source must have been wanted before its relay can surely decode it:
 	// the keyframe limit, and the request's way to the sender and back.
 	keyframeWait = keyframeGap + 500*time.Millisecond
+	// signallingStall is what a loss on the last mile adds to a request's way.
+	signallingStall = 200 * time.Millisecond
 	// A second is judged every fifth of a second, so that a bad one cannot hide across a boundary.
 	slicesPerSecond = 5
 	sliceLength     = time.Second / slicesPerSecond
@@ -126,10 +128,9 @@ func (m *LastMile) Connected(at mono.Time) {
 	}
 }
 
-// HungUp says that the client has closed the connection, which had these SSRCs.
-func (m *LastMile) HungUp(at mono.Time, ssrcs []uint32) {
-	records := m.viewer.book.records
-	records.Hangups = append(records.Hangups, Hangup{at, ssrcs})
+// HungUp says that an attendee has closed a connection, which had these SSRCs. It may have left by then.
+func (b *Book) HungUp(at mono.Time, ssrcs []uint32) {
+	b.records.Hangups = append(b.records.Hangups, Hangup{at, ssrcs})
 }
 
 // Stray records an RTP packet that is of none of the connection's SSRCs.
@@ -278,12 +279,12 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 		return
 	}
 	for _, s := range v.watched {
-		order := m.source(s.id)
-		if order.offered < from && order.starved <= from && from.Sub(max(s.began, s.listed)) > keyframeWait {
+		order, wanted := m.source(s.id), max(s.began, s.listed)
+		if order.offered < from && order.starved <= from && from.Sub(wanted) > min(v.roundTrip+signallingStall, keyframeWait) {
 			order.starved = m.sliceEnds
 			v.book.records.Starved = append(v.book.records.Starved, Starved{
 				Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, Source: v.book.sourceKey(s.sender, s.id), From: from,
-				Asked: s.layer, AskedAt: s.since, Had: order.layer, HadAt: order.offered, Notice: s.notice,
+				Asked: s.layer, AskedAt: s.since, WantedAt: wanted, Had: order.layer, HadAt: order.offered, Notice: s.notice,
 			})
 		}
 	}

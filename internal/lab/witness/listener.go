@@ -27,10 +27,13 @@ type Listener struct {
 	voices   []heardVoice // those heard last come first
 	first    mono.Time    // when it first had media
 	speech   slot
+	full     bool                    // see Shown.Full
+	cameras  map[int]protocol.Reason // the notices that stand for them, by sender
 }
 
 type heardVoice struct {
 	id     protocol.SourceID
+	sender int // if it is listed
 	listed bool
 	notice protocol.Reason
 	origin protocol.Origin
@@ -43,7 +46,7 @@ func NewListener(book *Book, attendee *cast.Attendee) *Listener {
 	if book.cast.Meetings[attendee.Meeting].Audio.Voices == 0 {
 		return nil
 	}
-	return &Listener{book: book, attendee: attendee, relay: Nowhere}
+	return &Listener{book: book, attendee: attendee, relay: Nowhere, cameras: map[int]protocol.Reason{}}
 }
 
 // voice is valid until the next call.
@@ -83,8 +86,8 @@ func (l *Listener) ask(at mono.Time, v *heardVoice, change int) {
 	}
 }
 
-// Told takes a message about sources.
-func (l *Listener) Told(at mono.Time, message *protocol.Message) {
+// Told takes a message about sources, and the senders' numbers by their names.
+func (l *Listener) Told(at mono.Time, message *protocol.Message, senders map[string]int) {
 	if l == nil {
 		return
 	}
@@ -96,10 +99,12 @@ func (l *Listener) Told(at mono.Time, message *protocol.Message) {
 	}
 	for _, source := range message.Sources {
 		if source.Kind == protocol.Microphone && !l.voice(source.ID).listed {
-			l.voice(source.ID).listed = true
-			l.ask(at, l.voice(source.ID), +1)
+			v := l.voice(source.ID)
+			v.listed, v.sender = true, senders[source.Participant]
+			l.ask(at, v, +1)
 		}
 	}
+	l.revise(at)
 }
 
 // Home says that the attendee now has media with a relay, or with Nowhere.
@@ -114,7 +119,7 @@ func (l *Listener) Home(at mono.Time, relay int) {
 	if !l.listens {
 		return
 	}
-	l.relay, l.since = relay, at
+	l.relay, l.since, l.full = relay, at, false
 	for i := range l.voices {
 		l.ask(at, &l.voices[i], +1)
 	}
@@ -133,11 +138,35 @@ func (l *Listener) Notice(at mono.Time, id protocol.SourceID, reason protocol.Re
 	}
 }
 
+// CameraNotice records what the relay said of a sender's picture, which tells why it is not heard either.
+func (l *Listener) CameraNotice(at mono.Time, sender int, reason protocol.Reason) {
+	if l != nil {
+		l.cameras[sender] = reason
+		l.revise(at)
+	}
+}
+
+// TurnedAway is as for a Viewer.
+func (l *Listener) TurnedAway(at mono.Time) {
+	if l != nil {
+		l.full = true
+		l.revise(at)
+	}
+}
+
 func (l *Listener) revise(at mono.Time) {
-	state := Shown{From: at, Sender: cast.Nobody, Relay: l.relay}
+	if l.first == 0 {
+		return
+	}
+	meeting := &l.book.cast.Meetings[l.attendee.Meeting]
+	state, expected := Shown{From: at, Sender: cast.Nobody, Relay: l.relay, Full: l.full}, make([]byte, meeting.SenderCount)
 	for _, v := range l.voices {
 		state.Notice = cmp.Or(state.Notice, v.notice)
+		if place := v.sender - meeting.FirstSender; v.listed && v.notice == "" && l.cameras[v.sender] == "" && place >= 0 && place < len(expected) {
+			expected[place] = 1
+		}
 	}
+	state.Expected = string(expected)
 	l.speech.show(state)
 }
 

@@ -229,9 +229,10 @@ func TestEachReportAllowsOneResendOfItsPacket(t *testing.T) {
 func TestAStrayMustBeOfAConnectionThatHasHungUp(t *testing.T) {
 	for hangsUp, words := range map[time.Duration][]string{time.Second: nil, 2500 * ms: {"attendee-1 on west-1", "SSRC 7"}} {
 		r := newRig(t, nil)
-		owner, heir := NewLastMile(r.watch(), west1), NewLastMile(r.watch(), west1)
+		r.watch()
+		heir := NewLastMile(r.watch(), west1)
 		heir.Offered(offer(0, stage, 1, 1))
-		owner.HungUp(at(hangsUp), []uint32{7})
+		r.book.HungUp(at(hangsUp), []uint32{7})
 		heir.Stray(at(2*time.Second), 7)
 		heir.Stray(at(2*time.Second), 7)
 		if strays := r.finish(3 * time.Second).StrayPackets; strays != 2 {

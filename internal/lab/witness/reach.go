@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/netem"
@@ -12,23 +11,26 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// trunkRoom is how much more than its base layers a trunk must carry to have capacity left for
-// them all: the overhead that a run is allowed, and a margin for the estimate.
-const trunkRoom = 1.25 * 1.2
+const (
+	// hopelessLoss is the share of its packets that a trunk must lose to be no path, however often they are sent.
+	hopelessLoss = 0.9
+	// A relay that stutters is out if it is stopped for most of the time and for over longStop on end, or runs for under leastRun of it.
+	longStop = 400 * time.Millisecond
+	leastRun = 0.1
+)
 
 // network is what the scenario and its events leave of the cluster at one instant.
 type network struct {
 	cast   *cast.Cast
-	down   []bool // by relay: crashed, paused, drained, or stopped for most of a stutter
+	down   []bool // by relay: crashed, paused, drained, or in a bad stutter
 	cutOff []bool // by relay: isolated
 	splits [][]int
 	trunks []netem.Shape
 
 	// These are known once connect has been called.
-	part   []int  // by relay: the lowest relay that it is connected to
-	size   []int  // by part
-	open   []bool // by trunk: some relays can use it
-	served map[[2]int]bool
+	part []int  // by relay: the lowest relay that it is connected to
+	size []int  // by part
+	open []bool // by trunk: some relays can use it
 }
 
 func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
@@ -51,7 +53,7 @@ func networkAt(c *cast.Cast, timeline audit.Timeline, at mono.Time) *network {
 			n.down[relayNumber(c, event.Relay)] = true
 		case scenario.Stutter:
 			victim := relayNumber(c, event.Relay)
-			n.down[victim] = n.down[victim] || stated.Stop > stated.Run
+			n.down[victim] = n.down[victim] || stated.Stop > max(stated.Run, longStop) || stated.Run.Seconds() < leastRun*(stated.Stop+stated.Run).Seconds()
 		case scenario.Throttle:
 		}
 	}
@@ -74,7 +76,11 @@ func (n *network) split(sides [][]string) {
 }
 
 func (n *network) linked(a, b int) bool {
-	return !n.down[a] && !n.down[b] && n.delay(a, b) < scenario.NoPath
+	if n.down[a] || n.down[b] || n.delay(a, b) >= scenario.NoPath {
+		return false
+	}
+	from, to := n.cast.Relays[a].Region, n.cast.Relays[b].Region
+	return from == to || n.trunks[n.cast.Scenario.TrunkBetween(from, to)].Loss < hopelessLoss
 }
 
 // nearest is the least delay from a relay to another, whether that runs or not.
@@ -104,7 +110,7 @@ func (n *network) delay(a, b int) time.Duration {
 
 func (n *network) connect() {
 	n.part, n.size = slices.Repeat([]int{-1}, len(n.down)), make([]int, len(n.down))
-	n.open, n.served = make([]bool, len(n.trunks)), map[[2]int]bool{}
+	n.open = make([]bool, len(n.trunks))
 	for a, near := range n.cast.Relays {
 		for b, far := range n.cast.Relays[:a] {
 			if near.Region != far.Region && n.linked(a, b) {
@@ -186,45 +192,6 @@ func (n *network) largest(among func(relay int) bool) []int {
 	return best
 }
 
-// serves reports whether a path is left between all of these relays that has capacity for base layers, and
-// brings them in time to play.
-func (n *network) serves(senders, attendees []int) bool {
-	if !n.joins(senders, attendees) {
-		return false
-	}
-	ends := [2]int{n.cast.Relays[senders[0]].Region, n.cast.Relays[attendees[0]].Region}
-	served, known := n.served[ends]
-	if !known {
-		served = n.carries(ends[0], ends[1])
-		n.served[ends] = served
-	}
-	return served
-}
-
-// carries looks for a path between two regions on which every trunk has room. One that is not on the
-// quickest path needs room for its own base layers and for those that would move to it.
-func (n *network) carries(from, to int) bool {
-	quickest := n.route(from, to)
-	var moved units.Rate
-	for _, h := range quickest {
-		if !n.hasRoom(h, 0) {
-			moved = max(moved, n.baseLoad(h))
-		}
-	}
-	path := quickest
-	if moved > 0 {
-		path = n.routeOver(from, to, func(h hop) bool {
-			return slices.Contains(quickest, h) && n.hasRoom(h, 0) || n.hasRoom(h, moved)
-		})
-	}
-	return from == to || len(path) > 0 && n.length(path)-n.cast.Delays[from][to] < audit.PlayAge
-}
-
-func (n *network) hasRoom(h hop, more units.Rate) bool {
-	capacity := n.trunks[h.trunk].Capacity
-	return capacity == 0 || capacity >= (n.baseLoad(h)+more).Times(trunkRoom)
-}
-
 func (n *network) length(path []hop) (delay time.Duration) {
 	for _, h := range path {
 		delay += n.trunks[h.trunk].Delay
@@ -271,24 +238,4 @@ func (n *network) routeOver(from, to int, usable func(hop) bool) []hop {
 		path = append(path, via[to])
 	}
 	return path
-}
-
-// baseLoad is the rate of the base layers whose way to their meetings' attendees includes a hop.
-// A meeting with sound adds one voice, which goes ahead of them.
-func (n *network) baseLoad(h hop) units.Rate {
-	var load units.Rate
-	for _, meeting := range n.cast.Meetings {
-		var voice units.Rate
-		for from, senders := range meeting.Senders {
-			for to, attendees := range meeting.Attendees {
-				if senders > 0 && attendees > 0 && slices.Contains(n.route(from, to), h) {
-					load += units.Rate(senders) * meeting.Media.Layers[0]
-					voice = meeting.Audio.Rate
-					break
-				}
-			}
-		}
-		load += voice
-	}
-	return load
 }

@@ -38,6 +38,9 @@ type Records struct {
 	Standstills  []Standstill
 	LostSessions []LostSession
 	HastyAcks    []HastyAck
+	Unanswered   []Exchange // whose clients hung up for want of the answer
+	Latecomers   []Latecomer
+	Rejoined     []string // senders that began more than one session
 	Starved      []Starved
 	Strays       []Stray
 }
@@ -157,6 +160,11 @@ type Shown struct {
 	Sender int             // or cast.Nobody
 	Relay  int             // the attendee's last
 	Notice protocol.Reason // that stood for the sender
+	Seat   int             // whose sender a tile is for
+	Full   bool            // it has no relay, and one has turned it away as full
+	// Expected is for sound. It has a byte for each of the meeting's senders, which is 1 if its
+	// microphone is listed and no notice stands for that or for its camera.
+	Expected string
 }
 
 // Exchange is a request and its answer, from the earliest that it can have reached a relay to the
@@ -173,12 +181,18 @@ type LostSession struct {
 	Exchange
 	Reason  protocol.Reason
 	Unsaved bool      // a change was waiting to be saved with it
-	Began   mono.Time // when it was first acknowledged
+	Saved   mono.Time // it was last known to be on disk at this instant or later
 	Homes   []int     // the relays that it has joined
 }
 
 // HastyAck is a change that seemed to be acknowledged before it was saved.
 type HastyAck = Exchange
+
+// Latecomer is a source that an attendee first heard of over 3 s after its sender had ended.
+type Latecomer struct {
+	Attendee, Relay, Sender int
+	At                      mono.Time
+}
 
 // Stray is the first packet on a connection of an SSRC that its answer did not name.
 type Stray struct {
@@ -201,6 +215,7 @@ type Starved struct {
 	// The layer asked for, the one last offered, and when. HadAt is zero for never.
 	Asked, Had     protocol.Layer
 	AskedAt, HadAt mono.Time
+	WantedAt       mono.Time // since when the source has been, at any layer
 	Notice         protocol.Reason
 }
 
@@ -239,6 +254,9 @@ func (r *Records) Merge(other *Records) {
 	r.Hangups = append(r.Hangups, other.Hangups...)
 	r.Standstills = append(r.Standstills, other.Standstills...)
 	r.HastyAcks = append(r.HastyAcks, other.HastyAcks...)
+	r.Unanswered = append(r.Unanswered, other.Unanswered...)
+	r.Latecomers = append(r.Latecomers, other.Latecomers...)
+	r.Rejoined = append(r.Rejoined, other.Rejoined...)
 	r.Strays = append(r.Strays, other.Strays...)
 	r.LostSessions = append(r.LostSessions, other.LostSessions...)
 	r.Starved = append(r.Starved, other.Starved...)

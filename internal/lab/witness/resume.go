@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/cast"
 	"trunkline/internal/lab/scenario"
@@ -103,17 +102,35 @@ func (j *judge) excused(w window) bool {
 	}
 	return slices.ContainsFunc(w.states, func(shown Shown) bool {
 		switch {
+		case shown.Full && j.allFull(w):
+			return true
 		case w.of == Sound:
-			return slices.ContainsFunc(j.speakers(w), func(sender int) bool {
-				return j.absent(sender, w) || j.cutOff(sender, w, (*network).joins) || shown.Notice != "" && j.throttled(sender, w)
-			})
+			return slices.ContainsFunc(j.speakers(w), func(sender int) bool { return j.unheard(sender, shown, w) })
+		case shown.Sender == cast.Nobody && w.of == Stage:
+			return slices.ContainsFunc(j.speakers(w), func(sender int) bool { return j.unlisted(sender, w) })
 		case shown.Sender == cast.Nobody:
-			return j.seatUnfilled(w)
-		case shown.Notice == protocol.LastMileCongested && !j.cast.Groups[w.attendee.Group].CarriesBase:
+			return j.seatUnfilled(shown.Seat, w)
+		case shown.Notice == protocol.LastMileCongested && j.lastMileFull(w):
 			return true
 		}
 		return shown.Notice != "" && (j.unavailable(shown.Sender, w) || j.throttled(shown.Sender, w))
 	})
+}
+
+// unheard reports whether a speaker's voice had no way to the attendee, who knew not to expect it.
+func (j *judge) unheard(sender int, shown Shown, w window) bool {
+	meeting := &j.cast.Meetings[w.attendee.Meeting]
+	if shown.Notice != "" && j.throttled(sender, w) {
+		return true
+	}
+	return shown.Expected[sender-meeting.FirstSender] == 0 && (j.absent(sender, w) || j.cutOff(sender, w, func(n *network, senders, attendees []int) bool {
+		return n.serves(senders, attendees, demand{own: meeting.Audio.Rate})
+	}))
+}
+
+// unlisted reports whether the attendee's relay may rightly have known nothing of a sender.
+func (j *judge) unlisted(sender int, w window) bool {
+	return j.absent(sender, w) || j.cutOff(sender, w, (*network).joins)
 }
 
 // absent reports whether a sender had yet to connect, was not let in, or ended.
@@ -124,12 +141,9 @@ func (j *judge) absent(sender int, w window) bool {
 // unavailable reports whether a sender's picture had no way to the attendee at some instant.
 func (j *judge) unavailable(sender int, w window) bool {
 	meeting := &j.cast.Meetings[w.attendee.Meeting]
-	var sent units.Rate
-	for _, rate := range meeting.Media.Layers {
-		sent += rate
-	}
-	uplink := meeting.SenderAccess.Capacity
-	return uplink != 0 && uplink < sent || j.absent(sender, w) || j.cutOff(sender, w, (*network).serves)
+	return uplinkFull(meeting) || j.absent(sender, w) || j.cutOff(sender, w, func(n *network, senders, attendees []int) bool {
+		return n.serves(senders, attendees, demand{own: meeting.Media.Layers[0], others: j.played(n, sender, w)})
+	})
 }
 
 // cutOff reports whether the network failed a test at some instant, between the relays on which a sender
@@ -150,15 +164,12 @@ func (j *judge) cutOff(sender int, w window, passes func(n *network, senders, at
 	return false
 }
 
-// seatUnfilled reports whether the attendee could have had fewer senders than the meeting has seats.
-// A slot empties only when the attendee is told that its source has gone.
-func (j *judge) seatUnfilled(w window) bool {
+// seatUnfilled reports whether a seat had no sender that the attendee's relay must have known of.
+func (j *judge) seatUnfilled(seat int, w window) bool {
 	meeting := &j.cast.Meetings[w.attendee.Meeting]
-	filled := make([]bool, meeting.Seats)
-	for _, sender := range j.cast.Senders[meeting.FirstSender:][:meeting.SenderCount] {
-		filled[sender.Seat] = filled[sender.Seat] || !j.absent(sender.Number, w) && !j.cutOff(sender.Number, w, (*network).joins)
-	}
-	return slices.Contains(filled, false)
+	return !slices.ContainsFunc(j.cast.Senders[meeting.FirstSender:][:meeting.SenderCount], func(sender cast.Sender) bool {
+		return sender.Seat == seat && !j.unlisted(sender.Number, w)
+	})
 }
 
 // speakers returns those who had the floor.

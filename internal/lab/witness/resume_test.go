@@ -155,7 +155,7 @@ func TestASlotThatHasEmptiedIsJudgedByItsLastSource(t *testing.T) {
 	const back = 5 * time.Second
 	for leaves, words := range map[time.Duration][]string{fault + 100*ms: nil, 0: {"never played"}} {
 		r := newRig(t, events(crash("east-1", back), crash("east-2", back), crash("west-1", back), crash("west-2", back)))
-		r.cast.Senders[0].Leaves = leaves
+		r.cast.Senders[0].Leaves, r.cast.Meetings[0].Opening = leaves, 0
 		for index := range 3 {
 			r.strike(index)
 		}
@@ -295,7 +295,7 @@ func TestALowerFrameRateIsLowered(t *testing.T) {
 }
 
 func TestAThinTrunkIsNoCauseWhileAnotherPathHasRoom(t *testing.T) {
-	for capacity, words := range map[units.Rate][]string{600 * units.Kbps: nil, 700 * units.Kbps: {"never played again"}} {
+	for capacity, words := range map[units.Rate][]string{220 * units.Kbps: nil, 230 * units.Kbps: {"never played again"}} {
 		r := newRig(t, func(s *scenario.Scenario) {
 			long := netem.Shape{Capacity: capacity, Delay: trunkDelay}
 			s.Regions = append(s.Regions, scenario.Region{Name: "north", Relays: 1})

@@ -12,6 +12,9 @@ import (
 	"trunkline/protocol"
 )
 
+// patience is the longest that a client waits for an answer before it hangs up, to be within the deadline.
+const patience = deadline - 100*time.Millisecond
+
 // Session checks one client's requests and their answers, over all of its connections.
 type Session struct {
 	book   *Book
@@ -25,7 +28,9 @@ type Session struct {
 	leaving bool                     // a leave has been sent, and so may have been saved
 	left    bool                     // a leave has been acknowledged
 	stated  uint64                   // the highest version sent
-	began   mono.Time                // when its first join was acknowledged
+	saved   mono.Time                // when it last asked for what a relay then acknowledged as on disk
+	lost    bool                     // a relay has said that it is no more
+	latest  *Call                    // on which it last asked to join
 	homes   []int                    // the relays that it has asked to join
 }
 
@@ -68,8 +73,11 @@ func (s *Session) Sent(at mono.Time, call *Call, message *protocol.Message) {
 	}
 	r := request{call: call, id: message.ID, kind: message.Type, at: at, acked: s.acked, resumes: message.Type == protocol.Join && message.Resume != ""}
 	if message.Type == protocol.Join && !r.resumes {
-		s.acked, s.stated, s.joined, s.leaving, s.homes = 0, 0, false, false, nil // a new session owes nothing
+		s.startAfresh(at, r)
 		r.changes = true
+	}
+	if message.Type == protocol.Join {
+		s.latest = call
 	}
 	if message.Type == protocol.Join && !slices.Contains(s.homes, call.Relay) {
 		s.homes = append(s.homes, call.Relay)
@@ -83,9 +91,23 @@ func (s *Session) Sent(at mono.Time, call *Call, message *protocol.Message) {
 	s.pending = append(s.pending, r)
 }
 
+// startAfresh begins a new session, which owes nothing. The last must have been ended by somebody's word.
+func (s *Session) startAfresh(at mono.Time, r request) {
+	if s.joined && !s.lost && !s.leaving {
+		s.violate(audit.AcksSurvive, at, r, "its acknowledged session was given up for a new one")
+	}
+	if s.latest != nil && s.group == nil {
+		s.book.records.Rejoined = append(s.book.records.Rejoined, s.person.Name)
+	}
+	s.acked, s.stated, s.joined, s.lost, s.leaving, s.homes = 0, 0, false, false, false, nil
+}
+
 // Received records a message that the client got.
 func (s *Session) Received(at mono.Time, call *Call, message *protocol.Message) {
 	s.Tick(at)
+	if message.Type == protocol.Closed {
+		s.closed(at, call, message.Reason)
+	}
 	if message.Type != protocol.Ack && message.Type != protocol.Refused {
 		return
 	}
@@ -112,8 +134,9 @@ func (s *Session) acknowledged(at mono.Time, r request, held *protocol.View) {
 	if r.resumes && s.joined || r.kind == protocol.Recall {
 		s.checkHeld(at, r, held)
 	}
-	if r.kind == protocol.Join && !s.joined {
-		s.joined, s.began = true, at
+	s.joined = s.joined || r.kind == protocol.Join
+	if r.changes || r.kind == protocol.Join || r.kind == protocol.Recall {
+		s.saved = max(s.saved, r.at)
 	}
 	if r.changes {
 		s.checkSaved(at, r)
@@ -157,24 +180,57 @@ func (s *Session) checkHeld(at mono.Time, r request, held *protocol.View) {
 }
 
 func (s *Session) refused(at mono.Time, r request, reason protocol.Reason) {
-	forgotten := reason == protocol.Ended || reason == protocol.BadToken
+	gone := s.ends(r, reason)
 	unfound := reason == protocol.NoQuorum && (r.resumes || r.kind == protocol.Recall)
 	switch {
 	case reason == "":
 		s.violate(audit.ExplicitRefusal, at, r, "%s was refused with no reason", r.kind)
-	case r.resumes && s.left && forgotten:
+	case r.resumes && s.left && gone:
 		s.book.check(audit.AcksSurvive)
 	case s.leaving && reason == protocol.Ended:
-	case (forgotten || unfound) && s.joined && !s.left:
+	case (gone || unfound) && s.joined && !s.left:
 		s.book.check(audit.AcksSurvive)
+		s.lost = s.lost || gone
 		s.book.records.LostSessions = append(s.book.records.LostSessions, LostSession{
-			Exchange: s.exchange(at, r), Reason: reason, Unsaved: r.resumes && (s.stated > s.acked || s.leaving), Began: s.began, Homes: slices.Clone(s.homes),
+			Exchange: s.exchange(at, r), Reason: reason, Unsaved: r.resumes && (s.stated > s.acked || s.leaving), Saved: s.saved, Homes: slices.Clone(s.homes),
 		})
 	}
 }
 
-// Hangup says that a connection has died or been closed, which excuses the answers not yet due.
+// ends reports whether a refusal denies the client its session. To a resume, any does that does not send it to another relay.
+func (s *Session) ends(r request, reason protocol.Reason) bool {
+	switch reason {
+	case protocol.Ended, protocol.BadToken:
+		return true
+	case protocol.Full, protocol.Overloaded, protocol.Draining, protocol.Stranded, protocol.RateLimited, protocol.TimedOut, protocol.NoQuorum:
+		return false
+	default:
+		return (r.resumes || r.kind == protocol.Closed) && (reason != protocol.Superseded || r.call == s.latest)
+	}
+}
+
+// closed takes the relay's closing of a connection as a refusal: of its resume, if that is still open.
+func (s *Session) closed(at mono.Time, call *Call, reason protocol.Reason) {
+	r := request{call: call, kind: protocol.Closed, at: at.Add(-call.RoundTrip)}
+	if i := slices.IndexFunc(s.pending, func(r request) bool { return r.call == call && r.resumes }); i >= 0 {
+		r = s.pending[i]
+	}
+	s.refused(at, r, reason)
+	s.Died(at, call)
+}
+
+// Hangup says that the client has closed a connection. That is no excuse if it had waited for an answer as long as it could.
 func (s *Session) Hangup(at mono.Time, call *Call) {
+	s.Tick(at)
+	if i := slices.IndexFunc(s.pending, func(r request) bool { return r.call == call }); i >= 0 && at.Sub(s.pending[i].at) >= patience {
+		s.book.check(audit.ExplicitRefusal)
+		s.book.records.Unanswered = append(s.book.records.Unanswered, s.exchange(at, s.pending[i]))
+	}
+	s.Died(at, call)
+}
+
+// Died says that a connection has ended, which excuses the answers not yet due.
+func (s *Session) Died(at mono.Time, call *Call) {
 	s.Tick(at)
 	s.pending = slices.DeleteFunc(s.pending, func(r request) bool { return r.call == call })
 }

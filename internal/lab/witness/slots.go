@@ -21,10 +21,12 @@ const strikeTime = 20 * time.Millisecond
 // slot times how long one of an attendee's slots, or its sound, stands still.
 type slot struct {
 	// since is when it last played, or when the oldest fault struck that it has yet to recover from.
-	// It is zero until the slot has something to show.
+	// It is zero until its attendee has been let in.
 	since   mono.Time
 	history []Shown // from since on
 	probes  []probe
+	seat    int       // whose sender it is for, if it is a tile
+	lowered mono.Time // see noteLowered
 }
 
 // probe waits for a slot to play after one start or end of an event.
@@ -183,13 +185,14 @@ func (v *Viewer) catchUp() {
 func (v *Viewer) reviseSlots(now mono.Time) {
 	v.catchUp()
 	for i, want := range v.wants {
-		s, state := &v.slots[i], Shown{From: now, Sender: want.Sender, Relay: v.lastRelay}
+		s, state := &v.slots[i], Shown{From: now, Sender: want.Sender, Relay: v.lastRelay, Full: v.full}
 		if want.Sender != cast.Nobody {
-			state.Notice = v.source(want.Sender).notice
-			if s.since == 0 && v.admitted != 0 {
-				s.since = now
-				v.book.check(audit.Resume3s)
-			}
+			state.Notice, s.seat = v.source(want.Sender).notice, v.book.cast.Senders[want.Sender].Seat
+		}
+		state.Seat = s.seat
+		if s.since == 0 && v.admitted != 0 && v.meeting.Seats > 0 {
+			s.since = now
+			v.book.check(audit.Resume3s)
 		}
 		if s.since != 0 {
 			s.show(state)

@@ -230,6 +230,29 @@ func (s *source) playing(now mono.Time) bool {
 	return s.lastFrame != 0 && now.Sub(s.lastFrame) <= freeze
 }
 
+// noteLowered notes which slots are lowered with no notice, just before they show others at the same layer.
+func (v *Viewer) noteLowered(next []Want) {
+	for i, want := range v.wants {
+		v.slots[i].lowered = mono.Never
+		if want.Sender == cast.Nobody || want.Layer != next[i].Layer {
+			continue
+		}
+		if s := v.source(want.Sender); s.lastFrame != 0 && s.lastLayer < want.Layer && s.notice == "" && s.noticed < s.asAsked && !s.unexplained {
+			v.slots[i].lowered = s.asAsked
+		}
+	}
+}
+
+// passOnLowered lets that time run on, since a change of speaker does not restart the wait for a notice.
+func (v *Viewer) passOnLowered() {
+	for i, want := range v.wants {
+		if want.Sender != cast.Nobody {
+			s := v.source(want.Sender)
+			s.asAsked = min(s.asAsked, v.slots[i].lowered)
+		}
+	}
+}
+
 // checkExplained wants a notice for a subscription that has been silent or lowered for 3 s, on however
 // many relays. A change of layer takes a while too, so being lowered has the same limit.
 func (v *Viewer) checkExplained(s *source, now mono.Time) {
@@ -246,7 +269,7 @@ func (v *Viewer) checkExplained(s *source, now mono.Time) {
 		s.unexplained = s.unexplained && (now.Sub(s.asAsked) > deadline || s.lastPacket.Sub(s.skipped) < steadyPlay)
 		return
 	}
-	if s.unexplained || s.notice != "" || s.noticed >= since || now.Sub(v.book.inReach(since)) <= deadline {
+	if s.unexplained || v.full || s.notice != "" || s.noticed >= since || now.Sub(v.book.inReach(since)) <= deadline {
 		return
 	}
 	s.unexplained = true

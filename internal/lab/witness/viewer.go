@@ -44,6 +44,7 @@ type Viewer struct {
 	watched   []*source // those in wants, each once
 	slots     []slot    // as wants
 	vacant    []vacancy // likewise
+	full      bool      // see Shown.Full
 	tag       synth.Tag
 
 	knocked, admitted mono.Time // zero once the join is measured
@@ -63,12 +64,12 @@ type source struct {
 	floor  time.Duration
 	chains [protocol.LayerCount]chain
 
-	notice   protocol.Reason // that stands now
-	served   bool            // in spite of it
-	noticed  mono.Time       // when a notice last stood
-	gone     bool
-	listed   mono.Time // when it changed its id while it was watched
-	dropped  mono.Time // when it was last unsubscribed
+	notice   protocol.Reason     // that stands now
+	served   bool                // in spite of it
+	noticed  mono.Time           // when a notice last stood
+	ended    []protocol.SourceID // that the attendee was told had gone, once the sender had
+	listed   mono.Time           // when it changed its id while it was watched
+	dropped  mono.Time           // when it was last unsubscribed
 	watching bool
 	subscription
 }
@@ -165,6 +166,7 @@ func (v *Viewer) Want(at mono.Time, wants []Want) {
 		v.wants = slices.Repeat([]Want{{Sender: cast.Nobody}}, len(wants))
 	}
 	v.catchUp()
+	v.noteLowered(wants)
 	v.trackVacancies(at, wants)
 	copy(v.wants, wants)
 	kept := v.watched[:0]
@@ -183,6 +185,35 @@ func (v *Viewer) Want(at mono.Time, wants []Want) {
 	}
 	for _, s := range v.watched {
 		s.awaited = true // it may be new to a slot
+	}
+	v.passOnLowered()
+	v.reviseSlots(at)
+}
+
+// Seats says whose seats the tiles are for, in order, so that one which is empty can be judged. It follows Want.
+func (v *Viewer) Seats(at mono.Time, seats []int) {
+	tiles := v.slots[len(v.slots)-len(seats):]
+	for i, seat := range seats {
+		tiles[i].seat = seat
+	}
+	v.reviseSlots(at)
+}
+
+// TurnedAway says that a relay has refused the attendee as full while it has no other. That stands as its notice until Seated.
+func (v *Viewer) TurnedAway(at mono.Time) {
+	v.Tick(at)
+	v.full = true
+	v.reviseSlots(at)
+}
+
+// Seated says that the attendee has media with a relay.
+func (v *Viewer) Seated(at mono.Time) {
+	if !v.full {
+		return
+	}
+	v.full = false
+	for _, s := range v.watched {
+		s.noticed = at
 	}
 	v.reviseSlots(at)
 }
@@ -209,6 +240,9 @@ func (v *Viewer) Status(at mono.Time, sender int, reason protocol.Reason, served
 // Listed records that the relay lists a source as present, or says that it has gone.
 func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present bool) {
 	s := v.source(sender)
+	if present && s.id != id && len(s.ended) > 0 && !slices.Contains(s.ended, id) && at.Sub(v.book.ending(sender)) > deadline {
+		v.book.records.Latecomers = append(v.book.records.Latecomers, Latecomer{v.attendee.Number, v.relay, sender, at})
+	}
 	if s.id != id && s.watching {
 		v.withdraw(s, at)
 		s.id, s.listed = id, at
@@ -220,11 +254,10 @@ func (v *Viewer) Listed(at mono.Time, sender int, id protocol.SourceID, present 
 		v.Notice(at, sender, Gone)
 		if at >= v.book.ending(sender) {
 			v.book.check(audit.AcksSurvive)
-			s.gone = true
+			s.ended = append(s.ended, id)
 		}
-	case s.gone && at.Sub(v.book.ending(sender)) > deadline:
+	case slices.Contains(s.ended, id):
 		v.violate(audit.AcksSurvive, at, "%s had ended, and is listed again", v.book.describe(sender))
-		s.gone = false
 	case s.notice == Gone:
 		v.Notice(at, sender, "")
 	}
