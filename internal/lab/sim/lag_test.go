@@ -2,15 +2,14 @@ package sim_test
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/sim"
 )
 
 // lagging is a seed's scenario with relays that fall seconds behind each other, as on overloaded machines,
@@ -40,19 +39,5 @@ func lagging(t *testing.T, seed uint64) *scenario.Scenario {
 
 // TestLagCostsTimeButNoRightAnswer holds the promises that have no deadline. It takes -seeds.
 func TestLagCostsTimeButNoRightAnswer(t *testing.T) {
-	first, last := seedRange(t)
-	if *seeds == "" {
-		last /= 4
-	}
-	for seed := first; seed <= last; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			result := run(lagging(t, seed))
-			for _, promise := range []string{audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate} {
-				if wrong := result.WrongAnswers(promise); wrong > 0 {
-					t.Errorf("%s (%d in all): %v", promise, wrong, result.Promises[promise].Examples)
-				}
-			}
-		})
-	}
+	sweep(t, "lag", func(uint64, *sim.Result) {})
 }

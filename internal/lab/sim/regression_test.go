@@ -17,6 +17,9 @@ func TestRegressions(t *testing.T) {
 		t.Fatal("there are none")
 	}
 	for _, path := range paths {
+		if isOpen(strings.TrimPrefix(path, "testdata/")) {
+			continue
+		}
 		broke := filepath.Base(filepath.Dir(path))
 		t.Run(broke+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
 			t.Parallel()

@@ -5,9 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"runtime"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/base/units"
@@ -18,7 +16,8 @@ import (
 )
 
 var (
-	seeds  = flag.String("seeds", "", "the seeds to run, as N or FIRST-LAST; the default suits the machine")
+	seeds  = flag.String("seeds", "", "the seeds to run, as N or FIRST-LAST, in place of each mode's own")
+	wide   = flag.Bool("wide", false, "run each mode's wider range of seeds, as CI does")
 	relays = flag.Int("relays", 0, "how many relays each seed has; the default draws a small cluster")
 	file   = flag.String("scenario", "", "a scenario file for TestScenario")
 	sound  = flag.Bool("sound", false, "give every invented meeting sound")
@@ -26,9 +25,6 @@ var (
 	harsh  = flag.Bool("harsh", false, "add stutters, throttles and policers")
 	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
 )
-
-// seedsPerCore take about a minute under the race detector.
-const seedsPerCore = 8
 
 func invented(t testing.TB, seed uint64, size invent.Size) *scenario.Scenario {
 	t.Helper()
@@ -41,7 +37,14 @@ func invented(t testing.TB, seed uint64, size invent.Size) *scenario.Scenario {
 	if err != nil {
 		t.Fatalf("seed %d: %v\n%s", seed, err, text)
 	}
-	for i := 0; *sound && i < len(s.Meetings); i++ {
+	if *sound {
+		return withSound(s)
+	}
+	return s
+}
+
+func withSound(s *scenario.Scenario) *scenario.Scenario {
+	for i := range s.Meetings {
 		s.Meetings[i].Audio = scenario.Audio{Rate: 32 * units.Kbps, Voices: 3, Murmur: 0.1}
 	}
 	return s
@@ -55,9 +58,6 @@ func run(s *scenario.Scenario) *sim.Result {
 }
 
 func seedRange(t *testing.T) (first, last uint64) {
-	if *seeds == "" {
-		return 1, uint64(seedsPerCore * runtime.GOMAXPROCS(0))
-	}
 	switch count, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); {
 	case count == 1:
 		last = first
@@ -89,31 +89,31 @@ func (all *totals) add(t *testing.T, seed uint64, result *sim.Result) {
 	if again := result.Links.SecondArrivals; again > 0 {
 		t.Logf("seed %d: %d packets reached a relay that had sent them on", seed, again)
 	}
-	if failure := result.Failure(); failure != "" {
+	if result.Failure() != "" {
 		all.failed++
-		t.Errorf("seed %d fails; replay it with -run TestSeeds -seeds %d -relays %d -sound=%t -thin=%t -harsh=%t -story\n%s", seed, seed, *relays, *sound, *thin, *harsh, failure)
 	}
 }
 
+// TestSeeds runs the modes that it has flags for. With -seeds it runs those seeds once, as the flags say.
 func TestSeeds(t *testing.T) {
-	first, last := seedRange(t)
-	all := totals{promises: map[string]audit.Tally{}}
-	var taken atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
-				all.add(t, seed, run(invented(t, seed, invent.Size{Relays: *relays, Thin: *thin})))
-			}
-		})
+	if *seeds != "" {
+		sweepWithTotals(t, "plain")
+		return
 	}
-	workers.Wait()
+	for _, name := range []string{"plain", "sound", "thin", "harsh"} {
+		t.Run(name, func(t *testing.T) { sweepWithTotals(t, name) })
+	}
+}
+
+func sweepWithTotals(t *testing.T, name string) {
+	all := totals{promises: map[string]audit.Tally{}}
+	sweep(t, name, func(seed uint64, result *sim.Result) { all.add(t, seed, result) })
 	t.Logf("%d seeds, %d steps, %d failed; %d copies on trunks while trees were rebuilt, in %d seeds", all.runs, all.steps, all.failed, all.copies, all.withCopies)
-	for _, name := range sim.PromiseNames {
-		tally := all.promises[name]
-		t.Logf("%-16s checked %11d times, broken in %d seeds", name, tally.Checked, tally.Violations)
-		if tally.Checked == 0 && *seeds == "" && name != sim.KeepsRunning {
-			t.Errorf("no seed exercised %s", name)
+	for _, promise := range sim.PromiseNames {
+		tally := all.promises[promise]
+		t.Logf("%-16s checked %11d times, broken in %d seeds", promise, tally.Checked, tally.Violations)
+		if tally.Checked == 0 && *seeds == "" && name == "plain" && promise != sim.KeepsRunning {
+			t.Errorf("no seed exercised %s", promise)
 		}
 	}
 }

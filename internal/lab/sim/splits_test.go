@@ -1,20 +1,16 @@
 package sim_test
 
 import (
-	"flag"
 	"fmt"
 	"math/rand/v2"
-	"runtime"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 
 	"trunkline/internal/lab/invent"
 	"trunkline/internal/lab/scenario"
+	"trunkline/internal/lab/sim"
 )
-
-var splitSweep = flag.Bool("splits", false, "run TestSplits on the -seeds")
 
 // split takes a seed's cluster and meetings, and deals the relays of all regions, or of two neighbours, onto the
 // sides of one partition. It returns nil for a cluster with no trunk or a thin one, and if a side stays empty.
@@ -58,24 +54,9 @@ func split(t *testing.T, seed uint64) *scenario.Scenario {
 
 // TestSplits sweeps partitions that cut through many regions at once, which TestSeeds seldom draws.
 func TestSplits(t *testing.T) {
-	if !*splitSweep {
-		t.Skip("-splits is not given")
+	var runs atomic.Uint64
+	sweep(t, "splits", func(uint64, *sim.Result) { runs.Add(1) })
+	if t.Logf("%d partitions", runs.Load()); runs.Load() == 0 {
+		t.Error("no seed made a partition")
 	}
-	first, last := seedRange(t)
-	var taken, runs atomic.Uint64
-	var workers sync.WaitGroup
-	for range runtime.GOMAXPROCS(0) {
-		workers.Go(func() {
-			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
-				if s := split(t, seed); s != nil {
-					runs.Add(1)
-					if failure := run(s).Failure(); failure != "" {
-						t.Errorf("seed %d fails\n%s", seed, failure)
-					}
-				}
-			}
-		})
-	}
-	workers.Wait()
-	t.Logf("%d partitions", runs.Load())
 }

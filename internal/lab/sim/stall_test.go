@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,7 +16,9 @@ import (
 // TestStallsCostTimeButNoRightAnswer stops every relay now and then, for any time and at any step, on top of
 // a seed's faults. It takes -seeds.
 func TestStallsCostTimeButNoRightAnswer(t *testing.T) {
-	holdUnderStalls(t, sim.EntersOnce, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate)
+	var hops atomic.Int64
+	sweep(t, "stalls", func(_ uint64, result *sim.Result) { hops.Add(result.Promises[sim.EntersOnce].Checked) })
+	wantHops(t, hops.Load())
 }
 
 // TestStallsMakeNoCopy is the part of that which no constant of the backbone can change.
@@ -24,41 +26,33 @@ func TestStallsMakeNoCopy(t *testing.T) {
 	if *seeds == "" {
 		t.Skip("TestNoTimeoutIsTooShortForOneCopy runs it")
 	}
-	holdUnderStalls(t, sim.EntersOnce, audit.NoLoops)
+	first, last := seedRange(t)
+	var hops atomic.Int64
+	t.Cleanup(func() { wantHops(t, hops.Load()) })
+	for seed := first; seed <= last; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			result := stalled(t, seed)
+			if result.ColdStart == 0 {
+				t.Skip("no link outlives such timeouts on this seed's trunks")
+			}
+			if wrong := wrongAnswers(result, sim.KeepsRunning, sim.EntersOnce, audit.NoLoops); wrong != "" {
+				t.Error(wrong)
+			}
+			hops.Add(result.Promises[sim.EntersOnce].Checked)
+		})
+	}
 }
 
-func holdUnderStalls(t *testing.T, promises ...string) {
-	t.Helper()
-	first, last := seedRange(t)
-	if *seeds == "" {
-		last /= 4
+func stalled(t *testing.T, seed uint64) *sim.Result {
+	options := sim.Options{StallEvery: []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second}[seed%3]}
+	if *story {
+		options.Log = os.Stdout
 	}
-	checked := make(chan int64, last-first+1)
-	t.Run("seed", func(t *testing.T) {
-		for seed := first; seed <= last; seed++ {
-			t.Run(fmt.Sprint(seed), func(t *testing.T) {
-				t.Parallel()
-				options := sim.Options{StallEvery: []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second}[seed%3]}
-				if *story {
-					options.Log = os.Stdout
-				}
-				result := sim.Run(invented(t, seed, invent.Size{}), options)
-				if result.ColdStart == 0 && !slices.Contains(promises, audit.AcksSurvive) {
-					t.Skip("no link outlives such timeouts on this seed's trunks")
-				}
-				for _, promise := range append([]string{sim.KeepsRunning}, promises...) {
-					if wrong := result.WrongAnswers(promise); wrong > 0 {
-						t.Errorf("%s (%d in all): %v", promise, wrong, result.Promises[promise].Examples)
-					}
-				}
-				checked <- result.Promises[sim.EntersOnce].Checked
-			})
-		}
-	})
-	var hops int64
-	for len(checked) > 0 {
-		hops += <-checked
-	}
+	return sim.Run(invented(t, seed, invent.Size{}), options)
+}
+
+func wantHops(t *testing.T, hops int64) {
 	if t.Logf("%d hops", hops); hops == 0 {
 		t.Error("no media crossed a link")
 	}

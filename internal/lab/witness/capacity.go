@@ -29,6 +29,9 @@ func (j *judge) played(n *network, but int, w window) map[hop]units.Rate {
 	crossed := map[int][]hop{} // by sender
 	for _, track := range j.records.Tracks {
 		home, far := j.homeOf(track.Sender, w.From), j.cast.Relays[track.Relay].Region
+		if home == Nowhere {
+			home = j.homeOf(track.Sender, w.To)
+		}
 		if track.Sender == but || home == Nowhere || counted[[2]int{track.Sender, far}] ||
 			!slices.ContainsFunc(track.Played[:], func(played audit.Spans) bool { return played.Touches(w.From, w.To) }) {
 			continue

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/units"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/synth"
@@ -11,8 +12,12 @@ import (
 )
 
 func listen(t *testing.T, events ...scenario.Event) (*rig, *Listener) {
-	r := newRig(t, func(s *scenario.Scenario) { s.Meetings[0].Audio.Voices, s.Events = 3, events })
+	r := newRig(t, func(s *scenario.Scenario) {
+		s.Meetings[0].Audio, s.Events = scenario.Audio{Rate: 32 * units.Kbps, Voices: 3}, events
+	})
 	l := NewListener(r.book, &r.cast.Attendees[0])
+	r.cast.Meetings[0].Opening = 0
+	l.Told(at(0), &protocol.Message{Sources: []protocol.Source{{ID: idOf(0), Kind: protocol.Microphone, Participant: "first"}}}, map[string]int{"first": 0})
 	l.Home(at(0), west1)
 	return r, l
 }
@@ -78,18 +83,21 @@ func TestSoundMustComeBackWhereThereIsAPath(t *testing.T) {
 	crash := scenario.Event{At: time.Second, Kind: scenario.Crash, Victim: "west-2"}
 	split := scenario.Event{At: time.Second, Kind: scenario.Partition, Sides: [][]string{{"east-1", "east-2"}, {"west-1", "west-2"}}}
 	for _, c := range []struct {
-		event scenario.Event
-		heard []uint32
-		words []string
+		event  scenario.Event
+		heard  []uint32
+		notice protocol.Reason
+		words  []string
 	}{
-		{crash, []uint32{1, 140}, nil},
-		{crash, []uint32{1, 160}, []string{"heard no speaker for 3.2"}},
-		{crash, []uint32{1}, []string{"heard no speaker for 4s"}},
-		{crash, []uint32{1, 5}, []string{"heard no speaker for 3.885s"}},
-		{split, []uint32{1}, nil},
+		{crash, []uint32{1, 140}, "", nil},
+		{crash, []uint32{1, 160}, "", []string{"heard no speaker for 3.2"}},
+		{crash, []uint32{1}, protocol.SourceUnreachable, []string{"heard no speaker for 4s"}},
+		{crash, []uint32{1, 5}, "", []string{"heard no speaker for 3.885s"}},
+		{split, []uint32{1}, protocol.SourceUnreachable, nil},
+		{split, []uint32{1}, "", []string{"heard no speaker"}},
 	} {
 		r, l := listen(t, c.event)
 		l.EventStarted(r.strike(0))
+		l.Notice(at(2*time.Second), idOf(0), c.notice)
 		hear(l, c.heard...)
 		l.Close(at(5 * time.Second))
 		r.finish(5 * time.Second)

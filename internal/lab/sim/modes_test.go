@@ -1,0 +1,99 @@
+package sim_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/sim"
+)
+
+// mode is one way to make a run of a seed.
+type mode struct {
+	// Its seeds are from 1 to usual, or to wide with -wide, on any machine.
+	usual, wide uint64
+	replay      string                               // the flags that select it
+	run         func(*testing.T, uint64) *sim.Result // nil for a seed that it has no use for
+	// only lists the promises that it holds the product to, for wrong answers alone. Nil means all, in full.
+	only []string
+}
+
+var modes = map[string]mode{
+	"plain": {64, 256, "-run 'TestSeeds$'", func(t *testing.T, seed uint64) *sim.Result {
+		return run(invented(t, seed, invent.Size{Relays: *relays, Thin: *thin}))
+	}, nil},
+	"sound": {16, 64, "-run 'TestSeeds$' -sound", func(t *testing.T, seed uint64) *sim.Result {
+		return run(withSound(invented(t, seed, invent.Size{})))
+	}, nil},
+	"thin": {32, 128, "-run 'TestSeeds$' -thin", func(t *testing.T, seed uint64) *sim.Result {
+		return run(invented(t, seed, invent.Size{Thin: true}))
+	}, nil},
+	"harsh": {16, 64, "-run 'TestSeeds$' -harsh", func(t *testing.T, seed uint64) *sim.Result {
+		return run(invented(t, seed, invent.Size{Harsh: true}))
+	}, nil},
+	"splits": {32, 128, "-run TestSplits", func(t *testing.T, seed uint64) *sim.Result {
+		if s := split(t, seed); s != nil {
+			return run(s)
+		}
+		return nil
+	}, nil},
+	"lag": {16, 64, "-run TestLag", func(t *testing.T, seed uint64) *sim.Result {
+		return run(lagging(t, seed))
+	}, []string{audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
+	"stalls": {16, 64, "-run TestStallsCost", stalled,
+		[]string{sim.KeepsRunning, sim.EntersOnce, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
+}
+
+// failure describes what a run broke of the mode's promises.
+func (m mode) failure(result *sim.Result) string {
+	if m.only == nil {
+		return result.Failure()
+	}
+	return wrongAnswers(result, m.only...)
+}
+
+func wrongAnswers(result *sim.Result, promises ...string) string {
+	var text strings.Builder
+	for _, promise := range promises {
+		if wrong := result.WrongAnswers(promise); wrong > 0 {
+			fmt.Fprintf(&text, "%s (%d in all): %v\n", promise, wrong, result.Promises[promise].Examples)
+		}
+	}
+	return text.String()
+}
+
+// sweep runs the -seeds in a mode, or else the mode's own but for those of open bugs, which TestOpenBugs runs.
+// It calls note with each result, from several goroutines.
+func sweep(t *testing.T, name string, note func(uint64, *sim.Result)) {
+	m := modes[name]
+	first, last := uint64(1), m.usual
+	switch {
+	case *seeds != "":
+		first, last = seedRange(t)
+	case *wide:
+		last = m.wide
+	}
+	var taken atomic.Uint64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
+				if *seeds == "" && isOpen(fmt.Sprint(name, "/", seed)) {
+					continue
+				}
+				if result := m.run(t, seed); result != nil {
+					note(seed, result)
+					if failure := m.failure(result); failure != "" {
+						t.Errorf("seed %d fails; replay it with %s -seeds %d -story, and the flags of this run\n%s", seed, m.replay, seed, failure)
+					}
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
