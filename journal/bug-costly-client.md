@@ -20,3 +20,5 @@ A resting screen's repeats are not charged, and can add 2 MB a second for each l
 
 **Tests.** `TestRTCPIsChargedForAllThatItNames`, `TestAnAggregateIsChargedForEachOfItsUnits`, `TestAFloodOfSoundDrownsNoOtherVoice`, `TestAnOffersEndlessListOfParameterSetsIsNotReadToItsEnd`.
 With real processes: `TestFeedbackWithinTheLimitStopsNobodyElse`, `TestARestingScreensReportsStopNobodyElse`, `TestManySmallParameterSetsStopNobodyElse`.
+
+`TestRandomMeetings` plays senders and viewers that lose, move and lie against real shards and a real cascade. CI runs 24 seeds and five that once failed. Seeds 0 to 7,399 were run once, and all passed.
