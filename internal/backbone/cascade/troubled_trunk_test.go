@@ -81,3 +81,33 @@ func TestATrunkIsTakenWhileBothEndsLackSomeOfTheirNeighbours(t *testing.T) {
 		t.Error("no relay runs the trunk")
 	}
 }
+
+// Both ways from a to d have fallen 1.4 s behind. The one in use then becomes costly.
+func TestATreeKeepsItsOldWayUntilALongNewOneBringsTheStream(t *testing.T) {
+	w := newWorld(t, []int{1, 1, 1, 1}, "ab", "ac", "bd", "cd")
+	w.shape("bd", 0, 0)
+	w.shape("cd", 0, 0)
+	for step := range time.Duration(7) {
+		for _, way := range [][2]int{{0, 1}, {1, 0}, {0, 2}, {2, 0}} {
+			w.trunks[way].SetShape(netem.Shape{Delay: (step + 1) * 200 * time.Millisecond})
+		}
+		w.run(400 * time.Millisecond)
+	}
+	w.run(10 * time.Second)
+	home, viewer := w.relays["a0"], w.relays["d0"]
+	home.publish(1, 1)
+	viewer.watch(protocol.Low)
+	w.run(15 * time.Second)
+	before, since := viewer.Mesh.NextHop(viewer.Mesh.Relay(home.ID)), w.now
+	costly := file("a0 b0 c0 d0", "ab", "ac", "bd", "cd")
+	costly.Trunks[before.Region+1].Cost = 2 * time.Second
+	for _, member := range w.layout.Relays() {
+		w.relays[member.Name].Mesh.Reload(w.now, costly, []cluster.Key{{1}})
+	}
+	if w.run(10 * time.Second); viewer.Mesh.NextHop(viewer.Mesh.Relay(home.ID)) == before {
+		t.Fatal("the tree has not moved")
+	}
+	if gap := viewer.longestGap(protocol.Low, since); gap > 300*time.Millisecond {
+		t.Errorf("the picture stood for %v", gap)
+	}
+}

@@ -12,7 +12,7 @@ import (
 // a while, since its cache may hold the tickets of a keyframe. Where the two ways fork, each packet's tickets go down just one of them, so the stream
 // moves between two packets, with no gap and no copy. The spans here only save bytes and keyframes.
 const (
-	// formerLinger lets the new demand reach the fork, and the old way's last packets arrive.
+	// formerLinger lets the new demand reach the fork, and the old way's last packets arrive. A long new way gets more.
 	formerLinger = time.Second
 	// flowSpan is longer than the gap between two frames, and much shorter than a link's lease.
 	flowSpan = 150 * time.Millisecond
@@ -35,6 +35,8 @@ func (n *Node) turn(now mono.Time, s *source) {
 	}
 	if home == nil || home == n.Mesh.Self() {
 		s.leaveFormer()
+	} else if parent != nil {
+		s.formerUntil = max(s.formerUntil, now.Add(n.Mesh.RoundTrip(s.tree, home)+formerLinger/2))
 	}
 	for layer := range protocol.Layer(protocol.LayerCount) {
 		st := &s.streams[layer]

@@ -142,9 +142,9 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		if peer.trunk != t || peer.mine.retired {
 			continue
 		}
-		peer.Link.SetThin(now < t.thinUntil)
 		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
+		peer.Link.SetThin(now < t.thinUntil && !withdrawn) // a last greeting cannot wait
 		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.draining, yields: outranked, unheard: m.part&^m.self.only()&^heard | m.suspects}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)

@@ -119,7 +119,7 @@ func (s *stop) relax(to *stop, roster *roster, toll func(passage) time.Duration,
 		}
 		// Some nanoseconds that are the same both ways break ties, so that tickets mostly go the way that demand comes.
 		cost += p.delay() + toll(p) + time.Duration(roster.namedFrom[s.Region]*roster.namedFrom[to.Region]%499)
-		way.delay += p.delay()
+		way.delay, way.roundTrip = way.delay+p.delay(), way.roundTrip+p.out.delay+p.back.delay
 		if way.exit < 0 {
 			way.exit = to.Region
 		}

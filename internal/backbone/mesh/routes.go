@@ -35,6 +35,8 @@ type path struct {
 	part  places
 	exit  int // the far region of the first trunk
 	delay time.Duration
+	// roundTrip is an upper bound: it has the whole seconds that delay leaves out, which may be a flap's cost or a lag.
+	roundTrip time.Duration
 	// trouble is that of the first trunk on it that has any, where the search has asked.
 	trouble *inspect.Avoided
 }

@@ -91,11 +91,21 @@ func (m *Mesh) Tree(lot Lot, speaks bool) *Tree {
 func (m *Mesh) Troubled(tree *Tree) bool { return tree != nil || m.routes.lossy }
 
 // Parent is NextHop in a tree.
-func (m *Mesh) Parent(tree *Tree, home *Relay) *Peer {
+func (m *Mesh) Parent(tree *Tree, home *Relay) *Peer { return m.nextHop(m.towards(tree), home) }
+
+func (m *Mesh) towards(tree *Tree) *atlas {
 	if tree == nil {
-		return m.NextHop(home)
+		return &m.routes.paths
 	}
-	return m.nextHop(&tree.towards, home)
+	return &tree.towards
+}
+
+// RoundTrip is at least how long a demand takes to reach a home in a tree, and its media to come back. It is zero with no path.
+func (m *Mesh) RoundTrip(tree *Tree, home *Relay) time.Duration {
+	if path := m.towards(tree).to(home); path != nil {
+		return path.roundTrip
+	}
+	return 0
 }
 
 // Ways is Peer.Ways in a tree.
@@ -126,11 +136,7 @@ func (m *Mesh) Avoids(tree *Tree, home *Relay) *inspect.Avoided {
 		}
 		return nil
 	})
-	taken := &m.routes.paths
-	if tree != nil {
-		taken = &tree.towards
-	}
-	if best, is := shortest.to(home), taken.to(home); best != nil && is != nil && (best.exit != is.exit || best.delay != is.delay) {
+	if best, is := shortest.to(home), m.towards(tree).to(home); best != nil && is != nil && (best.exit != is.exit || best.delay != is.delay) {
 		return best.trouble
 	}
 	return nil
