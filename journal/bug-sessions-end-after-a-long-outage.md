@@ -6,7 +6,8 @@ A cell had no majority for over two minutes. When it was back, every connected s
 
 **Fix.** A relay's age stands still while most of its cell is silent, so nothing expires in a cell that is not running.
 A holder that was cut off from a running cell finds its record run out. If it is in use, and finds no tombstone or rival, it copies the session to a new key.
-The old key is not revived, since its tombstone may have been forgotten. A copy is in use if its original was, or the second outage would end it.
+The old key is not revived, since its tombstone may have been forgotten. At first it led to the copy, which brought back the tokens of a session that had left while its old relay slept.
+Now it does so only within 4 minutes of the last confirmation. A copy is in use if its original was, or the second outage would end it.
 
 **Tests.** `session/outage_test.go`, and `TestSessionsThroughLongOutagesAndReloads`.
 

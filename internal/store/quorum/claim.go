@@ -49,24 +49,25 @@ func (n *Node) patience(h *Holder) time.Duration {
 
 // claim is the first phase: a majority promises the holder's epoch and tells what it holds.
 type claim struct {
-	began    mono.Time
-	held     epoch          // under which the holder has written, if this is not its first claim
-	rival    epoch          // for whom the holder stands back, if it does
-	buried   [MaxCell]epoch // the rival whose tombstone each member has saved
-	best     entry
-	age      age            // the highest among those who answered
-	heard    uint8          // a bit for each member that has told what it holds
-	unsure   uint8          // and for each whose word did not count yet, when it last did
-	promises [MaxCell]entry // what each member held, by its latest answer that counted
-	ages     [MaxCell]age   // and its age then
-	offered  entry
+	began     mono.Time
+	confirmed mono.Time      // the holder, before that
+	held      epoch          // under which the holder has written, if this is not its first claim
+	rival     epoch          // for whom the holder stands back, if it does
+	buried    [MaxCell]epoch // the rival whose tombstone each member has saved
+	best      entry
+	age       age            // the highest among those who answered
+	heard     uint8          // a bit for each member that has told what it holds
+	unsure    uint8          // and for each whose word did not count yet, when it last did
+	promises  [MaxCell]entry // what each member held, by its latest answer that counted
+	ages      [MaxCell]age   // and its age then
+	offered   entry
 }
 
 // value copies the best value, which a better one would overwrite.
 func (c *claim) value() Value { return Value{c.best.value.Rank, bytes.Clone(c.best.value.Data)} }
 
 func (n *Node) startClaim(now mono.Time, h *Holder) {
-	h.claim, h.round = &claim{began: now}, round{}
+	h.claim, h.round = &claim{began: now, confirmed: h.confirmed}, round{}
 	if h.entry.version > 0 {
 		h.claim.held = h.entry.epoch
 	}
@@ -108,11 +109,18 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 	}
 	h.offer()
 	live := c.best.liveAt(c.age)
-	outlived := !live && h.outlives(now)
-	n.endClaim(now, h, live || outlived, gone)
-	if outlived {
-		h.lose()
+	if !live && h.outlives(now) {
+		n.goOnAlone(now, h)
+		return
 	}
+	n.endClaim(now, h, live, gone)
+}
+
+// goOnAlone ends a claim whose record is of no more use, and has the holder's value copied.
+func (n *Node) goOnAlone(now mono.Time, h *Holder) {
+	h.mayHaveEnded = !h.established || now.Sub(h.claim.confirmed) > Retention-Lease
+	n.endClaim(now, h, true, nil)
+	h.lose()
 }
 
 // outlives reports whether a holder goes on though its record has run out, or is void. Its client has stayed, and only the

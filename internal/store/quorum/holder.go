@@ -59,7 +59,8 @@ type Holder struct {
 	confirmed  mono.Time // a majority still accepted the epoch after this
 	saved      Value     // the last one acknowledged, or found by a claim
 
-	wrote bool // entry has a value of its own, not one that it found
+	mayHaveEnded bool // it is lost, and may have missed a tombstone
+	wrote        bool // entry has a value of its own, not one that it found
 
 	seated, active, established, inUse, hasty, lost, detached, leaving, forwarding bool
 	closed                                                                         error

@@ -38,10 +38,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		n.resolve(now, rep) // first, since a record that this voids must not take the write
 	}
 	if rep != nil && (asked.compare(rep.promised) < 0 || m.kind == kindPrepare && asked.yieldsTo(rep.promised)) {
-		p.outbox.add(&message{kind: kindRefused, key: m.key, promised: rep.promised})
-		if e := &rep.entry; e.ended && !e.forwards() && e.epoch == rep.promised && rep.doubt == nil {
-			n.disk.whenSaved(p, &message{kind: kindRefused, key: m.key, promised: rep.promised, last: true})
-		}
+		n.refuse(p, rep)
 		return
 	}
 	if m.kind == kindAccept {
@@ -62,17 +59,24 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	n.resolve(now, rep)
 
 	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket}
-	if m.kind == kindPrepare {
-		answer.kind, answer.entry = kindPromised, rep.entry
-	}
 	counts := rep.doubt == nil && (rep.whole || n.recovered(&rep.cell))
-	answer.unsure = !counts && m.kind == kindPrepare
+	if m.kind == kindPrepare {
+		answer.kind, answer.entry, answer.unsure = kindPromised, rep.entry, !counts
+	}
 	if !counts || repeat && m.kind == kindPrepare && !n.disk.clean() {
 		p.outbox.add(&answer) // what we hold is of use at once, even if our word is not
 	}
 	answer.counts = counts
 	if counts {
 		n.disk.whenSaved(p, &answer)
+	}
+}
+
+// refuse tells of the epoch that was promised instead, and then of its tombstone, if it has left one.
+func (n *Node) refuse(p *peer, rep *replica) {
+	p.outbox.add(&message{kind: kindRefused, key: rep.key, promised: rep.promised})
+	if e := &rep.entry; e.ended && !e.forwards() && e.epoch == rep.promised && rep.doubt == nil {
+		n.disk.whenSaved(p, &message{kind: kindRefused, key: rep.key, promised: rep.promised, last: true})
 	}
 }
 

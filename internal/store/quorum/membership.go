@@ -72,15 +72,18 @@ func (n *Node) abandon(now mono.Time, h *Holder) {
 	case c.best.ended && !c.best.void():
 		n.close(h, ErrEnded)
 	default:
-		n.endClaim(now, h, true, nil)
-		h.lose()
+		n.goOnAlone(now, h)
 	}
 }
 
-// Forward ends a record that has been handed over. A resume that comes to it is led to the copy.
+// Forward ends a record that has been handed over. A resume that comes to it is led to the copy, unless that might undo an end.
 func (n *Node) Forward(now mono.Time, h, successor *Holder, done Done) {
 	h.forwarding, successor.inUse = true, successor.inUse || h.inUse
-	n.endWith(now, h, Value{Data: successor.cell.Append(pack.Writer{}.Fixed(successor.key[:]))}, done)
+	var way Value
+	if !h.mayHaveEnded {
+		way.Data = successor.cell.Append(pack.Writer{}.Fixed(successor.key[:]))
+	}
+	n.endWith(now, h, way, done)
 }
 
 func (e *entry) forwards() bool { return e.ended && len(e.value.Data) > 0 }

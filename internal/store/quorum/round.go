@@ -229,8 +229,7 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 		return
 	}
 	for len(h.operations) > 0 && h.operations[0].since <= reached {
-		h.saved, h.established = h.operations[0].value, true
-		n.noteSaved(h, h.saved)
+		n.noteSaved(h, h.operations[0].value)
 		h.finish(h.saved, h.operations[0].err)
 	}
 	if reached < h.round.since {
@@ -245,8 +244,8 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 }
 
 func (n *Node) noteSaved(h *Holder, value Value) {
+	h.saved, h.established = value, true
 	if h.cell.size == 2 {
-		h.saved = value
 		n.replica.get(h.key).share(value)
 	}
 }
