@@ -11,4 +11,4 @@ The seeded test found two more causes: answers made before a skip left with the 
 **Tests.** `quorum/age_test.go`, and `TestSessionsThroughLongOutagesAndReloads`.
 
 **Cost.** One more field in the header, which older relays skip. They still age on a leap.
-If most of a cell restart with the changed file at once, and hear the older region before each other, their sessions still expire.
+A relay that starts ignores an older fellow of none of its records until it has met their cells, for at most two minutes.

@@ -49,6 +49,22 @@ func (n *Node) upToDate(now mono.Time, cell *Cell) bool {
 	return now <= n.ageStops && heard >= cell.majority() && n.recovered(cell)
 }
 
+// mustWait reports whether a fellow member cannot be listened to yet. It would have this relay leap, and only the cells
+// on the disk can tell whether that is time that they have run. They are awaited for at most a Lease after the start.
+func (n *Node) mustWait(now mono.Time, p *peer, h *header) bool {
+	if p.merge == nil || now > n.started.Add(Lease) || h.age <= n.age(now)+ageOf(leaseSlack) {
+		return false
+	}
+	waits := false
+	for cell := range n.loaded {
+		if cell.has(p.id) {
+			return false
+		}
+		waits = waits || !n.recovered(&cell) && !n.depleted(&cell)
+	}
+	return waits
+}
+
 // followAge leaps to a fellow member's age, if that is ahead.
 func (n *Node) followAge(now mono.Time, p *peer, h *header) {
 	own := n.age(now)

@@ -168,5 +168,8 @@ func (n *Node) load(now mono.Time, saved [][]byte) error {
 	n.partial = len(saved) == 0 || n.replica.get(partialKey) != nil
 	n.replica.remove(partialKey)
 	n.forget(now)
+	for rep := range n.replica.all() {
+		n.loaded[rep.cell] = true
+	}
 	return nil
 }

@@ -51,9 +51,11 @@ type Config struct {
 // Node is one relay's part. After any call, call Poll. The callbacks given to it must not call it.
 type Node struct {
 	config   Config
-	cell     Cell   // for the records created here
-	nextCell Cell   // which the layout gives; see changeCell
-	cells    []Cell // all of the layout's that have this relay
+	cell     Cell          // for the records created here
+	nextCell Cell          // which the layout gives; see changeCell
+	cells    []Cell        // all of the layout's that have this relay
+	loaded   map[Cell]bool // those of the records that were on the disk
+	started  mono.Time
 	boot     uint32
 	partial  bool // it started with no log, and may still lack records that it had
 	doubts   bool // about some of those that it has, when it last looked
@@ -96,6 +98,8 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 		ticketZero:     ticket(config.Random.Uint64() >> 1),
 		ageZero:        now,
 		ageStops:       now.Add(reachSpan),
+		started:        now,
+		loaded:         map[Cell]bool{},
 		disturbed:      now,
 		peerByID:       map[cluster.RelayID]*peer{},
 		nextSweep:      now.Add(time.Duration(config.Random.Int64N(int64(sweepInterval)))),
@@ -136,6 +140,9 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 		return err
 	}
 	p := n.peer(now, from)
+	if n.mustWait(now, p, &h) {
+		return nil
+	}
 	if h.pieces > 0 {
 		body = p.assembler.add(&h, body)
 	}

@@ -55,7 +55,8 @@ func TestAResumeIsNotRefusedEarlyWhileAMajorityIsOnlySlow(t *testing.T) {
 		w := runningWorld(t, 3)
 		c, home := w.join(w.relays[0], "view"), w.relays[1]
 		for _, r := range w.relays {
-			r.diskDelay = 700 * time.Millisecond
+			r.diskFull = true
+			w.after(1200*time.Millisecond, func() { r.diskFull = false })
 		}
 		c, resume := c.resumeOn(home)
 		c.begin(func(n *Node, now mono.Time, _ Done) { n.Hasten(now, c.holder) })

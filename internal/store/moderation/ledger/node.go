@@ -116,7 +116,8 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	n.clocks = slices.DeleteFunc(n.clocks, func(c clock) bool { return !slices.Contains(n.others, c.of) })
 	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
 	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
-	if n.hear(self.ID, n.word()); n.start.news {
+	n.hear(self.ID, n.word())
+	if n.start.news {
 		n.weigh(n.book.now)
 	}
 }
@@ -156,7 +157,8 @@ func (n *Node) learn(ruling Ruling) {
 
 // take learns a ruling from its issuer, and tells it so: once that is on disk, if it is to be kept here.
 func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling) {
-	if n.learn(ruling); n.book.expired(&ruling) {
+	n.learn(ruling)
+	if n.book.expired(&ruling) {
 		return
 	}
 	hash := ruling.position().hash
