@@ -176,7 +176,7 @@ func (g *Governor) Measure(sample Sample) {
 	case !limited && g.given > 0 && g.calmFor >= riseEvery:
 		g.rise()
 	}
-	g.cutIfLate()
+	g.cutIfLate(sample.Late)
 }
 
 // rise takes back some of what was given up with no quota.
@@ -190,7 +190,12 @@ func (g *Governor) rise() {
 	g.calmFor, g.awakeFor = 0, 0
 }
 
-func (g *Governor) cutIfLate() {
+// cutIfLate does not wait for the cause of stops that freeze every picture.
+func (g *Governor) cutIfLate(late time.Duration) {
+	if g.span.stop > 0 && late >= stallLength && g.lateFor > crowdedBurst && g.dealt() > baseLayers+rounding {
+		g.deal(baseLayers)
+		g.cutAt = g.last.at
+	}
 	burst := burstLength
 	if g.Crowded() {
 		burst = crowdedBurst
@@ -241,7 +246,7 @@ func (g *Governor) isDenied(sample Sample) bool {
 	}
 	lasted := g.last.at.Sub(g.quota.from.at)
 	denied := time.Duration(float64(lasted) * (1 - g.last.coresSince(g.quota.from)/(g.need*float64(g.Share()))))
-	return denied > 3*mostDenied || g.quota.beatsMissing() <= 0 && (denied > mostDenied || sample.Awake == 1 && g.lateFor > burstLength/3)
+	return denied > 3*mostDenied || g.quota.beatsMissing() <= 0 && (denied > mostDenied || sample.Awake == 1 && (g.lateFor > burstLength/3 || sample.Late > longStop))
 }
 
 // fitQuota follows news of the limit. Only a probe shows room for more.

@@ -276,3 +276,16 @@ func TestAQuotaThatWasChanceIsGivenUp(t *testing.T) {
 		t.Errorf("after a second of stops off the beat it believes in a quota of %.2f, and gives up %v", r.Limit(), r.Share().Step())
 	}
 }
+
+func TestARushOfWorkUnderAMildQuotaIsMetAtOnce(t *testing.T) {
+	for name, stopped := range map[string]func(time.Duration) bool{
+		"on the beat":  func(at time.Duration) bool { return at%period >= 28*ms },
+		"off the beat": func(at time.Duration) bool { return at%(130*ms) >= 36*ms },
+	} {
+		r := newRelay(0.2)
+		r.stopped, r.need = stopped, 0.9
+		if r.run(900 * ms); r.Share().Step() < HighLayer {
+			t.Errorf("stopped %s, it runs %v late and gives up %v", name, r.worst, r.Share().Step())
+		}
+	}
+}
