@@ -38,8 +38,12 @@ func TestACrowdedRelayMovesNobodyForBalance(t *testing.T) {
 	if r.run(5 * time.Second); r.moves > 0 {
 		t.Errorf("%d moves", r.moves)
 	}
-	r.states[0].Crowded = false
-	if r.run(5 * time.Second); r.moves == 0 {
-		t.Error("nobody moves once it has room")
+	r.states[0].Overloaded = true
+	if r.run(5 * time.Second); r.moves == 0 || r.moves > 20 {
+		t.Errorf("%d moves once it is overloaded too", r.moves)
+	}
+	r.states[0].Crowded, r.states[0].Overloaded = false, false
+	if r.run(10 * time.Second); r.moves < 80 {
+		t.Errorf("%d moves once it has room", r.moves)
 	}
 }

@@ -145,10 +145,12 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 			b.config.Send(relay.ID, tagged.Writer{}.Uint(reportAttendees, uint64(latest.attendees)).Bool(reportRoom, latest.room).Uint(reportSpare, uint64(spare-absent)))
 		}
 	}
-	if b.shortOfCPU(now) {
+	switch short := b.shortOfCPU(now); {
+	case short && b.crowded: // a move costs CPU, and on one machine frees none
+		return 1
+	case short:
 		return min(int(math.Ceil(moveShare/2*float64(self.Attendees))), mostMoves)
-	}
-	if b.crowded { // a move costs CPU, and may free none
+	case b.crowded:
 		return 0
 	}
 	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
