@@ -14,9 +14,9 @@ import (
 func TestRoutesLeaveATrunkWhoseDelayClimbs(t *testing.T) {
 	w := newWorld(t, []int{1, 1, 1}, "ab", "bc", "ac")
 	w.run(3 * time.Second)
-	for step := range time.Duration(4) {
+	for delay := 230 * time.Millisecond; delay < time.Second; delay += 200 * time.Millisecond {
 		for _, way := range [][2]int{{0, 1}, {1, 0}} {
-			w.trunks[way].SetShape(netem.Shape{Delay: 230*time.Millisecond + step*200*time.Millisecond})
+			w.trunks[way].SetShape(netem.Shape{Delay: delay})
 		}
 		w.run(400 * time.Millisecond)
 	}
@@ -28,13 +28,13 @@ func TestRoutesLeaveATrunkWhoseDelayClimbs(t *testing.T) {
 
 // The far gateway sends until it hears of the close. The tickets of those packets are spent, so nobody can send them again.
 func TestMediaThatIsOnItsWayWhenALinkClosesIsTaken(t *testing.T) {
-	for try := range time.Duration(4) {
+	for try := range 4 {
 		w := newWorld(t, []int{1, 1}, "ab")
 		w.shape("ab", 0, 0)
 		home, viewer := w.relays["a0"], w.relays["b0"]
 		home.publish(1, 1)
 		viewer.watch(protocol.High)
-		w.run(3*time.Second + try*9*time.Millisecond)
+		w.run(3*time.Second + time.Duration(try)*9*time.Millisecond)
 		since := w.now
 		home.gated = true
 		viewer.Mesh.Close(w.now)
@@ -87,9 +87,9 @@ func TestATreeKeepsItsOldWayUntilALongNewOneBringsTheStream(t *testing.T) {
 	w := newWorld(t, []int{1, 1, 1, 1}, "ab", "ac", "bd", "cd")
 	w.shape("bd", 0, 0)
 	w.shape("cd", 0, 0)
-	for step := range time.Duration(7) {
+	for delay := 200 * time.Millisecond; delay <= 1400*time.Millisecond; delay += 200 * time.Millisecond {
 		for _, way := range [][2]int{{0, 1}, {1, 0}, {0, 2}, {2, 0}} {
-			w.trunks[way].SetShape(netem.Shape{Delay: (step + 1) * 200 * time.Millisecond})
+			w.trunks[way].SetShape(netem.Shape{Delay: delay})
 		}
 		w.run(400 * time.Millisecond)
 	}

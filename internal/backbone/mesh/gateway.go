@@ -144,7 +144,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		}
 		peer.Link.SetOverlap(t.legacy.Measured)
 		withdrawn := peer.mine.offer && peer != t.chosen
-		peer.Link.SetThin(now < t.thinUntil && !withdrawn) // a last greeting cannot wait
+		peer.Link.SetThin(now < t.thinUntil)
 		mine := greeting{claimant: claimant{m.part, m.reach}, holds: true, draining: m.draining, yields: outranked, unheard: m.part&^m.self.only()&^heard | m.suspects}
 		mine.offer = peer == t.chosen && (peer.mine.offer || vacant && !m.mustWait(now, peer))
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
@@ -158,14 +158,20 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 			m.sendGreeting(peer)
 			m.activate(now, peer)
 		}
-		if withdrawn && mine.spurns {
-			peer.Link.Flush(now) // or that part would keep its other trunks until it had dialled again
-		}
 		if withdrawn {
-			m.hangUp(now, peer)
-			m.farewells = append(m.farewells, farewell{peer.Link, firstRepeat, now.Add(firstRepeat)})
+			m.withdraw(now, peer, mine.spurns)
 		}
 	}
+}
+
+// withdraw takes an offer back. A part that is spurned is told so first, or it would keep its other trunks until it had dialled again.
+func (m *Mesh) withdraw(now mono.Time, peer *Peer, spurned bool) {
+	if spurned {
+		peer.Link.SetThin(false)
+		peer.Link.Flush(now)
+	}
+	m.hangUp(now, peer)
+	m.farewells = append(m.farewells, farewell{peer.Link, firstRepeat, now.Add(firstRepeat)})
 }
 
 // gatherPairs reads the part's reports, and notes when a gateway stops.
