@@ -35,7 +35,7 @@ func TestAPictureGoesOnAfterAReloadThatReusesANumber(t *testing.T) {
 }
 
 func TestAReloadThatReusesANumberEndsNoLink(t *testing.T) {
-	known.Bug(t, "bug-reused-number-ends-links.md", "lost a link", func(t *testing.T) {
+	known.Bug(t, "bug-reused-number-ends-links", "lost a link", func(t *testing.T) {
 		if lost := replaceRelaysUntilNumbersRunOut(t).logged("link lost"); len(lost) > 0 {
 			t.Errorf("%s lost a link", strings.Join(lost, " and "))
 		}
