@@ -44,6 +44,7 @@ type slot struct {
 	seatedAt    mono.Time       // when it got its source
 	changedAt   mono.Time       // when its source or target last changed
 	shedAt      mono.Time       // when it last had no target
+	lackAt      mono.Time       // see lacking
 	told        status
 	toldThinned bool
 
@@ -75,7 +76,7 @@ func (s *slot) take(now mono.Time, src *source) {
 	s.source, s.seat = src, len(src.seats)
 	src.seats = append(src.seats, seat{slot: s, place: s.client.place})
 	s.progress = s.client.progressOf(src.key.ID)
-	s.seatedAt, s.changedAt, s.frameAt, s.told, s.toldThinned = now, now, 0, status{}, false
+	s.seatedAt, s.changedAt, s.frameAt, s.lackAt, s.told, s.toldThinned = now, now, 0, 0, status{}, false
 }
 
 func (s *slot) vacate() {

@@ -82,7 +82,7 @@ func (s *slot) status(now mono.Time) status {
 // playStatus is that of a source which the client could be sent.
 func (s *slot) playStatus(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
-	waited := now.Sub(s.changedAt)
+	waited := s.lacking(now)
 	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > stalledAfter
 	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
