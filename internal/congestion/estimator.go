@@ -131,7 +131,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.baseline.add(now, report.fastest)
 	queued := report.fastest.delay-e.baseline.delay >= standingQueue
 	e.smoothLoss(now, report, queued)
-	e.queue.brims = e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
+	e.queue.brims = !e.trunk.surveyed && e.holds >= shallowQueue && e.holds < deepQueue && report.fastest.delay-e.baseline.delay >= e.holds/3+e.jitter.mean/2
 	e.updated = now
 	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
@@ -145,6 +145,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.heedQueue(now, queued)
 	e.heedLoss(now, report.lost > 0)
 	e.heedDelay(now)
+	e.followSurvey(now)
 	return e.Budget() != before
 }
 
@@ -176,7 +177,7 @@ func (e *Estimator) Budget() Budget {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
 		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if e.Crowded() || e.hasRival() {
+	if e.Crowded() || e.hasRival() || e.updated < e.trunk.survey.basesUntil {
 		budget.Reserve = 1
 	}
 	return budget

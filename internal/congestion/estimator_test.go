@@ -138,7 +138,8 @@ func overflowEnds(moments []moment) float64 {
 	return 0
 }
 
-func lowered(m moment) bool { return m.used < m.full }
+// lowered leaves out a new trunk's survey, which TestANewTrunkCarriesOnlyBaseLayersUntilItIsSurveyed bounds.
+func lowered(m moment) bool { return m.used < m.full && !m.surveying }
 
 func share(moments []moment, holds func(moment) bool) float64 {
 	return float64(len(moments)-len(slices.DeleteFunc(slices.Clone(moments), holds))) / float64(len(moments))

@@ -53,7 +53,7 @@ func (e *Estimator) Limit(told Legacy) Legacy {
 func (e *Estimator) Inherit(now mono.Time) {
 	if !e.trunk.surveyed {
 		e.Survey()
-		e.search, e.prober = search{at: now, gap: 2 * searchGap}, prober{}
+		e.search, e.prober, e.trunk.survey = search{at: now, gap: 2 * searchGap}, prober{}, survey{}
 	}
 }
 

@@ -68,6 +68,7 @@ type moment struct {
 	held                 time.Duration // the longest wait for the pacer
 	switches             int
 	paced                bool
+	surveying            bool
 }
 
 const momentLength = 100 * ms
@@ -190,6 +191,7 @@ func (s *simulation) run() {
 		}
 		m := s.moment()
 		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
+		m.surveying = s.estimator.updated < s.estimator.trunk.survey.basesUntil
 		m.paced = m.paced || s.control.PacingRate() < units.Unlimited
 	}
 }

@@ -163,6 +163,8 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 			return
 		}
 		passage.rate = units.Unlimited // too little was lost to give one
+	} else {
+		passage.rate = h.fullRate(first, l.last)
 	}
 	// A bucket that is smaller than a frame passes less of bursts than its rate.
 	rate := min(max(passage.rate, minCapacity), e.usable(), max(e.demand.Used.Times(wideRoom), holdRate))

@@ -50,3 +50,13 @@ func (h *history) passage(first, last int64) passage {
 	p.loss, p.unheard = float64(missing)/float64(max(1, count-unknown)), 4*unknown > count
 	return p
 }
+
+// fullRate is the rate of the passage between two losses. The first may have been a random one, before a policer's
+// tokens ran out. So the later half counts instead if it surely passed less.
+func (h *history) fullRate(first, last int64) units.Rate {
+	whole, half := h.passage(first, last), h.passage((first+last)/2, last)
+	if later := h.passage(half.firstLoss, half.lastLoss); half.holes >= 2*tailHoles && later.span > 0 && later.rate < whole.rate.Times(apart) {
+		return h.fullRate(half.firstLoss, half.lastLoss)
+	}
+	return whole.rate
+}

@@ -25,7 +25,7 @@ type queue struct {
 	drain float64    // share of the capacity that is left free; zero when there is no such queue
 	wait  micros     // the latest that was seen
 	found units.Rate // the capacity when it first stood
-	// brims says that a shallow queue is filling. It would overflow before it had stood for a window.
+	// brims says that a last mile's shallow queue is filling. It would overflow before it had stood for a window.
 	brims bool
 }
 

@@ -119,6 +119,8 @@ func (e *Estimator) clears(t *train) bool {
 		return t.least >= e.needed().Times(apart)
 	case unmeasured:
 		return t.least >= thinRate
+	case maybePoliced:
+		return !t.cut || e.search.guess >= mostPoliced/2
 	case manyLosses: // its tail must have been well above the load, and above the pace of keyframes if its head had no room
 		return 3*e.search.guess >= 2*min(e.demand.Used, e.usable()) && (!t.cut || e.search.guess > cmp.Or(e.capacity, max(e.needed(), thinRate/2)))
 	}
@@ -158,9 +160,10 @@ func (e *Estimator) acquit(now mono.Time, t *train) {
 		e.loss.acquit(now, &e.history)
 	case maybePoliced:
 		e.trunk.proved = max(e.trunk.proved, t.least)
+		e.deepenSurvey(now, t)
 	case unmeasured:
 		e.trunk.proved = t.least // a policer has let that through on its tokens
-		e.doubt(now, search{cause: maybePoliced, guess: wideRate, head: usualBucket, pace: units.Unlimited})
+		e.surveyBucket(now, usualBucket)
 	}
 	if e.capacity != 0 && e.demand.Next != 0 && t.least > e.capacity.Times(1/apart) { // it may have room for more
 		e.prober.dueAt = now

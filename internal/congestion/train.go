@@ -89,7 +89,7 @@ func (e *Estimator) readTail(t *train, first, end, last int64) {
 	case tail.unheard:
 		t.outcome = unheard
 	case full:
-		rate := dropped.rate.Times(1 / (1 - e.loss.usual))
+		rate := h.fullRate(steady.firstLoss, steady.lastLoss).Times(1 / (1 - e.loss.usual))
 		unsure := rate.Times(0.5 / float64(steady.lastLoss-steady.firstLoss))
 		// No queue is shown if tokens let the head through, or if a pause and not a full queue delayed the tail.
 		t.waited = max(0, dropped.least-e.baseline.delay)

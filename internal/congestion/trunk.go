@@ -28,6 +28,7 @@ const (
 // trunkCare is the extra care for a link that many people depend on.
 type trunkCare struct {
 	surveyed   bool
+	survey     survey
 	inUse      bool       // since Survey it has been given a demand, so no longer stands by for another link
 	proved     units.Rate // by a long train, on a link that has shown no limit
 	loaded     bool       // it has carried wideRate
@@ -35,17 +36,6 @@ type trunkCare struct {
 	loadAt     mono.Time
 	largeAt    mono.Time // when a large packet was last sent
 	rivalUntil mono.Time // zero unless the link may be shared
-}
-
-// Survey makes e look for a thin link before traffic overflows it: now with trains of padding, and from
-// then on in the time that large packets take. Only the first call counts.
-func (e *Estimator) Survey() {
-	if !e.trunk.surveyed {
-		// Until now it may have carried only heartbeats, and taken another link's queue for its own.
-		e.trunk.surveyed, e.capacity, e.queue, e.crowd, e.bucket = true, 0, queue{}, crowd{}, bucket{}
-		e.doubt(e.updated, search{cause: unmeasured, guess: wideRate, pace: holdRate})
-		e.search.at, e.prober.dueAt = 0, 1
-	}
 }
 
 // Checking reports whether the link is being measured, so that SuspectBucket has to wait.

@@ -22,7 +22,13 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 		m.Close(now)
 		m.upper.Renumbered()
 	}
+	known := m.trunks
 	m.loadLayout(layout)
+	for _, t := range m.trunks {
+		if !slices.Contains(known, t) { // trees wait as for one that returns, which outlasts its survey
+			t.cost.lastDown = now
+		}
+	}
 	for _, peer := range slices.Clone(m.peers) {
 		if peer.gone || peer.trunk != nil && !slices.Contains(m.trunks, peer.trunk) {
 			m.hangUp(now, peer)
