@@ -243,7 +243,7 @@ func (l *loop) adopt(e economy) {
 }
 
 // Load is how busy the shards are, as a share of the cores that they may use. It counts clients from
-// the moment that they are attached, at what the others have cost. It is at least 1 while its clients' layers are given up.
+// the moment that they are attached, at what the others have cost. It is at least 1 while the relay is overloaded, unless it has neither clients nor a quota.
 func (p *Pool) Load() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -255,7 +255,7 @@ func (p *Pool) Load() float64 {
 	attached := float64(p.attached())
 	load := busy / p.cores * min(max(attached/max(measured, 1), 1), mostGrowth)
 	switch {
-	case p.economy.overloaded && attached > 0:
+	case p.economy.overloaded && (attached > 0 || p.economy.limit > 0):
 		return max(load, 1)
 	case p.economy.crowded: // its loops' time is mostly waiting, and no measure of its work
 		return crowdedLoad

@@ -98,13 +98,19 @@ func (n *Node) lacksCPU(join *protocol.Message) bool {
 	return join.Resume == "" && !join.Again && n.config.Shards.Load() > maxLoad
 }
 
+// takesSenders is true for longer, since a sender costs little and everybody watches it. But a relay that is out of CPU
+// of its own would stall it for them all, where another may not.
+func (n *Node) takesSenders() bool {
+	return n.config.Shards.Load() < fullLoad || n.config.Shards.Crowded()
+}
+
 // admit counts a join at the moment that it is accepted.
 func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watches bool) *refusal {
 	count, who := &n.senders, holder{claims.Meeting, claims.Subject}
 	if watches {
 		count = &n.watchers
 	}
-	if watches && n.lacksCPU(join) { // a sender costs little, and everybody watches it
+	if n.lacksCPU(join) && (watches || !n.takesSenders()) {
 		return refusedOverloaded
 	}
 	if why := n.obstacle(count, join.LastResort); why != nil {

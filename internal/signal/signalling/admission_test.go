@@ -21,15 +21,23 @@ func TestAnOverloadedRelayRefusesOnlyNewAttendees(t *testing.T) {
 		w.join(w.token(strconv.Itoa(n)), "stored").want(1, "")
 	}
 	w.joinWith(protocol.Message{Token: w.token("again"), Again: true}).want(1, "")
-	for slots, reason := range []protocol.Reason{"", protocol.Overloaded} {
-		offer := must(rtc.NewOffer(identity, rtc.Shape{VideoSlots: slots, Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}}))
-		w.joinWith(protocol.Message{
-			Token: w.token("sender"), Standby: true, Offer: offer.SDP,
-			Publish: []protocol.Publication{{MID: offer.UplinkMIDs[0], Kind: protocol.Camera}},
-		}).want(1, reason)
-	}
 	w.load = maxLoad
 	w.join(w.token("ada"), "").want(1, "")
 }
 
-func (w *world) Crowded() bool { return false }
+func TestWhoOnlySendsIsRefusedLast(t *testing.T) {
+	for _, test := range []struct {
+		load    float64
+		crowded bool
+		slots   int
+		want    protocol.Reason
+	}{{0.9, false, 0, ""}, {0.9, false, 1, protocol.Overloaded}, {1, true, 0, ""}, {1, true, 1, protocol.Overloaded}, {1, false, 0, protocol.Overloaded}} {
+		w := readyWorld(t)
+		w.load, w.crowded = test.load, test.crowded
+		offer := must(rtc.NewOffer(identity, rtc.Shape{VideoSlots: test.slots, Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}}))
+		w.joinWith(protocol.Message{
+			Token: w.token("sender"), Standby: true, Offer: offer.SDP,
+			Publish: []protocol.Publication{{MID: offer.UplinkMIDs[0], Kind: protocol.Camera}},
+		}).want(1, test.want)
+	}
+}

@@ -48,6 +48,7 @@ type world struct {
 	silent   bool  // the store gives none
 	attached int
 	load     float64
+	crowded  bool
 }
 
 // newWorld returns a relay that does not have its rulings yet.
@@ -97,6 +98,7 @@ func (w *world) Standing(claims token.Claims) moderation.Standing {
 }
 
 func (w *world) Load() float64 { return w.load }
+func (w *world) Crowded() bool { return w.crowded }
 
 func (w *world) Attach(shard.Attachment) Media {
 	w.attached++
