@@ -32,6 +32,7 @@ func (p *tab) centreOf(name string) [2]float64 {
 func (p *tab) settle() { p.do("new Promise((resolve) => setTimeout(resolve, 1500))") }
 
 func TestAHostsClickDoesWhatItWasAimedAt(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	hana, ivo := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ivo", token.Host, "east-1")
 	c.attend(open, "Ada", token.Speaker, "east-1")

@@ -30,6 +30,7 @@ func (c *cluster) console(open opener, relay string) *tab {
 }
 
 func TestTheConsoleKeepsTheChosenMeetingWhileItsRelaysAreDown(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startRelays(t, "regions: {east: 1}")
 	c.seat("large", "Ada", "east-1")
 	c.seat("large", "Bo", "east-1")
@@ -57,6 +58,7 @@ func TestTheConsoleKeepsTheChosenMeetingWhileItsRelaysAreDown(t *testing.T) {
 }
 
 func TestTheConsoleShowsNamesThatAPathCannotHold(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	names := []string{"..", ".", "-"}
 	for _, name := range names {

@@ -29,6 +29,7 @@ func (p *tab) signIn(bearer string) {
 }
 
 func TestTheConsoleSeesFilesThatDifferWithinOneEpoch(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	p := openConsole(open, c.url("west-1"))
 	p.signIn(must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(t))
@@ -43,6 +44,7 @@ func TestTheConsoleSeesFilesThatDifferWithinOneEpoch(t *testing.T) {
 }
 
 func TestTheConsoleNeedsATokenAndKeepsTextAsText(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	person := func(name string, role token.Role, relay string) client.Config {
 		return client.Config{Relays: []string{c.url(relay)}, Token: c.token(name, role)}

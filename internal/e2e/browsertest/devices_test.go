@@ -27,6 +27,7 @@ const pageMeeting = "(await import('./page/main.js')).meeting"
 func startLoneRelay(t *testing.T) *cluster { return startRelays(t, "regions: {east: 1}") }
 
 func TestADeviceThatIsCancelledWhileItOpensStaysOff(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	p := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), slowDevices)
 	staysOff := func(how string) {
@@ -63,6 +64,7 @@ const holdSends = `(() => {
 })()`
 
 func TestNobodyGoesLiveWithoutBeingOfferedAPreview(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	p := open.prepared(c.url("east-1"), holdSends)
 	p.do("(() => { const [field] = visible('#token'); field.value = %s; field.oninput(); visible('#join')[0].click(); })()", c.token("Ada", token.Speaker))

@@ -35,6 +35,7 @@ func (c *cluster) asItsRelayDies(p *tab, buttons ...string) {
 }
 
 func TestAHostsMuteOutlivesTheHostsRelay(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
 	hana.noteTexts("people-problem")
@@ -45,6 +46,7 @@ func TestAHostsMuteOutlivesTheHostsRelay(t *testing.T) {
 }
 
 func TestWhatIsAskedWithNoRelayIsDoneOrReported(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-1")
 	hana.await("ready('Mute: Ada')")
@@ -67,6 +69,7 @@ func TestWhatIsAskedWithNoRelayIsDoneOrReported(t *testing.T) {
 }
 
 func TestStoppingAsTheRelayDiesShowsNoError(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	gil, ada := c.attend(open, "Gil", token.Audience, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
 	ada.press("Unmute")
@@ -79,6 +82,7 @@ func TestStoppingAsTheRelayDiesShowsNoError(t *testing.T) {
 }
 
 func TestAHandKeepsItsPlaceInAFailoverAndDropsOnStage(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	hana := c.attend(open, "Hana", token.Host, "east-1")
 	gil, bo := c.attend(open, "Gil", token.Audience, "west-1"), c.attend(open, "Bo", token.Audience, "east-2")
@@ -104,6 +108,7 @@ func TestAHandKeepsItsPlaceInAFailoverAndDropsOnStage(t *testing.T) {
 }
 
 func TestALinkOutlivesItsRelay(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	waiting := open.page(c.invitation("Gil", token.Audience, "east-1"))
 	uninvited := open.page(c.url("east-1"))
@@ -122,6 +127,7 @@ func TestALinkOutlivesItsRelay(t *testing.T) {
 }
 
 func TestThePagesHeadCountHoldsThroughACrash(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
 	bo := c.attend(open, "Bo", token.Audience, "east-1")
 	first := c.relayOf(bo)

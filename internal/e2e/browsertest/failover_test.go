@@ -165,6 +165,7 @@ func TestTokensAreRenewed(t *testing.T) {
 }
 
 func TestAJoinSaysWhyItFails(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, startBrowser(t))
 	w.process("west-3").Kill()
 	p := w.person()

@@ -46,6 +46,7 @@ func (p *tab) clickTwice(name string, counted bool) {
 }
 
 func TestEveryHostHasTheSameTrueList(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	hana := c.attend(open, "Hana", token.Host, "east-1")
 	ada, bo := c.attend(open, "Ada", token.Speaker, "west-1"), c.attend(open, "Bo", token.Speaker, "east-2")

@@ -26,6 +26,7 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 	open, c := startChromium(t), startCluster(t)
 	script := string(must(os.ReadFile("testdata/lips.js"))(t))
 	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), script+"observe()").enter()
+	viewer.do("stopDrawing()")
 	names := []string{"Prompt", "Late picture", "Late sound", "Fourth"} // one more than there are slots for voices
 	var speakers []*tab
 	for i, act := range []string{"perform(0)", "perform(1, 'video', 200)", "perform(2, 'audio', 200)", "perform(3)"} {

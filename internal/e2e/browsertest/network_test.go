@@ -67,6 +67,7 @@ func TestTheOperatorsTURNServerIsUsed(t *testing.T) {
 }
 
 func TestAJoinFailsVisiblyWhereAllMediaIsBlocked(t *testing.T) {
+	t.Parallel()
 	w := newWorld(t, startBrowser(t))
 	p := w.person()
 	p.do(onlyTURN)

@@ -117,6 +117,7 @@ func TestAMeetingOnThePage(t *testing.T) {
 }
 
 func TestAHostRunsTheMeeting(t *testing.T) {
+	t.Parallel()
 	open, c := startBrowser(t), startCluster(t)
 	host := open.page(c.invitation("Hana", token.Host, "east-1"))
 	host.press("Turn camera off")
@@ -161,6 +162,7 @@ func TestAHostRunsTheMeeting(t *testing.T) {
 }
 
 func TestThePageSaysWhyItCannotJoin(t *testing.T) {
+	t.Parallel()
 	open, c := startBrowser(t), startCluster(t)
 	p := open.page(c.url("east-1"))
 	p.expect(404, "(await fetch('tickets', {method: 'POST'})).status")

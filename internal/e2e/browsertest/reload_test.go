@@ -134,6 +134,7 @@ func TestPeopleAreToldWhatHoldsForAsLongAsItDoes(t *testing.T) {
 }
 
 func TestABadLinkIsNamedBeforeTheCameraStarts(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	good := c.token("Ada", token.Speaker)
 	for _, bad := range []struct{ token, words string }{

@@ -10,6 +10,7 @@ import (
 const smallScreen = "void (navigator.mediaDevices.getDisplayMedia = () => navigator.mediaDevices.getUserMedia({ video: { width: 320, height: 180 } }))"
 
 func TestTheNewestScreenHasTheStageForANewcomerToo(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	ada, bo := c.attend(open, "Ada", token.Speaker, "east-1"), c.attend(open, "Bo", token.Speaker, "east-2")
 	gil := c.attend(open, "Gil", token.Audience, "west-1")
@@ -36,6 +37,7 @@ func TestTheNewestScreenHasTheStageForANewcomerToo(t *testing.T) {
 }
 
 func TestNobodyIsToldOfASpotlightThatAScreenHides(t *testing.T) {
+	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-1")
 	bo := c.attend(open, "Bo", token.Speaker, "east-1")

@@ -7,8 +7,11 @@ const period = tick * 2 ** bars;
 
 /** Replaces the devices. Encoded media of the kind that is `late` leaves so many milliseconds later, as from a slow encoder. */
 window.perform = (speaker, late, by) => {
-  // A speaker neither watches nor is drawn, so that five pages fit two cores.
+  // A speaker neither watches, listens nor is drawn, so that five pages leave room on two cores.
   Object.defineProperty(document, "hidden", { value: true });
+  HTMLAudioElement.prototype.play = async function () {
+    this.srcObject = null;
+  };
   window.stopDrawing = () => void (document.body.hidden = true);
   const canvas = Object.assign(document.createElement("canvas"), { width: 480, height: 270 });
   const sound = new AudioContext();
@@ -44,6 +47,8 @@ window.perform = (speaker, late, by) => {
 window.observe = () => {
   window.drawn = [];
   let heard = [];
+  // The pictures are read as they are drawn. Putting them on a screen without a graphics card would take half a core.
+  window.stopDrawing = () => void (document.body.style.opacity = 0);
 
   const { drawImage } = CanvasRenderingContext2D.prototype;
   CanvasRenderingContext2D.prototype.drawImage = function (...picture) {
@@ -62,14 +67,19 @@ window.observe = () => {
   const { play } = HTMLMediaElement.prototype;
   HTMLAudioElement.prototype.play = function () {
     const track = this.srcObject.getTracks()[0];
+    let origin = Infinity;
     const write = (data) => {
+      // Sound is stamped as it plays, and reaches this thread later, the more so on a busy machine. The least delay ties the two clocks.
+      origin = Math.min(origin, performance.now() - data.timestamp / 1000);
+      const at = origin + data.timestamp / 1000;
       const samples = new Float32Array(data.numberOfFrames);
       data.copyTo(samples, { planeIndex: 0, format: "f32-planar" });
-      const crossings = [...samples.keys()].filter((i) => samples[i] > 0 && samples[i - 1] <= 0).map((i) => i - samples[i] / (samples[i] - samples[i - 1]));
-      const pitch = ((crossings.length - 1) * data.sampleRate) / (crossings.at(-1) - crossings[0]);
-      const at = performance.now();
-      if (Math.max(...samples) > 0.2) heard = [...heard.filter((sound) => at - sound.at < 5 * tick), { at, clock: (pitch - lowPitch) / hertzPerMs }];
+      const { sampleRate } = data;
       data.close();
+      if (Math.max(...samples) <= 0.2) return;
+      const crossings = [...samples.keys()].filter((i) => samples[i] > 0 && samples[i - 1] <= 0).map((i) => i - samples[i] / (samples[i] - samples[i - 1]));
+      const pitch = ((crossings.length - 1) * sampleRate) / (crossings.at(-1) - crossings[0]);
+      heard = [...heard.filter((sound) => at - sound.at < 5 * tick), { at, clock: (pitch - lowPitch) / hertzPerMs }];
     };
     new MediaStreamTrackProcessor({ track }).readable.pipeTo(new WritableStream({ write })).catch(() => {});
     return play.call(this);
