@@ -52,8 +52,11 @@ export class People {
     byId("confirm").onsubmit = () => this.#aim.uncover(byId("confirm"));
     byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached)));
     setText(byId("farewell-problem"), "");
-    byId("open-people").onclick = () => {
+    this.#dialog.onclose = () => {
       this.#problems.clear();
+      this.draw();
+    };
+    byId("open-people").onclick = () => {
       this.#rows.clear();
       this.#drawList();
       rest(byId("people-list"));
@@ -152,9 +155,9 @@ export class People {
    * @param {string} words
    */
   #report(name, words) {
-    if (!this.#dialog.open) return this.#tell(words);
     this.#problems.set(name, words);
-    this.draw();
+    if (this.#dialog.open) this.draw();
+    else this.#tell([...this.#problems.values()].join(" "));
   }
 }
 

@@ -71,7 +71,7 @@ func TestAHostsClickDoesWhatItWasAimedAt(t *testing.T) {
 	t.Log("a row comes in above a pointer that has been resting")
 	hana.press("Done")
 	hana.press("Host controls")
-	hana.expect(false, listChanged)
+	hana.await("!" + listChanged)
 	hana.do("void (window.clicked = once(() => button('Remove: Gil'), () => mouse('click', %s)))", hana.centreOf("Allow to unmute: Bo"))
 	gil.press("Raise your hand")
 	hana.do("clicked")

@@ -57,14 +57,16 @@ func TestWhatIsAskedWithNoRelayIsDoneOrReported(t *testing.T) {
 	ada.press("Raise your hand")
 	ada.expect(true, "Boolean(button('Lower your hand'))")
 	hana.press("Mute: Ada")
+	hana.press("Move to audience: Ada")
 	hana.press("Done")
-	hana.await("/Mute: Ada.*Try again/.test(document.body.innerText) && says('Reconnecting…')")
+	hana.await("/Mute: Ada.*Try again.*Move to audience: Ada.*Try again/.test(document.body.innerText) && says('Reconnecting…')")
 	hana.screenshot("host-action-failed")
 	if err := c.process("east-1").Start(); err != nil {
 		t.Fatal(err)
 	}
 	hana.press("Host controls")
 	hana.lists("Ada: On stage, hand raised, microphone off", "Hana: Host, microphone off")
+	hana.expect(true, "visible('#people-problem')[0].innerText.includes('Mute: Ada')")
 	ada.expect(true, "Boolean(button('Lower your hand'))")
 }
 
