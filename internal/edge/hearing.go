@@ -32,6 +32,8 @@ type hearing struct {
 	participant string
 	stopped     *source // the microphone by which it was told that it gets no sound
 	extensions  Extensions
+	unreached   map[protocol.SourceID]bool // the microphones of which it has been told so
+	reviewAt    mono.Time                  // for those
 }
 
 // voice is how a microphone sounds at this shard.
@@ -39,6 +41,7 @@ type voice struct {
 	// fadesAt is its strength, as the time at which it would fade to silence.
 	fadesAt, heardAt, peakAt mono.Time
 	wanted                   bool
+	lostAt                   mono.Time // since when it has been unreachable, or zero
 }
 
 // heard is a packet of sound that waits for its listeners' visits.
@@ -61,7 +64,7 @@ func (c *Client) listen(session *Session) {
 	if len(session.Voices) == 0 || len(session.Sound.Codecs) == 0 {
 		return
 	}
-	h := &hearing{next: c.meeting.chorus.count, participant: session.Participant, extensions: session.Sound.Extensions}
+	h := &hearing{next: c.meeting.chorus.count, participant: session.Participant, extensions: session.Sound.Extensions, unreached: map[protocol.SourceID]bool{}}
 	if h.extensions.TransportCC != c.wire.transportCC {
 		h.extensions.TransportCC = 0
 	}
@@ -156,6 +159,7 @@ func (c *Client) gatherSound(now mono.Time, b *batch) {
 		return
 	}
 	c.tellOfSound()
+	c.tellOfVoices(now)
 	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
 		next := &k.ring[h.next%soundsKept]
 		src := next.source
