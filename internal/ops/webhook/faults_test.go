@@ -18,6 +18,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/admin"
 )
 
@@ -35,12 +36,14 @@ type world struct {
 	story     []string // each id once
 }
 
-func inWorld(t *testing.T, play func(*testing.T, *world)) {
+func inWorld(t *testing.T, play func(*testing.T, *world)) { inWorldOf(t, 3, 4, play) }
+
+func inWorldOf(t *testing.T, east, west int, play func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
 		w := &world{reporters: map[cluster.RelayID]*Reporter{}, homes: map[string]string{}}
 		for i, name := range []string{"east", "west"} {
 			w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: name})
-			for n := range 3 + i {
+			for n := range []int{east, west}[i] {
 				relay := fmt.Sprint(name, "-", n+1)
 				w.layout.Regions[i].Relays = append(w.layout.Regions[i].Relays, cluster.Relay{ID: cluster.IDOf(relay), Name: relay, Region: i})
 			}
@@ -157,6 +160,38 @@ func TestACutLosesAndRepeatsNoEvent(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Ballots are partly random, so it has several tries.
+func TestTheFirstOfAPairThatRestartsInACutKeepsTheBook(t *testing.T) {
+	for range 16 {
+		inWorldOf(t, 1, 1, func(t *testing.T, w *world) {
+			w.after(0, func() { w.homes["long"] = "west-1" })
+			w.after(5*time.Second, func() { w.refusing, w.homes["waiting"] = true, "west-1" })
+			w.after(5*time.Second, func() { w.apart = []string{"east-1"} })
+			w.restart(w.layout.Relays()[0])
+			w.after(3*time.Second, func() { w.apart, w.refusing = nil, false; delete(w.homes, "waiting") })
+			w.expect(t, 15*time.Second, "meeting.started long", "meeting.started waiting", "meeting.ended waiting")
+		})
+	}
+}
+
+func TestTheFirstOfAPairReportsThoughTheSecondNeverComes(t *testing.T) {
+	inWorldOf(t, 1, 1, func(t *testing.T, w *world) {
+		w.after(0, func() { w.apart, w.homes["alone"] = []string{"west-1"}, "east-1" })
+		w.expect(t, unreachedFor+5*time.Second, "meeting.started alone")
+	})
+}
+
+func TestALongCutOfEveryHolderRepeatsNoEvent(t *testing.T) {
+	known.Bug(t, "bug-long-cut-of-the-books-holders", "the receiver has", func(t *testing.T) {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.after(0, func() { w.homes["long"] = "west-2" })
+			w.after(7*time.Second, func() { w.apart = []string{"east-1", "east-2", "west-1"} })
+			w.after(2*unreachedFor, func() { w.apart = nil })
+			w.expect(t, 15*time.Second, "meeting.started long")
+		})
+	})
 }
 
 func TestReportsGoOnWithoutAnyHolderOfTheBook(t *testing.T) {
