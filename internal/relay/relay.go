@@ -129,6 +129,12 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
 		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel),
 		Listen: func(meeting string, listens bool) { r.backbone.Load().Listen(meeting, listens) }, // no host comes before the backbone
+		Issuers: func() (names []string) {
+			for _, issuer := range r.cluster.Load().Issuers {
+				names = append(names, issuer.Issuer)
+			}
+			return names
+		},
 		Forbid: func(meeting, participant string, kinds []media.Kind) {
 			if b := r.backbone.Load(); b != nil {
 				b.Forbid(meeting, participant, kinds)

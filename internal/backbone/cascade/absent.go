@@ -16,26 +16,40 @@ func (n *Node) senderAbsent(e *entry) bool { return e.state == lost || !n.Mesh.R
 // EndEarlier ends a source, if there is one, that its session has not brought to its present incarnation.
 func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, incarnation uint32) {
 	m, key := n.meeting(meeting), entryKey{id: uint32(id)}
-	if e := m.entries.Get(key); e != nil && (e.state == ended || e.Incarnation == incarnation && !n.senderAbsent(e)) {
+	e := m.entries.Get(key)
+	shared := e != nil && e.Incarnation == incarnation
+	if e != nil && e.state == ended || shared && !n.senderAbsent(e) {
 		return
 	}
 	last := listing{Source: feed.Source{Meeting: meeting, ID: id, Incarnation: incarnation}, state: ended}
-	if n.originate(now, m, key, last) != nil && m.pin.source == id {
+	e = n.originate(now, m, key, last)
+	if e == nil {
+		return
+	}
+	if !shared {
+		e.version = 1 // another resume with the same token may be the live one, and any version that it writes must win
+	}
+	if m.pin.source == id {
 		n.pinFloor(now, feed.PinFloor{Meeting: meeting})
 	}
 }
 
 // Forbid has a participant's sources of these kinds expire as soon as their sender is absent. Every relay does that
 // for itself, so a home that is alive still has the last word: its next version of the entry stands.
+// It writes one at once for the other kinds, since it may have missed a ruling that this one lifts.
 func (n *Node) Forbid(now mono.Time, meeting, participant string, kinds []media.Kind) {
 	m := n.meetings.Get(meeting)
 	if m == nil {
 		return
 	}
 	for _, e := range m.entries.All() {
-		if e.source != nil && e.state != ended && e.Participant == participant && slices.Contains(kinds, e.Kind) {
+		switch {
+		case e.source == nil || e.state == ended || e.Participant != participant:
+		case slices.Contains(kinds, e.Kind):
 			e.forbidden = e.edition()
 			n.tendEntry(now, e)
+		case e.home == n.Mesh.Self() && e.state == live:
+			n.originate(now, m, e.key, e.listing)
 		}
 	}
 }

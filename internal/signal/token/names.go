@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
+	"slices"
 	"strings"
 )
 
@@ -44,7 +45,9 @@ func (c Claims) Names() []string {
 // ShortName is the token's sub.
 func (c Claims) ShortName() string { return cmp.Or(c.Sub, c.Subject) }
 
-// SameHolder reports whether two tokens are of one meeting and one person. The cluster's own may stand for a provider's user.
+// SameHolder reports whether a token is of the meeting and the person that another was admitted as.
+// The cluster's own may stand for a provider's user who goes by the bare sub.
 func (c Claims) SameHolder(other Claims) bool {
-	return c.Meeting == other.Meeting && c.ShortName() == other.ShortName() && (c.Issuer == other.Issuer || c.Issuer == "" || other.Issuer == "")
+	return c.Meeting == other.Meeting && c.ShortName() == other.ShortName() && slices.Contains(c.Names(), other.Subject) &&
+		(c.Issuer == other.Issuer || c.Issuer == "" || other.Issuer == "")
 }

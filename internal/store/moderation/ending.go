@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"trunkline/internal/signal/token"
@@ -15,9 +16,9 @@ import (
 // shownSpan is how late a relay may hear of an ending, and still do that.
 const shownSpan = time.Hour
 
-// shownTokens has the newest token that each meeting has lately shown here.
+// shownTokens has each token that was lately the newest that its meeting had shown here, oldest first.
 type shownTokens struct {
-	newest   map[string]shownToken
+	newest   map[string][]shownToken
 	prunedAt time.Time
 }
 
@@ -29,20 +30,24 @@ type shownToken struct {
 func (t *shownTokens) note(now time.Time, claims token.Claims, ending ledger.Date) {
 	if now.Sub(t.prunedAt) > shownSpan {
 		t.prunedAt = now
-		maps.DeleteFunc(t.newest, func(_ string, shown shownToken) bool { return now.Sub(shown.at) > shownSpan })
+		for meeting, all := range t.newest {
+			t.newest[meeting] = slices.DeleteFunc(all, func(shown shownToken) bool { return now.Sub(shown.at) > shownSpan })
+		}
+		maps.DeleteFunc(t.newest, func(_ string, all []shownToken) bool { return len(all) == 0 })
 	}
-	if claims.Issued.After(t.newest[claims.Meeting].issued) {
-		t.newest[claims.Meeting] = shownToken{claims.Issued, now, ending}
+	if all := t.newest[claims.Meeting]; len(all) == 0 || claims.Issued.After(all[len(all)-1].issued) {
+		t.newest[claims.Meeting] = append(all, shownToken{claims.Issued, now, ending})
 	}
 }
 
 // missedBy returns the date of a token that came before an ending and is dated after it, or zero.
 func (t *shownTokens) missedBy(now time.Time, ending ledger.Ruling) ledger.Date {
-	shown := t.newest[ending.Meeting]
-	// A relay that hears of it late may have been shown tokens of the next meeting by then.
-	cameBefore := min(ledger.DateOf(shown.at), ledger.DateOf(now.Add(-token.ClockSkew))) <= ending.At
-	if issued := ledger.DateOf(shown.issued); cameBefore && shown.ending < ending.At && issued > ending.At {
-		return issued
+	for _, shown := range slices.Backward(t.newest[ending.Meeting]) {
+		// A relay that hears of it late may have been shown tokens of the next meeting by then.
+		cameBefore := min(ledger.DateOf(shown.at), ledger.DateOf(now.Add(-token.ClockSkew))) <= ending.At
+		if issued := ledger.DateOf(shown.issued); cameBefore && shown.ending < ending.At && issued > ending.At {
+			return issued
+		}
 	}
 	return 0
 }

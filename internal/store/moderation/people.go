@@ -86,8 +86,10 @@ func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
 	rulings := s.ledger.Rulings(meeting)
 	s.mu.Unlock()
 	describe := func(who attendance.Attendee, present bool) protocol.Person {
+		claims := s.holderOf(meeting, who.Participant)
+		claims.Role = who.Role
 		s.mu.Lock()
-		standing := s.ruledOn(token.Claims{Meeting: meeting, Subject: who.Participant, Role: who.Role}).Keeping(Standing{Muted: mutedOf(who)})
+		standing := s.ruledOn(claims).Keeping(Standing{Muted: mutedOf(who)})
 		s.mu.Unlock()
 		removed := standing.Barred == protocol.Removed
 		return protocol.Person{

@@ -53,7 +53,7 @@ func (s *Store) Submit(meeting string, request *protocol.Message, done func(unre
 		}
 		s.ledger.Rule(now, question, yes, request.Name, func(unreached []string, refused error) {
 			s.calls = append(s.calls, func() { done(unreached, refused) })
-		})
+		}, s.otherNames(question.Participant)...)
 	})
 	return err
 }

@@ -42,10 +42,21 @@ func TestOnlyATokenThatCameBeforeAnEndingIsVoidedBeyondIt(t *testing.T) {
 		"the ending is told again":     {3, 3, 4, ending.At, false},
 		"the ending covers it":         {-1, -1, 0, 0, false},
 	} {
-		shown := shownTokens{newest: map[string]shownToken{}}
+		shown := shownTokens{newest: map[string][]shownToken{}}
 		shown.note(after(c.shown), token.Claims{Meeting: "m", Issued: after(c.issued)}, c.known)
 		if voided := shown.missedBy(after(c.heard), ending) != 0; voided != c.voided {
 			t.Errorf("%s: voided is %t", name, voided)
 		}
+	}
+}
+
+func TestAnEndingThatIsHeardLateVoidsATokenThoughALaterOneWasShown(t *testing.T) {
+	after := func(seconds int) time.Time { return time.Unix(int64(2e9+seconds), 0) }
+	shown := shownTokens{newest: map[string][]shownToken{}}
+	shown.note(after(-1), token.Claims{Meeting: "m", Issued: after(3)}, 0)
+	shown.note(after(20), token.Claims{Meeting: "m", Issued: after(23)}, 0)
+	ending := ledger.Ruling{Question: ledger.Question{Meeting: "m"}, Yes: true, At: ledger.DateOf(after(0))}
+	if upTo := shown.missedBy(after(60), ending); upTo != ledger.DateOf(after(3)) {
+		t.Errorf("it voids up to %d, want %d", upTo, ledger.DateOf(after(3)))
 	}
 }

@@ -43,9 +43,11 @@ type Config struct {
 	SendRulings, SendAttendance func(to cluster.RelayID, payload []byte)
 	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
 	Listen func(meeting string, listens bool)
-	// Forbid, if set, is told of each ruling that stops a participant's sources of some kinds. It must not block.
+	// Forbid, if set, is told of each ruling on a participant, and which kinds of source it stops, if any. It must not block.
 	Forbid func(meeting, participant string, kinds []media.Kind)
-	Log    *slog.Logger
+	// Issuers, if set, lists the identity providers, whose users have two names.
+	Issuers func() []string
+	Log     *slog.Logger
 }
 
 // Watcher is told of changes.
@@ -63,7 +65,8 @@ type Store struct {
 	logger   *slog.Logger
 	keeper   *keeper.Keeper
 	current  chan struct{}
-	announce func() // closes current, once
+	announce func()          // closes current, once
+	issuers  func() []string // or nil
 
 	mu      sync.Mutex
 	ledger  *ledger.Node
@@ -80,7 +83,8 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Store{logger: cmp.Or(config.Log, slog.Default()), current: make(chan struct{}), shown: shownTokens{newest: map[string]shownToken{}}}
+	s := &Store{logger: cmp.Or(config.Log, slog.Default()), current: make(chan struct{}), shown: shownTokens{newest: map[string][]shownToken{}}}
+	s.issuers = config.Issuers
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.keeper = keeper.New(keeper.Config{
 		Log: log, Logger: s.logger, Contents: "hosts' rulings", Turn: s.turn,
@@ -105,8 +109,8 @@ func Open(config Config) (*Store, error) {
 			if r.Topic == ledger.Ended {
 				s.completeEnding(r)
 			}
-			if kinds := forbiddenBy(r); len(kinds) > 0 && config.Forbid != nil {
-				config.Forbid(r.Meeting, r.Participant, kinds)
+			if r.Participant != "" && config.Forbid != nil {
+				config.Forbid(r.Meeting, r.Participant, forbiddenBy(r))
 			}
 			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
 		},

@@ -41,9 +41,14 @@ type push struct {
 // quorum.Timeout and from Poll. It gets nil when a majority of the meeting's keepers in this region
 // have the ruling on disk, and every other relay has it too or has had reachWait to say so.
 // The Node must know the meeting. With no name, that of the ruling which it replaces is kept.
-func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error)) {
+// It also overrules the same question about the participant's aliases.
+func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error), aliases ...string) {
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
-	n.Issue(now, Ruling{Question: question, Yes: yes, At: max(n.Date(now), replaced.At+1, ending.At+1), Name: cmp.Or(name, replaced.Name)}, done)
+	at := max(n.Date(now), replaced.At+1, ending.At+1)
+	for _, alias := range aliases {
+		at = max(at, n.Lookup(Question{Meeting: question.Meeting, Participant: alias, Topic: question.Topic}).At+1)
+	}
+	n.Issue(now, Ruling{Question: question, Yes: yes, At: at, Name: cmp.Or(name, replaced.Name)}, done)
 }
 
 // Issue is Rule for a ruling that has its date.

@@ -1,0 +1,53 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+)
+
+// Two resumes with one token share an incarnation. The client gave up the one without its camera.
+func TestAResumeThatWasGivenUpEndsNoSourceOfTheLiveOne(t *testing.T) {
+	w := newWorld(t, []int{1, 2}, "ab")
+	live, givenUp, viewer := w.relays["a0"], w.relays["b0"], w.relays["b1"]
+	viewer.send(feed.Watch{Meeting: meeting, Clients: 1})
+	givenUp.send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.run(time.Second)
+	live.publish(1, 2)
+	w.run(10 * time.Millisecond) // its entry is still crossing the trunk
+	givenUp.EndEarlier(w.now, meeting, 1, 2)
+	givenUp.advance()
+	w.run(time.Second)
+	for _, r := range []*relay{live, viewer} {
+		if r.sources[1].Incarnation != 2 {
+			t.Errorf("%s does not list the camera", r.Name)
+		}
+	}
+}
+
+// The home hears only of the unmute, so its sender never stops.
+func TestASenderWhoWasMutedAndUnmutedInACutIsBackWhenItHeals(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	home, viewer := w.relays["a0"], w.relays["b0"]
+	viewer.send(feed.Watch{Meeting: meeting, Clients: 1})
+	home.publishAs(feed.Source{Meeting: meeting, ID: 1, Incarnation: 1, Participant: "ada", Kind: media.Camera})
+	w.run(200 * time.Millisecond)
+	w.cut = map[[2]string]bool{{"a0", "b0"}: true, {"b0", "a0"}: true}
+	w.run(600 * time.Millisecond)
+	viewer.Forbid(w.now, meeting, "ada", []media.Kind{media.Camera})
+	viewer.advance()
+	w.run(200 * time.Millisecond)
+	if len(viewer.sources) != 0 {
+		t.Fatal("the muted camera is still listed")
+	}
+	w.cut = nil
+	w.run(time.Second)
+	home.Forbid(w.now, meeting, "ada", nil) // the unmute
+	home.advance()
+	w.run(time.Second)
+	if len(viewer.sources) != 1 {
+		t.Error("2 s after the cut, the camera is not listed")
+	}
+}

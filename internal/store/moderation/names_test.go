@@ -1,0 +1,56 @@
+package moderation
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+var ada = token.Claims{Meeting: "m", Subject: "https://0.test#42", Issuer: "https://0.test", Sub: "42", Role: token.Speaker}
+
+// ruledAhead is a store where a relay whose clock is 3 s ahead has just ruled.
+func ruledAhead(t *testing.T, participant string, topic ledger.Topic, yes bool) *Store {
+	s, err := Open(Config{
+		Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}}}}}, Self: 1, Dir: t.TempDir(),
+		Issuers: func() []string { return []string{ada.Issuer, "https://1.test"} },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	question := ledger.Question{Meeting: ada.Meeting, Participant: participant, Topic: topic}
+	s.do(func(now mono.Time) {
+		s.ledger.Issue(now, ledger.Ruling{Question: question, Yes: yes, At: ledger.DateOf(time.Now().Add(3 * time.Second))}, func([]string, error) {})
+	})
+	return s
+}
+
+func TestARulingOverrulesAKnownOneUnderItsHoldersOtherName(t *testing.T) {
+	for readmitted, removed := range map[string]string{ada.Sub: ada.Subject, ada.Subject: ada.Sub} {
+		s := ruledAhead(t, readmitted, ledger.Removed, false)
+		if _, err := s.Rule(t.Context(), ada.Meeting, &protocol.Message{Type: protocol.Remove, Participant: removed}); err != nil {
+			t.Fatal(err)
+		}
+		if s.Standing(ada).Barred != protocol.Removed {
+			t.Errorf("the removal of %s is acknowledged, and does not hold", removed)
+		}
+	}
+}
+
+func TestHostsSeeAReadmissionUnderTheSub(t *testing.T) {
+	s := ruledAhead(t, ada.Sub, ledger.Removed, false)
+	s.do(func(now mono.Time) {
+		removed := ledger.Question{Meeting: ada.Meeting, Participant: ada.Subject, Topic: ledger.Removed}
+		s.ledger.Issue(now, ledger.Ruling{Question: removed, Yes: true, At: ledger.DateOf(time.Now())}, func([]string, error) {})
+	})
+	list := s.hostList(ada.Meeting, attendance.Roll{Present: []attendance.Attendee{s.Standing(ada).Attendee(ada, 0)}})
+	if len(list.People) != 1 || !list.People[0].Present || list.People[0].Removed {
+		t.Errorf("she is in the meeting, and hosts see %+v", list.People)
+	}
+}
