@@ -26,6 +26,14 @@ const (
 	hurrySpan     = 150 * time.Millisecond
 )
 
+// HurriesUntil returns until when an event hurries a shard's loop, or zero.
+func HurriesUntil(now mono.Time, shard *edge.Shard, event feed.Event) mono.Time {
+	if floor, switched := event.(feed.FloorChanged); switched && shard.Audience(floor.Meeting) >= largeAudience {
+		return now.Add(hurrySpan)
+	}
+	return 0
+}
+
 // loop is one shard's task.
 type loop struct {
 	pool *Pool
@@ -165,9 +173,7 @@ func (l *loop) takeMail() {
 	l.mail.swap(&l.taken)
 	l.now = mono.Now() // not before, or a stall would date a client's move too early
 	for _, event := range l.taken.events {
-		if floor, switched := event.(feed.FloorChanged); switched && l.shard.Audience(floor.Meeting) >= largeAudience {
-			l.schedule.Hurry(l.now.Add(hurrySpan))
-		}
+		l.schedule.Hurry(HurriesUntil(l.now, l.shard, event))
 		l.shard.Handle(l.now, event)
 	}
 	for _, call := range l.taken.calls {

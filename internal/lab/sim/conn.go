@@ -11,6 +11,7 @@ import (
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
 	"trunkline/protocol"
 )
 
@@ -21,6 +22,8 @@ type conn struct {
 	signalled *signalling.Conn
 	closed    bool
 	visitedAt mono.Time
+	held      []*protocol.Message // not yet written
+	waiting   bool                // it is in the process's list of that name
 
 	// These are set when a join is accepted.
 	name      string
@@ -37,23 +40,26 @@ func (w *world) Accept(relay int, client crowd.Line) crowd.Line {
 		return c
 	}
 	p.conns = append(p.conns, c)
-	c.post(func(now mono.Time) { c.signalled = p.signalling.Open(now, socket{c}) })
+	c.post(schedule.ToNothing, func(now mono.Time) { c.signalled = p.signalling.Open(now, socket{c}) })
 	return c
 }
 
 // post has the process do something for the connection in its next turn, if that is still open.
-func (c *conn) post(task func(now mono.Time)) {
-	if c.process != nil {
-		c.process.post(func(now mono.Time) {
+// It ends a sleep that has at least so much attention.
+func (c *conn) post(wakes schedule.Attention, task func(now mono.Time)) {
+	if p := c.process; p != nil {
+		p.tasks = append(p.tasks, func(now mono.Time) {
 			if !c.closed {
 				task(now)
 			}
 		})
+		p.loop.found = p.loop.found || wakes == schedule.ToAll
+		p.wakeIf(wakes)
 	}
 }
 
 func (c *conn) Message(_ mono.Time, m *protocol.Message) {
-	c.post(func(now mono.Time) {
+	c.post(schedule.ToUrgent, func(now mono.Time) {
 		c.process.addChore(&c.process.load.messages, messageCost, func() {})
 		c.log("from", m)
 		c.process.reading = c
@@ -63,7 +69,7 @@ func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 
 func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 	packet = bytes.Clone(packet)
-	c.post(func(now mono.Time) {
+	c.post(schedule.ToAll, func(now mono.Time) {
 		if c.media != nil {
 			c.media.Heard(arrived.Add(c.process.offset))
 		}
@@ -90,7 +96,7 @@ func (c *conn) Close(mono.Time, error) {
 	if c.media != nil && !c.closed {
 		c.process.host.logf("%s hangs up on %s", c.name, c.process.host.Name)
 	}
-	c.post(func(mono.Time) { c.signalled.Disconnected() })
+	c.post(schedule.ToUrgent, func(mono.Time) { c.signalled.Disconnected() })
 }
 
 func (c *conn) sendDatagram(packet []byte) {
@@ -131,18 +137,55 @@ func (c *conn) log(way string, m *protocol.Message) {
 // socket is a conn as a signalling.Socket.
 type socket struct{ *conn }
 
+// heldWrite is when a connection's notices are written at the latest.
+type heldWrite struct {
+	conn *conn
+	at   mono.Time
+}
+
 func (s socket) Send(m *protocol.Message, _ []byte) {
-	if !s.closed {
-		h := s.process.host
-		s.process.addChore(&s.process.load.messages, messageCost, func() {
-			s.log("to", m)
-			s.client.Message(h.now, m)
-		})
+	if s.closed {
+		return
 	}
+	s.held = append(s.held, m)
+	switch p := s.process; {
+	case signalling.Urgent(m):
+		s.write()
+	case !s.waiting:
+		s.waiting, p.waiting = true, append(p.waiting, heldWrite{s.conn, p.now().Add(p.timing().Patience)})
+	}
+}
+
+// write sends all that is held, for the cost of one message.
+func (c *conn) write() {
+	p, messages := c.process, c.held
+	if c.held = nil; len(messages) == 0 {
+		return
+	}
+	p.addChore(&p.load.messages, messageCost, func() {
+		for _, m := range messages {
+			c.log("to", m)
+			c.client.Message(p.host.now, m)
+		}
+	})
+}
+
+// writeHeld writes the notices that have waited long enough, and returns when the next will have.
+func (p *process) writeHeld(now mono.Time) mono.Time {
+	for ; len(p.waiting) > 0; p.waiting = p.waiting[1:] {
+		next := p.waiting[0]
+		if next.at > now {
+			return next.at
+		}
+		next.conn.waiting = false
+		next.conn.write()
+	}
+	return mono.Never
 }
 
 func (s socket) Close() {
 	p := s.process
+	s.write()
 	s.closed = true
 	p.addChore(&p.load.messages, 0, func() {
 		p.conns = slices.DeleteFunc(p.conns, func(other *conn) bool { return other == s.conn })

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/edge/shard"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/sys/mono"
@@ -149,7 +148,7 @@ func (p *process) addChore(queue *[]chore, work time.Duration, do func()) {
 // doChores gives a slice each to visits, messages and handshakes, as their goroutines would share the CPU.
 // The links are served between slices, and the shards visit nobody until all their visits are done.
 func (p *process) doChores() {
-	p.doSlice(&p.load.messages, max(choreSlice, shard.Timing(p.load.governor.Limit(), false).Slice))
+	p.doSlice(&p.load.messages, max(choreSlice, p.timing().Slice))
 	before := len(p.chores)
 	p.doSlice(&p.chores, choreSlice)
 	p.load.visits = max(0, p.load.visits-before+len(p.chores))

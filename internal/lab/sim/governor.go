@@ -3,7 +3,6 @@ package sim
 import (
 	"time"
 
-	"trunkline/internal/edge/shard"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
 )
@@ -34,7 +33,7 @@ func (p *process) wake() {
 	l.idle, l.slept = l.idle+slept, l.slept+slept
 	l.turnAt, l.wantedAt, l.done = h.now, mono.Never, h.cpu.used
 	if h.now >= l.tickEnds {
-		l.tickEnds = h.now.Add(shard.Timing(l.governor.Limit(), false).Tick)
+		l.tickEnds = h.now.Add(p.timing().Tick)
 		h.spend(wakeCost)
 	}
 }
@@ -56,6 +55,7 @@ func (p *process) govern(now mono.Time) mono.Time {
 		h.noteUse()
 		l.governor.Measure(sample)
 		p.shed(now, before)
+		p.pack()
 		for _, s := range p.shards {
 			s.Explain(now)
 		}

@@ -25,25 +25,25 @@ type mode struct {
 
 var modes = map[string]mode{
 	"plain": {64, 256, "-run 'TestSeeds$'", func(t *testing.T, seed uint64) *sim.Result {
-		return run(invented(t, seed, invent.Size{Relays: *relays, Thin: *thin}))
+		return runSeed(invented(t, seed, invent.Size{Relays: *relays, Thin: *thin}))
 	}, nil},
 	"sound": {16, 64, "-run 'TestSeeds$' -sound", func(t *testing.T, seed uint64) *sim.Result {
-		return run(withSound(invented(t, seed, invent.Size{})))
+		return runSeed(withSound(invented(t, seed, invent.Size{})))
 	}, nil},
 	"thin": {32, 128, "-run 'TestSeeds$' -thin", func(t *testing.T, seed uint64) *sim.Result {
-		return run(invented(t, seed, invent.Size{Thin: true}))
+		return runSeed(invented(t, seed, invent.Size{Thin: true}))
 	}, nil},
 	"harsh": {16, 64, "-run 'TestSeeds$' -harsh", func(t *testing.T, seed uint64) *sim.Result {
-		return run(invented(t, seed, invent.Size{Harsh: true}))
+		return runSeed(invented(t, seed, invent.Size{Harsh: true}))
 	}, nil},
 	"splits": {32, 128, "-run TestSplits", func(t *testing.T, seed uint64) *sim.Result {
 		if s := split(t, seed); s != nil {
-			return run(s)
+			return runSeed(s)
 		}
 		return nil
 	}, nil},
 	"lag": {16, 64, "-run TestLag", func(t *testing.T, seed uint64) *sim.Result {
-		return run(lagging(t, seed))
+		return runSeed(lagging(t, seed))
 	}, []string{audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
 	"stalls": {16, 64, "-run TestStallsCost", stalled,
 		[]string{sim.KeepsRunning, sim.EntersOnce, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},

@@ -32,6 +32,7 @@ type path struct {
 type packet struct {
 	from, to *host
 	refused  bool // it is on its way back from a closed port, so to is its sender
+	rings    bool // it comes right behind one for the bell
 	data     []byte
 	arrived  mono.Time
 }
@@ -75,7 +76,7 @@ func (n *network) open(from, to *host) bool {
 	return way != nil && way.Shape().Loss < 1 && !n.conditions.Cut[[2]int{from.index, to.index}]
 }
 
-func (n *network) send(from, to *host, data []byte) {
+func (n *network) send(from, to *host, data []byte, rings bool) {
 	way := n.path(from, to)
 	if way == nil {
 		n.violate(KeepsRunning, "%s sent to %s, and no trunk joins their regions", from.Name, to.Name)
@@ -94,9 +95,9 @@ func (n *network) send(from, to *host, data []byte) {
 			crossing.Outcome = linkaudit.Overflowed
 		case netem.Delivered:
 			crossing.Outcome, crossing.Arrives = linkaudit.Delivered, fate.At.Add(wireDelay)
-			n.deliver(crossing.Arrives, from, to, data)
+			n.deliver(crossing.Arrives, from, to, data, rings)
 			if fate.Twice {
-				n.deliver(crossing.Arrives, from, to, data)
+				n.deliver(crossing.Arrives, from, to, data, rings)
 			}
 		}
 	}
@@ -108,14 +109,14 @@ func (n *network) send(from, to *host, data []byte) {
 	n.watch.see(&crossing, way.trunk)
 }
 
-func (n *network) deliver(at mono.Time, from, to *host, data []byte) {
+func (n *network) deliver(at mono.Time, from, to *host, data []byte, rings bool) {
 	var p *packet
 	if last := len(n.spare) - 1; last >= 0 {
 		p, n.spare = n.spare[last], n.spare[:last]
 	} else {
 		p = new(packet)
 	}
-	*p = packet{from: from, to: to, data: append(p.data[:0], data...), arrived: at}
+	*p = packet{from: from, to: to, rings: rings, data: append(p.data[:0], data...), arrived: at}
 	n.agenda.Add(at, p)
 }
 

@@ -14,11 +14,13 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/shard"
 	"trunkline/internal/relay"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
 	"trunkline/protocol"
 )
 
@@ -49,6 +51,7 @@ type process struct {
 	stall     stall
 	chores    []chore
 	load      load
+	loop      loop
 	sentUntil map[cluster.RelayID]mono.Time // the end of the tick in which each peer was last sent to
 
 	cascade    *cascade.Node
@@ -65,6 +68,7 @@ type process struct {
 	tasks    []func(mono.Time)
 	requests []request
 	events   []notice
+	waiting  []heldWrite // oldest first
 	wakeAt   mono.Time
 	spins    int
 
@@ -94,13 +98,14 @@ func newProcess(h *host) *process {
 		WallOffset: time.Duration(wall.UnixNano()), Log: h.logger(), Datagram: p.receiveDatagram,
 		Undeliverable: func(to cluster.RelayID) { p.sessions.HandleUndeliverable(to) },
 		Transmit:      p.transmit,
-	}, func(tap cascade.Tap, event feed.Event) { p.events = append(p.events, notice{tap, event}) })
+	}, p.emit)
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
 			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
 		})
 	}
 	binary.BigEndian.PutUint64(seed[:], h.random.Uint64())
+	p.loop.attention = schedule.ToAll
 	p.startSessions(rand.NewChaCha8(seed))
 	p.startSignalling(random())
 	p.wakeSoon()
@@ -136,7 +141,12 @@ func (p *process) queue(arrived *packet) bool {
 		return false
 	}
 	p.packets = append(p.packets, arrived)
-	p.wakeSoon()
+	if arrived.rings {
+		p.loop.rung = true
+		p.wakeIf(schedule.ToUrgent)
+	}
+	p.loop.found = true
+	p.wakeIf(schedule.ToAll)
 	return true
 }
 
@@ -172,6 +182,7 @@ func (p *process) happen() {
 	}
 	p.wake()
 	idle := len(p.packets)+len(p.tasks)+len(p.chores) == 0
+	p.beginTurn()
 	deadline := p.turn(p.now())
 	p.spins++
 	if !idle || deadline > p.now() {
@@ -179,7 +190,7 @@ func (p *process) happen() {
 	} else if p.spins == maxSpins {
 		h.violate(KeepsRunning, "%s asked for %d turns in a row with nothing to wait for", h.Name, maxSpins)
 	}
-	p.wakeBy(deadline.Add(-p.offset))
+	p.sleep(deadline)
 	p.standDown()
 }
 
@@ -199,21 +210,24 @@ func (p *process) turn(now mono.Time) mono.Time {
 	p.tasks = slices.Delete(p.tasks, 0, tasks)
 	p.signalling.Poll(now)
 	deadline := min(p.advanceBackbone(now), p.sessions.Turn(), p.signalling.Deadline())
+	p.loop.ringing = p.loop.ringing && p.stall.backbone
 	if p.stallsAt(beforeShards) {
 		return mono.Never
 	}
 	for _, n := range p.events {
+		p.loop.ticks.Hurry(shard.HurriesUntil(now, p.shards[n.tap], n.Event))
 		p.shards[n.tap].Handle(now, n.Event)
 	}
 	p.events = p.events[:0]
 	deadline = min(deadline, p.govern(now))
 	if p.load.visits == 0 {
-		for _, shard := range p.shards {
-			deadline = min(deadline, shard.Poll(now))
+		for _, s := range p.shards {
+			deadline = min(deadline, s.Poll(now))
 		}
 	} else {
 		deadline = now
 	}
+	deadline = min(deadline, p.writeHeld(now))
 	p.doChores()
 	p.joined = p.joined || p.cascade.Mesh.Joined(now)
 	p.tellStanding(now)

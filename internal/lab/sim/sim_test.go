@@ -23,6 +23,7 @@ var (
 	sound  = flag.Bool("sound", false, "give every invented meeting sound")
 	thin   = flag.Bool("thin", false, "draw scenarios about congestion, not faults")
 	harsh  = flag.Bool("harsh", false, "add stutters, throttles and policers")
+	packed = flag.Bool("packed", false, "run scenario files as even seeds are run, with relays that act as if they had many clients")
 	story  = flag.Bool("story", false, "print each scenario, and the faults, logs and signalling of its run")
 )
 
@@ -50,11 +51,16 @@ func withSound(s *scenario.Scenario) *scenario.Scenario {
 	return s
 }
 
-func run(s *scenario.Scenario) *sim.Result {
+func run(s *scenario.Scenario) *sim.Result { return runWith(s, sim.Options{Packed: *packed}) }
+
+// runSeed packs the relays of even seeds, since an invented crowd is too small to do that.
+func runSeed(s *scenario.Scenario) *sim.Result { return runWith(s, sim.Options{Packed: s.Seed%2 == 0}) }
+
+func runWith(s *scenario.Scenario, options sim.Options) *sim.Result {
 	if *story {
-		return sim.Run(s, sim.Options{Log: os.Stdout})
+		options.Log = os.Stdout
 	}
-	return sim.Run(s, sim.Options{})
+	return sim.Run(s, options)
 }
 
 func seedRange(t *testing.T) (first, last uint64) {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/sys/mono"
@@ -71,18 +72,18 @@ func (p *process) stallsAt(here step) bool {
 
 func (p *process) transmit(to cluster.RelayID, packet []byte) {
 	h := p.host
-	work := sendCost(packet)
+	work, rings := sendCost(packet), p.loop.ringing && wire.TypeOf(packet) == wire.Control
 	if h.now >= p.sentUntil[to] {
 		p.sentUntil[to], work = p.load.tickEnds, work+linkSendCost
 	}
 	p.stallsAt(beforeSending)
 	if !p.stall.holding && !h.throttled() { // as nearly always, so it spares the copy
 		h.spend(work)
-		h.network.send(h, h.byID[to], packet)
+		h.network.send(h, h.byID[to], packet, rings)
 		return
 	}
 	packet = bytes.Clone(packet)
-	send := func() { p.afterWork(work, func() { h.network.send(h, h.byID[to], packet) }) }
+	send := func() { p.afterWork(work, func() { h.network.send(h, h.byID[to], packet, rings) }) }
 	if p.stall.holding {
 		p.stall.held = append(p.stall.held, send)
 	} else {

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"sync/atomic"
 	"testing"
@@ -45,11 +44,8 @@ func TestStallsMakeNoCopy(t *testing.T) {
 }
 
 func stalled(t *testing.T, seed uint64) *sim.Result {
-	options := sim.Options{StallEvery: []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second}[seed%3]}
-	if *story {
-		options.Log = os.Stdout
-	}
-	return sim.Run(invented(t, seed, invent.Size{}), options)
+	every := []time.Duration{300 * time.Millisecond, 2 * time.Second, 8 * time.Second}[seed%3]
+	return runWith(invented(t, seed, invent.Size{}), sim.Options{StallEvery: every, Packed: seed%2 == 0})
 }
 
 func wantHops(t *testing.T, hops int64) {

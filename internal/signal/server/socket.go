@@ -112,12 +112,12 @@ func (k *socket) handle(now mono.Time, op ws.OpCode, payload []byte) error {
 	return nil
 }
 
-// Send lets the notices that no picture depends on wait for another message, so that they share its write.
+// Send lets a message that is not urgent wait for another, so that it shares that one's write.
 func (k *socket) Send(message *protocol.Message, text []byte) {
 	if text == nil {
 		text = signalling.Encode(message)
 	}
-	k.queue(ws.OpText, text, message.Type != protocol.Status && message.Type != protocol.Count)
+	k.queue(ws.OpText, text, signalling.Urgent(message))
 }
 
 func (k *socket) Close() {

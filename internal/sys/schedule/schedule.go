@@ -69,16 +69,14 @@ type Loop struct {
 	calls []func()
 
 	// The loop's goroutine owns the rest.
-	tasks      []*Task
-	reader     *udp.Reader
-	watching   attention
-	hurryUntil mono.Time
-	wakeBy     mono.Time
-	timing     Timing
-	calmAt     mono.Time // when the tasks that are not patient last had nothing due
-	slept      Sleep
-	waits      time.Duration // for a core, a recent mean
-	stopped    bool
+	Ticks
+	tasks    []*Task
+	reader   *udp.Reader
+	watching Attention
+	wakeBy   mono.Time
+	calmAt   mono.Time // when the tasks that are not patient last had nothing due
+	slept    Sleep
+	stopped  bool
 }
 
 // Sleep adds up a loop's waits.
@@ -93,7 +91,7 @@ func Start() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Loop{waiter: waiter, done: make(chan struct{}), timing: Usual}
+	l := &Loop{waiter: waiter, done: make(chan struct{}), Ticks: Ticks{timing: Usual}}
 	go l.run()
 	return l, nil
 }
@@ -105,13 +103,13 @@ func (l *Loop) Add(task Task) (remove func(last func())) {
 		if task.Socket != nil && l.reader == nil {
 			l.reader = udp.NewReader(Batch)
 		}
-		l.watch(toNothing)
+		l.watch(ToNothing)
 		l.tasks = append(l.tasks, &task)
 	})
 	return func(last func()) {
 		removed := make(chan struct{})
 		l.call(func() {
-			l.watch(toNothing)
+			l.watch(ToNothing)
 			l.tasks = slices.DeleteFunc(l.tasks, func(other *Task) bool { return other == &task })
 			last()
 			close(removed)
@@ -137,9 +135,6 @@ func (l *Loop) Nudge() {
 	}
 }
 
-// SetTiming replaces Usual. Only a task may call it, or Timing.
-func (l *Loop) SetTiming(timing Timing) { l.timing = timing }
-
 // Timing is the one in force.
 func (l *Loop) Timing() Timing {
 	timing := l.timing
@@ -149,20 +144,8 @@ func (l *Loop) Timing() Timing {
 	return timing
 }
 
-// Hurry shortens the ticks and lengthens the slices until an instant, unless CPU is scarce. Only a task may call it.
-func (l *Loop) Hurry(until mono.Time) { l.hurryUntil = max(l.hurryUntil, until) }
-
 // WakeBy ends the sleep after this turn at an instant, though that is within a tick. Only a task may call it.
 func (l *Loop) WakeBy(at mono.Time) { l.wakeBy = min(l.wakeBy, at) }
-
-func (l *Loop) hurried(now mono.Time) bool { return now < l.hurryUntil && !l.timing.Scarce }
-
-func (l *Loop) tick(now mono.Time) time.Duration {
-	if l.hurried(now) {
-		return min(l.timing.Tick, hurriedTick)
-	}
-	return max(l.timing.Tick, min(crowdedWaits*l.waits, crowdedTick))
-}
 
 // Slept is the loop's sleep so far. Only a task may call it.
 func (l *Loop) Slept() Sleep { return l.slept }
@@ -175,16 +158,12 @@ func (l *Loop) call(function func()) {
 }
 
 func (l *Loop) run() {
-	var tickAt mono.Time
 	for !l.stopped {
 		began := mono.Now()
 		found, next := l.turn()
-		if found && began >= tickAt {
-			tickAt = mono.Never
-		}
-		tickAt = min(tickAt, began.Add(l.tick(began)))
+		l.Turned(began, found)
 		if now := mono.Now(); next > now {
-			l.sleep(now, next, tickAt)
+			l.sleep(now, next)
 		}
 	}
 	_ = l.waiter.Close()
@@ -196,7 +175,7 @@ func (l *Loop) turn() (found bool, next mono.Time) {
 	next, l.wakeBy = mono.Never, mono.Never
 	for _, task := range l.tasks {
 		if task.Socket != nil && task.Socket.Bell() != nil && len(l.reader.Read(task.Socket.Bell())) > 0 {
-			l.Hurry(mono.Now().Add(hurriedTick))
+			l.Rung(mono.Now())
 		}
 		for batches := 0; task.Socket != nil; batches++ {
 			if batches == mostBatches {
@@ -246,22 +225,13 @@ func (l *Loop) runTasks(patient bool) mono.Time {
 	return next
 }
 
-func (l *Loop) sleep(now, until, tickAt mono.Time) {
-	ticking := now < tickAt
-	l.ticking.Store(ticking)
-	switch {
-	case !ticking && l.nudged.Load():
+func (l *Loop) sleep(now, next mono.Time) {
+	until, attention := l.Sleep(now, next, l.wakeBy)
+	l.ticking.Store(attention != ToAll)
+	if attention == ToAll && l.nudged.Load() {
 		return
-	case !ticking:
-		l.watch(toAll)
-	case now < l.hurryUntil || l.timing.Scarce:
-		until = tickAt
-		l.watch(toNothing)
-	default:
-		until = tickAt
-		l.watch(toUrgent)
 	}
-	until = max(now, min(until, l.wakeBy))
+	l.watch(attention)
 	l.waiter.Wait(until)
 	woke := mono.Now()
 	l.slept.Idle += min(woke, until).Sub(now)
@@ -277,18 +247,9 @@ func (l *Loop) noteWait(wait time.Duration) {
 	l.waits += (min(wait, crowdedTick) - l.waits) / weight
 }
 
-// attention says which sockets end a sleep.
-type attention uint8
-
-const (
-	toNothing attention = iota
-	toUrgent
-	toAll
-)
-
 // watch sets the loop's attention. A socket that cannot be watched is still read at every deadline.
-func (l *Loop) watch(wanted attention) {
-	change := func(fd int, least attention) {
+func (l *Loop) watch(wanted Attention) {
+	change := func(fd int, least Attention) {
 		switch {
 		case wanted >= least && l.watching < least:
 			_ = l.waiter.AddDescriptor(fd, 0)
@@ -298,13 +259,13 @@ func (l *Loop) watch(wanted attention) {
 	}
 	for _, task := range l.tasks {
 		if task.Socket != nil {
-			change(task.Socket.Descriptor(), toAll)
+			change(task.Socket.Descriptor(), ToAll)
 			if bell := task.Socket.Bell(); bell != nil {
-				change(bell.Descriptor(), toUrgent)
+				change(bell.Descriptor(), ToUrgent)
 			}
 		}
 		if task.Sockets != nil {
-			change(task.Sockets.Descriptor(), toUrgent)
+			change(task.Sockets.Descriptor(), ToUrgent)
 		}
 	}
 	l.watching = wanted

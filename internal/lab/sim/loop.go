@@ -1,0 +1,68 @@
+package sim
+
+import (
+	"trunkline/internal/backbone/cascade"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/shard"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/schedule"
+)
+
+// loop is when a process sleeps, by the rules of the real one.
+type loop struct {
+	ticks       schedule.Ticks
+	attention   schedule.Attention // of its present sleep
+	found, rung bool               // since its last turn, packets have come, and one of them at the bell
+	ringing     bool               // its control packets ring their relays' bells
+	packed      bool
+}
+
+func (p *process) timing() schedule.Timing {
+	return shard.Timing(p.load.governor.Limit(), p.loop.packed)
+}
+
+func (p *process) pack() {
+	watchers, senders, _ := p.signalling.Counts()
+	p.loop.packed = p.host.Packed || shard.Packed(p.loop.packed, watchers+senders)
+	for _, s := range p.shards {
+		s.SetPacked(p.loop.packed)
+	}
+}
+
+func (p *process) emit(tap cascade.Tap, event feed.Event) {
+	_, switched := event.(feed.FloorChanged)
+	p.loop.ringing = p.loop.ringing || switched
+	p.events = append(p.events, notice{tap, event})
+}
+
+// wakeIf ends the sleep if it has at least so much attention.
+func (p *process) wakeIf(least schedule.Attention) {
+	if p.loop.attention >= least {
+		p.wakeSoon()
+	}
+}
+
+func (p *process) beginTurn() {
+	l, now := &p.loop, p.now()
+	l.ticks.SetTiming(p.timing())
+	if l.rung {
+		l.ticks.Rung(now)
+	}
+	l.ticks.Turned(now, l.found)
+	l.found, l.rung = false, false
+}
+
+// sleep follows a turn that asked for the next at a deadline.
+func (p *process) sleep(deadline mono.Time) {
+	now, sendBy := p.now(), mono.Never
+	if !p.stall.backbone {
+		sendBy = p.cascade.Mesh.SendBy()
+	}
+	for _, s := range p.shards {
+		sendBy = min(sendBy, s.SendBy())
+	}
+	if deadline > now {
+		deadline, p.loop.attention = p.loop.ticks.Sleep(now, deadline, sendBy)
+	}
+	p.wakeBy(deadline.Add(-p.offset))
+}
