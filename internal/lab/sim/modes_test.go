@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"flag"
 	"fmt"
 	"runtime"
 	"strings"
@@ -49,6 +50,17 @@ var modes = map[string]mode{
 		[]string{sim.KeepsRunning, sim.EntersOnce, audit.NoLoops, audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
 }
 
+// flags are those that replay a seed of this run.
+func (m mode) flags() string {
+	flags := m.replay
+	for _, name := range []string{"sound", "thin", "harsh"} {
+		if flag.Lookup(name).Value.String() == "true" {
+			flags += " -" + name
+		}
+	}
+	return flags
+}
+
 // failure describes what a run broke of the mode's promises.
 func (m mode) failure(result *sim.Result) string {
 	if m.only == nil {
@@ -89,7 +101,7 @@ func sweep(t *testing.T, name string, note func(uint64, *sim.Result)) {
 				if result := m.run(t, seed); result != nil {
 					note(seed, result)
 					if failure := m.failure(result); failure != "" {
-						t.Errorf("seed %d fails; replay it with %s -seeds %d -story, and the flags of this run\n%s", seed, m.replay, seed, failure)
+						t.Errorf("seed %d fails; replay it with %s -seeds %d -relays %d -story\n%s", seed, m.flags(), seed, *relays, failure)
 					}
 				}
 			}

@@ -164,4 +164,7 @@ func runFile(t *testing.T, path string) {
 		moved, _ := json.Marshal(result.Clients.DrainGapDisplaced)
 		t.Logf("gaps at a drain, ms: on surviving relays %s, when displaced %s", stayed, moved)
 	}
+	if copies := result.Links.CopiesInFaults; copies > 0 {
+		t.Errorf("copies (%d in all) entered trunks while trees were rebuilt", copies)
+	}
 }

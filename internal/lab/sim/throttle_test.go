@@ -32,6 +32,9 @@ events: [{at: 4s, throttle: all, to: %s, for: 6s}]`, share))
 			if recovered := strings.Count(after, "gives up nothing"); lowers && recovered != 2 {
 				t.Errorf("%d of 2 relays recovered", recovered)
 			}
+			if stage := *result.Clients.Events[0].StageAllShare; stage < 0.9 {
+				t.Errorf("the stage played for %.2f of the time", stage)
+			}
 			if lost := strings.Count(during, "link lost"); result.Failure() != "" || lost > 0 {
 				t.Errorf("%d links were lost\n%s", lost, result.Failure())
 			}

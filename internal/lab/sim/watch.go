@@ -107,7 +107,7 @@ func (w *watch) see(c *linkaudit.Crossing, trunk int) {
 }
 
 // checkVisit finds a packet that is sent to a region or relay which it has been in, or been sent to. It forgets
-// nothing, and excuses neither a fault nor a loss. Only a copy for a dead process does not count: it arrives where
+// nothing, and excuses neither a fault nor a loss. Only a copy for a dead process of the same region does not count: it arrives where
 // none runs, or at one that its sender had not heard from, and so shared no key with.
 func (w *watch) checkVisit(c *linkaudit.Crossing) {
 	packet, from, to, bit := c.Header, w.hosts[c.From], w.hosts[c.To], (*host).bit
@@ -117,7 +117,9 @@ func (w *watch) checkVisit(c *linkaudit.Crossing) {
 	if had := w.visits[there]; had&bit(to) != 0 || had != 0 && from.Region != to.Region {
 		w.violate(EntersOnce, "%s sent %s source %d.%d %v #%d, which has been there", from.Name, to.Name, packet.Source.ID, packet.Incarnation, packet.Layer, packet.Seq)
 	}
-	if greeted := w.greeted[[2]uint16{c.To, c.From}]; greeted != 0 && greeted <= w.now {
+	if greeted := w.greeted[[2]uint16{c.To, c.From}]; from.Region != to.Region {
+		w.visits[there] |= bit(to)
+	} else if greeted != 0 && greeted <= w.now {
 		w.visits[there] |= bit(to)
 		for len(w.underWay) > 0 && w.underWay[0].Arrives < w.now {
 			w.underWay = w.underWay[1:]
