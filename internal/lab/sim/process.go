@@ -80,6 +80,7 @@ type process struct {
 type request struct {
 	tap cascade.Tap
 	feed.Request
+	call func(mono.Time) // in its place: the backbone has one inbox for both
 }
 
 type notice struct {
@@ -101,7 +102,7 @@ func newProcess(h *host) *process {
 	}, p.emit)
 	for tap := range cascade.Tap(shards) {
 		p.shards[tap] = edge.NewShard(edge.Config{
-			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap, r}) },
+			Random: random(), Epoch: wall, Request: func(r feed.Request) { p.requests = append(p.requests, request{tap: tap, Request: r}) },
 		})
 	}
 	binary.BigEndian.PutUint64(seed[:], h.random.Uint64())
@@ -258,7 +259,11 @@ func (p *process) advanceBackbone(now mono.Time) mono.Time {
 		return mono.Never
 	}
 	for _, r := range p.requests {
-		p.cascade.Request(now, r.tap, r.Request)
+		if r.call != nil {
+			r.call(now)
+		} else {
+			p.cascade.Request(now, r.tap, r.Request)
+		}
 	}
 	p.requests = p.requests[:0]
 	return p.cascade.Advance(now)

@@ -36,7 +36,8 @@ func (p *process) startSignalling(random *rand.Rand) {
 		},
 		Sessions: sessionStore{p.sessions}, Shards: shardPool{p}, Rulings: noRulings{}, SendPlacement: p.sender(placementChannel),
 		EndEarlier: func(meeting string, id protocol.SourceID, incarnation uint32) {
-			p.post(func(now mono.Time) { p.cascade.EndEarlier(now, meeting, id, incarnation) })
+			p.requests = append(p.requests, request{call: func(now mono.Time) { p.cascade.EndEarlier(now, meeting, id, incarnation) }})
+			p.wakeSoon()
 		},
 		Post: p.post, Date: func(mono.Time) time.Time { return h.began.Add(h.now.Sub(origin)) }, Random: random, Log: h.logger(),
 	})
@@ -51,7 +52,7 @@ func (p shardPool) Load() float64 {
 	if !p.load.governor.Overloaded() {
 		return 0
 	}
-	if watchers, senders, _ := p.signalling.Counts(); watchers+senders > 0 {
+	if watchers, senders, _ := p.signalling.Counts(); watchers+senders > 0 || p.load.governor.Limit() > 0 {
 		return 1
 	}
 	return 0

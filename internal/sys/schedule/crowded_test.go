@@ -6,7 +6,7 @@ import (
 )
 
 func TestTheTickGrowsWhileALoopWaitsForACore(t *testing.T) {
-	l := Loop{timing: Usual}
+	l := Loop{Ticks: Ticks{timing: Usual}}
 	for _, step := range []struct {
 		wait  time.Duration
 		wakes int
