@@ -72,6 +72,12 @@ var mutants = []struct {
 	{"a sender's home gates keyframes", "gateway-crash", audit.KeyframeRate, []edit{
 		{"edge/gate.go", " || now < g.opensAt", ""},
 	}},
+	{"a pacer ends the loop's tick", "packed-gateway", audit.Resume3s, []edit{
+		{"sys/schedule/ticks.go", "min(until, sendBy)", "until"},
+	}},
+	{"the relay says why a stage is low", "thin-trunk", audit.ExplicitRefusal, []edit{
+		{"edge/status.go", "func (s *slot) report(now mono.Time) {", "func (s *slot) report(now mono.Time) { if now > 0 { return }"},
+	}},
 	{"an entry expires", "last-ack", sim.NothingLeft, []edit{
 		{"backbone/cascade/directory.go", "now >= e.expires", "false"},
 	}},
