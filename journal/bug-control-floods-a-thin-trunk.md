@@ -13,4 +13,4 @@ Keeping the repeats gave 33 of 184. Halving the standbys' heartbeats changed not
 **Cost.** On such a trunk a message may wait 40 ms, and a lost one a round trip.
 
 **Still open.** A microphone takes 60 kbps and its parity 20 or more, four links' heartbeats take 50, and a base layer 165. On a trunk of 300 kbps the picture may then be shed, with a notice, until the squeeze ends.
-`TestAVoiceAndAPictureShareATrunkOf300Kbps` shows it, on 19 of 60 seeds. With no parity for sound and half the standbys' heartbeats, 12 still failed, so we kept both.
+`TestOpenBugs` shows it with `a-voice-and-a-picture-on-300-kbps.yaml`, on 19 of 60 seeds. With no parity for sound and half the standbys' heartbeats, 12 still failed, so we kept both.

@@ -1,6 +1,6 @@
 # A policer that begins with saved tokens costs base packets beside higher layers
 
-This is open. `TestAPolicerThatBeginsWithSavedTokensCostsNoBasePackets` shows it. It is nearly all that still fails of the simulator's `-thin -harsh` seeds: 16 of 400.
+This is open. `TestOpenBugs` shows it with `policer-begins-unseen.yaml`. It is nearly all that still fails of the simulator's `-thin -harsh` seeds: 16 of 400.
 
 ## Why it cannot be fixed whole
 

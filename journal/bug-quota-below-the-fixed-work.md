@@ -11,4 +11,4 @@ Media that was handed over before a stop leaves after it. A listener whose speak
 **Tried.** [Notices and answers now go first](bug-no-notice-under-a-deep-quota.md), which halved the failing seeds. Longer slices for signalling starved the links instead.
 Not tried: telling senders to ping less or to send only base layers, and a notice from a starved home to its microphones' listeners.
 
-**Test.** `TestAQuotaBelowTheFixedWorkKeepsThePromises`, with the scenarios in `internal/lab/sim/testdata/starved`.
+**Test.** `TestOpenBugs`, with the rows of `internal/lab/sim/testdata/open/bug-quota-below-the-fixed-work.txt`.

@@ -18,6 +18,6 @@ An invented crowd is too small to pack a relay, so even seeds pack all of them.
 
 **One alarm was the simulator's own.** A call to a stalled backbone overtook the requests that waited there, and listed an ended source again (`TestStallsCost`, seed 21). The real one has a single inbox, and now so has the model.
 
-**Still kinder.** All shards share one loop. A bell is lost only with its control packet, and takes no room on a trunk. No relay waits for a core.
+**Still kinder.** All shards share one loop. A bell is lost only with its control packet, and takes no room on a trunk. No relay waits for a core. The session store never sits out a burst of other work.
 
 **The fixed seeds.** CI's seeds went by the machine's cores, and were all plain. Each mode now has a fixed range.

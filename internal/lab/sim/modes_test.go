@@ -4,6 +4,7 @@ import (
 	"flag"
 	"fmt"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -61,12 +62,17 @@ func (m mode) flags() string {
 	return flags
 }
 
-// failure describes what a run broke of the mode's promises.
-func (m mode) failure(result *sim.Result) string {
-	if m.only == nil {
-		return result.Failure()
-	}
-	return wrongAnswers(result, m.only...)
+// broken returns the mode's promises that a run broke, but for those that it was expected to.
+func (m mode) broken(result *sim.Result, expected []string) []string {
+	return slices.DeleteFunc(slices.Clone(sim.PromiseNames), func(promise string) bool {
+		if slices.Contains(expected, promise) {
+			return true
+		}
+		if m.only == nil {
+			return result.Promises[promise].Violations == 0
+		}
+		return !slices.Contains(m.only, promise) || result.WrongAnswers(promise) == 0
+	})
 }
 
 func wrongAnswers(result *sim.Result, promises ...string) string {
@@ -79,14 +85,16 @@ func wrongAnswers(result *sim.Result, promises ...string) string {
 	return text.String()
 }
 
-// sweep runs the -seeds in a mode, or else the mode's own but for those of open bugs, which TestOpenBugs runs.
+// sweep runs the -seeds in a mode, or else the mode's own, which may break only what the rows of open bugs list.
 // It calls note with each result, from several goroutines.
 func sweep(t *testing.T, name string, note func(uint64, *sim.Result)) {
 	m := modes[name]
 	first, last := uint64(1), m.usual
+	bugs := openBugs(t)
 	switch {
 	case *seeds != "":
 		first, last = seedRange(t)
+		bugs = nil
 	case *wide:
 		last = m.wide
 	}
@@ -95,14 +103,14 @@ func sweep(t *testing.T, name string, note func(uint64, *sim.Result)) {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := first + taken.Add(1) - 1; seed <= last; seed = first + taken.Add(1) - 1 {
-				if *seeds == "" && isOpen(fmt.Sprint(name, "/", seed)) {
+				result := m.run(t, seed)
+				if result == nil {
 					continue
 				}
-				if result := m.run(t, seed); result != nil {
-					note(seed, result)
-					if failure := m.failure(result); failure != "" {
-						t.Errorf("seed %d fails; replay it with %s -seeds %d -relays %d -story\n%s", seed, m.flags(), seed, *relays, failure)
-					}
+				note(seed, result)
+				run := fmt.Sprint(name, "/", seed)
+				if broken := m.broken(result, brokenBy(bugs, run)); len(broken) > 0 {
+					t.Errorf("seed %d fails; replay it with %s -seeds %d -relays %d -story\n%s", seed, m.flags(), seed, *relays, rows(run, result, broken))
 				}
 			}
 		})

@@ -5,7 +5,6 @@ import (
 	"path"
 	"testing"
 
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 )
 
@@ -32,19 +31,4 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 			})
 		}
 	}
-}
-
-// About a third of the seeds fail.
-func TestAVoiceAndAPictureShareATrunkOf300Kbps(t *testing.T) {
-	known.Bug(t, "bug-control-floods-a-thin-trunk", "trunk_congested", func(t *testing.T) {
-		s, err := scenario.Load("testdata/a-voice-and-a-picture-on-300-kbps.yaml")
-		if err != nil {
-			t.Fatal(err)
-		}
-		for s.Seed = 1; s.Seed <= 40; s.Seed++ {
-			if failure := run(s).Failure(); failure != "" {
-				t.Fatalf("seed %d: %s", s.Seed, failure)
-			}
-		}
-	})
 }

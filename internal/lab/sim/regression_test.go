@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,11 +17,12 @@ func TestRegressions(t *testing.T) {
 	if len(paths) == 0 {
 		t.Fatal("there are none")
 	}
+	bugs := openBugs(t)
 	for _, path := range paths {
-		if isOpen(strings.TrimPrefix(path, "testdata/")) {
+		broke := filepath.Base(filepath.Dir(path))
+		if slices.Contains(brokenBy(bugs, strings.TrimPrefix(path, "testdata/")), broke) {
 			continue
 		}
-		broke := filepath.Base(filepath.Dir(path))
 		t.Run(broke+"/"+strings.TrimSuffix(filepath.Base(path), ".yaml"), func(t *testing.T) {
 			t.Parallel()
 			s, err := scenario.Load(path)
