@@ -159,7 +159,8 @@ func (s socket) Send(m *protocol.Message, _ []byte) {
 // write sends all that is held, for the cost of one message.
 func (c *conn) write() {
 	p, messages := c.process, c.held
-	if c.held = nil; len(messages) == 0 {
+	c.held = nil
+	if len(messages) == 0 {
 		return
 	}
 	p.addChore(&p.load.messages, messageCost, func() {
