@@ -81,6 +81,7 @@ type economy struct {
 	loops      int
 	overloaded bool
 	crowded    bool
+	capped     bool
 	stutters   bool
 	halts      bool
 }
@@ -156,6 +157,7 @@ func (l *loop) govern() mono.Time {
 		p.governor.Measure(p.sample())
 		p.economise()
 	}
+	l.schedule.WakeBy(p.governor.WakeBy())
 	return p.governor.Due()
 }
 
@@ -211,7 +213,7 @@ func (p *Pool) economise() {
 	g := &p.governor
 	p.economy = economy{
 		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: Packed(was.packed, clients),
-		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
+		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(), capped: g.Capped(),
 	}
 	if p.economy == was {
 		return
@@ -258,7 +260,9 @@ func (p *Pool) Load() float64 {
 	case p.economy.overloaded && (attached > 0 || p.economy.limit > 0):
 		return max(load, 1)
 	case p.economy.crowded: // its loops' time is mostly waiting, and no measure of its work
-		return crowdedLoad
+		return TightLoad
+	case p.economy.capped:
+		return max(load, TightLoad)
 	}
 	return load
 }

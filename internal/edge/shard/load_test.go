@@ -25,7 +25,7 @@ func TestACrowdedRelayTakesWhoComesUntilItIsOverloaded(t *testing.T) {
 	l.meter.clients.set(100)
 	l.meter.working.set(0.95) // most of it waiting
 	p := &Pool{cores: 1, loops: []*loop{l}, economy: economy{share: shedding.All, crowded: true}}
-	if load := p.Load(); load != crowdedLoad {
+	if load := p.Load(); load != TightLoad {
 		t.Errorf("crowded, its load is %v", load)
 	}
 	p.economy.overloaded = true

@@ -33,9 +33,10 @@ const (
 	quotaShare = 0.75
 	// mostGrowth bounds how far Load runs ahead of what was measured, which in a rush is largely handshakes.
 	mostGrowth = 1.5
-	// crowdedLoad is the Load of a relay that waits for cores and keeps up. It takes who comes, and nobody is sent to it.
-	crowdedLoad = 0.7
 )
+
+// TightLoad is the Load of a relay that waits for cores or reaches a quota, and keeps up. It takes who comes, and nobody is sent to it.
+const TightLoad = 0.7
 
 // Tap is one shard's way into the cascade. Send must not block, nor keep the slice.
 type Tap interface{ Send(...feed.Request) }

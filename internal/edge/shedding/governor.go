@@ -98,6 +98,11 @@ func (g *Governor) Overloaded() bool {
 // Limit is the relay's quota in cores, or zero while it meets none.
 func (g *Governor) Limit() float64 { return g.quota.limit }
 
+// Capped reports whether a quota is being reached, though it may not yet deny the relay anything.
+func (g *Governor) Capped() bool {
+	return g.quota.limit > 0 || g.quota.inTime > leastBeats && g.last.at.Sub(g.quota.stoppedAt) < forgetAfter
+}
+
 // Halts reports whether the relay is crowded, has a quota, or has just been stopped as if it had. The next stop may be much longer.
 func (g *Governor) Halts() bool {
 	return g.Crowded() || g.quota.suspectedAt != 0 && g.last.at.Sub(g.quota.suspectedAt) < stutterGap
@@ -111,12 +116,15 @@ func (g *Governor) Spins(now mono.Time, used time.Duration) bool {
 	return g.Probing() && g.quota.lag(span{from: g.span.to, to: reading{now, used}}) > -probeSlack/2
 }
 
-// Due is the latest time for the next Turn.
-func (g *Governor) Due() mono.Time {
+// Due is when to call Turn again. That may wait for the end of a tick, but not beyond WakeBy.
+func (g *Governor) Due() mono.Time { return min(g.span.to.at.Add(period), g.WakeBy()) }
+
+// WakeBy is Never but in a probe, which would take the loop's own sleep for a want of CPU.
+func (g *Governor) WakeBy() mono.Time {
 	if g.Probing() {
 		return g.last.at.Add(probeSlack / 2)
 	}
-	return g.span.to.at.Add(period)
+	return mono.Never
 }
 
 // Turn notes a turn of the first loop, which has so far slept for so long of its own will. It reports whether to call Measure.

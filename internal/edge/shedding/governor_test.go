@@ -17,7 +17,9 @@ type relay struct {
 	now         mono.Time
 	need, quota float64 // in cores
 	stopped     func(sinceStart time.Duration) bool
-	queues      bool // its stops are spent on a run queue
+	queues      bool          // its stops are spent on a run queue
+	tick        time.Duration // how long it sleeps when it is done
+	wakeAt      mono.Time
 	backlog     time.Duration
 	used, left  time.Duration
 
@@ -46,12 +48,15 @@ func (r *relay) run(d time.Duration) {
 		if r.least = min(r.least, r.Share()); r.Share().Step() > Delay {
 			r.longest += ms
 		}
-		if r.left <= 0 || r.stopped != nil && r.stopped(r.now.Sub(start)) {
+		switch {
+		case r.left <= 0 || r.stopped != nil && r.stopped(r.now.Sub(start)):
 			r.denied += ms
 			if r.queues {
 				r.queued += ms
 			}
-		} else {
+		case r.now < r.wakeAt:
+			r.slept, r.idle = r.slept+ms, r.idle+ms
+		default:
 			r.turn(rate)
 		}
 	}
@@ -71,6 +76,9 @@ func (r *relay) turn(rate float64) {
 	}
 	if r.used, r.left = r.used+worked, r.left-worked; r.left > 0 {
 		r.slept, r.idle = r.slept+ms-worked, r.idle+ms-worked
+	}
+	if r.backlog == 0 && !r.Spins(r.now, r.used) {
+		r.wakeAt = min(r.now.Add(r.tick), r.WakeBy())
 	}
 }
 
@@ -287,5 +295,33 @@ func TestARushOfWorkUnderAMildQuotaIsMetAtOnce(t *testing.T) {
 		if r.run(900 * ms); r.Share().Step() < HighLayer {
 			t.Errorf("stopped %s, it runs %v late and gives up %v", name, r.worst, r.Share().Step())
 		}
+	}
+}
+
+func TestALongTickFailsNoProbe(t *testing.T) {
+	for phase := range 12 {
+		r := newRelay(0.05)
+		r.quota, r.tick = 0.015, 60*ms
+		r.run(5*time.Second + time.Duration(phase)*70*ms)
+		r.quota = 1
+		if r.run(1600 * ms); r.Share() != All {
+			t.Errorf("1.6 s after a quota it still gives up %v", r.Share().Step())
+		}
+	}
+}
+
+func TestAQuotaThatIsReachedNowAndThenIsKnownForOne(t *testing.T) {
+	r := newRelay(0.02)
+	r.stopped = func(at time.Duration) bool { return at%(3*period) >= 3*period-30*ms }
+	if r.run(6 * time.Second); !r.Capped() || r.least != All {
+		t.Errorf("capped: %t, and its share fell to %.2f", r.Capped(), r.least)
+	}
+	r.stopped, r.quota, r.need = nil, 0.02, 0.1
+	if r.run(5 * period); r.Limit() == 0 {
+		t.Error("half a second into a rush it has not met the quota")
+	}
+	r.quota = 1
+	if r.run(4 * time.Second); r.Capped() {
+		t.Error("it is still capped")
 	}
 }

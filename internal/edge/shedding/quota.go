@@ -64,6 +64,9 @@ type quota struct {
 	suspectedAt mono.Time // the end of the last stop that may well have been a quota's
 	strays      float64
 	doubt       int
+	// The end of the last stop of any kind, and how many in a row have been in time with the one before, however long ago that was.
+	stoppedAt mono.Time
+	inTime    int
 
 	used  [slices + 1]time.Duration // at each slice of the last period
 	slice int64                     // of the latest reading
@@ -92,9 +95,7 @@ func isBeat(s span, earlier mono.Time) bool {
 func (q *quota) follow(s span, afterStop bool) (shown bool) {
 	onTime := afterStop && isBeat(s, s.from.at)
 	q.strays *= max(0, 1-s.length().Seconds()/strayLife.Seconds())
-	if s.stop > 0 && !onTime && q.limit == 0 {
-		q.strays++
-	}
+	q.noteStop(s)
 	if !onTime || (s.stop+s.to.used-s.from.used).Seconds() < steadyShare*s.length().Seconds() {
 		q.beats, q.from, q.brief = 0, s.to, false
 	} else {
@@ -136,6 +137,22 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 		q.probeSpans, q.asked, q.asks = 1, q.limit, q.limit*probeGrowth
 	}
 	return false
+}
+
+// noteStop tells strays from the stops of a quota that is reached only now and then.
+func (q *quota) noteStop(s span) {
+	switch {
+	case s.stop == 0:
+		return
+	case isBeat(s, q.stoppedAt) && s.to.at.Sub(q.stoppedAt) < forgetAfter:
+		q.inTime++
+	case q.limit == 0:
+		q.strays++
+		fallthrough
+	default:
+		q.inTime = 0
+	}
+	q.stoppedAt = s.to.at
 }
 
 // beatsMissing is how many more it takes to rule chance out. The first stop of a quota is a stray too, and long stops alone may be a stutter.

@@ -54,9 +54,9 @@ func (p *process) beginTurn() {
 
 // sleep follows a turn that asked for the next at a deadline.
 func (p *process) sleep(deadline mono.Time) {
-	now, sendBy := p.now(), mono.Never
+	now, sendBy := p.now(), p.load.governor.WakeBy()
 	if !p.stall.backbone {
-		sendBy = p.cascade.Mesh.SendBy()
+		sendBy = min(sendBy, p.cascade.Mesh.SendBy())
 	}
 	for _, s := range p.shards {
 		sendBy = min(sendBy, s.SendBy())

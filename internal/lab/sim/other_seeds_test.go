@@ -11,6 +11,7 @@ import (
 // A scenario that passes only on its own seed shows no fix. Each of these failed on some of the seeds that it is run with.
 func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 	for name, seeds := range map[string]uint64{
+		"explicit_refusal/join-unanswered-under-a-quota-7102588":            12,
 		"one_link/a-spurned-part-hears-so-only-at-its-next-handshake-19429": 27,
 		"one_link/two-links-after-a-short-partition-7501532":                27,
 		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,

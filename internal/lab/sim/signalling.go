@@ -47,13 +47,14 @@ func (p *process) startSignalling(random *rand.Rand) {
 // shardPool stands in for shard.Pool, the driver of the process's edge.Shards. CPU is free.
 type shardPool struct{ *process }
 
-// Load is all or nothing: a relay is full while it gives up its clients' layers.
+// Load goes only by what the Governor knows: a relay is full while it gives up its clients' layers.
 func (p shardPool) Load() float64 {
-	if !p.load.governor.Overloaded() {
-		return 0
-	}
-	if watchers, senders, _ := p.signalling.Counts(); watchers+senders > 0 || p.load.governor.Limit() > 0 {
+	g := &p.load.governor
+	switch watchers, senders, _ := p.signalling.Counts(); {
+	case g.Overloaded() && (watchers+senders > 0 || g.Limit() > 0):
 		return 1
+	case g.Capped():
+		return shard.TightLoad
 	}
 	return 0
 }
