@@ -1,7 +1,6 @@
 package clientcore
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -35,6 +34,7 @@ type wishes struct {
 	restateAt mono.Time
 
 	floorSince   mono.Time // zero unless it has the floor
+	floorFrom    *home     // which gave it
 	floorKnownTo *home     // which has said that this client has it
 	floorAskedAt mono.Time // of a TakeFloor that has no reply
 	recall       bool
@@ -195,8 +195,11 @@ func (c *Client) noteFloor(h *home, speaker protocol.SourceID, now mono.Time) {
 	w := &c.wishes
 	w.floorKnownTo = nil
 	if speaker != 0 && slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker }) {
-		w.floorSince, w.floorKnownTo = cmp.Or(w.floorSince, now), h
-	} else if h.connected { // until then the claim is restated, and the relay judges by its age
+		if w.floorSince == 0 {
+			w.floorSince, w.floorFrom = now, h
+		}
+		w.floorKnownTo = h
+	} else if h.connected || h == w.floorFrom { // until then a claim from before the move is restated, and the relay judges by its age
 		w.floorSince = 0
 	}
 }

@@ -95,6 +95,17 @@ func TestFloorIsRestatedWithItsAgeUnlessTheNewRelayKnowsOfIt(t *testing.T) {
 	}
 }
 
+func TestAFloorThatTheNewRelayTakesBackIsNotRestated(t *testing.T) {
+	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.staleFloor, w.floor = ownSource, 5
+		w.crash("east-1")
+		if w.run(soon); len(w.take(protocol.TakeFloor)) != 0 {
+			t.Error("it took the floor from the speaker")
+		}
+	})
+}
+
 func TestARestatedFloorSaysHowOldItIs(t *testing.T) {
 	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 		w.wantHome(soon, "east-1")

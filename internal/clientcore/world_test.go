@@ -41,14 +41,16 @@ type world struct {
 	// sees has the other regions that a region's Hello names, if not all.
 	sees map[string][]string
 
-	held    *protocol.View // what the session has on disk
-	floor   protocol.SourceID
-	dials   []string
-	sent    []*protocol.Message
-	replies []Reply
-	home    string // where media is up
-	ended   bool
-	err     error
+	held  *protocol.View // what the session has on disk
+	floor protocol.SourceID
+	// staleFloor is named first, as by a relay that has been cut off.
+	staleFloor protocol.SourceID
+	dials      []string
+	sent       []*protocol.Message
+	replies    []Reply
+	home       string // where media is up
+	ended      bool
+	err        error
 }
 
 type event struct {
@@ -264,6 +266,9 @@ func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 		published[i].Source = ownSource
 	}
 	w.tell(id, protocol.Message{Type: protocol.Answer, SDP: answer, Resume: "of " + conn.relay.Name, Publish: published})
+	if w.staleFloor != 0 {
+		w.tell(id, protocol.Message{Type: protocol.Floor, Source: w.staleFloor})
+	}
 	w.tell(id, protocol.Message{Type: protocol.Floor, Source: w.floor})
 }
 

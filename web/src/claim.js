@@ -2,21 +2,22 @@
 
 /** This client's hold on the floor, which it restates after a move. It is given the time. */
 export class FloorClaim {
-  /** @type {{source: number, since: number} | undefined} */
+  /** @type {{source: number, since: number, from: Home | undefined} | undefined} */
   #held;
   /** The home that names this client as the speaker. @type {Home | undefined} */
   #knownTo;
 
   /**
-   * Takes in whom a home names as the speaker. Until media is up, another speaker or none may be due to this client's own move.
+   * Takes in whom a home names as the speaker. Until media is up, another speaker or none may be due to this client's own move,
+   * unless it was this home that gave it the floor.
    * @param {Home | undefined} home
    * @param {number | undefined} ownSource The speaker, if it is a source of this client.
    * @param {number} now
    */
   note(home, ownSource, now) {
     this.#knownTo = ownSource ? home : undefined;
-    if (ownSource) this.#held = { source: ownSource, since: this.#held?.since ?? now };
-    else if (home?.connected) this.#held = undefined;
+    if (ownSource) this.#held = { since: now, from: home, ...this.#held, source: ownSource };
+    else if (home?.connected || home === this.#held?.from) this.#held = undefined;
   }
 
   /** The client has claimed the floor anew. @param {number} now */

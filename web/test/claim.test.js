@@ -16,3 +16,11 @@ test("a claim to the floor is restated with its age, until a relay with media up
   claim.note(first, undefined, 4000);
   assert.equal(claim.restatement(third, 5000), undefined);
 });
+
+test("a floor that the new relay takes back before media is up is not restated", () => {
+  const home = { connected: false };
+  const claim = new FloorClaim();
+  claim.note(home, 7, 1000);
+  claim.note(home, undefined, 1050);
+  assert.equal(claim.restatement(home, 1100), undefined);
+});
