@@ -150,7 +150,8 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 	}
 	l.next = max(l.next, h.newest+1)
 	cut := l.cut && !e.trunk.surveyed && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
-	if l.cut = false; l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
+	l.cut = false
+	if l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
 		return
 	}
 	first := max(l.first, h.oldest)

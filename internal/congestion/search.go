@@ -84,7 +84,8 @@ func (e *Estimator) settle(now mono.Time, t *train) {
 			e.acquit(now, t)
 			return
 		}
-		if s.guess = max(2*s.guess, min(t.least, 4*s.guess)); !t.cut {
+		s.guess = max(2*s.guess, min(t.least, 4*s.guess))
+		if !t.cut {
 			s.head = 0
 		}
 	}

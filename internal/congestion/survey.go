@@ -50,7 +50,8 @@ func (e *Estimator) deepenSurvey(now mono.Time, t *train) {
 // followSurvey is called after each report.
 func (e *Estimator) followSurvey(now mono.Time) {
 	if s := &e.trunk.survey; s.basesUntil == mono.Never && !e.InDoubt() {
-		if s.basesUntil = now; e.capacity != 0 && s.dropped {
+		s.basesUntil = now
+		if e.capacity != 0 && s.dropped {
 			s.basesUntil = now.Add(surveyLinger)
 		}
 	}

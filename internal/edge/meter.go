@@ -31,7 +31,8 @@ type meterTally struct{ key, other, packets int }
 func (m *meter) add(now mono.Time, bytes int, key bool) {
 	m.advance(now)
 	step := &m.steps[m.count%meterSteps]
-	if step.packets++; step.packets > fewPackets {
+	step.packets++
+	if step.packets > fewPackets {
 		bytes = max(bytes, int(float64(bytes+packetHeaders)/headerShare))
 	}
 	if key {

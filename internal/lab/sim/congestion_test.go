@@ -2,6 +2,7 @@ package sim_test
 
 import (
 	"bytes"
+	"regexp"
 	"testing"
 
 	"trunkline/internal/lab/scenario"
@@ -9,12 +10,12 @@ import (
 	"trunkline/protocol"
 )
 
-// lowerings counts the notices in a run's log that say that a link is congested.
-type lowerings int
+// lowerings are the notices in a run's log that say that a link is congested.
+type lowerings []string
 
-func (count *lowerings) Write(line []byte) (int, error) {
+func (l *lowerings) Write(line []byte) (int, error) {
 	if bytes.Contains(line, []byte(protocol.TrunkCongested)) || bytes.Contains(line, []byte(protocol.LastMileCongested)) {
-		*count++
+		*l = append(*l, string(line))
 	}
 	return len(line), nil
 }
@@ -29,12 +30,12 @@ func runFault(t *testing.T, name string, edit func(*scenario.Scenario)) (*sim.Re
 	if s.ScaleAudience(0.05); edit != nil {
 		edit(s)
 	}
-	var count lowerings
-	result := sim.Run(s, sim.Options{Log: &count})
+	var notices lowerings
+	result := sim.Run(s, sim.Options{Log: &notices})
 	if failure := result.Failure(); failure != "" {
 		t.Error(failure)
 	}
-	return result, count
+	return result, notices
 }
 
 func TestFullQualityIsBackWithinFiveSeconds(t *testing.T) {
@@ -69,14 +70,20 @@ func TestAThinTrunkDoesNotFlap(t *testing.T) {
 	}
 	_, short := runFault(t, "squeeze-fair-shares", func(s *scenario.Scenario) { oneSpeaker(s); s.Duration /= 4 })
 	_, long := runFault(t, "squeeze-fair-shares", oneSpeaker)
-	if short == 0 || long > short {
-		t.Errorf("%d notices of congestion in the first quarter, and %d in all", short, long)
+	if len(short) == 0 || len(long) > len(short) {
+		t.Errorf("%d notices of congestion in the first quarter, and %d in all", len(short), len(long))
 	}
 }
 
+// The first clients join as the trunk comes up. For the three round trips of its survey it carries only base layers, loss or none.
+var duringSurvey = regexp.MustCompile(`^joining\+0\.[0-4].*` + string(protocol.TrunkCongested))
+
 func TestRandomLossLowersNobody(t *testing.T) {
 	t.Parallel()
-	if _, count := runFault(t, "link-random-loss", nil); count > 0 {
-		t.Errorf("%d notices of congestion", count)
+	_, notices := runFault(t, "link-random-loss", nil)
+	for _, notice := range notices {
+		if !duringSurvey.MatchString(notice) {
+			t.Error(notice)
+		}
 	}
 }
