@@ -2,7 +2,7 @@
 
 **Cause.** `cp -a` writes into the existing file, so its inode and birth time stay.
 
-**Fix.** After each sync the log gets an extended attribute whose name has its size. `cp` can restore an attribute's value, but removes none. A log that is shorter than a mark is a copy.
+**Fix.** After each append the log gets an extended attribute whose name has its size. `cp` can restore an attribute's value, but removes none. A log that is shorter than a mark is a copy.
 
 **Not taken.** The change time also moves with `chown` or a relabel, which would discard sound logs. A marker file that is renamed at each sync would make backups of a running relay fail.
 

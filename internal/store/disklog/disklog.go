@@ -114,11 +114,13 @@ func (l *Log) Append(data []byte) error {
 		return errNotStarted
 	}
 	l.frame = appendFrame(l.frame[:0], data)
-	err := l.commit(l.frame)
-	if err != nil {
+	synced := l.size + int64(len(l.frame))
+	if err := l.commit(l.frame); err != nil {
 		l.abandon()
+		return err
 	}
-	return err
+	l.mark(synced)
+	return nil
 }
 
 func (l *Log) commit(b []byte) error {
@@ -128,7 +130,6 @@ func (l *Log) commit(b []byte) error {
 	if err := syncData(l.file); err != nil {
 		return fmt.Errorf("sync %s: %w", l.path, err)
 	}
-	l.mark()
 	return l.write(seal(l.size))
 }
 

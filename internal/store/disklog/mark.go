@@ -16,9 +16,9 @@ const (
 	maxNames = 64 << 10
 )
 
-// mark states that the whole log is synced.
-func (l *Log) mark() {
-	fd, name := int(l.file.Fd()), markPrefix+strconv.FormatInt(l.size, 10)
+// mark states how much of the log is synced. A draft gets none, since a crash may leave it to a shorter snapshot.
+func (l *Log) mark(synced int64) {
+	fd, name := int(l.file.Fd()), markPrefix+strconv.FormatInt(synced, 10)
 	if unix.Fsetxattr(fd, name, []byte{1}, 0) != nil {
 		return
 	}
