@@ -9,4 +9,4 @@ It is set aside, stays on disk, and comes back if the date does. It is erased af
 
 **Tests.** `ledger/date_test.go`, and `TestRulingsThroughLongOutagesReloadsAndWrongClocks`.
 
-**Cost.** Seven bytes a message. A relay that never runs for a week never erases a ruling. While most clocks are far ahead, rulings are still not in force.
+**Cost.** Seven bytes a message. A relay that never runs for a week never erases a ruling. [Most clocks far ahead](bug-clocks-far-ahead-suspend-rulings.md) have a page of their own.

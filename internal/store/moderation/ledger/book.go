@@ -17,7 +17,7 @@ type book struct {
 	meetings   map[string]tally
 	lines      []*line            // in order of position
 	digests    [shelfCount]uint64 // the XOR of each shelf's hashes
-	midnight   Date               // the last one
+	midnights  midnights
 	lapsed     map[Question]lapsed
 	now        mono.Time
 }
@@ -63,12 +63,21 @@ func (b *book) search(p position) int {
 }
 
 // expired says that a ruling's time was over at the last midnight. All forget then, so that books stay alike.
-func (b *book) expired(r *Ruling) bool {
-	life := Retention
+func (b *book) expired(r *Ruling) bool { return r.overAt(b.midnights) }
+
+// midnights has the last one by the date for places on stage and mutes, and by that for the rulings that bar people.
+type midnights struct{ stage, bars Date }
+
+func midnightsOf(stage, bars Date) midnights {
+	const day = Date(24 * time.Hour / time.Millisecond)
+	return midnights{stage / day * day, bars / day * day}
+}
+
+func (r *Ruling) overAt(last midnights) bool {
 	if r.Topic >= OnStage && r.Topic <= ScreenMuted {
-		life = StageSpan
+		return r.At+Date(StageSpan/time.Millisecond) < last.stage
 	}
-	return r.At+Date(life/time.Millisecond) < b.midnight
+	return r.At+Date(Retention/time.Millisecond) < last.bars
 }
 
 // add reports whether the ruling is news.
@@ -122,13 +131,12 @@ func (b *book) forget(unwanted func(*line) bool) {
 }
 
 // setDate sets aside the rulings whose time is over. It returns those whose time is not, after all.
-func (b *book) setDate(date Date) (back []Ruling) {
-	const day = Date(24 * time.Hour / time.Millisecond)
-	midnight := date / day * day
-	if midnight == b.midnight {
+func (b *book) setDate(stage, bars Date) (back []Ruling) {
+	last := midnightsOf(stage, bars)
+	if last == b.midnights {
 		return nil
 	}
-	b.midnight = midnight
+	b.midnights = last
 	maps.DeleteFunc(b.lapsed, func(_ Question, l lapsed) bool {
 		if !b.expired(&l.Ruling) {
 			back = append(back, l.Ruling)

@@ -47,7 +47,7 @@ type catchUp struct {
 	kept      shelves                  // those that the log had whole
 	heard     map[cluster.RelayID]word // whose books have been pulled to the end
 	othersRun bool                     // one of them is current
-	vouched   shelves                  // by one that has caught up meanwhile, and so has heard enough itself
+	vouched   shelves                  // by one that had no whole book either, and has since heard enough
 	news      bool                     // since they were last weighed
 	// A shelf is likely once only relays that may be out of reach are awaited. Those get reachWait to answer.
 	likely                 shelves
@@ -80,7 +80,7 @@ func (n *Node) hear(relay cluster.RelayID, says word) {
 		return
 	}
 	before, heard := s.heard[relay]
-	if heard && before.past != caughtUp && says.past == caughtUp {
+	if heard && before.past < Kept && says.past == caughtUp {
 		s.vouched |= says.of
 	}
 	s.heard[relay], s.othersRun, s.news = says, s.othersRun || says.past == caughtUp, s.news || !heard || says != before

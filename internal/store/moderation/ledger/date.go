@@ -27,6 +27,8 @@ type clock struct {
 	at   mono.Time
 }
 
+func (c clock) dateAt(now mono.Time) Date { return c.date + Date(now.Sub(c.at).Milliseconds()) }
+
 func (n *Node) hearDate(now mono.Time, from cluster.RelayID, date Date) {
 	if date == 0 {
 		return
@@ -39,7 +41,7 @@ func (n *Node) hearDate(now mono.Time, from cluster.RelayID, date Date) {
 func (n *Node) medians(now mono.Time) (low, high Date) {
 	dates := append(make([]Date, 0, maxClocks+1), n.config.Date(now))
 	for _, c := range n.clocks {
-		dates = append(dates, c.date+Date(now.Sub(c.at).Milliseconds()))
+		dates = append(dates, c.dateAt(now))
 	}
 	slices.Sort(dates)
 	return dates[(len(dates)-1)/2], dates[len(dates)/2]
@@ -59,9 +61,21 @@ func (n *Node) Date(now mono.Time) Date {
 
 // followDate sets rulings aside, or brings them back. Where opinion is split it goes by the earlier date.
 func (n *Node) followDate(now mono.Time) {
-	low, _ := n.medians(now)
+	low, high := n.medians(now)
 	n.book.now = now
-	for _, ruling := range n.book.setDate(low) {
+	for _, ruling := range n.book.setDate(low, min(low, n.steadyDate(now, high))) {
 		n.learn(ruling)
 	}
+}
+
+// steadyDate follows a date, but believes a leap that would end every removal only once it has stood for lapsedSpan.
+func (n *Node) steadyDate(now mono.Time, date Date) Date {
+	expected := n.steady.dateAt(now)
+	if n.steady.date != 0 && date > expected+Date(Retention/time.Millisecond) && now.Sub(n.steady.at) <= lapsedSpan {
+		return expected
+	}
+	if n.caughtUp() { // so the others have had their say
+		n.steady = clock{date: date, at: now}
+	}
+	return date
 }

@@ -65,6 +65,7 @@ type Node struct {
 	pulls  []*pull
 	start  catchUp
 	clocks []clock // the latest first
+	steady clock   // the last date that was believed
 
 	gossipAt mono.Time
 }
@@ -158,8 +159,8 @@ func (n *Node) learn(ruling Ruling) {
 // take learns a ruling from its issuer, and tells it so: once that is on disk, if it is to be kept here.
 func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling) {
 	n.learn(ruling)
-	if n.book.expired(&ruling) {
-		return
+	if _, high := n.medians(now); ruling.overAt(midnightsOf(high, high)) {
+		return // where opinion on the date is split, the later one may be right
 	}
 	hash := ruling.position().hash
 	if n.held.has(shelfOf(ruling.Meeting)) {
