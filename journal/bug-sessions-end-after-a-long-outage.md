@@ -12,4 +12,4 @@ Now it does so only within 4 minutes of the last confirmation. A copy is in use 
 **Tests.** `session/outage_test.go`, and `TestSessionsThroughLongOutagesAndReloads`.
 
 **Cost.** Each relay pings the quiet members of its cell about once a second. A cell that is not running keeps up to 100,000 records.
-A client that leaves, resumes out of its cell's reach and stays there for over 6 minutes goes on as a new record. By then nothing tells it from one that never left.
+It also let [a session that had left go on](bug-a-long-cut-revives-a-session-that-left.md).

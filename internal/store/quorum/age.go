@@ -71,7 +71,11 @@ func (n *Node) followAge(now mono.Time, p *peer, h *header) {
 	leap := max(h.age, own) - own
 	skip := leap
 	if p.met {
-		skip = min(leap, max(h.skipped, p.skipped)-p.skipped+n.stopped)
+		explained := max(h.skipped, p.skipped) - p.skipped
+		if p.heardAt <= n.wentOn { // else the two have been level since it stood still
+			explained += n.stopped
+		}
+		skip = min(leap, explained)
 	}
 	p.met, p.skipped = true, max(p.skipped, h.skipped)
 	n.ageZero, n.stopped = n.ageZero.Add(-leap.duration()), n.stopped-min(leap, n.stopped)

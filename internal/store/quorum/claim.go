@@ -66,6 +66,9 @@ type claim struct {
 // value copies the best value, which a better one would overwrite.
 func (c *claim) value() Value { return Value{c.best.value.Rank, bytes.Clone(c.best.value.Data)} }
 
+// mayMissAnEnd reports whether the cell has had time to forget a tombstone, since it last confirmed the holder.
+func (c *claim) mayMissAnEnd(now mono.Time) bool { return now.Sub(c.confirmed) > Retention-Lease }
+
 func (n *Node) startClaim(now mono.Time, h *Holder) {
 	h.claim, h.round = &claim{began: now, confirmed: h.confirmed}, round{}
 	if h.entry.version > 0 {
@@ -107,6 +110,9 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		n.standBackFor(now, c, c.best.epoch) // a merge has carried this bid to a member that had promised the rival
 		return
 	}
+	if h.forwarding && c.mayMissAnEnd(now) {
+		h.entry.value = Value{}
+	}
 	h.offer()
 	live := c.best.liveAt(c.age)
 	if !live && h.outlives(now) {
@@ -118,7 +124,7 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 
 // goOnAlone ends a claim whose record is of no more use, and has the holder's value copied.
 func (n *Node) goOnAlone(now mono.Time, h *Holder) {
-	h.mayHaveEnded = !h.established || now.Sub(h.claim.confirmed) > Retention-Lease
+	h.mayHaveEnded = !h.established || h.claim.mayMissAnEnd(now)
 	n.endClaim(now, h, true, nil)
 	h.lose()
 }
@@ -133,7 +139,11 @@ func (h *Holder) outlives(now mono.Time) bool {
 	case c.best.void():
 		return had
 	}
-	return had || now.Sub(c.began) >= Timeout && (h.wrote || c.best.version > 0)
+	waited := now.Sub(c.began)
+	if !had && c.best.version == 0 {
+		return h.wrote && waited >= Retention-Lease // until then, a record that was live when the claim began is still kept
+	}
+	return had || waited >= Timeout
 }
 
 // endClaim makes the holder's value, and the outcomes of its operations, agree with what its claim has found.

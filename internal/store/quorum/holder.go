@@ -59,6 +59,10 @@ type Holder struct {
 	confirmed  mono.Time // a majority still accepted the epoch after this
 	saved      Value     // the last one acknowledged, or found by a claim
 
+	// In a move, these link the two holders until the former record is out of the way. See Forward.
+	former, successor *Holder
+	moved             func()
+
 	mayHaveEnded bool // it is lost, and may have missed a tombstone
 	wrote        bool // entry has a value of its own, not one that it found
 
@@ -211,6 +215,7 @@ func (n *Node) close(h *Holder, why error) {
 	if h.seated {
 		n.holders.remove(h.key)
 	}
+	n.release(h, why)
 	for len(h.operations) > 0 {
 		h.finish(Value{}, why)
 	}

@@ -33,7 +33,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	if m.kind == kindAccept {
 		asked = m.entry.epoch
 	}
-	rep := n.replica.get(m.key)
+	rep := n.lookUp(now, m.key, m.cell)
 	if rep != nil {
 		n.resolve(now, rep) // first, since a record that this voids must not take the write
 	}
@@ -156,6 +156,7 @@ func (n *Node) forget(now mono.Time) {
 	for rep := range n.replica.all() {
 		if rep.keep < clock {
 			gone = append(gone, rep.key)
+			n.left.note(rep)
 		} else {
 			size += rep.size()
 		}

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"errors"
 	"slices"
 
 	"trunkline/internal/base/pack"
@@ -48,9 +49,20 @@ func (n *Node) Outgrown(cell Cell) bool {
 	return (n.depleted(&cell) || cell.size < min(minCell, n.cell.size)) && !n.depleted(&n.cell)
 }
 
+// exposed reports whether a resume could take the holder's record without this relay.
+func (n *Node) exposed(h *Holder) bool {
+	others := 0
+	for _, member := range h.cell.Members() {
+		if _, stays := n.config.Layout.Find(member); stays && member != n.config.Self {
+			others++
+		}
+	}
+	return !h.lost && others >= h.cell.majority()
+}
+
 // Settled returns the holder's latest write and its version, if the record is live and its value is known.
 func (h *Holder) Settled() (value Value, version uint64, ok bool) {
-	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && (h.lost || h.established && h.round.rivals == 0)
+	return h.entry.value, h.entry.version, !h.entry.ended && h.closed == nil && h.former == nil && (h.lost || h.established && h.round.rivals == 0)
 }
 
 // abandon gives up a claim that cannot end, because the members that it needs have left the cluster. The holder's own write goes on.
@@ -76,15 +88,47 @@ func (n *Node) abandon(now mono.Time, h *Holder) {
 	}
 }
 
-// Forward ends a record that has been handed over. A resume that comes to it is led to the copy, unless that might undo an end.
-func (n *Node) Forward(now mono.Time, h, successor *Holder, done Done) {
+// Forward ends a record whose latest write its successor has saved. A resume that comes to it is led to the copy, unless
+// that might undo an end. While a resume could still miss that, the successor saves nothing more. Then moved is called.
+func (n *Node) Forward(now mono.Time, h, successor *Holder, moved func(), done Done) {
 	h.forwarding, successor.inUse = true, successor.inUse || h.inUse
+	h.successor, h.moved, successor.former = successor, moved, h
+	n.handOverIfSafe(h)
 	var way Value
 	if !h.mayHaveEnded {
 		way.Data = successor.cell.Append(pack.Writer{}.Fixed(successor.key[:]))
 	}
 	n.endWith(now, h, way, done)
 }
+
+// handOverIfSafe does not wait for the tombstone of a record that is not exposed. Its waiting operations succeed by the copy.
+func (n *Node) handOverIfSafe(h *Holder) {
+	if h.successor == nil || n.exposed(h) {
+		return
+	}
+	n.release(h, ErrEnded)
+	for len(h.operations) > 0 {
+		h.finish(h.operations[0].value, h.operations[0].err)
+	}
+}
+
+// release lets a holder's successor go on if the former record has ended, and else closes it too.
+func (n *Node) release(h *Holder, why error) {
+	successor := h.successor
+	if successor == nil {
+		return
+	}
+	h.successor, successor.former = nil, nil
+	if !errors.Is(why, ErrEnded) {
+		n.close(successor, why)
+	} else if successor.closed == nil {
+		h.moved()
+		n.driveBy(0)
+	}
+}
+
+// awaited reports whether a successor needs the holder's tombstone.
+func (h *Holder) awaited() bool { return h.successor != nil && h.successor.closed == nil }
 
 func (e *entry) forwards() bool { return e.ended && len(e.value.Data) > 0 }
 
@@ -109,11 +153,4 @@ func (n *Node) follow(now mono.Time, h *Holder) {
 	n.ask(now, h)
 	h.events.Followed(key, cell)
 	n.seatClaim(now, h)
-}
-
-// HandOver says that a copy of the holder's latest write is saved. Its waiting operations succeed by that.
-func (h *Holder) HandOver() {
-	for len(h.operations) > 0 {
-		h.finish(h.operations[0].value, h.operations[0].err)
-	}
 }

@@ -78,6 +78,7 @@ type Node struct {
 	holders table[Holder]
 	active  []*Holder // those that are waiting for their cell
 	replica table[replica]
+	left    left
 	disk    disk
 
 	lastDrive, nextDrive, nextSweep, doubtsAt, pingAt mono.Time
@@ -177,7 +178,7 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 			return err
 		}
 		if (m.kind == kindPong || m.kind == kindPage) && n.issued(m.ticket, p.pulledAt) {
-			p.running, p.answeredAt = h.boot, now
+			p.running, p.answeredAt = h.boot, max(p.answeredAt, n.timeOf(m.ticket))
 		}
 		switch m.kind {
 		case kindPing:

@@ -38,10 +38,12 @@ type peer struct {
 	running  uint32    // the boot that has answered a request sent since then, if any
 	merge    *merge    // nil unless it shares a cell with this relay
 
-	met                 bool // it has been heard since it has shared one
-	skipped             age  // the most that this boot has stated
-	failing             bool // its disk is
-	heardAt, answeredAt mono.Time
+	met     bool // it has been heard since it has shared one
+	skipped age  // the most that this boot has stated
+	failing bool // its disk is
+	heardAt mono.Time
+	// answeredAt is when the latest request that it has answered was sent. The answer may have waited out a pause.
+	answeredAt mono.Time
 
 	rtt, rttSpread time.Duration
 	unanswered     mono.Time // the first request since it was last heard

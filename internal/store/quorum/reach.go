@@ -11,7 +11,7 @@ const (
 	// A member of this relay's cell that has not answered for quietSpan is pinged, every pingInterval.
 	quietSpan    = time.Second
 	pingInterval = 500 * time.Millisecond
-	// reachSpan is how long a member is in reach after its last answer.
+	// reachSpan is how long a member is in reach after the last request that it has answered.
 	reachSpan = 3 * time.Second
 )
 

@@ -67,7 +67,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 			return true
 		}
 		next = min(next, n.expire(now, h))
-		if h.closed == nil && h.seated && !h.lost {
+		if h.closed == nil && h.seated && !h.lost && h.former == nil {
 			next = min(next, n.request(now, h))
 		}
 		return false
@@ -77,6 +77,7 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 
 // expire does what is due by the clock, and returns when more will be.
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
+	n.handOverIfSafe(h)
 	n.contest(now, h)
 	n.abandon(now, h)
 	next := min(n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
@@ -89,7 +90,7 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 	}
 	// After a whole lease with no majority, the record may have ended and been forgotten. Writing
 	// would revive it, so the holder reads first.
-	if lapsed := now.Sub(h.confirmed) > Lease; lapsed && len(h.operations) == 0 && (h.detached || h.leaving) {
+	if lapsed := now.Sub(h.confirmed) > Lease; lapsed && len(h.operations) == 0 && (h.detached || h.leaving) && !h.awaited() {
 		n.close(h, ErrNoQuorum)
 	} else if lapsed && h.claim == nil && !h.lost {
 		n.startClaim(now, h)
@@ -174,7 +175,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		return
 	}
 	p.measure(now.Sub(n.timeOf(m.ticket)))
-	p.answeredAt = now
+	p.answeredAt = max(p.answeredAt, n.timeOf(m.ticket))
 	h := n.holders.get(m.key)
 	if h == nil || !h.active || m.ticket < h.round.began || (m.kind == kindPromised) != (h.claim != nil) {
 		return

@@ -77,10 +77,12 @@ func (s *Session) copyOver(now mono.Time, target claims) {
 func (s *Session) finishMove(now mono.Time, target claims) {
 	node, former := s.store.node, s.holder
 	s.holder, s.successor = s.successor, nil
-	s.moveTo(target.record, target.cell)
-	former.HandOver()
-	node.Forward(now, former, s.holder, func(_ quorum.Value, err error) {
-		if _, held := s.store.held[s]; held && errors.Is(err, ErrSuperseded) { // such a resume came first
+	moved := false
+	node.Forward(now, former, s.holder, func() {
+		moved = true
+		s.moveTo(target.record, target.cell)
+	}, func(_ quorum.Value, err error) {
+		if _, held := s.store.held[s]; held && moved && errors.Is(err, ErrSuperseded) { // such a resume came first
 			s.quorumEvents().Fenced(err)
 		}
 	})
