@@ -121,7 +121,8 @@ type Mesh struct {
 	unknown    bool      // see shunned
 
 	company        protocol.Company
-	reach          reach // of the part
+	grewAt         mono.Time // when that last gained a region
+	reach          reach     // of the part
 	partSince      mono.Time
 	outrankedUntil mono.Time // it lapses when the part changes
 }

@@ -41,7 +41,8 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
 		}
 	}
-	return waited >= wait && !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now < t.hopeUntil })
+	growing := now.Sub(m.grewAt) < strandedAfter // the regions that it has just regained may be taking trunks of their own
+	return waited >= wait && !growing && !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now < t.hopeUntil })
 }
 
 // noteHope moves t.hopeUntil on while a pair is about to take the trunk.
@@ -128,6 +129,9 @@ func (m *Mesh) judgeStanding(now mono.Time) {
 				lacking |= onlyRegion(number)
 			}
 		}
+	}
+	if reached.count() > m.company.Regions {
+		m.grewAt = now
 	}
 	m.whole, m.company = lacking == 0, protocol.Company{Relays: own.size, Regions: reached.count()}
 	// The relays that are out of reach can be together only as far as trunks join their regions.
