@@ -163,7 +163,7 @@ func (m *member) arrive(p parcel) {
 			c.layout = readLayout(p.message.SDP)
 		}
 		m.session.Received(m.clock, &c.Call, p.message)
-		if a, watches := m.role.(*attendee); watches && p.message.Reason == protocol.Full && m.phase == present && (m.home == nil || m.home == c) {
+		if a, watches := m.role.(*attendee); watches && p.message.Reason == protocol.Full && m.phase == present && (m.home == nil || m.home == c && !c.connected) {
 			a.turnedAway()
 		}
 		m.client.HandleMessage(c.id, p.message, m.clock)

@@ -49,6 +49,12 @@ var mutants = []struct {
 	{"a resume finds its session", "blip-then-crash", audit.AcksSurvive, []edit{
 		{"signal/signalling/session.go", "resumed(held session.State, err error) {", "resumed(held session.State, err error) { err = session.ErrEnded"},
 	}},
+	{"a resume is superseded only by a later one", "blip-then-crash", audit.AcksSurvive, []edit{
+		{"signal/signalling/session.go", "resumed(held session.State, err error) {", "resumed(held session.State, err error) { err = session.ErrSuperseded"},
+	}},
+	{"a newcomer is told of the sources", "rejoin", audit.Resume3s, []edit{
+		{"edge/meeting.go", "if arrivedAt <= src.word.liveAfter {", "if false {"},
+	}},
 	{"a relay starts from its log", "cluster-restart", audit.AcksSurvive, []edit{
 		{"store/quorum/node.go", "saved [][]byte) (*Node, error) {", "saved [][]byte) (*Node, error) { saved = nil"},
 	}},

@@ -14,8 +14,13 @@ import (
 // Each test here has cases on both sides of the bound of an excuse.
 
 func TestANewTileIsWithheldOnceItsKeyframeHasCome(t *testing.T) {
-	const asked, sent = 3 * time.Second, 5300 * ms
-	for keyframe, words := range map[time.Duration][]string{asked + 100*ms: {"nothing of sender-1"}, sent - 100*ms: nil} {
+	const asked, never = 3 * time.Second, time.Hour
+	withheld := []string{"nothing of sender-1"}
+	for _, test := range []struct {
+		keyframe, sent time.Duration // after it was asked for
+		words          []string
+	}{{100 * ms, 2300 * ms, withheld}, {700 * ms, 2000 * ms, withheld}, {2200 * ms, 2300 * ms, nil}, {never, 2900 * ms, withheld}} {
+		keyframe, sent := asked+test.keyframe, asked+test.sent
 		r := newRig(t, nil)
 		v := r.watch(stage, Want{-1, 0})
 		m := NewLastMile(v, west1)
@@ -35,7 +40,7 @@ func TestANewTileIsWithheldOnceItsKeyframeHasCome(t *testing.T) {
 			Keyframes: []linkaudit.Keyframe{{Source: source, Relay: west1, At: at(keyframe)}},
 		})
 		r.finish(8 * time.Second)
-		r.expect(audit.BaseLast, words...)
+		r.expect(audit.BaseLast, test.words...)
 	}
 }
 
@@ -231,4 +236,19 @@ func TestFullRelaysAreACauseOnlyIfAllAre(t *testing.T) {
 		r.finish(10 * time.Second)
 		r.expect(audit.Resume3s, test.words...)
 	}
+}
+
+func TestOnePlaceTooFewExcusesOneAttendee(t *testing.T) {
+	r := newRig(t, func(s *scenario.Scenario) { s.MaxAttendees, s.Events = 1, []scenario.Event{crash("west-1", 0)} })
+	r.book.records.Counts.Attendees = 4
+	viewers := []*Viewer{r.watch(stage), r.watch(stage)}
+	for _, v := range viewers {
+		r.play(v, 0, fault, stage)
+	}
+	r.strike(0)
+	for _, v := range viewers {
+		v.TurnedAway(at(fault + 100*ms))
+	}
+	r.finish(10 * time.Second)
+	wantBreachOf(r, audit.Resume3s, "two attendees had no place for 8 s, where three relays had one each for four")
 }

@@ -122,9 +122,15 @@ func uplinkFull(meeting *cast.Meeting) bool {
 	return capacity != 0 && capacity < min(sent, (meeting.Media.Layers[0]+meeting.Audio.Rate).Times(cast.Headroom))
 }
 
-// allFull reports whether the relays that ran had fewer places than there were attendees, at some instant.
+// allFull reports whether, at some instant, the relays that ran were short of a place for everybody who had none
+// throughout a window.
 func (j *judge) allFull(w window) bool {
-	each := int64(j.cast.Scenario.MaxAttendees)
+	each, homeless := int64(j.cast.Scenario.MaxAttendees), int64(0)
+	for _, stills := range j.stills {
+		if slices.ContainsFunc(stills, func(still *Standstill) bool { return j.turnedAway(still, w) }) {
+			homeless++
+		}
+	}
 	return each > 0 && slices.ContainsFunc(j.changes(w.From, w.To), func(at mono.Time) bool {
 		n, places := j.conditions(at), int64(0)
 		for relay, down := range n.down {
@@ -132,6 +138,12 @@ func (j *judge) allFull(w window) bool {
 				places += each
 			}
 		}
-		return places < j.records.Counts.Attendees
+		return places+max(1, homeless) <= j.records.Counts.Attendees
 	})
+}
+
+// turnedAway reports whether a standstill's attendee had no place throughout a window.
+func (j *judge) turnedAway(still *Standstill, w window) bool {
+	return still.From <= w.From && w.To <= still.To &&
+		!slices.ContainsFunc(j.window(still, w.From).states, func(shown Shown) bool { return !shown.Full })
 }

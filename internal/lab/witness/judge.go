@@ -21,6 +21,7 @@ type judge struct {
 	decodable  map[sourceAt]audit.Spans
 	keyframes  map[sourceAt][]mono.Time
 	stills     map[int][]*Standstill // by attendee
+	withheld   map[[2]int]mono.Time  // by attendee and sender: the end of the last second that broke base_last
 	unanswered int64                 // see Figures.SessionsOutOfReach
 }
 
@@ -68,6 +69,7 @@ func Judge(c *cast.Cast, timeline audit.Timeline, end mono.Time, records *Record
 	for _, late := range records.Latecomers {
 		j.latecomer(late)
 	}
+	j.withheld = map[[2]int]mono.Time{}
 	for _, starved := range records.Starved {
 		j.starved(starved)
 	}
@@ -105,6 +107,11 @@ func (j *judge) starved(s Starved) {
 	if (!canBegin || !j.decodable[here].Covers(s.From, until)) && (track == nil || !track.Played[s.Asked].Covers(s.From, until)) {
 		return
 	}
+	whose := [2]int{s.Attendee, s.Sender}
+	if s.From < j.withheld[whose] {
+		return
+	}
+	j.withheld[whose] = until
 	had := "none of it"
 	if s.HadAt != 0 {
 		had = fmt.Sprintf("%s until %s", s.Had, j.timeline.Stamp(s.HadAt))

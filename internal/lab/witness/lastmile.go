@@ -281,7 +281,9 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 	for _, s := range v.watched {
 		order, wanted := m.source(s.id), max(s.began, s.listed)
 		if order.offered < from && order.starved <= from && from.Sub(wanted) > min(v.roundTrip+signallingStall, keyframeWait) {
-			order.starved = m.sliceEnds
+			if from.Sub(wanted) > keyframeWait { // an earlier second may be excused, and must not hide those that overlap it
+				order.starved = m.sliceEnds
+			}
 			v.book.records.Starved = append(v.book.records.Starved, Starved{
 				Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, Source: v.book.sourceKey(s.sender, s.id), From: from,
 				Asked: s.layer, AskedAt: s.since, WantedAt: wanted, Had: order.layer, HadAt: order.offered, Notice: s.notice,
