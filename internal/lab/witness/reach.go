@@ -134,9 +134,6 @@ func (n *network) connect() {
 	}
 }
 
-// whole reports whether all relays are connected.
-func (n *network) whole() bool { return n.size[0] == len(n.size) }
-
 // near reports whether one relay is connected to another, with no partition between them. One through its
 // region is between it and other regions, since a trunk has one end there.
 func (n *network) near(relay, to int) bool {
