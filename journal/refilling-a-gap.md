@@ -1,5 +1,7 @@
 # Refilling a dead gateway's gap, paid for beforehand
 
+**Overturned:** [the refill is gone](bug-refill-enters-twice.md). The quicker takeover stays.
+
 **Problem.** A gateway's crash was [noticed in milliseconds](when-a-relay-dies.md), and still froze about a second for each attendee. The takeover took two round trips,
 and every stream that had crossed to the dead relay then needed a keyframe. An earlier refill had broken `one_copy`: if the trunk fell idle afterwards, its copies were over a fifth of the bytes.
 

@@ -11,7 +11,7 @@
 | **"Port unreachable"** | **Chosen.** It comes in a round trip of the LAN, and a slow process never causes it. It also proves that the packet was not read. |
 | Making new tickets for all that the dead relay was sent | Rejected. What it had forwarded would enter a region twice. |
 | **Taking back the tickets of what met the closed port,** inside the region | **Chosen.** Those packets had crossed no trunk. |
-| Taking them back across a trunk too, and sending the gap again unasked | Built, and taken out. See below. [A later design](refilling-a-gap.md) pays for each copy beforehand. |
+| Taking them back across a trunk too, and sending the gap again unasked | Built, and taken out. See below. [A later design](refilling-a-gap.md) paid for each copy beforehand, and [went too](bug-refill-enters-twice.md). |
 | A standby link that holds each trunk's demand | Not built. It doubles demand messages in calm time. |
 
 ## What it gives

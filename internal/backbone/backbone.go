@@ -167,12 +167,20 @@ func (b *Backbone) Listen(meeting string, listens bool) {
 }
 
 // Reload takes a changed cluster file. See mesh.Mesh.Reload.
-func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses map[cluster.RelayID]netip.AddrPort) {
-	b.call(func(now mono.Time) {
-		b.node.Mesh.Reload(now, layout, keys) // which says goodbye to the old addresses
+func (b *Backbone) Reload(layout *cluster.Layout, keys []cluster.Key, addresses map[cluster.RelayID]netip.AddrPort) error {
+	return read(b, func(now mono.Time) error {
+		if err := b.node.Mesh.Reload(now, layout, keys); err != nil { // it says goodbye to the old addresses
+			return err
+		}
 		b.config.Layout, b.config.Keys, b.config.Addresses = layout, keys, addresses
 		b.marks = layout.Marks(b.config.Self)
+		return nil
 	})
+}
+
+// Readdress takes the relays' link addresses, after one has changed.
+func (b *Backbone) Readdress(addresses map[cluster.RelayID]netip.AddrPort) {
+	b.call(func(mono.Time) { b.config.Addresses = addresses })
 }
 
 // Ready is closed when the relay has found its place in the cluster, or has had the time to.

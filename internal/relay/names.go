@@ -20,8 +20,8 @@ type peers struct {
 	addresses map[cluster.RelayID]netip.AddrPort // replaced, never changed
 }
 
-// take returns the addresses for a cluster file.
-func (p *peers) take(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
+// of returns the addresses for a cluster file.
+func (p *peers) of(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
 	fresh := map[cluster.RelayID]netip.AddrPort{}
 	for _, peer := range c.Relays {
 		id := cluster.IDOf(peer.Name)
@@ -30,8 +30,20 @@ func (p *peers) take(c *config.Cluster) map[cluster.RelayID]netip.AddrPort {
 			fresh[id] = peer.Link.Advertise.AddrPort
 		}
 	}
-	p.addresses = fresh
 	return fresh
+}
+
+// relink gives the backbone a cluster file, which becomes the relay's own unless that refuses it.
+func (r *Relay) relink(c *config.Cluster) error {
+	r.peers.mu.Lock()
+	defer r.peers.mu.Unlock()
+	addresses := r.peers.of(c)
+	if err := r.backbone.Load().Reload(c.Layout, c.Keys(), addresses); err != nil {
+		return err
+	}
+	r.peers.addresses = addresses
+	r.cluster.Store(c)
+	return nil
 }
 
 // followNames finds a relay that has come back under its name at another address.
@@ -64,7 +76,7 @@ func (r *Relay) lookUp(ctx context.Context, c *config.Cluster, peer config.Relay
 	}
 	r.peers.addresses = maps.Clone(r.peers.addresses)
 	r.peers.addresses[id] = found[0].AddrPort
-	r.backbone.Load().Reload(c.Layout, c.Keys(), r.peers.addresses)
+	r.backbone.Load().Readdress(r.peers.addresses)
 	r.log.Info("a relay's name has a new address", "peer", peer.Name, "address", found[0].AddrPort)
 }
 

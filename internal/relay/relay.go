@@ -146,9 +146,10 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 	}
 
 	r.startVisits(c)
+	r.peers.addresses = r.peers.of(c)
 	b, err := backbone.Start(backbone.Config{
 		Loop:   r.loop,
-		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.take(c),
+		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
 	})
 	if err != nil {

@@ -18,11 +18,10 @@ func (r *Relay) Reload(stated *config.Cluster) error {
 		return err
 	}
 	c, deferred := keepFixed(old, stated, r.name)
+	if err := r.relink(c); err != nil {
+		return err
+	}
 	r.issuers.Reload(c.Issuers)
-	r.peers.mu.Lock()
-	r.cluster.Store(c)
-	r.backbone.Load().Reload(c.Layout, c.Keys(), r.peers.take(c))
-	r.peers.mu.Unlock()
 	r.warnOfNames(c)
 	r.sessions.Reload(c.Layout, c.Keys())
 	r.moderation.Reload(c.Layout)

@@ -1,9 +1,11 @@
 package relay_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
+	"trunkline/internal/backbone/wire"
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -32,6 +34,26 @@ func TestAReloadThatWouldBeAnOutageIsRefused(t *testing.T) {
 	}
 	c.Amend(func(f *config.File) { *f = good })
 	join(t, c)
+}
+
+func TestAReloadThatTheBackboneRefusesChangesNothing(t *testing.T) {
+	c := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 1})
+	c.Restart("east-1")
+	rename := func(name string, epoch uint32) error {
+		c.Amend(func(f *config.File) { f.Epoch, f.Regions[1].Name, f.Trunks[0].Between[1] = epoch, name, name })
+		return c.Relays["east-1"].Reload(c.Config)
+	}
+	for n := range uint32(wire.MaxRegions - 2) {
+		if err := rename(fmt.Sprint("west", n), 2+n); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := rename("north", 200); err == nil || !strings.Contains(err.Error(), "restart it instead") {
+		t.Errorf("a 25th region: %v", err)
+	}
+	if err := rename("west", 100); err != nil {
+		t.Errorf("it has kept the refused file's epoch: %v", err)
+	}
 }
 
 func TestALoneRelayGrowsIntoAClusterThatOutlivesIt(t *testing.T) {

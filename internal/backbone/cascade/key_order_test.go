@@ -16,7 +16,7 @@ func TestATrunkComesUpWhileItsEndsSignWithDifferentKeys(t *testing.T) {
 			w := newWorld(t, []int{1, 1}, "ab")
 			w.shape("ab", 0, 0)
 			stays := w.relays["a0"]
-			stays.Mesh.Reload(w.now, &w.layout, []cluster.Key{old, fresh})
+			w.must(stays.Mesh.Reload(w.now, &w.layout, []cluster.Key{old, fresh}))
 			w.relays["b0"].down = true
 			w.run(time.Second)
 			w.startWith(w.relays["b0"].Relay, &w.layout, restarted...)

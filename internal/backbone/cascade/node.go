@@ -235,7 +235,7 @@ func (u *upper) PeerReloaded(peer *mesh.Peer) {
 	reloaded := n.neighbour(peer)
 	listed := n.Mesh.Listed()
 	for _, m := range n.meetings.All() {
-		m.searched &= listed                                  // the number of a region that has gone may be given to another
+		m.searched &= listed                                  // a region that has gone may come back
 		n.noteInterest(n.nextTick, m, m.interestOf(reloaded)) // a question is never taken for older than it is
 		for _, e := range m.entries.All() {
 			e.untell(reloaded)

@@ -31,7 +31,7 @@ func TestAReloadDuringAHandoverDoesNotPanic(t *testing.T) {
 					panics = append(panics, fmt.Sprint(after, " into it: ", cause))
 				}
 			}()
-			near.Mesh.Reload(w.now, file(strings.Replace("a0 a1 a2 b0 b1", removed.Name, "", 1), "ab"), []cluster.Key{{1}})
+			w.must(near.Mesh.Reload(w.now, file(strings.Replace("a0 a1 a2 b0 b1", removed.Name, "", 1), "ab"), []cluster.Key{{1}}))
 			near.advance()
 		}()
 	}
@@ -65,7 +65,7 @@ func TestAnyReloadAtAnyMomentLeavesAClusterThatRecovers(t *testing.T) {
 					trunks := slices.DeleteFunc([]string{"ab", "bc", "ac"}, func(trunk string) bool {
 						return !strings.Contains(kept, trunk[:1]) || !strings.Contains(kept, trunk[1:]) || random.IntN(8) == 0
 					})
-					r.Mesh.Reload(w.now, file(kept, trunks...), keys)
+					w.must(r.Mesh.Reload(w.now, file(kept, trunks...), keys))
 					r.advance()
 				}
 				w.run(time.Duration(random.IntN(300)) * time.Millisecond)
@@ -76,7 +76,7 @@ func TestAnyReloadAtAnyMomentLeavesAClusterThatRecovers(t *testing.T) {
 					w.run(10 * time.Millisecond)
 					w.start(r.Relay)
 				} else {
-					r.Mesh.Reload(w.now, &w.layout, keys)
+					w.must(r.Mesh.Reload(w.now, &w.layout, keys))
 				}
 			}
 			w.run(5 * time.Second)

@@ -43,9 +43,16 @@ func (w *world) restart(layout *cluster.Layout, names string) {
 func (w *world) reload(layout *cluster.Layout, names string, keys ...cluster.Key) {
 	w.t.Helper()
 	for name := range strings.FieldsSeq(names) {
-		w.relays[name].Mesh.Reload(w.now, layout, keys)
+		w.must(w.relays[name].Mesh.Reload(w.now, layout, keys))
 		w.relays[name].advance()
 		w.expectPlaying("abcd", 500*time.Millisecond, 250*time.Millisecond)
+	}
+}
+
+func (w *world) must(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
 	}
 }
 
@@ -96,7 +103,7 @@ func TestMediaGoesRoundATrunkThatIsRemoved(t *testing.T) {
 	w.watchEverywhere()
 	w.run(3 * time.Second)
 	for _, member := range w.layout.Relays() {
-		w.relays[member.Name].Mesh.Reload(w.now, file("a0 a1 b0 b1 c0 c1", "ab", "bc"), []cluster.Key{{1}})
+		w.must(w.relays[member.Name].Mesh.Reload(w.now, file("a0 a1 b0 b1 c0 c1", "ab", "bc"), []cluster.Key{{1}}))
 	}
 	w.expectPlaying("abc", time.Second, 300*time.Millisecond)
 	clear(w.sender)

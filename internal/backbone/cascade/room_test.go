@@ -74,7 +74,7 @@ func (w *world) restate(edit func(*cluster.Layout)) {
 	layout := &cluster.Layout{Regions: slices.Clone(w.layout.Regions), Trunks: slices.Clone(w.layout.Trunks)}
 	edit(layout)
 	for _, member := range layout.Relays() {
-		w.relays[member.Name].Mesh.Reload(w.now, layout, []cluster.Key{{1}})
+		w.must(w.relays[member.Name].Mesh.Reload(w.now, layout, []cluster.Key{{1}}))
 		w.relays[member.Name].advance()
 	}
 }

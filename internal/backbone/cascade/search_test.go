@@ -209,17 +209,17 @@ func TestARegionThatAReloadAddsIsFound(t *testing.T) {
 	w.startWith(w.relays["a0"].Relay, file("a0 b0", "ab"), cluster.Key{1})
 	first, second := w.relays["c0"], w.relays["a0"]
 	meetLate(first, second, func() {})
-	second.Mesh.Reload(w.now, &w.layout, []cluster.Key{{1}})
+	w.must(second.Mesh.Reload(w.now, &w.layout, []cluster.Key{{1}}))
 	expectMet(t, first, second)
 }
 
-func TestARegionIsSearchedThoughItHasTheNumberOfOneThatWas(t *testing.T) {
+func TestARegionThatReplacesAnotherIsSearched(t *testing.T) {
 	w := newWorld(t, []int{1, 1, 1, 1}, "ab", "bc", "bd")
 	w.startWith(w.relays["a0"].Relay, file("a0 b0 c0", "ab", "bc"), cluster.Key{1})
 	first, second := w.relays["d0"], w.relays["a0"]
 	meetLate(first, second, func() {})
-	second.Mesh.Reload(w.now, file("a0 b0", "ab"), []cluster.Key{{1}})
-	second.Mesh.Reload(w.now, file("a0 b0 d0", "ab", "bd"), []cluster.Key{{1}})
+	w.must(second.Mesh.Reload(w.now, file("a0 b0", "ab"), []cluster.Key{{1}}))
+	w.must(second.Mesh.Reload(w.now, file("a0 b0 d0", "ab", "bd"), []cluster.Key{{1}}))
 	expectMet(t, first, second)
 }
 

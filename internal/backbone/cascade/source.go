@@ -107,14 +107,11 @@ func (s *source) forget(peer *mesh.Peer) {
 	if s.former != nil && s.former.Peer == peer {
 		s.former = nil
 	}
-	s.eachCached(func(c *cached) { c.sent.Tickets = c.sent.Without(peer.Ticket()) })
-}
-
-func (s *source) eachCached(visit func(*cached)) {
 	for layer := range s.streams {
 		cache := &s.streams[layer].cache
 		for seq := cache.First(); seq < cache.End(); seq++ {
-			visit(cache.At(seq))
+			c := cache.At(seq)
+			c.sent.Tickets = c.sent.Without(peer.Ticket())
 		}
 	}
 }

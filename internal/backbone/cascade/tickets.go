@@ -85,10 +85,3 @@ func (u *upper) Returned(header *wire.MediaHeader, tickets mesh.Tickets) {
 		c.tickets = c.tickets.Or(tickets)
 	}
 }
-
-func (u *upper) Renumbered() {
-	for _, s := range u.sources.All() {
-		s.early = nil
-		s.eachCached(func(c *cached) { c.tickets = mesh.Tickets{} })
-	}
-}

@@ -1,13 +1,10 @@
 package cascade_test
 
 import (
-	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
-	"trunkline/internal/backbone/wire"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
@@ -72,33 +69,11 @@ func TestARegionThatTheHomeHasNotHeardOfGetsItsTickets(t *testing.T) {
 	w.restart(file("a0 a1 b0 c0", "ab", "bc"), "a0 a1 b0")
 	w.start(w.relays["c0"].Relay)
 	w.start(w.relays["d0"].Relay)
-	w.relays["b0"].Mesh.Reload(w.now, &w.layout, []cluster.Key{{1}})
+	w.must(w.relays["b0"].Mesh.Reload(w.now, &w.layout, []cluster.Key{{1}}))
 	w.run(3 * time.Second)
 	w.relays["a0"].publish(1, 1)
 	w.watchEverywhere()
 	w.expectPlaying("abcd", 2*time.Second, 250*time.Millisecond)
-}
-
-// Regions that never start come and go, until a number must be given to a second owner.
-func TestLinksEndOnlyWhenANumberChangesItsOwner(t *testing.T) {
-	w := newWorld(t, []int{1, 1}, "ab")
-	w.relays["a0"].publish(1, 1)
-	w.watchEverywhere()
-	for extra := range wire.MaxRegions {
-		layout := file(fmt.Sprintf("a0 b0 %c0", 'c'+extra), "ab")
-		for _, name := range []string{"a0", "b0"} {
-			w.relays[name].Mesh.Reload(w.now, layout, []cluster.Key{{1}})
-			w.relays[name].advance()
-		}
-		w.run(200 * time.Millisecond)
-		if got, want := strings.Count(w.relays["a0"].log.String(), "link lost"), min(1, max(0, extra+3-wire.MaxRegions)); got != want {
-			t.Fatalf("after %d regions have come, %d links were lost", extra+1, got)
-		}
-	}
-	w.run(2 * time.Second)
-	if since := w.now.Add(-time.Second); w.relays["b0"].longestGap(protocol.High, since) > 200*time.Millisecond {
-		t.Error("the picture has not come back")
-	}
 }
 
 // The newcomer's keyframe came into its region by the old link, so only the old gateway has its ticket.

@@ -102,7 +102,7 @@ func TestATreeKeepsItsOldWayUntilALongNewOneBringsTheStream(t *testing.T) {
 	costly := file("a0 b0 c0 d0", "ab", "ac", "bd", "cd")
 	costly.Trunks[before.Region+1].Cost = 2 * time.Second
 	for _, member := range w.layout.Relays() {
-		w.relays[member.Name].Mesh.Reload(w.now, costly, []cluster.Key{{1}})
+		w.must(w.relays[member.Name].Mesh.Reload(w.now, costly, []cluster.Key{{1}}))
 	}
 	if w.run(10 * time.Second); viewer.Mesh.NextHop(viewer.Mesh.Relay(home.ID)) == before {
 		t.Fatal("the tree has not moved")

@@ -58,8 +58,6 @@ type Upper interface {
 	PeerDown(now mono.Time, peer *Peer)
 	// Returned gives back tickets that left with a packet, which nobody has had.
 	Returned(header *wire.MediaHeader, tickets Tickets)
-	// Renumbered says that all Tickets from before are void. Every link has ended.
-	Renumbered()
 	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
 	// and the peer may have ignored what named relays that it did not know.
 	PeerReloaded(peer *Peer)
@@ -135,7 +133,7 @@ func New(now mono.Time, config Config, upper Upper) *Mesh {
 		foreign: map[cluster.RelayID]foreignHello{},
 		awake:   now, lastSettle: now, changed: true,
 	}
-	m.roster.load(config.Layout, config.Self)
+	m.roster.load(config.Layout)
 	m.self = m.roster.byID[config.Self]
 	m.part = m.self.only()
 	m.routes.due = mono.Never

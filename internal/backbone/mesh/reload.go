@@ -8,19 +8,17 @@ import (
 )
 
 // Reload takes a changed cluster file, which must have this relay in the same region as before.
-// Links that it still allows carry on.
-func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key) {
+// Links that it still allows carry on. After an error nothing has changed.
+func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key) error {
+	if err := m.roster.checkRoom(layout, m.self.Region); err != nil {
+		return err
+	}
 	m.config.Keys = keys
 	for _, peer := range m.peers {
 		peer.Link.SetKeys(keys)
 	}
-	added, reused := m.roster.load(layout, m.self.ID)
-	for _, relay := range added {
+	for _, relay := range m.roster.load(layout) {
 		relay.awaited = true
-	}
-	if reused { // a ticket that is under way could be taken for another's
-		m.Close(now)
-		m.upper.Renumbered()
 	}
 	known := m.trunks
 	m.loadLayout(layout)
@@ -55,6 +53,7 @@ func (m *Mesh) Reload(now mono.Time, layout *cluster.Layout, keys []cluster.Key)
 	m.part &= m.roster.whole(m.self.Region)
 	m.accused &= m.part
 	m.changed, m.routes.due = true, now
+	return nil
 }
 
 // loadLayout makes the trunks those of a layout that the roster has loaded.

@@ -1,7 +1,9 @@
 package mesh
 
 import (
+	"fmt"
 	"iter"
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
@@ -62,8 +64,8 @@ func (s RegionSet) each(yield func(int) bool) {
 	}
 }
 
-// roster numbers regions and places. A number stays with its owner for as long as there are others to give, even
-// if the owner is not in the file. So two relays may number differently: see legend.
+// roster numbers regions and places. A number that names a ticket stays with its owner even if that has left the
+// file, since the ticket may still be under way. So two relays may number differently: see legend.
 type roster struct {
 	regionOwners []string                           // by number
 	placeOwners  [wire.MaxRegions][]cluster.RelayID // by region and place
@@ -77,16 +79,36 @@ type roster struct {
 	namedFrom [wire.MaxRegions]int
 }
 
-// load makes the roster that of a layout. It returns the relays that are new to it, and whether
-// a region's number, or a place in the region of self, has changed its owner.
-func (r *roster) load(layout *cluster.Layout, self cluster.RelayID) (added []*Relay, reused bool) {
+// checkRoom refuses a layout that needs more numbers for tickets than are left: those of regions, and of the places in one's own.
+func (r *roster) checkRoom(layout *cluster.Layout, own int) error {
+	regions, relays := slices.Clone(r.regionOwners), slices.Clone(r.placeOwners[own])
+	for _, region := range layout.Regions {
+		regions = admit(regions, region.Name, math.MaxInt)
+		if region.Name == r.names[own] {
+			for _, relay := range region.Relays {
+				relays = admit(relays, relay.ID, math.MaxInt)
+			}
+		}
+	}
+	const tooMany = "with this file the relay would have known more than %d %s since it started: restart it instead"
+	switch {
+	case len(regions) > wire.MaxRegions:
+		return fmt.Errorf(tooMany, wire.MaxRegions, "regions")
+	case len(relays) > wire.MaxRelaysPerRegion:
+		return fmt.Errorf(tooMany, wire.MaxRelaysPerRegion, "relays of its region")
+	}
+	return nil
+}
+
+// load makes the roster that of a layout that it has room for. It returns the relays that are new to it.
+func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
 	old := *r
 	var names []string
 	for _, region := range layout.Regions {
 		names = append(names, region.Name)
 	}
 	*r = roster{placeOwners: old.placeOwners, byID: map[cluster.RelayID]*Relay{}}
-	r.regionOwners, reused = renumber(old.regionOwners, names, wire.MaxRegions)
+	r.regionOwners = renumber(old.regionOwners, names, wire.MaxRegions)
 	r.names = make([]string, len(r.regionOwners))
 	for _, name := range names {
 		r.names[slices.Index(r.regionOwners, name)] = name
@@ -106,9 +128,8 @@ func (r *roster) load(layout *cluster.Layout, self cluster.RelayID) (added []*Re
 		for _, relay := range r.regions[number] {
 			ids = append(ids, relay.ID)
 		}
-		owners, crowded := renumber(r.placeOwners[number], ids, wire.MaxRelaysPerRegion)
+		owners := renumber(r.placeOwners[number], ids, wire.MaxRelaysPerRegion)
 		r.placeOwners[number], r.byPlace[number] = owners, make([]*Relay, len(owners))
-		reused = reused || crowded && slices.Contains(ids, self)
 		for _, relay := range r.regions[number] {
 			relay.Place = slices.Index(owners, relay.ID)
 			r.byPlace[number][relay.Place] = relay
@@ -126,12 +147,12 @@ func (r *roster) load(layout *cluster.Layout, self cluster.RelayID) (added []*Re
 	for id, relay := range old.byID {
 		relay.gone = r.byID[id] != relay
 	}
-	return added, reused
+	return added
 }
 
 // renumber gives a number to each item that has none. If they run out, it frees those of all other owners.
-func renumber[T comparable](before, items []T, limit int) (owners []T, reused bool) {
-	owners = slices.Clone(before)
+func renumber[T comparable](before, items []T, limit int) []T {
+	owners := slices.Clone(before)
 	for _, item := range items {
 		owners = admit(owners, item, limit)
 		if slices.Contains(owners, item) {
@@ -142,9 +163,9 @@ func renumber[T comparable](before, items []T, limit int) (owners []T, reused bo
 				clear(owners[i : i+1])
 			}
 		}
-		owners, reused = admit(owners, item, limit), true
+		owners = admit(owners, item, limit)
 	}
-	return owners, reused
+	return owners
 }
 
 // admit gives an item a free number, if it has none and there is one.
