@@ -11,4 +11,4 @@ That alone failed for a hang-up that is late or lost. So a relay that has just b
 
 **Cost.** One more system call for such a request, and a timer of 100 ms. A client that hangs up without waiting for the reply may lose its request. A host who acts during such a stop reconnects.
 
-**Not covered.** A stop in the microseconds between that check and the ruling's date, and a `take_floor` whose hang-up is lost. Only an id for each request, in the protocol and in the rulings' log, would rule those out.
+**Not covered.** [Other requests and moments](bug-woken-relay-acts-on-other-old-requests.md) were mended later. [A request that the network delays](bug-delayed-request-undoes-a-ruling.md) is open.

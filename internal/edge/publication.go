@@ -119,7 +119,10 @@ func (c *Client) refuse(t *track, why string) {
 }
 
 // TakeFloor gives the floor to one of the client's sources; zero means its camera. ago is feed.TakeFloor's.
-func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) {
+func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) { c.TakeFloorAsOf(0, id, ago) }
+
+// TakeFloorAsOf is TakeFloor for a request that may have waited since it was asked.
+func (c *Client) TakeFloorAsOf(asked mono.Time, id protocol.SourceID, ago time.Duration) {
 	if c.sender == nil {
 		return
 	}
@@ -129,7 +132,7 @@ func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) {
 		}
 		t.wantsFloor, t.floorAgo = !t.announced, ago
 		if t.announced {
-			c.shard.request(feed.TakeFloor{Source: t.key, Ago: ago})
+			c.shard.request(feed.TakeFloor{Source: t.key, Ago: ago, Asked: asked})
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -19,8 +21,20 @@ type choice struct {
 
 func (c choice) after(d choice) bool { return c.at > d.at || c.at == d.at && c.source > d.source }
 
-// takeFloor keeps the date of a claim that is only restated, so it loses to a later one, known here or not.
+// longWait is when a request is late: by then its client may have gone elsewhere, and decided otherwise.
+const longWait = 400 * time.Millisecond
+
+// lateness is how long a request has waited, if that is long.
+func lateness(now, asked mono.Time) time.Duration {
+	if asked == 0 || now.Sub(asked) < longWait {
+		return 0
+	}
+	return now.Sub(asked)
+}
+
+// takeFloor keeps the date of a claim that is late or only restated, so it loses to a later one, known here or not.
 func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
+	r.Ago += lateness(now, r.Asked)
 	dated := now.Add(-r.Ago)
 	if e := n.ownEntry(r.Source); e != nil && r.Ago > 0 {
 		if m := e.meeting; m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {

@@ -24,7 +24,11 @@ func (n *Node) pinnedAgainst(e *entry) bool {
 
 func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 	if m := n.meetings.Get(request.Meeting); m != nil {
-		n.adoptPin(now, m, choice{n.Mesh.Version(now, m.pin.at), request.Source})
+		at := n.Mesh.Version(now, m.pin.at)
+		if lateness(now, request.Asked) > 0 {
+			at = n.Mesh.Version(request.Asked, 0)
+		}
+		n.adoptPin(now, m, choice{at, request.Source})
 		if m.clients() > 0 {
 			n.writeTally(now, m)
 		}

@@ -1,6 +1,9 @@
 package changes_test
 
 import (
+	"bufio"
+	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -8,6 +11,7 @@ import (
 
 	"trunkline/client"
 	"trunkline/internal/config"
+	api "trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/internal/webrtc/rtc"
@@ -16,10 +20,7 @@ import (
 
 // This host's hang-up never arrives.
 func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequest(t *testing.T) {
-	cluster := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
-	cluster.Restart("east-2")
-	cluster.Restart("east-3")
-	pause, wake := faults["pause"](t, cluster)
+	cluster, pause, wake := wakeable(t)
 	identity, err := rtc.NewIdentity()
 	must(t, err)
 	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1})
@@ -43,5 +44,66 @@ func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequest(t *testing.T) {
 		if reply.Reason != protocol.Removed {
 			t.Errorf("%s answers the heckler with %s %q", name, reply.Type, reply.Reason)
 		}
+	}
+}
+
+// wakeable starts three relays, of which the victim can be paused.
+func wakeable(t *testing.T) (cluster *relaytest.Cluster, pause, wake func()) {
+	cluster = relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
+	cluster.Restart("east-2")
+	cluster.Restart("east-3")
+	pause, wake = faults["pause"](t, cluster)
+	return cluster, pause, wake
+}
+
+// No hang-up follows this request either. A relay that took it would answer it.
+func TestAWokenRelayTakesNoOldClaimToTheFloor(t *testing.T) {
+	cluster, pause, wake := wakeable(t)
+	identity, err := rtc.NewIdentity()
+	must(t, err)
+	offer, err := rtc.NewOffer(identity, rtc.Shape{VideoSlots: 1})
+	must(t, err)
+	old := cluster.Dial(victim)
+	old.Must(protocol.Message{Type: protocol.Join, Token: cluster.Token("ada", token.Speaker), Offer: offer.SDP})
+
+	pause()
+	time.Sleep(time.Second)
+	must(t, wsjson.Write(t.Context(), old.Socket, protocol.Message{Type: protocol.TakeFloor, ID: 2}))
+	wake()
+	got := old.Next("a reply or a hang-up", func(m protocol.Message) bool { return m.ID == 2 || m.Type == protocol.Closed })
+	if got.Type != protocol.Closed || got.Reason != protocol.TimedOut {
+		t.Errorf("the relay acted on it, and said %s %q", got.Type, got.Reason)
+	}
+}
+
+func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequestToTheAPI(t *testing.T) {
+	cluster, pause, wake := wakeable(t)
+	admin, err := token.IssueAdmin(cluster.Config.Key, token.Admin, time.Now().Add(time.Hour))
+	must(t, err)
+	request := func(method, relay, action string) *http.Request {
+		r, err := http.NewRequestWithContext(t.Context(), method, cluster.HTTP(relay)+api.Prefix+"/meetings/"+relaytest.Meeting+"/attendees/heckler"+action, http.NoBody)
+		must(t, err)
+		r.Header.Set("Authorization", "Bearer "+admin)
+		return r
+	}
+	readmit := request(http.MethodPost, victim, "/readmit")
+	old, err := new(net.Dialer).DialContext(t.Context(), "tcp", readmit.URL.Host)
+	must(t, err)
+	defer func() { _ = old.Close() }()
+
+	pause()
+	time.Sleep(time.Second)
+	must(t, readmit.Write(old))
+	removed, err := http.DefaultClient.Do(request(http.MethodDelete, "east-2", ""))
+	must(t, err)
+	must(t, removed.Body.Close())
+	wake()
+	late, err := http.ReadResponse(bufio.NewReader(old), readmit)
+	must(t, err)
+	must(t, late.Body.Close())
+
+	reply := cluster.Dial("east-3").Ask(protocol.Message{Type: protocol.GetICEServers, Token: cluster.Token("heckler", token.Audience)})
+	if reply.Reason != protocol.Removed || late.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the removal got %s and the older request %s, and the heckler gets %s %q", removed.Status, late.Status, reply.Type, reply.Reason)
 	}
 }

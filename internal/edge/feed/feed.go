@@ -8,6 +8,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -102,6 +103,8 @@ type TakeFloor struct {
 	Source media.SourceKey
 	// Ago, unless zero, says that this only restates a claim of that age, which must not undo a later one.
 	Ago time.Duration
+	// Asked, unless zero, is when the relay read the request. If that is long ago, it must not undo a later one either.
+	Asked mono.Time
 }
 
 // Afford states the layers that the relay has the CPU to send to other relays. The rest are Withheld from them.

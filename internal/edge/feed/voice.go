@@ -2,6 +2,7 @@ package feed
 
 import (
 	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -22,4 +23,5 @@ type Voice struct {
 type PinFloor struct {
 	Meeting string
 	Source  protocol.SourceID
+	Asked   mono.Time // as in TakeFloor
 }

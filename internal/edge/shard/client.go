@@ -109,9 +109,9 @@ func (c *Client) Publish(publications []protocol.Publication) {
 	c.loop.post(func(mono.Time) { c.edge.Publish(publications) })
 }
 
-// TakeFloor is edge.Client's.
-func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) {
-	c.loop.post(func(mono.Time) { c.edge.TakeFloor(id, ago) })
+// TakeFloor is edge.Client's TakeFloorAsOf.
+func (c *Client) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration) {
+	c.loop.post(func(mono.Time) { c.edge.TakeFloorAsOf(asked, id, ago) })
 }
 
 // KeyframeTaken says that the client has got a protocol.Keyframe.
@@ -121,8 +121,8 @@ func (c *Client) KeyframeTaken(mid, rid string) {
 
 // PinFloor keeps the floor with a camera or a screen, or with zero frees it. done is told, on the
 // shard's goroutine, whether the meeting has that source.
-func (c *Client) PinFloor(id protocol.SourceID, done func(found bool)) {
-	c.loop.post(func(mono.Time) { done(c.edge.PinFloor(id)) })
+func (c *Client) PinFloor(asked mono.Time, id protocol.SourceID, done func(found bool)) {
+	c.loop.post(func(mono.Time) { done(c.edge.PinFloor(asked, id)) })
 }
 
 // Detach ends the client. ended says that its sources will not resume elsewhere.

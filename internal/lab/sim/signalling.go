@@ -82,7 +82,13 @@ func (c shardClient) KeyframeTaken(mid, rid string) {
 
 func (c shardClient) HandOver(done func([]protocol.Mark)) { done(c.Client.HandOver(c.process.now())) }
 
-func (c shardClient) PinFloor(id protocol.SourceID, done func(bool)) { done(c.Client.PinFloor(id)) }
+func (c shardClient) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration) {
+	c.TakeFloorAsOf(asked, id, ago)
+}
+
+func (c shardClient) PinFloor(asked mono.Time, id protocol.SourceID, done func(bool)) {
+	done(c.Client.PinFloor(asked, id))
+}
 
 func (c shardClient) Inspect(context.Context) (inspect.Reception, error) {
 	return c.Client.Inspect(), nil

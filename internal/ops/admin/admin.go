@@ -24,6 +24,7 @@ import (
 	"trunkline/internal/signal/server"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -200,8 +201,8 @@ func (s *Service) answer(ctx context.Context, from cluster.RelayID, q question) 
 	if q.About&aboutPeople != 0 {
 		a.People = s.Moderation.Attending(q.Meeting)
 	}
-	if q.Pin != nil {
-		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin})
+	if asked := mono.Now(); q.Pin != nil && !s.Signalling.JustWoke() {
+		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin, Asked: asked})
 		a.Pinned = true
 	}
 	if q.About&aboutReception != 0 {

@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/store/moderation"
@@ -28,9 +30,24 @@ type People struct {
 	HandCount int             `json:"hand_count"`
 }
 
+// answerWithin covers fetching a meeting's rulings and saving one.
+const answerWithin = 5 * time.Second
+
+// fresh refuses a change that may have waited in this relay while it was stopped. Its caller may have reversed it elsewhere since.
+func fresh(handle func(*Service, *http.Request) any) func(*Service, *http.Request) any {
+	return func(s *Service, r *http.Request) any {
+		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
+		defer cancel()
+		if s.Signalling.JustWoke() {
+			return &Problem{code: http.StatusServiceUnavailable, Message: moderation.ErrStale.Error()}
+		}
+		return handle(s, r.WithContext(ctx))
+	}
+}
+
 // ruling makes a handler that makes a ruling, logs it, and turns its outcome into a reply.
 func ruling(what string, kind protocol.Type) func(*Service, *http.Request) any {
-	return func(s *Service, r *http.Request) any {
+	return fresh(func(s *Service, r *http.Request) any {
 		meeting, request := r.PathValue("meeting"), &protocol.Message{
 			Type: kind, Participant: r.PathValue("participant"), Role: protocol.Role(r.PathValue("role")), Kind: protocol.Kind(r.PathValue("kind")),
 		}
@@ -47,7 +64,7 @@ func ruling(what string, kind protocol.Type) func(*Service, *http.Request) any {
 			return &Spreading{unreached}
 		}
 		return nil
-	}
+	})
 }
 
 func (s *Service) getPeople(r *http.Request) any {

@@ -59,8 +59,8 @@ var routes = []route{
 	{"PUT", "/meetings/{meeting}/attendees/{participant}/role/{role}", ruling("set a role", protocol.SetRole)},
 	{"PUT", "/meetings/{meeting}/attendees/{participant}/muted/{kind}", ruling("mute", protocol.Mute)},
 	{"DELETE", "/meetings/{meeting}/attendees/{participant}/muted/{kind}", ruling("unmute", protocol.Unmute)},
-	{"PUT", "/meetings/{meeting}/pin/{source}", (*Service).pin},
-	{"DELETE", "/meetings/{meeting}/pin", (*Service).unpin},
+	{"PUT", "/meetings/{meeting}/pin/{source}", fresh((*Service).pin)},
+	{"DELETE", "/meetings/{meeting}/pin", fresh((*Service).unpin)},
 }
 
 // Register adds the API, /metrics and /debug/pprof/. All of them need an admin token.

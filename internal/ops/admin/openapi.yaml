@@ -175,7 +175,7 @@ components:
     Problem:
       description: >-
         400 for bad input, 401 without a valid token, 403 for a change with a read-only one, 404 for
-        what was not found, 503 for a change that no majority saved in time.
+        what was not found, 503 for a change that no majority saved in time, or that may have waited while the relay was stopped.
       content: {application/json: {schema: {$ref: "#/components/schemas/Problem"}}}
   schemas:
     Problem:

@@ -3,11 +3,13 @@ package server
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gobwas/ws"
 
 	"trunkline/internal/signal/signalling"
+	"trunkline/internal/store/moderation"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/polledws"
 	"trunkline/protocol"
@@ -15,28 +17,63 @@ import (
 
 // A request can wait for any time in front of a relay that is stopped or out of reach. Its client hangs up, repeats it
 // elsewhere, and may then decide otherwise. That hang-up waits right behind it, so the relay reads on before it acts.
-// A hang-up may be late or lost, so after a stop of its own the relay hangs up on a host, whose client then asks again.
+// A hang-up may be late or lost, so after a stop of its own the relay hangs up on whoever asks so, and the client asks again.
 
 const (
 	// maxAhead bounds that reading. A client that waits for a reply sends far less.
 	maxAhead = 4 * polledws.ReadSize
 	// The loop has a turn every beat. In a gap of less than longStop, no client has left it for its silence.
 	beat, longStop = 100 * time.Millisecond, 400 * time.Millisecond
+	// apiStop is that for the API's callers, and how long after such a stop their requests may still be old ones.
+	apiStop = time.Second
 )
 
 // stops tells whether what is read now may have waited for long.
 type stops struct {
-	beatAt mono.Time
-	woken  bool // and it may not have read all that waited
+	beatAt, wokeAt atomic.Int64 // mono.Times; the second is the end of the last apiStop
+	woken          bool         // from a longStop, and it may not have read all that waited
 }
 
-func (s *stops) overdue(now mono.Time) bool { return s.beatAt != 0 && now.Sub(s.beatAt) >= longStop }
+func (s *stops) lastBeat() mono.Time { return mono.Time(s.beatAt.Load()) }
+
+// freshUntil is when a request that is read now is too old to act on.
+func (s *stops) freshUntil() mono.Time {
+	if s.woken {
+		return 0
+	}
+	return s.lastBeat().Add(longStop)
+}
 
 func (s *Server) watchStops(now mono.Time) mono.Time {
-	if w := &s.stops; now.Sub(w.beatAt) >= beat {
-		w.woken, w.beatAt = w.overdue(now) || w.woken && len(s.readable) > 0, now
+	w := &s.stops
+	if gap := now.Sub(w.lastBeat()); gap >= beat {
+		if gap >= apiStop {
+			w.wokeAt.Store(int64(now))
+		}
+		w.woken = gap >= longStop || w.woken && len(s.readable) > 0
+		w.beatAt.Store(int64(now))
 	}
-	return s.stops.beatAt.Add(beat)
+	return w.lastBeat().Add(beat)
+}
+
+// JustWoke reports whether a request to the API may have waited here until its caller gave up. Any goroutine may ask.
+func (s *Server) JustWoke() bool {
+	beatAt, now := s.stops.lastBeat(), mono.Now()
+	return now.Sub(beatAt) >= apiStop || now.Sub(mono.Time(s.stops.wokeAt.Load())) < apiStop
+}
+
+// freshRulings has the store refuse a ruling if the relay stops between reading and dating it.
+type freshRulings struct {
+	*moderation.Store
+	stops *stops
+}
+
+func (r freshRulings) Submit(meeting string, request *protocol.Message, done func([]string, error)) error {
+	err := r.Store.Submit(meeting, request, r.stops.freshUntil(), done)
+	if errors.Is(err, moderation.ErrStale) {
+		return signalling.ErrStale
+	}
+	return err
 }
 
 // overruling are the requests that would undo a later one.
@@ -66,13 +103,12 @@ func (k *socket) readAhead(now mono.Time) (taken int, err error) {
 	}
 	gone := err != nil && !errors.Is(err, polledws.ErrTooLong)
 	for _, in := range k.ahead {
-		switch stops := &k.server.stops; {
+		switch {
 		case !overrules(in):
 			k.conn.Receive(now, in)
 		case gone:
-		case in.Message.Type != protocol.TakeFloor && (stops.woken || stops.overdue(mono.Now())):
-			k.Send(&protocol.Message{Type: protocol.Closed, Reason: protocol.TimedOut, Detail: "this relay was stopped, so the request may be old: resume, and repeat it"}, nil)
-			k.conn.Disconnected()
+		case mono.Now() >= k.server.stops.freshUntil():
+			k.conn.ReceiveStale(now)
 		default:
 			k.conn.Receive(now, in)
 		}

@@ -65,7 +65,8 @@ func Start(config signalling.Config, loop *schedule.Loop, sessions *session.Stor
 		drained: make(chan struct{}), empty: make(chan struct{}),
 	}
 	s.noteDrained, s.noteEmpty = sync.OnceFunc(func() { close(s.drained) }), sync.OnceFunc(func() { close(s.empty) })
-	config.Sessions, config.Shards, config.Rulings = sessionStore{sessions}, shardPool{shards}, rulings
+	config.Sessions, config.Shards, config.Rulings = sessionStore{sessions}, shardPool{shards}, freshRulings{rulings, &s.stops}
+	s.stops.beatAt.Store(int64(mono.Now()))
 	config.Post, config.Date = s.post, func(mono.Time) time.Time { return time.Now() }
 	config.Random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 	s.config, s.node = config, signalling.New(config)

@@ -131,6 +131,14 @@ func (c *Conn) ReceiveTooLong(now mono.Time) {
 	c.close(badRequest("a message is longer than %d bytes", c.node.config.Cluster().Limits.MaxMessageBytes))
 }
 
+var refusedStale = &refusal{protocol.TimedOut, "this relay was stopped, so the request may be old: resume, and repeat it"}
+
+// ReceiveStale stands for a request that may have waited until its client decided otherwise.
+func (c *Conn) ReceiveStale(now mono.Time) {
+	c.node.now = now
+	c.close(refusedStale)
+}
+
 // Disconnected says that the WebSocket has ended.
 func (c *Conn) Disconnected() { c.close(nil) }
 

@@ -102,9 +102,9 @@ type Shards interface {
 type Media interface {
 	SetView(protocol.View)
 	Publish([]protocol.Publication)
-	TakeFloor(id protocol.SourceID, ago time.Duration)
+	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration)
 	KeyframeTaken(mid, rid string)
-	PinFloor(id protocol.SourceID, done func(found bool))
+	PinFloor(asked mono.Time, id protocol.SourceID, done func(found bool))
 	HandOver(done func([]protocol.Mark))
 	TakeOver([]protocol.Mark)
 	Detach(ended bool)

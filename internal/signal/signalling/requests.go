@@ -90,7 +90,7 @@ func (s *clientSession) takeFloor(m *protocol.Message) *refusal {
 	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
 		return badRequest("publish a camera, or name a source of this session, to take the floor")
 	}
-	s.media.TakeFloor(m.Source, time.Duration(m.AgoMs)*time.Millisecond)
+	s.media.TakeFloor(s.node.now, m.Source, time.Duration(m.AgoMs)*time.Millisecond)
 	s.conn.ack(m.ID)
 	return nil
 }
@@ -106,7 +106,7 @@ func (s *clientSession) pinFloor(m *protocol.Message) *refusal {
 	case source == 0:
 		return badRequest("name the source to pin")
 	}
-	s.media.PinFloor(source, later(s.node, func(found bool) {
+	s.media.PinFloor(s.node.now, source, later(s.node, func(found bool) {
 		if found {
 			s.conn.ack(m.ID)
 		} else {

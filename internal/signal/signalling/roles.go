@@ -9,6 +9,9 @@ import (
 	"trunkline/protocol"
 )
 
+// ErrStale is what Rulings.Submit returns if the relay was stopped while it had the request.
+var ErrStale = errors.New("the request may be old")
+
 var barredDetails = map[protocol.Reason]string{
 	protocol.Removed:      "a host has removed you from this meeting",
 	protocol.MeetingEnded: "a host has ended this meeting",
@@ -102,10 +105,14 @@ func (s *clientSession) rule(m *protocol.Message) *refusal {
 			c.hangUp(s.farewell)
 		}
 	}))
-	if err != nil {
+	switch {
+	case errors.Is(err, ErrStale):
+		c.close(refusedStale)
+	case err != nil:
 		return badRequest("%v", err)
+	default:
+		s.rulings++
 	}
-	s.rulings++
 	return nil
 }
 

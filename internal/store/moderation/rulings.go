@@ -15,6 +15,7 @@ import (
 var (
 	ErrNoQuorum = ledger.ErrNoQuorum
 	ErrInvalid  = errors.New("not a valid ruling")
+	ErrStale    = errors.New("this relay was stopped, so the request may be old, and nothing was done: repeat it")
 )
 
 // Their order gives the bits of attendance.Attendee.Muted.
@@ -39,14 +40,18 @@ func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
 }
 
 // Submit starts a host's request, on the caller's authority, in a meeting that the store Knows.
-// Unless it returns ErrInvalid, done is
+// From the instant by on, it is ErrStale. Unless it returns an error, done is
 // called within 2.5 s, with nil or ErrNoQuorum, and the names of the relays that do not have the ruling yet.
-func (s *Store) Submit(meeting string, request *protocol.Message, done func(unreached []string, err error)) error {
+func (s *Store) Submit(meeting string, request *protocol.Message, by mono.Time, done func(unreached []string, err error)) error {
 	question, yes, err := interpret(meeting, request)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	s.do(func(now mono.Time) {
+		if now >= by { // a later stop does no harm: the ruling is dated now, and the ledger learns nothing until it has it
+			err = ErrStale
+			return
+		}
 		if !s.ledger.HasRoom(question) {
 			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
 			return
@@ -93,7 +98,7 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 	}
 }
 
-// Rule is Submit for any meeting, and waits for the outcome.
+// Rule is Submit for any meeting, by ctx's deadline, and waits for the outcome.
 func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) (unreached []string, err error) {
 	if _, _, err := interpret(meeting, request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -105,8 +110,11 @@ func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Mess
 		unreached []string
 		err       error
 	}
-	result := make(chan outcome, 1)
-	if err := s.Submit(meeting, request, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
+	result, by := make(chan outcome, 1), mono.Never
+	if deadline, set := ctx.Deadline(); set {
+		by = mono.Of(deadline)
+	}
+	if err := s.Submit(meeting, request, by, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
 		return nil, err
 	}
 	select {

@@ -93,7 +93,6 @@ func Open(config Config) (*Store, error) {
 	if contents.Corrupt {
 		s.logger.Warn("the log of hosts' rulings is damaged, so it is fetched again from other relays", "dir", config.Dir)
 	}
-	date := func(mono.Time) ledger.Date { return ledger.DateOf(time.Now()) }
 	s.board = attendance.New(attendance.Config{
 		Listen: config.Listen, Send: config.SendAttendance, Date: func(now mono.Time) uint64 { return uint64(date(now)) },
 		Changed: func(meeting string, roll attendance.Roll) {
@@ -120,6 +119,12 @@ func Open(config Config) (*Store, error) {
 	}
 	s.keeper.Start()
 	return s, nil
+}
+
+// date is the wall clock's at an instant, however long the relay has been stopped since.
+func date(at mono.Time) ledger.Date {
+	now := time.Now()
+	return ledger.DateOf(now.Add(at.Sub(mono.Of(now))))
 }
 
 func pastOf(log disklog.Contents) ledger.Past {

@@ -1,0 +1,49 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
+)
+
+func TestARequestThatWaitedInsideARelayUndoesNoLaterClaimOrPin(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	slow, other := w.relays["a0"], w.relays["b0"]
+	slow.camera(meeting, 1, 1)
+	other.camera(meeting, 2, 1)
+	w.run(time.Second)
+	expect := func(what string, floor int) {
+		t.Helper()
+		if w.run(time.Second); int(slow.floor) != floor || int(other.floor) != floor {
+			t.Errorf("after %s the floor is with %d on a0 and %d on b0, not %d", what, slow.floor, other.floor, floor)
+		}
+	}
+	for _, c := range []struct {
+		what       string
+		old, newer func(asked mono.Time) feed.Request
+	}{
+		{"claim", func(asked mono.Time) feed.Request {
+			return feed.TakeFloor{Source: media.KeyOf(meeting, 1), Asked: asked}
+		},
+			func(asked mono.Time) feed.Request {
+				return feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked}
+			}},
+		{"pin", func(asked mono.Time) feed.Request { return feed.PinFloor{Meeting: meeting, Source: 1, Asked: asked} },
+			func(asked mono.Time) feed.Request { return feed.PinFloor{Meeting: meeting, Source: 2, Asked: asked} }},
+	} {
+		old := c.old(w.now)
+		w.run(time.Second)
+		other.send(c.newer(w.now))
+		w.run(time.Second)
+		slow.send(old)
+		expect("an old "+c.what, 2)
+
+		unopposed := c.old(w.now)
+		w.run(time.Second)
+		slow.send(unopposed)
+		expect("a late "+c.what+" with none after it", 1)
+	}
+}
