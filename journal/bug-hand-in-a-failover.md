@@ -5,6 +5,6 @@
 **Fix.** The session saves the hand's date, and whether it was raised from the audience. A restated hand gets that date back, or drops if its owner can now send.
 A client's own word for the date was rejected, since it could jump the queue.
 
-**Cost.** One write to the session for each change of a hand. The ack does not wait for it, so a crash just then costs the place, though not the hand.
+**Cost.** One write to the session for each change of a hand. [The ack waits for it](bug-hand-loses-its-place-with-no-majority.md).
 
 **Tests.** `TestAHandKeepsItsPlaceThroughAFailover`, `TestAHandDropsIfItsOwnerCameOnStageDuringAFailover`.

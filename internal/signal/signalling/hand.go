@@ -1,6 +1,9 @@
 package signalling
 
-import "trunkline/internal/store/session"
+import (
+	"trunkline/internal/store/session"
+	"trunkline/protocol"
+)
 
 // A client says in each join whether its hand is up. The session holds the hand's date, which is its place in the queue.
 
@@ -31,17 +34,14 @@ func (s *clientSession) setHand(raised bool) {
 	s.list()
 }
 
-// changeHand is setHand after the join. Nothing waits for its save.
-func (s *clientSession) changeHand(raised bool) {
+// changeHand is setHand after the join. The hand is up or down whether or not that can be saved, so its ack only waits for the outcome.
+func (s *clientSession) changeHand(r request) {
 	before := s.state.Hand
-	s.setHand(raised)
-	if s.state.Hand == before {
-		return
+	s.setHand(r.Raised)
+	if s.state.Hand != before {
+		s.hand = hand{}
 	}
-	s.hand = hand{}
-	if !s.resuming && (s.whole || s.restated()) {
-		s.record.Write(s.state, func(error) {})
-	}
+	s.await(pendingAck{request: request{&protocol.Message{Type: protocol.Ack, ID: r.ID}, r.due}, anyway: true})
 }
 
 // adoptHand gives a restated hand its place back, unless its owner has come on stage since.

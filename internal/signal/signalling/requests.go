@@ -50,8 +50,7 @@ func (s *clientSession) handle(r request) *refusal {
 	case protocol.Leave:
 		s.leave(m.ID)
 	case protocol.SetHand:
-		s.changeHand(m.Raised)
-		s.conn.ack(m.ID)
+		s.changeHand(r)
 	case protocol.Renew:
 		return s.renew(m)
 	case protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting:

@@ -59,7 +59,8 @@ type clientSession struct {
 // pendingAck is an acknowledgement that waits for the store.
 type pendingAck struct {
 	request
-	view *protocol.View // if it is for one
+	view   *protocol.View // if it is for one
+	anyway bool           // it is sent also if the save fails
 }
 
 // begin applies what a join states.
@@ -99,8 +100,13 @@ func (s *clientSession) publish(publications []protocol.Publication) {
 
 // save sends ack once the present state is on a majority's disks, or else a refusal by due.
 func (s *clientSession) save(ack *protocol.Message, due mono.Time, view *protocol.View) {
-	s.waiting = append(s.waiting, pendingAck{request{ack, due}, view})
-	s.node.sweepBy(due)
+	s.await(pendingAck{request: request{ack, due}, view: view})
+}
+
+func (s *clientSession) await(pending pendingAck) {
+	ack := pending.Message
+	s.waiting = append(s.waiting, pending)
+	s.node.sweepBy(pending.due)
 	switch {
 	case s.resuming:
 	case s.whole || s.restated():
@@ -176,8 +182,11 @@ func (s *clientSession) indexOf(ack *protocol.Message) int {
 // settle tells the outcome of a save, unless the request has had its reply.
 func (s *clientSession) settle(ack *protocol.Message, err error) {
 	if i := s.indexOf(ack); i >= 0 {
-		s.waiting = slices.Delete(s.waiting, i, i+1)
 		s.unsaved = s.unsaved && err != nil
+		if s.waiting[i].anyway {
+			err = nil
+		}
+		s.waiting = slices.Delete(s.waiting, i, i+1)
 		s.conn.reply(ack, err)
 	}
 }
