@@ -1,28 +1,66 @@
 package moderation
 
-import "trunkline/internal/signal/token"
+import (
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/moderation/ledger"
+)
+
+// hashLength is that of a full name which was too long.
+const hashLength = 64
+
+// subs finds the sub in a full name. One that is a hash does not give it, but can be matched with the subs that a meeting's rulings name.
+type subs struct {
+	issuers []string
+	rulings func() []ledger.Ruling
+	hashed  map[string]token.Claims // nil until it is needed
+}
+
+func (s *Store) subsOf(rulings func() []ledger.Ruling) *subs {
+	if s.issuers == nil {
+		return &subs{}
+	}
+	return &subs{issuers: s.issuers(), rulings: rulings}
+}
 
 // otherNames are those under which a ruling can mean somebody whom this name means.
-func (s *Store) otherNames(name string) (names []string) {
-	if s.issuers == nil || name == "" {
+func (s *subs) otherNames(name string) (names []string) {
+	if name == "" {
 		return nil
 	}
-	for _, issuer := range s.issuers() {
-		names = append(names, token.OtherName(issuer, name))
+	for _, issuer := range s.issuers {
+		names = append(names, token.FullName(issuer, name))
+	}
+	if sub := s.holderOf(name).Sub; sub != "" {
+		names = append(names, sub)
 	}
 	return names
 }
 
 // holderOf is what a name says of its holder's token.
-func (s *Store) holderOf(meeting, name string) token.Claims {
-	claims := token.Claims{Meeting: meeting, Subject: name}
-	if s.issuers == nil {
-		return claims
+func (s *subs) holderOf(name string) (claims token.Claims) {
+	if len(name) == hashLength && len(s.issuers) > 0 {
+		claims = s.hashedNames()[name]
 	}
-	for _, issuer := range s.issuers() {
+	claims.Subject = name
+	for _, issuer := range s.issuers {
 		if sub := token.OtherName(issuer, name); token.FullName(issuer, sub) == name {
 			claims.Issuer, claims.Sub = issuer, sub
 		}
 	}
 	return claims
+}
+
+func (s *subs) hashedNames() map[string]token.Claims {
+	if s.hashed != nil {
+		return s.hashed
+	}
+	s.hashed = map[string]token.Claims{}
+	for _, ruling := range s.rulings() {
+		for _, issuer := range s.issuers {
+			if full := token.FullName(issuer, ruling.Participant); len(full) == hashLength {
+				s.hashed[full] = token.Claims{Issuer: issuer, Sub: ruling.Participant}
+			}
+		}
+	}
+	return s.hashed
 }

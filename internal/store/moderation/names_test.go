@@ -1,6 +1,7 @@
 package moderation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -52,5 +53,23 @@ func TestHostsSeeAReadmissionUnderTheSub(t *testing.T) {
 	list := s.hostList(ada.Meeting, attendance.Roll{Present: []attendance.Attendee{s.Standing(ada).Attendee(ada, 0)}})
 	if len(list.People) != 1 || !list.People[0].Present || list.People[0].Removed {
 		t.Errorf("she is in the meeting, and hosts see %+v", list.People)
+	}
+}
+
+func TestAHashedFullNameIsMatchedWithItsSub(t *testing.T) {
+	long := ada
+	long.Sub = strings.Repeat("4", 120)
+	long.Subject = token.FullName(long.Issuer, long.Sub)
+
+	s := ruledAhead(t, long.Sub, ledger.Removed, true)
+	list := s.hostList(long.Meeting, attendance.Roll{Present: []attendance.Attendee{{Participant: long.Subject}}})
+	if !list.People[0].Removed {
+		t.Errorf("she is removed by her sub, and hosts see %+v", list.People[0])
+	}
+	if _, err := s.Rule(t.Context(), long.Meeting, &protocol.Message{Type: protocol.Readmit, Participant: long.Subject}); err != nil {
+		t.Fatal(err)
+	}
+	if s.Standing(long).Barred != "" {
+		t.Error("her readmission is acknowledged, and does not hold")
 	}
 }

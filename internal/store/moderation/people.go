@@ -85,9 +85,10 @@ func (s *Store) hostList(meeting string, roll attendance.Roll) HostList {
 	s.mu.Lock()
 	rulings := s.ledger.Rulings(meeting)
 	s.mu.Unlock()
+	subs := s.subsOf(func() []ledger.Ruling { return rulings })
 	describe := func(who attendance.Attendee, present bool) protocol.Person {
-		claims := s.holderOf(meeting, who.Participant)
-		claims.Role = who.Role
+		claims := subs.holderOf(who.Participant)
+		claims.Meeting, claims.Role = meeting, who.Role
 		s.mu.Lock()
 		standing := s.ruledOn(claims).Keeping(Standing{Muted: mutedOf(who)})
 		s.mu.Unlock()

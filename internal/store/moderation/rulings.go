@@ -56,9 +56,10 @@ func (s *Store) Submit(meeting string, request *protocol.Message, by mono.Time, 
 			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
 			return
 		}
+		subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(meeting) })
 		s.ledger.Rule(now, question, yes, request.Name, func(unreached []string, refused error) {
 			s.calls = append(s.calls, func() { done(unreached, refused) })
-		}, s.otherNames(question.Participant)...)
+		}, subs.otherNames(question.Participant)...)
 	})
 	return err
 }
