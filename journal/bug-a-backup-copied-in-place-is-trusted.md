@@ -8,4 +8,7 @@
 
 **Test.** `TestABackupThatIsCopiedOverItsOriginalIsKnown`.
 
-**Cost.** Two more system calls for each sync. On a file system with no such attributes the old files must be deleted first.
+**Cost.** Two more system calls for each sync.
+
+**Open.** On a file system with no such attributes, and after a snapshot is rolled back, nothing on the disk differs from a true earlier state. `TestALogThatIsRolledBackWithNoMarkIsKnown` shows it.
+The cell's merge repairs one such disk. With more, the old files must be deleted first.
