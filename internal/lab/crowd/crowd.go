@@ -43,6 +43,8 @@ type Config struct {
 	Key       cluster.Key        // to issue tokens with
 	NoGRO     bool               // clients get every packet by itself, as a browser does
 	Placement hosts.Placement    // only the clients that first knock at this host's relays run here
+	// MediaPorts, if known, are the relays'. What comes from another port is not held against them.
+	MediaPorts []uint16
 }
 
 // Crowd is a running set of workers. Its methods may be called from any goroutine.

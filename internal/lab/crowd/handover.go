@@ -16,7 +16,9 @@ func (m *member) readBoth(now mono.Time) {
 	for _, c := range []*call{m.former, m.home} {
 		for more := c != nil && c.socket != nil; more; more = m.loop.reader.More() {
 			for _, packet := range m.loop.reader.Read(c.socket) {
-				waiting = append(waiting, parcel{at: audit.FromMono(packet.At), call: c, data: slices.Clone(packet.Data)})
+				if !m.loop.foreign(c, packet.Remote) {
+					waiting = append(waiting, parcel{at: audit.FromMono(packet.At), call: c, data: slices.Clone(packet.Data)})
+				}
 			}
 		}
 	}

@@ -71,8 +71,10 @@ func (m *member) play(now mono.Time) {
 		}
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
 			for _, packet := range m.loop.reader.Read(c.socket) {
-				m.heard = m.swept
-				m.offer(c, audit.FromMono(packet.At), packet.Data, now)
+				if !m.loop.foreign(c, packet.Remote) {
+					m.heard = m.swept
+					m.offer(c, audit.FromMono(packet.At), packet.Data, now)
+				}
 			}
 		}
 	}

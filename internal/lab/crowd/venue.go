@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -80,4 +81,9 @@ func (v *venue) token(person *cast.Person, role token.Role) (string, error) {
 		Meeting: v.cast.Meetings[person.Meeting].Name, Subject: person.Name, Name: person.Name, Role: role,
 		Issued: v.opened, Expires: time.Now().Add(v.Scenario.Duration + tokenMargin),
 	})
+}
+
+// foreign reports whether a datagram is from none of the relays, such as one of another lab whose client last had the port.
+func (v *venue) foreign(c *call, from netip.AddrPort) bool {
+	return from.Port() != c.path.Remote.Port() && len(v.MediaPorts) > 0 && !slices.Contains(v.MediaPorts, from.Port())
 }

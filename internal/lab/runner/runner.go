@@ -136,7 +136,9 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 	if r.OnReady != nil {
 		r.OnReady(cluster)
 	}
-	r.crowd, err = crowd.Start(crowd.Config{Scenario: s, URLs: signalURLs(cluster), Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement})
+	r.crowd, err = crowd.Start(crowd.Config{
+		Scenario: s, URLs: signalURLs(cluster), MediaPorts: mediaPorts(cluster), Key: cluster.Key, NoGRO: r.NoGRO, Placement: r.placement,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -173,6 +175,14 @@ func signalURLs(cluster *config.Cluster) []string {
 		urls = append(urls, "ws"+strings.TrimPrefix(relay.HTTP.URL, "http")+protocol.Path)
 	}
 	return urls
+}
+
+func mediaPorts(cluster *config.Cluster) []uint16 {
+	var ports []uint16
+	for _, relay := range cluster.Relays {
+		ports = append(ports, relay.Media.Listen.Port())
+	}
+	return ports
 }
 
 // observe launches the crowd, and watches until the run is over.
