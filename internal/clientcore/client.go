@@ -44,6 +44,7 @@ type Client struct {
 	resume       string
 	again        bool // it has given a session up
 	publications []protocol.Publication
+	screenSince  uint64
 	keyframes    keyframeRequests
 	wishes       wishes
 	gone         goneList

@@ -121,7 +121,11 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	for i, track := range c.config.Tracks {
-		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind})
+		publication := protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind}
+		if track.Kind == protocol.Screen {
+			publication.Since = c.screenSince
+		}
+		join.Publish = append(join.Publish, publication)
 	}
 	w := &c.wishes
 	h.viewAtJoin = w.version()
@@ -133,6 +137,15 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	h.request(join, now)
 }
 
+// noteScreen keeps the date of the client's own screen, which its next relay may not have heard of.
+func (c *Client) noteScreen(sources []protocol.Source) {
+	for _, source := range sources {
+		if source.Kind == protocol.Screen && slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == source.ID }) {
+			c.screenSince = source.Since
+		}
+	}
+}
+
 func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.Time) {
 	switch message.Type {
 	case protocol.Answer:
@@ -141,6 +154,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.handleReply(h, message, now)
 	case protocol.Sources:
 		c.gone.note(message, now)
+		c.noteScreen(message.Sources)
 		return
 	case protocol.Floor:
 		c.noteFloor(h, message.Source, now)

@@ -69,6 +69,9 @@ func (c *Client) Publish(publications []protocol.Publication) {
 			t.stated = cmp.Or(p.Layers, t.stated) // the next measure tells of it
 			continue
 		}
+		if p.Source == t.source.ID {
+			p.Since = cmp.Or(p.Since, t.source.Since)
+		}
 		c.unpublish(t, p.Source != t.source.ID)
 		if p.Source == 0 {
 			continue
@@ -77,6 +80,9 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
+		}
+		if p.Kind == protocol.Screen {
+			t.source.Since = p.Since
 		}
 	}
 }

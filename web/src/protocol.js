@@ -6,7 +6,7 @@
 /** @typedef {{name: string, region: string, url: string}} Relay */
 /** @typedef {{source?: number, layer: Layer}} Tile */
 /** @typedef {{stage?: Tile, tiles: Tile[]}} View */
-/** @typedef {{mid: string, kind: Kind, source?: number, layers?: number}} Publication */
+/** @typedef {{mid: string, kind: Kind, source?: number, layers?: number, since?: number}} Publication */
 /** @typedef {{source: number, origin: number, playing?: boolean}} Mark */
 /** @typedef {{participant: string, name?: string}} Hand */
 

@@ -63,6 +63,8 @@ export class Session {
   #owner;
   #resume = "";
   #again = false;
+  /** The date of this client's screen, which its next relay may not have heard of. @type {number | undefined} */
+  #screenSince;
   #gone = new GoneList();
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
   #handover;
@@ -169,6 +171,7 @@ export class Session {
     const { home } = this;
     const { tracks } = this.#owner;
     this.#handover?.silence();
+    if (!tracks.has("screen")) this.#screenSince = undefined;
     if (!home || home.cause || this.#leaving) return;
     if (!home.transport.sends && tracks.size > 0) return home.leave(); // only a new offer can add sections
     await Promise.all([
@@ -253,7 +256,8 @@ export class Session {
     const wishes = () => {
       stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
       const gone = this.#gone.ids(performance.now());
-      return { ...stated, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
+      const publish = stated.publish?.map((sent) => (sent.kind === "screen" ? { ...sent, since: this.#screenSince } : sent));
+      return { ...stated, publish, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
     };
     try {
       if (!this.#leaving) await transport.send(this.#owner.tracks);
@@ -327,6 +331,8 @@ export class Session {
     if (message.type === "fallback" || message.type === "relays") this.#keepSpare();
     if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
+    const screen = message.sources?.find(({ id }) => id === this.sourceIds.get("screen"));
+    if (screen && this.#owner.tracks.has("screen")) this.#screenSince = screen.since;
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now());
     this.#owner.onmessage(message);
   }

@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"trunkline/internal/backbone/mesh"
@@ -139,7 +140,8 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 		for _, other := range m.entries.All() {
 			newest = max(newest, other.Since)
 		}
-		fresh.Since = n.Mesh.Version(now, newest)
+		// A sender that resumes may be here before its entry is, so it gives its date back.
+		fresh.Since = min(cmp.Or(described.Since, math.MaxUint64), n.Mesh.Version(now, newest))
 	}
 	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {
