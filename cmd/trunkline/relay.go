@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"log/slog"
 	"os"
@@ -30,7 +31,7 @@ type relayCommand struct {
 	LogFormat string     `default:"text" enum:"text,json" help:"One of ${enum}."`
 }
 
-func (c *relayCommand) Run(ctx context.Context) error {
+func (c *relayCommand) Run(ctx context.Context) (err error) {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	cluster, err := config.Load(c.Config)
@@ -45,7 +46,11 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	hugepages.Prefer(relayHugeBytes)
 	signal.Ignore(syscall.SIGPIPE) // or the relay ends with its log's reader
 	log, flush := logs.New(os.Stderr, c.format)
-	defer flush()
+	defer func() {
+		if !flush() {
+			err = errors.Join(err, errors.New("records of visits are lost, since the log cannot be written"))
+		}
+	}()
 	running, err := relay.Start(cluster, c.Name, log)
 	if err != nil {
 		return err

@@ -42,6 +42,9 @@ func TestARelayWithAFullLogBeginsNoVisit(t *testing.T) {
 	if join(2*time.Second) == nil {
 		t.Error("it began a visit that it cannot record")
 	}
+	if running.Ready() {
+		t.Error("it says that it is ready")
+	}
 	go func() { _, _ = io.Copy(io.Discard, unread) }()
 	relaytest.Await(t, "the log", func() bool { return !logs.Full(log) })
 	if err := join(time.Minute); err != nil {

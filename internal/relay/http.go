@@ -55,6 +55,8 @@ func (r *Relay) unready() string {
 	switch reason := r.signalling.Obstacle(); {
 	case reason == protocol.Draining || reason == protocol.Stranded:
 		return string(reason)
+	case logs.Full(r.log):
+		return "its log cannot be written"
 	case r.lacksCertificate():
 		return "fetching its TLS certificate"
 	case !isClosed(r.backbone.Load().Ready()):

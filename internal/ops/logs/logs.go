@@ -25,8 +25,9 @@ const Visit = "visit"
 
 // New returns a log that never waits for out. It drops what is beyond each message's allowance, or beyond
 // the backlog. The next line with that message says how many were "dropped".
-// flush returns when every visit's record is written, and waits only briefly for other lines.
-func New(out io.Writer, format func(io.Writer) slog.Handler) (log *slog.Logger, flush func()) {
+// flush waits until every visit's record is written, and reports whether they are. It waits only briefly for
+// other lines, and for a log that is broken.
+func New(out io.Writer, format func(io.Writer) slog.Handler) (log *slog.Logger, flush func() (written bool)) {
 	q := newQueue(out)
 	return slog.New(limiter{format(q), &allowances{byMessage: map[string]*allowance{}}, q}), q.flush
 }

@@ -83,10 +83,40 @@ func TestALogThatIsNotWrittenLosesNoVisit(t *testing.T) {
 	})
 }
 
+// namedPipe fails while it has no reader.
+type namedPipe struct {
+	strings.Builder
+	read atomic.Bool
+}
+
+func (p *namedPipe) Write(line []byte) (int, error) {
+	if !p.read.Load() {
+		return 0, syscall.EPIPE
+	}
+	return p.Builder.Write(line)
+}
+
+func TestVisitsWaitForTheLogsNextReader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var pipe namedPipe
+		logger, flush := New(&pipe, plain)
+		logger.Info(Visit)
+		time.Sleep(time.Minute)
+		if flush() {
+			t.Error("a relay that stopped now would not know that it loses a record")
+		}
+		pipe.read.Store(true)
+		time.Sleep(2 * retryEvery)
+		if written := flush(); !written || strings.Count(pipe.String(), "msg=visit") != 1 {
+			t.Errorf("written: %v, and the reader got %q", written, pipe.String())
+		}
+	})
+}
+
 func TestOtherLinesDoNotKeepARelayFromStopping(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unread, out := io.Pipe()
-		defer unread.Close()
+		defer func() { _, _ = unread.Read(make([]byte, 1024)) }()
 		logger, flush := New(out, plain)
 		logger.Info("draining")
 		began := time.Now()

@@ -12,7 +12,7 @@ const (
 	// Beyond maxBacklog unwritten bytes only visits' records are taken, and beyond fullBacklog no new visit should begin.
 	maxBacklog  = 4 << 20
 	fullBacklog = 64 << 20
-	// retryEvery is for a full disk.
+	// retryEvery is for a write that fails.
 	retryEvery = time.Second
 	// lastWait is how long a relay that stops waits for lines that may be dropped.
 	lastWait = 500 * time.Millisecond
@@ -27,6 +27,8 @@ type queue struct {
 	lines   [][]byte
 	// These count bytes from the start. kept is the end of the last line that must not be dropped.
 	taken, written, kept int
+	// broken is set while writes fail for more than want of space, as when a pipe has no reader.
+	broken bool
 }
 
 func newQueue(out io.Writer) *queue {
@@ -59,11 +61,15 @@ func (q *queue) run() {
 	}
 }
 
-// write gives a line up only if it can never be written, as when a pipe's reader has gone.
+// write never gives a line up, since a disk can get room and a named pipe another reader.
 func (q *queue) write(line []byte) {
 	for {
 		count, err := q.out.Write(line)
-		if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		q.mu.Lock()
+		q.broken = err != nil && !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT)
+		q.changed.Broadcast()
+		q.mu.Unlock()
+		if err == nil {
 			return
 		}
 		line = line[count:]
@@ -84,7 +90,7 @@ func (q *queue) keep() {
 	q.kept = q.taken
 }
 
-func (q *queue) flush() {
+func (q *queue) flush() (written bool) {
 	late := false
 	defer time.AfterFunc(lastWait, func() {
 		q.mu.Lock()
@@ -94,7 +100,8 @@ func (q *queue) flush() {
 	}).Stop()
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for q.written < q.kept || q.written < q.taken && !late {
+	for q.written < q.kept && !q.broken || q.written < q.taken && !late {
 		q.changed.Wait()
 	}
+	return q.written >= q.kept
 }

@@ -104,6 +104,8 @@ func (n *Node) takesSenders() bool {
 	return n.config.Shards.Load() < fullLoad || n.config.Shards.Crowded()
 }
 
+func (n *Node) logFull() bool { return n.config.LogFull != nil && n.config.LogFull() }
+
 // admit counts a join at the moment that it is accepted.
 func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watches bool) *refusal {
 	count, who := &n.senders, holder{claims.Meeting, claims.Subject}
@@ -119,8 +121,8 @@ func (n *Node) admit(c client, claims token.Claims, join *protocol.Message, watc
 	if limit := n.config.Cluster().Limits.MaxConnectionsPerSubject; len(n.joined[who]) >= limit {
 		return &refusal{protocol.Full, fmt.Sprintf("this token's subject has %d connections to the meeting on this relay, which is the limit", limit)}
 	}
-	if join.Resume == "" && n.config.LogFull != nil && n.config.LogFull() {
-		return &refusal{protocol.Overloaded, "the relay cannot write its log"}
+	if join.Resume == "" && n.logFull() {
+		return refusedLogFull
 	}
 	if join.Resume == "" && !n.allow(n.joins) {
 		return &refusal{protocol.Overloaded, "too many sessions are beginning at once"}

@@ -82,6 +82,9 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 	if warning == nil && n.config.Shards.Load() >= fullLoad {
 		warning = refusedOverloaded
 	}
+	if warning == nil && n.logFull() {
+		warning = refusedLogFull
+	}
 	if warning != nil {
 		hello.Reason, hello.Detail = warning.reason, warning.detail
 		hello.Shut = warning == refusedOverloaded && n.board.Full(now)

@@ -24,6 +24,7 @@ var (
 	refusedStranded   = &refusal{protocol.Stranded, "this relay is cut off from most of the cluster, or keeps stalling"}
 	refusedFull       = &refusal{protocol.Full, "this relay has as many clients as it may"}
 	refusedOverloaded = &refusal{protocol.Overloaded, "this relay's CPU is nearly used up"}
+	refusedLogFull    = &refusal{protocol.Overloaded, "the relay cannot write its log"}
 	refusedUnruled    = &refusal{protocol.Overloaded, "this relay has just started, and is still fetching hosts' rulings"}
 	refusedUnfetched  = &refusal{protocol.Overloaded, "this relay cannot reach those that keep the meeting's rulings"}
 	refusedKeyless    = &refusal{protocol.Overloaded, token.ErrAwaitingKeys.Error()}

@@ -44,7 +44,7 @@ func (n *Node) placementState() placement.State {
 	places := float64(n.config.Cluster().Limits.MaxAttendees - n.watchers)
 	return placement.State{
 		Attendees: n.watchers + n.strangers.Len() - n.departing,
-		Fit:       serving && places > 0 && load <= maxLoad,
+		Fit:       serving && places > 0 && load <= maxLoad && !n.logFull(),
 		Busy:      load > busyLoad, Overloaded: load >= fullLoad, Crowded: n.config.Shards.Crowded(),
 		Serving: serving, Spare: int(min(places, float64(max(n.watchers, leastCounted))*(mostDisplacedLoad/load-1))),
 	}
