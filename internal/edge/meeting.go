@@ -11,7 +11,7 @@ import (
 	"trunkline/protocol"
 )
 
-// gatherFor is how long the sources of far regions, and those that are moving too, take to be listed.
+// gatherFor is how long the sources of far regions, and those that are moving too, take to be listed, unless a trunk lags.
 const gatherFor = 2500 * time.Millisecond
 
 // A count that changes by less than one in slightCount waits for slightCountWait. In a crowd it changes
@@ -30,10 +30,11 @@ type meeting struct {
 	listeners []int32
 	chorus    chorus
 	// sources holds those in the directory, and those that somebody asks for though they are not.
-	sources map[protocol.SourceID]*source
-	listed  []*source // those in the directory, in the order that they came
-	wholeAt mono.Time // when listed has had the time to fill
-	movedAt mono.Time // the latest of its clients' moves
+	sources  map[protocol.SourceID]*source
+	listed   []*source     // those in the directory, in the order that they came
+	openedAt mono.Time     // when its first client came
+	farthest time.Duration // see feed.Farthest
+	movedAt  mono.Time     // the latest of its clients' moves
 	// thinnings are those of each layer, as last measured of any camera.
 	thinnings [protocol.LayerCount]thinning
 
@@ -81,7 +82,7 @@ func (s *Shard) meeting(name string) *meeting {
 // be whole: an empty one would make it drop its view.
 func (m *meeting) admit(now mono.Time, c *Client) {
 	if len(m.clients) == 0 {
-		m.wholeAt = now.Add(gatherFor)
+		m.openedAt = now
 	}
 	c.meeting = m
 	m.clients = append(m.clients, c)

@@ -40,6 +40,13 @@ func (m move) unmarkedAt() mono.Time {
 	return m.at
 }
 
+// omitted is the listed sources that a client's full list left out for want of their homes' word. It took them
+// to have ended then, as they may have, so a word from before that cannot list them again.
+type omitted struct {
+	sources map[protocol.SourceID]bool
+	at      mono.Time
+}
+
 // word is what a source's home has said, and has been asked.
 type word struct {
 	liveAfter mono.Time // in any incarnation, since it was listed
@@ -70,7 +77,7 @@ func (src *source) takeVouched(now mono.Time, event feed.Vouched) {
 	src.word.liveAfter = max(before, event.Asked)
 	var listing *Notice
 	for _, c := range m.clients {
-		if c.arrivedAt <= before || !c.mayKnowOf(src) {
+		if c.doubtsUntil(src) <= before || !c.mayKnowOf(src) {
 			continue
 		}
 		if !c.listOwed || !c.tellWholeList(now) {
@@ -94,8 +101,18 @@ func (src *source) takeVouched(now mono.Time, event feed.Vouched) {
 	}
 }
 
-// mayKnowOf reports whether a source is sure not to have ended before the client came. Nil is nobody.
-func (c *Client) mayKnowOf(src *source) bool { return src == nil || c.arrivedAt <= src.word.liveAfter }
+// doubtsUntil is the last time at which the client may have heard that a source has ended.
+func (c *Client) doubtsUntil(src *source) mono.Time {
+	if c.omitted.sources[src.key.ID] {
+		return c.omitted.at
+	}
+	return c.arrivedAt
+}
+
+// mayKnowOf reports whether a source is sure not to have ended before that. Nil is nobody.
+func (c *Client) mayKnowOf(src *source) bool {
+	return src == nil || c.doubtsUntil(src) <= src.word.liveAfter
+}
 
 // mayKnowSpeaker is false only while the client goes by its last relay's list. It is always true of a sender,
 // which would take the floor back unless it heard at once that another has it.
@@ -120,19 +137,32 @@ func (c *Client) tellWholeList(now mono.Time) bool {
 		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})
 		m.tellAll(m.floorNotice)
 	}
+	gather := max(gatherFor, 2*m.farthest+gatherFor/2) // a round trip for the entries, and one for their homes' word
 	switch {
-	case now < m.wholeAt:
+	case now.Sub(m.openedAt) < gather:
 		return false
 	case !slices.ContainsFunc(m.listed, func(src *source) bool { return !c.mayKnowOf(src) }):
 		c.notify(m.list())
-	case now.Sub(c.arrivedAt) < gatherFor:
+	case now.Sub(c.arrivedAt) < gather:
 		return false
 	default:
 		c.notify(m.listSince(c.arrivedAt))
+		c.noteOmitted(now)
 		if !c.mayKnowSpeaker(m.floor) {
 			c.notify(newNotice(protocol.Message{Type: protocol.Floor}))
 		}
 	}
 	c.listOwed = false
 	return true
+}
+
+func (c *Client) noteOmitted(now mono.Time) {
+	left := omitted{map[protocol.SourceID]bool{}, now}
+	for _, src := range c.meeting.listed {
+		if !c.mayKnowOf(src) {
+			left.sources[src.key.ID] = true
+		}
+	}
+	c.omitted = left
+	c.meeting.noteMove(now)
 }

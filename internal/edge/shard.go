@@ -134,6 +134,10 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		if src := s.sources[e.Source]; src != nil {
 			src.takeVouched(now, e)
 		}
+	case feed.Farthest:
+		if m := s.meetings[e.Meeting]; m != nil {
+			m.farthest = e.RoundTrip
+		}
 	case feed.KeyframeWanted:
 		if c := s.publishers[incarnationKey{e.Source, e.Incarnation}]; c != nil {
 			c.keyframeWanted(now, e)

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -15,6 +16,9 @@ const (
 	// stalledAfter is longer than any wait at the keyframe gate, and leaves the notice time to
 	// reach the client within three seconds.
 	stalledAfter = 1800 * time.Millisecond
+	// movedStalledAfter takes its place until a slot has played after a move. Its picture has stood since
+	// the fault at least, and the last relay may have been about to say so.
+	movedStalledAfter = 500 * time.Millisecond
 	// usualHandshake is the most of the time before Connect that does not count as a slot's wait.
 	usualHandshake = 500 * time.Millisecond
 )
@@ -83,7 +87,7 @@ func (s *slot) status(now mono.Time) status {
 func (s *slot) playStatus(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
 	waited := s.lacking(now)
-	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > stalledAfter
+	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > s.patience()
 	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
 	case nearest == noLayer:
@@ -111,6 +115,16 @@ func (s *slot) playStatus(now mono.Time) status {
 	default:
 		return status{}
 	}
+}
+
+// patience is how long the slot may send nothing before the client is told.
+func (s *slot) patience() time.Duration {
+	arrivedAt := s.client.arrivedAt
+	playsOn := s.client.handover.held || slices.ContainsFunc(s.progress[:], func(p position) bool { return p.elsewhere })
+	if arrivedAt != 0 && s.seatedAt.Sub(arrivedAt) < usualHandshake+stalledAfter && s.frameAt == 0 && !playsOn {
+		return movedStalledAfter
+	}
+	return stalledAfter
 }
 
 // causeOfSlowHandshake blames the client's line only on a relay that keeps up.

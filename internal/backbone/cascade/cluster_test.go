@@ -75,6 +75,7 @@ type relay struct {
 	recent       []*media.Frame // in the last Frames
 	count        int
 	vouched      []feed.Vouched
+	farthest     time.Duration
 	frames       [protocol.LayerCount][]*media.Frame
 	asked        [protocol.LayerCount]int // keyframes
 	key          [protocol.LayerCount]bool
@@ -249,6 +250,8 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 		r.floor, r.pinned = e.Source, e.Pinned
 	case feed.CountChanged:
 		r.count = e.Count
+	case feed.Farthest:
+		r.farthest = e.RoundTrip
 	case feed.Vouched:
 		r.vouched = append(r.vouched, e)
 	case feed.SenderDoubted:

@@ -99,6 +99,9 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 		m.watches = append(m.watches, watch{tap, request})
 		n.staleMeetings.Set(m.name, m)
 	}
+	if request.Clients > 0 {
+		n.emit(tap, feed.Farthest{Meeting: m.name, RoundTrip: n.Mesh.Farthest()})
+	}
 	if m.floorLayers() != before {
 		for _, e := range m.entries.All() {
 			if e.source != nil {

@@ -26,6 +26,23 @@ func TestRoutesLeaveATrunkWhoseDelayClimbs(t *testing.T) {
 	}
 }
 
+func TestATapIsToldTheRoundTripOfALaggingTrunk(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	w.run(3 * time.Second)
+	for delay := 200 * time.Millisecond; delay <= 2*time.Second; delay += 200 * time.Millisecond {
+		for _, way := range [][2]int{{0, 1}, {1, 0}} {
+			w.trunks[way].SetShape(netem.Shape{Delay: delay})
+		}
+		w.run(400 * time.Millisecond)
+	}
+	w.run(8 * time.Second)
+	viewer := w.relays["b0"]
+	viewer.watch(protocol.Low)
+	if w.run(time.Millisecond); viewer.farthest < 3*time.Second || viewer.farthest > 5*time.Second {
+		t.Errorf("it was told %v, of 4 s", viewer.farthest)
+	}
+}
+
 // The far gateway sends until it hears of the close. The tickets of those packets are spent, so nobody can send them again.
 func TestMediaThatIsOnItsWayWhenALinkClosesIsTaken(t *testing.T) {
 	for try := range 4 {

@@ -84,6 +84,16 @@ func (m *Mesh) Delay(from *Relay) time.Duration {
 	return 0
 }
 
+// Farthest is at least the longest round trip to a relay in reach.
+func (m *Mesh) Farthest() (roundTrip time.Duration) {
+	for _, paths := range m.routes.paths {
+		for _, path := range paths {
+			roundTrip = max(roundTrip, path.roundTrip)
+		}
+	}
+	return roundTrip
+}
+
 // Hears reports whether a and b are other relays of this region, and a says that it has a link to b.
 func (m *Mesh) Hears(a, b *Relay) bool {
 	return a.report != nil && b.Region == a.Region && a.report.status.hears.has(b)

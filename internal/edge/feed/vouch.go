@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -19,6 +21,12 @@ type Vouched struct {
 	Asked  mono.Time
 	// Datings are, for each layer, of its last keyframe and of what is yet to come.
 	Datings [protocol.LayerCount][2]Dating
+}
+
+// Farthest answers each Watch with the longest round trip to a region in reach. Entries and Vouched may each take that long.
+type Farthest struct {
+	Meeting   string
+	RoundTrip time.Duration
 }
 
 // SenderDoubted asks a source's shard for a SenderHeard, once it has a sign from after Since that the sender is still there.
