@@ -30,6 +30,8 @@ type Config struct {
 	// Resume continues the session of an earlier client: see Client.ResumeToken.
 	Resume string
 	// Again says that this client takes the place of one whose session has ended. It is told only of sources that are known to be live.
+	// It keeps a source that has ended from being listed again, which 2 simulated runs with stalls showed. It is off because
+	// a first client has seen nothing end, and need not wait. Set it after a session has ended. See journal/the-last-seeds.md.
 	Again bool
 	// HTTPClient opens the WebSockets. The default is http.DefaultClient.
 	HTTPClient *http.Client
@@ -39,6 +41,8 @@ type Config struct {
 	// Slots is how many sources can be watched at once. Zero means DefaultSlots.
 	Slots int
 	// SendOnly takes no slots, and so no place among a relay's attendees.
+	// A relay that is full of attendees still takes it; the saving was not measured. It is off because such a client
+	// can watch nothing. Set it for an encoder or a feed. See journal/switches.md.
 	SendOnly bool
 	// OnFrame gets each frame that can be decoded, at most once and in order for each source and
 	// layer. If it falls more than some seconds behind, streams skip to their next keyframe.
@@ -61,6 +65,8 @@ type Config struct {
 	// Tracks are what the client sends: at most one camera, one screen and one microphone.
 	Tracks []Track
 	// Standby lets the audience join with Tracks. Others get them once a host brings it on stage.
+	// That spares a second join; the time saved was not measured. It is off so that a token which may not send is refused
+	// at once, and not left unseen. Set it for an audience that may be asked to speak. See journal/switches.md.
 	Standby bool
 	// OnKeyframeRequest says that a layer's next frame should be a keyframe. It is also called for
 	// every layer when a connection opens.

@@ -39,6 +39,8 @@ func parseOptions() (o options, err error) {
 	flag.IntVar(&o.workers, "workers", 1, "mediasoup's workers, of which each has one thread")
 	flag.DurationVar(&o.window, "window", 10*time.Second, "how long each run measures steady load")
 	flag.DurationVar(&o.keyDelay, "key-delay", 50*time.Millisecond, "how long a camera takes to act on a request for a keyframe, as a real encoder does")
+	// -aes-cm shows the cost of clients that lack AES-GCM: 412 attendees a core, against about 540. It is off because GCM
+	// is the cheaper. Turn it on to size a relay for such clients. See journal/earlier-measurements.md.
 	flag.BoolVar(&o.aesCM, "aes-cm", false, "the clients offer AES-CM instead of AES-GCM")
 	flag.Float64Var(&o.loss, "loss", 0, "the `share` of packets that attendees lose, and ask for again")
 	flag.Parse()

@@ -19,7 +19,9 @@ func (keyCommand) Run(stdout io.Writer) error {
 
 type checkCommand struct {
 	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
-	Peers  bool   `help:"Also try each relay's link and HTTP addresses from here. Exits 1 if any does not answer."`
+	// Peers finds a blocked port, or another key or version; the gain was not measured. It is off because it needs running
+	// relays. Turn it on before this machine joins a cluster. See journal/link-handshake.md.
+	Peers bool `help:"Also try each relay's link and HTTP addresses from here. Exits 1 if any does not answer."`
 }
 
 func (c *checkCommand) Run(ctx context.Context, stdout io.Writer) error {

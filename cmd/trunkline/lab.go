@@ -74,7 +74,9 @@ type labRunCommand struct {
 	RelayBinary  string `placeholder:"FILE" help:"Run the relays from another build of trunkline."`
 	RelayThreads uint8  `placeholder:"N" help:"Each relay's GOMAXPROCS. The default follows from its share of the crowd."`
 	Browsers     uint8  `placeholder:"N" help:"Have this many headless Chromiums watch the first meeting too, and report their figures."`
-	NoGRO        bool   `name:"no-gro" help:"Have clients receive each packet by itself, which costs the relays more."`
+	// NoGRO shows a relay's cost with browsers: 626 attendees a core, against 830. It is off because it makes a run dearer.
+	// Turn it on to size a relay. See journal/earlier-measurements.md.
+	NoGRO bool `name:"no-gro" help:"Have clients receive each packet by itself, which costs the relays more."`
 }
 
 func (c *labRunCommand) Run(ctx context.Context, stdout io.Writer) error {

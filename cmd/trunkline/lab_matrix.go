@@ -19,8 +19,11 @@ type labInventCommand struct {
 	Seed   uint64 `required:"" placeholder:"N" help:"Which scenario to draw."`
 	Relays uint8  `placeholder:"N" help:"How many relays it has. The default draws up to about twenty."`
 	Crowd  uint8  `default:"1" placeholder:"N" help:"Multiply the attendees, of whom there are a few in each region."`
-	Thin   bool   `help:"Draw a small scenario about congestion alone."`
-	Harsh  bool   `help:"Add relays that stutter or are throttled, and policers."`
+	// Thin and Harsh draw faults that plain scenarios lack. They are off because they change what a seed draws. Turn Thin on after
+	// a change to congestion control: 27 of its first 3,000 seeds failed (journal/thin-links.md). Turn Harsh on after
+	// one to scheduling or shedding: 95 of 2,000 failed (journal/shedding-for-cpu.md).
+	Thin  bool `help:"Draw a small scenario about congestion alone."`
+	Harsh bool `help:"Add relays that stutter or are throttled, and policers."`
 }
 
 func (c *labInventCommand) Run(stdout io.Writer) error {

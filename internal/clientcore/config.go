@@ -48,11 +48,14 @@ type Config struct {
 	// Relays are tried in this order for the first join. Only URL is needed.
 	Relays []protocol.Relay
 	// Nearest lets the first join go on to a region that answers sooner than theirs.
+	// A far client gains a shorter path, by an amount that was not measured. It is off for the lab, whose busy machine would
+	// mislead the race. Turn it on for real users, as package client does. See journal/placement.md.
 	Nearest bool
 	Token   string
 	// Resume continues the session of an earlier client.
 	Resume string
 	// Again says that this client takes the place of one whose session has ended. It is told only of sources that are known to be live.
+	// client.Config.Again says what it gains, why it is off and when to set it. See journal/the-last-seeds.md.
 	Again bool
 	// Slots is how many sources can be watched at once.
 	Slots int
@@ -61,15 +64,22 @@ type Config struct {
 	// Tracks has at most one of each kind.
 	Tracks []Track
 	// Standby lets the audience join with Tracks.
+	// client.Config.Standby says what it gains, why it is off and when to set it. See journal/switches.md.
 	Standby bool
 	// Seed draws the order of failover, jitter and RTP numbers. Keys do not depend on it.
 	Seed uint64
 	// TokenAlone resumes without restating the view. A view that is not known to be saved
 	// follows the relay's Answer.
+	// It shows whether the relays kept the view, and gains a user nothing. It is off because such a resume must wait for
+	// the saved view. Turn it on to audit sessions, as the lab does. See journal/auditing-clients.md.
 	TokenAlone bool
 	// Spare keeps a WebSocket open to the relay that is next if the home fails.
+	// In the simulator it cut a displaced stream's median freeze from 539 to 312 ms. It costs a relay a second socket, so
+	// only tests leave it off: package client and the lab turn it on. See journal/back-in-half-a-second.md.
 	Spare bool
 	// Patient keeps trying while no relay answers the first join. A client that has been in always does.
+	// The join then outlasts an outage; the gain was not measured. It is off so that a wrong address is a quick error.
+	// Turn it on where nobody is there to try again, as the lab does. See journal/switches.md.
 	Patient bool
 	// NewLink stands in for rtc.NewConn, whose handshake needs goroutines and the real clock. Nil means that one.
 	NewLink func(*rtc.Session, rtc.Config) Link

@@ -93,7 +93,9 @@ type Trunk struct {
 	Delay   units.Duration `yaml:"delay,omitempty"`
 	Cap     *units.Rate    `yaml:"cap,omitempty"`
 	Cost    units.Duration `yaml:"cost,omitempty"`
-	DSCP    int            `yaml:"dscp,omitempty"`
+	// DSCP lets a network give the trunk's packets priority; the gain was not measured. It is off because a mark means
+	// only what that network says. Set it on a network of your own that honours one. See journal/switches.md.
+	DSCP int `yaml:"dscp,omitempty"`
 }
 
 // Marshal returns f as YAML.

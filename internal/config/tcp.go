@@ -12,8 +12,12 @@ import (
 
 // MediaTCP is ICE-TCP, for clients whose UDP is blocked. In a Cluster it is off if Advertise is empty.
 type MediaTCP struct {
+	// Off offers UDP alone, so that no client falls back to TCP; the gain was not measured. It is unset because a client
+	// whose UDP is blocked would need TURN. Set it where media must not use TCP. See journal/tcp-and-plain-clients.md.
 	Off bool `yaml:"off,omitempty"`
 	// Listen defaults to the HTTP socket.
+	// Behind an HTTP proxy ICE-TCP is off until Listen or Advertise is set, since the proxy would not pass it on. Set one
+	// there to serve clients whose UDP is blocked; how many those are was not measured. See the same entry.
 	Listen    Address   `yaml:"listen,omitempty"`
 	Advertise []Address `yaml:"advertise,omitempty,flow"`
 }
@@ -27,7 +31,9 @@ type TLS struct {
 
 // ACME has a certificate authority issue a certificate for the host of the relay's URL.
 type ACME struct {
-	Directory   string `yaml:"directory,omitempty"` // the authority's URL
+	Directory string `yaml:"directory,omitempty"` // the authority's URL
+	// AcceptTerms lets the authority issue and renew certificates; the gain was not measured. It is off because only the
+	// operator can agree to the terms. Turn it on with Directory. See journal/switches.md.
 	AcceptTerms bool   `yaml:"accept_terms,omitempty"`
 	Email       string `yaml:"email,omitempty"`
 }

@@ -17,6 +17,8 @@ type Webhook struct {
 	SecretFile string `yaml:"secret_file,omitempty"`
 	SecretEnv  string `yaml:"secret_env,omitempty"`
 	// Visits has every relay also send the records of its visits.
+	// The receiver then has them without collecting logs; the gain was not measured. It is off because they name
+	// participants, and one comes for every visit. Turn it on to report attendance. See journal/a-record-for-each-visit.md.
 	Visits bool `yaml:"visits,omitempty"`
 }
 

@@ -16,6 +16,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
+// -yardstick gives figures to compare ours with. It is off because it tests nothing of ours. Turn it on after a change
+// to the estimator. See journal/three-controllers.md, which has the figures.
 var withYardstick = flag.Bool("yardstick", false, "run pion's GCC on the drawn lines")
 
 // yardstick drives pion's Google Congestion Control, on the clock of a synctest bubble. That sends no

@@ -30,6 +30,8 @@ type file struct {
 	Duration units.Duration      `yaml:"duration"`
 	Regions  strictyaml.Map[int] `yaml:"regions,required"`
 	LAN      struct {
+		// Real counts the hosts' own network against the relays, and not as the lab's lag; the gain was not measured. It is off
+		// because one machine has no such network. Turn it on for a run on several hosts. See journal/quotas-and-a-real-lan.md.
 		Real  bool      `yaml:"real"`
 		Shape shapeKeys `yaml:",inline"`
 	} `yaml:"lan"`
