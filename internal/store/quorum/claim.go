@@ -139,7 +139,7 @@ func (h *Holder) outlives(now mono.Time) bool {
 	case c.best.void():
 		return had
 	}
-	waited := now.Sub(c.began)
+	waited := now.Sub(c.confirmed) // since the resume, or since an earlier claim of it was answered
 	if !had && c.best.version == 0 {
 		return h.wrote && waited >= Retention-Lease // until then, a record that was live when the claim began is still kept
 	}

@@ -149,7 +149,7 @@ func (n *Node) follow(now mono.Time, h *Holder) {
 		n.holders.remove(h.key)
 	}
 	h.key, h.cell, h.seated = key, cell, false
-	h.entry.epoch, h.claim, h.round = n.outbid(epoch{counter: h.entry.epoch.counter}), &claim{began: now}, round{}
+	h.entry.epoch, h.claim, h.round = n.outbid(epoch{counter: h.entry.epoch.counter}), &claim{began: now, confirmed: h.claim.confirmed}, round{}
 	n.ask(now, h)
 	h.events.Followed(key, cell)
 	n.seatClaim(now, h)
