@@ -26,8 +26,15 @@
 | A new source that was listed after its sender's end | That sender began a second session, and the attendee was never told that this source had gone. |
 | A standstill behind a trunk with 99% loss | The trunk loses 90% or more, and a notice came. |
 | Silence behind a very thin trunk | The trunk has less than 1.5 times one voice, and a notice came. |
-| A displaced client with no place | It was told `full`, and the running relays have fewer places than there are attendees. |
+| A displaced client with no place | It was told `full`, and the running relays lack a place for each attendee that had none throughout. |
 | A session that was lost after a stall between two lost disks | The cell had under 3 s of running, connected time between them. |
+| Packets of an unknown SSRC, which may be another lab's on the same machine | They come from a port that is no relay's. This cause fits one report, and was not reproduced. |
+
+**An independent review found two holes in these fixes.** The early seconds of a new tile were recorded a second apart, and an excused one hid those that overlapped it.
+So a tile could wait 2.9 s beside a high layer, which the old check caught. And one place too few excused every displaced attendee.
+`TestANewTileIsWithheldOnceItsKeyframeHasCome` and `TestOnePlaceTooFewExcusesOneAttendee` show both.
+
+Three planted bugs are also mutants of the product: a resume refused as `superseded`, a newcomer with no sources, and a stage that is low with no notice. The others are only played to the checks.
 
 **Still lenient.** The checks do not know which five relays of a larger region hold a session, so any three of that region count as most of its cell.
 A stream that played for part of the 3 s counts as load for all of them.

@@ -71,7 +71,10 @@ type moment struct {
 	surveying            bool
 }
 
-const momentLength = 100 * ms
+const (
+	momentLength  = 100 * ms
+	longestSurvey = 1500 * ms
+)
 
 type queued struct {
 	at     mono.Time
@@ -191,7 +194,7 @@ func (s *simulation) run() {
 		}
 		m := s.moment()
 		m.used, m.full, m.next, m.shedBase = s.demand.Used, s.demand.Full, s.demand.Next, s.demand.ShedBase
-		m.surveying = s.estimator.updated < s.estimator.trunk.survey.basesUntil
+		m.surveying = elapsed < longestSurvey && s.estimator.updated < s.estimator.trunk.survey.basesUntil
 		m.paced = m.paced || s.control.PacingRate() < units.Unlimited
 	}
 }

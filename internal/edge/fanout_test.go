@@ -124,13 +124,13 @@ func TestOverheadAndDelayOfAUsualView(t *testing.T) {
 	v := w.addViewer(viewerSession(9), netem.Shape{})
 	v.watch(1, 2, 3, 4, 5, 6, 7, 8, 9)
 	w.run(5 * time.Second)
-	v.wireBytes -= surveyBytes // once for each connection
+	v.wireBytes -= 512 << 10 // the survey of a new line
 	for _, p := range v.played[30:] {
 		if delay := p.at.Sub(p.captured); p.layer == protocol.High && delay > 0 || delay > frameHold {
 			t.Fatalf("a frame of %v waited %v", p.streamID, delay)
 		}
 	}
-	if overhead := float64(v.wireBytes) / float64(v.mediaBytes); overhead > 1.125 {
+	if overhead := float64(v.wireBytes) / float64(v.mediaBytes); overhead > 1.125 || overhead < 1.1 {
 		t.Errorf("%.3f bytes were sent for each of payload", overhead)
 	}
 }

@@ -198,6 +198,23 @@ func TestBurstsOfOrdinaryLossMoveNoTree(t *testing.T) {
 	}
 }
 
+func TestTreesLeaveAFloodedTrunkSoon(t *testing.T) {
+	const tries = 8
+	var waited time.Duration
+	for try := range tries {
+		w, viewer := triangle(t, 6)
+		w.run(time.Duration(try) * 13 * time.Millisecond)
+		since := w.now
+		for w.shape("ab", 2*units.Mbps, 0); len(viewer.detours()) < 6 && w.now.Sub(since) < time.Second; {
+			w.run(10 * time.Millisecond)
+		}
+		waited += w.now.Sub(since) / tries
+	}
+	if t.Log(waited); waited > 500*time.Millisecond {
+		t.Errorf("the trees left after %v on average", waited)
+	}
+}
+
 func TestTreesLeaveAFloodedTrunkBeforeItsLimitIsKnown(t *testing.T) {
 	w, viewer := triangle(t, 6)
 	gateway, since := w.gateway("a", "b"), w.now

@@ -80,7 +80,10 @@ var duringSurvey = regexp.MustCompile(`^joining\+0\.[0-4].*` + string(protocol.T
 
 func TestRandomLossLowersNobody(t *testing.T) {
 	t.Parallel()
-	_, notices := runFault(t, "link-random-loss", nil)
+	result, notices := runFault(t, "link-random-loss", nil)
+	if share := *result.Clients.AskedLayerShare; share < 0.98 { // a stage that stayed lowered after the survey would cost 0.05
+		t.Errorf("the layers asked for played for %.5f of the time", share)
+	}
 	for _, notice := range notices {
 		if !duringSurvey.MatchString(notice) {
 			t.Error(notice)

@@ -1,0 +1,35 @@
+# Tests that were changed along with fixes
+
+A reviewer who wrote none of the changes read every test, scenario and fixture that was changed, moved or deleted since cb3363e.
+[Those that were loosened before that](loosened-tests.md) have their own page, whose verdicts stand but for the flooded trunk's.
+
+## Weakened, and tightened again
+
+| Test | What had become possible | Now |
+|---|---|---|
+| The estimator's tests of lowering | They left out any time that the estimator itself called a survey. | Only a trunk's first 1.5 s can be left out. |
+| `TestRandomLossLowersNobody` | It leaves out the notices of a new trunk's survey, so a layer lowered then could stay low. | It also bounds the asked-layer share. |
+| `TestOverheadAndDelayOfAUsualView` | It took off the product's own constant for a survey, whether one was sent or not. | It takes off a fixed 512 kB, and bounds the rest from both sides. |
+| The simulator's open bugs | A listed run could break any promise, and any failure was its symptom. | A row names the promise. A seed must keep the others, and a file may give no wrong answer. |
+
+The first three still excuse a new link's survey, which their old forms do not. That is the cost of sending [only base layers until a link's room is known](../docs/congestion.md).
+The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a twentieth of its audience, from about 0.994 to 0.989 over five seeds.
+
+## Changed with the product, on purpose
+
+| Test | Verdict |
+|---|---|
+| A gateway's death is mended with no keyframe, and the two bounds on a refill | The refill broke `one_copy` and is gone. The sending side's case is unchanged, and the world now counts every second crossing. |
+| An overloaded relay takes few last resorts; displaced clients pass it over | Refusing them caused the collapse on a crowded machine. The new tests hold the opposite as exactly. |
+| Links end when a number changes its owner | Such a reload is now refused, and no link may end. |
+| `download-beside-a-viewer.yaml` | Its six viewers are unchanged. They now get no higher layer at all, so two more make the check count. |
+| A missing secret's message; a resume with another subject's token; the demo's host name | The product now withholds the name, or refuses the old input. Each test checks what it did. |
+| `.ci/fuzz` counts inputs, not seconds | It is no part of CI, and has no limit to loosen. Quick targets get fewer inputs. |
+
+## As strict, or stricter
+
+- The simulator's plain, lag and stall seeds in CI are those that 32 cores ran. Four more modes are swept, and even seeds are packed. CI's limit for the package is 30 minutes, not 20, for that.
+- In the checks' own tests, a trunk of 230 kbps now counts as a path, where it took 700. Silence in a partition needs a notice.
+- The governor's cases at 23% and 35%, its long pause, the stage's share under a throttle, and no copies after a crash are back in their old form.
+- Browser tests that only wait run in parallel. The lip sync test's viewer no longer draws, and its bounds are unchanged.
+- The rest add cases, or follow a renamed field or a new argument.
