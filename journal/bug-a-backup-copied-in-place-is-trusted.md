@@ -1,5 +1,7 @@
 # A backup that was copied over the old files was trusted
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** `cp -a` writes into the existing file, so its inode and birth time stay.
 
 **Fix.** After each append the log gets an extended attribute whose name has its size. `cp` can restore an attribute's value, but removes none. A log that is shorter than a mark is a copy.

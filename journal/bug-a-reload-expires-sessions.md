@@ -1,5 +1,7 @@
 # Sessions expired at once when a region began to borrow from an older one
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** Regions count their age apart. When a cell joined them, the younger leapt, and its records aged by the leap.
 
 **Fix.** A leap is either missed time or a skip, and records go along on a skip. It is a skip at the first packet of a new fellow, when the fellow says that it has skipped,

@@ -1,5 +1,7 @@
 # A resume was refused as `no_quorum` while its whole cell ran
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** We blamed the limit of 2.3 s. But the refusal came after 1 s: a resume with no view was refused early once all members had been heard, even if they were only slow to sync.
 
 **Fix.** It is refused early only if some member is cut off, and the rest cannot make a majority. A member says whether its word will count.

@@ -1,5 +1,7 @@
 # Relays admitted removed people on the word of the first to answer
 
+**Found by.** The review of the release at cb3363e.
+
 A new or restarted region admitted them for up to a second, with the rest in reach. One keeper that had missed a ruling outweighed four, and refilled an empty disk.
 
 **Cause.** Catching up and fetching both ended at the first sufficient answers, which are the nearest.

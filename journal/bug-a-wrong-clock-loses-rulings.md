@@ -1,5 +1,7 @@
 # A wrong clock lost acknowledged rulings
 
+**Found by.** The review of the release at cb3363e.
+
 Peers dropped a ruling as expired and still confirmed it. One start with the clock a year ahead erased every ruling from the disk.
 
 **Cause.** Each relay trusted its own wall clock, both to date rulings and to erase them.

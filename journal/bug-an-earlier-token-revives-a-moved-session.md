@@ -1,5 +1,7 @@
 # A session that had moved and left resumed with its earlier token
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** After a move the former record stayed live, with the older view, for a client that had missed its new token.
 
 **Fix.** The former record ends at once, with a tombstone that names the copy, and a resume follows that. So no former record is held any more.

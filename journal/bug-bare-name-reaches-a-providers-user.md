@@ -1,5 +1,7 @@
 # Staging the holder of one of the cluster's own tokens stages a provider's user with that `sub`
 
+**Found by.** A review of the fixes to tokens, rulings and webhooks.
+
 **Open.** `TestStagingTheHolderOfAnOwnTokenStagesNoProvidersUser` in `internal/signal/issuers` shows it.
 
 **Cause.** [Full names](bug-two-providers-share-subjects.md) tell two providers' users apart. The cluster's own tokens keep bare names, as does a connection from before the second provider was added.

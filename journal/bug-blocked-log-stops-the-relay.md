@@ -1,5 +1,7 @@
 # A blocked log stopped the whole relay
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed:** with standard error on a full pipe, the next line stopped forwarding, signalling and `/healthz`. A pipe whose reader had gone ended the relay by SIGPIPE.
 
 **Cause:** lines were written by whichever goroutine logged them, the main loop too.

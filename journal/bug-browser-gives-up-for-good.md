@@ -1,5 +1,7 @@
 # The browser library gave up where it could have gone on
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A token expired while the client was offline, and the meeting ended when it was back, without a call for a new one. A client that only sends failed at a `full` hello.
 If the relay of a link died while the person was in the lobby, they could not join.
 

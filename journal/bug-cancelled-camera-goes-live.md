@@ -1,5 +1,7 @@
 # A camera that was cancelled went live
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A second press of the camera button or `M`, while a slow device opened, left it on. Join during "Checking your invitation…" sent camera and microphone with no preview.
 
 **Cause.** The buttons went by the tracks, so a device that was opening counted as off, and each press asked for it again.

@@ -1,5 +1,7 @@
 # The console jumped to another meeting, could not show `..`, and killed twice
 
+**Found by.** The review of the release at cb3363e.
+
 **A meeting is unlisted** between the death of its only relay and its clients' return, and the console then chose the largest.
 What the operator has chosen now holds, and is listed with 0 clients. The console's own first choice holds while a relay is unreached.
 

@@ -1,5 +1,7 @@
 # A trunk's control queue grows without bound
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** With 5,000 idle meetings across a trunk of 100 ms, new cameras were listed after 34, 40 and 72 s.
 
 **Cause.** A link had 32 kB of messages in flight at most, and queued the rest. The renewals of those meetings were more than that in a round trip, and news waited behind them.

@@ -1,5 +1,7 @@
 # On a thin trunk, control packets and dials crowd the base layers out
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** A trunk was squeezed to 300 kbps. Control took up to 380 kbps of it, and a tile stood for over 3 s.
 
 **Cause.** A loop. Loss made the trunk's four links ping and answer every 25 ms, repeat their messages, and dial other standbys. That made more loss, and the active link took it all for a lower capacity.

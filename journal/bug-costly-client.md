@@ -1,5 +1,7 @@
 # One client froze a relay from within its limits
 
+**Found by.** The review of the release at cb3363e.
+
 The limits counted datagrams and bytes, and a client chooses how much work each of those causes. We went through every loop, index and queue of the edge that a client sizes.
 
 | What a client could do | Now |

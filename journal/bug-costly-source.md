@@ -1,5 +1,7 @@
 # A source of tiny packets starved another tile
 
+**Found by.** The review of the release at cb3363e.
+
 A layer's rate was that of its payloads, and links added 8% for headers. With payloads of a few bytes the headers are most of the cost.
 Such a source seemed to fit a thin line, filled it, and froze the tile beside it with no notice.
 

@@ -1,5 +1,7 @@
 # Deflated offers of 466 bytes froze a relay
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** A client was charged for bytes on the wire, and these inflated to 250 kB. The reader also walked one `a=fmtp` line once for each format.
 
 **Fix.** Offers are charged at full size to the participant, so a new connection or WHIP brings no new allowance. The reader's work is linear:

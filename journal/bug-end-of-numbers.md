@@ -1,5 +1,7 @@
 # A sender's numbers ran out, and its relay spun for ever
 
+**Found by.** The review of the release at cb3363e.
+
 A stream's numbers have 32 bits, and only rise within an incarnation. A 20 Mbps feed uses them up in 23 days, and a sender that jumps within its limits in under an hour.
 Nothing at the home stopped them. At the last one the cascade's loops never ended, and beyond it every relay would have dropped the stream as old.
 

@@ -1,5 +1,7 @@
 # An ended source is listed again, after its sender moved and left
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** In two ways.
 
 1. A sender's first relay was paused, and announced the end of its first incarnation when it woke. That overtook the entry from its second relay, behind a lagging trunk. The viewer was told `gone`, and then of the source, whose sender had left by then.

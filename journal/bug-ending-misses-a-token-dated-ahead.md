@@ -1,5 +1,7 @@
 # Ending a meeting left people in, if their token's date was ahead
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed** with an issuer's clock 4 s ahead, or an `iat` in milliseconds: connections stayed, and the removed got back in.
 
 **Cause.** An ending compares its date with `iat`, and any `iat` was taken.

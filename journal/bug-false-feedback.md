@@ -1,5 +1,7 @@
 # A viewer's false reports drew many times its view
 
+**Found by.** The review of the release at cb3363e.
+
 A viewer that asked for 1.5 Mbps and made up its transport-wide feedback was sent up to 78 Mbps.
 
 Reports say when the next train of padding is due, and how large it is. A train that was not reported was repeated at once, for up to 2 s,

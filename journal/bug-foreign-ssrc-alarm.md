@@ -1,5 +1,7 @@
 # The lab blamed a relay for a foreign SSRC
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** One real run broke `ordered_once` with packets of an SSRC that was "neither in its answer nor of a connection that had hung up".
 
 **Cause.** A port that a client has closed can go to another, which then gets the last packets. The lab excuses the SSRCs of connections that have hung up.

@@ -1,5 +1,7 @@
 # A fuzz target fails now and then, and saves no input
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** `FuzzText` failed once, and passed again. `FuzzAnswer` had done so twice, with "context deadline exceeded".
 
 **Cause.** It is a race in Go's fuzzer, as of 1.26.8, when `-fuzztime` is a duration. `CoordinateFuzzing` in `internal/fuzz/fuzz.go` wakes when its deadline's context is done, and

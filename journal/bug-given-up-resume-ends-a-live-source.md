@@ -1,5 +1,7 @@
 # A resume that was given up ended the live one's camera
 
+**Found by.** A review of the fixes to tokens, rulings and webhooks.
+
 **Showed** when two resumes had one token, and only the second had a camera. The camera was listed nowhere, though its sender went on.
 
 **Cause.** [A resume ends what it does not send](bug-source-outlives-a-resume.md). The two share an incarnation, so the later write won, and that could be the end.

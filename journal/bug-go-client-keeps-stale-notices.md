@@ -1,5 +1,7 @@
 # The Go client kept a status after a move, and forgot unreached relays after a pin
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** `layer_not_sent` was a picture's last status, five seconds after it had come back as asked on a new relay. `Unreached` was empty after `UnpinFloor`, though a removal had not reached a relay.
 
 **Cause.** A new relay has no status to take back, and the client passed on only what relays said. A pin's acknowledgement was taken for a ruling's.

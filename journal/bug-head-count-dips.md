@@ -1,5 +1,7 @@
 # The head count was too low for 3 s after a crash
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** Counts were held through a crash only by relays that already served the meeting. In a small one, clients go to relays that are new to it.
 Such a relay counts 100 ms after its first client, before the others have come or far regions have answered. It told that to its clients, and to other regions as its region's tally.
 

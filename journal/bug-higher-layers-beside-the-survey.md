@@ -1,5 +1,7 @@
 # A new trunk lost base packets beside higher layers
 
+**Found by.** The review of the release at cb3363e.
+
 A survey's train uses up a policer's tokens, and the link was unpaced and open to every layer meanwhile. A policer deeper than the train's 288 kB passed for a wide trunk,
 and so did one of over 16 Mbps, which cut the train's head off but let its tail through.
 

@@ -1,5 +1,7 @@
 # A host's second mute was dropped, and a second host's mute lifted the first
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A mute 350 ms after another did nothing, with no word. When two hosts muted one person 200 ms apart, the later click met "Allow to unmute". Rows moved under the pointer.
 
 **Cause.** The whole list ignored clicks for 500 ms after this host's own action. That is the wrong moment and the wrong place: the danger follows a change, whoever made it, and only where something changed.

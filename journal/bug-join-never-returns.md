@@ -1,5 +1,7 @@
 # Go's Join never returned if its relay was stranded meanwhile
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** With two of three relays just stopped, `Join` began one session after another. Each was refused as `no_quorum`.
 
 **Cause.** A client that is told to move does not wait for its join's reply, and so counted as having been in. Such a client never gives up.

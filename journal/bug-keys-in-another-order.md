@@ -1,5 +1,7 @@
 # In a key rotation, two relays with their keys in different orders never link
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** In step 2 of a rotation, one relay restarted. The trunk to a relay that still signed with the old key stayed down for as long as the test ran.
 
 **Cause.** Their opens crossed, and each was answered under its opener's key. Each end then started a link from the other's answer, with keys that the other did not have. Both gave up together, and began again.

@@ -1,5 +1,7 @@
 # A Go sender with large keyframes never showed a picture
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A screen of 80 kbps with keyframes of 100 kB, on a line of 1 Mbps, gave its viewer no frame in 20 s.
 
 **Cause.** The sender counted the keyframe into the layer's rate, shed its only layer with most of that keyframe unsent, found room again, and asked for another.

@@ -1,5 +1,7 @@
 # When every relay was stranded, clients took the farthest
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A hub paused, and all other relays said `stranded`. Pictures came back after 3.1 s in the simulator.
 
 **Cause.** The Go client took a last resort on the hello that ended its round. That is the slowest, here 300 ms away, while its own region's relay was as good.

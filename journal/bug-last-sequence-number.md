@@ -1,5 +1,7 @@
 # A relay spins for ever when a stream's numbers reach 2³²−1
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** A microphone whose numbers step by 256 got there in 42 minutes, within all limits. Its relay then never ended its turn. A picture did the same to a relay that replayed it.
 
 **Cause.** Three loops ran while `seq <= newest`, which always holds at the last number. Five sums of a number and a step wrapped there too.

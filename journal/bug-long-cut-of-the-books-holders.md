@@ -1,5 +1,7 @@
 # A long cut of the webhook reporter and both its deputies repeats events under new ids
 
+**Found by.** A review of the fixes to tokens, rulings and webhooks.
+
 **Open.** `TestALongCutOfEveryHolderRepeatsNoEvent` in `internal/ops/webhook` shows it.
 
 **How it shows.** All three are cut off from the majority for over 30 s. The next reporter begins an empty book, so running meetings start again, and the events that waited are lost.

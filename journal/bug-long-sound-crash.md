@@ -1,5 +1,7 @@
 # One long Opus packet ended every relay that had a listener
 
+**Found by.** The review of the release at cb3363e.
+
 `ffmpeg -b:a 510k -pkt_size 1400` was enough. A visit pads its packets to the size of the largest, out of an array of 1,232 zeros.
 Sound is never cut, so a packet can have 1,455 bytes, and padding a short one to that read beyond the array.
 

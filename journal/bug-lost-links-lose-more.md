@@ -1,5 +1,7 @@
 # Lost links lose more links
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** In a model of 64 relays that use half of one core, a single stop of 500 ms ended all links. They never came back.
 
 **Cause.** Each link that came up changed two statuses. Every relay passed each version on to all that its origin did not hear yet, and a new link was sent every status. That work made the links time out again.

@@ -1,5 +1,7 @@
 # A tile played a lower layer for 3 s with no notice
 
+**Found by.** The review of the release at cb3363e.
+
 A slot that plays below its target is told so after 1.8 s. That wait began again when the viewer changed relay, and at each new incarnation of the source.
 
 A viewer that comes without the layer is now told at once (the regression `a-move-starts-the-wait-for-a-notice-again-882`).

@@ -1,5 +1,7 @@
 # Media on a link that has just closed is dropped
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** In a partition, a gateway closed its link to take another. The far end sent a keyframe before it heard of that. The stream then waited a second for the next, beside higher layers of others.
 
 **Cause.** A closed link was forgotten at once. What was on its way had spent its tickets, so nobody could send it again.

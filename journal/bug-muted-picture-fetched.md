@@ -1,5 +1,7 @@
 # An unmute fetched a picture that was made while muted
 
+**Found by.** The review of the release at cb3363e.
+
 When a stream's first packet opens no frame, its home asks for up to four before it. After an unmute those were the packets that it had withheld, and the sender gave them again.
 A withheld packet that came late did the same: it was forwarded, and the gap after it was asked for.
 

@@ -1,5 +1,7 @@
 # Under a deep quota pictures stopped with no notice, and saved sessions were refused
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** Under a quota of a third or less, pictures and sound stood for up to 15 s with no `status`. Resumes got `no_quorum` while their cell ran.
 Between 34 and 40% the governor's model never caught up.
 

@@ -1,5 +1,7 @@
 # A newcomer saw the older of two screens, and a spotlight was announced behind a screen
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** The page took the last screen in its list for the newest. A relay that is new to a meeting lists sources in the order that it learns of them.
 Sorting there would not do, since it tells its clients of each as it comes.
 

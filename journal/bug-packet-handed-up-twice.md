@@ -1,5 +1,7 @@
 # The Go client handed up a packet out of order
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** `ordered_once` alarms in overloaded runs, though the relay had sent all in order.
 
 **Cause.** A packet behind a gap waited for ever if its slot was vacated. Its stream could go on in another slot, stop, and be forgotten after 20 s.

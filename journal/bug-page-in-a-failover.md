@@ -1,5 +1,7 @@
 # The page lost what was clicked as its relay died, and could not join without that relay
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A host's mute or a raised hand was lost, with "servers cannot be reached". The same words followed a person's own mute, which had worked.
 If the link's relay died, neither Join nor "Join again" got in.
 

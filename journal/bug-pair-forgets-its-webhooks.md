@@ -1,5 +1,7 @@
 # The first relay of a pair lost webhook events when it restarted in a short cut
 
+**Found by.** A review of the fixes to tokens, rulings and webhooks.
+
 **Showed:** waiting events never came, and a running meeting started again under a new id.
 
 **Cause:** that relay is a majority alone, so it took office with an empty book. Its ballot had the same count as the one before, and won about half of the time.

@@ -1,5 +1,7 @@
 # A panic while serving one client ended its relay
 
+**Found by.** The review of the release at cb3363e.
+
 The relay had no `recover`. So one [long packet of sound](bug-long-sound-crash.md) ended every relay that had a listener, with their other meetings, trunks and stores.
 Can a panic safely end only the client that was being served?
 

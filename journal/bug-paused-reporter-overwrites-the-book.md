@@ -1,5 +1,7 @@
 # A reporter that was paused in a request overwrote its successor's book
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed:** events came again under new ids, or were lost if the receiver had been down.
 
 **Cause:** a book's version was the clock. The old reporter woke, took the delivered event off its queue, and so dated its stale book now.

@@ -1,5 +1,7 @@
 # Behind a policer, higher layers went on while base packets were lost
 
+**Found by.** The review of the release at cb3363e.
+
 To trace it we drew last miles with a policer of 0.7 to 5 Mbps and up to 2 s of tokens, eight to a run, and logged each packet. There were three causes.
 
 | Cause | Fix | Breaches of `base_last` in 1,600 lines |

@@ -1,5 +1,7 @@
 # A policer that begins with saved tokens costs base packets beside higher layers
 
+**Found by.** The review of the release at cb3363e.
+
 This is open. `TestOpenBugs` shows it with `policer-begins-unseen.yaml`. It is nearly all that still fails of the simulator's `-thin -harsh` seeds: 16 of 400.
 
 ## Why it cannot be fixed whole

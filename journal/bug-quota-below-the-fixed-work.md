@@ -1,5 +1,7 @@
 # A quota that is below a relay's fixed work still breaks deadlines
 
+**Found by.** The review of the release at cb3363e.
+
 This is open.
 
 **How it shows.** Under a quota of about a quarter of the usual CPU or less, a notice or an answer comes after 3 s, a resume gets `no_quorum`, or a second holds a higher layer and lacks a base layer.

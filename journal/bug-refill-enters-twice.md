@@ -1,5 +1,7 @@
 # A packet enters a region twice after its gateway has died
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** Only by reading, at first: [the refill](refilling-a-gap.md) judged what a dead gateway had read by a measured round trip, and 2,200 seeded runs found no breach.
 We then gave each pair of relays paths of unequal delay, with one round trip for all. The way to the gateway was 30 ms, and so was the way back from its heir. The other two were 70 ms.
 In 4 of 6 deaths, packets that the gateway had read crossed again.

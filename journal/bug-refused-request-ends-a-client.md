@@ -1,5 +1,7 @@
 # One refused view ended a client at its next failover
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** A view with a tile of source 0, or with 65 tiles, was refused as `bad_request`, and all went on. At the next crash the client ended for good.
 
 **Cause.** Both clients kept the refused view and stated it in the next join. They took a join's `bad_request` as final.

@@ -1,5 +1,7 @@
 # A reload during a handover panics the gateway
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** A gateway reloaded a file that lacked a neighbour, about 410 ms after the far gateway had begun to drain.
 
 **Cause.** Its link retired, and sent the last greeting again. That held a set of relays from before the reload, and one of its places was empty.

@@ -1,5 +1,7 @@
 # A reload took a half-written file
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed:** a cluster file that was cut before its trunks failed `trunkline check`. A relay took it up, and closed every trunk.
 
 **Cause:** only the command had the rule that each region needs a trunk.

@@ -1,5 +1,7 @@
 # After a crash, a stream that moves onto a full trunk plays only after 3 s
 
+**Found by.** A developer, who ran the regression scenarios on other seeds.
+
 **How it showed.** The regression scenario `a-tree-moves-onto-a-trunk-that-cannot-replay-16595` failed on 10 of 81 other seeds.
 
 **Cause.** Ten base layers moved together onto a trunk that could just carry them. Their live packets went ahead of their own replays, without which they could not be decoded.

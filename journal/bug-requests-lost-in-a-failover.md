@@ -1,5 +1,7 @@
 # What a person did as their relay died was lost
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** In a browser, a hand raised during a hand-over was acknowledged and never shown. A host's mute failed with "servers cannot be reached", and so did muting oneself, which had worked.
 The Go client could repeat a mute after its unmute had been acknowledged, or minutes after its caller had given up.
 

@@ -1,5 +1,7 @@
 # Connected sessions ended when their cell came back
 
+**Found by.** The review of the release at cb3363e.
+
 A cell had no majority for over two minutes. When it was back, every connected session was told `ended`.
 
 **Cause.** The lease ran on in the minority. The holder's next claim found the record expired, and wrote a tombstone.

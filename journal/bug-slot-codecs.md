@@ -1,5 +1,7 @@
 # A slot that the answer had accepted got nothing
 
+**Found by.** The review of the release at cb3363e.
+
 The answer accepts each section with its own codecs, but the edge went by the first slot's alone. With a first slot of only H.264, no VP8 played.
 The other way round, a slot was sent a codec, payload type or header extension that it had not agreed to. Audio slots had the same fault.
 

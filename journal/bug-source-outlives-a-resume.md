@@ -1,5 +1,7 @@
 # What stopped during a failover stayed listed for 20 s
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed** as a frozen face that held the stage, after its owner turned the camera off while offline, or was removed, muted or sent back then.
 
 **Cause.** Only a source's home ended it. A resume that did not publish it again never became its home, so the entry waited to expire.

@@ -1,5 +1,7 @@
 # A speaking tile never changed its layer
 
+**Found by.** The review of the release at cb3363e.
+
 In a crowd the tile was called `source_stalled`, and its sender made a keyframe every second. A slot whose voice is heard takes no replay, since its lips would fall behind.
 It took a keyframe only if that was the newest frame, and a visit on a packed relay usually finds another frame after it.
 

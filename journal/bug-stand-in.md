@@ -1,5 +1,7 @@
 # A stand-in ignored requests for keyframes, and ended without one
 
+**Found by.** The review of the release at cb3363e.
+
 **Requests.** A slot that waited for another layer asked only for that one. If it never came, a viewer that had lost its chain stayed frozen on the layer that it was sent.
 The slot now asks for the layer that it plays too. One that is to be lowered is asked for only once the lower has stalled, since its keyframe would load a full line.
 

@@ -1,5 +1,7 @@
 # `status` was content while a relay still trusted a retired key or issuer
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause:** it compared only the epoch, relays and trunks.
 
 **Fix:** each relay also gives a digest of all else that a reload applies: keys, which one signs, issuers, ICE servers, transit and the trunks' settings.

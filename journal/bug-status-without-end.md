@@ -1,5 +1,7 @@
 # A relay's status never ended
 
+**Found by.** The review of the release at cb3363e.
+
 A status ends when its source leaves the view, so a relay forgot it then. But the two do not always agree on the view. A follower's stage changes with the floor, and its slot only with the keyframe.
 A status can also cross two views on its way.
 

@@ -1,5 +1,7 @@
 # A resting screen's next slide came late, or its last came in halves
 
+**Found by.** The review of the release at cb3363e.
+
 A resting screen's home sends its last keyframe and all since again, for whoever waits. That had two faults.
 
 **The copies kept the old date.** A browser that was already watching took them for packets that had been seconds on their way, and held the next slide back as long.

@@ -1,5 +1,7 @@
 # A stranded relay's clients dialled regions that they would turn down
 
+**Found by.** The review of the release at cb3363e.
+
 **Seen.** After a partition, pictures came back after 3.04 s in the simulator. The clients had been told to move, and never did.
 
 **Cause.** While a stranded home reaches other regions, a client takes only a neighbour of it. But it dialled its whole list in order.

@@ -1,5 +1,7 @@
 # A stutter was taken for a quota, and clients went back to the relay that stuttered
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** A relay that was stopped for about 100 ms at a time gave its viewers up, with CPU to spare. In a cluster of two, clients left the sound relay for the one that had just woken.
 
 **Cause.** Two stops on the beat show a quota, and one stop in five is on it by chance. Nothing disproved a quota but 2.2 s with no such stop.

@@ -1,5 +1,7 @@
 # Planted bugs passed the lab's checks
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** Relays that lost sessions or stopped every picture passed. Each excuse in `internal/lab/witness` covered more than its cause.
 
 | Passed | Now |

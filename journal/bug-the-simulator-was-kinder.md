@@ -1,5 +1,7 @@
 # The simulator was kinder than the relay
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** A relay with many clients starved a policed link on real processes, and no seed showed it.
 
 **Cause.** A simulated relay took a turn for every packet, was never packed, and sent each `status` at once. The real loop sleeps for ticks of 4 to 60 ms, and holds statuses for its patience.

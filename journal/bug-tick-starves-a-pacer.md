@@ -1,5 +1,7 @@
 # A relay with 112 clients starved a policed trunk or last mile
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** With no fault, a stage played 13% of the time across a trunk that had room.
 
 **Cause.** Such a relay wakes every 12 ms, or up to 60 under a quota. A pacer before a shallow queue saves up 4 ms. So the relay sent a third of what it had dealt out.

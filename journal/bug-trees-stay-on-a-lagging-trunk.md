@@ -1,5 +1,7 @@
 # Trees stay for 3 to 6 s on a trunk whose delay climbs
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** One trunk of a ring fell behind by 200 ms every 400 ms. Pictures stopped, though the other way round was sound. 19 of 31 seeds broke a promise.
 
 **Cause.** A trunk advertised its least round trip of the last 3 to 6 s, so that a queue would not count as distance.

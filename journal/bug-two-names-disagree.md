@@ -1,5 +1,7 @@
 # With two providers, a removal was acknowledged and did not hold
 
+**Found by.** A review of the fixes to tokens, rulings and webhooks.
+
 A provider's user has [two names](bug-two-providers-share-subjects.md), and three places went by one.
 
 | Showed | Fix | Test |

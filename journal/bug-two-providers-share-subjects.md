@@ -1,5 +1,7 @@
 # Bringing one provider's user on stage brought another's too
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause.** A participant was a `sub`, which is unique only within its issuer.
 
 **Fix.** With several providers a participant is `ISS#SUB`. A ruling under either name counts, and the later wins. So stored rulings mean what they did,

@@ -1,5 +1,7 @@
 # A misspelt region in a staff list silently got the first relay
 
+**Found by.** The review of the release at cb3363e.
+
 **Cause:** no match fell through to the default for an empty cell.
 
 **Fix:** it is an error of that row, which names the regions. With `--url` the column is not read.

@@ -1,5 +1,7 @@
 # A third of "port unreachable" answers were never read
 
+**Found by.** The review of the release at cb3363e.
+
 A socket whose send buffer is full gets a fresh outlet on the same address. Linux gives an ICMP error to any socket of such a group, by a hash of the peer's address, and the filter that steers packets has no say.
 Only the main socket and the bell were read. So for a third of its neighbours a relay learned of a crash only by silence.
 

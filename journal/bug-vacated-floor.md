@@ -1,5 +1,7 @@
 # Relays disagree about who speaks, after a speaker has left
 
+**Found by.** The review of the release at cb3363e.
+
 **How it showed.** Source 1 spoke, then source 2, which left. A relay that got its first client 20 s later named 1 as the speaker, while the others named nobody.
 If the claim of 2 came from a clock that was ahead, the others also ignored that relay's claims.
 

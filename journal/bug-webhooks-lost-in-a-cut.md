@@ -1,5 +1,7 @@
 # Cutting off the first region lost webhook events
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed:** with the first region cut off for 10 s, the receiver got running meetings again under new ids, and never got the end of one.
 
 **Cause:** both deputies were the next relays in the file, so they shared the reporter's region. The majority began an empty book, and the clock made it the newest.

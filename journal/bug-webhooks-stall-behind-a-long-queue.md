@@ -1,5 +1,7 @@
 # Webhooks stalled for good when the reporter restarted behind a long queue
 
+**Found by.** The review of the release at cb3363e.
+
 **Showed:** with 8,000 events waiting and relays 160 ms apart, no event ever came again.
 
 **Cause:** the whole book had to arrive in 2 s, at 16 datagrams a round trip. Behind that limit were two more: an answer was kept for 5 s, and could have 2.2 MB.

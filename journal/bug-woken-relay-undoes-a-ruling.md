@@ -1,5 +1,7 @@
 # A relay that woke from a pause let a removed person back in
 
+**Found by.** A seeded test that a developer wrote while mending the clients.
+
 **Seen.** A seeded test changed every request around a crash, a drain and a pause. In three of four pauses, all was right until the relay woke. Then a readmission, a mute or a pin came back that the host had since reversed.
 
 **Cause.** The request had waited in the paused relay's socket. The client repeated it on another relay, and went on. The woken relay read it as new, and gave it the latest date.

@@ -1,5 +1,7 @@
 # Records of visits had wrong times
 
+**Found by.** The review of the release at cb3363e.
+
 | Showed | Cause | Fix |
 |---|---|---|
 | 17 s for a visit of 2 s, and no freeze for an outage of 10 s | A stay ended when the relay gave up on it, or when the next relay claimed it. | The edge says when a client is unheard. A stay that the client did not end is cut back to then. |
