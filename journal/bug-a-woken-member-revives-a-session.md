@@ -9,4 +9,4 @@
 | It read answers from before the pause, and took its cell to be running and to have stood still with it. | An answer shows that its sender ran when the request was sent. | `TestAnswersFromBeforeAPauseReviveNoSession` |
 | Time that it had stood still in an earlier outage explained any later leap. | That counts only at the first packet of each fellow since. | `TestAnEarlierOutageLetsNoSuspendedRelayReviveASession` |
 
-**Cost.** A member counts as in reach for one round trip less.
+**Cost.** A member counts as in reach for one round trip less, and a quiet one is pinged a little sooner.
