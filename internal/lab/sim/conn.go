@@ -23,6 +23,7 @@ type conn struct {
 	closed    bool
 	visitedAt mono.Time
 	held      []*protocol.Message // not yet written
+	writing   bool                // a chore will write them
 	waiting   bool                // it is in the process's list of that name
 
 	// These are set when a join is accepted.
@@ -156,14 +157,15 @@ func (s socket) Send(m *protocol.Message, _ []byte) {
 	}
 }
 
-// write sends all that is held, for the cost of one message.
+// write sends all that is held when its turn comes, for the cost of one message. A real socket too is in the queue only once.
 func (c *conn) write() {
-	p, messages := c.process, c.held
-	c.held = nil
-	if len(messages) == 0 {
+	p := c.process
+	if c.writing || len(c.held) == 0 {
 		return
 	}
-	p.addChore(&p.load.messages, messageCost, func() {
+	var messages []*protocol.Message
+	c.writing = true
+	p.addLateChore(&p.load.messages, messageCost, func() { messages, c.held, c.writing = c.held, nil, false }, func() {
 		for _, m := range messages {
 			c.log("to", m)
 			c.client.Message(p.host.now, m)

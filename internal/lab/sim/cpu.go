@@ -128,8 +128,8 @@ const choreSlice = time.Millisecond
 
 // chore is work for a client that has been decided, and what comes of it.
 type chore struct {
-	work time.Duration
-	do   func()
+	work      time.Duration
+	begin, do func()
 }
 
 // prompt reports whether work for clients is done at once, as it is without a throttle.
@@ -137,11 +137,17 @@ func (p *process) prompt(queue []chore) bool { return len(queue) == 0 && !p.host
 
 // addChore takes the cost of something for one real client.
 func (p *process) addChore(queue *[]chore, work time.Duration, do func()) {
+	p.addLateChore(queue, work, func() {}, do)
+}
+
+// addLateChore also calls begin, in the turn that takes the chore from its queue.
+func (p *process) addLateChore(queue *[]chore, work time.Duration, begin, do func()) {
 	work *= time.Duration(p.host.clientWeight)
 	if p.prompt(*queue) {
+		begin()
 		p.afterWork(work, do)
 	} else {
-		*queue = append(*queue, chore{work, do})
+		*queue = append(*queue, chore{work, begin, do})
 	}
 }
 
@@ -164,6 +170,7 @@ func (p *process) doSlice(queue *[]chore, slice time.Duration) {
 			return
 		}
 		left -= next.work
+		next.begin()
 		p.afterWork(next.work, next.do)
 	}
 }
