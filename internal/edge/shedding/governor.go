@@ -171,7 +171,7 @@ func (g *Governor) Measure(sample Sample) {
 	if !probed {
 		g.noteWork(sample)
 	}
-	g.failsStages = g.failsStages || g.dealt() <= stages+rounding && sample.Late >= stallLength
+	g.failsStages = g.failsStages || g.dealt() <= stages+rounding && sample.Late+g.span.stop >= stallLength
 	switch {
 	case shown:
 		g.fitQuota(probed)
@@ -261,7 +261,8 @@ func (g *Governor) isDenied(sample Sample) bool {
 func (g *Governor) fitQuota(probed bool) {
 	switch fitting, share := g.fitting(), g.dealt(); {
 	case probed && fitting >= All && g.quota.limit*dealtShare >= min(g.usual, g.need*mostThrift):
-		g.quota, g.given = quota{}, 0
+		g.quota, g.need = quota{}, min(g.need, g.usual) // the work that no share reduces has swollen it
+		g.deal(All)
 	case probed && (fitting > share*leastChange || share < stages), fitting < share*lateCut:
 		g.deal(fitting)
 	default: // viewers come back as soon as the quota is not small after all, since a relay that keeps using it up never probes

@@ -133,7 +133,7 @@ func (q *quota) follow(s span, afterStop bool) (shown bool) {
 			q.asks *= probeGrowth
 		}
 		return true
-	case s.to.at >= q.probeAt:
+	case s.to.at >= q.probeAt, s.stop == 0 && s.to.coresSince(s.from) > 2*q.limit: // more than it could have had
 		q.probeSpans, q.asked, q.asks = 1, q.limit, q.limit*probeGrowth
 	}
 	return false
