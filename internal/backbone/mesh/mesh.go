@@ -100,6 +100,7 @@ type Mesh struct {
 
 	shuttingDown bool
 	stutter      stutter
+	arrears      arrears
 	draining     bool // it gives its trunks away, for either of those causes
 
 	awake      mono.Time // since when this relay has been running without a pause
@@ -167,6 +168,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 	default:
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
 			m.unread = max(0, now.Sub(arrived))
+			m.arrears.longest = max(m.arrears.longest, m.unread, 1)
 			peer.Link.Receive(now, arrived, prefix, packet)
 			for _, notice := range m.notices {
 				m.receiveDeath(now, notice)
@@ -185,6 +187,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.stoppedAt = now
 	}
 	m.watchStutter(now, now.Sub(m.lastSettle))
+	m.watchArrears(now)
 	m.lastSettle = now
 	if !m.draining {
 		m.lastStayed = now

@@ -1,0 +1,47 @@
+package mesh
+
+import (
+	"cmp"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/sys/mono"
+)
+
+// arrears follows how long packets lie in the link socket. A gateway that has no CPU even to forward them keeps
+// its links, and no round trip shows the wait. Only the relay itself can tell, so it has trees go round its trunks.
+type arrears struct {
+	longest time.Duration // in this turn; zero if it has read nothing
+	since   mono.Time     // every turn has found packets that had waited for over longestQueue, or zero
+	until   mono.Time
+}
+
+// lasting ends a turn, and reports whether the relay has fallen behind. Without the traffic it catches up at once,
+// so the answer stands for as long as it is short of CPU.
+func (a *arrears) lasting(now mono.Time, halts bool) bool {
+	if a.longest > longestQueue {
+		a.since = cmp.Or(a.since, now)
+	} else if a.longest > 0 {
+		a.since = 0
+	}
+	behind := a.longest > longestQueue && now.Sub(a.since) >= link.Lease || halts && now < a.until
+	if behind {
+		a.until = now.Add(steadyAfter)
+	}
+	a.longest = 0
+	return behind
+}
+
+func (m *Mesh) watchArrears(now mono.Time) {
+	was := now < m.arrears.until
+	if !m.arrears.lasting(now, m.stutter.halts) {
+		return
+	}
+	for _, t := range m.trunks {
+		t.cost.until = max(t.cost.until, m.arrears.until)
+	}
+	if !was {
+		m.changed = true
+		m.config.Log.Warn("this relay reads its links late, so trees go round its trunks if they can: check its CPU")
+	}
+}
