@@ -20,7 +20,7 @@ An invented crowd is too small to pack a relay, so even seeds pack all of them.
 
 **One alarm was the simulator's own.** A call to a stalled backbone overtook the requests that waited there, and listed an ended source again (`TestStallsCost`, seed 21). The real one has a single inbox, and now so has the model.
 
-**Still kinder.** All shards share one loop. A bell is lost only with its control packet, and takes no room on a trunk. No relay waits for a core. The session store never sits out a burst of other work.
+**Still kinder.** All shards share one loop. A bell is lost only with its control packet, and takes no room on a trunk. No relay waits for a core. The session store never sits out a burst of other work. Messages that share a write cost nothing to encode.
 
 **The fixed seeds.** CI's seeds went by the machine's cores, and were all plain. Each mode now has a fixed range.
 The wide ranges failed on the same seeds with 3 cores and with many. Forty runs of all modes gave the same packets with 1 thread and 128, with the processor's FMA and AES off, and when built for `GOAMD64=v3`. Arm was not tried.

@@ -32,4 +32,5 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 - In the checks' own tests, a trunk of 230 kbps now counts as a path, where it took 700. Silence in a partition needs a notice.
 - The governor's cases at 23% and 35%, its long pause, the stage's share under a throttle, and no copies after a crash are back in their old form.
 - Browser tests that only wait run in parallel. The lip sync test's viewer no longer draws, and its bounds are unchanged.
+- The simulator now writes all that waits for a socket at once. That makes deep quotas easier, and is what the real server does.
 - The rest add cases, or follow a renamed field or a new argument.
