@@ -56,6 +56,7 @@ type Client struct {
 	troubles  troubles
 	resumed   bool
 	listOwed  bool // it has not had the full list of sources yet
+	pins      []pinRequest
 	omitted   omitted
 	gone      bool
 	err       error

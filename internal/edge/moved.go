@@ -132,6 +132,7 @@ func (c *Client) mayHaveHad(now mono.Time, st *stream, seq media.Seq) bool {
 // tellWholeList gives a client that has moved the list that replaces its own, and reports whether that could be whole yet.
 // A sender that is moving too has until gatherFor to be vouched for.
 func (c *Client) tellWholeList(now mono.Time) bool {
+	defer c.tendPins(now)
 	m := c.meeting
 	if m.floorNotice == nil && now.Sub(c.arrivedAt) >= unknownAfter { // or it would go on believing its last relay
 		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})

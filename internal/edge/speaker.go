@@ -4,9 +4,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 const (
@@ -112,17 +110,4 @@ func (c *Client) claimFloor(now mono.Time, t *track) {
 		s.claimedAt = now
 		c.TakeFloor(own.Camera, 0)
 	}
-}
-
-// PinFloor keeps the floor with a camera or a screen, or with zero frees it. It reports false if the
-// meeting has no such source.
-func (c *Client) PinFloor(asked mono.Time, id protocol.SourceID) bool {
-	if c.gone {
-		return false
-	}
-	if src := c.meeting.sources[id]; id != 0 && (src == nil || !src.listed || src.Kind == media.Microphone) {
-		return false
-	}
-	c.shard.request(feed.PinFloor{Meeting: c.meeting.name, Source: id, Asked: asked})
-	return true
 }

@@ -82,7 +82,7 @@ type entry struct {
 	expires mono.Time
 	born    mono.Time // about when this incarnation began
 	// flooded says that its home lacks a link to some relay of its part. Then the whole region gets
-	// it, since any relay may have to pass it on, or carry its media.
+	// it, since any relay may have to pass it on, or carry its media. So it does a pin, for the clients of a home that dies.
 	flooded bool
 	// recalled says that the last version was flooded and this one is not. Its home tells the whole
 	// region once more, or a relay that does not follow the meeting would keep the last and never hear of its end.
@@ -100,6 +100,7 @@ type entry struct {
 
 	told    peerSet // who has this version
 	current peerSet // who has this listing, in any version and but for drift
+	hasPin  peerSet // who has a count's pin, in any version
 	source  *source
 	tap     Tap // which has the sender, at its home
 }
@@ -120,6 +121,17 @@ func (e *entry) compare(to edition) int {
 func (e *entry) untell(peer *neighbour) {
 	e.told.remove(peer)
 	e.current.remove(peer)
+	e.hasPin.remove(peer)
+}
+
+// outdate forgets who has what a new version changes.
+func (e *entry) outdate(fresh *entry) {
+	if e.home != fresh.home || !e.driftsTo(fresh.listing) {
+		e.current = peerSet{}
+	}
+	if e.pin != fresh.pin {
+		e.hasPin = peerSet{}
+	}
 }
 
 func (n *Node) ownEntry(key media.SourceKey) *entry {
@@ -178,7 +190,7 @@ func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) 
 	}
 	return n.update(now, &entry{
 		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: n.Mesh.Version(now, last),
-		expires: now.Add(entryLife), born: now, flooded: n.flooding,
+		expires: now.Add(entryLife), born: now, flooded: n.flooding || key.kind == presenceEntry && says.pin.at != 0,
 	})
 }
 
@@ -223,9 +235,7 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		e.born = fresh.born
 	}
 	changed := e.listing != fresh.listing || e.home != fresh.home
-	if e.home != fresh.home || !e.driftsTo(fresh.listing) {
-		e.current = peerSet{}
-	}
+	e.outdate(fresh)
 	e.listing, e.home, e.version, e.expires, e.told = fresh.listing, fresh.home, fresh.version, fresh.expires, peerSet{}
 	e.recalled = (e.recalled || e.flooded) && !fresh.flooded && fresh.home == n.Mesh.Self()
 	e.flooded, e.heralded = fresh.flooded, fresh.heralded

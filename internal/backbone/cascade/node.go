@@ -46,6 +46,7 @@ type Node struct {
 	unaffordable media.LayerSet // for want of CPU
 
 	vouching vouching
+	pinnings []*pinning
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]
@@ -132,6 +133,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for e := range n.staleEntries.Drain() {
 		n.shareEntry(now, e)
 	}
+	n.pinnings = slices.DeleteFunc(n.pinnings, func(p *pinning) bool { return n.settlePinning(now, p) })
 	for _, to := range n.neighbours {
 		if to.OnTrunk() && to.Active() && (to.reallocate || to.Link.BudgetChanged()) {
 			n.allocate(to)

@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -10,6 +12,16 @@ import (
 // it in its count of them, so it outlives the host's relay and ends with the meeting.
 //
 // The floor still moves only by claims: the pinned source's home makes one, and the others make none.
+
+// pinPatience is how long a pin may take to reach another relay.
+const pinPatience = 900 * time.Millisecond
+
+// pinning is a pin that has been made here, until another relay has it.
+type pinning struct {
+	feed.PinFloor
+	until mono.Time
+	sent  map[*neighbour]int64 // how far into its link's messages each has been sent it
+}
 
 func (m *meeting) floorEvent() feed.FloorChanged {
 	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor != 0 && m.floor == m.pin.source}
@@ -23,6 +35,9 @@ func (n *Node) pinnedAgainst(e *entry) bool {
 }
 
 func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
+	if request.Done != nil {
+		n.pinnings = append(n.pinnings, &pinning{request, now.Add(pinPatience), map[*neighbour]int64{}})
+	}
 	if m := n.meetings.Get(request.Meeting); m != nil {
 		at := n.Mesh.Version(now, m.pin.at)
 		if lateness(now, request.Asked) > 0 {
@@ -33,6 +48,33 @@ func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 			n.writeTally(now, m)
 		}
 	}
+}
+
+// settlePinning reports whether it has told the outcome. The entries of this turn must have been shared.
+func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
+	m := n.meetings.Get(p.Meeting)
+	delivered, waiting := false, len(p.sent) > 0
+	for _, to := range n.neighbours {
+		if p.sent[to] == 0 && m != nil && n.hasSentPin(m, to) {
+			p.sent[to] = to.Link.Queued()
+		}
+		sent := p.sent[to] != 0
+		delivered, waiting = delivered || sent && to.Link.Delivered() >= p.sent[to], waiting || sent || to.backlog.next() != nil
+	}
+	if !delivered && waiting && now < p.until {
+		return false
+	}
+	p.Done(m != nil && (delivered || !waiting))
+	return true
+}
+
+func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
+	for _, kind := range []entryKind{presenceEntry, tallyEntry} {
+		if e := m.entries.Get(keyOf(kind, n.Mesh.Self())); e != nil && e.pin == m.pin && e.hasPin.has(to) {
+			return true
+		}
+	}
+	return false
 }
 
 func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {

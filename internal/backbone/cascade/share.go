@@ -66,15 +66,19 @@ func (n *Node) shareEntry(now mono.Time, e *entry) {
 	e.recalled = false
 }
 
-// isNewsTo is false of renewals, drifting rates and head counts, which ride with the heartbeats.
+// isNewsTo is false of renewals, drifting rates and head counts with no new pin, which ride with the heartbeats.
 func (e *entry) isNewsTo(to *neighbour) bool {
-	return e.key.kind != presenceEntry && e.key.kind != tallyEntry && !e.current.has(to)
+	if e.key.kind == presenceEntry || e.key.kind == tallyEntry {
+		return e.pin.at != 0 && !e.hasPin.has(to)
+	}
+	return !e.current.has(to)
 }
 
 func (to *neighbour) tell(e *entry, message []byte) {
 	to.Link.SendMessage(message, link.Urgency(e.isNewsTo(to)))
 	e.told.add(to)
 	e.current.add(to)
+	e.hasPin.add(to)
 }
 
 func (n *Node) isOwed(now mono.Time, e *entry, to *neighbour, wanting peerSet) bool {

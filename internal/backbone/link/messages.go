@@ -60,6 +60,12 @@ func (l *Link) SendMessage(message []byte, urgency Urgency) {
 	}
 }
 
+// Queued is how many bytes of messages have been queued so far.
+func (l *Link) Queued() int64 { return l.outbox.end() }
+
+// Delivered is how many of those the peer has confirmed.
+func (l *Link) Delivered() int64 { return l.outbox.acked }
+
 // Backlogged reports whether messages are waiting for room. What can wait, or may be outdated meanwhile, should then be kept back.
 func (l *Link) Backlogged() bool { return l.outbox.end()-l.outbox.sent > localWindow/4 }
 

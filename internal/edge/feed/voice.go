@@ -24,4 +24,7 @@ type PinFloor struct {
 	Meeting string
 	Source  protocol.SourceID
 	Asked   mono.Time // as in TakeFloor
+	// Done, unless nil, is told within a second whether the pin is safe: another relay has it, or none is to have it.
+	// It runs on the cascade's goroutine, and must not block.
+	Done func(safe bool)
 }

@@ -119,10 +119,9 @@ func (c *Client) KeyframeTaken(mid, rid string) {
 	c.loop.post(func(now mono.Time) { c.edge.KeyframeTaken(now, mid, rid) })
 }
 
-// PinFloor keeps the floor with a camera or a screen, or with zero frees it. done is told, on the
-// shard's goroutine, whether the meeting has that source.
-func (c *Client) PinFloor(asked mono.Time, id protocol.SourceID, done func(found bool)) {
-	c.loop.post(func(mono.Time) { done(c.edge.PinFloor(asked, id)) })
+// PinFloor is edge.Client.PinFloor.
+func (c *Client) PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome)) {
+	c.loop.post(func(now mono.Time) { c.edge.PinFloor(now, asked, id, done) })
 }
 
 // Detach ends the client. ended says that its sources will not resume elsewhere.

@@ -86,8 +86,8 @@ func (c shardClient) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.D
 	c.TakeFloorAsOf(asked, id, ago)
 }
 
-func (c shardClient) PinFloor(asked mono.Time, id protocol.SourceID, done func(bool)) {
-	done(c.Client.PinFloor(asked, id))
+func (c shardClient) PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome)) {
+	c.Client.PinFloor(asked, asked, id, done)
 }
 
 func (c shardClient) Inspect(context.Context) (inspect.Reception, error) {

@@ -202,8 +202,12 @@ func (s *Service) answer(ctx context.Context, from cluster.RelayID, q question) 
 		a.People = s.Moderation.Attending(q.Meeting)
 	}
 	if asked := mono.Now(); q.Pin != nil && !s.Signalling.JustWoke() {
-		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin, Asked: asked})
-		a.Pinned = true
+		safe := make(chan bool, 1)
+		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin, Asked: asked, Done: func(is bool) { safe <- is }})
+		select {
+		case a.Pinned = <-safe:
+		case <-ctx.Done():
+		}
 	}
 	if q.About&aboutReception != 0 {
 		for _, seat := range s.Signalling.Attendees(q.Meeting, func(participant string) bool { return participant == q.Participant }, 1) {

@@ -29,6 +29,8 @@ type Conn struct {
 	socket  Socket
 	session *clientSession // nil until a join is accepted
 	closed  bool
+	// greetedStranded says that its hello did. The relay tells of changes only after a join.
+	greetedStranded bool
 
 	departing bool      // it has been told of a relay with more room
 	askedAt   mono.Time // when, if that was after its join
@@ -92,6 +94,7 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 	if turnedAway == nil {
 		hello.Prefer, hello.Shares = n.place(c), n.board.Shares()
 	}
+	c.greetedStranded = warning == refusedStranded
 	c.send(&hello)
 	if turnedAway != nil {
 		c.close(turnedAway)

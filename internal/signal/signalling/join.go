@@ -75,6 +75,7 @@ func (c *Conn) join(r request) *refusal {
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
 		Resume: s.resumeToken(), Publish: s.identify(m.Publish),
 	}))
+	c.correctGreeting()
 	s.setHand(m.Raised)
 	s.tellStanding()
 	// On a relay that is short of CPU, a cell that seems cut off may only have lost its links for a moment.
@@ -83,6 +84,16 @@ func (c *Conn) join(r request) *refusal {
 	}
 	s.begin(r)
 	return nil
+}
+
+// correctGreeting tells a client that joins if the relay has been stranded since its hello, or has recovered.
+func (c *Conn) correctGreeting() {
+	switch n := c.node; {
+	case n.stranded && !c.greetedStranded:
+		c.send(n.move(refusedStranded))
+	case !n.stranded && c.greetedStranded:
+		c.send(&protocol.Message{Type: protocol.Stay})
+	}
 }
 
 func (n *Node) onLost(c client) func(protocol.Reason, string) {

@@ -182,7 +182,11 @@ func (n *Node) Close() {
 
 func (n *Node) moveAll(why *refusal) {
 	n.closeReserved(why)
-	n.tellAll(&protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail, Company: n.config.Reach().Company})
+	n.tellAll(n.move(why))
+}
+
+func (n *Node) move(why *refusal) *protocol.Message {
+	return &protocol.Message{Type: protocol.Move, Reason: why.reason, Detail: why.detail, Company: n.config.Reach().Company}
 }
 
 func (n *Node) tellAll(message *protocol.Message) {

@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/signal/token"
@@ -104,7 +105,7 @@ type Media interface {
 	Publish([]protocol.Publication)
 	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration)
 	KeyframeTaken(mid, rid string)
-	PinFloor(asked mono.Time, id protocol.SourceID, done func(found bool))
+	PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome))
 	HandOver(done func([]protocol.Mark))
 	TakeOver([]protocol.Mark)
 	Detach(ended bool)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/edge"
 	"trunkline/internal/store/session"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
@@ -105,11 +106,14 @@ func (s *clientSession) pinFloor(m *protocol.Message) *refusal {
 	case source == 0:
 		return badRequest("name the source to pin")
 	}
-	s.media.PinFloor(s.node.now, source, later(s.node, func(found bool) {
-		if found {
+	s.media.PinFloor(s.node.now, source, later(s.node, func(outcome edge.PinOutcome) {
+		switch outcome {
+		case edge.Pinned:
 			s.conn.ack(m.ID)
-		} else {
+		case edge.NoSuchSource:
 			s.conn.refuse(m.ID, badRequest("the meeting has no camera or screen with source %d", source))
+		case edge.PinUnconfirmed:
+			s.conn.refuse(m.ID, &refusal{protocol.NoQuorum, "no other relay has confirmed it; ask again"})
 		}
 	}))
 	return nil

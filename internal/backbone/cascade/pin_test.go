@@ -1,0 +1,74 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/edge/feed"
+	"trunkline/protocol"
+)
+
+// pin runs the world until the relay has told the outcome.
+func (r *relay) pin(source protocol.SourceID) (safe bool) {
+	told := false
+	r.send(feed.PinFloor{Meeting: meeting, Source: source, Done: func(is bool) { told, safe = true, is }})
+	for since := r.world.now; !told; r.world.run(time.Millisecond) {
+		if r.world.now.Sub(since) > time.Second {
+			r.world.t.Fatal("the pin has no outcome")
+		}
+	}
+	return safe
+}
+
+func TestAPinThatIsConfirmedOutlivesItsRelayAtOnce(t *testing.T) {
+	for _, regions := range [][]int{{1, 1}, {3, 1}} {
+		for _, source := range []protocol.SourceID{1, 0} {
+			w := newWorld(t, regions, "ab")
+			host, speaker := w.relays["a0"], w.relays["b0"]
+			speaker.publish(1, 1)
+			host.watch(protocol.Low)
+			w.run(3 * time.Second)
+			host.pin(1 - source)
+			w.run(time.Second)
+			if !host.pin(source) {
+				t.Fatal("it is not confirmed")
+			}
+			host.down = true
+			if next := w.relays["a1"]; next != nil {
+				next.watch(protocol.Low)
+			}
+			if w.run(2 * time.Second); speaker.pinned != (source != 0) {
+				t.Errorf("with regions of %v, the choice of %d is lost", regions, source)
+			}
+		}
+	}
+}
+
+func TestAPinOutlivesTheOnlyRelayOfItsMeeting(t *testing.T) {
+	w := newWorld(t, []int{3})
+	first, next := w.relays["a0"], w.relays["a1"]
+	first.publish(1, 1)
+	w.run(3 * time.Second)
+	first.pin(1)
+	w.run(30 * time.Second)
+	first.down = true
+	w.run(time.Second)
+	next.publish(1, 2)
+	if w.run(time.Second); !next.pinned {
+		t.Error("the pin is lost")
+	}
+}
+
+func TestAPinIsNotConfirmedWhileNoOtherRelayAnswers(t *testing.T) {
+	w := newWorld(t, []int{2})
+	host := w.relays["a0"]
+	host.publish(1, 1)
+	w.run(3 * time.Second)
+	w.relays["a1"].down = true
+	if host.pin(1) {
+		t.Error("it is confirmed")
+	}
+	if !host.pin(1) {
+		t.Error("a relay that has no neighbour left takes no pin")
+	}
+}
