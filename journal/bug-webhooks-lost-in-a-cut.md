@@ -13,6 +13,6 @@ A successor that learns of a newer book than it can reach waits for it, for up t
 
 **Rejected:** a copy on a majority of relays. It needs no wait, but each relay would hold every meeting.
 
-**Cost:** two small questions to every relay whenever the set in reach changes. Events wait for both deputies and not one, and over half of the relays must have `webhook` set.
+**Cost:** two small questions to every relay whenever the set in reach changes. Events wait for both deputies and not one.
 
 **Limit:** three holders that are out of reach together for over 30 s count as stopped. Nothing tells the two apart, and a longer wait would miss every meeting meanwhile.

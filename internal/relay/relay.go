@@ -34,8 +34,8 @@ import (
 )
 
 // DrainTimeout is how long a draining relay serves clients that have not moved. A client needs
-// about a second, and process managers wait ten or more before they kill.
-const DrainTimeout = 4 * time.Second
+// about a second. Closing takes up to a second more, and the whole is promised to take 4.
+const DrainTimeout = 2500 * time.Millisecond
 
 // replyGrace lets the reply to a request to drain leave before the relay exits.
 const replyGrace = 200 * time.Millisecond

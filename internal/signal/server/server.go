@@ -120,9 +120,12 @@ func (s *Server) Drain(ctx context.Context) {
 // Close ends every connection, and waits until each has had its last messages or its time for them.
 // Sessions stay resumable. Call it once.
 func (s *Server) Close() error {
-	s.post(func(mono.Time) {
+	s.post(func(now mono.Time) {
 		s.closing = true
 		s.node.Close()
+		for _, k := range s.sockets {
+			k.closeAt = min(k.closeAt, now.Add(lastGrace))
+		}
 	})
 	<-s.empty
 	s.removeWatch(func() {})

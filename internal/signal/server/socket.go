@@ -20,6 +20,8 @@ const (
 	maxBacklog = 512 << 10
 	// closeGrace is how long a closing connection has to take its last messages.
 	closeGrace = time.Second
+	// lastGrace is the same once the whole Server is closing.
+	lastGrace = 200 * time.Millisecond
 	// bytesPerMessage turns the message rate into a byte rate. A full view is under this size.
 	bytesPerMessage = 4 << 10
 )

@@ -1,0 +1,13 @@
+# A drain took up to 5.6 s
+
+**Found by.** The independent check.
+
+**Showed** when one client did not move: 4.5 s, or 5.6 s if it was not reading either. The manual promises 4 s.
+
+**Cause.** The relay waited 4 s for clients, then 1 s for a socket to take its last messages, and then 0.5 s for the claims of visits.
+
+**Fix.** It waits 2.5 s for clients, and 0.2 s for last messages. With 3 s the whole took 3.92 s on an idle relay.
+
+**Test.** `TestADrainEndsInTimeThoughAClientIsFrozen`.
+
+**Cost.** A client that needs over 2.5 s to move is cut off, and fails over as after a crash. A log that is blocked, or a webhook's receiver that hangs, still holds the exit up, since records would be lost.
