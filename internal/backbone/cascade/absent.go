@@ -29,9 +29,7 @@ func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, i
 	if !shared {
 		e.version = 1 // another resume with the same token may be the live one, and any version that it writes must win
 	}
-	if m.pin.source == id {
-		n.pinFloor(now, feed.PinFloor{Meeting: meeting})
-	}
+	n.endPin(now, m, id)
 }
 
 // Forbid has a participant's sources of these kinds expire as soon as their sender is absent. Every relay does that

@@ -89,6 +89,7 @@ type entry struct {
 	recalled bool
 	heralded bool // see heralds
 	doubt    doubt
+	via      *mesh.Peer // the link towards its home; see inquiry
 	// forbidden is the edition that it had when a host last ruled against it. See Forbid.
 	forbidden edition
 	// backAt is when a source that had gone came back from another home, until that home has vouched for it. The first
@@ -169,8 +170,8 @@ func (n *Node) unpublish(now mono.Time, request feed.Unpublish) {
 			last.state = ended
 		}
 		n.originate(now, e.meeting, e.key, last)
-		if request.Ended && e.meeting.pin.source == e.ID {
-			n.pinFloor(now, feed.PinFloor{Meeting: e.meeting.name})
+		if request.Ended {
+			n.endPin(now, e.meeting, e.ID)
 		}
 	} else if request.Ended && (e == nil || e.Incarnation < request.Incarnation) {
 		// It has ended before it sent anything here. The entry from its last home must end too.
@@ -222,9 +223,12 @@ func (n *Node) update(now mono.Time, fresh *entry) *entry {
 		return nil
 	} else if order == 0 {
 		n.trust(e)
+		if fresh.state == lost {
+			n.orphan(now, e)
+		}
 		return e
 	}
-	e.doubt, e.lostAt = doubt{}, 0
+	e.doubt, e.lostAt, e.via = doubt{}, 0, n.Mesh.NextHop(fresh.home)
 	if fresh.state == ended || fresh.home == n.Mesh.Self() {
 		e.backAt = 0
 	} else if gone && e.source != nil && fresh.home.ID != last.home {

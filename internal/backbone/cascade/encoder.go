@@ -43,5 +43,5 @@ func (n *Node) floorIsFreeFor(now mono.Time, e *entry) bool {
 	}
 	unreachable := holder.doubt.since != 0 && now.Sub(holder.doubt.since) >= newsLag
 	restarted := holder.Participant == e.Participant && holder.born < e.born && e.floorAt == 0
-	return holder.yields || unreachable || restarted
+	return holder.yields || holder.state == lost || unreachable || restarted
 }

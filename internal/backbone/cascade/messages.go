@@ -105,6 +105,7 @@ const (
 	letterFrom
 	letterIncarnation
 	letterStanding // a list, by layer
+	letterStarted  // only in an inquiry and its answer, which name no source
 )
 
 const (

@@ -45,8 +45,10 @@ type Node struct {
 
 	unaffordable media.LayerSet // for want of CPU
 
-	vouching vouching
-	pinnings []*pinning
+	vouching  vouching
+	inquiries ordered.Map[*mesh.Relay, *inquiry]
+	started   uint64 // as a version
+	pinnings  []*pinning
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]
@@ -86,6 +88,7 @@ func (s *peerSet) remove(n *neighbour) { s.Tickets = s.Without(n.Ticket()) }
 func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
 	n := &Node{emit: emit, OnListener: func(string, cluster.RelayID, bool) {}}
 	n.Mesh = mesh.New(now, config, (*upper)(n))
+	n.started = n.Mesh.Version(now, 0)
 	return n
 }
 
@@ -155,6 +158,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 func (n *Node) tick(now mono.Time) {
 	n.tendFlooding(now)
 	n.takeBearings(now)
+	n.tendInquiries(now)
 	for _, m := range n.tended.All() {
 		n.tendMeeting(now, m)
 	}
@@ -255,6 +259,7 @@ func (u *upper) RoutesChanged(now mono.Time) {
 		for _, e := range m.entries.All() {
 			if e.source != nil && e.state != ended && e.home != n.Mesh.Self() {
 				e.doubt.noteReach(now, n.Mesh.Reachable(e.home))
+				n.suspectOrphan(now, e)
 			}
 			if e.home.Region == n.Mesh.Self().Region && (e.flooded || !n.Mesh.Reachable(e.home)) {
 				n.staleEntries.Set(e, struct{}{}) // see owes

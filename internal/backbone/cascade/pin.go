@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 // A pin is a host's choice of speaker, or of no source for a floor that is free. Every relay with clients in the meeting repeats
@@ -31,7 +32,7 @@ func (m *meeting) floorEvent() feed.FloorChanged {
 func (n *Node) pinnedAgainst(e *entry) bool {
 	m := e.meeting
 	pinned := m.entries.Get(entryKey{id: uint32(m.pin.source)})
-	return pinned != nil && pinned != e && pinned.state != ended && n.Mesh.Reachable(pinned.home)
+	return pinned != nil && pinned != e && pinned.state != ended && !n.senderAbsent(pinned)
 }
 
 func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
@@ -43,10 +44,21 @@ func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 		if lateness(now, request.Asked) > 0 {
 			at = n.Mesh.Version(request.Asked, 0)
 		}
-		n.adoptPin(now, m, choice{at, request.Source})
-		if m.clients() > 0 {
-			n.writeTally(now, m)
-		}
+		n.makePin(now, m, choice{at, request.Source})
+	}
+}
+
+// endPin lifts the pin of a source that has ended. That is dated just after the pin, so it loses to any later one, known here or not.
+func (n *Node) endPin(now mono.Time, m *meeting, id protocol.SourceID) {
+	if m.pin.source == id {
+		n.makePin(now, m, choice{at: m.pin.at + 1})
+	}
+}
+
+func (n *Node) makePin(now mono.Time, m *meeting, pin choice) {
+	n.adoptPin(now, m, pin)
+	if m.clients() > 0 {
+		n.writeTally(now, m)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
 )
@@ -71,4 +72,27 @@ func TestAPinIsNotConfirmedWhileNoOtherRelayAnswers(t *testing.T) {
 	if !host.pin(1) {
 		t.Error("a relay that has no neighbour left takes no pin")
 	}
+}
+
+func TestASourceThatEndsLateTakesNoLaterPinWithIt(t *testing.T) {
+	w := newWorld(t, []int{2, 2}, "ab")
+	first, next, host := w.relays["a1"], w.relays["b0"], w.relays["b1"]
+	for _, r := range []*relay{first, next, host} {
+		r.send(feed.Watch{Meeting: meeting, Clients: 1})
+	}
+	first.publish(1, 1)
+	next.publish(2, 1)
+	w.run(time.Second)
+	host.send(feed.PinFloor{Meeting: meeting, Source: 1})
+	w.expectFloor(1, time.Second, "a1", "b0")
+	first.down = true
+	w.run(time.Second)
+	host.send(feed.PinFloor{Meeting: meeting, Source: 2})
+	w.expectFloor(2, time.Second, "b0", "b1")
+	first.down = false
+	first.send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 1), Incarnation: 1, Ended: true})
+	w.run(4 * time.Second)
+	host.publish(3, 1)
+	host.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
+	w.expectFloor(2, time.Second, "a1", "b0", "b1")
 }

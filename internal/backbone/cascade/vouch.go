@@ -119,7 +119,7 @@ func (n *Node) holdAnswers(now mono.Time) {
 	}
 	for _, owed := range v.owed {
 		if e := n.ownEntry(owed.source); e != nil && e.state == live {
-			v.held = append(v.held, heldAnswer{owed, e.source.appendStanding(now, e.source.letter(kindAnswer, owed.to, owed.serial)), now})
+			v.held = append(v.held, heldAnswer{owed, e.source.appendStanding(now, letterOf(kindAnswer, owed.source, owed.to, owed.serial)), now})
 			n.emit(e.tap, feed.SenderDoubted{Source: owed.source, Incarnation: e.Incarnation, Since: now})
 		}
 	}
@@ -151,7 +151,7 @@ func (n *Node) tryQuestion(now mono.Time, s *source, q *question) {
 	q.via, q.incarnation = via, s.incarnation
 	if via != nil || home == n.Mesh.Self() {
 		q.tries = append(q.tries[max(0, len(q.tries)+1-maxTries):], now)
-		n.post(home, s.letter(kindQuestion, home, serialOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
+		n.post(home, letterOf(kindQuestion, s.key, home, serialOf(now)).Uint32(letterFrom, uint32(n.Mesh.Self().ID)))
 	}
 }
 
@@ -162,9 +162,9 @@ func (s *source) questionGap() time.Duration {
 	return unwatchedGap
 }
 
-// letter begins a message for a relay that need not be a neighbour. Its second byte is the hops that it has left.
-func (s *source) letter(kind byte, to *mesh.Relay, serial uint32) tagged.Writer {
-	return writeKey(tagged.Writer{kind, wire.MaxPathHops}, s.key).Uint32(letterTo, uint32(to.ID)).Uint32(letterSerial, serial)
+// letterOf begins a message for a relay that need not be a neighbour. Its second byte is the hops that it has left.
+func letterOf(kind byte, key media.SourceKey, to *mesh.Relay, serial uint32) tagged.Writer {
+	return writeKey(tagged.Writer{kind, wire.MaxPathHops}, key).Uint32(letterTo, uint32(to.ID)).Uint32(letterSerial, serial)
 }
 
 func (n *Node) post(to *mesh.Relay, letter []byte) {
@@ -179,12 +179,14 @@ func (n *Node) post(to *mesh.Relay, letter []byte) {
 func (n *Node) receiveLetter(letter []byte) {
 	f, _ := tagged.Parse(letter[min(2, len(letter)):])
 	kind, to, key, serial := letter[0], n.Mesh.Relay(cluster.RelayID(f.Uint32(letterTo))), readKey(&f), f.Uint32(letterSerial)
-	switch {
+	switch from := n.Mesh.Relay(cluster.RelayID(f.Uint32(letterFrom))); {
 	case to == nil:
 	case to != n.Mesh.Self():
 		n.post(to, slices.Clone(letter))
+	case from != nil && f.Uint(letterStarted) != 0:
+		n.receiveStart(kind, from, serial, f.Uint(letterStarted))
 	case kind == kindQuestion:
-		if from := n.Mesh.Relay(cluster.RelayID(f.Uint32(letterFrom))); from != nil {
+		if from != nil {
 			n.vouching.owed = append(n.vouching.owed, owedAnswer{from, key, serial})
 		}
 	default:

@@ -1,0 +1,62 @@
+package cascade
+
+import (
+	"trunkline/internal/backbone/mesh"
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+)
+
+// A home that has restarted is in reach again, but has none of its senders. So a relay whose way to a home
+// has changed asks when it started, and lists its older sources as lost. That passes from relay to
+// relay under each entry's old version, so whatever its sender has done since then wins.
+
+// inquiry is that question to one home.
+type inquiry struct {
+	changed, asked mono.Time
+	started        uint64 // the answer: no version that the home has written since is less
+}
+
+// suspectOrphan is called whenever routes change.
+func (n *Node) suspectOrphan(now mono.Time, e *entry) {
+	if via := n.Mesh.NextHop(e.home); e.state == live && via != e.via {
+		e.via = via
+		n.inquiries.Set(e.home, &inquiry{changed: now})
+	}
+}
+
+func (n *Node) tendInquiries(now mono.Time) {
+	for home, q := range n.inquiries.All() {
+		switch {
+		case q.started != 0 || now.Sub(q.changed) > entryRenewal: // by then each live entry has been renewed
+			n.inquiries.Delete(home)
+			for _, s := range n.sources.All() {
+				if e := s.entry; e != nil && e.home == home && e.version < q.started {
+					n.orphan(now, e)
+				}
+			}
+		case q.asked == 0 || now.Sub(q.asked) >= 2*n.Mesh.Delay(home)+questionRetry:
+			q.asked = now
+			n.post(home, n.letterOfStart(kindQuestion, home, serialOf(q.changed)))
+		}
+	}
+}
+
+func (n *Node) letterOfStart(kind byte, to *mesh.Relay, serial uint32) []byte {
+	return letterOf(kind, media.SourceKey{}, to, serial).Uint32(letterFrom, uint32(n.Mesh.Self().ID)).Uint(letterStarted, n.started)
+}
+
+func (n *Node) receiveStart(kind byte, from *mesh.Relay, serial uint32, started uint64) {
+	if kind == kindQuestion {
+		n.post(from, n.letterOfStart(kindAnswer, from, serial))
+	} else if q := n.inquiries.Get(from); q != nil && serialOf(q.changed) == serial {
+		q.started = started
+	}
+}
+
+func (n *Node) orphan(now mono.Time, e *entry) {
+	if e.source != nil && e.state == live && e.home != n.Mesh.Self() {
+		e.state, e.told, e.current = lost, peerSet{}, peerSet{}
+		n.staleEntries.Set(e, struct{}{})
+		n.noteListing(now, e)
+	}
+}
