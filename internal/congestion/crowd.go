@@ -15,6 +15,10 @@ const (
 	crowdStairs = 3
 	// crowdMemory is longer than a download takes to fill a queue again.
 	crowdMemory = 10 * time.Second
+	// Stairs that are further apart than stairGap are the drift of a clock.
+	stairGap = crowdMemory / 2
+	// A line that has shown a limit may have a shallow queue, which a climb of shallowClimb leaves no room for a keyframe.
+	shallowClimb = 10 * millisecond
 )
 
 type crowd struct {
@@ -22,12 +26,13 @@ type crowd struct {
 	partAt    mono.Time
 	foot, top micros // of the stairs
 	stairs    int
+	stairAt   mono.Time
 
 	climbingUntil, crowdedUntil mono.Time
 }
 
-// add takes the least delay of a report.
-func (c *crowd) add(now mono.Time, delay, jitter micros) {
+// add takes the least delay of a report, and reports whether it has climbed further.
+func (c *crowd) add(now mono.Time, delay, jitter micros) bool {
 	if c.partAt == 0 {
 		c.least, c.foot, c.top = [windowParts]micros{delay, delay, delay}, delay, delay
 	}
@@ -40,13 +45,26 @@ func (c *crowd) add(now mono.Time, delay, jitter micros) {
 	case rise < -2*step || rise < 0 && c.stairs == 0:
 		c.foot, c.top, c.stairs = c.top+rise, c.top+rise, 0
 	case rise >= step:
-		c.top, c.stairs = c.top+rise, c.stairs+1
-		if c.climbed() {
-			c.climbingUntil = now.Add(crowdMemory)
-			if now < c.crowdedUntil && c.top-c.foot >= shallowQueue { // the download goes on
-				c.crowdedUntil = c.climbingUntil
-			}
+		if now.Sub(c.stairAt) > stairGap {
+			c.foot, c.stairs = c.top, 0
 		}
+		c.top, c.stairs, c.stairAt = c.top+rise, c.stairs+1, now
+		return c.climbed()
+	}
+	return false
+}
+
+// heedClimb takes a stair of a delay that has climbed. It yields before the queue is full, if our own packets do not fill it.
+func (e *Estimator) heedClimb(now mono.Time) {
+	c, height := &e.crowd, standingQueue
+	c.climbingUntil = now.Add(crowdMemory)
+	if e.holds >= shallowQueue || e.capacity != 0 || e.bursts.spread {
+		height = shallowClimb
+	}
+	if e.Crowded() { // the download goes on
+		c.crowdedUntil = c.climbingUntil
+	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+2*e.jitter.mean && e.hasSpare(&w, w.delivered.rate()) {
+		e.yield(now)
 	}
 }
 

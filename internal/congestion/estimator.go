@@ -5,7 +5,7 @@
 // Three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go).
+//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go, spill.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 package congestion
@@ -55,6 +55,7 @@ type Estimator struct {
 	delay  delay
 	queue  queue
 	crowd  crowd
+	spill  spill
 	loss   loss
 	bursts bursts
 	prober prober
@@ -140,7 +141,10 @@ func (e *Estimator) Update(now mono.Time) bool {
 	e.readProbe(now)
 	e.readBurst(now)
 	if !e.trunk.surveyed { // a whole region is not held to base layers for a delay that climbs
-		e.crowd.add(now, report.fastest.delay, e.jitter.mean)
+		if e.crowd.add(now, report.fastest.delay, e.jitter.mean) {
+			e.heedClimb(now)
+		}
+		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)
 	}
 	e.heedQueue(now, queued)
 	e.heedLoss(now, report.lost > 0)
@@ -177,7 +181,7 @@ func (e *Estimator) Budget() Budget {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
 		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if e.Crowded() || e.hasRival() || e.updated < e.trunk.survey.basesUntil {
+	if e.Crowded() || e.hasRival() || e.updated < max(e.trunk.survey.basesUntil, e.spill.basesUntil) {
 		budget.Reserve = 1
 	}
 	return budget

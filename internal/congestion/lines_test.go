@@ -78,7 +78,7 @@ func TestDrawnLines(t *testing.T) {
 			t.Log(got)
 			mostShed, mostOverflowing, leastUsed := 0.005, 0.02, 0.8
 			if kind == "download" { // it overflows the queue by itself, and leaves room for base layers only
-				mostShed, mostOverflowing, leastUsed = 0.1, 0.3, 0.5
+				mostShed, mostOverflowing, leastUsed = 0.01, 0.1, 0.45
 			}
 			if got.shed > mostShed || got.overflowing > mostOverflowing || got.used < leastUsed || got.padding > 0.1 {
 				t.Fail()

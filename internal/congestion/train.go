@@ -51,7 +51,10 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 	switch {
 	case end < last:
 		e.readTail(&t, first, end, last)
-		t.shared = t.outcome == overflowed && (t.waited >= shallowQueue || e.Climbing()) && head.steps >= leastSteps && head.least.Times(apart*apart) > t.most
+		if head.spaced && head.least.Times(apart*apart) > t.most {
+			t.shared = t.outcome == overflowed && (t.waited >= shallowQueue || e.Climbing()) ||
+				(t.outcome == overflowed || t.outcome == thinned || t.outcome == starved) && !e.trunk.surveyed && e.tailSpills(end+1, last, head.least)
+		}
 	case t.outcome == spread:
 	case h.passage(first, last).unheard:
 		t.outcome = unheard

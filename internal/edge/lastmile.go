@@ -38,6 +38,8 @@ const (
 	repairShare     = 0.4
 	leastRepairRate = 200 * units.Kbps
 	repairBurst     = 500 * time.Millisecond
+	// Beside a download a third of the base packets can be lost, and as many of their resends.
+	baseRepairShare = 1.0
 )
 
 // lastMile is the path to one viewer.
@@ -130,6 +132,9 @@ func (m *lastMile) nextClear(now mono.Time) mono.Time {
 // thin reports whether the last mile is limited, or so slow that a burst could overflow it.
 func (m *lastMile) thin() bool { return m.limited || m.burst == slowBurst }
 
+// basesOnly reports whether others fill the last mile's queue, or may.
+func (m *lastMile) basesOnly() bool { return m.budget.Reserve == 1 }
+
 // lossy reports whether the last mile is thin and loses packets at random.
 func (m *lastMile) lossy() bool { return m.limited && m.estimator.Loss() >= faintLoss }
 
@@ -138,5 +143,9 @@ func (m *lastMile) spare() units.Rate { return max(m.pace-m.used, m.pace/10, uni
 
 // mayRepair spends the allowance for resending so many bytes, if there is any.
 func (m *lastMile) mayRepair(now mono.Time, bytes int) bool {
-	return m.repairs.take(now, max(m.used.Times(repairShare), leastRepairRate).Time(bytes), repairBurst)
+	share := repairShare
+	if m.basesOnly() {
+		share = baseRepairShare
+	}
+	return m.repairs.take(now, max(m.used.Times(share), leastRepairRate).Time(bytes), repairBurst)
 }

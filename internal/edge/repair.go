@@ -60,7 +60,7 @@ func (c *Client) resend(now mono.Time, s *slot, seq uint16) {
 	}
 	c.noteNACK(now)
 	r, number := c.findSent(s, seq)
-	if r != nil && (c.mile.limited || c.mile.estimator.Crowded() || c.shard.shed > shedding.Delay) && s.hasShed(r.packet) {
+	if r != nil && (c.mile.limited || c.mile.basesOnly() || c.shard.shed > shedding.Delay) && s.hasShed(r.packet) {
 		return
 	}
 	if r == nil || r.flags/oneResend >= mostResends {

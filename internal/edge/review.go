@@ -223,7 +223,7 @@ func (s *slot) lags(now mono.Time) bool {
 func (c *Client) stopOldLayers(now mono.Time) {
 	var total units.Rate
 	room := c.mile.budget.Keep
-	if c.mile.estimator.Crowded() { // the queue is about to overflow
+	if c.mile.basesOnly() { // the queue is about to overflow
 		room = 0
 	} else if room < units.Unlimited {
 		room = room.Times(overlapRoom)
