@@ -153,6 +153,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
 - [A camera that was cancelled went live](bug-cancelled-camera-goes-live.md)
 - [A camera that was published again on another section went black](bug-other-section.md)
+- [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
 - [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md)
@@ -224,6 +225,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A wrong clock lost acknowledged rulings](bug-a-wrong-clock-loses-rulings.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
+- [After a move, the Go client changed layer with no keyframe](bug-layer-changes-without-a-keyframe-after-a-move.md)
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
@@ -269,6 +271,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)
+- [Webhook events were lost when the reporter's region restarted, though a deputy had them](bug-restarted-majority-forgets-webhooks.md)
 - [Webhooks stalled for good when the reporter restarted behind a long queue](bug-webhooks-stall-behind-a-long-queue.md)
 - [What a person did as their relay died was lost](bug-requests-lost-in-a-failover.md)
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)

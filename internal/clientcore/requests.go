@@ -33,7 +33,7 @@ type wishes struct {
 	saved     uint64 // the version that the session is known to hold
 	restateAt mono.Time
 
-	floorSince   mono.Time // zero unless it has the floor
+	floorSince   mono.Time // zero unless it has the floor, or a claim that no relay has overruled
 	floorFrom    *home     // which gave it
 	floorKnownTo *home     // which has said that this client has it
 	floorAskedAt mono.Time // of a TakeFloor that has no reply
@@ -243,8 +243,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 			reply.Spared = c.forgetView(reply.Version, now)
 		}
 	case protocol.TakeFloor:
-		if w.floorAskedAt != 0 && w.floorSince != 0 { // it has claimed the floor anew
-			w.floorSince = now
+		if w.floorAskedAt != 0 && reply.Refusal == nil { // the relay may only have noted it, until the first picture
+			w.floorSince, w.floorFrom = now, h
 		}
 		w.floorAskedAt = 0
 	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks

@@ -95,6 +95,19 @@ func TestFloorIsRestatedWithItsAgeUnlessTheNewRelayKnowsOfIt(t *testing.T) {
 	}
 }
 
+func TestAClaimThatWasOnlyAcknowledgedIsRestated(t *testing.T) {
+	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.client.TakeFloor(w.now)
+		w.run(soon)
+		w.crash("east-1")
+		w.run(soon)
+		if sent := w.take(protocol.TakeFloor); len(sent) != 2 || sent[1].AgoMs == 0 {
+			t.Errorf("sent %+v", sent)
+		}
+	})
+}
+
 func TestAFloorThatTheNewRelayTakesBackIsNotRestated(t *testing.T) {
 	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 		w.wantHome(soon, "east-1")

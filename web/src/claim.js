@@ -2,7 +2,7 @@
 
 /** This client's hold on the floor, which it restates after a move. It is given the time. */
 export class FloorClaim {
-  /** @type {{source: number, since: number, from: Home | undefined} | undefined} */
+  /** @type {{source: number | undefined, since: number, from: Home | undefined} | undefined} */
   #held;
   /** The home that names this client as the speaker. @type {Home | undefined} */
   #knownTo;
@@ -20,9 +20,13 @@ export class FloorClaim {
     else if (home?.connected || home === this.#held?.from) this.#held = undefined;
   }
 
-  /** The client has claimed the floor anew. @param {number} now */
-  renew(now) {
-    if (this.#held) this.#held.since = now;
+  /**
+   * A home has acknowledged a claim. It may only have noted it, until the first picture.
+   * @param {number} now
+   * @param {Home} [home]
+   */
+  renew(now, home) {
+    this.#held = { from: home, source: undefined, ...this.#held, since: now };
   }
 
   /**

@@ -152,7 +152,7 @@ export class Session {
 
   async takeFloor() {
     await this.#orders.ask({ type: "take_floor" }, floorPatience);
-    this.#floor.renew(performance.now());
+    this.#floor.renew(performance.now(), this.home);
   }
 
   /** The wish stands until a relay replies. @param {boolean} raised */
@@ -173,7 +173,10 @@ export class Session {
     this.#handover?.silence();
     if (!tracks.has("screen")) this.#screenSince = undefined;
     if (!home || home.cause || this.#leaving) return;
-    if (!home.transport.sends && tracks.size > 0) return home.leave(); // only a new offer can add sections
+    if (!home.transport.sends && tracks.size > 0) {
+      this.#orders.turnTo(undefined); // a claim to the floor needs the tracks
+      return home.leave(); // only a new offer can add sections
+    }
     await Promise.all([
       home.answered && this.#statements.tellPublications(home.door.line, home.transport.publications(tracks)),
       home.transport.send(tracks).catch((error) => home.cause ?? Promise.reject(error)),
@@ -324,7 +327,7 @@ export class Session {
   /** @param {Message} message */
   #receive(message) {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
-    if (message.type === "answer") this.#orders.turnTo(this.home);
+    if (message.type === "answer" && (this.home?.transport.sends || !this.home?.leaving)) this.#orders.turnTo(this.home);
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);

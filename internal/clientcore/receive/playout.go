@@ -34,6 +34,7 @@ type Playout struct {
 	// Inherited says that another client has played this session before.
 	Inherited bool
 	began     mono.Time // when the first stream came
+	begun     uint64    // frames so far
 }
 
 // stream is one layer of one source.
@@ -42,6 +43,7 @@ type stream struct {
 	last   protocol.Origin
 	at     mono.Time // when last was handed up; zero before the first packet
 	// The frame of last, so far.
+	begun     uint64 // its place among all streams' frames
 	key       bool
 	ended     bool
 	decodable bool
@@ -63,7 +65,8 @@ func (p *Playout) Marks() []protocol.Mark {
 	var marks []protocol.Mark
 	for _, s := range p.streams {
 		if s.at != 0 && newest.Sub(s.at) <= markSpan {
-			marks = append(marks, protocol.Mark{Source: s.source, Origin: s.last, Intact: s.decodable && s.ended, FullRate: s.doubted == 0})
+			replaced := slices.ContainsFunc(p.streams, func(other *stream) bool { return other.source == s.source && other.begun > s.begun })
+			marks = append(marks, protocol.Mark{Source: s.source, Origin: s.last, Intact: s.decodable && s.ended && !replaced, FullRate: s.doubted == 0})
 		}
 	}
 	if len(marks) > 0 {
@@ -138,6 +141,8 @@ func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
 	}
 	if packet.First {
 		s.key = packet.Key
+		p.begun++
+		s.begun = p.begun
 	}
 	s.last, s.at, s.ended, s.decodable = packet.Origin, packet.At, packet.Last, packet.Decodable
 

@@ -176,6 +176,21 @@ func TestTheFirstOfAPairThatRestartsInACutKeepsTheBook(t *testing.T) {
 	}
 }
 
+func TestAMajorityThatRestartsWaitsForADeputysBook(t *testing.T) {
+	for range 16 {
+		inWorldOf(t, 3, 1, func(t *testing.T, w *world) {
+			w.after(0, func() { w.homes["long"] = "west-1" })
+			w.after(5*time.Second, func() { w.refusing, w.homes["waiting"] = true, "west-1" })
+			w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+			for _, relay := range w.layout.Regions[0].Relays {
+				w.restart(relay)
+			}
+			w.after(3*time.Second, func() { w.apart, w.refusing = nil, false; delete(w.homes, "waiting") })
+			w.expect(t, 15*time.Second, "meeting.started long", "meeting.started waiting", "meeting.ended waiting")
+		})
+	}
+}
+
 func TestTheFirstOfAPairReportsThoughTheSecondNeverComes(t *testing.T) {
 	inWorldOf(t, 1, 1, func(t *testing.T, w *world) {
 		w.after(0, func() { w.apart, w.homes["alone"] = []string{"west-1"}, "east-1" })

@@ -107,9 +107,8 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 
 // awaitsBook reports whether relays that are out of reach may yet bring a newer book. The caller holds the lock.
 func (r *Reporter) awaitsBook(voters int) bool {
-	// The first of a pair is a majority alone, and when it starts nobody can tell it of a book.
-	relays := len(r.config.Layout().Relays())
-	ignorant := relays == 2 && r.book.Version == 0
+	// Votes are only in memory, so a majority that has restarted knows of no book.
+	relays, ignorant := len(r.config.Layout().Relays()), r.book.Version == 0
 	if r.book.Version >= r.votes.Held && !ignorant || 1+voters == relays {
 		return false
 	}

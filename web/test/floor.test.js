@@ -1,0 +1,27 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { outcomeOf, tokenFor, trackOf, World } from "./world.js";
+
+const claims = (world) => world.requests.filter(({ type }) => type === "take_floor");
+
+test("somebody who is brought on stage can publish and take the floor at once", async ({ mock }) => {
+  const world = new World(mock, () => tokenFor(3600, "audience"));
+  world.refuses = ({ type }) => (type === "take_floor" && !world.held.publish.includes("camera") ? "bad_request" : undefined);
+  await world.pass(1000);
+  world.held.socket.tell({ type: "standing", role: (world.held.role = "speaker") });
+  await world.pass(100);
+  const outcome = outcomeOf(world.meeting.publish("camera", trackOf("video")).then(() => world.meeting.takeFloor()));
+  await world.pass(2000);
+  assert.equal(outcome.state, "done");
+});
+
+test("a claim that was only acknowledged is restated after a crash", async ({ mock }) => {
+  const world = new World(mock, () => tokenFor(3600, "speaker"));
+  await world.pass(1000);
+  void world.meeting.publish("camera", trackOf("video")).then(() => world.meeting.takeFloor());
+  await world.pass(100);
+  world.crash();
+  await world.pass(2000);
+  assert.deepEqual(claims(world).map(({ ago_ms }) => ago_ms > 0), [false, true]);
+});
