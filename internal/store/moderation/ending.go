@@ -41,10 +41,10 @@ func (t *shownTokens) note(now time.Time, claims token.Claims, ending ledger.Dat
 }
 
 // missedBy returns the date of a token that came before an ending and is dated after it, or zero.
-func (t *shownTokens) missedBy(now time.Time, ending ledger.Ruling) ledger.Date {
+func (t *shownTokens) missedBy(ending ledger.Ruling) ledger.Date {
 	for _, shown := range slices.Backward(t.newest[ending.Meeting]) {
 		// A relay that hears of it late may have been shown tokens of the next meeting by then.
-		cameBefore := min(ledger.DateOf(shown.at), ledger.DateOf(now.Add(-token.ClockSkew))) <= ending.At
+		cameBefore := ledger.DateOf(shown.at) <= ending.At
 		if issued := ledger.DateOf(shown.issued); cameBefore && shown.ending < ending.At && issued > ending.At {
 			return issued
 		}
@@ -54,7 +54,7 @@ func (t *shownTokens) missedBy(now time.Time, ending ledger.Ruling) ledger.Date 
 
 // completeEnding takes an ending that is news. The caller holds the lock.
 func (s *Store) completeEnding(ending ledger.Ruling) {
-	upTo := s.shown.missedBy(time.Now(), ending)
+	upTo := s.shown.missedBy(ending)
 	if upTo == 0 {
 		return
 	}

@@ -32,7 +32,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	if ended.Yes && ledger.DateOf(claims.Issued) <= max(ended.At, voided.At) {
 		standing.Barred = protocol.MeetingEnded
 	}
-	s.shown.note(time.Now(), claims, ended.At)
+	s.shown.note(time.UnixMilli(int64(s.ledger.EndingDate(mono.Now()))), claims, ended.At)
 	return standing
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -31,20 +32,18 @@ func TestOnlyATokenThatCameBeforeAnEndingIsVoidedBeyondIt(t *testing.T) {
 	after := func(seconds int) time.Time { return time.Unix(int64(2e9+seconds), 0) }
 	ending := ledger.Ruling{Question: ledger.Question{Meeting: "m"}, Yes: true, At: ledger.DateOf(after(0))}
 	for name, c := range map[string]struct {
-		issued, shown, heard int // seconds after the ending's date
-		known                ledger.Date
-		voided               bool
+		issued, shown int // seconds after the ending's date
+		known         ledger.Date
+		voided        bool
 	}{
-		"the issuer's clock is ahead":  {3, -1, 0, 0, true},
-		"and the ending is heard late": {3, -1, 60, 0, true},
-		"the host's relay is behind":   {3, 3, 4, 0, true},
-		"of the next meeting":          {3, 3, 60, 0, false},
-		"the ending is told again":     {3, 3, 4, ending.At, false},
-		"the ending covers it":         {-1, -1, 0, 0, false},
+		"the issuer's clock is ahead": {3, -1, 0, true},
+		"of the next meeting":         {3, 3, 0, false},
+		"the ending is told again":    {3, -1, ending.At, false},
+		"the ending covers it":        {-1, -1, 0, false},
 	} {
 		shown := shownTokens{newest: map[string][]shownToken{}}
 		shown.note(after(c.shown), token.Claims{Meeting: "m", Issued: after(c.issued)}, c.known)
-		if voided := shown.missedBy(after(c.heard), ending) != 0; voided != c.voided {
+		if voided := shown.missedBy(ending) != 0; voided != c.voided {
 			t.Errorf("%s: voided is %t", name, voided)
 		}
 	}
@@ -56,7 +55,23 @@ func TestAnEndingThatIsHeardLateVoidsATokenThoughALaterOneWasShown(t *testing.T)
 	shown.note(after(-1), token.Claims{Meeting: "m", Issued: after(3)}, 0)
 	shown.note(after(20), token.Claims{Meeting: "m", Issued: after(23)}, 0)
 	ending := ledger.Ruling{Question: ledger.Question{Meeting: "m"}, Yes: true, At: ledger.DateOf(after(0))}
-	if upTo := shown.missedBy(after(60), ending); upTo != ledger.DateOf(after(3)) {
+	if upTo := shown.missedBy(ending); upTo != ledger.DateOf(after(3)) {
 		t.Errorf("it voids up to %d, want %d", upTo, ledger.DateOf(after(3)))
+	}
+}
+
+// The relay was paused, and reads a token of the next meeting before it hears of the ending.
+func TestAnEndingThatIsHeardSoonAfterATokenOfTheNextMeetingDoesNotVoidIt(t *testing.T) {
+	s, next := ruledAhead(t, "bo", ledger.Removed, false), token.Claims{Meeting: "m", Subject: "ada", Issued: time.Now()}
+	s.Standing(next)
+	ending := ledger.Ruling{Question: ledger.Question{Meeting: "m"}, Yes: true, At: ledger.DateOf(next.Issued.Add(-2 * time.Second))}
+	saved := make(chan struct{})
+	s.do(func(now mono.Time) { s.ledger.Issue(now, ending, func([]string, error) { close(saved) }) })
+	<-saved
+	if _, err := s.Rule(t.Context(), "m", &protocol.Message{Type: protocol.Remove, Participant: "bo"}); err != nil { // a turn later
+		t.Fatal(err)
+	}
+	if barred := s.Standing(next).Barred; barred != "" {
+		t.Errorf("a token from 2 s after the ending gets %s", barred)
 	}
 }

@@ -80,3 +80,20 @@ func TestAMuteHoldsWhileMostClocksAreFarAhead(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEndingIsNotDatedByAClockThatIsBehind(t *testing.T) {
+	for _, size := range []int{2, 3} {
+		w, ended := newWorld(t, 1, 1, size), Question{Meeting: "all-hands", Topic: Ended}
+		for _, r := range w.relays[1:] {
+			r.clockAhead = 3000
+		}
+		w.wait(5 * time.Second)
+		right := w.relays[1].node.Date(w.now)
+		if err := w.rule(w.relays[0], ended, true); err != nil {
+			t.Fatal(err)
+		}
+		if at := w.relays[1].node.Lookup(ended).At; at > right || at+50 < right {
+			t.Errorf("an ending at %d is dated %d", right, at)
+		}
+	}
+}

@@ -16,6 +16,8 @@ const (
 	maxClocks = 8
 	// clockSlack is how far a relay's clock may be from the others' before it goes by theirs.
 	clockSlack = Date(time.Minute / time.Millisecond)
+	// endingSlack is how far clocks may differ, as for tokens.
+	endingSlack = Date(5 * time.Second / time.Millisecond)
 	// lapsedSpan is how long a running relay keeps a ruling that is set aside.
 	lapsedSpan = 7 * 24 * time.Hour
 )
@@ -57,6 +59,16 @@ func (n *Node) Date(now mono.Time) Date {
 		return high
 	}
 	return own
+}
+
+// EndingDate is Date, or the others' if that is a little later. So a clock that is behind dates no ending before the tokens that it must void.
+func (n *Node) EndingDate(now mono.Time) Date {
+	date := n.Date(now)
+	low, high := n.medians(now)
+	if high <= date+endingSlack {
+		return max(date, high)
+	}
+	return max(date, low)
 }
 
 // followDate sets rulings aside, or brings them back. Where opinion is split it goes by the earlier date.

@@ -45,6 +45,9 @@ type push struct {
 func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error), aliases ...string) {
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
 	at := max(n.Date(now), replaced.At+1, ending.At+1)
+	if question.Topic == Ended {
+		at = max(at, n.EndingDate(now))
+	}
 	for _, alias := range aliases {
 		at = max(at, n.Lookup(Question{Meeting: question.Meeting, Participant: alias, Topic: question.Topic}).At+1)
 	}
