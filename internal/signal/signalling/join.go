@@ -46,7 +46,10 @@ func (c *Conn) join(r request) *refusal {
 		return why
 	}
 
-	events := session.Events{Holder: claims.Names(), Found: later(n, s.adopt), Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) }}
+	events := session.Events{
+		Holder: claims.Names(), Found: later(n, s.adopt), Confirmed: later(n, s.confirmed),
+		Fenced: later(n, s.fenced), Moved: func() { n.post(s.sendResumeToken) },
+	}
 	if m.Resume == "" {
 		s.record = n.config.Sessions.Create(claims.Meeting, events)
 	} else {

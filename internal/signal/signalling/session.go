@@ -39,7 +39,7 @@ type clientSession struct {
 
 	// state is what the client has asked for, saved or not. Its publications have no ids.
 	state session.State
-	// whole says that state is a new session's, or has taken in what the session held, so saving it loses nothing.
+	// whole says that state is a new session's, or has taken in what a majority held, so saving it loses nothing.
 	whole bool
 	// These say that this connection has stated its view, and its publications.
 	viewed, published bool
@@ -104,21 +104,41 @@ func (s *clientSession) save(ack *protocol.Message, due mono.Time, view *protoco
 }
 
 func (s *clientSession) await(pending pendingAck) {
-	ack := pending.Message
 	s.waiting = append(s.waiting, pending)
 	s.node.sweepBy(pending.due)
-	switch {
-	case s.resuming:
-	case s.whole || s.restated():
-		s.record.Write(s.state, later(s.node, func(err error) { s.settle(ack, err) }))
-	default:
-		s.settle(ack, session.ErrNoQuorum)
+	if !s.resuming && (s.whole || s.restated()) {
+		s.write([]pendingAck{pending})
+	}
+}
+
+// write saves the present state, and tells some requests how that went. If the session turns out to hold a newer view, it tries again with that.
+func (s *clientSession) write(acks []pendingAck) {
+	version := s.state.View.Version
+	s.record.Write(s.state, later(s.node, func(err error) {
+		if errors.Is(err, session.ErrSuperseded) && version < s.state.View.Version && !s.conn.closed && !s.leaving {
+			s.write(acks)
+			return
+		}
+		for _, ack := range acks {
+			s.settle(ack.Message, err)
+		}
+	}))
+}
+
+// confirmed takes in what a majority held. If the resume has been refused by then, it saves what the client has changed meanwhile.
+func (s *clientSession) confirmed(held session.State) {
+	if s.whole {
+		return
+	}
+	s.whole = true
+	s.adopt(held)
+	if !s.resuming && !s.conn.closed && !s.leaving {
+		s.write(slices.Clone(s.waiting))
 	}
 }
 
 // adopt starts media from a state that the session held, which a majority may not have confirmed yet.
 func (s *clientSession) adopt(held session.State) {
-	s.whole = true
 	if s.conn.closed {
 		return
 	}
@@ -159,6 +179,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 		}
 	}
 	if err == nil && !s.conn.closed {
+		s.whole = true
 		s.adopt(held)
 		s.endEarlier()
 		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
@@ -169,7 +190,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 			return
 		}
 	}
-	if errors.Is(err, session.ErrNoQuorum) && s.restated() && !s.conn.closed && !s.leaving {
+	if errors.Is(err, session.ErrNoQuorum) && (s.whole || s.restated()) && !s.conn.closed && !s.leaving {
 		s.record.Write(s.state, func(error) {}) // the store saves it when it can
 	}
 	settle(err)

@@ -152,6 +152,9 @@ func (n *Node) endClaim(now mono.Time, h *Holder, live bool, gone error) {
 	if best := &h.claim.best; live && h.established && (best.ended || best.version == 0) {
 		found = h.entry.value
 	}
+	if live && h.born == 0 && !h.established && h.events.Confirmed != nil {
+		h.events.Confirmed(h.claim.value())
+	}
 	switch {
 	case h.entry.ended:
 	case !live:

@@ -36,6 +36,8 @@ type Done func(Value, error)
 type Events struct {
 	// Found gives the newest value that a resume has reached so far. It is not confirmed.
 	Found func(Value)
+	// Confirmed, if set, gives the value that a resume goes on from, when its claim ends.
+	Confirmed func(Value)
 	// Fenced says that the holder is finished, with ErrSuperseded or ErrEnded.
 	Fenced func(error)
 	// Lost says that the record can take no more writes. Operations wait for a HandOver.

@@ -57,6 +57,8 @@ type Events struct {
 	// acknowledgement. It comes before a resume succeeds, may come again with a newer state, and may
 	// come after ErrNoQuorum.
 	Found func(State)
+	// Confirmed gives the state that a resumed session goes on from: no acknowledged one is newer. It too may come after ErrNoQuorum.
+	Confirmed func(State)
 	// Fenced says that the session has resumed elsewhere (ErrSuperseded) or is over (ErrEnded).
 	// It does not come after End or Detach has taken effect.
 	Fenced func(error)
@@ -68,13 +70,10 @@ type Events struct {
 func (s *Session) quorumEvents() quorum.Events {
 	e := s.events
 	return quorum.Events{
-		Lost:     func() { s.store.do(func(now mono.Time) { s.store.reviewAt = now }) },
-		Followed: s.moveTo,
-		Found: func(value quorum.Value) {
-			if state, err := StateOf(value); err == nil && e.Found != nil {
-				e.Found(state)
-			}
-		},
+		Lost:      func() { s.store.do(func(now mono.Time) { s.store.reviewAt = now }) },
+		Followed:  s.moveTo,
+		Found:     tellState(e.Found),
+		Confirmed: tellState(e.Confirmed),
 		Fenced: func(err error) {
 			if e.Fenced != nil {
 				e.Fenced(err)
@@ -181,6 +180,14 @@ func (s *Session) Detach() {
 		s.release()
 		s.store.node.Detach(s.holder)
 	})
+}
+
+func tellState(tell func(State)) func(quorum.Value) {
+	return func(value quorum.Value) {
+		if state, err := StateOf(value); err == nil && tell != nil {
+			tell(state)
+		}
+	}
 }
 
 func withState(done func(State, error)) quorum.Done {
