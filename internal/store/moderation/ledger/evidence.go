@@ -51,14 +51,15 @@ func (n *Node) verdict(shelf int, firstStart bool) (likely, sure bool) {
 		return true, true
 	case firstStart:
 		return true, e.heardNear && len(n.unsurveyed(shelf)) == 0
-	case e.wholeHere >= e.witnesses:
-		return true, e.running > 0 || len(n.unsurveyed(shelf)) == 0
 	case e.running == 0:
-		return false, false
+		likely = e.wholeHere >= e.witnesses
+		return likely, likely && len(n.unsurveyed(shelf)) == 0
+	case e.wholeHere-count(e.ownWhole) >= e.witnesses: // its own disk may have been rolled back, and others serve meanwhile
+		return true, true
 	case e.heardCell:
 		return true, e.runningHere > 0 || e.running >= farVoices
 	default:
-		return e.ownWhole || e.whole >= e.witnesses, false
+		return e.whole-count(e.ownWhole) >= e.witnesses, false
 	}
 }
 

@@ -3,6 +3,8 @@ package ledger
 import (
 	"testing"
 	"time"
+
+	"trunkline/internal/lab/known"
 )
 
 // Two keepers of five miss a removal. One of them restarts, and catches up from the other, while a third comes back emptied.
@@ -22,4 +24,53 @@ func TestAnEmptyDiskIsNotRefilledOnTheWordOfAStaleKeeperThatRestarts(t *testing.
 	w.start(late[0])
 	w.after(5*time.Second, func() { setCut(rest, false) })
 	watchAdmissions(w, q, []*relay{emptied})
+}
+
+// The one that missed the removal is all that the restarted keeper reaches.
+func TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne(t *testing.T) {
+	for _, regions := range []int{1, 2} {
+		restartRolledBack(t, regions, false)
+	}
+}
+
+func TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne(t *testing.T) {
+	known.Bug(t, "bug-a-rolled-back-keeper-counts-itself", "admit somebody whose removal was acknowledged", func(t *testing.T) {
+		restartRolledBack(t, 1, true)
+	})
+}
+
+func restartRolledBack(t *testing.T, regions int, bothRestart bool) {
+	w, q := newWorld(t, 1, regions, 3), removal("ada")
+	w.within(5*time.Second, "the first start", w.allCurrent)
+	w.wait(time.Second)
+	late, rolledBack, rest := w.relays[0], w.relays[1], w.relays[2:]
+	snapshot := rolledBack.disk
+	late.cut = true
+	if err := w.rule(rest[0], q, true); err != nil {
+		t.Fatal(err)
+	}
+	setCut(rest, true)
+	late.cut, rolledBack.disk = false, snapshot
+	w.start(rolledBack)
+	if bothRestart {
+		w.start(late)
+	}
+	w.after(5*time.Second, func() { setCut(rest, false) })
+	watchAdmissions(w, q, []*relay{rolledBack})
+}
+
+func TestTwoKeepersOfThreeThatStartTogetherBothCatchUp(t *testing.T) {
+	for seed := range uint64(100) {
+		w := newWorld(t, seed, 1, 3)
+		w.within(5*time.Second, "the first start", w.allCurrent)
+		w.wait(time.Second)
+		w.stopAll()
+		w.loss = 0.3
+		w.start(w.relays[0])
+		w.wait(time.Duration(seed) * 10 * time.Millisecond)
+		w.start(w.relays[1])
+		if w.wait(6 * time.Second); !w.allCurrent() {
+			t.Errorf("seed %d: one still waits for the third", seed)
+		}
+	}
 }
