@@ -12,5 +12,6 @@
 
 **Cost.** Two more system calls for each sync.
 
-**Open.** On a file system with no such attributes, and after a snapshot is rolled back, nothing on the disk differs from a true earlier state. `TestALogThatIsRolledBackWithNoMarkIsKnown` shows it.
+**Open.** After a snapshot is rolled back, nothing on the disk differs from a true earlier state. Only the change time does on a file system with no such attributes, or after `rsync -aX --inplace`, which removes the mark. A tester of the operator's tools found that one.
+`TestALogThatIsRolledBackWithNoMarkIsKnown` shows it.
 The cell's merge repairs one such disk. With more, the old files must be deleted first.

@@ -9,7 +9,7 @@ import (
 )
 
 // A backup that is copied over its original keeps that file's identity, and can restore the value of any extended attribute.
-// But it removes none. So a log has one whose name states how much was synced. Not every file system has such attributes.
+// But most tools remove none. So a log has one whose name states how much was synced. Not every file system has such attributes.
 const (
 	markPrefix = "user.trunkline.synced."
 	// maxNames is the most that Linux lists of one file's attributes.
