@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strconv"
@@ -30,14 +31,26 @@ type People struct {
 	HandCount int             `json:"hand_count"`
 }
 
-// answerWithin covers fetching a meeting's rulings and saving one.
-const answerWithin = 5 * time.Second
+const (
+	// answerWithin covers fetching a meeting's rulings and saving one.
+	answerWithin = 5 * time.Second
+	// hangUpWait is for the hang-up behind a request that a cut has held up. TCP sends it at most a round trip later.
+	hangUpWait = 100 * time.Millisecond
+	// maxBody is how much of a body is skipped. None is needed, and net/http looks for a hang-up only behind it.
+	maxBody = 64 << 10
+)
 
-// fresh refuses a change that may have waited in this relay while it was stopped. Its caller may have reversed it elsewhere since.
+// fresh refuses a change that may have waited, in a cut or a stop of this relay. Its caller may have reversed it elsewhere since.
 func fresh(handle func(*Service, *http.Request) any) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
 		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 		defer cancel()
+		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too
+		select {
+		case <-ctx.Done():
+			return &Problem{code: http.StatusServiceUnavailable, Message: "the caller has hung up, so nothing was done"}
+		case <-time.After(hangUpWait):
+		}
 		if s.Signalling.JustWoke() {
 			return &Problem{code: http.StatusServiceUnavailable, Message: moderation.ErrStale.Error()}
 		}
