@@ -16,7 +16,7 @@ import (
 var ada = token.Claims{Meeting: "m", Subject: "https://0.test#42", Issuer: "https://0.test", Sub: "42", Role: token.Speaker}
 
 // ruledAhead is a store where a relay whose clock is 3 s ahead has just ruled.
-func ruledAhead(t *testing.T, participant string, topic ledger.Topic, yes bool) *Store {
+func ruledAhead(t *testing.T, participant string, yes bool) *Store {
 	s, err := Open(Config{
 		Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}}}}}, Self: 1, Dir: t.TempDir(),
 		Issuers: func() []string { return []string{ada.Issuer, "https://1.test"} },
@@ -25,7 +25,7 @@ func ruledAhead(t *testing.T, participant string, topic ledger.Topic, yes bool) 
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = s.Close() })
-	question := ledger.Question{Meeting: ada.Meeting, Participant: participant, Topic: topic}
+	question := ledger.Question{Meeting: ada.Meeting, Participant: participant, Topic: ledger.Removed}
 	s.do(func(now mono.Time) {
 		s.ledger.Issue(now, ledger.Ruling{Question: question, Yes: yes, At: ledger.DateOf(time.Now().Add(3 * time.Second))}, func([]string, error) {})
 	})
@@ -34,7 +34,7 @@ func ruledAhead(t *testing.T, participant string, topic ledger.Topic, yes bool) 
 
 func TestARulingOverrulesAKnownOneUnderItsHoldersOtherName(t *testing.T) {
 	for readmitted, removed := range map[string]string{ada.Sub: ada.Subject, ada.Subject: ada.Sub} {
-		s := ruledAhead(t, readmitted, ledger.Removed, false)
+		s := ruledAhead(t, readmitted, false)
 		if _, err := s.Rule(t.Context(), ada.Meeting, &protocol.Message{Type: protocol.Remove, Participant: removed}); err != nil {
 			t.Fatal(err)
 		}
@@ -45,7 +45,7 @@ func TestARulingOverrulesAKnownOneUnderItsHoldersOtherName(t *testing.T) {
 }
 
 func TestHostsSeeAReadmissionUnderTheSub(t *testing.T) {
-	s := ruledAhead(t, ada.Sub, ledger.Removed, false)
+	s := ruledAhead(t, ada.Sub, false)
 	s.do(func(now mono.Time) {
 		removed := ledger.Question{Meeting: ada.Meeting, Participant: ada.Subject, Topic: ledger.Removed}
 		s.ledger.Issue(now, ledger.Ruling{Question: removed, Yes: true, At: ledger.DateOf(time.Now())}, func([]string, error) {})
@@ -61,7 +61,7 @@ func TestAHashedFullNameIsMatchedWithItsSub(t *testing.T) {
 	long.Sub = strings.Repeat("4", 120)
 	long.Subject = token.FullName(long.Issuer, long.Sub)
 
-	s := ruledAhead(t, long.Sub, ledger.Removed, true)
+	s := ruledAhead(t, long.Sub, true)
 	list := s.hostList(long.Meeting, attendance.Roll{Present: []attendance.Attendee{{Participant: long.Subject}}})
 	if !list.People[0].Removed {
 		t.Errorf("she is removed by her sub, and hosts see %+v", list.People[0])

@@ -62,7 +62,7 @@ func TestAnEndingThatIsHeardLateVoidsATokenThoughALaterOneWasShown(t *testing.T)
 
 // The relay was paused, and reads a token of the next meeting before it hears of the ending.
 func TestAnEndingThatIsHeardSoonAfterATokenOfTheNextMeetingDoesNotVoidIt(t *testing.T) {
-	s, next := ruledAhead(t, "bo", ledger.Removed, false), token.Claims{Meeting: "m", Subject: "ada", Issued: time.Now()}
+	s, next := ruledAhead(t, "bo", false), token.Claims{Meeting: "m", Subject: "ada", Issued: time.Now()}
 	s.Standing(next)
 	ending := ledger.Ruling{Question: ledger.Question{Meeting: "m"}, Yes: true, At: ledger.DateOf(next.Issued.Add(-2 * time.Second))}
 	saved := make(chan struct{})
