@@ -23,6 +23,7 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 | An overloaded relay takes few last resorts; displaced clients pass it over | Refusing them caused the collapse on a crowded machine. The new tests hold the opposite as exactly. |
 | Links end when a number changes its owner | Such a reload is now refused, and no link may end. |
 | `download-beside-a-viewer.yaml` | Its six viewers are unchanged. They now get no higher layer at all, so two more make the check count. |
+| `TestDrawnLines` beside a download | Its least use of the line fell from 0.5 to 0.45, which is the cost of sending only base layers there. Its bounds on shed and overflowing base layers are ten and three times as tight. |
 | A missing secret's message; a resume with another subject's token; the demo's host name | The product now withholds the name, or refuses the old input. Each test checks what it did. |
 | `.ci/fuzz` counts inputs, not seconds | It is no part of CI, and has no limit to loosen. Quick targets get fewer inputs. |
 
@@ -34,3 +35,9 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 - Browser tests that only wait run in parallel. The lip sync test's viewer no longer draws, and its bounds are unchanged.
 - The simulator now writes all that waits for a socket at once. That makes deep quotas easier, and is what the real server does.
 - The rest add cases, or follow a renamed field or a new argument.
+
+## On two cores
+
+In two runs of `go test ./...` on two cores of a busy machine, no `guard` test failed. The browser package took 499 and 580 of its 600 s.
+Running six more of its tests in parallel saved about 13 s, since they are short of CPU and do not wait, so that was undone.
+One browser test failed in one run of ten, by [a real bug](bug-older-screen-on-stage.md).
