@@ -159,12 +159,15 @@ func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
 		first++
 	}
 	passage := h.passage(first, l.last)
-	if l.runs < enough || passage.span < lossSpan || passage.loss < heavyLoss/2 && l.runs < 2*enough-1 {
+	switch {
+	case l.runs < enough || passage.span < lossSpan || passage.loss < heavyLoss/2 && l.runs < 2*enough-1:
 		if !cut {
 			return
 		}
 		passage.rate = units.Unlimited // too little was lost to give one
-	} else {
+	case passage.holes < lossRuns:
+		passage.rate = units.Unlimited // a few long runs pass next to nothing, also on a wide link
+	default:
 		passage.rate = h.fullRate(first, l.last)
 	}
 	// A bucket that is smaller than a frame passes less of bursts than its rate.

@@ -87,6 +87,9 @@ func (e *Estimator) settle(now mono.Time, t *train) {
 		s.guess = max(2*s.guess, min(t.least, 4*s.guess))
 		if !t.cut {
 			s.head = 0
+			if s.cause == manyLosses { // the link is faster than the sign said, and the next trains may take a second
+				s.pace = max(s.pace, min(t.least, s.guess).Times(shallowShare/2))
+			}
 		}
 	}
 	s.trains++
