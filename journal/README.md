@@ -163,6 +163,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A Go sender with large keyframes never showed a picture](bug-large-keyframe-never-shows.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
+- [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
 - [A leave reported success though no relay had heard it](bug-leave-reported-without-a-relay.md)
 - [A listener lost a voice with no notice](bug-voice-out-of-reach.md)
 - [A listener that had moved got sound twice](bug-sound-twice.md)
@@ -206,6 +207,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A session that had left went on, if it resumed out of its cell's reach](bug-a-long-cut-revives-a-session-that-left.md)
 - [A session that had moved and left resumed with its earlier token](bug-an-earlier-token-revives-a-moved-session.md)
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
+- [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
 - [A slot's timestamps went back](bug-slot-timestamps.md)
 - [A source of tiny packets starved another tile](bug-costly-source.md)
@@ -227,10 +229,13 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
 - [After a move, the Go client changed layer with no keyframe](bug-layer-changes-without-a-keyframe-after-a-move.md)
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
+- [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
+- [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
 - [Behind a policer, higher layers went on while base packets were lost](bug-policed-last-mile.md)
 - [Behind a slow webhook receiver, short meetings were never reported](bug-slow-receiver-hides-meetings.md)
+- [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md)
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
 - [Connected sessions ended when their cell came back](bug-sessions-end-after-a-long-outage.md)
 - [Cutting off the first region lost webhook events](bug-webhooks-lost-in-a-cut.md)
@@ -266,6 +271,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
 - [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
+- [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)

@@ -189,7 +189,7 @@ type Source struct {
 	Layers      []Layer  `json:"layers"` // those that are live
 	// Rotation is in degrees clockwise, for a client that lacks the video orientation extension.
 	Rotation int `json:"rotation,omitempty"`
-	// Since is when a screen began to be shared, in Unix milliseconds. The newest has the highest.
+	// Since is when it began to be sent, in Unix milliseconds. The newest has the highest.
 	Since uint64 `json:"since,omitempty"`
 }
 

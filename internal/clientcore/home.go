@@ -205,7 +205,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 
 func (c *Client) handleFarewell(h *home, closed *protocol.Message, now mono.Time) {
 	if closed.Reason == protocol.BadRequest {
-		c.refuseLongest(h, closed, now)
+		c.refuseLongest(h, refusalOf(closed), now)
 	}
 	if c.home == h {
 		c.refusedByHome(refusalOf(closed), now)

@@ -37,8 +37,8 @@ func (c *Client) forgetView(version uint64, now mono.Time) (before uint64) {
 	return before
 }
 
-// refuseLongest takes a Closed for a bad request. A relay cannot read the id of a message that is too long.
-func (c *Client) refuseLongest(h *home, closed *protocol.Message, now mono.Time) {
+// refuseLongest takes a hang-up for a bad request. A relay cannot read the id of a message that is too long.
+func (c *Client) refuseLongest(h *home, closed *Refusal, now mono.Time) {
 	if len(h.requests) == 0 {
 		return
 	}

@@ -264,6 +264,9 @@ func (c *Client) handleJoinReply(h *home, reply Reply, now mono.Time) {
 	unsaved := reply.Refusal != nil && reply.Refusal.Reason == protocol.NoQuorum && h.answered() && c.promised
 	if reply.Refusal != nil && !unsaved {
 		c.reply(reply)
+		if reply.Refusal.Reason == protocol.BadRequest && h.answered() { // the join was good, and the relay is hanging up on a later request
+			c.refuseLongest(h, reply.Refusal, now)
+		}
 		if c.home == h {
 			c.refusedByHome(reply.Refusal, now)
 		}

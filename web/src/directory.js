@@ -7,7 +7,7 @@ const countTime = 5000;
 
 /** What the relays have said of a meeting. It outlasts a change of relay. */
 export class Directory {
-  /** @type {Map<number, Source>} */
+  /** Oldest first. @type {Map<number, Source>} */
   sources = new Map();
   /** @type {Map<number, Status>} */
   statuses = new Map();
@@ -119,6 +119,10 @@ export class Directory {
     for (const id of gone) {
       this.sources.delete(id);
       this.#doubted.delete(id);
+    }
+    for (const source of [...this.sources.values()].sort((a, b) => (a.since ?? 0) - (b.since ?? 0))) {
+      this.sources.delete(source.id);
+      this.sources.set(source.id, source);
     }
   }
 }

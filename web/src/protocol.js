@@ -33,7 +33,7 @@
  * @property {string} codec
  * @property {Layer[]} layers Those that are live.
  * @property {number} [rotation] In degrees clockwise. Pictures on canvases have been turned already.
- * @property {number} [since] When a screen began to be shared, in milliseconds since 1970.
+ * @property {number} [since] When it began to be sent, in milliseconds since 1970.
  */
 
 /**

@@ -94,6 +94,14 @@ test("sources outlast a change of relay, but not for good", async () => {
   assert.deepEqual([...directory.sources.keys()], [2]);
 });
 
+test("of somebody who has joined twice, the newer camera counts in whatever order a relay lists them", () => {
+  const directory = new Directory(() => {});
+  const source = (id, kind, since) => ({ id, kind, since, participant: "ada" });
+  directory.apply({ type: "sources", sources: [source(2, "camera", 200), source(3, "microphone", 201)] });
+  directory.apply({ type: "sources", sources: [source(1, "camera", 100)] });
+  assert.deepEqual([seatsOf([...directory.sources.values()])[0].video.id, directory.cameraOf(3)], [2, 2]);
+});
+
 test("the stage has the pin, then a screen, then the speaker", () => {
   const source = (participant, kind) => ({ participant, kind });
   const people = seatsOf([source("a", "camera"), source("b", "microphone"), source("b", "camera")]);

@@ -148,7 +148,7 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
 		fresh.floorAt, fresh.yields, fresh.ahead, fresh.Since = old.floorAt, old.yields, old.ahead, old.Since
-	} else if described.Kind == media.Screen {
+	} else {
 		var newest uint64
 		for _, other := range m.entries.All() {
 			newest = max(newest, other.Since)

@@ -30,3 +30,15 @@ func TestAScreenKeepsItsDateOnARelayThatHasNotHeardOfIt(t *testing.T) {
 		t.Errorf("a sender dated its screen ahead, at %d", dated)
 	}
 }
+
+func TestTheCameraOfSomebodyWhoRejoinsIsTheNewer(t *testing.T) {
+	w := newWorld(t, []int{3})
+	w.relays["a1"].publish(2, 1)
+	w.run(time.Second)
+	w.relays["a2"].publish(1, 1)
+	w.relays["a0"].send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.run(time.Second)
+	if listed := w.relays["a0"].sources; listed[1].Since <= listed[2].Since {
+		t.Errorf("the newer is of %d, and the older of %d", listed[1].Since, listed[2].Since)
+	}
+}

@@ -19,6 +19,7 @@ func TestAVoiceWaitsOnlyBrieflyForALostPacket(t *testing.T) {
 	source.Voice = feed.Voice{Loudness: 90, Camera: 3, Timestamp: 4, CameraTimestamps: [protocol.LayerCount]uint32{5, 6, 7}, Timed: 7}
 	home.send(feed.Watch{Meeting: meeting, Clients: 1}, feed.Publish{Source: source})
 	far.send(feed.Watch{Meeting: meeting, Clients: 1}, feed.Want{Meeting: meeting, Source: microphone, Layers: 1})
+	source.Since = home.Mesh.Version(w.now, 0)
 	if w.run(time.Second); far.sources[microphone].Source != source {
 		t.Fatalf("the far relay lists %+v", far.sources[microphone])
 	}

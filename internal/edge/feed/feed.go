@@ -79,7 +79,7 @@ type Source struct {
 	Absent media.LayerSet
 	// Turns is by how many quarters its pictures are to be turned clockwise, for viewers whose packets cannot say so.
 	Turns uint8
-	// Since is when a screen began to be shared, in Unix milliseconds, and later than any that its home knew of. The cascade sets it, unless a resuming sender has.
+	// Since is when it began to be sent, in Unix milliseconds, and later than any that its home knew of. The cascade sets it, unless a resuming sender has.
 	Since uint64
 	// Voice is set for a microphone.
 	Voice Voice
