@@ -8,7 +8,7 @@
 
 **What failed.** Reading the former record before the move missed a cut that came just after the read.
 
-**Fix.** If the former cell has a majority without this relay, the copy takes no more writes, and the client gets no new token, until that majority has the tombstone.
+**Fix.** If the former cell has a majority without this relay, the copy takes no more writes, and the client gets no new token, until every such majority would meet the tombstone.
 The wait also ends when those relays leave the cluster file.
 
 **Tests.** `TestNoSessionMovesWhileItsFormerCellRunsOutOfReach`, `TestACutAtTheEndOfAMoveLeavesNoEarlierTokenGood`, `TestAMoveThatWaitsForItsFormerCellEnds`, `TestAResumeInTheFormerCellFencesAMoveThatWaits`.

@@ -64,6 +64,8 @@ type Holder struct {
 	// In a move, these link the two holders until the former record is out of the way. See Forward.
 	former, successor *Holder
 	moved             func()
+	harmless          uint8  // a bit for each member that has the tombstone, or whose word does not count
+	endedAt           ticket // requests from then on carry the tombstone
 
 	mayHaveEnded bool // it is lost, and may have missed a tombstone
 	wrote        bool // entry has a value of its own, not one that it found

@@ -58,10 +58,10 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	rep.whole = rep.whole || m.fresh && h.yourBoot == n.boot
 	n.resolve(now, rep)
 
-	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket}
 	counts := rep.doubt == nil && (rep.whole || n.recovered(&rep.cell))
+	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket, unsure: !counts}
 	if m.kind == kindPrepare {
-		answer.kind, answer.entry, answer.unsure = kindPromised, rep.entry, !counts
+		answer.kind, answer.entry = kindPromised, rep.entry
 	}
 	if !counts || repeat && m.kind == kindPrepare && !n.disk.clean() {
 		p.outbox.add(&answer) // what we hold is of use at once, even if our word is not

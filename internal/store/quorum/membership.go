@@ -49,11 +49,11 @@ func (n *Node) Outgrown(cell Cell) bool {
 	return (n.depleted(&cell) || cell.size < min(minCell, n.cell.size)) && !n.depleted(&n.cell)
 }
 
-// exposed reports whether a resume could take the holder's record without this relay.
+// exposed reports whether a resume could take the holder's record without meeting its tombstone.
 func (n *Node) exposed(h *Holder) bool {
 	others := 0
-	for _, member := range h.cell.Members() {
-		if _, stays := n.config.Layout.Find(member); stays && member != n.config.Self {
+	for i, member := range h.cell.Members() {
+		if _, stays := n.config.Layout.Find(member); stays && member != n.config.Self && h.harmless&(1<<i) == 0 {
 			others++
 		}
 	}
@@ -98,6 +98,7 @@ func (n *Node) Forward(now mono.Time, h, successor *Holder, moved func(), done D
 	if !h.mayHaveEnded {
 		way.Data = successor.cell.Append(pack.Writer{}.Fixed(successor.key[:]))
 	}
+	h.endedAt = n.newTicket(now)
 	n.endWith(now, h, way, done)
 }
 
@@ -109,6 +110,16 @@ func (n *Node) handOverIfSafe(h *Holder) {
 	n.release(h, ErrEnded)
 	for len(h.operations) > 0 {
 		h.finish(h.operations[0].value, h.operations[0].err)
+	}
+}
+
+// noteHarmless takes a member's answer to a holder that is being forwarded.
+// One that has just started gets a Timeout to recover.
+func (n *Node) noteHarmless(now mono.Time, h *Holder, p *peer, m *message) {
+	unable := m.unsure && now.Sub(n.timeOf(p.bootSeen)) >= Timeout
+	if h.successor != nil && m.ticket >= h.endedAt && (unable || m.counts && m.kind == kindAccepted) {
+		h.harmless |= 1 << slices.Index(h.cell.Members(), p.id)
+		n.driveBy(now)
 	}
 }
 

@@ -20,7 +20,13 @@ func (s *seasons) changeInACut() {
 			r.cut = s.dice.IntN(2) == 0
 		}
 	}}
-	for _, i := range s.dice.Perm(2) {
+	steps = append(steps, func() {
+		if r := pick(s, s.awake()); r.store != leaver.home && s.dice.IntN(2) == 0 {
+			s.start(r)
+			s.failOver()
+		}
+	})
+	for _, i := range s.dice.Perm(len(steps)) {
 		steps[i]()
 		s.run(time.Duration(s.dice.Int64N(int64(1200 * time.Millisecond))))
 	}
@@ -100,4 +106,27 @@ func TestAResumeThatIsLedToACopyAfterALongCutGoesOn(t *testing.T) {
 	r.relays[4].cut = false
 	r.run(5 * time.Second)
 	must(t, r.write(s, 3))
+}
+
+// A member that restarts can never count in the former cell again, since it would have to merge with the removed one.
+func TestAMoveDoesNotWaitForMembersThatCannotCount(t *testing.T) {
+	for _, restarts := range []int{1, 2} {
+		for _, cut := range []time.Duration{0, 3 * time.Minute} {
+			r := startVirtual(t, 3, 3)
+			first := r.relays[0].store.Create(meeting, Events{})
+			must(t, r.write(first, 1))
+			s, _, err := r.resume(r.relays[3], r.drop(first), Events{})
+			must(t, err)
+			r.relays[0].cut, r.relays[1].cut = true, true
+			r.remove(r.relays[2])
+			r.start(r.relays[:restarts]...)
+			r.run(cut)
+			r.relays[0].cut, r.relays[1].cut = false, false
+			r.run(10 * time.Second)
+			saved := r.write(s, 2)
+			if _, version, err := r.resume(r.relays[4], r.drop(s), Events{}); saved != nil || err != nil || version != 2 {
+				t.Errorf("after %d restarts and a cut of %v a write gives %v, and a resume view %d and error %v", restarts, cut, saved, version, err)
+			}
+		}
+	}
 }

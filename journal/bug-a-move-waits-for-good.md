@@ -1,0 +1,13 @@
+# After a removal and a restart, sessions got `no_quorum` for good
+
+**Found by.** The outside check of the promises. It came with [the fix for cuts during a move](bug-a-cut-during-a-move-leaves-a-token-good.md).
+
+**Showed.** One relay of a cell of three left the file, and a second restarted. Its sessions that were held in other regions saved nothing more, and ended two minutes later.
+
+**Cause.** The move waited for a majority to save the former record's tombstone. The restarted relay can never count in that cell again, since it would have to merge with the one that has left.
+
+**Fix.** The move waits only until no majority is left that lacks the tombstone. A member that still cannot count 2.3 s after its start is part of none.
+
+**Tests.** `TestAMoveDoesNotWaitForMembersThatCannotCount`. `TestSessionsThroughReloadsInCuts` now restarts relays too.
+
+**Cost.** Such a member says so in its answers to writes too. A session that is away meanwhile gets `no_quorum` until it has restated itself, as with any member down and another restarted.
