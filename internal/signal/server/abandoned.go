@@ -84,16 +84,16 @@ var overruling = []protocol.Type{
 
 func overrules(in signalling.Input) bool { return slices.Contains(overruling, in.Message.Type) }
 
-// receive passes a message on, unless it has to wait for readAhead.
+// receive passes a message on, unless it has to wait for release. A ping waits for nothing.
 func (k *socket) receive(now mono.Time, in signalling.Input) {
-	if len(k.ahead) > 0 || overrules(in) {
+	if in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || overrules(in)) {
 		k.ahead = append(k.ahead, in)
 		return
 	}
 	k.conn.Receive(now, in)
 }
 
-// readAhead reads once, or all that has arrived if a request overrules. It drops such requests if their client has gone.
+// readAhead reads once, or all that has arrived if a request overrules.
 func (k *socket) readAhead(now mono.Time) (taken int, err error) {
 	for more := true; more; {
 		var n int
@@ -101,18 +101,27 @@ func (k *socket) readAhead(now mono.Time) (taken int, err error) {
 		taken += n
 		more = len(k.ahead) > 0 && err == nil && n > 0 && taken < maxAhead
 	}
-	gone := err != nil && !errors.Is(err, polledws.ErrTooLong)
-	for _, in := range k.ahead {
-		switch {
+	k.release(now, err != nil && !errors.Is(err, polledws.ErrTooLong))
+	return taken, err
+}
+
+// release acts on what has been read, up to a request that awaits a challenge. It drops overruling ones if their client has gone.
+func (k *socket) release(now mono.Time, gone bool) {
+	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
+		switch in := k.ahead[0]; {
 		case !overrules(in):
 			k.conn.Receive(now, in)
 		case gone:
-		case mono.Now() >= k.server.stops.freshUntil():
+		case mono.Now() >= k.server.stops.freshUntil(), k.challenge.failed(now), len(k.ahead) > k.server.maxHeld():
 			k.conn.ReceiveStale(now)
+			gone = true
+		case k.challenge.passed == 0 && k.server.challenges(now, in):
+			k.sendChallenge(now)
+			return
 		default:
 			k.conn.Receive(now, in)
 		}
+		k.challenge.passed = max(0, k.challenge.passed-1)
 	}
-	k.ahead = nil
-	return taken, err
+	k.ahead, k.challenge = nil, challenge{serial: k.challenge.serial}
 }

@@ -38,16 +38,17 @@ type Server struct {
 	closedMu sync.Mutex
 
 	// The loop's goroutine owns the rest.
-	node     *signalling.Node
-	poller   *udp.Waiter
-	sockets  map[int]*socket // by descriptor
-	readable []int
-	buffers  polledws.Buffers
-	tasks    fifo[func(mono.Time)]
-	urgent   fifo[*socket] // those that are to be written in this turn
-	waiting  fifo[visit]
-	closing  bool
-	stops    stops
+	node        *signalling.Node
+	poller      *udp.Waiter
+	sockets     map[int]*socket // by descriptor
+	readable    []int
+	buffers     polledws.Buffers
+	tasks       fifo[func(mono.Time)]
+	urgent      fifo[*socket] // those that are to be written in this turn
+	waiting     fifo[visit]
+	closing     bool
+	stops       stops
+	doubtsUntil mono.Time // see challenges
 }
 
 // Start serves on a loop until Close. It fills in config's stores, shards, clock, randomness and Post.
@@ -103,7 +104,12 @@ func (s *Server) HandlePlacement(from cluster.RelayID, payload []byte) {
 }
 
 // SetStranded is the Node's. It does not block.
-func (s *Server) SetStranded(stranded bool) { s.post(func(mono.Time) { s.node.SetStranded(stranded) }) }
+func (s *Server) SetStranded(stranded bool) {
+	s.post(func(now mono.Time) {
+		s.noteStranded(now, stranded)
+		s.node.SetStranded(stranded)
+	})
+}
 
 // Reload is the Node's.
 func (s *Server) Reload() { s.call(func(mono.Time) { s.node.Reload() }) }

@@ -33,8 +33,9 @@ type socket struct {
 	conn   *signalling.Conn
 	// bytes slows a client that sends too many. That bounds the work which no count of messages
 	// sees: parsing huge ones, and frames that never end a message.
-	bytes *rate.Limiter
-	ahead []signalling.Input // read, and not yet acted on
+	bytes     *rate.Limiter
+	ahead     []signalling.Input // read, and not yet acted on
+	challenge challenge
 
 	longest int // the longest message in the backlog: a large meeting's directory alone is none
 	// These say that it is in the server's list of that name.
@@ -105,6 +106,9 @@ func (k *socket) handle(now mono.Time, op ws.OpCode, payload []byte) error {
 		k.queue(ws.OpClose, payload[:min(len(payload), 2)], true)
 		return io.EOF
 	case ws.OpPing, ws.OpPong:
+		if op == ws.OpPong && k.challenge.answered(now, payload) {
+			return nil
+		}
 		if k.conn.ReceiveControl(now) && op == ws.OpPing {
 			k.queue(ws.OpPong, payload, true)
 		}
@@ -169,7 +173,7 @@ func (k *socket) flush() {
 	}
 }
 
-// visit does what has waited: notices, a backlog, a slowed reading and the end of a closing connection.
+// visit does what has waited: notices, a backlog, a slowed reading, a challenge and the end of a closing connection.
 func (k *socket) visit(now mono.Time) {
 	k.waiting = false
 	k.flush()
@@ -179,8 +183,10 @@ func (k *socket) visit(now mono.Time) {
 		k.drop()
 	case k.readAt != 0 && now >= k.readAt:
 		k.watch(now)
+	case k.challenge.failed(now):
+		k.read(now) // which finds its pong, or gives it up
 	}
-	if !k.gone && (k.closeAt != 0 || k.readAt != 0) {
+	if !k.gone && (k.closeAt != 0 || k.readAt != 0 || k.challenge.asked > 0) {
 		k.wait()
 	}
 }

@@ -1,0 +1,69 @@
+package server
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"trunkline/internal/signal/signalling"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// When a cut heals, TCP repeats an old request alone, and its hang-up a round trip later. So the relay answers such a
+// request with a WebSocket ping, and acts on the pong. A client that has hung up sends none.
+
+const (
+	// pongWait is how long a request waits for that.
+	pongWait = 2300 * time.Millisecond
+	// doubtSpan is how long after the relay was stranded a claim to the floor is challenged too. By then it has heard of every move.
+	doubtSpan = 10 * time.Second
+)
+
+// challenge counts in a socket's messages that are read and not yet acted on.
+type challenge struct {
+	asked, passed int // how many came before the ping that is out, and before one that has been answered
+	serial        uint64
+	sentAt        mono.Time
+	repeated      bool
+}
+
+// challenges spares a claim to the floor the round trip while all is well, since every change of speaker would pay it.
+func (s *Server) challenges(now mono.Time, in signalling.Input) bool {
+	return in.Message.Type != protocol.TakeFloor || now < s.doubtsUntil
+}
+
+func (s *Server) noteStranded(now mono.Time, stranded bool) {
+	if stranded {
+		s.doubtsUntil = mono.Never
+	} else {
+		s.doubtsUntil = min(s.doubtsUntil, now.Add(doubtSpan))
+	}
+}
+
+// maxHeld is more than the limit on messages lets through.
+func (s *Server) maxHeld() int { return 8 * s.config.Cluster().Limits.MaxMessagesPerSecond }
+
+func (k *socket) sendChallenge(now mono.Time) {
+	if c := &k.challenge; c.asked == 0 {
+		c.asked, c.serial, c.sentAt = len(k.ahead), c.serial+1, now
+		k.queue(ws.OpPing, strconv.AppendUint(nil, c.serial, 10), true)
+		k.wait()
+	}
+}
+
+// answered reports whether a pong is the one that is awaited. A slow one may have waited out a cut itself, so it is asked for once more.
+func (c *challenge) answered(now mono.Time, payload []byte) bool {
+	if c.asked == 0 || string(payload) != strconv.FormatUint(c.serial, 10) {
+		return false
+	}
+	c.repeated = !c.repeated && now.Sub(c.sentAt) >= longStop
+	if !c.repeated {
+		c.passed = c.asked
+	}
+	c.asked = 0
+	return true
+}
+
+func (c *challenge) failed(now mono.Time) bool { return c.asked > 0 && now.Sub(c.sentAt) >= pongWait }
