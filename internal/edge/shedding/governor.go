@@ -87,10 +87,11 @@ func (g *Governor) dealt() Share { return All - g.given }
 func (g *Governor) Stutters() bool { return g.stutters }
 
 // Overloaded reports whether there is too much work to take more. A stutter alone is not that.
-// A crowded relay gives higher layers up first, since its neighbours are likely to be as short.
+// A crowded relay gives the high layer up first, since its neighbours are likely to be as short. The next step is all
+// that it has left to give for a failed neighbour's clients.
 func (g *Governor) Overloaded() bool {
 	if g.Crowded() {
-		return g.dealt() < thinnedTiles+rounding || g.span.to.at < g.crowding.shutUntil
+		return g.dealt().Step() > HighLayer || g.span.to.at < g.crowding.shutUntil
 	}
 	return g.dealt().Step() > Delay
 }
