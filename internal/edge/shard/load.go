@@ -81,6 +81,7 @@ type economy struct {
 	loops      int
 	overloaded bool
 	crowded    bool
+	nearLimit  bool
 	capped     bool
 	stutters   bool
 	halts      bool
@@ -213,7 +214,8 @@ func (p *Pool) economise() {
 	g := &p.governor
 	p.economy = economy{
 		share: g.Share(), limit: g.Limit(), loops: len(p.loops), packed: Packed(was.packed, clients),
-		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(), capped: g.Capped(),
+		overloaded: g.Overloaded(), crowded: g.Crowded(), need: fullLoad * math.Ceil(g.CrowdedNeed()/fullLoad), stutters: g.Stutters(), halts: g.Halts(),
+		nearLimit: g.NearItsLimit(), capped: g.Capped(),
 	}
 	if p.economy == was {
 		return
@@ -259,6 +261,8 @@ func (p *Pool) Load() float64 {
 	switch {
 	case p.economy.overloaded && (attached > 0 || p.economy.limit > 0):
 		return max(load, 1)
+	case p.economy.nearLimit && attached > measured*cautiousGrowth+cautiousJoins:
+		return growingLoad
 	case p.economy.crowded: // its loops' time is mostly waiting, and no measure of its work
 		return TightLoad
 	case p.economy.capped:

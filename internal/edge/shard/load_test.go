@@ -33,3 +33,20 @@ func TestACrowdedRelayTakesWhoComesUntilItIsOverloaded(t *testing.T) {
 		t.Errorf("overloaded, its load is %v", load)
 	}
 }
+
+func TestACrowdedRelayNearItsLimitTakesNoRush(t *testing.T) {
+	l := new(loop)
+	l.meter.clients.set(100)
+	p := &Pool{cores: 1, loops: []*loop{l}}
+	for _, test := range []struct {
+		attached  int32
+		nearLimit bool
+		want      float64
+	}{{130, false, TightLoad}, {105, true, TightLoad}, {110, true, growingLoad}} {
+		l.clients.Store(test.attached)
+		p.economy = economy{share: shedding.All, crowded: true, nearLimit: test.nearLimit}
+		if load := p.Load(); load != test.want {
+			t.Errorf("%+v: its load is %v", test, load)
+		}
+	}
+}

@@ -33,6 +33,10 @@ const (
 	quotaShare = 0.75
 	// mostGrowth bounds how far Load runs ahead of what was measured, which in a rush is largely handshakes.
 	mostGrowth = 1.5
+	// A crowded relay learns only seconds later what an attendee costs, and while it is open it gets all whom its neighbours refuse.
+	// So near its limit it grows by cautiousGrowth and cautiousJoins in a second or so. Beyond that its Load is growingLoad, which refuses them.
+	cautiousGrowth, cautiousJoins = 1.05, 2
+	growingLoad                   = 0.85
 )
 
 // TightLoad is the Load of a relay that waits for cores or reaches a quota, and keeps up. It takes who comes, and nobody is sent to it.

@@ -64,3 +64,20 @@ func TestStopsAreNotTakenForACrowd(t *testing.T) {
 		t.Error("it is crowded, though it was never on a run queue")
 	}
 }
+
+func TestACrowdedRelayShutsWhileItHasSomethingLeftToGive(t *testing.T) {
+	r := newRelay(0.3)
+	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
+	for r.run(ms); r.Share().Step() < MediumLayer; {
+		r.run(2 * time.Second)
+	}
+	r.stopped = nil
+	for r.run(shutFor + time.Second); r.Crowded(); r.run(period) {
+		if open := r.Share().Step() <= Delay; !open && !r.Overloaded() || !r.NearItsLimit() {
+			t.Fatalf("with a share of %.2f it is overloaded: %t, and near its limit: %t", r.Share(), r.Overloaded(), r.NearItsLimit())
+		}
+	}
+	if r.run(time.Second); r.NearItsLimit() || r.Overloaded() {
+		t.Error("it is still shut, or near its limit")
+	}
+}

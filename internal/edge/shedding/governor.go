@@ -91,7 +91,7 @@ func (g *Governor) Stutters() bool { return g.stutters }
 // that it has left to give for a failed neighbour's clients.
 func (g *Governor) Overloaded() bool {
 	if g.Crowded() {
-		return g.dealt().Step() > HighLayer || g.span.to.at < g.crowding.shutUntil
+		return g.crowding.full || g.span.to.at < g.crowding.shutUntil
 	}
 	return g.dealt().Step() > Delay
 }
@@ -167,7 +167,7 @@ func (g *Governor) Measure(sample Sample) {
 	if limited { // a kernel may count a quota's stops as waits
 		g.crowding = crowding{}
 	} else {
-		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual, g.dealt() < allLayers)
+		g.crowding.follow(g.span, waitingIn(g.span, sample), g.usual, g.dealt())
 	}
 	if !probed {
 		g.noteWork(sample)

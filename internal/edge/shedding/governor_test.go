@@ -325,3 +325,16 @@ func TestAQuotaThatIsReachedNowAndThenIsKnownForOne(t *testing.T) {
 		t.Error("it is still capped")
 	}
 }
+
+func TestAMildQuotaAfterADeepOneStopsNoStage(t *testing.T) {
+	r := newRelay(0.1)
+	r.quota = 0.02
+	r.run(4 * time.Second)
+	for r.quota = 1; r.Limit() > 0; {
+		r.run(ms)
+	}
+	r.quota = 0.04
+	if r.run(time.Second / 2); r.Limit() == 0 || r.least < stages-rounding {
+		t.Errorf("before its stages have stalled, it has met a quota of %.2f with a share of %.2f", r.Limit(), r.least)
+	}
+}
