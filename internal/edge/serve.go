@@ -151,6 +151,9 @@ func (c *Client) gatherPacket(now mono.Time, s *slot, b *batch) {
 	if s.sent == len(s.frame.Packets) {
 		s.octets += uint32(s.frame.Bytes)
 		s.frame, s.finishedAt, s.sentHigher = nil, now, packet.Layer != protocol.Low
+		if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
+			c.shard.higherAt = now
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ type Shard struct {
 	share      shedding.Share
 	shed       shedding.Step // of share
 	affordAt   mono.Time     // see tellLinks
+	higherAt   mono.Time     // it last sent a higher layer of a source that has a base layer
 	epoch      time.Time
 	maxSources int
 

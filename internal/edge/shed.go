@@ -94,9 +94,9 @@ func (c *Client) rationOf(share shedding.Share) shedding.Ration {
 
 // afford sets the layers that each slot may have, and returns when a higher layer was last sent. Unless the relay is giving viewers up,
 // a stage changes with no freeze: a higher layer plays until it can be replaced, and the last speaker until the next one does.
-// No tile stops beside a higher layer, but one that is to stop gets only a trickle.
+// No tile stops beside a higher layer, even another viewer's, but one that is to stop gets only a trickle.
 func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Time) {
-	var lowering, switching bool
+	lowering, switching := now.Sub(c.shard.higherAt) < freeze, false
 	for _, s := range c.showing {
 		if s.sentHigher {
 			higherAt = max(higherAt, s.sentAt)

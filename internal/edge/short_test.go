@@ -71,3 +71,31 @@ func TestALimitedLastMileGetsOnlyBaseLayersFromARelayThatIsShort(t *testing.T) {
 	w.run(6 * time.Second)
 	thin.expect(1, protocol.Medium, protocol.LastMileCongested)
 }
+
+func TestNoTileStopsWhileAnotherViewerGetsAHigherLayer(t *testing.T) {
+	const onlyStages = 0.4
+	w := newWorld(t)
+	speaker := w.addCamera(1, 1)
+	w.addCamera(2, 1)
+	w.addCamera(3, 1)
+	w.run(1500 * ms)
+	high, low := w.addViewer(viewerSession(1), netem.Shape{}), w.addViewer(viewerSession(2), netem.Shape{})
+	high.watch(1)
+	low.client.SetView(w.now, protocol.View{Version: 1, Tiles: []protocol.Tile{{Source: 2, Layer: protocol.Low}, {Source: 3, Layer: protocol.Low}}})
+	w.run(4 * time.Second)
+	speaker.deaf = true // so no lower layer replaces the high one
+	start := w.now
+	w.shard.Shed(w.now, onlyStages)
+	w.run(3 * time.Second)
+	last := func(v *viewer, id protocol.SourceID, layer protocol.Layer) (after time.Duration) {
+		for _, o := range v.offers {
+			if o.source == id && o.layer == layer {
+				after = o.at.Sub(start)
+			}
+		}
+		return after
+	}
+	if higher, tile := last(high, 1, protocol.High), last(low, 3, protocol.Low); higher < 500*ms || tile < higher || tile > higher+time.Second {
+		t.Errorf("the high layer went on for %v, and the tile for %v", higher, tile)
+	}
+}
