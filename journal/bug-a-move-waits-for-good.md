@@ -10,4 +10,7 @@
 
 **Tests.** `TestAMoveDoesNotWaitForMembersThatCannotCount`. `TestSessionsThroughReloadsInCuts` now restarts relays too.
 
-**Cost.** Such a member says so in its answers to writes too. A session that is away meanwhile gets `no_quorum` until it has restated itself, as with any member down and another restarted.
+**Cost.** Such a member says so in its answers to writes too.
+
+**Open.** A session that is away meanwhile gets `no_quorum` until its client has restated both its view and its publications. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
+Its last write may have been on the removed relay and the restarted one alone, and that one's disk may have been rolled back. So no copy is known to be the newest.

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"trunkline/internal/lab/known"
 )
 
 // changeInACut removes a relay just before or after a cut begins. A session leaves meanwhile, if it can.
@@ -129,4 +131,18 @@ func TestAMoveDoesNotWaitForMembersThatCannotCount(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestASessionThatIsAwayThroughARemovalAndARestartResumes(t *testing.T) {
+	known.Bug(t, "bug-a-move-waits-for-good", "are out of reach", func(t *testing.T) {
+		r := startVirtual(t, 3, 3)
+		first := r.relays[0].store.Create(meeting, Events{})
+		must(t, r.write(first, 1))
+		token := r.drop(first)
+		r.remove(r.relays[2])
+		r.start(r.relays[1])
+		r.run(10 * time.Second)
+		_, _, err := r.resume(r.relays[3], token, Events{})
+		must(t, err)
+	})
 }
