@@ -14,5 +14,27 @@ Keeping the repeats gave 33 of 184. Halving the standbys' heartbeats changed not
 
 **Cost.** On such a trunk a message may wait 40 ms, and a lost one a round trip.
 
-**Still open.** A microphone takes 60 kbps and its parity 20 or more, four links' heartbeats take 50, and a base layer 165. On a trunk of 300 kbps the picture may then be shed, with a notice, until the squeeze ends.
-`TestOpenBugs` shows it with `a-voice-and-a-picture-on-300-kbps.yaml`, on 19 of 60 seeds. With no parity for sound and half the standbys' heartbeats, 12 still failed, so we kept both.
+## A voice beside a picture
+
+**Found by.** The simulator's sweep: 7 of the 10 failures in sound seeds 20,001 to 21,000.
+
+A voice took 58 kbps and its parity 29, four links' heartbeats 50, and a base layer 165. So on 300 kbps the picture was shed, with a notice, until the squeeze ended.
+The voice's headers were also counted twice, its lost packets were repaired with rows as long as video's though too late to play, and a base layer needed 5% more room to start than to stay.
+
+**Fix.** A thin trunk with less than 1.5 times its voices and base layers is scant. There a voice gets no parity or repair of its own and is counted once, and a base layer starts as soon as it could stay.
+On any thin trunk, links with no media beat every 100 ms.
+
+| Seeds that fail | Before | After |
+|---|---|---|
+| Three scenarios with sound on 300 kbps | 135 of 270 | 32 of 180 |
+| One without sound, on 450 kbps | 16 of 200 | 5 of 200 |
+| Sound seeds 20,001 to 21,000 | 10 | 4 |
+
+**Test.** `TestAPictureMostlyPlaysBesideAVoiceOn300Kbps`.
+
+**What failed.** Dropping only the parity and the heartbeats freed room that the allocation did not hand out. Holding probes back behind base layers, and giving up older repairs, changed nothing.
+
+**Cost.** On a scant trunk a voice suffers the trunk's own loss. A base layer that only just fits may come and go.
+
+**Still open.** When a second voice speaks, two voices and a picture need 280 kbps besides control. The picture is rightly shed, but returns only a keyframe after each such overlap, and may not play steadily for over 3 s. The viewer has a notice.
+Just after a squeeze, repairs and trains also take the trunk for half a second. `testdata/open/voices-and-pictures-on-300-kbps.yaml` in the simulator shows it, on 23 of 60 seeds.

@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/window"
 	"trunkline/internal/congestion"
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
 const (
@@ -27,6 +28,9 @@ const (
 	blindSpan  = 1500 * time.Millisecond
 	// spareRoom holds a new speaker's layers.
 	spareRoom = 3 * units.Mbps
+	// A thin trunk is scant with less than scantRoom times its voices and base layers. Voices then go without parity and
+	// repair of their own, which cost half as much again, and a base layer starts as soon as it could stay.
+	scantRoom = 1.5
 	// A report of heavyLosses or more, and a quarter of its packets, may itself be lost to a full queue.
 	// The next reportRepeats say its last repeatedArrivals again.
 	heavyLosses, reportRepeats, repeatedArrivals = 4, 3, 64
@@ -141,14 +145,20 @@ func (l *Link) BudgetChanged() bool { return l.budgetNew }
 // It reports whether the trunk has so much room to spare that a new stream may start unasked.
 // away is the payload that goes another way for want of room, so that the trunk goes on looking for more.
 func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
-	cost := l.overhead()
+	l.estimator.Survey()
+	cost, budget := l.overhead(), l.budget()
+	l.guard.scant = l.outbox.thin && budget.Keep < baseRate(wants).Times(scantRoom)
+	if l.guard.scant {
+		budget.Raise = budget.Keep
+	}
 	for i := range wants {
+		if wants[i].Audio && l.guard.scant { // a voice's rate has its headers already
+			continue
+		}
 		for layer, rate := range wants[i].Rates {
 			wants[i].Rates[layer] = rate.Times(cost)
 		}
 	}
-	l.estimator.Survey()
-	budget := l.budget()
 	budget.Reserve = max(budget.Reserve, l.strain.present())
 	if l.blind() {
 		budget.Reserve = 1
@@ -160,6 +170,15 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)
 	l.wakeAt(l.estimator.NextProbe())
 	return budget.Higher().Raise > demand.Full.Times(1+fullShare)+spareRoom
+}
+
+func baseRate(wants []congestion.Want) (sum units.Rate) {
+	for _, want := range wants {
+		if want.Wanted != 0 {
+			sum += want.Rates[protocol.Low]
+		}
+	}
+	return sum
 }
 
 // blind reports whether the peer is heard, but its reports are far behind. A trunk that is flooded both ways

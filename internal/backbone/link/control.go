@@ -29,7 +29,7 @@ const (
 )
 
 const (
-	// A trunk's heartbeats also carry the feedback for its estimate.
+	// A trunk's heartbeats also carry the feedback for its estimate. On a thin trunk, a link with no media beats as a local one does.
 	trunkHeartbeat = 50 * time.Millisecond
 	// LocalHeartbeat is the longest silence of a healthy link inside a region.
 	LocalHeartbeat = 100 * time.Millisecond
@@ -132,7 +132,7 @@ func (l *Link) sendControl(now mono.Time) {
 
 	// All of a relay's links beat together, so that it wakes once for them.
 	beat := mono.Time(LocalHeartbeat)
-	if l.trunk {
+	if standsBy := l.outbox.thin && now.Sub(l.pulse.mediaAt) > time.Second; l.trunk && !standsBy {
 		beat = mono.Time(trunkHeartbeat)
 	}
 	l.pulse.last, l.pulse.next = now, now-now%beat+beat

@@ -48,6 +48,7 @@ const (
 
 type guard struct {
 	lean, dense bool
+	scant       bool // see scantRoom
 
 	loss           float64
 	seen, blocks   int
@@ -144,7 +145,7 @@ func (g *guard) wantsRow(now mono.Time) bool { return now >= g.due() }
 
 // wantsSoundRow reports whether the last two packets are to get a row of their own. A voice cannot wait for
 // a round trip, and a row is only as long as its longest packet, so a quiet trunk can afford these.
-func (g *guard) wantsSoundRow() bool { return g.sounds >= 2 && g.soundAllowance > 0 }
+func (g *guard) wantsSoundRow() bool { return g.sounds >= 2 && g.soundAllowance > 0 && !g.scant }
 
 func (g *guard) spendOnSound(size int) {
 	g.sounds, g.soundAllowance = 0, g.soundAllowance-float64(size)

@@ -186,7 +186,7 @@ func (l *Link) worthRepair(seq int64) bool {
 		return false
 	}
 	l.header, _ = wire.ParseMediaHeader(sent.Header[:]) // this link wrote it
-	return l.handler.Carries(&l.header)
+	return l.handler.Carries(&l.header) && (!l.guard.scant || classOf(&l.header) != classAudio)
 }
 
 // queueRepair answers for part of a lost run. A row must combine two packets or more, so a lone
