@@ -1,3 +1,4 @@
+import { MeetingError } from "../src/index.js";
 import { Aim } from "./aim.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, element, setChildren, setText } from "./dom.js";
@@ -25,6 +26,12 @@ function tellOfUnreached({ unreached }) {
   setText(byId("farewell-problem"), `Some servers are out of reach (${unreached.join(", ")}). Anybody on them stays in the meeting until they are back.`);
 }
 
+/** The ending has taken effect, but its reply was lost with a relay. @param {unknown} error */
+function tellOfUnconfirmed(error) {
+  if (!(error instanceof MeetingError) || error.reason !== "meeting_ended") throw error;
+  setText(byId("farewell-problem"), "Some servers may be out of reach. Anybody on them stays in the meeting until they are back.");
+}
+
 /** @param {Person} person */
 const nameOf = ({ name, participant }) => name || participant;
 
@@ -50,7 +57,7 @@ export class People {
     this.#tell = tell;
     this.#aim = new Aim(this.#dialog, { refused: () => this.#report("", listChanged), idle: () => this.draw() }, signal);
     byId("confirm").onsubmit = () => this.#aim.uncover(byId("confirm"));
-    byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached)));
+    byId("end").onclick = () => confirmThen(ending, () => this.#attempt("End the meeting", meeting.host.endMeeting().then(tellOfUnreached, tellOfUnconfirmed)));
     setText(byId("farewell-problem"), "");
     this.#dialog.onclose = () => {
       this.#problems.clear();

@@ -270,6 +270,11 @@ func (c *Conn) close(why *refusal) {
 }
 
 func (c *Conn) hangUp(why *refusal) {
+	if c.session != nil {
+		for _, ack := range c.session.cutShort {
+			c.refuse(ack.ID, why)
+		}
+	}
 	if why != nil {
 		c.node.config.Log.Debug("closing a client's connection", "reason", why.reason, "detail", why.detail)
 		c.send(&protocol.Message{Type: protocol.Closed, Reason: why.reason, Detail: why.detail})

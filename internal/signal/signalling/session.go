@@ -30,8 +30,10 @@ type clientSession struct {
 	hosting  hosting
 	hand     hand
 	// rulings counts a host's requests that await their reply. The farewell of a closed connection follows them.
+	// So does the refusal of what it has cut short, at which a client would hang up.
 	rulings  int
 	farewell *refusal
+	cutShort []pendingAck
 
 	// entitled is the date of its resume tokens.
 	entitled  time.Time
@@ -242,12 +244,10 @@ func (s *clientSession) fenced(err error) {
 }
 
 // vacate lets go of media and of the session, when the connection closes. A join that it cuts short
-// is refused, with all that came after it.
+// is refused at the farewell, with all that came after it.
 func (s *clientSession) vacate(why *refusal) {
 	if why != nil && s.indexOf(s.joinAck) >= 0 {
-		for _, ack := range s.waiting {
-			s.conn.refuse(ack.ID, why)
-		}
+		s.cutShort = s.waiting
 	}
 	s.waiting, s.farewell = nil, why
 	s.closeDiary(why)
