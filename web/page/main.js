@@ -25,7 +25,7 @@ async function join(entry) {
   const joining = (meeting = new Meeting(entry));
   /** @type {Room | undefined} */
   let room = undefined;
-  const attempt = (/** @type {Promise<void>} */ action) => (room ? room.attempt(action) : action.catch(() => {}));
+  const attempt = (/** @type {Promise<unknown>} */ action) => (room ? room.attempt(action) : action.catch(() => {}));
   const publish = (/** @type {Kind} */ kind) => {
     const track = devices.tracks.get(kind);
     const outcome = joining.publish(kind, track ?? null);

@@ -1,8 +1,6 @@
 /** @import { Hand, Kind, Message, Person, Role, Source, Status } from "./protocol.js" */
 
-/** A relay that is new to a meeting learns its sources within this many milliseconds. */
-const settleTime = 2000;
-/** It has counted those who came with this client within so many. */
+/** A new relay has counted those who came with this client within so many milliseconds. */
 const countTime = 5000;
 
 /** What the relays have said of a meeting. It outlasts a change of relay. */
@@ -24,9 +22,6 @@ export class Directory {
   people = { listed: [], full: false };
 
   #onchange;
-  /** Sources that only the last relay has named. They stay a moment, so that tiles do not blink. @type {Set<number>} */
-  #doubted = new Set();
-  #timer = 0;
   /** The newest count, which `count` follows unless it is being held. */
   #counted = 0;
   #countHold = 0;
@@ -107,19 +102,9 @@ export class Directory {
 
   /** @param {Message} message */
   #list({ sources = [], gone = [], full }) {
-    if (full) {
-      this.#doubted = new Set(this.sources.keys());
-      clearTimeout(this.#timer);
-      this.#timer = setTimeout(() => this.#doubted.size > 0 && this.apply({ type: "sources", gone: [...this.#doubted] }), settleTime);
-    }
-    for (const source of sources) {
-      this.sources.set(source.id, source);
-      this.#doubted.delete(source.id);
-    }
-    for (const id of gone) {
-      this.sources.delete(id);
-      this.#doubted.delete(id);
-    }
+    if (full) this.sources.clear();
+    for (const source of sources) this.sources.set(source.id, source);
+    for (const id of gone) this.sources.delete(id);
     for (const source of [...this.sources.values()].sort((a, b) => (a.since ?? 0) - (b.since ?? 0))) {
       this.sources.delete(source.id);
       this.sources.set(source.id, source);

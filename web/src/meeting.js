@@ -74,6 +74,9 @@ export class Meeting extends Emitter {
       watches: (source) => this.#watched.includes(source),
       cameraOf: (microphone) => this.#directory.cameraOf(microphone),
       onhome: (home) => this.#voices.play(this.#ended ? [] : home.transport.voices),
+      onrefused: () => {
+        for (const kind of this.#tracks.keys()) if (!this.#session.sourceIds.has(kind)) this.#drop(kind);
+      },
       onchange: () => this.#changeSoon(),
     });
   }
@@ -208,7 +211,8 @@ export class Meeting extends Emitter {
 
   /**
    * Sends a track, in place of any other of its kind, or with null stops sending. It may come before the join.
-   * With no relay it resolves at once, and the next is told. A track that the present relay refuses is dropped.
+   * It resolves with whether a relay has `confirmed` the change. With no relay that is false at once, and the next is told.
+   * A track that a relay refuses is dropped.
    * @param {Kind} kind
    * @param {MediaStreamTrack | null} track
    */
@@ -225,7 +229,7 @@ export class Meeting extends Emitter {
     }
     this.#changeSoon();
     try {
-      await this.#session.setTracks();
+      return { confirmed: await this.#session.setTracks() };
     } catch (error) {
       if (track && this.#tracks.get(kind) === track && ["bad_request", "forbidden"].includes(reasonOf(error))) this.#drop(kind);
       throw error;

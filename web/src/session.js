@@ -25,6 +25,7 @@ import { Transport } from "./transport.js";
  * @property {(source: number) => boolean} watches
  * @property {(microphone: number) => number | undefined} cameraOf
  * @property {(home: Home) => void} onhome Called when a home is to be listened to.
+ * @property {() => void} onrefused Called when a relay will not take the tracks that it was told of after a join.
  * @property {() => void} onchange
  */
 
@@ -166,21 +167,23 @@ export class Session {
     if (this.home?.answered && !this.#leaving) this.#statements.tellView(this.home.door.line);
   }
 
-  /** Sends the owner's tracks, and no others. With no relay it does not wait, since each join states them. */
+  /** Sends the owner's tracks, and no others, and returns whether a relay has taken them. With none it does not wait, since each join states them. */
   async setTracks() {
     const { home } = this;
     const { tracks } = this.#owner;
     this.#handover?.silence();
     if (!tracks.has("screen")) this.#screenSince = undefined;
-    if (!home || home.cause || this.#leaving) return;
+    if (!home || home.cause || this.#leaving) return false;
     if (!home.transport.sends && tracks.size > 0) {
       this.#orders.turnTo(undefined); // a claim to the floor needs the tracks
-      return home.leave(); // only a new offer can add sections
+      home.leave(); // only a new offer can add sections
+      return false;
     }
-    await Promise.all([
+    const [taken] = await Promise.all([
       home.answered && this.#statements.tellPublications(home.door.line, home.transport.publications(tracks)),
       home.transport.send(tracks).catch((error) => home.cause ?? Promise.reject(error)),
     ]);
+    return taken;
   }
 
   /** @param {{type: string} & Record<string, unknown>} request */
@@ -348,7 +351,7 @@ export class Session {
   /** Tells the home what has changed. */
   #restate() {
     if (this.home?.answered && !this.#leaving) this.#statements.tellView(this.home.door.line);
-    this.setTracks().catch(() => {}); // whoever changed them has the outcome
+    this.setTracks().catch((error) => invalid.includes(reasonOf(error)) && this.#owner.onrefused());
   }
 }
 

@@ -16,7 +16,7 @@ import { VideoSlot } from "./slot.js";
  * @property {string} codec
  */
 
-const lossCheckEvery = 1000;
+const upkeepEvery = 1000;
 
 /** @type {Kind[]} */
 export const kinds = ["camera", "screen", "microphone"];
@@ -39,16 +39,18 @@ export class Transport {
   #connection = new RTCPeerConnection({ bundlePolicy: "max-bundle" });
   /** @type {Map<Kind, RTCRtpTransceiver>} */
   #uplinks = new Map();
-  /** Changes of tracks, one after another. @type {Promise<unknown>} */
+  /** Changes of tracks and descriptions, one after another: a description outdates parameters that were read before it. @type {Promise<unknown>} */
   #changes = Promise.resolve();
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
   #lips;
-  #lossTimer = setInterval(() => {
+  #screenSink = document.createElement("video");
+  #upkeep = setInterval(() => {
     const microphone = this.#uplinks.get("microphone");
     if (microphone) doubleLossySound(microphone.sender).catch(() => {}); // it is tried again
     this.#setPlayout().catch(() => {}); // and so is this
-  }, lossCheckEvery);
+    this.#repeatScreen().catch(() => {}); // and this
+  }, upkeepEvery);
 
   /**
    * @param {Shape} shape
@@ -75,6 +77,7 @@ export class Transport {
     }
     for (const transceiver of connection.getTransceivers().slice(slots)) askForCaptureTimes(transceiver); // voices and uplinks
     connection.onconnectionstatechange = () => connection.connectionState === "connected" && this.connected.resolve();
+    void this.connected.promise.then(() => this.#repeatScreen()).catch(() => {}); // it is tried again
   }
 
   get sends() {
@@ -89,14 +92,14 @@ export class Transport {
   /** @param {RTCIceServer[]} [iceServers] */
   async offer(iceServers) {
     if (iceServers) this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
-    await this.#connection.setLocalDescription();
+    await this.#inTurn(() => this.#connection.setLocalDescription());
     return this.#connection.localDescription?.sdp;
   }
 
   /** @param {string | undefined} sdp */
   accept(sdp) {
     if (sdp && matchMedia("(pointer: coarse)").matches) sdp = withoutSentOrientation(sdp); // a phone, which is turned
-    return this.#connection.setRemoteDescription({ type: "answer", sdp });
+    return this.#inTurn(() => this.#connection.setRemoteDescription({ type: "answer", sdp }));
   }
 
   /**
@@ -117,9 +120,7 @@ export class Transport {
    * @param {Map<Kind, MediaStreamTrack>} tracks
    */
   send(tracks) {
-    const change = () => Promise.all([...this.#uplinks].map(([kind, { sender }]) => sendTrack(sender, kind, tracks.get(kind) ?? null)));
-    this.#changes = this.#changes.then(change, change);
-    return Promise.race([this.#changes, this.#closed.promise]);
+    return this.#inTurn(() => Promise.all([...this.#uplinks].map(([kind, { sender }]) => sendTrack(sender, kind, tracks.get(kind) ?? null))));
   }
 
   /**
@@ -132,7 +133,7 @@ export class Transport {
       const parameters = sender?.getParameters();
       return parameters && sender?.setParameters(parameters, { encodingOptions: parameters.encodings.map((one) => ({ keyFrame: one.rid === rid })) });
     };
-    this.#changes = this.#changes.then(change, change).catch(() => {}); // the relay then asks by RTCP
+    this.#inTurn(change).catch(() => {}); // the relay then asks by RTCP
   }
 
   /** Whether makeKeyframe works in this browser. One that knows the option reads it before it refuses the rest. */
@@ -160,11 +161,32 @@ export class Transport {
   }
 
   close() {
-    clearInterval(this.#lossTimer);
+    clearInterval(this.#upkeep);
     this.#lips.close();
+    this.#screenSink.srcObject = null;
     for (const slot of this.slots) slot.close();
     this.#connection.close();
     this.#closed.resolve(undefined);
+  }
+
+  /** @param {() => unknown} change */
+  #inTurn(change) {
+    this.#changes = this.#changes.then(change, change);
+    return Promise.race([this.#changes, this.#closed.promise]);
+  }
+
+  /**
+   * A canvas at rest makes no frame, and an encoder drops those that come before its layer may be sent.
+   * A track repeats its last frame for each new sink, so it is given one until every layer has sent something.
+   */
+  async #repeatScreen() {
+    const sender = this.#uplinks.get("screen")?.sender;
+    if (!sender?.track) return;
+    const stats = [...(await sender.getStats()).values()];
+    const { track } = sender;
+    if (!track || !stats.some(({ type, active, framesSent }) => type === "outbound-rtp" && active && !framesSent)) return;
+    this.#screenSink.onloadeddata = () => (this.#screenSink.srcObject = null);
+    this.#screenSink.srcObject = new MediaStream([track]);
   }
 
   async #setPlayout() {

@@ -83,14 +83,13 @@ test("bad addresses and tokens are named as such", () => {
   assert.equal(readToken(`a.${btoa(payload)}.c`).name, "Zoë 李");
 });
 
-test("sources outlast a change of relay, but not for good", async () => {
-  let changed = () => {};
-  const directory = new Directory(() => changed());
+test("sources outlast a change of relay until the next has listed all", () => {
+  const directory = new Directory(() => {});
   directory.apply({ type: "sources", sources: [{ id: 1 }, { id: 2 }] });
-  directory.apply({ type: "sources", full: true });
+  directory.apply({ type: "answer" });
   directory.apply({ type: "sources", sources: [{ id: 2 }] });
   assert.deepEqual([...directory.sources.keys()], [1, 2]);
-  await new Promise((resolve) => (changed = resolve));
+  directory.apply({ type: "sources", sources: [{ id: 2 }], full: true });
   assert.deepEqual([...directory.sources.keys()], [2]);
 });
 

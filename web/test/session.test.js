@@ -104,6 +104,51 @@ test("tracks that change while there is no relay reach the next", async ({ mock 
   assert.deepEqual(world.held.publish, ["camera"]);
 });
 
+test("a change of tracks says whether a relay has confirmed it", async ({ mock }) => {
+  const world = await joined(mock, "speaker");
+  const heard = world.meeting.publish("camera", trackOf("video"));
+  await world.pass(100);
+  world.pause();
+  const cutOff = world.meeting.publish("camera", null);
+  world.goOffline();
+  await world.pass(100);
+  const unheard = world.meeting.publish("screen", trackOf("video"));
+  assert.deepEqual(await Promise.all([heard, cutOff, unheard]), [true, false, false].map((confirmed) => ({ confirmed })));
+});
+
+test("a track that the next relay refuses is dropped", async ({ mock }) => {
+  const world = await joined(mock, "speaker");
+  void world.meeting.publish("microphone", trackOf("audio"));
+  await world.pass(100);
+  world.refuses = ({ publish }) => (publish?.some(({ kind }) => kind === "camera") ? "bad_request" : undefined);
+  world.crash();
+  void world.meeting.publish("camera", trackOf("video"));
+  await world.pass(3000);
+  assertConnected(world);
+  assert.deepEqual([world.meeting.published("camera"), world.held.publish], [undefined, ["microphone"]]);
+});
+
+for (const [what, refuses] of Object.entries({
+  "has ended": ({ resume }) => (resume ? "ended" : undefined),
+  "was never saved": ({ type, resume }) => (type !== "join" ? undefined : resume ? "ended" : "no_quorum"),
+})) {
+  test(`a client whose session ${what} begins another, with all that it had asked for`, async ({ mock }) => {
+    const world = new World(mock, () => tokenFor(3600, "speaker"));
+    world.refuses = refuses;
+    await world.pass(1000);
+    assertConnected(world);
+    showTiles(world, 2);
+    void world.meeting.publish("camera", trackOf("video"));
+    void world.meeting.raiseHand(true);
+    await world.pass(100);
+    world.held = { muted: {}, publish: [] };
+    world.crash();
+    await world.pass(3000);
+    assertConnected(world);
+    assert.deepEqual([world.held.view.tiles.length, world.held.publish, world.held.raised], [2, ["camera"], true]);
+  });
+}
+
 test("a leave during a failover reaches a relay, and sends it no media", async ({ mock }) => {
   const world = await joined(mock, "speaker");
   void world.meeting.publish("camera", trackOf("video"));

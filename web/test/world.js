@@ -80,8 +80,9 @@ export class World {
     if (type === "ping") return socket.tell({ type: "pong", id });
     this.requests.push(request);
     const reason = this.refuses(request, socket.relay.name) ?? this.#refusal(socket, request);
-    if (!reason) this.#apply(socket, request);
-    socket.tell({ type: reason ? "refused" : "ack", id, reason }, this.delays(request));
+    if (!reason || reason === "no_quorum") this.#apply(socket, request);
+    const publish = reason ? undefined : request.publish?.map(({ kind }) => ({ kind, source: kind.length }));
+    socket.tell({ type: reason ? "refused" : "ack", id, reason, publish }, this.delays(request));
   }
 
   #refusal(socket, { type, token, view }) {
@@ -145,7 +146,7 @@ function installBrowser(world) {
     setRemoteDescription = async () => Object.assign(this, { connectionState: "connected" }).onconnectionstatechange();
     close() {}
   };
-  globalThis.document = new EventTarget();
+  globalThis.document = Object.assign(new EventTarget(), { createElement: () => ({}) });
   globalThis.ResizeObserver = class {
     observe() {}
     unobserve() {}

@@ -180,3 +180,38 @@ func TestAJoinSaysWhyItFails(t *testing.T) {
 	p.do("join({relays: [%s], token: %s})", w.url("east-1"), w.token("red", token.Audience))
 	p.expect("forbidden", "startCamera().catch((error) => error.reason)")
 }
+
+// A description changes what a sender's parameters say of RTCP, and a browser refuses those that were read before.
+func TestATrackCanBePublishedAtAnyStepOfAJoin(t *testing.T) {
+	t.Parallel()
+	w := newWorldOn(t, startChromium(t), startLoneRelay(t))
+	red := w.person()
+	red.do(`(() => {
+		window.outcomes = [];
+		for (const step of ["setLocalDescription", "setRemoteDescription"]) {
+			const { prototype } = RTCPeerConnection, { [step]: original } = prototype;
+			prototype[step] = function (...args) {
+				const done = original.apply(this, args);
+				outcomes.push(startCamera(320).then(() => "done", String));
+				return done;
+			};
+		}
+	})()`)
+	for range 10 {
+		red.do("join({relays: [%s], token: %s})", w.url("east-1"), w.token("red", token.Speaker))
+		red.expect([]string{"done", "done"}, "Promise.all(outcomes.splice(0))")
+		red.do("meeting.leave()")
+	}
+}
+
+func TestAHostWhoEndsTheMeetingInAFailoverLearnsWhichRelaysLackThat(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, startBrowser(t))
+	host := w.join("host", token.Host, "east-1")
+	first := w.process(host.relay())
+	first.Pause()
+	host.do("void (window.ending = meeting.host.endMeeting().catch(String))")
+	first.Kill()
+	host.expect(map[string][]string{"unreached": {first.Name}}, "ending")
+	host.await("window.ended === 'meeting_ended'")
+}

@@ -106,6 +106,27 @@ func TestAStillScreenIsNotAStalledOne(t *testing.T) {
 	late.await("!sourceOf('red', 'screen') && sourceOf('red', 'camera')")
 }
 
+// A canvas makes a frame only when it is drawn on, and each new connection needs one.
+func TestACanvasAtRestIsShownAfterItsSenderJoinsAndMoves(t *testing.T) {
+	t.Parallel()
+	const never = time.Hour
+	w := newWorldOn(t, startChromium(t), startRelays(t, "regions: {east: 3}"))
+	red := w.person()
+	red.do("Promise.all([join({relays: [%s], token: %s}), startScreen(%s)])", w.url("east-1"), w.token("red", token.Speaker), never.Milliseconds())
+	seenByANewcomer := func(name string) {
+		t.Helper()
+		viewer := w.join(name, token.Audience, red.relay())
+		viewer.watch("red", "screen", large)
+		viewer.await("plays('red', 'white', 1280, 1) && !meeting.status(sourceOf('red', 'screen').id)")
+		viewer.do("meeting.leave()")
+	}
+	seenByANewcomer("early")
+	first := red.relay()
+	w.process(first).Kill()
+	red.await("meeting.state === 'connected' && meeting.relay.name !== %s", first)
+	seenByANewcomer("late")
+}
+
 func TestH264AndAnAttendeeWithoutIt(t *testing.T) {
 	w := newWorld(t, startBrowser(t))
 	red := w.person()

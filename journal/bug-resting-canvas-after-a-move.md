@@ -1,0 +1,15 @@
+# A shared canvas at rest was lost when its sender moved
+
+**Found by.** A tester of the two clients.
+
+**Seen.** Viewers had `source_unreachable` until the next drawing, and newcomers did not see the screen listed.
+
+**Cause.** A relay lists a source at its first packet. A canvas makes a frame only when it is drawn on, so the new connection sent nothing.
+
+**Fix.** Chromium repeats a track's last frame for each new sink. The library gives a screen one at each connection, and then once a second until every layer has sent a frame.
+
+**What failed.** `requestFrame` does nothing until the next drawing. One repeat was not enough: the frame often reached the encoder and was not encoded, and otherwise only on one layer.
+
+**Test.** `TestACanvasAtRestIsShownAfterItsSenderJoinsAndMoves`. Firefox was not tried.
+
+**Cost.** On a line too thin for its upper layer, a resting screen sends a frame a second.
