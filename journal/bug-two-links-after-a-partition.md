@@ -1,5 +1,7 @@
 # Two links share a trunk in a partition
 
+**Found by.** The review before this round.
+
 **How it showed.** A regression scenario of `one_link` failed on 6 of 30 other seeds. So did a partition that was as long as a lease.
 
 **Causes and fixes.** All three are races with the quick takeover from [a gateway that hangs](a-gateway-that-hangs.md).
