@@ -11,6 +11,6 @@
 **Tests.** `moved_test.go` in `internal/edge`, and `TestATapIsToldTheRoundTripOfALaggingTrunk`. Of lag seeds 1 to 400, those with a missing notice fell from 25 to 7.
 
 **What stays.** The freeze itself: a stream that the new relay lacks takes a round trip to come, which is 4 s there.
-A picture that had stood for over a second before its relay failed can still pass 3 s unannounced, since the next relay cannot know. So can one whose view is still being fetched across the lag. The Go client then adds a notice of its own.
+A picture that had stood for over a second before its relay failed can still pass 3 s unannounced, since the next relay cannot know. So can one whose view is still being fetched across the lag. The Go client then adds a notice of its own. `TestAPictureThatStoodBeforeAMoveHasANoticeInTime` shows it, and is expected to fail.
 
 **Cost.** After a failover, a slot that waits over 500 ms for its keyframe gets two more messages. While a trunk lags, or has just flapped, a source that ended during a move stays in the client's list for some seconds more.

@@ -1,0 +1,14 @@
+# After a partition through several regions, pictures are late or wait for its end
+
+**Open.** `TestOpenBugs` shows it with two files.
+
+**Found by.** The simulator's sweep: 4 of the 1,420 partitions among the splits' seeds 1 to 2,000.
+
+| Seed | What happens |
+|---|---|
+| 167, `only-path-comes-back-to-a-region.yaml` | Two parts of a region are joined only through relays of another region that are on neither side. A packet may not come back to a region, so media cannot take that way. Those behind it have `source_unreachable` until the partition ends. |
+| 1434, and 1668 in `parts-choose-twice.yaml` | Parts first win trunks by their size, and then by what they reach. Clients move twice, and are back after 3.1 s. In a ring, two links can share a trunk for half a second meanwhile. |
+| 822 | Regions learn late that the part that they had links with has given way, and their clients move after 1.7 s. |
+
+**What we tried.** [A relay that is regaining regions now waits](bug-stranded-while-regaining-regions.md), which mended two other seeds.
+We did not make the first choice wait until each part knows its reach. That takes a dial on every trunk, and would delay each plain split, which is far commoner.
