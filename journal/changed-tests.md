@@ -36,8 +36,20 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 - The simulator now writes all that waits for a socket at once. That makes deep quotas easier, and is what the real server does.
 - The rest add cases, or follow a renamed field or a new argument.
 
+## Changed late, and checked by another reviewer
+
+| Test | Verdict |
+|---|---|
+| `TestOtherLinesDoNotKeepARelayFromStopping` | As strict. Its clean-up reads the pipe and no longer closes it, since a failed write is now tried again for good. It fails if a stop waits for every line. |
+| `TestAReporterThatMostRelaysDoNotAnswerReportsNothing` | As strict. Without a book its reporter would now wait in both cases, and the first would pass for the wrong reason. It fails without the check of a majority. |
+| `TestAVoiceWaitsOnlyBrieflyForALostPacket` | Stricter. It still compares the whole source, and now fails if a microphone has no date. Its waits are unchanged. |
+| `TestARequestThatTheNetworkDelaysUndoesNoLaterRuling`, an open bug | It became two tests that must pass. Their client answers no ping, or answers late, as one that has hung up. A claim to the floor stays an open bug. |
+| `TestSessionsThroughReloadsInCuts` | It adds a restart, so its seeds draw other histories. Its old form passes too. |
+| `a-voice-and-a-picture-on-300-kbps.yaml`, an open bug | Another scenario shows what remains. The new test beside it allows 10 of 50 seeds to fail, so it guards the gain and not the promise. |
+
 ## On two cores
 
 In two runs of `go test ./...` on two cores of a busy machine, no `guard` test failed. The browser package took 499 and 580 of its 600 s.
 Running six more of its tests in parallel saved about 13 s, since they are short of CPU and do not wait, so that was undone.
+The pages' tests then moved to `web/pagetest`, with only names changed.
 One browser test failed in one run of ten, by [a real bug](bug-older-screen-on-stage.md).
