@@ -12,4 +12,4 @@ The client hung up at the refusal, before the ending's acknowledgement came.
 **What remains.** If the first relay spreads the ending and dies before it replies, no relay admits the host again. The call then still rejects with `meeting_ended`, which is true.
 The page now says then that servers may be out of reach.
 
-**Tests.** `TestAHostWhoEndsTheMeetingInAFailoverLearnsWhichRelaysLackThat`, in Go and in Chromium.
+**Tests.** `TestAHostWhoEndsTheMeetingInAFailoverLearnsWhichRelaysLackThat`, in Go and in Chromium, and `TestAHostIsToldWhenNoRelayCanSayWhoLacksAnEnding`.

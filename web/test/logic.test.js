@@ -1,4 +1,4 @@
-// The parts of the library and the page that need no browser. The rest is in internal/e2e/browsertest.
+// The parts of the library and the page that need no browser. The rest is in internal/e2e/browsertest and web/pagetest.
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

@@ -1,5 +1,4 @@
-// Package browsertest holds the tests of the JavaScript client and the meeting page. They drive
-// headless Chromium, or with -firefox Firefox, against relays that run as processes.
+// Package browsertest holds the tests of the JavaScript library in a browser. Those of the pages are in web/pagetest.
 //
 // Tests that judge media need the machine to themselves. Those that mostly wait run in parallel, after them.
 package browsertest

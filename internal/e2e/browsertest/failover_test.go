@@ -10,24 +10,25 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
 func TestPicturesComeBackWhenARelayFails(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
-	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Speaker, "west-1")
-	red.do("meeting.takeFloor()")
-	viewer.do("watch('stage', %s)", large)
-	viewer.plays("stage", "red", highWidth)
-	source := eval[int](viewer, "sourceOf('red').id")
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	red, viewer := w.Speaker("red", "east-1"), w.Join("viewer", token.Speaker, "west-1")
+	red.Do("meeting.takeFloor()")
+	viewer.Do("watch('stage', %s)", rig.Large)
+	viewer.Plays("stage", "red", rig.HighWidth)
+	source := rig.Eval[int](viewer, "sourceOf('red').id")
 
 	for _, fault := range []string{"killed", "paused", "drained"} {
 		for _, victim := range []struct {
-			*tab
+			*rig.Tab
 			name string
 		}{{viewer, "viewer"}, {red, "speaker"}} {
-			home, began := victim.relay(), time.Now()
-			relay, resume := w.process(home), func() {}
+			home, began := victim.Relay(), time.Now()
+			relay, resume := w.Process(home), func() {}
 			switch fault {
 			case "killed":
 				relay.Kill()
@@ -36,85 +37,85 @@ func TestPicturesComeBackWhenARelayFails(t *testing.T) {
 			case "drained":
 				<-relay.Drain()
 			}
-			victim.await("meeting.state === 'connected' && meeting.relay.name !== %s", home)
-			viewer.plays("stage", "red", 0)
+			victim.Await("meeting.state === 'connected' && meeting.relay.name !== %s", home)
+			viewer.Plays("stage", "red", 0)
 			t.Logf("the %s's relay %s was %s: no picture for %d ms, now on %s",
-				victim.name, home, fault, eval[int](viewer, "longestGap('red', %s)", began.UnixMilli()), victim.relay())
-			red.do("tune()")
-			viewer.plays("stage", "red", highWidth)
+				victim.name, home, fault, rig.Eval[int](viewer, "longestGap('red', %s)", began.UnixMilli()), victim.Relay())
+			red.Do("tune()")
+			viewer.Plays("stage", "red", rig.HighWidth)
 			resume()
-			w.restart(home)
+			restart(w.Cluster, home)
 		}
 	}
-	viewer.expect(source, "meeting.floor.id")
-	viewer.expect([]string{"joining", "connected", "reconnecting", "connected"}, "states.slice(0, 4)")
+	viewer.Expect(source, "meeting.floor.id")
+	viewer.Expect([]string{"joining", "connected", "reconnecting", "connected"}, "states.slice(0, 4)")
 }
 
 // restart starts a relay if it is down, and waits until it is ready.
-func (c *cluster) restart(name string) {
-	if err := c.process(name).Start(); err != nil {
-		c.t.Fatal(err)
+func restart(c *rig.Cluster, name string) {
+	if err := c.Process(name).Start(); err != nil {
+		c.T.Fatal(err)
 	}
-	for deadline := time.Now().Add(patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
-		if response, err := http.Get(c.url(name) + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
+	for deadline := time.Now().Add(rig.Patience); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+		if response, err := http.Get(c.URL(name) + "/readyz"); err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK {
 			return
 		}
 	}
-	c.t.Fatalf("%s is not ready", name)
+	c.T.Fatalf("%s is not ready", name)
 }
 
 func TestAClientOutlastsTheWholeCluster(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
-	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "west-1")
-	viewer.watch("red", "camera", small)
-	viewer.plays("red", "red", 0)
-	for _, relay := range w.fleet.Relays {
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	red, viewer := w.Speaker("red", "east-1"), w.Join("viewer", token.Audience, "west-1")
+	viewer.Watch("red", "camera", rig.Small)
+	viewer.Plays("red", "red", 0)
+	for _, relay := range w.Fleet.Relays {
 		relay.Kill()
 	}
-	viewer.await("meeting.state === 'reconnecting'")
-	red.do("startScreen(200)") // a change made meanwhile reaches the next relay
-	for _, relay := range w.fleet.Relays {
+	viewer.Await("meeting.state === 'reconnecting'")
+	red.Do("startScreen(200)") // a change made meanwhile reaches the next relay
+	for _, relay := range w.Fleet.Relays {
 		if err := relay.Start(); err != nil {
 			t.Fatal(err)
 		}
 	}
-	viewer.plays("red", "red", 0)
-	viewer.await("sourceOf('red', 'screen')")
+	viewer.Plays("red", "red", 0)
+	viewer.Await("sourceOf('red', 'screen')")
 }
 
 // A browser never settles a change of track that was pending when its connection closed.
 func TestARelayDiesWhileTheCameraIsBeingAttached(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
-	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "west-1")
-	viewer.watch("red", "camera", small)
-	red.do(`(() => {
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	red, viewer := w.Speaker("red", "east-1"), w.Join("viewer", token.Audience, "west-1")
+	viewer.Watch("red", "camera", rig.Small)
+	red.Do(`(() => {
 		const { prototype } = RTCRtpSender, { replaceTrack } = prototype;
 		prototype.replaceTrack = () => {
 			prototype.replaceTrack = replaceTrack;
 			return (window.stuck = [new Promise(() => {})])[0];
 		};
 	})()`)
-	w.process(red.relay()).Kill()
-	red.await("window.stuck")
-	w.process(red.relay()).Kill()
-	red.await("meeting.state === 'connected'")
-	viewer.plays("red", "red", 0)
+	w.Process(red.Relay()).Kill()
+	red.Await("window.stuck")
+	w.Process(red.Relay()).Kill()
+	red.Await("meeting.state === 'connected'")
+	viewer.Plays("red", "red", 0)
 }
 
 func TestTheNearestRelayIsChosen(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
-	far := farAway(t, w.url("east-1"))
-	for _, seeds := range [][]string{{far, w.url("west-1")}, {far}} {
-		p := w.person()
-		p.do("join({relays: %s, token: %s})", seeds, w.token("viewer", token.Audience))
-		p.expect("west", "meeting.relay.region")
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	far := farAway(t, w.URL("east-1"))
+	for _, seeds := range [][]string{{far, w.URL("west-1")}, {far}} {
+		p := w.Person()
+		p.Do("join({relays: %s, token: %s})", seeds, w.Token("viewer", token.Audience))
+		p.Expect("west", "meeting.relay.region")
 	}
 }
 
 // farAway returns a URL that leads to another by a long way.
 func farAway(t *testing.T, url string) string {
 	const delay = 500 * time.Millisecond
-	listener := must(net.Listen("tcp", "127.0.0.1:0"))(t)
+	listener := rig.Must(net.Listen("tcp", "127.0.0.1:0"))(t)
 	t.Cleanup(func() { _ = listener.Close() })
 	go func() {
 		for {
@@ -148,45 +149,45 @@ func (r slowReader) Read(buffer []byte) (int, error) {
 }
 
 func TestTokensAreRenewed(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
+	w := rig.NewWorld(t, rig.StartBrowser(t))
 	var issued atomic.Int32
-	w.mux.HandleFunc("GET /token", func(response http.ResponseWriter, _ *http.Request) {
+	w.Mux.HandleFunc("GET /token", func(response http.ResponseWriter, _ *http.Request) {
 		life := 3 * time.Second
 		if issued.Add(1) == 1 {
 			life = -time.Minute
 		}
-		_, _ = fmt.Fprint(response, w.tokenUntil("viewer", token.Audience, time.Now().Add(life)))
+		_, _ = fmt.Fprint(response, w.TokenUntil("viewer", token.Audience, time.Now().Add(life)))
 	})
-	p := w.person()
-	p.do("join({relays: [%s], token: () => fetch('/token').then((response) => response.text())})", w.url("east-1"))
-	p.await("meeting.me.expires > %s", eval[int64](p, "meeting.me.expires"))
-	w.process(p.relay()).Kill()
-	p.await("states.includes('reconnecting') && meeting.state === 'connected'")
+	p := w.Person()
+	p.Do("join({relays: [%s], token: () => fetch('/token').then((response) => response.text())})", w.URL("east-1"))
+	p.Await("meeting.me.expires > %s", rig.Eval[int64](p, "meeting.me.expires"))
+	w.Process(p.Relay()).Kill()
+	p.Await("states.includes('reconnecting') && meeting.state === 'connected'")
 }
 
 func TestAJoinSaysWhyItFails(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, startBrowser(t))
-	w.process("west-3").Kill()
-	p := w.person()
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	w.Process("west-3").Kill()
+	p := w.Person()
 	for _, c := range []struct{ relay, token, reason string }{
 		{"east-1", "nonsense", "bad_token"},
-		{"east-1", w.tokenUntil("late", token.Audience, time.Now().Add(-time.Minute)), "bad_token"},
-		{"west-3", w.token("lost", token.Audience), "unreachable"},
+		{"east-1", w.TokenUntil("late", token.Audience, time.Now().Add(-time.Minute)), "bad_token"},
+		{"west-3", w.Token("lost", token.Audience), "unreachable"},
 	} {
-		p.expect(c.reason, "join({relays: [%s], token: %s}).catch((error) => error.reason)", w.url(c.relay), c.token)
-		p.await("meeting.state === 'ended'")
+		p.Expect(c.reason, "join({relays: [%s], token: %s}).catch((error) => error.reason)", w.URL(c.relay), c.token)
+		p.Await("meeting.state === 'ended'")
 	}
-	p.do("join({relays: [%s], token: %s})", w.url("east-1"), w.token("red", token.Audience))
-	p.expect("forbidden", "startCamera().catch((error) => error.reason)")
+	p.Do("join({relays: [%s], token: %s})", w.URL("east-1"), w.Token("red", token.Audience))
+	p.Expect("forbidden", "startCamera().catch((error) => error.reason)")
 }
 
 // A description changes what a sender's parameters say of RTCP, and a browser refuses those that were read before.
 func TestATrackCanBePublishedAtAnyStepOfAJoin(t *testing.T) {
 	t.Parallel()
-	w := newWorldOn(t, startChromium(t), startLoneRelay(t))
-	red := w.person()
-	red.do(`(() => {
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartLoneRelay(t))
+	red := w.Person()
+	red.Do(`(() => {
 		window.outcomes = [];
 		for (const step of ["setLocalDescription", "setRemoteDescription"]) {
 			const { prototype } = RTCPeerConnection, { [step]: original } = prototype;
@@ -198,20 +199,20 @@ func TestATrackCanBePublishedAtAnyStepOfAJoin(t *testing.T) {
 		}
 	})()`)
 	for range 10 {
-		red.do("join({relays: [%s], token: %s})", w.url("east-1"), w.token("red", token.Speaker))
-		red.expect([]string{"done", "done"}, "Promise.all(outcomes.splice(0))")
-		red.do("meeting.leave()")
+		red.Do("join({relays: [%s], token: %s})", w.URL("east-1"), w.Token("red", token.Speaker))
+		red.Expect([]string{"done", "done"}, "Promise.all(outcomes.splice(0))")
+		red.Do("meeting.leave()")
 	}
 }
 
 func TestAHostWhoEndsTheMeetingInAFailoverLearnsWhichRelaysLackThat(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, startBrowser(t))
-	host := w.join("host", token.Host, "east-1")
-	first := w.process(host.relay())
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	host := w.Join("host", token.Host, "east-1")
+	first := w.Process(host.Relay())
 	first.Pause()
-	host.do("void (window.ending = meeting.host.endMeeting().catch(String))")
+	host.Do("void (window.ending = meeting.host.endMeeting().catch(String))")
 	first.Kill()
-	host.expect(map[string][]string{"unreached": {first.Name}}, "ending")
-	host.await("window.ended === 'meeting_ended'")
+	host.Expect(map[string][]string{"unreached": {first.Name}}, "ending")
+	host.Await("window.ended === 'meeting_ended'")
 }

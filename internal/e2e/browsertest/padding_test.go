@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
@@ -32,30 +33,30 @@ const paddedSpans = `(() => {
 
 // A relay that is short of CPU pads every packet of a visit to one size, in its header extension.
 func TestPacketsThatArePaddedToFullSizePlay(t *testing.T) {
-	w := newWorldOn(t, startBrowser(t), startRelays(t, "regions: {east: 1}")) // with no other to move to
-	red, viewer := w.speaker("red", "east-1"), w.join("viewer", token.Audience, "east-1")
-	red.do("startMicrophone(true)")
-	viewer.watch("red", "camera", large)
-	viewer.plays("red", "red", highWidth)
-	viewer.hears("red")
-	red.do("tune((layers) => (layers.find((l) => l.scaleResolutionDownBy > 2).maxBitrate = 30000))") // a base frame is one short packet
-	w.join("green", token.Speaker, "east-1").do("startBusyCamera()")                                 // whose packets are the largest
-	viewer.watch("green", "camera", small)
-	viewer.plays("green", "green", 0)
-	viewer.do(paddedSpans)
-	viewer.describe = "JSON.stringify(padded)"
+	w := rig.NewWorldOn(t, rig.StartBrowser(t), rig.StartRelays(t, "regions: {east: 1}")) // with no other to move to
+	red, viewer := w.Speaker("red", "east-1"), w.Join("viewer", token.Audience, "east-1")
+	red.Do("startMicrophone(true)")
+	viewer.Watch("red", "camera", rig.Large)
+	viewer.Plays("red", "red", rig.HighWidth)
+	hears(viewer, "red")
+	red.Do("tune((layers) => (layers.find((l) => l.scaleResolutionDownBy > 2).maxBitrate = 30000))") // a base frame is one short packet
+	w.Join("green", token.Speaker, "east-1").Do("startBusyCamera()")                                 // whose packets are the largest
+	viewer.Watch("green", "camera", rig.Small)
+	viewer.Plays("green", "green", 0)
+	viewer.Do(paddedSpans)
+	viewer.Describe = "JSON.stringify(padded)"
 
 	const enough = "padded.packets >= 100 && padded.frames >= 15 && padded.energy > 0.05 && padded.videoHeaders > 300 * padded.videoPackets"
-	for stops := 0; !eval[bool](viewer, enough); stops++ {
+	for stops := 0; !rig.Eval[bool](viewer, enough); stops++ {
 		if stops == 15 {
-			t.Fatalf("too little was padded and played: %s", eval[string](viewer, viewer.describe))
+			t.Fatalf("too little was padded and played: %s", rig.Eval[string](viewer, viewer.Describe))
 		}
-		resume := w.process("east-1").Pause()
+		resume := w.Process("east-1").Pause()
 		time.Sleep(400 * time.Millisecond)
 		resume()
 		time.Sleep(800 * time.Millisecond) // stops that are further apart are no shortage
 	}
-	t.Log(eval[string](viewer, viewer.describe))
-	viewer.expect(0, "lost")
-	viewer.plays("red", "red", 0)
+	t.Log(rig.Eval[string](viewer, viewer.Describe))
+	viewer.Expect(0, "lost")
+	viewer.Plays("red", "red", 0)
 }

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"testing"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
@@ -23,28 +24,28 @@ const joinCrowd = `(async () => {
 
 func TestBrowsersSpreadOverARegionAsAdvised(t *testing.T) {
 	const viewers = 38 // a relay keeps 16 whatever the others have
-	w := newWorldOn(t, startBrowser(t), startRelays(t, "regions: {east: 3}"))
-	w.process("east-3").Kill()
-	w.speaker("red", "east-1").do("meeting.takeFloor()")
-	p := w.person()
-	p.describe = "JSON.stringify(crowd.map((v) => [[...v.relays], [...v.states], v.gap, v.frames]))"
+	w := rig.NewWorldOn(t, rig.StartBrowser(t), rig.StartRelays(t, "regions: {east: 3}"))
+	w.Process("east-3").Kill()
+	w.Speaker("red", "east-1").Do("meeting.takeFloor()")
+	p := w.Person()
+	p.Describe = "JSON.stringify(crowd.map((v) => [[...v.relays], [...v.states], v.gap, v.frames]))"
 	for i := range viewers {
-		p.do(joinCrowd, w.url("east-1"), w.token(strconv.Itoa(i), token.Audience))
+		p.Do(joinCrowd, w.URL("east-1"), w.Token(strconv.Itoa(i), token.Audience))
 	}
-	p.await("crowd.every(({ frames }) => frames > 0)")
-	p.expect(true, "crowd.some(({ relays }) => [...relays][0] === 'east-2')")
+	p.Await("crowd.every(({ frames }) => frames > 0)")
+	p.Expect(true, "crowd.some(({ relays }) => [...relays][0] === 'east-2')")
 
-	w.restart("east-3")
-	p.await("crowd.filter(({ relays, frames }) => relays.has('east-3') && frames > 30).length >= 2")
-	t.Log(eval[string](p, p.describe))
-	p.expect([]string{"connected"}, "[...new Set(crowd.filter(({ relays }) => relays.has('east-3')).flatMap(({ states }) => [...states]))]")
+	restart(w.Cluster, "east-3")
+	p.Await("crowd.filter(({ relays, frames }) => relays.has('east-3') && frames > 30).length >= 2")
+	t.Log(rig.Eval[string](p, p.Describe))
+	p.Expect([]string{"connected"}, "[...new Set(crowd.filter(({ relays }) => relays.has('east-3')).flatMap(({ states }) => [...states]))]")
 }
 
 func TestABrowserWhoseRelayDiesJoinsOnItsSpareWithNoDial(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
-	w.speaker("red", "east-1").do("meeting.takeFloor()")
-	viewer := w.person()
-	viewer.do(`(window.sent = [], window.WebSocket = class extends WebSocket {
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	w.Speaker("red", "east-1").Do("meeting.takeFloor()")
+	viewer := w.Person()
+	viewer.Do(`(window.sent = [], window.WebSocket = class extends WebSocket {
 		send(text) {
 			super.send(text);
 			const { type } = JSON.parse(text);
@@ -52,11 +53,11 @@ func TestABrowserWhoseRelayDiesJoinsOnItsSpareWithNoDial(t *testing.T) {
 			if (type === "join") sent.push({ spare: Boolean(this.spare), short: text.length < 14000 }); // TCP's first flight
 		}
 	}, true)`)
-	viewer.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("viewer", token.Audience))
-	viewer.do("watch('stage', %s)", small)
-	viewer.await("window.reserved")
-	w.process(viewer.relay()).Kill()
-	viewer.await("states.includes('reconnecting') && meeting.state === 'connected'")
-	viewer.plays("stage", "red", 0)
-	viewer.expect([]map[string]bool{{"short": true, "spare": false}, {"short": true, "spare": true}}, "sent.map(({ short, spare }) => ({ short, spare }))")
+	viewer.Do("join({relays: [%s], token: %s})", w.URL("west-1"), w.Token("viewer", token.Audience))
+	viewer.Do("watch('stage', %s)", rig.Small)
+	viewer.Await("window.reserved")
+	w.Process(viewer.Relay()).Kill()
+	viewer.Await("states.includes('reconnecting') && meeting.state === 'connected'")
+	viewer.Plays("stage", "red", 0)
+	viewer.Expect([]map[string]bool{{"short": true, "spare": false}, {"short": true, "spare": true}}, "sent.map(({ short, spare }) => ({ short, spare }))")
 }

@@ -3,6 +3,7 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
@@ -31,23 +32,23 @@ const redCorners = `((c) => [[1, 1], [3, 1], [3, 3], [1, 3]].map(([x, y]) => +(c
 	+ (c.height > c.width))(document.querySelector('canvas'))`
 
 func TestATurnedPictureIsUprightWithAndWithoutTheExtension(t *testing.T) {
-	if *firefox != "" {
+	if *rig.Firefox != "" {
 		t.Skip("skipped: it cannot make such a track")
 	}
-	w := newWorld(t, startChromium(t))
-	sender, with, without := w.join("red", token.Speaker, "east-1"), w.join("with", token.Audience, "west-1"), w.person()
-	without.do(likeFirefox)
-	without.do("join({relays: [%s], token: %s})", w.url("west-1"), w.token("without", token.Audience))
-	sender.do(turnedCamera)
-	for _, viewer := range []*tab{with, without} {
-		viewer.watch("red", "camera", small)
+	w := rig.NewWorld(t, rig.StartChromium(t))
+	sender, with, without := w.Join("red", token.Speaker, "east-1"), w.Join("with", token.Audience, "west-1"), w.Person()
+	without.Do(likeFirefox)
+	without.Do("join({relays: [%s], token: %s})", w.URL("west-1"), w.Token("without", token.Audience))
+	sender.Do(turnedCamera)
+	for _, viewer := range []*rig.Tab{with, without} {
+		viewer.Watch("red", "camera", rig.Small)
 	}
 	for _, turn := range []struct {
 		degrees int
 		want    string
 	}{{90, "0100true"}, {180, "0010false"}, {0, "1000false"}} {
-		sender.do("void (window.rotation = %s)", turn.degrees)
-		with.await(redCorners + " === '" + turn.want + "'")
-		without.await(redCorners + " === '" + turn.want + "'")
+		sender.Do("void (window.rotation = %s)", turn.degrees)
+		with.Await(redCorners + " === '" + turn.want + "'")
+		without.Await(redCorners + " === '" + turn.want + "'")
 	}
 }

@@ -3,72 +3,73 @@ package browsertest
 import (
 	"testing"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
 // hears waits until one voice is played, and is known to be a participant's.
-func (p *tab) hears(participant string) {
-	p.t.Helper()
-	p.await("speaking() === %s", participant)
-	p.await("(await heard()) > %s + 0.05", eval[float64](p, "heard()"))
+func hears(p *rig.Tab, participant string) {
+	p.T.Helper()
+	p.Await("speaking() === %s", participant)
+	p.Await("(await heard()) > %s + 0.05", rig.Eval[float64](p, "heard()"))
 }
 
 func TestSoundArrivesAndMovesTheFloor(t *testing.T) {
-	w := newWorld(t, startBrowser(t))
-	red, green := w.speaker("red", "east-1"), w.speaker("green", "west-2")
-	host := w.join("host", token.Host, "west-1")
-	host.do("watch('stage', %s)", small)
-	green.do("startMicrophone(false)")
-	red.do("startMicrophone(true)")
-	host.hears("red")
-	green.hears("red")
-	host.plays("stage", "red", 0)
-	red.expect(0, "heard()")
+	w := rig.NewWorld(t, rig.StartBrowser(t))
+	red, green := w.Speaker("red", "east-1"), w.Speaker("green", "west-2")
+	host := w.Join("host", token.Host, "west-1")
+	host.Do("watch('stage', %s)", rig.Small)
+	green.Do("startMicrophone(false)")
+	red.Do("startMicrophone(true)")
+	hears(host, "red")
+	hears(green, "red")
+	host.Plays("stage", "red", 0)
+	red.Expect(0, "heard()")
 
 	t.Log("one mutes and the other speaks")
-	red.do("meeting.publish('microphone', null)")
-	green.do("startMicrophone(true)")
-	host.hears("green")
-	host.plays("stage", "green", 0)
+	red.Do("meeting.publish('microphone', null)")
+	green.Do("startMicrophone(true)")
+	hears(host, "green")
+	host.Plays("stage", "green", 0)
 
 	t.Log("the host pins the floor")
-	host.do("meeting.host.pinFloor(sourceOf('red').id)")
-	green.await("meeting.floorPinned && meeting.floor.participant === 'red'")
-	host.plays("stage", "red", 0)
-	host.do("meeting.host.pinFloor(null)")
-	host.plays("stage", "green", 0)
+	host.Do("meeting.host.pinFloor(sourceOf('red').id)")
+	green.Await("meeting.floorPinned && meeting.floor.participant === 'red'")
+	host.Plays("stage", "red", 0)
+	host.Do("meeting.host.pinFloor(null)")
+	host.Plays("stage", "green", 0)
 
 	t.Log("the listener's relay is killed, and then the speaker's")
-	for _, victim := range []*tab{host, green} {
-		home := victim.relay()
-		w.process(home).Kill()
-		victim.await("meeting.state === 'connected' && meeting.relay.name !== %s", home)
-		host.hears("green")
-		w.restart(home)
+	for _, victim := range []*rig.Tab{host, green} {
+		home := victim.Relay()
+		w.Process(home).Kill()
+		victim.Await("meeting.state === 'connected' && meeting.relay.name !== %s", home)
+		hears(host, "green")
+		restart(w.Cluster, home)
 	}
 
 	t.Log("the first unmutes")
-	green.do("meeting.publish('microphone', null)")
-	red.do("startMicrophone(true)")
-	host.hears("red")
+	green.Do("meeting.publish('microphone', null)")
+	red.Do("startMicrophone(true)")
+	hears(host, "red")
 }
 
 func TestAMicrophoneOnALossyLineSendsItsSoundTwice(t *testing.T) {
-	if *firefox != "" {
+	if *rig.Firefox != "" {
 		t.Skip("skipped: it has no redundant audio")
 	}
-	w := newWorld(t, startChromium(t))
-	red, host := w.speaker("red", "east-1"), w.join("host", token.Host, "west-1")
-	red.do("startMicrophone(true)")
-	host.hears("red")
-	red.do(`(({getStats}) => void (RTCRtpSender.prototype.getStats = async function () {
+	w := rig.NewWorld(t, rig.StartChromium(t))
+	red, host := w.Speaker("red", "east-1"), w.Join("host", token.Host, "west-1")
+	red.Do("startMicrophone(true)")
+	hears(host, "red")
+	red.Do(`(({getStats}) => void (RTCRtpSender.prototype.getStats = async function () {
 		window.microphone = this;
 		return new Map([['lossy', {type: 'remote-inbound-rtp', packetsLost: window.lost}], ...await getStats.call(this)]);
 	}))(RTCRtpSender.prototype)`)
 	const codec = "microphone.getParameters().encodings[0].codec?.mimeType"
-	red.await("window.microphone")
-	red.expect(false, "Boolean("+codec+")")
-	red.do("void (window.lost = 1000)")
-	red.await(codec + " === 'audio/red'")
-	host.hears("red")
+	red.Await("window.microphone")
+	red.Expect(false, "Boolean("+codec+")")
+	red.Do("void (window.lost = 1000)")
+	red.Await(codec + " === 'audio/red'")
+	hears(host, "red")
 }

@@ -1,16 +1,17 @@
-package browsertest
+package pagetest
 
 import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/signal/token"
 )
 
 // noteTexts gathers in window.noted, from now on, each text that an element has.
 func (p *tab) noteTexts(id string) {
-	p.do(`(() => {
+	p.Do(`(() => {
 		const node = document.getElementById(%s);
 		window.noted = [node.textContent];
 		new MutationObserver(() => noted.includes(node.textContent) || noted.push(node.textContent)).observe(node, { childList: true });
@@ -18,20 +19,20 @@ func (p *tab) noteTexts(id string) {
 }
 
 func (c *cluster) relayOf(p *tab) *fleet.Relay {
-	return c.process(eval[string](p, pageMeeting+".relay.name"))
+	return c.Process(rig.Eval[string](p.Tab, pageMeeting+".relay.name"))
 }
 
 // asItsRelayDies presses buttons when the page's relay has stopped, kills that, and waits for the page to be on another.
 func (c *cluster) asItsRelayDies(p *tab, buttons ...string) {
-	c.t.Helper()
+	c.T.Helper()
 	for _, name := range buttons {
-		p.await("ready(%s)", name)
+		p.Await("ready(%s)", name)
 	}
 	relay := c.relayOf(p)
 	relay.Pause()
-	p.do("%s.forEach((name) => ready(name).click())", append([]string{}, buttons...))
+	p.Do("%s.forEach((name) => ready(name).click())", append([]string{}, buttons...))
 	relay.Kill()
-	p.await("says('via ') && !says(%s)", "via "+relay.Name)
+	p.Await("says('via ') && !says(%s)", "via "+relay.Name)
 }
 
 func TestAHostsMuteOutlivesTheHostsRelay(t *testing.T) {
@@ -40,34 +41,50 @@ func TestAHostsMuteOutlivesTheHostsRelay(t *testing.T) {
 	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
 	hana.noteTexts("people-problem")
 	c.asItsRelayDies(hana, "Mute: Ada")
-	ada.await("says('A host has muted you')")
-	hana.await("button('Allow to unmute: Ada')")
-	hana.expect([]string{""}, "noted")
+	ada.Await("says('A host has muted you')")
+	hana.Await("button('Allow to unmute: Ada')")
+	hana.Expect([]string{""}, "noted")
+}
+
+func TestAHostIsToldWhenNoRelayCanSayWhoLacksAnEnding(t *testing.T) {
+	t.Parallel()
+	open, c := startChromium(t), startLoneRelay(t)
+	hana := c.attend(open, "Hana", token.Host, "east-1")
+	hana.Do(`(() => { // the reply is lost
+		const { send } = WebSocket.prototype;
+		WebSocket.prototype.send = function (text) {
+			if (text.includes("end_meeting")) this.onmessage = null;
+			send.call(this, text);
+		};
+	})()`)
+	hana.press("End the meeting")
+	hana.press("End it for everyone")
+	hana.Await("says('The meeting is over') && says('Some servers may be out of reach')")
 }
 
 func TestWhatIsAskedWithNoRelayIsDoneOrReported(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	hana, ada := c.attend(open, "Hana", token.Host, "east-1"), c.attend(open, "Ada", token.Speaker, "east-1")
-	hana.await("ready('Mute: Ada')")
-	c.process("east-1").Kill()
+	hana.Await("ready('Mute: Ada')")
+	c.Process("east-1").Kill()
 	for _, p := range []*tab{hana, ada} {
-		p.await("says('Reconnecting')")
+		p.Await("says('Reconnecting')")
 	}
 	ada.press("Raise your hand")
-	ada.expect(true, "Boolean(button('Lower your hand'))")
+	ada.Expect(true, "Boolean(button('Lower your hand'))")
 	hana.press("Mute: Ada")
 	hana.press("Move to audience: Ada")
 	hana.press("Done")
-	hana.await("/Mute: Ada.*Try again.*Move to audience: Ada.*Try again/.test(document.body.innerText) && says('Reconnecting…')")
-	hana.screenshot("host-action-failed")
-	if err := c.process("east-1").Start(); err != nil {
+	hana.Await("/Mute: Ada.*Try again.*Move to audience: Ada.*Try again/.test(document.body.innerText) && says('Reconnecting…')")
+	hana.Screenshot("host-action-failed")
+	if err := c.Process("east-1").Start(); err != nil {
 		t.Fatal(err)
 	}
 	hana.press("Host controls")
 	hana.lists("Ada: On stage, hand raised, microphone off", "Hana: Host, microphone off")
-	hana.expect(true, "visible('#people-problem')[0].innerText.includes('Mute: Ada')")
-	ada.expect(true, "Boolean(button('Lower your hand'))")
+	hana.Expect(true, "visible('#people-problem')[0].innerText.includes('Mute: Ada')")
+	ada.Expect(true, "Boolean(button('Lower your hand'))")
 }
 
 func TestStoppingAsTheRelayDiesShowsNoError(t *testing.T) {
@@ -76,11 +93,11 @@ func TestStoppingAsTheRelayDiesShowsNoError(t *testing.T) {
 	gil, ada := c.attend(open, "Gil", token.Audience, "east-1"), c.attend(open, "Ada", token.Speaker, "west-1")
 	ada.press("Unmute")
 	ada.press("Share your screen")
-	gil.await(pageMeeting + ".sources.size === 2")
+	gil.Await(pageMeeting + ".sources.size === 2")
 	ada.noteTexts("notice")
 	c.asItsRelayDies(ada, "Mute", "Stop sharing your screen")
-	ada.expect([]string{}, "noted.filter((words) => !['', 'Connection lost. Reconnecting…'].includes(words))")
-	gil.await(pageMeeting + ".sources.size === 0")
+	ada.Expect([]string{}, "noted.filter((words) => !['', 'Connection lost. Reconnecting…'].includes(words))")
+	gil.Await(pageMeeting + ".sources.size === 0")
 }
 
 func TestAHandKeepsItsPlaceInAFailoverAndDropsOnStage(t *testing.T) {
@@ -101,11 +118,11 @@ func TestAHandKeepsItsPlaceInAFailoverAndDropsOnStage(t *testing.T) {
 	time.Sleep(5 * time.Second) // by when the hosts have forgotten what the dead relay told them
 	hana.lists("Gil"+hand, "Bo"+hand, host)
 
-	gil.do(holdSends)
+	gil.Do(holdSends)
 	c.relayOf(gil).Kill()
-	hana.do(pageMeeting + ".host.setRole('id-Gil', 'speaker')")
-	gil.do("releaseSends()")
-	gil.await("says('You are on stage') && button('Raise your hand')")
+	hana.Do(pageMeeting + ".host.setRole('id-Gil', 'speaker')")
+	gil.Do("releaseSends()")
+	gil.Await("says('You are on stage') && button('Raise your hand')")
 	hana.lists("Bo"+hand, "Gil: On stage, microphone off", host)
 }
 
@@ -113,16 +130,16 @@ func TestALinkOutlivesItsRelay(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startCluster(t)
 	waiting := open.page(c.invitation("Gil", token.Audience, "east-1"))
-	uninvited := open.page(c.url("east-1"))
+	uninvited := open.page(c.URL("east-1"))
 	returning := c.attend(open, "Bo", token.Audience, "east-1")
 	returning.reload()
-	returning.await(inside)
-	c.process("east-1").Kill()
+	returning.Await(inside)
+	c.Process("east-1").Kill()
 	waiting.enter()
-	uninvited.fill("#token", c.token("Ada", token.Audience))
+	uninvited.fill("#token", c.Token("Ada", token.Audience))
 	uninvited.enter()
 
-	returning.await("says('via ') && !says('via east-1')")
+	returning.Await("says('via ') && !says('via east-1')")
 	returning.press("Leave the meeting")
 	returning.press("Join again")
 	returning.enter()
@@ -133,18 +150,18 @@ func TestThePagesHeadCountHoldsThroughACrash(t *testing.T) {
 	open, c := startChromium(t), startRelays(t, "regions: {east: 3}")
 	bo := c.attend(open, "Bo", token.Audience, "east-1")
 	first := c.relayOf(bo)
-	leave := c.seat(meetingName, "Gil", first.Name)
-	bo.await("says('2 people')")
+	leave := c.seat(rig.MeetingName, "Gil", first.Name)
+	bo.Await("says('2 people')")
 	bo.noteTexts("count")
 
 	first.Pause()
 	leave()
 	first.Kill()
-	bo.await("says('via ') && !says(%s)", "via "+first.Name)
+	bo.Await("says('via ') && !says(%s)", "via "+first.Name)
 	time.Sleep(500 * time.Millisecond) // Gil comes back when Bo's new relay has counted Bo alone
 	for _, name := range []string{"Gil", "Ada"} {
-		c.seat(meetingName, name, c.relayOf(bo).Name)
+		c.seat(rig.MeetingName, name, c.relayOf(bo).Name)
 	}
-	bo.await("says('3 people')")
-	bo.expect([]string{"2 people", "3 people"}, "noted")
+	bo.Await("says('3 people')")
+	bo.Expect([]string{"2 people", "3 people"}, "noted")
 }

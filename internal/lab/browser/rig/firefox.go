@@ -1,4 +1,4 @@
-package browsertest
+package rig
 
 import (
 	"bufio"
@@ -20,7 +20,8 @@ import (
 	"github.com/coder/websocket/wsjson"
 )
 
-var firefox = flag.String("firefox", "", "run the tests in this Firefox `program` instead of Chromium")
+// Firefox is the program to test in, if not Chromium.
+var Firefox = flag.String("firefox", "", "run the tests in this Firefox `program` instead of Chromium")
 
 // firefoxPreferences give it a fake camera and microphone, let it work on loopback, and resolve no names.
 // Only a page with a lasting camera permission gets the loopback address.
@@ -63,20 +64,21 @@ func (b *bidi) call(ctx context.Context, method string, params fields) (result b
 	} else if reply.Error != "" {
 		return result, fmt.Errorf("%s: %s: %s", method, reply.Error, reply.Message)
 	}
-	if err = json.Unmarshal(reply.Result, &result); result.ExceptionDetails != nil {
+	err = json.Unmarshal(reply.Result, &result)
+	if result.ExceptionDetails != nil {
 		err = errors.New(result.ExceptionDetails.Text)
 	}
 	return result, err
 }
 
-func startFirefox(t *testing.T) opener {
+func startFirefox(t *testing.T) Opener {
 	profile := t.TempDir()
 	if err := os.WriteFile(filepath.Join(profile, "user.js"), []byte(firefoxPreferences), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	command := exec.Command(*firefox, "--headless", "--no-remote", "--profile", profile, "--remote-debugging-port", "0")
+	command := exec.Command(*Firefox, "--headless", "--no-remote", "--profile", profile, "--remote-debugging-port", "0")
 	command.Env, command.SysProcAttr = append(os.Environ(), "HOME="+profile), &syscall.SysProcAttr{Setpgid: true}
-	output := must(command.StderrPipe())(t)
+	output := Must(command.StderrPipe())(t)
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}
@@ -85,7 +87,7 @@ func startFirefox(t *testing.T) opener {
 		kill()
 		_ = command.Wait()
 	})
-	defer time.AfterFunc(patience, kill).Stop()
+	defer time.AfterFunc(Patience, kill).Stop()
 	var address string
 	for lines := bufio.NewScanner(output); address == "" && lines.Scan(); {
 		_, address, _ = strings.Cut(lines.Text(), "WebDriver BiDi listening on ")
@@ -98,11 +100,11 @@ func startFirefox(t *testing.T) opener {
 	}
 	socket.SetReadLimit(-1)
 	driver := &bidi{socket: socket}
-	must(driver.call(t.Context(), "session.new", fields{"capabilities": fields{}}))(t)
-	return func(url string) *tab {
-		window := must(driver.call(t.Context(), "browsingContext.create", fields{"type": "window"}))(t).Context
-		must(driver.call(t.Context(), "browsingContext.navigate", fields{"context": window, "url": url, "wait": "complete"}))(t)
-		return &tab{t: t, ctx: t.Context(), describe: "document.body.innerText", run: func(ctx context.Context, expression string) (string, error) {
+	Must(driver.call(t.Context(), "session.new", fields{"capabilities": fields{}}))(t)
+	return func(url string) *Tab {
+		window := Must(driver.call(t.Context(), "browsingContext.create", fields{"type": "window"}))(t).Context
+		Must(driver.call(t.Context(), "browsingContext.navigate", fields{"context": window, "url": url, "wait": "complete"}))(t)
+		return &Tab{T: t, Ctx: t.Context(), Describe: "document.body.innerText", run: func(ctx context.Context, expression string) (string, error) {
 			result, err := driver.call(ctx, "script.evaluate", fields{
 				"expression": expression, "target": fields{"context": window}, "awaitPromise": true, "userActivation": true,
 			})

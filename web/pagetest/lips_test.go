@@ -1,4 +1,4 @@
-package browsertest
+package pagetest
 
 import (
 	"os"
@@ -8,15 +8,16 @@ import (
 	"github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
 // prepared opens a page that runs a script before its own, also after a reload.
 func (open opener) prepared(url, script string) *tab {
 	p := open("about:blank")
-	must(chromedp.Call(p.ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script + ";" + helpers}))(p.t)
-	p.act(chromedp.Navigate(url))
-	p.await("button('Join')")
+	rig.Must(chromedp.Call(p.Ctx, page.AddScriptToEvaluateOnNewDocument, page.AddScriptToEvaluateOnNewDocumentParams{Source: script + ";" + helpers}))(p.T)
+	p.Act(chromedp.Navigate(url))
+	p.Await("button('Join')")
 	return p
 }
 
@@ -24,26 +25,26 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 	const mostApart, picturesPerTurn = 80, 50
 	const span = 9 // pictures, judged by their middle one, so that a busy machine may draw a few late
 	open, c := startChromium(t), startCluster(t)
-	script := string(must(os.ReadFile("testdata/lips.js"))(t))
+	script := string(rig.Must(os.ReadFile("testdata/lips.js"))(t))
 	viewer := open.prepared(c.invitation("Viewer", token.Audience, "west-1"), script+"observe()").enter()
-	viewer.do("stopDrawing()")
+	viewer.Do("stopDrawing()")
 	names := []string{"Prompt", "Late picture", "Late sound", "Fourth"} // one more than there are slots for voices
 	var speakers []*tab
 	for i, act := range []string{"perform(0)", "perform(1, 'video', 200)", "perform(2, 'audio', 200)", "perform(3)"} {
 		speakers = append(speakers, open.prepared(c.invitation(names[i], token.Speaker, "east-1"), script+act).enter())
-		speakers[i].do("stopDrawing()")
+		speakers[i].Do("stopDrawing()")
 	}
 	const afterCrash = 5
 	for turn, who := range []int{1, 0, 2, 3, 1, 0, 2} {
 		name, speaker := names[who], speakers[who]
 		if turn == afterCrash {
-			c.process(eval[string](viewer, "(await import('./page/main.js')).meeting.relay.name")).Kill()
+			c.Process(rig.Eval[string](viewer.Tab, "(await import('./page/main.js')).meeting.relay.name")).Kill()
 		}
-		since := eval[float64](viewer, "performance.now()")
-		speaker.do("speak(true)")
-		viewer.await("soundLateBy(%s, %s).length >= %s", who, since, picturesPerTurn)
-		late := eval[[]int](viewer, "soundLateBy(%s, %s)", who, since)
-		speaker.do("speak(false)")
+		since := rig.Eval[float64](viewer.Tab, "performance.now()")
+		speaker.Do("speak(true)")
+		viewer.Await("soundLateBy(%s, %s).length >= %s", who, since, picturesPerTurn)
+		late := rig.Eval[[]int](viewer.Tab, "soundLateBy(%s, %s)", who, since)
+		speaker.Do("speak(false)")
 		t.Logf("%s: the sound is late by %v ms", name, late)
 		for first := range len(late) - span + 1 {
 			if middle := slices.Sorted(slices.Values(late[first : first+span]))[span/2]; max(middle, -middle) > mostApart {

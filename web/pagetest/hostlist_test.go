@@ -1,4 +1,4 @@
-package browsertest
+package pagetest
 
 import (
 	"testing"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
@@ -14,8 +15,8 @@ const rows = "visible('#people-list li').map((row) => row.querySelector('bdi').t
 
 // attend joins with no device on, under a subject that is not the name.
 func (c *cluster) attend(open opener, name string, role token.Role, relay string) *tab {
-	claims := token.Claims{Meeting: meetingName, Subject: "id-" + name, Name: name, Role: role, Expires: time.Now().Add(time.Hour)}
-	p := open.page(c.url(relay) + "/#token=" + must(token.Issue(c.Key, claims))(c.t))
+	claims := token.Claims{Meeting: rig.MeetingName, Subject: "id-" + name, Name: name, Role: role, Expires: time.Now().Add(time.Hour)}
+	p := open.page(c.URL(relay) + "/#token=" + rig.Must(token.Issue(c.Key, claims))(c.T))
 	if role != token.Audience {
 		p.press("Turn camera off")
 		p.press("Mute")
@@ -28,20 +29,20 @@ func (c *cluster) attend(open opener, name string, role token.Role, relay string
 }
 
 func (p *tab) lists(want ...string) {
-	p.t.Helper()
-	p.await(rows+".join('|') === %s.join('|')", want)
+	p.T.Helper()
+	p.Await(rows+".join('|') === %s.join('|')", want)
 }
 
 // clickTwice clicks where a button is, as a mouse does, or with counted unset as two taps do.
 func (p *tab) clickTwice(name string, counted bool) {
-	p.t.Helper()
+	p.T.Helper()
 	at := p.centreOf(name)
 	if counted {
-		p.act(chromedp.MouseClickXY(at[0], at[1]))
+		p.Act(chromedp.MouseClickXY(at[0], at[1]))
 		time.Sleep(600 * time.Millisecond) // a slow one, by which the rows have moved
-		p.act(chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
+		p.Act(chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
 	} else {
-		p.do("[1, 2].forEach(() => document.elementFromPoint(...%s).click())", at)
+		p.Do("[1, 2].forEach(() => document.elementFromPoint(...%s).click())", at)
 	}
 }
 
@@ -53,34 +54,34 @@ func TestEveryHostHasTheSameTrueList(t *testing.T) {
 	gil := c.attend(open, "Gil", token.Audience, "west-2")
 	const host = "Hana: Host, microphone off"
 	hana.lists("Ada: On stage, microphone off", "Bo: On stage, microphone off", host)
-	hana.expect(true, "!says('Allow to unmute') && !button('Remove: Hana')")
+	hana.Expect(true, "!says('Allow to unmute') && !button('Remove: Hana')")
 
 	gil.press("Raise your hand")
 	hana.press("Bring on stage: Gil")
 	hana.press("Mute: Ada")
 	hana.press("Remove: Bo")
-	hana.await("ready('Remove')")
-	hana.screenshot("confirm")
+	hana.Await("ready('Remove')")
+	hana.Screenshot("confirm")
 	hana.press("Remove")
-	bo.await("says('A host has removed you')")
-	gil.await("says('You are on stage')")
+	bo.Await("says('A host has removed you')")
+	gil.Await("says('You are on stage')")
 	gil.press("Leave the meeting")
-	ada.await("says('A host has muted you')")
+	ada.Await("says('A host has muted you')")
 	ada.press("Raise your hand")
 	list := []string{"Ada: On stage, hand raised, muted by a host", host, "Bo: Removed", "Gil: Not in the meeting, may speak"}
 	hana.lists(list...)
-	hana.screenshot("host-list")
+	hana.Screenshot("host-list")
 
 	t.Log("after a reload, and for a second host on a phone")
 	hana.reload()
 	hana.press("Host controls")
 	hana.lists(list...)
 	ivo := c.attend(open, "Ivo", token.Host, "west-3")
-	ivo.act(chromedp.EmulateViewport(340, 600, chromedp.EmulateMobile, chromedp.EmulateScale(2)))
+	ivo.Act(chromedp.EmulateViewport(340, 600, chromedp.EmulateMobile, chromedp.EmulateScale(2)))
 	const second = "Ivo: Host, microphone off"
 	ivo.lists(list[0], host, second, list[2], list[3])
-	ivo.screenshot("host-list-phone")
-	ivo.expect(true, "visible('#people button').every((node) => node.getBoundingClientRect().right <= 340)")
+	ivo.Screenshot("host-list-phone")
+	ivo.Expect(true, "visible('#people button').every((node) => node.getBoundingClientRect().right <= 340)")
 	ivo.press("Let back in: Bo")
 	ivo.press("Allow to unmute: Ada")
 	ivo.press("Move to audience: Gil")
@@ -89,19 +90,19 @@ func TestEveryHostHasTheSameTrueList(t *testing.T) {
 	}
 
 	t.Log("a removal cannot reach one relay")
-	resume := c.process("west-2").Pause()
+	resume := c.Process("west-2").Pause()
 	hana.press("Remove: Ada")
 	hana.press("Remove")
 	hana.lists(host, second, "Ada: Removed")
-	hana.await("says('Not yet in force everywhere')")
-	hana.screenshot("host-list-unconfirmed")
+	hana.Await("says('Not yet in force everywhere')")
+	hana.Screenshot("host-list-unconfirmed")
 	resume()
-	hana.await("!says('Not yet in force everywhere')")
+	hana.Await("!says('Not yet in force everywhere')")
 
-	c.process("west-2").Kill()
+	c.Process("west-2").Kill()
 	hana.press("End the meeting")
 	hana.press("End it for everyone")
-	hana.await("says('The meeting is over') && says('out of reach (west-2)')")
+	hana.Await("says('The meeting is over') && says('out of reach (west-2)')")
 }
 
 func TestADoubleClickDoesNothingDestructive(t *testing.T) {
@@ -109,13 +110,13 @@ func TestADoubleClickDoesNothingDestructive(t *testing.T) {
 	hana := c.attend(open, "Hana", token.Host, "east-1")
 	for _, name := range []string{"Ada", "Bo"} {
 		c.attend(open, name, token.Audience, "west-1").press("Raise your hand")
-		hana.await("button(%s)", "Remove: "+name)
+		hana.Await("button(%s)", "Remove: "+name)
 	}
 	for _, counted := range []bool{true, false} {
 		for _, name := range []string{"Remove: Ada", "End the meeting"} {
 			hana.clickTwice(name, counted)
 			hana.clickTwice("Cancel", counted)
-			hana.await("!visible('#confirm').length && visible('#people').length")
+			hana.Await("!visible('#confirm').length && visible('#people').length")
 		}
 	}
 	const host = "Hana: Host, microphone off"
@@ -124,12 +125,12 @@ func TestADoubleClickDoesNothingDestructive(t *testing.T) {
 	hana.clickTwice("Bring on stage: Ada", true)
 	hana.lists("Bo: In the audience, hand raised", "Ada: On stage, microphone off", host)
 	hana.press("Remove: Bo")
-	hana.do("button('Remove', '#confirm').click()") // too soon to be meant
+	hana.Do("button('Remove', '#confirm').click()") // too soon to be meant
 	hana.clickTwice("Remove", true)
 	hana.lists("Ada: On stage, microphone off", host, "Bo: Removed")
 
 	hana.press("Done")
 	hana.press("Turn camera on")
 	hana.clickTwice("Turn camera off", true)
-	hana.expect(false, "(await import('./page/memory.js')).memory.camera")
+	hana.Expect(false, "(await import('./page/memory.js')).memory.camera")
 }

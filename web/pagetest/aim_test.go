@@ -1,10 +1,11 @@
-package browsertest
+package pagetest
 
 import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
 
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/signal/token"
 )
 
@@ -22,14 +23,14 @@ const aiming = `void Object.assign(window, {
 const listChanged = "says('The list changed as you clicked')"
 
 func (p *tab) centreOf(name string) [2]float64 {
-	p.t.Helper()
-	p.await("ready(%s)", name)
-	p.do(aiming)
-	return eval[[2]float64](p, "centreOf(%s)", name)
+	p.T.Helper()
+	p.Await("ready(%s)", name)
+	p.Do(aiming)
+	return rig.Eval[[2]float64](p.Tab, "centreOf(%s)", name)
 }
 
 // settle waits until the page no longer takes its last change for one that the host may have missed.
-func (p *tab) settle() { p.do("new Promise((resolve) => setTimeout(resolve, 1500))") }
+func (p *tab) settle() { p.Do("new Promise((resolve) => setTimeout(resolve, 1500))") }
 
 func TestAHostsClickDoesWhatItWasAimedAt(t *testing.T) {
 	t.Parallel()
@@ -50,41 +51,41 @@ func TestAHostsClickDoesWhatItWasAimedAt(t *testing.T) {
 	lists(unmuted, unmuted)
 
 	t.Log("one person after another")
-	hana.do("(mouse('click', %s), new Promise((resolve) => setTimeout(() => resolve(mouse('click', %s)), 350)))", hana.centreOf("Mute: Ada"), hana.centreOf("Mute: Bo"))
+	hana.Do("(mouse('click', %s), new Promise((resolve) => setTimeout(() => resolve(mouse('click', %s)), 350)))", hana.centreOf("Mute: Ada"), hana.centreOf("Mute: Bo"))
 	lists(muted, muted)
 	hana.press("Allow to unmute: Ada")
 	hana.press("Allow to unmute: Bo")
 	lists(unmuted, unmuted)
 
 	t.Log("two hosts mute one person, by mouse and by key")
-	hana.do("void (window.clicked = once(() => button('Allow to unmute: Ada'), () => mouse('click', %s)))", hana.centreOf("Mute: Ada"))
+	hana.Do("void (window.clicked = once(() => button('Allow to unmute: Ada'), () => mouse('click', %s)))", hana.centreOf("Mute: Ada"))
 	ivo.press("Mute: Ada")
-	hana.do("clicked")
-	hana.expect(true, listChanged)
-	hana.screenshot("host-list-changed")
-	hana.do("void (window.clicked = once(() => button('Allow to unmute: Bo'), () => button('Allow to unmute: Bo').click()))")
+	hana.Do("clicked")
+	hana.Expect(true, listChanged)
+	hana.Screenshot("host-list-changed")
+	hana.Do("void (window.clicked = once(() => button('Allow to unmute: Bo'), () => button('Allow to unmute: Bo').click()))")
 	ivo.press("Mute: Bo")
-	hana.do("clicked")
+	hana.Do("clicked")
 	hana.settle()
 	lists(muted, muted)
 
 	t.Log("a row comes in above a pointer that has been resting")
 	hana.press("Done")
 	hana.press("Host controls")
-	hana.await("!" + listChanged)
-	hana.do("void (window.clicked = once(() => button('Remove: Gil'), () => mouse('click', %s)))", hana.centreOf("Allow to unmute: Bo"))
+	hana.Await("!" + listChanged)
+	hana.Do("void (window.clicked = once(() => button('Remove: Gil'), () => mouse('click', %s)))", hana.centreOf("Allow to unmute: Bo"))
 	gil.press("Raise your hand")
-	hana.do("clicked")
-	hana.expect(true, listChanged)
+	hana.Do("clicked")
+	hana.Expect(true, listChanged)
 	hana.settle()
 
 	t.Log("a row goes from above a pointer that is at work")
 	at := hana.centreOf("Allow to unmute: Ada")
-	hana.do("void (window.moving = setInterval(() => mouse('pointermove', %[1]s), 100), mouse('pointermove', %[1]s))", at)
+	hana.Do("void (window.moving = setInterval(() => mouse('pointermove', %[1]s), 100), mouse('pointermove', %[1]s))", at)
 	gil.press("Lower your hand")
-	hana.await(pageMeeting + ".host.people.listed.length === 4")
-	hana.screenshot("host-list-held")
-	hana.act(chromedp.MouseClickXY(at[0], at[1]))
-	hana.do("clearInterval(moving)")
+	hana.Await(pageMeeting + ".host.people.listed.length === 4")
+	hana.Screenshot("host-list-held")
+	hana.Act(chromedp.MouseClickXY(at[0], at[1]))
+	hana.Do("clearInterval(moving)")
 	lists(unmuted, muted)
 }

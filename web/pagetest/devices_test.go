@@ -1,4 +1,4 @@
-package browsertest
+package pagetest
 
 import (
 	"testing"
@@ -24,36 +24,34 @@ const slowDevices = `{
 // pageMeeting is the page's Meeting.
 const pageMeeting = "(await import('./page/main.js')).meeting"
 
-func startLoneRelay(t *testing.T) *cluster { return startRelays(t, "regions: {east: 1}") }
-
 func TestADeviceThatIsCancelledWhileItOpensStaysOff(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
 	p := open.prepared(c.invitation("Ada", token.Speaker, "east-1"), slowDevices)
 	staysOff := func(how string) {
 		t.Log(how)
-		p.do("openDevices()")
-		p.expect(0, "liveDevices()")
-		p.expect(true, "Boolean(button('Turn camera on') && button('Unmute'))")
+		p.Do("openDevices()")
+		p.Expect(0, "liveDevices()")
+		p.Expect(true, "Boolean(button('Turn camera on') && button('Unmute'))")
 	}
-	p.await("says('Starting your camera')")
-	p.screenshot("lobby-camera-starting")
-	p.do("visible('.toggles button').forEach((node) => node.click())")
+	p.Await("says('Starting your camera')")
+	p.Screenshot("lobby-camera-starting")
+	p.Do("visible('.toggles button').forEach((node) => node.click())")
 	staysOff("in the lobby, where they start by themselves")
 
 	p.enter()
-	p.do("visible('#camera, #microphone, #screen').forEach((node) => { node.click(); node.click(); })")
+	p.Do("visible('#camera, #microphone, #screen').forEach((node) => { node.click(); node.click(); })")
 	staysOff("by button")
-	p.act(chromedp.KeyEvent("mmvvss"))
+	p.Act(chromedp.KeyEvent("mmvvss"))
 	staysOff("by key")
 	at := p.centreOf("Turn camera on")
-	p.act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
+	p.Act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
 	staysOff("by a double click")
 
-	p.act(chromedp.KeyEvent("vvv"))
-	p.do("openDevices()")
-	p.expect(1, "liveDevices()")
-	p.await(pageMeeting + ".published('camera')?.readyState === 'live' && button('Turn camera off')")
+	p.Act(chromedp.KeyEvent("vvv"))
+	p.Do("openDevices()")
+	p.Expect(1, "liveDevices()")
+	p.Await(pageMeeting + ".published('camera')?.readyState === 'live' && button('Turn camera off')")
 }
 
 // holdSends keeps back what the page sends to relays, until the call of releaseSends.
@@ -66,11 +64,11 @@ const holdSends = `(() => {
 func TestNobodyGoesLiveWithoutBeingOfferedAPreview(t *testing.T) {
 	t.Parallel()
 	open, c := startChromium(t), startLoneRelay(t)
-	p := open.prepared(c.url("east-1"), holdSends)
-	p.do("(() => { const [field] = visible('#token'); field.value = %s; field.oninput(); visible('#join')[0].click(); })()", c.token("Ada", token.Speaker))
-	p.screenshot("lobby-checking")
-	p.do("releaseSends()")
-	p.await("visible('#preview-video')[0]?.videoWidth && button('Join') || " + inside)
-	p.expect(false, "Boolean("+pageMeeting+")")
+	p := open.prepared(c.URL("east-1"), holdSends)
+	p.Do("(() => { const [field] = visible('#token'); field.value = %s; field.oninput(); visible('#join')[0].click(); })()", c.Token("Ada", token.Speaker))
+	p.Screenshot("lobby-checking")
+	p.Do("releaseSends()")
+	p.Await("visible('#preview-video')[0]?.videoWidth && button('Join') || " + inside)
+	p.Expect(false, "Boolean("+pageMeeting+")")
 	p.enter()
 }

@@ -1,4 +1,4 @@
-package browsertest
+package pagetest
 
 import (
 	"strings"
@@ -9,6 +9,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/client"
+	"trunkline/internal/lab/browser/rig"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 )
@@ -16,16 +17,16 @@ import (
 // seat keeps an attendee in a meeting until it leaves or the test ends.
 func (c *cluster) seat(meeting, subject, relay string) (leave func()) {
 	claims := token.Claims{Meeting: meeting, Subject: subject, Role: token.Audience, Expires: time.Now().Add(time.Hour)}
-	config := client.Config{Relays: []string{c.url(relay)}, Token: must(token.Issue(c.Key, claims))(c.t), Slots: 1}
-	watcher := must(relaytest.Watch(c.t.Context(), config))(c.t)
+	config := client.Config{Relays: []string{c.URL(relay)}, Token: rig.Must(token.Issue(c.Key, claims))(c.T), Slots: 1}
+	watcher := rig.Must(relaytest.Watch(c.T.Context(), config))(c.T)
 	leave = sync.OnceFunc(func() { watcher.Close() })
-	c.t.Cleanup(leave)
+	c.T.Cleanup(leave)
 	return leave
 }
 
 func (c *cluster) console(open opener, relay string) *tab {
-	p := openConsole(open, c.url(relay))
-	p.signIn(must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(c.t))
+	p := openConsole(open, c.URL(relay))
+	p.signIn(rig.Must(token.IssueAdmin(c.Key, token.Read, time.Now().Add(time.Hour)))(c.T))
 	return p
 }
 
@@ -36,13 +37,13 @@ func TestTheConsoleKeepsTheChosenMeetingWhileItsRelaysAreDown(t *testing.T) {
 	c.seat("large", "Bo", "east-1")
 	c.seat("small", "Gil", "east-1")
 	p := c.console(open, "east-1")
-	p.await("button('Ada') && says('small (1)')")
+	p.Await("button('Ada') && says('small (1)')")
 	p.fill("#meeting", "small")
 	p.press("Gil")
-	p.await("says('Gil, audience')")
+	p.Await("says('Gil, audience')")
 
 	// A meeting is unlisted between the death of its relay and its clients' return, which is too brief to catch.
-	p.do(`(() => {
+	p.Do(`(() => {
 		const { json } = Response.prototype;
 		window.unlisted = true;
 		Response.prototype.json = async function () {
@@ -50,11 +51,11 @@ func TestTheConsoleKeepsTheChosenMeetingWhileItsRelaysAreDown(t *testing.T) {
 			return unlisted && body.meetings ? { ...body, meetings: body.meetings.filter(({ name }) => name !== "small") } : body;
 		};
 	})()`)
-	p.await("!says('small (1)')")
-	p.expect("small", "visible('#meeting')[0].value")
-	p.do("unlisted = false")
-	p.await("says('small (1)')")
-	p.expect(true, "visible('#meeting')[0].value === 'small' && says('Gil, audience')")
+	p.Await("!says('small (1)')")
+	p.Expect("small", "visible('#meeting')[0].value")
+	p.Do("unlisted = false")
+	p.Await("says('small (1)')")
+	p.Expect(true, "visible('#meeting')[0].value === 'small' && says('Gil, audience')")
 }
 
 func TestTheConsoleShowsNamesThatAPathCannotHold(t *testing.T) {
@@ -67,19 +68,19 @@ func TestTheConsoleShowsNamesThatAPathCannotHold(t *testing.T) {
 	p := c.console(open, "east-1")
 	for _, name := range names {
 		p.press(name)
-		p.await("visible('#attendee b')[0]?.textContent === %s", name)
+		p.Await("visible('#attendee b')[0]?.textContent === %s", name)
 	}
-	p.screenshot("console-dots")
+	p.Screenshot("console-dots")
 }
 
 func TestADoubleClickInTheDemoMakesOneFault(t *testing.T) {
 	p := openConsole(startChromium(t), strings.TrimSuffix(startDemo(t), "/"))
-	p.await("says('of 7')")
-	p.do("void (window.faults = [], window.ask = fetch, window.fetch = (url, how) => how?.method === 'POST' ? (faults.push(url), Promise.resolve(new Response())) : ask(url, how))")
-	p.do("button('Kill relay').scrollIntoView()")
-	p.do(aiming)
-	at := eval[[2]float64](p, "centreOf('Kill relay')")
-	p.act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
-	p.do("[1, 2].forEach(() => button('Squeeze trunk').click())") // two taps
-	p.expect([]string{"../demo/kill", "../demo/squeeze"}, "faults")
+	p.Await("says('of 7')")
+	p.Do("void (window.faults = [], window.ask = fetch, window.fetch = (url, how) => how?.method === 'POST' ? (faults.push(url), Promise.resolve(new Response())) : ask(url, how))")
+	p.Do("button('Kill relay').scrollIntoView()")
+	p.Do(aiming)
+	at := rig.Eval[[2]float64](p.Tab, "centreOf('Kill relay')")
+	p.Act(chromedp.MouseClickXY(at[0], at[1]), chromedp.MouseClickXY(at[0], at[1], chromedp.ClickCount(2)))
+	p.Do("[1, 2].forEach(() => button('Squeeze trunk').click())") // two taps
+	p.Expect([]string{"../demo/kill", "../demo/squeeze"}, "faults")
 }

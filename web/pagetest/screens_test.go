@@ -1,4 +1,4 @@
-package browsertest
+package pagetest
 
 import (
 	"testing"
@@ -15,20 +15,20 @@ func TestTheNewestScreenHasTheStageForANewcomerToo(t *testing.T) {
 	ada, bo := c.attend(open, "Ada", token.Speaker, "east-1"), c.attend(open, "Bo", token.Speaker, "east-2")
 	gil := c.attend(open, "Gil", token.Audience, "west-1")
 	share := func(p *tab, name string) {
-		p.do(smallScreen)
+		p.Do(smallScreen)
 		p.press("Share your screen")
-		gil.await("names('#stage')[0] === %s", name+"’s screen")
+		gil.Await("names('#stage')[0] === %s", name+"’s screen")
 	}
 	stages := func(p *tab, name string) {
 		t.Helper()
-		p.await("names('#pictures').length === 2")
-		p.expect(name+"’s screen", "names('#stage')[0]")
+		p.Await("names('#pictures').length === 2")
+		p.Expect(name+"’s screen", "names('#stage')[0]")
 	}
 	share(ada, "Ada")
 	share(bo, "Bo")
 	stages(c.attend(open, "Jo", token.Audience, "west-2"), "Bo")
 	ada.press("Stop sharing your screen")
-	gil.await("!says('Ada')")
+	gil.Await("!says('Ada')")
 	share(ada, "Ada")
 	stages(c.attend(open, "Kim", token.Audience, "west-3"), "Ada")
 	c.asItsRelayDies(bo) // which makes the older screen no newer
@@ -44,15 +44,15 @@ func TestNobodyIsToldOfASpotlightThatAScreenHides(t *testing.T) {
 	ada.press("Turn camera on")
 	hana.press("Spotlight: Ada")
 	const shown = "says('You are in the spotlight, for everybody')"
-	ada.await(shown)
-	bo.do(smallScreen)
+	ada.Await(shown)
+	bo.Do(smallScreen)
 	bo.press("Share your screen")
 	for _, p := range []*tab{ada, hana} {
-		p.await("names('#stage')[0] === 'Bo’s screen'")
+		p.Await("names('#stage')[0] === 'Bo’s screen'")
 	}
-	ada.expect(true, "!"+shown+" && says('spotlight')")
-	hana.expect(true, "says('in the spotlight after the shared screen')")
-	ada.screenshot("spotlight-behind-screen")
+	ada.Expect(true, "!"+shown+" && says('spotlight')")
+	hana.Expect(true, "says('in the spotlight after the shared screen')")
+	ada.Screenshot("spotlight-behind-screen")
 	bo.press("Stop sharing your screen")
-	ada.await(shown)
+	ada.Await(shown)
 }

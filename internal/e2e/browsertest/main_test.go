@@ -1,0 +1,9 @@
+package browsertest
+
+import (
+	"testing"
+
+	"trunkline/internal/lab/browser/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
