@@ -7,7 +7,7 @@
 **Cause.** Ten base layers moved together onto a trunk that could just carry them. Their live packets went ahead of their own replays, without which they could not be decoded.
 The rest of a replay was dropped after 700 ms in the queue. A keyframe had begun to come, so the next was asked for late.
 
-**Fix.** A base layer's replay yields only to live packets that were queued within 250 ms of it. A replay is dropped at 700 ms, so it cannot have a live packet dropped by itself.
+**Fix.** A base layer's replay yields only to live packets that were queued within 250 ms of it.
 
 **Tests.** `TestABaseLayersReplayCrossesAFullTrunk`, and that scenario in `TestRegressionsHoldOnOtherSeeds`. None of 121 seeds fails.
 

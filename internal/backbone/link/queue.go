@@ -28,6 +28,8 @@ const (
 const (
 	// A packet that has waited this long is no use to anybody.
 	maxQueueWait = 700 * time.Millisecond
+	// A base layer's packet waits longer. Its loss would draw a keyframe, which can take a thin trunk half a second and so cause the next loss.
+	maxBaseWait = 1200 * time.Millisecond
 	// A base layer's replay yields only to live packets that came within replayYields of it. On a full trunk it would
 	// otherwise wait until it is dropped, and its stream's live packets would cross for nothing.
 	replayYields = 250 * time.Millisecond
@@ -56,6 +58,13 @@ func classOf(header *wire.MediaHeader) class {
 		return classSpeaker
 	}
 	return classOther
+}
+
+func (c class) maxWait() time.Duration {
+	if c == classBase || c == classBaseReplay {
+		return maxBaseWait
+	}
+	return maxQueueWait
 }
 
 // queued is a media packet, or else a row of parity over repair.
@@ -157,7 +166,7 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.guard.forgo()
 		}
 		switch {
-		case waited > maxQueueWait || l.header.Late > wire.MaxLate:
+		case waited > classOf(&item.header).maxWait() || l.header.Late > wire.MaxLate:
 		case item.repair != run{} && waited > repairWait:
 		case item.repair != run{}:
 			l.sendParity(now, item.repair, 0)

@@ -1,0 +1,14 @@
+# On a thin trunk, large keyframes kept a base layer from playing
+
+**Found by.** The simulator's sweep: 7 of 2,500 `-thin` seeds failed, all with keyframes of twelve frames on a trunk of 300 to 450 kbps.
+
+**Cause.** Such a keyframe holds the trunk for half a second. With a replay behind it, base packets waited 700 ms and were dropped. The gap drew another keyframe, and so on each second.
+
+**Fix.** A base layer's packets may wait 1.2 s, which still plays.
+
+**Tests.** The regressions `base-packets-expire-on-a-thin-trunk-…`. Eight such scenarios, on 30 seeds each, failed 58 times before and 26 after. A wait of 1 s gave 29, and 1.5 s gave 27.
+
+**Cost.** On a trunk that base layers fill, they can be half a second later than before.
+
+**Still open.** Where a trunk has room for one or two of several base layers, each change of speaker swaps them, and the next comes before the keyframe has crossed.
+`open/speakers-swap-on-a-thin-trunk.yaml` shows it.
