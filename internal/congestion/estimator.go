@@ -147,7 +147,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)
 	}
 	e.heedQueue(now, queued)
-	e.heedLoss(now, report.lost > 0)
+	e.heedLoss(now, report)
 	e.heedDelay(now)
 	e.followSurvey(now)
 	return e.Budget() != before

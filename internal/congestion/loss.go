@@ -16,6 +16,8 @@ const (
 	lossSpan = 60 * millisecond
 	// On a last mile so do cutPackets at the end of a burst, since a policer may drop nothing else until the next keyframe.
 	cutPackets = 6
+	// On a trunk that usually loses under cleanLoss, cleanLosses do that are heavyLoss of one report.
+	cleanLoss, cleanLosses = 0.005, 2
 	// heavyLoss is well above any random loss that a usable link has. Under half of it, twice as many runs are needed.
 	heavyLoss = 0.25
 	// A dense stream has more chances, so it needs one more run for each runRate of it.
@@ -43,7 +45,7 @@ type loss struct {
 	first, last int64   // the losses since runs was zero
 	excuse      float64 // beyond leastExcuse, at excusedAt
 	excusedAt   mono.Time
-	cut         bool // the latest report has shown a burst cut off
+	cut         bool // the latest report has shown what may be a burst cut off
 }
 
 // Loss is the smoothed share of packets lost for other reasons than congestion.
@@ -142,14 +144,17 @@ func (e *Estimator) doubtLosses(now mono.Time, guess, pace units.Rate) {
 }
 
 // heedLoss doubts a link that loses more than is excused. One that stands by, or is crowded, would measure what others leave over.
-func (e *Estimator) heedLoss(now mono.Time, lostAny bool) {
+func (e *Estimator) heedLoss(now mono.Time, report report) {
 	l, h := &e.loss, &e.history
 	enough := lossRuns - 1 + leastExcuse + float64(e.demand.Used/runRate)
-	if lostAny || l.runs > 0 {
+	if report.lost > 0 || l.runs > 0 {
 		l.count(h, l.excused(now), 2*enough)
 	}
 	l.next = max(l.next, h.newest+1)
-	cut := l.cut && !e.trunk.surveyed && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
+	if e.trunk.surveyed {
+		l.cut = report.lost >= cleanLosses && float64(report.lost) >= heavyLoss*float64(report.lost+report.arrived) && l.usual < cleanLoss
+	}
+	cut := l.cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
 	l.cut = false
 	if l.runs < enough && !cut || l.last < h.oldest || e.search.cause > slowPackets || e.demand.Full == 0 || e.Crowded() {
 		return
