@@ -52,7 +52,7 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 	case end < last:
 		e.readTail(&t, first, end, last)
 		if head.spaced && head.least.Times(apart*apart) > t.most {
-			t.shared = t.outcome == overflowed && (t.waited >= shallowQueue || e.Climbing()) ||
+			t.shared = t.outcome == overflowed && (t.waited >= shallowQueue && head.steps >= leastSteps || e.Climbing()) ||
 				(t.outcome == overflowed || t.outcome == thinned || t.outcome == starved) && !e.trunk.surveyed && e.tailSpills(end+1, last, head.least)
 		}
 	case t.outcome == spread:
