@@ -28,3 +28,5 @@ Taking two quick spills for a download was better beside one, but held a line th
 **Still open.** `open/download-at-a-join.yaml` shows it. A flow in slow start fills any queue within a few round trips, and the relay has no sign before that.
 What is left is mostly that first overflow, in a connection's second second. Lines of 2 to 4.5 Mbps with queues of 30 to 60 ms are the worst: 6% break `base_last`, and 5% `resume_3s`.
 A flow there keeps the queue from ever emptying, so the least delay hides the wait, and the line looks like a policer.
+
+**A fault of the fix.** A probe of over 512 packets that overflowed a 25 Mbps line by itself passed for a download, since only so many counted as the relay's own. `TestRandomLossLowersNobody` caught that.

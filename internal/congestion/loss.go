@@ -175,6 +175,9 @@ func (e *Estimator) heedLoss(now mono.Time, report report) {
 	default:
 		passage.rate = h.fullRate(first, l.last)
 	}
+	if passage.rate == units.Unlimited && e.InDoubt() { // the search that slow packets have begun has a better guess
+		return
+	}
 	// A bucket that is smaller than a frame passes less of bursts than its rate.
 	rate := min(max(passage.rate, minCapacity), e.usable(), max(e.demand.Used.Times(wideRoom), holdRate))
 	e.doubtLosses(now, min(max(rate, e.demand.Used.Times(0.75)), 2*rate), rate.Times(shallowShare))

@@ -20,8 +20,8 @@ const (
 	// Higher layers wait for spillHold after a spill. Another, between spillSpan and spillMemory later, shows a crowd.
 	spillHold   = 1100 * time.Millisecond
 	spillMemory = 2 * crowdMemory
-	// mostAhead bounds the packets that one is taken to have waited for, and so the work that a report can cause.
-	mostAhead = 512
+	// Behind more than mostAhead packets of ours, any wait is taken for our own. That bounds the work that a report can cause.
+	mostAhead = 1024
 )
 
 type spill struct {
@@ -101,7 +101,10 @@ func (e *Estimator) tailSpills(first, last int64, rate units.Rate) bool {
 func (e *Estimator) othersWait(index, queuedFrom int64, rate units.Rate) micros {
 	h, own := &e.history, micros(0)
 	last := h.at(index)
-	for i, bytes := index, 0; i >= max(h.oldest, index-mostAhead) && last.sent-h.at(i).sent < windowSpan; i-- {
+	for i, bytes := index, 0; i >= h.oldest && last.sent-h.at(i).sent < windowSpan; i-- {
+		if index-i > mostAhead {
+			return 0
+		}
 		if packet := h.at(i); packet.fate != lost || i >= queuedFrom {
 			bytes += int(packet.bytes)
 			own = max(own, microsOf(rate.Time(bytes))-(last.sent-packet.sent))
