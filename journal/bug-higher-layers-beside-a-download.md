@@ -13,11 +13,11 @@ We drew one last mile to a run, with a CUBIC or Reno flow that begins at the joi
 
 | | Before | After |
 |---|---|---|
-| Drawn lines of 2.5 to 40 Mbps that break `base_last`, after the download's first second | 45 of 300 | 10 of 300 |
+| Drawn lines of 2.5 to 40 Mbps that break `base_last`, after the download's first second | 45 of 300 | 7 of 300 |
 | The outside check's `lines-bulk`, seed 2801, on real processes: `base_last` | 26 | 5 |
 | The same: `resume_3s` | 3 | 0 |
 
-**Tests.** The regression `download-fills-a-shallow-queue` failed on 24 of 24 seeds, and now on 2. `TestDrawnLines` allows a third of the overflows and a tenth of the shedding that it did.
+**Tests.** The regression `download-fills-a-shallow-queue` has eight such lines. It failed on 24 of 24 seeds, and now fails on 12 of 72. `TestDrawnLines` allows a third of the overflows and a tenth of the shedding that it did.
 Its bound on the share of such a line that is used went from 0.5 to 0.45, since base layers alone now come to just under 0.5.
 
 **Cost.** Beside a download the stage is on its base layer throughout. On 300 drawn lines each with random loss, with outages or stalls, and with policers, the asked-layer share moved by 0.0001 at most.
@@ -30,3 +30,5 @@ What is left is mostly that first overflow, in a connection's second second. Lin
 A flow there keeps the queue from ever emptying, so the least delay hides the wait, and the line looks like a policer.
 
 **A fault of the fix.** A probe of over 512 packets that overflowed a 25 Mbps line by itself passed for a download, since only so many counted as the relay's own. `TestRandomLossLowersNobody` caught that.
+The same mistake had caught real downloads at a join, and without it that regression failed on 25 of 72 seeds.
+So heavy loss in a line's first 2 s now stops higher layers too, each stair prolongs that, and any climb after a spill counts as a download.

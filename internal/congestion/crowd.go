@@ -58,12 +58,15 @@ func (c *crowd) add(now mono.Time, delay, jitter micros) bool {
 func (e *Estimator) heedClimb(now mono.Time) {
 	c, height := &e.crowd, standingQueue
 	c.climbingUntil = now.Add(crowdMemory)
-	if e.holds >= shallowQueue || e.capacity != 0 || e.bursts.spread {
+	switch {
+	case e.spill.at != 0 && now.Sub(e.spill.at) < crowdMemory && !e.demand.ShedBase: // this is the second sign
+		height = 0
+	case e.holds >= shallowQueue || e.capacity != 0 || e.bursts.spread:
 		height = shallowClimb
 	}
 	if e.Crowded() { // the download goes on
 		c.crowdedUntil = c.climbingUntil
-	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+2*e.jitter.mean && e.hasSpare(&w, w.delivered.rate()) {
+	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+e.jitter.mean && e.hasSpare(&w, w.delivered.rate()) {
 		e.yield(now)
 	}
 }

@@ -17,9 +17,10 @@ const (
 	spillExcuse  = 0.015
 	// leastWait is the shortest wait that is taken for others' traffic.
 	leastWait = 6 * millisecond
-	// Higher layers wait for spillHold after a spill. Another, between spillSpan and spillMemory later, shows a crowd.
+	// Higher layers wait for spillHold after a spill, and after each stair that follows it. Another, between spillSpan and spillMemory later, shows a crowd.
 	spillHold   = 1100 * time.Millisecond
 	spillMemory = 2 * crowdMemory
+	newFor      = 2 * time.Second
 	// Behind more than mostAhead packets of ours, any wait is taken for our own. That bounds the work that a report can cause.
 	mostAhead = 1024
 )
@@ -29,12 +30,17 @@ type spill struct {
 	losses     int
 	lossAt, at mono.Time
 	basesUntil mono.Time
+	newUntil   mono.Time
 }
 
 // heedSpill takes the least wait of a report.
 func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 	s, h := &e.spill, &e.history
 	first := max(s.next, h.oldest)
+	s.newUntil = cmp.Or(s.newUntil, now.Add(newFor))
+	if e.crowd.stairAt == now && now < s.basesUntil {
+		s.basesUntil = now.Add(spillHold)
+	}
 	s.next = max(s.next, h.newest+1)
 	if !lostAny || least < max(leastWait, 3*e.jitter.mean/2) {
 		return
@@ -49,14 +55,16 @@ func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 		return
 	}
 	s.losses = 0
-	if w := h.window(); w.together.count >= fewPairs && w.delivered.rate() > w.together.rate().Times(apart*apart) {
+	w := h.window()
+	if w.together.count >= fewPairs && w.delivered.rate() > w.together.rate().Times(apart*apart) {
 		return // our own packets keep the line busy
 	}
 	s.next = h.next // those in flight left before it was known
 	switch since := now.Sub(s.at); {
 	case s.at == 0 || since > spillMemory:
 		s.at = now
-		if e.capacity != 0 { // or else a keyframe may only have met the line's limit
+		// On a line that has shown no limit a keyframe may only have met it. A new line gets no benefit of that doubt.
+		if e.capacity != 0 || now < s.newUntil && float64(w.lost) > heavyLoss/2*float64(w.offered.count) {
 			s.basesUntil = now.Add(spillHold)
 		}
 	case since < spillSpan:
