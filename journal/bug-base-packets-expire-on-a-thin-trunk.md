@@ -5,8 +5,10 @@
 **Cause.** Such a keyframe holds the trunk for half a second. With a replay behind it, base packets waited 700 ms and were dropped. The gap drew another keyframe, and so on each second.
 
 **Fix.** A base layer's packets may wait 1.2 s, which still plays.
+A layer that only just fitted was also shed again at once, because its first keyframe raised its measured rate. On a scant trunk it now stays up to a tenth over the budget.
 
 **Tests.** The regressions `base-packets-expire-on-a-thin-trunk-…`. Eight such scenarios, on 30 seeds each, failed 58 times before and 26 after. A wait of 1 s gave 29, and 1.5 s gave 27.
+On 24 seeds each, that tenth took 19 failures to 11; a fifth did no better.
 
 **Cost.** On a trunk that base layers fill, they can be half a second later than before.
 

@@ -13,4 +13,4 @@
 **Not kept.** Any two losses in a report: on a dense trunk chance gives those, and the false alarms then hid a real policer for 12 s.
 Halving the pace during the doubt gave 75, and shedding higher layers a fifth fewer. Both would cost every viewer behind the trunk at each false alarm.
 
-**A fault of the fix.** Such a doubt has no rate to give, yet it took the place of one from slow packets, and raised the pace from 300 kbps to 2 Mbps. The regression `load-rises-while-a-train-is-on-its-way-7450` caught that.
+**A fault of the fix.** Such a doubt has no rate to give, yet it took the place of one from slow packets, and raised the pace from 300 kbps to 2 Mbps. The regression `load-rises-while-a-train-is-on-its-way-7450` caught that. The new rule now also leaves a trunk alone whose packets have waited.

@@ -152,7 +152,8 @@ func (e *Estimator) heedLoss(now mono.Time, report report) {
 	}
 	l.next = max(l.next, h.newest+1)
 	if e.trunk.surveyed {
-		l.cut = report.lost >= cleanLosses && float64(report.lost) >= heavyLoss*float64(report.lost+report.arrived) && l.usual < cleanLoss
+		l.cut = report.lost >= cleanLosses && float64(report.lost) >= heavyLoss*float64(report.lost+report.arrived) && l.usual < cleanLoss &&
+			report.fastest.delay-e.baseline.delay < shallowQueue // a queue gives a better rate by itself
 	}
 	cut := l.cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
 	l.cut = false

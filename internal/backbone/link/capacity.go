@@ -29,8 +29,10 @@ const (
 	// spareRoom holds a new speaker's layers.
 	spareRoom = 3 * units.Mbps
 	// A thin trunk is scant with less than scantRoom times its voices and base layers. Voices then go without parity and
-	// repair of their own, which cost half as much again, and a base layer starts as soon as it could stay.
+	// repair of their own, which cost half as much again, and a base layer starts as soon as it fits.
 	scantRoom = 1.5
+	// It then stays up to scantKeep times that, since its own first keyframe raises its measured rate.
+	scantKeep = 1.1
 	// A report of heavyLosses or more, and a quarter of its packets, may itself be lost to a full queue.
 	// The next reportRepeats say its last repeatedArrivals again.
 	heavyLosses, reportRepeats, repeatedArrivals = 4, 3, 64
@@ -149,7 +151,7 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	cost, budget := l.overhead(), l.budget()
 	l.guard.scant = l.outbox.thin && budget.Keep < baseRate(wants).Times(scantRoom)
 	if l.guard.scant {
-		budget.Raise = budget.Keep
+		budget = congestion.Budget{Raise: budget.Keep, Keep: budget.Keep.Times(scantKeep), Reserve: 1 - (1-budget.Reserve)/scantKeep}
 	}
 	for i := range wants {
 		if wants[i].Audio && l.guard.scant { // a voice's rate has its headers already
