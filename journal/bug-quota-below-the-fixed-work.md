@@ -1,16 +1,24 @@
 # A quota that is below a relay's fixed work still breaks deadlines
 
-**Found by.** The review of the release at cb3363e.
-
 This is open.
 
+**Found by.** The review of the release at cb3363e, and the simulator's sweep.
+
 **How it shows.** Under a quota of about a quarter of the usual CPU or less, a notice or an answer comes after 3 s, a resume gets `no_quorum`, or a second holds a higher layer and lacks a base layer.
-So it does when a crash sends clients to a relay whose quota fitted it while it was nearly empty.
+So it does when a crash sends clients to a relay whose quota fitted it while it was nearly empty. Of 388 harsh seeds with a quota under 35%, 52 failed.
 
 **Cause.** Reading links, senders and pings takes the whole quota. One turn then lasts several periods, and a resume needs several turns on each of several relays.
 Media that was handed over before a stop leaves after it. A listener whose speaker's relay is starved gets no notice, since its own relay cannot tell that from silence.
 
-**Tried.** [Notices and answers now go first](bug-no-notice-under-a-deep-quota.md), which halved the failing seeds. Longer slices for signalling starved the links instead.
-Not tried: telling senders to ping less or to send only base layers, and a notice from a starved home to its microphones' listeners.
+| Tried | Result |
+|---|---|
+| [Notices and answers go first](bug-no-notice-under-a-deep-quota.md) | It halved the failing seeds. Kept. |
+| [Trees go round such a relay](bug-a-starved-gateway-keeps-its-trees.md) | It spares the other regions. Kept. |
+| A stop counts towards the lateness at which viewers are given up | 58 of 388 became 54. Kept. |
+| Longer slices for signalling | They starved the links instead. |
+| Slices that shrink with the quota, in the model only | 45 of 190 became 39. A real visit cannot be cut so short. |
+| An overloaded relay's `pong` has clients probe it once a second, since probes were 45% of its work | 52 of 388 before and after. |
 
-**Test.** `TestOpenBugs`, with the rows of `internal/lab/sim/testdata/open/bug-quota-below-the-fixed-work.txt`.
+Not tried: telling senders to send only base layers, and a notice from a starved home to its microphones' listeners.
+
+**Test.** `TestOpenBugs`, with the scenarios that `internal/lab/sim/testdata/open/bug-quota-below-the-fixed-work.txt` names.
