@@ -111,6 +111,7 @@ func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Ti
 		s.afforded, s.trickles = ration.Layers, false
 		switch {
 		case rank < ration.Pictures:
+		case s.frameAt == 0 && c.movedBesideHigher(now):
 		case s.playing == noLayer || c.shard.shed >= shedding.SomeViewers || !lowering && !switching:
 			s.afforded, c.mile.shedAt = 0, now
 		default:
@@ -118,6 +119,12 @@ func (c *Client) afford(now mono.Time, ration shedding.Ration) (higherAt mono.Ti
 		}
 	}
 	return higherAt
+}
+
+// movedBesideHigher reports whether the client has just come from another relay, and higher layers have been sent since.
+// Its tiles have stood from before the relay gave those up, so each is given a picture before it is stopped.
+func (c *Client) movedBesideHigher(now mono.Time) bool {
+	return c.arrivedAt != 0 && c.shard.higherAt >= c.arrivedAt && now.Sub(c.arrivedAt) < basesFirstSpan && c.shard.shed < shedding.SomeViewers
 }
 
 // thinsFor reports whether the slot at a rank is to have a lower frame rate for want of CPU.

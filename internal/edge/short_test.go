@@ -99,3 +99,28 @@ func TestNoTileStopsWhileAnotherViewerGetsAHigherLayer(t *testing.T) {
 		t.Errorf("the high layer went on for %v, and the tile for %v", higher, tile)
 	}
 }
+
+func TestADisplacedViewersTileIsNotWithheldBesideAHigherLayer(t *testing.T) {
+	const onlyStages = 0.4
+	w := newWorld(t)
+	speaker := w.addCamera(1, 1)
+	w.addCamera(2, 1)
+	w.addCamera(3, 1)
+	w.run(1500 * ms)
+	w.addViewer(viewerSession(1), netem.Shape{}).watch(1)
+	w.run(4 * time.Second)
+	speaker.deaf = true
+	w.shard.Shed(w.now, onlyStages)
+	session, start := viewerSession(2), w.now
+	session.Resumed = true
+	moved := w.addViewer(session, netem.Shape{})
+	moved.watch(2, 3)
+	w.run(3 * time.Second)
+	if len(moved.frames(3, start)) == 0 {
+		t.Error("its tile never played")
+	}
+	later := w.now
+	if w.run(time.Second); len(moved.frames(3, later)) > 0 {
+		t.Error("its tile was not given up afterwards")
+	}
+}
