@@ -12,8 +12,9 @@
 
 **Tests.** `TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne`, `TestTwoKeepersOfThreeThatStartTogetherBothCatchUp`.
 
-**Cost.** In a cluster of three with one down, a second that restarts admits nobody and is not ready, until the first is back or has left the file. The third serves meanwhile.
+**Cost.** In a cluster of three with one down, a second that restarts admits nobody and is not ready, until the first is back or has left the file. The third serves meanwhile, and [can make rulings](bug-a-restart-stops-all-rulings.md).
 So it is with two of five down. Where another region is in reach, it waits 0.7 s.
+The third cannot vouch for it, even after a drain: it cannot tell that the other two were down, and not ruling behind a cut.
 
 **Open.** If the stale keeper restarts too, the two start from their disks. `TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne` shows it.
 They see just what two sound relays see after a power cut with the third still down, and waiting for it would shut everybody out.

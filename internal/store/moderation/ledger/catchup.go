@@ -78,8 +78,7 @@ func (n *Node) wordFor(now mono.Time, relay cluster.RelayID) word {
 	return says
 }
 
-// caughtUp reports whether the relay has, since it started. Until then it writes nothing to its
-// disk, so that a restart finds the same Past.
+// caughtUp reports whether the relay has, since it started.
 func (n *Node) caughtUp() bool { return n.start.past == caughtUp }
 
 // Current reports whether the relay can take joins: it has caught up, or has its own disk and will within reachWait.

@@ -80,10 +80,11 @@ func (n *Node) rewrite() {
 	n.disk.owe(receipt{to: n.config.Self})
 }
 
+// commit leaves a log that is Lost or Blank as it is until the relay has caught up, so that a restart finds the same Past.
 func (n *Node) commit(now mono.Time) mono.Time {
 	d := &n.disk
 	switch {
-	case d.busy || !n.caughtUp() || len(d.unsaved)+len(d.owed) == 0:
+	case d.busy || n.start.past < Kept || len(d.unsaved)+len(d.owed) == 0:
 		return mono.Never
 	case now < d.retryAt:
 		return d.retryAt
@@ -91,7 +92,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	commit := quorum.Commit{Data: d.unsaved, Snapshot: d.room <= 0}
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
-		commit.Data = appendShelves(nil, n.current)
+		commit.Data = appendShelves(nil, n.word().of)
 		for _, l := range n.book.lines {
 			if n.held.has(l.shelf) {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)

@@ -74,3 +74,24 @@ func TestTwoKeepersOfThreeThatStartTogetherBothCatchUp(t *testing.T) {
 		}
 	}
 }
+
+// The restarted keeper cannot catch up, but its disk is the second that the third relay's rulings need.
+func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
+	w, q := newWorld(t, 1, 1, 3), removal("ada")
+	w.within(5*time.Second, "the first start", w.allCurrent)
+	w.wait(2 * companySpan)
+	issuer, restarted, down := w.relays[0], w.relays[1], w.relays[2]
+	down.node = nil
+	w.start(restarted)
+	w.wait(time.Second)
+	if err := w.rule(issuer, q, true); err != nil {
+		t.Fatal(err)
+	}
+	if restarted.node.Current() || restarted.node.Knows(w.now, q.Meeting) {
+		t.Error("it admits people on the word of one keeper")
+	}
+	w.stopAll()
+	w.start(restarted)
+	w.start(down)
+	watchAdmissions(w, q, []*relay{restarted, down})
+}
