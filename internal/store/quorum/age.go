@@ -3,6 +3,7 @@ package quorum
 import (
 	"time"
 
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -57,12 +58,28 @@ func (n *Node) mustWait(now mono.Time, p *peer, h *header) bool {
 	}
 	waits := false
 	for cell := range n.loaded {
-		if cell.has(p.id) {
+		if cell.has(p.id) && !n.doesWithout(&cell, p.id) {
 			return false
 		}
-		waits = waits || !n.recovered(&cell) && !n.depleted(&cell)
+		givenUp := n.doesWithout(&cell, n.config.Self) && now.Sub(n.started) >= quietSpan
+		waits = waits || !n.recovered(&cell) && !n.depleted(&cell) && !givenUp
 	}
 	return waits
+}
+
+// doesWithout reports whether a member has been moved to another region than the rest of a cell, who can recover
+// among themselves. It then need not wait for them, since they do not follow its age until they have.
+func (n *Node) doesWithout(cell *Cell, moved cluster.RelayID) bool {
+	relay, found := n.config.Layout.Find(moved)
+	together := map[int]int{}
+	for _, member := range cell.Members() {
+		if other, stays := n.config.Layout.Find(member); found && stays && other.Region != relay.Region {
+			if together[other.Region]++; together[other.Region] > cell.mergeSources() {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // followAge leaps to a fellow member's age, if that is ahead.

@@ -1,0 +1,16 @@
+# A relay that was moved out of a dead region refused joins for two minutes
+
+**Found by.** A tester of the operator's tools. It came with [the fix for reloads that expired sessions](bug-a-reload-expires-sessions.md).
+
+**Showed.** One relay of a region of four was moved to an older region while the other three were down. It gave `no_quorum` for 120 s, though its new cell was up.
+
+**Cause.** It ignored its older fellows while it waited for the cell on its disk. Had it leapt to their age, that cell would have followed on its return, and expired its sessions.
+
+**Fix.** If the rest of that cell can recover without the moved relay, it waits only a second. They in turn ignore its age until they have recovered.
+That also keeps their sessions if they return after the two minutes, when they used to expire.
+
+**Tests.** `TestARelayThatIsMovedOutOfADeadRegionIsReady`, `TestARegionKeepsItsSessionsThoughARelayWasMovedOutWhileItWasDown`.
+
+**Open.** A cell of three cannot recover without all its members, so a relay that is moved out of one still waits. `TestARelayThatIsMovedOutOfADeadRegionOfThreeIsReady` shows it.
+So does one of four or five that loses two relays to a move. Not waiting would end that cell's sessions, which is worse. They do end if the cell returns after the wait, and is younger by more than their leases.
+A fix needs the moved relay to keep two ages.
