@@ -1,6 +1,9 @@
 package quorum
 
 import (
+	"slices"
+
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -24,6 +27,8 @@ type merge struct {
 	partial bool   // the peer was, at some page
 	begun   bool   // a page has come
 }
+
+func (m *merge) done() bool { return m != nil && len(m.lanes) == 0 }
 
 type lane struct {
 	next  Key
@@ -68,14 +73,22 @@ func (n *Node) hurryMerge(now mono.Time, p *peer) {
 	n.driveBy(now)
 }
 
+// recovered takes a member that has left the cluster for a lost disk: the rest is all that there is to hear.
 func (n *Node) recovered(cell *Cell) bool {
 	merged := 0
 	for _, member := range cell.Members() {
-		if merge := n.peerByID[member].merge; merge != nil && len(merge.lanes) == 0 {
+		if n.peerByID[member].merge.done() {
 			merged++
 		}
 	}
-	return merged >= n.sourcesNeeded(cell)
+	return merged >= n.sourcesNeeded(cell) || merged+1 >= cell.majority() && n.mergedAllThatStay(cell)
+}
+
+func (n *Node) mergedAllThatStay(cell *Cell) bool {
+	return !slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool {
+		_, stays := n.config.Layout.Find(member)
+		return stays && member != n.config.Self && !n.peerByID[member].merge.done()
+	})
 }
 
 // Recovered reports whether all that every fellow member holds has been merged and saved.
