@@ -87,7 +87,7 @@ func overrules(in signalling.Input) bool { return slices.Contains(overruling, in
 // receive passes a message on, unless it has to wait for release. A ping waits for nothing.
 func (k *socket) receive(now mono.Time, in signalling.Input) {
 	if in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || overrules(in)) {
-		k.ahead = append(k.ahead, in)
+		k.ahead = append(k.ahead, heldInput{in, now})
 		return
 	}
 	k.conn.Receive(now, in)
@@ -109,17 +109,17 @@ func (k *socket) readAhead(now mono.Time) (taken int, err error) {
 func (k *socket) release(now mono.Time, gone bool) {
 	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
 		switch in := k.ahead[0]; {
-		case !overrules(in):
-			k.conn.Receive(now, in)
+		case !overrules(in.Input):
+			k.conn.Receive(now, in.Input)
 		case gone:
 		case mono.Now() >= k.server.stops.freshUntil(), k.challenge.failed(now), len(k.ahead) > k.server.maxHeld():
 			k.conn.ReceiveStale(now)
 			gone = true
-		case k.challenge.passed == 0 && k.server.challenges(now, in):
+		case k.challenge.passed == 0:
 			k.sendChallenge(now)
 			return
 		default:
-			k.conn.Receive(now, in)
+			k.conn.Receive(now, in.dated(now))
 		}
 		k.challenge.passed = max(0, k.challenge.passed-1)
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"strconv"
 	"time"
 
@@ -14,12 +15,8 @@ import (
 // When a cut heals, TCP repeats an old request alone, and its hang-up a round trip later. So the relay answers such a
 // request with a WebSocket ping, and acts on the pong. A client that has hung up sends none.
 
-const (
-	// pongWait is how long a request waits for that.
-	pongWait = 2300 * time.Millisecond
-	// doubtSpan is how long after the relay was stranded a claim to the floor is challenged too. By then it has heard of every move.
-	doubtSpan = 10 * time.Second
-)
+// pongWait is how long a request waits for that.
+const pongWait = 2300 * time.Millisecond
 
 // challenge counts in a socket's messages that are read and not yet acted on.
 type challenge struct {
@@ -29,17 +26,18 @@ type challenge struct {
 	repeated      bool
 }
 
-// challenges spares a claim to the floor the round trip while all is well, since every change of speaker would pay it.
-func (s *Server) challenges(now mono.Time, in signalling.Input) bool {
-	return in.Message.Type != protocol.TakeFloor || now < s.doubtsUntil
+// heldInput is a message that is read and not yet acted on.
+type heldInput struct {
+	signalling.Input
+	readAt mono.Time
 }
 
-func (s *Server) noteStranded(now mono.Time, stranded bool) {
-	if stranded {
-		s.doubtsUntil = mono.Never
-	} else {
-		s.doubtsUntil = min(s.doubtsUntil, now.Add(doubtSpan))
+// dated has a claim to the floor keep its date if it is restated or has waited long, so that it loses to one made meanwhile.
+func (in heldInput) dated(now mono.Time) signalling.Input {
+	if m, waited := in.Message, now.Sub(in.readAt); m.Type == protocol.TakeFloor && (m.AgoMs > 0 || waited >= longStop) {
+		m.AgoMs = uint32(min(int64(m.AgoMs)+waited.Milliseconds(), math.MaxUint32))
 	}
+	return in.Input
 }
 
 // maxHeld is more than the limit on messages lets through.

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"net"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +14,6 @@ import (
 	"github.com/gobwas/ws/wsutil"
 
 	"trunkline/internal/config"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/signalling"
 	"trunkline/internal/signal/token"
@@ -121,6 +122,45 @@ func claimLate(t *testing.T, relays int) {
 
 func TestARelayThatIsCutOffTakesNoDelayedClaimToTheFloor(t *testing.T) { claimLate(t, 3) }
 
-func TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor(t *testing.T) {
-	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the relay has acted on it", func(t *testing.T) { claimLate(t, 1) })
+func TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor(t *testing.T) { claimLate(t, 1) }
+
+// holdPongs is a line to a relay on which a client's pong waits for a call.
+func holdPongs(t *testing.T, relay string, wait func()) (url string) {
+	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))
+	t.Cleanup(func() { _ = listener.Close() })
+	up := must(new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(relay, "http://")))
+	t.Cleanup(func() { _ = up.Close() })
+	go func() {
+		down, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer func() { _ = down.Close() }()
+		go func() { _, _ = io.Copy(down, up) }()
+		for buffer := make([]byte, 1<<16); err == nil; {
+			var n int
+			if n, err = down.Read(buffer); n > 0 && buffer[0] == 0x80|byte(ws.OpPong) {
+				wait()
+			}
+			_, _ = up.Write(buffer[:n])
+		}
+	}()
+	return "http://" + listener.Addr().String()
+}
+
+func TestAClaimThatWaitsForItsPongUndoesNoLaterOne(t *testing.T) {
+	c := start(t, 1, config.Limits{})
+	bo, far := speak(t, as(c, "east-1", "bo", token.Speaker)), as(c, "east-1", "ada", token.Speaker)
+	far.Relays = []string{holdPongs(t, c.HTTP("east-1"), sync.OnceFunc(func() {
+		time.Sleep(200 * time.Millisecond)
+		if err := bo.TakeFloor(t.Context()); err != nil {
+			t.Error(err)
+		}
+		time.Sleep(300 * time.Millisecond)
+	}))}
+	ada, viewer := speak(t, far), watch(t, as(c, "east-1", "cy", token.Audience))
+	relaytest.Await(t, "both cameras", func() bool { return len(viewer.Sources()) == 2 })
+	check(t, ada.TakeFloor(t.Context()))
+	time.Sleep(300 * time.Millisecond)
+	relaytest.Await(t, "bo to keep the floor", func() bool { return viewer.Floor() == bo.ID })
 }

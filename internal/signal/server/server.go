@@ -38,17 +38,16 @@ type Server struct {
 	closedMu sync.Mutex
 
 	// The loop's goroutine owns the rest.
-	node        *signalling.Node
-	poller      *udp.Waiter
-	sockets     map[int]*socket // by descriptor
-	readable    []int
-	buffers     polledws.Buffers
-	tasks       fifo[func(mono.Time)]
-	urgent      fifo[*socket] // those that are to be written in this turn
-	waiting     fifo[visit]
-	closing     bool
-	stops       stops
-	doubtsUntil mono.Time // see challenges
+	node     *signalling.Node
+	poller   *udp.Waiter
+	sockets  map[int]*socket // by descriptor
+	readable []int
+	buffers  polledws.Buffers
+	tasks    fifo[func(mono.Time)]
+	urgent   fifo[*socket] // those that are to be written in this turn
+	waiting  fifo[visit]
+	closing  bool
+	stops    stops
 }
 
 // Start serves on a loop until Close. It fills in config's stores, shards, clock, randomness and Post.
@@ -105,10 +104,7 @@ func (s *Server) HandlePlacement(from cluster.RelayID, payload []byte) {
 
 // SetStranded is the Node's. It does not block.
 func (s *Server) SetStranded(stranded bool) {
-	s.post(func(now mono.Time) {
-		s.noteStranded(now, stranded)
-		s.node.SetStranded(stranded)
-	})
+	s.post(func(mono.Time) { s.node.SetStranded(stranded) })
 }
 
 // Reload is the Node's.
