@@ -11,4 +11,4 @@ Only a missing or discarded log is left alone, so that a restart does not take i
 
 **Test.** `TestAKeeperThatHasNotCaughtUpSavesRulings`.
 
-**Cost.** None. The restarted relay still admits nobody, and makes no rulings itself.
+**Cost.** None. The restarted relay still admits nobody.

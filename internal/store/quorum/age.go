@@ -74,7 +74,8 @@ func (n *Node) doesWithout(cell *Cell, moved cluster.RelayID) bool {
 	together := map[int]int{}
 	for _, member := range cell.Members() {
 		if other, stays := n.config.Layout.Find(member); found && stays && other.Region != relay.Region {
-			if together[other.Region]++; together[other.Region] > cell.mergeSources() {
+			together[other.Region]++
+			if together[other.Region] > cell.mergeSources() {
 				return true
 			}
 		}

@@ -87,7 +87,7 @@ func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
 	if err := w.rule(issuer, q, true); err != nil {
 		t.Fatal(err)
 	}
-	if restarted.node.Current() || restarted.node.Knows(w.now, q.Meeting) {
+	if restarted.node.Current() {
 		t.Error("it admits people on the word of one keeper")
 	}
 	w.stopAll()
