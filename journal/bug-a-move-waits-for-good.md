@@ -19,4 +19,4 @@ The move waits only until no majority is left that lacks the tombstone. A member
 If the restarted relay was rolled back in place, and the third had missed a session's last write, a resume gives the view before it, where it gave `no_quorum`. `TestARemovalAndARollbackServeNoOlderView` shows it.
 The two see just what they see after a sound restart, so refusing the one refuses the other, which is far more common.
 
-If the second relay comes back with an empty disk, a session that was away gets `no_quorum` until its client has restated its view and publications.
+If the second relay comes back with an empty disk, a session that was away gets `no_quorum` until its client has restated its view and publications. `TestASessionThatIsAwayThroughARemovalAndALostDiskIsAnswered` shows it.

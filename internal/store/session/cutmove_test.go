@@ -1,6 +1,7 @@
 package session
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -171,6 +172,22 @@ func TestARemovalAndARollbackServeNoOlderView(t *testing.T) {
 		r.run(10 * time.Second)
 		if _, version, err := r.resume(r.relays[3], token, Events{}); err == nil && version != 2 {
 			t.Error("a resume gives an older view")
+		}
+	})
+}
+
+func TestASessionThatIsAwayThroughARemovalAndALostDiskIsAnswered(t *testing.T) {
+	known.Bug(t, "bug-a-move-waits-for-good", "are out of reach", func(t *testing.T) {
+		r := startVirtual(t, 3, 3)
+		first := r.relays[0].store.Create(meeting, Events{})
+		must(t, r.write(first, 1))
+		token := r.drop(first)
+		r.remove(r.relays[2])
+		r.relays[1].disk = nil
+		r.start(r.relays[1])
+		r.run(10 * time.Second)
+		if _, _, err := r.resume(r.relays[3], token, Events{}); errors.Is(err, ErrNoQuorum) {
+			t.Error(err)
 		}
 	})
 }
