@@ -15,7 +15,7 @@
 
 **Tests.** `TestASourceThatHasEndedIsNotListedAgain` in the simulator, `return_test.go` in `internal/backbone/cascade`, and `TestOnlyMediaShowsThatASenderIsStillHereUnlessItMayRest` in `internal/edge`.
 
-**Cost.** Such a source is listed a round trip later. A client that has moved does not see the camera or microphone of a sender that is wholly silent, until it sends.
+**Cost.** Such a source is listed a round trip later. The second fix hid a resting camera from a client that had moved, which [has been mended](bug-resting-camera-leaves-the-list.md).
 
 **Not done.** Hiding what a join names as `gone`. A source that expired or was withheld comes back under its id, and a resting screen could never prove that.
 So a former home that is cut off cannot tell a resting screen from one whose sender has gone and keeps the connection alive. Both of our clients close it.

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -44,5 +45,32 @@ func TestAKeepaliveVouchesForAScreenBesideASilentMicrophone(t *testing.T) {
 	p.requests = nil
 	if sender.Heard(p.now); len(p.requests) != 1 || p.requests[0] != (feed.SenderHeard{Source: media.KeyOf(room, 2), At: p.now}) {
 		t.Errorf("it led to %+v", p.requests)
+	}
+}
+
+func TestASilentCameraIsVouchedForOnceItsSessionIsConfirmed(t *testing.T) {
+	w := newWorld(t)
+	c := w.addCamera(1, 1).client
+	w.run(time.Second)
+	var checks []mono.Time
+	var heard []feed.SenderHeard
+	c.sender.silent = func(at mono.Time) { checks = append(checks, at) }
+	w.shard.request = func(request feed.Request) {
+		if h, is := request.(feed.SenderHeard); is {
+			heard = append(heard, h)
+		}
+	}
+	w.shard.Handle(w.now, feed.SenderDoubted{Source: media.KeyOf(room, 1), Incarnation: 1, Since: w.now})
+	for _, after := range []time.Duration{0, time.Second, time.Second + ms} {
+		c.Heard(w.now.Add(after))
+	}
+	if len(checks) != 1 || checks[0] != w.now.Add(time.Second) || len(heard) > 0 {
+		t.Fatalf("keepalives led to the checks %v, and to %v", checks, heard)
+	}
+	if c.Confirm(w.now.Add(-ms)); len(heard) > 0 {
+		t.Error("a check from before the question vouches")
+	}
+	if c.Confirm(checks[0]); len(heard) != 1 {
+		t.Errorf("the check led to %v", heard)
 	}
 }

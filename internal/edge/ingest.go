@@ -30,14 +30,16 @@ const (
 
 // sender is the part of a client that sends media.
 type sender struct {
-	participant, name string
-	encoder           bool
-	takesMessages     bool // as requests for keyframes
-	lossy             bool // its line has lost a packet
-	strayed           bool // it has sent a packet that named no track, while one was not published
-	tracks            []*track
-	numberings        map[protocol.SourceID]*numbering
-	doubts            []feed.SenderDoubted // that its next packet may settle
+	participant, name  string
+	encoder            bool
+	takesMessages      bool // as requests for keyframes
+	lossy              bool // its line has lost a packet
+	strayed            bool // it has sent a packet that named no track, while one was not published
+	tracks             []*track
+	numberings         map[protocol.SourceID]*numbering
+	doubts             []feed.SenderDoubted // that its next packet may settle
+	mediaAt, checkedAt mono.Time            // see silentAfter
+	silent             func(mono.Time)
 
 	formats Formats
 
@@ -59,7 +61,7 @@ type sender struct {
 func newSender(now mono.Time, session *Session) *sender {
 	s := &sender{
 		participant: session.Participant, name: session.Name, encoder: session.Encoder, takesMessages: session.KeyframeMessages,
-		formats: session.Up, numberings: map[protocol.SourceID]*numbering{}, wakeAt: mono.Never, feedbackAt: mono.Never,
+		silent: session.Silent, formats: session.Up, numberings: map[protocol.SourceID]*numbering{}, wakeAt: mono.Never, feedbackAt: mono.Never,
 	}
 	for _, section := range session.Tracks {
 		t := &track{mid: section.MID}
@@ -129,6 +131,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 		}
 	}
 	if !resent && len(packet.Payload) > 0 {
+		s.mediaAt = now
 		c.settleDoubts(now, func(media.SourceKey) bool { return true })
 	}
 	c.ingest(now, t, u, packet, format.Codec, resent)

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/ops/inspect"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/sys/prefetch"
 	"trunkline/protocol"
 )
@@ -45,6 +46,8 @@ type Session struct {
 	Notify func(*Notice)
 	// Troubled, if set, is an inspect.Diary's.
 	Troubled func([]inspect.Trouble)
+	// Silent, if set, asks for a Client.Confirm of the time that it is given, on the shard's goroutine. It must not block.
+	Silent func(mono.Time)
 	// Panicked, if set, is told of a panic that Client.Contain has stopped, while its stack is still there.
 	Panicked func(cause any)
 }

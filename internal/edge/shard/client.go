@@ -37,8 +37,9 @@ type Attachment struct {
 
 	// Notify is given each message for the client.
 	Notify func(*edge.Notice)
-	// Troubled is edge.Session's.
+	// Troubled and Silent are edge.Session's.
 	Troubled func([]inspect.Trouble)
+	Silent   func(mono.Time)
 	// Connected, if set, is called once SRTP is keyed.
 	Connected func()
 	// Lost, if set, is called at most once, when the handshake fails, the path has been silent for
@@ -108,6 +109,9 @@ func (c *Client) TakeOver(marks []protocol.Mark) {
 func (c *Client) Publish(publications []protocol.Publication) {
 	c.loop.post(func(mono.Time) { c.edge.Publish(publications) })
 }
+
+// Confirm is edge.Client's.
+func (c *Client) Confirm(at mono.Time) { c.loop.post(func(mono.Time) { c.edge.Confirm(at) }) }
 
 // TakeFloor is edge.Client's TakeFloorAsOf.
 func (c *Client) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration) {

@@ -4,6 +4,7 @@ import (
 	"trunkline/internal/edge"
 	"trunkline/internal/edge/shard"
 	"trunkline/internal/store/session"
+	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/rtc"
 	"trunkline/protocol"
 )
@@ -72,6 +73,7 @@ func (c *Conn) join(r request) *refusal {
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },
 		Lost:      n.onLost(c),
+		Silent:    later(n, s.confirm),
 		Troubled:  s.diary.Troubled,
 	})
 	c.send(inKind(m, &protocol.Message{
@@ -97,6 +99,18 @@ func (c *Conn) correctGreeting() {
 	case !n.stranded && c.greetedStranded:
 		c.send(&protocol.Message{Type: protocol.Stay})
 	}
+}
+
+// confirm tells the shard if a majority says, after a time, that the session has neither resumed elsewhere nor ended.
+func (s *clientSession) confirm(at mono.Time) {
+	if s.conn.closed || s.leaving || s.superseded {
+		return
+	}
+	s.record.Recall(laterPair(s.node, func(_ session.State, err error) {
+		if err == nil {
+			s.media.Confirm(at)
+		}
+	}))
 }
 
 func (n *Node) onLost(c client) func(protocol.Reason, string) {

@@ -108,6 +108,7 @@ type Media interface {
 	PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome))
 	HandOver(done func([]protocol.Mark))
 	TakeOver([]protocol.Mark)
+	Confirm(at mono.Time)
 	Detach(ended bool)
 	Inspect(context.Context) (inspect.Reception, error)
 }

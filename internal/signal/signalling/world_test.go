@@ -36,6 +36,9 @@ func must[T any](value T, err error) T {
 
 // world is one Node on virtual time. It is also the Node's stores and shards, as far as the tests use them.
 type world struct {
+	attachment shard.Attachment // the last
+	confirmed  []mono.Time
+
 	Rulings
 	unfetched bool
 	using     int
@@ -100,12 +103,17 @@ func (w *world) Standing(claims token.Claims) moderation.Standing {
 func (w *world) Load() float64 { return w.load }
 func (w *world) Crowded() bool { return w.crowded }
 
-func (w *world) Attach(shard.Attachment) Media {
-	w.attached++
-	return idleMedia{}
+func (w *world) Attach(a shard.Attachment) Media {
+	w.attached, w.attachment = w.attached+1, a
+	return idleMedia{world: w}
 }
 
-type idleMedia struct{ Media }
+type idleMedia struct {
+	Media
+	world *world
+}
+
+func (m idleMedia) Confirm(at mono.Time) { m.world.confirmed = append(m.world.confirmed, at) }
 
 func (idleMedia) SetView(protocol.View)          {}
 func (idleMedia) Publish([]protocol.Publication) {}
@@ -130,6 +138,8 @@ func (record) Token() string       { return "stored" }
 func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
 func (record) Hasten()             {}
+
+func (r record) Recall(done func(session.State, error)) { done(session.State{}, r.world.outcome) }
 
 func (r record) Write(_ session.State, done func(error)) {
 	if !r.world.silent {
