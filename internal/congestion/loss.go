@@ -143,6 +143,12 @@ func (e *Estimator) doubtLosses(now mono.Time, guess, pace units.Rate) {
 	e.doubt(now, search{cause: manyLosses, guess: guess, pace: pace, head: head})
 }
 
+// dropsAbruptly reports whether a clean link has lost much of a report with no queue, which would give a better rate by itself.
+func (e *Estimator) dropsAbruptly(r report) bool {
+	return r.lost >= cleanLosses && float64(r.lost) >= heavyLoss*float64(r.lost+r.arrived) &&
+		e.loss.usual < cleanLoss && r.fastest.delay-e.baseline.delay < shallowQueue
+}
+
 // heedLoss doubts a link that loses more than is excused. One that stands by, or is crowded, would measure what others leave over.
 func (e *Estimator) heedLoss(now mono.Time, report report) {
 	l, h := &e.loss, &e.history
@@ -152,8 +158,7 @@ func (e *Estimator) heedLoss(now mono.Time, report report) {
 	}
 	l.next = max(l.next, h.newest+1)
 	if e.trunk.surveyed {
-		l.cut = report.lost >= cleanLosses && float64(report.lost) >= heavyLoss*float64(report.lost+report.arrived) && l.usual < cleanLoss &&
-			report.fastest.delay-e.baseline.delay < shallowQueue // a queue gives a better rate by itself
+		l.cut = e.dropsAbruptly(report)
 	}
 	cut := l.cut && e.capacity == 0 && now.Sub(e.search.at) >= e.search.gap
 	l.cut = false
