@@ -8,6 +8,6 @@
 
 **Fix.** A relay whose turns have found packets older than 300 ms for 400 ms prices its trunks as if they flapped, until 3 s after it stops being short.
 
-**Test.** `TestTreesGoRoundARelayThatKeepsReadingLate`. Four seeds of that check then had one violation in all: a `no_quorum` for a resume in the quota's first second.
+**Test.** `TestTreesGoRoundARelayThatKeepsReadingLate`. Four seeds of that check then had one violation in all: a `no_quorum` for a resume in the quota's first second. A later run, on a busier machine, had three late answers and four `no_quorum`s, and no picture stood without a cause.
 
 **Cost.** Trees take the longer way, with a keyframe at each change. Where there is no other way, nothing is gained.

@@ -13,3 +13,9 @@
 At the end 21 of the 1,126 up to 2,000 failed. Part of that is the model's: it charged a write for each message, where a real socket takes all that waits in one. That alone took deep quotas from 45 of 190 to 31.
 
 **Cost.** Tiles that are to stop get a trickle for up to 1.4 s more. A relay under a quota is not filled by its neighbours, even if it could take a few more.
+
+## A fifth, found by runs of `short-of-cpu.yaml`
+
+A crash sent clients to a relay with a quota, which gave tiles up while its higher layers were still ending. The displaced had had no tile since the crash, and got none.
+Each of their tiles now gets a picture before it is stopped, at the cost of its keyframe (`TestADisplacedViewersTileIsNotWithheldBesideAHigherLayer`).
+That event alone broke a promise on three seeds of three before, and on none after. Seed 3 of the whole scenario went from 114 violations to 13: tiles of a sender that moved too still took 3.5 s. That is [open](bug-quota-below-the-fixed-work.md).
