@@ -58,6 +58,7 @@ type home struct {
 	company     protocol.Company // and what it reached then
 	draining    bool             // or this
 	thin        bool             // by its last Status, the client's line is full
+	pinned      bool             // by its last Floor
 	held        bool             // it sends no media until it is told to take over
 }
 
@@ -157,6 +158,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.noteScreen(message.Sources)
 		return
 	case protocol.Floor:
+		h.pinned = message.Pinned
 		c.noteFloor(h, message.Source, now)
 		return
 	case protocol.Status:

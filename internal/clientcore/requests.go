@@ -243,7 +243,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 			reply.Spared = c.forgetView(reply.Version, now)
 		}
 	case protocol.TakeFloor:
-		if w.floorAskedAt != 0 && reply.Refusal == nil { // the relay may only have noted it, until the first picture
+		// The relay may only have noted it, until the first picture. A pin overrules it with no notice.
+		if w.floorAskedAt != 0 && reply.Refusal == nil && !h.pinned {
 			w.floorSince, w.floorFrom = now, h
 		}
 		w.floorAskedAt = 0

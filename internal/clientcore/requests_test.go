@@ -108,6 +108,21 @@ func TestAClaimThatWasOnlyAcknowledgedIsRestated(t *testing.T) {
 	})
 }
 
+func TestAClaimThatAPinOverruledIsNotRestated(t *testing.T) {
+	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.tellHome(protocol.Message{Type: protocol.Floor, Source: 5, Pinned: true})
+		w.run(soon)
+		w.client.TakeFloor(w.now)
+		w.run(soon)
+		w.crash("east-1")
+		w.run(soon)
+		if sent := w.take(protocol.TakeFloor); len(sent) != 1 {
+			t.Errorf("sent %+v", sent)
+		}
+	})
+}
+
 func TestAFloorThatTheNewRelayTakesBackIsNotRestated(t *testing.T) {
 	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 		w.wantHome(soon, "east-1")

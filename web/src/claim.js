@@ -6,6 +6,8 @@ export class FloorClaim {
   #held;
   /** The home that names this client as the speaker. @type {Home | undefined} */
   #knownTo;
+  /** The home that says that the floor is pinned. @type {Home | undefined} */
+  #pinnedOn;
 
   /**
    * Takes in whom a home names as the speaker. Until media is up, another speaker or none may be due to this client's own move,
@@ -13,19 +15,22 @@ export class FloorClaim {
    * @param {Home | undefined} home
    * @param {number | undefined} ownSource The speaker, if it is a source of this client.
    * @param {number} now
+   * @param {boolean} [pinned]
    */
-  note(home, ownSource, now) {
+  note(home, ownSource, now, pinned) {
+    this.#pinnedOn = pinned ? home : undefined;
     this.#knownTo = ownSource ? home : undefined;
     if (ownSource) this.#held = { since: now, from: home, ...this.#held, source: ownSource };
     else if (home?.connected || home === this.#held?.from) this.#held = undefined;
   }
 
   /**
-   * A home has acknowledged a claim. It may only have noted it, until the first picture.
+   * A home has acknowledged a claim. It may only have noted it, until the first picture. A pin overrules it with no notice.
    * @param {number} now
    * @param {Home} [home]
    */
   renew(now, home) {
+    if (home && home === this.#pinnedOn) return;
     this.#held = { from: home, source: undefined, ...this.#held, since: now };
   }
 

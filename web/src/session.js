@@ -339,7 +339,7 @@ export class Session {
     this.#noteSourceIds(message);
     const screen = message.sources?.find(({ id }) => id === this.sourceIds.get("screen"));
     if (screen && this.#owner.tracks.has("screen")) this.#screenSince = screen.since;
-    if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now());
+    if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message.pinned);
     this.#owner.onmessage(message);
   }
 

@@ -25,3 +25,14 @@ test("a claim that was only acknowledged is restated after a crash", async ({ mo
   await world.pass(2000);
   assert.deepEqual(claims(world).map(({ ago_ms }) => ago_ms > 0), [false, true]);
 });
+
+test("a claim that a pin overruled is not restated", async ({ mock }) => {
+  const world = new World(mock, () => tokenFor(3600, "speaker"));
+  await world.pass(1000);
+  world.held.socket.tell({ type: "floor", source: 555, pinned: true });
+  void world.meeting.publish("camera", trackOf("video")).then(() => world.meeting.takeFloor());
+  await world.pass(100);
+  world.crash();
+  await world.pass(2000);
+  assert.equal(claims(world).length, 1);
+});

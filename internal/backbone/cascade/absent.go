@@ -11,6 +11,9 @@ import (
 
 // A source whose sender is absent stays listed, since it may resume. These end one that is known not to.
 
+// weakestVersion loses to any other of its incarnation.
+const weakestVersion = 1
+
 func (n *Node) senderAbsent(e *entry) bool { return e.state == lost || !n.Mesh.Reachable(e.home) }
 
 // EndEarlier ends a source, if there is one, that its session has not brought to its present incarnation.
@@ -27,7 +30,7 @@ func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, i
 		return
 	}
 	if !shared {
-		e.version = 1 // another resume with the same token may be the live one, and any version that it writes must win
+		e.version = weakestVersion // another resume with the same token may be the live one
 	}
 	n.endPin(now, m, id)
 }

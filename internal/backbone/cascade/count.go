@@ -63,11 +63,11 @@ func (n *Node) lookAtCounts(now mono.Time, m *meeting) {
 	}
 }
 
-// noteReachOfCount sets a report aside once its home has been out of reach, since that may come back from a
-// restart with no clients. A home that was only cut off has lost this relay too, and each then reports anew.
+// noteReachOfCount sets a report aside once its home has restarted, or has been out of reach and so may have.
+// A home that was only cut off has lost this relay too, and each then reports anew.
 func (n *Node) noteReachOfCount(now mono.Time, e *entry) {
 	m, self, reachable := e.meeting, n.Mesh.Self(), n.Mesh.Reachable(e.home)
-	if !reachable && e.lostAt == 0 {
+	if (!reachable || e.state == lost) && e.lostAt == 0 {
 		e.lostAt = now
 		if e.key.kind == presenceEntry {
 			m.heads.movingUntil = now.Add(movingSpan)

@@ -64,3 +64,29 @@ func TestTheHeadCountFollowsACutAndItsHealing(t *testing.T) {
 	w.shape("ab", 0, 0)
 	expect(4*time.Second, 4)
 }
+
+func TestAQuickRestartLeavesTheHeadCountRight(t *testing.T) {
+	for _, c := range []struct{ victim, refuge string }{{"a0", "a1"}, {"a1", "a2"}, {"a2", "a0"}, {"c0", "b1"}} {
+		for phase := time.Duration(0); phase < time.Second; phase += 250 * time.Millisecond {
+			t.Run(fmt.Sprint(c, phase), func(t *testing.T) {
+				w := newWorld(t, []int{3, 2, 1}, "ab", "bc")
+				w.watchEverywhere()
+				w.run(6*time.Second + phase)
+				w.crashFor(c.victim, 0)
+				w.run(200 * time.Millisecond)
+				w.relays[c.refuge].send(feed.Watch{Meeting: meeting, Clients: 2})
+				if c.victim[0] != c.refuge[0] { // both regions count them for a while
+					w.run(8 * time.Second)
+				}
+				for i := range 250 {
+					w.run(100 * time.Millisecond)
+					for name, r := range w.relays {
+						if name != c.victim && r.count != 6 {
+							t.Fatalf("%s counts %d of 6 at look %d", name, r.count, i)
+						}
+					}
+				}
+			})
+		}
+	}
+}

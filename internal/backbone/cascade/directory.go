@@ -256,6 +256,7 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 	case sourceEntry:
 		n.relist(now, e.source)
 		n.judgeFloor(now, m, e)
+		n.endPinIfEnded(now, m)
 	case listenerEntry:
 		if e.home != n.Mesh.Self() {
 			n.OnListener(m.name, e.home.ID, e.state == live)
@@ -267,11 +268,17 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 func (n *Node) tendEntry(now mono.Time, e *entry) {
 	if e.home == n.Mesh.Self() && e.state == live && e.expires.Sub(now) <= entryLife-entryRenewal {
 		n.originate(now, e.meeting, e.key, e.listing)
-	} else if now >= e.expires || e.forbidden == e.edition() && n.senderAbsent(e) {
-		if m := e.meeting; e.source != nil && len(m.watches) > 0 {
+	} else if forbidden := e.forbidden == e.edition() && n.senderAbsent(e); forbidden || now >= e.expires {
+		m := e.meeting
+		if e.source != nil && len(m.watches) > 0 {
 			m.gone[e.key] = e.edition()
 		}
+		// One that expires in a cut may be live beyond it.
+		over := e.source != nil && (forbidden || n.senderAbsent(e) && !n.Mesh.Apart() && n.regionsOutOfReach() == 0)
 		n.dropEntry(now, e)
+		if over {
+			n.endPin(now, m, e.ID)
+		}
 	}
 }
 

@@ -59,7 +59,7 @@ func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
 	if claim := (choice{e.floorAt, e.ID}); claim.at != 0 && !m.claim.after(claim) {
 		m.claim, floor = claim, e.ID
 	}
-	if e.ID == floor && e.state == ended {
+	if e.ID == floor && (e.state == ended || e.floorAt != m.claim.at && n.vacatedElsewhere(m)) {
 		floor = 0
 	}
 	if n.moveFloor(now, m, floor) && floor != 0 && e.home == n.Mesh.Self() {
@@ -75,9 +75,20 @@ func (m *meeting) vacated() choice {
 	return m.claim
 }
 
-// adoptVacated takes another relay's vacated claim. That relay may only be cut off from a source that is still listed here.
+func (n *Node) vacatedElsewhere(m *meeting) bool {
+	for _, e := range m.entries.All() {
+		if e.vacated == m.claim && e.home != n.Mesh.Self() {
+			return true
+		}
+	}
+	return false
+}
+
+// adoptVacated takes another relay's vacated claim. That relay may only be cut off from a source whose entry here still
+// carries the claim. If the entry has lost it, the source has ended and come back unseen.
 func (n *Node) adoptVacated(now mono.Time, m *meeting, claim choice) {
-	if claim.after(m.claim) {
+	speaker := m.entries.Get(entryKey{id: uint32(m.floor)})
+	if claim.after(m.claim) || claim == m.claim && speaker != nil && speaker.floorAt != claim.at {
 		m.claim = claim
 		n.moveFloor(now, m, 0)
 	}

@@ -259,6 +259,8 @@ func (u *upper) RoutesChanged(now mono.Time) {
 		for _, e := range m.entries.All() {
 			if e.source != nil && e.state != ended && e.home != n.Mesh.Self() {
 				e.doubt.noteReach(now, n.Mesh.Reachable(e.home))
+			}
+			if e.key.kind != listenerEntry && e.home != n.Mesh.Self() {
 				n.suspectOrphan(now, e)
 			}
 			if e.home.Region == n.Mesh.Self().Region && (e.flooded || !n.Mesh.Reachable(e.home)) {

@@ -6,8 +6,8 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A home that has restarted is in reach again, but has none of its senders. So a relay whose way to a home
-// has changed asks when it started, and lists its older sources as lost. That passes from relay to
+// A home that has restarted is in reach again, but has none of its clients. So a relay whose way to a home
+// has changed asks when it started, and lists its older sources and counts as lost. That passes from relay to
 // relay under each entry's old version, so whatever its sender has done since then wins.
 
 // inquiry is that question to one home.
@@ -29,9 +29,11 @@ func (n *Node) tendInquiries(now mono.Time) {
 		switch {
 		case q.started != 0 || now.Sub(q.changed) > entryRenewal: // by then each live entry has been renewed
 			n.inquiries.Delete(home)
-			for _, s := range n.sources.All() {
-				if e := s.entry; e != nil && e.home == home && e.version < q.started {
-					n.orphan(now, e)
+			for _, m := range n.tended.All() {
+				for _, e := range m.entries.All() {
+					if e.home == home && e.version < q.started {
+						n.orphan(now, e)
+					}
 				}
 			}
 		case q.asked == 0 || now.Sub(q.asked) >= 2*n.Mesh.Delay(home)+questionRetry:
@@ -54,7 +56,7 @@ func (n *Node) receiveStart(kind byte, from *mesh.Relay, serial uint32, started 
 }
 
 func (n *Node) orphan(now mono.Time, e *entry) {
-	if e.source != nil && e.state == live && e.home != n.Mesh.Self() {
+	if e.key.kind != listenerEntry && e.state == live && e.home != n.Mesh.Self() {
 		e.state, e.told, e.current = lost, peerSet{}, peerSet{}
 		n.staleEntries.Set(e, struct{}{})
 		n.noteListing(now, e)

@@ -1,8 +1,10 @@
 package cascade
 
 import (
+	"cmp"
 	"time"
 
+	"trunkline/internal/backbone/mesh"
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -24,6 +26,11 @@ type pinning struct {
 	sent  map[*neighbour]int64 // how far into its link's messages each has been sent it
 }
 
+type askedPin struct {
+	choice
+	asked mono.Time
+}
+
 func (m *meeting) floorEvent() feed.FloorChanged {
 	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor != 0 && m.floor == m.pin.source}
 }
@@ -40,12 +47,21 @@ func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 		n.pinnings = append(n.pinnings, &pinning{request, now.Add(pinPatience), map[*neighbour]int64{}})
 	}
 	if m := n.meetings.Get(request.Meeting); m != nil {
-		at := n.Mesh.Version(now, m.pin.at)
-		if lateness(now, request.Asked) > 0 {
-			at = n.Mesh.Version(request.Asked, 0)
-		}
-		n.makePin(now, m, choice{at, request.Source})
+		n.makePin(now, m, n.datePin(now, m, request))
 	}
+}
+
+// datePin keeps the date of a late request, so it loses to a later one. It still beats those that were asked for here before it.
+func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice {
+	pin := askedPin{choice{n.Mesh.Version(now, m.pin.at), request.Source}, cmp.Or(request.Asked, now)}
+	if lateness(now, pin.asked) > 0 {
+		if pin.asked < m.ownPin.asked {
+			return choice{min(n.Mesh.Version(pin.asked, 0), m.ownPin.at-1), pin.source}
+		}
+		pin.at = n.Mesh.Version(pin.asked, m.ownPin.at)
+	}
+	m.ownPin = pin
+	return pin.choice
 }
 
 // endPin lifts the pin of a source that has ended. That is dated just after the pin, so it loses to any later one, known here or not.
@@ -53,6 +69,41 @@ func (n *Node) endPin(now mono.Time, m *meeting, id protocol.SourceID) {
 	if m.pin.source == id {
 		n.makePin(now, m, choice{at: m.pin.at + 1})
 	}
+}
+
+// endPinIfEnded lifts the pin of a source whose end was written without knowing of it. An end from before the pin does
+// not count, since the source may be back. It was listed here if the pin was made here.
+func (n *Node) endPinIfEnded(now mono.Time, m *meeting) {
+	e := m.entries.Get(entryKey{id: uint32(m.pin.source)})
+	if m.pin.source == 0 || e == nil || e.state != ended {
+		return
+	}
+	endedAt := e.version
+	if endedAt == weakestVersion {
+		endedAt = n.Mesh.Version(e.expires.Add(-entryLife), 0)
+	}
+	if endedAt >= m.pin.at || m.pin == m.ownPin.choice {
+		n.endPin(now, m, e.ID)
+	}
+}
+
+// regionsOutOfReach may hide a meeting's clients and senders from this relay.
+func (n *Node) regionsOutOfReach() mesh.RegionSet {
+	regions := n.Mesh.Listed() &^ (1 << n.Mesh.Self().Region)
+	for _, to := range n.neighbours {
+		regions &^= to.leads
+	}
+	return regions
+}
+
+// hasNobodyToTell reports whether a meeting is all on this relay, and that is the only one of its region.
+func (n *Node) hasNobodyToTell(m *meeting) bool {
+	for _, e := range m.entries.All() {
+		if e.clients > 0 && e.home != n.Mesh.Self() {
+			return false
+		}
+	}
+	return n.Mesh.Sole() && m.found&n.regionsOutOfReach() == 0
 }
 
 func (n *Node) makePin(now mono.Time, m *meeting, pin choice) {
@@ -73,10 +124,11 @@ func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
 		sent := p.sent[to] != 0
 		delivered, waiting = delivered || sent && to.Link.Delivered() >= p.sent[to], waiting || sent || to.backlog.next() != nil
 	}
-	if !delivered && waiting && now < p.until {
+	safe := m != nil && (delivered || !waiting && n.hasNobodyToTell(m))
+	if !safe && m != nil && now < p.until {
 		return false
 	}
-	p.Done(m != nil && (delivered || !waiting))
+	p.Done(safe)
 	return true
 }
 
@@ -102,6 +154,7 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
 	if n.reportsRegion(m) {
 		n.writeTally(now, m)
 	}
+	n.endPinIfEnded(now, m)
 	n.holdPin(now, m)
 }
 

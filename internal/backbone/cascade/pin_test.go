@@ -69,8 +69,8 @@ func TestAPinIsNotConfirmedWhileNoOtherRelayAnswers(t *testing.T) {
 	if host.pin(1) {
 		t.Error("it is confirmed")
 	}
-	if !host.pin(1) {
-		t.Error("a relay that has no neighbour left takes no pin")
+	if host.pin(1) || !host.pinned {
+		t.Error("a relay that has no neighbour left must keep a pin, and not confirm it")
 	}
 }
 
@@ -95,4 +95,42 @@ func TestASourceThatEndsLateTakesNoLaterPinWithIt(t *testing.T) {
 	host.publish(3, 1)
 	host.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
 	w.expectFloor(2, time.Second, "a1", "b0", "b1")
+}
+
+func TestAPinIsConfirmedAloneOnlyIfItsMeetingIsAllOnTheOnlyRelayOfARegion(t *testing.T) {
+	for _, cutFor := range []time.Duration{600 * time.Millisecond, 30 * time.Second} {
+		for _, spans := range []bool{false, true} {
+			w := newWorld(t, []int{1, 1}, "ab")
+			host := w.relays["a0"]
+			host.camera(meeting, 2, 1)
+			if spans {
+				w.relays["b0"].camera(meeting, 3, 1)
+			}
+			w.run(5 * time.Second)
+			w.shape("ab", 0, 1)
+			if w.run(cutFor); host.pin(2) == spans {
+				t.Errorf("after a cut of %v, spans and confirmed are both %t", cutFor, spans)
+			}
+		}
+	}
+}
+
+func TestPinsTakeEffectInTheOrderAskedHoweverLongEachHasWaited(t *testing.T) {
+	for _, firstWaits := range []time.Duration{100 * time.Millisecond, time.Second} {
+		for _, order := range [][2]protocol.SourceID{{3, 0}, {3, 2}, {2, 3}, {0, 2}} {
+			w := newWorld(t, []int{1, 1}, "ab")
+			host, far := w.relays["a0"], w.relays["b0"]
+			host.camera(meeting, 2, 1)
+			far.camera(meeting, 3, 1)
+			w.run(time.Second)
+			asked := w.now
+			w.run(firstWaits)
+			host.send(feed.PinFloor{Meeting: meeting, Source: order[0], Asked: asked})
+			w.run(time.Second - firstWaits)
+			host.send(feed.PinFloor{Meeting: meeting, Source: order[1], Asked: asked})
+			if w.run(time.Second); far.pinned != (order[1] != 0) || far.pinned && far.floor != order[1] {
+				t.Errorf("after %v, the first waiting %v: the floor is with %d, pinned %t", order, firstWaits, far.floor, far.pinned)
+			}
+		}
+	}
 }

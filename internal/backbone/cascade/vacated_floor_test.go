@@ -80,3 +80,19 @@ func TestASpeakerThatHasExpiredBehindACutHasTheFloorAgain(t *testing.T) {
 		t.Errorf("the floor is with %d on a0 and %d on b0", home.floor, far.floor)
 	}
 }
+
+func TestASpeakerWhoseCameraEndsAndReturnsInACutHasTheFloorNowhere(t *testing.T) {
+	for _, rest := range []time.Duration{0, 3 * time.Second} {
+		w := newWorld(t, []int{2, 2}, "ab")
+		home := w.relays["a0"]
+		w.watchEverywhere()
+		home.send(adasCamera(1), feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+		w.expectFloor(2, 3*time.Second, "a0", "b1")
+		w.shape("ab", 0, 1)
+		w.run(time.Second)
+		home.send(adaStops(1, true), adasCamera(1))
+		w.run(rest)
+		w.shape("ab", 0, 0)
+		w.expectFloor(0, 4*time.Second, "a0", "a1", "b0", "b1")
+	}
+}

@@ -14,3 +14,6 @@ func (m *Mesh) Listed() (regions RegionSet) {
 	}
 	return regions
 }
+
+// Sole reports whether the cluster file has no other relay in this region.
+func (m *Mesh) Sole() bool { return len(m.roster.regions[m.self.Region]) == 1 }
