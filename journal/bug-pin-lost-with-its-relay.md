@@ -10,6 +10,6 @@
 
 **Tests.** `pin_test.go` in `internal/backbone/cascade` and in `internal/edge`.
 
-**What stays.** A meeting that is all on the only relay of its region, or on one that is cut off, has nobody to give the pin to.
+**What stays.** A meeting that is all on the only relay of its region has nobody to give the pin to.
 
 **Cost.** The answer takes a round trip to the nearest neighbour and 10 ms more. In a meeting that has had a pin, each relay's count goes to its whole region, every 2 to 6 s.

@@ -8,7 +8,7 @@ If the claim of 2 came from a clock that was ahead, the others also ignored that
 **Cause.** Only a source's entry carried its claim. Once that had expired, the relays that remembered the claim had no way to tell a new one.
 
 **Fix.** While nobody has the floor, each head count repeats the last claim, as it does a pin. A relay that knows only earlier claims takes it, and gives the floor to nobody.
-One that knows that very claim goes by its own entry, since the other may only be cut off from the speaker.
+One that knows that very claim goes by its own entry, since the other may only be cut off from the speaker. See also [a camera that returned in a cut](bug-floor-kept-across-a-blink.md).
 
 A sibling: a relay remembered a claim's time but not its source. Of two claims with one time, the loser got the floor at its next change, once the winner had left.
 

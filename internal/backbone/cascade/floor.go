@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -21,6 +22,11 @@ type choice struct {
 
 func (c choice) after(d choice) bool { return c.at > d.at || c.at == d.at && c.source > d.source }
 
+type askedChoice struct {
+	choice
+	asked mono.Time
+}
+
 // longWait is when a request is late: by then its client may have gone elsewhere, and decided otherwise.
 const longWait = 400 * time.Millisecond
 
@@ -33,15 +39,22 @@ func lateness(now, asked mono.Time) time.Duration {
 }
 
 // takeFloor keeps the date of a claim that is late or only restated, so it loses to a later one, known here or not.
+// A late one still beats one that was asked for here before it.
 func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
-	r.Ago += lateness(now, r.Asked)
-	dated := now.Add(-r.Ago)
-	if e := n.ownEntry(r.Source); e != nil && r.Ago > 0 {
-		if m := e.meeting; m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
-			return
-		}
+	e := n.ownEntry(r.Source)
+	if e == nil {
+		return
+	}
+	m, asked, ago := e.meeting, cmp.Or(r.Asked, now), r.Ago+lateness(now, r.Asked)
+	dated, before := now.Add(-ago), m.claim
+	follows := r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
+	if ago > 0 && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
+		return
 	}
 	n.claimFloor(now, dated, r.Source)
+	if r.Ago == 0 && m.claim != before {
+		m.ownClaim = askedChoice{m.claim, asked}
+	}
 }
 
 // claimFloor makes a claim that beats all that are known here, and any other from before dated.

@@ -47,3 +47,13 @@ func TestARequestThatWaitedInsideARelayUndoesNoLaterClaimOrPin(t *testing.T) {
 		expect("a late "+c.what+" with none after it", 1)
 	}
 }
+
+func TestClaimsThatWaitedTogetherTakeEffectInTheirOrder(t *testing.T) {
+	w := newWorld(t, []int{1})
+	slow, asked := w.relays["a0"], w.now
+	slow.camera(meeting, 2, 1)
+	slow.camera(meeting, 3, 1)
+	w.run(time.Second)
+	slow.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Asked: asked}, feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked})
+	w.expectFloor(2, time.Second, "a0")
+}

@@ -33,9 +33,10 @@ type meeting struct {
 	floor   protocol.SourceID
 	claim   choice // the newest; a source that had the floor before never gets it back unasked
 	pin     choice
-	ownPin  askedPin // of those made here, the last to be asked for
 	heads   headCount
 	countAt mono.Time // of this relay's last report
+
+	ownClaim, ownPin askedChoice // of those made here, the last to be asked for
 }
 
 type watch struct {

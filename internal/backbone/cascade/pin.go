@@ -26,11 +26,6 @@ type pinning struct {
 	sent  map[*neighbour]int64 // how far into its link's messages each has been sent it
 }
 
-type askedPin struct {
-	choice
-	asked mono.Time
-}
-
 func (m *meeting) floorEvent() feed.FloorChanged {
 	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor != 0 && m.floor == m.pin.source}
 }
@@ -53,7 +48,7 @@ func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 
 // datePin keeps the date of a late request, so it loses to a later one. It still beats those that were asked for here before it.
 func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice {
-	pin := askedPin{choice{n.Mesh.Version(now, m.pin.at), request.Source}, cmp.Or(request.Asked, now)}
+	pin := askedChoice{choice{n.Mesh.Version(now, m.pin.at), request.Source}, cmp.Or(request.Asked, now)}
 	if lateness(now, pin.asked) > 0 {
 		if pin.asked < m.ownPin.asked {
 			return choice{min(n.Mesh.Version(pin.asked, 0), m.ownPin.at-1), pin.source}
