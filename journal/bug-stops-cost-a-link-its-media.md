@@ -7,7 +7,7 @@ These are open.
 | How it shows | What is known of the cause | Test in `TestOpenBugs` |
 |---|---|---|
 | The only relay of a transit region stutters, with stops of up to 1.9 s. Tiles stand for up to 3.6 s. | It takes its trunks back at each wake. Its neighbours change between stranded and not, and clients go back and forth. | `a-lone-transit-relay-stutters-1057.yaml` |
-| After a stop of just over 400 ms, one base layer is missing for a second beside other sources' higher layers. | The stop outlasts the links' lease, so the stream starts again from a keyframe. Real processes showed the like on a machine that stalled. | `harsh/129` |
+| After a stop of just over 400 ms, one base layer is missing for a second beside other sources' higher layers. | The stop outlasts the links' lease, so the stream starts again from a keyframe. Real processes showed the like on a machine that stalled. | None: `harsh/129` showed it until an unrelated change reshuffled the seeds. |
 | Under a quota of 71% for all relays, a stage stands for 4.8 s with `trunk_congested`. | A trunk is taken for thin until the quota ends. Why was not traced. | `harsh/1880` |
 
 No fix was tried. A longer lease would mend the second, and would find every hung relay later.

@@ -43,8 +43,10 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 | `TestOtherLinesDoNotKeepARelayFromStopping` | As strict. Its clean-up reads the pipe and no longer closes it, since a failed write is now tried again for good. It fails if a stop waits for every line. |
 | `TestAReporterThatMostRelaysDoNotAnswerReportsNothing` | As strict. Without a book its reporter would now wait in both cases, and the first would pass for the wrong reason. It fails without the check of a majority. |
 | `TestAVoiceWaitsOnlyBrieflyForALostPacket` | Stricter. It still compares the whole source, and now fails if a microphone has no date. Its waits are unchanged. |
-| `TestARequestThatTheNetworkDelaysUndoesNoLaterRuling`, an open bug | It became two tests that must pass. Their client answers no ping, or answers late, as one that has hung up. A claim to the floor stays an open bug. |
+| `TestARequestThatTheNetworkDelaysUndoesNoLaterRuling`, an open bug | It became two tests that must pass. Their client answers no ping, or answers late, as one that has hung up. |
 | `TestSessionsThroughReloadsInCuts` | It adds a restart, so its seeds draw other histories. Its old form passes too. |
+| `TestAKeeperThatHasNotCaughtUpSavesRulings` | It no longer asks that the keeper does not know the meeting. That loses nothing: a relay that has not caught up refuses every join, and the test still checks that it has not. |
+| `TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor`, `TestASessionThatIsAwayThroughARemovalAndARestartResumes` | Stricter. Both were open bugs, and must now pass. The second also checks the view. |
 | `a-voice-and-a-picture-on-300-kbps.yaml`, an open bug | Another scenario shows what remains. The new test beside it allows 10 of 50 seeds to fail, so it guards the gain and not the promise. |
 
 ## On two cores
