@@ -110,7 +110,7 @@ Traced and left:
 
 - Nothing on real processes: at `9d5a6de` all 45 scenarios and 50 newly generated ones (seeds 600001 to 600050, `--crowd 8`) were valid and held, each run once, seven at a time.
   The slowest resume was 2,997 ms. In earlier rounds `link-shallow-queue`, `last-miles` and `squeeze-swings` had broken `base_last`; [thin links](thin-links.md) has the fixes.
-- The simulator's seeds, in [its manual](../docs/simulator.md#what-still-fails). Unseen ranges failed in 35 of 20,480 at `701dc2e`, and in 18 of 40,960 at `ee7b488`.
+- The simulator's seeds, in [the known issues](../README.md#known-issues). Unseen ranges failed in 35 of 20,480 at `701dc2e`, and in 18 of 40,960 at `ee7b488`.
   Only some of those were traced.
 - Not measured again since `f637f4a`: random loss of 8% on a trunk and 5% on last miles gave an asked-layer share of 0.989, probably from freezes,
   and a line of 1,500 kbps with a 1 s queue had its base layers about 95% of the time.

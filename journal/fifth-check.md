@@ -37,7 +37,7 @@ The recorder is that of the fourth check. It shares no code with the product and
 |---|---|
 | 1. All relays are throttled to 25% at once, which is as little as 1.5 ms in 100 ms. Some fall silent, their clients leave, and no relay takes them for up to 10 s. Every breach but `base_last` is from this one fault. One relay at 25% broke nothing. | **Open.** The recorder's clients are less patient than the product's: they hang up after 0.6 s of silence, and wait 0.5 s for a `hello`. |
 | 2. Base packets overflow a thin line while higher layers are sent. Four times it was the first second that is judged after a client connected, with 4 to 56 packets. Once it was on a 0.8 Mbps line during another relay's pause. | **Open**, and not traced. |
-| 3. With all relays at 50%, a relay with 2 to 3 ms in 100 ms stops the stage and sound, with a notice. The lab allows that only below 50%. On `573eb82` and a busy machine, the recorder's one run and both of the lab's showed it. One of those also refused two saved sessions. | `088a2cc` and `42ffff8` give viewers up later. On `04590ba` it did not come in two faults of the recorder, nor in three seeds of the lab. [It remains a known breach](../docs/promises.md#known-breaches). Links now hold, which they did not in the fourth check. |
+| 3. With all relays at 50%, a relay with 2 to 3 ms in 100 ms stops the stage and sound, with a notice. The lab allows that only below 50%. On `573eb82` and a busy machine, the recorder's one run and both of the lab's showed it. One of those also refused two saved sessions. | `088a2cc` and `42ffff8` give viewers up later. On `04590ba` it did not come in two faults of the recorder, nor in three seeds of the lab. [It remains a known breach](../README.md#known-issues). Links now hold, which they did not in the fourth check. |
 | 4. The Go client's first join follows `prefer` to a relay whose `hello` says `apart` or `starting`. The browser library does not. | Fixed in `d752419`, which changes no relay. Both clients pass the lost cases, and the lab passed `crash-kept-disk.yaml` on it. |
 
 ## False alarms

@@ -15,7 +15,7 @@ So the lab counts these as `second_arrivals`, and we removed what we could.
 | The new parent is asked at once | 640 | 224 | 32 |
 | And what the old one still sends is dropped | 640 | 19 | 5 |
 | The old trunk is emptied first | 5,760 | 162 | 32 |
-| And a change inside a region waits 30 ms; today | see [the manual](../docs/simulator.md#what-still-fails) | | |
+| And a change inside a region waits 30 ms; today | see [the manual](../README.md#known-issues) | | |
 
 Dropping fails where the old path is the slower: its copy is the second. It was a throwaway of three lines. Emptying
 withdraws the demand, lets a round trip pass, and only then names a position to the new parent. It costs a gap of about the new
