@@ -148,26 +148,32 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
+- [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
+- [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
-- [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md)
+- [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
+- [A browser listed an ended source for 5 s after a move](bug-ended-source-lingers-in-a-browser.md)
 - [A camera that was cancelled went live](bug-cancelled-camera-goes-live.md)
 - [A camera that was published again on another section went black](bug-other-section.md)
+- [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
-- [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md)
+- [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md) **Open**
 - [A cut during a move left the earlier token good](bug-a-cut-during-a-move-leaves-a-token-good.md)
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
+- [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
 - [A Go sender with large keyframes never showed a picture](bug-large-keyframe-never-shows.md)
+- [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
-- [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
+- [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md) **Open**
 - [A leave reported success though no relay had heard it](bug-leave-reported-without-a-relay.md)
 - [A listener lost a voice with no notice](bug-voice-out-of-reach.md)
 - [A listener that had moved got sound twice](bug-sound-twice.md)
-- [A long cut of the webhook reporter and both its deputies repeats events under new ids](bug-long-cut-of-the-books-holders.md)
+- [A long cut of the webhook reporter and both its deputies repeats events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
@@ -176,15 +182,19 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
 - [A pair acknowledged a ruling that ended when its issuer's clock was put right](bug-a-pair-confirms-a-ruling-that-is-over.md)
 - [A panic while serving one client ended its relay](bug-panic-ends-all.md)
+- [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md)
 - [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md)
-- [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md)
+- [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
+- [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
-- [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md)
+- [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md) **Open**
 - [A relay sent its clients away while it was regaining the cluster](bug-stranded-while-regaining-regions.md)
 - [A relay spins for ever when a stream's numbers reach 2³²−1](bug-last-sequence-number.md)
+- [A relay that had lost its links acknowledged a pin that nobody had](bug-cut-off-relay-confirms-a-pin.md)
 - [A relay that heard of an ending late let an earlier token stay](bug-late-ending-misses-an-earlier-token.md)
 - [A relay that recovered between its hello and the join never said `stay`](bug-missed-stay.md)
 - [A relay that restarted quickly kept its dead sources alive for 20 s](bug-restarted-home-keeps-dead-sources.md)
+- [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md) **Open**
 - [A relay that woke from a long pause brought back a session that had left](bug-a-woken-member-revives-a-session.md)
 - [A relay that woke from a pause let a removed person back in](bug-woken-relay-undoes-a-ruling.md)
 - [A relay with 112 clients starved a policed trunk or last mile](bug-tick-starves-a-pacer.md)
@@ -194,7 +204,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A reload that reused a relay's number ended every link](bug-reused-number-ends-links.md)
 - [A reload took a half-written file](bug-reload-takes-a-half-written-file.md)
 - [A reporter that was paused in a request overwrote its successor's book](bug-paused-reporter-overwrites-the-book.md)
-- [A request that the network delays can undo a later ruling](bug-delayed-request-undoes-a-ruling.md)
+- [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
 - [A resting screen's next slide came late, or its last came in halves](bug-still-screen.md)
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
 - [A resume that was given up ended the live one's camera](bug-given-up-resume-ends-a-live-source.md)
@@ -204,8 +214,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A sender that moved took the floor from the speaker](bug-a-stale-floor-is-claimed.md)
 - [A sender who was muted and unmuted during a cut stayed away for up to 6 s after it](bug-unmuted-in-a-cut-stays-away.md)
 - [A sender's numbers ran out, and its relay spun for ever](bug-end-of-numbers.md)
-- [A session that had left went on, if it resumed out of its cell's reach](bug-a-long-cut-revives-a-session-that-left.md)
+- [A session that had left went on, if it resumed out of its cell's reach](bug-a-long-cut-revives-a-session-that-left.md) **Open**
 - [A session that had moved and left resumed with its earlier token](bug-an-earlier-token-revives-a-moved-session.md)
+- [A shared canvas at rest was lost when its sender moved](bug-resting-canvas-after-a-move.md)
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
 - [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
@@ -219,34 +230,40 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stutter was taken for a quota, and clients went back to the relay that stuttered](bug-stutter-taken-for-a-quota.md)
 - [A third of "port unreachable" answers were never read](bug-unread-refusals.md)
 - [A tile played a lower layer for 3 s with no notice](bug-lowered-with-no-notice.md)
-- [A token from a fast clock, which no relay has seen, outlives an ending](bug-unseen-token-outlives-an-ending.md)
+- [A token from a fast clock, which no relay has seen, outlives an ending](bug-unseen-token-outlives-an-ending.md) **Open**
 - [A trunk's control queue grows without bound](bug-control-backlog.md)
-- [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md)
+- [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
+- [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md) **Open**
 - [A viewer's false reports drew many times its view](bug-false-feedback.md)
 - [A woken relay still acted on some old requests](bug-woken-relay-acts-on-other-old-requests.md)
 - [A wrong clock lost acknowledged rulings](bug-a-wrong-clock-loses-rulings.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
 - [After a move, the Go client changed layer with no keyframe](bug-layer-changes-without-a-keyframe-after-a-move.md)
+- [After a partition through several regions, pictures are late or wait for its end](bug-late-after-a-wide-split.md) **Open**
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
+- [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
 - [Behind a policer, higher layers went on while base packets were lost](bug-policed-last-mile.md)
 - [Behind a slow webhook receiver, short meetings were never reported](bug-slow-receiver-hides-meetings.md)
-- [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md)
+- [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
 - [Connected sessions ended when their cell came back](bug-sessions-end-after-a-long-outage.md)
 - [Cutting off the first region lost webhook events](bug-webhooks-lost-in-a-cut.md)
 - [Deflated offers of 466 bytes froze a relay](bug-deflated-offers-freeze-a-relay.md)
 - [Ending a meeting left people in, if their token's date was ahead](bug-ending-misses-a-token-dated-ahead.md)
+- [Four faults at the start and end of a quota](bug-four-faults-at-the-edges-of-a-quota.md)
 - [Go's Join never returned if its relay was stranded meanwhile](bug-join-never-returns.md)
 - [Go's OnFrame stopped for good after a slow callback](bug-frames-stop-after-a-slow-callback.md)
 - [In a key rotation, two relays with their keys in different orders never link](bug-keys-in-another-order.md)
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
-- [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md)
+- [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
+- [On a thin trunk, large keyframes kept a base layer from playing](bug-base-packets-expire-on-a-thin-trunk.md) **Open**
+- [One burst of random loss held a wide trunk to 38 kbps](bug-burst-of-loss-throttles-a-trunk.md)
 - [One client froze a relay from within its limits](bug-costly-client.md)
 - [One client kept 200 ICE-TCP connections](bug-tcp-limit.md)
 - [One long Opus packet ended every relay that had a listener](bug-long-sound-crash.md)
@@ -254,12 +271,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Planted bugs passed the lab's checks](bug-the-judge-excused-too-much.md)
 - [Records of visits had wrong times](bug-wrong-times-in-visits.md)
 - [Records of visits were lost while the log had no reader](bug-visits-lost-without-a-reader.md)
+- [Regions disagreed about who speaks, after a camera went off and on in a cut](bug-floor-kept-across-a-blink.md)
 - [Relays admitted removed people on the word of the first to answer](bug-a-starting-relay-admits-the-removed.md)
 - [Relays disagree about who speaks, after a speaker has left](bug-vacated-floor.md)
-- [Rulings are not in force while most clocks are far ahead](bug-clocks-far-ahead-suspend-rulings.md)
+- [Rulings are not in force while most clocks are far ahead](bug-clocks-far-ahead-suspend-rulings.md) **Open**
 - [Sessions expired at once when a region began to borrow from an older one](bug-a-reload-expires-sessions.md)
 - [Somebody who was removed could keep a spare connection](bug-removed-keeps-a-spare.md)
-- [Staging the holder of one of the cluster's own tokens stages a provider's user with that `sub`](bug-bare-name-reaches-a-providers-user.md)
+- [Staging the holder of one of the cluster's own tokens stages a provider's user with that `sub`](bug-bare-name-reaches-a-providers-user.md) **Open**
+- [The all-hands collapsed on a machine that was a little short of CPU](bug-a-crowded-machine-collapses.md)
 - [The browser library gave up where it could have gone on](bug-browser-gives-up-for-good.md)
 - [The console jumped to another meeting, could not show `..`, and killed twice](bug-console-jumps.md)
 - [The demo served any `Host`](bug-demo-serves-any-host.md)
@@ -267,14 +286,17 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client handed up a packet out of order](bug-packet-handed-up-twice.md)
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
+- [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)
 - [The lab blamed a relay for a foreign SSRC](bug-foreign-ssrc-alarm.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
 - [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
+- [Three rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
+- [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)
 - [Webhook events were lost when the reporter's region restarted, though a deputy had them](bug-restarted-majority-forgets-webhooks.md)
@@ -283,4 +305,5 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
+- [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
 - [With two providers, a removal was acknowledged and did not hold](bug-two-names-disagree.md)

@@ -22,4 +22,4 @@ No logs of these runs remain, so none is proved to be explained.
 | 78 in [a collapse](baseline.md), with a layer that was sent from 47 packets back | Not the held packet, since the relay sent these. The guess was a position that is forgotten after 10 s. A simulated move to a relay that was 10 s behind did not show it. |
 | [One resend that no report allowed](runs-on-many-hosts.md) | The run was void. [The excuse for the kernel's reordering](packets-that-the-kernel-reorders.md) does not reach across hosts, where one overtaken packet gives this alarm. |
 
-LAGRESULT
+None has come back in the independent checks of this round, nor in the all-hands on too few cores.
