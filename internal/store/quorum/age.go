@@ -14,7 +14,7 @@ import (
 // maxIdleRecords bounds what a relay keeps for a cell that is not running. With more, its age goes on.
 const maxIdleRecords = 100000
 
-// age is the time that leases are measured in: milliseconds of running with a majority. It advances with the
+// age is the time that leases are measured in: milliseconds with a majority that can save. It advances with the
 // monotonic clock and is saved with every commit. So it ignores the wall clock, and an old disk's leases run out
 // as soon as it meets its cell.
 type age uint64
@@ -28,9 +28,16 @@ func (a age) duration() time.Duration { return time.Duration(a) * time.Milliseco
 
 func (n *Node) age(now mono.Time) age { return ageOf(min(now, n.ageStops).Sub(n.ageZero)) }
 
-// keepAging has the age go on, from where it may have stopped, for as long as the cell runs.
+// keepAging has the age go on, from where it may have stopped, for as long as the cell can renew leases.
 func (n *Node) keepAging(now mono.Time) {
-	if !n.running(now) && n.replica.size <= maxIdleRecords {
+	crowded := n.replica.size > maxIdleRecords
+	if n.running(now) || crowded {
+		if now > n.inTouchUntil {
+			n.wentOn = now
+		}
+		n.inTouchUntil = now.Add(reachSpan)
+	}
+	if !n.canSave && !crowded {
 		return
 	}
 	if stop := now.Sub(n.ageStops); stop > 0 {
@@ -47,7 +54,7 @@ func (n *Node) upToDate(now mono.Time, cell *Cell) bool {
 			heard++
 		}
 	}
-	return now <= n.ageStops && heard >= cell.majority() && n.recovered(cell)
+	return now <= n.inTouchUntil && heard >= cell.majority() && n.recovered(cell)
 }
 
 // mustWait reports whether a fellow member cannot be listened to yet. It would have this relay leap, and only the cells

@@ -65,8 +65,9 @@ type Node struct {
 	ticketZero, lastTicket ticket
 	ageZero                mono.Time // when the age was zero, had it never stopped
 	ageStops               mono.Time
+	inTouchUntil           mono.Time // with most of its cell, whether or not that can save
 	stopped                age       // how long it has stood still, less the leaps since
-	wentOn                 mono.Time // when it last went on after that
+	wentOn                 mono.Time // when it last went on after that, or came back in touch
 	skipped                age       // in all, since the start
 	disturbed              mono.Time // the start, or the latest start of a recovery served here
 
@@ -99,6 +100,7 @@ func New(now mono.Time, config Config, saved [][]byte) (*Node, error) {
 		ticketZero:     ticket(config.Random.Uint64() >> 1),
 		ageZero:        now,
 		ageStops:       now.Add(reachSpan),
+		inTouchUntil:   now.Add(reachSpan),
 		started:        now,
 		loaded:         map[Cell]bool{},
 		disturbed:      now,

@@ -59,9 +59,9 @@ func (n *Node) watchCell(now mono.Time) mono.Time {
 			}
 		}
 	}
-	n.keepAging(now)
 	n.peerByID[n.config.Self].failing = n.disk.failing(now)
 	n.canSave = n.mostOfCell(now, func(p *peer) bool { return !p.failing })
+	n.keepAging(now)
 	if n.refill.commit == 0 && n.running(now) {
 		if n.refill.since == 0 {
 			n.refill.since = now
