@@ -73,6 +73,10 @@ type crossing struct {
 
 func (c *crossing) claimant() claimant { return claimant{c.farPart, c.farReach} }
 
+// claims is false of a far relay that is alone and giving its trunks away. One that stutters loses its neighbours at each
+// long stop, and must not outrank them then.
+func (c *crossing) claims() bool { return !c.farDraining || c.farPart.count() > 1 }
+
 // advert is the trunks that its origin is chosen for. It names the parts at both ends and not the
 // pair, so that a change of gateway changes no route.
 type advert struct {

@@ -241,7 +241,7 @@ func (t *trunk) best() *pair {
 	for i := range t.pairs {
 		p := &t.pairs[i]
 		outnumbered := !t.merging && slices.ContainsFunc(t.pairs, func(q pair) bool {
-			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.claimant().beats(p.claimant(), t.byName)
+			return !q.farPart.has(p.far) && !p.farPart.has(q.far) && q.claims() && q.claimant().beats(p.claimant(), t.byName)
 		})
 		if !outnumbered && (best == nil || slices.Compare(t.merit(p), t.merit(best)) < 0) {
 			best = p

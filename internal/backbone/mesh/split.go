@@ -85,7 +85,7 @@ func (m *Mesh) ownReach(now mono.Time) (total reach) {
 // rivalsOf returns the other parts of a peer's region that this side has links with, and whether the best pair is with one.
 func (t *trunk) rivalsOf(peer *Peer, best *pair) (others claimant, favoured bool) {
 	for _, p := range t.pairs {
-		if peer.greeted && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
+		if peer.greeted && p.claims() && !p.farPart.has(peer.Relay) && !peer.theirs.part.has(p.far) {
 			others = claimant{others.part | p.farPart, max(others.reach, p.farReach)}
 			favoured = favoured || best != nil && p.far == best.far && !t.merging
 		}

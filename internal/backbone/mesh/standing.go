@@ -92,7 +92,7 @@ func (m *Mesh) shutOut() bool {
 // leavingRegions are the neighbours whose last relay is draining. What only they lead to is as good as lost.
 func (m *Mesh) leavingRegions() (leaving RegionSet) {
 	for _, t := range m.trunks {
-		if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return !p.farDraining || p.farPart.count() > 1 }) {
+		if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.claims() }) {
 			leaving |= onlyRegion(t.far)
 		}
 	}
