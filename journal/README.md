@@ -244,6 +244,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
+- [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
@@ -259,6 +260,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Go's Join never returned if its relay was stranded meanwhile](bug-join-never-returns.md)
 - [Go's OnFrame stopped for good after a slow callback](bug-frames-stop-after-a-slow-callback.md)
 - [In a key rotation, two relays with their keys in different orders never link](bug-keys-in-another-order.md)
+- [In a region of two, the relay that stuttered took the trunks back](bug-stutterer-outranks-its-neighbour.md)
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
 - [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
