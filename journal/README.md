@@ -182,8 +182,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
 - [A pair acknowledged a ruling that ended when its issuer's clock was put right](bug-a-pair-confirms-a-ruling-that-is-over.md)
 - [A panic while serving one client ended its relay](bug-panic-ends-all.md)
-- [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md)
-- [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md)
+- [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md) **Open**
+- [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md) **Open**
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)

@@ -10,6 +10,7 @@
 
 **Tests.** `pin_test.go` in `internal/backbone/cascade` and in `internal/edge`.
 
-**What stays.** A meeting that is all on the only relay of its region has nobody to give the pin to.
+**What stays.** A meeting that is all on the only relay of its region has nobody to give the pin to. `TestAPinOutlivesTheOnlyRelayOfItsMeetingAndRegion` shows it.
+A fix would have another region hold the pin of a meeting that it does not serve, and has not been tried.
 
 **Cost.** The answer takes a round trip to the nearest neighbour and 10 ms more. In a meeting that has had a pin, each relay's count goes to its whole region, every 2 to 6 s.

@@ -14,7 +14,7 @@
 **What we ruled out.** Lifting at every expiry, or at any end. The first loses a pin whose source is live beyond a cut. The second loses a pin to an older end that comes late.
 
 **What stays.** A source that expires while a region is out of reach keeps its pin, since a relay cannot tell that from a sender who has moved there.
-So it does on a relay that has lost the greater part of its cluster. If the camera comes back in the same session, it is pinned, and a host can unpin it.
+So it does on a relay that has lost the greater part of its cluster. If the camera comes back in the same session, it is pinned, and a host can unpin it. `TestAPinEndsWithASourceThatExpiresInACut` shows it.
 
 **Tests.** `pin_end_test.go` in `internal/backbone/cascade`.
 
