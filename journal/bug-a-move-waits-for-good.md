@@ -6,17 +6,16 @@
 
 **Cause.** The move waited for a majority to save the former record's tombstone. The restarted relay can never count in that cell again, since it would have to merge with the one that has left.
 
-**Fix.** A restarted relay counts once it has merged with all of the cell that are still in the file, if they are a majority with it.
-The move waits only until no majority is left that lacks the tombstone. A member that has lost its disk, and still cannot count 2.3 s after its start, is part of none.
+**Fix.** The move waits only until no majority is left that lacks the tombstone. A member that still cannot count 2.3 s after its start is part of none.
 
-**What failed.** The first fix only stopped the move from waiting for the restarted relay. A session that was away, or resumed with its token alone, still got `no_quorum` for good: 20 of 60 in the outside check.
+**Tests.** `TestAMoveDoesNotWaitForMembersThatCannotCount`. `TestSessionsThroughReloadsInCuts` now restarts relays too.
 
-**Tests.** `TestAMoveDoesNotWaitForMembersThatCannotCount`, `TestASessionThatIsAwayThroughARemovalAndARestartResumes`. `TestSessionsThroughReloadsInCuts` now restarts relays too.
+**Cost.** Such a member says so in its answers to writes too.
 
-**Cost.** A member that cannot count says so in its answers to writes too.
+**Open.** A session that is away meanwhile, or resumes during the restart, gets `no_quorum` until its client has restated both its view and its publications. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
+Its last write may have been on the removed relay and the restarted one alone, and that one's disk may have been rolled back. So no copy is known to be the newest.
 
-**Open.** A removed relay is now a lost disk, and beside one of those [a rollback is not repaired](../docs/safety.md#what-no-relay-can-know).
-If the restarted relay was rolled back in place, and the third had missed a session's last write, a resume gives the view before it, where it gave `no_quorum`. `TestARemovalAndARollbackServeNoOlderView` shows it.
-The two see just what they see after a sound restart, so refusing the one refuses the other, which is far more common.
+**What failed.** Letting the restarted relay count once it had merged with all that stay in the file. That mended every session in the outside check.
+But after a rollback it served an older view, which is worse than a refusal, so it was undone. `TestARemovalAndARollbackServeNoOlderView` guards against that.
 
-If the second relay comes back with an empty disk, a session that was away gets `no_quorum` until its client has restated its view and publications. `TestASessionThatIsAwayThroughARemovalAndALostDiskIsAnswered` shows it.
+**Left to try.** The two that stay could merge as soon as the third leaves the file. Each would then have every write, and could vouch for the other alone. That needs a new message, and does not help if the restart comes first.

@@ -114,9 +114,9 @@ func (n *Node) handOverIfSafe(h *Holder) {
 }
 
 // noteHarmless takes a member's answer to a holder that is being forwarded.
-// One that has lost its disk gets a Timeout to recover. One that has kept it will count again, so it is awaited.
-func (n *Node) noteHarmless(now mono.Time, h *Holder, p *peer, from *header, m *message) {
-	unable := m.unsure && from.partial && now.Sub(n.timeOf(p.bootSeen)) >= Timeout
+// One that has just started gets a Timeout to recover.
+func (n *Node) noteHarmless(now mono.Time, h *Holder, p *peer, m *message) {
+	unable := m.unsure && now.Sub(n.timeOf(p.bootSeen)) >= Timeout
 	if h.successor != nil && m.ticket >= h.endedAt && (unable || m.counts && m.kind == kindAccepted) {
 		h.harmless |= 1 << slices.Index(h.cell.Members(), p.id)
 		n.driveBy(now)

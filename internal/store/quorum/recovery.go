@@ -1,9 +1,6 @@
 package quorum
 
 import (
-	"slices"
-
-	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 )
 
@@ -27,8 +24,6 @@ type merge struct {
 	partial bool   // the peer was, at some page
 	begun   bool   // a page has come
 }
-
-func (m *merge) done() bool { return m != nil && len(m.lanes) == 0 }
 
 type lane struct {
 	next  Key
@@ -73,22 +68,14 @@ func (n *Node) hurryMerge(now mono.Time, p *peer) {
 	n.driveBy(now)
 }
 
-// recovered takes a member that has left the cluster for a lost disk: the rest is all that there is to hear.
 func (n *Node) recovered(cell *Cell) bool {
 	merged := 0
 	for _, member := range cell.Members() {
-		if n.peerByID[member].merge.done() {
+		if merge := n.peerByID[member].merge; merge != nil && len(merge.lanes) == 0 {
 			merged++
 		}
 	}
-	return merged >= n.sourcesNeeded(cell) || merged+1 >= cell.majority() && n.mergedAllThatStay(cell)
-}
-
-func (n *Node) mergedAllThatStay(cell *Cell) bool {
-	return !slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool {
-		_, stays := n.config.Layout.Find(member)
-		return stays && member != n.config.Self && !n.peerByID[member].merge.done()
-	})
+	return merged >= n.sourcesNeeded(cell)
 }
 
 // Recovered reports whether all that every fellow member holds has been merged and saved.

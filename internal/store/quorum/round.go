@@ -187,7 +187,7 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 	if h.cell.size == 2 {
 		n.noteShared(n.replica.get(m.key), p, &m.entry)
 	}
-	n.noteHarmless(now, h, p, from, m)
+	n.noteHarmless(now, h, p, m)
 	if m.kind == kindUnknown {
 		h.round.strangers |= 1 << member
 	}

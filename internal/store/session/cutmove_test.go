@@ -1,7 +1,6 @@
 package session
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -111,7 +110,7 @@ func TestAResumeThatIsLedToACopyAfterALongCutGoesOn(t *testing.T) {
 	must(t, r.write(s, 3))
 }
 
-// A member that restarts cannot merge with the removed one.
+// A member that restarts can never count in the former cell again, since it would have to merge with the removed one.
 func TestAMoveDoesNotWaitForMembersThatCannotCount(t *testing.T) {
 	for _, restarts := range []int{1, 2} {
 		for _, cut := range []time.Duration{0, 3 * time.Minute} {
@@ -134,60 +133,34 @@ func TestAMoveDoesNotWaitForMembersThatCannotCount(t *testing.T) {
 	}
 }
 
-// Its last write is on the removed relay and on one that restarts.
 func TestASessionThatIsAwayThroughARemovalAndARestartResumes(t *testing.T) {
-	for _, restarts := range []int{1, 2} {
-		r := startVirtual(t, 3, 3)
-		first := r.relays[0].store.Create(meeting, Events{})
-		must(t, r.write(first, 1))
-		r.relays[1].cut = true
-		must(t, r.write(first, 2))
-		token := r.drop(first)
-		r.remove(r.relays[2])
-		r.start(r.relays[:restarts]...)
-		r.relays[1].cut = false
-		r.run(10 * time.Second)
-		s, version, err := r.resume(r.relays[3], token, Events{})
-		if err != nil || version != 2 {
-			t.Fatalf("after %d restarts a resume gives view %d and error %v", restarts, version, err)
-		}
-		r.run(3 * time.Second)
-		must(t, r.write(s, 3))
-	}
-}
-
-// Its last write is on the removed relay, and was on the one that is rolled back.
-func TestARemovalAndARollbackServeNoOlderView(t *testing.T) {
-	known.Bug(t, "bug-a-move-waits-for-good", "an older view", func(t *testing.T) {
-		r := startVirtual(t, 3, 3)
-		first := r.relays[0].store.Create(meeting, Events{})
-		must(t, r.write(first, 1))
-		snapshot := r.relays[0].disk
-		r.relays[1].cut = true
-		must(t, r.write(first, 2))
-		token := r.drop(first)
-		r.remove(r.relays[2])
-		r.relays[0].disk, r.relays[1].cut = snapshot, false
-		r.start(r.relays[0])
-		r.run(10 * time.Second)
-		if _, version, err := r.resume(r.relays[3], token, Events{}); err == nil && version != 2 {
-			t.Error("a resume gives an older view")
-		}
-	})
-}
-
-func TestASessionThatIsAwayThroughARemovalAndALostDiskIsAnswered(t *testing.T) {
 	known.Bug(t, "bug-a-move-waits-for-good", "are out of reach", func(t *testing.T) {
 		r := startVirtual(t, 3, 3)
 		first := r.relays[0].store.Create(meeting, Events{})
 		must(t, r.write(first, 1))
 		token := r.drop(first)
 		r.remove(r.relays[2])
-		r.relays[1].disk = nil
 		r.start(r.relays[1])
 		r.run(10 * time.Second)
-		if _, _, err := r.resume(r.relays[3], token, Events{}); errors.Is(err, ErrNoQuorum) {
-			t.Error(err)
-		}
+		_, _, err := r.resume(r.relays[3], token, Events{})
+		must(t, err)
 	})
+}
+
+// Its last write is on the removed relay, and was on the one that is rolled back.
+func TestARemovalAndARollbackServeNoOlderView(t *testing.T) {
+	r := startVirtual(t, 3, 3)
+	first := r.relays[0].store.Create(meeting, Events{})
+	must(t, r.write(first, 1))
+	snapshot := r.relays[0].disk
+	r.relays[1].cut = true
+	must(t, r.write(first, 2))
+	token := r.drop(first)
+	r.remove(r.relays[2])
+	r.relays[0].disk, r.relays[1].cut = snapshot, false
+	r.start(r.relays[0])
+	r.run(10 * time.Second)
+	if _, version, err := r.resume(r.relays[3], token, Events{}); err == nil && version != 2 {
+		t.Error("a resume gives an older view")
+	}
 }
