@@ -148,9 +148,7 @@ func (s *slot) standInAt() mono.Time {
 		return mono.Never
 	case s.playing == noLayer:
 		return s.firstStandInAt()
-	}
-	// A still picture pauses on every layer, and is no reason to change.
-	if base := s.source.streams[protocol.Low].recent; len(base) < baseFrames || base[len(base)-baseFrames].Ready <= s.frameAt {
+	case !s.source.baseCameSince(s.frameAt):
 		return mono.Never
 	}
 	return s.frameAt.Add(pausedFor)

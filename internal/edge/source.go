@@ -88,6 +88,9 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 	if st.temporal.frames >= knownAfter && src.Kind == media.Camera {
 		src.meeting.thinnings[event.Layer] = st.thinning
 	}
+	if event.Layer == protocol.Low && src.Kind == media.Camera {
+		src.prepareStandIn(now)
+	}
 	stageHold, tileHold := shard.cadence.stage, shard.cadence.hold
 	if last := len(st.recent) - 1; last > 0 && cameLate(frame.Ready.Sub(st.recent[last-1].Ready), cmp.Or(stageHold, tileHold)) {
 		stageHold = 0
@@ -108,6 +111,36 @@ func (src *source) takeFrames(now mono.Time, event *feed.Frames) {
 			shard.visitWithin(now, seat.place, tileHold)
 		}
 	}
+}
+
+// prepareStandIn asks for a keyframe of the base layer as soon as a higher one freezes beside it. Across a trunk that
+// has just become thin it takes over half a second, so it is on its way while the slots wait for a repair.
+func (src *source) prepareStandIn(now mono.Time) {
+	var frozen media.LayerSet
+	for layer := protocol.Low + 1; layer < protocol.LayerCount; layer++ {
+		if recent := src.streams[layer].recent; len(recent) > 0 && src.told.Has(layer) {
+			if last := recent[len(recent)-1].Ready; now.Sub(last) > freeze && src.baseCameSince(last) {
+				frozen |= media.Only(layer)
+			}
+		}
+	}
+	if frozen == 0 {
+		return
+	}
+	for _, seat := range src.seats {
+		if s := seat.slot; seat.held&frozen != 0 && !s.standIn && only(s.playing)&frozen != 0 {
+			s.client.reviewAt = min(s.client.reviewAt, s.standInAt())
+			if s.entry(now, protocol.Low) == nil {
+				src.askKeyframe(now, protocol.Low)
+			}
+		}
+	}
+}
+
+// baseCameSince tells a layer's pause from a still picture, which pauses on every layer.
+func (src *source) baseCameSince(at mono.Time) bool {
+	base := src.streams[protocol.Low].recent
+	return len(base) >= baseFrames && base[len(base)-baseFrames].Ready > at
 }
 
 // cameLate reports whether holding a frame, which came so long after the last, could turn that gap into a freeze.

@@ -105,3 +105,29 @@ func TestAChangeOfSourceAfterAMoveBeginsWithAKeyframe(t *testing.T) {
 		}
 	}
 }
+
+// A keyframe can take 600 ms across a squeezed trunk, and a slot may go without its base layer for under a second.
+func TestTheBaseLayersKeyframeIsAskedForAsSoonAsAHigherLayerFreezes(t *testing.T) {
+	for phase := time.Duration(0); phase < calmInterval; phase += 100 * time.Millisecond {
+		w := newWorld(t)
+		w.addCameras(2)
+		v, other := w.addViewer(viewerSession(2), netem.Shape{}), w.addViewer(viewerSession(2), netem.Shape{})
+		v.watch(1, 2)
+		other.watch(2, 1)
+		w.run(5*time.Second + phase)
+		base := &w.cameras[0].layers[protocol.Low].asked
+		before := len(*base)
+		w.stuck = media.Only(protocol.High)
+		w.run(350 * time.Millisecond)
+		if asks := len(*base) - before; asks != 1 {
+			t.Errorf("phase %v: the sender got %d requests in the first 350 ms", phase, asks)
+		}
+		if frames := v.frames(1, w.now.Add(-200*time.Millisecond)); len(frames) > 0 {
+			t.Errorf("phase %v: the slot has left its layer while a repair may still come", phase)
+		}
+		w.run(300 * time.Millisecond)
+		if frames := v.frames(1, w.now.Add(-100*time.Millisecond)); len(frames) == 0 {
+			t.Errorf("phase %v: the base layer does not stand in after 650 ms", phase)
+		}
+	}
+}
