@@ -244,6 +244,13 @@ func (f *Fleet) Failures() []string {
 	return failures
 }
 
+// Freeze stops every relay for good. Each keeps its state and its sockets until Close.
+func (f *Fleet) Freeze() {
+	for _, relay := range f.Relays {
+		relay.hold(0)
+	}
+}
+
 // Close kills every relay, and removes the directory unless it is to be kept.
 func (f *Fleet) Close() error {
 	f.closing()

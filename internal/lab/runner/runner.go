@@ -36,6 +36,10 @@ const leastThreads = 6
 // sharedHeap has room for the bursts that wait to go to other hosts.
 const sharedHeap = 128 << 20
 
+// stopPatience is how long the relays run on once a run is over. A crowd that has not stopped by then is far too
+// late for a valid run, and it and the audit need the relays' cores to finish.
+const stopPatience = 5 * time.Second
+
 // ErrInterrupted is why a run is void when its context was cancelled.
 var ErrInterrupted = errors.New("the run was interrupted")
 
@@ -200,6 +204,7 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 	r.setTimeline(audit.Timeline{Launch: launch})
 
 	ctx, stop := context.WithCancelCause(outer)
+	context.AfterFunc(ctx, func() { time.AfterFunc(stopPatience, r.fleet.Freeze) })
 	var watchers sync.WaitGroup
 	watchers.Go(func() { stop(every(ctx, auditEvery, r.links.catchUp)) })
 	watchers.Go(func() { stop(every(ctx, statusEvery, r.takeSample)) })
