@@ -13,4 +13,4 @@ These are open.
 No fix was tried. A longer lease would mend the second, and would find every hung relay later.
 
 On real processes, two of five seeds of `short-of-cpu.yaml` had tiles return 3.0 to 3.2 s after a relay began to stutter. In the one that was traced, the region had two relays.
-The sound one took the region for split, and gave its trunks to the one that stuttered. No test shows that case yet.
+The sound one took the region for split, and gave its trunks to the one that stuttered. That case [is mended](bug-stutterer-outranks-its-neighbour.md).
