@@ -46,8 +46,21 @@ The survey also lowered the asked-layer share of `link-random-loss.yaml`, at a t
 | `TestARequestThatTheNetworkDelaysUndoesNoLaterRuling`, an open bug | It became two tests that must pass. Their client answers no ping, or answers late, as one that has hung up. |
 | `TestSessionsThroughReloadsInCuts` | It adds a restart, so its seeds draw other histories. Its old form passes too. |
 | `TestAKeeperThatHasNotCaughtUpSavesRulings` | It no longer asks that the keeper does not know the meeting. That loses nothing: a relay that has not caught up refuses every join, and the test still checks that it has not. |
-| `TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor`, `TestASessionThatIsAwayThroughARemovalAndARestartResumes` | Stricter. Both were open bugs, and must now pass. The second also checks the view. |
+| `TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor` | Stricter. It was an open bug, and must now pass. |
 | `a-voice-and-a-picture-on-300-kbps.yaml`, an open bug | Another scenario shows what remains. The new test beside it allows 10 of 50 seeds to fail, so it guards the gain and not the promise. |
+
+## Changed last, and checked by a tester of those fixes
+
+| Test | Verdict |
+|---|---|
+| `TestAPinIsNotConfirmedWhileNoOtherRelayAnswers` | Rightly replaced. It asked for [a false `ack`](bug-cut-off-relay-confirms-a-pin.md). It now forbids that, and checks that the pin holds on the host's relay. |
+| `TestASessionThatIsAwayThroughARemovalAndARestartResumes` | An open bug again, in its earlier form, since [its fix was undone](bug-a-move-waits-for-good.md). The known issues list it. |
+| `TestARemovalAndARollbackServeNoOlderView` | Stricter. It was an open bug, and must now pass with the same steps. |
+| `TestASessionThatIsAwayThroughARemovalAndALostDiskIsAnswered`, an open bug | Deleted with that fix. The test with a plain restart shows the same refusal, but none now tries it with an empty disk. |
+| The row `harsh/129`, an open bug | Rightly dropped, since the seed passes. [Its fault](bug-stops-cost-a-link-its-media.md) is not mended, and now has no test. |
+| "sources outlast a change of relay", in `web/test/logic.test.js` | Rightly replaced. It asked for a wait after `full`, which the protocol does not allow. It still checks that sources outlast the move, and then go. |
+| The scripted relay in `web/test/world.js` | As strict. It now applies a request that it answers with `no_quorum`, which no older test uses. |
+| The tests that moved to `web/pagetest` | As strict. A comparison that ignores case and the new package's name shows no changed check, wait or limit. CI runs both packages. |
 
 ## On two cores
 
