@@ -10,9 +10,9 @@ Only then did it ask for a keyframe of the base layer, which took about 600 ms t
 **Fix.** The two waits overlap. The relay asks once a camera's higher layer has stood for 200 ms beside its base layer, and brings the review forward.
 The slot still changes only at 500 ms, so a repair that comes in time costs no layer.
 
-**Tests.** `TestTheBaseLayersKeyframeIsAskedForAsSoonAsAHigherLayerFreezes`. In the simulator, the all-hands' squeeze with two relays a region, 180 attendees and a quarter of them on medium tiles broke the promise on 2 of 12 seeds before, and none after.
+**Tests.** `TestTheBaseLayersKeyframeIsAskedForAsSoonAsAHigherLayerFreezes`. In the simulator, the all-hands' squeeze with two relays a region, 180 attendees and a quarter of them on medium tiles broke the promise on 2 of 48 seeds before, and none after. That is too few to prove much; the traces of those two are the evidence for the cause.
 A chain of three regions did not show it on 30 seeds. Full size was not run again.
 
-**Cost.** A repair that takes over 200 ms can draw a keyframe of the base layer that nobody needs, once a second at most. It was not measured.
+**Cost.** A repair that takes over 200 ms can draw a keyframe of the base layer that nobody needs, once a second at most. On 36 of those seeds the asked-layer share stayed 0.9949, and a run froze for 0.79 s in all, against 0.86 s.
 
 **Limit.** A keyframe that takes over 800 ms is still too late.
