@@ -11,3 +11,5 @@
 **Tests.** `TestTheCameraOfSomebodyWhoRejoinsIsTheNewer`, and "of somebody who has joined twice" in `web/test/logic.test.js`.
 
 **Cost.** 22 bytes for each source in `sources`. A source whose relay is of the last release has no date, and counts as older.
+
+**What a tester of this fix found.** A crash dated a camera anew, so tiles changed places. Both clients now give every source's date back when they resume, as they did a screen's (`TestAResumeRestatesTheDateOfItsOwnCamera`).

@@ -19,3 +19,5 @@ So it does on a relay that has lost the greater part of its cluster. If the came
 **Tests.** `pin_end_test.go` in `internal/backbone/cascade`.
 
 **Cost.** None on the wire. Relays of the last release take the lifted pin from the others.
+
+**What a tester of this fix found.** An encoder cannot move, so it lost its pin when its relay was cut off for 20 s. Its pin now ends at an expiry only if it is known to be lost (`TestAnEncodersPinOutlivesALongCutOfItsRelay`).

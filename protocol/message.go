@@ -175,7 +175,7 @@ type Publication struct {
 	Incarnation uint32   `json:"incarnation,omitempty"`
 	// Layers is how many of its section's layers the picture is large enough for, if not all. It is not saved.
 	Layers uint8 `json:"layers,omitempty"`
-	// Since is the date that a screen was listed with, which a resuming client gives back. It is not saved.
+	// Since is the date that it was listed with, which a resuming client gives back. It is not saved.
 	Since uint64 `json:"since,omitempty"`
 }
 

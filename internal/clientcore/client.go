@@ -44,7 +44,7 @@ type Client struct {
 	resume       string
 	again        bool // it has given a session up
 	publications []protocol.Publication
-	screenSince  uint64
+	since        map[protocol.SourceID]uint64 // of its own sources
 	keyframes    keyframeRequests
 	wishes       wishes
 	gone         goneList

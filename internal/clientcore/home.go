@@ -122,11 +122,8 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
 	for i, track := range c.config.Tracks {
-		publication := protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind}
-		if track.Kind == protocol.Screen {
-			publication.Since = c.screenSince
-		}
-		join.Publish = append(join.Publish, publication)
+		since := c.since[c.Publication(track.Kind).Source]
+		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Since: since})
 	}
 	w := &c.wishes
 	h.viewAtJoin = w.version()
@@ -138,11 +135,14 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	h.request(join, now)
 }
 
-// noteScreen keeps the date of the client's own screen, which its next relay may not have heard of.
-func (c *Client) noteScreen(sources []protocol.Source) {
+// noteDates keeps the dates of the client's own sources, which its next relay may not have heard of.
+func (c *Client) noteDates(sources []protocol.Source) {
 	for _, source := range sources {
-		if source.Kind == protocol.Screen && slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == source.ID }) {
-			c.screenSince = source.Since
+		if slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == source.ID }) {
+			if c.since == nil {
+				c.since = map[protocol.SourceID]uint64{}
+			}
+			c.since[source.ID] = source.Since
 		}
 	}
 }
@@ -155,7 +155,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		c.handleReply(h, message, now)
 	case protocol.Sources:
 		c.gone.note(message, now)
-		c.noteScreen(message.Sources)
+		c.noteDates(message.Sources)
 		return
 	case protocol.Floor:
 		h.pinned = message.Pinned

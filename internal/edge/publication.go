@@ -80,9 +80,7 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
-		}
-		if p.Kind == protocol.Screen {
-			t.source.Since = p.Since
+			Since: p.Since,
 		}
 	}
 }

@@ -64,8 +64,8 @@ export class Session {
   #owner;
   #resume = "";
   #again = false;
-  /** The date of this client's screen, which its next relay may not have heard of. @type {number | undefined} */
-  #screenSince;
+  /** The dates that its own sources were listed with. @type {Map<import("./protocol.js").Kind, number | undefined>} */
+  #since = new Map();
   #gone = new GoneList();
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
   #handover;
@@ -172,7 +172,7 @@ export class Session {
     const { home } = this;
     const { tracks } = this.#owner;
     this.#handover?.silence();
-    if (!tracks.has("screen")) this.#screenSince = undefined;
+    for (const kind of this.#since.keys()) if (!tracks.has(kind)) this.#since.delete(kind);
     if (!home || home.cause || this.#leaving) return false;
     if (!home.transport.sends && tracks.size > 0) {
       this.#orders.turnTo(undefined); // a claim to the floor needs the tracks
@@ -262,7 +262,7 @@ export class Session {
     const wishes = () => {
       stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
       const gone = this.#gone.ids(performance.now());
-      const publish = stated.publish?.map((sent) => (sent.kind === "screen" ? { ...sent, since: this.#screenSince } : sent));
+      const publish = stated.publish?.map((sent) => ({ ...sent, since: this.#since.get(sent.kind) }));
       return { ...stated, publish, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
     };
     try {
@@ -317,6 +317,7 @@ export class Session {
   #startAfresh() {
     this.#resume = "";
     this.#again = true;
+    this.#since.clear();
     this.sourceIds.clear();
   }
 
@@ -337,8 +338,7 @@ export class Session {
     if (message.type === "fallback" || message.type === "relays") this.#keepSpare();
     if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
-    const screen = message.sources?.find(({ id }) => id === this.sourceIds.get("screen"));
-    if (screen && this.#owner.tracks.has("screen")) this.#screenSince = screen.since;
+    for (const { id, kind, since } of message.sources ?? []) if (id === this.sourceIds.get(kind) && this.#owner.tracks.has(kind)) this.#since.set(kind, since);
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message.pinned);
     this.#owner.onmessage(message);
   }

@@ -36,3 +36,15 @@ test("a claim that a pin overruled is not restated", async ({ mock }) => {
   await world.pass(2000);
   assert.equal(claims(world).length, 1);
 });
+
+test("a resume gives back the date of the client's camera", async ({ mock }) => {
+  const world = new World(mock, () => tokenFor(3600, "speaker"));
+  await world.pass(1000);
+  void world.meeting.publish("camera", trackOf("video"));
+  await world.pass(100);
+  world.held.socket.tell({ type: "sources", sources: [{ id: "camera".length, kind: "camera", participant: "viewer", since: 1000 }] });
+  await world.pass(100);
+  world.crash();
+  await world.pass(2000);
+  assert.equal(world.requests.findLast(({ type }) => type === "join").publish[0].since, 1000);
+});

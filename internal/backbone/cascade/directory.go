@@ -274,7 +274,8 @@ func (n *Node) tendEntry(now mono.Time, e *entry) {
 			m.gone[e.key] = e.edition()
 		}
 		// One that expires in a cut may be live beyond it.
-		over := e.source != nil && (forbidden || n.senderAbsent(e) && !n.Mesh.Apart() && n.regionsOutOfReach() == 0)
+		absent := e.state == lost || !e.Encoder && n.senderAbsent(e) // an encoder stays with a home that is cut off
+		over := e.source != nil && (forbidden || absent && !n.Mesh.Apart() && n.regionsOutOfReach() == 0)
 		n.dropEntry(now, e)
 		if over {
 			n.endPin(now, m, e.ID)

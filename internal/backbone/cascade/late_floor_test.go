@@ -57,3 +57,15 @@ func TestClaimsThatWaitedTogetherTakeEffectInTheirOrder(t *testing.T) {
 	slow.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Asked: asked}, feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked})
 	w.expectFloor(2, time.Second, "a0")
 }
+
+func TestASendersSecondClaimBeatsItsFirstHoweverItIsDated(t *testing.T) {
+	w := newWorld(t, []int{1})
+	home := w.relays["a0"]
+	home.send(feed.Watch{Meeting: meeting, Clients: 1}, adasCamera(1))
+	home.send(feed.Publish{Source: feed.Source{Meeting: meeting, ID: 3, Incarnation: 1, Participant: "ada", Kind: media.Screen}})
+	w.run(time.Second)
+	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
+	w.run(300 * time.Millisecond)
+	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Ago: 550 * time.Millisecond})
+	w.expectFloor(3, time.Second, "a0")
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 )
 
@@ -109,6 +110,21 @@ func TestAnEarlierEndOfItsSourceLiftsNoPin(t *testing.T) {
 	next.pin(2)
 	w.shape("ab", 0, 0)
 	if w.run(5 * time.Second); !first.pinned || !next.pinned {
+		t.Error("the pin is lost")
+	}
+}
+
+func TestAnEncodersPinOutlivesALongCutOfItsRelay(t *testing.T) {
+	w := newWorld(t, []int{3})
+	host := w.relays["a1"]
+	host.send(feed.Watch{Meeting: meeting, Clients: 1})
+	w.relays["a0"].encode(mainFeed, "studio")
+	w.run(time.Second)
+	host.pin(mainFeed)
+	w.separate(func(relay cluster.Relay) bool { return relay.Name == "a0" })
+	w.run(25 * time.Second)
+	w.cut = nil
+	if w.run(5 * time.Second); !host.pinned {
 		t.Error("the pin is lost")
 	}
 }

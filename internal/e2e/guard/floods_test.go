@@ -73,7 +73,7 @@ func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
 	hog := s.connect(east, apply(t, s.Token("hog", token.Speaker), 0, media.VP8))
 	id, seq := hog.answer.Publish[0].Source, uint16(0)
 	s.victim(id)
-	began := time.Now()
+	began, before := time.Now(), trunk.passed.Load()
 	s.playsDuring(60, func() {
 		for range perMillisecond {
 			seq++
@@ -83,8 +83,8 @@ func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
 	})
 	hog.status(id, protocol.RateLimited)
 	// The margin is for its first burst, the speaker, headers and parity.
-	crossed, took := int(trunk.passed.Load()), time.Since(began)
-	if t.Logf("it sent %d bytes in %v, and the trunk carried %d", int(seq)*size, took, crossed); edge.MaxSendRate.Time(crossed) > took*3/2+time.Second {
+	crossed, took := int(trunk.passed.Load()-before), time.Since(began)
+	if t.Logf("it sent %d bytes in %v, and the trunk carried %d", int(seq)*size, took, crossed); edge.MaxSendRate.Time(crossed) > took*3/2+900*time.Millisecond {
 		t.Error("that is too much")
 	}
 }

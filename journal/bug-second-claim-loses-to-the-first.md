@@ -1,0 +1,11 @@
+# A client's second claim to the floor lost to its first
+
+**Found by.** A tester of [the challenge of every claim](bug-delayed-request-undoes-a-ruling.md).
+
+**Showed** at a round trip of over 200 ms, when a client claimed with its camera and at once with its screen.
+
+**Cause.** The second waited for a ping of its own, and so kept the date at which it was read. The first had been dated later, at its pong.
+
+**Fix.** A claim follows one that its own sender holds on the same relay, whatever its date.
+
+**Test.** `TestASendersSecondClaimBeatsItsFirstHoweverItIsDated`.
