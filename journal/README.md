@@ -171,6 +171,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md) **Open**
+- [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
 - [A leave reported success though no relay had heard it](bug-leave-reported-without-a-relay.md)
 - [A listener lost a voice with no notice](bug-voice-out-of-reach.md)
 - [A listener that had moved got sound twice](bug-sound-twice.md)
@@ -231,6 +232,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stutter was taken for a quota, and clients went back to the relay that stuttered](bug-stutter-taken-for-a-quota.md)
 - [A third of "port unreachable" answers were never read](bug-unread-refusals.md)
 - [A tile played a lower layer for 3 s with no notice](bug-lowered-with-no-notice.md)
+- [A tile stands for just over a second when its repair dies with a gateway](bug-a-repair-dies-with-its-gateway.md) **Open**
 - [A token from a fast clock, which no relay has seen, outlives an ending](bug-unseen-token-outlives-an-ending.md) **Open**
 - [A trunk's control queue grows without bound](bug-control-backlog.md)
 - [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
@@ -297,6 +299,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
 - [Three rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
+- [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
@@ -306,6 +309,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Webhooks stalled for good when the reporter restarted behind a long queue](bug-webhooks-stall-behind-a-long-queue.md)
 - [What a person did as their relay died was lost](bug-requests-lost-in-a-failover.md)
 - [What stopped during a failover stayed listed for 20 s](bug-source-outlives-a-resume.md)
+- [When a trunk was squeezed, a medium tile got nothing for a second](bug-a-squeeze-stops-a-medium-tile.md)
 - [When every relay was stranded, clients took the farthest](bug-last-resort-is-the-farthest.md)
 - [With a hung disk, a provider's withdrawn key stayed good](bug-withdrawn-key-on-a-hung-disk.md)
 - [With one relay of three down, restarting a second stopped all rulings](bug-a-restart-stops-all-rulings.md)
