@@ -15,6 +15,8 @@ const (
 	maxReported = 400
 	// maxPending bounds what a jump in sequence numbers can cost.
 	maxPending = 4096
+	// A number up to maxBehind back is a resend's, since a relay keeps half as many packets. One further back starts afresh.
+	maxBehind = 16384
 )
 
 // A packet's status symbol.
@@ -42,7 +44,7 @@ func (a *Arrivals) Record(seq uint16, at mono.Time) {
 		a.started, a.base = true, seq
 	}
 	index := int(int16(seq - a.base))
-	if index >= maxPending || index < -maxPending {
+	if index >= maxPending || index < -maxBehind {
 		a.ticks, a.base, index = a.ticks[:0], seq, 0
 	}
 	if index < 0 {
