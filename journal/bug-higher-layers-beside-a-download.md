@@ -32,3 +32,6 @@ A flow there keeps the queue from ever emptying, so the least delay hides the wa
 **A fault of the fix.** A probe of over 512 packets that overflowed a 25 Mbps line by itself passed for a download, since only so many counted as the relay's own. `TestRandomLossLowersNobody` caught that.
 The same mistake had caught real downloads at a join, and without it that regression failed on 25 of 72 seeds.
 So heavy loss in a line's first 2 s now stops higher layers too, each stair prolongs that, and any climb after a spill counts as a download.
+
+With all of this, the outside check's `lines-bulk` broke `base_last` once on each of seeds 2802 and 2803. On 2802 two tiles also stopped for 5 s, with a notice, one of them on 20 Mbps just after the download began.
+The simulator does not show that on such a line. Restoring half of the line's measured rate at a verdict helped thin lines a little, and was not confirmed on real processes.
