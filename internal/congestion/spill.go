@@ -15,6 +15,9 @@ const (
 	spillPackets = 2
 	spillSpan    = 500 * time.Millisecond
 	spillExcuse  = 0.015
+	// Jitter alone can hold a whole report up for jitterReach times its mean. Losses must then be beyondChance times the usual ones.
+	jitterReach  = 6
+	beyondChance = 3
 	// leastWait is the shortest wait that is taken for others' traffic.
 	leastWait = 6 * millisecond
 	// Higher layers wait for spillHold after a spill, and after each stair that follows it. Another, between spillSpan and spillMemory later, shows a crowd.
@@ -54,8 +57,11 @@ func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 	if s.losses < spillPackets+int(e.loss.usual/spillExcuse) {
 		return
 	}
-	s.losses = 0
 	w := h.window()
+	if least < jitterReach*e.jitter.mean && e.lostByChance(&w) {
+		return
+	}
+	s.losses = 0
 	if w.together.count >= fewPairs && w.delivered.rate() > w.together.rate().Times(apart*apart) {
 		return // our own packets keep the line busy
 	}
@@ -73,6 +79,13 @@ func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 		s.at = now
 		e.yield(now)
 	}
+}
+
+// lostByChance reports whether the line's usual loss explains the losses of a window, or those that count towards a spill.
+// The more packets it carries, the more of them it loses within spillSpan.
+func (e *Estimator) lostByChance(w *window) bool {
+	excused := beyondChance * e.loss.usual * float64(w.offered.count)
+	return float64(w.lost) < excused || e.spill.losses < spillPackets+int(excused*float64(spillSpan/windowSpan.duration()))
 }
 
 // spilled counts the losses, from a packet on, that were followed by a long wait for others. A run counts spillPackets at most.
