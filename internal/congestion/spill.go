@@ -18,6 +18,8 @@ const (
 	// Jitter alone can hold a whole report up for jitterReach times its mean. Losses must then be beyondChance times the usual ones.
 	jitterReach  = 6
 	beyondChance = 3
+	// The usual loss starts at zero, and leaves out the reports that jitter has held up. A line that has shown no limit is allowed likelyLoss.
+	likelyLoss = 0.01
 	// leastWait is the shortest wait that is taken for others' traffic.
 	leastWait = 6 * millisecond
 	// Higher layers wait for spillHold after a spill, and after each stair that follows it. Another, between spillSpan and spillMemory later, shows a crowd.
@@ -84,7 +86,11 @@ func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 // lostByChance reports whether the line's usual loss explains the losses of a window, or those that count towards a spill.
 // The more packets it carries, the more of them it loses within spillSpan.
 func (e *Estimator) lostByChance(w *window) bool {
-	excused := beyondChance * e.loss.usual * float64(w.offered.count)
+	usual := e.loss.usual
+	if e.capacity == 0 {
+		usual = max(usual, likelyLoss)
+	}
+	excused := beyondChance * usual * float64(w.offered.count)
 	return float64(w.lost) < excused || e.spill.losses < spillPackets+int(excused*float64(spillSpan/windowSpan.duration()))
 }
 
