@@ -55,6 +55,7 @@ func (c *crowd) add(now mono.Time, delay, jitter micros) bool {
 }
 
 // heedClimb takes a stair of a delay that has climbed. It yields before the queue is full, if our own packets do not fill it.
+// Jitter reaches twice its mean, and can leave the least delay that high for a window.
 func (e *Estimator) heedClimb(now mono.Time) {
 	c, height := &e.crowd, standingQueue
 	c.climbingUntil = now.Add(crowdMemory)
@@ -66,7 +67,7 @@ func (e *Estimator) heedClimb(now mono.Time) {
 	}
 	if e.Crowded() { // the download goes on
 		c.crowdedUntil = c.climbingUntil
-	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+e.jitter.mean && e.hasSpare(&w, w.delivered.rate()) {
+	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+2*e.jitter.mean && e.hasSpare(&w, w.delivered.rate()) {
 		e.yield(now)
 	}
 }
