@@ -17,10 +17,12 @@ We drew one last mile to a run, with a CUBIC or Reno flow that begins at the joi
 | The outside check's `lines-bulk`, seed 2801, on real processes: `base_last` | 26 | 5 |
 | The same: `resume_3s` | 3 | 0 |
 
-**Tests.** The regression `download-fills-a-shallow-queue` has eight such lines. It failed on 24 of 24 seeds, and now fails on 12 of 72. `TestDrawnLines` allows a third of the overflows and a tenth of the shedding that it did.
+**Tests.** The regression `download-fills-a-shallow-queue` has eight such lines. It failed on 24 of 24 seeds, and with this fix on 12 of 72. `TestDrawnLines` allows a third of the overflows and a tenth of the shedding that it did.
 Its bound on the share of such a line that is used went from 0.5 to 0.45, since base layers alone now come to just under 0.5.
 
 **Cost.** Beside a download the stage is on its base layer throughout. On 300 drawn lines each with random loss, with outages or stalls, and with policers, the asked-layer share moved by 0.0001 at most.
+That missed lines with both heavy jitter and random loss, which passed for downloads: at 50 ms and 1%, the share fell from 0.99 to 0.90.
+[Their fix](bug-jitter-and-loss-pass-for-a-download.md) wins back most of that, and gives up some of the gain above.
 
 **Not kept.** Pacing slowly while a wait stands, restoring the earlier estimate, and a floor under the estimate each changed little.
 Taking two quick spills for a download was better beside one, but held a line that had only become thinner to base layers for 10 s.
