@@ -39,6 +39,6 @@ The other kinds of drawn line did not move.
 Excusing losses until a new line's jitter is measured failed that regression on 27 of 72 seeds, since a download at a join looks the same.
 Allowing 1% also on lines that have shown a limit raised the last row to 21. A longer wait in `tailSpills` showed no gain.
 
-**Still open.** Such a line is still taken for a download now and then, and the 8 Mbps row is no better.
+**Still open.** Such a line is still taken for a download now and then, and the 8 Mbps row is no better. `TestHeavyJitterNeverPassesForADownload` shows it, on the line with 50 ms of jitter.
 A log of the verdicts showed two more ways. In a line's first two seconds its jitter has only a few samples, and reads 3 ms.
 And a probe that overflows the line by itself can pass for one that shared it.
