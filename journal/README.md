@@ -165,6 +165,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A cut during a move left the earlier token good](bug-a-cut-during-a-move-leaves-a-token-good.md)
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
+- [A few random scenarios still break a deadline, for causes that are not traced](bug-seeds-that-are-not-traced.md) **Open**
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
 - [A Go sender with large keyframes never showed a picture](bug-large-keyframe-never-shows.md)
@@ -238,6 +239,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
 - [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md) **Open**
 - [A viewer's false reports drew many times its view](bug-false-feedback.md)
+- [A wide line with jitter and random loss passed for a download](bug-jitter-and-loss-pass-for-a-download.md) **Open**
 - [A woken relay still acted on some old requests](bug-woken-relay-acts-on-other-old-requests.md)
 - [A wrong clock lost acknowledged rulings](bug-a-wrong-clock-loses-rulings.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
@@ -290,6 +292,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The first relay of a pair lost webhook events when it restarted in a short cut](bug-pair-forgets-its-webhooks.md)
 - [The Go client handed up a packet out of order](bug-packet-handed-up-twice.md)
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
+- [The Go client reported packets that it had as missing](bug-old-resends-restart-the-feedback.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)
 - [The lab blamed a relay for a foreign SSRC](bug-foreign-ssrc-alarm.md)
