@@ -226,7 +226,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A slot's timestamps went back](bug-slot-timestamps.md)
 - [A source of tiny packets starved another tile](bug-costly-source.md)
 - [A source that ended on a paused relay lifted a later pin](bug-late-end-lifts-a-later-pin.md)
-- [A source whose join was never saved is announced as ended, and comes back](bug-unsaved-source-ends-and-returns.md) **Open**
+- [A source whose join was never saved is announced as ended, and comes back](bug-unsaved-source-ends-and-returns.md)
 - [A speaking tile never changed its layer](bug-speaking-tile.md)
 - [A stale keeper that restarted refilled an empty disk alone](bug-a-restarted-keeper-vouches-alone.md)
 - [A stand-in ignored requests for keyframes, and ended without one](bug-stand-in.md)

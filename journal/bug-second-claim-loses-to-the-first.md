@@ -6,6 +6,8 @@
 
 **Cause.** The second waited for a ping of its own, and so kept the date at which it was read. The first had been dated later, at its pong.
 
-**Fix.** A claim follows one that its own sender holds on the same relay, whatever its date.
+**Fix.** When a claim counts as made now, those behind it on its connection count as read now.
 
-**Test.** `TestASendersSecondClaimBeatsItsFirstHoweverItIsDated`.
+**What failed.** We first let any claim follow one of the same participant. A tester showed that a restated old claim then beat the later one of somebody who had joined twice.
+
+**Tests.** `TestAClaimIsNotDatedBeforeTheOneAheadOfIt`, and `TestAnOldClaimLosesToALaterOneOfTheSamePerson`.

@@ -19,10 +19,9 @@ The source's [return is not confirmed](bug-ended-source-listed-again.md) either,
 The stall only held these four messages until the sender had left, which is when the judge begins to count a `gone`. The viewer's list ends up right.
 By the code, the false `gone` needs no stall, and also ends a pin on that source. Neither was tried.
 
-**Open.** `testdata/open/bug-unsaved-source-ends-and-returns.txt` in `internal/lab/sim` shows it. It was found too late for a change to the product.
+**Fix.** `clientSession.unsaved` is deleted, so such a source is lost, like any whose sender may resume.
 
-**The fix to make.** Delete `clientSession.unsaved`, so that such a source is lost, like any whose sender may resume.
-With it taken out of `vacate`, the viewer is told of the source once and `gone` once, and the seed passes. So do the simulator's usual seeds and regressions, and the tests of `signalling`.
+**Test.** `TestASourceWhoseJoinWasNeverSavedEndsOnlyOnce` runs that seed.
 
 **Its cost.** If such a sender never resumes and does not `leave`, its source stays listed as unreachable for 20 s.
 

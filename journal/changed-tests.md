@@ -68,3 +68,6 @@ In two runs of `go test ./...` on two cores of a busy machine, no `guard` test f
 Running six more of its tests in parallel saved about 13 s, since they are short of CPU and do not wait, so that was undone.
 The pages' tests then moved to `web/pagetest`, with only names changed.
 One browser test failed in one run of ten, by [a real bug](bug-older-screen-on-stage.md).
+
+`TestASenderFarOverItsRateIsCutDownAndTold` failed once under load. It held all bytes since the cluster's start, the larger trunk survey among them, against the time of the flood alone.
+It now counts from the flood's start, and its margin is smaller by what came before that at cb3363e. A tester who had not written the change found it as strict.

@@ -4,22 +4,23 @@
 
 It shares no code with Trunkline. It runs twelve relays as processes with about 120 clients, records what they send and get in 33 scenarios of faults, and checks that against each promise.
 
-| Breaches | cb3363e, seed 2701 | bd7debb, seed 2801 |
-|---|---|---|
-| `resume_3s` | 18 | 14 |
-| `sound_3s` | 17 | 3 |
-| `base_last` | 38 | 26 |
-| `explicit_refusal` | 13 | 43 |
-| `acks_survive` | 32 | 7 |
-| `ended_stays` | 19 | 0 |
-| `enters_once` | 2 | 0 |
-| `keyframe_rate` | 2 | 0 |
-| The seven other checks | 0 | 0 |
+| Breaches | cb3363e, seed 2701 | bd7debb, seed 2801 | 20d6bf3, seed 2901 |
+|---|---|---|---|
+| `resume_3s` | 18 | 14 | 2 |
+| `sound_3s` | 17 | 3 | 0 |
+| `base_last` | 38 | 26 | 2 |
+| `explicit_refusal` | 13 | 43 | 0 |
+| `acks_survive` | 32 | 7 | 6 |
+| `ended_stays` | 19 | 0 | 0 |
+| `enters_once` | 2 | 0 | 0 |
+| `keyframe_rate` | 2 | 0 | 0 |
+| The seven other checks | 0 | 0 | 0 |
 
-At bd7debb all but one were beside a download or under a quota of 25%. Its author then added 31 scenarios: long outages, cells of five, reloads, spares, lost disks and an upgrade. They found six bugs.
+The last ten are known issues: six `no_quorum` under a quota, three breaches beside a download, and one late picture in a partition.
+At bd7debb all but one were beside a download or under a quota of 25%. That run's tester then added 31 scenarios: long outages, cells of five, reloads, spares, lost disks and an upgrade. They found six bugs.
 A second reader found that one correction of a false alarm had made `acks_survive` weaker, and a third mended that.
 
-Six more testers tried the clients, the operator's tools and the fixes, on real processes. Each bug's page says who found it. Every one of them found something new.
+Seven more testers tried the clients, the operator's tools and the fixes, on real processes. Each bug's page says who found it. Every one of them found something new.
 
 ## The all-hands
 

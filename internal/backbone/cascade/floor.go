@@ -39,7 +39,7 @@ func lateness(now, asked mono.Time) time.Duration {
 }
 
 // takeFloor keeps the date of a claim that is late or only restated, so it loses to a later one, known here or not.
-// A late one still beats one that was asked for here before it, such as by its own sender.
+// A late one still beats one that was asked for here before it.
 func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 	e := n.ownEntry(r.Source)
 	if e == nil {
@@ -47,9 +47,7 @@ func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 	}
 	m, asked, ago := e.meeting, cmp.Or(r.Asked, now), r.Ago+lateness(now, r.Asked)
 	dated, before := now.Add(-ago), m.claim
-	holder := n.ownEntry(media.KeyOf(m.name, m.floor))
-	sameSender := holder != nil && holder.Participant != "" && holder.Participant == e.Participant && holder.Kind != e.Kind
-	follows := sameSender || r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
+	follows := r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
 	if ago > 0 && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
 		return
 	}

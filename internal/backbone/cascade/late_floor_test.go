@@ -58,7 +58,7 @@ func TestClaimsThatWaitedTogetherTakeEffectInTheirOrder(t *testing.T) {
 	w.expectFloor(2, time.Second, "a0")
 }
 
-func TestASendersSecondClaimBeatsItsFirstHoweverItIsDated(t *testing.T) {
+func TestAnOldClaimLosesToALaterOneOfTheSamePerson(t *testing.T) {
 	w := newWorld(t, []int{1})
 	home := w.relays["a0"]
 	home.send(feed.Watch{Meeting: meeting, Clients: 1}, adasCamera(1))
@@ -67,5 +67,5 @@ func TestASendersSecondClaimBeatsItsFirstHoweverItIsDated(t *testing.T) {
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2)})
 	w.run(300 * time.Millisecond)
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Ago: 550 * time.Millisecond})
-	w.expectFloor(3, time.Second, "a0")
+	w.expectFloor(2, time.Second, "a0")
 }

@@ -92,3 +92,10 @@ func TestNoTimeoutIsTooShortForOneCopy(t *testing.T) {
 		t.Errorf("%v:\n%s", err, output)
 	}
 }
+
+func TestASourceWhoseJoinWasNeverSavedEndsOnlyOnce(t *testing.T) {
+	stalls := modes["stalls"]
+	if broken := stalls.broken(stalls.run(t, 570127), nil); len(broken) > 0 {
+		t.Errorf("it breaks %v", broken)
+	}
+}

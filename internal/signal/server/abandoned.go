@@ -119,7 +119,7 @@ func (k *socket) release(now mono.Time, gone bool) {
 			k.sendChallenge(now)
 			return
 		default:
-			k.conn.Receive(now, in.dated(now))
+			k.conn.Receive(now, dateFirst(now, k.ahead))
 		}
 		k.challenge.passed = max(0, k.challenge.passed-1)
 	}

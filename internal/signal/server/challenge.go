@@ -40,6 +40,18 @@ func (in heldInput) dated(now mono.Time) signalling.Input {
 	return in.Input
 }
 
+// dateFirst dates the first of a socket's held messages. A claim that counts as made now is still older than those behind it.
+func dateFirst(now mono.Time, held []heldInput) signalling.Input {
+	isFresh := func(m *protocol.Message) bool { return m != nil && m.Type == protocol.TakeFloor && m.AgoMs == 0 }
+	first := held[0].dated(now)
+	for i := range held {
+		if isFresh(first.Message) && isFresh(held[i].Message) {
+			held[i].readAt = now
+		}
+	}
+	return first
+}
+
 // maxHeld is more than the limit on messages lets through.
 func (s *Server) maxHeld() int { return 8 * s.config.Cluster().Limits.MaxMessagesPerSecond }
 

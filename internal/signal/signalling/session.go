@@ -47,10 +47,8 @@ type clientSession struct {
 	viewed, published bool
 	// mayHaveSent says that sources of an earlier connection may still be listed.
 	mayHaveSent bool
-	// unsaved marks a new session of which nothing has been acknowledged. Its sources end with its connection.
-	unsaved  bool
-	resuming bool
-	leaving  bool
+	resuming    bool
+	leaving     bool
 	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain, or as asked.
 	linger, superseded bool
 	// waiting are the acknowledgements that depend on the store, oldest first.
@@ -75,7 +73,7 @@ func (s *clientSession) begin(join request) {
 		s.publish(join.Publish)
 	}
 	s.whole = join.Resume == ""
-	s.resuming, s.unsaved = join.Resume != "", join.Resume == ""
+	s.resuming = join.Resume != ""
 	s.hand.restated = join.Raised
 	s.mayHaveSent = s.resuming && (s.standing.Role.MaySend() || s.standing.SentBack)
 	s.joinAck = &protocol.Message{Type: protocol.Ack, ID: join.ID}
@@ -205,7 +203,6 @@ func (s *clientSession) indexOf(ack *protocol.Message) int {
 // settle tells the outcome of a save, unless the request has had its reply.
 func (s *clientSession) settle(ack *protocol.Message, err error) {
 	if i := s.indexOf(ack); i >= 0 {
-		s.unsaved = s.unsaved && err != nil
 		if s.waiting[i].anyway {
 			err = nil
 		}
@@ -254,7 +251,7 @@ func (s *clientSession) vacate(why *refusal) {
 	s.listing.hide()
 	s.watchList(false)
 	if !s.leaving {
-		s.media.Detach(s.unsaved || s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
+		s.media.Detach(s.standing.Barred != "" || why != nil && why.reason == protocol.Ended)
 	}
 	s.record.Detach()
 }
