@@ -158,7 +158,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A camera that was published again on another section went black](bug-other-section.md)
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
-- [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md)
+- [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md) **Open**
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
 - [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md) **Open**

@@ -11,3 +11,6 @@
 **What failed.** We first let any claim follow one of the same participant. A tester showed that a restated old claim then beat the later one of somebody who had joined twice.
 
 **Tests.** `TestAClaimIsNotDatedBeforeTheOneAheadOfIt`, and `TestAnOldClaimLosesToALaterOneOfTheSamePerson`.
+
+**Open.** A tester of this fix found that the second still loses if the round trip grows from 300 to 550 ms between the two pings: both then get one date, and the first keeps the floor.
+`TestAClaimIsDatedAfterTheOneAheadOfItThoughItsPongIsSlow` shows the date. A fix would tell the cascade which claims share a connection. Neither of our clients makes such claims.

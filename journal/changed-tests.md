@@ -70,4 +70,4 @@ The pages' tests then moved to `web/pagetest`, with only names changed.
 One browser test failed in one run of ten, by [a real bug](bug-older-screen-on-stage.md).
 
 `TestASenderFarOverItsRateIsCutDownAndTold` failed once under load. It held all bytes since the cluster's start, the larger trunk survey among them, against the time of the flood alone.
-It now counts from the flood's start, and its margin is smaller by what came before that at cb3363e. A tester who had not written the change found it as strict.
+It now counts from the flood's start, and its margin is smaller by what came before that at cb3363e. A tester who had not written the change found it as strict on the flood. It no longer bounds the bytes before that, which are now 1.2 to 2.6 MB.

@@ -16,7 +16,8 @@ It shares no code with Trunkline. It runs twelve relays as processes with about 
 | `keyframe_rate` | 2 | 0 | 0 |
 | The seven other checks | 0 | 0 | 0 |
 
-The last ten are known issues: six `no_quorum` under a quota, three breaches beside a download, and one late picture in a partition.
+The last ten are known issues: six `no_quorum` under a quota, three breaches beside a download, and, by its symptom, a picture that was 8.6 s late in a partition.
+Of the added scenarios below, 24 ran then too. Only [a removal and a restart](bug-a-move-waits-for-good.md) broke a promise, by 54 refusals.
 At bd7debb all but one were beside a download or under a quota of 25%. That run's tester then added 31 scenarios: long outages, cells of five, reloads, spares, lost disks and an upgrade. They found six bugs.
 A second reader found that one correction of a false alarm had made `acks_survive` weaker, and a third mended that.
 
