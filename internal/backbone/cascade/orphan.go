@@ -25,20 +25,27 @@ func (n *Node) suspectOrphan(now mono.Time, e *entry) {
 }
 
 func (n *Node) tendInquiries(now mono.Time) {
+	starts := map[*mesh.Relay]uint64{}
 	for home, q := range n.inquiries.All() {
 		switch {
-		case q.started != 0 || now.Sub(q.changed) > entryRenewal: // by then each live entry has been renewed
+		case q.started != 0:
 			n.inquiries.Delete(home)
-			for _, m := range n.tended.All() {
-				for _, e := range m.entries.All() {
-					if e.home == home && e.version < q.started {
-						n.orphan(now, e)
-					}
-				}
-			}
+			starts[home] = q.started
+		case now.Sub(q.changed) > entryRenewal: // by then each live entry has been renewed
+			n.inquiries.Delete(home)
 		case q.asked == 0 || now.Sub(q.asked) >= 2*n.Mesh.Delay(home)+questionRetry:
 			q.asked = now
 			n.post(home, n.letterOfStart(kindQuestion, home, serialOf(q.changed)))
+		}
+	}
+	if len(starts) == 0 {
+		return
+	}
+	for _, m := range n.tended.All() {
+		for _, e := range m.entries.All() {
+			if e.version < starts[e.home] {
+				n.orphan(now, e)
+			}
 		}
 	}
 }
