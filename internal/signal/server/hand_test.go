@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -79,4 +80,24 @@ func TestAHandDropsIfItsOwnerCameOnStageDuringAFailover(t *testing.T) {
 			q.await("bo", "cy")
 		})
 	}
+}
+
+func TestAHandThatIsAcknowledgedWithNoMajorityKeepsItsPlace(t *testing.T) {
+	c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 3})
+	q := &queue{Cluster: c, t: t, host: c.Dial("west-1")}
+	q.host.Must(protocol.Message{Type: protocol.Join, Token: q.Token("host", token.Host), Offer: watching})
+	bo := c.Dial("west-2")
+	bo.Must(protocol.Message{Type: protocol.Join, Token: q.Token("bo", token.Audience), Offer: watching})
+	ada, _ := attend(c)
+	check(t, errors.Join(c.Relays["east-2"].Close(), c.Relays["east-3"].Close()))
+	for _, who := range []*relaytest.Signal{ada, bo} {
+		who.Must(protocol.Message{Type: protocol.SetHand, Raised: true})
+	}
+	join := attendee(c, ada.Expect(protocol.ResumeToken).Resume)
+	check(t, c.Relays["east-1"].Close())
+	q.await("bo")
+	join.Raised, join.LastResort = true, true
+	wantReason(t, c.Dial("west-2").Ask(join), protocol.NoQuorum)
+	c.Dial("west-2").Must(protocol.Message{Type: protocol.Join, Token: q.Token("cy", token.Audience), Offer: watching, Raised: true, LastResort: true})
+	q.await("ada", "bo", "cy")
 }

@@ -6,6 +6,7 @@ import (
 )
 
 // A client says in each join whether its hand is up. The session holds the hand's date, which is its place in the queue.
+// So does the resume token, since a hand is acknowledged also when it cannot be saved.
 
 // hand is what a connection knows of its hand beside that.
 type hand struct {
@@ -25,13 +26,20 @@ func (s *clientSession) raisedAt() uint64 {
 
 // setHand leaves a hand that is up where it is.
 func (s *clientSession) setHand(raised bool) {
-	switch {
+	switch h := &s.state.Hand; {
 	case !raised:
-		s.state.Hand = session.Hand{}
+		h.At, h.OnStage = 0, false
 	case s.raisedAt() == 0:
-		s.state.Hand, s.hand = session.Hand{At: uint64(s.node.date().UnixMilli()), OnStage: s.standing.Role.MaySend()}, hand{}
+		h.At, h.OnStage, s.hand.answered = uint64(s.node.date().UnixMilli()), s.standing.Role.MaySend(), false
 	}
-	s.list()
+}
+
+// beginHand takes the join's word, and the place that its token states.
+func (s *clientSession) beginHand(raised bool) {
+	s.hand.restated = raised
+	s.setHand(raised)
+	s.mergeHand(s.record.Carry(session.Hand{}))
+	s.record.Carry(s.state.Hand)
 }
 
 // changeHand is setHand after the join. The hand is up or down whether or not that can be saved, so its ack only waits for the outcome.
@@ -40,15 +48,33 @@ func (s *clientSession) changeHand(r request) {
 	s.setHand(r.Raised)
 	if s.state.Hand != before {
 		s.hand = hand{}
+		s.state.Hand.Changes++
 	}
-	s.await(pendingAck{request: request{&protocol.Message{Type: protocol.Ack, ID: r.ID}, r.due}, anyway: true})
+	s.showHand()
+	s.await(pendingAck{request: request{Message: &protocol.Message{Type: protocol.Ack, ID: r.ID}, due: r.due}, anyway: true})
 }
 
-// adoptHand gives a restated hand its place back, unless its owner has come on stage since.
-func (s *clientSession) adoptHand(held session.Hand) {
-	if s.hand.restated && held.At != 0 {
-		s.state.Hand = held
+// mergeHand gives a restated hand its place back, unless it has been lowered, or its owner has come on stage since.
+func (s *clientSession) mergeHand(held session.Hand) {
+	switch own := &s.state.Hand; {
+	case held.Changes < own.Changes:
+	case !s.hand.restated:
+		if held != *own {
+			own.Changes = held.Changes + 1
+		}
+	case held.At != 0:
+		*own = held
 		s.hand.answered = s.hand.answered || !held.OnStage && s.standing.Role.MaySend()
-		s.list()
+	case held.Changes > own.Changes:
+		*own = held
+		s.setHand(true)
+	}
+}
+
+// showHand tells the hosts, and the client if its token is out of date.
+func (s *clientSession) showHand() {
+	s.list()
+	if s.record.Carry(s.state.Hand) != s.state.Hand {
+		s.sendResumeToken()
 	}
 }

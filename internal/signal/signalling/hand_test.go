@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
 	"trunkline/internal/store/session"
 	"trunkline/protocol"
 )
@@ -44,11 +43,24 @@ func TestAHandDuringAResumeIsSavedWithIt(t *testing.T) {
 	}
 }
 
-func TestAHandThatIsAcknowledgedWithNoMajorityHasItsPlaceSaved(t *testing.T) {
-	known.Bug(t, "bug-hand-loses-its-place-with-no-majority", "is on no disk", func(t *testing.T) {
-		p := raiseUnsaved(t)
-		if p.run(3 * time.Second); p.acknowledged(2) {
-			t.Error("an acknowledged hand's place is on no disk")
+func TestAResumeGoesByTheLaterOfTheSavedHandAndTheTokens(t *testing.T) {
+	now := uint64(epoch.Add(time.Hour).UnixMilli())
+	for name, c := range map[string]struct {
+		saved, carried session.Hand
+		want           uint64
+	}{
+		"raised unsaved":                 {session.Hand{}, session.Hand{At: 5, Changes: 1}, 5},
+		"raised again unsaved":           {session.Hand{At: 5, Changes: 1}, session.Hand{At: 9, Changes: 3}, 9},
+		"lowered unsaved":                {session.Hand{At: 5, Changes: 1}, session.Hand{Changes: 2}, now},
+		"a token from before a lowering": {session.Hand{Changes: 2}, session.Hand{At: 5, Changes: 1}, now},
+		"a token of an older relay":      {session.Hand{At: 5, Changes: 1}, session.Hand{}, 5},
+		"dated anew with no majority":    {session.Hand{At: 5}, session.Hand{At: 9}, 5},
+	} {
+		w, store := resumingWorld(t, session.State{Meeting: "m", Hand: c.saved})
+		w.carried = c.carried
+		w.joinWith(protocol.Message{Token: w.token("ada"), Resume: "stored", Raised: true})
+		if store.finish(); store.saved.Hand.At != c.want || w.carried != store.saved.Hand {
+			t.Errorf("%s: %+v is saved and %+v carried, want the date %d", name, store.saved.Hand, w.carried, c.want)
 		}
-	})
+	}
 }

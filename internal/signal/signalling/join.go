@@ -64,6 +64,7 @@ func (c *Conn) join(r request) *refusal {
 	}
 	c.session, s.diary = s, n.openDiary(claims, standing.Role, s.record)
 	s.setEntitled(shown.entitled)
+	s.beginHand(m.Raised)
 
 	// The shard must know the session before the client's first check arrives.
 	s.media = n.config.Shards.Attach(shard.Attachment{
@@ -81,7 +82,7 @@ func (c *Conn) join(r request) *refusal {
 		Resume: s.resumeToken(), Publish: s.identify(m.Publish),
 	}))
 	c.correctGreeting()
-	s.setHand(m.Raised)
+	s.list()
 	s.tellStanding()
 	// On a relay that is short of CPU, a cell that seems cut off may only have lost its links for a moment.
 	if m.Resume != "" && m.View == nil && len(agreed.Slots) > 0 && n.config.Shards.Load() < fullLoad {

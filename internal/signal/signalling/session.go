@@ -74,7 +74,6 @@ func (s *clientSession) begin(join request) {
 	}
 	s.whole = join.Resume == ""
 	s.resuming = join.Resume != ""
-	s.hand.restated = join.Raised
 	s.mayHaveSent = s.resuming && (s.standing.Role.MaySend() || s.standing.SentBack)
 	s.joinAck = &protocol.Message{Type: protocol.Ack, ID: join.ID}
 	s.save(s.joinAck, join.due, nil)
@@ -100,7 +99,7 @@ func (s *clientSession) publish(publications []protocol.Publication) {
 
 // save sends ack once the present state is on a majority's disks, or else a refusal by due.
 func (s *clientSession) save(ack *protocol.Message, due mono.Time, view *protocol.View) {
-	s.await(pendingAck{request: request{ack, due}, view: view})
+	s.await(pendingAck{request: request{Message: ack, due: due}, view: view})
 }
 
 func (s *clientSession) await(pending pendingAck) {
@@ -154,7 +153,8 @@ func (s *clientSession) adopt(held session.State) {
 	if supersedes(&held.View, &s.state.View) {
 		s.show(held.View)
 	}
-	s.adoptHand(held.Hand)
+	s.mergeHand(held.Hand)
+	s.showHand()
 	if s.checkPublications(held.Publications) != nil {
 		held.Publications = nil
 	}

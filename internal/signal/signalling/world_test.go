@@ -38,6 +38,7 @@ func must[T any](value T, err error) T {
 type world struct {
 	attachment shard.Attachment // the last
 	confirmed  []mono.Time
+	carried    session.Hand // by every token
 
 	Rulings
 	unfetched bool
@@ -138,6 +139,11 @@ func (record) Token() string       { return "stored" }
 func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
 func (record) Hasten()             {}
+
+func (r record) Carry(hand session.Hand) (previous session.Hand) {
+	previous, r.world.carried = r.world.carried, hand
+	return previous
+}
 
 func (r record) Recall(done func(session.State, error)) { done(session.State{}, r.world.outcome) }
 

@@ -47,7 +47,9 @@ func (s *Session) startMove(now mono.Time) {
 	if !ok {
 		return
 	}
+	s.mu.Lock()
 	target := s.claims
+	s.mu.Unlock()
 	target.record, target.cell = s.store.newKey(), s.store.node.Cell()
 	s.successor = s.store.node.Create(now, target.record, value, s.quorumEvents())
 	s.copyOver(now, target)

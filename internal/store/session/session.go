@@ -87,7 +87,7 @@ type Session struct {
 	store  *Store
 	events Events
 
-	mu     sync.Mutex // guards the record and cell of claims, which only the store's goroutine changes
+	mu     sync.Mutex // guards what changes in claims; only the store's goroutine changes the record and cell
 	claims claims
 
 	// These belong to the store's goroutine.
@@ -142,6 +142,14 @@ func (s *Session) Arrive(relay cluster.RelayID, date time.Time) (previous cluste
 	c := &s.claims
 	previous, c.relay, c.began = c.relay, relay, cmp.Or(c.began, uint64(date.UnixMilli()))
 	return previous, time.UnixMilli(int64(c.began))
+}
+
+// Carry has the session's tokens state a hand, which so keeps its place where it cannot be saved. It returns the one that they stated before.
+func (s *Session) Carry(hand Hand) (previous Hand) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	previous, s.claims.hand = s.claims.hand, hand
+	return previous
 }
 
 // Incarnation is 1 for a new session, and otherwise one more than that of the token that resumed it.

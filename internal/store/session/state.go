@@ -17,10 +17,32 @@ type State struct {
 	Hand         Hand
 }
 
-// Hand is zero unless it is raised.
+// Hand is a place in the queue of raised hands.
 type Hand struct {
-	At      uint64 // milliseconds since 1970
+	At      uint64 // milliseconds since 1970, or zero if it is down
 	OnStage bool   // its owner could send already
+	Changes uint64 // tells the later of a saved hand and a token's
+}
+
+// appendTo must write a message's last fields.
+func (h Hand) appendTo(w pack.Writer) pack.Writer {
+	if h != (Hand{}) {
+		w = w.Uint(h.At).Bool(h.OnStage)
+	}
+	if h.Changes != 0 {
+		w = w.Uint(h.Changes)
+	}
+	return w
+}
+
+func readHand(r *pack.Reader) (h Hand) {
+	if r.More() {
+		h.At, h.OnStage = r.Uint(), r.Bool()
+	}
+	if r.More() {
+		h.Changes = r.Uint()
+	}
+	return h
 }
 
 // Value ranks a state by its view's version, so an old view never replaces a newer one.
@@ -37,10 +59,7 @@ func (s *State) Value() quorum.Value {
 	for _, p := range s.Publications {
 		w = w.Text(p.MID).Text(string(p.Kind)).Uint32(uint32(p.Source)).Uint(uint64(p.Incarnation))
 	}
-	if s.Hand.At != 0 {
-		w = w.Uint(s.Hand.At).Bool(s.Hand.OnStage)
-	}
-	return quorum.Value{Rank: s.View.Version, Data: w}
+	return quorum.Value{Rank: s.View.Version, Data: s.Hand.appendTo(w)}
 }
 
 // StateOf ignores trailing bytes, so that a later version can add fields.
@@ -61,9 +80,7 @@ func StateOf(value quorum.Value) (State, error) {
 			Incarnation: uint32(r.UintUpTo(math.MaxUint32)),
 		})
 	}
-	if r.More() {
-		s.Hand = Hand{At: r.Uint(), OnStage: r.Bool()}
-	}
+	s.Hand = readHand(&r)
 	if !r.OK() {
 		return State{}, fmt.Errorf("saved session: %w", r.Err())
 	}

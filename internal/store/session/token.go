@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder]]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand]]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved: its id, until it moves to another cell
@@ -33,6 +33,7 @@ type claims struct {
 	began uint64
 	// holder is a hash of whose session it is, or zero if the token does not say.
 	holder holderHash
+	hand   Hand // see Carry
 }
 
 type holderHash [8]byte
@@ -71,7 +72,7 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	held := c.holder != holderHash{}
+	held := c.holder != holderHash{} || c.hand != Hand{}
 	if c.record != c.id || c.relay != 0 || held {
 		body = body.Fixed(c.record[:])
 	}
@@ -79,7 +80,7 @@ func (keys tokenKeys) sign(c *claims) string {
 		body = body.Uint32(uint32(c.relay)).Uint(c.began)
 	}
 	if held {
-		body = body.Fixed(c.holder[:])
+		body = c.hand.appendTo(body.Fixed(c.holder[:]))
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -113,6 +114,7 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 	if r.More() {
 		c.holder = holderHash(r.Fixed(len(c.holder)))
 	}
+	c.hand = readHand(&r)
 	if !r.OK() {
 		return claims{}, ErrBadToken
 	}

@@ -62,3 +62,19 @@ func FuzzState(f *testing.F) {
 		}
 	})
 }
+
+func TestAHandIsReadFromATokenAndFromASavedStateOfAnyRelease(t *testing.T) {
+	keys, c := deriveTokenKeys([]cluster.Key{{1}}), someClaims(t)
+	for _, c.hand = range []Hand{{}, {At: 5, OnStage: true}, {At: 5, Changes: 1}, {Changes: 2}} {
+		if got, err := keys.verify(keys.sign(&c)); err != nil || got != c {
+			t.Errorf("a token with %+v gives %+v, %v", c.hand, got.hand, err)
+		}
+		if got, err := StateOf((&State{Hand: c.hand}).Value()); err != nil || got.Hand != c.hand {
+			t.Errorf("a state with %+v gives %+v, %v", c.hand, got.Hand, err)
+		}
+	}
+	uncounted := []byte{1, 'm', 0, 0, 0, 5, 1}
+	if got, err := StateOf(quorum.Value{Data: uncounted}); err != nil || got.Hand != (Hand{At: 5, OnStage: true}) {
+		t.Errorf("a state from before hands were counted gives %+v, %v", got.Hand, err)
+	}
+}
