@@ -6,11 +6,14 @@
 
 **Cause.** The second waited for a ping of its own, and so kept the date at which it was read. The first had been dated later, at its pong.
 
-**Fix.** When a claim counts as made now, those behind it on its connection count as read now.
+**Fix.** The cascade is told when each claim was read, and it already kept the order of the claims that its relay had read. The WebSocket server no longer dates claims.
+
+**Siblings.** A claim that waited for its source's first packet lost its date, and could undo the same client's next claim. Now it keeps its date, and gives way.
+And a late claim now beats any that its relay had heard of before reading it, however far ahead the other relay's clock is.
 
 **What failed.** We first let any claim follow one of the same participant. A tester showed that a restated old claim then beat the later one of somebody who had joined twice.
+Then the server dated a claim anew when the one ahead of it passed. Another tester showed that the second still lost if the round trip grew from 300 to 550 ms between the two pings.
 
-**Tests.** `TestAClaimIsNotDatedBeforeTheOneAheadOfIt`, and `TestAnOldClaimLosesToALaterOneOfTheSamePerson`.
+**Tests.** `TestTheSecondOfAClientsClaimsGetsTheFloorHoweverSlowItsPong` on a real relay, which replaces two tests of the dates alone. `floor_order_test.go` in `internal/edge`, and `late_floor_test.go` in the cascade.
 
-**Open.** A tester of this fix found that the second still loses if the round trip grows from 300 to 550 ms between the two pings: both then get one date, and the first keeps the floor.
-`TestAClaimIsDatedAfterTheOneAheadOfItThoughItsPongIsSlow` shows the date. A fix would tell the cascade which claims share a connection. Neither of our clients makes such claims.
+**Cost.** A claim whose source sends its first packet over 400 ms later now loses to one that was made in between.

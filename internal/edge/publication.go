@@ -47,11 +47,10 @@ type track struct {
 	warned                 protocol.Reason // what its sender was last told of it
 	stated                 uint8           // how many layers its sender says that it has, or zero
 	turnings               allowance
-	refused                bool          // until it is published as another source
-	wantsFloor             bool          // asked for before the source was announced
-	floorAgo               time.Duration // as it was asked
-	frames                 int           // on all layers
-	microphone             *microphone   // once one is announced
+	refused                bool            // until it is published as another source
+	claim                  *feed.TakeFloor // made before the source was announced
+	frames                 int             // on all layers
+	microphone             *microphone     // once one is announced
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
@@ -131,12 +130,16 @@ func (c *Client) TakeFloorAsOf(asked mono.Time, id protocol.SourceID, ago time.D
 		return
 	}
 	for _, t := range c.sender.tracks {
-		if t.source.ID == 0 || t.source.ID != id && (id != 0 || t.source.Kind != media.Camera) {
-			continue
-		}
-		t.wantsFloor, t.floorAgo = !t.announced, ago
-		if t.announced {
-			c.shard.request(feed.TakeFloor{Source: t.key, Ago: ago, Asked: asked})
+		claim := feed.TakeFloor{Source: t.key, Ago: ago, Asked: asked}
+		switch {
+		case t.source.ID == 0 || t.source.ID != id && (id != 0 || t.source.Kind != media.Camera):
+			if asked != 0 {
+				t.claim = nil // the client has asked for another source since
+			}
+		case t.announced:
+			c.shard.request(claim)
+		default:
+			t.claim = &claim
 		}
 	}
 }
@@ -175,8 +178,9 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	// Not before: a join that its client has given up can have the same incarnation.
 	c.shard.publishers[incarnationKey{t.key, t.source.Incarnation}] = c
 	c.shard.request(feed.Publish{Source: t.source})
-	if t.wantsFloor {
-		c.TakeFloor(t.source.ID, t.floorAgo)
+	if t.claim != nil {
+		c.shard.request(*t.claim)
+		t.claim = nil
 	}
 }
 

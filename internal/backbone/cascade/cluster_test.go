@@ -40,6 +40,7 @@ type world struct {
 	reached map[arrival]int
 	late    map[[2]string]time.Duration // holds up the media that one relay sends to another, in order
 	longer  map[[2]string]time.Duration // the path from one relay to another, than its trunk
+	ahead   map[string]time.Duration    // the clock of a relay that starts
 	// misled says that a relay has been lied to, so that media need not be right.
 	misled   bool
 	sender   map[[2]int]*relay  // of the last media on each way of each trunk
@@ -136,7 +137,7 @@ func (w *world) startWith(member cluster.Relay, file *cluster.Layout, keys ...cl
 	r := &relay{Relay: member, world: w, sources: map[protocol.SourceID]feed.SourceChanged{}}
 	r.Node = cascade.New(w.now, mesh.Config{
 		Layout: file, Self: member.ID, Keys: keys, Log: slog.New(slog.NewTextHandler(&r.log, nil)),
-		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.serial)}), Transmit: r.transmit,
+		Random: rand.NewChaCha8([32]byte{member.Name[0], member.Name[1], byte(w.serial)}), Transmit: r.transmit, WallOffset: w.ahead[member.Name],
 		Datagram: func(cluster.RelayID, []byte) {},
 	}, r.hear)
 	w.relays[member.Name] = r

@@ -39,15 +39,18 @@ func lateness(now, asked mono.Time) time.Duration {
 }
 
 // takeFloor keeps the date of a claim that is late or only restated, so it loses to a later one, known here or not.
-// A late one still beats one that was asked for here before it.
+// A late one still beats one that was heard of, or asked for, here before it.
 func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 	e := n.ownEntry(r.Source)
 	if e == nil {
 		return
 	}
 	m, asked, ago := e.meeting, cmp.Or(r.Asked, now), r.Ago+lateness(now, r.Asked)
+	if r.Ago > 0 {
+		ago = r.Ago + now.Sub(asked)
+	}
 	dated, before := now.Add(-ago), m.claim
-	follows := r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
+	follows := r.Ago == 0 && (asked > m.claimHeardAt || m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked)
 	if ago > 0 && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
 		return
 	}
@@ -70,6 +73,9 @@ func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
 func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
 	floor := m.floor
 	if claim := (choice{e.floorAt, e.ID}); claim.at != 0 && !m.claim.after(claim) {
+		if claim != m.claim {
+			m.claimHeardAt = now
+		}
 		m.claim, floor = claim, e.ID
 	}
 	if e.ID == floor && (e.state == ended || e.floorAt != m.claim.at && n.vacatedElsewhere(m)) {

@@ -69,3 +69,19 @@ func TestAnOldClaimLosesToALaterOneOfTheSamePerson(t *testing.T) {
 	home.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3), Ago: 550 * time.Millisecond})
 	w.expectFloor(2, time.Second, "a0")
 }
+
+func TestALateClaimBeatsOneThatWasKnownBeforeItWhateverItsClock(t *testing.T) {
+	w := newWorld(t, []int{1, 1}, "ab")
+	w.ahead = map[string]time.Duration{"b0": time.Minute}
+	w.start(w.relays["b0"].Relay)
+	slow, fast := w.relays["a0"], w.relays["b0"]
+	slow.camera(meeting, 2, 1)
+	fast.camera(meeting, 3, 1)
+	w.run(3 * time.Second)
+	fast.send(feed.TakeFloor{Source: media.KeyOf(meeting, 3)})
+	w.expectFloor(3, time.Second, "a0", "b0")
+	asked := w.now
+	w.run(time.Second)
+	slow.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked})
+	w.expectFloor(2, time.Second, "a0", "b0")
+}

@@ -87,7 +87,8 @@ func overrules(in signalling.Input) bool { return slices.Contains(overruling, in
 // receive passes a message on, unless it has to wait for release. A ping waits for nothing.
 func (k *socket) receive(now mono.Time, in signalling.Input) {
 	if in.Message.Type != protocol.Ping && (len(k.ahead) > 0 || overrules(in)) {
-		k.ahead = append(k.ahead, heldInput{in, now})
+		in.ReadAt = now
+		k.ahead = append(k.ahead, in)
 		return
 	}
 	k.conn.Receive(now, in)
@@ -109,8 +110,8 @@ func (k *socket) readAhead(now mono.Time) (taken int, err error) {
 func (k *socket) release(now mono.Time, gone bool) {
 	for ; len(k.ahead) > 0; k.ahead = k.ahead[1:] {
 		switch in := k.ahead[0]; {
-		case !overrules(in.Input):
-			k.conn.Receive(now, in.Input)
+		case !overrules(in):
+			k.conn.Receive(now, in)
 		case gone:
 		case mono.Now() >= k.server.stops.freshUntil(), k.challenge.failed(now), len(k.ahead) > k.server.maxHeld():
 			k.conn.ReceiveStale(now)
@@ -119,7 +120,7 @@ func (k *socket) release(now mono.Time, gone bool) {
 			k.sendChallenge(now)
 			return
 		default:
-			k.conn.Receive(now, dateFirst(now, k.ahead))
+			k.conn.Receive(now, in)
 		}
 		k.challenge.passed = max(0, k.challenge.passed-1)
 	}

@@ -1,15 +1,12 @@
 package server
 
 import (
-	"math"
 	"strconv"
 	"time"
 
 	"github.com/gobwas/ws"
 
-	"trunkline/internal/signal/signalling"
 	"trunkline/internal/sys/mono"
-	"trunkline/protocol"
 )
 
 // When a cut heals, TCP repeats an old request alone, and its hang-up a round trip later. So the relay answers such a
@@ -24,32 +21,6 @@ type challenge struct {
 	serial        uint64
 	sentAt        mono.Time
 	repeated      bool
-}
-
-// heldInput is a message that is read and not yet acted on.
-type heldInput struct {
-	signalling.Input
-	readAt mono.Time
-}
-
-// dated has a claim to the floor keep its date if it is restated or has waited long, so that it loses to one made meanwhile.
-func (in heldInput) dated(now mono.Time) signalling.Input {
-	if m, waited := in.Message, now.Sub(in.readAt); m.Type == protocol.TakeFloor && (m.AgoMs > 0 || waited >= longStop) {
-		m.AgoMs = uint32(min(int64(m.AgoMs)+waited.Milliseconds(), math.MaxUint32))
-	}
-	return in.Input
-}
-
-// dateFirst dates the first of a socket's held messages. A claim that counts as made now is still older than those behind it.
-func dateFirst(now mono.Time, held []heldInput) signalling.Input {
-	isFresh := func(m *protocol.Message) bool { return m != nil && m.Type == protocol.TakeFloor && m.AgoMs == 0 }
-	first := held[0].dated(now)
-	for i := range held {
-		if isFresh(first.Message) && isFresh(held[i].Message) {
-			held[i].readAt = now
-		}
-	}
-	return first
 }
 
 // maxHeld is more than the limit on messages lets through.

@@ -34,7 +34,7 @@ type socket struct {
 	// bytes slows a client that sends too many. That bounds the work which no count of messages
 	// sees: parsing huge ones, and frames that never end a message.
 	bytes     *rate.Limiter
-	ahead     []heldInput
+	ahead     []signalling.Input
 	challenge challenge
 
 	longest int // the longest message in the backlog: a large meeting's directory alone is none

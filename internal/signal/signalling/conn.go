@@ -47,13 +47,14 @@ type Conn struct {
 // Input is one message from a client.
 type Input struct {
 	Message *protocol.Message
-	flaw    *refusal // if set, Message has only its ID, if that could be read
+	ReadAt  mono.Time // if it has waited since
+	flaw    *refusal  // if set, Message has only its ID, if that could be read
 }
 
 // request is a message that is to be answered by due.
 type request struct {
 	*protocol.Message
-	due mono.Time
+	readAt, due mono.Time
 }
 
 // lenient accepts what encoding/json does. Its successor reads a view in under half the time, and a switch brings one from everybody.
@@ -65,10 +66,10 @@ func Decode(text []byte) Input {
 	if err := json.Unmarshal(text, message, lenient); err != nil {
 		var numbered struct{ ID uint64 }
 		_ = json.Unmarshal(text, &numbered, lenient)
-		return Input{&protocol.Message{ID: numbered.ID}, badRequest("%v", err)}
+		return Input{Message: &protocol.Message{ID: numbered.ID}, flaw: badRequest("%v", err)}
 	}
 	if message.ID == 0 && message.Type != protocol.Ping && message.Type != protocol.KeyframeTaken {
-		return Input{message, badRequest("a request needs an id above zero")}
+		return Input{Message: message, flaw: badRequest("a request needs an id above zero")}
 	}
 	return Input{Message: message}
 }
@@ -121,7 +122,7 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 	case why != nil:
 		c.refuse(m.ID, why)
 	default:
-		c.serve(request{m, now.Add(replyTimeout)})
+		c.serve(request{m, cmp.Or(in.ReadAt, now), now.Add(replyTimeout)})
 	}
 }
 

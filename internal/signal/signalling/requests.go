@@ -41,7 +41,7 @@ func (s *clientSession) handle(r request) *refusal {
 		s.publish(m.Publish)
 		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)}, r.due, nil)
 	case protocol.TakeFloor:
-		return s.takeFloor(m)
+		return s.takeFloor(r)
 	case protocol.PinFloor, protocol.UnpinFloor:
 		return s.pinFloor(m)
 	case protocol.Recall:
@@ -80,7 +80,7 @@ func (s *clientSession) setView(m request) *refusal {
 	return nil
 }
 
-func (s *clientSession) takeFloor(m *protocol.Message) *refusal {
+func (s *clientSession) takeFloor(m request) *refusal {
 	if !s.standing.Role.MaySend() {
 		return &refusal{protocol.Forbidden, "this token's role may not take the floor"}
 	}
@@ -90,7 +90,7 @@ func (s *clientSession) takeFloor(m *protocol.Message) *refusal {
 	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
 		return badRequest("publish a camera, or name a source of this session, to take the floor")
 	}
-	s.media.TakeFloor(s.node.now, m.Source, time.Duration(m.AgoMs)*time.Millisecond)
+	s.media.TakeFloor(m.readAt, m.Source, time.Duration(m.AgoMs)*time.Millisecond)
 	s.conn.ack(m.ID)
 	return nil
 }
