@@ -10,14 +10,13 @@
 | The end and the pin crossed on a trunk. | The relay that made the pin. |
 | A host muted it while its sender was away. | Each relay that drops it. |
 | It expired. | Each relay that has its sender as absent, reaches every region, and is not apart. |
+| It expired during a cut, after its home had lost its sender or been lost itself. | Its next home, if that hears from a relay that saw it expire. Until then the pin has only lapsed, and it stands if the source turns out to have lived on beyond the cut. |
 
 **What we ruled out.** Lifting at every expiry, or at any end. The first loses a pin whose source is live beyond a cut. The second loses a pin to an older end that comes late.
+Letting every relay judge a returning source by its age loses the pin of a sender who fails over beyond the cut.
 
-**What stays.** A source that expires while a region is out of reach keeps its pin, since a relay cannot tell that from a sender who has moved there.
-So it does on a relay that has lost the greater part of its cluster. If the camera comes back in the same session, it is pinned, and a host can unpin it. `TestAPinEndsWithASourceThatExpiresInACut` shows it.
+**Tests.** `pin_end_test.go` and `pin_lapse_test.go` in `internal/backbone/cascade`.
 
-**Tests.** `pin_end_test.go` in `internal/backbone/cascade`.
-
-**Cost.** None on the wire. Relays of the last release take the lifted pin from the others.
+**Cost.** One flag in a count, which earlier releases ignore. They take the lifted pin from the others.
 
 **What a tester of this fix found.** An encoder cannot move, so it lost its pin when its relay was cut off for 20 s. Its pin now ends at an expiry only if it is known to be lost (`TestAnEncodersPinOutlivesALongCutOfItsRelay`).

@@ -115,7 +115,7 @@ func (n *Node) report(now mono.Time, m *meeting, kind entryKind, clients int) (w
 	if clients == 0 && reported.clients > 0 {
 		return n.originate(now, m, key, listing{state: ended, pin: m.pin}) != nil
 	}
-	fresh := listing{clients: clients, pin: m.pin, vacated: m.vacated()}
+	fresh := listing{clients: clients, pin: m.pin, lapsed: m.lapsed, vacated: m.vacated()}
 	return clients > 0 && fresh != reported && n.originate(now, m, key, fresh) != nil
 }
 

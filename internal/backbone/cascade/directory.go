@@ -26,6 +26,7 @@ const (
 	presenceEntry           // a relay's clients; it stays in its region
 	tallyEntry              // a region's clients; any of its relays may become the home
 	listenerEntry           // see Listen
+	pinEntry                // see keepPin
 )
 
 type entryKey struct {
@@ -58,6 +59,7 @@ type listing struct {
 	ahead   bool   // it takes the speaker's tree
 	clients int
 	pin     choice
+	lapsed  bool   // see meeting.lapsed
 	vacated choice // see meeting.vacated
 }
 
@@ -159,6 +161,9 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {
 		e.tap, e.heralded = tap, moved
+		if old == nil && e.ID == m.pin.source {
+			n.endPinIfLapsed(now, m)
+		}
 	}
 }
 
@@ -261,7 +266,7 @@ func (n *Node) noteListing(now mono.Time, e *entry) {
 		if e.home != n.Mesh.Self() {
 			n.OnListener(m.name, e.home.ID, e.state == live)
 		}
-	case presenceEntry, tallyEntry:
+	case presenceEntry, tallyEntry, pinEntry:
 	}
 }
 
@@ -273,12 +278,12 @@ func (n *Node) tendEntry(now mono.Time, e *entry) {
 		if e.source != nil && len(m.watches) > 0 {
 			m.gone[e.key] = e.edition()
 		}
-		// One that expires in a cut may be live beyond it.
-		absent := e.state == lost || !e.Encoder && n.senderAbsent(e) // an encoder stays with a home that is cut off
-		over := e.source != nil && (forbidden || absent && !n.Mesh.Apart() && n.regionsOutOfReach() == 0)
+		left := e.source != nil && n.senderHasLeft(e)
 		n.dropEntry(now, e)
-		if over {
+		if e.source != nil && forbidden {
 			n.endPin(now, m, e.ID)
+		} else if left {
+			n.lapsePin(now, m, e.ID)
 		}
 	}
 }

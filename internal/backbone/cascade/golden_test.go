@@ -53,6 +53,11 @@ var goldenMessages = []struct {
 		[...]any{6, protocol.SourceID(1), true},
 	},
 	{
+		"a lodged pin", "a0", []string{"170a016d10091d01000000"},
+		func(r *relay) any { return [...]any{r.floor, r.pinned} },
+		[...]any{protocol.SourceID(1), true},
+	},
+	{
 		"demand", "", []string{goldenDemand},
 		func(r *relay) any { return r.DemandOf(firstSource) },
 		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0} towards b0",

@@ -36,6 +36,12 @@ type meeting struct {
 	heads   headCount
 	countAt mono.Time // of this relay's last report
 
+	claimHeardAt mono.Time
+
+	lapsed   bool // the pinned source has expired here; see lapsePin
+	lodged   lodging
+	lodgedAt mono.Time
+
 	ownClaim, ownPin askedChoice // of those made here, the last to be asked for
 }
 
@@ -151,6 +157,8 @@ func (n *Node) greet(now mono.Time, tap Tap, m *meeting) {
 
 func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	n.holdPin(now, m)
+	n.tendLapse(now, m)
+	n.lodgePin(now, m)
 	for _, e := range m.entries.All() {
 		if e.Encoder && e.state == live && e.home == n.Mesh.Self() {
 			n.tendEncoder(now, e)

@@ -16,6 +16,7 @@ const (
 	kindNeed
 	kindQuestion
 	kindAnswer
+	kindLodging
 )
 
 // Whatever is about one source begins with these fields.
@@ -49,6 +50,14 @@ const (
 	entrySource // a listing
 	entryVacatedAt
 	entryVacatedSource
+	entryLapsed
+)
+
+const (
+	lodgingMeeting tagged.Tag = iota + 1
+	lodgingAt
+	lodgingSource
+	lodgingLapsed
 )
 
 const (

@@ -296,5 +296,7 @@ func (u *upper) Message(now mono.Time, peer *mesh.Peer, message []byte) {
 		n.receiveWithheld(from, &f)
 	case kindNeed:
 		n.receiveNeed(from, &f)
+	case kindLodging:
+		n.keepPin(now, &f)
 	}
 }

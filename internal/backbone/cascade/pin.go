@@ -91,16 +91,6 @@ func (n *Node) regionsOutOfReach() mesh.RegionSet {
 	return regions
 }
 
-// hasNobodyToTell reports whether a meeting is all on this relay, and that is the only one of its region.
-func (n *Node) hasNobodyToTell(m *meeting) bool {
-	for _, e := range m.entries.All() {
-		if e.clients > 0 && e.home != n.Mesh.Self() {
-			return false
-		}
-	}
-	return n.Mesh.Sole() && m.found&n.regionsOutOfReach() == 0
-}
-
 func (n *Node) makePin(now mono.Time, m *meeting, pin choice) {
 	n.adoptPin(now, m, pin)
 	if m.clients() > 0 {
@@ -111,15 +101,14 @@ func (n *Node) makePin(now mono.Time, m *meeting, pin choice) {
 // settlePinning reports whether it has told the outcome. The entries of this turn must have been shared.
 func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
 	m := n.meetings.Get(p.Meeting)
-	delivered, waiting := false, len(p.sent) > 0
+	delivered := n.Mesh.Sole() && n.Mesh.Listed() == 1<<n.Mesh.Self().Region // the cluster has no other relay
 	for _, to := range n.neighbours {
 		if p.sent[to] == 0 && m != nil && n.hasSentPin(m, to) {
 			p.sent[to] = to.Link.Queued()
 		}
-		sent := p.sent[to] != 0
-		delivered, waiting = delivered || sent && to.Link.Delivered() >= p.sent[to], waiting || sent || to.backlog.next() != nil
+		delivered = delivered || p.sent[to] != 0 && to.Link.Delivered() >= p.sent[to]
 	}
-	safe := m != nil && (delivered || !waiting && n.hasNobodyToTell(m))
+	safe := m != nil && delivered
 	if !safe && m != nil && now < p.until {
 		return false
 	}
@@ -133,7 +122,7 @@ func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
 			return true
 		}
 	}
-	return false
+	return m.lodged.keeper == to && m.lodged.pin == m.pin
 }
 
 func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
@@ -141,16 +130,22 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
 		return
 	}
 	before := m.floorEvent()
-	m.pin = fresh
+	m.pin, m.lapsed = fresh, false
 	if m.floorEvent() != before {
 		n.tell(m, m.floorEvent())
 	}
+	n.reportPin(now, m)
+	n.endPinIfEnded(now, m)
+	n.endPinIfLapsed(now, m)
+	n.holdPin(now, m)
+}
+
+func (n *Node) reportPin(now mono.Time, m *meeting) {
 	n.report(now, m, presenceEntry, m.clients())
 	if n.reportsRegion(m) {
 		n.writeTally(now, m)
 	}
-	n.endPinIfEnded(now, m)
-	n.holdPin(now, m)
+	n.lodgePin(now, m)
 }
 
 // holdPin claims the floor for a pinned source whose home this is, if it has gone elsewhere.

@@ -97,24 +97,6 @@ func TestASourceThatEndsLateTakesNoLaterPinWithIt(t *testing.T) {
 	w.expectFloor(2, time.Second, "a1", "b0", "b1")
 }
 
-func TestAPinIsConfirmedAloneOnlyIfItsMeetingIsAllOnTheOnlyRelayOfARegion(t *testing.T) {
-	for _, cutFor := range []time.Duration{600 * time.Millisecond, 30 * time.Second} {
-		for _, spans := range []bool{false, true} {
-			w := newWorld(t, []int{1, 1}, "ab")
-			host := w.relays["a0"]
-			host.camera(meeting, 2, 1)
-			if spans {
-				w.relays["b0"].camera(meeting, 3, 1)
-			}
-			w.run(5 * time.Second)
-			w.shape("ab", 0, 1)
-			if w.run(cutFor); host.pin(2) == spans {
-				t.Errorf("after a cut of %v, spans and confirmed are both %t", cutFor, spans)
-			}
-		}
-	}
-}
-
 func TestPinsTakeEffectInTheOrderAskedHoweverLongEachHasWaited(t *testing.T) {
 	for _, firstWaits := range []time.Duration{100 * time.Millisecond, time.Second} {
 		for _, order := range [][2]protocol.SourceID{{3, 0}, {3, 2}, {2, 3}, {0, 2}} {

@@ -119,7 +119,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Bool(entryFlooded, e.flooded).Bool(entryHeralded, e.heralded)
 	if e.key.kind != sourceEntry {
 		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source)).
-			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source))
+			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).Bool(entryLapsed, e.lapsed)
 	}
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
@@ -158,8 +158,8 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	}
 	fresh.state, fresh.key.kind = state(f.Uint(entryState)), entryKind(f.Uint(entryKindOf))
 	fresh.clients, fresh.pin = int(uint32(f.Uint(entryClients))), choice{f.Uint(entryPinAt), protocol.SourceID(f.Uint32(entryPinSource))}
-	fresh.vacated = choice{f.Uint(entryVacatedAt), protocol.SourceID(f.Uint32(entryVacatedSource))}
-	known := f.Uint(entryKindOf) <= uint64(listenerEntry)
+	fresh.vacated, fresh.lapsed = choice{f.Uint(entryVacatedAt), protocol.SourceID(f.Uint32(entryVacatedSource))}, f.Bool(entryLapsed)
+	known := f.Uint(entryKindOf) <= uint64(pinEntry)
 	if known && fresh.key.kind == sourceEntry {
 		known = fresh.readListing(now, name, f.Bytes(entrySource))
 	}

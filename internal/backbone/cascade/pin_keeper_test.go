@@ -1,0 +1,102 @@
+package cascade_test
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/edge/feed"
+	"trunkline/protocol"
+)
+
+// newLonePin has a meeting that is all on a0, the only relay of its region, with a confirmed pin. Region c is beyond b.
+func newLonePin(t *testing.T) *world {
+	w := newWorld(t, []int{1, 2, 2}, "ab", "bc")
+	w.relays["a0"].camera(meeting, 2, 1)
+	w.run(3 * time.Second)
+	if !w.relays["a0"].pin(2) {
+		t.Fatal("it is not confirmed")
+	}
+	return w
+}
+
+// resumesPinned brings the camera to a relay.
+func (w *world) resumesPinned(name string) bool {
+	w.relays[name].camera(meeting, 2, 2)
+	w.run(time.Second)
+	return w.relays[name].pinned
+}
+
+func TestAPinOutlivesTheOnlyRelayOfItsMeetingAndRegion(t *testing.T) {
+	for _, next := range []string{"a0", "b0", "b1", "c1"} {
+		for _, age := range []time.Duration{0, time.Minute} {
+			w := newLonePin(t)
+			w.run(age)
+			w.relays["a0"].down = true
+			if w.run(time.Second); next == "a0" {
+				w.start(w.relays["a0"].Relay)
+				w.run(time.Second)
+			}
+			if !w.resumesPinned(next) {
+				t.Errorf("a pin that is %v old is lost on %s", age, next)
+			}
+		}
+	}
+}
+
+func TestALodgedPinOutlivesItsKeeperAndThenItsRelay(t *testing.T) {
+	for lost, next := range map[string]string{"b0": "b1", "b1": "b0"} {
+		w := newLonePin(t)
+		for _, name := range []string{lost, "a0"} {
+			w.relays[name].down = true
+			w.run(2 * time.Second)
+		}
+		if !w.resumesPinned(next) {
+			t.Errorf("the pin is lost with %s", lost)
+		}
+	}
+}
+
+func TestAKeeperHasTheLatestChoice(t *testing.T) {
+	w := newLonePin(t)
+	if !w.relays["a0"].pin(0) {
+		t.Fatal("it is not confirmed")
+	}
+	w.relays["a0"].down = true
+	if w.run(time.Second); w.resumesPinned("c1") {
+		t.Error("the pin is back")
+	}
+}
+
+func TestALodgedPinEndsWithItsMeeting(t *testing.T) {
+	w := newLonePin(t)
+	w.relays["a0"].send(adaStops(1, true), feed.Watch{Meeting: meeting})
+	w.run(40 * time.Second)
+	for name, r := range w.relays {
+		if census := r.Census(); census.Meetings+census.Entries > 0 {
+			t.Errorf("%s holds %+v", name, census)
+		}
+	}
+}
+
+func TestAPinIsConfirmedAloneOnlyInAClusterOfOne(t *testing.T) {
+	const camera protocol.SourceID = 2
+	alone := newWorld(t, []int{1}).relays["a0"]
+	if alone.camera(meeting, camera, 1); !alone.pin(camera) {
+		t.Error("a cluster of one does not confirm it")
+	}
+	for _, cutFor := range []time.Duration{600 * time.Millisecond, 30 * time.Second} {
+		for _, spans := range []bool{false, true} {
+			w := newWorld(t, []int{1, 1}, "ab")
+			host := w.relays["a0"]
+			host.camera(meeting, camera, 1)
+			if spans {
+				w.relays["b0"].camera(meeting, 3, 1)
+			}
+			w.run(5 * time.Second)
+			w.shape("ab", 0, 1)
+			if w.run(cutFor); host.pin(camera) || !host.pinned {
+				t.Errorf("after a cut of %v (spans %t) it must hold, and not be confirmed", cutFor, spans)
+			}
+		}
+	}
+}
