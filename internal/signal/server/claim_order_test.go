@@ -18,7 +18,7 @@ import (
 	"trunkline/protocol"
 )
 
-// claimTwice is a line to a relay that turns a claim for the camera into one for the screen and, at once, one for the camera.
+// claimTwice is a line to a relay that turns a claim for the camera into one for the screen and then one for the camera.
 // Its pongs take these times, and the last of them from then on.
 func claimTwice(t *testing.T, relay string, screen <-chan protocol.SourceID, pongs ...time.Duration) (url string) {
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -28,11 +28,12 @@ func claimTwice(t *testing.T, relay string, screen <-chan protocol.SourceID, pon
 			return
 		}
 		defer func() { _ = down.CloseNow() }()
-		up, _, err := websocket.Dial(ctx, relay, &websocket.DialOptions{OnPingReceived: func(context.Context, []byte) bool {
+		slow := &websocket.DialOptions{OnPingReceived: func(context.Context, []byte) bool {
 			time.Sleep(waits[0])
 			waits = waits[min(1, len(waits)-1):]
 			return true
-		}})
+		}}
+		up, _, err := websocket.Dial(ctx, relay, slow) //nolint:bodyclose // the library does
 		if err != nil {
 			return
 		}
@@ -46,6 +47,7 @@ func claimTwice(t *testing.T, relay string, screen <-chan protocol.SourceID, pon
 			var m protocol.Message
 			if json.Unmarshal(text, &m) == nil && m.Type == protocol.TakeFloor {
 				_ = wsjson.Write(ctx, up, protocol.Message{Type: protocol.TakeFloor, ID: 1 << 20, Source: <-screen})
+				time.Sleep(50 * time.Millisecond) // so that it has a ping to itself
 			}
 			_ = up.Write(ctx, websocket.MessageText, text)
 		}
