@@ -1,11 +1,17 @@
-# A long cut of the webhook reporter and both its deputies repeats events under new ids
+# A long cut of the webhook reporter and both its deputies repeated events under new ids
 
 **Found by.** A review of the fixes to tokens, rulings and webhooks.
 
-**Open.** `TestALongCutOfEveryHolderRepeatsNoEvent` in `internal/ops/webhook` shows it.
+**Showed.** All three were cut off from the majority for over 30 s. The next reporter began an empty book, so running meetings started again, and the events that waited were lost.
 
-**How it shows.** All three are cut off from the majority for over 30 s. The next reporter begins an empty book, so running meetings start again, and the events that waited are lost.
+**Cause.** Three copies need not meet a majority, and nothing tells three relays that are cut off from three that have stopped.
 
-**Why it stays.** Nothing tells that from three relays that have stopped, and a longer wait would miss every meeting meanwhile.
+**Fix.** Every relay that voted for the reporter is a deputy, so any later majority has the book. The choice of deputies is gone, and so is the vote that told of a book out of reach.
+While nothing changes, the reporter asks eight deputies a second in turn, which refills one that has restarted.
 
-**What a fix needs.** A copy of the book on a majority, which [was rejected](bug-webhooks-lost-in-a-cut.md) since each relay would hold every meeting.
+**Not taken.** Handing the old queue over when the cut heals would deliver it out of order, after the repeats. Ids made from the meeting alone would be the same for the next meeting of that name.
+
+**Tests.** `TestALongCutOfEveryHolderRepeatsNoEvent`, `TestNoMinorityTakesWaitingEventsWithIt`, `TestRelaysThatRestartInTurnAreGivenTheBook`.
+
+**Cost.** Each relay holds every meeting's name and sources, and the queue. Each event is sent to every relay before it is posted, and waits for the slowest.
+A reporter of an earlier release still has two deputies.

@@ -15,4 +15,4 @@ A successor that learns of a newer book than it can reach waits for it, for up t
 
 **Cost:** two small questions to every relay whenever the set in reach changes. Events wait for both deputies and not one.
 
-**Limit:** three holders that are out of reach together for over 30 s count as stopped. Nothing tells the two apart, and a longer wait would miss every meeting meanwhile.
+**Limit:** three holders that were out of reach together for over 30 s counted as stopped. So [the rejected fix was made after all](bug-long-cut-of-the-books-holders.md).

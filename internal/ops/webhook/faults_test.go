@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -18,7 +19,6 @@ import (
 
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/ops/admin"
 )
 
@@ -199,13 +199,52 @@ func TestTheFirstOfAPairReportsThoughTheSecondNeverComes(t *testing.T) {
 }
 
 func TestALongCutOfEveryHolderRepeatsNoEvent(t *testing.T) {
-	known.Bug(t, "bug-long-cut-of-the-books-holders", "the receiver has", func(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(0, func() { w.homes["long"] = "west-2" })
+		w.after(7*time.Second, func() { w.apart = []string{"east-1", "east-2", "west-1"} })
+		w.after(2*unreachedFor, func() { w.apart = nil })
+		w.expect(t, 15*time.Second, "meeting.started long")
+	})
+}
+
+func TestNoMinorityTakesWaitingEventsWithIt(t *testing.T) {
+	for chosen := range uint(1 << 7) {
+		if bits.OnesCount(chosen) != 3 {
+			continue
+		}
 		inWorld(t, func(t *testing.T, w *world) {
-			w.after(0, func() { w.homes["long"] = "west-2" })
-			w.after(7*time.Second, func() { w.apart = []string{"east-1", "east-2", "west-1"} })
+			var apart []string
+			var home string
+			for i, relay := range w.layout.Relays() {
+				if chosen>>i&1 == 1 {
+					apart = append(apart, relay.Name)
+				} else {
+					home = relay.Name
+				}
+			}
+			w.after(0, func() { w.homes["long"] = home })
+			w.after(5*time.Second, func() { w.refusing, w.homes["waiting"] = true, home })
+			w.after(5*time.Second, func() { delete(w.homes, "waiting") })
+			w.after(10*time.Second, func() { w.apart = apart })
+			w.after(2*time.Second, func() { w.homes["brief"] = home })
+			w.after(8*time.Second, func() { w.refusing = false; delete(w.homes, "brief") })
 			w.after(2*unreachedFor, func() { w.apart = nil })
-			w.expect(t, 15*time.Second, "meeting.started long")
+			w.expect(t, 15*time.Second,
+				"meeting.started long", "meeting.started waiting", "meeting.ended waiting", "meeting.started brief", "meeting.ended brief")
 		})
+	}
+}
+
+// Nothing happens meanwhile, so no new event makes the reporter copy its book.
+func TestRelaysThatRestartInTurnAreGivenTheBook(t *testing.T) {
+	inWorldOf(t, 6, 7, func(t *testing.T, w *world) {
+		w.after(0, func() { w.homes["long"] = "west-7" })
+		for _, relay := range w.layout.Relays()[1:] {
+			time.Sleep(5 * time.Second)
+			w.restart(relay)
+		}
+		w.after(5*time.Second, func() { w.apart = []string{"east-1"} })
+		w.expect(t, 2*unreachedFor, "meeting.started long")
 	})
 }
 

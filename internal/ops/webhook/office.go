@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	deputies = 2
+	// idleChecks is how many deputies are asked in a round in which the book has not changed. One may have restarted.
+	idleChecks = 8
 	// A ballot has a count of elections above ballotShift. Below is a random start, and room for the book's changes.
 	ballotShift = 40
 )
@@ -18,21 +19,20 @@ const (
 // office is one relay's term as the reporter, with one set of deputies. Only the relay in office
 // changes the book. A higher ballot that any holder of the book has seen ends the term.
 type office struct {
-	ballot   uint64
-	began    time.Time
-	reached  []cluster.Relay
-	silent   bool // some of them did not vote
+	ballot  uint64
+	began   time.Time
+	reached []cluster.Relay
+	silent  bool // some of them did not vote
+	// deputies are all who voted. They make a majority with the reporter, so any later majority has one of their books.
 	deputies []cluster.Relay
-	// copied is the version that every deputy has, once a majority knows that they have a book.
-	copied uint64
+	copied   uint64 // the version that every deputy has
+	turn     int    // counts the idle checks
 }
 
 // votes is what every relay remembers of reporters.
 type votes struct {
 	// Promised is the highest ballot that it has seen.
 	Promised uint64 `json:"promised,omitempty"`
-	// Held is the highest under which events may have been sent. A book below it may lack them.
-	Held uint64 `json:"held,omitempty"`
 }
 
 func ballotAbove(seen uint64) uint64 {
@@ -69,7 +69,7 @@ func (r *Reporter) resign() {
 
 // hear takes another relay's votes. The caller holds the lock.
 func (r *Reporter) hear(theirs votes) {
-	r.votes = votes{max(r.votes.Promised, theirs.Promised), max(r.votes.Held, theirs.Held)}
+	r.votes.Promised = max(r.votes.Promised, theirs.Promised)
 	if r.office != nil && r.votes.Promised > r.office.ballot {
 		r.office = nil
 	}
@@ -94,7 +94,7 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 			r.fetch(ctx, voters[slices.Index(versions, newest)].ID)
 		}
 	}
-	o.deputies = r.chooseDeputies(voters)
+	o.deputies = voters
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -107,9 +107,8 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 
 // awaitsBook reports whether relays that are out of reach may yet bring a newer book. The caller holds the lock.
 func (r *Reporter) awaitsBook(voters int) bool {
-	// Votes are only in memory, so a majority that has restarted knows of no book.
-	relays, ignorant := len(r.config.Layout().Relays()), r.book.Version == 0
-	if r.book.Version >= r.votes.Held && !ignorant || 1+voters == relays {
+	// Books are only in memory, so a majority that has restarted knows of none.
+	if r.book.Version > 0 || 1+voters == len(r.config.Layout().Relays()) {
 		return false
 	}
 	if r.missedSince.IsZero() {
@@ -123,44 +122,31 @@ func (r *Reporter) mostWith(others []cluster.Relay) bool {
 	return r.leads(append([]cluster.Relay{{ID: r.config.Self}}, others...))
 }
 
-// chooseDeputies takes the first relays of other regions, so that no region's loss takes every copy.
-func (r *Reporter) chooseDeputies(voters []cluster.Relay) []cluster.Relay {
-	covered := map[int]bool{}
-	for _, relay := range r.config.Layout().Relays() {
-		if relay.ID == r.config.Self {
-			covered[relay.Region] = true
-		}
+// toAsk is every deputy if the book has changed, and else the next few.
+func (o *office) toAsk(version uint64) (some []cluster.Relay) {
+	if version > o.copied {
+		return o.deputies
 	}
-	var first, rest []cluster.Relay
-	for _, relay := range voters {
-		if covered[relay.Region] {
-			rest = append(rest, relay)
-		} else {
-			first, covered[relay.Region] = append(first, relay), true
-		}
+	for range min(idleChecks, len(o.deputies)) {
+		some = append(some, o.deputies[o.turn%len(o.deputies)])
+		o.turn++
 	}
-	return slices.Concat(first, rest)[:min(len(voters), deputies)]
+	return some
 }
 
-// copyBook has every deputy fetch the book. One that does not answer ends the term, so that another is chosen.
+// copyBook has every deputy fetch the book. One that does not answer ends the term, so that the next does without it.
 func (r *Reporter) copyBook(ctx context.Context) {
 	o, own := r.inOffice(), r.edition()
 	if o == nil {
 		return
 	}
-	answered, versions := r.poll(ctx, o.deputies, offer{edition: own, votes: votes{Promised: o.ballot}, Copy: true})
-	if len(answered) < len(o.deputies) {
-		r.during(o, func() { r.office = nil })
-		return
-	}
-	if slices.ContainsFunc(versions, func(version uint64) bool { return version < own.Version }) || r.inOffice() != o {
-		return
-	}
-	if o.copied == 0 {
-		told, _ := r.poll(ctx, o.reached, offer{edition: noBookWanted, votes: votes{o.ballot, o.ballot}})
-		if len(told) < len(o.reached) && !r.mostWith(told) {
-			return
+	asked := o.toAsk(own.Version)
+	answered, versions := r.poll(ctx, asked, offer{edition: own, votes: votes{Promised: o.ballot}, Copy: true})
+	r.during(o, func() {
+		if len(answered) < len(asked) {
+			r.office = nil
+		} else if oldest := slices.Min(append(versions, own.Version)); oldest >= o.ballot {
+			o.copied = max(o.copied, oldest)
 		}
-	}
-	r.during(o, func() { o.copied, r.votes.Held = own.Version, o.ballot })
+	})
 }

@@ -3,8 +3,8 @@
 // Only the whole cluster knows whether a meeting has ended, so one relay reports: the first of the
 // cluster file that can be reached, once a majority has put it in office. The others tell it when
 // their meetings change, and once a second it compares what they have with its book. An event is
-// sent only when its deputies have a copy of the book, so whichever reports next sends it again
-// with the same id.
+// sent only when all relays of that majority, its deputies, have a copy of the book. So whichever
+// reports next sends it again with the same id.
 package webhook
 
 import (
@@ -60,7 +60,7 @@ type Reporter struct {
 	book   *book
 	votes  votes
 	office *office // nil while another relay may report
-	// missedSince is when this relay first found the newest book out of reach.
+	// missedSince is when this relay first found no book in reach.
 	missedSince time.Time
 }
 
