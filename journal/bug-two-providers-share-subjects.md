@@ -8,6 +8,6 @@
 and adding or removing a provider lets nobody back in. Leaving the first provider's names bare was rejected: reordering the file would change who is who.
 
 **Cost.** With several providers, names change in the API and webhooks, and a relay of the last release does not obey a ruling on a full name.
-The cluster's own tokens have bare names, so a ruling on one still reaches a provider's user with that `sub`.
+The cluster's own tokens [got full names later](bug-bare-name-reaches-a-providers-user.md).
 
 **Test.** `TestTwoProvidersUsersWithOneSubAreTwoPeople`.

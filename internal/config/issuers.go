@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"trunkline/internal/config/strictyaml"
+	"trunkline/internal/signal/token"
 )
 
 // Issuer is an identity provider whose tokens let people in.
@@ -18,7 +19,7 @@ type Issuer struct {
 func (c *checker) addIssuer(at strictyaml.Place, issuer Issuer) error {
 	parsed, err := url.Parse(issuer.JWKSURL)
 	switch {
-	case issuer.Issuer == "":
+	case issuer.Issuer == "" || issuer.Issuer == token.OwnIssuer:
 		return at.At("issuer").Errorf("must be the iss of the provider's tokens, like https://login.example.com")
 	case slices.ContainsFunc(c.Issuers, func(other Issuer) bool { return other.Issuer == issuer.Issuer }):
 		return at.At("issuer").Errorf("there is already an issuer %q", issuer.Issuer)

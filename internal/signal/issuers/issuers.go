@@ -105,7 +105,7 @@ func (s *Set) Verify(signed string, now time.Time) (token.Claims, error) {
 	}
 	claims.Issuer, claims.Sub = read.Issuer, claims.Subject
 	if several {
-		claims.Subject = token.FullName(claims.Issuer, claims.Sub)
+		claims = claims.WithFullName()
 	}
 	return claims, err
 }

@@ -21,6 +21,7 @@ const (
 func (n *Node) Reload() {
 	n.loadNeighbours()
 	n.followKey()
+	n.followNames()
 	old := n.hello.Relays
 	n.hello = greeting(n.config.Cluster(), n.config.Name)
 	if !slices.Equal(old, n.hello.Relays) {

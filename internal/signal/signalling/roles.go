@@ -44,6 +44,7 @@ func allowed(standing moderation.Standing, publications []protocol.Publication) 
 func (n *Node) Ruled(meeting, participant string) {
 	n.reviewAll(meeting, participant)
 	if participant != "" {
+		n.reviewAll(meeting, token.OtherName(token.OwnIssuer, participant))
 		for _, issuer := range n.config.Cluster().Issuers {
 			n.reviewAll(meeting, token.OtherName(issuer.Issuer, participant))
 		}
@@ -140,7 +141,30 @@ func (n *Node) verify(signed string) (token.Claims, error) {
 	if len(c.Issuers) > 0 && errors.Is(err, token.ErrSignature) {
 		return n.config.VerifyForeign(signed, n.date())
 	}
+	if len(c.Issuers) > 1 && claims.Subject != "" {
+		claims = claims.WithFullName()
+	}
 	return claims, err
+}
+
+var refusedRenamed = &refusal{protocol.TimedOut, "participants now go by their full names: resume"}
+
+// followNames has those who joined under a bare sub resume once there are several providers, or a ruling on them would mean others too.
+func (n *Node) followNames() {
+	if len(n.config.Cluster().Issuers) < 2 {
+		return
+	}
+	for c := range n.all() {
+		var claims token.Claims
+		if guest, is := c.(*Guest); is {
+			claims = guest.claims
+		} else if s := c.(*Conn).session; s != nil {
+			claims = s.claims
+		}
+		if claims.Subject != "" && claims.Subject == claims.ShortName() {
+			c.close(refusedRenamed)
+		}
+	}
 }
 
 // tellICEServers answers before a join too, since a browser needs them for its offer, and a lobby the token's standing.

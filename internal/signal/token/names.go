@@ -8,12 +8,16 @@ import (
 	"strings"
 )
 
-// A sub is unique only within its issuer. So a provider's user has two names: the sub, which stands for
+// A sub is unique only within its issuer. So each holder has two names: the sub, which stands for
 // all who have it, and a full name, which is theirs alone.
 
-const issuerSeparator = "#"
+const (
+	issuerSeparator = "#"
+	// OwnIssuer stands for the cluster in the full names of its own tokens' holders.
+	OwnIssuer = "trunkline"
+)
 
-// FullName is that of a provider's user. One that would be too long is hashed.
+// FullName is that of an issuer's user. One that would be too long is hashed.
 func FullName(issuer, sub string) string {
 	name := issuer + issuerSeparator + sub
 	if len(name) > maxText {
@@ -31,11 +35,18 @@ func OtherName(issuer, name string) string {
 	return FullName(issuer, name)
 }
 
-// Names are those by which a ruling can mean the holder. Subject comes first.
+// WithFullName has the holder go by their full name.
+func (c Claims) WithFullName() Claims {
+	c.Sub = c.ShortName()
+	c.Subject = FullName(cmp.Or(c.Issuer, OwnIssuer), c.Sub)
+	return c
+}
+
+// Names are those by which a ruling can mean the holder. The first is the one that a session is held under.
 func (c Claims) Names() []string {
 	switch {
 	case c.Issuer == "":
-		return []string{c.Subject}
+		return []string{c.ShortName(), FullName(OwnIssuer, c.ShortName())}
 	case c.Subject == c.Sub:
 		return []string{c.Subject, FullName(c.Issuer, c.Sub)}
 	}

@@ -61,7 +61,7 @@ type Claims struct {
 	// Issued tells the tokens of a meeting that was ended from those of the next under its name.
 	// Issue takes zero to mean now, and Verify gives zero for a token that does not say.
 	Issued time.Time
-	// Issuer and Sub are set only in an identity provider's token. Subject is then one of its Names.
+	// Issuer is set only in an identity provider's token. If Sub is set, Subject is one of the holder's Names.
 	Issuer, Sub string
 }
 

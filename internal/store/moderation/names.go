@@ -16,10 +16,11 @@ type subs struct {
 }
 
 func (s *Store) subsOf(rulings func() []ledger.Ruling) *subs {
-	if s.issuers == nil {
-		return &subs{}
+	issuers := []string{token.OwnIssuer}
+	if s.issuers != nil {
+		issuers = append(issuers, s.issuers()...)
 	}
-	return &subs{issuers: s.issuers(), rulings: rulings}
+	return &subs{issuers: issuers, rulings: rulings}
 }
 
 // otherNames are those under which a ruling can mean somebody whom this name means.
@@ -38,7 +39,7 @@ func (s *subs) otherNames(name string) (names []string) {
 
 // holderOf is what a name says of its holder's token.
 func (s *subs) holderOf(name string) (claims token.Claims) {
-	if len(name) == hashLength && len(s.issuers) > 0 {
+	if len(name) == hashLength {
 		claims = s.hashedNames()[name]
 	}
 	claims.Subject = name
