@@ -14,4 +14,4 @@ The page now says then that servers may be out of reach.
 
 **Tests.** `TestAHostWhoEndsTheMeetingInAFailoverLearnsWhichRelaysLackThat`, in Go and in Chromium, and `TestAHostIsToldWhenNoRelayCanSayWhoLacksAnEnding`.
 
-A tester of this fix also got `meeting_ended` for an ending that was made within 5 ms of the start of a drain. The meeting had ended, so the answer is true. It was not traced.
+A tester of this fix also got `meeting_ended` for an ending that was made within 5 ms of the start of a drain. That is [another bug](bug-a-drain-loses-the-reply-to-an-ending.md).

@@ -10,7 +10,7 @@
 the relay issues a second ruling, which voids dates up to it everywhere. Older relays keep and pass on that ruling, and do not obey it.
 
 **Not chosen.** Voiding 5 s beyond every ending is simpler, but refuses the next meeting's first tokens where clocks are right. Moving the ending's own date
-could set off a chain of later endings. A token from a fast clock that no relay saw before the ending still opens a new meeting: nothing tells it from one issued just after.
+could set off a chain of later endings. A token from a fast clock that no relay saw before the ending is [another bug](bug-unseen-token-outlives-an-ending.md).
 
 **Cost.** Tokens with an `iat` in milliseconds stop working.
 

@@ -126,6 +126,9 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	case rescue && hello.Apart && now < s.choosyUntil:
 		c.putOff(conn, winner.relay, now)
 		return false
+	case c.served() && c.home.isEnding():
+		c.failAttempt(conn, errStaying, now)
+		return false
 	case hello.Type != protocol.Hello:
 		c.failAttempt(conn, errNoHello, now)
 		return false

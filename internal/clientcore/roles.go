@@ -42,6 +42,11 @@ func (h *home) sendOrder(o *order, now mono.Time) {
 	h.requests[len(h.requests)-1].order = o
 }
 
+// isEnding reports whether the home owes the reply to an ending. No other relay would admit the client to give it.
+func (h *home) isEnding() bool {
+	return slices.ContainsFunc(h.requests, func(r request) bool { return r.kind == protocol.EndMeeting })
+}
+
 // finishOrder takes a reply. Replies come in any order, so one that took effect also settles the orders that it replaces:
 // sent to the next home, they would undo it.
 func (c *Client) finishOrder(o *order, reply *protocol.Message, refusal *Refusal) {

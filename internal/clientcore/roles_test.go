@@ -89,3 +89,23 @@ func TestARenewalThatNoRelayHasHeardReplacesARefusedToken(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostStaysOnADrainingRelayForTheReplyToAnEnding(t *testing.T) {
+	simulate(t, twoRegions, Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.run(soon)
+		w.relay("east-1").mute = true
+		w.relay("east-2").refuse = refusing(protocol.MeetingEnded, protocol.Join)
+		outcome, _ := w.order(protocol.Message{Type: protocol.EndMeeting})
+		home := w.client.home
+		w.tellHome(protocol.Message{Type: protocol.Move, Reason: protocol.Draining})
+		w.run(2 * time.Second)
+		if w.client.home != home {
+			t.Fatal("it has left the only relay that can reply")
+		}
+		w.tellHome(protocol.Message{Type: protocol.Ack, ID: w.take(protocol.EndMeeting)[0].ID})
+		if w.run(soon); *outcome != "ack" {
+			t.Errorf("the outcome is %q", *outcome)
+		}
+	})
+}

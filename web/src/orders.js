@@ -22,6 +22,8 @@ export class Orders {
   #raised = false;
   /** @type {unknown} */
   #cause;
+  /** Set while a home owes the reply to an ending. No other relay would admit the client to give it. @type {Promise<unknown> | undefined} */
+  ending;
 
   /** Whether the client wants its hand up. */
   get raised() {
@@ -70,7 +72,9 @@ export class Orders {
     if (line.cause) return;
     order.sentTo = home;
     try {
-      const ack = await line.request(order.request);
+      const replied = line.request(order.request);
+      if (order.request.type === "end_meeting") this.ending = replied.catch(() => {}).then(() => (this.ending = undefined));
+      const ack = await replied;
       for (const { reply } of this.#take(order, home, true)) reply.resolve(ack);
     } catch (error) {
       if (error === line.cause) return this.#dropExpired();

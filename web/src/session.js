@@ -238,6 +238,10 @@ export class Session {
 
   /** @param {Door} door */
   async #join(door) {
+    if (this.#orders.ending && !this.home?.silent) {
+      await this.#orders.ending;
+      if (this.#cause) return door.line.close();
+    }
     this.#orders.turnTo(undefined);
     const handover = this.#stepAside();
     this.#relays.drawFallback(door.hello, door.relay);

@@ -255,3 +255,13 @@ test("a paused relay is not waited out when all others are stranded", async ({ m
   await world.pass(1800);
   assert.notEqual(world.held.socket.relay.name, "east-1");
 });
+
+test("a host stays on a draining relay for the reply to an ending", async ({ mock }) => {
+  const world = await joined(mock, "host");
+  world.delays = ({ type }) => (type === "end_meeting" ? 2000 : 0);
+  world.refuses = ({ type }) => (type === "join" ? "meeting_ended" : undefined);
+  const ending = outcomeOf(world.meeting.host.endMeeting());
+  world.drain();
+  await world.pass(2500);
+  assert.deepEqual([ending.state, world.cause?.reason], ["done", "meeting_ended"]);
+});

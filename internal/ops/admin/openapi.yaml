@@ -50,6 +50,7 @@ paths:
     delete:
       operationId: endMeeting
       summary: End a meeting, and void the tokens issued for it so far
+      description: It acts at once, and replies after 5 s. Issue the next meeting's tokens only after that.
       responses:
         "204": {description: It is saved and in force on every relay}
         "202": {$ref: "#/components/responses/Spreading"}

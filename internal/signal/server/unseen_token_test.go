@@ -11,13 +11,53 @@ import (
 	"trunkline/protocol"
 )
 
+// endAfterIssuing has a clock that is ahead issue a token just before an ending, and a right one in the second after its acknowledgement.
+func endAfterIssuing(t *testing.T, ahead time.Duration, byHost bool) {
+	c := start(t, 1, config.Limits{})
+	host, ending := c.Dial("east-1"), protocol.Message{Type: protocol.EndMeeting}
+	host.Must(protocol.Message{Type: protocol.Join, Token: c.Token("host", token.Host), Offer: watching})
+	signed := must(token.Issue(c.Config.Key, token.Claims{
+		Meeting: relaytest.Meeting, Subject: "ada", Role: token.Audience, Issued: time.Now().Add(ahead), Expires: time.Now().Add(time.Hour),
+	}))
+	if byHost {
+		host.Must(ending)
+	} else {
+		must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &ending))
+	}
+	wantReason(t, c.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed}), protocol.MeetingEnded)
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	c.Dial("east-1").Must(protocol.Message{Type: protocol.GetICEServers, Token: c.Token("ada", token.Audience)})
+}
+
 func TestAnEndingVoidsATokenThatNoRelayWasShown(t *testing.T) {
-	known.TimedBug(t, "bug-unseen-token-outlives-an-ending", func(t *testing.T) {
-		c := start(t, 1, config.Limits{})
-		signed := must(token.Issue(c.Config.Key, token.Claims{
-			Meeting: relaytest.Meeting, Subject: "ada", Role: token.Audience, Issued: time.Now().Add(4 * time.Second), Expires: time.Now().Add(time.Hour),
-		}))
-		must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &protocol.Message{Type: protocol.EndMeeting}))
-		wantReason(t, c.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: signed}), protocol.MeetingEnded)
-	})
+	t.Run("at the API", func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, false) })
+	t.Run("by a host", func(t *testing.T) { endAfterIssuing(t, 2*time.Second, true) })
+}
+
+func TestAHostsEndingVoidsASeenTokenFromAClockThatIsFarAhead(t *testing.T) {
+	c := start(t, 3, config.Limits{})
+	host, join := c.Dial("east-2"), attendee(c, "")
+	host.Must(protocol.Message{Type: protocol.Join, Token: c.Token("host", token.Host), Offer: watching})
+	join.Token = must(token.Issue(c.Config.Key, token.Claims{
+		Meeting: relaytest.Meeting, Subject: "ada", Role: token.Audience, Issued: time.Now().Add(token.ClockSkew), Expires: time.Now().Add(time.Hour),
+	}))
+	c.Dial("east-1").Must(join)
+	host.Must(protocol.Message{Type: protocol.EndMeeting})
+	wantBarredEverywhere(t, c, join, protocol.MeetingEnded)
+}
+
+func TestAHostsEndingVoidsAnUnseenTokenFromAClockThatIsFarAhead(t *testing.T) {
+	known.TimedBug(t, "bug-unseen-token-outlives-an-ending", func(t *testing.T) { endAfterIssuing(t, token.ClockSkew, true) })
+}
+
+func TestADrainWaitsForTheReplyToAnEnding(t *testing.T) {
+	c := start(t, 3, config.Limits{})
+	host := watch(t, as(c, "east-1", "host", token.Host))
+	ada, _ := attend(c)
+	outcome := make(chan error)
+	go func() { outcome <- host.EndMeeting(t.Context()) }()
+	wantReason(t, ada.Expect(protocol.Closed), protocol.MeetingEnded)
+	c.Relays["east-1"].Drain()
+	check(t, c.Relays["east-1"].Close())
+	check(t, <-outcome)
 }

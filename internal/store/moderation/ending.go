@@ -10,8 +10,23 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// Clocks differ, so a token that was issued before an ending can be dated after it. A relay that was shown
-// such a token before it heard of the ending knows better, and tells all in a ruling on ledger.Voided.
+// Clocks differ, so a token that was issued before an ending can be dated after it. An ending is therefore dated ahead,
+// and acknowledged only once that date has come. A relay that was shown a still later token before it heard of the
+// ending tells all, in a ruling on ledger.Voided.
+
+// hostsLead is how far ahead a host's ending is dated. It is less than token.ClockSkew, since a client must have its reply within 3 s.
+const hostsLead = 2 * time.Second
+
+// end issues an ending, which acts at once. The caller holds the lock.
+func (s *Store) end(now mono.Time, meeting string, lead time.Duration, done func(unreached []string, err error)) {
+	s.ledger.End(now, meeting, lead, func(unreached []string, err error) {
+		wait := now.Add(lead).Sub(mono.Now())
+		if err != nil {
+			wait = 0
+		}
+		time.AfterFunc(wait, func() { s.do(func(mono.Time) { done(unreached, err) }) })
+	})
+}
 
 // shownSpan is how late a relay may hear of an ending, and still do that.
 const shownSpan = time.Hour

@@ -25,9 +25,6 @@ func (s *Store) subsOf(rulings func() []ledger.Ruling) *subs {
 
 // otherNames are those under which a ruling can mean somebody whom this name means.
 func (s *subs) otherNames(name string) (names []string) {
-	if name == "" {
-		return nil
-	}
 	for _, issuer := range s.issuers {
 		names = append(names, token.FullName(issuer, name))
 	}

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -43,6 +45,11 @@ func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
 // From the instant by on, it is ErrStale. Unless it returns an error, done is
 // called within 2.5 s, with nil or ErrNoQuorum, and the names of the relays that do not have the ruling yet.
 func (s *Store) Submit(meeting string, request *protocol.Message, by mono.Time, done func(unreached []string, err error)) error {
+	return s.submit(meeting, request, by, hostsLead, done)
+}
+
+// submit dates an ending ahead by lead, and acknowledges it no sooner.
+func (s *Store) submit(meeting string, request *protocol.Message, by mono.Time, lead time.Duration, done func(unreached []string, err error)) error {
 	question, yes, err := interpret(meeting, request)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -56,10 +63,15 @@ func (s *Store) Submit(meeting string, request *protocol.Message, by mono.Time, 
 			err = fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
 			return
 		}
-		subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(meeting) })
-		s.ledger.Rule(now, question, yes, request.Name, func(unreached []string, refused error) {
+		tell := func(unreached []string, refused error) {
 			s.calls = append(s.calls, func() { done(unreached, refused) })
-		}, subs.otherNames(question.Participant)...)
+		}
+		if question.Topic == ledger.Ended {
+			s.end(now, meeting, lead, tell)
+			return
+		}
+		subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(meeting) })
+		s.ledger.Rule(now, question, yes, request.Name, tell, subs.otherNames(question.Participant)...)
 	})
 	return err
 }
@@ -99,7 +111,7 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 	}
 }
 
-// Rule is Submit for any meeting, by ctx's deadline, and waits for the outcome.
+// Rule is Submit for any meeting, begun by ctx's deadline, and waits for the outcome. An ending takes token.ClockSkew.
 func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) (unreached []string, err error) {
 	if _, _, err := interpret(meeting, request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
@@ -115,7 +127,7 @@ func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Mess
 	if deadline, set := ctx.Deadline(); set {
 		by = mono.Of(deadline)
 	}
-	if err := s.Submit(meeting, request, by, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
+	if err := s.submit(meeting, request, by, token.ClockSkew, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
 		return nil, err
 	}
 	select {
@@ -123,7 +135,5 @@ func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Mess
 		return o.unreached, o.err
 	case <-s.keeper.Stopping():
 		return nil, ErrNoQuorum
-	case <-ctx.Done():
-		return nil, context.Cause(ctx)
 	}
 }

@@ -43,15 +43,22 @@ type push struct {
 // The Node must know the meeting. With no name, that of the ruling which it replaces is kept.
 // It also overrules the same question about the participant's aliases.
 func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error), aliases ...string) {
+	if question.Topic == Ended {
+		n.End(now, question.Meeting, 0, done)
+		return
+	}
 	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
 	at := max(n.Date(now), replaced.At+1, ending.At+1)
-	if question.Topic == Ended {
-		at = max(at, n.EndingDate(now))
-	}
 	for _, alias := range aliases {
 		at = max(at, n.Lookup(Question{Meeting: question.Meeting, Participant: alias, Topic: question.Topic}).At+1)
 	}
 	n.Issue(now, Ruling{Question: question, Yes: yes, At: at, Name: cmp.Or(name, replaced.Name)}, done)
+}
+
+// End is Rule for an ending, which is dated some time ahead.
+func (n *Node) End(now mono.Time, meeting string, ahead time.Duration, done func(unreached []string, err error)) {
+	question := Question{Meeting: meeting, Topic: Ended}
+	n.Issue(now, Ruling{Question: question, Yes: true, At: max(n.EndingDate(now)+Date(ahead.Milliseconds()), n.Lookup(question).At+1)}, done)
 }
 
 // Issue is Rule for a ruling that has its date.
