@@ -156,8 +156,20 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
 }
 
+// shortOfCPU reports whether the relay should hand attendees to any neighbour with room. Where most have none, the
+// shortage is the region's: the few would get a rush from all the rest, sooner than they can find their own limit.
 func (b *Board) shortOfCPU(now mono.Time) bool {
-	return b.overloadedSince != 0 && now.Sub(b.overloadedSince) >= lastingShortage
+	lead := 0
+	for _, n := range b.neighbours {
+		switch {
+		case now >= n.until || n.spare == absent:
+		case n.room:
+			lead++
+		default:
+			lead--
+		}
+	}
+	return lead >= 0 && b.overloadedSince != 0 && now.Sub(b.overloadedSince) >= lastingShortage
 }
 
 // mean is that of this relay and the neighbours that have room.

@@ -134,6 +134,19 @@ func TestARelayThatIsShortOfCPUHandsAttendeesOnAndIsNotRefilledAtOnce(t *testing
 	}
 }
 
+func TestARegionThatIsShortOfCPUDoesNotRushItsLastRelay(t *testing.T) {
+	for short, moves := range map[int]bool{1: true, 3: true, 4: false} {
+		r := newRegion(10, 10, 10, 10, 10)
+		r.run(5 * time.Second)
+		for i := range short {
+			r.states[i].Overloaded = true
+		}
+		if r.run(10 * time.Second); r.moves > 0 != moves {
+			t.Errorf("%d of 5 relays are short, and %d attendees moved", short, r.moves)
+		}
+	}
+}
+
 func TestSharesLevelTheNeighboursAsFarAsTheyHaveRoom(t *testing.T) {
 	const plenty, away = 5000, -9
 	for _, c := range []struct {
