@@ -135,6 +135,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	if ended {
 		l.expires = 0
 	}
+	l.stir(now, prefix.Type)
 	l.mind.hear(arrived)
 	if first {
 		l.confirm = nil
@@ -201,6 +202,7 @@ func (l *Link) begin(kind wire.Type) []byte { return l.sealer.begin(l.scratch.pa
 func (l *Link) transmit(now mono.Time, readable, secret []byte) int {
 	counter := l.sealer.next
 	packet := l.sealer.seal(readable, secret)
+	l.stir(now, l.sealer.prefix.Type)
 	charged := l.ration.charge(l.sealer.prefix.Type, len(packet))
 	if l.trunk {
 		l.ration.await(counter, charged)

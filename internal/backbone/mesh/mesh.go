@@ -158,6 +158,7 @@ func (m *Mesh) Version(now mono.Time, last uint64) uint64 {
 
 // Receive takes a packet from the link socket, and may change it. arrived is when the system got it.
 func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
+	m.watchWaits(now)
 	prefix, err := wire.ParsePrefix(packet)
 	switch {
 	case err != nil:

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/backbone/link"
 	"trunkline/internal/sys/mono"
 )
 
@@ -18,8 +17,6 @@ const (
 	firstDial = time.Second
 	// thinDialGap spaces the dials for a standby on a thin trunk.
 	thinDialGap = time.Second
-	// A link that has been silent for quietSpan may be about to end, so others are dialled already.
-	quietSpan = link.Lease * 2 / 5
 )
 
 // isCandidate reports whether this relay is among the best of its part that can reach the far side.
@@ -66,7 +63,7 @@ func (m *Mesh) links(now mono.Time, region int) (heard, quiet places) {
 	for _, peer := range m.peers {
 		switch {
 		case peer.Region != region:
-		case now.Sub(peer.Link.LastHeard()) > quietSpan:
+		case peer.Link.Quiet(now): // so others are dialled already
 			quiet |= peer.only()
 		default:
 			heard |= peer.only()

@@ -29,6 +29,7 @@ type stutter struct {
 	wokeAt mono.Time     // from a stop that outlasted its links
 	halts  bool          // see SetHalting
 	queued time.Duration // Config.Queued at the last turn
+	waits  waits
 }
 
 func (s *stutter) note(now mono.Time, gap, queued time.Duration) {
@@ -61,22 +62,15 @@ func (s *stutter) tolerance() time.Duration {
 // SetHalting says whether a CPU quota may stop the relay at any moment. Its links then bear with longer silences.
 func (m *Mesh) SetHalting(now mono.Time, halts bool) {
 	m.stutter.halts = halts
-	for _, p := range m.peers {
-		p.Link.SetHalting(now, halts)
-	}
+	m.stretchLinks(now, now)
 }
 
 // watchStutter is told the time since the last turn.
 func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
-	if m.stutter.halts {
-		m.SetHalting(now, true) // new links too
-	}
 	was := m.stutter.since != 0
-	var queued time.Duration
-	if m.config.Queued != nil {
-		queued = m.config.Queued()
-	}
-	m.stutter.note(now, gap, queued)
+	m.watchWaits(now)
+	m.stretchLinks(now, now) // new links too
+	m.stutter.note(now, gap, m.stutter.waits.queued)
 	stutters := m.stutter.since != 0
 	if stutters && m.stutter.lastStop.Add(stopGap) > now {
 		m.compareStutter(now)

@@ -1,0 +1,111 @@
+package mesh
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// machine runs two regions of three relays, which carry nothing.
+type machine struct {
+	now    mono.Time
+	relays []*Mesh
+	unread map[cluster.RelayID][][]byte
+	queued time.Duration // of each relay
+	hellos int
+	log    strings.Builder
+}
+
+type idleUpper struct{ Upper }
+
+func (idleUpper) PeerUp(mono.Time, *Peer)      {}
+func (idleUpper) PeerRetired(mono.Time, *Peer) {}
+func (idleUpper) PeerDown(mono.Time, *Peer)    {}
+func (idleUpper) PeerReloaded(*Peer)           {}
+func (idleUpper) RoutesChanged(mono.Time)      {}
+
+func newMachine() *machine {
+	w := &machine{now: mono.Time(time.Hour), unread: map[cluster.RelayID][][]byte{}}
+	layout := &cluster.Layout{Regions: []cluster.Region{{Name: "a"}, {Name: "b"}}, Trunks: []cluster.Trunk{{Between: [2]int{0, 1}}}}
+	for i := range 6 {
+		region := &layout.Regions[i/3]
+		region.Relays = append(region.Relays, cluster.Relay{ID: cluster.RelayID(i + 1), Name: fmt.Sprint(region.Name, i), Region: i / 3})
+	}
+	for _, relay := range layout.Relays() {
+		w.relays = append(w.relays, New(w.now, Config{
+			Layout: layout, Self: relay.ID, Keys: []cluster.Key{{1}}, Random: rand.NewChaCha8([32]byte{byte(relay.ID)}),
+			Log: slog.New(slog.NewTextHandler(&w.log, nil)), Queued: func() time.Duration { return w.queued },
+			Transmit: func(to cluster.RelayID, packet []byte) {
+				if wire.TypeOf(packet) == wire.Hello {
+					w.hellos++
+				}
+				w.unread[to] = append(w.unread[to], slices.Clone(packet))
+			},
+		}, idleUpper{}))
+	}
+	w.run(5*time.Second, w.relays)
+	return w
+}
+
+// run gives some relays a turn in each 5 ms. The others stand still.
+func (w *machine) run(span time.Duration, relays []*Mesh) {
+	for end := w.now.Add(span); w.now < end; {
+		w.now = w.now.Add(5 * time.Millisecond)
+		for _, m := range relays {
+			packets := w.unread[m.self.ID]
+			delete(w.unread, m.self.ID)
+			for _, packet := range packets {
+				m.Receive(w.now, w.now, packet)
+			}
+			m.Settle(w.now)
+			m.Flush(w.now)
+		}
+	}
+}
+
+func (w *machine) lost() int { return strings.Count(w.log.String(), "link lost") }
+
+func TestLinksOutlastEverLongerWaitsForACore(t *testing.T) {
+	w := newMachine()
+	for i, wait := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second} {
+		w.run(wait, w.relays[:i]) // at first, all of them wait
+		w.queued += wait
+		w.run(100*time.Millisecond, w.relays)
+		if w.lost() > 0 {
+			t.Fatalf("after a wait of %v:\n%s", wait, &w.log)
+		}
+	}
+	w.run(4*waitSpan, w.relays)
+	w.run(link.Lease+tick, w.relays[1:])
+	if w.lost() == 0 {
+		t.Error("on a machine that has room again, a relay that hangs is not found within a lease")
+	}
+}
+
+func TestTheStopsOfAQuotaCostNoHandshake(t *testing.T) {
+	w := newMachine()
+	for _, m := range w.relays[:2] {
+		m.SetHalting(w.now, true)
+	}
+	for _, m := range w.relays[3:5] {
+		m.SetHalting(w.now, true)
+	}
+	w.run(time.Second, w.relays)
+	w.hellos = 0
+	for range 20 {
+		w.run(290*time.Millisecond, []*Mesh{w.relays[2], w.relays[5]})
+		w.run(10*time.Millisecond, w.relays)
+	}
+	if w.hellos > 0 || w.lost() > 0 {
+		t.Errorf("%d hellos were sent:\n%s", w.hellos, &w.log)
+	}
+}
