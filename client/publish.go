@@ -12,6 +12,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
@@ -22,6 +23,8 @@ const maxPayload = 1172
 type packetizer struct {
 	payloader     rtp.Payloader
 	timestampBase uint32
+	// framer, for H.264, opens each keyframe with the parameter sets, which a new relay has never had.
+	framer *codec.Framer
 }
 
 func newPacketizers(tracks []clientcore.Track) map[protocol.Kind][]packetizer {
@@ -31,12 +34,32 @@ func newPacketizers(tracks []clientcore.Track) map[protocol.Kind][]packetizer {
 		for range min(track.Layers, protocol.LayerCount) {
 			layer := packetizer{payloader: &codecs.VP8Payloader{EnablePictureID: true}, timestampBase: base}
 			if track.Codec == media.H264 {
-				layer.payloader = &codecs.H264Payloader{}
+				layer.payloader, layer.framer = &codecs.H264Payloader{DisableStapA: true}, new(codec.Framer)
 			}
 			all[track.Kind] = append(all[track.Kind], layer)
 		}
 	}
 	return all
+}
+
+// cut returns the payloads of a frame. One that has only parameter sets has none.
+func (p packetizer) cut(timestamp uint32, frame []byte) ([][]byte, error) {
+	payloads := p.payloader.Payload(evenPayloadSize(len(frame)), frame)
+	if p.framer == nil {
+		return payloads, nil
+	}
+	for _, payload := range payloads {
+		if _, ok := codec.Inspect(media.H264, payload); !ok {
+			return nil, errors.New("the frame is not H.264 in Annex B form")
+		}
+	}
+	var framed [][]byte
+	for i, payload := range payloads {
+		for _, piece := range p.framer.Take(nil, media.H264, payload, timestamp, i == len(payloads)-1) {
+			framed = append(framed, piece.Payload)
+		}
+	}
+	return framed, nil
 }
 
 // WriteFrame sends one encoded frame of one layer. captured counts from any start that the track's
@@ -52,27 +75,25 @@ func (c *Client) WriteFrame(kind protocol.Kind, layer protocol.Layer, captured t
 	if len(frame) == 0 {
 		return errors.New("the frame is empty")
 	}
-	return c.write(func(now mono.Time) {
+	return c.write(func(now mono.Time) error {
 		const ticksPer100Microseconds = 9
 		p := c.senders[kind][layer]
 		timestamp := p.timestampBase + uint32(captured.Microseconds()*ticksPer100Microseconds/100)
-		payloads := p.payloader.Payload(evenPayloadSize(len(frame)), frame)
+		payloads, err := p.cut(timestamp, frame)
 		for i, payload := range payloads {
 			c.core.WritePacket(kind, layer, timestamp, i == len(payloads)-1, payload, now)
 		}
+		return err
 	})
 }
 
 // write runs send on the driver's goroutine, and waits until it has let go of the caller's bytes.
-func (c *Client) write(send func(mono.Time)) error {
-	sent := make(chan struct{})
-	c.driver.post(func(now mono.Time) {
-		defer close(sent)
-		send(now)
-	})
+func (c *Client) write(send func(mono.Time) error) error {
+	sent := make(chan error, 1)
+	c.driver.post(func(now mono.Time) { sent <- send(now) })
 	select {
-	case <-sent:
-		return nil
+	case err := <-sent:
+		return err
 	case <-c.Done():
 		return c.Err()
 	}

@@ -47,10 +47,11 @@ func (c *Client) WriteSound(captured time.Duration, level uint8, opus []byte) er
 	case level > Silence:
 		return fmt.Errorf("a level of %d: use 0 to %d", level, Silence)
 	}
-	return c.write(func(now mono.Time) {
+	return c.write(func(now mono.Time) error {
 		const ticksPerMillisecond = 48
 		timestamp := c.senders[protocol.Microphone][0].timestampBase + uint32(captured.Microseconds()*ticksPerMillisecond/1000)
 		c.core.WriteSound(timestamp, media.Level(level), opus, now)
+		return nil
 	})
 }
 
