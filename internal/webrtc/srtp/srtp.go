@@ -5,6 +5,7 @@
 package srtp
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -132,20 +133,37 @@ func (c *Context) UnprotectRTP(packet []byte) ([]byte, error) {
 	}
 	ssrc, seq := binary.BigEndian.Uint32(packet[8:]), binary.BigEndian.Uint16(packet[2:])
 	seen, index := c.received.find(ssrc), uint64(seq)
+	var authentic bool
 	if seen != nil {
 		index = extend(seen.highest, seq)
-	}
-	if t := &c.rtpIn; t.gcm != nil {
-		if _, err := t.gcm.Open(packet[size:size], t.gcmNonce(&c.nonce, ssrc, index), packet[size:], packet[:size]); err != nil {
-			return nil, ErrInvalid
-		}
+		authentic = c.open(packet, size, ssrc, index)
 	} else {
-		if !equalTags(t.cm.rtpTag(packet[:end], index), packet[end:]) {
-			return nil, ErrInvalid
+		// All that the stream sent before its first rollover may have been lost. A failure spoils the packet.
+		sealed := bytes.Clone(packet)
+		if authentic = c.open(packet, size, ssrc, index); !authentic {
+			copy(packet, sealed)
+			index += 1 << 16
+			authentic = c.open(packet, size, ssrc, index)
 		}
-		t.cm.crypt(packet[size:end], &t.salt, ssrc, index)
+	}
+	if !authentic {
+		return nil, ErrInvalid
 	}
 	return packet[:end], c.received.admit(seen, ssrc, index)
+}
+
+// open decrypts in place what follows an RTP header of size bytes, and reports whether the packet is authentic.
+func (c *Context) open(packet []byte, size int, ssrc uint32, index uint64) bool {
+	t, end := &c.rtpIn, len(packet)-c.Overhead()
+	if t.gcm != nil {
+		_, err := t.gcm.Open(packet[size:size], t.gcmNonce(&c.nonce, ssrc, index), packet[size:], packet[:size])
+		return err == nil
+	}
+	if !equalTags(t.cm.rtpTag(packet[:end], index), packet[end:]) {
+		return false
+	}
+	t.cm.crypt(packet[size:end], &t.salt, ssrc, index)
+	return true
 }
 
 // ProtectRTCP appends the SRTCP packet for a compound RTCP packet to dst. The packet may already lie

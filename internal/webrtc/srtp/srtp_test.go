@@ -82,6 +82,24 @@ func TestMatchesPionAcrossRollovers(t *testing.T) {
 	}
 }
 
+func TestAStreamIsReadThoughAllBeforeItsRolloverWasLost(t *testing.T) {
+	for _, profile := range profiles {
+		_, server := pair(profile)
+		theirs, sealed := reference(profile), map[uint16][]byte{}
+		for _, seq := range []uint16{65534, 65535, 0, 1, 2} {
+			sealed[seq] = must(theirs.EncryptRTP(nil, rtpPacket(1, seq, 30), nil))
+		}
+		for _, seq := range []uint16{1, 2, 65535} {
+			if opened, err := server.UnprotectRTP(slices.Clone(sealed[seq])); err != nil || !bytes.Equal(opened, rtpPacket(1, seq, 30)) {
+				t.Errorf("profile %d, packet %d: %v", profile, seq, err)
+			}
+		}
+		if _, err := server.UnprotectRTP(sealed[1]); !errors.Is(err, ErrReplayed) {
+			t.Errorf("profile %d, a repeat of the first to come: %v", profile, err)
+		}
+	}
+}
+
 func TestChangedAndRepeatedPacketsAreRefused(t *testing.T) {
 	for _, profile := range profiles {
 		client, server := pair(profile)
