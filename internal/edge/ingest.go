@@ -124,7 +124,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	case packet.PayloadType != format.PayloadType:
 		var earlier codec.Earlier
 		earlier, packet.Payload = codec.ParseRED(packet.Payload)
-		if len(earlier.Payload) > 0 {
+		if earlier.Adjacent() {
 			again := *packet
 			again.SequenceNumber, again.Timestamp, again.Payload = packet.SequenceNumber-1, packet.Timestamp-earlier.By, earlier.Payload
 			c.ingest(now, t, u, &again, format.Codec, true)

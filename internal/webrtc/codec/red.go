@@ -1,6 +1,10 @@
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+)
 
 // Redundant audio (RFC 2198): a header of four bytes for each earlier packet, one byte for the present one, and then their payloads.
 const (
@@ -24,6 +28,13 @@ type Earlier struct {
 // Fits reports whether e can go with a payload, within a size.
 func (e Earlier) Fits(payload []byte, size int) bool {
 	return len(e.Payload) > 0 && len(e.Payload) <= redLongestBlock && e.By < redMostEarlier && REDOverhead+len(e.Payload)+len(payload) <= size
+}
+
+// Adjacent reports whether e is the packet just before: no other fits between its end and the present one.
+// RFC 2198 lets a sender repeat any earlier packet, and gives it no sequence number.
+func (e Earlier) Adjacent() bool {
+	const shortestOpus = 120 // 2.5 ms
+	return len(e.Payload) > 0 && e.By > 0 && int64(e.By) < opus.PacketDuration2(e.Payload)+shortestOpus
 }
 
 // AppendRED appends a payload together with an Earlier one that Fits.
