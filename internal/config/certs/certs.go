@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"trunkline/internal/config"
@@ -23,8 +22,9 @@ const rereadAfter = time.Second
 // Listener serves TLS. It offers HTTP/1.1 alone, which a WebSocket needs.
 type Listener struct {
 	net.Listener
-	certified atomic.Bool
-	stop      context.CancelFunc
+	// current returns the certificate that a client would be given at once, or nil.
+	current func() *tls.Certificate
+	stop    context.CancelFunc
 }
 
 // Listen puts TLS in front of inner. With ACME it sets about getting a certificate, for which the
@@ -40,13 +40,16 @@ func Listen(inner net.Listener, relay config.Relay, log *slog.Logger) (*Listener
 	if _, err := f.read(); err != nil {
 		return nil, fmt.Errorf("TLS certificate: %w", err)
 	}
-	served.GetCertificate = f.get
-	l.certified.Store(true)
+	served.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return f.get(), nil }
+	l.current = f.get
 	return l, nil
 }
 
-// Certified reports whether a client that connects now is given a certificate at once.
-func (l *Listener) Certified() bool { return l.certified.Load() }
+// Certified reports whether a client that connects now is given a certificate at once, and one that has not expired.
+func (l *Listener) Certified() bool {
+	certificate := l.current()
+	return certificate != nil && time.Now().Before(certificate.Leaf.NotAfter)
+}
 
 // Close also ends the attempts to get a certificate.
 func (l *Listener) Close() error {
@@ -65,18 +68,18 @@ type files struct {
 	readAt      time.Time
 }
 
-func (f *files) get(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+func (f *files) get() *tls.Certificate {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if time.Since(f.readAt) < rereadAfter {
-		return f.certificate, nil
+		return f.certificate
 	}
 	if changed, err := f.read(); err != nil {
 		f.log.Warn("the TLS files have changed and cannot be used, so the old certificate stays", "error", err)
 	} else if changed {
 		f.log.Info("serving a new TLS certificate", "expires", f.certificate.Leaf.NotAfter)
 	}
-	return f.certificate, nil
+	return f.certificate
 }
 
 // read fails only once for each state of the files.
