@@ -33,9 +33,11 @@ const (
 	maxAnswer = 128 << 20
 	// askAgain is above the round trip of most paths.
 	askAgain = 300 * time.Millisecond
-	// An answer is kept for keepFor after it was last asked for, and at most maxKept at once. A relay ignores what is beyond that.
+	// An answer is kept for keepFor after it was last asked for.
 	keepFor = 5 * time.Second
-	maxKept = 1024
+	// A relay ignores new questions while it is making maxMaking answers, or keeps maxKeptPieces pieces.
+	maxMaking     = 1024
+	maxKeptPieces = 4 * maxPieces
 )
 
 // The first byte of a datagram.
@@ -57,6 +59,8 @@ type Exchange struct {
 	mu     sync.Mutex
 	asking map[key]chan piece
 	kept   map[key]*keptAnswer // nil while it is being made
+
+	making, keptPieces int
 }
 
 type keptAnswer struct {
@@ -144,9 +148,12 @@ func (e *Exchange) Handle(from cluster.RelayID, datagram []byte) {
 	case !r.OK():
 	case kind == kindRequest:
 		if kept, known := e.kept[call]; kept != nil {
-			kept.expiry.Reset(keepFor)
+			if kept.expiry.Stop() { // else it is about to go, and must go only once
+				kept.expiry.Reset(keepFor)
+			}
 			e.sendWindow(from, kept.datagrams, index)
-		} else if !known && index == 0 && len(e.kept) < maxKept {
+		} else if !known && index == 0 && e.making < maxMaking && e.keptPieces < maxKeptPieces {
+			e.making++
 			e.kept[call] = nil
 			go e.respond(call, slices.Clone(r.Rest()))
 		}
@@ -178,10 +185,12 @@ func (e *Exchange) respond(call key, question []byte) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.sendWindow(call.peer, datagrams, 0)
+	e.making, e.keptPieces = e.making-1, e.keptPieces+count
 	e.kept[call] = &keptAnswer{datagrams, time.AfterFunc(keepFor, func() {
 		e.mu.Lock()
 		defer e.mu.Unlock()
 		delete(e.kept, call)
+		e.keptPieces -= count
 	})}
 }
 

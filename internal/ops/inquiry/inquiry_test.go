@@ -51,6 +51,32 @@ func TestAnswersArriveWholeAndAreMadeOnce(t *testing.T) {
 	}
 }
 
+func TestManyQuestionsInARowAreAllAnswered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, size := range []int{1, 3 * pieceBytes} {
+			want := make([]byte, size)
+			_, _ = rand.NewChaCha8([32]byte{}).Read(want)
+			asker := pair(t, 0, func([]byte) []byte { return want })
+			var askers sync.WaitGroup
+			var failed atomic.Int32
+			for range 128 {
+				askers.Go(func() {
+					for range 12 {
+						ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+						if got, err := asker.Ask(ctx, 2, nil); err != nil || !bytes.Equal(got, want) {
+							failed.Add(1)
+						}
+						cancel()
+					}
+				})
+			}
+			if askers.Wait(); failed.Load() > 0 {
+				t.Errorf("%d answers of %d bytes did not come", failed.Load(), size)
+			}
+		}
+	})
+}
+
 func TestSilenceEndsWithTheContext(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		asker := pair(t, 1, nil)
