@@ -2,19 +2,17 @@
 
 **Found by.** The outside check of the promises.
 
-**Showed.** One keeper of three missed a removal. A second restarted from a snapshot of before it, and reached only the first.
+**Showed.** One keeper of three missed a removal. A second restarted from a snapshot of before it, and reached only the first. So it was if both restarted.
 
 **Cause.** A relay with its own log counted that as one of the two books that it needed.
 
-**Fix.** While any relay that it hears is running, it needs as many books as an empty one does.
+**Fix.** It needs as many other books as an empty one does, or to have heard all its fellow keepers.
 
-**What failed.** When two of three started together, the first to catch up counted as running, and the second then waited for the third. For 5 s the first now does not tell the second that it has caught up.
+**What failed.** At first that held only while a relay that it heard was running. Two that start together see just what two sound relays see after a power cut, so only waiting is safe.
+That first fix also had to hide from the second of the two that the first had caught up, which is now gone.
 
-**Tests.** `TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne`, `TestTwoKeepersOfThreeThatStartTogetherBothCatchUp`.
+**Tests.** `TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne`, `TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne`, `TestFourKeepersOfFiveThatStartTogetherAllCatchUp`, `TestTwoKeepersOfThreeCatchUpOnceTheThirdHasLeftTheFile`.
 
-**Cost.** In a cluster of three with one down, a second that restarts admits nobody and is not ready, until the first is back or has left the file. The third serves meanwhile, and [can make rulings](bug-a-restart-stops-all-rulings.md).
-So it is with two of five down. Where another region is in reach, it waits 0.7 s.
+**Cost.** In a cluster of three with one down, a relay that restarts admits nobody and is not ready, until that one is back or has left the file. A third that runs serves meanwhile, and [can make rulings](bug-a-restart-stops-all-rulings.md).
+After a power cut nobody serves until then. So it is with one of two down, or two of five. Where another region is in reach, it waits 0.7 s.
 The third cannot vouch for it, even after a drain: it cannot tell that the other two were down, and not ruling behind a cut.
-
-**Open.** If the stale keeper restarts too, the two start from their disks. `TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne` shows it.
-They see just what two sound relays see after a power cut with the third still down, and waiting for it would shut everybody out.

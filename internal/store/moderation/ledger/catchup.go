@@ -19,8 +19,6 @@ const (
 	farEvery = 8
 	// Those who are awaited for a likely shelf are asked every surveyEvery times.
 	surveyEvery = 2
-	// companySpan is ample for a relay that is starting to be answered.
-	companySpan = 5 * time.Second
 )
 
 // Past is what a relay's book is known to hold. Its numbers are in messages.
@@ -56,9 +54,6 @@ type catchUp struct {
 	waitsUntil             [shelfCount]mono.Time
 	askAt                  mono.Time
 	rounds, turn, nearTurn int
-	// company is whom it had heard when it caught up. See wordFor.
-	company      map[cluster.RelayID]word
-	companyUntil mono.Time
 }
 
 func (n *Node) word() word {
@@ -66,16 +61,6 @@ func (n *Node) word() word {
 		return word{caughtUp, n.current}
 	}
 	return word{n.start.past, n.start.kept}
-}
-
-// wordFor does not tell a relay that has started together with this one, both with their disks, that this one was first.
-// It would then wait for more than this one did.
-func (n *Node) wordFor(now mono.Time, relay cluster.RelayID) word {
-	says, s := n.word(), &n.start
-	if now < s.companyUntil && s.company[relay].past == Kept && s.company[n.config.Self].past == Kept {
-		says.past = Kept
-	}
-	return says
 }
 
 // caughtUp reports whether the relay has, since it started.
@@ -119,7 +104,7 @@ func (n *Node) weigh(now mono.Time) {
 		n.held, n.current = allShelves, allShelves // there is nothing to miss, and others can have that from here
 	}
 	if n.current == n.held {
-		n.start = catchUp{past: caughtUp, company: s.heard, companyUntil: now.Add(companySpan)}
+		n.start = catchUp{past: caughtUp}
 		n.pulls = slices.DeleteFunc(n.pulls, func(p *pull) bool { return p.meeting == "" && p.before == pastTheEnd })
 		n.rewrite()
 	}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 )
@@ -21,10 +22,10 @@ func (w *world) stopAll() {
 func TestWhoIsCurrentAfterAColdStart(t *testing.T) {
 	for disks, want := range map[string]bool{
 		"k": true, "e": true, "o": true,
-		"k-": true, "e-": false, "o-": false, "eo": true,
+		"kk": true, "k-": false, "e-": false, "o-": false, "eo": true,
 		"k--": false, "e--": false, "o--": false,
-		"kk-": true, "ke-": false, "ko-": false, "oo-": false, "oe-": false, "kee": true, "ooo": true,
-		"kkk--": true, "kkee-": false, "ee---": false, "ee-": true, "eee--": true,
+		"kkk": true, "kk-": false, "ke-": false, "ko-": false, "oo-": false, "oe-": false, "kee": true, "ooo": true,
+		"kkkk-": true, "kkk--": false, "kkee-": false, "ee---": false, "ee-": true, "eee--": true,
 	} {
 		w := newWorld(t, 1, 1, len(disks))
 		w.within(time.Second, "the first start", w.allCurrent)
@@ -41,6 +42,7 @@ func TestWhoIsCurrentAfterAColdStart(t *testing.T) {
 				}
 			}
 			w.wait(3 * time.Second)
+			want := want && (restart == 0 || !strings.HasPrefix(disks, "ee") || !strings.HasSuffix(disks, "-")) // it is no first start any more
 			if slices.ContainsFunc(w.relays, func(r *relay) bool { return r.node != nil && r.node.Current() != want }) {
 				t.Errorf("%s, start %d: current is not %v", disks, restart, want)
 			}

@@ -46,20 +46,22 @@ func count(yes bool) int {
 
 // verdict says whether the shelf is sure to be current, or likely: as current as it can be, if no other relay is in reach.
 func (n *Node) verdict(shelf int, firstStart bool) (likely, sure bool) {
-	switch e := n.evidenceOn(shelf); {
+	e := n.evidenceOn(shelf)
+	own := count(e.ownWhole) // its own disk may have been rolled back, so that is no witness
+	switch {
 	case e.heardAll:
 		return true, true
 	case firstStart:
 		return true, e.heardNear && len(n.unsurveyed(shelf)) == 0
 	case e.running == 0:
-		likely = e.wholeHere >= e.witnesses
+		likely = e.wholeHere >= e.witnesses && (e.heardCell || e.whole-own >= e.witnesses)
 		return likely, likely && len(n.unsurveyed(shelf)) == 0
-	case e.wholeHere-count(e.ownWhole) >= e.witnesses: // its own disk may have been rolled back, and others serve meanwhile
+	case e.wholeHere-own >= e.witnesses:
 		return true, true
 	case e.heardCell:
 		return true, e.runningHere > 0 || e.running >= farVoices
 	default:
-		return e.whole-count(e.ownWhole) >= e.witnesses, false
+		return e.whole-own >= e.witnesses, false
 	}
 }
 

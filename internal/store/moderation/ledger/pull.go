@@ -101,9 +101,6 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 
 func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
 	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
-	if m.meeting == "" {
-		says = n.wordFor(now, from)
-	}
 	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
 	left := n.book.search(m.before)
 	if n.book.digestOf(part, left) == m.digest {

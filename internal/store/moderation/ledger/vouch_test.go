@@ -1,10 +1,9 @@
 package ledger
 
 import (
+	"slices"
 	"testing"
 	"time"
-
-	"trunkline/internal/lab/known"
 )
 
 // Two keepers of five miss a removal. One of them restarts, and catches up from the other, while a third comes back emptied.
@@ -34,9 +33,9 @@ func TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne(t *testing.T) {
 }
 
 func TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne(t *testing.T) {
-	known.Bug(t, "bug-a-rolled-back-keeper-counts-itself", "admit somebody whose removal was acknowledged", func(t *testing.T) {
-		restartRolledBack(t, 1, true)
-	})
+	for _, regions := range []int{1, 2} {
+		restartRolledBack(t, regions, true)
+	}
 }
 
 func restartRolledBack(t *testing.T, regions int, bothRestart bool) {
@@ -56,21 +55,26 @@ func restartRolledBack(t *testing.T, regions int, bothRestart bool) {
 		w.start(late)
 	}
 	w.after(5*time.Second, func() { setCut(rest, false) })
-	watchAdmissions(w, q, []*relay{rolledBack})
+	watched := []*relay{rolledBack}
+	if bothRestart {
+		watched = append(watched, late)
+	}
+	watchAdmissions(w, q, watched)
 }
 
-func TestTwoKeepersOfThreeThatStartTogetherBothCatchUp(t *testing.T) {
+func TestFourKeepersOfFiveThatStartTogetherAllCatchUp(t *testing.T) {
 	for seed := range uint64(100) {
-		w := newWorld(t, seed, 1, 3)
+		w := newWorld(t, seed, 1, 5)
 		w.within(5*time.Second, "the first start", w.allCurrent)
 		w.wait(time.Second)
 		w.stopAll()
 		w.loss = 0.3
-		w.start(w.relays[0])
-		w.wait(time.Duration(seed) * 10 * time.Millisecond)
-		w.start(w.relays[1])
+		for _, r := range w.relays[:4] {
+			w.wait(time.Duration(seed) * 10 * time.Millisecond)
+			w.start(r)
+		}
 		if w.wait(6 * time.Second); !w.allCurrent() {
-			t.Errorf("seed %d: one still waits for the third", seed)
+			t.Errorf("seed %d: one still waits for the fifth", seed)
 		}
 	}
 }
@@ -79,7 +83,7 @@ func TestTwoKeepersOfThreeThatStartTogetherBothCatchUp(t *testing.T) {
 func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
 	w, q := newWorld(t, 1, 1, 3), removal("ada")
 	w.within(5*time.Second, "the first start", w.allCurrent)
-	w.wait(2 * companySpan)
+	w.wait(10 * time.Second)
 	issuer, restarted, down := w.relays[0], w.relays[1], w.relays[2]
 	down.node = nil
 	w.start(restarted)
@@ -93,5 +97,24 @@ func TestAKeeperThatHasNotCaughtUpSavesRulings(t *testing.T) {
 	w.stopAll()
 	w.start(restarted)
 	w.start(down)
+	issuer.disk = nil // so only the restarted one has it
+	w.start(issuer)
 	watchAdmissions(w, q, []*relay{restarted, down})
+}
+
+func TestTwoKeepersOfThreeCatchUpOnceTheThirdHasLeftTheFile(t *testing.T) {
+	w := newWorld(t, 1, 1, 3)
+	w.within(5*time.Second, "the first start", w.allCurrent)
+	w.wait(time.Second)
+	w.stopAll()
+	shrunk := *w.layout
+	shrunk.Regions = slices.Clone(shrunk.Regions)
+	shrunk.Regions[0].Relays = shrunk.Regions[0].Relays[:2]
+	w.start(w.relays[0])
+	w.start(w.relays[1])
+	w.wait(3 * time.Second)
+	for _, r := range w.relays[:2] {
+		r.node.Reload(&shrunk)
+	}
+	w.within(time.Second, "catching up", w.allCurrent)
 }
