@@ -1,18 +1,20 @@
-# Rulings are not in force while most clocks are far ahead
+# Rulings were not in force while most clocks were far ahead
 
 **Found by.** The author of the fix for [wrong clocks](bug-a-wrong-clock-loses-rulings.md), as a limit of it.
 
 **Cause.** A ruling's time goes by the date that most relays give.
 
-**Fixed for removals and endings on a running relay.** Its monotonic clock shows the leap. One of over 90 days, which would end them all, is believed only once it has stood for a week.
-The tests are `TestARemovalHoldsWhileMostClocksAreFarAhead` and `TestALeapThatHasStoodForAWeekIsBelieved`.
+**Fix.** A leap of over 90 days, which would end every ruling, is believed only once it has stood for a week of running. A relay's monotonic clock shows the leap.
+One that starts goes on from the date that running relays believe, or else from the one in its log.
 
-**Cost.** After a true leap of that size, they last up to a week too long. A relay that restarts in that week has another book than the rest, and comparing them takes more traffic.
+**Tests.** `TestARemovalHoldsWhileMostClocksAreFarAhead`, `TestAMuteHoldsWhileMostClocksAreFarAhead`, `TestARemovalHoldsOnARelayThatStartsWhileMostClocksAreFarAhead`.
+For the other side, `TestALeapThatHasStoodForAWeekIsBelieved` and `TestARelayThatWasOffForLongTakesTheDateOfThoseThatRan`.
 
-**Open.** Nothing is erased in these cases, and the rulings hold again when the clocks are put right.
+**Cost.** After a true leap of that size, or as long with the whole cluster off, removals and endings last up to a week too long, and mutes and places on stage up to two days. A restart begins that week again.
+The log is rewritten once a day. The date is in a field that earlier releases wrote as zero and do not read, and in a new one in messages, which they skip.
 
-- A relay starts while the clocks are ahead. It sees just what it would after a year switched off, when the removal must be over. `TestARemovalHoldsOnARelayThatStartsWhileMostClocksAreFarAhead` shows it.
-- A leap of over a day ends mutes and places on stage for new connections, and one of up to 90 days ends older removals early. It looks like a machine that was suspended, whose monotonic clock stops.
-  `TestAMuteHoldsWhileMostClocksAreFarAhead` shows it.
+**Open.** A leap of 1 to 90 days ends mutes and places on stage for new connections, and older removals early. Nothing is erased, and they hold again when the clocks are put right.
+`TestAMuteHoldsWhileMostClocksAreDaysAhead` shows it.
 
-**Rejected.** Counting only running time would hand yesterday's stage to today's meeting after any night switched off. Disbelieving every leap would do so after a suspension.
+**Why no full fix is possible.** The relays see the same after a weekend switched off or suspended, when the monotonic clock stops too. Friday's stage must then be over, and a mute of seconds ago must not.
+`TestMutesAreForgottenAfterTheirDay` makes the very same leap, and wants the opposite answer. Waiting would not tell the two apart, since a wrong clock can stay wrong.

@@ -40,24 +40,25 @@ func (s *Store) Standing(claims token.Claims) Standing {
 func (s *Store) ruledOn(claims token.Claims) Standing {
 	standing, names := Standing{Role: claims.Role}, claims.Names()
 	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
-	find := func(topic ledger.Topic, since ledger.Date) (yes, found bool) {
-		since = max(since, ended.At)
+	now := mono.Now()
+	find := func(topic ledger.Topic) (yes, found bool) {
+		since := ended.At
 		for _, name := range names {
-			if ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: name, Topic: topic}); ruling.At > since {
+			ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: name, Topic: topic})
+			if ruling.At > since && (topic == ledger.Removed || s.ledger.Recent(now, ruling)) {
 				since, yes, found = ruling.At, ruling.Yes, true
 			}
 		}
 		return yes, found
 	}
-	if removed, _ := find(ledger.Removed, 0); removed {
+	if removed, _ := find(ledger.Removed); removed {
 		standing.Barred = protocol.Removed
 	}
-	recent := ledger.DateOf(time.UnixMilli(int64(s.ledger.Date(mono.Now()))).Add(-ledger.StageSpan))
-	if onStage, found := find(ledger.OnStage, recent); found {
+	if onStage, found := find(ledger.OnStage); found {
 		standing.stage(onStage)
 	}
 	for _, mute := range muteTopics {
-		if muted, found := find(mute.topic, recent); muted {
+		if muted, found := find(mute.topic); muted {
 			standing.Muted = append(standing.Muted, mute.kind)
 		} else if found {
 			standing.Unmuted = append(standing.Unmuted, mute.kind)

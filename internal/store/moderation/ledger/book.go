@@ -17,7 +17,7 @@ type book struct {
 	meetings   map[string]tally
 	lines      []*line            // in order of position
 	digests    [shelfCount]uint64 // the XOR of each shelf's hashes
-	midnights  midnights
+	midnight   Date               // the last
 	lapsed     map[Question]lapsed
 	now        mono.Time
 }
@@ -63,21 +63,15 @@ func (b *book) search(p position) int {
 }
 
 // expired says that a ruling's time was over at the last midnight. All forget then, so that books stay alike.
-func (b *book) expired(r *Ruling) bool { return r.overAt(b.midnights) }
+func (b *book) expired(r *Ruling) bool { return r.overAt(b.midnight) }
 
-// midnights has the last one by the date for places on stage and mutes, and by that for the rulings that bar people.
-type midnights struct{ stage, bars Date }
+func midnightOf(date Date) Date { return date / day * day }
 
-func midnightsOf(stage, bars Date) midnights {
-	const day = Date(24 * time.Hour / time.Millisecond)
-	return midnights{stage / day * day, bars / day * day}
-}
-
-func (r *Ruling) overAt(last midnights) bool {
+func (r *Ruling) overAt(last Date) bool {
 	if r.Topic >= OnStage && r.Topic <= ScreenMuted {
-		return r.At+Date(StageSpan/time.Millisecond) < last.stage
+		return r.At+Date(StageSpan/time.Millisecond) < last
 	}
-	return r.At+Date(Retention/time.Millisecond) < last.bars
+	return r.At+Date(Retention/time.Millisecond) < last
 }
 
 // add reports whether the ruling is news.
@@ -131,12 +125,12 @@ func (b *book) forget(unwanted func(*line) bool) {
 }
 
 // setDate sets aside the rulings whose time is over. It returns those whose time is not, after all.
-func (b *book) setDate(stage, bars Date) (back []Ruling) {
-	last := midnightsOf(stage, bars)
-	if last == b.midnights {
+func (b *book) setDate(date Date) (back []Ruling) {
+	last := midnightOf(date)
+	if last == b.midnight {
 		return nil
 	}
-	b.midnights = last
+	b.midnight = last
 	maps.DeleteFunc(b.lapsed, func(_ Question, l lapsed) bool {
 		if !b.expired(&l.Ruling) {
 			back = append(back, l.Ruling)

@@ -61,24 +61,70 @@ func TestALeapThatHasStoodForAWeekIsBelieved(t *testing.T) {
 }
 
 func TestARemovalHoldsOnARelayThatStartsWhileMostClocksAreFarAhead(t *testing.T) {
-	known.Bug(t, "bug-clocks-far-ahead-suspend-rulings", "is not in force", func(t *testing.T) {
-		w := removeAndLeap(t, 3, 365*oneDay)
-		w.start(w.relays[0])
-		w.wantRemoved()
-	})
+	w := removeAndLeap(t, 3, 365*oneDay)
+	w.start(w.relays[0])
+	w.wantRemoved()
+	w.relays[1].disk = nil
+	w.start(w.relays[1])
+	w.wantRemoved()
+	w.stopAll()
+	for _, r := range w.relays {
+		w.start(r)
+	}
+	w.wantRemoved()
+	w.now = w.now.Add(lapsedSpan)
+	if w.wait(5 * time.Second); !w.allSay(removal("ada"), false)() {
+		t.Error("a removal of a year ago is in force")
+	}
 }
 
-func TestAMuteHoldsWhileMostClocksAreFarAhead(t *testing.T) {
-	known.Bug(t, "bug-clocks-far-ahead-suspend-rulings", "is not in force", func(t *testing.T) {
-		w, mute := newWorld(t, 1, 1, 1), Question{"all-hands", "ada", CameraMuted}
-		if err := w.rule(w.relays[0], mute, true); err != nil {
-			t.Fatal(err)
+func TestARelayThatWasOffForLongTakesTheDateOfThoseThatRan(t *testing.T) {
+	w := removeAndLeap(t, 0, 0)
+	w.relays[0].node = nil
+	for range 100 {
+		w.now = w.now.Add(24 * time.Hour)
+		w.wait(time.Second)
+	}
+	for _, restarted := range [][]*relay{w.relays[:1], w.relays} {
+		for _, r := range restarted {
+			w.start(r)
 		}
-		w.relays[0].clockAhead = 365 * oneDay
-		if w.wait(5 * time.Second); !w.allSay(mute, true)() {
-			t.Error("a mute of some seconds ago is not in force")
+		if w.wait(5 * time.Second); !w.allSay(removal("ada"), false)() {
+			t.Errorf("after %d relays have started, a removal of 100 days ago is in force", len(restarted))
 		}
-	})
+	}
+}
+
+// muteAndLeap has a mute acknowledged, and then sets the clock ahead.
+func muteAndLeap(t *testing.T, leap Date) {
+	w, mute := newWorld(t, 1, 1, 1), Question{"all-hands", "ada", CameraMuted}
+	if err := w.rule(w.relays[0], mute, true); err != nil {
+		t.Fatal(err)
+	}
+	w.relays[0].clockAhead = leap
+	w.wait(5 * time.Second)
+	if node := w.relays[0].node; !w.allSay(mute, true)() || !node.Recent(w.now, node.Lookup(mute)) {
+		t.Error("a mute of some seconds ago is not in force")
+	}
+}
+
+func TestAMuteHoldsWhileMostClocksAreFarAhead(t *testing.T) { muteAndLeap(t, 365*oneDay) }
+
+// The clock was a year behind, and has been put right.
+func TestAPlaceOnStageFromAfterALeapLastsADay(t *testing.T) {
+	w, stage := removeAndLeap(t, 3, 365*oneDay), Question{"all-hands", "bo", OnStage}
+	w.wait(5 * time.Second)
+	node := w.relays[0].node
+	if err := w.rule(w.relays[0], stage, true); err != nil || !node.Recent(w.now, node.Lookup(stage)) {
+		t.Fatalf("it does not count: %v", err)
+	}
+	if w.now = w.now.Add(StageSpan + time.Minute); node.Recent(w.now, node.Lookup(stage)) {
+		t.Error("it counts the day after")
+	}
+}
+
+func TestAMuteHoldsWhileMostClocksAreDaysAhead(t *testing.T) {
+	known.Bug(t, "bug-clocks-far-ahead-suspend-rulings", "is not in force", func(t *testing.T) { muteAndLeap(t, 2*oneDay) })
 }
 
 func TestAnEndingIsNotDatedByAClockThatIsBehind(t *testing.T) {

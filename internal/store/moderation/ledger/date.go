@@ -18,6 +18,7 @@ const (
 	clockSlack = Date(time.Minute / time.Millisecond)
 	// endingSlack is how far clocks may differ, as for tokens.
 	endingSlack = Date(5 * time.Second / time.Millisecond)
+	day         = Date(24 * time.Hour / time.Millisecond)
 	// lapsedSpan is how long a running relay keeps a ruling that is set aside.
 	lapsedSpan = 7 * 24 * time.Hour
 )
@@ -75,19 +76,45 @@ func (n *Node) EndingDate(now mono.Time) Date {
 func (n *Node) followDate(now mono.Time) {
 	low, high := n.medians(now)
 	n.book.now = now
-	for _, ruling := range n.book.setDate(low, min(low, n.steadyDate(now, high))) {
+	for _, ruling := range n.book.setDate(min(low, n.steadyDate(now, high))) {
 		n.learn(ruling)
 	}
 }
 
-// steadyDate follows a date, but believes a leap that would end every removal only once it has stood for lapsedSpan.
+// steadyDate follows a date, but believes a leap that would end every ruling only once it has stood for lapsedSpan.
+// The disk has it to a day, so a start does not hide such a leap.
 func (n *Node) steadyDate(now mono.Time, date Date) Date {
-	expected := n.steady.dateAt(now)
-	if n.steady.date != 0 && date > expected+Date(Retention/time.Millisecond) && now.Sub(n.steady.at) <= lapsedSpan {
-		return expected
+	if n.steady.date == 0 {
+		n.steady = clock{date: n.disk.date, at: now}
 	}
-	if n.caughtUp() { // so the others have had their say
+	if n.doubts(now, date) {
+		date = n.believed(now)
+	} else if n.caughtUp() { // so the others have had their say
 		n.steady = clock{date: date, at: now}
 	}
+	if n.caughtUp() && max(date, n.disk.date)-min(date, n.disk.date) > day {
+		n.rewrite()
+	}
 	return date
+}
+
+// believed is zero until the relay has a date to go by.
+func (n *Node) believed(now mono.Time) Date {
+	if n.steady.date == 0 {
+		return 0
+	}
+	return n.steady.dateAt(now)
+}
+
+func (n *Node) doubts(now mono.Time, date Date) bool {
+	return n.steady.date != 0 && date > n.believed(now)+Date(Retention/time.Millisecond) && now.Sub(n.steady.at) <= lapsedSpan
+}
+
+// Recent reports whether a ruling is within its StageSpan. A leap that is in doubt does not count, if it came after the ruling.
+func (n *Node) Recent(now mono.Time, ruling Ruling) bool {
+	date := n.Date(now)
+	if believed := n.believed(now); n.doubts(now, date) && ruling.At < believed+day {
+		date = believed
+	}
+	return ruling.At+Date(StageSpan/time.Millisecond) > date
 }

@@ -32,6 +32,7 @@ type disk struct {
 	busy         bool
 	room         int // bytes that may be appended; with none, the next commit is a snapshot
 	retryAt      mono.Time
+	date         Date // that was believed at the last snapshot, or zero
 }
 
 func (d *disk) owe(r receipt) {
@@ -50,12 +51,12 @@ func appendSaved(w pack.Writer, r *Ruling) pack.Writer {
 	return (&Ruling{Question: Question{Meeting: r.Meeting, Participant: r.Name, Topic: Ended}, At: r.At}).append(w)
 }
 
-// appendShelves states which shelves the log has whole, in the same way as a name. A log that does not say has all.
-func appendShelves(w pack.Writer, whole shelves) pack.Writer {
-	return (&Ruling{Question: Question{Participant: strconv.FormatUint(uint64(whole), 16), Topic: Ended}}).append(w)
+// appendShelves states which shelves the log has whole, and the date, in the same way as a name. A log that does not say has all.
+func appendShelves(w pack.Writer, whole shelves, date Date) pack.Writer {
+	return (&Ruling{Question: Question{Participant: strconv.FormatUint(uint64(whole), 16), Topic: Ended}, At: date}).append(w)
 }
 
-func readCommit(data []byte, whole *shelves) (rulings []Ruling, err error) {
+func readCommit(data []byte, whole *shelves, date *Date) (rulings []Ruling, err error) {
 	r := pack.NewReader(data)
 	for r.More() {
 		ruling, last := readRuling(&r), len(rulings)-1
@@ -64,7 +65,7 @@ func readCommit(data []byte, whole *shelves) (rulings []Ruling, err error) {
 			rulings = append(rulings, ruling)
 		case ruling.Meeting == "":
 			stated, _ := strconv.ParseUint(ruling.Participant, 16, 64) // or none
-			*whole = shelves(stated)
+			*whole, *date = shelves(stated), ruling.At
 		case last >= 0 && rulings[last].Meeting == ruling.Meeting && rulings[last].At == ruling.At:
 			rulings[last].Name = ruling.Participant
 		}
@@ -92,7 +93,8 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	commit := quorum.Commit{Data: d.unsaved, Snapshot: d.room <= 0}
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
-		commit.Data = appendShelves(nil, n.word().of)
+		d.date = n.believed(now)
+		commit.Data = appendShelves(nil, n.word().of, d.date)
 		for _, l := range n.book.lines {
 			if n.held.has(l.shelf) {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)

@@ -28,6 +28,7 @@ type message struct {
 	rulings             []Ruling
 
 	date    Date // its sender's, by its own clock
+	steady  Date // that by which its sender's rulings lapse, once it has caught up
 	unsaved bool
 	meeting string
 	// without has the shelves that a pull is not about, or that a page's sender does not hold. Its past does not hold for the unsure ones.
@@ -55,6 +56,7 @@ const (
 	tagPartialPast
 	tagOffer
 	tagSenderDate
+	tagSteadyDate
 )
 
 const (
@@ -75,7 +77,7 @@ func (m *message) encode() []byte {
 		w = w.Uint64(tagUnsure, uint64(m.unsure)).Uint(tagPartialPast, uint64(m.past))
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
-	w = w.Uint(tagSenderDate, uint64(m.date))
+	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady))
 	for _, r := range m.rulings {
 		item := tagged.Writer{}.Text(tagMeeting, r.Meeting).Text(tagParticipant, r.Participant).Uint(tagTopic, uint64(r.Topic))
 		w = w.Item(tagRuling, item.Bool(tagYes, r.Yes).Uint(tagDate, uint64(r.At)).Text(tagName, r.Name))
@@ -96,6 +98,7 @@ func decode(packet []byte) (message, error) {
 		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast) | f.Uint(tagPartialPast)),
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
 		without: shelves(f.Uint64(tagWithout)), unsure: shelves(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
+		steady: min(Date(f.Uint(tagSteadyDate)), lastDate),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

@@ -80,7 +80,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 		return nil, errors.New("this relay is not in the cluster")
 	}
 	for _, data := range saved {
-		rulings, err := readCommit(data, &n.start.kept)
+		rulings, err := readCommit(data, &n.start.kept, &n.disk.date)
 		if err != nil {
 			return nil, err
 		}
@@ -159,7 +159,7 @@ func (n *Node) learn(ruling Ruling) {
 // take learns a ruling from its issuer, and tells it so: once that is on disk, if it is to be kept here.
 func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling) {
 	n.learn(ruling)
-	if _, high := n.medians(now); ruling.overAt(midnightsOf(high, high)) {
+	if _, high := n.medians(now); ruling.overAt(midnightOf(high)) {
 		return // where opinion on the date is split, the later one may be right
 	}
 	hash := ruling.position().hash
@@ -181,6 +181,9 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 
 func (n *Node) send(to cluster.RelayID, m message) {
 	m.date = n.config.Date(n.book.now)
+	if n.caughtUp() {
+		m.steady = n.believed(n.book.now)
+	}
 	n.config.Send(to, m.encode())
 }
 
@@ -188,6 +191,9 @@ func (n *Node) send(to cluster.RelayID, m message) {
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
 	n.hearDate(now, from, m.date)
+	if m.steady != 0 && !n.caughtUp() { // a relay that has run knows better than this one's disk
+		n.steady = clock{date: m.steady, at: now}
+	}
 	n.followDate(now)
 	switch m.kind {
 	case kindPush:
