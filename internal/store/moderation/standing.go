@@ -32,17 +32,17 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	if ended.Yes && ledger.DateOf(claims.Issued) <= max(ended.At, voided.At) {
 		standing.Barred = protocol.MeetingEnded
 	}
-	s.shown.note(time.UnixMilli(int64(s.ledger.EndingDate(mono.Now()))), claims, ended.At)
+	date, _ := s.ledger.Medians(mono.Now()) // which no ending that is made from now on is dated before
+	s.shown.note(time.UnixMilli(int64(date)), claims, ended.At)
 	return standing
 }
 
 // ruledOn is Standing for a token that no ending bars. The caller holds the lock.
 func (s *Store) ruledOn(claims token.Claims) Standing {
 	standing, names := Standing{Role: claims.Role}, claims.Names()
-	ended := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Topic: ledger.Ended})
-	now := mono.Now()
+	now, reopened := mono.Now(), s.ledger.Reopened(claims.Meeting)
 	find := func(topic ledger.Topic) (yes, found bool) {
-		since := ended.At
+		since := reopened
 		for _, name := range names {
 			ruling := s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: name, Topic: topic})
 			if ruling.At > since && (topic == ledger.Removed || s.ledger.Recent(now, ruling)) {

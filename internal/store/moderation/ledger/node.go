@@ -64,8 +64,10 @@ type Node struct {
 	pushes []*push
 	pulls  []*pull
 	start  catchUp
-	clocks []clock // the latest first
-	steady clock   // the last date that was believed
+	// sequels follow the acknowledgements of pushes, and may begin others.
+	sequels []func(mono.Time)
+	clocks  clocks
+	steady  clock // the last date that was believed
 
 	gossipAt mono.Time
 }
@@ -75,6 +77,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 	n := &Node{
 		config: config, book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
 		followed: map[string]*following{}, fetching: map[string]mono.Time{}, start: catchUp{past: config.Past, kept: allShelves},
+		clocks: clocks{of: map[cluster.RelayID]offset{}},
 	}
 	if _, found := config.Layout.Find(config.Self); !found {
 		return nil, errors.New("this relay is not in the cluster")
@@ -114,7 +117,11 @@ func (n *Node) Reload(layout *cluster.Layout) {
 	n.behind = len(slices.DeleteFunc(slices.Clone(n.near), func(id cluster.RelayID) bool { return id > self.ID }))
 	n.assign(layout, self.Region)
 	n.held |= n.assigned[self.ID]
-	n.clocks = slices.DeleteFunc(n.clocks, func(c clock) bool { return !slices.Contains(n.others, c.of) })
+	for relay := range n.clocks.of {
+		if !slices.Contains(n.others, relay) {
+			n.clocks.forget(relay)
+		}
+	}
 	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
 	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
 	n.hear(self.ID, n.word())
@@ -159,7 +166,7 @@ func (n *Node) learn(ruling Ruling) {
 // take learns a ruling from its issuer, and tells it so: once that is on disk, if it is to be kept here.
 func (n *Node) take(now mono.Time, issuer cluster.RelayID, ruling Ruling) {
 	n.learn(ruling)
-	if _, high := n.medians(now); ruling.overAt(midnightOf(high)) {
+	if _, high := n.Medians(now); ruling.overAt(midnightOf(high)) {
 		return // where opinion on the date is split, the later one may be right
 	}
 	hash := ruling.position().hash
@@ -190,7 +197,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 // Receive handles a datagram from another relay. It does not keep packet.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
-	n.hearDate(now, from, m.date)
+	n.clocks.hear(now, from, m.date)
 	if m.steady != 0 && !n.caughtUp() { // a relay that has run knows better than this one's disk
 		n.steady = clock{date: m.steady, at: now}
 	}
@@ -206,6 +213,9 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 		n.onPull(now, from, &m)
 	case kindPage:
 		n.onPage(now, from, &m)
+	case kindAskDate:
+		n.send(from, message{kind: kindDate})
+	case kindDate:
 	}
 	return err
 }
@@ -217,6 +227,7 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 		n.handOver(now)
 		n.gossip(now)
 		n.tend(now)
+		n.compareClocks(now)
 	}
 	return min(n.askAround(now), n.commit(now), n.drivePushes(now), n.fetch(now), n.drivePulls(now), n.gossipAt)
 }

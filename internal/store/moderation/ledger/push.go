@@ -47,18 +47,12 @@ func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, don
 		n.End(now, question.Meeting, 0, done)
 		return
 	}
-	replaced, ending := n.Lookup(question), n.Lookup(Question{Meeting: question.Meeting, Topic: Ended})
-	at := max(n.Date(now), replaced.At+1, ending.At+1)
+	replaced := n.Lookup(question)
+	at := max(n.Date(now), replaced.At+1, n.Reopened(question.Meeting)+1)
 	for _, alias := range aliases {
 		at = max(at, n.Lookup(Question{Meeting: question.Meeting, Participant: alias, Topic: question.Topic}).At+1)
 	}
 	n.Issue(now, Ruling{Question: question, Yes: yes, At: at, Name: cmp.Or(name, replaced.Name)}, done)
-}
-
-// End is Rule for an ending, which is dated some time ahead.
-func (n *Node) End(now mono.Time, meeting string, ahead time.Duration, done func(unreached []string, err error)) {
-	question := Question{Meeting: meeting, Topic: Ended}
-	n.Issue(now, Ruling{Question: question, Yes: true, At: max(n.EndingDate(now)+Date(ahead.Milliseconds()), n.Lookup(question).At+1)}, done)
 }
 
 // Issue is Rule for a ruling that has its date.
@@ -141,5 +135,11 @@ func (n *Node) drivePushes(now mono.Time) mono.Time {
 		next = min(next, p.sendAt)
 		return false
 	})
+	sequels := n.sequels
+	n.sequels = nil
+	for _, sequel := range sequels {
+		sequel(now)
+		next = now
+	}
 	return next
 }

@@ -23,7 +23,8 @@ const (
 	MicrophoneMuted
 	CameraMuted
 	ScreenMuted
-	Voided // of the whole meeting: its ending also bars the tokens that are dated up to this ruling
+	Voided  // of the whole meeting: its ending also bars the tokens that are dated up to this ruling
+	Cleared // of the whole meeting: its ending also sets aside the rulings that are dated up to this one
 )
 
 const (

@@ -1,0 +1,54 @@
+package moderation
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/tagged"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/store/moderation/ledger"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// This relay's clock and the issuer's are 4 s ahead of the other two. One of those has a host end the meeting.
+func TestAnEndingVoidsATokenThatARelayWithAFastClockWasShown(t *testing.T) {
+	s, err := Open(Config{
+		Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}, {ID: 2}, {ID: 3}}}}}, Self: 1, Dir: t.TempDir(),
+		SendRulings: func(cluster.RelayID, []byte) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	theirs := func() time.Time { return time.Now().Add(-4 * time.Second) }
+	const tagSenderDate = 16
+	for _, other := range []cluster.RelayID{2, 3} {
+		s.HandleRulings(other, tagged.Writer{}.Uint(tagSenderDate, uint64(ledger.DateOf(theirs()))))
+	}
+	bo := ada
+	bo.Issued = time.Now()
+	s.Standing(bo)
+	ending := ledger.Ruling{Question: ledger.Question{Meeting: bo.Meeting, Topic: ledger.Ended}, Yes: true, At: ledger.DateOf(theirs().Add(hostsLead))}
+	s.do(func(now mono.Time) { s.ledger.Issue(now, ending, func([]string, error) {}) })
+	for began := time.Now(); s.Standing(bo).Barred != protocol.MeetingEnded; time.Sleep(10 * time.Millisecond) {
+		if time.Since(began) > 5*time.Second {
+			t.Fatal("the token is still good")
+		}
+	}
+}
+
+func TestAnEndingSetsAsideARulingThatIsDatedAfterIt(t *testing.T) {
+	s, outcome := ruledAhead(t, ada.Subject, true), make(chan error)
+	if err := s.Submit(ada.Meeting, &protocol.Message{Type: protocol.EndMeeting}, mono.Never, func(_ []string, err error) { outcome <- err }); err != nil {
+		t.Fatal(err)
+	}
+	if err := <-outcome; err != nil {
+		t.Fatal(err)
+	}
+	later := ada
+	later.Issued = time.Now().Add(time.Second)
+	if barred := s.Standing(later).Barred; barred != "" {
+		t.Errorf("in the next meeting she is barred as %s", barred)
+	}
+}

@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"errors"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// An ending bars tokens by its date, which nothing can take back. So it goes by the cluster's date, not the relay's own.
+
+const (
+	// dateNoise is more than a date can be late by when it arrives.
+	dateNoise = Date(time.Second / time.Millisecond)
+	// widestSplit is how far apart two clocks can be that are each as near the right time as tokens need.
+	widestSplit = Date(10 * time.Second / time.Millisecond)
+)
+
+// ErrClocks says that an ending may have missed some tokens.
+var ErrClocks = errors.New("half of the relays' clocks differ from the rest, so this may not void every token: put them right, and repeat it")
+
+// endingDate is the earlier of the two if opinion is split, which is an error.
+func (n *Node) endingDate(now mono.Time) (Date, error) {
+	own := n.config.Date(now)
+	switch low, high := n.Medians(now); {
+	case high > low+widestSplit:
+		return low, ErrClocks
+	case own > high+dateNoise:
+		return high, nil
+	default:
+		return max(own, high), nil
+	}
+}
+
+// End is Rule for an ending, which is dated some time ahead. It also sets aside every ruling of the meeting that this relay knows.
+func (n *Node) End(began mono.Time, meeting string, ahead time.Duration, done func(unreached []string, err error)) {
+	var newest Date
+	for _, ruling := range n.Rulings(meeting) {
+		if ruling.Participant != "" {
+			newest = ruling.At
+		}
+	}
+	issue := func(now mono.Time, topic Topic, at Date, next func(now mono.Time, unreached []string)) {
+		n.Issue(now, Ruling{Question: Question{Meeting: meeting, Topic: topic}, Yes: true, At: at}, func(unreached []string, err error) {
+			if err != nil {
+				done(unreached, err)
+			} else {
+				n.sequels = append(n.sequels, func(now mono.Time) { next(now, unreached) })
+			}
+		})
+	}
+	date, _ := n.endingDate(began)
+	at := max(date+Date(ahead.Milliseconds()), n.Lookup(Question{Meeting: meeting, Topic: Ended}).At+1)
+	finish := func(now mono.Time, unreached []string) {
+		_, err := n.endingDate(now)
+		if newest <= at {
+			done(unreached, err)
+			return
+		}
+		issue(now, Cleared, newest, func(_ mono.Time, unreached []string) { done(unreached, err) })
+	}
+	issue(began, Ended, at, func(now mono.Time, unreached []string) {
+		// The receipts have brought fresh dates. Those before may have been few, or have waited out a stop of this relay.
+		date, _ := n.endingDate(now)
+		if due := date + Date(ahead.Milliseconds()) - Date(now.Sub(began).Milliseconds()); due > at+dateNoise {
+			at = due
+			issue(now, Ended, at, finish)
+		} else {
+			finish(now, unreached)
+		}
+	})
+}
+
+// Reopened is the date up to which an ending has set a meeting's rulings aside, or zero.
+func (n *Node) Reopened(meeting string) Date {
+	return max(n.Lookup(Question{Meeting: meeting, Topic: Ended}).At, n.Lookup(Question{Meeting: meeting, Topic: Cleared}).At)
+}
