@@ -225,6 +225,7 @@ func (s *Service) health() inspect.Health {
 	layout := s.Cluster().Layout
 	h := inspect.Health{
 		Trouble: s.Unready(), Version: version.String(), Epoch: layout.Epoch, Layout: digestOf(layout), Settings: s.Cluster().SettingsDigest(),
+		Order:  orderOf(layout),
 		Uptime: int64(time.Since(s.started).Seconds()), Load: s.Shards.Load(),
 	}
 	h.Ready = h.Trouble == ""

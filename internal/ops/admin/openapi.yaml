@@ -285,6 +285,7 @@ components:
         epoch: {type: integer, description: Of its cluster file}
         layout: {type: string, description: "The same on relays whose files have the same epoch, relays, regions and trunks"}
         settings: {type: string, description: "The same on relays with the same keys, token issuers, ICE servers and settings of trunks"}
+        order: {type: string, description: "The same on relays whose files list the relays in one order"}
         uptime_s: {type: integer}
         attendees: {type: integer, description: Clients that receive}
         senders: {type: integer, description: Clients that only send}

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
 )
 
@@ -36,9 +38,13 @@ func (s *Status) Troubles() (troubles []string) {
 		troubles = append(troubles, trouble)
 	}
 	epochs, layouts, settings := map[uint32]bool{}, map[string][]string{}, map[string][]string{}
+	orders := map[string][]string{}
 	for _, relay := range s.Relays {
 		if relay.Health == nil {
 			continue
+		}
+		if digest := relay.Health.Order; digest != "" {
+			orders[digest] = append(orders[digest], relay.Name)
 		}
 		layouts[relay.Health.Layout] = append(layouts[relay.Health.Layout], relay.Name)
 		if digest := relay.Health.Settings; digest != "" {
@@ -52,7 +58,7 @@ func (s *Status) Troubles() (troubles []string) {
 	if len(epochs) > 1 {
 		troubles = append(troubles, "the relays' cluster files are of different epochs")
 	}
-	troubles = append(troubles, s.fileTroubles(layouts, settings)...)
+	troubles = append(troubles, s.fileTroubles(layouts, settings, orders)...)
 	for _, trunk := range s.Trunks {
 		if len(trunk.Ways) < 2 {
 			troubles = append(troubles, fmt.Sprintf("the trunk between %s and %s is not known to be up", trunk.Between[0], trunk.Between[1]))
@@ -62,13 +68,15 @@ func (s *Status) Troubles() (troubles []string) {
 }
 
 // fileTroubles takes the relays by each digest of their files. Other layouts are reason enough for other settings.
-func (s *Status) fileTroubles(layouts, settings map[string][]string) (troubles []string) {
+func (s *Status) fileTroubles(layouts, settings, orders map[string][]string) (troubles []string) {
 	const what = "keys, token issuers, ICE servers or trunks' settings"
 	switch {
 	case len(layouts) > 1:
 		troubles = append(troubles, "the relays' cluster files disagree: "+groups(layouts))
 	case len(settings) > 1:
 		troubles = append(troubles, "the relays' "+what+" disagree: "+groups(settings))
+	case len(orders) > 1:
+		troubles = append(troubles, "the relays' cluster files list them in different orders: "+groups(orders))
 	}
 	switch {
 	case s.expected == nil:
@@ -76,8 +84,19 @@ func (s *Status) fileTroubles(layouts, settings map[string][]string) (troubles [
 		troubles = append(troubles, "no relay runs with the epoch, relays and trunks of this cluster file: copy it to each, and send them SIGHUP")
 	case len(settings) > 0 && settings[s.expected.SettingsDigest()] == nil:
 		troubles = append(troubles, "every relay has other "+what+" than this cluster file: copy it and its key file to each, and send them SIGHUP")
+	case len(orders) > 0 && orders[orderOf(s.expected.Layout)] == nil:
+		troubles = append(troubles, "no relay runs with this cluster file's order of relays: copy it to each, and send them SIGHUP")
 	}
 	return troubles
+}
+
+// orderOf is a digest of the order of relays, which decides who sends webhooks.
+func orderOf(layout *cluster.Layout) string {
+	hash := sha256.New()
+	for _, relay := range layout.Relays() {
+		_, _ = fmt.Fprintln(hash, relay.Name)
+	}
+	return fmt.Sprintf("%.4x", hash.Sum(nil))
 }
 
 func groups(relaysByDigest map[string][]string) string {

@@ -19,7 +19,9 @@ type Health struct {
 	Layout string `json:"layout"`
 	// Settings is the same on relays with the same keys, issuers, ICE servers and trunks' settings. An older relay has none.
 	Settings string `json:"settings,omitempty"`
-	Uptime   int64  `json:"uptime_s"`
+	// Order is the same on relays whose files list the relays in one order. An older relay has none.
+	Order  string `json:"order,omitempty"`
+	Uptime int64  `json:"uptime_s"`
 	// Attendees receive. Senders only send, and Connecting have no media connection yet.
 	Attendees  int `json:"attendees"`
 	Senders    int `json:"senders"`

@@ -29,6 +29,7 @@ type world struct {
 	mu        sync.Mutex
 	reporters map[cluster.RelayID]*Reporter
 	apart     []string          // relays that reach only each other
+	orders    map[string][]int  // the places of the relays in the files that have another order
 	homes     map[string]string // each meeting's one relay
 	answerIn  time.Duration
 	refusing  bool
@@ -91,7 +92,11 @@ func (w *world) reporter(id cluster.RelayID) (r *Reporter) {
 func (w *world) reachable(from cluster.Relay) []cluster.Relay {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return slices.DeleteFunc(w.layout.Relays(), func(r cluster.Relay) bool {
+	relays := w.layout.Relays()
+	for i, place := range w.orders[from.Name] {
+		relays[i] = w.layout.Relays()[place]
+	}
+	return slices.DeleteFunc(relays, func(r cluster.Relay) bool {
 		return slices.Contains(w.apart, r.Name) != slices.Contains(w.apart, from.Name)
 	})
 }
@@ -246,6 +251,35 @@ func TestRelaysThatRestartInTurnAreGivenTheBook(t *testing.T) {
 		w.after(5*time.Second, func() { w.apart = []string{"east-1"} })
 		w.expect(t, 2*unreachedFor, "meeting.started long")
 	})
+}
+
+func TestEventsComeWhileFilesDifferInTheirOrder(t *testing.T) {
+	swapped, turned := []int{1, 0, 2, 3}, []int{2, 3, 0, 1}
+	for name, orders := range map[string]map[string][]int{
+		"nobody is first":           {"east-1": swapped},
+		"two are first":             {"east-2": swapped},
+		"nobody is first or second": {"east-1": turned, "east-2": turned},
+	} {
+		for _, restarts := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, restarts), func(t *testing.T) {
+				inWorldOf(t, 2, 2, func(t *testing.T, w *world) {
+					w.after(5*time.Second, func() { w.orders = orders })
+					if restarts {
+						w.restart(w.layout.Relays()[0])
+						time.Sleep(10 * time.Second)
+					}
+					w.after(time.Second, func() { w.homes["brief"] = "west-2" })
+					w.after(3*time.Second, func() { clear(w.homes) })
+					w.expect(t, 10*time.Second, "meeting.started brief", "meeting.ended brief")
+					w.after(0, func() { w.orders, w.homes["later"] = nil, "west-2" })
+					w.expect(t, 10*time.Second, "meeting.started brief", "meeting.ended brief", "meeting.started later")
+					if w.reporter(cluster.IDOf("east-1")).inOffice() == nil {
+						t.Error("the first relay does not report again")
+					}
+				})
+			})
+		}
+	}
 }
 
 func TestReportsGoOnWithoutAnyHolderOfTheBook(t *testing.T) {

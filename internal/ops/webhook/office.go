@@ -102,6 +102,7 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 		return nil
 	}
 	r.book.Version, r.office, r.missedSince = o.ballot, o, time.Time{}
+	r.heard.id, r.heard.first = 0, false
 	return o
 }
 
@@ -119,7 +120,7 @@ func (r *Reporter) awaitsBook(voters int) bool {
 
 // mostWith reports whether this relay and others are a majority.
 func (r *Reporter) mostWith(others []cluster.Relay) bool {
-	return r.leads(append([]cluster.Relay{{ID: r.config.Self}}, others...))
+	return r.isMost(append([]cluster.Relay{{ID: r.config.Self}}, others...))
 }
 
 // toAsk is every deputy if the book has changed, and else the next few.

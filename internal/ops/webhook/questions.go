@@ -27,6 +27,8 @@ type offer struct {
 	votes
 	// Copy has it fetch the asker's first, if that is newer.
 	Copy bool `json:"copy,omitempty"`
+	// First says that the asker is the first relay in its reach, by its own file.
+	First bool `json:"first,omitempty"`
 }
 
 type receipt struct {
@@ -37,11 +39,16 @@ type receipt struct {
 type reply struct {
 	receipt
 	votes
+	// Declines says that the relay neither reports nor is due to.
+	Declines bool `json:"declines,omitempty"`
 }
 
 // poll asks relays at once. It returns those that answered, and the version of each.
 func (r *Reporter) poll(ctx context.Context, relays []cluster.Relay, mine offer) (answered []cluster.Relay, versions []uint64) {
-	receipts := make([]*receipt, len(relays))
+	r.mu.Lock()
+	mine.First = r.first
+	r.mu.Unlock()
+	receipts := make([]*reply, len(relays))
 	var asking sync.WaitGroup
 	for i, relay := range relays {
 		asking.Go(func() { receipts[i] = r.ask(ctx, relay.ID, mine) })
@@ -61,7 +68,7 @@ func (r *Reporter) fetch(ctx context.Context, from cluster.RelayID) {
 }
 
 // ask returns nil if the relay did not answer.
-func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, mine offer) *receipt {
+func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, mine offer) *reply {
 	question, _ := json.Marshal(mine) // it is plain data
 	var theirs reply
 	if text, err := r.exchange.AskWhileAnswered(ctx, relay, question, patience); err != nil || json.Unmarshal(text, &theirs) != nil {
@@ -74,7 +81,7 @@ func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, mine offer) *
 		r.office = nil
 		r.book.take(theirs.Version, theirs.Update)
 	}
-	return &theirs.receipt
+	return &theirs
 }
 
 func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []byte) []byte {
@@ -91,7 +98,11 @@ func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hear(theirs.votes)
-	text, _ := json.Marshal(reply{receipt{r.book.Version, r.book.updateFor(theirs.edition)}, r.votes}) // it is plain data
+	if theirs.Promised != 0 && theirs.Promised == r.votes.Promised {
+		r.heard = reporterHeard{from, theirs.First, time.Now()}
+	}
+	declines := r.office == nil && !r.first
+	text, _ := json.Marshal(reply{receipt{r.book.Version, r.book.updateFor(theirs.edition)}, r.votes, declines}) // it is plain data
 	return text
 }
 

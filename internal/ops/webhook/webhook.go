@@ -62,11 +62,14 @@ type Reporter struct {
 	office *office // nil while another relay may report
 	// missedSince is when this relay first found no book in reach.
 	missedSince time.Time
+	heard       reporterHeard
+	first       bool // this relay is, of those in reach
 }
 
 // Start runs a Reporter until Close.
 func Start(config Config) *Reporter {
 	r := &Reporter{config: config, courier: newCourier(config.Target), book: &book{edition: edition{Last: rand.Text()}, Meetings: map[string]*meeting{}}}
+	r.heard.at, r.first = time.Now(), true // so it declines nothing until it has looked
 	r.exchange = inquiry.New(config.Send, r.answer)
 	ctx, stop := context.WithCancel(context.Background())
 	r.stop = stop
@@ -94,8 +97,9 @@ func (r *Reporter) run(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if reachable := r.config.Reachable(); r.leads(reachable) {
-			r.running.Go(func() { r.report(ctx, reachable[1:]) })
+		if reachable := r.config.Reachable(); r.stands(ctx, reachable) {
+			others := slices.DeleteFunc(slices.Clone(reachable), func(relay cluster.Relay) bool { return relay.ID == r.config.Self })
+			r.running.Go(func() { r.report(ctx, others) })
 		} else {
 			alone(&r.looking, r.resign)
 		}
@@ -109,16 +113,10 @@ func (r *Reporter) nudge(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if reachable := r.config.Reachable(); len(reachable) > 0 && reachable[0].ID != r.config.Self {
-			r.config.Nudge(reachable[0].ID)
+		if reporter := r.toNudge(r.config.Reachable()); reporter != r.config.Self {
+			r.config.Nudge(reporter)
 		}
 	}
-}
-
-func (r *Reporter) leads(reachable []cluster.Relay) bool {
-	all := r.config.Layout().Relays()
-	return len(reachable) > 0 && reachable[0].ID == r.config.Self &&
-		(2*len(reachable) > len(all) || 2*len(reachable) == len(all) && reachable[0].ID == all[0].ID)
 }
 
 // report is one round. others are the relays in reach, which make a majority with this one.
@@ -148,7 +146,7 @@ func (r *Reporter) look(ctx context.Context, others []cluster.Relay) {
 	meetings, coverage := r.config.Meetings(ctx)
 	// It may have been cut off while it waited, and its senders have then moved out of its sight.
 	unreached := func(relay cluster.Relay) bool { return slices.Contains(coverage.Unreached, relay.Name) }
-	if !r.leads(slices.DeleteFunc(r.config.Layout().Relays(), unreached)) {
+	if !r.isMost(slices.DeleteFunc(r.config.Layout().Relays(), unreached)) {
 		return
 	}
 	r.during(o, func() {
