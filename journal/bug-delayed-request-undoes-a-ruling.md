@@ -11,15 +11,20 @@ A tester of the clients then showed it in 10 of 10 plain cuts of a host's relay,
 | The same, if the cut holds up the pong | One that takes over 400 ms is asked for again. | `TestAPongThatTheNetworkDelaysUndoesNoLaterRuling`, `TestAHostWithALongRoundTripStillRules` |
 | `take_floor` | The same. One that waits 400 ms for its pong keeps its date. | `TestARelayThatIsCutOffTakesNoDelayedClaimToTheFloor`, `TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor`, `TestAClaimThatWaitsForItsPongUndoesNoLaterOne` |
 | At the API | The relay waits 100 ms for a hang-up. | `TestARulingWhoseCallerHasHungUpIsNotMade` |
+| The same, if the hang-up is lost | A request is no older than its connection's handshake. It gets 503 if that is over a second old, or older than a ruling on its participant. | `TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne`, `TestAChangeThatHasWaitedOnItsConnectionIsRefused`, `TestACallerThatPoolsItsConnectionsIsNotTakenForLate` |
 
 **What failed.** At first `take_floor` was challenged only while its relay was stranded, and for 10 s after. That left out a cut between the client and its relay.
 
 **Cost.** A host's request or a `take_floor` takes one more round trip, or two if that is over 400 ms, and so do the requests behind it. With no majority, a far host's refusal can then come after 3 s.
 So each change of speaker by `take_floor` comes later by the speaker's round trip. A change by voice does not.
 A client must answer pings, as RFC 6455 says. Each ruling or pin at the API takes 100 ms longer.
+Only a browser that comes straight over TLS keeps its HTTP connection, so a proxy opens one for each request. A caller whose handshake loses a packet may get 503, and one whose TLS handshake always takes over a second cannot rule.
 
-**Open.** A request to the API whose hang-up is lost, or over 100 ms behind it. `TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne` shows it.
-HTTP has no ping, and it is the same, byte for byte, as a request that was just made. Callers would have to send a date.
+**Open.** A request to the API that is held up in front of a proxy, and whose hang-up is lost. `TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne` shows it.
+The relay gets it on a new connection, the same byte for byte as one that was just made. So it is with one that its caller gave up within a second or two, if the relay has not yet heard of the later ruling.
+
+**Left to try.** Only a round trip to the caller can tell, which in HTTP is a 307 to a dated URL. But `curl -f` without `-L` takes that for success, so existing scripts would silently remove nobody, which is worse.
+It could be offered to callers that ask for it. On macOS the age of a plain connection counts only from its first byte.
 
 **Rejected.** Sparing a `take_floor` whose client's media still arrives. A client that changes relay may keep its old media connection for a while, so that does not show that the request is still wanted.
 

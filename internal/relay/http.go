@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/logs"
 	"trunkline/internal/signal/whip"
 	"trunkline/protocol"
@@ -36,7 +37,8 @@ func (r *Relay) newServer() *http.Server {
 	r.admin.Load().Register(mux)
 	console.Register(mux, false)
 	return &http.Server{
-		Handler:           mux,
+		Handler:           closingUnlessPage(mux),
+		ConnContext:       admin.NoteConn,
 		ReadHeaderTimeout: httpTimeout,
 		ReadTimeout:       httpTimeout,
 		WriteTimeout:      writeTimeout,
@@ -45,6 +47,18 @@ func (r *Relay) newServer() *http.Server {
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          log.New(logs.Writer{Log: r.log, Message: "HTTP error"}, "", 0),
 	}
+}
+
+// closingUnlessPage keeps a connection open only for a browser that has come straight to the relay. On any other, a
+// request to the API could follow, whose age would then not be known.
+func closingUnlessPage(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fromBrowser := r.TLS != nil && r.Header.Get("Sec-Fetch-Site") != "" && r.Header.Get("X-Forwarded-For") == ""
+		if !fromBrowser && r.URL.Path != protocol.Path {
+			w.Header().Set("Connection", "close")
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // Ready reports whether the relay can take a join and save it.

@@ -1,9 +1,13 @@
 package admin_test
 
 import (
+	"bufio"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -17,11 +21,16 @@ import (
 )
 
 // readmitLate delivers a readmission that is older than a removal, as a cut does when it heals, maybe with its hang-up.
-func readmitLate(t *testing.T, body string, hangsUp bool) {
+func readmitLate(t *testing.T, body string, hangsUp, proxied bool) {
 	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
 	w.admin = w.adminToken(token.Admin, time.Hour)
 	old := must(http.NewRequestWithContext(t.Context(), http.MethodPost, w.HTTP("east-1")+admin.Prefix+meetingPath+"/attendees/bo/readmit", strings.NewReader(body)))
 	old.Header.Set("Authorization", "Bearer "+w.admin)
+	if proxied {
+		proxy := httptest.NewServer(httputil.NewSingleHostReverseProxy(must(url.Parse(w.HTTP("east-1")))))
+		defer proxy.Close()
+		old.URL.Host = proxy.Listener.Addr().String()
+	}
 	conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", old.URL.Host)).(*net.TCPConn)
 	defer func() { _ = conn.Close() }()
 	w.call("east-1", "DELETE", meetingPath+"/attendees/bo", http.StatusNoContent)
@@ -40,10 +49,49 @@ func readmitLate(t *testing.T, body string, hangsUp bool) {
 }
 
 func TestARulingWhoseCallerHasHungUpIsNotMade(t *testing.T) {
-	readmitLate(t, "", true)
-	readmitLate(t, "{}", true)
+	readmitLate(t, "", true, false)
+	readmitLate(t, "{}", true, false)
 }
 
 func TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne(t *testing.T) {
-	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) { readmitLate(t, "", false) })
+	readmitLate(t, "", false, false)
+}
+
+func TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne(t *testing.T) {
+	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) { readmitLate(t, "", false, true) })
+}
+
+// The relay may not have heard of the later ruling yet, if it was cut off too.
+func TestAChangeThatHasWaitedOnItsConnectionIsRefused(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	w.admin = w.adminToken(token.Admin, time.Hour)
+	for _, path := range []string{"/attendees/bo", "/pin"} {
+		old := must(http.NewRequestWithContext(t.Context(), http.MethodDelete, w.HTTP("east-1")+admin.Prefix+meetingPath+path, nil))
+		old.Header.Set("Authorization", "Bearer "+w.admin)
+		conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", old.URL.Host))
+		time.Sleep(1200 * time.Millisecond)
+		if err := old.Write(conn); err != nil {
+			t.Fatal(err)
+		}
+		response, err := http.ReadResponse(bufio.NewReader(conn), old)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.StatusCode != http.StatusServiceUnavailable {
+			t.Errorf("%s gets %s", path, response.Status)
+		}
+		_ = response.Body.Close()
+		_ = conn.Close()
+	}
+}
+
+func TestACallerThatPoolsItsConnectionsIsNotTakenForLate(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	w.admin = w.adminToken(token.Admin, time.Hour)
+	for _, path := range []string{"/readyz", "/", admin.Prefix + "/relays"} {
+		w.request("east-1", "GET", path, w.admin)
+		time.Sleep(1200 * time.Millisecond)
+		w.call("east-1", "DELETE", meetingPath+"/attendees/bo", http.StatusNoContent)
+		w.call("east-1", "POST", meetingPath+"/attendees/bo/readmit", http.StatusNoContent)
+	}
 }

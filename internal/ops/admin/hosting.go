@@ -43,6 +43,9 @@ const (
 // fresh refuses a change that may have waited, in a cut or a stop of this relay. Its caller may have reversed it elsewhere since.
 func fresh(handle func(*Service, *http.Request) any) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
+		if age := ageOf(r); age > maxAge || s.Moderation.RuledWithin(age-ageNoise, r.PathValue("meeting"), r.PathValue("participant")) {
+			return &Problem{code: http.StatusServiceUnavailable, Message: "the request may have been held up behind a later one, so nothing was done: repeat it"}
+		}
 		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 		defer cancel()
 		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too

@@ -95,6 +95,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 // guard takes the token from a header alone. No browser adds that by itself, and no log has it.
 func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Connection", "close") // see ageOf
 		w.Header().Set("Cache-Control", "no-store")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		scheme, given, _ := strings.Cut(r.Header.Get("Authorization"), " ")

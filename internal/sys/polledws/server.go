@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"syscall"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
@@ -34,6 +35,11 @@ type serverStream struct {
 	mayRead bool
 	taken   int    // by the last system call
 	unsent  []byte // what the kernel had no room for
+}
+
+// SyscallConn is for questions about the socket, before it is detached.
+func (s *serverStream) SyscallConn() (syscall.RawConn, error) {
+	return s.Conn.(syscall.Conn).SyscallConn()
 }
 
 func (s *serverStream) Read(into []byte) (int, error) {
