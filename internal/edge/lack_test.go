@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )
@@ -21,4 +22,54 @@ func TestASendersMoveDoesNotPutOffTheNoticeOfALowerLayer(t *testing.T) {
 	w.addCamera(1, 2)
 	w.run(time.Second + 400*ms)
 	v.expect(1, protocol.Low, protocol.SourceStalled)
+}
+
+func TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer(t *testing.T) {
+	for name, tiles := range map[string][]protocol.SourceID{"alone": nil, "from the tiles": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.addCameras(2)
+			w.stuck = media.Only(protocol.High)
+			v := w.addViewer(viewerSession(2), netem.Shape{})
+			v.watch(1, tiles...)
+			w.run(1500 * ms)
+			v.watch(2, tiles...)
+			w.run(1400 * ms)
+			v.expect(2, protocol.Low, protocol.SourceStalled)
+		})
+	}
+}
+
+func TestAStreamThatKeepsBreakingGetsANotice(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(2 * time.Second)
+	breakAndPlay := func() {
+		w.stuck = media.AllLayers
+		w.run(800 * ms)
+		w.stuck = 0
+		for id, stream := range w.streams { // what was held back is lost, and the stream goes on from a keyframe
+			stream.recent = nil
+			w.shard.Handle(w.now, feed.KeyframeWanted{Source: media.KeyOf(room, id.source), Incarnation: 1, Layer: id.layer, After: w.newest[id]})
+		}
+		w.run(400 * ms)
+	}
+	breakAndPlay()
+	v.expect(1, protocol.High, "")
+	breakAndPlay()
+	breakAndPlay()
+	v.expect(1, protocol.High, protocol.SourceStalled)
+	w.run(time.Second)
+	v.expect(1, protocol.High, "")
+}
+
+func TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer(t *testing.T) {
+	w, v := followerAwaitingAKeyframe(t)
+	w.stuck = media.Only(protocol.High)
+	w.run(1300 * ms)
+	w.cameras[1].layers[protocol.Low].key = true
+	w.run(1200 * ms)
+	v.expect(2, protocol.Low, protocol.SourceStalled)
 }

@@ -45,6 +45,7 @@ type slot struct {
 	changedAt   mono.Time       // when its source or target last changed
 	shedAt      mono.Time       // when it last had no target
 	lackAt      mono.Time       // see lacking
+	breaks      breaks
 	told        status
 	toldThinned bool
 
@@ -77,6 +78,7 @@ func (s *slot) take(now mono.Time, src *source) {
 	src.seats = append(src.seats, seat{slot: s, place: s.client.place})
 	s.progress = s.client.progressOf(src.key.ID)
 	s.seatedAt, s.changedAt, s.frameAt, s.lackAt, s.told, s.toldThinned = now, now, 0, 0, status{}, false
+	s.breaks = breaks{}
 }
 
 func (s *slot) vacate() {
@@ -170,6 +172,9 @@ func (s *slot) playOn(now mono.Time) bool {
 	frame := s.slow.next(s.last)
 	if frame == nil {
 		frame = s.source.streams[s.playing].after(s.last)
+	}
+	if frame == nil || frame.Previous != s.last {
+		s.noteBreak(now)
 	}
 	if frame == nil { // it has fallen so far behind that the cache has moved on
 		s.stop()

@@ -112,6 +112,8 @@ func (s *slot) playStatus(now mono.Time) status {
 		return status{s.target, s.thinned}
 	case still:
 		return status{s.playing, protocol.SourceStill}
+	case s.keepsBreaking(now):
+		return status{s.playing, protocol.SourceStalled}
 	default:
 		return status{}
 	}

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (c *Client) floorChanged(now mono.Time) {
 		return
 	}
 	c.scout.take(now, m.source(m.floor))
-	c.scout.stage, c.scout.target = true, stage.target
+	c.scout.stage, c.scout.target, c.scout.lackAt = true, stage.target, cmp.Or(c.untoldLacks()[stage.asked], now)
 	if src := c.scout.source; !src.listed || src.Unreachable || !(liveLayers(src.Rates) &^ src.Withheld).Has(stage.target) {
 		c.follow(now) // there is nothing to wait for, and something to explain
 		return
@@ -72,7 +73,7 @@ func (c *Client) floorChanged(now mono.Time) {
 // checkScout moves a follower's stage once the new speaker can be decoded, if only at the base layer.
 func (c *Client) checkScout(now mono.Time) {
 	scout := &c.scout
-	since, src := scout.seatedAt, scout.source
+	since, lackAt, src := scout.seatedAt, scout.lackAt, scout.source
 	if !scout.standIn && now.Sub(since) >= blankFor {
 		scout.standIn = true
 		scout.want(scout.wanted)
@@ -88,6 +89,7 @@ func (c *Client) checkScout(now mono.Time) {
 	c.follow(now)
 	if stage := c.slotOf(c.followed); stage != nil {
 		stage.seatedAt = min(stage.seatedAt, since) // it has done its waiting
+		stage.inheritLack(lackAt)
 	}
 }
 
@@ -132,6 +134,7 @@ func (c *Client) assign(now mono.Time) {
 	picks := c.listPicks()
 	defer clear(picks)
 	var stageSlot *slot
+	lowered := c.untoldLacks()
 	for _, s := range c.showing {
 		if i := slices.IndexFunc(picks, func(p pick) bool { return p.Source == s.source.key.ID }); i >= 0 && s.fits(s.source) {
 			picks[i].slot = s
@@ -166,7 +169,11 @@ func (c *Client) assign(now mono.Time) {
 		} else if p.Layer != s.asked || s.stage && !p.stage && c.follows() {
 			s.tellAgain()
 		}
+		fresh := p.slot == nil || p.Layer != s.asked
 		s.asked, s.stage = p.Layer, p.stage
+		if fresh {
+			s.inheritLack(lowered[s.asked])
+		}
 		c.showing = append(c.showing, s)
 	}
 	c.refuseSurplus(surplus)

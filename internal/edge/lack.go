@@ -1,0 +1,47 @@
+package edge
+
+import (
+	"cmp"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A picture can be amiss for seconds in steps that are each too short for a notice. These add them up.
+
+// wholeFor is how long a stream must play on after a break to be whole again.
+const wholeFor = 700 * time.Millisecond
+
+// breaks is a run of jumps to a keyframe, over frames that never came or came too late.
+type breaks struct{ first, last mono.Time }
+
+func (s *slot) noteBreak(now mono.Time) {
+	if s.breaks.last == 0 || s.sentAt.Sub(s.breaks.last) >= wholeFor {
+		s.breaks.first = now
+	}
+	s.breaks.last = now
+}
+
+// keepsBreaking reports whether the slot has gone from break to break for as long as a stall takes to be told.
+func (s *slot) keepsBreaking(now mono.Time) bool {
+	b := s.breaks
+	return b.last > b.first && now.Sub(b.first) > stalledAfter && s.sentAt.Sub(b.last) < wholeFor
+}
+
+// untoldLacks returns, for each layer asked for, since when a slot has played a lower one with no notice, or zero.
+func (c *Client) untoldLacks() (since [protocol.LayerCount]mono.Time) {
+	for _, s := range c.showing {
+		if s.playing < s.asked && s.lackAt != 0 && s.told.reason == "" {
+			since[s.asked] = min(cmp.Or(since[s.asked], mono.Never), s.lackAt)
+		}
+	}
+	return since
+}
+
+// inheritLack lets that wait run on in a slot whose source or layer is new, since speakers can change sooner than it ends.
+func (s *slot) inheritLack(at mono.Time) {
+	if at != 0 {
+		s.lackAt = min(cmp.Or(s.lackAt, mono.Never), at)
+	}
+}

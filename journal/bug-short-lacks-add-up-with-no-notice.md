@@ -1,0 +1,15 @@
+# A picture is amiss for 3 s, in steps that are each too short for a notice
+
+**Found by.** The simulator's sweep: `explicit_refusal` in plain seeds 500477, 501776 and 512182.
+
+A slot is told `source_stalled` after 1.8 s. Three things started that wait again.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 501776 | The stage played low, and changed its source every 1.5 s. | A slot whose source or layer is new takes over the wait of one that was lowered at that layer. |
+| 512182 | A follower waited up to 1.5 s for the new speaker, and only then began to count. | That time counts. |
+| 500477 | A trunk failed once a second. The tile played for under half a second between jumps to a keyframe. | Such breaks add up until the stream has played for 700 ms. |
+
+**Tests.** `TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer`, `TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer` and `TestAStreamThatKeepsBreakingGetsANotice`.
+
+**Cost.** 16 bytes a slot, and a few more notices.
