@@ -119,7 +119,7 @@ func (l *Link) sendControl(now mono.Time) {
 	if l.pulse.echoing {
 		echo = stampOf(now) + l.pulse.skew
 	}
-	w := tagged.Writer(l.scratch.body[:0]).Bool(controlPing, l.asks(now)).
+	w := tagged.Writer(l.scratch.body[:0]).Bool(controlClose, l.dismissed).Bool(controlPing, l.asks(now)).
 		Bool(controlHalting, l.pulse.halting.self != 0).Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
 		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
 	if lease := l.pulse.halting.self; lease > HaltingLease {

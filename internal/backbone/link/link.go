@@ -79,6 +79,8 @@ type Link struct {
 	pacer     congestion.Pacer
 	budgetNew bool
 	retired   bool
+	heldUntil mono.Time
+	dismissed bool
 	overlap   bool
 	strain    strain
 	room      room
@@ -137,6 +139,7 @@ func (l *Link) Receive(now, arrived mono.Time, prefix wire.Prefix, packet []byte
 	}
 	l.stir(now, prefix.Type)
 	l.mind.hear(arrived)
+	l.release(now)
 	if first {
 		l.confirm = nil
 		l.handler.Heard(now)
@@ -165,6 +168,10 @@ func (l *Link) Flush(now mono.Time) {
 	}
 	l.due = mono.Never
 	l.flushControl(now)
+	if now < l.heldUntil {
+		l.wakeAt(l.heldUntil)
+		return
+	}
 	l.flushMedia(now)
 	if l.trunk {
 		l.flushProbe(now)

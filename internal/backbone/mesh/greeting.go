@@ -56,9 +56,6 @@ func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
 			peer.trunk.spurns = true
 			m.giveWay(now) // the link may close before the part is next looked at
 		}
-		if theirs.retired && !theirs.draining && !m.draining { // see leaveSuspect
-			peer.Link.Close(now)
-		}
 		m.activate(now, peer)
 	}
 }

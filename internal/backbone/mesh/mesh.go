@@ -198,6 +198,8 @@ func (m *Mesh) Settle(now mono.Time) {
 			m.hangUp(now, peer) // the peer may still hear this end, and need not wait out a second lease
 		} else if peer.Link.Stopped(now) {
 			m.suspect(now, peer)
+		} else if m.mayBeReplaced(now, peer) {
+			peer.Link.Hold()
 		}
 	}
 	for _, t := range m.trunks {

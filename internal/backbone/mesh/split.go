@@ -149,7 +149,7 @@ func (t *trunk) noteGrowth(now mono.Time) {
 }
 
 // mustWait reports whether a link may not start yet. When the regions at both ends of a trunk split, the
-// other two parts may have a link too, and only a third region can tell which pair is to give way.
+// other two parts may have a link too, and it takes a dial, on this trunk or another, to learn which pair is to give way.
 func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
 	heard, _ := m.links(now, m.self.Region) // the leases of one cut do not end together
 	t, near, far := peer.trunk, m.part&(heard|m.self.only()), peer.theirs.part&^peer.theirs.unheard
@@ -170,8 +170,7 @@ func (m *Mesh) mustWait(now mono.Time, peer *Peer) bool {
 		}
 	}
 	// Both ends wait, since the far one may have offered before it knew how many are cut off.
-	return m.roster.adjacent[t.far].count() > 1 && since < t.dialTime() ||
-		slices.ContainsFunc(m.trunks, func(other *trunk) bool { return other != t && since < other.dialTime() })
+	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return since < t.dialTime() })
 }
 
 // otherParts returns the other parts of this region that are joined to this one through other regions,

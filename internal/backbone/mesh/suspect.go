@@ -78,6 +78,15 @@ func (p *Peer) silent(now mono.Time) bool { return now.Sub(p.Link.LastHeard()) >
 // Suspected reports whether the neighbour is a gateway of this region that seems to have stopped.
 func (p *Peer) Suspected() bool { return !p.OnTrunk() && p.mesh.suspects.has(p.Relay) }
 
+// mayBeReplaced reports whether this relay sees what would let an heir take a trunk from it: the far end is silent, and the heir is too or
+// has accused it. If that was a cut and it ends, this end would send beside the next link until it heard of that.
+func (m *Mesh) mayBeReplaced(now mono.Time, far *Peer) bool {
+	return far.OnTrunk() && far.carrying && far.silent(now) && slices.ContainsFunc(far.trunk.pairs, func(p pair) bool {
+		heir := m.peerOf(p.near)
+		return p.far == far.Relay && heir != nil && (heir.Link.Quiet(now) || m.statusOf(p.near).accused.has(m.self))
+	})
+}
+
 // dropSuspect takes a suspect's links out of the election, if another relay has one to its far end.
 func (t *trunk) dropSuspect(suspects places) (dropped bool) {
 	for _, old := range t.pairs {
@@ -98,6 +107,7 @@ func (m *Mesh) leaveSuspect(now mono.Time, t *trunk) {
 		return
 	}
 	if slices.ContainsFunc(m.peers, func(p *Peer) bool { return p.trunk == t && p.theirs.offer && p.theirs.unheard.has(old.Relay) }) {
+		old.Link.Dismiss()
 		m.retire(now, old)
 		m.disown(now, old)
 		t.goneAt, old.legacy = now, congestion.Legacy{} // the next link need not share the trunk with it
