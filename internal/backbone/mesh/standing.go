@@ -36,13 +36,22 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 		return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.spurnsNow })
 	}
 	wait := strandedAfter
-	if slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 }) {
+	if slices.ContainsFunc(m.trunks, (*trunk).lasts) {
 		for _, t := range m.trunks { // one trunk works, so the others get the time to be taken and advertised
 			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
 		}
 	}
 	growing := now.Sub(m.grewAt) < strandedAfter // the regions that it has just regained may be taking trunks of their own
-	return waited >= wait && !growing && !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now < t.hopeUntil })
+	return waited >= wait && !growing && !m.awaitsRegion() && !slices.ContainsFunc(m.trunks, func(t *trunk) bool { return now < t.hopeUntil })
+}
+
+// awaitsRegion reports whether a relay in reach has chosen a link to a region that is not. That region's
+// adverts follow its offer, and how long it must wait with that depends on trunks of its own.
+func (m *Mesh) awaitsRegion() bool {
+	lacking := func(end trunkEnd) bool { return end.far.Region != m.self.Region && len(m.routes.paths[end.far.Region]) == 0 }
+	return slices.ContainsFunc(m.routes.stops, func(s stop) bool {
+		return m.Reachable(s.Relay) && !s.terminal && slices.ContainsFunc(s.ends, lacking)
+	})
 }
 
 // noteHope moves t.hopeUntil on while a pair is about to take the trunk.
@@ -89,10 +98,15 @@ func (m *Mesh) shutOut() bool {
 	return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return len(t.pairs) > 0 && t.gateway == nil })
 }
 
+// lasts reports whether a trunk has a link whose far end is not its region's last, and draining.
+func (t *trunk) lasts() bool {
+	return slices.ContainsFunc(t.pairs, func(p pair) bool { return p.claims() })
+}
+
 // leavingRegions are the neighbours whose last relay is draining. What only they lead to is as good as lost.
 func (m *Mesh) leavingRegions() (leaving RegionSet) {
 	for _, t := range m.trunks {
-		if len(t.pairs) > 0 && !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.claims() }) {
+		if len(t.pairs) > 0 && !t.lasts() {
 			leaving |= onlyRegion(t.far)
 		}
 	}

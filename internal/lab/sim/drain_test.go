@@ -2,8 +2,10 @@ package sim_test
 
 import (
 	"encoding/json"
+	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
@@ -44,5 +46,27 @@ events: [{at: 1500ms, drain: b-1}]`))
 		if said := strings.Contains(before, "a-1 stranded: true"); !drained || said != want {
 			t.Errorf("%s\ndrained: %t; stranded before that: %t", cluster, drained, said)
 		}
+	}
+}
+
+// Its clients have the most time to move again if they are told while the draining relay still plays.
+func TestARelayThatADrainWillCutOffWaitsForNoTrunk(t *testing.T) {
+	s, err := scenario.Parse("drain", []byte(`
+regions: {a: 1, b: 1, c: 2}
+trunks: [{between: [a, b], delay: 80ms}, {between: [b, c], delay: 80ms}]
+duration: 5s
+meetings: [{name: main, senders: {b: 3}, attendees: {b: 3}, join_over: 500ms}]
+events: [{at: 2s, drain: b-1}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var log strings.Builder
+	sim.Run(s, sim.Options{Log: &log})
+	said := regexp.MustCompile(`(?m)^(\S+) a-1 stranded: true`).FindStringSubmatch(log.String())
+	if said == nil {
+		t.Fatal("a-1 never said that it is stranded")
+	}
+	if at, err := time.ParseDuration(said[1]); err != nil || at > 2500*time.Millisecond {
+		t.Errorf("a-1 said that it is stranded at %s", said[1])
 	}
 }

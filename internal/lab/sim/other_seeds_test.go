@@ -12,10 +12,14 @@ import (
 func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 	for name, seeds := range map[string]uint64{
 		"explicit_refusal/join-unanswered-under-a-quota-7102588":            12,
+		"one_link/a-gateway-is-cut-from-its-heir-for-a-moment":              12,
+		"one_link/a-gateway-is-cut-off-for-a-moment":                        12,
+		"one_link/both-of-two-regions-split":                                12,
 		"one_link/a-spurned-part-hears-so-only-at-its-next-handshake-19429": 27,
 		"one_link/two-links-after-a-short-partition-7501532":                27,
 		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
+		"resume_3s/two-equal-sides":                                         12,
 	} {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
