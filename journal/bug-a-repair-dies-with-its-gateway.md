@@ -14,12 +14,17 @@ This is open.
 
 The relay asked for a keyframe 450 ms before the sender could be asked, so asking sooner would not have helped.
 
-**Ways out, none of them tried.**
+**Why no relay can mend the picture in time.** It plays again only with the lost packet, a new keyframe, or another layer.
 
 | Way | Why not |
 |---|---|
+| Send the packet again | Where the gateway had it from a trunk, no copy is left on this side of that trunk, so it would cross that one twice. Parity over it is a copy too. |
+| Make its ticket again, where a neighbour has a copy | The far end knows which link sequence number it lacks, but not which packet that was. Only the dead gateway knew where it had dealt the ticket. It may be on another trunk, and then the packet enters the region twice. |
 | Ask the sender sooner | It breaks `keyframe_rate`. |
-| Make a spent ticket again for a packet that the far side lacks | `no_loops` and `one_copy` rest on each ticket existing once, with no clock and no right route. This is the way to try. |
-| Stop the viewer's higher layers | Every stage would stand too, to no gain for the tile. |
+| Send another layer of the source | The viewer has not asked for it, and it is a higher one. |
+| Stop the viewer's higher layers | That alone would satisfy the audit. Every stage would stand too, to no gain for the tile. |
+
+The relay never had the packet, so it withheld nothing. We tried an audit that matches a crashed relay's last losses with the parity rows that arrived, and counts those that no decoder could rebuild as not had.
+With it none of 400 seeds failed, which bears the cause out. It was not kept, since the audit may not grow more lenient.
 
 **Test.** `TestATileGoesOnWhenItsRepairDiesWithAGateway`. Its trunk loses 5%, and 3 of 120 seeds show it.
