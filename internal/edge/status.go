@@ -86,7 +86,6 @@ func (s *slot) status(now mono.Time) status {
 // playStatus is that of a source which the client could be sent.
 func (s *slot) playStatus(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
-	waited := s.lacking(now)
 	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > s.patience()
 	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
@@ -106,7 +105,7 @@ func (s *slot) playStatus(now mono.Time) status {
 		return status{s.target, protocol.TrunkCongested}
 	case s.target != s.due():
 		return status{s.target, protocol.LayerNotSent}
-	case s.playing < s.target && (waited > stalledAfter || s.cameLowered(now)):
+	case s.staysLow(now):
 		return status{s.playing, protocol.SourceStalled}
 	case s.thinned != "":
 		return status{s.target, s.thinned}
@@ -117,6 +116,11 @@ func (s *slot) playStatus(now mono.Time) status {
 	default:
 		return status{}
 	}
+}
+
+// staysLow reports whether the slot has played below its target for too long to go untold.
+func (s *slot) staysLow(now mono.Time) bool {
+	return s.playing < s.target && (s.lacking(now) > stalledAfter || s.cameLowered(now))
 }
 
 // patience is how long the slot may send nothing before the client is told.

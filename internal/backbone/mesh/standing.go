@@ -48,7 +48,9 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 // awaitsRegion reports whether a relay in reach has chosen a link to a region that is not. That region's
 // adverts follow its offer, and how long it must wait with that depends on trunks of its own.
 func (m *Mesh) awaitsRegion() bool {
-	lacking := func(end trunkEnd) bool { return end.far.Region != m.self.Region && len(m.routes.paths[end.far.Region]) == 0 }
+	lacking := func(end trunkEnd) bool {
+		return end.far.Region != m.self.Region && len(m.routes.paths[end.far.Region]) == 0
+	}
 	return slices.ContainsFunc(m.routes.stops, func(s stop) bool {
 		return m.Reachable(s.Relay) && !s.terminal && slices.ContainsFunc(s.ends, lacking)
 	})
