@@ -67,7 +67,7 @@ func (e *Estimator) heedClimb(now mono.Time) {
 	}
 	if e.Crowded() { // the download goes on
 		c.crowdedUntil = c.climbingUntil
-	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+2*e.jitter.mean && e.hasSpare(&w, w.delivered.rate()) {
+	} else if w := e.history.window(); e.queue.drain == 0 && c.top-c.foot >= height+2*e.sway() && e.hasSpare(&w, w.delivered.rate()) {
 		e.yield(now)
 	}
 }
@@ -84,3 +84,10 @@ func (e *Estimator) Climbing() bool { return e.updated < e.crowd.climbingUntil }
 
 // Crowded reports whether others keep a queue standing in the link. The budget then has room for base layers only.
 func (e *Estimator) Crowded() bool { return e.updated < e.crowd.crowdedUntil }
+
+// keepBases gives a crowded line's base layers their room back. Others take whatever we leave, so our share of it is no capacity.
+func (e *Estimator) keepBases(since int64) {
+	if e.Crowded() && e.demand.ShedBase && e.capacity != 0 && e.spacing.confirmed >= since {
+		e.capacity = max(e.capacity, min(e.spacing.lineRate().Times(apart*apart), 2*e.capacity))
+	}
+}

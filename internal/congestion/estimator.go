@@ -51,23 +51,26 @@ type Estimator struct {
 	// allowedAt is when they are within a viewer's allowance.
 	allowedAt mono.Time
 
-	jitter jitter
-	delay  delay
-	queue  queue
-	crowd  crowd
-	spill  spill
-	loss   loss
-	bursts bursts
-	prober prober
-	search search
-	bucket bucket
-	trunk  trunkCare
+	jitter  jitter
+	spacing spacing
+	delay   delay
+	queue   queue
+	crowd   crowd
+	spill   spill
+	others  others
+	loss    loss
+	bursts  bursts
+	prober  prober
+	search  search
+	bucket  bucket
+	trunk   trunkCare
 }
 
 // report sums up the feedback since the last Update.
 type report struct {
 	arrived, lost int
 	fastest       sample
+	fastestIndex  int64
 }
 
 // Sent records a packet of any kind as it leaves, with its size on the wire. seq rises by one each time.
@@ -100,11 +103,14 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	}
 	follows := index == e.history.newest+1
 	e.history.arrive(index, microsOf(at))
+	if packet.fate == arrived && follows && index > e.history.oldest {
+		e.spacing.add(&e.history, index)
+	}
 	if packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
 		e.timePacket(packet, follows)
 	}
 	if e.report.arrived == 0 || packet.delay()-e.report.fastest.delay < 0 {
-		e.report.fastest = sample{packet.delay(), packet.bytes}
+		e.report.fastest, e.report.fastestIndex = sample{packet.delay(), packet.bytes}, index
 	}
 	e.report.arrived++
 }
@@ -137,14 +143,16 @@ func (e *Estimator) Update(now mono.Time) bool {
 	if queued || e.loss.runs >= lossRuns/2 {
 		e.uneasyAt = now
 	}
+	e.noteOthers(now, report.fastestIndex)
 	e.expireSearch(now)
 	e.readProbe(now)
 	e.readBurst(now)
 	if !e.trunk.surveyed { // a whole region is not held to base layers for a delay that climbs
-		if e.crowd.add(now, report.fastest.delay, e.jitter.mean) {
+		if e.crowd.add(now, report.fastest.delay, e.sway()) {
 			e.heedClimb(now)
 		}
 		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)
+		e.keepBases(report.fastestIndex)
 	}
 	e.heedQueue(now, queued)
 	e.heedLoss(now, report)

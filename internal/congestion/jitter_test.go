@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"trunkline/internal/base/units"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 )
 
@@ -38,11 +37,9 @@ func TestJitterWithRandomLossIsNoDownload(t *testing.T) {
 }
 
 func TestHeavyJitterNeverPassesForADownload(t *testing.T) {
-	known.Bug(t, "bug-jitter-and-loss-pass-for-a-download", "taken for a download", func(t *testing.T) {
-		for seed := range uint64(10 * jitteryRuns) {
-			if simulate(jittery(netem.Shape{Jitter: 50 * ms, Loss: 0.01}), seed).estimator.crowd.crowdedUntil != 0 {
-				t.Fatalf("seed %d is taken for a download", seed)
-			}
+	for seed := range uint64(10 * jitteryRuns) {
+		if simulate(jittery(netem.Shape{Jitter: 50 * ms, Loss: 0.01}), seed).estimator.crowd.crowdedUntil != 0 {
+			t.Fatalf("seed %d is taken for a download", seed)
 		}
-	})
+	}
 }

@@ -55,9 +55,6 @@ func (e *Estimator) heedQueue(now mono.Time, queued bool) {
 		}
 	case e.crowd.climbed() || w.overflows() && e.hasSpare(&w, rate) && !e.trunk.surveyed:
 		e.yield(now)
-		if e.demand.ShedBase && w.together.count >= fewPairs { // they show the rate of the whole line
-			e.capacity = max(e.capacity, min(w.together.rate().Times(apart*apart), 2*e.capacity))
-		}
 	case q.drain == 0 && !e.Crowded():
 		e.baseline.reset(now, w.least)
 	}

@@ -8,9 +8,10 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// A last mile spills when it loses packets next to ones that have waited for others' traffic. Once may be a line that has
-// become thinner. If it happens again, others keep its queue full, though that may be too shallow or too steady to show in the delay.
+// A last mile spills when it drops packets that ours alone would have left room for. That may be a line that has become thinner,
+// or a very shallow queue. So it is put on probation: it carries base layers only, and any further sign of others' traffic shows a crowd.
 const (
+	probation = 3 * time.Second
 	// It takes spillPackets, each within spillSpan of the last, and one more for each spillExcuse of the line's usual loss.
 	spillPackets = 2
 	spillSpan    = 500 * time.Millisecond
@@ -20,21 +21,18 @@ const (
 	beyondChance = 3
 	// The usual loss starts at zero, and leaves out the reports that jitter has held up. A line that has shown no limit is allowed likelyLoss.
 	likelyLoss = 0.01
-	// leastWait is the shortest wait that is taken for others' traffic.
-	leastWait = 6 * millisecond
-	// Higher layers wait for spillHold after a spill, and after each stair that follows it. Another, between spillSpan and spillMemory later, shows a crowd.
-	spillHold   = 1100 * time.Millisecond
+	// Another spill, between spillSpan and spillMemory later, shows a crowd too.
 	spillMemory = 2 * crowdMemory
-	newFor      = 2 * time.Second
-	// Behind more than mostAhead packets of ours, any wait is taken for our own. That bounds the work that a report can cause.
-	mostAhead = 1024
+	// For newFor a line may never have been seen empty, which hides a wait. It spills if it cuts a burst off short of leastQueue.
+	newFor     = 2 * time.Second
+	leastQueue = 25 * millisecond
 )
 
 type spill struct {
 	next       int64 // the first packet that has not been looked at
 	losses     int
 	lossAt, at mono.Time
-	basesUntil mono.Time
+	basesUntil mono.Time // the end of the probation
 	newUntil   mono.Time
 }
 
@@ -42,45 +40,50 @@ type spill struct {
 func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 	s, h := &e.spill, &e.history
 	first := max(s.next, h.oldest)
-	s.newUntil = cmp.Or(s.newUntil, now.Add(newFor))
-	if e.crowd.stairAt == now && now < s.basesUntil {
-		s.basesUntil = now.Add(spillHold)
+	s.next, s.newUntil = max(s.next, h.newest+1), cmp.Or(s.newUntil, now.Add(newFor))
+	if s.basesUntil == 0 && now < s.newUntil && e.cutShort() {
+		s.basesUntil = now.Add(probation)
 	}
-	s.next = max(s.next, h.newest+1)
-	if !lostAny || least < max(leastWait, 3*e.jitter.mean/2) {
-		return
+	if lostAny && e.spills(now, first, least) {
+		s.next = h.next // those in flight left before it was known
+		pairs, since := h.pairsFrom(first), now.Sub(s.at)
+		again := s.at != 0 && since <= spillMemory
+		if pairs.count >= fewPairs/2 && e.spilled(first, pairs.rate()) > 0 || again && since >= spillSpan {
+			e.yield(now) // it has not become thinner
+		}
+		if e.capacity != 0 || again { // on a line that has shown no limit, a keyframe may only have met it
+			s.basesUntil = now.Add(probation)
+		}
+		if since >= spillSpan {
+			s.at = now
+		}
+	}
+	if now < s.basesUntil && e.othersQueued() {
+		e.yield(now)
+	}
+}
+
+// spills counts the losses from a packet on, and reports whether enough have come next to packets that waited for others.
+func (e *Estimator) spills(now mono.Time, first int64, least micros) bool {
+	s := &e.spill
+	if least < max(leastWait, 3*e.sway()/2) {
+		return false
 	}
 	if now.Sub(s.lossAt) > spillSpan {
 		s.losses = 0
 	}
-	if losses := e.spilled(first); losses > 0 {
+	if losses := e.spilled(first, cmp.Or(max(e.capacity, e.bursts.proved), e.needed())); losses > 0 {
 		s.losses, s.lossAt = s.losses+losses, now
 	}
 	if s.losses < spillPackets+int(e.loss.usual/spillExcuse) {
-		return
+		return false
 	}
-	w := h.window()
-	if least < jitterReach*e.jitter.mean && e.lostByChance(&w) {
-		return
+	w := e.history.window()
+	if least < jitterReach*e.sway() && e.lostByChance(&w) {
+		return false
 	}
 	s.losses = 0
-	if w.together.count >= fewPairs && w.delivered.rate() > w.together.rate().Times(apart*apart) {
-		return // our own packets keep the line busy
-	}
-	s.next = h.next // those in flight left before it was known
-	switch since := now.Sub(s.at); {
-	case s.at == 0 || since > spillMemory:
-		s.at = now
-		// On a line that has shown no limit a keyframe may only have met it. A new line gets no benefit of that doubt.
-		if e.capacity != 0 || now < s.newUntil && float64(w.lost) > heavyLoss/2*float64(w.offered.count) {
-			s.basesUntil = now.Add(spillHold)
-		}
-	case since < spillSpan:
-		s.basesUntil = now.Add(spillHold)
-	default:
-		s.at = now
-		e.yield(now)
-	}
+	return w.together.count < fewPairs || w.delivered.rate() <= w.together.rate().Times(apart*apart) // or else our own packets keep the line busy
 }
 
 // lostByChance reports whether the line's usual loss explains the losses of a window, or those that count towards a spill.
@@ -94,16 +97,17 @@ func (e *Estimator) lostByChance(w *window) bool {
 	return float64(w.lost) < excused || e.spill.losses < spillPackets+int(excused*float64(spillSpan/windowSpan.duration()))
 }
 
-// spilled counts the losses, from a packet on, that were followed by a long wait for others. A run counts spillPackets at most.
-func (e *Estimator) spilled(first int64) (losses int) {
-	h, rate := &e.history, cmp.Or(max(e.capacity, e.bursts.proved), e.needed())
-	full := max(shallowQueue*2/3, min(e.holds, deepQueue)/2) + e.jitter.mean
+// spilled counts the losses, from a packet on, that were followed by a long wait for others on a line of a rate.
+// A run counts spillPackets at most.
+func (e *Estimator) spilled(first int64, rate units.Rate) (losses int) {
+	h := &e.history
+	full := max(shallowQueue*2/3, min(e.holds, deepQueue)/2) + e.sway()
 	for i, run := first, 0; i <= h.newest; i++ {
 		switch packet := h.at(i); {
 		case packet.fate == lost && !packet.probe:
 			run++
 		case packet.fate == arrived && run > 0:
-			if e.othersWait(i, i, rate) >= full {
+			if packet.delay()-e.baseline.delay-h.ownWait(i, rate, false) >= full {
 				losses += min(run, spillPackets)
 			}
 			run = 0
@@ -112,30 +116,20 @@ func (e *Estimator) spilled(first int64) (losses int) {
 	return losses
 }
 
-// tailSpills reports whether a train's tail was lost next to packets that waited for others, on a line of a rate.
-func (e *Estimator) tailSpills(first, last int64, rate units.Rate) bool {
-	h, spills := &e.history, 0
-	for i := first; i <= last && spills < spillPackets; i++ {
-		if h.at(i).fate == arrived && h.at(i-1).fate == lost && e.othersWait(i, first, rate) >= leastWait+2*e.jitter.mean {
-			spills++
+// cutShort reports whether a burst has lately lost its end while ours filled less than leastQueue.
+func (e *Estimator) cutShort() bool {
+	h, rate := &e.history, e.spacing.lineRate()
+	for i, run := h.oldest+1, int64(0); i <= h.newest && rate != 0; i++ {
+		switch packet, before := h.at(i), h.at(i-1); {
+		case packet.fate == lost && packet.sent == before.sent && (run > 0 || before.came()):
+			run++
+		case h.at(h.newest).sent-packet.sent > historyBehind-windowSpan: // what was ahead of it may be forgotten
+			run = 0
+		case run >= cutPackets && packet.sent != before.sent && h.ownWait(i-run-1, rate, false) < leastQueue:
+			return true
+		default:
+			run = 0
 		}
 	}
-	return spills == spillPackets
-}
-
-// othersWait is how much longer a packet has waited than ours explain, on a line of a rate.
-// Those from queuedFrom on count even if they were lost, since a policer may be behind the queue.
-func (e *Estimator) othersWait(index, queuedFrom int64, rate units.Rate) micros {
-	h, own := &e.history, micros(0)
-	last := h.at(index)
-	for i, bytes := index, 0; i >= h.oldest && last.sent-h.at(i).sent < windowSpan; i-- {
-		if index-i > mostAhead {
-			return 0
-		}
-		if packet := h.at(i); packet.fate != lost || i >= queuedFrom {
-			bytes += int(packet.bytes)
-			own = max(own, microsOf(rate.Time(bytes))-(last.sent-packet.sent))
-		}
-	}
-	return last.delay() - e.baseline.delay - own
+	return false
 }

@@ -1,4 +1,4 @@
-# A download starts as viewers join, on thin lines with shallow queues. It overflows them before it is recognised.
+# A download starts as viewers join, on thin lines with shallow queues that they never see empty.
 name: download-at-a-join
 seed: 1
 duration: 8s

@@ -1,0 +1,80 @@
+package congestion
+
+import "trunkline/internal/base/units"
+
+// A download makes delays zigzag as jitter does, above all in slow start. But it cannot get between packets that left together.
+// Such pairs cross a shared line evenly and at its whole rate, and a jittery one in clumps.
+const (
+	// The usual spacing is a mean over about manyPairs. A line that has become slower shows in the latest fewPairs.
+	manyPairs = 64
+	// Fewer than surePairs must be all the more even to refute jitter.
+	surePairs = 16
+	// Pairs that are faster than spacedRate may have been held up as one, which would hide jitter.
+	spacedRate = 50 * units.Mbps
+)
+
+// pace is a moving mean of the sizes of packets, and of the gaps before them.
+type pace struct{ bytes, gap int32 }
+
+func (p *pace) add(bytes uint16, gap micros, over int32) {
+	p.bytes += (int32(bytes) - p.bytes) / over
+	p.gap += (int32(gap) - p.gap) / over
+}
+
+func (p *pace) rate() units.Rate { return rateOf(int(p.bytes), int64(p.gap)) }
+
+// spacing follows the pairs.
+type spacing struct {
+	pairs         int32
+	usual, latest pace
+	widest        micros // by which a gap has lately exceeded the usual one
+	confirmed     int64  // the latest packet of a pair that was not much slower than usual
+}
+
+// add takes a packet that has arrived.
+func (s *spacing) add(h *history, index int64) {
+	before, packet := h.at(index-1), h.at(index)
+	if !paired(before, packet) {
+		return
+	}
+	gap := min(packet.arrival-before.arrival, longestPacket)
+	s.pairs = min(s.pairs+1, manyPairs)
+	s.usual.add(packet.bytes, gap, s.pairs)
+	s.latest.add(packet.bytes, gap, min(s.pairs, fewPairs))
+	own := micros(int64(s.usual.gap) * int64(packet.bytes) / int64(s.usual.bytes))
+	s.widest = max(gap-own, s.widest-s.widest/(4*manyPairs))
+	if gap <= 2*own {
+		s.confirmed = index
+	}
+}
+
+// lineRate is that of the whole line, whoever shares it, or zero if pairs do not show it.
+func (s *spacing) lineRate() units.Rate {
+	if s.pairs < fewPairs || s.usual.rate() >= spacedRate {
+		return 0
+	}
+	return min(s.usual.rate(), s.latest.rate())
+}
+
+// sway is the mean of the jitter that others' traffic cannot have caused.
+func (e *Estimator) sway() micros {
+	s := &e.spacing
+	if s.lineRate() != 0 && s.widest < leastWait*micros(min(s.pairs, surePairs))/surePairs {
+		return s.widest
+	}
+	return max(e.jitter.mean, min(s.widest, mostJitter))
+}
+
+// pairsFrom adds up the pairs from a packet on.
+func (h *history) pairsFrom(first int64) (pairs tally) {
+	for i := first + 1; i <= h.newest; i++ {
+		if before, packet := h.at(i-1), h.at(i); paired(before, packet) {
+			pairs.add(packet.bytes, packet.arrival-before.arrival)
+		}
+	}
+	return pairs
+}
+
+func paired(before, packet *record) bool {
+	return before.fate == arrived && packet.fate == arrived && before.sent == packet.sent && packet.bytes > smallPacket
+}

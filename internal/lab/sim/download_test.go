@@ -1,0 +1,35 @@
+package sim_test
+
+import (
+	"testing"
+
+	"trunkline/internal/lab/scenario"
+)
+
+// failures counts the seeds, from 1 on, on which a file under testdata breaks a promise.
+func failures(t *testing.T, name string, seeds uint64) (failed int) {
+	t.Helper()
+	s, err := scenario.Load("testdata/" + name + ".yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
+		if failure := runSeed(s).Failure(); failure != "" {
+			t.Logf("seed %d: %s", s.Seed, failure)
+			failed++
+		}
+	}
+	return failed
+}
+
+// Each seed has 8 or 24 lines with a download. Taking its zigzag for jitter failed a fifth of the first file's seeds, and most of the second's.
+func TestADownloadIsRecognisedBeforeBasePacketsOverflow(t *testing.T) {
+	for name, most := range map[string]int{"regressions/base_last/download-fills-a-shallow-queue": 1, "download-at-a-join": 5} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if failed := failures(t, name, 24); failed > most {
+				t.Errorf("%d of 24 seeds break a promise", failed)
+			}
+		})
+	}
+}
