@@ -71,6 +71,8 @@ type Message struct {
 	// Deflated stands in for a Join's Offer if the Hello has Deflates, and then for its Answer's SDP too (RFC 1951).
 	Deflated []byte `json:"deflated,omitempty"`
 	Deflates bool   `json:"deflates,omitempty"`
+	// StoodMs, in a Join, has how long each picture of the view has stood with no notice, so that the relay gives one in time.
+	StoodMs map[SourceID]uint32 `json:"stood_ms,omitempty"`
 	// UnaskedMs, in a Join, has by MID how long each offered layer has had no keyframe request. No earlier relay may be able to send one.
 	UnaskedMs map[string][]uint32 `json:"unasked_ms,omitempty"`
 	// LastResort says that no other relay would take the client, so a stranded one should.

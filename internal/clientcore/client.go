@@ -156,9 +156,7 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 	if h := c.home; h != nil && h.id == conn {
 		h.hear(now)
 		h.pinged = false
-		if c.config.Hooks.OwnStatus != nil {
-			c.noteStatuses(message, now)
-		}
+		c.noteStatuses(message, now)
 		c.handleHomeMessage(h, message, now)
 	} else if f := c.former; f != nil && f.id == conn {
 		c.handleFormerMessage(f, message, now)

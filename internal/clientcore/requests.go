@@ -97,6 +97,7 @@ func (c *Client) SetView(view protocol.View, now mono.Time) uint64 {
 		c.wishes.earlier = append(c.wishes.earlier, c.wishes.view)
 	}
 	c.wishes.view, c.wishes.restateAt = &view, 0
+	c.stalls.follow(&view, now)
 	c.sendView(now)
 	return view.Version
 }

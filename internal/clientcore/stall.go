@@ -41,6 +41,7 @@ func (s *stalls) note(message *protocol.Message, view *protocol.View, now mono.T
 	switch message.Type {
 	case protocol.Floor:
 		s.floor = message.Source
+		s.follow(view, now)
 	case protocol.Sources:
 		s.screens = slices.DeleteFunc(s.screens, func(id protocol.SourceID) bool { return slices.Contains(message.Gone, id) })
 		for _, source := range message.Sources {
@@ -49,6 +50,7 @@ func (s *stalls) note(message *protocol.Message, view *protocol.View, now mono.T
 			}
 		}
 	case protocol.Answer:
+		s.follow(view, now)
 		for i := range s.waits {
 			if w := &s.waits[i]; w.told != nil {
 				w.told, w.lapsedAt = nil, now
@@ -136,8 +138,26 @@ func (c *Client) noteStatuses(message *protocol.Message, now mono.Time) {
 		return
 	}
 	for ; len(s.others) > 0 && !c.ended; s.others = s.others[1:] {
-		c.config.Hooks.OwnStatus(&protocol.Message{Type: protocol.Status, Source: s.others[0], Detail: ownDetail})
+		if tell := c.config.Hooks.OwnStatus; tell != nil {
+			tell(&protocol.Message{Type: protocol.Status, Source: s.others[0], Detail: ownDetail})
+		}
 	}
+}
+
+// stoodMs is for a Join. The next relay would otherwise count each wait from then.
+func (c *Client) stoodMs(now mono.Time) map[protocol.SourceID]uint32 {
+	if !c.established {
+		return nil
+	}
+	c.stalls.follow(c.wishes.view, now)
+	all := map[protocol.SourceID]uint32{}
+	for _, w := range c.stalls.waits[:min(len(c.stalls.waits), c.config.Slots)] {
+		w.since = max(w.since, c.playout.PlayedAt(w.Source))
+		if stood := now.Sub(w.since); stood >= stallCheck && !w.explained() {
+			all[w.Source] = uint32(min(stood, time.Minute).Milliseconds())
+		}
+	}
+	return all
 }
 
 func (c *Client) watchesStalls() bool {

@@ -69,3 +69,17 @@ func TestALoweredScreenMayBeStill(t *testing.T) {
 		}
 	}
 }
+
+func TestAResumeSaysHowLongEachPictureHasStoodWithNoNotice(t *testing.T) {
+	simulate(t, twoRegions, Config{Slots: 2}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.client.SetView(protocol.View{Tiles: []protocol.Tile{{Source: 1}, {Source: 2}}}, w.now)
+		w.tellHome(protocol.Message{Type: protocol.Status, Source: 1, Reason: protocol.SourceUnreachable})
+		w.run(time.Second)
+		w.crash("east-1")
+		w.wantHome(soon, "east")
+		if stood := w.take(protocol.Join)[1].StoodMs; len(stood) != 1 || stood[2]/500 != 2 {
+			t.Errorf("it said %v", stood)
+		}
+	})
+}

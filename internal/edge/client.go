@@ -58,6 +58,7 @@ type Client struct {
 	listOwed  bool // it has not had the full list of sources yet
 	pins      []pinRequest
 	omitted   omitted
+	stood     []stoodPicture // the first that is due comes first
 	gone      bool
 	err       error
 }
@@ -98,6 +99,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	if c.arrivedAt != 0 {
 		c.takeMarks(now, session.Marks)
 	}
+	c.takeStood(now, session.StoodMs)
 	c.listen(&session)
 	return c
 }

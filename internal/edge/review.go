@@ -119,6 +119,7 @@ func (c *Client) review(now mono.Time) {
 			c.reviewAt = min(c.reviewAt, s.frozenAt())
 		}
 	}
+	c.tellStood(now)
 	c.noteTroubles(now)
 	c.wantOfFloor(floorLayers)
 	c.history.expire(now)

@@ -9,7 +9,6 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
@@ -44,13 +43,10 @@ func TestLagCostsTimeButNoRightAnswer(t *testing.T) {
 	sweep(t, "lag", func(uint64, *sim.Result) {})
 }
 
-// Any change reshuffles which of these seeds show it.
 func TestAPictureThatStoodBeforeAMoveHasANoticeInTime(t *testing.T) {
-	known.Bug(t, "bug-moved-behind-a-lagging-trunk", "and no notice", func(t *testing.T) {
-		for _, seed := range []uint64{64, 129, 277, 307, 344, 351} {
-			if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
-				t.Errorf("seed %d: %v", seed, tally.Examples)
-			}
+	for _, seed := range []uint64{64, 129, 277, 307, 344, 351} {
+		if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
+			t.Errorf("seed %d: %v", seed, tally.Examples)
 		}
-	})
+	}
 }

@@ -70,6 +70,7 @@ func (c *Conn) join(r request) *refusal {
 	s.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
 		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
+		StoodMs:   m.StoodMs,
 		Notify:    later(n, func(notice *edge.Notice) { c.socket.Send(&notice.Message, notice.JSON) }),
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },
@@ -125,6 +126,9 @@ func (s *clientSession) checkJoin(m *protocol.Message, agreed *rtc.Session) *ref
 	}
 	if len(m.Gone) > protocol.MaxGone {
 		return badRequest("more than %d sources in gone", protocol.MaxGone)
+	}
+	if len(m.StoodMs) > limit {
+		return badRequest("more than %d sources in stood_ms", limit)
 	}
 	if len(m.Marks) > maxMarks {
 		return badRequest("more than %d marks", maxMarks)

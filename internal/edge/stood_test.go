@@ -1,0 +1,54 @@
+package edge
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/netem"
+	"trunkline/protocol"
+)
+
+func (w *world) addStood(stoodMs uint32) *viewer {
+	session := viewerSession(1)
+	session.Resumed, session.StoodMs = true, map[protocol.SourceID]uint32{1: stoodMs}
+	return w.addViewer(session, netem.Shape{})
+}
+
+func (v *viewer) wasToldOfAStall() bool {
+	return slices.ContainsFunc(v.notices, func(m protocol.Message) bool { return m.Source == 1 && m.Reason == protocol.SourceStalled })
+}
+
+func TestAPictureThatStoodBeforeAMoveHasItsNoticeWhenThatWasDue(t *testing.T) {
+	for _, viewKnown := range []bool{true, false} {
+		w := newWorldOfSilentHomes(t)
+		v := w.addStood(1600)
+		if viewKnown {
+			v.watch(1)
+		}
+		if w.run(150 * ms); v.wasToldOfAStall() {
+			t.Errorf("view known %t: it is told early", viewKnown)
+		}
+		if w.run(150 * ms); !v.wasToldOfAStall() {
+			t.Errorf("view known %t: it is not told", viewKnown)
+		}
+		v.watch(1)
+		w.homesSilent = false
+		w.answerQuestions()
+		w.run(2 * time.Second)
+		v.expect(1, protocol.High, "")
+	}
+}
+
+func TestAPictureThatPlaysAgainInTimeHasNoNotice(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.run(gatherFor)
+	v := w.addStood(300)
+	v.watch(1)
+	w.run(time.Second)
+	v.notices = nil
+	if w.run(2 * time.Second); v.wasToldOfAStall() {
+		t.Error("it is told of a picture that plays")
+	}
+}
