@@ -39,7 +39,7 @@ func lateness(now, asked mono.Time) time.Duration {
 }
 
 // takeFloor keeps the date of a claim that is late or only restated, so it loses to a later one, known here or not.
-// A late one still beats one that was heard of, or asked for, here before it.
+// It still beats one that is known to be earlier, whatever the clocks say.
 func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 	e := n.ownEntry(r.Source)
 	if e == nil {
@@ -50,7 +50,7 @@ func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 		ago = r.Ago + now.Sub(asked)
 	}
 	dated, before := now.Add(-ago), m.claim
-	follows := r.Ago == 0 && (asked > m.claimHeardAt || m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked)
+	follows := dated > m.claimedBy || r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
 	if ago > 0 && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
 		return
 	}
@@ -64,8 +64,10 @@ func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
 	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
 		claim := e.listing
-		claim.floorAt = n.Mesh.Version(dated, e.meeting.claim.at)
-		n.originate(now, e.meeting, e.key, claim)
+		claim.floorAt = n.claimVersion(e.meeting, dated)
+		if n.originate(now, e.meeting, e.key, claim) != nil {
+			e.meeting.claimedBy = dated
+		}
 	}
 }
 
@@ -74,7 +76,7 @@ func (n *Node) judgeFloor(now mono.Time, m *meeting, e *entry) {
 	floor := m.floor
 	if claim := (choice{e.floorAt, e.ID}); claim.at != 0 && !m.claim.after(claim) {
 		if claim != m.claim {
-			m.claimHeardAt = now
+			m.claimedBy = now
 		}
 		m.claim, floor = claim, e.ID
 	}
@@ -108,7 +110,7 @@ func (n *Node) vacatedElsewhere(m *meeting) bool {
 func (n *Node) adoptVacated(now mono.Time, m *meeting, claim choice) {
 	speaker := m.entries.Get(entryKey{id: uint32(m.floor)})
 	if claim.after(m.claim) || claim == m.claim && speaker != nil && speaker.floorAt != claim.at {
-		m.claim = claim
+		m.claim, m.claimedBy = claim, now
 		n.moveFloor(now, m, 0)
 	}
 }

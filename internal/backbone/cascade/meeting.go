@@ -36,7 +36,7 @@ type meeting struct {
 	heads   headCount
 	countAt mono.Time // of this relay's last report
 
-	claimHeardAt mono.Time
+	claimedBy mono.Time // when claim had been made, at the latest
 
 	lapsed   bool // the pinned source has expired here; see lapsePin
 	lodged   lodging

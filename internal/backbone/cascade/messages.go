@@ -72,11 +72,12 @@ const (
 	listingEncoder
 	listingYields
 	listingAbsent
-	listingRate  // one tag for each layer
-	listingVoice = listingRate + protocol.LayerCount
-	listingTurns = listingVoice + 1
-	listingAhead = listingTurns + 1
-	listingSince = listingAhead + 1
+	listingRate       // one tag for each layer
+	listingVoice      = listingRate + protocol.LayerCount
+	listingTurns      = listingVoice + 1
+	listingAhead      = listingTurns + 1
+	listingSince      = listingAhead + 1
+	listingClaimAgeMs = listingSince + 1
 )
 
 const (

@@ -125,7 +125,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
-		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since)
+		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now))
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -133,7 +133,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 }
 
 // readListing fills in what only a source's entry has.
-func (e *entry) readListing(now mono.Time, meeting string, listing []byte) bool {
+func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (claimAgeMs uint32, ok bool) {
 	f, ok := tagged.Parse(listing)
 	e.Source = feed.Source{
 		Meeting: meeting, ID: protocol.SourceID(f.Uint32(listingID)), Incarnation: uint32(f.Uint(listingIncarnation)),
@@ -147,7 +147,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) bool 
 	for layer := range e.Rates {
 		e.Rates[layer] = units.Rate(uint32(f.Uint(listingRate + tagged.Tag(layer))))
 	}
-	return ok
+	return uint32(f.Uint(listingClaimAgeMs)), ok
 }
 
 func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
@@ -160,8 +160,9 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	fresh.clients, fresh.pin = int(uint32(f.Uint(entryClients))), choice{f.Uint(entryPinAt), protocol.SourceID(f.Uint32(entryPinSource))}
 	fresh.vacated, fresh.lapsed = choice{f.Uint(entryVacatedAt), protocol.SourceID(f.Uint32(entryVacatedSource))}, f.Bool(entryLapsed)
 	known := f.Uint(entryKindOf) <= uint64(pinEntry)
+	var claimAgeMs uint32
 	if known && fresh.key.kind == sourceEntry {
-		known = fresh.readListing(now, name, f.Bytes(entrySource))
+		claimAgeMs, known = fresh.readListing(now, name, f.Bytes(entrySource))
 	}
 	// An entry of this relay's own can only be from before it restarted.
 	if !known || fresh.home == nil || fresh.home == n.Mesh.Self() {
@@ -181,7 +182,9 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	}
 	fresh.meeting = n.meeting(name)
 	n.find(fresh.meeting, 1<<fresh.home.Region)
+	claim := fresh.meeting.claim
 	n.update(now, &fresh)
+	n.noteClaimAge(now, &fresh, claimAgeMs, claim)
 	n.adoptVacated(now, fresh.meeting, fresh.vacated)
 	n.adoptPin(now, fresh.meeting, fresh.pin)
 }
