@@ -51,6 +51,7 @@ type Config struct {
 // Book holds a relay's open records. Any goroutine may call its methods.
 type Book struct {
 	config   Config
+	wall     func() time.Time
 	exchange *inquiry.Exchange
 	wake     chan struct{}
 	stop     func()
@@ -64,7 +65,7 @@ type Book struct {
 
 // Start runs a Book until Close.
 func Start(config Config) *Book {
-	b := &Book{config: config, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
+	b := &Book{config: config, wall: time.Now, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
 	b.written = b.takeWritten()
 	b.exchange = inquiry.New(config.Send, b.answer)
 	ctx, stop := context.WithCancel(context.Background())
@@ -83,6 +84,8 @@ func Start(config Config) *Book {
 	})
 	return b
 }
+
+func (b *Book) now() time.Time { return b.wall().UTC().Truncate(time.Millisecond) }
 
 // HandleDatagram takes what another relay's Book sent. It does not block.
 func (b *Book) HandleDatagram(from cluster.RelayID, payload []byte) { b.exchange.Handle(from, payload) }
@@ -110,7 +113,7 @@ func (b *Book) expectsClaims() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for v := range b.watched {
-		if v.dueAt.Sub(v.closedAt) > claimPatience && time.Since(v.closedAt) < claimPatience {
+		if v.dueAt.Sub(v.closedAt) > claimPatience && v.now().Sub(v.closedAt) < claimPatience {
 			return true
 		}
 	}
@@ -137,9 +140,10 @@ func (b *Book) forget(v *visit) {
 
 // tend makes the claims and writes the records that are due. It returns those.
 func (b *Book) tend(ctx context.Context, last bool) (due []Record) {
-	claims, at := map[cluster.RelayID][]*visit{}, now()
+	claims := map[cluster.RelayID][]*visit{}
 	b.mu.Lock()
 	for v := range b.watched {
+		at := v.now()
 		lacks := v.Previous != 0 && !v.connectedAt.IsZero() && at.Sub(v.connectedAt) < b.config.ResumeSpan && !v.refused && !v.given
 		over := v.closed && (last || !at.Before(v.dueAt) && (!lacks || v.asked))
 		switch {
@@ -195,9 +199,9 @@ func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit
 	}
 	var parts [][]part
 	var taken []*visit
-	sent := now()
+	sent := time.Now()
 	text, err := ask(false)
-	received := now()
+	received := time.Now()
 	answered := err == nil && json.Unmarshal(text, &parts) == nil && len(parts) == len(visits)
 	b.mu.Lock()
 	for i, v := range visits {
@@ -206,7 +210,7 @@ func (b *Book) claim(ctx context.Context, relay cluster.RelayID, visits []*visit
 			taken = append(taken, v)
 			v.refused = len(parts[i]) == 0 // it has restarted, or has written its part
 			for _, earlier := range slices.Backward(parts[i]) {
-				v.follow(&earlier, earlier.skew(sent, received))
+				v.follow(&earlier, earlier.skew(v.dateOf(sent), v.dateOf(received)))
 			}
 		}
 		b.watch(v)
@@ -237,7 +241,7 @@ func (b *Book) answer(_ context.Context, _ cluster.RelayID, question []byte) []b
 		if id := fmt.Sprintf("%x", session); confirmed {
 			delete(b.written, id)
 		} else if left, known := b.written[id]; known {
-			found = slices.Insert(found, 0, part{Record: Record{Joined: left, Left: left}, GivenAt: now(), Written: true})
+			found = slices.Insert(found, 0, part{Record: Record{Joined: left, Left: left}, GivenAt: b.now(), Written: true})
 		}
 		parts = append(parts, found)
 	}

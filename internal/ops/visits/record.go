@@ -111,6 +111,22 @@ func (r *Record) prepend(earlier *Record) {
 	r.trimStays()
 }
 
+// shift moves all dates, as to another clock.
+func (r *Record) shift(by time.Duration) {
+	dates := []*time.Time{&r.Joined, &r.Left}
+	for i := range r.Stays {
+		dates = append(dates, &r.Stays[i].From, &r.Stays[i].To)
+	}
+	for i := range r.Spells {
+		dates = append(dates, &r.Spells[i].From, &r.Spells[i].To)
+	}
+	for _, date := range dates {
+		if !date.IsZero() {
+			*date = date.Add(by)
+		}
+	}
+}
+
 // endAt takes out what was noted after the client had gone from its last stay.
 func (r *Record) endAt(end time.Time) {
 	last := &r.Stays[len(r.Stays)-1]

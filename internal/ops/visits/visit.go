@@ -19,6 +19,7 @@ type visit struct {
 	part
 
 	stay        Stay
+	openedAt    time.Time // only its monotonic reading counts
 	connectedAt time.Time
 	open        map[inspect.Symptom]Spell
 	notedAt     time.Time
@@ -52,10 +53,15 @@ func (p *part) skew(sent, received time.Time) time.Duration {
 	return min(0, p.GivenAt.Sub(sent)) + max(0, p.GivenAt.Sub(received))
 }
 
-func now() time.Time { return time.Now().UTC().Truncate(time.Millisecond) }
+// dateOf counts on from the visit's one reading of the wall clock, so setting that clock changes no duration.
+func (v *visit) dateOf(at time.Time) time.Time {
+	return v.stay.From.Add(at.Sub(v.openedAt)).Truncate(time.Millisecond)
+}
+
+func (v *visit) now() time.Time { return v.dateOf(time.Now()) }
 
 func newVisit(b *Book, a inspect.Arrival) *visit {
-	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: now()}}
+	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: b.now()}, openedAt: time.Now()}
 	v.part = part{Record: Record{
 		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
 		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},
@@ -67,7 +73,7 @@ func newVisit(b *Book, a inspect.Arrival) *visit {
 func (v *visit) Connected() {
 	v.book.mu.Lock()
 	defer v.book.mu.Unlock()
-	v.connectedAt = now()
+	v.connectedAt = v.now()
 	if v.Previous != 0 {
 		v.book.watch(v)
 	}
@@ -78,7 +84,7 @@ func (v *visit) Troubled(troubles []inspect.Trouble) {
 	v.book.mu.Lock()
 	defer v.book.mu.Unlock()
 	if !v.closed {
-		v.note(now(), troubles)
+		v.note(v.now(), troubles)
 	}
 }
 
@@ -139,7 +145,7 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 		return
 	}
 	if v.idle() && (why == protocol.Removed || why == protocol.MeetingEnded) {
-		v.connectedAt = now() // the visit ends here, though its media never came
+		v.connectedAt = v.now() // the visit ends here, though its media never came
 	}
 	switch {
 	case why == protocol.Superseded:
@@ -157,7 +163,7 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 }
 
 func (v *visit) close(why protocol.Reason) {
-	at, unheardFrom := now(), v.unheardFrom
+	at, unheardFrom := v.now(), v.unheardFrom
 	v.note(at, nil)
 	v.closed, v.closedAt, v.dueAt, v.Left, v.stay.To, v.stay.End = true, at, at, at, at, why
 	if !v.idle() {
@@ -178,15 +184,16 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 	if len(earlier.Stays) == 0 && !earlier.Written {
 		return
 	}
-	arrived := v.connectedAt.Add(skew)
+	earlier.shift(-skew)
 	if len(earlier.Stays) > 0 {
-		earlier.endAt(arrived) // a relay that was paused notices late
+		earlier.endAt(v.connectedAt) // a relay that was paused notices late
+		v.Joined = earlier.Joined
 		v.prepend(&earlier.Record)
 	}
 	if earlier.Written {
 		v.Written, v.Joined = true, earlier.Joined
 	}
-	if gap := arrived.Sub(earlier.Left); gap > 0 && !v.followed {
+	if gap := v.connectedAt.Sub(earlier.Left); gap > 0 && !v.followed {
 		v.Frozen = round(v.Frozen + gap.Seconds())
 		v.addSpells(Spell{Kind: "freeze", Of: "stage", Reason: inspect.Reconnecting, From: v.connectedAt.Add(-gap), To: v.connectedAt, Count: 1, Seconds: gap.Seconds()})
 	}
@@ -201,7 +208,7 @@ func (v *visit) give() part {
 	}
 	v.given, v.dueAt = true, v.closedAt.Add(v.book.config.ResumeSpan)
 	given := v.part
-	given.GivenAt = now()
+	given.GivenAt = v.now()
 	given.Stays, given.Spells = slices.Clone(v.Stays), slices.Clone(v.Spells)
 	return given
 }
