@@ -48,6 +48,7 @@ type clientSession struct {
 	// mayHaveSent says that sources of an earlier connection may still be listed.
 	mayHaveSent bool
 	resuming    bool
+	mediaUp     bool
 	leaving     bool
 	// A client that asked to linger is superseded, and not closed, when its session resumes elsewhere during a drain, or as asked.
 	linger, superseded bool
@@ -112,6 +113,7 @@ func (s *clientSession) await(pending pendingAck) {
 
 // write saves the present state, and tells some requests how that went. If the session turns out to hold a newer view, it tries again with that.
 func (s *clientSession) write(acks []pendingAck) {
+	s.noteSending()
 	version := s.state.View.Version
 	s.record.Write(s.state, later(s.node, func(err error) {
 		if errors.Is(err, session.ErrSuperseded) && version < s.state.View.Version && !s.conn.closed && !s.leaving {
@@ -138,6 +140,9 @@ func (s *clientSession) confirmed(held session.State) {
 
 // adopt starts media from a state that the session held, which a majority may not have confirmed yet.
 func (s *clientSession) adopt(held session.State) {
+	if s.isReused(held) && !s.leaving {
+		s.conn.close(refusedReused)
+	}
 	if s.conn.closed {
 		return
 	}
@@ -178,12 +183,14 @@ func (s *clientSession) resumed(held session.State, err error) {
 			s.settle(ack.Message, err)
 		}
 	}
-	if err == nil && !s.conn.closed {
+	if err == nil {
 		s.whole = true
 		s.adopt(held)
+	}
+	if err == nil && !s.conn.closed {
 		s.endEarlier()
 		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
-		if !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) || s.state.Hand != held.Hand {
+		if s.noteSending() || !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) || s.state.Hand != held.Hand {
 			if !s.leaving { // else the leave's outcome is theirs too
 				s.record.Write(s.state, later(s.node, settle))
 			}
@@ -224,6 +231,9 @@ func (s *clientSession) sweep() mono.Time {
 // connected is told when media is up, which shows that the client has had its answer.
 func (s *clientSession) connected() {
 	s.record.InUse()
+	if s.mediaUp = true; !s.resuming && !s.conn.closed && !s.superseded && !s.leaving && s.noteSending() {
+		s.write(nil)
+	}
 	if !s.conn.closed && !s.superseded && s.knowsPublications() {
 		s.endEarlier()
 	}

@@ -15,6 +15,8 @@ type State struct {
 	View         protocol.View
 	Publications []protocol.Publication
 	Hand         Hand
+	// SentIn is the incarnation of the resumed connection that has sent media, or zero.
+	SentIn uint32
 }
 
 // Hand is a place in the queue of raised hands.
@@ -24,15 +26,8 @@ type Hand struct {
 	Changes uint64 // tells the later of a saved hand and a token's
 }
 
-// appendTo must write a message's last fields.
 func (h Hand) appendTo(w pack.Writer) pack.Writer {
-	if h != (Hand{}) {
-		w = w.Uint(h.At).Bool(h.OnStage)
-	}
-	if h.Changes != 0 {
-		w = w.Uint(h.Changes)
-	}
-	return w
+	return w.Uint(h.At).Bool(h.OnStage).Uint(h.Changes)
 }
 
 func readHand(r *pack.Reader) (h Hand) {
@@ -59,7 +54,10 @@ func (s *State) Value() quorum.Value {
 	for _, p := range s.Publications {
 		w = w.Text(p.MID).Text(string(p.Kind)).Uint32(uint32(p.Source)).Uint(uint64(p.Incarnation))
 	}
-	return quorum.Value{Rank: s.View.Version, Data: s.Hand.appendTo(w)}
+	if s.Hand != (Hand{}) || s.SentIn != 0 {
+		w = s.Hand.appendTo(w).Uint(uint64(s.SentIn))
+	}
+	return quorum.Value{Rank: s.View.Version, Data: w}
 }
 
 // StateOf ignores trailing bytes, so that a later version can add fields.
@@ -80,7 +78,9 @@ func StateOf(value quorum.Value) (State, error) {
 			Incarnation: uint32(r.UintUpTo(math.MaxUint32)),
 		})
 	}
-	s.Hand = readHand(&r)
+	if s.Hand = readHand(&r); r.More() {
+		s.SentIn = uint32(r.UintUpTo(math.MaxUint32))
+	}
 	if !r.OK() {
 		return State{}, fmt.Errorf("saved session: %w", r.Err())
 	}

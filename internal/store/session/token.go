@@ -80,7 +80,10 @@ func (keys tokenKeys) sign(c *claims) string {
 		body = body.Uint32(uint32(c.relay)).Uint(c.began)
 	}
 	if held {
-		body = c.hand.appendTo(body.Fixed(c.holder[:]))
+		body = body.Fixed(c.holder[:])
+	}
+	if c.hand != (Hand{}) {
+		body = c.hand.appendTo(body)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
