@@ -34,7 +34,8 @@ func (n *Node) noteClaimAge(now mono.Time, fresh *entry, ageMs uint32, displaced
 	}
 	m.claimedBy = min(m.claimedBy, now.Add(-time.Duration(ageMs)*time.Millisecond))
 	if own, rival := m.ownClaim, m.claim; displaced == own.choice && displaced != rival && m.claimedBy < own.asked {
-		if n.claimFloor(now, own.asked, media.KeyOf(m.name, own.source)); m.claim != rival {
+		n.claimFloor(now, own.asked, media.KeyOf(m.name, own.source))
+		if m.claim != rival {
 			m.ownClaim.choice = m.claim
 		}
 	}

@@ -40,6 +40,7 @@ func (s *clientSession) handle(r request) *refusal {
 		}
 		s.publish(m.Publish)
 		s.save(&protocol.Message{Type: protocol.Ack, ID: m.ID, Publish: s.identify(m.Publish)}, r.due, nil)
+		s.saveSending()
 	case protocol.TakeFloor:
 		return s.takeFloor(r)
 	case protocol.PinFloor, protocol.UnpinFloor:

@@ -15,11 +15,11 @@ func (s *clientSession) isReused(held session.State) bool {
 	return held.SentIn == s.record.Incarnation() && s.state.SentIn == 0
 }
 
-// noteSending reports whether the state has changed. It waits for what a majority held, which it would otherwise hide.
-func (s *clientSession) noteSending() bool {
-	if s.state.SentIn != 0 || !s.mediaUp || !s.whole || len(s.state.Publications) == 0 || s.record.Incarnation() == 1 {
-		return false
+// saveSending waits for what a majority held, which it would otherwise hide. It is a write of its own, since a resume that changes nothing needs none to be acknowledged.
+func (s *clientSession) saveSending() {
+	sends := s.mediaUp && len(s.state.Publications) > 0 && !s.conn.closed && !s.superseded && !s.leaving
+	if sends && s.state.SentIn == 0 && s.whole && !s.resuming && s.record.Incarnation() > 1 {
+		s.state.SentIn = s.record.Incarnation()
+		s.write(nil)
 	}
-	s.state.SentIn = s.record.Incarnation()
-	return true
 }

@@ -113,7 +113,6 @@ func (s *clientSession) await(pending pendingAck) {
 
 // write saves the present state, and tells some requests how that went. If the session turns out to hold a newer view, it tries again with that.
 func (s *clientSession) write(acks []pendingAck) {
-	s.noteSending()
 	version := s.state.View.Version
 	s.record.Write(s.state, later(s.node, func(err error) {
 		if errors.Is(err, session.ErrSuperseded) && version < s.state.View.Version && !s.conn.closed && !s.leaving {
@@ -136,6 +135,7 @@ func (s *clientSession) confirmed(held session.State) {
 	if !s.resuming && !s.conn.closed && !s.leaving {
 		s.write(slices.Clone(s.waiting))
 	}
+	s.saveSending()
 }
 
 // adopt starts media from a state that the session held, which a majority may not have confirmed yet.
@@ -175,6 +175,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 	if errors.Is(err, session.ErrEnded) || errors.Is(err, session.ErrSuperseded) {
 		s.fenced(err)
 	}
+	defer s.saveSending()
 	s.resuming = false
 	s.node.sweepBy(s.restateAt)
 	waiting := slices.Clone(s.waiting)
@@ -190,7 +191,7 @@ func (s *clientSession) resumed(held session.State, err error) {
 	if err == nil && !s.conn.closed {
 		s.endEarlier()
 		s.joinAck.View, s.joinAck.Publish = &held.View, s.identify(s.state.Publications)
-		if s.noteSending() || !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) || s.state.Hand != held.Hand {
+		if !sameView(&s.state.View, &held.View) || !slices.Equal(s.state.Publications, held.Publications) || s.state.Hand != held.Hand {
 			if !s.leaving { // else the leave's outcome is theirs too
 				s.record.Write(s.state, later(s.node, settle))
 			}
@@ -231,9 +232,8 @@ func (s *clientSession) sweep() mono.Time {
 // connected is told when media is up, which shows that the client has had its answer.
 func (s *clientSession) connected() {
 	s.record.InUse()
-	if s.mediaUp = true; !s.resuming && !s.conn.closed && !s.superseded && !s.leaving && s.noteSending() {
-		s.write(nil)
-	}
+	s.mediaUp = true
+	s.saveSending()
 	if !s.conn.closed && !s.superseded && s.knowsPublications() {
 		s.endEarlier()
 	}

@@ -78,7 +78,8 @@ func StateOf(value quorum.Value) (State, error) {
 			Incarnation: uint32(r.UintUpTo(math.MaxUint32)),
 		})
 	}
-	if s.Hand = readHand(&r); r.More() {
+	s.Hand = readHand(&r)
+	if r.More() {
 		s.SentIn = uint32(r.UintUpTo(math.MaxUint32))
 	}
 	if !r.OK() {
