@@ -11,6 +11,8 @@
 **Ruled out.** Doing that whenever two resumes have one token: most are a failover's abandoned tries, which sent nothing.
 And going by the directory: a relay that is new to the meeting may publish before it has the old entry.
 
+**What failed.** Saving it with the resume. In a pair with one relay down, that refused resumes which had needed no write (plain seeds 27, 29 and 166).
+
 **Limit.** It rests on the session's cell, so with no majority it waits for one.
 
 **Test.** `TestASenderThatResumesTwiceWithOneTokenIsSeenInANewIncarnation`.
