@@ -18,10 +18,11 @@ func (r *Relay) startAdmin(c *config.Cluster, name string) {
 	})
 	r.admin.Store(service)
 	if c.Webhook != nil {
+		self, _ := c.Relay(name)
 		r.webhooks.Store(webhook.Start(webhook.Config{
 			Target: *c.Webhook, Layout: func() *cluster.Layout { return r.cluster.Load().Layout }, Self: cluster.IDOf(name),
 			Reachable: b.Reachable, Meetings: service.Meetings, ForgetMeetings: service.ForgetMeetings, Nudge: service.Nudge,
-			Send: r.sender(webhookChannel), Log: r.log,
+			Dir: self.DataDir, Send: r.sender(webhookChannel), Log: r.log,
 		}))
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -25,6 +27,7 @@ import (
 // world runs a Reporter for each of east-1 to east-3 and west-1 to west-4, and their receiver, on virtual time.
 type world struct {
 	layout cluster.Layout
+	dir    string
 
 	mu        sync.Mutex
 	reporters map[cluster.RelayID]*Reporter
@@ -41,7 +44,7 @@ func inWorld(t *testing.T, play func(*testing.T, *world)) { inWorldOf(t, 3, 4, p
 
 func inWorldOf(t *testing.T, east, west int, play func(*testing.T, *world)) {
 	synctest.Test(t, func(t *testing.T) {
-		w := &world{reporters: map[cluster.RelayID]*Reporter{}, homes: map[string]string{}}
+		w := &world{dir: t.TempDir(), reporters: map[cluster.RelayID]*Reporter{}, homes: map[string]string{}}
 		for i, name := range []string{"east", "west"} {
 			w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: name})
 			for n := range []int{east, west}[i] {
@@ -60,12 +63,19 @@ func inWorldOf(t *testing.T, east, west int, play func(*testing.T, *world)) {
 	})
 }
 
+// restart loses the relay's disk.
 func (w *world) restart(self cluster.Relay) {
 	if old := w.reporter(self.ID); old != nil {
 		old.Close()
 	}
+	_ = os.RemoveAll(filepath.Join(w.dir, self.Name))
+	w.start(self)
+}
+
+func (w *world) start(self cluster.Relay) {
 	r := Start(Config{
 		Target: config.WebhookTarget{URL: "http://app.test/hook"}, Layout: func() *cluster.Layout { return &w.layout }, Self: self.ID,
+		Dir:       filepath.Join(w.dir, self.Name),
 		Reachable: func() []cluster.Relay { return w.reachable(self) },
 		Meetings:  func(context.Context) ([]*admin.Meeting, admin.Coverage) { return w.look(self) },
 		Send: func(to cluster.RelayID, payload []byte) {

@@ -108,7 +108,7 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 
 // awaitsBook reports whether relays that are out of reach may yet bring a newer book. The caller holds the lock.
 func (r *Reporter) awaitsBook(voters int) bool {
-	// Books are only in memory, so a majority that has restarted knows of none.
+	// A majority that has lost its disks knows of no book.
 	if r.book.Version > 0 || 1+voters == len(r.config.Layout().Relays()) {
 		return false
 	}
@@ -141,6 +141,7 @@ func (r *Reporter) copyBook(ctx context.Context) {
 	if o == nil {
 		return
 	}
+	r.save()
 	asked := o.toAsk(own.Version)
 	answered, versions := r.poll(ctx, asked, offer{edition: own, votes: votes{Promised: o.ballot}, Copy: true})
 	r.during(o, func() {

@@ -95,14 +95,21 @@ func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []
 		case <-time.After(fetchWait):
 		}
 	}
+	saved := r.edition().Version
+	if theirs.Copy {
+		r.save()
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hear(theirs.votes)
 	if theirs.Promised != 0 && theirs.Promised == r.votes.Promised {
 		r.heard = reporterHeard{from, theirs.First, time.Now()}
 	}
-	declines := r.office == nil && !r.first
-	text, _ := json.Marshal(reply{receipt{r.book.Version, r.book.updateFor(theirs.edition)}, r.votes, declines}) // it is plain data
+	mine := receipt{r.book.Version, r.book.updateFor(theirs.edition)}
+	if theirs.Copy && mine.Update == nil {
+		mine.Version = saved // a fetch may have ended since
+	}
+	text, _ := json.Marshal(reply{mine, r.votes, r.office == nil && !r.first}) // it is plain data
 	return text
 }
 

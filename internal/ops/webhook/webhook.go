@@ -3,7 +3,7 @@
 // Only the whole cluster knows whether a meeting has ended, so one relay reports: the first of the
 // cluster file that can be reached, once a majority has put it in office. The others tell it when
 // their meetings change, and once a second it compares what they have with its book. An event is
-// sent only when all relays of that majority, its deputies, have a copy of the book. So whichever
+// sent only when all relays of that majority, its deputies, have saved the book. So whichever
 // reports next sends it again with the same id.
 package webhook
 
@@ -34,6 +34,7 @@ type Config struct {
 	Target config.WebhookTarget
 	Layout func() *cluster.Layout
 	Self   cluster.RelayID
+	Dir    string // this relay's data directory
 	// Reachable lists the relays that have a path from here, this one included, in the order of the layout.
 	Reachable func() []cluster.Relay
 	// These are an admin.Service's.
@@ -50,6 +51,7 @@ type Reporter struct {
 	config   Config
 	exchange *inquiry.Exchange
 	courier  courier
+	disk     disk
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	fetches  singleflight.Group
@@ -69,6 +71,7 @@ type Reporter struct {
 // Start runs a Reporter until Close.
 func Start(config Config) *Reporter {
 	r := &Reporter{config: config, courier: newCourier(config.Target), book: &book{edition: edition{Last: rand.Text()}, Meetings: map[string]*meeting{}}}
+	r.disk.open(config.Dir, r.book, config.Log)
 	r.heard.at, r.first = time.Now(), true // so it declines nothing until it has looked
 	r.exchange = inquiry.New(config.Send, r.answer)
 	ctx, stop := context.WithCancel(context.Background())
@@ -87,6 +90,7 @@ func (r *Reporter) HandleDatagram(from cluster.RelayID, payload []byte) {
 func (r *Reporter) Close() {
 	r.stop()
 	r.running.Wait()
+	r.disk.close()
 	r.courier.client.CloseIdleConnections()
 }
 
