@@ -18,4 +18,13 @@ Its last write may have been on the removed relay and the restarted one alone, a
 **What failed.** Letting the restarted relay count once it had merged with all that stay in the file. That mended every session in the outside check.
 But after a rollback it served an older view, which is worse than a refusal, so it was undone. `TestARemovalAndARollbackServeNoOlderView` guards against that.
 
-**Left to try.** The two that stay could merge as soon as the third leaves the file. Each would then have every write, and could vouch for the other alone. That needs a new message, and does not help if the restart comes first.
+**Why no full fix is possible.** If the restart follows the removal before the two that stay have merged, they hold just what they would if the last write, or a leave, had been on the removed relay and a disk that was then rolled back.
+Any answer could be an older view, and no wait brings the removed relay back.
+
+**Left to try.** For a later restart, the two could merge as soon as the third leaves the file, and each then vouch for the other alone. This was worked through, and not built, since it needs three more rules to be safe:
+
+- A relay with the old file could still count the removed one with either of them. So their answers must disown it.
+- A move relies on a restarted member never counting again. With vouching, a tombstone on one of the two could be rolled back, and the earlier token would give the older view. So a move must wait for both, and stalls while either is down, which it now does not.
+- So does a resume that goes on alone, and leaves no tombstone.
+
+It would trade one refusal for another, and a mistake in it gives a wrong answer.

@@ -13,4 +13,6 @@ That also keeps their sessions if they return after the two minutes, when they u
 
 **Open.** A cell of three cannot recover without all its members, so a relay that is moved out of one still waits. `TestARelayThatIsMovedOutOfADeadRegionOfThreeIsReady` shows it.
 So does one of four or five that loses two relays to a move. Not waiting would end that cell's sessions, which is worse. They do end if the cell returns after the wait, and is younger by more than their leases.
-A fix needs the moved relay to keep two ages.
+
+**Left to try.** The moved relay could keep two ages. This was worked through, and not built. The two that are left now borrow a member, which can be the moved relay, so one packet would carry leases of both ages.
+Taking its records along on the leap would let an old disk revive a session that had left. Dropping them would serve an older view after one rollback. The wait only refuses joins, which other relays take.

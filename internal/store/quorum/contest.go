@@ -41,8 +41,10 @@ func (n *Node) standBackFor(now mono.Time, c *claim, rival epoch) {
 }
 
 // localRival returns the other holder on this relay that has h's key and counter, and is not given up.
+// One that is being forwarded is detached, though its client has stayed.
 func (n *Node) localRival(h *Holder) *Holder {
-	if other := n.holders.get(h.key); other != nil && other != h && other.entry.epoch.counter == h.entry.epoch.counter && !other.detached {
+	other := n.holders.get(h.key)
+	if other != nil && other != h && other.entry.epoch.counter == h.entry.epoch.counter && (!other.detached || other.forwarding) {
 		return other
 	}
 	return nil
