@@ -15,3 +15,7 @@
 
 **Why no full fix is possible.** The resuming relay sees the same whether its client had left or not. Only the cell can know, and it would have to keep something of every session for as long as any cut can last.
 Closing every such session would end those of all who fled a region that was cut off for long, which was the worse bug.
+No wait helps either: after the cut, neither kind of session has left a trace.
+
+**What failed.** Saving the keys in the log's snapshots, as tombstones that are past keeping. It would mend only the restart, and the log would never empty again.
+The store's seeded fault test demands that, since a session is promised to be forgotten after 6 minutes, so it was undone.
