@@ -176,6 +176,7 @@ func (l *loop) spins() bool {
 func (p *Pool) sample() (sample shedding.Sample) {
 	queued := schedule.QueuedTime()
 	sample.Queued, sample.Loops, p.queued = queued-p.queued, len(p.loops), queued
+	sample.Grouped = p.grouped
 	if p.economy.oneThread() {
 		sample.Loops = 1
 	}

@@ -8,6 +8,7 @@ package shard
 import (
 	"cmp"
 	"log/slog"
+	"math"
 	"net/netip"
 	"os"
 	"runtime"
@@ -65,10 +66,11 @@ type Config struct {
 
 // Pool is a relay's media port and the shards behind it. Any goroutine may call its methods.
 type Pool struct {
-	config Config
-	cores  float64 // that the shards may use
-	socket *udp.Socket
-	first  *loop
+	config  Config
+	cores   float64 // that the shards may use
+	grouped bool    // a control group gave it a quota at its start
+	socket  *udp.Socket
+	first   *loop
 
 	mu       sync.Mutex
 	loops    []*loop
@@ -86,7 +88,11 @@ func Start(config Config) (*Pool, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Pool{config: config, socket: socket, economy: economy{share: shedding.All}, cores: min(float64(config.Shards), quotaShare*cpuQuota(os.DirFS("/")))}
+	quota := cpuQuota(os.DirFS("/"))
+	p := &Pool{
+		config: config, socket: socket, economy: economy{share: shedding.All},
+		cores: min(float64(config.Shards), quotaShare*quota), grouped: !math.IsInf(quota, 1),
+	}
 	p.first = newLoop(p, config.Loop, true)
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -81,3 +81,30 @@ func TestACrowdedRelayShutsWhileItHasSomethingLeftToGive(t *testing.T) {
 		t.Error("it is still shut, or near its limit")
 	}
 }
+
+func TestAMachineThatFillsAtOnceIsNotTakenForAQuota(t *testing.T) {
+	for seed := range uint64(200) {
+		r, random := newRelay(0.15), rand.New(rand.NewPCG(seed, 0))
+		var runsAt, stopsAt time.Duration
+		r.queues, r.stopped = true, func(at time.Duration) bool {
+			if at >= stopsAt {
+				runsAt = at + time.Duration(40+random.IntN(100))*ms
+				stopsAt = runsAt + time.Duration(3+random.IntN(6))*ms
+			}
+			return at < runsAt
+		}
+		if r.run(2 * time.Second); r.least.Step() >= SomeTiles {
+			t.Errorf("seed %d: it gave up %v", seed, r.least.Step())
+		}
+	}
+}
+
+func TestAQuotaWhoseStopsCountAsWaitsIsFound(t *testing.T) {
+	for grouped, within := range map[bool]time.Duration{true: 4 * period, false: 8 * period} {
+		r := newRelay(0.25)
+		r.queues, r.grouped, r.quota = true, grouped, 0.1
+		if r.run(within); r.Limit() == 0 {
+			t.Errorf("with a control group in sight %t, it is not found in %v", grouped, within)
+		}
+	}
+}

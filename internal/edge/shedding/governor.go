@@ -157,13 +157,15 @@ type Sample struct {
 	// Queued is how long its threads were on a run queue, added up. Loops is how many ran side by side.
 	Queued time.Duration
 	Loops  int
+	// Grouped says that a control group has set a quota, whose stops the kernel may count as time on a run queue.
+	Grouped bool
 }
 
 // Measure ends a span.
 func (g *Governor) Measure(sample Sample) {
 	g.noteStutter()
 	probed, limited := g.Probing(), g.quota.limit > 0
-	shown := g.quota.follow(g.span, g.afterStop)
+	shown := g.quota.follow(g.span, g.afterStop, g.span.stop > 0 && sample.Queued > g.span.stop/2 && !sample.Grouped)
 	if limited { // a kernel may count a quota's stops as waits
 		g.crowding = crowding{}
 	} else {

@@ -17,7 +17,8 @@ type relay struct {
 	now         mono.Time
 	need, quota float64 // in cores
 	stopped     func(sinceStart time.Duration) bool
-	queues      bool          // its stops are spent on a run queue
+	queues      bool // its stops are spent on a run queue
+	grouped     bool
 	tick        time.Duration // how long it sleeps when it is done
 	wakeAt      mono.Time
 	backlog     time.Duration
@@ -66,7 +67,7 @@ func (r *relay) turn(rate float64) {
 	r.late = max(r.late, time.Duration(float64(r.backlog)/rate))
 	r.worst = max(r.worst, r.late)
 	if r.Turn(r.now, r.used, r.slept) {
-		r.Measure(Sample{Working: 1, Awake: 1 - r.idle.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late, Queued: r.queued})
+		r.Measure(Sample{Working: 1, Awake: 1 - r.idle.Seconds()/r.now.Sub(r.since).Seconds(), Late: r.late, Queued: r.queued, Grouped: r.grouped})
 		r.since, r.idle, r.late, r.queued = r.now, 0, 0, 0
 	}
 	worked := min(r.backlog, ms, r.left)

@@ -60,6 +60,7 @@ type quota struct {
 	// The spans in a row that look like a quota that is used up, and where the first began.
 	beats       int
 	brief       bool // one of their stops was shorter than a period
+	waited      bool // one may have been a wait for a core
 	from        reading
 	suspectedAt mono.Time // the end of the last stop that may well have been a quota's
 	strays      float64
@@ -92,15 +93,16 @@ func isBeat(s span, earlier mono.Time) bool {
 }
 
 // follow takes a span. It reports whether that has shown what the limit is.
-func (q *quota) follow(s span, afterStop bool) (shown bool) {
+func (q *quota) follow(s span, afterStop, waited bool) (shown bool) {
 	onTime := afterStop && isBeat(s, s.from.at)
 	q.strays *= max(0, 1-s.length().Seconds()/strayLife.Seconds())
 	q.noteStop(s)
 	if !onTime || (s.stop+s.to.used-s.from.used).Seconds() < steadyShare*s.length().Seconds() {
-		q.beats, q.from, q.brief = 0, s.to, false
+		q.beats, q.from, q.brief, q.waited = 0, s.to, false, false
 	} else {
 		q.beats++
 	}
+	q.waited = q.waited || waited
 	q.brief = q.brief || s.stop > 0 && s.stop < period
 	if q.limit > 0 || s.stop > 0 && s.stop < period && q.beatsMissing() <= leastBeats {
 		q.suspectedAt = s.to.at
@@ -156,10 +158,14 @@ func (q *quota) noteStop(s span) {
 }
 
 // beatsMissing is how many more it takes to rule chance out. The first stop of a quota is a stray too, and long stops alone may be a stutter.
+// A machine that fills at once has shown no strays yet, and one wait in five ends on the beat.
 func (q *quota) beatsMissing() int {
 	needed := leastBeats + max(0, int(q.strays-0.5))
 	if !q.brief {
 		needed += leastBeats
+	}
+	if q.waited {
+		needed = mostBeats
 	}
 	return min(needed, mostBeats) - q.beats
 }
