@@ -9,6 +9,7 @@ So it does when a crash sends clients to a relay whose quota fitted it while it 
 With twelve real relays all at 25%, the outside check had 1 violation on a quiet machine, and 29 to 77 on a busy one, before and after these changes alike.
 
 **Cause.** Reading links, senders and pings takes the whole quota. One turn then lasts several periods, and a resume needs several turns on each of several relays.
+A starved gateway has one turn in 200 ms, in which a paced trunk takes only a few packets.
 Media that was handed over before a stop leaves after it. A listener whose speaker's relay is starved gets no notice, since its own relay cannot tell that from silence.
 
 | Tried | Result |
@@ -19,6 +20,10 @@ Media that was handed over before a stop leaves after it. A listener whose speak
 | Longer slices for signalling | They starved the links instead. |
 | Slices that shrink with the quota, in the model only | 45 of 190 became 39. A real visit cannot be cut so short. |
 | An overloaded relay's `pong` has clients probe it once a second, since probes were 45% of its work | 52 of 388 before and after. |
+| [No dials for a link that is only halting, and slower idle heartbeats](bug-too-many-relays-lose-their-links.md) | On real relays, the outside check's `throttle-region` had `no_quorum` in 3 of 6 runs before, and in none of 3 after. The simulator charges nothing for a link's handshake, and 36 of 255 became 40. Kept. |
+| A region in which most relays are overloaded hands nobody on | The one relay with room had got a rush from all the others before it met its own quota. Kept, with `TestARegionThatIsShortOfCPUDoesNotRushItsLastRelay`. Such a region's last relay fills only by ordinary balance. |
+| A client pings at most every 2.5 s while ICE checks can serve, and a relay that has given viewers up probes as soon as its stops end | 40 of 255 became 38. Not kept. |
+| A relay that stops pictures hands its trunks to a neighbour that has CPU | It mended none of the 37 that failed among 603 seeds with a quota of 20 to 49%, and 52 broke `one_link`. Not kept. |
 
 Not tried: telling senders to send only base layers, and a notice from a starved home to its microphones' listeners.
 

@@ -170,6 +170,7 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 		if peer := m.byLinkID[prefix.LinkID]; peer != nil {
 			m.unread = max(0, now.Sub(arrived))
 			m.arrears.longest = max(m.arrears.longest, m.unread, 1)
+			peer.readOn(now)
 			peer.Link.Receive(now, arrived, prefix, packet)
 			for _, notice := range m.notices {
 				m.receiveDeath(now, notice)

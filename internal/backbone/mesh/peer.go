@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -37,10 +38,11 @@ type Peer struct {
 	linkID   uint16
 	trunk    *trunk // nil inside the region
 	since    mono.Time
-	ended    bool     // it is among the mesh's peers no more
-	known    bool     // to the Upper layer
-	carrying bool     // on a trunk: both ends have offered, and it has not retired
-	told     []uint64 // the versions that it has, by the records' numbers
+	ended    bool      // it is among the mesh's peers no more
+	ranOut   mono.Time // its last packet before this relay overslept its lease, or zero
+	known    bool      // to the Upper layer
+	carrying bool      // on a trunk: both ends have offered, and it has not retired
+	told     []uint64  // the versions that it has, by the records' numbers
 	legend   *legend
 	glossary glossary
 
@@ -170,6 +172,14 @@ func (m *Mesh) release(now mono.Time, peer *Peer) {
 	}
 }
 
+// readOn comes before each packet. A relay that wakes from a stop takes the media in its socket, unless that is too late to play.
+func (p *Peer) readOn(now mono.Time) {
+	if !p.ended && !p.Link.Alive(now) && p.ranOut == 0 && p.mesh.unread < wire.MaxLate {
+		p.ranOut = p.Link.LastHeard()
+		p.Link.ReadOn(now)
+	}
+}
+
 func (m *Mesh) hangUp(now mono.Time, peer *Peer) {
 	peer.Link.Close(now)
 	m.remove(now, peer)
@@ -178,14 +188,14 @@ func (m *Mesh) hangUp(now mono.Time, peer *Peer) {
 func (m *Mesh) remove(now mono.Time, peer *Peer) {
 	m.peers = slices.DeleteFunc(m.peers, func(p *Peer) bool { return p == peer })
 	peer.ended = true
-	if peer.mine.offer {
+	if peer.mine.offer || peer.Link.Lingers(now) {
 		peer.Link.Linger()
 	} else {
 		delete(m.byLinkID, peer.linkID)
 	}
 	m.changed = true
 	if peer.carrying {
-		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(peer.Link.LastHeard()))
+		m.config.Log.Info("link lost", "peer", peer.Name, "silent", now.Sub(cmp.Or(peer.ranOut, peer.Link.LastHeard())))
 	}
 	m.disown(now, peer)
 }

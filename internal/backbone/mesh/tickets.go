@@ -64,7 +64,7 @@ func (h *handler) Media(now mono.Time, header *wire.MediaHeader, payload []byte)
 		tickets.Relays = h.mesh.Issue().Relays
 	}
 	header.Late += h.mesh.unread
-	if h.carrying || h.mine.offer { // the far end's offer may be just behind its first media
+	if h.trunk == nil || h.carrying || h.mine.offer { // the far end's offer may be just behind its first media
 		h.mesh.upper.Media(now, header, tickets, payload)
 	}
 }

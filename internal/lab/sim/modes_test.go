@@ -44,6 +44,8 @@ var modes = map[string]mode{
 		}
 		return nil
 	}, nil},
+	"standstill": {8, 16, "-run TestAStandstill", standstill, nil},
+	"stops":      {8, 16, "-run TestShortStops", shortStops, nil},
 	"lag": {16, 64, "-run TestLag", func(t *testing.T, seed uint64) *sim.Result {
 		return runSeed(lagging(t, seed))
 	}, []string{audit.OrderedOnce, audit.AcksSurvive, audit.KeyframeRate}},
