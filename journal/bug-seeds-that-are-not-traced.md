@@ -1,20 +1,21 @@
-# A few random scenarios still break a deadline, for causes that are not traced
+# A few random scenarios broke a deadline, for causes that had not been traced
 
 **Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](../docs/figures.md#random-scenarios) have the counts.
 
-This is open, and no fix was tried. Many failures in that sweep look like one of the other known issues. These four do not, and `TestOpenBugs` runs them.
+Each is now traced and mended.
 
-| Plain seed | What breaks |
-|---|---|
-| 500477 | Frames are left out for 3 s with no notice. |
-| 501776 | A tile plays at low instead of medium for 3 s with no notice. |
-| 501037 | A tile is back 3.8 s after a crash. |
-| 502098 | A stage is back 3.08 s after a drain. |
+| Seed | What broke | Page |
+|---|---|---|
+| Plain 500477, 501776 | Frames were left out, or a picture played low, for 3 s with no notice. | [Short lacks add up](bug-short-lacks-add-up-with-no-notice.md) |
+| Plain 501037 | A tile was back 3.8 s after a crash. | [A viewer skips its senders' refuge](bug-a-viewer-skips-its-senders-refuge.md) |
+| Plain 502098 | A stage was back 3.08 s after a drain. | [A drained hub's neighbour waits](bug-a-drained-hubs-neighbour-waits.md) |
+| Three of 2,000 with sound | Two links shared a trunk. | [A replaced gateway goes on sending](bug-a-replaced-gateway-goes-on-sending.md) |
+
+The other 11 failures among those with sound all had a thin trunk.
 
 These were also seen, and have no test.
 
 | Where | What |
 |---|---|
-| Three of 2,000 seeds with sound | Two links shared a trunk (`one_link`). No packet crossed twice. |
 | The all-hands on 7 and 10 cores | One second of overflow as a trunk was squeezed, and one of a missing base layer on a last mile. |
 | The outside check's `lines-bulk` and `lines-policer`, seed 2802 | Two tiles stood for 5 s beside a download, with a notice, and one second broke `base_last` behind a policer. |

@@ -12,6 +12,7 @@ import (
 // the first in its list, as all the home's clients do, so that they stay together. No other region is tried before the home's.
 func (c *Client) putOff(conn ConnID, relay protocol.Relay, now mono.Time) {
 	s := &c.search
+	s.putOff = append(s.putOff, relay.URL)
 	if s.second.URL == "" || c.relays.rank(relay) < c.relays.rank(s.second) {
 		s.second = relay
 	}
@@ -84,6 +85,11 @@ func (c *Client) passOver(from attempt, hello *protocol.Message, now mono.Time) 
 // unsettled reports whether a relay may lack some of the meeting for now.
 func unsettled(hello *protocol.Message) bool { return hello.Starting || hello.Apart }
 
+// hasStalled reports whether a relay has just woken from a stop. It may well be the home that went silent, and is about to again.
+func hasStalled(hello *protocol.Message) bool {
+	return hello.Company.Relays == 0 && hello.Company.Regions > 0
+}
+
 // handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
 func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.Time) bool {
 	c.followSilence(now)
@@ -108,7 +114,8 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.tried = append(s.tried, winner.relay.URL)
 		c.relays.learn(hello, s.attempts[index].relay.URL, c.random)
 	}
-	if hello.Reason == protocol.Stranded && !c.weighLastResort(winner) {
+	shaky := c.established && hasStalled(hello)
+	if (hello.Reason == protocol.Stranded || shaky) && !c.weighLastResort(winner) {
 		c.failAttempt(conn, errNoBetter, now)
 		return false
 	}
@@ -119,6 +126,9 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	switch {
 	case hello.Reason != "" && !c.waives(hello):
 		c.passOver(winner, hello, now)
+		return false
+	case shaky && !s.lastResort:
+		c.failAttempt(conn, &Refusal{Reason: protocol.Stranded, Detail: "the relay has just stalled"}, now)
 		return false
 	case (s.optional || winner.advised) && unsettled(hello), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)

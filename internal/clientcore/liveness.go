@@ -137,6 +137,9 @@ func (c *Client) followSilence(now mono.Time) {
 		return
 	}
 	h.rivalled = h.silent()
+	if h.moveWanted && c.search.running && !c.search.optional {
+		return // a home that stutters would cut every far dial short
+	}
 	c.stopSearch(errStaying)
 	c.search = search{}
 	if h.rivalled || h.moveWanted {

@@ -47,6 +47,7 @@ type search struct {
 	nextDial    mono.Time
 	choosyUntil mono.Time
 	second      protocol.Relay // the best that has been put off until then
+	putOff      []string       // the URLs of all that have
 	knockAt     mono.Time      // zero until a far relay has been dialled
 	tried       []string       // URLs, in this round
 	left        string         // the URL of the last home
@@ -130,6 +131,9 @@ func (c *Client) advanceSearch(now mono.Time) {
 	if relay := s.second; s.running && relay.URL != "" && now >= s.choosyUntil {
 		c.stopSearch(errNoBetter)
 		s.running, s.second, s.nextDial = true, protocol.Relay{}, now.Add(roundGrace)
+		// Should that one fail, the others have their turn before any that come later in the list.
+		s.tried = slices.DeleteFunc(s.tried, func(url string) bool { return slices.Contains(s.putOff, url) })
+		s.putOff = nil
 		c.dial(relay, now)
 	}
 	for s.running && now >= s.nextDial {

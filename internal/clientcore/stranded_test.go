@@ -128,3 +128,43 @@ func TestARegionsOnlyRelayIsLeftThoughItReachesOtherRegions(t *testing.T) {
 		w.wantHome(2*soon, "west-1")
 	})
 }
+
+func TestARelayThatHasJustStalledIsALastResort(t *testing.T) {
+	for cluster, want := range map[string]string{"east-1 east-2 west-1": "west-1", "east-1 east-2": "east-2"} {
+		simulate(t, cluster, Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.relay("east-2").company = protocol.Company{Regions: 1}
+			w.crash("east-1")
+			w.wantHome(3*soon, want)
+		})
+	}
+}
+
+func TestTheNextRelayThatWasPutOffGoesBeforeAnyLaterInTheList(t *testing.T) {
+	simulate(t, "east-1 west-1 north-1 south-1 far-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		for _, relay := range w.relays {
+			relay.apart, relay.dial = true, 120*time.Millisecond
+		}
+		w.strand(0, 0)
+		w.run(choosySpan - soon)
+		w.relay("west-1").greeting = protocol.Stranded
+		w.wantHome(time.Second, "north-1")
+	})
+}
+
+func TestAStutteringHomeDoesNotCutAFarDialShort(t *testing.T) {
+	simulate(t, "east-1 west-1", Config{}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		home := w.relay("east-1")
+		w.relay("west-1").dial, w.relay("west-1").company = 900*time.Millisecond, protocol.Company{Relays: 2, Regions: 1}
+		w.strand(0, 1)
+		for range 2 {
+			home.paused = true
+			w.run(700 * time.Millisecond)
+			home.paused = false
+			w.run(15 * time.Millisecond)
+		}
+		w.wantHome(0, "west-1")
+	})
+}

@@ -240,10 +240,12 @@ export class Relays {
       skipIfShut(hello);
       return admitWilling(hello);
     };
+    /** One that has just woken may well be the home that went silent, so it too is a last resort. @type {Admit} */
+    const admitSteady = (hello, took) => admit(displaced && hasStalled(hello) ? { reason: "stranded", ...hello } : hello, took);
     if (refusal) skipIfShut(refusal);
     if (refusal && urls.length === 0) throw refusalOf(refusal);
     const far = urls[0] === this.#fallback?.url && this.#fallback?.region !== this.#region;
-    const willing = this.#race(urls, spacing, admit, AbortSignal.any([signal, round.signal]), far ? farPatience : spacing);
+    const willing = this.#race(urls, spacing, admitSteady, AbortSignal.any([signal, round.signal]), far ? farPatience : spacing);
     return willing.finally(() => urls.splice(0)).catch((error) => {
       if (refusal && reasonOf(error) === "unreachable" && refusal.shut) throw refusalOf(refusal);
       if (reasonOf(error) !== "stranded") throw error;
@@ -307,6 +309,11 @@ export class Relays {
       open.clear();
     }
   }
+}
+
+/** @param {Message} hello */
+function hasStalled({ company }) {
+  return company?.relays === 0 && company.regions > 0;
 }
 
 /** @param {Message} hello */

@@ -8,11 +8,7 @@ import { Rescue } from "../src/rescue.js";
 const relay = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
 const reaching = (relays, regions = 1) => ({ company: { relays, regions } });
 
-/**
- * Takes east-1 as a last resort, and searches from it. The other relays say the hellos given, in that order.
- * The result names the one that is chosen, or is "" for none.
- */
-async function rescue(standing, hellos, meanwhile = () => {}) {
+function answerWith(hellos) {
   globalThis.WebSocket = class {
     constructor(url) {
       const name = new URL(url).host;
@@ -20,6 +16,14 @@ async function rescue(standing, hellos, meanwhile = () => {}) {
     }
     close() {}
   };
+}
+
+/**
+ * Takes east-1 as a last resort, and searches from it. The other relays say the hellos given, in that order.
+ * The result names the one that is chosen, or is "" for none.
+ */
+async function rescue(standing, hellos, meanwhile = () => {}) {
+  answerWith(hellos);
   const line = { ping() {}, close() {}, closed: { promise: new Promise(() => {}) } };
   const home = new Home({ line, relay: relay("east-1"), hello: { reason: "stranded", relays: [relay("east-2")], ...standing } }, { close() {} }, undefined, () => {}, () => {});
   const relays = new Relays(Object.keys(hellos).map((name) => `ws://${name}`));
@@ -69,4 +73,17 @@ test("a join does not wait for the reply of a relay that says it is stranded", a
   const saved = home.join({}, () => ({}));
   for (const message of [{ type: "answer" }, { type: "move", reason: "stranded" }]) line.onmessage(message);
   assert.equal(await saved.finally(() => home.close()), false);
+});
+
+test("a client with no home takes a relay that has just stalled only if no other will do", async () => {
+  const chosen = async (hellos) => {
+    answerWith(hellos);
+    const relays = new Relays(Object.keys(hellos).map((name) => `ws://${name}`));
+    const find = () => relays.find(new AbortController().signal, undefined, true);
+    await find();
+    Object.assign(hellos["east-1"], reaching(0));
+    return (await find()).relay.name;
+  };
+  assert.equal(await chosen({ "east-1": {}, "west-1": {} }), "west-1");
+  assert.equal(await chosen({ "east-1": {} }), "east-1");
 });

@@ -110,10 +110,10 @@ func (m *Mesh) compareStutter(now mono.Time) {
 }
 
 // stuttersAlone reports whether the relay stutters while others could do better. They get a tick to say that they cannot,
-// unless it is so far behind that its next turn may be long in coming.
+// unless its next turn may be long in coming: it is far behind, or its last stop outlasted its links.
 func (m *Mesh) stuttersAlone(now mono.Time) bool {
 	s := &m.stutter
-	return s.since != 0 && (now.Sub(s.since) >= tick || s.behind > 2*link.Lease) && !s.shared && len(m.roster.byID) > 1
+	return s.since != 0 && (now.Sub(s.since) >= tick || s.behind > 2*link.Lease || s.wokeAt == s.lastStop) && !s.shared && len(m.roster.byID) > 1
 }
 
 // unsteady reports whether the relay stutters alone, or has only just woken from a long stop and may be about to.
