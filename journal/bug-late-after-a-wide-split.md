@@ -9,6 +9,8 @@
 | 167, `only-path-comes-back-to-a-region.yaml` | Two parts of a region are joined only through relays of another region that are on neither side. A packet may not come back to a region, so media cannot take that way. Those behind it have `source_unreachable` until the partition ends. |
 | 1434, and 1668 in `parts-choose-twice.yaml` | Parts first win trunks by their size, and then by what they reach. Clients move twice, and are back after 3.1 s. In a ring, two links can share a trunk for half a second meanwhile. |
 | 822 | Regions learn late that the part that they had links with has given way, and their clients move after 1.7 s. |
+| 603665, 601454 | In a ring of six, the cut that decides which part should win is two trunks away or more. The part that loses was the only way to a region, until the partition ends. |
 
-**What we tried.** [A relay that is regaining regions now waits](bug-stranded-while-regaining-regions.md), which mended two other seeds.
+**What we tried.** [A relay that is regaining regions now waits](bug-stranded-while-regaining-regions.md), which mended two other seeds. [Parts now hear of a cut one trunk away](bug-a-part-wins-by-regions-that-it-cannot-reach.md), and [equal sides keep their clients](bug-clients-leave-an-equal-side.md).
+Letting the 1 s before a relay says that it is stranded run on, while only outdated adverts say that all is well, mended one seed of 14 and no near miss. It was dropped.
 We did not make the first choice wait until each part knows its reach. That takes a dial on every trunk, and would delay each plain split, which is far commoner.

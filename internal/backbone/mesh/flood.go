@@ -61,6 +61,8 @@ type crossing struct {
 	far               *Relay
 	farPart           places
 	farReach          reach
+	farUnlinked       RegionSet
+	farYields         bool
 	farDraining       bool
 	offered, accepted bool     // by the near end, and by the far one
 	others            claimant // see greeting
@@ -123,7 +125,7 @@ func (m *Mesh) ownStatus() status {
 			if peer.carrying && peer.OnTrunk() {
 				peer.legacy = peer.Link.Limit(peer.legacy)
 			}
-			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide() && !peer.legacy.Open, peer.mine.retired, peer.legacy})
+			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.unlinked, theirs.yields, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide() && !peer.legacy.Open, peer.mine.retired, peer.legacy})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}

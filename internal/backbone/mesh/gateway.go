@@ -60,7 +60,8 @@ type trunk struct {
 	dialledAt  mono.Time
 	shortAt    mono.Time // since when this relay has been a candidate, or zero
 	cost       cost
-	reached    places // the greatest far part that this part has links with
+	reached    places    // the greatest far part that this part has links with
+	unlinked   RegionSet // the neighbours of that part's region which it has no link with
 	reachedAt  mono.Time
 }
 
@@ -136,7 +137,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	}
 	heard, _ := m.links(now, m.self.Region)
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
-	t.noteHope(now, best != nil && !outranked)
+	t.noteHope(now, best != nil && !outranked && !best.farYields)
 	kept := m.standbyLinks(t)
 	for _, peer := range slices.Clone(m.peers) {
 		if peer.trunk != t || peer.mine.retired {
@@ -150,6 +151,9 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		mine.keep = peer == preferred || peer == t.chosen || slices.Contains(kept, peer)
 		if !t.merging {
 			peer.joins = uint64(m.part.count() + peer.theirs.part.count())
+		}
+		if peer.theirs.part != m.roster.whole(t.far) {
+			mine.unlinked = m.unlinked(now)
 		}
 		mine.others, mine.spurns = t.rivalsOf(peer, best)
 		if mine != peer.mine && (!withdrawn || mine.spurns) {

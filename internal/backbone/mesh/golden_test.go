@@ -52,6 +52,8 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		})
 		feed(far, "006001")
 		expect(far.theirs, greeting{holds: true})
+		feed(far, "006a041c24b8a7")
+		expect(far.theirs, greeting{unlinked: 1})
 
 		feed(near, "010da7b8241c104d1a420a041b24b71412041d24ba3a180122320d4f262c8d12088d2c264f8c2c24bc18052001280130013a041d24ba3a4006480150045801680170017880897a8001d08603")
 		expect(a1.report.version, uint64(77))
@@ -61,6 +63,8 @@ func TestMessagesKeepTheirMeaning(t *testing.T) {
 		}}})
 		feed(near, "010da7b8241c104e1a082a041d24ba3a3001")
 		expect(a1.report.status, status{accused: 4, busy: true})
+		feed(near, "010da7b8241c104f1a11220f0d4f262c8db201041c24b8a7b80101")
+		expect(a1.report.status, status{crossings: []crossing{{far: b0, farUnlinked: 1, farYields: true}}})
 
 		feed(near, "020da7b8241c104d1a1f0a081b24b7141c24b8a712130d4f262c8d12088d2c264f8c2c24bc60b0ea01")
 		expect(m.records.Get(recordKey{kindAdvert, a1}).advert, advert{part: 3, ends: []trunkEnd{{far: b0, farPart: 3, delay: 30 * time.Millisecond}}})

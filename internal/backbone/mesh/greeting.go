@@ -20,7 +20,9 @@ type greeting struct {
 	others  claimant
 	spurns  bool // the trunk is for one of those
 	retired bool // see Drain
-	holds   bool // it keeps the messages that come ahead of its own offer
+	// unlinked is the neighbouring regions that its part has no link with. Only a part of a split region is told.
+	unlinked RegionSet
+	holds    bool // it keeps the messages that come ahead of its own offer
 }
 
 // The fields of a greeting.
@@ -37,6 +39,7 @@ const (
 	greetingSpurns
 	greetingRetired
 	greetingHolds
+	greetingUnlinked
 )
 
 func (m *Mesh) sendGreeting(peer *Peer) {
@@ -46,7 +49,8 @@ func (m *Mesh) sendGreeting(peer *Peer) {
 		Bool(greetingDraining, g.draining).Bool(greetingKeep, g.keep).Bool(greetingOffer, g.offer).
 		Bytes(greetingUnheard, m.roster.write(here, g.unheard)).Bool(greetingYields, g.yields).
 		Bytes(greetingOthersPart, m.roster.write(peer.Region, g.others.part)).Uint(greetingOthersReach, uint64(g.others.reach)).
-		Bool(greetingSpurns, g.spurns).Bool(greetingRetired, g.retired).Bool(greetingHolds, g.holds), link.Urgent)
+		Bool(greetingSpurns, g.spurns).Bool(greetingRetired, g.retired).Bool(greetingHolds, g.holds).
+		Bytes(greetingUnlinked, m.roster.writeRegions(g.unlinked)), link.Urgent)
 }
 
 func (m *Mesh) receiveGreeting(now mono.Time, peer *Peer, message []byte) {
@@ -73,5 +77,6 @@ func (m *Mesh) parseGreeting(peer *Peer, message []byte) (greeting, bool) {
 		spurns:   f.Bool(greetingSpurns),
 		retired:  f.Bool(greetingRetired),
 		holds:    f.Bool(greetingHolds),
+		unlinked: m.roster.readRegions(f.Bytes(greetingUnlinked)),
 	}, ok
 }

@@ -56,6 +56,8 @@ const (
 	farLossy
 	farFullBar
 	farBaseBar
+	farUnlinked
+	farYields
 )
 
 func (m *Mesh) writeStatus(own status) []byte {
@@ -69,7 +71,7 @@ func (m *Mesh) writeStatus(own status) []byte {
 			Bytes(farOthersPart, m.roster.write(here, c.others.part)).Uint(farOthersReach, uint64(c.others.reach)).
 			Bool(farSpurned, c.spurned).Uint(farJoins, c.joins).Bool(farWide, c.wide).Bool(farRetired, c.retired).
 			Bool(farMeasured, c.legacy.Measured).Uint(farCapacity, uint64(c.legacy.Capacity)).Uint(farQueue, uint64(c.legacy.Queue/time.Microsecond)).
-			Bool(farOpen, c.legacy.Open))
+			Bool(farOpen, c.legacy.Open).Bytes(farUnlinked, m.roster.writeRegions(c.farUnlinked)).Bool(farYields, c.farYields))
 	}
 	return w
 }
@@ -81,8 +83,8 @@ func (m *Mesh) readStatus(region int, f *tagged.Fields) status {
 	for c := range f.Messages(statusCrossing) {
 		if far, part := m.readFar(&c); far != nil {
 			read.crossings = append(read.crossings, crossing{
-				far: far, farPart: part, farReach: reach(c.Uint(farReach)),
-				farDraining: c.Bool(farDraining), offered: c.Bool(farOffered), accepted: c.Bool(farAccepted),
+				far: far, farPart: part, farReach: reach(c.Uint(farReach)), farUnlinked: m.roster.readRegions(c.Bytes(farUnlinked)),
+				farYields: c.Bool(farYields), farDraining: c.Bool(farDraining), offered: c.Bool(farOffered), accepted: c.Bool(farAccepted),
 				others:  claimant{m.roster.read(region, c.Bytes(farOthersPart)), reach(c.Uint(farOthersReach))},
 				spurned: c.Bool(farSpurned), joins: c.Uint(farJoins), wide: c.Bool(farWide), retired: c.Bool(farRetired),
 				legacy: congestion.Legacy{

@@ -74,7 +74,7 @@ type roster struct {
 	regions  [wire.MaxRegions][]*Relay // by name
 	byPlace  [wire.MaxRegions][]*Relay // nil for a place that is free
 	byID     map[cluster.RelayID]*Relay
-	adjacent [wire.MaxRegions]RegionSet
+	adjacent trunkMap
 	// namedFrom counts the relays of a region and of those with higher names.
 	namedFrom [wire.MaxRegions]int
 }
@@ -191,10 +191,24 @@ func (r *roster) number(region string) int {
 
 // joined returns a region and those that trunks join to it, passing only through some.
 func (r *roster) joined(region int, through RegionSet) RegionSet {
+	return r.adjacent.joined(region, through)
+}
+
+// trunkMap is each region's neighbours.
+type trunkMap [wire.MaxRegions]RegionSet
+
+func (adjacent *trunkMap) cut(region int, from RegionSet) {
+	adjacent[region] &^= from
+	for other := range from.each {
+		adjacent[other] &^= onlyRegion(region)
+	}
+}
+
+func (adjacent *trunkMap) joined(region int, through RegionSet) RegionSet {
 	found := onlyRegion(region)
 	for done := RegionSet(0); done != found; {
 		next := (found &^ done).first()
-		found, done = found|r.adjacent[next]&through, done|onlyRegion(next)
+		found, done = found|adjacent[next]&through, done|onlyRegion(next)
 	}
 	return found
 }
@@ -231,6 +245,26 @@ func (r *roster) read(region int, ids []byte) (set places) {
 	for from := pack.NewReader(ids); from.More(); {
 		if relay := r.byID[cluster.RelayID(from.Uint32())]; relay != nil && relay.Region == region {
 			set |= relay.only()
+		}
+	}
+	return set
+}
+
+// writeRegions names each region by one of its relays, since relays number regions differently.
+func (r *roster) writeRegions(set RegionSet) []byte {
+	var ids pack.Writer
+	for region := range set.each {
+		if relays := r.regions[region]; len(relays) > 0 {
+			ids = ids.Uint32(uint32(relays[0].ID))
+		}
+	}
+	return ids
+}
+
+func (r *roster) readRegions(ids []byte) (set RegionSet) {
+	for from := pack.NewReader(ids); from.More(); {
+		if relay := r.byID[cluster.RelayID(from.Uint32())]; relay != nil {
+			set |= onlyRegion(relay.Region)
 		}
 	}
 	return set

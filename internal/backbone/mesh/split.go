@@ -21,8 +21,8 @@ const (
 	dialSpan, dialDelays = 250 * time.Millisecond, 4
 )
 
-// reach says what a part would join together. From the highest bits down it counts the regions
-// behind its trunks, the relays at both ends of them, and a tie-break that is the same at both ends.
+// reach says what a part would join together. From the highest bits down it counts the regions behind
+// its trunks, as far as its neighbours know of no cut, the relays at both ends of them, and a tie-break that is the same at both ends.
 // It is zero for a whole region, and for a part that is too new to know.
 type reach uint64
 
@@ -47,14 +47,25 @@ func (t *trunk) dialTime() time.Duration { return dialSpan + dialDelays*t.cost.d
 // another, or the links that an election closes would change its outcome.
 func (t *trunk) noteReached(now mono.Time) {
 	var greatest places
+	var unlinked RegionSet
 	for _, p := range t.pairs {
 		if p.farPart.beats(greatest, t.byName) {
-			greatest = p.farPart
+			greatest, unlinked = p.farPart, p.farUnlinked
 		}
 	}
 	if greatest&t.reached != 0 || greatest.beats(t.reached, t.byName) || now.Sub(t.reachedAt) > t.dialTime() {
-		t.reached, t.reachedAt = greatest, now
+		t.reached, t.unlinked, t.reachedAt = greatest, unlinked, now
 	}
+}
+
+// unlinked returns the neighbouring regions that this part has had the time to dial, and has no link with.
+func (m *Mesh) unlinked(now mono.Time) (regions RegionSet) {
+	for _, t := range m.trunks {
+		if t.reached == 0 && now.Sub(m.partSince) >= t.dialTime() {
+			regions |= onlyRegion(t.far)
+		}
+	}
+	return regions
 }
 
 func (m *Mesh) ownReach(now mono.Time) (total reach) {
@@ -73,10 +84,14 @@ func (m *Mesh) ownReach(now mono.Time) (total reach) {
 	}
 	count(m.self.Region, m.part)
 	var behind RegionSet
+	open := m.roster.adjacent
+	for _, t := range m.trunks {
+		open.cut(t.far, t.unlinked)
+	}
 	for _, t := range m.trunks {
 		count(t.far, t.reached)
 		if t.reached != 0 {
-			behind |= m.roster.joined(t.far, AllRegions&^onlyRegion(m.self.Region))
+			behind |= open.joined(t.far, AllRegions&^onlyRegion(m.self.Region))
 		}
 	}
 	return total + reach(behind.count())*reachRegion

@@ -20,6 +20,8 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
 		"resume_3s/two-equal-sides":                                         12,
+		"resume_3s/a-part-hopes-for-a-far-side-that-has-given-way":          12,
+		"resume_3s/a-part-wins-by-regions-that-it-cannot-reach":             4,
 	} {
 		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
