@@ -85,9 +85,18 @@ func (c *Client) passOver(from attempt, hello *protocol.Message, now mono.Time) 
 // unsettled reports whether a relay may lack some of the meeting for now.
 func unsettled(hello *protocol.Message) bool { return hello.Starting || hello.Apart }
 
-// hasStalled reports whether a relay has just woken from a stop. It may well be the home that went silent, and is about to again.
-func hasStalled(hello *protocol.Message) bool {
-	return hello.Company.Relays == 0 && hello.Company.Regions > 0
+// weighStanding says why a relay that is at best a last resort is passed over, if that is plain already. One that has
+// just woken from a stop is such a relay too: it may well be the home that went silent, and be about to again.
+func (c *Client) weighStanding(from attempt, hello *protocol.Message) error {
+	stalled := c.established && hello.Company.Relays == 0 && hello.Company.Regions > 0
+	switch {
+	case hello.Reason != protocol.Stranded && !stalled:
+	case !c.weighLastResort(from):
+		return errNoBetter
+	case stalled && !c.search.lastResort && (hello.Reason == "" || c.waives(hello)):
+		return &Refusal{Reason: protocol.Stranded, Detail: "the relay has just stalled"}
+	}
+	return nil
 }
 
 // handleGreeting takes an attempt's first message, and reports whether its relay is now the home.
@@ -114,9 +123,8 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.tried = append(s.tried, winner.relay.URL)
 		c.relays.learn(hello, s.attempts[index].relay.URL, c.random)
 	}
-	shaky := c.established && hasStalled(hello)
-	if (hello.Reason == protocol.Stranded || shaky) && !c.weighLastResort(winner) {
-		c.failAttempt(conn, errNoBetter, now)
+	if why := c.weighStanding(winner, hello); why != nil {
+		c.failAttempt(conn, why, now)
 		return false
 	}
 	rescue := c.served() && c.home.stranded
@@ -126,9 +134,6 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 	switch {
 	case hello.Reason != "" && !c.waives(hello):
 		c.passOver(winner, hello, now)
-		return false
-	case shaky && !s.lastResort:
-		c.failAttempt(conn, &Refusal{Reason: protocol.Stranded, Detail: "the relay has just stalled"}, now)
 		return false
 	case (s.optional || winner.advised) && unsettled(hello), rescue && (hello.Starting || c.homeOutdoes(winner.relay, hello.Company)):
 		c.failAttempt(conn, errNoBetter, now)

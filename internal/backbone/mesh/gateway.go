@@ -152,7 +152,7 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 		if !t.merging {
 			peer.joins = uint64(m.part.count() + peer.theirs.part.count())
 		}
-		if peer.theirs.part != m.roster.whole(t.far) {
+		if peer.greeted && peer.theirs.part != m.roster.whole(t.far) {
 			mine.unlinked = m.unlinked(now)
 		}
 		mine.others, mine.spurns = t.rivalsOf(peer, best)
