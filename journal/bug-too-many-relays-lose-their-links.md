@@ -1,6 +1,6 @@
 # Too many relays on a core lose their links
 
-This is mended down to about a fiftieth of a core for each relay, and open below that.
+Four causes are mended. It is open where a relay has about a fiftieth of a core, or less.
 
 **Found by.** A run of `global.yaml` at `--audience 0.05`, with 400 relays on one 32-core machine. Their logs had 15,317 lost links in 220 s.
 
@@ -8,15 +8,18 @@ This is mended down to about a fiftieth of a core for each relay, and open below
 
 | Cause | Fix | Test |
 |---|---|---|
-| The long lease came only once a mean of 1.5 s showed the machine crowded, and was never over 1.2 s. | One wait for a core of 150 ms stretches the lease to three times that wait, from 1.2 to 4.8 s. The peer is told. | `TestLinksOutlastEverLongerWaitsForACore` |
+| The long lease came only once a mean of 1.5 s showed the machine crowded. | One wait for a core of 150 ms brings it, for 5 s. | `TestLinksOutlastASuddenWaitForACore` |
 | A relay that had waited ended its own links, with their heartbeats unread in its socket. | The stretch counts from the start of the wait. | The same |
-| An idle relay in a region of 25 takes [0.023 cores](four-hundred-relays.md), nearly all for heartbeats, and could give none of that up. | An idle link beats four times in its lease, however long that is. | `TestBothEndsTakeTheLongerLeaseAndAnIdleLinkBeatsByIt` |
+| An idle relay in a region of 25 takes [0.023 cores](four-hundred-relays.md), nearly all for heartbeats, and could give none of that up. | An idle link with the long lease beats every 300 ms. | `TestAnIdleLinkBeatsFourTimesInALongLease` |
 | A link counted as quiet after 160 ms, whatever its lease. Each such silence had far relays dial new standbys, at a handshake each. That was 8% of a starved relay's CPU. | Quiet is two fifths of the lease. | `TestTheStopsOfAQuotaCostNoHandshake` |
 
-**Still open.** With 100 relays starting on one core, or 50 at the lowest priority beside a busy process, tens of links are still lost, until the relays have met and the core has room.
-A relay's first long wait can be over three times any before it.
+**Still open.** With 50 relays starting on one core, three runs side by side lost 0, 2 and 40 links, where one alone lost 52 before. Losses go on until the relays have met and the core has room.
+A relay there can wait for over 1.2 s.
 
-**Cost.** A relay that hangs, where it or its neighbour has lately waited for a core, is found after up to 4.8 s. Beside an idle link with a long lease, no gateway is suspected early.
-Control packets have one new field. An older relay skips it and keeps 1.2 s. It takes the slower heartbeats for quiet, so it dials more standbys until it is upgraded.
+**What failed.** The lease first grew to three times the longest wait, up to 4.8 s. A tester of that fix found that a healthy relay, cut off beside one that had waited, then kept its clients for 5 s.
+It had also gained little: 100 relays on a core lost 44 and 174 links with it, and 146 and 210 before any fix. It is gone, and `TestARelayThatIsCutOffSoonKnowsItBesideOneThatHasWaitedLong` holds the limit.
 
-**Test of what is open.** `TestManyRelaysOnOneCoreKeepTheirLinks` starts 50 relays on one core at the lowest priority. It passes on an idle core, and not beside other work.
+**Cost.** A relay that hangs, where it or its neighbour has lately waited for a core, is found after 1.2 s, and not 0.4. Beside an idle link with a long lease, no gateway is suspected early.
+An older relay takes the slower heartbeats for quiet, so it dials more standbys until it is upgraded.
+
+**Test of what is open.** `TestManyRelaysOnOneCoreKeepTheirLinks` starts 50 relays on one core at the lowest priority. It can pass on an idle core, and does not beside other work.

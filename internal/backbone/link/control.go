@@ -26,7 +26,6 @@ const (
 	controlChunk   // of the stream of messages
 	controlPoliced // the rate of a policer that the sender has found on its way, in kbps
 	controlHalting // the sender needs HaltingLease
-	controlLease   // or this many times Lease, if that is more
 )
 
 const (
@@ -120,11 +119,8 @@ func (l *Link) sendControl(now mono.Time) {
 		echo = stampOf(now) + l.pulse.skew
 	}
 	w := tagged.Writer(l.scratch.body[:0]).Bool(controlClose, l.dismissed).Bool(controlPing, l.asks(now)).
-		Bool(controlHalting, l.pulse.halting.self != 0).Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
+		Bool(controlHalting, l.pulse.halting.self).Uint32(controlStamp, stampOf(now)).Uint32(controlEcho, echo).
 		Uint(controlReceived, uint64(l.inbox.received)).Uint(controlNextSeq, uint64(uint16(l.sent.End())))
-	if lease := l.pulse.halting.self; lease > HaltingLease {
-		w = w.Uint(controlLease, uint64(lease/Lease))
-	}
 	if l.trunk {
 		w = w.Uint(controlPoliced, uint64(l.estimator.Bucket()/units.Kbps))
 	}
@@ -159,10 +155,7 @@ func (l *Link) receiveControl(now, arrived mono.Time, body []byte) {
 		return
 	}
 	stamp, echo, acked, end := f.Uint32(controlStamp), f.Uint32(controlEcho), f.Uint(controlReceived), uint16(f.Uint(controlNextSeq))
-	l.pulse.halting.peer = 0
-	if f.Bool(controlHalting) {
-		l.pulse.halting.peer = stretchedLease(max(HaltingLease, time.Duration(uint16(f.Uint(controlLease)))*Lease))
-	}
+	l.pulse.halting.peer = f.Bool(controlHalting)
 	l.renew(now)
 	if f.Bool(controlPing) || !l.pulse.echoing {
 		l.controlBy(now)

@@ -1,53 +1,45 @@
 package link
 
 import (
-	"cmp"
 	"time"
 
 	"trunkline/internal/backbone/wire"
 	"trunkline/internal/sys/mono"
 )
 
-// A relay that is short of CPU falls silent for long, and a new link would cost CPU that is not there. So each end says
-// what lease it needs, and the longer one holds. All that goes by the lease is stretched with it, an idle link's heartbeats too:
-// the fuller a machine is, the less its links cost.
 const (
-	// HaltingLease is the least that such an end asks for. A quota that is overdrawn stops a process for several of its periods.
+	// HaltingLease replaces Lease while either end is short of CPU. That end falls silent for long, and a new link would cost
+	// CPU that is not there. All that goes by the lease is stretched with it, an idle link's heartbeats too.
+	// It can be no longer: a relay that is cut off keeps its clients until its last link ends.
 	HaltingLease = 3 * Lease
-	// LongestLease is the most.
-	LongestLease = 12 * Lease
 	// A link is idle once it has carried only control and datagrams for idleAfter.
 	idleAfter = time.Second
 )
 
-// halting is the lease that each end needs, or zero for the usual one.
+// halting says which ends are short of CPU.
 type halting struct {
-	self, peer time.Duration
+	self, peer bool
 	busyAt     mono.Time // see idleAfter
 }
 
-// SetLease says how long this end may be silent, which the peer is then told at once.
-func (l *Link) SetLease(now mono.Time, lease time.Duration) {
-	lease = stretchedLease(lease)
-	if lease != l.pulse.halting.self {
-		l.pulse.halting.self = lease
+// SetHalting says whether this end is short of CPU, which the peer is then told at once.
+func (l *Link) SetHalting(now mono.Time, halts bool) {
+	if halts != l.pulse.halting.self {
+		l.pulse.halting.self = halts
 		l.controlBy(now)
 		l.renew(now)
 	}
 }
 
-// stretchedLease rounds up to a whole number of leases, so that the heartbeats of all links stay together.
-func stretchedLease(wanted time.Duration) time.Duration {
-	if wanted <= Lease {
-		return 0
-	}
-	return (min(max(wanted, HaltingLease), LongestLease) + Lease - 1).Truncate(Lease)
-}
-
 // Quiet reports whether the peer has been silent for so long that the link may be about to end.
 func (l *Link) Quiet(now mono.Time) bool { return now.Sub(l.heard) > l.lease()*2/5 }
 
-func (l *Link) lease() time.Duration { return max(Lease, l.pulse.halting.self, l.pulse.halting.peer) }
+func (l *Link) lease() time.Duration {
+	if l.pulse.halting.self || l.pulse.halting.peer {
+		return HaltingLease
+	}
+	return Lease
+}
 
 // stretch lengthens a span as the lease is lengthened.
 func (l *Link) stretch(span time.Duration) time.Duration {
@@ -58,8 +50,8 @@ func (l *Link) suspectAfter() time.Duration { return l.stretch(suspectAfter) }
 
 // renew lengthens the present lease, if the link is alive and is now due a longer one.
 func (l *Link) renew(now mono.Time) {
-	if l.Alive(now) {
-		l.expires = max(l.expires, cmp.Or(l.heard, now).Add(l.lease()))
+	if l.heard != 0 && l.Alive(now) {
+		l.expires = max(l.expires, l.heard.Add(l.lease()))
 	}
 }
 

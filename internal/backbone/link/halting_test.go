@@ -12,11 +12,9 @@ func TestALinkOutlastsTheStopsOfAQuota(t *testing.T) {
 	for _, halts := range []bool{false, true} {
 		p := newPair(t, netem.Shape{}, 1, false)
 		p.run(time.Second)
-		p.a.SetLease(p.now, HaltingLease)
+		p.a.SetHalting(p.now, true)
 		p.run(time.Second)
-		if !halts {
-			p.a.SetLease(p.now, Lease)
-		}
+		p.a.SetHalting(p.now, halts)
 		p.run(time.Second)
 		p.b.SendDatagram(p.now, []byte("last"))
 		p.run(time.Millisecond)
@@ -28,33 +26,31 @@ func TestALinkOutlastsTheStopsOfAQuota(t *testing.T) {
 	}
 }
 
-func TestBothEndsTakeTheLongerLeaseAndAnIdleLinkBeatsByIt(t *testing.T) {
-	for asked, want := range map[time.Duration]time.Duration{Lease + 1: HaltingLease, 5*Lease - 1: 5 * Lease, time.Hour: LongestLease} {
-		for _, trunk := range []bool{false, true} {
-			p := newPair(t, netem.Shape{}, 1, trunk)
-			p.run(time.Second)
-			p.a.SetLease(p.now, asked)
-			p.a.retired, p.b.retired = true, true // they send no probe
-			p.run(2 * idleAfter)
-			a, b := p.a.sealer.next, p.b.sealer.next
-			for range 4 * want / (10 * time.Millisecond) {
-				p.run(10 * time.Millisecond)
-				if p.a.Quiet(p.now) || p.b.Quiet(p.now) {
-					t.Fatalf("with a lease of %v, a healthy link is quiet", want)
-				}
+func TestAnIdleLinkBeatsFourTimesInALongLease(t *testing.T) {
+	for _, trunk := range []bool{false, true} {
+		p := newPair(t, netem.Shape{}, 1, trunk)
+		p.run(time.Second)
+		p.a.SetHalting(p.now, true)
+		p.a.retired, p.b.retired = true, true // they send no probe
+		p.run(2 * idleAfter)
+		a, b := p.a.sealer.next, p.b.sealer.next
+		for range 4 * HaltingLease / (10 * time.Millisecond) {
+			p.run(10 * time.Millisecond)
+			if p.a.Quiet(p.now) || p.b.Quiet(p.now) {
+				t.Fatal("a healthy link is quiet")
 			}
-			if a, b = p.a.sealer.next-a, p.b.sealer.next-b; a != 16 || b != 16 || p.a.lease() != want || p.b.lease() != want {
-				t.Errorf("asked for %v, the leases are %v and %v, and four of them hold %d and %d heartbeats", asked, p.a.lease(), p.b.lease(), a, b)
-			}
+		}
+		if a, b := p.a.sealer.next-a, p.b.sealer.next-b; a != 16 || b != 16 {
+			t.Errorf("four leases hold %d and %d heartbeats", a, b)
 		}
 	}
 }
 
 func TestATrunkWithALongLeaseGivesFeedbackAsSoonAsMediaComes(t *testing.T) {
 	p := newPair(t, netem.Shape{}, 1, true)
-	p.a.SetLease(p.now, LongestLease)
+	p.a.SetHalting(p.now, true)
 	p.a.retired, p.b.retired = true, true
-	p.run(LongestLease + time.Millisecond)
+	p.run(2*HaltingLease + time.Millisecond)
 	before := p.b.sealer.next
 	p.a.transmit(p.now, p.a.begin(wire.Probe), nil)
 	p.run(10 * trunkHeartbeat)

@@ -3,26 +3,17 @@ package mesh
 import (
 	"time"
 
-	"trunkline/internal/backbone/link"
 	"trunkline/internal/sys/mono"
 )
 
-const (
-	// A relay's links outlast waitFactor times its longest wait for a core. That counts half for each waitSpan since.
-	waitFactor = 3
-	waitSpan   = 5 * time.Second
-)
+// waitSpan is how long a relay's links have the long lease after it has waited for a core for stopGap.
+const waitSpan = 5 * time.Second
 
-// waits follows how long a relay has had to wait for a core. One wait tells of the next sooner than a mean does.
+// waits follows a relay's long waits for a core. One of them tells of the next sooner than a mean does.
 type waits struct {
-	ranAt     mono.Time
-	queued    time.Duration // Config.Queued then
-	longest   time.Duration
-	longestAt mono.Time
-}
-
-func (w *waits) recent(now mono.Time) time.Duration {
-	return w.longest >> (now.Sub(w.longestAt) / waitSpan)
+	ranAt  mono.Time
+	queued time.Duration // Config.Queued then
+	until  mono.Time
 }
 
 // watchWaits comes before any link is judged. A wait stretches the links as of its start, since it is no news of their peers.
@@ -32,18 +23,17 @@ func (m *Mesh) watchWaits(now mono.Time) {
 		return
 	}
 	ranAt, queued := w.ranAt, m.config.Queued()
-	wait := min(now.Sub(ranAt), queued-w.queued, link.LongestLease)
+	wait := min(now.Sub(ranAt), queued-w.queued)
 	w.ranAt, w.queued = now, queued
-	if ranAt != 0 && wait >= max(stopGap, w.recent(now)) {
-		w.longest, w.longestAt = wait, now
+	if ranAt != 0 && wait >= stopGap {
+		w.until = now.Add(waitSpan)
 		m.stretchLinks(ranAt, now)
 	}
 }
 
 // stretchLinks gives the links that were alive at an instant the lease that the relay needs now.
 func (m *Mesh) stretchLinks(alive, now mono.Time) {
-	lease := max(m.stutter.tolerance(), waitFactor*m.stutter.waits.recent(now))
 	for _, p := range m.peers {
-		p.Link.SetLease(alive, lease)
+		p.Link.SetHalting(alive, m.stutter.halts || now < m.stutter.waits.until)
 	}
 }

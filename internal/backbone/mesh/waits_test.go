@@ -74,9 +74,9 @@ func (w *machine) run(span time.Duration, relays []*Mesh) {
 
 func (w *machine) lost() int { return strings.Count(w.log.String(), "link lost") }
 
-func TestLinksOutlastEverLongerWaitsForACore(t *testing.T) {
+func TestLinksOutlastASuddenWaitForACore(t *testing.T) {
 	w := newMachine()
-	for i, wait := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second, 4 * time.Second} {
+	for i, wait := range []time.Duration{600 * time.Millisecond, 800 * time.Millisecond} {
 		w.run(wait, w.relays[:i]) // at first, all of them wait
 		w.queued += wait
 		w.run(100*time.Millisecond, w.relays)
@@ -84,10 +84,22 @@ func TestLinksOutlastEverLongerWaitsForACore(t *testing.T) {
 			t.Fatalf("after a wait of %v:\n%s", wait, &w.log)
 		}
 	}
-	w.run(4*waitSpan, w.relays)
+	w.run(2*waitSpan, w.relays)
 	w.run(link.Lease+tick, w.relays[1:])
 	if w.lost() == 0 {
 		t.Error("on a machine that has room again, a relay that hangs is not found within a lease")
+	}
+}
+
+func TestARelayThatIsCutOffSoonKnowsItBesideOneThatHasWaitedLong(t *testing.T) {
+	w := newMachine()
+	w.queued += 2 * time.Second
+	w.run(2*time.Second, nil)
+	w.run(time.Second, w.relays)
+	cutOff := w.relays[0]
+	before := len(cutOff.peers)
+	if w.run(link.HaltingLease+tick, w.relays[:1]); before == 0 || len(cutOff.peers) > 0 {
+		t.Errorf("it still has %d of %d links", len(cutOff.peers), before)
 	}
 }
 
