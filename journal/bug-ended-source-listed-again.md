@@ -18,4 +18,4 @@
 **Cost.** Such a source is listed a round trip later. The second fix hid a resting camera from a client that had moved, which [has been mended](bug-resting-camera-leaves-the-list.md).
 
 **Not done.** Hiding what a join names as `gone`. A source that expired or was withheld comes back under its id, and a resting screen could never prove that.
-So a former home that is cut off cannot tell a resting screen from one whose sender has gone and keeps the connection alive. Both of our clients close it.
+Instead a join says [in which incarnation it ended](bug-resting-camera-leaves-the-list.md#a-silent-sender-was-listed-again).

@@ -11,4 +11,17 @@
 **Tests.** `TestASilentCameraIsVouchedForOnceItsSessionIsConfirmed` and `TestASilentSenderIsConfirmedOnlyByItsSessionsMajority`.
 
 **Cost.** Up to three reads of the session a second for each silent sender, while clients move. Without a majority it stays unlisted for them until it sends.
-The store cannot know of a resume that it never saved. So a silent sender that resumed without a majority, left there, and keeps its old connection open could be listed again. Both of our clients close it.
+
+## A silent sender was listed again
+
+**Found by.** Reading, and then a tester of the core promises behind a lagging trunk.
+
+**Cause.** The store cannot know of a resume that it has not saved. So a silent sender that resumed elsewhere and left, and kept its old connection open, was still vouched for by its old home.
+
+**Fix.** `sources` says in which incarnation a source ended, and both clients give that back in `gone_in`. A relay lists no earlier one to that client. That covers a resting screen too.
+
+**Ruled out.** Listing an id of `gone` only on fresh media. A resting screen that had only expired in a cut would stay hidden.
+
+**Tests.** `ended_test.go` in `internal/edge`, and `TestAJoinSaysInWhichIncarnationASourceEnded` on real relays.
+
+**Cost.** One optional field in `sources` and in a join. A client of your own has to give it back.

@@ -106,10 +106,12 @@ type Message struct {
 
 	Sources []Source   `json:"sources,omitempty"`
 	Gone    []SourceID `json:"gone,omitempty"`
-	Full    bool       `json:"full,omitempty"`
-	Source  SourceID   `json:"source,omitempty"`
-	Layer   *Layer     `json:"layer,omitempty"`
-	Count   int        `json:"count,omitempty"`
+	// GoneIn has the last incarnation of those of Gone that had more than one. A Join gives it back, so that no earlier one is listed.
+	GoneIn map[SourceID]uint32 `json:"gone_in,omitempty"`
+	Full   bool                `json:"full,omitempty"`
+	Source SourceID            `json:"source,omitempty"`
+	Layer  *Layer              `json:"layer,omitempty"`
+	Count  int                 `json:"count,omitempty"`
 	// Thinned, in a Status, says that Layer is sent at a lower frame rate.
 	Thinned bool `json:"thinned,omitempty"`
 	// AgoMs, in a TakeFloor after a move, is how long the client has had the floor. A later claim then stands.

@@ -17,6 +17,7 @@ type goneList []goneSource
 
 type goneSource struct {
 	id protocol.SourceID
+	in uint32 // its incarnation, if that was given
 	at mono.Time
 }
 
@@ -26,16 +27,20 @@ func (l *goneList) note(message *protocol.Message, now mono.Time) {
 			slices.ContainsFunc(message.Sources, func(source protocol.Source) bool { return source.ID == gone.id })
 	})
 	for _, id := range message.Gone {
-		*l = append(*l, goneSource{id, now})
+		*l = append(*l, goneSource{id, message.GoneIn[id], now})
 	}
 	*l = (*l)[max(0, len(*l)-protocol.MaxGone):]
 }
 
-func (l goneList) ids(now mono.Time) (ids []protocol.SourceID) {
+func (l goneList) state(join *protocol.Message, now mono.Time) {
+	join.GoneIn = map[protocol.SourceID]uint32{}
 	for _, gone := range l {
-		if now.Sub(gone.at) <= goneSpan {
-			ids = append(ids, gone.id)
+		if now.Sub(gone.at) > goneSpan {
+			continue
+		}
+		join.Gone = append(join.Gone, gone.id)
+		if gone.in != 0 {
+			join.GoneIn[gone.id] = gone.in
 		}
 	}
-	return ids
 }

@@ -115,12 +115,13 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		return
 	}
 	join := &protocol.Message{
-		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP, Gone: c.gone.ids(now),
+		Type: protocol.Join, Token: c.config.Token, Resume: c.resume, Again: c.again, Offer: offer.SDP,
 		Linger: c.config.receives(), Overlap: overlap, UnaskedMs: c.keyframes.unaskedMs(c.config.Tracks, offer.UplinkMIDs, now),
 		KeyframeMessages: len(c.config.Tracks) > 0, StoodMs: c.stoodMs(now),
 		Marks: c.playout.Marks(), LastResort: c.search.lastResort || stranded || hello.Reason == protocol.Overloaded, Raised: c.wishes.hand(),
 		Standby: c.config.Standby || c.entered && len(c.config.Tracks) > 0, // its role may have changed
 	}
+	c.gone.state(join, now)
 	for i, track := range c.config.Tracks {
 		since := c.since[c.Publication(track.Kind).Source]
 		join.Publish = append(join.Publish, protocol.Publication{MID: offer.UplinkMIDs[i], Kind: track.Kind, Since: since})

@@ -58,6 +58,7 @@ type Client struct {
 	listOwed  bool // it has not had the full list of sources yet
 	pins      []pinRequest
 	omitted   omitted
+	goneIn    map[protocol.SourceID]uint32
 	stood     []stoodPicture // the first that is due comes first
 	gone      bool
 	err       error
@@ -66,7 +67,7 @@ type Client struct {
 // Attach admits a client, and tells it of the meeting. Media starts after Connect.
 func (s *Shard) Attach(now mono.Time, session Session) *Client {
 	c := &Client{
-		shard: s, notify: session.Notify, panicked: session.Panicked, resumed: session.Resumed, cname: session.CNAME,
+		shard: s, notify: session.Notify, panicked: session.Panicked, resumed: session.Resumed, cname: session.CNAME, goneIn: session.GoneIn,
 		wire: newWireFormat(session.Down), progress: map[protocol.SourceID]*progress{},
 		slots: make([]slot, min(len(session.Slots), MaxSlots)),
 	}

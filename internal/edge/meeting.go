@@ -102,16 +102,16 @@ func (m *meeting) admit(now mono.Time, c *Client) {
 // list is the full list, for a client that may know of every source.
 func (m *meeting) list() *Notice {
 	if m.directory == nil {
-		m.directory = m.listSince(0)
+		m.directory = m.listOf(func(*source) bool { return true })
 	}
 	return m.directory
 }
 
-// listSince is a full list of the sources that have been vouched for since a client arrived.
-func (m *meeting) listSince(arrivedAt mono.Time) *Notice {
+// listOf is a full list of the sources that a client may know of.
+func (m *meeting) listOf(mayKnowOf func(*source) bool) *Notice {
 	message := protocol.Message{Type: protocol.Sources, Full: true}
 	for _, src := range m.listed {
-		if arrivedAt <= src.word.liveAfter {
+		if mayKnowOf(src) {
 			message.Sources = append(message.Sources, src.describe())
 		}
 	}
@@ -208,6 +208,8 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 		m.listed = append(m.listed, src)
 		m.shard.sources[src.key] = src
 		src.wantVoice()
+	} else if before.Incarnation != event.Incarnation {
+		src.doubtAnew(now, before.Incarnation)
 	}
 	if !wasListed || liveLayers(before.Rates) != liveLayers(event.Rates) || before.Name != event.Name || before.Codec != event.Codec || before.Turns != event.Turns || before.Since != event.Since {
 		m.directory = nil
@@ -231,15 +233,19 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 	}
 }
 
-func (m *meeting) removeSource(now mono.Time, id protocol.SourceID) {
-	src := m.sources[id]
+func (m *meeting) removeSource(now mono.Time, event feed.SourceGone) {
+	src := m.sources[event.ID]
 	if src == nil || !src.listed {
 		return
 	}
 	src.listed, src.word, m.directory = false, word{}, nil
 	m.listed = slices.DeleteFunc(m.listed, func(other *source) bool { return other == src })
 	delete(m.shard.sources, src.key)
-	m.tellAll(newNotice(protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{id}}))
+	message := protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{event.ID}}
+	if event.Incarnation > 1 {
+		message.GoneIn = map[protocol.SourceID]uint32{event.ID: event.Incarnation}
+	}
+	m.tellAll(newNotice(message))
 	src.restart(now)
 	src.wantVoice()
 }

@@ -103,10 +103,26 @@ func (src *source) takeVouched(now mono.Time, event feed.Vouched) {
 
 // doubtsUntil is the last time at which the client may have heard that a source has ended.
 func (c *Client) doubtsUntil(src *source) mono.Time {
+	if src.Incarnation < c.goneIn[src.key.ID] {
+		return mono.Never // this one is over, though its home may not know
+	}
 	if c.omitted.sources[src.key.ID] {
 		return c.omitted.at
 	}
 	return c.arrivedAt
+}
+
+// doubtAnew has a source vouched for again if it has reached the incarnation in which a client saw it end. The word so far was of an earlier one.
+func (src *source) doubtAnew(now mono.Time, earlier uint32) {
+	for _, c := range src.meeting.clients {
+		if goneIn := c.goneIn[src.key.ID]; earlier < goneIn && goneIn <= src.Incarnation {
+			if c.omitted.sources == nil {
+				c.omitted.sources = map[protocol.SourceID]bool{}
+			}
+			c.omitted.sources[src.key.ID], c.omitted.at = true, now
+			src.meeting.noteMove(now)
+		}
+	}
 }
 
 // mayKnowOf reports whether a source is sure not to have ended before that. Nil is nobody.
@@ -147,7 +163,7 @@ func (c *Client) tellWholeList(now mono.Time) bool {
 	case now.Sub(c.arrivedAt) < gather:
 		return false
 	default:
-		c.notify(m.listSince(c.arrivedAt))
+		c.notify(m.listOf(c.mayKnowOf))
 		c.noteOmitted(now)
 		if !c.mayKnowSpeaker(m.floor) {
 			c.notify(newNotice(protocol.Message{Type: protocol.Floor}))

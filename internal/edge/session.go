@@ -28,8 +28,8 @@ type Session struct {
 	KeyframeMessages bool
 	// Gone are sources that another relay has told the client are gone. Like Marks, any show that it has moved.
 	Gone []protocol.SourceID
-	// StoodMs is the Join's.
-	StoodMs map[protocol.SourceID]uint32
+	// GoneIn and StoodMs are the Join's.
+	GoneIn, StoodMs map[protocol.SourceID]uint32
 
 	// CNAME is what the answer calls the relay's streams.
 	CNAME string

@@ -157,7 +157,7 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		}
 	case feed.SourceGone:
 		if m := s.meetings[e.Meeting]; m != nil {
-			m.removeSource(now, e.ID)
+			m.removeSource(now, e)
 		}
 	case feed.CountChanged:
 		if m := s.meetings[e.Meeting]; m != nil {

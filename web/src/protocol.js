@@ -69,6 +69,7 @@
  * @property {Publication[]} [publish]
  * @property {Source[]} [sources]
  * @property {number[]} [gone]
+ * @property {Record<number, number>} [gone_in]
  * @property {boolean} [again]
  * @property {boolean} [full]
  * @property {Mark[]} [marks]

@@ -265,9 +265,9 @@ export class Session {
     let stated;
     const wishes = () => {
       stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
-      const gone = this.#gone.ids(performance.now());
+      const gone = this.#gone.forJoin(performance.now());
       const publish = stated.publish?.map((sent) => ({ ...sent, since: this.#since.get(sent.kind) }));
-      return { ...stated, publish, standby: true, raised: this.raised, gone, again: this.#again, linger: true, overlap: Boolean(handover) };
+      return { ...stated, publish, standby: true, raised: this.raised, ...gone, again: this.#again, linger: true, overlap: Boolean(handover) };
     };
     try {
       if (!this.#leaving) await transport.send(this.#owner.tracks);

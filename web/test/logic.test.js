@@ -173,3 +173,14 @@ test("a screen that is lowered may be still, and a camera may not", () => {
   for (const source of [1, 2]) directory.apply({ type: "status", source, layer: "low", reason: "trunk_congested" });
   assert.deepEqual([1, 2, 3].map((id) => directory.mayBeStill(id)), [true, false, false]);
 });
+
+test("a join gives back the incarnations in which sources ended", () => {
+  const list = new GoneList();
+  list.note({ gone: [1, 2], gone_in: { 2: 5 } }, 0);
+  assert.equal(JSON.stringify(list.forJoin(1)), '{"gone":[1,2],"gone_in":{"2":5}}');
+});
+
+test("the newest screen has the stage though its sender has an earlier seat", () => {
+  const screens = ["a", "b", "a"].map((participant, id) => ({ id, participant, kind: "screen", since: id + 1 }));
+  assert.equal(stageOf(seatsOf(screens), "", "").video.id, 2);
+});

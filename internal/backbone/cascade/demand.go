@@ -217,7 +217,7 @@ func (n *Node) announce(s *source) {
 	}
 	s.announced = fresh
 	if e.state == ended {
-		n.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID})
+		n.tell(e.meeting, feed.SourceGone{Meeting: e.meeting.name, ID: e.ID, Incarnation: e.Incarnation})
 	} else {
 		n.tell(e.meeting, fresh)
 	}

@@ -121,8 +121,9 @@ type SourceChanged struct {
 
 // SourceGone tells that a source has ended or expired. A later incarnation may still follow.
 type SourceGone struct {
-	Meeting string
-	ID      protocol.SourceID
+	Meeting     string
+	ID          protocol.SourceID
+	Incarnation uint32
 }
 
 // FloorChanged tells who speaks. Source is zero when nobody does.

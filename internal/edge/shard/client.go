@@ -27,9 +27,9 @@ type Attachment struct {
 	// Gone and Overlap are edge.Session's.
 	Gone    []protocol.SourceID
 	Overlap bool
-	// UnaskedMs and StoodMs are the Join's.
-	UnaskedMs map[string][]uint32
-	StoodMs   map[protocol.SourceID]uint32
+	// UnaskedMs, GoneIn and StoodMs are the Join's.
+	UnaskedMs       map[string][]uint32
+	GoneIn, StoodMs map[protocol.SourceID]uint32
 	// KeyframeMessages is too.
 	KeyframeMessages bool
 	// Guest says that the client has no signalling. It cannot ask for the floor, and hears of its end by DTLS.

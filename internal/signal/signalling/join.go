@@ -70,7 +70,7 @@ func (c *Conn) join(r request) *refusal {
 	s.media = n.config.Shards.Attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
 		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
-		StoodMs:   m.StoodMs,
+		GoneIn: m.GoneIn, StoodMs: m.StoodMs,
 		Notify:    later(n, func(notice *edge.Notice) { c.socket.Send(&notice.Message, notice.JSON) }),
 		Peer:      agreed,
 		Connected: func() { n.post(s.connected) },
@@ -124,7 +124,7 @@ func (s *clientSession) checkJoin(m *protocol.Message, agreed *rtc.Session) *ref
 	if len(agreed.Slots) > limit {
 		return badRequest("the offer has %d receiving sections, and the limit is %d", len(agreed.Slots), limit)
 	}
-	if len(m.Gone) > protocol.MaxGone {
+	if max(len(m.Gone), len(m.GoneIn)) > protocol.MaxGone {
 		return badRequest("more than %d sources in gone", protocol.MaxGone)
 	}
 	if len(m.StoodMs) > limit {
