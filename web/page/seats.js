@@ -37,7 +37,11 @@ export function seatsOf(sources) {
   return [...seats.values()];
 }
 
-/** Of screens that no relay has dated, the one that was listed last is the newest. @param {Seat[]} seats */
+/**
+ * Seats are not in the order of their sources, since somebody who has joined twice keeps their first seat.
+ * Of screens that no relay has dated, the one that was listed last is the newest.
+ * @param {Seat[]} seats
+ */
 const newestScreen = (seats) => seats.filter(({ screen }) => screen).sort((a, b) => (a.video?.since ?? 0) - (b.video?.since ?? 0)).at(-1);
 
 /**
