@@ -13,3 +13,15 @@
 **Test.** `TestACanvasAtRestIsShownAfterItsSenderJoinsAndMoves`. Firefox was not tried.
 
 **Cost.** On a line too thin for its upper layer, a resting screen sends a frame a second.
+
+## It showed the previous slide
+
+**Found by.** A tester of this fix. Of 22 moves, each with a new slide at another moment, one then showed the old slide for good.
+
+**Cause.** Chromium's encoder drops a frame that comes right after a large one, such as a connection's first. Every layer had sent a frame, so none was repeated. Two quick slides do the same with no move.
+
+**Fix.** The library compares the frames that the track made with those that each layer sent. If one was dropped and the screen then rests for a second, it repeats the last until all layers have sent it.
+
+**Tests.** `TestACanvasAtRestShowsItsLastSlideAfterItsSenderMoves`, and `web/test/resting.test.js`.
+
+**Cost.** A dropped slide comes 1 to 2 s late. A screen that stops moving sends one more frame.

@@ -3,6 +3,7 @@ import { encodingsFor, videoFormats, withoutSentOrientation } from "./encodings.
 import { captureTimeExtension, LipSync } from "./lips.js";
 import { Playout } from "./playout.js";
 import { doubleLossySound } from "./redundancy.js";
+import { RestingScreen } from "./resting.js";
 import { VideoSlot } from "./slot.js";
 
 /** @import { Kind, Publication } from "./protocol.js" */
@@ -44,6 +45,7 @@ export class Transport {
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
   #lips;
+  #restingScreen = new RestingScreen();
   #screenSink = document.createElement("video");
   #upkeep = setInterval(() => {
     const microphone = this.#uplinks.get("microphone");
@@ -175,16 +177,13 @@ export class Transport {
     return Promise.race([this.#changes, this.#closed.promise]);
   }
 
-  /**
-   * A canvas at rest makes no frame, and an encoder drops those that come before its layer may be sent.
-   * A track repeats its last frame for each new sink, so it is given one until every layer has sent something.
-   */
+  /** A track repeats its last frame for each new sink. */
   async #repeatScreen() {
     const sender = this.#uplinks.get("screen")?.sender;
     if (!sender?.track) return;
     const stats = [...(await sender.getStats()).values()];
     const { track } = sender;
-    if (!track || !stats.some(({ type, active, framesSent }) => type === "outbound-rtp" && active && !framesSent)) return;
+    if (!track || !this.#restingScreen.wantsRepeat(stats)) return;
     this.#screenSink.onloadeddata = () => (this.#screenSink.srcObject = null);
     this.#screenSink.srcObject = new MediaStream([track]);
   }

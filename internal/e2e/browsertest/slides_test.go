@@ -1,0 +1,45 @@
+package browsertest
+
+import (
+	"testing"
+
+	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/signal/token"
+)
+
+// slideShow shares a canvas that is drawn on only by slide(n), which marks its corner with a grey of that level.
+const slideShow = `(() => {
+	const canvas = Object.assign(document.createElement("canvas"), {width: 1280, height: 720});
+	const context = canvas.getContext("2d");
+	const [track] = canvas.captureStream().getTracks();
+	window.slide = (level) => {
+		context.fillStyle = "rgb(225 225 225)";
+		context.fillRect(0, 0, 1280, 720);
+		context.fillStyle = "rgb(" + [level, level, level] + ")";
+		context.fillRect(0, 0, 300, 200);
+		context.fillStyle = "black";
+		for (let i = 0; i < 3000; i++) context.fillRect(Math.random() * 1280, 500 + Math.random() * 220, 2, 2);
+	};
+	slide(0);
+	return meeting.publish("screen", track);
+})()`
+
+const showsSlide = `plays('red', 'white', 1280, 1) && Math.abs(document.querySelector('canvas').getContext('2d').getImageData(50, 50, 1, 1).data[1] - %s) < 15`
+
+// An encoder drops a frame that comes right after a large one, such as the first of a new connection.
+func TestACanvasAtRestShowsItsLastSlideAfterItsSenderMoves(t *testing.T) {
+	t.Parallel()
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 3}"))
+	red := w.Join("red", token.Speaker, "east-1")
+	red.Do(slideShow)
+	first := red.Relay()
+	w.Process(first).Kill()
+	red.Await("meeting.state === 'connected' && meeting.relay.name !== %s", first)
+	viewer := w.Join("viewer", token.Audience, red.Relay())
+	viewer.Watch("red", "screen", rig.Large)
+	viewer.Await(showsSlide, 0)
+	for _, level := range []int{60, 120, 180, 40, 100, 160} {
+		red.Do("(slide(255), setTimeout(() => slide(%s), 40))", level)
+		viewer.Await(showsSlide, level)
+	}
+}
