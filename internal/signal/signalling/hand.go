@@ -30,7 +30,7 @@ func (s *clientSession) setHand(raised bool) {
 	case !raised:
 		h.At, h.OnStage = 0, false
 	case s.raisedAt() == 0:
-		h.At, h.OnStage, s.hand.answered = uint64(s.node.date().UnixMilli()), s.standing.Role.MaySend(), false
+		h.At, h.OnStage, s.hand.answered = s.node.config.Rulings.HandDate(), s.standing.Role.MaySend(), false
 	}
 }
 

@@ -195,3 +195,4 @@ func (p *peer) want(id uint64, reason protocol.Reason) {
 
 func (w *world) Knows(string) bool        { return !w.unfetched }
 func (w *world) Use(_ string, change int) { w.using += change }
+func (w *world) HandDate() uint64         { return uint64(w.node.date().UnixMilli()) }

@@ -140,3 +140,6 @@ func (s *Store) unconfirmed(meeting, participant string) bool {
 	}
 	return false
 }
+
+// HandDate is the place in the queue of a hand that is raised now.
+func (s *Store) HandDate() uint64 { return uint64(s.ledger.LatestDate(mono.Now())) }
