@@ -53,7 +53,7 @@ var mutants = []struct {
 		{"signal/signalling/session.go", "resumed(held session.State, err error) {", "resumed(held session.State, err error) { err = session.ErrSuperseded"},
 	}},
 	{"a newcomer is told of the sources", "rejoin", audit.Resume3s, []edit{
-		{"edge/meeting.go", "if arrivedAt <= src.word.liveAfter {", "if false {"},
+		{"edge/meeting.go", "if mayKnowOf(src) {", "if false {"},
 	}},
 	{"a relay starts from its log", "cluster-restart", audit.AcksSurvive, []edit{
 		{"store/quorum/node.go", "saved [][]byte) (*Node, error) {", "saved [][]byte) (*Node, error) { saved = nil"},
