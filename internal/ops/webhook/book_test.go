@@ -104,6 +104,7 @@ func TestAReporterThatMostRelaysDoNotAnswerReportsNothing(t *testing.T) {
 	for wanted, unreached := range [][]string{{"b", "c"}, {"c"}} {
 		r := &Reporter{book: newBook("a"), courier: courier{retryAt: time.Now().Add(time.Hour)}, config: Config{
 			Self: 1, Layout: func() *cluster.Layout { return layout },
+			ForgetMeetings: func() {},
 			Meetings: func(context.Context) ([]*admin.Meeting, admin.Coverage) {
 				return onRelay("a"), admin.Coverage{Unreached: unreached}
 			},

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,6 +36,7 @@ type world struct {
 	orders    map[string][]int  // the places of the relays in the files that have another order
 	homes     map[string]string // each meeting's one relay
 	answerIn  time.Duration
+	unnudged  string // a relay that is told of no change
 	refusing  bool
 	ids       []string
 	story     []string // each id once
@@ -73,11 +75,12 @@ func (w *world) restart(self cluster.Relay) {
 }
 
 func (w *world) start(self cluster.Relay) {
+	var census census
 	r := Start(Config{
 		Target: config.WebhookTarget{URL: "http://app.test/hook"}, Layout: func() *cluster.Layout { return &w.layout }, Self: self.ID,
 		Dir:       filepath.Join(w.dir, self.Name),
 		Reachable: func() []cluster.Relay { return w.reachable(self) },
-		Meetings:  func(context.Context) ([]*admin.Meeting, admin.Coverage) { return w.look(self) },
+		Meetings:  func(context.Context) ([]*admin.Meeting, admin.Coverage) { return census.look(w, self) },
 		Send: func(to cluster.RelayID, payload []byte) {
 			payload = bytes.Clone(payload)
 			time.AfterFunc(40*time.Millisecond, func() {
@@ -86,12 +89,30 @@ func (w *world) start(self cluster.Relay) {
 				}
 			})
 		},
-		ForgetMeetings: func() {}, Nudge: func(cluster.RelayID) {}, Log: slog.New(slog.DiscardHandler),
+		ForgetMeetings: census.forget, Nudge: func(cluster.RelayID) {}, Log: slog.New(slog.DiscardHandler),
 	})
 	r.posting.Lock()
 	r.courier.client.Transport = w
 	r.posting.Unlock()
 	w.after(0, func() { w.reporters[self.ID] = r })
+}
+
+// census is what one relay remembers of the meetings.
+type census struct {
+	heard atomic.Pointer[[]*admin.Meeting]
+}
+
+func (c *census) forget() { c.heard.Store(nil) }
+
+func (c *census) look(w *world, self cluster.Relay) ([]*admin.Meeting, admin.Coverage) {
+	meetings, coverage := w.look(self)
+	w.after(0, func() {
+		if heard := c.heard.Load(); heard != nil && w.unnudged == self.Name {
+			meetings = *heard
+		}
+	})
+	c.heard.Store(&meetings)
+	return meetings, coverage
 }
 
 func (w *world) reporter(id cluster.RelayID) (r *Reporter) {
@@ -175,6 +196,19 @@ func TestACutLosesAndRepeatsNoEvent(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAReporterThatWakesStartsNoMeetingThatEndedMeanwhile(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(0, func() { w.homes["brief"] = "west-2" })
+		w.after(5*time.Second, func() { w.apart, w.unnudged = []string{"east-1"}, "east-1" })
+		paused := w.reporter(cluster.IDOf("east-1"))
+		paused.looking.Lock() // so it neither looks nor resigns
+		w.after(5*time.Second, func() { delete(w.homes, "brief") })
+		w.after(time.Minute, func() { w.apart = nil })
+		paused.looking.Unlock()
+		w.expect(t, 15*time.Second, "meeting.started brief", "meeting.ended brief")
+	})
 }
 
 // Ballots are partly random, so it has several tries.
@@ -347,5 +381,13 @@ func TestEachMeetingStartsAndEndsOnceThroughRandomFaults(t *testing.T) {
 				}
 			})
 		})
+	}
+}
+
+// A reporter of an earlier release is never heard as one.
+func TestTheFirstRelayIsNudgedThoughAnotherWasLastHeardToReport(t *testing.T) {
+	r := &Reporter{config: Config{Self: 3}, heard: reporterHeard{id: 2}}
+	if got := r.toNudge([]cluster.Relay{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}); !slices.Equal(got, []cluster.RelayID{1, 2}) {
+		t.Errorf("it nudges %v", got)
 	}
 }

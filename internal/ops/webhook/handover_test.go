@@ -54,6 +54,7 @@ func (w *trio) restart(id cluster.RelayID) {
 		book:    &book{edition: edition{Last: fmt.Sprint(rand.Uint64())}, Meetings: map[string]*meeting{}},
 		config: Config{
 			Self: id, Layout: func() *cluster.Layout { return w.layout }, Log: slog.New(slog.DiscardHandler),
+			ForgetMeetings: func() {},
 			Meetings: func(context.Context) ([]*admin.Meeting, admin.Coverage) {
 				return w.meetings, admin.Coverage{Unreached: []string{"a", "b"}[:id-1]} // it reports only without those before it
 			},

@@ -95,6 +95,7 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 		}
 	}
 	o.deputies = voters
+	r.config.ForgetMeetings() // they may be older than another reporter's book
 
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -60,12 +60,14 @@ func (r *Reporter) stands(ctx context.Context, reachable []cluster.Relay) bool {
 	return false
 }
 
-// toNudge is the relay that is known or due to report.
-func (r *Reporter) toNudge(reachable []cluster.Relay) cluster.RelayID {
+// toNudge is the relay that is due to report, and the last that was heard to. Either may be the one that does.
+func (r *Reporter) toNudge(reachable []cluster.Relay) (reporters []cluster.RelayID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.office != nil || len(reachable) == 0 {
-		return r.config.Self
+	for place, relay := range reachable {
+		if r.office == nil && relay.ID != r.config.Self && (place == 0 || relay.ID == r.heard.id) {
+			reporters = append(reporters, relay.ID)
+		}
 	}
-	return reachable[max(0, placeOf(reachable, r.heard.id))].ID
+	return reporters
 }

@@ -117,7 +117,7 @@ func (r *Reporter) nudge(ctx context.Context) {
 			return
 		case <-ticks:
 		}
-		if reporter := r.toNudge(r.config.Reachable()); reporter != r.config.Self {
+		for _, reporter := range r.toNudge(r.config.Reachable()) {
 			r.config.Nudge(reporter)
 		}
 	}
