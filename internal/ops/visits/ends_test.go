@@ -35,6 +35,7 @@ func TestAStayEndsWhenItsClientWasLastHeard(t *testing.T) {
 	low := inspect.Trouble{Symptom: inspect.Symptom{Reason: protocol.LastMileCongested}}
 	for want, then := range map[string]func(*world, inspect.Diary){
 		"| 8s, 0 frozen, 0 low: a timed_out":                                 func(_ *world, a inspect.Diary) { a.Closed(protocol.TimedOut, true) },
+		"| 8s, 0 frozen, 0 low: a left":                                      func(_ *world, a inspect.Diary) { a.Closed("", false) },
 		"| 25s, 7 frozen, 0 low: a moved b left, freeze reconnecting 8s-15s": func(w *world, _ inspect.Diary) { w.stay("b", "a").Closed("", false) },
 		"| 15s, 0 frozen, 5 low: a disconnected, downgrade last_mile_congested 10s-15s": func(_ *world, a inspect.Diary) {
 			a.Troubled(nil)

@@ -144,7 +144,7 @@ func (v *visit) Closed(why protocol.Reason, resumable bool) {
 	if v.closed {
 		return
 	}
-	if v.idle() && (why == protocol.Removed || why == protocol.MeetingEnded) {
+	if v.idle() && (why == protocol.Removed || why == protocol.MeetingEnded || why == "" && !resumable) {
 		v.connectedAt = v.now() // the visit ends here, though its media never came
 	}
 	switch {
@@ -169,7 +169,7 @@ func (v *visit) close(why protocol.Reason) {
 	if !v.idle() {
 		v.Stays = append(v.Stays, v.stay)
 		v.trimStays()
-		if !unheardFrom.IsZero() && why != left {
+		if !unheardFrom.IsZero() { // even a leave may have waited out a pause or a cut
 			v.endAt(unheardFrom)
 		}
 	}

@@ -124,6 +124,10 @@ func TestAVisitLeavesOneRecord(t *testing.T) {
 			a.Closed(protocol.Superseded, true)
 			b.Closed(protocol.Removed, false)
 		},
+		"| 10s, 0 frozen, 0 low: a moved b left": func(w *world) { // it resumes only to leave
+			w.stay("a", "")
+			w.arrive("b", "a").Closed("", false)
+		},
 		"| 20s, 0 frozen, 0 low: a left": func(w *world) { // a resume that its client had given up
 			a, b := w.stay("a", ""), w.arrive("b", "a")
 			time.Sleep(10 * time.Second)
