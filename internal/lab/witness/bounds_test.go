@@ -17,14 +17,17 @@ func TestANewTileIsWithheldOnceItsKeyframeHasCome(t *testing.T) {
 	const asked, never = 3 * time.Second, time.Hour
 	withheld := []string{"nothing of sender-1"}
 	for _, test := range []struct {
-		keyframe, sent time.Duration // after it was asked for
-		words          []string
-	}{{100 * ms, 2300 * ms, withheld}, {700 * ms, 2000 * ms, withheld}, {2200 * ms, 2300 * ms, nil}, {never, 2900 * ms, withheld}} {
+		decodable, keyframe, sent time.Duration // after it was asked for
+		words                     []string
+	}{
+		{-asked, 100 * ms, 2300 * ms, withheld}, {-asked, 700 * ms, 2000 * ms, withheld}, {-asked, 2200 * ms, 2300 * ms, nil},
+		{-asked, never, 2900 * ms, withheld}, {1700 * ms, 1700 * ms, 3500 * ms, withheld}, {1700 * ms, 1700 * ms, 2500 * ms, nil},
+	} {
 		keyframe, sent := asked+test.keyframe, asked+test.sent
 		r := newRig(t, nil)
 		v := r.watch(stage, Want{-1, 0})
 		m := NewLastMile(v, west1)
-		for i := range 160 {
+		for i := range 240 {
 			now := time.Duration(i) * frameTime
 			if now == asked {
 				v.Want(at(now), []Want{stage, tile})
@@ -36,10 +39,10 @@ func TestANewTileIsWithheldOnceItsKeyframeHasCome(t *testing.T) {
 		}
 		source := r.book.sourceKey(tile.Sender, idOf(tile.Sender))
 		r.book.records.Learn(linkaudit.Evidence{
-			Decodable: []linkaudit.Decodable{{Source: source, Relay: west1, Span: audit.Span{From: at(0), To: at(time.Hour)}}},
+			Decodable: []linkaudit.Decodable{{Source: source, Relay: west1, Span: audit.Span{From: at(asked + test.decodable), To: at(time.Hour)}}},
 			Keyframes: []linkaudit.Keyframe{{Source: source, Relay: west1, At: at(keyframe)}},
 		})
-		r.finish(8 * time.Second)
+		r.finish(12 * time.Second)
 		r.expect(audit.BaseLast, test.words...)
 	}
 }

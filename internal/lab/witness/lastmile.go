@@ -88,7 +88,6 @@ type sourceOrder struct {
 	first   [protocol.LayerCount]protocol.Origin
 	offered mono.Time
 	layer   protocol.Layer // that was offered then
-	starved mono.Time      // the end of the last second in which it was
 }
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
@@ -280,10 +279,7 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 	}
 	for _, s := range v.watched {
 		order, wanted := m.source(s.id), max(s.began, s.listed)
-		if order.offered < from && order.starved <= from && from.Sub(wanted) > min(v.roundTrip+signallingStall, keyframeWait) {
-			if from.Sub(wanted) > keyframeWait { // an earlier second may be excused, and must not hide those that overlap it
-				order.starved = m.sliceEnds
-			}
+		if order.offered < from && from.Sub(wanted) > min(v.roundTrip+signallingStall, keyframeWait) {
 			v.book.records.Starved = append(v.book.records.Starved, Starved{
 				Attendee: v.attendee.Number, Relay: m.relay, Sender: s.sender, Source: v.book.sourceKey(s.sender, s.id), From: from,
 				Asked: s.layer, AskedAt: s.since, WantedAt: wanted, Had: order.layer, HadAt: order.offered, Notice: s.notice,
