@@ -140,7 +140,8 @@ func (c *Context) UnprotectRTP(packet []byte) ([]byte, error) {
 	} else {
 		// All that the stream sent before its first rollover may have been lost. A failure spoils the packet.
 		sealed := bytes.Clone(packet)
-		if authentic = c.open(packet, size, ssrc, index); !authentic {
+		authentic = c.open(packet, size, ssrc, index)
+		if !authentic {
 			copy(packet, sealed)
 			index += 1 << 16
 			authentic = c.open(packet, size, ssrc, index)
