@@ -101,7 +101,7 @@ func (noRulings) Standing(claims token.Claims) moderation.Standing {
 	return moderation.Standing{Role: claims.Role}
 }
 
-func (noRulings) Submit(string, *protocol.Message, func([]string, error)) error {
+func (noRulings) Submit(string, *protocol.Message, mono.Time, func([]string, error)) error {
 	return errors.ErrUnsupported
 }
 func (noRulings) HandDate() uint64                          { return 1 }

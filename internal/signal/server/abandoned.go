@@ -68,8 +68,8 @@ type freshRulings struct {
 	stops *stops
 }
 
-func (r freshRulings) Submit(meeting string, request *protocol.Message, done func([]string, error)) error {
-	err := r.Store.Submit(meeting, request, r.stops.freshUntil(), done)
+func (r freshRulings) Submit(meeting string, request *protocol.Message, readAt mono.Time, done func([]string, error)) error {
+	err := r.Store.Submit(meeting, request, readAt, r.stops.freshUntil(), done)
 	if errors.Is(err, moderation.ErrStale) {
 		return signalling.ErrStale
 	}

@@ -106,6 +106,22 @@ func TestAHostWithALongRoundTripStillRules(t *testing.T) {
 	}
 }
 
+func TestAFarHostsEndingIsAnsweredInTime(t *testing.T) {
+	const roundTrip = 500 * time.Millisecond
+	far := joinBare(t, start(t, 1, config.Limits{}))
+	far.send(protocol.Message{Type: protocol.EndMeeting, ID: 2})
+	var ponged time.Time
+	reply := far.outcome(2, func(payload []byte) {
+		time.Sleep(roundTrip)
+		check(t, wsutil.WriteClientMessage(far.conn, ws.OpPong, payload))
+		ponged = time.Now()
+	})
+	// Two pings, and the request with its reply, take three round trips.
+	if took := 3*roundTrip + time.Since(ponged); reply.Type != protocol.Ack || took > 3*time.Second {
+		t.Errorf("got %s %q after %v", reply.Type, reply.Reason, took)
+	}
+}
+
 // claimLate delivers a claim to the floor from a client that has gone. A relay that acts on it gives a reply. Its fellows are lost first.
 func claimLate(t *testing.T, relays int) {
 	c := start(t, relays, config.Limits{})

@@ -119,7 +119,7 @@ type Rulings interface {
 	Knows(meeting string) bool
 	Use(meeting string, change int)
 	Standing(token.Claims) moderation.Standing
-	Submit(meeting string, request *protocol.Message, done func(unreached []string, err error)) error
+	Submit(meeting string, request *protocol.Message, readAt mono.Time, done func(unreached []string, err error)) error
 	HandDate() uint64
 	Attend(meeting string, who attendance.Attendee) (leave func())
 	WatchList(meeting string) (stop func())

@@ -56,7 +56,7 @@ func (s *clientSession) handle(r request) *refusal {
 	case protocol.Renew:
 		return s.renew(m)
 	case protocol.SetRole, protocol.Mute, protocol.Unmute, protocol.Remove, protocol.Readmit, protocol.EndMeeting:
-		return s.rule(m)
+		return s.rule(m, r.readAt)
 	default:
 		return badRequest("unknown request type %q", m.Type)
 	}

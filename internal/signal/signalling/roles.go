@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -90,12 +91,12 @@ func (s *clientSession) tellStanding() {
 }
 
 // rule passes a host's request on. A host whom it bars, as an ending does, is closed only after the reply.
-func (s *clientSession) rule(m *protocol.Message) *refusal {
+func (s *clientSession) rule(m *protocol.Message, readAt mono.Time) *refusal {
 	if s.standing.Role != protocol.Host {
 		return &refusal{protocol.Forbidden, "only a host may do that"}
 	}
 	c, id := s.conn, m.ID
-	err := c.node.config.Rulings.Submit(s.claims.Meeting, m, laterPair(s.node, func(unreached []string, err error) {
+	err := c.node.config.Rulings.Submit(s.claims.Meeting, m, readAt, laterPair(s.node, func(unreached []string, err error) {
 		if err != nil {
 			c.refuse(id, &refusal{protocol.NoQuorum, err.Error()})
 		} else {

@@ -17,6 +17,9 @@ import (
 // hostsLead is how far ahead a host's ending is dated. It is less than token.ClockSkew, since a client must have its reply within 3 s.
 const hostsLead = 2 * time.Second
 
+// leadAfter is what is left of that once the request has waited for its challenge. The request and its reply travel for as long again.
+func leadAfter(waited time.Duration) time.Duration { return max(0, hostsLead-2*waited) }
+
 // end issues an ending, which acts at once. The caller holds the lock.
 func (s *Store) end(now mono.Time, meeting string, lead time.Duration, done func(unreached []string, err error)) {
 	s.ledger.End(now, meeting, lead, func(unreached []string, err error) {

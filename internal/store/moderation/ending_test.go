@@ -40,7 +40,7 @@ func TestAnEndingVoidsATokenThatARelayWithAFastClockWasShown(t *testing.T) {
 
 func TestAnEndingSetsAsideARulingThatIsDatedAfterIt(t *testing.T) {
 	s, outcome := ruledAhead(t, ada.Subject, true), make(chan error)
-	if err := s.Submit(ada.Meeting, &protocol.Message{Type: protocol.EndMeeting}, mono.Never, func(_ []string, err error) { outcome <- err }); err != nil {
+	if err := s.Submit(ada.Meeting, &protocol.Message{Type: protocol.EndMeeting}, mono.Now(), mono.Never, func(_ []string, err error) { outcome <- err }); err != nil {
 		t.Fatal(err)
 	}
 	if err := <-outcome; err != nil {

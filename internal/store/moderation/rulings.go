@@ -44,8 +44,8 @@ func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
 // Submit starts a host's request, on the caller's authority, in a meeting that the store Knows.
 // From the instant by on, it is ErrStale. Unless it returns an error, done is
 // called within 2.5 s, with nil or ErrNoQuorum, and the names of the relays that do not have the ruling yet.
-func (s *Store) Submit(meeting string, request *protocol.Message, by mono.Time, done func(unreached []string, err error)) error {
-	return s.submit(meeting, request, by, hostsLead, done)
+func (s *Store) Submit(meeting string, request *protocol.Message, readAt, by mono.Time, done func(unreached []string, err error)) error {
+	return s.submit(meeting, request, by, leadAfter(mono.Now().Sub(readAt)), done)
 }
 
 // submit dates an ending ahead by lead, and acknowledges it no sooner.
