@@ -167,6 +167,7 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	}
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(l.sought(demand, away.Times(cost)))
+	l.hush.rate = max(baseRate(wants).Times(hushRoom), leastHushRate)
 	l.setPace()
 	l.budgetNew = false
 	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)

@@ -83,6 +83,7 @@ type Link struct {
 	dismissed bool
 	overlap   bool
 	strain    strain
+	hush      hush
 	room      room
 	flood     flood
 	sightedAt mono.Time // when the reports were last up to date
@@ -213,6 +214,7 @@ func (l *Link) transmit(now mono.Time, readable, secret []byte) int {
 	charged := l.ration.charge(l.sealer.prefix.Type, len(packet))
 	if l.trunk {
 		l.ration.await(counter, charged)
+		l.hush.spend(now, len(packet)+ipOverhead)
 		l.estimator.Sent(now, uint16(counter), len(packet)+ipOverhead)
 		l.pacer.Spend(now, len(packet)+ipOverhead)
 	}

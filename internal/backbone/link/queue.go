@@ -88,10 +88,10 @@ func (q *queue) replayIsOverdue() bool {
 	return live.Len() > 0 && replay.Len() > 0 && live.At(live.First()).at.Sub(replay.At(replay.First()).at) >= replayYields
 }
 
-// next returns the line whose first item is to leave next, or nil. A repair goes before the media of
+// next returns the line, from a class on, whose first item is to leave next, or nil. A repair goes before the media of
 // its class once the ration allows it, and holds none up until then.
-func (l *Link) next() *window.Window[queued] {
-	for c := range classCount {
+func (l *Link) next(from class) *window.Window[queued] {
+	for c := from; c < classCount; c++ {
 		if rows := &l.repairs[c]; rows.Len() > 0 && l.ration.allows(l.sent.rowCost(rows.At(rows.First()).repair)) {
 			return rows
 		}
@@ -120,10 +120,11 @@ func (l *Link) SendMedia(now mono.Time, header *wire.MediaHeader, payload []byte
 func (l *Link) Hurry() { l.wakeAt(l.pacer.Next()) }
 
 func (l *Link) queueDue() mono.Time {
-	if l.next() == nil {
+	line := l.next(classAudio)
+	if line == nil {
 		return mono.Never
 	}
-	return l.pacer.Next()
+	return max(l.pacer.Next(), l.hushEnds(line))
 }
 
 // longest is the size of the longest payload that waits.
@@ -141,7 +142,15 @@ func (l *Link) flushMedia(now mono.Time) {
 	if !l.trunk {
 		padTo = l.queue.longest()
 	}
+	var behindBase, hushed bool
 	for l.pacer.Ready(now) {
+		line := l.next(classAudio)
+		if now < l.hushEnds(line) {
+			if hushed = !behindBase; hushed {
+				break
+			}
+			line = l.next(classSpeaker)
+		}
 		if l.guard.wantsRow(now) {
 			l.guard.spend(l.sendParity(now, l.sent.recent(now), repairReserve))
 			continue
@@ -150,7 +159,6 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.guard.spendOnSound(l.sendParity(now, run{l.sent.End() - 2, l.sent.End()}, repairReserve))
 			continue
 		}
-		line := l.next()
 		if line == nil {
 			break
 		}
@@ -172,10 +180,19 @@ func (l *Link) flushMedia(now mono.Time) {
 			l.sendParity(now, item.repair, 0)
 		case waited <= time.Duration(tileBeat) || l.handler.Carries(&l.header):
 			l.sendMedia(now, &l.header, item.payload, padTo)
+			if c := classOf(&item.header); c >= classSpeaker {
+				l.hush.higherAt = now
+			} else if c != classAudio {
+				behindBase = true
+			}
 		}
 	}
 	l.pacer.SetBacklog(l.queueDue() != mono.Never)
-	l.wakeAt(max(l.pacer.Next(), min(l.queueDue(), l.guard.due())))
+	due := l.queueDue()
+	if !hushed {
+		due = min(due, l.guard.due())
+	}
+	l.wakeAt(max(l.pacer.Next(), due))
 }
 
 // Inside a region bandwidth is cheap and sends are not. So packets that leave together are padded to

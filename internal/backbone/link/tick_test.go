@@ -21,7 +21,7 @@ func TestATickDoesNotSlowAPacedTrunk(t *testing.T) {
 			p.a.SendMedia(p.now, &wire.MediaHeader{Header: media.Header{Seq: seq + 1}}, make([]byte, 1000))
 		}
 		start, before := p.now, p.a.bytes[wire.Media]
-		for p.a.flushMedia(p.now); p.a.next() != nil; p.a.flushMedia(p.now) {
+		for p.a.flushMedia(p.now); p.a.next(classAudio) != nil; p.a.flushMedia(p.now) {
 			p.now = min(p.now.Add(tick), p.a.SendBy())
 		}
 		if sent, took := p.a.bytes[wire.Media]-before, p.now.Sub(start); sent < packets*1000 || took > rate.Time(sent)*5/4 {

@@ -1,0 +1,49 @@
+package link
+
+import (
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/base/window"
+	"trunkline/internal/sys/mono"
+)
+
+// A policer can begin at any time. It shows nothing until its tokens are spent, and then drops whatever finds none for a round trip.
+// So a trunk with higher layers always acts as if that had just happened. It is silent before each base packet for as long as
+// such a policer takes to earn it, and all else follows right behind.
+const (
+	// That policer has hushRoom times the base layers' rate, or leastHushRate.
+	hushRoom      = 1.8
+	leastHushRate = 700 * units.Kbps
+	// No packet waits longer for that. It is less than parityWait.
+	mostHush = 90 * time.Millisecond
+	// Silence is saved up for hushSavings, and is kept until hushSpan after the last packet of a higher layer.
+	hushSavings = 250 * time.Millisecond
+	hushSpan    = time.Second
+)
+
+type hush struct {
+	rate     units.Rate // zero until the first allocation
+	emptyAt  mono.Time  // the policer has what it has earned since
+	higherAt mono.Time
+}
+
+// spend takes every packet that is sent. One that finds too few tokens may still take them all.
+func (h *hush) spend(now mono.Time, bytes int) {
+	if h.rate != 0 {
+		h.emptyAt = min(now, max(h.emptyAt, now.Add(-hushSavings)).Add(h.rate.Time(bytes)))
+	}
+}
+
+// hushEnds is when the first item of a line, which may be nil, has had the silence that it needs.
+func (l *Link) hushEnds(line *window.Window[queued]) mono.Time {
+	h := &l.hush
+	if h.rate == 0 || line != &l.queue[classBase] && line != &l.queue[classBaseReplay] {
+		return 0
+	}
+	item := line.At(line.First())
+	if item.at.Sub(h.higherAt) > hushSpan {
+		return 0
+	}
+	return min(h.emptyAt.Add(h.rate.Time(len(item.payload)+mediaOverhead+ipOverhead)), item.at.Add(mostHush))
+}
