@@ -35,8 +35,10 @@ func (n *Node) allocate(to *neighbour) {
 	}
 	to.Link.SetRival(to.MayHaveRival(to.Link.LastHeard()))
 	to.roomy, to.reallocate = to.Link.Allocate(n.wants, to.room.away), false
+	shedBase := false
 	for i, g := range n.granted {
 		allowed := n.wants[i].Granted
+		shedBase = shedBase || allowed == 0 && g.branch.allowed != 0 && n.wants[i].Wanted != 0
 		g.branch.flowing = allowed & n.wants[i].Wanted
 		to.room.short = to.room.short || !to.roomy && n.wants[i].Wanted&g.source.sending()&^allowed != 0
 		if to.roomy {
@@ -46,6 +48,9 @@ func (n *Node) allocate(to *neighbour) {
 		if g.source.withheldFrom(g.branch) != g.branch.withheld {
 			n.touch(g.source)
 		}
+	}
+	if shedBase {
+		to.Link.ForgetShed()
 	}
 	clear(n.granted)
 }

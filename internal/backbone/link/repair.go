@@ -39,6 +39,7 @@ type sentPacket struct {
 	parity.Symbol
 	at      mono.Time
 	counter int64
+	shed    bool // its stream has been, since
 }
 
 // history is the media that was sent, by link seq.
@@ -182,7 +183,7 @@ func (l *Link) receiveLosses(now mono.Time, r *pack.Reader) {
 // worthRepair leaves the packet's header in l.header.
 func (l *Link) worthRepair(seq int64) bool {
 	sent := l.sent.At(seq)
-	if sent == nil {
+	if sent == nil || sent.shed {
 		return false
 	}
 	l.header, _ = wire.ParseMediaHeader(sent.Header[:]) // this link wrote it
