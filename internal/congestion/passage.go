@@ -60,3 +60,14 @@ func (h *history) fullRate(first, last int64) units.Rate {
 	}
 	return whole.rate
 }
+
+// stopped reports whether the sender stood still for much of a range of packets, as one does that is short of CPU.
+func (h *history) stopped(first, last int64) bool {
+	long := max(microsOf(tailTime), (h.at(last).sent-h.at(first).sent)/4)
+	for i := first + 1; i <= last; i++ {
+		if h.at(i).sent-h.at(i-1).sent > long {
+			return true
+		}
+	}
+	return false
+}

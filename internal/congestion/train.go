@@ -89,7 +89,7 @@ func (e *Estimator) readTail(t *train, first, end, last int64) {
 	full := steady.holes >= holes && steady.loss >= heavyLoss && dropped.holes > 2 && 3*(h.at(last).sent-h.at(steady.lastLoss).sent) < steady.span
 	switch {
 	case t.outcome == spread && (tail.unheard || !full || dropped.rate >= t.least/2): // or else a policer is behind the queue
-	case tail.unheard:
+	case tail.unheard, full && e.spacing.lineRate() != 0 && h.stopped(steady.firstLoss, steady.lastLoss): // a queue has run empty meanwhile
 		t.outcome = unheard
 	case full:
 		rate := h.fullRate(steady.firstLoss, steady.lastLoss).Times(1 / (1 - e.loss.usual))
