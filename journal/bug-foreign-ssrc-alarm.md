@@ -19,7 +19,7 @@ No logs of these runs remain, so none is proved to be explained.
 |---|---|
 | 189 in [a collapse of 400 relays](four-hundred-relays.md) | It ran before [a moved client's relay asked the home](asking-the-home.md). |
 | Two in throttled runs | [A packet that the client held behind a gap](bug-packet-handed-up-twice.md), if they were hand-ups. |
-| 78 in [a collapse](baseline.md), with a layer that was sent from 47 packets back | Not the held packet, since the relay sent these. The guess was a position that is forgotten after 10 s. A simulated move to a relay that was 10 s behind did not show it. |
+| 78 in [a collapse](baseline.md), with a layer that was sent from 47 packets back | Not the held packet, since the relay sent these. The guess was a position that is forgotten after 10 s. A simulated move to a relay that was 10 s behind did not show it. Nor did 500 lagging seeds on that run's own commit, ee7b488, with up to 69 steps of lag in place of 19. That commit already asked the home, and knew `complete` marks, so neither fix explains them. It lacked [the excuse for the kernel's reordering](packets-that-the-kernel-reorders.md) and for overflowing sockets, which that run had. Those give alarms for late packets, and so fit the count but not this example. |
 | [One resend that no report allowed](runs-on-many-hosts.md) | The run was void. [The excuse for the kernel's reordering](packets-that-the-kernel-reorders.md) does not reach across hosts, where one overtaken packet gives this alarm. |
 
 None has come back in the independent checks of this round, nor in the all-hands on too few cores.

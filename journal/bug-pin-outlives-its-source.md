@@ -15,6 +15,9 @@
 **What we ruled out.** Lifting at every expiry, or at any end. The first loses a pin whose source is live beyond a cut. The second loses a pin to an older end that comes late.
 Letting every relay judge a returning source by its age loses the pin of a sender who fails over beyond the cut.
 
+**What stays.** A sender who is away for over 20 s while her relay's whole region is out of reach, and returns outside it, is pinned again. `TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach` shows it.
+Relays cannot tell that from a sender who was live there until just now: `TestAPinOutlivesALateMoveFromARegionThatIsCutOff` gives them the same inputs. Her client could say how long it was away, which has not been tried.
+
 **Tests.** `pin_end_test.go` and `pin_lapse_test.go` in `internal/backbone/cascade`.
 
 **Cost.** One flag in a count, which earlier releases ignore. They take the lifted pin from the others.

@@ -15,3 +15,8 @@ func (b *Backbone) EndEarlier(meeting string, id protocol.SourceID, incarnation 
 func (b *Backbone) Forbid(meeting, participant string, kinds []media.Kind) {
 	b.call(func(now mono.Time) { b.node.Forbid(now, meeting, participant, kinds) })
 }
+
+// ForbidAll is cascade.Node's.
+func (b *Backbone) ForbidAll(meeting string, endedAt uint64) {
+	b.call(func(now mono.Time) { b.node.ForbidAll(now, meeting, endedAt) })
+}

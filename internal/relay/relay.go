@@ -140,6 +140,11 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 				b.Forbid(meeting, participant, kinds)
 			}
 		},
+		Ended: func(meeting string, unixMs uint64) {
+			if b := r.backbone.Load(); b != nil {
+				b.ForbidAll(meeting, unixMs)
+			}
+		},
 	})
 	if err != nil {
 		return fmt.Errorf("open the hosts' rulings: %w", err)

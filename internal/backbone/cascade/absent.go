@@ -54,3 +54,17 @@ func (n *Node) Forbid(now mono.Time, meeting, participant string, kinds []media.
 		}
 	}
 }
+
+// ForbidAll does the same to each source of a meeting that has been ended, unless its entry was written after that date.
+func (n *Node) ForbidAll(now mono.Time, meeting string, endedAt uint64) {
+	m := n.meetings.Get(meeting)
+	if m == nil {
+		return
+	}
+	for _, e := range m.entries.All() {
+		if e.source != nil && e.state != ended && e.version <= endedAt {
+			e.forbidden = e.edition()
+			n.tendEntry(now, e)
+		}
+	}
+}

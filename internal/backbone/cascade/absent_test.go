@@ -51,3 +51,21 @@ func TestASenderWhoWasMutedAndUnmutedInACutIsBackWhenItHeals(t *testing.T) {
 		t.Error("2 s after the cut, the camera is not listed")
 	}
 }
+
+func TestAnEndingEndsTheAbsentSourcesOfItsMeetingAndNoneOfTheNext(t *testing.T) {
+	for _, earlier := range []time.Duration{0, time.Minute} {
+		w := newPinnedAda(t)
+		w.relays["a0"].send(adaStops(1, false))
+		w.run(time.Second)
+		for _, member := range w.layout.Relays() {
+			r := w.relays[member.Name]
+			r.ForbidAll(w.now, meeting, r.Mesh.Version(w.now.Add(-earlier), 0))
+		}
+		far := w.relays["b0"]
+		far.send(oneClient)
+		w.run(time.Second)
+		if _, listed := far.sources[2]; listed != (earlier > 0) || far.pinned != listed {
+			t.Errorf("after an ending of %v ago, listed is %t and pinned %t", earlier, listed, far.pinned)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/known"
 )
 
 var oneClient = feed.Watch{Meeting: meeting, Clients: 1}
@@ -76,4 +77,20 @@ func TestALapseEndsNoLaterPin(t *testing.T) {
 	if w.run(5 * time.Second); !far.pinned || !w.relays["a1"].pinned {
 		t.Error("the pin is lost")
 	}
+}
+
+func TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach(t *testing.T) {
+	known.Bug(t, "bug-pin-outlives-its-source", "she is pinned", func(t *testing.T) {
+		w := newPinnedAda(t)
+		far := w.relays["b0"]
+		far.send(oneClient)
+		w.run(time.Second)
+		w.shape("ab", 0, 1)
+		w.relays["a0"].send(adaStops(1, false))
+		w.run(30 * time.Second)
+		far.send(adasCamera(2))
+		if w.run(time.Second); far.pinned {
+			t.Error("she is pinned")
+		}
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
@@ -49,4 +50,13 @@ func TestAPictureThatStoodBeforeAMoveHasANoticeInTime(t *testing.T) {
 			t.Errorf("seed %d: %v", seed, tally.Examples)
 		}
 	}
+}
+
+// Any change may reshuffle which seeds show it.
+func TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime(t *testing.T) {
+	known.Bug(t, "bug-moved-behind-a-lagging-trunk", "and no notice", func(t *testing.T) {
+		if tally := runSeed(lagging(t, 541)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
+			t.Error(tally.Examples)
+		}
+	})
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Listen func(meeting string, listens bool)
 	// Forbid, if set, is told of each ruling on a participant, and which kinds of source it stops, if any. It must not block.
 	Forbid func(meeting, participant string, kinds []media.Kind)
+	// Ended, if set, is told of each ending of a meeting, and its date. It must not block.
+	Ended func(meeting string, unixMs uint64)
 	// Issuers, if set, lists the identity providers, whose users have two names.
 	Issuers func() []string
 	Log     *slog.Logger
@@ -109,6 +111,9 @@ func Open(config Config) (*Store, error) {
 			s.noteNews(r.Question)
 			if r.Topic == ledger.Ended {
 				s.completeEnding(r)
+				if config.Ended != nil {
+					config.Ended(r.Meeting, uint64(r.At))
+				}
 			}
 			if r.Participant != "" && config.Forbid != nil {
 				config.Forbid(r.Meeting, r.Participant, forbiddenBy(r))
