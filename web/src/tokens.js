@@ -17,7 +17,9 @@ const mostWait = 3_600_000;
 export function readToken(token) {
   try {
     const bytes = atob((token.split(".")[1] ?? "").replaceAll("-", "+").replaceAll("_", "/"));
-    const { meeting, sub, name = "", role = "audience", exp } = JSON.parse(new TextDecoder().decode(Uint8Array.from(bytes, (c) => c.charCodeAt(0))));
+    const claims = JSON.parse(new TextDecoder().decode(Uint8Array.from(bytes, (c) => c.charCodeAt(0))));
+    const { meeting, sub, exp } = claims;
+    const [name, role] = [claims.name ?? "", (claims.role ?? "") === "" ? "audience" : claims.role]; // as a relay reads them
     if ([meeting, sub, name, role].every((text) => typeof text === "string") && typeof exp === "number") {
       return { meeting, participant: sub, name, role: /** @type {Role} */ (role), expires: 1000 * exp };
     }

@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 	"unicode"
@@ -27,6 +28,8 @@ const (
 	maxText = 128
 	// maxToken bounds the work done for a stranger, in bytes. It leaves room for the groups that identity providers list.
 	maxToken = 16 << 10
+	// lastDate is the end of the year 9999, in seconds since 1970.
+	lastDate = 253402300799
 	// ClockSkew is how far the issuer's clock may be from a relay's.
 	ClockSkew = 5 * time.Second
 )
@@ -108,8 +111,17 @@ type Payload struct {
 // UnmarshalJSON tells names apart by case, as RFC 7519 does and encoding/json does not.
 func (read *Payload) UnmarshalJSON(text []byte) error {
 	type plain Payload
-	return json.Unmarshal(text, (*plain)(read), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	return json.Unmarshal(text, (*plain)(read), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true), boundedDates)
 }
+
+// boundedDates holds dates between 1970 and lastDate, since jwt.NumericDate wraps near 2^63 seconds.
+var boundedDates = json.WithUnmarshalers(json.UnmarshalFunc(func(text []byte, date *jwt.NumericDate) error {
+	err := date.UnmarshalJSON(text)
+	if seconds, _ := strconv.ParseFloat(strings.Trim(string(text), `"`), 64); seconds < 0 || seconds > lastDate {
+		date.Time = time.Unix(int64(min(max(seconds, 0), lastDate)), 0)
+	}
+	return err
+}))
 
 // SigningKey is the HS256 key. A service that holds it can issue tokens, and nothing else.
 func SigningKey(key cluster.Key) []byte { return derive(key, keyLabel) }

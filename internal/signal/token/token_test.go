@@ -3,6 +3,7 @@ package token
 import (
 	"errors"
 	"maps"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -50,6 +51,11 @@ func TestTokensOfOtherIssuers(t *testing.T) {
 		"unknown role":    {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"role": "admin"}, ErrMalformed},
 		"a line break":    {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"name": "a\nb"}, ErrMalformed},
 		"a long name":     {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"name": strings.Repeat("a", maxText+1)}, ErrMalformed},
+		"for ever":        {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"exp": int64(math.MaxInt64)}, nil},
+		"for never":       {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"nbf": 1e19}, ErrTooEarly},
+		"issued never":    {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"iat": "1e19"}, ErrTooEarly},
+		"long expired":    {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"exp": -1e19}, ErrExpired},
+		"no number":       {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"exp": "Infinity"}, ErrMalformed},
 		"for later":       {jwt.SigningMethodHS256, SigningKey(key), jwt.MapClaims{"nbf": now.Unix() + 60}, ErrTooEarly},
 	} {
 		body := jwt.MapClaims{"meeting": "m", "sub": "u", "role": "audience", "exp": now.Unix() + 100}
