@@ -26,6 +26,8 @@ const (
 	overRateNotice = 5 * time.Second
 	// replacedAfter is how long an uplink's SSRC must be silent before another may take its place.
 	replacedAfter = 200 * time.Millisecond
+
+	hasBFrames = "browsers cannot play H.264 with B-frames: turn them off in the encoder"
 )
 
 // sender is the part of a client that sends media.
@@ -247,7 +249,9 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		c.sender.charge(codec.CountUnits(payload)*leastCharge - max(len(payload), leastCharge))
 	}
 	if u.usedUp(t) {
-		c.renumber(now, t)
+		c.renumber(now, t, errNumbersUsedUp)
+	} else if format != t.source.Codec && payload != nil && !resent && t.changesCodec(now, u, number, format) {
+		c.renumber(now, t, errCodecChanged)
 	}
 	if c.err != nil || u.losses.highest == 0 && u.past.has(number) {
 		return
@@ -297,7 +301,7 @@ func (c *Client) ingestVideo(now mono.Time, t *track, u *uplink, a arrival, pack
 	switch {
 	case a.Codec == media.Opus: // it was published as video
 	case a.Codec == media.H264 && a.payload != nil && codec.OpensBFrame(a.payload):
-		c.refuse(t, "browsers cannot play H.264 with B-frames: turn them off in the encoder")
+		c.refuse(t, hasBFrames)
 	case a.Codec == media.H264 || u.cuts:
 		c.ingestInOrder(now, t, u, a, info)
 	default:

@@ -3,6 +3,7 @@ package edge
 import (
 	"errors"
 	"math"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
@@ -12,7 +13,13 @@ import (
 // lastSeq is where an incarnation's numbers end. The rest is room for the packets that its home still holds.
 const lastSeq media.Seq = math.MaxUint32 - 1<<24
 
-var errNumbersUsedUp = errors.New("a source has used up its sequence numbers: resume the session")
+// codecLife is the least time between a source's changes of codec, each of which is a message to everybody.
+const codecLife = time.Second
+
+var (
+	errNumbersUsedUp = errors.New("a source has used up its sequence numbers: resume the session")
+	errCodecChanged  = errors.New("a source has changed its codec: resume the session")
+)
 
 // numbering is how far one source has got on a connection, on whatever track. It outlasts a publication, as relays' memory of it does.
 type numbering struct {
@@ -48,11 +55,19 @@ func (u *uplink) usedUp(t *track) bool {
 	return u.losses.highest > lastSeq || u.layer != noLayer && t.newest[u.layer] > lastSeq
 }
 
+// changesCodec reports whether a packet in another codec than its source's takes the source with it. A source has one
+// codec, so its lowest layer decides.
+func (t *track) changesCodec(now mono.Time, u *uplink, number uint16, format media.Codec) bool {
+	newest := u.losses.highest == 0 || int16(number-uint16(u.losses.highest)) > 0
+	return t.announced && now.Sub(t.announcedAt) >= codecLife && u.layer == protocol.Low && newest &&
+		format != media.Opus && t.source.Codec != media.Opus
+}
+
 // renumber gives a source a new incarnation, in which its numbers start again. The next one of a
 // session belongs to its next resume, so only an encoder, which never resumes, can be given it here.
-func (c *Client) renumber(now mono.Time, t *track) {
+func (c *Client) renumber(now mono.Time, t *track, why error) {
 	if !c.sender.encoder {
-		c.err = errNumbersUsedUp
+		c.err = why
 		return
 	}
 	source, key, stated, numbers := t.source, t.key, t.stated, t.numbering

@@ -52,6 +52,9 @@ func (c *Client) ingestInOrder(now mono.Time, t *track, u *uplink, a arrival, in
 func (c *Client) releaseHeld(now mono.Time, t *track, u *uplink) {
 	for len(u.held) > 0 && !u.losses.awaitsBefore(u.held[0].Seq) {
 		c.reframe(now, t, u, &u.held[0])
+		if t.refused {
+			return
+		}
 		u.held = u.held[1:]
 	}
 	if len(u.held) == 0 {
@@ -81,6 +84,10 @@ func (c *Client) reframe(now mono.Time, t *track, u *uplink, a *arrival) {
 	}
 	added := -len(a.payload)
 	for _, piece := range pieces {
+		if a.Codec == media.H264 && codec.OpensBFrame(piece.Payload) { // its first fragment was empty
+			c.refuse(t, hasBFrames)
+			return
+		}
 		out := arrival{Header: a.Header, payload: piece.Payload, gradual: piece.Gradual}
 		out.Timestamp, out.First, out.Key, out.Last = piece.Timestamp, piece.First, piece.Key, piece.Last
 		if out.Last {

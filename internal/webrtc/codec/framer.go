@@ -34,6 +34,12 @@ type Piece struct {
 
 // Take appends what a payload that Inspect accepts becomes. That may be nothing yet, and may share its memory.
 func (f *Framer) Take(pieces []Piece, format media.Codec, payload []byte, timestamp uint32, marker bool) []Piece {
+	if format == media.H264 {
+		payload = f.skipEmptyStart(payload)
+		if payload == nil {
+			return pieces
+		}
+	}
 	info, _ := Inspect(format, payload)
 	same := f.begun && timestamp == f.timestamp
 	resumes := same && f.marked && !info.MayStart && (format != media.H264 || hasSlice(payload))

@@ -50,6 +50,8 @@ func TestAFrameIsJudgedWhole(t *testing.T) {
 		"sets in the SDP":         {inSDP, []frame{{idr}}, frame{sps, pps, idr}, true},
 		"sets as a frame":         {"", []frame{{sps}, {pps}, {idr}}, frame{sps, pps, idr}, true},
 		"a set in fragments":      {"", []frame{{append([]byte{0x7c, 0x87}, sps[1:5]...), append([]byte{0x7c, 0x47}, sps[5:]...), pps, idr}}, frame{sps, pps, idr}, true},
+		"an empty first fragment": {inSDP, []frame{{{0x7c, 0x85}, {0x7c, 5}, {0x7c, 5, 0x88}, {0x7c, 0x45, 1}}}, frame{sps, pps, idr}, true},
+		"and only one more":       {inSDP, []frame{{idr}, {{0x5c, 0x81}, {0x5c, 0x41, 0x9a, 3}}}, frame{slice}, false},
 		"a new size":              {inSDP, []frame{{secondPPS, idr}, {largeSPS, pps, idr}, {idr}}, frame{largeSPS, pps, idr}, true},
 		"a recovery point":        {inSDP, []frame{{{6, 6, 1, 0x80}, slice}}, frame{sps, pps, {6, 6, 1, 0x80}, slice}, true},
 		"no sets":                 {"", []frame{{idr}}, frame{idr}, false},

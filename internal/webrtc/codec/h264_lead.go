@@ -20,6 +20,30 @@ type h264Lead struct {
 	ParameterSets
 	lead    [][]byte // SEI units
 	partial []byte   // the fragments so far of a unit that is no slice
+	// emptyStart is the type of a slice whose fragments have all been empty so far, or zero.
+	emptyStart byte
+}
+
+// skipEmptyStart returns nil for the empty fragments that may open a slice (RFC 6184, 5.8). The first with a byte opens
+// it in their place, since that byte tells whether it starts a frame.
+func (f *h264Lead) skipEmptyStart(payload []byte) []byte {
+	awaited := f.emptyStart
+	f.emptyStart = 0
+	if payload[0]&nalTypeMask != nalFUA || !isSlice(payload[1]) {
+		return payload
+	}
+	kind, starts, ends := payload[1]&nalTypeMask, payload[1]&fragmentStart != 0, payload[1]&fragmentEnd != 0
+	switch empty := len(payload) == 2; {
+	case empty && !ends && (starts || kind == awaited):
+		f.emptyStart = kind
+		return nil
+	case empty || starts || kind != awaited:
+		return payload
+	case ends: // no fragment may both start and end a unit
+		return slices.Concat([]byte{payload[0]&^nalTypeMask | kind}, payload[2:])
+	default:
+		return slices.Concat([]byte{payload[0], payload[1] | fragmentStart}, payload[2:])
+	}
 }
 
 // open judges a frame whose first slice has come, and returns the payloads that go ahead of that.
