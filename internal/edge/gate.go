@@ -11,6 +11,9 @@ import (
 // gateTries is how often a request is sent to a sender that does not answer, after it was last wanted.
 const gateTries = 3
 
+// takeLimit is how long a request by message may stay untaken. Then the signalling connection is dead, and the sender is dropped.
+const takeLimit = 5 * time.Second
+
 // gate is the only way by which a keyframe request reaches one layer of a sender.
 type gate struct {
 	opensAt mono.Time
@@ -18,6 +21,7 @@ type gate struct {
 	sentAt  mono.Time // of a request that no keyframe has followed yet
 	// A request by message is never lost, but may be held up for any time. So none follows it until it has been taken.
 	byMessage, untaken bool
+	leftAt             mono.Time // of the last request
 
 	tries int       // above zero while somebody waits
 	after media.Seq // the wanted keyframe begins beyond this
@@ -30,7 +34,9 @@ type gate struct {
 func (g *gate) shut(now mono.Time) { g.opensAt = max(g.opensAt, now.Add(feed.KeyframeInterval)) }
 
 // restart forgets the sequence numbers of an incarnation, but not when the sender was last asked.
-func (g *gate) restart() { *g = gate{opensAt: g.opensAt, leaving: g.leaving, untaken: g.untaken} }
+func (g *gate) restart() {
+	*g = gate{opensAt: g.opensAt, leaving: g.leaving, untaken: g.untaken, leftAt: g.leftAt}
+}
 
 // want records that somebody waits for a keyframe beyond after.
 func (g *gate) want(now mono.Time, after media.Seq) {
@@ -63,7 +69,7 @@ func (g *gate) keyframe(now mono.Time, seq media.Seq) {
 // the request has left: a relay that is paused in between cannot send two at once.
 func (g *gate) pass(now mono.Time) bool {
 	if g.leaving {
-		g.leaving, g.sentAt = false, now
+		g.leaving, g.sentAt, g.leftAt = false, now, now
 		g.shut(now)
 	}
 	if g.tries == 0 || g.untaken || now < g.opensAt {
@@ -89,6 +95,14 @@ func (g *gate) deadline(now mono.Time) mono.Time {
 	case g.tries > 0 && !g.untaken:
 		return g.opensAt
 	default:
+		return g.takenBy()
+	}
+}
+
+// takenBy is when a request by message is overdue, if somebody waits for the gate that it keeps shut.
+func (g *gate) takenBy() mono.Time {
+	if !g.untaken || g.leaving || g.tries == 0 {
 		return mono.Never
 	}
+	return g.leftAt.Add(takeLimit)
 }

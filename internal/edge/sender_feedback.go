@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"errors"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -22,6 +23,8 @@ const (
 	guessCost   = 200 * time.Millisecond
 	guessBurst  = 3 * guessCost
 )
+
+var errUntaken = errors.New("a request for a keyframe has not been taken: resume the session")
 
 func (c *Client) wakeSender(at mono.Time) {
 	c.sender.wakeAt = min(c.sender.wakeAt, at)
@@ -77,6 +80,9 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
 	if u.gate.pass(now) {
 		c.askSender(t, u)
+	}
+	if now >= u.gate.takenBy() {
+		c.err = errUntaken
 	}
 	var space [maxMissing + mostGuessed]uint16
 	due, next := u.losses.due(now, u.gate.keyAt, space[:0])

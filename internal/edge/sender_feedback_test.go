@@ -55,3 +55,13 @@ func TestNoRequestFollowsAMessageUntilASecondAfterItWasTaken(t *testing.T) {
 		t.Fatalf("then it got %d messages and %d requests by RTCP", ofHigh(), len(high.asked))
 	}
 }
+
+func TestASenderThatNeverTakesAMessageIsDropped(t *testing.T) {
+	c := awaitedCamera(t, true, 0.02)
+	if c.run(4 * time.Second); c.client.Err() != nil {
+		t.Fatalf("after a stall of 4 s: %v", c.client.Err())
+	}
+	if c.run(2 * time.Second); c.client.Err() == nil {
+		t.Error("it keeps its viewers waiting")
+	}
+}

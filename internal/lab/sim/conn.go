@@ -29,7 +29,8 @@ type conn struct {
 	// These are set when a join is accepted.
 	name      string
 	media     *edge.Client
-	onConnect func() // nil once media has connected
+	onConnect func()                        // nil once media has connected
+	onLost    func(protocol.Reason, string) // nil once it has been called
 }
 
 // Accept implements crowd.World. The system accepts for a process that is paused.
@@ -71,6 +72,13 @@ func (c *conn) Message(_ mono.Time, m *protocol.Message) {
 func (c *conn) Datagram(arrived mono.Time, packet []byte) {
 	packet = bytes.Clone(packet)
 	c.post(schedule.ToAll, func(now mono.Time) {
+		if c.media != nil && c.media.Err() != nil {
+			if lost := c.onLost; lost != nil {
+				c.onLost = nil
+				lost(protocol.TimedOut, c.media.Err().Error())
+			}
+			return
+		}
 		if c.media != nil {
 			c.media.Heard(arrived.Add(c.process.offset))
 		}
