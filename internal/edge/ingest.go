@@ -248,11 +248,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	if format == media.H264 && payload != nil {
 		c.sender.charge(codec.CountUnits(payload)*leastCharge - max(len(payload), leastCharge))
 	}
-	if u.usedUp(t) {
-		c.renumber(now, t, errNumbersUsedUp)
-	} else if format != t.source.Codec && payload != nil && !resent && t.changesCodec(now, u, number, format) {
-		c.renumber(now, t, errCodecChanged)
-	}
+	c.renumberIfDue(now, t, u, number, format, payload != nil)
 	if c.err != nil || u.losses.highest == 0 && u.past.has(number) {
 		return
 	}

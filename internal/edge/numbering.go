@@ -55,6 +55,15 @@ func (u *uplink) usedUp(t *track) bool {
 	return u.losses.highest > lastSeq || u.layer != noLayer && t.newest[u.layer] > lastSeq
 }
 
+// renumberIfDue takes each packet's number and codec before it is forwarded.
+func (c *Client) renumberIfDue(now mono.Time, t *track, u *uplink, number uint16, format media.Codec, hasMedia bool) {
+	if u.usedUp(t) {
+		c.renumber(now, t, errNumbersUsedUp)
+	} else if format != t.source.Codec && hasMedia && t.changesCodec(now, u, number, format) {
+		c.renumber(now, t, errCodecChanged)
+	}
+}
+
 // changesCodec reports whether a packet in another codec than its source's takes the source with it. A source has one
 // codec, so its lowest layer decides.
 func (t *track) changesCodec(now mono.Time, u *uplink, number uint16, format media.Codec) bool {

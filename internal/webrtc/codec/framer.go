@@ -40,6 +40,10 @@ func (f *Framer) Take(pieces []Piece, format media.Codec, payload []byte, timest
 			return pieces
 		}
 	}
+	return f.frame(pieces, format, payload, timestamp, marker)
+}
+
+func (f *Framer) frame(pieces []Piece, format media.Codec, payload []byte, timestamp uint32, marker bool) []Piece {
 	info, _ := Inspect(format, payload)
 	same := f.begun && timestamp == f.timestamp
 	resumes := same && f.marked && !info.MayStart && (format != media.H264 || hasSlice(payload))
