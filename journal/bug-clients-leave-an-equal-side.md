@@ -9,4 +9,6 @@ time to dial its own longest trunk. The other relays waited only for as long as 
 
 **Test.** `two-equal-sides` in `TestRegressionsHoldOnOtherSeeds`. It failed on 8 of 40 seeds, and now on none. Of 400 random partitions of a ring of four regions of three, `resume_3s` broke in 4, and now in none.
 
+On real processes the same partition now breaks nothing, in one run. [Another of that run](bug-late-after-a-wide-split.md) had one picture back after 3.05 s.
+
 **Cost.** The clients of a side that does turn out to be the lesser may be told later, within that second. Among the splits' seeds 500001 to 506000 none failed for it.

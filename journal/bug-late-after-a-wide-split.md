@@ -11,6 +11,8 @@
 | 822 | Regions learn late that the part that they had links with has given way, and their clients move after 1.7 s. |
 | 603665, 601454 | In a ring of six, the cut that decides which part should win is two trunks away or more. The part that loses was the only way to a region, until the partition ends. |
 
+On real processes, a side of four relays in four regions said that it was stranded 1.6 s after the cut. A viewer that had changed relay by itself 0.4 s before the cut then had a picture stand for 3.05 s.
+
 **What we tried.** [A relay that is regaining regions now waits](bug-stranded-while-regaining-regions.md), which mended two other seeds. [Parts now hear of a cut one trunk away](bug-a-part-wins-by-regions-that-it-cannot-reach.md), and [equal sides keep their clients](bug-clients-leave-an-equal-side.md).
 Letting the 1 s before a relay says that it is stranded run on, while only outdated adverts say that all is well, mended one seed of 14 and no near miss. It was dropped.
 We did not make the first choice wait until each part knows its reach. That takes a dial on every trunk, and would delay each plain split, which is far commoner.

@@ -1,8 +1,20 @@
-# A few random scenarios broke a deadline, for causes that had not been traced
+# A few random scenarios still break a deadline, for causes that are not traced
 
 **Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](../docs/figures.md#random-scenarios) have the counts.
 
-Each is now traced and mended.
+**Open**, and no fix was tried. In each, several relays fail within moments. They failed in the last release too, and `TestOpenBugs` runs them as files.
+
+| File | What breaks | Of 40 other seeds |
+|---|---|---|
+| `a-region-restarts-602805` | A whole region crashes, and is back after 1.7 s. Its senders have not got onto the only other relay by then, which is far and stranded. They join a relay that is still starting, and a tile is back after up to 3.1 s. | 21 |
+| `a-hub-and-a-refuge-crash-601374` | The hub of three lone relays crashes, and then the one that its clients went to. A tile is back after 3.8 s. | 23 |
+| `all-crash-and-the-first-back-pauses-602717` | Both relays of a cluster crash, and the first to return is paused. A tile is back after 3.01 s. | 9 |
+| `a-pause-beside-a-split-602082` | A transit relay pauses as another region splits. A tile is back after 3.02 s. | 15 |
+
+They come from plain seeds 600001 to 602000, of which 4 failed, and seeds 602001 to 604000 with sound, of which 13 did. Twelve of those 17 look like a thin or squeezed trunk.
+In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. It has no test.
+
+These, from the sweep before, are mended.
 
 | Seed | What broke | Page |
 |---|---|---|
