@@ -1,6 +1,6 @@
 # After a partition through several regions, pictures are late or wait for its end
 
-**Open.** `TestOpenBugs` shows it with two files.
+**Open.** `TestOpenBugs` shows it with three files.
 
 **Found by.** The simulator's sweep: 4 of the 1,420 partitions among the splits' seeds 1 to 2,000.
 
@@ -9,6 +9,7 @@
 | 167, `only-path-comes-back-to-a-region.yaml` | Two parts of a region are joined only through relays of another region that are on neither side. A packet may not come back to a region, so media cannot take that way. Those behind it have `source_unreachable` until the partition ends. |
 | 1434, and 1668 in `parts-choose-twice.yaml` | Parts first win trunks by their size, and then by what they reach. Clients move twice, and are back after 3.1 s. In a ring, two links can share a trunk for half a second meanwhile. |
 | 822 | Regions learn late that the part that they had links with has given way, and their clients move after 1.7 s. |
+| `an-equal-side-dials-late.yaml` | A part has no link at all for 250 ms, while it dials a long trunk. Its clients go to the other of two equal sides, and lose their senders until the partition ends. To wait for that dial would delay every relay that is really cut off. |
 | 603665, 601454 | In a ring of six, the cut that decides which part should win is two trunks away or more. The part that loses was the only way to a region, until the partition ends. |
 
 On real processes, a side of four relays in four regions said that it was stranded 1.6 s after the cut. A viewer that had changed relay by itself 0.4 s before the cut then had a picture stand for 3.05 s.
