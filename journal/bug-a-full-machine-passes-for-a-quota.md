@@ -6,7 +6,9 @@
 
 **Cause.** Two stops in a row on a beat of 100 ms were proof of a quota, unless earlier stops had come off the beat. One wait for a core in five ends on the beat by chance, and a machine that has only just filled has no such past.
 
-**Fix.** Stops that were spent on a run queue need six beats. A kernel may count a real quota's stops so, and two are still enough if the relay's control group had a quota at its start.
+**Fix.** Stops that were spent on a run queue, for three quarters of their sum, need six beats. A kernel may count a real quota's stops so, and two are still enough if the relay's control group had a quota at its start.
+
+**What failed.** At first one stop that was half spent so was enough. On a busy machine, seven throttled relays then found their quotas over 0.5 to 0.8 s, against 0.2 to 0.35 before. It is now 0.25 to 0.6. Each is three runs.
 
 **Tests.** `TestAMachineThatFillsAtOnceIsNotTakenForAQuota`, in which 7 of 200 seeds failed, and `TestAQuotaWhoseStopsCountAsWaitsIsFound`.
 

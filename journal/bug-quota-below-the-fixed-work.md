@@ -20,10 +20,13 @@ Media that was handed over before a stop leaves after it. A listener whose speak
 | Longer slices for signalling | They starved the links instead. |
 | Slices that shrink with the quota, in the model only | 45 of 190 became 39. A real visit cannot be cut so short. |
 | An overloaded relay's `pong` has clients probe it once a second, since probes were 45% of its work | 52 of 388 before and after. |
-| [No dials for a link that is only halting, and slower idle heartbeats](bug-too-many-relays-lose-their-links.md) | On real relays, the outside check's `throttle-region` had `no_quorum` in 3 of 6 runs before, and in none of 3 after. The simulator charges nothing for a link's handshake, and 36 of 255 became 40. Kept. |
+| [No dials for a link that is only halting, and slower idle heartbeats](bug-too-many-relays-lose-their-links.md) | On real relays, the outside check's `throttle-region` had `no_quorum` in 3 of 6 runs before, and in 3 of 8 after, nearly all for joins in the quota's first 2.5 s. A gateway's turns then last 200 to 400 ms, while it works off media that was sent before it had shed. One of the 8 had a breach of `base_last` in another region, which was not traced. The simulator charges nothing for a link's handshake, and 36 of 255 became 40. Kept, for the links' sake. |
 | A region in which most relays are overloaded hands nobody on | The one relay with room had got a rush from all the others before it met its own quota. Kept, with `TestARegionThatIsShortOfCPUDoesNotRushItsLastRelay`. Such a region's last relay fills only by ordinary balance. |
 | A client pings at most every 2.5 s while ICE checks can serve, and a relay that has given viewers up probes as soon as its stops end | 40 of 255 became 38. Not kept. |
 | A relay that stops pictures hands its trunks to a neighbour that has CPU | It mended none of the 37 that failed among 603 seeds with a quota of 20 to 49%, and 52 broke `one_link`. Not kept. |
+
+At 45% of its audience, on four cores that the lab shared, `short-of-cpu.yaml` had 96 violations in its one run. Those that the report names came as the quota of 50% began.
+Some relays took 3 to 4 s to find it, and meanwhile took its stops for a stutter. That run had [a rule that slowed the finding](bug-a-full-machine-passes-for-a-quota.md). Without it, the same quota alone broke nothing in three runs at 35%.
 
 Not tried: telling senders to send only base layers, and a notice from a starved home to its microphones' listeners.
 

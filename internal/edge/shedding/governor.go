@@ -165,7 +165,11 @@ type Sample struct {
 func (g *Governor) Measure(sample Sample) {
 	g.noteStutter()
 	probed, limited := g.Probing(), g.quota.limit > 0
-	shown := g.quota.follow(g.span, g.afterStop, g.span.stop > 0 && sample.Queued > g.span.stop/2 && !sample.Grouped)
+	queued := sample.Queued
+	if sample.Grouped {
+		queued = 0
+	}
+	shown := g.quota.follow(g.span, g.afterStop, queued)
 	if limited { // a kernel may count a quota's stops as waits
 		g.crowding = crowding{}
 	} else {

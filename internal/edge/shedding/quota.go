@@ -58,13 +58,13 @@ type quota struct {
 	mean   float64   // of the limit, over about meanSpan
 	beatAt mono.Time // the end of its last stop
 	// The spans in a row that look like a quota that is used up, and where the first began.
-	beats       int
-	brief       bool // one of their stops was shorter than a period
-	waited      bool // one may have been a wait for a core
-	from        reading
-	suspectedAt mono.Time // the end of the last stop that may well have been a quota's
-	strays      float64
-	doubt       int
+	beats         int
+	brief         bool          // one of their stops was shorter than a period
+	stops, queued time.Duration // of them all; see follow
+	from          reading
+	suspectedAt   mono.Time // the end of the last stop that may well have been a quota's
+	strays        float64
+	doubt         int
 	// The end of the last stop of any kind, and how many in a row have been in time with the one before, however long ago that was.
 	stoppedAt mono.Time
 	inTime    int
@@ -92,17 +92,17 @@ func isBeat(s span, earlier mono.Time) bool {
 	return s.stop > 0 && since > onBeat && (since+onBeat)%period < 2*onBeat
 }
 
-// follow takes a span. It reports whether that has shown what the limit is.
-func (q *quota) follow(s span, afterStop, waited bool) (shown bool) {
+// follow takes a span, and the time in it that may have been waits for a core. It reports whether that has shown what the limit is.
+func (q *quota) follow(s span, afterStop bool, queued time.Duration) (shown bool) {
 	onTime := afterStop && isBeat(s, s.from.at)
 	q.strays *= max(0, 1-s.length().Seconds()/strayLife.Seconds())
 	q.noteStop(s)
 	if !onTime || (s.stop+s.to.used-s.from.used).Seconds() < steadyShare*s.length().Seconds() {
-		q.beats, q.from, q.brief, q.waited = 0, s.to, false, false
+		q.beats, q.from, q.brief, q.stops, q.queued = 0, s.to, false, 0, 0
 	} else {
 		q.beats++
 	}
-	q.waited = q.waited || waited
+	q.stops, q.queued = q.stops+s.stop, q.queued+queued
 	q.brief = q.brief || s.stop > 0 && s.stop < period
 	if q.limit > 0 || s.stop > 0 && s.stop < period && q.beatsMissing() <= leastBeats {
 		q.suspectedAt = s.to.at
@@ -164,7 +164,7 @@ func (q *quota) beatsMissing() int {
 	if !q.brief {
 		needed += leastBeats
 	}
-	if q.waited {
+	if q.queued > q.stops*3/4 {
 		needed = mostBeats
 	}
 	return min(needed, mostBeats) - q.beats
