@@ -12,5 +12,17 @@ On 24 seeds each, that tenth took 19 failures to 11; a fifth did no better.
 
 **Cost.** On a trunk that base layers fill, they can be half a second later than before.
 
+## A stream came back behind its own old packets
+
+**Found by.** A log of the allocations in the open scenario.
+
+A shed stream's packets were dropped only at the head of the queue. If it was let back first, up to 1.2 s of them crossed ahead of its keyframe, and so did repairs of its broken chain.
+A trunk that sheds a base layer now gives all those up (`TestAStreamThatIsLetBackWaitsBehindNoneOfItsOldPackets`).
+
+On the 90 seeds that guided the work, this page's open scenario went from 20 failures to 9, and the one with [two voices](bug-control-floods-a-thin-trunk.md) from 27 to 16.
+New seeds bear little of that out: 9 to 7 of 60, with 50 and 29 breaches, and 22 to 22.
+
+**What failed.** Keeping a base layer for 2 s against a new speaker made it worse: 31 of 90.
+
 **Still open.** Where a trunk has room for one or two of several base layers, each change of speaker swaps them, and the next comes before the keyframe has crossed.
 `open/speakers-swap-on-a-thin-trunk.yaml` shows it.

@@ -38,3 +38,6 @@ On any thin trunk, links with no media beat every 100 ms.
 
 **Still open.** When a second voice speaks, two voices and a picture need 280 kbps besides control. The picture is rightly shed, but returns only a keyframe after each such overlap, and may not play steadily for over 3 s. The viewer has a notice.
 Just after a squeeze, repairs and trains also take the trunk for half a second. `testdata/open/voices-and-pictures-on-300-kbps.yaml` in the simulator shows it, on 23 of 60 seeds.
+
+Two voices take 120 kbps with their headers, the picture 165 and control about 50, so no order of sending carries them on 300. The judge allows for one voice of 32 kbps.
+Only leaving the second voice out would keep the picture, and sound goes first. Dropping sound that has waited 250 ms changed little: 25 failures of 90, against 27.

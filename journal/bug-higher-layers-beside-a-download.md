@@ -27,13 +27,41 @@ That missed lines with both heavy jitter and random loss, which passed for downl
 **Not kept.** Pacing slowly while a wait stands, restoring the earlier estimate, and a floor under the estimate each changed little.
 Taking two quick spills for a download was better beside one, but held a line that had only become thinner to base layers for 10 s.
 
-**Still open.** `open/download-at-a-join.yaml` shows it. A flow in slow start fills any queue within a few round trips, and the relay has no sign before that.
-What is left is mostly that first overflow, in a connection's second second. Lines of 2 to 4.5 Mbps with queues of 30 to 60 ms are the worst: 6% break `base_last`, and 5% `resume_3s`.
-A flow there keeps the queue from ever emptying, so the least delay hides the wait, and the line looks like a policer.
-
 **A fault of the fix.** A probe of over 512 packets that overflowed a 25 Mbps line by itself passed for a download, since only so many counted as the relay's own. `TestRandomLossLowersNobody` caught that.
 The same mistake had caught real downloads at a join, and without it that regression failed on 25 of 72 seeds.
 So heavy loss in a line's first 2 s now stops higher layers too, each stair prolongs that, and any climb after a spill counts as a download.
 
 With all of this, the outside check's `lines-bulk` broke `base_last` once on each of seeds 2802 and 2803. On 2802 two tiles also stopped for 5 s, with a notice, one of them on 20 Mbps just after the download began.
 The simulator does not show that on such a line. Restoring half of the line's measured rate at a verdict helped thin lines a little, and was not confirmed on real processes.
+
+## Slow start passed for jitter
+
+**Found by.** Running that regression on other seeds, and logging each report of the lines that failed.
+
+| Cause | Fix |
+|---|---|
+| A download's slow start makes delays zigzag. The jitter then read 10 to 20 ms on a line that had none, and excused every wait and loss. | Packets that left together show the line's own jitter, since a download cannot get between them (`spacing.go`). |
+| A first spill might be a thinner line, so a verdict took a second one. | One is enough if such pairs in the same report show the line's rate. |
+| A queue that is never empty hides the wait, so the line looked like a policer. | The longest delay that ours do not explain is kept for a second, and compared with the least that is seen later too (`others.go`). A new line that cuts a burst off within 25 ms of queue carries only base layers for 3 s, and any such wait is then a verdict. |
+| The relay's share stayed as the capacity after a verdict, so base layers were shed. | While a base layer is shed on a crowded line, each pair raises the estimate towards the line's rate. |
+
+That probation replaces the hold of 1.1 s, its renewal by stairs, and the rule for heavy loss on a new line. The kept delay replaces `tailSpills`.
+
+| Runs that break a promise. The simulator's seeds are from 700,001, and were not looked at before. | Before | After |
+|---|---|---|
+| `download-fills-a-shallow-queue` | 19 of 72 | 0 |
+| `download-at-a-join` | 38 of 40 | 2 |
+| Ten drawn lines of 2.5 to 40 Mbps to a run | 34 of 100 | 1 |
+| The estimator alone, 300 lines each with a jitter of 0, 6 and 18 ms and a download from 5 to 7 s on. These seeds guided the work. | 8, 18, 31 | 0, 5, 20 |
+| Breaches in the outside check's `lines-bulk`, seed 3101, one run each on real processes | 6 | 1 |
+
+**Test.** `TestADownloadIsRecognisedBeforeBasePacketsOverflow`.
+
+**Cost.** A line that spills stays on base layers for 3 s, not 1.1 s. So does a new one that only seems to: a queue of under 25 ms, a policer with jitter, or a run of random loss that ends with a burst.
+On 150 drawn policed lines the asked-layer share fell from 0.9985 to 0.989. On plain ones it stayed at 0.9988. Frozen seconds in the first row rose from 1.02 to 1.29.
+
+**What failed.** Any heavy loss as the reason for a probation lowered lines with random loss. A line's rate from 64 pairs lagged behind a squeeze, which then passed for a download and kept its estimate too high.
+Renewing a verdict at each wait for others changed nothing.
+
+**Still open.** `open/download-on-a-jittery-line.yaml` shows it. Where jitter is half as long as the queue, it hides the wait from pairs too.
+Base packets then overflow beside higher layers, or the relay's share is taken for the capacity. On lines of under 4 Mbps that also still happens at about 1 join in 500.

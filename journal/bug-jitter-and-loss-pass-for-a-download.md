@@ -39,6 +39,10 @@ The other kinds of drawn line did not move.
 Excusing losses until a new line's jitter is measured failed that regression on 27 of 72 seeds, since a download at a join looks the same.
 Allowing 1% also on lines that have shown a limit raised the last row to 21. A longer wait in `tailSpills` showed no gain.
 
-**Still open.** Such a line is still taken for a download now and then, and the 8 Mbps row is no better. `TestHeavyJitterNeverPassesForADownload` shows it, on the line with 50 ms of jitter.
-A log of the verdicts showed two more ways. In a line's first two seconds its jitter has only a few samples, and reads 3 ms.
-And a probe that overflows the line by itself can pass for one that shared it.
+## The rest
+
+A line's jitter has only a few samples in its first two seconds, and read 3 ms. And a probe that overflowed the line by itself could pass for one that shared it.
+[Packets that left together](bug-higher-layers-beside-a-download.md#slow-start-passed-for-jitter) now show the jitter from the first burst on, and a probe is judged by whole reports.
+
+With 50 ms of jitter and 1% loss, 8 of 300 lines were taken for a download, and now none (`TestHeavyJitterNeverPassesForADownload`). Those seeds guided the work, so a rarer mistake is not ruled out.
+The table's rows were not run again on real processes.

@@ -2,7 +2,7 @@
 
 **Found by.** The review of the release at cb3363e.
 
-This is open. `TestOpenBugs` shows it with `policer-begins-unseen.yaml`. It is nearly all that still fails of the simulator's `-thin -harsh` seeds: 16 of 400.
+It is mended where a trunk's policer has room for the base layers, and open elsewhere. `TestOpenBugs` shows that with `policer-below-the-base-layers.yaml`.
 
 ## Why it cannot be fixed whole
 
@@ -22,8 +22,29 @@ or 700 kbps, takes to earn it. Higher layers left only right behind a base packe
 | The same, for 1.4 times or 400 kbps | 2 | Also 0.04 of the asked-layer share in those seeds |
 | Only on trunks with no known limit, for 90 ms at most, and never before a speaker's keyframe | 11 | Not measured on the all-hands |
 
-None was kept. None ends the breach, the full form holds base layers back behind every fault's replays, and it needs timers of a few milliseconds, which it has not had on a full relay.
-It is the way to go on.
+## The fix
+
+The silence is kept on every trunk that has sent a higher layer within a second (`link/hush.go`). No packet waits over 90 ms for it, so replays are not held back.
+
+| Runs that break a promise, in the simulator | Before | After |
+|---|---|---|
+| The regression `policer-begins-unseen` | 28 of 30 | 0 of 30, and 0 of 60 new seeds |
+| `-thin -harsh`, seeds 1 to 300, which guided the work | 19 | 5 |
+| The same, seeds 700,001 to 700,300 | 8 | 5 |
+
+For 1.5 times or 500 kbps it did no better. Letting a speaker's keyframe go first, with a wait of 50 ms at most, cost a little less and failed 7 times.
+
+**Cost.** These are three seeds of the all-hands in the simulator, at 1% of its audience and with a wait of 100 ms at most. Each silence also wakes the relay once more, which was not measured.
+
+| | Before | After |
+|---|---|---|
+| Switch excess, median | 62 to 66 ms | 68 to 73 ms |
+| The same, p99 | 108, 115 and 870 ms | 207, 149 and 391 ms |
+| Tiles' delay excess, p99 | 85 to 100 ms | 121 to 142 ms |
+| Frozen seconds | 2.0 to 2.9 | 3.0 to 3.3 |
+
+**Still open.** A policer below 1.8 times the base layers' rate or 700 kbps, several large keyframes at once, and last miles, which keep such a silence only while a load is new.
+On real processes the outside check's `lines-policer` broke `base_last` once on seed 3101, 30 s into a connection and a second after a pause. The relay sent over twice the policer's rate, so it had forgotten the policer. That was not traced.
 
 ## The damage
 

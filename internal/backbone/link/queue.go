@@ -146,7 +146,8 @@ func (l *Link) flushMedia(now mono.Time) {
 	for l.pacer.Ready(now) {
 		line := l.next(classAudio)
 		if now < l.hushEnds(line) {
-			if hushed = !behindBase; hushed {
+			if !behindBase {
+				hushed = true
 				break
 			}
 			line = l.next(classSpeaker)
