@@ -15,5 +15,5 @@ On 2,400 drawn lines of 0.6 to 3.5 Mbps, 12 slots came late before and none afte
 
 **Cost.** Lines with only a quarter to spare have the asked layer 0.97 of the time, against 0.99. Their estimates and their layers' rates were both too hopeful.
 
-**Still open.** With a 30 ms queue, 8 ms of jitter and sound, about 1 line in 1,000 loses four or five base packets in a second. `open/shallow-queues-on-thin-lines.yaml` shows that. No further fix was tried.
+**Still open.** With a 30 ms queue, 8 ms of jitter and sound, a line now and then loses four or five base packets in a second. `open/shallow-queues-on-thin-lines.yaml` shows that on 2 of 30 seeds, of 60 lines each. Another 13,000 such lines showed none. No further fix was tried.
 A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.

@@ -1,12 +1,12 @@
 # Newcomers with sound, on thin and jittery lines whose queues hold only a few packets.
 name: shallow-queues-on-thin-lines
-seed: 1
+seed: 4
 duration: 6s
 regions: {east: 1}
 meetings:
   - name: main
     audio: {rate: 32kbps, voices: 3, murmur: 10%}
-    attendees: {east: 240}
+    attendees: {east: 60}
     join_over: 2s
     senders: {east: 6}
     speaker: {every: 2s}
