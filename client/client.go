@@ -23,6 +23,7 @@ type Client struct {
 	// Only the driver's goroutine uses these.
 	core      *clientcore.Client
 	assembler *assembler
+	view      protocol.View // the last that was asked for
 	senders   map[protocol.Kind][]packetizer
 	waiters   []waiter
 	joined    chan struct{}
@@ -92,13 +93,13 @@ func start(config Config) (*Client, error) {
 		Message: c.onMessage, OwnStatus: c.onMessage, Connected: c.onConnected, Disconnected: c.onDisconnected,
 		Reply: c.onReply, Keyframe: c.onKeyframe, Ended: c.onEnded,
 	}
-	c.driver = newDriver(config.HTTPClient, c.assembler.askForKeyframes)
+	c.driver = newDriver(config.HTTPClient, c.assembler.advance)
 	c.core, err = clientcore.New(coreConfig, c.driver)
 	if err != nil {
 		return nil, err
 	}
 	if config.View != nil {
-		c.core.SetView(cloneView(*config.View), mono.Now())
+		c.setView(cloneView(*config.View), mono.Now())
 	}
 	return c, c.driver.start(c.core)
 }
@@ -108,7 +109,15 @@ func start(config Config) (*Client, error) {
 // One that is refused as protocol.BadRequest changes nothing. The view's Version is ignored.
 func (c *Client) SetView(ctx context.Context, view protocol.View) error {
 	view = cloneView(view)
-	return c.await(ctx, protocol.SetView, func(now mono.Time) uint64 { return c.core.SetView(view, now) })
+	return c.await(ctx, protocol.SetView, func(now mono.Time) uint64 { return c.setView(view, now) })
+}
+
+func (c *Client) setView(view protocol.View, now mono.Time) (version uint64) {
+	c.mu.Lock()
+	c.view = view
+	c.forgetUnwatched()
+	c.mu.Unlock()
+	return c.core.SetView(view, now)
 }
 
 // TakeFloor makes this client the meeting's speaker.

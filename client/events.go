@@ -83,8 +83,10 @@ func (c *Client) onMessage(message *protocol.Message) {
 		for _, id := range message.Gone {
 			delete(c.state.sources, id)
 		}
+		c.forgetUnwatched()
 	case protocol.Floor:
 		c.state.floor = message.Source
+		c.forgetUnwatched()
 	case protocol.Standing:
 		c.state.role, c.state.muted = message.Role, message.Muted
 		if message.Role != protocol.Host {

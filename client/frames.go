@@ -46,6 +46,7 @@ type assembler struct {
 	// skipping has the sources that lost a frame to a slow application, and how many more times to ask for their keyframe.
 	skipping map[protocol.SourceID]int
 	askAt    mono.Time
+	copies   copies
 }
 
 // A request for a keyframe may be lost, so it is made every askEvery. A source that has fallen silent may be resting
@@ -61,7 +62,7 @@ type partialFrame struct {
 func newAssembler(config *Config, callbacks *callbackQueue, requestKeyframes func()) *assembler {
 	return &assembler{
 		config: config, callbacks: callbacks, requestKeyframes: requestKeyframes,
-		partial: map[protocol.SourceID]*partialFrame{}, skipping: map[protocol.SourceID]int{},
+		partial: map[protocol.SourceID]*partialFrame{}, skipping: map[protocol.SourceID]int{}, copies: newCopies(),
 	}
 }
 
@@ -86,6 +87,9 @@ func (a *assembler) onPacket(p *receive.Packet) {
 			a.partial[p.Source].depacketizer = &codecs.H264Packet{}
 		}
 	}
+	if had := a.copies.chains[p.Source]; had != nil && len(had.held) > 0 {
+		had.heardAt = p.At
+	}
 	if frame := a.partial[p.Source]; frame != nil && !frame.failed {
 		piece, err := frame.depacketizer.Unmarshal(p.Payload)
 		frame.data = append(frame.data, piece...)
@@ -100,22 +104,47 @@ func (a *assembler) onFrame(whole *receive.Frame) {
 	last := whole.Last
 	assembled := a.partial[last.Source]
 	delete(a.partial, last.Source)
-	_, skipping := a.skipping[last.Source]
-	a.skipping[last.Source] = silentAsks
-	if skipping && !whole.Key {
+	if _, skipping := a.skipping[last.Source]; skipping && !whole.Key {
+		a.skip(last.Source)
 		a.askForKeyframes(last.At)
 		return
 	}
 	if assembled == nil || assembled.failed {
+		a.skip(last.Source)
 		return
 	}
 	frame := Frame{
 		Source: last.Source, Layer: last.Origin.Layer(), Codec: Codec(codec.Name(last.Codec)),
 		Key: whole.Key, Timestamp: last.Timestamp, Data: assembled.data,
 	}
-	if a.callbacks.push(len(frame.Data), func() { a.config.OnFrame(frame) }) {
-		delete(a.skipping, last.Source)
+	a.handUp(a.copies.sift(frame, last.At), last.At)
+}
+
+func (a *assembler) handUp(frames []Frame, now mono.Time) {
+	for _, frame := range frames {
+		a.copies.note(frame, now)
+		a.push(frame)
 	}
+}
+
+func (a *assembler) push(frame Frame) {
+	_, skipping := a.skipping[frame.Source]
+	if (!skipping || frame.Key) && a.callbacks.push(len(frame.Data), func() { a.config.OnFrame(frame) }) {
+		delete(a.skipping, frame.Source)
+	} else {
+		a.skip(frame.Source)
+	}
+}
+
+func (a *assembler) skip(source protocol.SourceID) {
+	a.skipping[source] = silentAsks
+	delete(a.copies.chains, source)
+}
+
+// advance does what is due.
+func (a *assembler) advance(now mono.Time) {
+	a.handUp(a.copies.overdue(now), now)
+	a.askForKeyframes(now)
 }
 
 // askForKeyframes asks for those that sources are skipping to, if that is due and the application has caught up.
