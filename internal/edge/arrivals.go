@@ -99,6 +99,9 @@ func (c *Client) noteArrival(now mono.Time, number uint16, arrived bool, at time
 	if arrived && r != nil && r.flags&onRTX != 0 {
 		r.flags |= confirmed
 	}
+	if arrived && r != nil && r.flags&empty != 0 {
+		c.endChase(r)
+	}
 	if r != nil && r.flags&unnumbered != 0 {
 		return
 	}

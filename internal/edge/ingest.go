@@ -113,7 +113,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	if t.source.ID == 0 || t.refused {
 		if !resent {
-			u.past.note(packet.SequenceNumber)
+			t.noteWithheld(u, packet.SequenceNumber, format.Codec)
 		}
 		return
 	}
@@ -249,7 +249,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		c.sender.charge(codec.CountUnits(payload)*leastCharge - max(len(payload), leastCharge))
 	}
 	c.renumberIfDue(now, t, u, number, format, payload != nil)
-	if c.err != nil || u.losses.highest == 0 && u.past.has(number) {
+	if c.err != nil || u.mayBeWithheld(number, resent) {
 		return
 	}
 	if !t.announced {
@@ -265,6 +265,9 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	seq, fresh := u.losses.arrive(now, number, resent)
 	if !fresh {
 		return
+	}
+	if seq == u.losses.highest && t.mayRest() {
+		c.noteNewest(now, u, payload != nil && !packet.Marker)
 	}
 	c.sender.skipped -= max(0, len(u.losses.missing)-awaited)
 	if len(u.losses.missing) > awaited || seq == u.losses.first && u.gate.tries > 0 {

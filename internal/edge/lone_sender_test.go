@@ -44,6 +44,7 @@ type loneSender struct {
 	passed  []*media.Packet // to the cascade
 	frames  []*media.Frame  // from it
 	nacked  []uint16
+	asked   int // for a keyframe
 	notices []protocol.Message
 }
 
@@ -76,6 +77,9 @@ func (s *loneSender) publish() {
 func (s *loneSender) receive(compound []byte) {
 	packets, _ := rtcp.Unmarshal(slices.Clone(compound))
 	for _, packet := range packets {
+		if _, ok := packet.(*rtcp.PictureLossIndication); ok {
+			s.asked++
+		}
 		if nack, ok := packet.(*rtcp.TransportLayerNack); ok {
 			for _, pair := range nack.Nacks {
 				s.nacked = append(s.nacked, pair.PacketList()...)

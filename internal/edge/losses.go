@@ -89,6 +89,15 @@ func (l *losses) awaitsBefore(seq media.Seq) bool {
 	return len(l.missing) > 0 && l.missing[0].seq < seq
 }
 
+// askAgain makes every missing packet due once more.
+func (l *losses) askAgain(now mono.Time) {
+	for i := range l.missing {
+		if m := &l.missing[i]; m.askAt == mono.Never {
+			m.tries, m.askAt = nackTries-1, now
+		}
+	}
+}
+
 // forgetBefore stops waiting for packets that a keyframe has made needless.
 func (l *losses) forgetBefore(seq media.Seq) {
 	l.missing = slices.DeleteFunc(l.missing, func(m missing) bool { return m.seq < seq })

@@ -51,7 +51,10 @@ func (c *Client) losesOften(now mono.Time) bool {
 // A base frame would wait for the next one to show the gap, and then a round trip. Losses come in runs, so
 // where that round trip is long, a second packet follows the first.
 func (c *Client) followFrame(now mono.Time, s *slot) mono.Time {
-	if s.tail == nil || s.frame != nil {
+	if s.tail == nil {
+		return c.chaseTail(now, s)
+	}
+	if s.frame != nil {
 		return mono.Never
 	}
 	first, atOnce := s.followedAt < s.sentAt, s.playing == protocol.Low && (c.mile.lossy() || c.mile.hurried && !c.mile.limited)
@@ -61,13 +64,20 @@ func (c *Client) followFrame(now mono.Time, s *slot) mono.Time {
 	case !first && now < due:
 		return due
 	}
-	c.mile.pacer.Spend(now, c.send(now, s, &record{packet: s.tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
-	s.followedAt = now
+	c.sendFollower(now, s, s.tail)
 	if first && atOnce && c.mile.hurried && c.mile.limited {
 		return now.Add(lossRun)
 	}
+	if s.source.mayRest() {
+		s.chased = s.tail
+	}
 	s.tail = nil
-	return mono.Never
+	return c.chaseTail(now, s)
+}
+
+func (c *Client) sendFollower(now mono.Time, s *slot, tail *media.Packet) {
+	c.mile.pacer.Spend(now, c.send(now, s, &record{packet: tail, timestamp: s.timestamp, padding: 1, flags: empty}, 0))
+	s.followedAt = now
 }
 
 // sendPadding sends the packets that carry no media, and returns when more are due.

@@ -51,6 +51,11 @@ type track struct {
 	claim                  *feed.TakeFloor // made before the source was announced
 	frames                 int             // on all layers
 	microphone             *microphone     // once one is announced
+
+	returning bool // it has just been published, and has sent before
+	// Of any publication, or none.
+	hasSent   bool
+	lastCodec media.Codec
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
@@ -81,6 +86,10 @@ func (c *Client) Publish(publications []protocol.Publication) {
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
 			Since: p.Since,
 		}
+		t.returning = t.hasSent && p.Kind != protocol.Microphone
+		if t.returning {
+			c.wakeSender(0)
+		}
 	}
 }
 
@@ -102,15 +111,15 @@ func (c *Client) unpublish(t *track, ended bool) {
 	if key := (incarnationKey{t.key, t.source.Incarnation}); c.shard.publishers[key] == c {
 		delete(c.shard.publishers, key)
 	}
-	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers, warned: t.warned}
 	for _, u := range t.uplinks {
-		before := u.past
+		before, shelved := u.past, t.shelve(u)
 		if u.losses.highest != 0 {
 			before = past{true, uint16(u.losses.highest)}
 		}
 		u.restart()
-		u.past = before
+		u.past, u.shelved = before, shelved
 	}
+	*t = track{mid: t.mid, uplinks: t.uplinks, layers: t.layers, warned: t.warned, hasSent: t.hasSent, lastCodec: t.lastCodec}
 }
 
 // refuse ends a source that its viewers could not play, and tells its sender why.
@@ -147,8 +156,7 @@ func (c *Client) TakeFloorAsOf(asked mono.Time, id protocol.SourceID, ago time.D
 // findsRoom reports whether a track may be announced. One that may not is told so, and tries again
 // with each packet. A source that is resuming has kept its place.
 func (c *Client) findsRoom(now mono.Time, t *track) bool {
-	m := c.meeting
-	if src := m.sources[t.source.ID]; len(m.listed) < c.shard.maxSources || src != nil && src.listed {
+	if c.hasRoom(t) {
 		return true
 	}
 	if t.refusals.take(now, overRateNotice, overRateNotice) {
@@ -158,11 +166,16 @@ func (c *Client) findsRoom(now mono.Time, t *track) bool {
 	return false
 }
 
+func (c *Client) hasRoom(t *track) bool {
+	src := c.meeting.sources[t.source.ID]
+	return len(c.meeting.listed) < c.shard.maxSources || src != nil && src.listed
+}
+
 // announce publishes a track on its first packet. Every negotiated layer counts as live at first,
 // so that viewers do not settle on whichever happened to arrive first.
 func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	t.announced, t.announcedAt, t.source.Codec = true, now, format
-	t.source.Absent = t.absent()
+	t.source.Absent, t.hasSent, t.lastCodec = t.absent(), true, format
 	for i := range t.layers {
 		if !t.source.Absent.Has(protocol.Layer(i)) {
 			t.source.Rates[i] = usualRates[i]
@@ -196,7 +209,7 @@ func (c *Client) measure(now mono.Time, t *track) {
 	}
 	rates := t.source.Rates
 	for i, u := range t.layers {
-		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames {
+		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames || u.leftBehind(now, t) {
 			rates[i], u.meter = 0, meter{}
 		} else if u.meter.ends != 0 {
 			rate, ok := u.meter.rate(now)

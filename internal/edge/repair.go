@@ -100,6 +100,7 @@ func (m *lastMile) owes(s *slot, seq uint16) bool { return slices.Contains(m.owe
 func (c *Client) giveUp(now mono.Time, s *slot, seq uint16) {
 	if back := int16(s.seq - seq); back > 0 && uint32(back) <= s.packets-s.keyFrom {
 		c.requestKeyframe(now, s)
+		s.keyIdle = false
 	}
 }
 
@@ -153,7 +154,7 @@ func (c *Client) hasRTX(s *slot, format media.Codec) bool {
 func (c *Client) requestKeyframe(now mono.Time, s *slot) {
 	sending := s.frame != nil && s.frame.Key()
 	if s.playing != noLayer && !s.keyWanted && !sending && now.Sub(s.keyAt) > keyInFlight {
-		s.keyWanted, s.keyGranted = true, false
+		s.keyWanted, s.keyGranted, s.keyIdle = true, false, s.source.mayRest() && now.Sub(s.sentAt) > restsAfter
 		c.wake(now)
 	}
 }

@@ -32,7 +32,8 @@ type rewriter struct {
 	packets, octets uint32 // for sender reports
 	// tail is the last packet of media, until all its padding has followed it.
 	tail       *media.Packet
-	followedAt mono.Time // when the last packet of padding did
+	followedAt mono.Time     // when the last packet of padding did
+	chased     *media.Packet // a resting source's tail after that, until the client knows of it
 }
 
 // newRewriter starts sequence numbers well before their wrap, where SRTP could misjudge a first loss.

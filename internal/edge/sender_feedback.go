@@ -56,10 +56,18 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 			next = min(next, c.releaseSound(now, t), c.tendMicrophone(now, t))
 			continue
 		}
+		if t.returning {
+			c.bringBack(now, t)
+		}
+		if t.announced && t.mayRest() {
+			next = min(next, c.tendLayers(now, t))
+		}
 		for _, u := range t.uplinks {
 			if u.losses.highest != 0 {
 				c.releaseHeld(now, t, u)
 				next = min(next, c.requestRepairs(now, t, u))
+			} else if u.SSRC != 0 && (!t.announced || t.mayRest()) {
+				next = min(next, c.passGate(now, t, u))
 			}
 		}
 	}
@@ -77,19 +85,28 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 	return min(next, s.feedbackAt)
 }
 
-func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
+// passGate asks for a keyframe if one is due, and returns when to call again.
+func (c *Client) passGate(now mono.Time, t *track, u *uplink) mono.Time {
 	if u.gate.pass(now) {
 		c.askSender(t, u)
 	}
 	if now >= u.gate.takenBy() {
 		c.err = errUntaken
 	}
+	return u.gate.deadline(now)
+}
+
+func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
+	wakeAt := min(c.passGate(now, t, u), u.recallFrame(now))
 	var space [maxMissing + mostGuessed]uint16
-	due, next := u.losses.due(now, u.gate.keyAt, space[:0])
+	due, next := u.losses.due(now, u.awaitsFrom(now, t), space[:0])
 	// What was lost may be the end of a frame, which would show only with the layer's next. A sender ignores numbers that it has not used.
-	for beyond := range min(c.sender.skipped, mostGuessed) {
-		due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
+	for beyond := range max(min(c.sender.skipped, mostGuessed), u.beyond) {
+		if !u.sealed {
+			due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
+		}
 	}
+	u.beyond = 0
 	allowed := 0
 	for allowed < len(due) && c.sender.nacks.take(now, nackCost, nackBurst) {
 		allowed++
@@ -97,7 +114,7 @@ func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
 	if allowed > 0 {
 		c.link.SendRTCP(feedback.AppendNACK(c.link.Buffer(), relaySSRC, u.SSRC, due[:allowed]))
 	}
-	return min(next, u.gate.deadline(now))
+	return min(next, wakeAt)
 }
 
 // askSender sends one request for a keyframe. A lost one would keep every viewer waiting for the gate, so on a line that

@@ -178,7 +178,11 @@ func (c *Client) askKeyframes(now mono.Time, slots []*slot) {
 		}
 		// A layer that is to be lowered is not worth a keyframe, unless the lower one does not come.
 		if s.keyWanted && (s.playing <= s.target || now.Sub(s.changedAt) > stalledAfter) {
-			s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, keyAskBurst*keyAskInterval)
+			depth := keyAskBurst * keyAskInterval
+			if s.keyIdle { // a browser asks 3 s after any last frame, which must leave some for a loss
+				depth = keyAskInterval
+			}
+			s.keyGranted = s.keyGranted || s.keyAsks.take(now, keyAskInterval, depth)
 			if s.keyGranted {
 				s.source.askKeyframe(now, s.playing)
 			}

@@ -54,6 +54,7 @@ type slot struct {
 	// A client's own requests for keyframes.
 	keyWanted  bool
 	keyGranted bool
+	keyIdle    bool      // it asks only because a resting source has sent nothing
 	keyAt      mono.Time // when it should have had the last one
 	keyFrom    uint32    // how many packets it had been sent before that
 	keyAsks    allowance
@@ -95,7 +96,7 @@ func (s *slot) vacate() {
 	src.seats[last] = seat{}
 	src.seats = src.seats[:last]
 	src.markChanged()
-	s.source, s.progress, s.tail = nil, nil, nil
+	s.source, s.progress, s.tail, s.chased = nil, nil, nil, nil
 }
 
 // stop gives up the chain that is playing. Only a keyframe starts the slot again.

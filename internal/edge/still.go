@@ -25,7 +25,6 @@ const (
 type still struct {
 	kept      []media.Packet // empty once they have been too many
 	keptBytes int
-	reported  uint32 // how many packets its sender last said that it has sent
 	repeats   allowance
 }
 
@@ -48,9 +47,17 @@ func (s *still) keep(header media.Header, payload []byte) {
 
 // noteCount takes the count of packets in a sender report. One that has not moved proves that the silence is the sender's own.
 func (c *Client) noteCount(now mono.Time, t *track, u *uplink, count uint32) {
-	rests := count == u.reported && !slices.ContainsFunc(t.uplinks, func(other *uplink) bool { return now.Sub(other.heardAt) < restsAfter })
+	rests := count == u.reported && now.Sub(t.heardAt()) >= restsAfter
+	switch {
+	case !t.mayRest() || t.refused:
+	case u.losses.highest != 0:
+		u.recallCounted(now, count)
+		c.wakeSender(now)
+	case !t.announced && count > 0 && c.hasRoom(t): // its opening was lost, or came when the meeting was full
+		c.askOpening(now, t)
+	}
 	u.reported = count
-	if rests && u.gate.tries > 0 && u.layer != noLayer && u.repeats.take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll(t) {
+	if rests && u.gate.tries > 0 && u.layer != noLayer && !t.lacksNews(u) && u.repeats.take(now, feed.KeyframeInterval, feed.KeyframeInterval) && u.hasKeptAll(t) {
 		c.repeatKept(now, t, u)
 	}
 }

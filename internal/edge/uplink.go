@@ -30,6 +30,13 @@ type uplink struct {
 	framesThen int       // the track's count of frames at that time
 	reframing
 	still
+	recall
+	lag
+
+	// shelved is an encoder's uplink as it was when its track was withheld, until it sends more.
+	shelved *uplink
+	// sealed says that it has gone on from that, so what is missing before its next packet may be of the time between.
+	sealed bool
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known
@@ -80,6 +87,11 @@ func (p *past) note(number uint16) {
 
 // has is false of a number so far back that the sender must have jumped.
 func (p *past) has(number uint16) bool { return p.any && p.number-number <= 4*maxMissing }
+
+// mayBeWithheld reports whether a packet may be from a time when the uplink was not published.
+func (u *uplink) mayBeWithheld(number uint16, resent bool) bool {
+	return u.losses.highest == 0 && u.past.has(number) || u.sealed && resent
+}
 
 // awaitBefore is that of losses, unless what came before may be from a time when the uplink was not published.
 func (s *sender) awaitBefore(now mono.Time, u *uplink, seq media.Seq) bool {
@@ -143,6 +155,7 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 	if header.First && header.Seq > u.start {
 		u.start, u.startTimestamp, u.startKey, u.startAt = header.Seq, header.Timestamp, header.Key, now
 		t.frames++
+		u.noteFrame(now)
 	}
 	u.meter.add(now, bytes, u.startKey || header.Timestamp != u.startTimestamp) // a frame whose start is late may be a keyframe
 	if t.source.Rates[u.layer] == 0 {

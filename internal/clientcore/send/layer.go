@@ -88,10 +88,10 @@ func (l *layer) restart() {
 	l.open, l.keyframe.leavingSince = false, 0
 }
 
-// sent returns a packet that has left and is still worth repairing, or nil.
-func (l *layer) sent(seq uint16, now mono.Time) *sentPacket {
+// sent returns a packet that has left and is still worth repairing, or nil. The last picture of a layer that rests stays so.
+func (l *layer) sent(seq uint16) *sentPacket {
 	packet := l.packet(seq)
-	if packet.seq != seq || now.Sub(packet.at) > historySpan || int16(seq-l.unsent) >= 0 {
+	if packet.seq != seq || packet.at == 0 || l.timestampAt.Sub(packet.at) > historySpan || int16(seq-l.unsent) >= 0 {
 		return nil
 	}
 	return packet

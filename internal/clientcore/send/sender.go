@@ -239,7 +239,7 @@ func (s *Sender) resend(nack *rtcp.TransportLayerNack, now mono.Time) {
 		for seq := range pair.Range {
 			asked++
 			l := &t.layers[layer]
-			if packet := l.sent(seq, now); packet != nil && !l.shed && now.Sub(packet.resentAt) >= resendGap && t.uplink.RTX != 0 {
+			if packet := l.sent(seq); packet != nil && !l.shed && now.Sub(packet.resentAt) >= resendGap && t.uplink.RTX != 0 {
 				packet.resentAt = now
 				s.body = append(binary.BigEndian.AppendUint16(s.body[:0], seq), packet.payload...)
 				s.emitRTX(t, layer, header{timestamp: packet.timestamp, marker: packet.last}, now)

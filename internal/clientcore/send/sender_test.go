@@ -118,3 +118,18 @@ func TestFeedbackIsAnswered(t *testing.T) {
 		t.Error("resent to another home")
 	}
 }
+
+func TestALayersLastPictureIsRepairedForAsLongAsItRests(t *testing.T) {
+	r := newRig(t)
+	r.Open(uplinks, r, start)
+	r.write(key)
+	nack, _ := (&rtcp.TransportLayerNack{MediaSSRC: 20, Nacks: []rtcp.NackPair{{PacketID: r.rtp[0].SequenceNumber}}}).Marshal()
+	later := start.Add(10 * time.Second)
+	if r.HandleRTCP(nack, later); len(r.rtp) != 2 {
+		t.Fatal("it was not resent")
+	}
+	r.Write(protocol.Camera, protocol.Medium, 901000, true, delta, later)
+	if r.HandleRTCP(nack, later.Add(time.Second)); len(r.rtp) != 3 {
+		t.Error("it was resent after the layer had gone on")
+	}
+}

@@ -1,0 +1,80 @@
+package edge
+
+import (
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+)
+
+// A loss shows as a gap only when another packet follows. A sender that rests sends none, so its home goes by the count
+// in its reports, and by a frame that has no end.
+
+const (
+	// recallFor is how long a resting sender's missing packets are awaited.
+	recallFor = 10 * time.Second
+	// unseenTries is at how many reports the packets that a count has shown are asked for. Some senders count their padding too.
+	unseenTries = 3
+	// mostOfAFrame is how many packets are asked for at once to finish a frame.
+	mostOfAFrame = 64
+)
+
+// recall is that part of an uplink.
+type recall struct {
+	reported  uint32    // how many packets its sender last said that it has sent
+	highestAt media.Seq // losses.highest at that report
+	unseen    int       // packets that reports have counted, beyond the highest that has come
+	tries     int       // left for those
+	beyond    int       // how many numbers beyond the highest to ask for now
+
+	newestAt   mono.Time // when the highest came
+	unfinished bool      // it does not end a frame, and the rest has not been asked for
+}
+
+func (c *Client) noteNewest(now mono.Time, u *uplink, midFrame bool) {
+	u.newestAt, u.unfinished = now, midFrame
+	if u.sealed {
+		u.sealed, u.losses.missing = false, nil
+	}
+	c.wakeSender(now.Add(quietAfter))
+}
+
+func (r *recall) quiet(now mono.Time) bool { return now.Sub(r.newestAt) >= quietAfter }
+
+// recallCounted takes the count in a sender report, which also shows that the line is up.
+func (u *uplink) recallCounted(now mono.Time, count uint32) {
+	came := int(u.losses.highest - max(u.highestAt, u.losses.first-1))
+	surplus := int(int32(count-u.reported)) - came
+	u.unseen, u.highestAt = min(max(u.unseen+surplus, 0), 8*maxMissing), u.losses.highest
+	if surplus > 0 || came > 0 {
+		u.tries = unseenTries
+	}
+	if !u.quiet(now) {
+		return
+	}
+	u.losses.askAgain(now)
+	if u.tries == 0 {
+		u.unseen = 0
+	}
+	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)
+}
+
+// recallFrame asks for the end of a frame that has stopped coming, and returns when to look again.
+func (u *uplink) recallFrame(now mono.Time) mono.Time {
+	if !u.unfinished {
+		return mono.Never
+	}
+	if !u.quiet(now) {
+		return u.newestAt.Add(quietAfter)
+	}
+	u.unfinished, u.beyond = false, max(u.beyond, mostOfAFrame)
+	return mono.Never
+}
+
+// awaitsFrom is when the wait for missing packets begins. At rest no keyframe may come in their place, so it is put off.
+func (u *uplink) awaitsFrom(now mono.Time, t *track) mono.Time {
+	if t.mayRest() && u.quiet(now) {
+		return max(u.gate.keyAt, min(now, u.newestAt.Add(recallFor)))
+	}
+	return u.gate.keyAt
+}

@@ -1,0 +1,62 @@
+package edge
+
+import (
+	"trunkline/internal/base/media"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// A source is listed at its first packet, and nobody can ask for one that is not listed. So when a track that has
+// been sending is published again, its home asks. An encoder may make no keyframe at rest. It is listed at once,
+// and goes on from its kept picture if it has sent no other meanwhile. Only a ruling can withhold an encoder's track.
+
+// shelve returns what an uplink may go on from, or nil.
+func (t *track) shelve(u *uplink) *uplink {
+	if !t.source.Encoder || !t.announced {
+		return u.shelved
+	}
+	if u.layer == noLayer || !u.hasKeptAll(t) {
+		return nil
+	}
+	old := *u
+	old.shelved, old.framesThen = nil, 0
+	return &old
+}
+
+// noteWithheld takes a packet that came while its track was not published.
+func (t *track) noteWithheld(u *uplink, number uint16, format media.Codec) {
+	if !u.past.has(number) {
+		u.shelved = nil
+	}
+	u.past.note(number)
+	t.lastCodec, t.hasSent = format, true
+}
+
+func (c *Client) bringBack(now mono.Time, t *track) {
+	t.returning = false
+	if t.announced {
+		return
+	}
+	for _, u := range t.layers {
+		if old := u.shelved; old != nil && old.SSRC == u.SSRC && old.kept[0].Source == t.key && old.kept[0].Incarnation == t.source.Incarnation {
+			old.SendLayer, old.gate, old.firs, old.past = u.SendLayer, u.gate, u.firs, u.past
+			old.losses.missing, old.sealed = nil, true
+			*u = *old
+		}
+		u.shelved = nil
+	}
+	if t.source.Encoder && c.findsRoom(now, t) {
+		c.announce(now, t, t.lastCodec)
+	}
+	c.askOpening(now, t)
+}
+
+// askOpening asks for a keyframe on each layer of a track that has sent none since it was published.
+func (c *Client) askOpening(now mono.Time, t *track) {
+	for i, u := range t.layers {
+		if !t.absent().Has(protocol.Layer(i)) {
+			u.gate.want(now, 0)
+		}
+	}
+	c.wakeSender(now)
+}
