@@ -108,3 +108,16 @@ func TestAQuotaWhoseStopsCountAsWaitsIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdedRelayThatKeepsUpTakesItsLayersBack(t *testing.T) {
+	r := newRelay(0.3)
+	r.crowd(0.9, func(at time.Duration) bool { return at%(2*time.Second) < time.Second })
+	if r.run(10 * time.Second); r.Share().Step() <= Delay {
+		t.Fatal("it has given no layer up")
+	}
+	r.crowd(0.35, always)
+	r.run(20 * time.Second)
+	if r.run(20 * time.Second); r.least.Step() > Delay || r.Overloaded() || r.worst > lateLimit {
+		t.Errorf("it is up to %v late, and gives up %v", r.worst, r.least.Step())
+	}
+}

@@ -55,6 +55,7 @@ type Governor struct {
 
 	crowding crowding
 	cutAt    mono.Time
+	behindAt mono.Time // it was last halfway to a cut
 
 	// The first loop's last turn.
 	last  reading
@@ -194,13 +195,17 @@ func (g *Governor) Measure(sample Sample) {
 	g.cutIfLate(sample.Late)
 }
 
-// rise takes back some of what was given up with no quota.
+// rise takes back some of what was given up with no quota. A relay that keeps up does so though it still waits for cores.
 func (g *Governor) rise() {
+	bearable := spareWaiting
+	if g.last.at.Sub(g.behindAt) > crowdedHold {
+		bearable = shutWaiting
+	}
 	switch {
 	case !g.Crowded():
 		g.deal(g.dealt() * Share(max(1, dealtShare*g.calmFor.Seconds()/max(g.awakeFor, time.Millisecond).Seconds())))
-	case g.crowding.waiting < spareWaiting && g.last.at.Sub(g.cutAt) > crowdedHold:
-		g.deal(g.dealt() + Share(crowdedRise*(1-g.crowding.waiting/spareWaiting)*g.calmFor.Seconds()))
+	case g.crowding.waiting < bearable && g.last.at.Sub(g.cutAt) > crowdedHold:
+		g.deal(g.dealt() + Share(crowdedRise*(1-g.crowding.waiting/bearable)*g.calmFor.Seconds()))
 	}
 	g.calmFor, g.awakeFor = 0, 0
 }
@@ -214,6 +219,9 @@ func (g *Governor) cutIfLate(late time.Duration) {
 	burst := burstLength
 	if g.Crowded() {
 		burst = crowdedBurst
+	}
+	if g.lateFor > burst/2 {
+		g.behindAt = g.last.at
 	}
 	if g.lateFor > burst {
 		before := g.dealt()
