@@ -118,11 +118,8 @@ func (m *Mesh) activate(now mono.Time, peer *Peer) {
 	}
 }
 
-// elect makes and withdraws this relay's offer on one trunk.
-func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
-	best := t.best()
-	outranked = outranked || m.hasGreaterTwin(t, best)
-	var preferred *Peer
+// choose sets the peer that this relay offers the trunk to. It returns the one that the best pair names, if that pair is this relay's.
+func (m *Mesh) choose(now mono.Time, t *trunk, best *pair, outranked bool) (preferred *Peer) {
 	if best != nil && best.near == m.self {
 		preferred = m.peerOf(best.far)
 	}
@@ -135,6 +132,14 @@ func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
 	if t.chosen != nil && t.chosen.theirs.yields {
 		t.chosen = nil // an advert would make the far part's last one seem true
 	}
+	return preferred
+}
+
+// elect makes and withdraws this relay's offer on one trunk.
+func (m *Mesh) elect(now mono.Time, t *trunk, outranked bool) {
+	best := t.best()
+	outranked = outranked || m.hasGreaterTwin(t, best)
+	preferred := m.choose(now, t, best, outranked)
 	heard, _ := m.links(now, m.self.Region)
 	vacant := !slices.ContainsFunc(t.pairs, func(p pair) bool { return p.offered })
 	t.noteHope(now, best != nil && !outranked && !best.farYields)
