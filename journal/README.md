@@ -148,6 +148,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
+- [`OnFrame` handed up a resting encoder's old frames again](bug-old-frames-handed-up-again.md)
 - [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
 - [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
@@ -158,10 +159,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A camera that was published again on another section went black](bug-other-section.md)
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
-- [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md) **Open**
+- [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md)
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
-- [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md) **Open**
+- [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md)
 - [A cut during a move left the earlier token good](bug-a-cut-during-a-move-leaves-a-token-good.md)
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
@@ -169,30 +170,36 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
 - [A Go sender with large keyframes never showed a picture](bug-large-keyframe-never-shows.md)
+- [A host who ended the meeting as a drain began got `meeting_ended`, and no acknowledgement](bug-a-drain-loses-the-reply-to-an-ending.md)
 - [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
-- [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md) **Open**
+- [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
+- [A leave during a relay's pause or crash gave a wrong length, or no record](bug-a-leave-in-a-fault-misdates-its-visit.md)
 - [A leave reported success though no relay had heard it](bug-leave-reported-without-a-relay.md)
 - [A listener lost a voice with no notice](bug-voice-out-of-reach.md)
 - [A listener that had moved got sound twice](bug-sound-twice.md)
-- [A long cut of the webhook reporter and both its deputies repeats events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
+- [A long cut of the webhook reporter and both its deputies repeated events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
+- [A machine that filled at once passed for a quota](bug-a-full-machine-passes-for-a-quota.md)
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
-- [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md)
+- [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
 - [A newcomer saw the older of two screens, and a spotlight was announced behind a screen](bug-older-screen-on-stage.md)
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
 - [A pair acknowledged a ruling that ended when its issuer's clock was put right](bug-a-pair-confirms-a-ruling-that-is-over.md)
 - [A panic while serving one client ended its relay](bug-panic-ends-all.md)
+- [A picture is amiss for 3 s, in steps that are each too short for a notice](bug-short-lacks-add-up-with-no-notice.md)
 - [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md) **Open**
-- [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md) **Open**
+- [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md)
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
 - [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md) **Open**
 - [A relay sent its clients away while it was regaining the cluster](bug-stranded-while-regaining-regions.md)
 - [A relay spins for ever when a stream's numbers reach 2³²−1](bug-last-sequence-number.md)
+- [A relay stayed lowered on a machine that was only just large enough](bug-a-cut-stays-on-a-busy-machine.md)
+- [A relay that a drain will cut off says so late](bug-a-drained-hubs-neighbour-waits.md)
 - [A relay that had lost its links acknowledged a pin that nobody had](bug-cut-off-relay-confirms-a-pin.md)
 - [A relay that heard of an ending late let an earlier token stay](bug-late-ending-misses-an-earlier-token.md)
 - [A relay that recovered between its hello and the join never said `stay`](bug-missed-stay.md)
@@ -200,6 +207,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md) **Open**
 - [A relay that woke from a long pause brought back a session that had left](bug-a-woken-member-revives-a-session.md)
 - [A relay that woke from a pause let a removed person back in](bug-woken-relay-undoes-a-ruling.md)
+- [A relay that woke from a short stop threw away the media in its socket](bug-a-woken-relay-drops-its-media.md)
+- [A relay was ready with an expired certificate, or with another authority's](bug-ready-with-an-expired-certificate.md)
 - [A relay with 112 clients starved a policed trunk or last mile](bug-tick-starves-a-pacer.md)
 - [A relay with a full log said that it was ready](bug-ready-with-a-full-log.md)
 - [A relay's status never ended](bug-status-without-end.md)
@@ -207,14 +216,19 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A reload that reused a relay's number ended every link](bug-reused-number-ends-links.md)
 - [A reload took a half-written file](bug-reload-takes-a-half-written-file.md)
 - [A reporter that was paused in a request overwrote its successor's book](bug-paused-reporter-overwrites-the-book.md)
+- [A reporter that woke from a pause started a meeting that was over](bug-a-woken-reporter-starts-an-ended-meeting.md)
 - [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
 - [A resting screen's next slide came late, or its last came in halves](bug-still-screen.md)
+- [A resting screen's viewers stayed on the old slide](bug-old-slide-stays.md)
+- [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
+- [A resume that was given up ended the live connection when a reload moved its session](bug-a-given-up-resume-ends-a-move.md)
 - [A resume that was given up ended the live one's camera](bug-given-up-resume-ends-a-live-source.md)
 - [A resume token worked with another subject's entry token](bug-resume-by-another-subject.md)
 - [A resume was refused as `no_quorum` while its whole cell ran](bug-a-slow-resume-is-refused-early.md)
 - [A secret that was written as `secret_env`'s value was logged](bug-secret-is-logged-as-a-name.md)
 - [A sender that moved took the floor from the speaker](bug-a-stale-floor-is-claimed.md)
+- [A sender that resumed twice with one token was neither seen nor heard](bug-token-used-twice.md)
 - [A sender who was muted and unmuted during a cut stayed away for up to 6 s after it](bug-unmuted-in-a-cut-stays-away.md)
 - [A sender's numbers ran out, and its relay spun for ever](bug-end-of-numbers.md)
 - [A session that had left went on, if it resumed out of its cell's reach](bug-a-long-cut-revives-a-session-that-left.md) **Open**
@@ -231,22 +245,26 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A stale keeper that restarted refilled an empty disk alone](bug-a-restarted-keeper-vouches-alone.md)
 - [A stand-in ignored requests for keyframes, and ended without one](bug-stand-in.md)
 - [A stranded relay's clients dialled regions that they would turn down](bug-stranded-client-dials-far-regions.md)
+- [A stream was dead for good if all that it sent before its first rollover was lost](bug-a-first-loss-at-the-rollover.md)
 - [A stutter was taken for a quota, and clients went back to the relay that stuttered](bug-stutter-taken-for-a-quota.md)
 - [A third of "port unreachable" answers were never read](bug-unread-refusals.md)
 - [A tile played a lower layer for 3 s with no notice](bug-lowered-with-no-notice.md)
 - [A tile stands for just over a second when its repair dies with a gateway](bug-a-repair-dies-with-its-gateway.md) **Open**
-- [A token from a fast clock, which no relay has seen, outlives an ending](bug-unseen-token-outlives-an-ending.md) **Open**
+- [A token from a fast clock, which no relay had seen, outlived an ending](bug-unseen-token-outlives-an-ending.md) **Open**
 - [A trunk's control queue grows without bound](bug-control-backlog.md)
+- [A viewer and its senders leave a stranded relay for different regions](bug-a-viewer-skips-its-senders-refuge.md)
 - [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
 - [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md) **Open**
 - [A viewer's false reports drew many times its view](bug-false-feedback.md)
-- [A wide line with jitter and random loss passed for a download](bug-jitter-and-loss-pass-for-a-download.md) **Open**
+- [A wide line with jitter and random loss passed for a download](bug-jitter-and-loss-pass-for-a-download.md)
 - [A woken relay still acted on some old requests](bug-woken-relay-acts-on-other-old-requests.md)
 - [A wrong clock lost acknowledged rulings](bug-a-wrong-clock-loses-rulings.md)
+- [Above 200 reads of the API a second, sound relays were called unreached](bug-many-reads-pass-for-dead-relays.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
 - [After a move, the Go client changed layer with no keyframe](bug-layer-changes-without-a-keyframe-after-a-move.md)
 - [After a partition through several regions, pictures are late or wait for its end](bug-late-after-a-wide-split.md) **Open**
+- [After a partition, the wrong part of a region gets its trunks, or the loser waits too long](bug-a-part-wins-by-regions-that-it-cannot-reach.md)
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
@@ -258,11 +276,17 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Behind a slow webhook receiver, short meetings were never reported](bug-slow-receiver-hides-meetings.md)
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
+- [Clients go back to a relay that stutters, or never get away from it](bug-clients-go-back-to-a-stutterer.md)
+- [Clients leave one of two equal sides, and lose their senders](bug-clients-leave-an-equal-side.md)
+- [Clocks that were 4 s apart put claims, hands and visits out of order](bug-order-by-a-wrong-clock.md)
+- [Cluster files that listed the relays in different orders stopped all webhooks](bug-files-in-another-order-stop-webhooks.md)
 - [Connected sessions ended when their cell came back](bug-sessions-end-after-a-long-outage.md)
 - [Cutting off the first region lost webhook events](bug-webhooks-lost-in-a-cut.md)
 - [Deflated offers of 466 bytes froze a relay](bug-deflated-offers-freeze-a-relay.md)
 - [Ending a meeting left people in, if their token's date was ahead](bug-ending-misses-a-token-dated-ahead.md)
+- [Endings went wrong when relays' clocks differed](bug-endings-under-skewed-clocks.md)
 - [Four faults at the start and end of a quota](bug-four-faults-at-the-edges-of-a-quota.md)
+- [Four faults with odd but legal tokens and senders](bug-odd-tokens-and-senders.md)
 - [Go's Join never returned if its relay was stranded meanwhile](bug-join-never-returns.md)
 - [Go's OnFrame stopped for good after a slow callback](bug-frames-stop-after-a-slow-callback.md)
 - [In a key rotation, two relays with their keys in different orders never link](bug-keys-in-another-order.md)
@@ -279,13 +303,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Planted bugs passed the lab's checks](bug-the-judge-excused-too-much.md)
 - [Records of visits had wrong times](bug-wrong-times-in-visits.md)
 - [Records of visits were lost while the log had no reader](bug-visits-lost-without-a-reader.md)
+- [Redundant sound from two packets back was heard twice](bug-redundancy-heard-twice.md)
 - [Regions disagreed about who speaks, after a camera went off and on in a cut](bug-floor-kept-across-a-blink.md)
 - [Relays admitted removed people on the word of the first to answer](bug-a-starting-relay-admits-the-removed.md)
 - [Relays disagree about who speaks, after a speaker has left](bug-vacated-floor.md)
-- [Rulings are not in force while most clocks are far ahead](bug-clocks-far-ahead-suspend-rulings.md) **Open**
+- [Rulings were not in force while most clocks were far ahead](bug-clocks-far-ahead-suspend-rulings.md) **Open**
 - [Sessions expired at once when a region began to borrow from an older one](bug-a-reload-expires-sessions.md)
 - [Somebody who was removed could keep a spare connection](bug-removed-keeps-a-spare.md)
-- [Staging the holder of one of the cluster's own tokens stages a provider's user with that `sub`](bug-bare-name-reaches-a-providers-user.md) **Open**
+- [Staging the holder of one of the cluster's own tokens staged a provider's user with that `sub`](bug-bare-name-reaches-a-providers-user.md)
 - [The all-hands collapsed on a machine that was a little short of CPU](bug-a-crowded-machine-collapses.md)
 - [The browser library gave up where it could have gone on](bug-browser-gives-up-for-good.md)
 - [The console jumped to another meeting, could not show `..`, and killed twice](bug-console-jumps.md)
@@ -293,21 +318,27 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The first relay of a pair lost webhook events when it restarted in a short cut](bug-pair-forgets-its-webhooks.md)
 - [The Go client handed up a packet out of order](bug-packet-handed-up-twice.md)
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
+- [The Go client lost H.264's parameter sets](bug-go-client-loses-parameter-sets.md)
 - [The Go client reported packets that it had as missing](bug-old-resends-restart-the-feedback.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)
+- [The judge missed a withheld tile behind a second that it excused](bug-an-excused-second-hides-a-withheld-tile.md)
 - [The lab blamed a relay for a foreign SSRC](bug-foreign-ssrc-alarm.md)
 - [The lip sync test failed on two or three cores](bug-lip-sync-test-fails-when-busy.md)
 - [The manual asked for `webhook` on over half of the relays, and all need it](bug-webhook-on-some-relays.md)
+- [The manual's rotation emptied a key file that had a blank line](bug-rotation-empties-a-key-file.md)
+- [The next meeting of a name listed a camera of the one that was ended](bug-ended-meeting-leaves-a-camera.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
-- [Three rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
+- [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
+- [Two rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
+- [Under a quota, a trunk was taken for half of its capacity](bug-stopped-sender-halves-the-estimate.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)
 - [Webhook events were lost when the reporter's region restarted, though a deputy had them](bug-restarted-majority-forgets-webhooks.md)
 - [Webhooks stalled for good when the reporter restarted behind a long queue](bug-webhooks-stall-behind-a-long-queue.md)
