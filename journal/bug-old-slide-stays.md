@@ -20,9 +20,10 @@ Chromium's event log shows a probe that it made at rest for 96,000 bps, and meas
 With no relay, between two connections of one page, it falls in the same way if the sender has an audio section, and not if it has none.
 
 **What failed.** Calling a layer stopped as soon as another has a later frame, on paper: a keyframe for one newcomer would have stopped the others.
+The first fix counted the wait from the last packet of any layer, so a sender that answered on the wrong layer put the notice off to 5 s.
 
 **Cost.** A keyframe that a resting sender makes for one layer brings a request for each of the others. A viewer with no transport-wide feedback gets 100 packets of padding after a slide.
 A sender that counts its padding, as Chromium does, is asked for numbers that it has not used, and ignores that.
 
-**Tests.** `TestALayerThatLacksTheLastSlideCatchesUp`, `TestViewersLeaveALayerThatCannotCatchUp`, `TestWhatARestingSenderLostIsAskedFor`, `TestAScreenWhoseOnlyFrameWasLostIsAskedForAnother`,
+**Tests.** `TestALayerThatLacksTheLastSlideCatchesUp`, `TestViewersLeaveALayerThatCannotCatchUp`, `TestFramesOfOtherLayersDoNotPutOffThatNotice`, `TestWhatARestingSenderLostIsAskedFor`, `TestAScreenWhoseOnlyFrameWasLostIsAskedForAnother`,
 `TestALayersLastPictureIsRepairedForAsLongAsItRests`, `TestASlideThatCameInAViewersOutageIsShownAfterIt`.

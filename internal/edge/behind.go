@@ -13,21 +13,21 @@ import (
 const (
 	// A picture's layers are sent smallest first, or together. One that comes before a smaller does so by less than layersApart.
 	layersApart = 100 * time.Millisecond
-	// behindFor is the rest after which a layer that is behind has stopped. The browser library repeats the picture before then.
-	behindFor = 2250 * time.Millisecond
+	// catchUpIn is how long a layer that is behind has before it has stopped. The browser library repeats the picture by then.
+	catchUpIn = 1250 * time.Millisecond
 )
 
 // lag is that part of an uplink.
 type lag struct {
-	newsAt mono.Time // when it last began a frame that was not only to catch up
-	behind bool
+	newsAt   mono.Time // when it last began a frame that was not only to catch up
+	behindAt mono.Time // when it was asked to, or zero
 }
 
 func (l *lag) noteFrame(now mono.Time) {
-	if !l.behind {
+	if l.behindAt == 0 {
 		l.newsAt = now
 	}
-	l.behind = false
+	l.behindAt = 0
 }
 
 // heardAt is when any of the track's uplinks last had media.
@@ -55,22 +55,22 @@ func (c *Client) tendLayers(now mono.Time, t *track) mono.Time {
 		if t.source.Rates[i] == 0 || !t.lacksNews(u) {
 			continue
 		}
-		if !u.behind && now >= heardAt.Add(restsAfter) {
-			u.behind = true
+		if u.behindAt == 0 && now >= heardAt.Add(restsAfter) {
+			u.behindAt = now
 			u.gate.want(now, t.newest[i])
 		}
 		switch {
-		case !u.behind:
+		case u.behindAt == 0:
 			next = min(next, heardAt.Add(restsAfter))
-		case u.leftBehind(now, t):
+		case u.leftBehind(now):
 			c.measure(now, t)
 		default:
-			next = min(next, heardAt.Add(behindFor))
+			next = min(next, u.behindAt.Add(catchUpIn))
 		}
 	}
 	return next
 }
 
-func (u *uplink) leftBehind(now mono.Time, t *track) bool {
-	return u.behind && now.Sub(t.heardAt()) >= behindFor
+func (l *lag) leftBehind(now mono.Time) bool {
+	return l.behindAt != 0 && now.Sub(l.behindAt) >= catchUpIn
 }

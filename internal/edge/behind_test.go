@@ -85,3 +85,14 @@ func TestViewersLeaveALayerThatCannotCatchUp(t *testing.T) {
 		t.Errorf("the next slide is shown at layer %d", s.shows(drawn))
 	}
 }
+
+func TestFramesOfOtherLayersDoNotPutOffThatNotice(t *testing.T) {
+	s := newSlides(t, viewerSession(1))
+	s.shed = protocol.Medium
+	drawn := s.draw(protocol.Low)
+	s.rest(1500 * ms)
+	s.draw(protocol.Low)
+	if s.rest(1500 * ms); s.shows(drawn) != protocol.Low {
+		t.Errorf("the slide is shown at layer %d", s.shows(drawn))
+	}
+}

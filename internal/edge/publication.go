@@ -209,7 +209,7 @@ func (c *Client) measure(now mono.Time, t *track) {
 	}
 	rates := t.source.Rates
 	for i, u := range t.layers {
-		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames || u.leftBehind(now, t) {
+		if now.Sub(u.heardAt) > stoppedAfter && t.frames-u.framesThen >= stoppedFrames || u.leftBehind(now) {
 			rates[i], u.meter = 0, meter{}
 		} else if u.meter.ends != 0 {
 			rate, ok := u.meter.rate(now)
