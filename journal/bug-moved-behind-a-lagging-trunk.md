@@ -12,7 +12,8 @@
 **Tests.** `moved_test.go` and `stood_test.go` in `internal/edge`, `TestAPictureThatStoodBeforeAMoveHasANoticeInTime`, and `TestATapIsToldTheRoundTripOfALaggingTrunk`. Of lag seeds 1 to 400, those with a missing notice fell from 25 to 7.
 
 **What stays.** The freeze itself: a stream that the new relay lacks takes a round trip to come, which is 4 s there.
-And on one of lag seeds 1 to 800, a follower's stage has no notice in time. Its client moves with its token alone and no majority, and no relay has told it of the speaker, so it cannot name that picture.
-`TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime` shows it. Both of our clients restate their view.
+
+**A follower's stage.** On lag seeds 64 and 541 it still had no notice. The new relay followed a speaker whom it could not yet name to the client, so the picture that the client said was standing had no slot.
+Such a picture is now told of too. `TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime` and `TestAStandingStageHasItsNoticeThoughTheRelayFollowsAnother` show it.
 
 **Cost.** One optional field in a join, which earlier relays ignore. After a failover, a slot that waits over 500 ms for its keyframe gets two more messages. While a trunk lags, or has just flapped, a source that ended during a move stays in the client's list for some seconds more.

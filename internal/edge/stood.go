@@ -30,7 +30,7 @@ func (c *Client) tellStood(now mono.Time) {
 		case s != nil && s.frameAt == 0 && s.told.reason == "":
 			s.told = stalled
 			c.tell(id, stalled)
-		case len(c.showing) == 0:
+		case len(c.showing) == 0, s == nil && !c.mayKnowSpeaker(c.meeting.floor): // it still takes that source for its stage
 			c.leaveTold(id)
 			c.tell(id, stalled)
 		}

@@ -52,3 +52,16 @@ func TestAPictureThatPlaysAgainInTimeHasNoNotice(t *testing.T) {
 		t.Error("it is told of a picture that plays")
 	}
 }
+
+func TestAStandingStageHasItsNoticeThoughTheRelayFollowsAnother(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(2)
+	w.cameras[1].client.TakeFloor(0, 0)
+	w.homesSilent = true
+	w.run(gatherFor)
+	v := w.addStood(1600)
+	v.watch(0)
+	if w.run(300 * ms); !v.wasToldOfAStall() {
+		t.Errorf("it was told only %+v", v.notices)
+	}
+}

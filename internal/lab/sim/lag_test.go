@@ -9,7 +9,6 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
@@ -52,11 +51,8 @@ func TestAPictureThatStoodBeforeAMoveHasANoticeInTime(t *testing.T) {
 	}
 }
 
-// Any change may reshuffle which seeds show it.
 func TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime(t *testing.T) {
-	known.Bug(t, "bug-moved-behind-a-lagging-trunk", "and no notice", func(t *testing.T) {
-		if tally := runSeed(lagging(t, 541)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
-			t.Error(tally.Examples)
-		}
-	})
+	if tally := runSeed(lagging(t, 541)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
+		t.Error(tally.Examples)
+	}
 }
