@@ -141,7 +141,7 @@ func (c *Client) schedule() {
 	}
 	c.due = min(c.sender.Deadline(), c.wishes.deadline(), c.search.deadline(), c.spareDeadline())
 	if c.home != nil {
-		c.due = min(c.due, c.home.deadline())
+		c.due = min(c.due, c.home.deadline(), c.pathsDeadline(c.home))
 	}
 	if c.former != nil {
 		c.due = min(c.due, c.former.deadline())
@@ -156,6 +156,7 @@ func (c *Client) HandleMessage(conn ConnID, message *protocol.Message, now mono.
 	if h := c.home; h != nil && h.id == conn {
 		h.hear(now)
 		h.pinged = false
+		c.notePathOf(h, message, now)
 		c.noteStatuses(message, now)
 		c.handleHomeMessage(h, message, now)
 	} else if f := c.former; f != nil && f.id == conn {

@@ -67,8 +67,14 @@ func TestNoFalseAlarms(t *testing.T) {
 	simulate(t, twoRegions, Config{}, func(w *world) {
 		w.wantHome(soon, "east-1")
 		home := w.relay("east-1")
-		home.noUDP, home.stall = true, 200*time.Millisecond
-		w.run(3 * time.Second)
+		home.stall = 200 * time.Millisecond
+		for range 3 { // much longer, and it would have to move to play within 3 s
+			home.noUDP = true
+			w.run(time.Second)
+			home.noUDP = false
+			w.run(pingAfter + soon)
+		}
+		home.noUDP = true
 		for awake := range 30 { // the client's process stops at every point of a probe
 			w.run(time.Duration(awake) * 15 * time.Millisecond)
 			w.asleep, home.noUDP = true, awake%2 == 0
@@ -131,7 +137,7 @@ func TestLosingOnlyUDPMoves(t *testing.T) {
 	simulate(t, "east-1 east-2", Config{}, func(w *world) {
 		w.wantHome(soon, "east-1")
 		w.relay("east-1").noUDP = true
-		w.wantHome(11*time.Second, "east-2")
+		w.wantHome(2*time.Second, "east-2")
 	})
 }
 

@@ -87,9 +87,11 @@ func unsettled(hello *protocol.Message) bool { return hello.Starting || hello.Ap
 
 // weighStanding says why a relay that is at best a last resort is passed over, if that is plain already. One that has
 // just woken from a stop is such a relay too: it may well be the home that went silent, and be about to again.
-func (c *Client) weighStanding(from attempt, hello *protocol.Message) error {
+func (c *Client) weighStanding(from attempt, hello *protocol.Message, now mono.Time) error {
 	stalled := c.established && hello.Company.Relays == 0 && hello.Company.Regions > 0
 	switch {
+	case c.relays.shuns(from.relay, now) && !c.search.retrying:
+		return errMediaCut
 	case hello.Reason != protocol.Stranded && !stalled:
 	case !c.weighLastResort(from):
 		return errNoBetter
@@ -123,7 +125,7 @@ func (c *Client) handleGreeting(conn ConnID, hello *protocol.Message, now mono.T
 		s.tried = append(s.tried, winner.relay.URL)
 		c.relays.learn(hello, s.attempts[index].relay.URL, c.random)
 	}
-	if why := c.weighStanding(winner, hello); why != nil {
+	if why := c.weighStanding(winner, hello, now); why != nil {
 		c.failAttempt(conn, why, now)
 		return false
 	}

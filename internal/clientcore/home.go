@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -311,7 +312,7 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 		c.backoff.strike(now)
 		c.loseHome(errors.New("the relay did not answer the join"), now)
 	default:
-		if err := h.watch(c.roundTrip, c.backoff.extra(now), now); err != nil {
+		if err := cmp.Or(h.watch(c.roundTrip, c.backoff.extra(now), now), c.watchPaths(h, now)); err != nil {
 			c.backoff.strike(now)
 			c.loseHome(err, now)
 		}
@@ -328,7 +329,7 @@ func (c *Client) loseHome(why error, now mono.Time) {
 	}
 	c.established = c.entered
 	switch {
-	case c.entered && h.rivalled && h.silent(): // the search is under way
+	case c.entered && h.rivalled && h.doubted(): // the search is under way
 	case c.entered && h.settled:
 		c.startSearch(h.relay, now)
 	default:

@@ -26,23 +26,21 @@ const (
 	maxStep = 75 * time.Millisecond
 	// checkInterval keeps a NAT's binding open and the round trip measured.
 	checkInterval = 2500 * time.Millisecond
-	// maxUDPSilent is how many of those checks may fail while the WebSocket still works.
-	maxUDPSilent = 3
-	maxRoundTrip = time.Second
+	maxRoundTrip  = time.Second
 	// A relay answers every request within 3 s or loses the client. One that has not by replyLimit will not.
 	replyLimit = 2900 * time.Millisecond
 )
 
 var (
-	errSilent    = errors.New("the relay has gone silent")
-	errNoReply   = errors.New("the relay has not replied to a request")
-	errUDPSilent = errors.New("UDP from the relay has stopped")
+	errSilent  = errors.New("the relay has gone silent")
+	errNoReply = errors.New("the relay has not replied to a request")
 )
 
 // liveness decides when a home has gone silent. Silence only starts a search. If the cause is a queue on the
 // client's own line, another relay's Hello has to cross that several times, and the home is heard again first.
 type liveness struct {
 	heard      mono.Time
+	paths      paths
 	overloaded bool      // by its last Status
 	steppedAt  mono.Time // zero unless a probe waits for its answer
 	patience   time.Duration
@@ -50,18 +48,18 @@ type liveness struct {
 	checkAt    mono.Time // of the last ICE check
 	unanswered int       // ICE checks since the last response
 	reviewAt   mono.Time // of the next periodic check
-	udpHeardAt mono.Time // when UDP was last heard, as of the last periodic check
-	udpSilent  int       // periodic checks since that changed
 }
 
 func (l *liveness) hear(at mono.Time) { l.heard, l.steppedAt = max(l.heard, at), 0 }
 
-func (l *liveness) probeAt() mono.Time {
+func (l *liveness) probeAfter() time.Duration {
 	if l.overloaded {
-		return l.heard.Add(overloadedPingAfter)
+		return overloadedPingAfter
 	}
-	return l.heard.Add(pingAfter)
+	return pingAfter
 }
+
+func (l *liveness) probeAt() mono.Time { return l.heard.Add(l.probeAfter()) }
 
 // silent reports whether a probe has had its time, and nothing has come since.
 func (l *liveness) silent() bool { return l.steppedAt != 0 && l.patience <= 0 }
@@ -109,34 +107,33 @@ func (h *home) watch(roundTrip, forbearance time.Duration, now mono.Time) error 
 		if !h.connected {
 			h.patience *= 2
 		}
-		if !h.pinged {
-			h.pinged = true
-			h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})
-		}
+		h.ping(now)
 		h.check(now)
 	}
 	if h.connected && now >= h.reviewAt {
-		if heard := h.link.Heard(); heard != h.udpHeardAt {
-			h.udpHeardAt, h.udpSilent = heard, 0
-		} else {
-			h.udpSilent++
-			if h.udpSilent >= maxUDPSilent {
-				return errUDPSilent
-			}
-		}
 		h.reviewAt = now.Add(checkInterval)
 		h.check(now)
 	}
 	return nil
 }
 
+func (h *home) ping(now mono.Time) {
+	if !h.pinged {
+		h.pinged, h.paths.pingAt, h.paths.awaitsPong = true, now, true
+		h.transport.SendMessage(h.id, &protocol.Message{Type: protocol.Ping})
+	}
+}
+
+// doubted reports whether the home is silent on both of its paths, or cut off on one.
+func (h *home) doubted() bool { return h.silent() || h.mediaCut() || h.socketCut() }
+
 // followSilence looks for another relay for as long as the home is silent.
 func (c *Client) followSilence(now mono.Time) {
 	h := c.home
-	if h == nil || h.silent() == h.rivalled {
+	if h == nil || h.doubted() == h.rivalled {
 		return
 	}
-	h.rivalled = h.silent()
+	h.rivalled = h.doubted()
 	if h.moveWanted && c.search.running && !c.search.optional {
 		return // a home that stutters would cut every far dial short
 	}
@@ -163,5 +160,5 @@ func (c *Client) noteCheckResponse(h *home, arrived mono.Time) {
 	if sample := min(max(0, arrived.Sub(h.checkAt)), maxRoundTrip); h.unanswered == 1 {
 		c.roundTrip = min(sample, c.roundTrip+(sample-c.roundTrip)/4)
 	}
-	h.unanswered = 0
+	h.unanswered, h.paths.respondedAt = 0, arrived
 }

@@ -4,8 +4,10 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 	"unique"
 
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -19,6 +21,20 @@ type relayList struct {
 	// fallback is where to go first when the home fails, if it has said. It is of another region if this one has no room.
 	fallback protocol.Relay
 	lot      int // is drawn once for each home, so that new shares move few fallbacks
+	// shunned is the URL of the last relay whose media did not get through. Its Hello does not tell of that.
+	shunned     string
+	shunnedTill mono.Time
+}
+
+// shunFor is how long such a relay is taken only after a round of all others has failed.
+const shunFor = time.Minute
+
+func (l *relayList) shun(relay protocol.Relay, now mono.Time) {
+	l.shunned, l.shunnedTill = relay.URL, now.Add(shunFor)
+}
+
+func (l *relayList) shuns(relay protocol.Relay, now mono.Time) bool {
+	return relay.URL == l.shunned && now < l.shunnedTill
 }
 
 func newRelayList(seeds []protocol.Relay) relayList {

@@ -61,6 +61,7 @@ type event struct {
 type fakeRelay struct {
 	protocol.Relay
 	down, paused, noUDP bool
+	noTCP               bool
 	starting, apart     bool
 	shut                bool
 	company             protocol.Company
@@ -160,7 +161,7 @@ func (w *world) crash(name string) {
 }
 
 func (w *world) tell(id ConnID, message protocol.Message) {
-	if conn := w.conns[id]; conn != nil && !conn.relay.down && !conn.relay.paused {
+	if conn := w.conns[id]; conn != nil && !conn.relay.down && !conn.relay.paused && !conn.relay.noTCP {
 		w.after(oneWay+w.queue+conn.relay.stall, func() { w.client.HandleMessage(id, &message, w.now) })
 	}
 }

@@ -1,6 +1,7 @@
 import { Deferred } from "./async.js";
 import { deflate, inflate } from "./deflate.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
+import { Paths } from "./paths.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 
 /** @import { Message } from "./protocol.js" */
@@ -29,14 +30,17 @@ export class Home {
   thin = false;
   /** What the relay reached when it last said so. */
   company = { relays: 0, regions: 0 };
-  /** It does not answer. That may pass. */
+  /** It does not answer, on one path or both. That may pass. */
   silent = false;
+  /** Its WebSocket works, and its media does not get through. */
+  blocked = false;
   connected = false;
   /** Once it has answered the join, it takes requests. */
   answered = false;
 
   #onchange;
   #liveness;
+  #paths;
   #arrivals = new Arrivals(() => this.transport.received());
   /** It has been silent for too long to keep that from the person. */
   #lost = false;
@@ -63,6 +67,7 @@ export class Home {
     this.#silences = previous?.silent && performance.now() - previous.#madeAt < shortStay ? previous.#silences + 1 : 0;
     this.#planned = Boolean(previous?.parting);
     this.#liveness = new Liveness(this.#silences);
+    this.#paths = new Paths(door.line, () => transport.stats(), this.#liveness.extra);
     this.door = door;
     this.transport = transport;
     this.#onchange = onchange;
@@ -132,6 +137,7 @@ export class Home {
   /** Counts a frame as a sign of life. */
   noteFrame() {
     this.#frameAt = performance.now();
+    this.#paths.noteFrame(this.#frameAt);
   }
 
   leave() {
@@ -142,6 +148,7 @@ export class Home {
   close(cause = new MeetingError("disconnected")) {
     if (this.cause) return;
     this.cause = cause;
+    this.blocked ||= cause.reason === "media_blocked";
     clearInterval(this.#timer);
     this.door.line.close(cause);
     this.transport.close();
@@ -171,6 +178,7 @@ export class Home {
   #noteStatus({ reason, layer }) {
     this.transport.thin = this.thin = reason === "last_mile_congested" || (this.thin && Boolean(reason));
     this.#liveness.overloaded = (reason === "overloaded" && !layer) || (this.#liveness.overloaded && Boolean(reason));
+    this.#paths.strained = reason === "overloaded" || this.thin || (this.#paths.strained && Boolean(reason));
   }
 
   #check() {
@@ -179,7 +187,10 @@ export class Home {
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
-    const [silent, lost] = [verdict === "silent" || verdict === "lost", verdict === "lost"];
+    const path = this.connected ? this.#paths.check(performance.now(), this.transport.sending) : "alive";
+    const lost = verdict === "lost" || path === "socket_lost";
+    const silent = lost || verdict === "silent" || path !== "alive";
+    this.blocked = path === "media_cut";
     if (this.connected && line.overdue() && !this.thin) return this.close(new MeetingError("timed_out", "the relay has not replied to a request"));
     if (verdict === "ping" && !line.pinging) void line.ping();
     if (verdict !== "ping" && verdict !== "alive" && this.connected) void this.#arrivals.look(performance.now());

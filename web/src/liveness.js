@@ -21,18 +21,19 @@ export const checkEvery = 50;
 export class Liveness {
   /** The relay says that it is short of CPU. */
   overloaded = false;
+  /** How much longer than usual it waits. */
+  extra;
   /** @type {number | undefined} */
   #pingedAt;
   /** How far beyond its patience the ping was at the last check. */
   #overdue = -Infinity;
-  #extra;
 
   /**
    * @param {number} [silences] How many relays in a row have gone silent. After a few, the cause is
    *   likely to be overload, here or there, which each move makes worse.
    */
   constructor(silences = 0) {
-    this.#extra = silences < 2 ? 0 : Math.min(pingAfter * 2 ** (silences - 2), mostExtra);
+    this.extra = silences < 2 ? 0 : Math.min(pingAfter * 2 ** (silences - 2), mostExtra);
   }
 
   /**
@@ -45,7 +46,7 @@ export class Liveness {
     if (this.#pingedAt !== undefined && heardAt < this.#pingedAt) {
       // Only the second late check counts: if the page itself stood still, the answer is next in its queue.
       const overdue = this.#overdue;
-      this.#overdue = now - this.#pingedAt - (pongPatience + this.#extra + 2 * Math.min(roundTrip, longestRoundTrip));
+      this.#overdue = now - this.#pingedAt - (pongPatience + this.extra + 2 * Math.min(roundTrip, longestRoundTrip));
       return overdue >= lostAfter ? "lost" : overdue >= 0 ? "silent" : "waiting";
     }
     this.#overdue = -Infinity;

@@ -19,6 +19,8 @@ const farPatience = 600;
 const stagger = 100;
 /** A relay that has failed is tried last for this long. */
 const shunFor = 10_000;
+/** The same for one whose media did not get through. Its hello does not tell of that, so others get farPatience to beat it. */
+const blockFor = 60_000;
 /** A relay that has been recommended has this long and four round trips to say hello. */
 const preferredPatience = 300;
 /** The longest round trip that is waited for. */
@@ -52,6 +54,7 @@ export class Relays {
   #lot = 0;
   /** When each URL last failed. @type {Map<string, number>} */
   #failedAt = new Map();
+  #blocked = { url: "", until: 0 };
 
   /**
    * @param {string[]} addresses
@@ -69,10 +72,20 @@ export class Relays {
     if (Number.isFinite(line.roundTrip)) this.#roundTrip = Math.min(line.roundTrip, longestRoundTrip);
   }
 
+  /** Keeps the client from a relay whose media does not get through. @param {Door} door */
+  block({ relay }) {
+    this.#blocked = { url: relay.url, until: performance.now() + blockFor };
+  }
+
+  /** @param {string | undefined} url */
+  #blocks(url) {
+    return url === this.#blocked.url && performance.now() < this.#blocked.until;
+  }
+
   /** The URLs to try, best first. */
   order() {
     const since = performance.now() - shunFor;
-    const penalty = (/** @type {string} */ url) => Math.max(since, this.#failedAt.get(url) ?? since);
+    const penalty = (/** @type {string} */ url) => (this.#blocks(url) ? this.#blocked.until : Math.max(since, this.#failedAt.get(url) ?? since));
     return [...new Set([...[this.#fallback ?? [], this.#known].flat().map((relay) => relay.url), ...this.#seeds])].sort((a, b) => penalty(a) - penalty(b));
   }
 
@@ -182,7 +195,7 @@ export class Relays {
    * @param {Relay} by
    */
   #named(name, by) {
-    return this.#known.find((one) => one.name === name && one.region === by.region);
+    return this.#known.find((one) => one.name === name && one.region === by.region && !this.#blocks(one.url));
   }
 
   /**
@@ -285,6 +298,7 @@ export class Relays {
         if (this.#waived.includes(hello.reason ?? "")) delete hello.reason;
         if (admit !== admitSettled && admit !== admitSpare) this.learn(hello); // which would shuffle the order that chose it
         if (!hello.relay) throw refusalOf(hello);
+        if (this.#blocks(hello.relay.url) && open.size + urls.length > 1) await sleep(farPatience);
         await admit(hello, line.dialTime);
         outcome.resolve({ line, relay: hello.relay, hello });
       } catch (error) {

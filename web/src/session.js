@@ -194,6 +194,7 @@ export class Session {
   /** Joins another relay, unless the present one answers again first. */
   async #move() {
     if (this.home?.healthy) return;
+    if (this.home?.blocked) this.#relays.block(this.home.door);
     const spare = this.#spare.take();
     if (spare && this.home?.cause) return this.#join(spare);
     if (!this.home?.silent) spare?.line.close();

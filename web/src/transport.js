@@ -86,6 +86,11 @@ export class Transport {
     return this.#uplinks.size > 0;
   }
 
+  /** Whether any section has a track. */
+  get sending() {
+    return [...this.#uplinks.values()].some(({ sender }) => sender.track);
+  }
+
   /** Says that the relay's addresses have stopped answering. */
   get broken() {
     return ["disconnected", "failed"].includes(this.#connection.connectionState);

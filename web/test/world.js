@@ -22,6 +22,10 @@ export class World {
   down = [];
   paused = [];
   roundTrip = 10;
+  /** The relays from which no media comes. */
+  noUDP = [];
+  /** Whether the media connection has statistics, as with a video in each direction. */
+  streams = false;
   /** The reason in every hello. */
   greeting = undefined;
   /** Gives the reason to refuse a request, if any. */
@@ -141,7 +145,12 @@ function installBrowser(world) {
       return { setCodecPreferences() {}, sender };
     }
     getTransceivers = () => [];
-    getStats = async () => new Map();
+    #pair = { type: "candidate-pair", selected: true, bytesReceived: 0, bytesSent: 0, requestsSent: 0 };
+    getStats = async () => {
+      if (!world.noUDP.includes(world.held.socket.relay.name)) this.#pair.bytesReceived = Date.now();
+      this.#pair.bytesSent = 20 * Date.now();
+      return new Map(world.streams ? [["pair", { ...this.#pair }]] : []);
+    };
     setLocalDescription = async () => {};
     setRemoteDescription = async () => Object.assign(this, { connectionState: "connected" }).onconnectionstatechange();
     close() {}

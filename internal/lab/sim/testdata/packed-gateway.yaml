@@ -1,7 +1,7 @@
 # The gateway has so many clients that it wakes only every 12 ms, and its trunk is policed.
 name: packed-gateway
 seed: 1
-duration: 6s
+duration: 12s
 regions: {east: 1, west: 1}
 trunks:
   - {between: [east, west], delay: 20ms, capacity: 8Mbps, policer: 80kB}

@@ -1,0 +1,159 @@
+package clientcore
+
+import (
+	"errors"
+	"time"
+
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// Media is cut once cutPongs pings in a row have had their pongs, and the ICE checks beside them nothing.
+	// After twice as many the home is given up, with or without another relay.
+	cutPongs = 6
+
+	// A quiet WebSocket is pinged after this long. A sender's carries every viewer's requests for keyframes, and senders are few.
+	senderQuiet, viewerQuiet = 400 * time.Millisecond, 2 * time.Second
+	// It is cut once the ping is cutChecks answered ICE checks old. They are a resend of TCP apart, so that is time for three.
+	cutChecks = 7
+	// A lost check shows that TCP may have lost more, and backed off for as long. So each, up to mostLost, calls for another.
+	mostLost = 25
+	// A viewer waits for viewerTimes as many, which is as long as for any reply: its pictures play on, and a relay
+	// in a rush of joins is late for all its viewers at once. A home that is short of CPU, or a full line, gets strainedTimes.
+	viewerTimes, strainedTimes = 2, 3
+	// Media plays on meanwhile, so with no other relay the home is given up only spareChecks later.
+	spareChecks = 30
+)
+
+var (
+	errMediaCut  = errors.New("UDP from the relay has stopped")
+	errSocketCut = errors.New("the relay's WebSocket has gone silent")
+)
+
+// paths notices that only one of a home's two paths has failed. It counts round trips on the other, and not time.
+// A queue on the line, or a process that does not run, holds up both and so adds nothing to the count.
+type paths struct {
+	messageAt, pingAt mono.Time
+	awaitsPong        bool
+	pongTook          time.Duration // the last time, with any queue on the line
+	sends             bool
+	strained          bool // by its last Status
+	lenience          int  // further round trips, while one home after another fails
+
+	mediaAt mono.Time // when UDP was last heard, as of the last pong
+	pongs   int       // since then
+
+	checkedAt      mono.Time // zero, or the last check since a ping that the WebSocket has been silent to
+	respondedAt    mono.Time // to any check
+	answered, lost int       // such checks
+}
+
+// notePathOf takes any message of the home's.
+func (c *Client) notePathOf(h *home, message *protocol.Message, now mono.Time) {
+	p := &h.paths
+	p.messageAt, p.checkedAt, p.answered, p.lost = now, 0, 0, 0
+	if message.Type == protocol.Status {
+		p.strained = message.Reason == protocol.Overloaded || p.strained && message.Reason != ""
+	}
+	if message.Type == protocol.Pong && p.awaitsPong {
+		p.awaitsPong, p.pongTook = false, min(now.Sub(p.pingAt), maxRoundTrip)
+		c.countPong(h, now)
+	}
+	c.due = min(c.due, c.pathsDeadline(h))
+}
+
+func (c *Client) countPong(h *home, now mono.Time) {
+	p := &h.paths
+	if !c.judgesMedia(h) {
+		return
+	}
+	if heard := h.link.Heard(); heard != p.mediaAt {
+		p.mediaAt, p.pongs = heard, 0
+	}
+	if p.mediaAt < p.pingAt {
+		p.pongs++
+	}
+	if p.pongs > 1 { // more checks, so that chance does not lose them all
+		h.check(now)
+	}
+	if h.mediaCut() {
+		c.due = min(c.due, now)
+	}
+}
+
+// judgesMedia is true of a handshake too, until its first datagram, if the client's UDP is known to work.
+func (c *Client) judgesMedia(h *home) bool {
+	return h.connected || c.entered && h.answered() && h.link.Heard() == 0
+}
+
+func (h *home) mediaCut() bool {
+	return h.paths.pongs >= cutPongs+h.paths.lenience && h.link.Heard() == h.paths.mediaAt
+}
+
+func (h *home) socketCut() bool { return h.paths.answered >= h.checksToCut() }
+
+func (h *home) checksToCut() int {
+	checks := cutChecks
+	if h.thin || h.paths.strained {
+		checks *= strainedTimes
+	} else if !h.paths.sends {
+		checks *= viewerTimes
+	}
+	return checks + min(h.paths.lost, mostLost) + h.paths.lenience
+}
+
+// pathsDeadline is when to ping, or while a ping has had no answer, when to check.
+func (c *Client) pathsDeadline(h *home) mono.Time {
+	p := &h.paths
+	switch {
+	case h.pinged && h.connected:
+		return max(p.pingAt, p.checkedAt).Add(pingAfter + max(c.roundTrip, p.pongTook))
+	case h.pinged || !c.judgesMedia(h):
+		return mono.Never
+	}
+	next := p.messageAt.Add(viewerQuiet)
+	if len(c.config.Tracks) > 0 && !h.overloaded {
+		next = p.messageAt.Add(senderQuiet)
+	}
+	if p.awaitsPong {
+		return next
+	}
+	// A home that is silent on both paths is probed sooner. This is for one whose messages put that off.
+	return min(next, max(h.link.Heard().Add(2*h.probeAfter()), p.pingAt.Add(h.probeAfter())))
+}
+
+// watchPaths probes a path that is quiet, and returns an error when it is time to hang up.
+func (c *Client) watchPaths(h *home, now mono.Time) error {
+	p := &h.paths
+	p.lenience, p.sends = int(c.backoff.extra(now)/pingAfter), len(c.config.Tracks) > 0
+	switch {
+	case now < c.pathsDeadline(h):
+	case h.pinged:
+		if p.checkedAt != 0 && p.respondedAt >= p.checkedAt {
+			p.answered++
+		} else if p.checkedAt != 0 {
+			p.lost++
+		}
+		p.checkedAt = now
+		h.check(now)
+	default:
+		h.ping(now)
+		if now.Sub(h.link.Heard()) >= pingAfter {
+			h.check(now)
+		}
+	}
+	if h.mediaCut() {
+		c.relays.shun(h.relay, now)
+	}
+	switch {
+	case h.mediaCut() && !h.connected:
+		c.candidate++
+		return errMediaCut
+	case h.mediaCut() && (!h.settled || p.pongs >= 2*cutPongs+p.lenience):
+		return errMediaCut
+	case h.socketCut() && (!h.settled || p.answered >= h.checksToCut()+spareChecks):
+		return errSocketCut
+	}
+	return nil
+}

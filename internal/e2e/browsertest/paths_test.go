@@ -1,0 +1,35 @@
+package browsertest
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/netem"
+	"trunkline/internal/signal/token"
+)
+
+// cutMedia cuts a tab's first media connection, and waits until the tab has left its relay for that reason.
+// A browser's own ICE would take longer than the relay is given here, so that is kept from telling.
+func cutMedia(w *rig.World, tab *rig.Tab, cut func(netem.Shape)) {
+	tab.Do(`void Object.defineProperty(RTCPeerConnection.prototype, "connectionState", {get: () => "connected"})`)
+	tab.Do("void (window.linePort = undefined)")
+	began := time.Now()
+	cut(netem.Shape{Loss: 1})
+	tab.Await("meeting.state === 'connected' && meeting.relay.name !== 'east-1'")
+	w.T.Logf("left after %v", time.Since(began))
+}
+
+func TestARelayWhoseMediaIsCutIsLeft(t *testing.T) {
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1, west: 1}\ntrunks: [{between: [east, west]}]"))
+	red, uplink := joinBehind(w, "red", token.Speaker, netem.Shape{})
+	red.Do("startCamera().then(() => tune())")
+	viewer, downlink := joinBehind(w, "viewer", token.Audience, netem.Shape{})
+	viewer.Watch("red", "camera", rig.Small)
+	viewer.Plays("red", "red", 0)
+	time.Sleep(8 * time.Second) // until the browser's ICE checks are as rare as they get
+	cutMedia(w, viewer, downlink.SetShape)
+	viewer.Plays("red", "red", 0)
+	cutMedia(w, red, uplink.SetShape)
+	viewer.Plays("red", "red", 0)
+}

@@ -1,0 +1,135 @@
+/** @import { Line } from "./line.js" */
+
+/** A round is a resend of TCP: this many milliseconds and a round trip. */
+const leastRound = 200;
+const longestRoundTrip = 1000;
+
+/** Media is cut after this many rounds in which the WebSocket was heard and it was not, if something on it is unanswered. */
+const mediaRounds = 6;
+/** So many bytes in a round are video, which a relay always acknowledges. */
+const videoBytes = 2000;
+/** So many ICE checks are not lost by chance. One will do for this long after moving pictures have stopped. */
+const lostChecks = 4;
+const playedLately = 4000;
+
+/** A quiet WebSocket is pinged after this long. A sender's carries every viewer's requests for keyframes, and senders are few. */
+const senderQuiet = 400;
+const viewerQuiet = 2000;
+/** It is cut after this many rounds in which media was heard and it was not. That is time for three resends. */
+const socketRounds = 7;
+/** A viewer's pictures play on, and a relay in a rush of joins is late for all its viewers at once. */
+const viewerTimes = 2;
+const strainedTimes = 3;
+/** In a round that lost this share of its packets TCP may have backed off. So each, up to mostLossy, does not count and calls for another. */
+const lossyShare = 0.1;
+const mostLossy = 12;
+/** With no other relay, the home counts as lost this many rounds later. */
+const spareRounds = 30;
+
+/** Running totals of the pair of addresses in use. A browser that does not count ICE checks has none unanswered. @param {RTCStatsReport} [report] */
+function totalsOf(report) {
+  const all = [...(report?.values() ?? [])];
+  const id = all.find(({ type }) => type === "transport")?.selectedCandidatePairId;
+  const pair = all.find((one) => one.type === "candidate-pair" && (one.id === id || one.selected));
+  if (!pair) return undefined;
+  const sum = (/** @type {string} */ field) => all.reduce((total, one) => total + (one.type === "inbound-rtp" ? (one[field] ?? 0) : 0), 0);
+  return {
+    heard: pair.bytesReceived + (pair.responsesReceived ?? 0),
+    sent: pair.bytesSent,
+    checks: pair.requestsSent ?? 0,
+    roundTrip: 1000 * (pair.currentRoundTripTime ?? 0),
+    packets: sum("packetsReceived"),
+    lost: sum("packetsLost"),
+    lossyUplink: all.some(({ type, fractionLost }) => type === "remote-inbound-rtp" && fractionLost > lossyShare),
+  };
+}
+
+/**
+ * Notices that only one of a home's two paths has failed. It counts rounds in which the other was heard, and not time.
+ * A queue on the line, or a page that stands still, holds up both and so adds nothing to the count.
+ */
+export class Paths {
+  /** The relay is short of CPU, or the line is full. */
+  strained = false;
+
+  #line;
+  #stats;
+  #lenience;
+  /** @type {ReturnType<typeof totalsOf>} */
+  #totals;
+  #lookedAt = 0;
+  #looking = false;
+  #frameAt = 0;
+  #playedAt = -Infinity;
+  #sends = false;
+  /** Since media was last heard. */
+  #media = { rounds: 0, videoRounds: 0, checksBefore: 0, unanswered: 0 };
+  /** Since the WebSocket was last heard. */
+  #socket = { heardAt: 0, rounds: 0, lossy: 0 };
+
+  /**
+   * @param {Line} line
+   * @param {() => Promise<RTCStatsReport | undefined>} stats
+   * @param {number} extra Milliseconds more to wait, while one home after another fails.
+   */
+  constructor(line, stats, extra) {
+    this.#line = line;
+    this.#stats = stats;
+    this.#lenience = extra / leastRound;
+  }
+
+  /** @param {number} now */
+  noteFrame(now) {
+    if (now - this.#frameAt < leastRound) this.#playedAt = now;
+    this.#frameAt = now;
+    this.#media.rounds = this.#media.videoRounds = 0;
+  }
+
+  /**
+   * @param {number} now
+   * @param {boolean} sends
+   * @returns {"alive" | "media_cut" | "socket_cut" | "socket_lost"}
+   */
+  check(now, sends) {
+    const line = this.#line;
+    this.#sends = sends;
+    if (line.heardAt !== this.#socket.heardAt) this.#socket = { heardAt: line.heardAt, rounds: 0, lossy: 0 };
+    if (!line.pinging && now - line.heardAt >= this.#quiet) void line.ping();
+    const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
+    const round = leastRound + Math.min(Math.max(measured, this.#totals?.roundTrip ?? 0), longestRoundTrip);
+    const inDoubt = now - this.#frameAt >= leastRound || now - line.heardAt >= this.#quiet + round;
+    if (inDoubt && !this.#looking && now - this.#lookedAt >= round) void this.#look(now);
+
+    const { rounds, videoRounds, unanswered } = this.#media;
+    const checks = now - this.#playedAt < playedLately && !this.strained ? 1 : lostChecks;
+    const enough = this.#lenience + mediaRounds * (this.strained ? strainedTimes : 1);
+    if (videoRounds >= enough || (rounds >= enough && unanswered >= checks)) return "media_cut";
+    const times = this.strained ? strainedTimes : sends ? 1 : viewerTimes;
+    const beyond = this.#socket.rounds - (this.#lenience + times * socketRounds + 2 * Math.min(this.#socket.lossy, mostLossy));
+    return beyond >= spareRounds ? "socket_lost" : beyond >= 0 ? "socket_cut" : "alive";
+  }
+
+  get #quiet() {
+    return this.#sends && !this.strained ? senderQuiet : viewerQuiet;
+  }
+
+  /** Ends a round. @param {number} now */
+  async #look(now) {
+    const [before, since] = [this.#totals, this.#lookedAt];
+    [this.#looking, this.#lookedAt] = [true, now];
+    const totals = (this.#totals = totalsOf(await this.#stats().catch(() => undefined))); // it may have closed
+    this.#looking = false;
+    if (!totals) return;
+    const [media, socket, { heardAt }] = [this.#media, this.#socket, this.#line];
+    if (!before || totals.heard !== before.heard) {
+      this.#media = { rounds: 0, videoRounds: 0, checksBefore: totals.checks, unanswered: 0 };
+      if (!before || now - heardAt < this.#quiet + leastRound) return;
+      if (totals.lossyUplink || totals.lost - before.lost > lossyShare * (totals.packets - before.packets)) socket.lossy++;
+      socket.rounds++;
+    } else if (heardAt > since) {
+      media.rounds++;
+      if (totals.sent - before.sent >= videoBytes) media.videoRounds++;
+      media.unanswered = before.checks - media.checksBefore; // those that have had a round
+    }
+  }
+}

@@ -1,0 +1,73 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { Paths } from "../src/paths.js";
+import { tokenFor, trackOf, World } from "./world.js";
+
+async function streaming(mock, role) {
+  const world = new World(mock, () => tokenFor(3600, role));
+  world.streams = true;
+  await world.pass(500);
+  if (role) world.meeting.publish("camera", trackOf("video")).catch(() => {});
+  await world.pass(5000);
+  assert.equal(world.meeting.relay.name, "east-1");
+  return world;
+}
+
+for (const [role, within] of [["speaker", 2500], [undefined, 6000]]) {
+  test(`a ${role ?? "viewer"} leaves a WebSocket that falls silent while media flows`, async ({ mock }) => {
+    const world = await streaming(mock, role);
+    world.pause();
+    await world.pass(within);
+    assert.notEqual(world.held.socket.relay.name, "east-1");
+  });
+}
+
+test("a relay whose media is cut is left, and not gone back to on advice", async ({ mock }) => {
+  const world = await streaming(mock, "speaker");
+  world.noUDP.push("east-1");
+  await world.pass(2200);
+  const { socket } = world.held;
+  assert.notEqual(socket.relay.name, "east-1");
+  await world.pass(15_000);
+  socket.tell({ type: "prefer", prefer: "east-1" });
+  await world.pass(1000);
+  assert.equal(world.held.socket, socket);
+});
+
+/** When a path is first said to be cut, in 10 s. `step` sets what the browser sees at each time. */
+async function cutAt(step) {
+  const line = { heardAt: 0, roundTrip: 0, ping() {} };
+  const pair = { type: "candidate-pair", selected: true, bytesReceived: 0, bytesSent: 0, requestsSent: 0 };
+  const inbound = { type: "inbound-rtp", packetsReceived: 0, packetsLost: 0 };
+  const paths = new Paths(line, async () => new Map(Object.entries({ pair, inbound })), 0);
+  for (let now = 0; now < 10_000; now += 50) {
+    step(now, { line, pair, inbound, paths });
+    if (paths.check(now, false) !== "alive") return now;
+    await new Promise((pass) => setTimeout(pass));
+  }
+  return undefined;
+}
+
+test("pictures that stop are a cut only once an ICE check is unanswered", async () => {
+  const stopping = (checksAt) => (now, { line, pair, paths }) => {
+    line.heardAt = now;
+    if (now < 1000) paths.noteFrame((pair.bytesReceived = now));
+    if (checksAt.includes(now)) pair.requestsSent++;
+  };
+  assert.equal(await cutAt(stopping([])), undefined);
+  assert.ok((await cutAt(stopping([2500]))) < 3200);
+  assert.equal(await cutAt(stopping([6000, 7000, 8000])), undefined);
+  assert.ok((await cutAt(stopping([6000, 7000, 8000, 8500]))) < 9200);
+});
+
+test("a late pong is borne while the line loses packets or the relay is strained", async () => {
+  const late = (strain) => (now, seen) => {
+    seen.pair.bytesReceived = seen.inbound.packetsReceived = now;
+    if (now >= 6000) seen.line.heardAt = now;
+    strain(now, seen);
+  };
+  assert.ok(await cutAt(late(() => {})));
+  assert.equal(await cutAt(late((now, { inbound }) => (inbound.packetsLost = now / 5))), undefined);
+  assert.equal(await cutAt(late((_, { paths }) => (paths.strained = true))), undefined);
+});
