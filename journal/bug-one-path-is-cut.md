@@ -26,6 +26,7 @@ A relay whose media was cut is taken last for a minute, also when another recomm
 
 **Changed tests.** `TestNoFalseAlarms` began by demanding no dial in 3 s without UDP, which is this bug. It now has three gaps of 1 s. `TestLosingOnlyUDPMoves` allows 2 s, and not 11.
 The senders' pings wake the relay in `packed-gateway.yaml`, so its mutant no longer broke a promise within 6 s. It now runs for 12.
+The open bug in `shallow-queues-on-thin-lines.yaml` no longer showed on seeds 1 to 40, and its file now names seed 47, on which it does.
 
 **What failed.** Counting answered checks at a fixed pace took a steady queue of 1.8 s for a cut, since answers to earlier checks kept coming. The pace now follows the last pong. With a sender's patience, viewers left a relay whose signalling was 2 s late.
 Asking by RTCP after an untaken message was not tried: a message that is only late would then make two requests within a second.
