@@ -14,11 +14,15 @@ A tester of the clients then showed it in 10 of 10 plain cuts of a host's relay,
 | The same, if the hang-up is lost | A request is no older than its connection's handshake. It gets 503 if that is over a second old, or older than a ruling on its participant. | `TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne`, `TestAChangeThatHasWaitedOnItsConnectionIsRefused`, `TestACallerThatPoolsItsConnectionsIsNotTakenForLate` |
 
 **What failed.** At first `take_floor` was challenged only while its relay was stranded, and for 10 s after. That left out a cut between the client and its relay.
+A tester of the fix for the API found two more faults:
+
+- The age was checked before the body was read, so a request whose body was held up still won. It is now checked after. `TestARulingWhoseBodyIsDelayedUndoesNoLaterOne` shows it.
+- A request over TLS with a browser's headers kept its connection. Behind nginx, which pools such connections, rulings then got 503 again and again. The exception is gone. `TestAPageOverTLSClosesItsConnection` shows it.
 
 **Cost.** A host's request or a `take_floor` takes one more round trip, or two if that is over 400 ms, and so do the requests behind it. With no majority, a far host's refusal can then come after 3 s.
 So each change of speaker by `take_floor` comes later by the speaker's round trip. A change by voice does not.
 A client must answer pings, as RFC 6455 says. Each ruling or pin at the API takes 100 ms longer.
-Only a browser that comes straight over TLS keeps its HTTP connection, so a proxy opens one for each request. A caller whose handshake loses a packet may get 503, and one whose TLS handshake always takes over a second cannot rule.
+Every HTTP reply closes its connection, so a browser opens one for each file of the page, and a proxy for each request. A caller whose handshake loses a packet may get 503, and one whose TLS handshake always takes over a second cannot rule.
 
 **Open.** A request to the API that is held up in front of a proxy, and whose hang-up is lost. `TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne` shows it.
 The relay gets it on a new connection, the same byte for byte as one that was just made. So it is with one that its caller gave up within a second or two, if the relay has not yet heard of the later ruling.

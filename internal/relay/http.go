@@ -37,7 +37,7 @@ func (r *Relay) newServer() *http.Server {
 	r.admin.Load().Register(mux)
 	console.Register(mux, false)
 	return &http.Server{
-		Handler:           closingUnlessPage(mux),
+		Handler:           closing(mux),
 		ConnContext:       admin.NoteConn,
 		ReadHeaderTimeout: httpTimeout,
 		ReadTimeout:       httpTimeout,
@@ -49,12 +49,10 @@ func (r *Relay) newServer() *http.Server {
 	}
 }
 
-// closingUnlessPage keeps a connection open only for a browser that has come straight to the relay. On any other, a
-// request to the API could follow, whose age would then not be known.
-func closingUnlessPage(next http.Handler) http.Handler {
+// closing lets a connection have one request. Another could be to the API, and its age would not be known.
+func closing(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		fromBrowser := r.TLS != nil && r.Header.Get("Sec-Fetch-Site") != "" && r.Header.Get("X-Forwarded-For") == ""
-		if !fromBrowser && r.URL.Path != protocol.Path {
+		if r.URL.Path != protocol.Path {
 			w.Header().Set("Connection", "close")
 		}
 		next.ServeHTTP(w, r)

@@ -95,3 +95,20 @@ func TestACallerThatPoolsItsConnectionsIsNotTakenForLate(t *testing.T) {
 		w.call("east-1", "POST", meetingPath+"/attendees/bo/readmit", http.StatusNoContent)
 	}
 }
+
+func TestARulingWhoseBodyIsDelayedUndoesNoLaterOne(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	w.admin = w.adminToken(token.Admin, time.Hour)
+	for _, expect := range []string{"", "Expect: 100-continue\r\n"} {
+		conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", must(url.Parse(w.HTTP("east-1"))).Host))
+		must(io.WriteString(conn, "POST "+admin.Prefix+meetingPath+"/attendees/bo/readmit HTTP/1.1\r\nHost: relay\r\n"+
+			"Authorization: Bearer "+w.admin+"\r\n"+expect+"Content-Length: 2\r\n\r\n"))
+		w.call("east-1", "DELETE", meetingPath+"/attendees/bo", http.StatusNoContent)
+		must(io.WriteString(conn, "{}"))
+		if reply := string(must(io.ReadAll(conn))); !strings.Contains(reply, "HTTP/1.1 503") {
+			t.Errorf("the older request gets %q", reply)
+		}
+		_ = conn.Close()
+		w.call("east-1", "POST", meetingPath+"/attendees/bo/readmit", http.StatusNoContent)
+	}
+}

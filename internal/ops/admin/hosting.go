@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
@@ -43,12 +44,14 @@ const (
 // fresh refuses a change that may have waited, in a cut or a stop of this relay. Its caller may have reversed it elsewhere since.
 func fresh(handle func(*Service, *http.Request) any) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
-		if age := ageOf(r); age > maxAge || s.Moderation.RuledWithin(age-ageNoise, r.PathValue("meeting"), r.PathValue("participant")) {
-			return &Problem{code: http.StatusServiceUnavailable, Message: "the request may have been held up behind a later one, so nothing was done: repeat it"}
-		}
+		age, began := ageOf(r), mono.Now() // reading the body may send a 100 Continue, which would hide the handshake
 		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 		defer cancel()
 		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too
+		age = min(age, 2*maxAge) + mono.Now().Sub(began)
+		if age > maxAge || s.Moderation.RuledWithin(age-ageNoise, r.PathValue("meeting"), r.PathValue("participant")) {
+			return &Problem{code: http.StatusServiceUnavailable, Message: "the request may have been held up behind a later one, so nothing was done: repeat it"}
+		}
 		select {
 		case <-ctx.Done():
 			return &Problem{code: http.StatusServiceUnavailable, Message: "the caller has hung up, so nothing was done"}
