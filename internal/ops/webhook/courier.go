@@ -36,6 +36,8 @@ type courier struct {
 	client  *http.Client
 	wait    time.Duration
 	retryAt time.Time
+	// The first and last of a run of failures. Time in which nothing was tried, as in a power cut, ends a run.
+	failingSince, failedAt time.Time
 }
 
 func newCourier(target config.WebhookTarget) courier {
@@ -54,7 +56,7 @@ func (c *courier) reset() { c.wait, c.retryAt = 0, time.Time{} }
 func (c *courier) deliver(ctx context.Context, event Event, log *slog.Logger) bool {
 	switch err := c.post(ctx, event); {
 	case err == nil:
-	case time.Since(event.Time) < giveUpAfter || errors.Is(err, context.Canceled):
+	case min(time.Since(event.Time), time.Since(c.failingSince)) < giveUpAfter || errors.Is(err, context.Canceled):
 		log.Warn("webhook failed, and will be tried again", "event", event.ID, "type", event.Type, "cause", err)
 		return false
 	default:
@@ -71,6 +73,10 @@ func (c *courier) post(ctx context.Context, event Event) error {
 		c.reset()
 		return nil
 	}
+	if time.Since(c.failedAt) > 2*longestWait {
+		c.failingSince = time.Now()
+	}
+	c.failedAt = time.Now()
 	c.wait = min(max(2*c.wait, firstWait), longestWait)
 	c.retryAt = time.Now().Add(c.wait)
 	if withURL, ok := errors.AsType[*url.Error](err); ok {
