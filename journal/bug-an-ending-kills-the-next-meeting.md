@@ -6,7 +6,7 @@
 
 **Cause.** To allow for an ending from a clock that is behind, a relay that heard of one within 5 s took every token so far for an earlier one.
 
-**Fix.** A token came before an ending only if it was shown before the ending's date. Both go by the median of the relays' clocks, if that is later than their own.
+**Fix.** A token came before an ending only if it was shown before the ending's date. Both go by the same median of the relays' clocks, which [no lag moves](bug-a-lag-misdates-an-ending.md).
 
 **Tests.** `TestAnEndingThatIsHeardSoonAfterATokenOfTheNextMeetingDoesNotVoidIt` and `TestAnEndingIsNotDatedByAClockThatIsBehind`.
 The second replaces a row of `TestOnlyATokenThatCameBeforeAnEndingIsVoidedBeyondIt`, which had asked for this very bug: a token that was shown 3 s after the ending's date had to be voided.

@@ -13,7 +13,9 @@
 The median alone would have brought a new fault: messages that wait out a stop make the others seem behind. So an ending is issued again if its receipts show that it was dated too early.
 `TestAnEndingIsNotDatedByMessagesThatWaitedOutAStop` shows that.
 
+The same fault came back [behind a lagging trunk](bug-a-lag-misdates-an-ending.md).
+
 **Not taken.** Dating the ending itself after the newest ruling would bar the next meeting's tokens for as long as that clock is ahead.
 
 **Cost.** A relay exchanges a small datagram with every other after its start or a step of its clock, and then with at most one a second. Under skew an ending takes up to two more rounds. A pair with one wrong clock acknowledges no ending.
-There are two new kinds of message and a new topic. Earlier releases ignore the first, and keep and pass on the second without obeying it.
+There is a new kind of message and a new topic. Earlier releases ignore the first, and keep and pass on the second without obeying it.

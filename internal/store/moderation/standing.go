@@ -32,7 +32,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	if ended.Yes && ledger.DateOf(claims.Issued) <= max(ended.At, voided.At) {
 		standing.Barred = protocol.MeetingEnded
 	}
-	date, _ := s.ledger.Medians(mono.Now()) // which no ending that is made from now on is dated before
+	date, _ := s.ledger.EndingDate(mono.Now())
 	s.shown.note(time.UnixMilli(int64(date)), claims, ended.At)
 	return standing
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"slices"
+	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
@@ -9,12 +10,17 @@ import (
 
 // Every message has its sender's date, so that a wrong clock is outvoted. Each relay of the cluster has one vote,
 // however seldom it is heard. So each also compares clocks with all the others in turn.
+//
+// A message may have been delayed, so it shows only the least that its sender's clock can be. The answer to a question
+// also shows the most. Between the two, the sender is taken to agree with this relay, so no delay sets right clocks apart.
 
 const (
 	// quickTurns is how many relays it asks each second after its start or a step of its clock, until it has asked all.
 	quickTurns = 128
 	// leastStep is more than a clock is slewed in a second.
 	leastStep offset = 1000
+	// rounding is what whole milliseconds can take off a bound.
+	rounding offset = 2
 )
 
 // offset is how far a clock is ahead of this relay's monotonic one, in milliseconds.
@@ -26,46 +32,95 @@ func offsetOf(date Date, now mono.Time) offset {
 
 func (o offset) dateAt(now mono.Time) Date { return Date(max(0, int64(o)+now.Sub(0).Milliseconds())) }
 
+// bounds are what is known of another relay's clock.
+type bounds struct {
+	least, most offset
+	answered    bool      // or else most is a guess. Earlier releases never answer.
+	askAt       mono.Time // the earliest, out of turn
+}
+
 // clocks has the other relays' votes on the date.
 type clocks struct {
-	of     map[cluster.RelayID]offset
-	sorted []offset
-	own    offset // when it last asked
-	turn   int    // how many it has asked since that stepped
+	of            map[cluster.RelayID]bounds
+	leasts, mosts []offset // sorted
+	own           offset   // when it last asked
+	turn          int      // how many it has asked since that stepped
+}
+
+func withOffset(sorted []offset, o offset) []offset {
+	i, _ := slices.BinarySearch(sorted, o)
+	return slices.Insert(sorted, i, o)
+}
+
+func withoutOffset(sorted []offset, o offset) []offset {
+	i, _ := slices.BinarySearch(sorted, o)
+	return slices.Delete(sorted, i, i+1)
 }
 
 func (c *clocks) forget(relay cluster.RelayID) {
 	if old, heard := c.of[relay]; heard {
-		i, _ := slices.BinarySearch(c.sorted, old)
-		c.sorted = slices.Delete(c.sorted, i, i+1)
+		c.leasts, c.mosts = withoutOffset(c.leasts, old.least), withoutOffset(c.mosts, old.most)
 		delete(c.of, relay)
 	}
 }
 
-func (c *clocks) hear(now mono.Time, from cluster.RelayID, date Date) {
-	if date == 0 {
-		return
+func (c *clocks) set(relay cluster.RelayID, b bounds) {
+	c.forget(relay)
+	c.of[relay], c.leasts, c.mosts = b, withOffset(c.leasts, b.least), withOffset(c.mosts, b.most)
+}
+
+// hear takes a message's date. It reports whether to ask the sender, since only that tells a delay from a clock that is behind.
+func (c *clocks) hear(now mono.Time, own offset, from cluster.RelayID, m *message) (ask bool) {
+	if m.date == 0 {
+		return false
 	}
-	c.forget(from)
-	c.of[from] = offsetOf(date, now)
-	i, _ := slices.BinarySearch(c.sorted, c.of[from])
-	c.sorted = slices.Insert(c.sorted, i, c.of[from])
+	b, least := c.of[from], offsetOf(m.date, now)
+	if b.answered && least <= b.most+leastStep {
+		b.least, b.most = max(b.least, least), max(b.most, least)
+	} else {
+		b.least, b.most, b.answered = least, least+offset(clockSlack), false
+		if own > b.most { // too much for a delay
+			b.most = least
+		}
+	}
+	if m.echo > 0 && m.echo <= now {
+		most := offsetOf(m.date, m.echo) + rounding
+		if most < b.least { // it has been set back
+			b.least = least
+		}
+		b.most, b.answered = min(b.most, most), true
+	} else if least+leastStep < min(max(own, b.least), b.most) && now >= b.askAt {
+		ask, b.askAt = true, now.Add(time.Second)
+	}
+	c.set(from, b)
+	return ask
+}
+
+// hearDate takes the date in any message, and answers a question about this relay's.
+func (n *Node) hearDate(now mono.Time, from cluster.RelayID, m *message) {
+	n.book.now = now
+	reply := message{kind: kindDate, echo: m.asked}
+	if n.clocks.hear(now, offsetOf(n.config.Date(now), now), from, m) {
+		reply.asked = now
+	}
+	if reply.echo != 0 || reply.asked != 0 {
+		n.send(from, reply)
+	}
 }
 
 // Medians gives the middle two of the relays' dates, which are the same one if their number is odd.
 func (n *Node) Medians(now mono.Time) (low, high Date) {
-	own, others := offsetOf(n.config.Date(now), now), n.clocks.sorted
-	place, _ := slices.BinarySearch(others, own)
+	c, own := &n.clocks, offsetOf(n.config.Date(now), now)
 	nth := func(i int) Date {
 		switch {
-		case i < place:
-			return others[i].dateAt(now)
-		case i > place:
-			return others[i-1].dateAt(now)
+		case i < len(c.mosts) && c.mosts[i] < own:
+			return c.mosts[i].dateAt(now)
+		case i > 0 && c.leasts[i-1] > own:
+			return c.leasts[i-1].dateAt(now)
 		}
 		return own.dateAt(now)
 	}
-	return nth(len(others) / 2), nth((len(others) + 1) / 2)
+	return nth(len(c.of) / 2), nth((len(c.of) + 1) / 2)
 }
 
 // compareClocks is called once a second.
@@ -83,7 +138,7 @@ func (n *Node) compareClocks(now mono.Time) {
 		count = 1
 	}
 	for range count {
-		n.send(n.others[c.turn%len(n.others)], message{kind: kindAskDate})
+		n.send(n.others[c.turn%len(n.others)], message{kind: kindDate, asked: now})
 		c.turn++
 	}
 }

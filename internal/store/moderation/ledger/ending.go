@@ -10,7 +10,7 @@ import (
 // An ending bars tokens by its date, which nothing can take back. So it goes by the cluster's date, not the relay's own.
 
 const (
-	// dateNoise is more than a date can be late by when it arrives.
+	// dateNoise is how far an ending may be dated too early before it is issued again.
 	dateNoise = Date(time.Second / time.Millisecond)
 	// widestSplit is how far apart two clocks can be that are each as near the right time as tokens need.
 	widestSplit = Date(10 * time.Second / time.Millisecond)
@@ -19,17 +19,13 @@ const (
 // ErrClocks says that an ending may have missed some tokens.
 var ErrClocks = errors.New("half of the relays' clocks differ from the rest, so this may not void every token: put them right, and repeat it")
 
-// endingDate is the earlier of the two if opinion is split, which is an error.
-func (n *Node) endingDate(now mono.Time) (Date, error) {
-	own := n.config.Date(now)
-	switch low, high := n.Medians(now); {
-	case high > low+widestSplit:
+// EndingDate is what endings go by, and the tokens that come before them. It is the earlier of the two if opinion is split, which is an error.
+func (n *Node) EndingDate(now mono.Time) (Date, error) {
+	low, high := n.Medians(now)
+	if high > low+widestSplit {
 		return low, ErrClocks
-	case own > high+dateNoise:
-		return high, nil
-	default:
-		return max(own, high), nil
 	}
+	return high, nil
 }
 
 // End is Rule for an ending, which is dated some time ahead. It also sets aside every ruling of the meeting that this relay knows.
@@ -49,10 +45,10 @@ func (n *Node) End(began mono.Time, meeting string, ahead time.Duration, done fu
 			}
 		})
 	}
-	date, _ := n.endingDate(began)
+	date, _ := n.EndingDate(began)
 	at := max(date+Date(ahead.Milliseconds()), n.Lookup(Question{Meeting: meeting, Topic: Ended}).At+1)
 	finish := func(now mono.Time, unreached []string) {
-		_, err := n.endingDate(now)
+		_, err := n.EndingDate(now)
 		if newest <= at {
 			done(unreached, err)
 			return
@@ -61,7 +57,7 @@ func (n *Node) End(began mono.Time, meeting string, ahead time.Duration, done fu
 	}
 	issue(began, Ended, at, func(now mono.Time, unreached []string) {
 		// The receipts have brought fresh dates. Those before may have been few, or have waited out a stop of this relay.
-		date, _ := n.endingDate(now)
+		date, _ := n.EndingDate(now)
 		if due := date + Date(ahead.Milliseconds()) - Date(now.Sub(began).Milliseconds()); due > at+dateNoise {
 			at = due
 			issue(now, Ended, at, finish)

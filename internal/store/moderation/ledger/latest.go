@@ -14,8 +14,8 @@ func (n *Node) LatestDate(now mono.Time) Date {
 	if own := n.config.Date(now); own <= limit {
 		latest = max(latest, own)
 	}
-	if within, _ := slices.BinarySearch(n.clocks.sorted, offsetOf(limit, now)); within > 0 {
-		latest = max(latest, n.clocks.sorted[within-1].dateAt(now))
+	if within, _ := slices.BinarySearch(n.clocks.leasts, offsetOf(limit, now)); within > 0 {
+		latest = max(latest, n.clocks.leasts[within-1].dateAt(now))
 	}
 	return latest
 }

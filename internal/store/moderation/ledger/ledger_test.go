@@ -44,6 +44,7 @@ type relay struct {
 	cut, full  bool
 	copied     bool // its disk is a backup
 	clockAhead Date
+	lag        time.Duration // of what it sends to other regions
 }
 
 func newWorld(t *testing.T, seed uint64, regions, size int) *world {
@@ -102,13 +103,15 @@ func (w *world) send(from, to *relay, packet []byte) {
 	if w.sent += len(packet); len(packet) > quorum.MaxPacket {
 		w.t.Fatalf("a datagram of %d bytes", len(packet))
 	}
+	var lag time.Duration
 	if from.Region != to.Region {
 		w.across++
+		lag = from.lag
 	}
 	if from.cut || to.cut || w.random.Float64() < w.loss {
 		return
 	}
-	w.after(time.Duration(40*max(from.Region-to.Region, to.Region-from.Region)+w.random.IntN(8))*time.Millisecond, func() {
+	w.after(lag+time.Duration(40*max(from.Region-to.Region, to.Region-from.Region)+w.random.IntN(8))*time.Millisecond, func() {
 		if to.node != nil {
 			if err := to.node.Receive(w.now, from.ID, packet); err != nil {
 				w.t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"trunkline/internal/base/tagged"
+	"trunkline/internal/sys/mono"
 )
 
 var errMalformed = errors.New("a malformed message about rulings")
@@ -12,12 +13,11 @@ var errMalformed = errors.New("a malformed message about rulings")
 type kind uint64
 
 const (
-	kindPush    kind = iota + 1 // rulings: save these
-	kindHave                    // hash: that ruling, or a later one, is on my disk; or with unsaved, in my memory
-	kindPull                    // nonce, meeting or without, before, digest: what do you have of those before it, if that differs from mine?
-	kindPage                    // nonce, last, past, unsure, without, rulings, newest first
-	kindAskDate                 // what is your date?
-	kindDate                    // nothing but that
+	kindPush kind = iota + 1 // rulings: save these
+	kindHave                 // hash: that ruling, or a later one, is on my disk; or with unsaved, in my memory
+	kindPull                 // nonce, meeting or without, before, digest: what do you have of those before it, if that differs from mine?
+	kindPage                 // nonce, last, past, unsure, without, rulings, newest first
+	kindDate                 // asked: what is your date? echo: this is mine
 )
 
 // message is one datagram.
@@ -29,10 +29,12 @@ type message struct {
 	past                Past
 	rulings             []Ruling
 
-	date    Date // its sender's, by its own clock
-	steady  Date // that by which its sender's rulings lapse, once it has caught up
-	unsaved bool
-	meeting string
+	date   Date // its sender's, by its own clock
+	steady Date // that by which its sender's rulings lapse, once it has caught up
+	// asked is its sender's monotonic time, which the answer has as echo.
+	asked, echo mono.Time
+	unsaved     bool
+	meeting     string
 	// without has the shelves that a pull is not about, or that a page's sender does not hold. Its past does not hold for the unsure ones.
 	without, unsure shelves
 	// offer, in a pull, asks the other to fetch what it lacks. In a page it says that its disk has the same as the asker.
@@ -59,6 +61,8 @@ const (
 	tagOffer
 	tagSenderDate
 	tagSteadyDate
+	tagAsked
+	tagEcho
 )
 
 const (
@@ -79,7 +83,7 @@ func (m *message) encode() []byte {
 		w = w.Uint64(tagUnsure, uint64(m.unsure)).Uint(tagPartialPast, uint64(m.past))
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
-	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady))
+	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady)).Uint(tagAsked, uint64(m.asked)).Uint(tagEcho, uint64(m.echo))
 	for _, r := range m.rulings {
 		item := tagged.Writer{}.Text(tagMeeting, r.Meeting).Text(tagParticipant, r.Participant).Uint(tagTopic, uint64(r.Topic))
 		w = w.Item(tagRuling, item.Bool(tagYes, r.Yes).Uint(tagDate, uint64(r.At)).Text(tagName, r.Name))
@@ -100,7 +104,7 @@ func decode(packet []byte) (message, error) {
 		before: position{Date(f.Uint(tagBeforeDate)), f.Uint64(tagBeforeHash)}, last: f.Bool(tagLast), past: Past(f.Uint(tagPast) | f.Uint(tagPartialPast)),
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
 		without: shelves(f.Uint64(tagWithout)), unsure: shelves(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
-		steady: min(Date(f.Uint(tagSteadyDate)), lastDate),
+		steady: min(Date(f.Uint(tagSteadyDate)), lastDate), asked: mono.Time(f.Uint(tagAsked)), echo: mono.Time(f.Uint(tagEcho)),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

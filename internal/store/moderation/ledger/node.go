@@ -77,7 +77,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 	n := &Node{
 		config: config, book: book{byQuestion: map[Question]*line{}, meetings: map[string]tally{}},
 		followed: map[string]*following{}, fetching: map[string]mono.Time{}, start: catchUp{past: config.Past, kept: allShelves},
-		clocks: clocks{of: map[cluster.RelayID]offset{}},
+		clocks: clocks{of: map[cluster.RelayID]bounds{}},
 	}
 	if _, found := config.Layout.Find(config.Self); !found {
 		return nil, errors.New("this relay is not in the cluster")
@@ -197,7 +197,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 // Receive handles a datagram from another relay. It does not keep packet.
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
-	n.clocks.hear(now, from, m.date)
+	n.hearDate(now, from, &m)
 	if m.steady != 0 && !n.caughtUp() { // a relay that has run knows better than this one's disk
 		n.steady = clock{date: m.steady, at: now}
 	}
@@ -213,8 +213,6 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error
 		n.onPull(now, from, &m)
 	case kindPage:
 		n.onPage(now, from, &m)
-	case kindAskDate:
-		n.send(from, message{kind: kindDate})
 	case kindDate:
 	}
 	return err
