@@ -36,7 +36,7 @@ var lent = map[string][]string{
 	"moderation": {"Standing", "HostList"},
 	"session":    strings.Fields("ID State Hand Events Reason ErrEnded ErrNoQuorum ErrSuperseded"),
 	"shard":      {"Attachment"},
-	"token":      strings.Fields("Claims Verify UnderAny OtherName OwnIssuer ErrExpired ErrSignature ErrAwaitingKeys"),
+	"token":      strings.Fields("Claims Verify UnderAny OtherName FullName HashLength OwnIssuer ErrExpired ErrTooEarly ErrSignature ErrAwaitingKeys"),
 }
 
 // excused has, by file, exactly the impurities that are meant.

@@ -104,6 +104,7 @@ func (noRulings) Standing(claims token.Claims) moderation.Standing {
 func (noRulings) Submit(string, *protocol.Message, mono.Time, func([]string, error)) error {
 	return errors.ErrUnsupported
 }
+func (noRulings) Date() time.Time                           { return time.Time{} }
 func (noRulings) HandDate() uint64                          { return 1 }
 func (noRulings) Knows(string) bool                         { return true }
 func (noRulings) Use(string, int)                           {}

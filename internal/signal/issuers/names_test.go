@@ -85,3 +85,14 @@ func TestASecondProviderGivesThoseWhoArePresentTheirFullNames(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalByAHashedFullNameClosesAConnectionUnderTheSub(t *testing.T) {
+	c, _ := twoProviders(t)
+	keepProviders(t, c, 1)
+	line, sub := c.Dial("east-1"), strings.Repeat("L", 125)
+	line.Must(joinWith(c.Token(sub, token.Audience)))
+	must(c.Relays["east-1"].Moderation().Rule(t.Context(), relaytest.Meeting, &protocol.Message{Type: protocol.Remove, Participant: token.FullName(token.OwnIssuer, sub)}))
+	if reason := line.Expect(protocol.Closed).Reason; reason != protocol.Removed {
+		t.Errorf("it is closed as %q", reason)
+	}
+}

@@ -120,6 +120,7 @@ type Rulings interface {
 	Use(meeting string, change int)
 	Standing(token.Claims) moderation.Standing
 	Submit(meeting string, request *protocol.Message, readAt mono.Time, done func(unreached []string, err error)) error
+	Date() time.Time
 	HandDate() uint64
 	Attend(meeting string, who attendance.Attendee) (leave func())
 	WatchList(meeting string) (stop func())

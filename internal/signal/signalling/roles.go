@@ -2,7 +2,9 @@ package signalling
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"time"
 
 	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation"
@@ -44,10 +46,24 @@ func allowed(standing moderation.Standing, publications []protocol.Publication) 
 // Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
 func (n *Node) Ruled(meeting, participant string) {
 	n.reviewAll(meeting, participant)
-	if participant != "" {
-		n.reviewAll(meeting, token.OtherName(token.OwnIssuer, participant))
-		for _, issuer := range n.config.Cluster().Issuers {
-			n.reviewAll(meeting, token.OtherName(issuer.Issuer, participant))
+	if participant == "" {
+		return
+	}
+	issuers := []string{token.OwnIssuer}
+	for _, issuer := range n.config.Cluster().Issuers {
+		issuers = append(issuers, issuer.Issuer)
+	}
+	for _, issuer := range issuers {
+		n.reviewAll(meeting, token.OtherName(issuer, participant))
+	}
+	if len(participant) != token.HashLength {
+		return
+	}
+	// A hash does not give its sub, so it is matched with those who are here.
+	for _, who := range slices.AppendSeq(slices.Collect(maps.Keys(n.joined)), maps.Keys(n.reservations)) {
+		hashesTo := func(issuer string) bool { return token.FullName(issuer, who.participant) == participant }
+		if who.meeting == meeting && slices.ContainsFunc(issuers, hashesTo) {
+			n.reviewAll(meeting, who.participant)
 		}
 	}
 }
@@ -136,11 +152,20 @@ func (s *clientSession) renew(m *protocol.Message) *refusal {
 	return nil
 }
 
+// verify lets the cluster's date overrule a clock that is behind, by which every fresh token would be too early.
 func (n *Node) verify(signed string) (token.Claims, error) {
+	claims, err := n.verifyAt(signed, n.date())
+	if errors.Is(err, token.ErrTooEarly) {
+		return n.verifyAt(signed, n.config.Rulings.Date())
+	}
+	return claims, err
+}
+
+func (n *Node) verifyAt(signed string, date time.Time) (token.Claims, error) {
 	c := n.config.Cluster()
-	claims, err := token.UnderAny(token.Verify, c.Keys(), signed, n.date())
+	claims, err := token.UnderAny(token.Verify, c.Keys(), signed, date)
 	if len(c.Issuers) > 0 && errors.Is(err, token.ErrSignature) {
-		return n.config.VerifyForeign(signed, n.date())
+		return n.config.VerifyForeign(signed, date)
 	}
 	if len(c.Issuers) > 1 && claims.Subject != "" {
 		claims = claims.WithFullName()

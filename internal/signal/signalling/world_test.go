@@ -43,6 +43,7 @@ type world struct {
 	Rulings
 	unfetched bool
 	using     int
+	behind    time.Duration // its clock, against the cluster's
 	t         testing.TB
 	now       mono.Time
 	node      *Node
@@ -195,4 +196,5 @@ func (p *peer) want(id uint64, reason protocol.Reason) {
 
 func (w *world) Knows(string) bool        { return !w.unfetched }
 func (w *world) Use(_ string, change int) { w.using += change }
+func (w *world) Date() time.Time          { return w.node.date().Add(w.behind) }
 func (w *world) HandDate() uint64         { return uint64(w.node.date().UnixMilli()) }

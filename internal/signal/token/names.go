@@ -15,6 +15,8 @@ const (
 	issuerSeparator = "#"
 	// OwnIssuer stands for the cluster in the full names of its own tokens' holders.
 	OwnIssuer = "trunkline"
+	// HashLength is that of a full name which was too long.
+	HashLength = 2 * sha256.Size
 )
 
 // FullName is that of an issuer's user. One that would be too long is hashed.

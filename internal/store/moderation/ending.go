@@ -31,6 +31,14 @@ func (s *Store) end(now mono.Time, meeting string, lead time.Duration, done func
 	})
 }
 
+// Date is the cluster's, by which an ending would be dated.
+func (s *Store) Date() time.Time {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	date, _ := s.ledger.EndingDate(mono.Now())
+	return time.UnixMilli(int64(date))
+}
+
 // shownSpan is how late a relay may hear of an ending, and still do that.
 const shownSpan = time.Hour
 

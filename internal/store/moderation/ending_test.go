@@ -22,9 +22,10 @@ func TestAnEndingVoidsATokenThatARelayWithAFastClockWasShown(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = s.Close() })
 	theirs := func() time.Time { return time.Now().Add(-4 * time.Second) }
-	const tagSenderDate = 16
+	const tagSenderDate, tagEcho = 16, 19
 	for _, other := range []cluster.RelayID{2, 3} {
-		s.HandleRulings(other, tagged.Writer{}.Uint(tagSenderDate, uint64(ledger.DateOf(theirs()))))
+		asked := mono.Now()
+		s.HandleRulings(other, tagged.Writer{}.Uint(tagEcho, uint64(asked)).Uint(tagSenderDate, uint64(ledger.DateOf(theirs()))))
 	}
 	bo := ada
 	bo.Issued = time.Now()
@@ -51,4 +52,43 @@ func TestAnEndingSetsAsideARulingThatIsDatedAfterIt(t *testing.T) {
 	if barred := s.Standing(later).Barred; barred != "" {
 		t.Errorf("in the next meeting she is barred as %s", barred)
 	}
+}
+
+// This relay's clock is 4 s behind the other's, which ended the meeting a second ago.
+func TestAnEndingThatASlowClockHearsLateLeavesTheNextMeetingAlone(t *testing.T) {
+	s, err := Open(Config{
+		Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}, {ID: 2}}}}}, Self: 1, Dir: t.TempDir(),
+		SendRulings: func(cluster.RelayID, []byte) {},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = s.Close() })
+	const tagSenderDate = 16
+	next := ada
+	next.Issued = time.Now().Add(4 * time.Second)
+	s.HandleRulings(2, tagged.Writer{}.Uint(tagSenderDate, uint64(ledger.DateOf(next.Issued))))
+	s.Standing(next)
+	ending := ledger.Ruling{Question: ledger.Question{Meeting: next.Meeting, Topic: ledger.Ended}, Yes: true, At: ledger.DateOf(next.Issued.Add(-time.Second))}
+	if s.shown.missedBy(ending) != 0 {
+		t.Error("it voids a token of the next meeting")
+	}
+}
+
+// The race detector shows this.
+func TestDatesAreReadWhileClocksAreHeard(t *testing.T) {
+	s, heard := ruledAhead(t, "bo", false), make(chan struct{})
+	const tagSenderDate = 16
+	go func() {
+		defer close(heard)
+		for range 1000 {
+			s.HandleRulings(2, tagged.Writer{}.Uint(tagSenderDate, uint64(ledger.DateOf(time.Now()))))
+		}
+	}()
+	for range 1000 {
+		if began := ledger.DateOf(time.Now()); min(ledger.Date(s.HandDate()), ledger.DateOf(s.Date()))+1000 < began {
+			t.Error("a date is in the past")
+		}
+	}
+	<-heard
 }

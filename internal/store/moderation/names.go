@@ -5,9 +5,6 @@ import (
 	"trunkline/internal/store/moderation/ledger"
 )
 
-// hashLength is that of a full name which was too long.
-const hashLength = 64
-
 // subs finds the sub in a full name. One that is a hash does not give it, but can be matched with the subs that a meeting's rulings name.
 type subs struct {
 	issuers []string
@@ -36,7 +33,7 @@ func (s *subs) otherNames(name string) (names []string) {
 
 // holderOf is what a name says of its holder's token.
 func (s *subs) holderOf(name string) (claims token.Claims) {
-	if len(name) == hashLength {
+	if len(name) == token.HashLength {
 		claims = s.hashedNames()[name]
 	}
 	claims.Subject = name
@@ -55,7 +52,7 @@ func (s *subs) hashedNames() map[string]token.Claims {
 	s.hashed = map[string]token.Claims{}
 	for _, ruling := range s.rulings() {
 		for _, issuer := range s.issuers {
-			if full := token.FullName(issuer, ruling.Participant); len(full) == hashLength {
+			if full := token.FullName(issuer, ruling.Participant); len(full) == token.HashLength {
 				s.hashed[full] = token.Claims{Issuer: issuer, Sub: ruling.Participant}
 			}
 		}

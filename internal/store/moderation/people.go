@@ -142,4 +142,8 @@ func (s *Store) unconfirmed(meeting, participant string) bool {
 }
 
 // HandDate is the place in the queue of a hand that is raised now.
-func (s *Store) HandDate() uint64 { return uint64(s.ledger.LatestDate(mono.Now())) }
+func (s *Store) HandDate() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return uint64(s.ledger.LatestDate(mono.Now()))
+}
