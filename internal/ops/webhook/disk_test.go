@@ -95,3 +95,26 @@ func TestTheFirstFormatOfTheBookOpens(t *testing.T) {
 		t.Errorf("it says\n%s, want\n%s", said(b), want)
 	}
 }
+
+func TestAnOldBookThatComesBackReplacesNoLaterOne(t *testing.T) {
+	inWorldOf(t, 2, 1, func(t *testing.T, w *world) {
+		for range 50 { // so the old book has had many ballots
+			w.after(2*time.Second, func() { w.apart = []string{"west-1"} })
+			w.after(2*time.Second, func() { w.apart = nil })
+		}
+		w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+		for _, relay := range w.layout.Regions[0].Relays {
+			w.reporter(relay.ID).Close()
+		}
+		time.Sleep(5 * time.Second) // for what is under way
+		for _, relay := range w.layout.Regions[0].Relays {
+			w.restart(relay)
+		}
+		w.after(unreachedFor+5*time.Second, func() { w.homes["running"] = "east-2" })
+		w.after(5*time.Second, func() { w.refusing, w.homes["waiting"] = true, "east-2" })
+		w.after(5*time.Second, func() { delete(w.homes, "waiting") })
+		w.after(10*time.Second, func() { w.apart = nil })
+		w.after(5*time.Second, func() { w.refusing = false })
+		w.expect(t, time.Minute, "meeting.started running", "meeting.started waiting", "meeting.ended waiting")
+	})
+}

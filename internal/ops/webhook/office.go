@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -13,7 +14,7 @@ const (
 	// idleChecks is how many deputies are asked in a round in which the book has not changed. One may have restarted.
 	idleChecks = 8
 	// A ballot has a count of elections above ballotShift. Below is a random start, and room for the book's changes.
-	ballotShift = 40
+	ballotShift = 32
 )
 
 // office is one relay's term as the reporter, with one set of deputies. Only the relay in office
@@ -38,6 +39,10 @@ type votes struct {
 func ballotAbove(seen uint64) uint64 {
 	return (seen>>ballotShift+1)<<ballotShift | rand.Uint64N(1<<(ballotShift-1))
 }
+
+// firstBallot is where a relay that knows of none begins to count. Seconds pass faster than elections, so a new book
+// outranks an older one that comes back. The limit leaves room above a clock that is wrong.
+func firstBallot(now time.Time) uint64 { return uint64(min(max(0, now.Unix()), 3<<30)) << ballotShift }
 
 // outdated reports whether there may be better deputies.
 func (o *office) outdated(others []cluster.Relay) bool {
@@ -78,7 +83,7 @@ func (r *Reporter) hear(theirs votes) {
 // takeOffice ends any earlier term, and fetches its book. It returns nil if it must be tried again.
 func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *office {
 	r.mu.Lock()
-	o := &office{ballot: ballotAbove(max(r.votes.Promised, r.book.Version)), began: time.Now(), reached: others}
+	o := &office{ballot: ballotAbove(cmp.Or(max(r.votes.Promised, r.book.Version), firstBallot(time.Now()))), began: time.Now(), reached: others}
 	r.hear(votes{Promised: o.ballot})
 	r.mu.Unlock()
 
