@@ -5,7 +5,10 @@
 **Cause.** A ruling's time goes by the date that most relays give.
 
 **Fix.** A leap of over 90 days, which would end every ruling, is believed only once it has stood for a week of running. A relay's monotonic clock shows the leap.
-One that starts goes on from the date that running relays believe, or else from the one in its log.
+One that starts goes on from the latest date that its own log has, or that another relay believes.
+
+**What failed.** A tester of this fix restarted all relays in a leap, one with an empty disk. Those that were starting kept their logs' dates to themselves, so that one believed the leap, and told the rest.
+`TestARemovalHoldsIfAllStartInALeapAndOneHasLostItsDisk` shows it.
 
 **Tests.** `TestARemovalHoldsWhileMostClocksAreFarAhead`, `TestAMuteHoldsWhileMostClocksAreFarAhead`, `TestARemovalHoldsOnARelayThatStartsWhileMostClocksAreFarAhead`.
 For the other side, `TestALeapThatHasStoodForAWeekIsBelieved` and `TestARelayThatWasOffForLongTakesTheDateOfThoseThatRan`.

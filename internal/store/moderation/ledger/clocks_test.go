@@ -143,3 +143,20 @@ func TestAnEndingIsNotDatedByAClockThatIsBehind(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalHoldsIfAllStartInALeapAndOneHasLostItsDisk(t *testing.T) {
+	for seed := range uint64(10) {
+		w := newWorld(t, seed, 2, 3)
+		w.wait(5 * time.Second)
+		if err := w.rule(w.relays[0], removal("ada"), true); err != nil {
+			t.Fatal(err)
+		}
+		w.stopAll()
+		w.relays[4].disk = nil
+		for _, r := range w.relays {
+			r.clockAhead = 200 * oneDay
+			w.start(r)
+		}
+		w.wantRemoved()
+	}
+}

@@ -30,7 +30,7 @@ type message struct {
 	rulings             []Ruling
 
 	date   Date // its sender's, by its own clock
-	steady Date // that by which its sender's rulings lapse, once it has caught up
+	steady Date // that by which its sender's rulings lapse
 	// asked is its sender's monotonic time, which the answer has as echo.
 	asked, echo mono.Time
 	unsaved     bool

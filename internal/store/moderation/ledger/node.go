@@ -187,10 +187,7 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 }
 
 func (n *Node) send(to cluster.RelayID, m message) {
-	m.date = n.config.Date(n.book.now)
-	if n.caughtUp() {
-		m.steady = n.believed(n.book.now)
-	}
+	m.date, m.steady = n.config.Date(n.book.now), n.believed(n.book.now)
 	n.config.Send(to, m.encode())
 }
 
@@ -198,7 +195,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
 	n.hearDate(now, from, &m)
-	if m.steady != 0 && !n.caughtUp() { // a relay that has run knows better than this one's disk
+	if !n.caughtUp() && m.steady > max(n.believed(now), n.disk.date) { // a relay that has run for longer knows better than this one's disk
 		n.steady = clock{date: m.steady, at: now}
 	}
 	n.followDate(now)
