@@ -9,6 +9,7 @@ import (
 	"net/http/httputil"
 	"net/url"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -31,9 +32,13 @@ func readmitLate(t *testing.T, body string, hangsUp, proxied bool) {
 		defer proxy.Close()
 		old.URL.Host = proxy.Listener.Addr().String()
 	}
+	remove := sync.OnceFunc(func() { w.call("east-1", "DELETE", meetingPath+"/attendees/bo", http.StatusNoContent) })
+	if hangsUp { // on a new connection, as from a proxy, so that only the hang-up can tell
+		remove()
+	}
 	conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", old.URL.Host)).(*net.TCPConn)
 	defer func() { _ = conn.Close() }()
-	w.call("east-1", "DELETE", meetingPath+"/attendees/bo", http.StatusNoContent)
+	remove()
 
 	old.Close = true
 	if err := old.Write(conn); err != nil {
