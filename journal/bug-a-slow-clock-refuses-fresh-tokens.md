@@ -6,9 +6,9 @@
 
 **Cause.** A token that is dated ahead is refused, since no ending could void it. That went by the relay's own clock, though endings go by the cluster's.
 
-**Fix.** A token that is too early by the relay's clock is judged by the date that an ending would get.
+**Fix.** A token that is too early by the relay's clock is judged by the median of all, or by the later half if they are split, as in a pair.
 
-**Test.** `TestARelayWhoseClockIsBehindTakesTokensByTheClustersDate`.
+**Tests.** `TestARelayWhoseClockIsBehindTakesTokensByTheClustersDate`, `TestTheSlowRelayOfAPairKnowsTheLaterDate`.
 
 **Not taken.** Judging every token by the median, or making such a relay unready. If most clocks leapt ahead, the one right relay would then admit nobody either.
 

@@ -31,11 +31,11 @@ func (s *Store) end(now mono.Time, meeting string, lead time.Duration, done func
 	})
 }
 
-// Date is the cluster's, by which an ending would be dated.
+// Date is the cluster's. Where opinion is split, and no ending is acknowledged, it is the later one.
 func (s *Store) Date() time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	date, _ := s.ledger.EndingDate(mono.Now())
+	_, date := s.ledger.Medians(mono.Now())
 	return time.UnixMilli(int64(date))
 }
 

@@ -85,10 +85,23 @@ func TestDatesAreReadWhileClocksAreHeard(t *testing.T) {
 			s.HandleRulings(2, tagged.Writer{}.Uint(tagSenderDate, uint64(ledger.DateOf(time.Now()))))
 		}
 	}()
-	for range 1000 {
-		if began := ledger.DateOf(time.Now()); min(ledger.Date(s.HandDate()), ledger.DateOf(s.Date()))+1000 < began {
-			t.Error("a date is in the past")
+	for {
+		if began := ledger.DateOf(time.Now()); ledger.Date(s.HandDate())+1000 < began {
+			t.Error("a hand is dated in the past")
+		}
+		select {
+		case <-heard:
+			return
+		default:
 		}
 	}
-	<-heard
+}
+
+func TestTheSlowRelayOfAPairKnowsTheLaterDate(t *testing.T) {
+	s, right := ruledAhead(t, "bo", false), time.Now().Add(time.Hour)
+	const tagSenderDate = 16
+	s.HandleRulings(2, tagged.Writer{}.Uint(tagSenderDate, uint64(ledger.DateOf(right))))
+	if behind := right.Sub(s.Date()); behind > time.Second {
+		t.Errorf("it judges tokens by a date that is %v behind", behind)
+	}
 }
