@@ -14,9 +14,10 @@ A tester of the clients then showed it in 10 of 10 plain cuts of a host's relay,
 | The same, if the hang-up is lost | A request is no older than its connection's handshake. It gets 503 if that is over a second old, or older than a ruling on its participant. | `TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne`, `TestAChangeThatHasWaitedOnItsConnectionIsRefused`, `TestACallerThatPoolsItsConnectionsIsNotTakenForLate` |
 
 **What failed.** At first `take_floor` was challenged only while its relay was stranded, and for 10 s after. That left out a cut between the client and its relay.
-A tester of the fix for the API found two more faults:
+A tester of the fix for the API found three more faults:
 
 - The age was checked before the body was read, so a request whose body was held up still won. It is now checked after. `TestARulingWhoseBodyIsDelayedUndoesNoLaterOne` shows it.
+- A request could then wait 2.3 s for its meeting's rulings, and overrule one that was made meanwhile. It now gets 503 if they bring the opposite with a later date. `TestARequestThatWaitsForTheRulingsUndoesNoLaterOne` shows it.
 - A request over TLS with a browser's headers kept its connection. Behind nginx, which pools such connections, rulings then got 503 again and again. The exception is gone. `TestAPageOverTLSClosesItsConnection` shows it.
 
 **Cost.** A host's request or a `take_floor` takes one more round trip, or two if that is over 400 ms, and so do the requests behind it. With no majority, a far host's refusal can then come after 3 s.

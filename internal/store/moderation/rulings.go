@@ -20,6 +20,8 @@ var (
 	ErrStale    = errors.New("this relay was stopped, so the request may be old, and nothing was done: repeat it")
 )
 
+var errOvertaken = errors.New("the opposite was ruled while this request waited, so nothing was done")
+
 // Their order gives the bits of attendance.Attendee.Muted.
 var muteTopics = []struct {
 	kind  protocol.Kind
@@ -111,13 +113,24 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 	}
 }
 
+func (s *Store) lookup(question ledger.Question) ledger.Ruling {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ledger.Lookup(question)
+}
+
 // Rule is Submit for any meeting, begun by ctx's deadline, and waits for the outcome. An ending takes token.ClockSkew.
 func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) (unreached []string, err error) {
-	if _, _, err := interpret(meeting, request); err != nil {
+	question, yes, err := interpret(meeting, request)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
+	began, before := ledger.DateOf(time.Now()), s.lookup(question)
 	if err := s.await(ctx, meeting); err != nil {
 		return nil, err
+	}
+	if ruled := s.lookup(question); ruled != before && ruled.Yes != yes && ruled.At >= began {
+		return nil, errOvertaken
 	}
 	type outcome struct {
 		unreached []string
