@@ -11,7 +11,8 @@ import (
 // gateTries is how often a request is sent to a sender that does not answer, after it was last wanted.
 const gateTries = 3
 
-// takeLimit is how long a request by message may stay untaken. Then the signalling connection is dead, and the sender is dropped.
+// takeLimit is how long a request by message keeps the gate shut. After that the WebSocket is dead or the page is blocked,
+// and the sender is asked by RTCP until it takes the message.
 const takeLimit = 5 * time.Second
 
 // gate is the only way by which a keyframe request reaches one layer of a sender.
@@ -19,9 +20,9 @@ type gate struct {
 	opensAt mono.Time
 	leaving bool      // a request has been written, and may not have left the relay yet
 	sentAt  mono.Time // of a request that no keyframe has followed yet
-	// A request by message is never lost, but may be held up for any time. So none follows it until it has been taken.
+	// A request by message is never lost, but may be held up for any time. So none follows it until it has been taken, or until takenBy.
 	byMessage, untaken bool
-	leftAt             mono.Time // of the last request
+	takenBy            mono.Time
 
 	tries int       // above zero while somebody waits
 	after media.Seq // the wanted keyframe begins beyond this
@@ -35,7 +36,7 @@ func (g *gate) shut(now mono.Time) { g.opensAt = max(g.opensAt, now.Add(feed.Key
 
 // restart forgets the sequence numbers of an incarnation, but not when the sender was last asked.
 func (g *gate) restart() {
-	*g = gate{opensAt: g.opensAt, leaving: g.leaving, untaken: g.untaken, leftAt: g.leftAt}
+	*g = gate{opensAt: g.opensAt, leaving: g.leaving, untaken: g.untaken, takenBy: g.takenBy}
 }
 
 // want records that somebody waits for a keyframe beyond after.
@@ -69,10 +70,10 @@ func (g *gate) keyframe(now mono.Time, seq media.Seq) {
 // the request has left: a relay that is paused in between cannot send two at once.
 func (g *gate) pass(now mono.Time) bool {
 	if g.leaving {
-		g.leaving, g.sentAt, g.leftAt = false, now, now
+		g.leaving, g.sentAt = false, now
 		g.shut(now)
 	}
-	if g.tries == 0 || g.untaken || now < g.opensAt {
+	if g.tries == 0 || g.untaken && now < g.takenBy || now < g.opensAt {
 		return false
 	}
 	g.tries--
@@ -94,15 +95,9 @@ func (g *gate) deadline(now mono.Time) mono.Time {
 		return now
 	case g.tries > 0 && !g.untaken:
 		return g.opensAt
+	case g.tries > 0:
+		return max(g.opensAt, g.takenBy)
 	default:
-		return g.takenBy()
-	}
-}
-
-// takenBy is when a request by message is overdue, if somebody waits for the gate that it keeps shut.
-func (g *gate) takenBy() mono.Time {
-	if !g.untaken || g.leaving || g.tries == 0 {
 		return mono.Never
 	}
-	return g.leftAt.Add(takeLimit)
 }

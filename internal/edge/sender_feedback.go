@@ -1,7 +1,6 @@
 package edge
 
 import (
-	"errors"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -23,8 +22,6 @@ const (
 	guessCost   = 200 * time.Millisecond
 	guessBurst  = 3 * guessCost
 )
-
-var errUntaken = errors.New("a request for a keyframe has not been taken: resume the session")
 
 func (c *Client) wakeSender(at mono.Time) {
 	c.sender.wakeAt = min(c.sender.wakeAt, at)
@@ -88,10 +85,7 @@ func (c *Client) serveSender(now mono.Time) mono.Time {
 // passGate asks for a keyframe if one is due, and returns when to call again.
 func (c *Client) passGate(now mono.Time, t *track, u *uplink) mono.Time {
 	if u.gate.pass(now) {
-		c.askSender(t, u)
-	}
-	if now >= u.gate.takenBy() {
-		c.err = errUntaken
+		c.askSender(now, t, u)
 	}
 	return u.gate.deadline(now)
 }
@@ -119,13 +113,13 @@ func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
 
 // askSender sends one request for a keyframe. A lost one would keep every viewer waiting for the gate, so on a line that
 // loses packets it goes over the signalling connection, if the sender can take it there. After no answer it takes the other way.
-func (c *Client) askSender(t *track, u *uplink) {
+func (c *Client) askSender(now mono.Time, t *track, u *uplink) {
 	s, g := c.sender, &u.gate
 	unanswered := g.sentAt != 0
 	s.lossy = s.lossy || unanswered
-	g.byMessage = s.takesMessages && s.lossy && (!unanswered || !g.byMessage) && (u.RID != "" || len(t.uplinks) == 1)
-	g.untaken = g.byMessage
+	g.byMessage = s.takesMessages && s.lossy && !g.untaken && (!unanswered || !g.byMessage) && (u.RID != "" || len(t.uplinks) == 1)
 	if g.byMessage {
+		g.untaken, g.takenBy = true, now.Add(takeLimit)
 		c.notify(newNotice(protocol.Message{Type: protocol.Keyframe, MID: t.mid, RID: u.RID}))
 	} else {
 		c.link.SendRTCP(u.appendRequest(c.link.Buffer()))

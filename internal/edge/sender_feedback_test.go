@@ -56,12 +56,20 @@ func TestNoRequestFollowsAMessageUntilASecondAfterItWasTaken(t *testing.T) {
 	}
 }
 
-func TestASenderThatNeverTakesAMessageIsDropped(t *testing.T) {
+// Its page may only be blocked, while its encoder goes on.
+func TestASenderThatLeavesAMessageUntakenIsKeptAndAskedByRTCP(t *testing.T) {
 	c := awaitedCamera(t, true, 0.02)
-	if c.run(4 * time.Second); c.client.Err() != nil {
-		t.Fatalf("after a stall of 4 s: %v", c.client.Err())
+	high := &c.layers[protocol.High]
+	if c.run(4 * time.Second); len(high.asked) != 0 {
+		t.Fatalf("it got %d requests by RTCP in a stall of 4 s", len(high.asked))
 	}
-	if c.run(2 * time.Second); c.client.Err() == nil {
-		t.Error("it keeps its viewers waiting")
+	if c.run(2 * time.Second); len(high.asked) != 1 {
+		t.Fatalf("then it got %d", len(high.asked))
+	}
+	c.run(3 * time.Second)
+	messages := len(c.keyframeMessages())
+	c.addViewer(viewerSession(1), netem.Shape{}).watch(1)
+	if c.run(100 * ms); len(high.asked) != 2 || len(c.keyframeMessages()) != messages || c.client.Err() != nil {
+		t.Errorf("after another viewer it has had %d requests by RTCP and %v, and has the error %v", len(high.asked), c.keyframeMessages(), c.client.Err())
 	}
 }
