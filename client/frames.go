@@ -82,13 +82,11 @@ func (a *assembler) onPacket(p *receive.Packet) {
 		return
 	}
 	if p.First {
+		a.copies.begin(p)
 		a.partial[p.Source] = &partialFrame{depacketizer: &codecs.VP8Packet{}}
 		if p.Codec == media.H264 {
 			a.partial[p.Source].depacketizer = &codecs.H264Packet{}
 		}
-	}
-	if had := a.copies.chains[p.Source]; had != nil && len(had.held) > 0 {
-		had.heardAt = p.At
 	}
 	if frame := a.partial[p.Source]; frame != nil && !frame.failed {
 		piece, err := frame.depacketizer.Unmarshal(p.Payload)
