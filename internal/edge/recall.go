@@ -49,11 +49,14 @@ func (u *uplink) recallCounted(now mono.Time, count uint32) {
 	if surplus > 0 || came > 0 {
 		u.tries = unseenTries
 	}
+	if count != 0 && surplus == 0 && u.unseen == 0 { // all that it sent before this report has come
+		u.sealed = false
+	}
 	if !u.quiet(now) {
 		return
 	}
 	u.losses.askAgain(now)
-	if u.tries == 0 {
+	if u.tries == 0 && !u.sealed {
 		u.unseen = 0
 	}
 	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)

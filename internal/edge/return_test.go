@@ -7,6 +7,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -81,4 +82,57 @@ func TestWhatAMutedEncodersLineLostIsNeverAskedFor(t *testing.T) {
 	if s.report(4); slices.Contains(s.nacked, 3) {
 		t.Errorf("%v were asked for", s.nacked)
 	}
+}
+
+func TestALossAfterAnUnmuteIsRepaired(t *testing.T) {
+	for name, lost := range map[string][]uint16{"a slide's head": {3}, "all of it": {3, 4}} {
+		s := mutedEncoder(t)
+		s.unmuteAndWatch(2)
+		if !slices.Contains(lost, 4) {
+			s.send(4, 900000, true, 0, 1)
+		}
+		s.report(4)
+		for _, seq := range lost {
+			if !slices.Contains(s.nacked, seq) {
+				t.Errorf("%s: %v were asked for", name, s.nacked)
+			}
+		}
+	}
+}
+
+func TestNoNumberOfReportsUnsealsWhatAMutedEncodersLineLost(t *testing.T) {
+	for _, count := range []uint32{0, 3} { // some senders do not count
+		s := mutedEncoder(t)
+		s.publish()
+		for range 3 * unseenTries {
+			s.report(count)
+		}
+		s.send(4, 900000, true, 0x10, 1)
+		if s.report(4); slices.Contains(s.nacked, 3) {
+			t.Errorf("after reports of %d, %v were asked for", count, s.nacked)
+		}
+	}
+}
+
+func TestALossBeforeTheFirstReportAfterAnUnmuteIsRepaired(t *testing.T) {
+	known.Bug(t, "bug-no-picture-after-a-mute", "it was asked for []", func(t *testing.T) {
+		s := mutedEncoder(t)
+		s.publish()
+		s.run(500 * ms)
+		s.send(4, 900000, true, 0, 1)
+		if s.report(4); !slices.Contains(s.nacked, 3) {
+			t.Errorf("it was asked for %v", s.nacked)
+		}
+	})
+}
+
+func TestAnEncoderThatDrewWhileMutedHasAPictureAfterTheUnmute(t *testing.T) {
+	known.Bug(t, "bug-no-picture-after-a-mute", "no frame came", func(t *testing.T) {
+		s := mutedEncoder(t)
+		s.send(3, 9000, true, 0x10, 1)
+		s.unmuteAndWatch(3)
+		if s.send(4, 900000, true, 0x10, 1); len(s.frames) == 0 {
+			t.Error("no frame came, not even the slide after the unmute")
+		}
+	})
 }
