@@ -21,13 +21,21 @@ const (
 type lag struct {
 	newsAt   mono.Time // when it last began a frame that was not only to catch up
 	behindAt mono.Time // when it was asked to, or zero
+	// The NTP dates of that frame and of its newest, or zero before its sender has reported.
+	newsDate, newestDate uint64
 }
 
-func (l *lag) noteFrame(now mono.Time) {
+func (l *lag) noteFrame(now mono.Time, date uint64) {
 	if l.behindAt == 0 {
-		l.newsAt = now
+		l.newsAt, l.newsDate = now, date
 	}
-	l.behindAt = 0
+	l.behindAt, l.newestDate = 0, date
+}
+
+// hasPictureOf reports whether another layer's news is no newer than this one's picture, and has only come late, as a repaired frame does.
+func (l *lag) hasPictureOf(other *lag) bool {
+	const apart = int64(layersApart) << 32 / int64(time.Second)
+	return l.newestDate != 0 && other.newsDate != 0 && int64(other.newsDate-l.newestDate) <= apart
 }
 
 // heardAt is when any of the track's uplinks last had media.
@@ -44,7 +52,7 @@ func (t *track) lacksNews(u *uplink) bool {
 		if other.layer > u.layer {
 			apart = stoppedAfter // a large picture takes long to encode
 		}
-		return other.newsAt != 0 && (u.startAt == 0 || other.newsAt.Sub(u.heardAt) > apart)
+		return other.newsAt != 0 && (u.startAt == 0 || other.newsAt.Sub(u.heardAt) > apart && !u.hasPictureOf(&other.lag))
 	})
 }
 

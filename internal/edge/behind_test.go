@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -95,4 +96,83 @@ func TestFramesOfOtherLayersDoNotPutOffThatNotice(t *testing.T) {
 	if s.rest(1500 * ms); s.shows(drawn) != protocol.Low {
 		t.Errorf("the slide is shown at layer %d", s.shows(drawn))
 	}
+}
+
+// report sends a sender report for each layer, by which its next frame is dated now.
+func (s *slides) report() {
+	for layer := range protocol.High {
+		e := &s.layers[layer]
+		next := (e.frame+1)*uint32(e.interval*videoClockRate/time.Second) - 50000*uint32(s.id)
+		ntp := uint64(time.Duration(s.now).Milliseconds()) << 32 / 1000
+		s.client.ReceiveRTCP(s.now, appendSenderReport(nil, 100+uint32(layer), ntp, next, uint32(len(e.sent)), 0))
+	}
+}
+
+func TestASlideThatComesLateOnOneLayerStopsNoOther(t *testing.T) {
+	for late, by := range map[protocol.Layer]time.Duration{protocol.Low: 150 * ms, protocol.Medium: 900 * ms} {
+		s := newSlides(t, viewerSession(1))
+		other := protocol.Medium - late
+		s.report()
+		s.shed = other
+		asked := len(s.layers[other].asked)
+		s.draw(other)
+		s.rest(by)
+		s.draw(late)
+		s.rest(5 * time.Second)
+		if stopped := s.client.sender.tracks[0].source.Rates[other] == 0; stopped || len(s.layers[other].asked) > asked {
+			t.Errorf("layer %d came late, and the other was asked for a keyframe. Stopped: %v", late, stopped)
+		}
+	}
+}
+
+func TestALayerWhosePictureIsDatedEarlierCatchesUp(t *testing.T) {
+	s := newSlides(t, viewerSession(1))
+	s.report()
+	s.draw(protocol.Low, protocol.Medium)
+	s.rest(500 * ms)
+	s.report()
+	drawn := s.draw(protocol.Low)
+	if s.rest(2 * time.Second); s.shows(drawn) != protocol.Medium {
+		t.Errorf("the slide is shown at layer %d", s.shows(drawn))
+	}
+}
+
+func TestCopiesOfTheBaseLayerLowerNoViewer(t *testing.T) {
+	s := newSlides(t, viewerSession(1))
+	s.deaf = true
+	for range baseFrames {
+		s.draw(protocol.Low, protocol.Medium)
+		s.rest(time.Second)
+	}
+	newcomer := s.addViewer(viewerSession(1), netem.Shape{})
+	newcomer.watch(0, 2)
+	played := len(s.viewer.played)
+	for range 8 {
+		s.report()
+		s.rest(time.Second)
+	}
+	if len(newcomer.played) == 0 {
+		t.Fatal("the base layer was not repeated")
+	}
+	for _, frame := range s.viewer.played[played:] {
+		if frame.layer != protocol.Medium {
+			t.Fatalf("the viewer was sent layer %d", frame.layer)
+		}
+	}
+}
+
+func TestViewersAreToldOfALostSlideThatItsSenderWillNotRepair(t *testing.T) {
+	known.Bug(t, "bug-a-lost-slide-looks-still", "source_still", func(t *testing.T) {
+		s := newSlides(t, viewerSession(1))
+		s.deaf, s.loss = true, 1
+		drawn := s.draw(protocol.Low, protocol.Medium)
+		for range 15 {
+			s.report()
+			s.rest(time.Second)
+		}
+		told := s.viewer.statuses(2)
+		if last := told[len(told)-1].Reason; s.shows(drawn) == noLayer && last == protocol.SourceStill {
+			t.Errorf("the old slide stands, with %s", last)
+		}
+	})
 }

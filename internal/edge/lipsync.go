@@ -46,6 +46,14 @@ func (c senderClock) at(ntp uint64, rate int64) uint32 {
 	return c.timestamp + uint32(int64(ntp-c.ntp)>>16*rate>>16)
 }
 
+// videoDate returns the date of a frame that is near the report's, or zero if there has been no report.
+func (c senderClock) videoDate(timestamp uint32) uint64 {
+	if c.ntp == 0 {
+		return 0
+	}
+	return c.ntp + uint64(int64(int32(timestamp-c.timestamp))<<32/videoClockRate)
+}
+
 // rescale turns a difference of timestamps into that of another clock.
 func rescale(ticks uint32, from, to int64) uint32 { return uint32(int64(int32(ticks)) * to / from) }
 

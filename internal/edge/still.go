@@ -80,7 +80,17 @@ func (s *still) keptWhole() int {
 	return count
 }
 
-// repeatKept dates the frames now, and close together, so that a viewer shows only the last and shows it at once.
+// holdsCopies reports whether any two of a stream's frames are dated as repeatKept dates them.
+func holdsCopies(frames []*media.Frame) bool {
+	for i := 1; i < len(frames); i++ {
+		if frames[i].Packets[0].Timestamp == frames[i-1].Packets[0].Timestamp+1 {
+			return true
+		}
+	}
+	return false
+}
+
+// repeatKept dates the frames now, so that a viewer shows only the last and shows it at once. They are one tick apart, by which relays and the Go client know them.
 // A frame whose end is missing keeps its date, which that end will have.
 func (c *Client) repeatKept(now mono.Time, t *track, u *uplink) {
 	whole, step := u.keptWhole(), media.Seq(len(u.kept))

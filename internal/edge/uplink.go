@@ -35,7 +35,8 @@ type uplink struct {
 
 	// shelved is an encoder's uplink as it was when its track was withheld, until it sends more.
 	shelved *uplink
-	// sealed says that it has gone on from that, so what is missing before its next packet may be of the time between.
+	// sealed says that it has gone on from that, so what is missing before its next packet may be of the time between,
+	// until a report shows that nothing is.
 	sealed bool
 
 	// What it is ranked by.
@@ -155,7 +156,7 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 	if header.First && header.Seq > u.start {
 		u.start, u.startTimestamp, u.startKey, u.startAt = header.Seq, header.Timestamp, header.Key, now
 		t.frames++
-		u.noteFrame(now)
+		u.noteFrame(now, u.clock.videoDate(header.Timestamp))
 	}
 	u.meter.add(now, bytes, u.startKey || header.Timestamp != u.startTimestamp) // a frame whose start is late may be a keyframe
 	if t.source.Rates[u.layer] == 0 {
