@@ -38,9 +38,8 @@ type meeting struct {
 
 	claimedBy mono.Time // when claim had been made, at the latest
 
-	lapsed   bool // the pinned source has expired here; see lapsePin
-	lodged   lodging
-	lodgedAt mono.Time
+	lapsed bool // the pinned source has expired here; see lapsePin
+	lodged lodging
 
 	ownClaim, ownPin askedChoice // of those made here, the last to be asked for
 }

@@ -2,6 +2,7 @@ package cascade
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"trunkline/internal/backbone/mesh"
@@ -101,19 +102,33 @@ func (n *Node) makePin(now mono.Time, m *meeting, pin choice) {
 // settlePinning reports whether it has told the outcome. The entries of this turn must have been shared.
 func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
 	m := n.meetings.Get(p.Meeting)
-	delivered := n.Mesh.Sole() && n.Mesh.Listed() == 1<<n.Mesh.Self().Region // the cluster has no other relay
+	holders := 0
 	for _, to := range n.neighbours {
 		if p.sent[to] == 0 && m != nil && n.hasSentPin(m, to) {
 			p.sent[to] = to.Link.Queued()
 		}
-		delivered = delivered || p.sent[to] != 0 && to.Link.Delivered() >= p.sent[to]
+		if p.sent[to] != 0 && to.Link.Delivered() >= p.sent[to] {
+			holders++
+		}
 	}
-	safe := m != nil && delivered
+	safe := m != nil && holders >= n.holdersNeeded(m)
 	if !safe && m != nil && now < p.until {
 		return false
 	}
 	p.Done(safe)
 	return true
+}
+
+// holdersNeeded is how many neighbours must have a pin before it is confirmed.
+func (n *Node) holdersNeeded(m *meeting) int {
+	switch {
+	case n.Mesh.Sole() && n.Mesh.Listed() == 1<<n.Mesh.Self().Region: // the cluster has no other relay
+		return 0
+	case n.lodges(m):
+		return max(1, len(n.neighbours))
+	default:
+		return 1
+	}
 }
 
 func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
@@ -122,7 +137,7 @@ func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
 			return true
 		}
 	}
-	return m.lodged.keeper == to && m.lodged.pin == m.pin
+	return slices.Contains(m.lodged.keepers, to) && m.lodged.pin == m.pin
 }
 
 func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {

@@ -1,7 +1,6 @@
 package cascade
 
 import (
-	"cmp"
 	"slices"
 
 	"trunkline/internal/backbone/link"
@@ -10,32 +9,35 @@ import (
 	"trunkline/protocol"
 )
 
-// The only relay of a region has nobody there to keep a pin for its clients, so it lodges the pin with its nearest
-// neighbour. That keeper writes it in an entry of its own, which any relay that the clients move to will find.
+// The only relay of a region has nobody there to keep a pin for its clients, so it lodges the pin with every neighbour:
+// its loss may part them, and its clients may go to any. Each keeper writes the pin in an entry of its own, which the
+// relay that they move to will find.
 
-// lodging is what a keeper was last sent.
+// lodging is what was last lodged, and with whom.
 type lodging struct {
-	keeper *neighbour
-	pin    choice
-	lapsed bool
+	keepers []*neighbour
+	pin     choice
+	lapsed  bool
+	at      mono.Time
 }
 
-// lodgePin tells the keeper what is new, and repeats that while the meeting has clients here.
+func (n *Node) lodges(m *meeting) bool { return m.pin.at != 0 && m.clients() > 0 && n.Mesh.Sole() }
+
+// lodgePin tells the keepers what is new, and repeats that while the meeting has clients here.
 func (n *Node) lodgePin(now mono.Time, m *meeting) {
-	if m.pin.at == 0 || m.clients() == 0 || !n.Mesh.Sole() || len(n.neighbours) == 0 {
+	if !n.lodges(m) {
 		return
 	}
-	fresh := lodging{m.lodged.keeper, m.pin, m.lapsed}
-	due := now.Sub(m.lodgedAt) >= entryRenewal
-	if fresh.pin != m.lodged.pin || due || !slices.Contains(n.neighbours, fresh.keeper) {
-		fresh.keeper = slices.MinFunc(n.neighbours, func(a, b *neighbour) int { return cmp.Compare(n.Mesh.Delay(a.Relay), n.Mesh.Delay(b.Relay)) })
+	news := m.pin != m.lodged.pin || m.lapsed != m.lodged.lapsed || !slices.Equal(n.neighbours, m.lodged.keepers)
+	if !news && now.Sub(m.lodged.at) < entryRenewal {
+		return
 	}
-	if news := fresh != m.lodged; news || due {
-		message := tagged.Writer{kindLodging}.Text(lodgingMeeting, m.name).Uint(lodgingAt, m.pin.at).
-			Uint32(lodgingSource, uint32(m.pin.source)).Bool(lodgingLapsed, m.lapsed)
-		fresh.keeper.Link.SendMessage(message, link.Urgency(news))
-		m.lodged, m.lodgedAt = fresh, now
+	message := tagged.Writer{kindLodging}.Text(lodgingMeeting, m.name).Uint(lodgingAt, m.pin.at).
+		Uint32(lodgingSource, uint32(m.pin.source)).Bool(lodgingLapsed, m.lapsed)
+	for _, keeper := range n.neighbours {
+		keeper.Link.SendMessage(message, link.Urgency(news))
 	}
+	m.lodged = lodging{slices.Clone(n.neighbours), m.pin, m.lapsed, now}
 }
 
 // keepPin writes an entry that is lost from the start, so that only the next lodging renews it.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -99,4 +100,51 @@ func TestAPinIsConfirmedAloneOnlyInAClusterOfOne(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestAPinOutlivesTheOnlyRelayBetweenTwoRegionsOnBothSides(t *testing.T) {
+	for _, next := range []string{"a0", "a1", "c0", "c1"} {
+		for _, age := range []time.Duration{0, time.Minute} {
+			w := newWorld(t, []int{2, 1, 2}, "ab", "bc")
+			w.relays["b0"].camera(meeting, 2, 1)
+			w.run(3 * time.Second)
+			if !w.relays["b0"].pin(2) {
+				t.Fatal("it is not confirmed")
+			}
+			w.run(age)
+			w.relays["b0"].down = true
+			if w.run(time.Second); !w.resumesPinned(next) {
+				t.Errorf("a pin that is %v old is lost on %s", age, next)
+			}
+		}
+	}
+}
+
+func TestALodgedPinIsNotConfirmedWhileALinkedNeighbourLacksIt(t *testing.T) {
+	w := newWorld(t, []int{1, 1, 1}, "ab", "bc")
+	host := w.relays["b0"]
+	host.camera(meeting, 2, 1)
+	w.run(3 * time.Second)
+	w.shape("bc", 0, 1)
+	confirmed := false
+	host.send(feed.PinFloor{Meeting: meeting, Source: 2, Done: func(safe bool) { confirmed = safe }})
+	if w.run(250 * time.Millisecond); confirmed {
+		t.Error("it is confirmed, and one side lacks it")
+	}
+	if w.run(600 * time.Millisecond); !confirmed {
+		t.Error("it is not confirmed once that side's link has ended")
+	}
+}
+
+func TestAPinOutlivesARestartOfAClusterOfOne(t *testing.T) {
+	known.Bug(t, "bug-a-cluster-of-one-loses-its-pin", "the pin is lost", func(t *testing.T) {
+		w := newWorld(t, []int{1})
+		if w.relays["a0"].camera(meeting, 2, 1); !w.relays["a0"].pin(2) {
+			t.Fatal("it is not confirmed")
+		}
+		w.start(w.relays["a0"].Relay)
+		if w.run(time.Second); !w.resumesPinned("a0") {
+			t.Error("the pin is lost")
+		}
+	})
 }
