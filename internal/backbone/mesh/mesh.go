@@ -100,6 +100,7 @@ type Mesh struct {
 
 	shuttingDown bool
 	stutter      stutter
+	silence      silence
 	arrears      arrears
 	draining     bool // it gives its trunks away, for either of those causes
 
@@ -189,6 +190,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.stoppedAt = now
 	}
 	m.watchStutter(now, now.Sub(m.lastSettle))
+	m.watchSilence(now, now.Sub(m.lastSettle))
 	m.watchArrears(now)
 	m.lastSettle = now
 	if !m.draining {

@@ -19,10 +19,10 @@ const (
 	meetCluster = 1200 * time.Millisecond
 )
 
-// Stranded reports whether this relay's clients would be better off elsewhere: it stutters, another part of its
+// Stranded reports whether this relay's clients would be better off elsewhere: it stutters or hears nobody, another part of its
 // region has the trunks, or more relays may be together without it and it is alone or lacks some of its region.
 func (m *Mesh) Stranded(now mono.Time) bool {
-	if m.stuttersAlone(now) {
+	if m.stuttersAlone(now) || m.silence.deaf {
 		return true
 	}
 	waited := now.Sub(m.minority)
@@ -70,6 +70,9 @@ func (m *Mesh) Apart() bool { return !m.greatest }
 func (m *Mesh) Company() protocol.Company {
 	if m.unsteady() {
 		return protocol.Company{Regions: 1}
+	}
+	if m.silence.deaf {
+		return protocol.Company{Relays: 1, Regions: 1}
 	}
 	return m.company
 }
