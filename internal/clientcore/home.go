@@ -173,7 +173,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Prefer:
 		c.tryPreferred(h, message.Prefer, now)
 	case protocol.Standing:
-		c.noteStanding(message.Role, now)
+		c.noteStanding(message, now)
 		return
 	case protocol.RelayList:
 		c.relays.learn(message, h.relay.URL, c.random)

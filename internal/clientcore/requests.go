@@ -116,10 +116,18 @@ func (c *Client) TakeFloor(now mono.Time) {
 	}
 }
 
+// floorKind is the source that this client claims the floor for.
+func (c *Client) floorKind() protocol.Kind {
+	if c.Publication(protocol.Camera).Source == 0 {
+		return protocol.Screen
+	}
+	return protocol.Camera
+}
+
 // sendTakeFloor names a source only when there is no camera, which is the relay's default.
 func (c *Client) sendTakeFloor(now mono.Time) {
 	message := &protocol.Message{Type: protocol.TakeFloor}
-	if c.Publication(protocol.Camera).Source == 0 {
+	if c.floorKind() == protocol.Screen {
 		message.Source = c.Publication(protocol.Screen).Source
 	}
 	if w := &c.wishes; w.floorAskedAt == 0 {

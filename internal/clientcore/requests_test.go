@@ -123,6 +123,31 @@ func TestAClaimThatAPinOverruledIsNotRestated(t *testing.T) {
 	})
 }
 
+func TestAClaimEndsWhenItsSourceMayNotBeSent(t *testing.T) {
+	for name, c := range map[string]struct {
+		role     protocol.Role
+		muted    []protocol.Kind
+		restated int
+	}{
+		"camera":     {protocol.Speaker, []protocol.Kind{protocol.Camera}, 0},
+		"audience":   {protocol.Audience, nil, 0},
+		"her screen": {protocol.Speaker, []protocol.Kind{protocol.Screen}, 1},
+	} {
+		simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource})
+			w.tellHome(protocol.Message{Type: protocol.Standing, Role: c.role, Muted: c.muted})
+			w.tellHome(protocol.Message{Type: protocol.Standing, Role: protocol.Speaker})
+			w.run(soon)
+			w.crash("east-1")
+			w.run(soon)
+			if sent := w.take(protocol.TakeFloor); len(sent) != c.restated {
+				t.Errorf("%s: sent %+v", name, sent)
+			}
+		})
+	}
+}
+
 func TestAFloorThatTheNewRelayTakesBackIsNotRestated(t *testing.T) {
 	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 		w.wantHome(soon, "east-1")

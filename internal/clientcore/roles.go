@@ -91,8 +91,12 @@ func (w *wishes) hand() bool {
 }
 
 // noteStanding lowers the hand of a client that has been brought on stage. Its relay does so only if it saw that happen.
-func (c *Client) noteStanding(role protocol.Role, now mono.Time) {
-	w := &c.wishes
+// It also ends a claim to the floor for a source that may not be sent, since no `floor` need follow.
+func (c *Client) noteStanding(standing *protocol.Message, now mono.Time) {
+	w, role := &c.wishes, standing.Role
+	if !role.MaySend() || slices.Contains(standing.Muted, c.floorKind()) {
+		w.floorSince = 0
+	}
 	if role.MaySend() && w.role == protocol.Audience && w.hand() {
 		c.Order(protocol.Message{Type: protocol.SetHand}, now, func(*protocol.Message, *Refusal) {})
 	}

@@ -35,6 +35,16 @@ export class FloorClaim {
   }
 
   /**
+   * Ends a claim for a source that may not be sent, since no `floor` need follow. One that names no source is for the camera.
+   * @param {{role?: string, muted?: string[]}} standing
+   * @param {ReadonlyMap<string, number | undefined>} sourceIds This client's, by kind.
+   */
+  noteStanding({ role, muted = [] }, sourceIds) {
+    const source = this.#held?.source;
+    if (role === "audience" || muted.some((kind) => (source ? sourceIds.get(kind) === source : kind === "camera"))) this.#held = undefined;
+  }
+
+  /**
    * The request that a new home needs, if any. It has the claim's age, so that a later one stands.
    * @param {Home} home
    * @param {number} now

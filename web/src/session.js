@@ -345,6 +345,7 @@ export class Session {
     this.#noteSourceIds(message);
     for (const { id, kind, since } of message.sources ?? []) if (id === this.sourceIds.get(kind) && this.#owner.tracks.has(kind)) this.#since.set(kind, since);
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message.pinned);
+    if (message.type === "standing") this.#floor.noteStanding(message, this.sourceIds);
     this.#owner.onmessage(message);
   }
 

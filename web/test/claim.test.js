@@ -24,3 +24,21 @@ test("a floor that the new relay takes back before media is up is not restated",
   claim.note(home, undefined, 1050);
   assert.equal(claim.restatement(home, 1100), undefined);
 });
+
+test("a claim ends when its source may not be sent", () => {
+  const sourceIds = new Map([["camera", 7], ["screen", 8]]);
+  for (const [source, standing, stands] of [
+    [7, { role: "speaker", muted: ["camera"] }, false],
+    [undefined, { role: "speaker", muted: ["camera"] }, false],
+    [8, { role: "speaker", muted: ["screen"] }, false],
+    [7, { role: "audience" }, false],
+    [8, { role: "speaker", muted: ["camera"] }, true],
+    [7, { role: "speaker" }, true],
+  ]) {
+    const claim = new FloorClaim();
+    if (source) claim.note({ connected: true }, source, 1000);
+    else claim.renew(1000);
+    claim.noteStanding(standing, sourceIds);
+    assert.equal(Boolean(claim.restatement({}, 2000)), stands, JSON.stringify([source, standing]));
+  }
+});
