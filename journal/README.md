@@ -149,6 +149,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
 - [`OnFrame` handed up a resting encoder's old frames again](bug-old-frames-handed-up-again.md)
+- [`OnFrame` is still given some copies of a resting source's frames](bug-some-copies-are-handed-up.md) **Open**
 - [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
 - [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
@@ -160,6 +161,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
 - [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md)
+- [A cluster of one relay loses its pin at a restart](bug-a-cluster-of-one-loses-its-pin.md) **Open**
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
 - [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md)
@@ -175,6 +177,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
+- [A lagging trunk misdated endings, though all clocks were right](bug-a-lag-misdates-an-ending.md)
 - [A leave during a relay's pause or crash gave a wrong length, or no record](bug-a-leave-in-a-fault-misdates-its-visit.md)
 - [A leave reported success though no relay had heard it](bug-leave-reported-without-a-relay.md)
 - [A listener lost a voice with no notice](bug-voice-out-of-reach.md)
@@ -200,6 +203,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay spins for ever when a stream's numbers reach 2³²−1](bug-last-sequence-number.md)
 - [A relay stayed lowered on a machine that was only just large enough](bug-a-cut-stays-on-a-busy-machine.md)
 - [A relay that a drain will cut off says so late](bug-a-drained-hubs-neighbour-waits.md)
+- [A relay that came back with an old webhook book replaced the live one](bug-an-old-book-replaces-the-live-one.md)
 - [A relay that had lost its links acknowledged a pin that nobody had](bug-cut-off-relay-confirms-a-pin.md)
 - [A relay that heard of an ending late let an earlier token stay](bug-late-ending-misses-an-earlier-token.md)
 - [A relay that recovered between its hello and the join never said `stay`](bug-missed-stay.md)
@@ -209,17 +213,20 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that woke from a pause let a removed person back in](bug-woken-relay-undoes-a-ruling.md)
 - [A relay that woke from a short stop threw away the media in its socket](bug-a-woken-relay-drops-its-media.md)
 - [A relay was ready with an expired certificate, or with another authority's](bug-ready-with-an-expired-certificate.md)
+- [A relay whose clock was behind refused every fresh token](bug-a-slow-clock-refuses-fresh-tokens.md)
 - [A relay with 112 clients starved a policed trunk or last mile](bug-tick-starves-a-pacer.md)
 - [A relay with a full log said that it was ready](bug-ready-with-a-full-log.md)
 - [A relay's status never ended](bug-status-without-end.md)
 - [A reload during a handover panics the gateway](bug-reload-in-a-handover.md)
 - [A reload that reused a relay's number ended every link](bug-reused-number-ends-links.md)
 - [A reload took a half-written file](bug-reload-takes-a-half-written-file.md)
+- [A removal by a hashed full name left a connection open](bug-a-hashed-name-misses-a-connection.md)
 - [A reporter that was paused in a request overwrote its successor's book](bug-paused-reporter-overwrites-the-book.md)
 - [A reporter that woke from a pause started a meeting that was over](bug-a-woken-reporter-starts-an-ended-meeting.md)
 - [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
 - [A resting screen's next slide came late, or its last came in halves](bug-still-screen.md)
 - [A resting screen's viewers stayed on the old slide](bug-old-slide-stays.md)
+- [A resting screen's viewers were moved off a layer that had the slide](bug-a-resting-screens-viewers-change-layer.md)
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
 - [A resume that was given up ended the live connection when a reload moved its session](bug-a-given-up-resume-ends-a-move.md)
@@ -236,11 +243,13 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A shared canvas at rest was lost when its sender moved](bug-resting-canvas-after-a-move.md)
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
 - [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
+- [A slide that its sender will not repair leaves the old one, called still](bug-a-lost-slide-looks-still.md) **Open**
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
 - [A slot's timestamps went back](bug-slot-timestamps.md)
 - [A source of tiny packets starved another tile](bug-costly-source.md)
 - [A source that ended on a paused relay lifted a later pin](bug-late-end-lifts-a-later-pin.md)
 - [A source whose join was never saved is announced as ended, and comes back](bug-unsaved-source-ends-and-returns.md)
+- [A speaker who was muted as she moved took the floor at a later move](bug-a-muted-claim-comes-back.md)
 - [A speaking tile never changed its layer](bug-speaking-tile.md)
 - [A stale keeper that restarted refilled an empty disk alone](bug-a-restarted-keeper-vouches-alone.md)
 - [A stand-in ignored requests for keyframes, and ended without one](bug-stand-in.md)
@@ -254,7 +263,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A trunk's control queue grows without bound](bug-control-backlog.md)
 - [A viewer and its senders leave a stranded relay for different regions](bug-a-viewer-skips-its-senders-refuge.md)
 - [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
-- [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md) **Open**
+- [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md)
 - [A viewer's false reports drew many times its view](bug-false-feedback.md)
 - [A wide line with jitter and random loss passed for a download](bug-jitter-and-loss-pass-for-a-download.md)
 - [A woken relay still acted on some old requests](bug-woken-relay-acts-on-other-old-requests.md)
@@ -262,14 +271,19 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Above 200 reads of the API a second, sound relays were called unreached](bug-many-reads-pass-for-dead-relays.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
+- [After a crash, a stream's replay crosses a full trunk and does not play](bug-a-replay-on-a-full-trunk-does-not-play.md) **Open**
+- [After a long power cut, saved webhook events were given up at the first failure](bug-a-long-outage-drops-saved-events.md)
 - [After a move, the Go client changed layer with no keyframe](bug-layer-changes-without-a-keyframe-after-a-move.md)
 - [After a partition through several regions, pictures are late or wait for its end](bug-late-after-a-wide-split.md) **Open**
 - [After a partition, the wrong part of a region gets its trunks, or the loser waits too long](bug-a-part-wins-by-regions-that-it-cannot-reach.md)
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
+- [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
+- [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
+- [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
 - [Behind a policer, higher layers went on while base packets were lost](bug-policed-last-mile.md)
@@ -278,6 +292,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
 - [Clients go back to a relay that stutters, or never get away from it](bug-clients-go-back-to-a-stutterer.md)
 - [Clients leave one of two equal sides, and lose their senders](bug-clients-leave-an-equal-side.md)
+- [Clients stayed with a relay when only its WebSocket or only its media was cut](bug-one-path-is-cut.md)
 - [Clocks that were 4 s apart put claims, hands and visits out of order](bug-order-by-a-wrong-clock.md)
 - [Cluster files that listed the relays in different orders stopped all webhooks](bug-files-in-another-order-stop-webhooks.md)
 - [Connected sessions ended when their cell came back](bug-sessions-end-after-a-long-outage.md)
@@ -320,6 +335,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
 - [The Go client lost H.264's parameter sets](bug-go-client-loses-parameter-sets.md)
 - [The Go client reported packets that it had as missing](bug-old-resends-restart-the-feedback.md)
+- [The Go client took live frames for copies](bug-live-frames-taken-for-copies.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
 - [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)
 - [The judge missed a withheld tile behind a second that it excused](bug-an-excused-second-hides-a-withheld-tile.md)
