@@ -90,7 +90,7 @@ func unsettled(hello *protocol.Message) bool { return hello.Starting || hello.Ap
 func (c *Client) weighStanding(from attempt, hello *protocol.Message, now mono.Time) error {
 	stalled := c.established && hello.Company.Relays == 0 && hello.Company.Regions > 0
 	switch {
-	case c.relays.shuns(from.relay, now) && !c.search.retrying:
+	case c.avoids(from.relay, now):
 		return errMediaCut
 	case hello.Reason != protocol.Stranded && !stalled:
 	case !c.weighLastResort(from):

@@ -10,7 +10,6 @@ import (
 
 const (
 	// Media is cut once cutPongs pings in a row have had their pongs, and the ICE checks beside them nothing.
-	// After twice as many the home is given up, with or without another relay.
 	cutPongs = 6
 
 	// A quiet WebSocket is pinged after this long. A sender's carries every viewer's requests for keyframes, and senders are few.
@@ -22,8 +21,9 @@ const (
 	// A viewer waits for viewerTimes as many, which is as long as for any reply: its pictures play on, and a relay
 	// in a rush of joins is late for all its viewers at once. A home that is short of CPU, or a full line, gets strainedTimes.
 	viewerTimes, strainedTimes = 2, 3
-	// Media plays on meanwhile, so with no other relay the home is given up only spareChecks later.
-	spareChecks = 30
+	// With no other relay the home is given up only spareTrips later: a path may just be stalled, and a new
+	// connection would have to cross it too.
+	spareTrips = 30
 )
 
 var (
@@ -91,6 +91,13 @@ func (h *home) mediaCut() bool {
 	return h.paths.pongs >= cutPongs+h.paths.lenience && h.link.Heard() == h.paths.mediaAt
 }
 
+// avoids reports whether a relay is passed over because its media did not get through. It is taken when all
+// others have failed, but never in place of a connection to it that may yet recover.
+func (c *Client) avoids(relay protocol.Relay, now mono.Time) bool {
+	h := c.home
+	return c.relays.shuns(relay, now) && (!c.search.retrying || h != nil && h.relay.URL == relay.URL && h.mediaCut())
+}
+
 func (h *home) socketCut() bool { return h.paths.answered >= h.checksToCut() }
 
 func (h *home) checksToCut() int {
@@ -150,9 +157,9 @@ func (c *Client) watchPaths(h *home, now mono.Time) error {
 	case h.mediaCut() && !h.connected:
 		c.candidate++
 		return errMediaCut
-	case h.mediaCut() && (!h.settled || p.pongs >= 2*cutPongs+p.lenience):
+	case h.mediaCut() && (!h.settled || p.pongs >= cutPongs+p.lenience+spareTrips):
 		return errMediaCut
-	case h.socketCut() && (!h.settled || p.answered >= h.checksToCut()+spareChecks):
+	case h.socketCut() && (!h.settled || p.answered >= h.checksToCut()+spareTrips):
 		return errSocketCut
 	}
 	return nil

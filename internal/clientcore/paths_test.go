@@ -127,3 +127,27 @@ func TestAFailoverDoesNotWaitOutARelayWhoseMediaIsCut(t *testing.T) {
 		w.wantHome(2*time.Second, "west-1")
 	})
 }
+
+func TestStalledMediaIsWaitedForIfNoOtherRelayAnswers(t *testing.T) {
+	for _, names := range []string{"east-1", "east-1 east-2"} {
+		simulate(t, names, Config{}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			home := w.relay("east-1")
+			for _, other := range w.relays[1:] {
+				other.down = true
+			}
+			home.noUDP = true
+			w.wantHome(6*time.Second, "east-1")
+			home.noUDP = false
+			if w.wantHome(5*time.Second, "east-1"); len(w.take(protocol.Join)) != 1 {
+				t.Errorf("%s: it gave up a connection that recovered", names)
+			}
+			home.noUDP = true
+			if w.run(9 * time.Second); w.home != "" {
+				t.Errorf("%s: the application has not been told", names)
+			}
+			home.noUDP = false
+			w.wantHome(3*time.Second, "east-1")
+		})
+	}
+}
