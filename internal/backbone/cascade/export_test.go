@@ -64,3 +64,10 @@ func (n *Node) HeldAnswers() (text string) {
 	}
 	return text
 }
+
+// AskRest acts as if a relay behind this one, with as much of a stream, had asked for the rest.
+func (n *Node) AskRest(key media.SourceKey, layer protocol.Layer) {
+	s := n.sources.Get(key)
+	s.streams[layer].askRest(s.streams[layer].position(), false)
+	n.touch(s)
+}

@@ -89,9 +89,13 @@ func (n *Node) accept(now mono.Time, s *source, arrival cached) {
 
 // takes reports whether a packet that has just come is of use to a branch, and may go there.
 func (b *branch) takes(c *cached) bool {
-	m := &b.marks[c.Layer]
-	asked := !c.trail.Replay || m.from != 0 && c.Seq >= m.from || c.Seq <= m.had.after
-	return asked && (b.carried(c.trail.Floor) & b.passes()).Has(c.Layer) && m.had.lacks(c.Seq) && c.tickets.Has(b.peer.Ticket())
+	return b.marks[c.Layer].wants(c) && (b.carried(c.trail.Floor) & b.passes()).Has(c.Layer) && c.tickets.Has(b.peer.Ticket())
+}
+
+// wants takes all from the mark on, whatever the branch is said to have: a position leaves out what came before the
+// stream's first packet, such as its keyframe. The tickets see to it that nothing goes twice.
+func (m *mark) wants(c *cached) bool {
+	return m.from != 0 && c.Seq >= m.from || m.had.lacks(c.Seq) && (!c.trail.Replay || c.Seq <= m.had.after)
 }
 
 func (u *upper) Carries(peer *mesh.Peer, header *wire.MediaHeader) bool {

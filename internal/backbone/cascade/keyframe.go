@@ -1,6 +1,7 @@
 package cascade
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -155,26 +156,28 @@ func (n *Node) serveNeeds(now mono.Time, s *source, layer protocol.Layer) {
 
 func (n *Node) serveRest(now mono.Time, s *source, layer protocol.Layer, b *branch) {
 	st, m := &s.streams[layer], &b.marks[layer]
-	m.needsRest, m.from = false, m.had.after+1
+	m.needsRest = false
+	from := m.had.after + 1
 	for i := range media.Seq(bits.Len64(m.had.missing)) {
 		if c := st.at(m.had.after - i); c != nil && m.had.lacks(c.Seq) {
 			n.replayOne(now, s, b, c)
 		}
 	}
 	if st.at(st.keyframe) != nil {
-		m.from = max(m.from, st.keyframe)
+		from = max(from, st.keyframe)
 	}
-	covered := st.cache.Len() > 0 && st.cache.First() <= int64(m.from)
-	first := st.firstFrom(m.from)
+	m.from = min(cmp.Or(m.from, from), from) // an earlier replay may still be passing through
+	covered := st.cache.Len() > 0 && st.cache.First() <= int64(from)
+	first := st.firstFrom(from)
 	spent := first != nil && !s.reaches(first, b) && !m.bridged
 	switch {
-	case covered && m.from > st.newest:
-	case m.from > st.forgot && !spent && (covered || !n.isHome(s)):
-		n.replay(now, s, layer, b)
+	case covered && from > st.newest:
+	case from > st.forgot && !spent && (covered || !n.isHome(s)):
+		n.replay(now, s, layer, b, from)
 		if !covered {
 			st.askRest(m.had, m.bridged)
 		}
-	case m.bridged, m.from > st.newest && now.Sub(st.newestAt) < askAgain:
+	case m.bridged, from > st.newest && now.Sub(st.newestAt) < askAgain:
 		// It gets the gap by its old way, or is ahead of this relay, which is live.
 	default:
 		m.needsKeyframe, m.keyframeAfter, m.passed, m.aside = true, m.had.after, false, false
@@ -202,7 +205,7 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 			if !onItsWay {
 				m.replayedAt = now
 			}
-			n.replay(now, s, layer, b)
+			n.replay(now, s, layer, b, key.Seq)
 			return
 		}
 	}
@@ -214,10 +217,10 @@ func (n *Node) serveKeyframe(now mono.Time, s *source, layer protocol.Layer, b *
 	}
 }
 
-// replay sends a branch what the cache has from its mark on, and has not sent it yet.
-func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch) {
+// replay sends a branch what the cache has from a Seq on, and has not sent it yet.
+func (n *Node) replay(now mono.Time, s *source, layer protocol.Layer, b *branch, from media.Seq) {
 	st := &s.streams[layer]
-	for seq := max(b.marks[layer].from, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
+	for seq := max(from, media.Seq(st.cache.First())); seq <= st.newest && st.cache.Len() > 0; seq++ {
 		if c := st.at(seq); c != nil {
 			n.replayOne(now, s, b, c)
 		}
