@@ -5,7 +5,7 @@
 // Three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go, spill.go).
+//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go, spill.go, refute.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 package congestion
@@ -51,19 +51,20 @@ type Estimator struct {
 	// allowedAt is when they are within a viewer's allowance.
 	allowedAt mono.Time
 
-	jitter  jitter
-	spacing spacing
-	delay   delay
-	queue   queue
-	crowd   crowd
-	spill   spill
-	others  others
-	loss    loss
-	bursts  bursts
-	prober  prober
-	search  search
-	bucket  bucket
-	trunk   trunkCare
+	jitter     jitter
+	spacing    spacing
+	delay      delay
+	queue      queue
+	crowd      crowd
+	spill      spill
+	others     others
+	refutation refutation
+	loss       loss
+	bursts     bursts
+	prober     prober
+	search     search
+	bucket     bucket
+	trunk      trunkCare
 }
 
 // report sums up the feedback since the last Update.
@@ -152,6 +153,7 @@ func (e *Estimator) Update(now mono.Time) bool {
 			e.heedClimb(now)
 		}
 		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)
+		e.refuteCrowd(now, report)
 		e.keepBases(report.fastestIndex)
 	}
 	e.heedQueue(now, queued)
@@ -189,7 +191,7 @@ func (e *Estimator) Budget() Budget {
 		left, forBases := min(keepShare, 1-e.queue.drain), min(keepShare, 1-e.baseDrain())
 		budget = Budget{Keep: e.usable().Times(forBases), Raise: min(e.capacity.Times(raiseShare), e.usable().Times(forBases)), Reserve: 1 - left/forBases}
 	}
-	if e.Crowded() || e.hasRival() || e.updated < max(e.trunk.survey.basesUntil, e.spill.basesUntil) {
+	if e.Crowded() || e.refuted() || e.hasRival() || e.updated < max(e.trunk.survey.basesUntil, e.spill.basesUntil) {
 		budget.Reserve = 1
 	}
 	return budget

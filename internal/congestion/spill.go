@@ -48,7 +48,7 @@ func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 		s.next = h.next // those in flight left before it was known
 		pairs, since := h.pairsFrom(first), now.Sub(s.at)
 		again := s.at != 0 && since <= spillMemory
-		if pairs.count >= fewPairs/2 && e.spilled(first, pairs.rate()) > 0 || again && since >= spillSpan {
+		if !e.refuted() && (pairs.count >= fewPairs/2 && e.spilled(first, pairs.rate()) > 0 || again && since >= spillSpan) {
 			e.yield(now) // it has not become thinner
 		}
 		if e.capacity != 0 || again { // on a line that has shown no limit, a keyframe may only have met it
