@@ -64,4 +64,4 @@ On 150 drawn policed lines the asked-layer share fell from 0.9985 to 0.989. On p
 Renewing a verdict at each wait for others changed nothing.
 
 **Still open.** `open/download-on-a-jittery-line.yaml` shows it. Where jitter is half as long as the queue, it hides the wait from pairs too.
-Base packets then overflow beside higher layers, or the relay's share is taken for the capacity. On lines of under 4 Mbps that also still happens at about 1 join in 500.
+Base packets then overflow beside higher layers, or the relay's share is taken for the capacity. On lines of under 4 Mbps that also still happens at about 1 join in 500, which `download-at-a-join.yaml` shows on about 1 seed in 20.
