@@ -6,6 +6,6 @@
 That breaks `base_last`, long after the join and with no fault. It shows on real processes and in the simulator.
 
 **Likely cause.** While a layer is lowered, the relay probes the line for more. A policer shows its rate only once its bucket is empty, so the probe empties it, and the media right behind it is dropped too.
-In one simulated run, nearly all reports with four or more losses beside higher layers came within 0.2 s of such a probe. The breaches themselves were not traced packet by packet.
+In one simulated run, 255 of 391 reports with four or more losses beside higher layers came within 0.2 s of such a probe. The breaches themselves were not traced packet by packet.
 
 **Still open.** No fix has been tried. One would hold media back until the policer has earned its tokens again, which delays every policed line at each probe. `TestOpenBugs` shows it with `open/jittery-policer.yaml`.
