@@ -41,5 +41,4 @@ The relay first dropped a sender whose message stayed untaken. A tester of that 
 
 Those are single runs, and the number admitted [varies twofold](bug-a-crowded-machine-collapses.md). In 150 seeds each of the plain, thin and harsh kinds, no client took a path for cut.
 
-**What stays.** A viewer's list can be stale for 5 s, and longer on a full line. A browser cannot send ICE checks, and Chromium's are 2.5 s apart, so its viewers and listeners may need a little over 3 s. One that does not count them waits for its own ICE, unless it sends video.
-A first join to a relay whose media is cut still takes 4 s to go on, and any browser's join 6 s, since ICE may be falling back to TCP.
+**Since then.** [A stall with no other relay](bug-stalled-media-is-given-up.md) and [a cut of only the way up](bug-only-the-way-up-is-cut.md) were mended. [Some cuts still take over 3 s](bug-a-cut-path-can-take-over-3-s.md).

@@ -59,7 +59,9 @@ func (c *Client) HandleDatagram(conn ConnID, packet []byte, arrived, now mono.Ti
 		h.receiver.HandleRTCP(plain, arrived)
 		if len(c.config.Tracks) > 0 {
 			c.keyframes.now = now
-			c.sender.HandleRTCP(plain, now)
+			if c.sender.HandleRTCP(plain, now) {
+				h.paths.reportedAt = arrived
+			}
 			c.due = min(c.due, c.sender.Deadline())
 		}
 	case rtc.Checked:

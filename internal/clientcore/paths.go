@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	errMediaCut  = errors.New("UDP from the relay has stopped")
+	errMediaCut  = errors.New("media does not get through to or from the relay")
 	errSocketCut = errors.New("the relay's WebSocket has gone silent")
 )
 
@@ -41,8 +41,9 @@ type paths struct {
 	strained          bool // by its last Status
 	lenience          int  // further round trips, while one home after another fails
 
-	mediaAt mono.Time // when UDP was last heard, as of the last pong
-	pongs   int       // since then
+	reportedAt mono.Time // when the home last told of media that it got
+	mediaAt    mono.Time // provenAt, as of the last pong
+	pongs      int       // since then
 
 	checkedAt      mono.Time // zero, or the last check since a ping that the WebSocket has been silent to
 	respondedAt    mono.Time // to any check
@@ -68,8 +69,8 @@ func (c *Client) countPong(h *home, now mono.Time) {
 	if !c.judgesMedia(h) {
 		return
 	}
-	if heard := h.link.Heard(); heard != p.mediaAt {
-		p.mediaAt, p.pongs = heard, 0
+	if proven := h.provenAt(); proven != p.mediaAt {
+		p.mediaAt, p.pongs = proven, 0
 	}
 	if p.mediaAt < p.pingAt {
 		p.pongs++
@@ -87,8 +88,17 @@ func (c *Client) judgesMedia(h *home) bool {
 	return h.connected || c.entered && h.answered() && h.link.Heard() == 0
 }
 
+// provenAt is when media was last known to get through. For a sender that takes an answer, since the pictures
+// that it watches say nothing of the way up.
+func (h *home) provenAt() mono.Time {
+	if h.paths.sends && h.connected {
+		return max(h.paths.respondedAt, h.paths.reportedAt)
+	}
+	return h.link.Heard()
+}
+
 func (h *home) mediaCut() bool {
-	return h.paths.pongs >= cutPongs+h.paths.lenience && h.link.Heard() == h.paths.mediaAt
+	return h.paths.pongs >= cutPongs+h.paths.lenience && h.provenAt() == h.paths.mediaAt
 }
 
 // avoids reports whether a relay is passed over because its media did not get through. It is taken when all
@@ -127,7 +137,7 @@ func (c *Client) pathsDeadline(h *home) mono.Time {
 		return next
 	}
 	// A home that is silent on both paths is probed sooner. This is for one whose messages put that off.
-	return min(next, max(h.link.Heard().Add(2*h.probeAfter()), p.pingAt.Add(h.probeAfter())))
+	return min(next, max(h.provenAt().Add(2*h.probeAfter()), p.pingAt.Add(h.probeAfter())))
 }
 
 // watchPaths probes a path that is quiet, and returns an error when it is time to hang up.
@@ -146,7 +156,7 @@ func (c *Client) watchPaths(h *home, now mono.Time) error {
 		h.check(now)
 	default:
 		h.ping(now)
-		if now.Sub(h.link.Heard()) >= pingAfter {
+		if now.Sub(h.provenAt()) >= pingAfter {
 			h.check(now)
 		}
 	}

@@ -151,3 +151,13 @@ func TestStalledMediaIsWaitedForIfNoOtherRelayAnswers(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatASenderWatchesDoesNotHideThatItsWayUpIsCut(t *testing.T) {
+	simulate(t, "east-1 east-2", Config{Tracks: oneCamera}, func(w *world) {
+		w.wantHome(soon, "east-1")
+		w.stream()
+		w.wantHome(10*time.Second, "east-1")
+		w.relay("east-1").noUDP = true // the stream still comes down
+		w.wantHome(2*time.Second, "east-2")
+	})
+}

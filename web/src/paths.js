@@ -8,7 +8,7 @@ const longestRoundTrip = 1000;
 const mediaRounds = 6;
 /** So many bytes in a round are video, which a relay always acknowledges. */
 const videoBytes = 2000;
-/** So many ICE checks are not lost by chance. One will do for this long after moving pictures have stopped. */
+/** So many ICE checks are not lost by chance. One will do for this long after moving pictures, or reports on what is sent, have stopped. */
 const lostChecks = 4;
 const playedLately = 4000;
 
@@ -32,9 +32,11 @@ function totalsOf(report) {
   const id = all.find(({ type }) => type === "transport")?.selectedCandidatePairId;
   const pair = all.find((one) => one.type === "candidate-pair" && (one.id === id || one.selected));
   if (!pair) return undefined;
-  const sum = (/** @type {string} */ field) => all.reduce((total, one) => total + (one.type === "inbound-rtp" ? (one[field] ?? 0) : 0), 0);
+  const sum = (/** @type {string} */ field, type = "inbound-rtp") => all.reduce((total, one) => total + (one.type === type ? (one[field] ?? 0) : 0), 0);
   return {
     heard: pair.bytesReceived + (pair.responsesReceived ?? 0),
+    responses: pair.responsesReceived ?? 0,
+    reports: sum("timestamp", "remote-inbound-rtp"), // a relay reports only on media that has come
     sent: pair.bytesSent,
     checks: pair.requestsSent ?? 0,
     roundTrip: 1000 * (pair.currentRoundTripTime ?? 0),
@@ -64,6 +66,9 @@ export class Paths {
   #sends = false;
   /** Since media was last heard. */
   #media = { rounds: 0, videoRounds: 0, checksBefore: 0, unanswered: 0 };
+  /** Since the relay last answered a check or reported on media. What a sender watches says nothing of its way up. */
+  #uplink = { rounds: 0, checksBefore: 0, unanswered: 0 };
+  #reportedAt = -Infinity;
   /** Since the WebSocket was last heard. */
   #socket = { heardAt: 0, rounds: 0, lossy: 0 };
 
@@ -94,16 +99,19 @@ export class Paths {
     const line = this.#line;
     this.#sends = sends;
     if (line.heardAt !== this.#socket.heardAt) this.#socket = { heardAt: line.heardAt, rounds: 0, lossy: 0 };
-    if (!line.pinging && now - line.heardAt >= this.#quiet) void line.ping();
+    const unreported = sends && this.#uplink.rounds > 0 && now - this.#reportedAt < playedLately && !this.strained;
+    if (!line.pinging && now - line.heardAt >= (unreported ? leastRound / 2 : this.#quiet)) void line.ping();
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
     const round = leastRound + Math.min(Math.max(measured, this.#totals?.roundTrip ?? 0), longestRoundTrip);
-    const inDoubt = now - this.#frameAt >= leastRound || now - line.heardAt >= this.#quiet + round;
+    const inDoubt = sends || now - this.#frameAt >= leastRound || now - line.heardAt >= this.#quiet + round;
     if (inDoubt && !this.#looking && now - this.#lookedAt >= round) void this.#look(now);
 
     const { rounds, videoRounds, unanswered } = this.#media;
     const checks = now - this.#playedAt < playedLately && !this.strained ? 1 : lostChecks;
     const enough = this.#lenience + mediaRounds * (this.strained ? strainedTimes : 1);
     if (videoRounds >= enough || (rounds >= enough && unanswered >= checks)) return "media_cut";
+    const upChecks = unreported && !this.#totals?.lossyUplink ? 1 : lostChecks;
+    if (sends && this.#uplink.rounds >= enough && this.#uplink.unanswered >= upChecks) return "media_cut";
     const times = this.strained ? strainedTimes : sends ? 1 : viewerTimes;
     const beyond = this.#socket.rounds - (this.#lenience + times * socketRounds + 2 * Math.min(this.#socket.lossy, mostLossy));
     return beyond >= spareRounds ? "socket_lost" : beyond >= 0 ? "socket_cut" : "alive";
@@ -121,6 +129,13 @@ export class Paths {
     this.#looking = false;
     if (!totals) return;
     const [media, socket, { heardAt }] = [this.#media, this.#socket, this.#line];
+    if (before && totals.reports !== before.reports) this.#reportedAt = now;
+    if (!before || totals.reports !== before.reports || totals.responses !== before.responses) {
+      this.#uplink = { rounds: 0, checksBefore: totals.checks, unanswered: 0 };
+    } else if (heardAt > since) {
+      this.#uplink.rounds++;
+      this.#uplink.unanswered = before.checks - this.#uplink.checksBefore;
+    }
     if (!before || totals.heard !== before.heard) {
       this.#media = { rounds: 0, videoRounds: 0, checksBefore: totals.checks, unanswered: 0 };
       if (!before || now - heardAt < this.#quiet + leastRound) return;

@@ -36,14 +36,15 @@ test("a relay whose media is cut is left, and not gone back to on advice", async
 });
 
 /** When a path is first said to be cut, in 10 s. `step` sets what the browser sees at each time. */
-async function cutAt(step) {
+async function cutAt(step, sends = false) {
   const line = { heardAt: 0, roundTrip: 0, ping() {} };
   const pair = { type: "candidate-pair", selected: true, bytesReceived: 0, bytesSent: 0, requestsSent: 0 };
   const inbound = { type: "inbound-rtp", packetsReceived: 0, packetsLost: 0 };
-  const paths = new Paths(line, async () => new Map(Object.entries({ pair, inbound })), 0);
+  const remote = { type: "remote-inbound-rtp", timestamp: 0 };
+  const paths = new Paths(line, async () => new Map(Object.entries({ pair, inbound, remote })), 0);
   for (let now = 0; now < 10_000; now += 50) {
-    step(now, { line, pair, inbound, paths });
-    if (paths.check(now, false) !== "alive") return now;
+    step(now, { line, pair, inbound, remote, paths });
+    if (paths.check(now, sends) !== "alive") return now;
     await new Promise((pass) => setTimeout(pass));
   }
   return undefined;
@@ -70,4 +71,17 @@ test("a late pong is borne while the line loses packets or the relay is strained
   assert.ok(await cutAt(late(() => {})));
   assert.equal(await cutAt(late((now, { inbound }) => (inbound.packetsLost = now / 5))), undefined);
   assert.equal(await cutAt(late((_, { paths }) => (paths.strained = true))), undefined);
+});
+
+test("what a sender watches does not hide that its way up is cut", async () => {
+  const watching = (reportsUntil, checksAt) => (now, { line, pair, remote, paths }) => {
+    paths.noteFrame((line.heardAt = pair.bytesReceived = now));
+    if (now < reportsUntil) remote.timestamp = now;
+    if (checksAt.includes(now)) pair.requestsSent++;
+  };
+  assert.ok((await cutAt(watching(1000, [2500]), true)) < 3200);
+  assert.equal(await cutAt(watching(1000, []), true), undefined, "it has stopped sending");
+  assert.equal(await cutAt(watching(Infinity, [1000, 2000, 3000, 4000]), true), undefined, "its media arrives");
+  assert.equal(await cutAt(watching(0, [2500, 3500, 4500]), true), undefined, "a few checks are lost by chance");
+  assert.ok(await cutAt(watching(0, [2500, 3500, 4500, 5500]), true));
 });

@@ -185,15 +185,16 @@ func (s *Sender) emit(t *track, h header, body []byte, now mono.Time) {
 	s.wire.SendRTP(s.header, body)
 }
 
-// HandleRTCP takes a decrypted compound packet.
-func (s *Sender) HandleRTCP(data []byte, now mono.Time) {
+// HandleRTCP takes a decrypted compound packet, and reports whether it tells of media that has arrived.
+func (s *Sender) HandleRTCP(data []byte, now mono.Time) (arrived bool) {
 	packets, err := rtcp.Unmarshal(data)
 	if err != nil {
-		return
+		return false
 	}
 	for _, packet := range packets {
 		switch packet := packet.(type) {
 		case *rtcp.TransportLayerCC:
+			arrived = true
 			s.handleArrivals(packet, now)
 		case *rtcp.TransportLayerNack:
 			s.resend(packet, now)
@@ -205,6 +206,7 @@ func (s *Sender) HandleRTCP(data []byte, now mono.Time) {
 			}
 		}
 	}
+	return arrived
 }
 
 // HandleKeyframeMessage takes a request that came by signalling.

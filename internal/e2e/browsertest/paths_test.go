@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/signal/token"
 )
@@ -32,4 +33,39 @@ func TestARelayWhoseMediaIsCutIsLeft(t *testing.T) {
 	viewer.Plays("red", "red", 0)
 	cutMedia(w, red, uplink.SetShape)
 	viewer.Plays("red", "red", 0)
+}
+
+func TestASenderThatWatchesLeavesWhenOnlyItsWayUpIsCut(t *testing.T) {
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1, west: 1}\ntrunks: [{between: [east, west]}]"))
+	red, line := joinBehind(w, "red", token.Speaker, netem.Shape{})
+	red.Do("startCamera().then(() => tune())")
+	green := w.Join("green", token.Speaker, "west-1")
+	green.Do("startCamera().then(() => tune())")
+	red.Watch("green", "camera", rig.Small)
+	green.Watch("red", "camera", rig.Small)
+	red.Plays("green", "green", 0)
+	time.Sleep(8 * time.Second) // until the browser's ICE checks are as rare as they get
+	began := time.Now()
+	if cutMedia(w, red, line.SetUpShape); time.Since(began) > 12*time.Second {
+		t.Error("it stayed until the relay hung up on its silent media, which takes 15 s")
+	}
+	green.Plays("red", "red", 0)
+}
+
+func TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck(t *testing.T) {
+	known.TimedBug(t, "bug-a-cut-path-can-take-over-3-s", func(t *testing.T) {
+		const responses = "(await stats('candidate-pair')).reduce((sum, s) => sum + s.responsesReceived, 0)"
+		w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1, west: 1}\ntrunks: [{between: [east, west]}]"))
+		w.Join("red", token.Speaker, "west-1").Do("startCamera().then(() => tune())")
+		viewer, line := joinBehind(w, "viewer", token.Audience, netem.Shape{})
+		viewer.Watch("red", "camera", rig.Small)
+		viewer.Plays("red", "red", 0)
+		time.Sleep(8 * time.Second) // until the browser's ICE checks are as rare as they get
+		viewer.Await(responses+" > %s", rig.Eval[int](viewer, responses))
+		began := time.Now()
+		cutMedia(w, viewer, line.SetShape)
+		if viewer.Plays("red", "red", 0); time.Since(began) > 3*time.Second {
+			t.Errorf("it played again after %v", time.Since(began))
+		}
+	})
 }

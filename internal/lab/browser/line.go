@@ -50,6 +50,13 @@ func (l *Line) SetShape(shape netem.Shape) {
 	l.down.SetShape(shape)
 }
 
+// SetUpShape changes only the way to the relay.
+func (l *Line) SetUpShape(shape netem.Shape) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.up.SetShape(shape)
+}
+
 // Close ends it.
 func (l *Line) Close() { _ = l.socket.Close() }
 
