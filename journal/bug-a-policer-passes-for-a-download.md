@@ -13,7 +13,7 @@ For the next 10 s a spill or a single wait gives no new verdict.
 | Runs that fail | Before | After |
 |---|---|---|
 | `TestAPolicerDoesNotPassForADownloadForLong`: base packets overflow for 3 s or more | 51 of 400 | 0 |
-| The case above on real processes, six labs on three cores | 3 of 3 | 0 |
+| The case above on real processes, six labs on three cores | 9 of 9 | 0 |
 | `download-at-a-join` in the simulator, where the download is real | 13 of 240 | 11 |
 
 **Cost.** The line still carries only base layers for those 10 s, with a notice. A wrong verdict still overflows it until the search has ended.
