@@ -3,14 +3,13 @@ package webhook
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"trunkline/internal/config"
 )
 
 func TestTimeWithNoTriesDoesNotCountTowardsGivingUp(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		c, log := newCourier(config.WebhookTarget{URL: "http://app.test/hook"}), slog.New(slog.DiscardHandler)
 		c.client.Transport = &trio{refusing: true}
 		for range 2 {

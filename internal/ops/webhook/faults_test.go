@@ -17,7 +17,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"trunkline/internal/config"
@@ -45,7 +44,7 @@ type world struct {
 func inWorld(t *testing.T, play func(*testing.T, *world)) { inWorldOf(t, 3, 4, play) }
 
 func inWorldOf(t *testing.T, east, west int, play func(*testing.T, *world)) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		w := &world{dir: t.TempDir(), reporters: map[cluster.RelayID]*Reporter{}, homes: map[string]string{}}
 		for i, name := range []string{"east", "west"} {
 			w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: name})

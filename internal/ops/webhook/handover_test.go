@@ -12,7 +12,6 @@ import (
 	"slices"
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"trunkline/internal/config"
@@ -113,7 +112,7 @@ func (w *trio) run(names ...string) {
 
 // Relay a is paused while the receiver's answer is on its way, and b reports meanwhile.
 func TestAReporterThatWasPausedInARequestRepeatsNothingUnderNewIDs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // for copies that are under way
 		w := newTrio(0)
 		w.run("first")
@@ -136,7 +135,7 @@ func TestAReporterThatWasPausedInARequestRepeatsNothingUnderNewIDs(t *testing.T)
 
 // The receiver is down during the pause, so b's events wait.
 func TestAReporterThatWasPausedInARequestLosesNoEvent(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // for copies that are under way
 		w := newTrio(0)
 		w.run("first")
@@ -161,7 +160,7 @@ func TestAReporterThatWasPausedInARequestLosesNoEvent(t *testing.T) {
 
 // The three are 160 ms apart, as the first relays of different regions are. The receiver is down while the queue fills.
 func TestAReporterThatRestartsBehindALongQueueReportsAgain(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
 		defer time.Sleep(time.Hour) // for copies that are under way
 		w := newTrio(0)
 		w.refusing = true
