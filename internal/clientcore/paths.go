@@ -84,8 +84,9 @@ func (c *Client) countPong(h *home, now mono.Time) {
 }
 
 // judgesMedia is true of a handshake too, until its first datagram, if the client's UDP is known to work.
+// A home stops media as soon as it is asked for a leave or an ending, whose reply may take seconds.
 func (c *Client) judgesMedia(h *home) bool {
-	return h.connected || c.entered && h.answered() && h.link.Heard() == 0
+	return c.wishes.leaveBy == 0 && !h.isEnding() && (h.connected || c.entered && h.answered() && h.link.Heard() == 0)
 }
 
 // provenAt is when media was last known to get through. For a sender that takes an answer, since the pictures

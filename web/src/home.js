@@ -187,7 +187,7 @@ export class Home {
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
-    const path = this.connected ? this.#paths.check(performance.now(), this.transport.sending) : "alive";
+    const path = this.connected && !line.parting ? this.#paths.check(performance.now(), this.transport.sending) : "alive";
     const lost = verdict === "lost" || path === "socket_lost";
     const silent = lost || verdict === "silent" || path !== "alive";
     this.blocked = path === "media_cut";

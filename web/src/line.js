@@ -66,6 +66,11 @@ export class Line {
     return [...this.#waiting.values()].some(({ type, sentAt }) => type === "ping" && sentAt >= this.heardAt);
   }
 
+  /** Whether a leave or an ending has yet to be answered. The relay stops media as soon as it is asked. */
+  get parting() {
+    return [...this.#waiting.values()].some(({ type }) => type === "leave" || type === "end_meeting");
+  }
+
   /** Whether a request has had no reply in time. It goes by the last call: if the page itself stood still, the reply is next in its queue. */
   overdue() {
     const before = this.#checkedAt;

@@ -85,3 +85,15 @@ test("what a sender watches does not hide that its way up is cut", async () => {
   assert.equal(await cutAt(watching(0, [2500, 3500, 4500]), true), undefined, "a few checks are lost by chance");
   assert.ok(await cutAt(watching(0, [2500, 3500, 4500, 5500]), true));
 });
+
+test("media that stops for an ending is no cut", async ({ mock }) => {
+  const world = await streaming(mock, "host");
+  world.delays = ({ type }) => (type === "end_meeting" ? 2600 : 0);
+  let dials = 0;
+  world.refuses = ({ type }) => (type === "join" && ++dials ? "meeting_ended" : undefined);
+  const ending = world.meeting.host.endMeeting();
+  world.noUDP.push("east-1");
+  await world.pass(2800);
+  await ending;
+  assert.equal(dials, 0);
+});
