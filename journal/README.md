@@ -172,6 +172,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
 - [A Go sender with large keyframes never showed a picture](bug-large-keyframe-never-shows.md)
+- [A host that ended its meeting was refused, and a slow leave began a failover](bug-a-parting-passes-for-a-cut.md)
 - [A host who ended the meeting as a drain began got `meeting_ended`, and no acknowledgement](bug-a-drain-loses-the-reply-to-an-ending.md)
 - [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
@@ -195,6 +196,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A picture is amiss for 3 s, in steps that are each too short for a notice](bug-short-lacks-add-up-with-no-notice.md)
 - [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md) **Open**
 - [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md)
+- [A policed last mile with jitter drops a few base packets beside higher layers](bug-a-jittery-policer-drops-base-packets.md) **Open**
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
@@ -234,6 +236,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resume token worked with another subject's entry token](bug-resume-by-another-subject.md)
 - [A resume was refused as `no_quorum` while its whole cell ran](bug-a-slow-resume-is-refused-early.md)
 - [A secret that was written as `secret_env`'s value was logged](bug-secret-is-logged-as-a-name.md)
+- [A sender that also watched was unseen for 15 s when only UDP to its relay was cut](bug-only-the-way-up-is-cut.md)
 - [A sender that moved took the floor from the speaker](bug-a-stale-floor-is-claimed.md)
 - [A sender that resumed twice with one token was neither seen nor heard](bug-token-used-twice.md)
 - [A sender who was muted and unmuted during a cut stayed away for up to 6 s after it](bug-unmuted-in-a-cut-stays-away.md)
@@ -271,7 +274,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Above 200 reads of the API a second, sound relays were called unreached](bug-many-reads-pass-for-dead-relays.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
-- [After a crash, a stream's replay crosses a full trunk and does not play](bug-a-replay-on-a-full-trunk-does-not-play.md) **Open**
+- [After a crash, a stream's replay is cut short on its way and does not play](bug-a-replay-on-a-full-trunk-does-not-play.md)
 - [After a long power cut, saved webhook events were given up at the first failure](bug-a-long-outage-drops-saved-events.md)
 - [After a move, the Go client changed layer with no keyframe](bug-layer-changes-without-a-keyframe-after-a-move.md)
 - [After a partition through several regions, pictures are late or wait for its end](bug-late-after-a-wide-split.md) **Open**
@@ -302,12 +305,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Endings went wrong when relays' clocks differed](bug-endings-under-skewed-clocks.md)
 - [Four faults at the start and end of a quota](bug-four-faults-at-the-edges-of-a-quota.md)
 - [Four faults with odd but legal tokens and senders](bug-odd-tokens-and-senders.md)
+- [Getting past a relay with one cut path can take over 3 s](bug-a-cut-path-can-take-over-3-s.md) **Open**
 - [Go's Join never returned if its relay was stranded meanwhile](bug-join-never-returns.md)
 - [Go's OnFrame stopped for good after a slow callback](bug-frames-stop-after-a-slow-callback.md)
 - [In a key rotation, two relays with their keys in different orders never link](bug-keys-in-another-order.md)
 - [In a region of two, the relay that stuttered took the trunks back](bug-stutterer-outranks-its-neighbour.md)
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
+- [On a busy machine a policer passed for a download, and every picture stood for 10 s](bug-a-policer-passes-for-a-download.md)
 - [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
 - [On a thin trunk, large keyframes kept a base layer from playing](bug-base-packets-expire-on-a-thin-trunk.md) **Open**
 - [One burst of random loss held a wide trunk to 38 kbps](bug-burst-of-loss-throttles-a-trunk.md)
@@ -331,6 +336,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The console jumped to another meeting, could not show `..`, and killed twice](bug-console-jumps.md)
 - [The demo served any `Host`](bug-demo-serves-any-host.md)
 - [The first relay of a pair lost webhook events when it restarted in a short cut](bug-pair-forgets-its-webhooks.md)
+- [The Go client gave up a stalled media connection, with no other relay to go to](bug-stalled-media-is-given-up.md)
 - [The Go client handed up a packet out of order](bug-packet-handed-up-twice.md)
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
 - [The Go client lost H.264's parameter sets](bug-go-client-loses-parameter-sets.md)
@@ -347,6 +353,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
+- [The webhook's tests now and then crashed the race detector](bug-the-race-detector-crashes-in-a-bubble.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)

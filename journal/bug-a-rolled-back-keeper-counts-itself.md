@@ -14,5 +14,5 @@ That first fix also had to hide from the second of the two that the first had ca
 **Tests.** `TestAKeeperThatIsRolledBackAdmitsNobodyOnTheWordOfAStaleOne`, `TestAKeeperThatIsRolledBackAdmitsNobodyWhenItStartsWithAStaleOne`, `TestFourKeepersOfFiveThatStartTogetherAllCatchUp`, `TestTwoKeepersOfThreeCatchUpOnceTheThirdHasLeftTheFile`.
 
 **Cost.** In a cluster of three with one down, a relay that restarts admits nobody and is not ready, until that one is back or has left the file. A third that runs serves meanwhile, and [can make rulings](bug-a-restart-stops-all-rulings.md).
-After a power cut nobody serves until then. So it is with one of two down, or two of five. Where another region is in reach, it waits 0.7 s.
+After a power cut nobody serves until then. So it is with one of two down, or two of five. Three regions of one relay each are such a cluster too. Where enough other keepers are in reach, it waits 0.7 s.
 The third cannot vouch for it, even after a drain: it cannot tell that the other two were down, and not ruling behind a cut.
