@@ -313,6 +313,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
 - [On a busy machine a policer passed for a download, and every picture stood for 10 s](bug-a-policer-passes-for-a-download.md)
+- [On a busy machine, the second of two quick slides is sometimes never shown](bug-a-quick-slide-is-not-shown.md) **Open**
 - [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
 - [On a thin trunk, large keyframes kept a base layer from playing](bug-base-packets-expire-on-a-thin-trunk.md) **Open**
 - [One burst of random loss held a wide trunk to 38 kbps](bug-burst-of-loss-throttles-a-trunk.md)

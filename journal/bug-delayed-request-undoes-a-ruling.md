@@ -28,7 +28,15 @@ Every HTTP reply closes its connection, so a browser opens one for each file of 
 **Open.** A request to the API that is held up in front of a proxy, and whose hang-up is lost. `TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne` shows it.
 The relay gets it on a new connection, the same byte for byte as one that was just made. So it is with one that its caller gave up within a second or two, if the relay has not yet heard of the later ruling.
 
-**Left to try.** Only a round trip to the caller can tell, which in HTTP is a 307 to a dated URL. But `curl -f` without `-L` takes that for success, so existing scripts would silently remove nobody, which is worse.
+A tester of this fix showed three such cases on real processes, each with a fix left to try.
+
+| The old request | Why it wins | To try |
+|---|---|---|
+| Arrives within 100 ms before the later ruling is made (`TestARequestThatArrivesJustBeforeALaterRulingDoesNotUndoIt`) | Later rulings are looked for only before the wait for a hang-up. | Note the question's ruling before that wait, and compare after it. |
+| Is a pin, under a second old | Only rulings are looked for. | Pass its age on, as a claim's is. |
+| Waits for its meeting's rulings in a cut | It is dated after the wait. | Date it by its arrival. |
+
+**Left to try** behind a proxy. Only a round trip to the caller can tell, which in HTTP is a 307 to a dated URL. But `curl -f` without `-L` takes that for success, so existing scripts would silently remove nobody, which is worse.
 It could be offered to callers that ask for it. On macOS the age of a plain connection counts only from its first byte.
 
 **Rejected.** Sparing a `take_floor` whose client's media still arrives. A client that changes relay may keep its old media connection for a while, so that does not show that the request is still wanted.

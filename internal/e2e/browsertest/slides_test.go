@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/signal/token"
 )
 
@@ -26,20 +27,33 @@ const slideShow = `(() => {
 
 const showsSlide = `plays('red', 'white', 1280, 1) && Math.abs(document.querySelector('canvas').getContext('2d').getImageData(50, 50, 1, 1).data[1] - %s) < 15`
 
-// An encoder drops a frame that comes right after a large one, such as the first of a new connection.
-func TestACanvasAtRestShowsItsLastSlideAfterItsSenderMoves(t *testing.T) {
-	t.Parallel()
+// watchAfterAMove returns the sender of a slide show that has moved, and a viewer who has its first slide.
+func watchAfterAMove(t *testing.T) (red, viewer *rig.Tab) {
 	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 3}"))
-	red := w.Join("red", token.Speaker, "east-1")
+	red = w.Join("red", token.Speaker, "east-1")
 	red.Do(slideShow)
 	first := red.Relay()
 	w.Process(first).Kill()
 	red.Await("meeting.state === 'connected' && meeting.relay.name !== %s", first)
-	viewer := w.Join("viewer", token.Audience, red.Relay())
+	viewer = w.Join("viewer", token.Audience, red.Relay())
 	viewer.Watch("red", "screen", rig.Large)
 	viewer.Await(showsSlide, 0)
-	for _, level := range []int{60, 120, 180, 40, 100, 160} {
-		red.Do("(slide(255), setTimeout(() => slide(%s), 40))", level)
-		viewer.Await(showsSlide, level)
-	}
+	return red, viewer
+}
+
+func TestACanvasAtRestShowsItsLastSlideAfterItsSenderMoves(t *testing.T) {
+	t.Parallel()
+	watchAfterAMove(t)
+}
+
+// An encoder drops a frame that comes right after a large one.
+func TestTheSecondOfTwoQuickSlidesIsShown(t *testing.T) {
+	t.Parallel()
+	known.TimedBug(t, "bug-a-quick-slide-is-not-shown", func(t *testing.T) {
+		red, viewer := watchAfterAMove(t)
+		for _, level := range []int{60, 120, 180, 40, 100, 160} {
+			red.Do("(slide(255), setTimeout(() => slide(%s), 40))", level)
+			viewer.Await(showsSlide, level)
+		}
+	})
 }

@@ -66,6 +66,23 @@ func TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne(t *testing.T) {
 	known.Bug(t, "bug-delayed-request-undoes-a-ruling", "the older request has won", func(t *testing.T) { readmitLate(t, "", false, true) })
 }
 
+func TestARequestThatArrivesJustBeforeALaterRulingDoesNotUndoIt(t *testing.T) {
+	known.TimedBug(t, "bug-delayed-request-undoes-a-ruling", func(t *testing.T) {
+		w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+		w.admin = w.adminToken(token.Admin, time.Hour)
+		conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", must(url.Parse(w.HTTP("east-1"))).Host))
+		defer func() { _ = conn.Close() }()
+		time.Sleep(300 * time.Millisecond) // the request is held up, and its caller gives up
+		must(io.WriteString(conn, "POST "+admin.Prefix+meetingPath+"/attendees/bo/readmit HTTP/1.1\r\nHost: relay\r\nAuthorization: Bearer "+w.admin+"\r\n\r\n"))
+		time.Sleep(30 * time.Millisecond)
+		must(w.Relays["east-1"].Moderation().Rule(t.Context(), meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"}))
+		_, _ = io.Copy(io.Discard, conn)
+		if reply := w.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: w.TokenFor(meeting, "bo", token.Audience)}); reply.Reason != protocol.Removed {
+			t.Error("the older request has won")
+		}
+	})
+}
+
 // The relay may not have heard of the later ruling yet, if it was cut off too.
 func TestAChangeThatHasWaitedOnItsConnectionIsRefused(t *testing.T) {
 	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
