@@ -173,6 +173,9 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 			m.arrears.longest = max(m.arrears.longest, m.unread, 1)
 			peer.readOn(now)
 			peer.Link.Receive(now, arrived, prefix, packet)
+			if peer.Link.LastHeard() == now {
+				m.noteArrival(now, arrived, peer)
+			}
 			for _, notice := range m.notices {
 				m.receiveDeath(now, notice)
 			}

@@ -26,6 +26,8 @@ type stutter struct {
 	since, lastStop mono.Time // since is zero while it is steady
 	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
 	shared bool
+	// outrun says that a neighbour in the region was running in the midst of one of these stops.
+	outrun bool
 	wokeAt mono.Time     // from a stop that outlasted its links
 	halts  bool          // see SetHalting
 	queued time.Duration // Config.Queued at the last turn
@@ -37,6 +39,7 @@ func (s *stutter) note(now mono.Time, gap, queued time.Duration) {
 	s.queued = queued
 	if gap < stopGap || s.halts && gap < link.Lease || waited > gap/2 {
 		s.behind = max(0, s.behind-gap)
+		s.outrun = s.outrun && s.behind > 0
 	} else {
 		s.behind, s.lastStop = min(s.behind+min(gap, link.Lease), steadyAfter), now
 	}
@@ -91,6 +94,13 @@ func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {
 	}
 }
 
+// noteArrival takes a packet that a link has accepted. One that came in the midst of a stop shows that the stop was not the peer's too.
+func (m *Mesh) noteArrival(now, arrived mono.Time, from *Peer) {
+	if arrived.Sub(m.lastSettle) >= stopGap/2 && now.Sub(arrived) >= tick/2 && !from.OnTrunk() {
+		m.stutter.outrun = true
+	}
+}
+
 // compareStutter asks whether most neighbours stutter too. While none has said, the last answer stands.
 func (m *Mesh) compareStutter(now mono.Time) {
 	var live, steady int
@@ -110,10 +120,11 @@ func (m *Mesh) compareStutter(now mono.Time) {
 }
 
 // stuttersAlone reports whether the relay stutters while others could do better. They get a tick to say that they cannot,
-// unless its next turn may be long in coming: it is far behind, or its last stop outlasted its links.
+// unless one has run while it stood, or its next turn may be long in coming: it is far behind, or its last stop outlasted its links.
 func (m *Mesh) stuttersAlone(now mono.Time) bool {
 	s := &m.stutter
-	return s.since != 0 && (now.Sub(s.since) >= tick || s.behind > 2*link.Lease || s.wokeAt == s.lastStop) && !s.shared && len(m.roster.byID) > 1
+	sure := now.Sub(s.since) >= tick || s.outrun || s.behind > 2*link.Lease || s.wokeAt == s.lastStop
+	return s.since != 0 && sure && !s.shared && len(m.roster.byID) > 1
 }
 
 // unsteady reports whether the relay stutters alone, or has only just woken from a long stop and may be about to.

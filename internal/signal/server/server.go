@@ -102,9 +102,23 @@ func (s *Server) HandlePlacement(from cluster.RelayID, payload []byte) {
 	s.post(func(now mono.Time) { s.node.ReceivePlacement(now, from, payload) })
 }
 
-// SetStranded is the Node's. It does not block.
+// mostToldAtOnce bounds the writes of one SetStranded. Later turns make the rest.
+const mostToldAtOnce = 512
+
+// SetStranded is the Node's. It does not block. Clients are told before the loop's next task, since a relay that stutters may take seconds over a turn.
 func (s *Server) SetStranded(stranded bool) {
-	s.post(func(mono.Time) { s.node.SetStranded(stranded) })
+	s.loop.Interject(func() {
+		s.mu.Lock()
+		closed := s.closed
+		s.mu.Unlock()
+		if closed {
+			return
+		}
+		s.node.SetStranded(stranded)
+		for told := 0; told < mostToldAtOnce && s.writeOne(mono.Now()); {
+			told++
+		}
+	})
 }
 
 // Reload is the Node's.

@@ -65,8 +65,11 @@ type Loop struct {
 	// nudged says that there is work for the next tick, and ticking that there will be one.
 	nudged, ticking atomic.Bool
 
-	mu    sync.Mutex
-	calls []func()
+	// interjected says that there are interjections.
+	interjected atomic.Bool
+
+	mu                   sync.Mutex
+	calls, interjections []func()
 
 	// The loop's goroutine owns the rest.
 	Ticks
@@ -133,6 +136,16 @@ func (l *Loop) Nudge() {
 	if !l.ticking.Load() {
 		l.Wake()
 	}
+}
+
+// Interject has the loop call a function as soon as a task's Run returns. In a process that is stopped again and again,
+// the rest of a turn can take seconds.
+func (l *Loop) Interject(function func()) {
+	l.mu.Lock()
+	l.interjections = append(l.interjections, function)
+	l.mu.Unlock()
+	l.interjected.Store(true)
+	l.Wake()
 }
 
 // Timing is the one in force.
@@ -220,9 +233,24 @@ func (l *Loop) runTasks(patient bool) mono.Time {
 	for _, task := range l.tasks {
 		if task.Patient == patient {
 			next = min(next, task.Run(mono.Now()))
+			if l.interjected.Load() {
+				l.runInterjections()
+				next = 0 // they may have brought a task's deadline forward
+			}
 		}
 	}
 	return next
+}
+
+func (l *Loop) runInterjections() {
+	l.interjected.Store(false)
+	l.mu.Lock()
+	functions := l.interjections
+	l.interjections = nil
+	l.mu.Unlock()
+	for _, function := range functions {
+		function()
+	}
 }
 
 func (l *Loop) sleep(now, next mono.Time) {
