@@ -249,8 +249,8 @@ func (r *Relay) Loops() int { return r.shards.Shards() }
 // Quotas brings the latest of shard.Config.OnQuota.
 func (r *Relay) Quotas() <-chan float64 { return r.quotas }
 
-func (r *Relay) tellQuota(cores float64) {
-	r.backbone.Load().SetHalting(cores > 0)
+func (r *Relay) tellQuota(cores float64, crowded bool) {
+	r.backbone.Load().SetHalting(cores > 0, crowded)
 	select {
 	case <-r.quotas:
 	default:

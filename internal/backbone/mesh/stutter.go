@@ -27,17 +27,18 @@ type stutter struct {
 	// shared says that at its last stop most of its neighbours stuttered too, as on one overloaded machine.
 	shared bool
 	// outrun says that a neighbour in the region was running in the midst of one of these stops.
-	outrun bool
-	wokeAt mono.Time     // from a stop that outlasted its links
-	halts  bool          // see SetHalting
-	queued time.Duration // Config.Queued at the last turn
-	waits  waits
+	outrun  bool
+	wokeAt  mono.Time     // from a stop that outlasted its links
+	halts   bool          // see SetHalting
+	crowded bool          // see SetCrowded
+	queued  time.Duration // Config.Queued at the last turn
+	waits   waits
 }
 
 func (s *stutter) note(now mono.Time, gap, queued time.Duration) {
 	waited := queued - s.queued
 	s.queued = queued
-	if gap < stopGap || s.halts && gap < link.Lease || waited > gap/2 {
+	if gap < stopGap || s.rationed() && gap < link.Lease || waited > gap/2 {
 		s.behind = max(0, s.behind-gap)
 		s.outrun = s.outrun && s.behind > 0
 	} else {
@@ -54,9 +55,12 @@ func (s *stutter) note(now mono.Time, gap, queued time.Duration) {
 	}
 }
 
+// rationed reports whether stops may be a quota's.
+func (s *stutter) rationed() bool { return s.halts && !s.crowded }
+
 // tolerance is how far behind it may fall. A quota's stops are over once the relay has shed, so they get longer.
 func (s *stutter) tolerance() time.Duration {
-	if s.halts {
+	if s.rationed() {
 		return link.HaltingLease
 	}
 	return link.Lease
@@ -67,6 +71,9 @@ func (m *Mesh) SetHalting(now mono.Time, halts bool) {
 	m.stutter.halts = halts
 	m.stretchLinks(now, now)
 }
+
+// SetCrowded says whether the relay halts for want of a core, and not for a quota. Its waits are known, so they excuse no other stop.
+func (m *Mesh) SetCrowded(crowded bool) { m.stutter.crowded = crowded }
 
 // watchStutter is told the time since the last turn.
 func (m *Mesh) watchStutter(now mono.Time, gap time.Duration) {

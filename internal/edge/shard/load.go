@@ -224,8 +224,8 @@ func (p *Pool) economise() {
 	if step, before := p.economy.share.Step(), was.share.Step(); step != before && max(step, before) > shedding.Delay {
 		p.config.Log.Warn("the CPU that this relay gets has changed what it sends", "given_up", step, "cores", math.Round(100*p.economy.limit)/100)
 	}
-	if p.economy.quota() != was.quota() && p.config.OnQuota != nil {
-		p.config.OnQuota(p.economy.quota())
+	if (p.economy.quota() != was.quota() || p.economy.crowded != was.crowded) && p.config.OnQuota != nil {
+		p.config.OnQuota(p.economy.quota(), p.economy.crowded)
 	}
 	for _, l := range p.loops {
 		l.adopt(p.economy)

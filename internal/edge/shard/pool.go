@@ -60,7 +60,7 @@ type Config struct {
 	MaxSources int
 	// OnQuota, if set, is told how many cores a relay that is short of CPU can use: infinity while that is unknown, and zero if it is not short.
 	// It must not block.
-	OnQuota func(cores float64)
+	OnQuota func(cores float64, crowded bool)
 	Log     *slog.Logger
 }
 
