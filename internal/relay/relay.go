@@ -246,7 +246,7 @@ func (r *Relay) Drain() {
 // Loops is how many goroutines forward media.
 func (r *Relay) Loops() int { return r.shards.Shards() }
 
-// Quotas brings the latest of shard.Config.OnQuota.
+// Quotas brings the latest cores of shard.Config.OnQuota.
 func (r *Relay) Quotas() <-chan float64 { return r.quotas }
 
 func (r *Relay) tellQuota(cores float64, crowded bool) {

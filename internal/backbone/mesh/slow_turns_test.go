@@ -46,3 +46,20 @@ func TestARelayWhoseNeighboursStoodTooWaitsForTheirWord(t *testing.T) {
 		t.Errorf("it stutters %t, and is stranded %t", m.draining, m.Stranded(w.now))
 	}
 }
+
+func TestACrowdedMachineExcusesOnlyWaitsForACore(t *testing.T) {
+	const gap = 300 * time.Millisecond
+	for waited, stutters := range map[time.Duration]bool{gap / 10: true, gap * 9 / 10: false} {
+		w := newMachine()
+		m := w.relays[0]
+		m.SetHalting(w.now, true)
+		m.SetCrowded(true)
+		for range 2 {
+			w.queued += waited
+			w.stop(gap, w.relays[1:])
+		}
+		if m.Stranded(w.now) != stutters {
+			t.Errorf("queued for %v of each %v, it is stranded: %t", waited, gap, !stutters)
+		}
+	}
+}
