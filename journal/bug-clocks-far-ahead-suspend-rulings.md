@@ -21,3 +21,6 @@ The log is rewritten once a day. The date is in a field that earlier releases wr
 
 **Why no full fix is possible.** The relays see the same after a weekend switched off or suspended, when the monotonic clock stops too. Friday's stage must then be over, and a mute of seconds ago must not.
 `TestMutesAreForgottenAfterTheirDay` makes the very same leap, and wants the opposite answer. Waiting would not tell the two apart, since a wrong clock can stay wrong.
+
+**Also open.** After a longer leap, relays that start first with empty disks take the date for true, and the rest then follow them. A tester found that with four of seven, on real processes. `TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks` shows it.
+Left to try: a date from a first start should not outrank a disk's.

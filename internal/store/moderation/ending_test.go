@@ -6,13 +6,23 @@ import (
 
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
-// This relay's clock and the issuer's are 4 s ahead of the other two. One of those has a host end the meeting.
 func TestAnEndingVoidsATokenThatARelayWithAFastClockWasShown(t *testing.T) {
+	endBesideAFastClock(t, true)
+}
+
+func TestAnEndingVoidsATokenThatAFastRelayWasShownAmongRelaysOfTheLastRelease(t *testing.T) {
+	known.Bug(t, "bug-endings-under-skewed-clocks", "the token is still good", func(t *testing.T) { endBesideAFastClock(t, false) })
+}
+
+// This relay's clock and the issuer's are 4 s ahead of the other two. One of those has a host end the meeting.
+// Relays of the last release give their dates, but not in answer to a question.
+func endBesideAFastClock(t *testing.T, answered bool) {
 	s, err := Open(Config{
 		Layout: &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}, {ID: 2}, {ID: 3}}}}}, Self: 1, Dir: t.TempDir(),
 		SendRulings: func(cluster.RelayID, []byte) {},
@@ -24,8 +34,11 @@ func TestAnEndingVoidsATokenThatARelayWithAFastClockWasShown(t *testing.T) {
 	theirs := func() time.Time { return time.Now().Add(-4 * time.Second) }
 	const tagSenderDate, tagEcho = 16, 19
 	for _, other := range []cluster.RelayID{2, 3} {
-		asked := mono.Now()
-		s.HandleRulings(other, tagged.Writer{}.Uint(tagEcho, uint64(asked)).Uint(tagSenderDate, uint64(ledger.DateOf(theirs()))))
+		var message tagged.Writer
+		if answered {
+			message = message.Uint(tagEcho, uint64(mono.Now()))
+		}
+		s.HandleRulings(other, message.Uint(tagSenderDate, uint64(ledger.DateOf(theirs()))))
 	}
 	bo := ada
 	bo.Issued = time.Now()

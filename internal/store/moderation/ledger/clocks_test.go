@@ -78,6 +78,20 @@ func TestARemovalHoldsOnARelayThatStartsWhileMostClocksAreFarAhead(t *testing.T)
 	}
 }
 
+func TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks(t *testing.T) {
+	known.Bug(t, "bug-clocks-far-ahead-suspend-rulings", "is not in force", func(t *testing.T) {
+		w := removeAndLeap(t, 3, 200*oneDay)
+		w.stopAll()
+		for _, r := range w.relays[1:] {
+			r.disk = nil
+			w.start(r)
+		}
+		w.wait(20 * time.Second)
+		w.start(w.relays[0])
+		w.wantRemoved()
+	})
+}
+
 func TestARelayThatWasOffForLongTakesTheDateOfThoseThatRan(t *testing.T) {
 	w := removeAndLeap(t, 0, 0)
 	w.relays[0].node = nil
