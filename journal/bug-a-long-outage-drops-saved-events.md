@@ -11,3 +11,6 @@
 **Test.** `TestTimeWithNoTriesDoesNotCountTowardsGivingUp`.
 
 **Cost.** Each new reporter begins the count again, so an event that the receiver can never take holds up the rest for longer.
+
+**What a tester of this fix found.** A success did not end a run of failures. Behind a long backlog, a receiver that failed every third try lost each old event at its first failure.
+It ends one now (`TestAnOldEventIsTriedAgainWhileOthersGetThrough`).

@@ -36,7 +36,7 @@ type courier struct {
 	client  *http.Client
 	wait    time.Duration
 	retryAt time.Time
-	// The first and last of a run of failures. Time in which nothing was tried, as in a power cut, ends a run.
+	// The first and last of a run of failures. A success ends it, and so does time in which nothing was tried, as in a power cut.
 	failingSince, failedAt time.Time
 }
 
@@ -71,6 +71,7 @@ func (c *courier) post(ctx context.Context, event Event) error {
 	err := c.try(ctx, event)
 	if err == nil {
 		c.reset()
+		c.failedAt = time.Time{}
 		return nil
 	}
 	if time.Since(c.failedAt) > 2*longestWait {

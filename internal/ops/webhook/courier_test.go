@@ -28,3 +28,22 @@ func TestTimeWithNoTriesDoesNotCountTowardsGivingUp(t *testing.T) {
 		}
 	})
 }
+
+func TestAnOldEventIsTriedAgainWhileOthersGetThrough(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		c, log := newCourier(config.WebhookTarget{URL: "http://app.test/hook"}), slog.New(slog.DiscardHandler)
+		receiver, event := new(trio), Event{ID: "old", Time: time.Now()}
+		c.client.Transport = receiver
+		for time.Since(event.Time) < 2*giveUpAfter {
+			receiver.refusing = true
+			if c.deliver(t.Context(), event, log) {
+				t.Fatalf("after %v, one failure gives an event up", time.Since(event.Time))
+			}
+			time.Sleep(10 * time.Second)
+			receiver.refusing = false
+			if !c.deliver(t.Context(), event, log) {
+				t.Fatal("it was not delivered")
+			}
+		}
+	})
+}
