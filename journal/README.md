@@ -210,6 +210,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that heard of an ending late let an earlier token stay](bug-late-ending-misses-an-earlier-token.md)
 - [A relay that recovered between its hello and the join never said `stay`](bug-missed-stay.md)
 - [A relay that restarted quickly kept its dead sources alive for 20 s](bug-restarted-home-keeps-dead-sources.md)
+- [A relay that stuttered told its clients to move seconds late](bug-a-stutterer-says-move-too-late.md)
 - [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md) **Open**
 - [A relay that woke from a long pause brought back a session that had left](bug-a-woken-member-revives-a-session.md)
 - [A relay that woke from a pause let a removed person back in](bug-woken-relay-undoes-a-ruling.md)
@@ -302,7 +303,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Cutting off the first region lost webhook events](bug-webhooks-lost-in-a-cut.md)
 - [Deflated offers of 466 bytes froze a relay](bug-deflated-offers-freeze-a-relay.md)
 - [Ending a meeting left people in, if their token's date was ahead](bug-ending-misses-a-token-dated-ahead.md)
-- [Endings went wrong when relays' clocks differed](bug-endings-under-skewed-clocks.md)
+- [Endings went wrong when relays' clocks differed](bug-endings-under-skewed-clocks.md) **Open**
 - [Four faults at the start and end of a quota](bug-four-faults-at-the-edges-of-a-quota.md)
 - [Four faults with odd but legal tokens and senders](bug-odd-tokens-and-senders.md)
 - [Getting past a relay with one cut path can take over 3 s](bug-a-cut-path-can-take-over-3-s.md) **Open**

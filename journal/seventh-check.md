@@ -10,7 +10,7 @@ It is [the sixth check's](sixth-check.md#the-recorder), unchanged, with all 64 s
 | f27b5b5, 3102 | 21 | One late picture, and one `no_quorum`. |
 | cf04baf, 3101 | 35 | 33 pictures back after 3.0 to 4.1 s, the ended source, and two requests for keyframes 933 ms apart beside a stall of the recorder. Not traced. |
 | 389f73f, 3101 | The 7 that had broken | 19 late pictures or notices. Not traced. `partition-random` is at the limit: side by side, babbbbc and af40e85 took 2.95 and 2.93 s. |
-LASTROW
+| 15dfcf5, 3201 | 43 | 629, while the load average reached 73. Six scenarios had 551 of them, nearly all late pictures, sound, lists and floors, and none of those broke in one quieter rerun. Load is the likely cause, and is not proved. 75 are the known ones of quotas and removals. Two early requests for keyframes and one `no_quorum` are not traced. |
 
 No run had a lost change, a duplicate, a loop, a reordering or a wrong ruling.
 
@@ -59,7 +59,13 @@ Three seeds each, in turn. The three scenarios ran side by side, on cores of the
 | Twelve relays on one core: violations | 0, 0, 0 | 0, 0, 0 |
 | Attendees that they served | 197, 342, 454 | 343, 392, 615 |
 
-STUTTER
+That is a regression, whose commit was not found. [Three causes](bug-a-stutterer-says-move-too-late.md) of the lateness after the stutter were mended afterwards. One valid run then broke nothing, with 2.94 s for its slowest resume.
+Three void runs had no breach after the stutter. One had 11 late pictures after the crash, as the first run above did, which looks like [the open bug of quotas](bug-quota-below-the-fixed-work.md). Two had 2 and 3 of `base_last`.
+
+## The simulator
+
+[The figures](../docs/figures.md#random-scenarios) are of 3dda102, from seeds 900,001 (plain), 910,001 (sound), 930,001 (harsh), and 940,001 (thin and harsh) on. Seeds 1 to 400 of short stops all passed. The last release's simulator failed 17 of the same 600 harsh seeds.
+At 5334c5d, 4 of 2,000 plain seeds failed, 13 of 2,000 with sound, and 4 of 2,882 splits. Of lag seeds 600,001 to 600,600 none did, but a few of the first 800 miss a notice, for causes that are not traced.
 
 ## Changed tests
 
