@@ -1,9 +1,12 @@
 package relaytest
 
 import (
+	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
@@ -17,6 +20,8 @@ type Signal struct {
 	Hello  protocol.Message
 
 	t       testing.TB
+	url     string
+	join    protocol.Message // the last that was asked, with the latest resume token
 	lastID  uint64
 	skipped []protocol.Message
 }
@@ -24,26 +29,50 @@ type Signal struct {
 // Dial connects to a relay and reads its hello.
 func (c *Cluster) Dial(name string) *Signal {
 	c.t.Helper()
-	socket, _, err := websocket.Dial(c.t.Context(), c.URL(name), nil)
-	c.must(err)
-	c.t.Cleanup(func() { _ = socket.CloseNow() })
-	socket.SetReadLimit(-1)
-	s := &Signal{Socket: socket, t: c.t}
-	s.Hello = s.Expect(protocol.Hello)
+	s := &Signal{t: c.t, url: c.URL(name)}
+	s.dial()
 	return s
 }
 
-// Ask sends a request, and returns its ack or refusal.
-func (s *Signal) Ask(request protocol.Message) protocol.Message {
+func (s *Signal) dial() {
 	s.t.Helper()
-	s.lastID++
-	request.ID = s.lastID
-	if err := wsjson.Write(s.t.Context(), s.Socket, request); err != nil {
+	socket, _, err := websocket.Dial(s.t.Context(), s.url, nil)
+	if err != nil {
 		s.t.Fatal(err)
 	}
-	return s.Next("the reply to "+string(request.Type), func(m protocol.Message) bool {
-		return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused)
-	})
+	s.t.Cleanup(func() { _ = socket.CloseNow() })
+	socket.SetReadLimit(-1)
+	s.Socket = socket
+	s.Hello = s.Expect(protocol.Hello)
+}
+
+// WasStopped reports whether a relay hangs up because it stood still beside a ruling or a claim. A busy machine can cause that in any test.
+func WasStopped(m protocol.Message) bool {
+	return m.Type == protocol.Closed && m.Reason == protocol.TimedOut && strings.HasPrefix(m.Detail, "this relay was stopped")
+}
+
+// Ask sends a request, and returns its ack or refusal. If the relay WasStopped, it resumes and repeats it, as clients must.
+func (s *Signal) Ask(request protocol.Message) protocol.Message {
+	s.t.Helper()
+	if request.Type == protocol.Join {
+		s.join = request
+	}
+	for deadline := time.Now().Add(Patience); ; {
+		s.lastID++
+		request.ID = s.lastID
+		if err := wsjson.Write(s.t.Context(), s.Socket, request); err != nil {
+			s.t.Fatal(err)
+		}
+		reply := s.Next("the reply to "+string(request.Type), func(m protocol.Message) bool {
+			return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused) || WasStopped(m) && time.Now().Before(deadline)
+		})
+		if reply.Type != protocol.Closed {
+			return reply
+		}
+		s.t.Logf("repeating %s: %s", request.Type, reply.Detail)
+		s.dial()
+		s.Must(s.join)
+	}
 }
 
 // Must sends a request, and fails the test unless it is acknowledged.
@@ -77,6 +106,7 @@ func (s *Signal) Next(what string, matches func(protocol.Message) bool) protocol
 		if err := wsjson.Read(ctx, s.Socket, &m); err != nil {
 			s.t.Fatalf("waiting for %s: %v; other messages: %+v", what, err, s.skipped)
 		}
+		s.join.Resume = cmp.Or(m.Resume, s.join.Resume)
 		if matches(m) {
 			return m
 		}

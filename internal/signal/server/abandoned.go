@@ -113,8 +113,11 @@ func (k *socket) release(now mono.Time, gone bool) {
 		case !overrules(in):
 			k.conn.Receive(now, in)
 		case gone:
-		case mono.Now() >= k.server.stops.freshUntil(), k.challenge.failed(now), len(k.ahead) > k.server.maxHeld():
+		case mono.Now() >= k.server.stops.freshUntil():
 			k.conn.ReceiveStale(now)
+			gone = true
+		case k.challenge.failed(now), len(k.ahead) > k.server.maxHeld():
+			k.conn.ReceiveUnconfirmed(now)
 			gone = true
 		case k.challenge.passed == 0:
 			k.sendChallenge(now)

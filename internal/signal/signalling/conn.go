@@ -146,6 +146,12 @@ func (c *Conn) ReceiveStale(now mono.Time) {
 	c.close(refusedStale)
 }
 
+// ReceiveUnconfirmed stands for a request whose client has not shown that it still waits.
+func (c *Conn) ReceiveUnconfirmed(now mono.Time) {
+	c.node.now = now
+	c.close(&refusal{protocol.TimedOut, "no pong followed the request, so it may be old: resume, and repeat it"})
+}
+
 // Disconnected says that the WebSocket has ended.
 func (c *Conn) Disconnected() { c.close(nil) }
 
