@@ -1,14 +1,28 @@
-# Getting past a relay with one cut path can take over 3 s
+# Getting past a relay with one cut path took over 3 s
 
 **Found by.** The author and a tester of the fix for [one cut path](bug-one-path-is-cut.md).
 
-**Open.** Clients get past such a relay by themselves, but in these cases later than the 3 s promised for a picture or a notice.
-
-| When | It takes | Why | Test |
+| When | It took | Cause | Fix, in both clients unless one is named |
 |---|---|---|---|
-| A viewer's WebSocket is cut | 5 s, and longer on a full line. Pictures play on, but lists and notices wait. | It pings every 2 s. With a sender's patience, viewers left a relay whose signalling was only late. | `TestAViewerLeavesACutWebSocketInTimeForItsNotices` |
-| A first join reaches a relay whose media is cut | 4 s. Any join of a browser takes 6 s. | The client's own UDP is not yet known to work, and a browser's ICE may be falling back to TCP. | `TestAFirstJoinGoesOnInTimeFromARelayWhoseMediaIsCut`, for the Go client |
-| Media is cut at all three relays of a region | 3.3 to 3.5 s | Each says a clean `hello`, and is tried in turn. | `TestARegionWhoseMediaIsCutIsLeftInTime` |
-| A browser's media is cut just after an ICE check, while it sends no video, or only on the way up | 3.7 s, in one run of a viewer | A page cannot send checks, and Chromium's are 2.5 s apart. A browser that does not count them waits for its own ICE. | `TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck` |
+| A viewer's WebSocket is cut | 5 s | It pinged every 2 s, and waited 3 s. | It pings as a sender does, after 0.4 s, and waits 2 s. |
+| A first join reaches a relay whose media is cut | 4 s, and 6 s for any join of a browser | The client's own UDP might be at fault, so it waited. | It goes on after six rounds of pongs with no answer to ICE, if it has another relay to try. The last one has the whole time, and so has a second visit. A browser counts only once its TURN servers have answered. |
+| Media is cut at all relays of a region | 3.3 s for three | Each says a clean `hello`, and was tried in turn. | The second gets fewer rounds, and then another region goes first. |
+| A browser's media is cut just after an ICE check | 3.7 s | A page cannot send checks, and Chromium's are 2.5 s apart. | A `pong` has the relay's counts of packets sent and received, which the library compares with its own. |
 
-Only the first has had a fix tried. A relay that noticed its own silent media port, and said so in `hello` and `move`, would mend the others for a cut at the relay.
+Two faults lay near these. A browser whose media stalled gave its connection up and joined the same relay again, [as the Go client once did](bug-stalled-media-is-given-up.md). It now keeps it for 30 more rounds.
+And a host that removed itself took the end of its media for a cut, and lost the reply, [as after an ending](bug-a-parting-passes-for-a-cut.md).
+
+With real relays and Chromium, in one run each and with ICE checks hidden from the library, a viewer played again 2.6 s after a cut, and a sender was seen 2.4 s after a cut of its way up. A first join got past a cut relay in 1.8 s.
+
+**Tests.** `paths_in_time_test.go` in `internal/clientcore`, `paths.test.js`, and `TestABrowserNeedsNoICECheckToLeaveACut`.
+
+**Changed tests.** `TestAViewerThatPlaysPingsRarely` demanded the pace that was this bug. It now holds a viewer of a strained relay to it.
+`TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck` timed a real browser, which a busy machine fails. The time is now checked on a simulated clock.
+
+**Cost.** A viewer that plays pings five times as often, and leaves a relay whose signalling is 2 s late, where it bore 3 s. `pong` has a new field, and a browser on an older relay waits for its ICE checks as before.
+A client whose own ICE takes over 1.5 s everywhere joins up to 3 s later, and maybe in the next region. So may one that meets two cut relays in a region of more.
+
+**What failed.** Reading the counts on the shard would have delayed the pong with it, and made a slow shard pass for a silent relay. They are atomic instead.
+
+**Still open.** While a client's line is full or its relay is short of CPU, a cut WebSocket is left after about 7 s. A pong is then often 3 s late with no cut, and a move would add to the strain.
+`TestAViewerOnAFullLineLeavesACutWebSocketInTime` shows it. The time that it asks for is less than the lateness that `TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained` demands be borne.

@@ -136,8 +136,17 @@ type Message struct {
 	HasICEServers bool        `json:"has_ice_servers,omitempty"`
 	ICEServers    []ICEServer `json:"ice_servers,omitempty"`
 
+	// Packets, in a Pong, lets a client that cannot send ICE checks notice that its media is cut.
+	Packets Packets `json:"packets,omitzero"`
+
 	Reason Reason `json:"reason,omitempty"`
 	Detail string `json:"detail,omitempty"` // the reason in words
+}
+
+// Packets counts those of a media connection, at the relay. The counts wrap.
+type Packets struct {
+	Sent     uint32 `json:"sent"`
+	Received uint32 `json:"received"`
 }
 
 // View is all that one attendee wants to see. The relay puts each source into one of the

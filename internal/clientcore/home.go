@@ -50,6 +50,7 @@ type home struct {
 	viewSent    uint64 // the highest version
 	viewAtJoin  uint64 // the version that the Join carried, or that the session is known to hold
 	incarnation uint32 // of the session, from the Answer
+	participant string // the client's own name, from its Standing
 	resumes     bool   // the Join named a session
 	joinSettled bool
 	settled     bool             // the search that found it is over
@@ -105,6 +106,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 		connectBy: now.Add(connectTimeout + connectTrips*c.roundTrip), moveWanted: stranded, stranded: stranded, company: hello.Company,
 	}
 	h.hear(now)
+	h.paths.suspect = c.relays.suspects(relay, now)
 	c.dropSpare(errNotSpare)
 	c.relays.lot = c.random.IntN(protocol.AllShares)
 	c.relays.drawFallback(hello.Shares, relay)
@@ -173,6 +175,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Prefer:
 		c.tryPreferred(h, message.Prefer, now)
 	case protocol.Standing:
+		h.participant = message.Participant
 		c.noteStanding(message, now)
 		return
 	case protocol.RelayList:

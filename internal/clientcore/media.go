@@ -94,6 +94,9 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 		Wake:     c.transport.Wake,
 	})
 	h.checkAt, h.unanswered = now, 1
+	if !c.entered { // in a rush of joins, most need no ping
+		h.paths.pingAt = now
+	}
 	c.pollLink(h, now)
 	if c.home == h {
 		c.restateAfterAnswer(h, now)

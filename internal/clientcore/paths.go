@@ -2,6 +2,7 @@ package clientcore
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -11,16 +12,19 @@ import (
 const (
 	// Media is cut once cutPongs pings in a row have had their pongs, and the ICE checks beside them nothing.
 	cutPongs = 6
+	// suspectPongs do for a handshake in a region where another relay's media has just been cut.
+	suspectPongs = 4
 
-	// A quiet WebSocket is pinged after this long. A sender's carries every viewer's requests for keyframes, and senders are few.
-	senderQuiet, viewerQuiet = 400 * time.Millisecond, 2 * time.Second
+	// A quiet WebSocket is pinged after quiet, or after strainedQuiet where pings would add to a strain.
+	quiet, strainedQuiet = 400 * time.Millisecond, 2 * time.Second
 	// It is cut once the ping is cutChecks answered ICE checks old. They are a resend of TCP apart, so that is time for three.
 	cutChecks = 7
 	// A lost check shows that TCP may have lost more, and backed off for as long. So each, up to mostLost, calls for another.
 	mostLost = 25
-	// A viewer waits for viewerTimes as many, which is as long as for any reply: its pictures play on, and a relay
-	// in a rush of joins is late for all its viewers at once. A home that is short of CPU, or a full line, gets strainedTimes.
-	viewerTimes, strainedTimes = 2, 3
+	// A home that is short of CPU, or a full line, gets strainedTimes as many.
+	strainedTimes = 3
+	// A viewer waits as long as its notices can: its pictures play on, and a relay in a rush of joins is late for all its viewers at once.
+	viewerPatience = 2 * time.Second
 	// With no other relay the home is given up only spareTrips later: a path may just be stalled, and a new
 	// connection would have to cross it too.
 	spareTrips = 30
@@ -40,6 +44,7 @@ type paths struct {
 	sends             bool
 	strained          bool // by its last Status
 	lenience          int  // further round trips, while one home after another fails
+	suspect           bool // its neighbour's media has just been cut
 
 	reportedAt mono.Time // when the home last told of media that it got
 	mediaAt    mono.Time // provenAt, as of the last pong
@@ -83,10 +88,19 @@ func (c *Client) countPong(h *home, now mono.Time) {
 	}
 }
 
-// judgesMedia is true of a handshake too, until its first datagram, if the client's UDP is known to work.
-// A home stops media as soon as it is asked for a leave or an ending, whose reply may take seconds.
+// judgesMedia is true of a handshake too, until its first datagram, unless it is a first join's last chance.
+// A home stops media as soon as it is asked for what ends the session, whose reply may take seconds.
 func (c *Client) judgesMedia(h *home) bool {
-	return c.wishes.leaveBy == 0 && !h.isEnding() && (h.connected || c.entered && h.answered() && h.link.Heard() == 0)
+	return c.wishes.leaveBy == 0 && !h.isEnding() && (h.connected || h.answered() && h.link.Heard() == 0 && c.hasChoice())
+}
+
+// hasChoice is false of a first join that has no relay left which it has not been to.
+func (c *Client) hasChoice() bool {
+	if c.entered {
+		return true
+	}
+	next, more := c.relays.next(c.search.tried, c.search.left)
+	return more && next.URL != c.search.left
 }
 
 // provenAt is when media was last known to get through. For a sender that takes an answer, since the pictures
@@ -99,24 +113,29 @@ func (h *home) provenAt() mono.Time {
 }
 
 func (h *home) mediaCut() bool {
-	return h.paths.pongs >= cutPongs+h.paths.lenience && h.provenAt() == h.paths.mediaAt
+	pongs := cutPongs
+	if h.paths.suspect && !h.connected {
+		pongs = suspectPongs
+	}
+	return h.paths.pongs >= pongs+h.paths.lenience && h.provenAt() == h.paths.mediaAt
 }
 
 // avoids reports whether a relay is passed over because its media did not get through. It is taken when all
 // others have failed, but never in place of a connection to it that may yet recover.
 func (c *Client) avoids(relay protocol.Relay, now mono.Time) bool {
 	h := c.home
-	return c.relays.shuns(relay, now) && (!c.search.retrying || h != nil && h.relay.URL == relay.URL && h.mediaCut())
+	return c.relays.shuns(relay, now) && c.hasChoice() && (!c.search.retrying || h != nil && h.relay.URL == relay.URL && h.mediaCut())
 }
 
-func (h *home) socketCut() bool { return h.paths.answered >= h.checksToCut() }
+func (h *home) socketCut() bool {
+	p := &h.paths
+	return p.answered >= h.checksToCut() && (p.sends || p.checkedAt.Sub(p.pingAt) >= viewerPatience+time.Duration(p.lenience+min(p.lost, mostLost))*pingAfter)
+}
 
 func (h *home) checksToCut() int {
 	checks := cutChecks
 	if h.thin || h.paths.strained {
 		checks *= strainedTimes
-	} else if !h.paths.sends {
-		checks *= viewerTimes
 	}
 	return checks + min(h.paths.lost, mostLost) + h.paths.lenience
 }
@@ -130,9 +149,9 @@ func (c *Client) pathsDeadline(h *home) mono.Time {
 	case h.pinged || !c.judgesMedia(h):
 		return mono.Never
 	}
-	next := p.messageAt.Add(viewerQuiet)
-	if len(c.config.Tracks) > 0 && !h.overloaded {
-		next = p.messageAt.Add(senderQuiet)
+	next := p.messageAt.Add(quiet)
+	if h.overloaded || len(c.config.Tracks) == 0 && (h.thin || p.strained) {
+		next = p.messageAt.Add(strainedQuiet)
 	}
 	if p.awaitsPong {
 		return next
@@ -166,7 +185,7 @@ func (c *Client) watchPaths(h *home, now mono.Time) error {
 	}
 	switch {
 	case h.mediaCut() && !h.connected:
-		c.candidate++
+		c.passOverCut(h)
 		return errMediaCut
 	case h.mediaCut() && (!h.settled || p.pongs >= cutPongs+p.lenience+spareTrips):
 		return errMediaCut
@@ -174,4 +193,16 @@ func (c *Client) watchPaths(h *home, now mono.Time) error {
 		return errSocketCut
 	}
 	return nil
+}
+
+// passOverCut plans the search after a handshake that no datagram has answered.
+func (c *Client) passOverCut(h *home) {
+	s := &c.search
+	c.candidate++
+	if h.paths.suspect { // the cut may be the whole region's
+		c.relays.fallback = c.relays.nextOutside(h.relay.Region, s.tried)
+	}
+	if !c.entered && s.left == "" { // it may only be slow, so it has a whole turn if no other will do
+		s.left, s.tried = h.relay.URL, slices.DeleteFunc(s.tried, func(url string) bool { return url == h.relay.URL })
+	}
 }

@@ -24,7 +24,7 @@ func (w *world) stream() {
 }
 
 func TestAWebSocketThatFallsSilentWhileMediaFlowsIsLeft(t *testing.T) {
-	for within, config := range map[time.Duration]Config{2500 * time.Millisecond: {Tracks: oneCamera}, 5500 * time.Millisecond: {}} {
+	for within, config := range map[time.Duration]Config{2500 * time.Millisecond: {Tracks: oneCamera}, 2800 * time.Millisecond: {}} {
 		for _, streams := range []bool{true, false} {
 			simulate(t, "east-1 east-2", config, func(w *world) {
 				if w.wantHome(soon, "east-1"); streams {
@@ -76,10 +76,11 @@ func TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained(t *testing.T) {
 	}
 }
 
-func TestAViewerThatPlaysPingsRarely(t *testing.T) {
+func TestAViewerOfAStrainedRelayPingsRarely(t *testing.T) {
 	simulate(t, "east-1", Config{}, func(w *world) {
 		w.wantHome(soon, "east-1")
 		w.stream()
+		w.tellHome(protocol.Message{Type: protocol.Status, Reason: protocol.Overloaded, Layer: new(protocol.Low)})
 		w.run(20 * time.Second)
 		if pings := len(w.take(protocol.Ping)); pings > 10 {
 			t.Errorf("%d pings in 20 s", pings)

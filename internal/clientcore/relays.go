@@ -21,8 +21,8 @@ type relayList struct {
 	// fallback is where to go first when the home fails, if it has said. It is of another region if this one has no room.
 	fallback protocol.Relay
 	lot      int // is drawn once for each home, so that new shares move few fallbacks
-	// shunned is the URL of the last relay whose media did not get through. Its Hello does not tell of that.
-	shunned     string
+	// shunned is the last relay whose media did not get through. Its Hello does not tell of that.
+	shunned     protocol.Relay
 	shunnedTill mono.Time
 }
 
@@ -30,11 +30,16 @@ type relayList struct {
 const shunFor = time.Minute
 
 func (l *relayList) shun(relay protocol.Relay, now mono.Time) {
-	l.shunned, l.shunnedTill = relay.URL, now.Add(shunFor)
+	l.shunned, l.shunnedTill = relay, now.Add(shunFor)
 }
 
 func (l *relayList) shuns(relay protocol.Relay, now mono.Time) bool {
-	return relay.URL == l.shunned && now < l.shunnedTill
+	return relay.URL == l.shunned.URL && now < l.shunnedTill
+}
+
+// suspects reports whether another relay of the same region is shunned.
+func (l *relayList) suspects(relay protocol.Relay, now mono.Time) bool {
+	return relay.URL != l.shunned.URL && relay.Region == l.shunned.Region && now < l.shunnedTill
 }
 
 func newRelayList(seeds []protocol.Relay) relayList {
@@ -117,9 +122,17 @@ func (l *relayList) drawFallback(shares protocol.Shares, home protocol.Relay) {
 			return
 		}
 	}
-	if far := slices.IndexFunc(l.order, func(h unique.Handle[protocol.Relay]) bool { return !l.isNear(h.Value()) }); far >= 0 {
-		l.fallback = l.order[far].Value()
+	l.fallback = l.nextOutside(l.order[0].Value().Region, nil)
+}
+
+// nextOutside returns the best relay of another region whose URL is not in tried, or none.
+func (l *relayList) nextOutside(region string, tried []string) protocol.Relay {
+	for _, handle := range l.order {
+		if relay := handle.Value(); relay.Region != region && !slices.Contains(tried, relay.URL) {
+			return relay
+		}
 	}
+	return protocol.Relay{}
 }
 
 func (l *relayList) rank(relay protocol.Relay) int { return slices.Index(l.order, unique.Make(relay)) }

@@ -42,9 +42,11 @@ func (h *home) sendOrder(o *order, now mono.Time) {
 	h.requests[len(h.requests)-1].order = o
 }
 
-// isEnding reports whether the home owes the reply to an ending. No other relay would admit the client to give it.
+// isEnding reports whether the home owes the reply to an ending, or to the client's own removal. No other relay would admit the client to give it.
 func (h *home) isEnding() bool {
-	return slices.ContainsFunc(h.requests, func(r request) bool { return r.kind == protocol.EndMeeting })
+	return slices.ContainsFunc(h.requests, func(r request) bool {
+		return r.kind == protocol.EndMeeting || r.kind == protocol.Remove && r.message.Participant == h.participant
+	})
 }
 
 // finishOrder takes a reply. Replies come in any order, so one that took effect also settles the orders that it replaces:

@@ -27,7 +27,7 @@ func (c *Client) nextRelay() (protocol.Relay, bool) {
 	if !c.config.Spare || h == nil || !h.settled || c.search.running {
 		return protocol.Relay{}, false
 	}
-	return c.relays.next([]string{h.relay.URL}, c.relays.shunned)
+	return c.relays.next([]string{h.relay.URL}, c.relays.shunned.URL)
 }
 
 func (c *Client) spareDeadline() mono.Time {

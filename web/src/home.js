@@ -1,5 +1,6 @@
 import { Deferred } from "./async.js";
 import { deflate, inflate } from "./deflate.js";
+import { Handshake } from "./handshake.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
 import { Paths } from "./paths.js";
 import { MeetingError, reasonOf } from "./protocol.js";
@@ -41,6 +42,8 @@ export class Home {
   #onchange;
   #liveness;
   #paths;
+  /** Set while there is another relay to try. @type {Handshake | undefined} */
+  #handshake;
   #arrivals = new Arrivals(() => this.transport.received());
   /** It has been silent for too long to keep that from the person. */
   #lost = false;
@@ -134,6 +137,11 @@ export class Home {
     }
   }
 
+  /** Has a join given up early if none of its ICE checks is answered. @param {boolean} suspect A neighbour's media has just been cut. */
+  watchHandshake(suspect) {
+    this.#handshake = new Handshake(this.door.line, () => this.transport.stats(), suspect, this.#liveness.extra);
+  }
+
   /** Counts a frame as a sign of life. */
   noteFrame() {
     this.#frameAt = performance.now();
@@ -184,10 +192,16 @@ export class Home {
   #check() {
     const { line } = this.door;
     if (this.connected && this.transport.broken) return this.close(blocked());
+    if (!this.connected && this.answered && !this.transport.gathering) void this.#handshake?.look(performance.now());
+    if (!this.connected && this.#handshake?.cut) {
+      this.silent = true;
+      return this.close(blocked());
+    }
     const measured = Number.isFinite(line.roundTrip) ? line.roundTrip : 0;
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
     const path = this.connected && !line.parting ? this.#paths.check(performance.now(), this.transport.sending) : "alive";
+    if (path === "media_lost") return this.close(blocked());
     const lost = verdict === "lost" || path === "socket_lost";
     const silent = lost || verdict === "silent" || path !== "alive";
     this.blocked = path === "media_cut";

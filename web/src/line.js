@@ -21,13 +21,17 @@ export class Line {
   dialTime = 0;
   /** In milliseconds. It falls at once and rises slowly, since a busy page inflates samples. */
   roundTrip = Infinity;
+  /** The relay's counts of the media connection, from its last pong. @type {Message["packets"]} */
+  packets;
 
   #socket;
   #timer = setTimeout(() => this.close(new MeetingError("unreachable", "the relay did not say hello")), helloTimeout);
   #lastId = 0;
-  /** Oldest first. @type {Map<number, Deferred<Message> & {type: string, length: number, sentAt: number}>} */
+  /** Oldest first. @type {Map<number, Deferred<Message> & {type: string, parts: boolean, length: number, sentAt: number}>} */
   #waiting = new Map();
   #checkedAt = 0;
+  /** The client's own name. @type {string | undefined} */
+  #participant;
   /** @type {MeetingError | undefined} */
   #cause;
 
@@ -50,7 +54,7 @@ export class Line {
       reply.reject(this.#cause);
     } else {
       const text = JSON.stringify({ ...request, id: ++this.#lastId });
-      this.#waiting.set(this.#lastId, Object.assign(reply, { type: request.type, length: text.length, sentAt: performance.now() }));
+      this.#waiting.set(this.#lastId, Object.assign(reply, { type: request.type, parts: request.type === "leave" || this.bars(request), length: text.length, sentAt: performance.now() }));
       this.#socket.send(text);
     }
     return reply.promise;
@@ -66,9 +70,14 @@ export class Line {
     return [...this.#waiting.values()].some(({ type, sentAt }) => type === "ping" && sentAt >= this.heardAt);
   }
 
-  /** Whether a leave or an ending has yet to be answered. The relay stops media as soon as it is asked. */
+  /** Whether a request that ends the session has yet to be answered. The relay stops media as soon as it is asked. */
   get parting() {
-    return [...this.#waiting.values()].some(({ type }) => type === "leave" || type === "end_meeting");
+    return [...this.#waiting.values()].some(({ parts }) => parts);
+  }
+
+  /** Whether no relay would admit the client after a request. @param {Record<string, unknown>} request */
+  bars({ type, participant }) {
+    return type === "end_meeting" || (type === "remove" && participant === this.#participant);
   }
 
   /** Whether a request has had no reply in time. It goes by the last call: if the page itself stood still, the reply is next in its queue. */
@@ -116,6 +125,8 @@ export class Line {
     const before = this.heardAt;
     this.heardAt = performance.now();
     const id = message.id ?? 0;
+    if (message.type === "pong") this.packets = message.packets;
+    if (message.type === "standing") this.#participant = message.participant;
     switch (message.type) {
       case "hello":
         clearTimeout(this.#timer);

@@ -22,7 +22,7 @@ export class Orders {
   #raised = false;
   /** @type {unknown} */
   #cause;
-  /** Set while a home owes the reply to an ending. No other relay would admit the client to give it. @type {Promise<unknown> | undefined} */
+  /** Set while a home owes the reply to an ending, or to the client's own removal. No other relay would admit the client to give it. @type {Promise<unknown> | undefined} */
   ending;
 
   /** Whether the client wants its hand up. */
@@ -73,7 +73,7 @@ export class Orders {
     order.sentTo = home;
     try {
       const replied = line.request(order.request);
-      if (order.request.type === "end_meeting") this.ending = replied.catch(() => {}).then(() => (this.ending = undefined));
+      if (line.bars(order.request)) this.ending = replied.catch(() => {}).then(() => (this.ending = undefined));
       const ack = await replied;
       for (const { reply } of this.#take(order, home, true)) reply.resolve(ack);
     } catch (error) {

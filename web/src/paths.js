@@ -1,25 +1,25 @@
 /** @import { Line } from "./line.js" */
 
 /** A round is a resend of TCP: this many milliseconds and a round trip. */
-const leastRound = 200;
-const longestRoundTrip = 1000;
+export const leastRound = 200;
+export const longestRoundTrip = 1000;
 
 /** Media is cut after this many rounds in which the WebSocket was heard and it was not, if something on it is unanswered. */
-const mediaRounds = 6;
+export const mediaRounds = 6;
 /** So many bytes in a round are video, which a relay always acknowledges. */
 const videoBytes = 2000;
-/** So many ICE checks are not lost by chance. One will do for this long after moving pictures, or reports on what is sent, have stopped. */
+/** So many packets or ICE checks are not lost by chance. One will do for this long after moving pictures, or reports on what is sent, have stopped. */
 const lostChecks = 4;
 const playedLately = 4000;
 
-/** A quiet WebSocket is pinged after this long. A sender's carries every viewer's requests for keyframes, and senders are few. */
-const senderQuiet = 400;
-const viewerQuiet = 2000;
+/** A quiet WebSocket is pinged after this long, or later where pings would add to a strain. */
+const quiet = 400;
+const strainedQuiet = 2000;
 /** It is cut after this many rounds in which media was heard and it was not. That is time for three resends. */
 const socketRounds = 7;
-/** A viewer's pictures play on, and a relay in a rush of joins is late for all its viewers at once. */
-const viewerTimes = 2;
 const strainedTimes = 3;
+/** A viewer waits as long as its notices can: its pictures play on, and a relay in a rush of joins is late for all its viewers at once. */
+const viewerPatience = 2000;
 /** In a round that lost this share of its packets TCP may have backed off. So each, up to mostLossy, does not count and calls for another. */
 const lossyShare = 0.1;
 const mostLossy = 12;
@@ -63,11 +63,12 @@ export class Paths {
   #looking = false;
   #frameAt = 0;
   #playedAt = -Infinity;
-  #sends = false;
+  /** The relay's counts as the last round ended. @type {Line["packets"]} */
+  #packets;
   /** Since media was last heard. */
-  #media = { rounds: 0, videoRounds: 0, checksBefore: 0, unanswered: 0 };
+  #media = { rounds: 0, videoRounds: 0, checksBefore: 0, unanswered: 0, sentBefore: -1, missed: 0 };
   /** Since the relay last answered a check or reported on media. What a sender watches says nothing of its way up. */
-  #uplink = { rounds: 0, checksBefore: 0, unanswered: 0 };
+  #uplink = { rounds: 0, checksBefore: 0, unanswered: 0, missedRounds: 0 };
   #reportedAt = -Infinity;
   /** Since the WebSocket was last heard. */
   #socket = { heardAt: 0, rounds: 0, lossy: 0 };
@@ -87,17 +88,17 @@ export class Paths {
   noteFrame(now) {
     if (now - this.#frameAt < leastRound) this.#playedAt = now;
     this.#frameAt = now;
-    this.#media.rounds = this.#media.videoRounds = 0;
+    this.#media.rounds = this.#media.videoRounds = this.#media.missed = 0;
+    this.#media.sentBefore = -1;
   }
 
   /**
    * @param {number} now
    * @param {boolean} sends
-   * @returns {"alive" | "media_cut" | "socket_cut" | "socket_lost"}
+   * @returns {"alive" | "media_cut" | "media_lost" | "socket_cut" | "socket_lost"}
    */
   check(now, sends) {
     const line = this.#line;
-    this.#sends = sends;
     if (line.heardAt !== this.#socket.heardAt) this.#socket = { heardAt: line.heardAt, rounds: 0, lossy: 0 };
     const unreported = sends && this.#uplink.rounds > 0 && now - this.#reportedAt < playedLately && !this.strained;
     if (!line.pinging && now - line.heardAt >= (unreported ? leastRound / 2 : this.#quiet)) void line.ping();
@@ -106,19 +107,21 @@ export class Paths {
     const inDoubt = sends || now - this.#frameAt >= leastRound || now - line.heardAt >= this.#quiet + round;
     if (inDoubt && !this.#looking && now - this.#lookedAt >= round) void this.#look(now);
 
-    const { rounds, videoRounds, unanswered } = this.#media;
+    const { rounds, videoRounds, unanswered, missed } = this.#media;
     const checks = now - this.#playedAt < playedLately && !this.strained ? 1 : lostChecks;
     const enough = this.#lenience + mediaRounds * (this.strained ? strainedTimes : 1);
-    if (videoRounds >= enough || (rounds >= enough && unanswered >= checks)) return "media_cut";
+    const down = videoRounds >= enough || (rounds >= enough && (unanswered >= checks || missed >= lostChecks));
     const upChecks = unreported && !this.#totals?.lossyUplink ? 1 : lostChecks;
-    if (sends && this.#uplink.rounds >= enough && this.#uplink.unanswered >= upChecks) return "media_cut";
-    const times = this.strained ? strainedTimes : sends ? 1 : viewerTimes;
+    const up = sends && this.#uplink.rounds >= enough && (this.#uplink.unanswered >= upChecks || this.#uplink.missedRounds >= lostChecks);
+    if (down || up) return (down ? rounds : this.#uplink.rounds) >= enough + spareRounds ? "media_lost" : "media_cut";
+    if (!sends && now - line.heardAt < quiet + viewerPatience) return "alive";
+    const times = this.strained ? strainedTimes : 1;
     const beyond = this.#socket.rounds - (this.#lenience + times * socketRounds + 2 * Math.min(this.#socket.lossy, mostLossy));
     return beyond >= spareRounds ? "socket_lost" : beyond >= 0 ? "socket_cut" : "alive";
   }
 
   get #quiet() {
-    return this.#sends && !this.strained ? senderQuiet : viewerQuiet;
+    return this.strained ? strainedQuiet : quiet;
   }
 
   /** Ends a round. @param {number} now */
@@ -128,20 +131,26 @@ export class Paths {
     const totals = (this.#totals = totalsOf(await this.#stats().catch(() => undefined))); // it may have closed
     this.#looking = false;
     if (!totals) return;
-    const [media, socket, { heardAt }] = [this.#media, this.#socket, this.#line];
+    const [media, socket, { heardAt, packets }, earlier] = [this.#media, this.#socket, this.#line, this.#packets];
+    const fresh = packets === earlier ? undefined : packets;
+    this.#packets = packets;
     if (before && totals.reports !== before.reports) this.#reportedAt = now;
     if (!before || totals.reports !== before.reports || totals.responses !== before.responses) {
-      this.#uplink = { rounds: 0, checksBefore: totals.checks, unanswered: 0 };
+      this.#uplink = { rounds: 0, checksBefore: totals.checks, unanswered: 0, missedRounds: 0 };
     } else if (heardAt > since) {
       this.#uplink.rounds++;
+      if (fresh && fresh.received !== earlier?.received) this.#uplink.missedRounds = 0;
+      else if (fresh && totals.sent > before.sent) this.#uplink.missedRounds++;
       this.#uplink.unanswered = before.checks - this.#uplink.checksBefore;
     }
     if (!before || totals.heard !== before.heard) {
-      this.#media = { rounds: 0, videoRounds: 0, checksBefore: totals.checks, unanswered: 0 };
+      this.#media = { rounds: 0, videoRounds: 0, checksBefore: totals.checks, unanswered: 0, sentBefore: -1, missed: 0 };
       if (!before || now - heardAt < this.#quiet + leastRound) return;
       if (totals.lossyUplink || totals.lost - before.lost > lossyShare * (totals.packets - before.packets)) socket.lossy++;
       socket.rounds++;
     } else if (heardAt > since) {
+      if (earlier && media.sentBefore >= 0) media.missed = earlier.sent - media.sentBefore; // those that have had a round
+      else if (fresh && media.rounds > 0) media.sentBefore = fresh.sent;
       media.rounds++;
       if (totals.sent - before.sent >= videoBytes) media.videoRounds++;
       media.unanswered = before.checks - media.checksBefore; // those that have had a round

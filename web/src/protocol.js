@@ -77,6 +77,8 @@
  * @property {Layer} [layer]
  * @property {number} [count]
  * @property {boolean} [pinned]
+ * @property {{sent: number, received: number}} [packets]
+ * @property {string} [participant]
  * @property {Role} [role]
  * @property {Kind[]} [muted]
  * @property {Hand[]} [hands]

@@ -54,7 +54,8 @@ export class Relays {
   #lot = 0;
   /** When each URL last failed. @type {Map<string, number>} */
   #failedAt = new Map();
-  #blocked = { url: "", until: 0 };
+  /** Those whose media did not get through, by URL. @type {Map<string | undefined, {until: number, held: () => boolean}>} */
+  #blocked = new Map();
 
   /**
    * @param {string[]} addresses
@@ -72,20 +73,36 @@ export class Relays {
     if (Number.isFinite(line.roundTrip)) this.#roundTrip = Math.min(line.roundTrip, longestRoundTrip);
   }
 
-  /** Keeps the client from a relay whose media does not get through. @param {Door} door */
-  block({ relay }) {
-    this.#blocked = { url: relay.url, until: performance.now() + blockFor };
+  /**
+   * Keeps the client from a relay whose media does not get through. After a second one the cut may be the whole region's.
+   * @param {Door} door
+   * @param {() => boolean} held Whether the client has a connection to it that may yet recover. A new one would take the same path.
+   */
+  block(door, held) {
+    const { url, region } = door.relay;
+    if (this.suspects(door)) this.#fallback = this.#known.find((one) => one.region !== region && !this.#blocks(one.url));
+    this.#blocked.set(url, { until: performance.now() + blockFor, held });
+  }
+
+  /** Whether another relay of its region is blocked. @param {Door} door */
+  suspects({ relay }) {
+    return this.#urlsIn(relay.region).some((url) => url !== relay.url && this.#blocks(url));
+  }
+
+  /** Whether a relay is not blocked, and nor is some other. @param {Door} door */
+  hasRival({ relay }) {
+    return !this.#blocks(relay.url) && this.#known.some(({ url }) => url !== relay.url && !this.#blocks(url));
   }
 
   /** @param {string | undefined} url */
   #blocks(url) {
-    return url === this.#blocked.url && performance.now() < this.#blocked.until;
+    return performance.now() < (this.#blocked.get(url)?.until ?? 0);
   }
 
   /** The URLs to try, best first. */
   order() {
     const since = performance.now() - shunFor;
-    const penalty = (/** @type {string} */ url) => (this.#blocks(url) ? this.#blocked.until : Math.max(since, this.#failedAt.get(url) ?? since));
+    const penalty = (/** @type {string} */ url) => Math.max(since, this.#failedAt.get(url) ?? since, (this.#blocks(url) && this.#blocked.get(url)?.until) || since);
     return [...new Set([...[this.#fallback ?? [], this.#known].flat().map((relay) => relay.url), ...this.#seeds])].sort((a, b) => penalty(a) - penalty(b));
   }
 
@@ -298,6 +315,7 @@ export class Relays {
         if (this.#waived.includes(hello.reason ?? "")) delete hello.reason;
         if (admit !== admitSettled && admit !== admitSpare) this.learn(hello); // which would shuffle the order that chose it
         if (!hello.relay) throw refusalOf(hello);
+        if (this.#blocked.get(hello.relay.url)?.held()) throw new MeetingError("unreachable");
         if (this.#blocks(hello.relay.url) && open.size + urls.length > 1) await sleep(farPatience);
         await admit(hello, line.dialTime);
         outcome.resolve({ line, relay: hello.relay, hello });

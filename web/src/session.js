@@ -104,7 +104,7 @@ export class Session {
     await this.#tokens.renew().catch((error) => this.stop(error));
     for (let failures = 0; !this.#cause; ) {
       try {
-        await this.#move();
+        await this.#move(this.established || failures + 1 < mostTries);
         failures = 0;
         this.#keepSpare();
         while (this.home?.healthy) await this.#changed.promise;
@@ -191,14 +191,15 @@ export class Session {
     return this.#orders.ask(request, requestPatience);
   }
 
-  /** Joins another relay, unless the present one answers again first. */
-  async #move() {
-    if (this.home?.healthy) return;
-    if (this.home?.blocked) this.#relays.block(this.home.door);
+  /** Joins another relay, unless the present one answers again first. @param {boolean} mayRetry This is not the last try. */
+  async #move(mayRetry) {
+    const { home } = this;
+    if (home?.healthy) return;
+    if (home?.blocked) this.#relays.block(home.door, () => home.blocked && !home.cause);
     const spare = this.#spare.take();
-    if (spare && this.home?.cause) return this.#join(spare);
+    if (spare && this.home?.cause) return this.#join(spare, mayRetry);
     if (!this.home?.silent) spare?.line.close();
-    if (this.home?.successor) return this.#join(this.home.successor);
+    if (this.home?.successor) return this.#join(this.home.successor, mayRetry);
     if (this.home?.silent) this.#relays.shun(this.home.door);
     const { signal } = (this.#search = new AbortController());
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
@@ -206,7 +207,7 @@ export class Session {
     const find = () => this.#relays.find(signal, rescue, displaced).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
     const door = (await answering(spare)) ?? (await find());
     if (signal.aborted) door?.line.close();
-    else if (door) await this.#join(door);
+    else if (door) await this.#join(door, mayRetry);
   }
 
   #keepSpare() {
@@ -237,8 +238,11 @@ export class Session {
     return this.#handover;
   }
 
-  /** @param {Door} door */
-  async #join(door) {
+  /**
+   * @param {Door} door
+   * @param {boolean} mayRetry
+   */
+  async #join(door, mayRetry) {
     if (this.#orders.ending && !this.home?.silent) {
       await this.#orders.ending;
       if (this.#cause) return door.line.close();
@@ -256,6 +260,7 @@ export class Session {
     });
     /** @type {Home} */
     const home = (this.home = new Home(door, transport, this.home, (message) => this.#receive(message), () => this.#noteChange()));
+    if (mayRetry && this.#relays.hasRival(door)) home.watchHandshake(this.#relays.suspects(door));
     if (!handover) this.#owner.onhome(home);
     void transport.connected.promise.then(async () => {
       if (!handover || home.cause) return;

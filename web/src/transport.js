@@ -44,6 +44,7 @@ export class Transport {
   #changes = Promise.resolve();
   /** A browser never settles what was pending when a connection closed, so that races this. @type {Deferred<undefined>} */
   #closed = new Deferred();
+  #hasServers = false;
   #lips;
   #restingScreen = new RestingScreen();
   #screenSink = document.createElement("video");
@@ -96,8 +97,14 @@ export class Transport {
     return ["disconnected", "failed"].includes(this.#connection.connectionState);
   }
 
+  /** Whether a TURN server may yet give another way to the relay. */
+  get gathering() {
+    return this.#hasServers && this.#connection.iceGatheringState !== "complete";
+  }
+
   /** @param {RTCIceServer[]} [iceServers] */
   async offer(iceServers) {
+    this.#hasServers = Boolean(iceServers);
     if (iceServers) this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
     await this.#inTurn(() => this.#connection.setLocalDescription());
     return this.#connection.localDescription?.sdp;

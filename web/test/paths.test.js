@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 
 import { Paths } from "../src/paths.js";
-import { tokenFor, trackOf, World } from "./world.js";
+import { outcomeOf, relayNamed, relays, tokenFor, trackOf, World } from "./world.js";
 
 async function streaming(mock, role) {
   const world = new World(mock, () => tokenFor(3600, role));
@@ -14,7 +14,7 @@ async function streaming(mock, role) {
   return world;
 }
 
-for (const [role, within] of [["speaker", 2500], [undefined, 6000]]) {
+for (const [role, within] of [["speaker", 2500], [undefined, 2800]]) {
   test(`a ${role ?? "viewer"} leaves a WebSocket that falls silent while media flows`, async ({ mock }) => {
     const world = await streaming(mock, role);
     world.pause();
@@ -96,4 +96,76 @@ test("media that stops for an ending is no cut", async ({ mock }) => {
   await world.pass(2800);
   await ending;
   assert.equal(dials, 0);
+});
+
+test("a host that removes itself gets its reply", async ({ mock }) => {
+  const world = await streaming(mock, "host");
+  world.held.socket.tell({ type: "standing", role: "host", participant: "viewer" });
+  await world.pass(100);
+  world.delays = ({ type }) => (type === "remove" ? 2600 : 0);
+  world.refuses = ({ type }) => (type === "join" ? "removed" : undefined);
+  const removal = outcomeOf(world.meeting.host.remove("viewer"));
+  world.noUDP.push("east-1");
+  await world.pass(2800);
+  assert.equal(removal.state, "done");
+});
+
+test("the relay's counts show a cut with no ICE check", async () => {
+  const counting = (sentUntil, receivedUntil) => (now, { line, pair }) => {
+    pair.bytesReceived = Math.min(now, 1000);
+    pair.bytesSent = now;
+    line.heardAt = now;
+    line.packets = { sent: Math.min(now, sentUntil), received: Math.min(now, receivedUntil) };
+  };
+  assert.ok((await cutAt(counting(Infinity, Infinity))) < 2600);
+  assert.ok((await cutAt(counting(1000, 1000), true)) < 2600);
+  assert.equal(await cutAt(counting(1000, Infinity), true), undefined, "it has nothing to send");
+  const rarePongs = (now, seen) => {
+    const { packets } = seen.line;
+    counting(1000, Infinity)(now, seen);
+    if (now % 2000 !== 0) seen.line.packets = packets;
+  };
+  assert.equal(await cutAt(rarePongs), undefined, "what it sent between two pongs has come");
+});
+
+const joinsOf = (world) => world.requests.filter(({ type }) => type === "join").length;
+
+function joining(mock, set) {
+  return Object.assign(new World(mock, () => tokenFor(3600)), { streams: true }, set);
+}
+
+test("a first join goes on in time from a relay whose media is cut", async ({ mock }) => {
+  const world = joining(mock, { noUDP: ["east-1"] });
+  await world.pass(2200);
+  assert.equal(world.meeting.state, "connected");
+});
+
+for (const [name, set] of Object.entries({ "every relay": {}, "the only relay": { relays: relays.slice(0, 1) }, "the only one that is up": { down: ["east-2", "east-3"] } })) {
+  test(`a first join gets in if ICE is slow at ${name}`, async ({ mock }) => {
+    const world = joining(mock, { iceTime: 4000, ...set });
+    await world.pass(9000);
+    assert.equal(world.meeting.state, "connected");
+  });
+}
+
+test("a region whose media is cut is left after two of its relays", async ({ mock }) => {
+  const world = joining(mock, { relays: [...relays, relayNamed("west-1")] });
+  await world.pass(500);
+  world.noUDP.push(...relays.map(({ name }) => name));
+  await world.pass(2900);
+  assert.deepEqual([world.meeting.state, world.meeting.relay.name, joinsOf(world)], ["connected", "west-1", 3]);
+});
+
+test("stalled media is waited for if no other relay answers", async ({ mock }) => {
+  const world = await streaming(mock, "speaker");
+  for (const name of ["east-2", "east-3"]) world.crash(name);
+  const before = joinsOf(world);
+  for (const [stall, joins] of [[5000, 0], [12_000, 1]]) {
+    world.noUDP = ["east-1"];
+    await world.pass(stall);
+    assert.equal(joinsOf(world) - before, joins);
+    world.noUDP = [];
+    await world.pass(8000);
+    assert.equal(world.meeting.state, "connected");
+  }
 });

@@ -2,7 +2,8 @@ import { setImmediate } from "node:timers";
 
 import { Meeting } from "../src/index.js";
 
-export const relays = ["east-1", "east-2", "east-3"].map((name) => ({ name, region: "east", url: `ws://${name}/v1/signal` }));
+export const relayNamed = (name) => ({ name, region: name.split("-")[0], url: `ws://${name}/v1/signal` });
+export const relays = ["east-1", "east-2", "east-3"].map(relayNamed);
 
 /** A token that expires so many seconds from now. */
 export const tokenFor = (seconds, role) => `header.${btoa(JSON.stringify({ meeting: "all-hands", sub: "viewer", role, exp: Date.now() / 1000 + seconds }))}.seal`;
@@ -18,12 +19,15 @@ export function outcomeOf(promise) {
 
 /** Three scripted relays and one client, on a clock that `pass` moves. Media comes up as soon as it has its answer. */
 export class World {
+  relays = relays;
   offline = false;
   down = [];
   paused = [];
   roundTrip = 10;
   /** The relays from which no media comes. */
   noUDP = [];
+  /** How long ICE takes to find a way. */
+  iceTime = 0;
   /** Whether the media connection has statistics, as with a video in each direction. */
   streams = false;
   /** The reason in every hello. */
@@ -103,7 +107,7 @@ export class World {
     if (type === "join") {
       held.socket = socket;
       socket.tell({ type: "answer", id, sdp: "", resume: `of ${socket.relay.name}` });
-      if (held.role) socket.tell({ type: "standing", role: held.role });
+      if (held.role) socket.tell({ type: "standing", role: held.role, participant: held.participant });
     }
     if (view && !(view.version < held.view?.version)) held.view = view;
     if (publish) held.publish = publish.map(({ kind }) => kind);
@@ -118,10 +122,10 @@ export class World {
 function installBrowser(world) {
   globalThis.WebSocket = class {
     constructor(url) {
-      this.relay = relays.find((relay) => relay.url === url);
+      this.relay = world.relays.find((relay) => relay.url === url);
       world.sockets.add(this);
       if (world.offline || world.down.includes(this.relay.name)) setTimeout(() => this.onclose?.(), 10);
-      else this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: relays.filter((relay) => relay !== this.relay) }, 1.5 * world.roundTrip);
+      else this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay) }, 1.5 * world.roundTrip);
     }
     #travel(milliseconds, arrive) {
       if (!world.paused.includes(this.relay.name)) setTimeout(arrive, world.roundTrip / 2 + milliseconds);
@@ -148,11 +152,18 @@ function installBrowser(world) {
     #pair = { type: "candidate-pair", selected: true, bytesReceived: 0, bytesSent: 0, requestsSent: 0 };
     getStats = async () => {
       if (!world.noUDP.includes(world.held.socket.relay.name)) this.#pair.bytesReceived = Date.now();
+      if (this.connectionState === "connecting") this.#pair.requestsSent++;
       this.#pair.bytesSent = 20 * Date.now();
       return new Map(world.streams ? [["pair", { ...this.#pair }]] : []);
     };
     setLocalDescription = async () => {};
-    setRemoteDescription = async () => Object.assign(this, { connectionState: "connected" }).onconnectionstatechange();
+    setRemoteDescription = async () => {
+      this.connectionState = "connecting";
+      if (world.noUDP.includes(world.held.socket.relay.name)) return;
+      if (world.iceTime) await new Promise((pass) => setTimeout(pass, world.iceTime));
+      this.connectionState = "connected";
+      this.onconnectionstatechange();
+    };
     close() {}
   };
   globalThis.document = Object.assign(new EventTarget(), { createElement: () => ({}) });

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/signal/token"
 )
@@ -52,20 +51,26 @@ func TestASenderThatWatchesLeavesWhenOnlyItsWayUpIsCut(t *testing.T) {
 	green.Plays("red", "red", 0)
 }
 
-func TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck(t *testing.T) {
-	known.TimedBug(t, "bug-a-cut-path-can-take-over-3-s", func(t *testing.T) {
-		const responses = "(await stats('candidate-pair')).reduce((sum, s) => sum + s.responsesReceived, 0)"
-		w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1, west: 1}\ntrunks: [{between: [east, west]}]"))
-		w.Join("red", token.Speaker, "west-1").Do("startCamera().then(() => tune())")
-		viewer, line := joinBehind(w, "viewer", token.Audience, netem.Shape{})
-		viewer.Watch("red", "camera", rig.Small)
-		viewer.Plays("red", "red", 0)
-		time.Sleep(8 * time.Second) // until the browser's ICE checks are as rare as they get
-		viewer.Await(responses+" > %s", rig.Eval[int](viewer, responses))
+// A browser's ICE checks are 2.5 s apart, and some browsers do not count them. paths.test.js has how long the library takes without.
+func TestABrowserNeedsNoICECheckToLeaveACut(t *testing.T) {
+	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1, west: 1}\ntrunks: [{between: [east, west]}]"))
+	red, uplink := joinBehind(w, "red", token.Speaker, netem.Shape{})
+	red.Do("startCamera().then(() => tune())")
+	viewer, downlink := joinBehind(w, "viewer", token.Audience, netem.Shape{})
+	viewer.Watch("red", "camera", rig.Small)
+	viewer.Plays("red", "red", 0)
+	for _, c := range []struct {
+		tab *rig.Tab
+		cut func(netem.Shape)
+	}{{viewer, downlink.SetShape}, {red, uplink.SetUpShape}} {
+		c.tab.Do(`void ((getStats) => (RTCPeerConnection.prototype.getStats = async function () {
+			return new Map([...(await getStats.call(this))].map(([id, one]) => [id, {...one, requestsSent: undefined}]));
+		}))(RTCPeerConnection.prototype.getStats)`)
 		began := time.Now()
-		cutMedia(w, viewer, line.SetShape)
-		if viewer.Plays("red", "red", 0); time.Since(began) > 3*time.Second {
-			t.Errorf("it played again after %v", time.Since(began))
+		if cutMedia(w, c.tab, c.cut); time.Since(began) > 12*time.Second {
+			t.Error("it stayed until the relay hung up on its silent media, which takes 15 s")
 		}
-	})
+		viewer.Plays("red", "red", 0)
+		t.Logf("played again after %v", time.Since(began))
+	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"runtime/debug"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/edge"
@@ -53,6 +54,8 @@ type Client struct {
 	loop  *loop
 	ufrag string
 	guest bool
+	// Datagrams of the media connection so far.
+	sent, received atomic.Uint32
 
 	// The loop's goroutine owns the rest.
 	conn      *rtc.Conn // nil once detached
@@ -83,7 +86,7 @@ func (p *Pool) Attach(a Attachment) *Client {
 			Send:     c.sendControl,
 			Wake:     func() { l.post(c.poll) },
 		})
-		c.link = link{conn: c.conn, writer: l.writer, socket: p.socket, edge: c.edge}
+		c.link = link{conn: c.conn, writer: l.writer, socket: p.socket, edge: c.edge, sent: &c.sent}
 		l.attached[c] = struct{}{}
 		c.poll(now)
 	})
@@ -127,6 +130,11 @@ func (c *Client) KeyframeTaken(mid, rid string) {
 // PinFloor is edge.Client.PinFloor.
 func (c *Client) PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome)) {
 	c.loop.post(func(now mono.Time) { c.edge.PinFloor(now, asked, id, done) })
+}
+
+// Packets counts those that were sent to the client and that came from it.
+func (c *Client) Packets() protocol.Packets {
+	return protocol.Packets{Sent: c.sent.Load(), Received: c.received.Load()}
 }
 
 // Detach ends the client. ended says that its sources will not resume elsewhere.
@@ -213,6 +221,7 @@ func (c *Client) receive(packet udp.Packet) {
 	}
 	if kind == rtc.RTP || kind == rtc.RTCP || kind == rtc.Checked {
 		c.edge.Heard(packet.At)
+		c.received.Add(1)
 	}
 	switch kind {
 	case rtc.RTP:
@@ -238,6 +247,7 @@ type link struct {
 	conn   *rtc.Conn
 	writer *udp.Writer
 	socket *udp.Socket
+	sent   *atomic.Uint32
 
 	overTCP bool
 	stream  *stream // nil if that has closed
@@ -245,6 +255,7 @@ type link struct {
 }
 
 func (k *link) send(packet []byte) {
+	k.sent.Add(1)
 	if !k.overTCP {
 		k.writer.Send(k.socket, k.conn.Path(), packet)
 	} else if k.stream != nil && k.stream.Send(packet) {

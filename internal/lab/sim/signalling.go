@@ -80,6 +80,9 @@ func (c shardClient) KeyframeTaken(mid, rid string) {
 	c.Client.KeyframeTaken(c.process.now(), mid, rid)
 }
 
+// Packets counts none, since only browsers go by them.
+func (c shardClient) Packets() protocol.Packets { return protocol.Packets{} }
+
 func (c shardClient) HandOver(done func([]protocol.Mark)) { done(c.Client.HandOver(c.process.now())) }
 
 func (c shardClient) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration) {

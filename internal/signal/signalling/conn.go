@@ -112,7 +112,7 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 	case m.Type == protocol.Ping && c.reservedBy != nil && n.config.Shards.Load() >= fullLoad: // a pong would have it leave its home, to be refused here
 	case m.Type == protocol.Ping: // also when closed, since a host may be waiting for a last reply
 		if why == nil {
-			c.send(&protocol.Message{Type: protocol.Pong, ID: m.ID})
+			c.pong(m.ID)
 		}
 	case c.closed:
 	case m.Type == protocol.KeyframeTaken && c.session != nil: // also over the rate, or the relay would never ask again
@@ -124,6 +124,14 @@ func (c *Conn) Receive(now mono.Time, in Input) {
 	default:
 		c.serve(request{m, cmp.Or(in.ReadAt, now), now.Add(replyTimeout)})
 	}
+}
+
+func (c *Conn) pong(id uint64) {
+	pong := &protocol.Message{Type: protocol.Pong, ID: id}
+	if c.session != nil {
+		pong.Packets = c.session.media.Packets()
+	}
+	c.send(pong)
 }
 
 // ReceiveControl counts a WebSocket ping or pong as a message, and reports whether to answer it.

@@ -110,6 +110,7 @@ type Media interface {
 	HandOver(done func([]protocol.Mark))
 	TakeOver([]protocol.Mark)
 	Confirm(at mono.Time)
+	Packets() protocol.Packets
 	Detach(ended bool)
 	Inspect(context.Context) (inspect.Reception, error)
 }
