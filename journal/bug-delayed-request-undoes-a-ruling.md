@@ -11,13 +11,13 @@ A tester of the clients then showed it in 10 of 10 plain cuts of a host's relay,
 | The same, if the cut holds up the pong | One that takes over 400 ms is asked for again. | `TestAPongThatTheNetworkDelaysUndoesNoLaterRuling`, `TestAHostWithALongRoundTripStillRules` |
 | `take_floor` | The same. One that waits 400 ms for its pong keeps its date. | `TestARelayThatIsCutOffTakesNoDelayedClaimToTheFloor`, `TestARelayThatWasNotCutOffTakesNoDelayedClaimToTheFloor`, `TestAClaimThatWaitsForItsPongUndoesNoLaterOne` |
 | At the API | The relay waits 100 ms for a hang-up. | `TestARulingWhoseCallerHasHungUpIsNotMade` |
-| The same, if the hang-up is lost | A request is no older than its connection's handshake. It gets 503 if that is over a second old, or older than a ruling on its participant. | `TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne`, `TestAChangeThatHasWaitedOnItsConnectionIsRefused`, `TestACallerThatPoolsItsConnectionsIsNotTakenForLate` |
+| The same, if the hang-up is lost | A request is no older than its connection's handshake. It gets 503 if that is over a second old. Otherwise see below. | `TestADelayedRulingWhoseHangUpIsLostUndoesNoLaterOne`, `TestAChangeThatHasWaitedOnItsConnectionIsRefused`, `TestACallerThatPoolsItsConnectionsIsNotTakenForLate` |
 
 **What failed.** At first `take_floor` was challenged only while its relay was stranded, and for 10 s after. That left out a cut between the client and its relay.
 A tester of the fix for the API found three more faults:
 
 - The age was checked before the body was read, so a request whose body was held up still won. It is now checked after. `TestARulingWhoseBodyIsDelayedUndoesNoLaterOne` shows it.
-- A request could then wait 2.3 s for its meeting's rulings, and overrule one that was made meanwhile. It now gets 503 if they bring the opposite with a later date. `TestARequestThatWaitsForTheRulingsUndoesNoLaterOne` shows it.
+- A request could then wait 2.3 s for its meeting's rulings, and overrule one that was made meanwhile. `TestARequestThatWaitsForTheRulingsUndoesNoLaterOne` shows it.
 - A request over TLS with a browser's headers kept its connection. Behind nginx, which pools such connections, rulings then got 503 again and again. The exception is gone. `TestAPageOverTLSClosesItsConnection` shows it.
 
 **Cost.** A host's request or a `take_floor` takes one more round trip, or two if that is over 400 ms, and so do the requests behind it. With no majority, a far host's refusal can then come after 3 s.
@@ -25,16 +25,24 @@ So each change of speaker by `take_floor` comes later by the speaker's round tri
 A client must answer pings, as RFC 6455 says. Each ruling or pin at the API takes 100 ms longer.
 Every HTTP reply closes its connection, so a browser opens one for each file of the page, and a proxy for each request. A caller whose handshake loses a packet may get 503, and one whose TLS handshake always takes over a second cannot rule.
 
-**Open.** A request to the API that is held up in front of a proxy, and whose hang-up is lost. `TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne` shows it.
-The relay gets it on a new connection, the same byte for byte as one that was just made. So it is with one that its caller gave up within a second or two, if the relay has not yet heard of the later ruling.
+**Dating a request by its handshake.** A second tester showed three more cases on real processes. The checks for later rulings, one before each wait, are now one, in the step that makes the ruling. The list of recent rulings is gone.
+A ruling or pin is dated by its handshake, so it loses to a later one that its relay has not heard of. It gets 503 if the opposite has come since the handshake, and may be the later by some relay's clock.
 
-A tester of this fix showed three such cases on real processes, each with a fix left to try.
-
-| The old request | Why it wins | To try |
+| The old request | Why it won | Test |
 |---|---|---|
-| Arrives within 100 ms before the later ruling is made (`TestARequestThatArrivesJustBeforeALaterRulingDoesNotUndoIt`) | Later rulings are looked for only before the wait for a hang-up. | Note the question's ruling before that wait, and compare after it. |
-| Is a pin, under a second old | Only rulings are looked for. | Pass its age on, as a claim's is. |
-| Waits for its meeting's rulings in a cut | It is dated after the wait. | Date it by its arrival. |
+| Arrived within 100 ms before the later ruling was made | Later rulings were looked for only before the wait for a hang-up. | `TestARequestThatArrivesJustBeforeALaterRulingDoesNotUndoIt` |
+| Was a pin, under a second old | Only rulings were looked for. | `TestADelayedPinWhoseHangUpIsLostUndoesNoLaterChoice`, `TestAPinThatIsHeldUpBrieflyUndoesNoLaterOne` |
+| Waited for its meeting's rulings in a cut | It was dated after the wait. | `TestARequestThatWaitsInACutLosesToALaterRulingThatItsRelayHasMissed` |
+
+Dates alone would not do: a later ruling from a slow clock would lose (`TestALateRequestLosesToALaterRulingFromASlowClock`).
+A caller may also open its connection early. So a ruling is dated at most 0.7 s before it was read, which is how long an acknowledgement waits for a relay that is cut off (`TestARequestOnAnEarlyConnectionBeatsARulingThatWasAcknowledgedBeforeIt`).
+
+**Cost of that.** Of two opposite requests that overlap, one may get 503. A pin's age is a new field between relays, which earlier releases ignore.
+A pin counts from when its connection was opened. If that was early, it loses to one that was made meanwhile beyond a cut.
+
+**Open.** A request to the API that is held up in front of a proxy, and whose hang-up is lost. `TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne` shows it.
+The relay gets it on a new connection, the same byte for byte as one that was just made.
+With no proxy, a ruling can still win if its caller gave up within 0.3 s, it is held up for 0.7 to 1 s, and its relay has not heard of the later one. That looks just like an early connection.
 
 **Left to try** behind a proxy. Only a round trip to the caller can tell, which in HTTP is a 307 to a dated URL. But `curl -f` without `-L` takes that for success, so existing scripts would silently remove nobody, which is worse.
 It could be offered to callers that ask for it. On macOS the age of a plain connection counts only from its first byte.

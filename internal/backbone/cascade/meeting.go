@@ -37,6 +37,7 @@ type meeting struct {
 	countAt mono.Time // of this relay's last report
 
 	claimedBy mono.Time // when claim had been made, at the latest
+	pinHeard  mono.Time // when pin came here
 
 	lapsed bool // the pinned source has expired here; see lapsePin
 	lodged lodging

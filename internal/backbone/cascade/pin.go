@@ -17,8 +17,12 @@ import (
 //
 // The floor still moves only by claims: the pinned source's home makes one, and the others make none.
 
-// pinPatience is how long a pin may take to reach another relay.
-const pinPatience = 900 * time.Millisecond
+const (
+	// pinPatience is how long a pin may take to reach another relay.
+	pinPatience = 900 * time.Millisecond
+	// widestSkew is how far apart two clocks can be that are each as near the right time as tokens need.
+	widestSkew = 10 * time.Second
+)
 
 // pinning is a pin that has been made here, until another relay has it.
 type pinning struct {
@@ -39,18 +43,36 @@ func (n *Node) pinnedAgainst(e *entry) bool {
 }
 
 func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
+	m := n.meetings.Get(request.Meeting)
+	if m != nil && request.Noise != 0 && n.pinOvertakes(m, request) {
+		request.Done(false)
+		return
+	}
 	if request.Done != nil {
 		n.pinnings = append(n.pinnings, &pinning{request, now.Add(pinPatience), map[*neighbour]int64{}})
 	}
-	if m := n.meetings.Get(request.Meeting); m != nil {
+	if m != nil {
 		n.makePin(now, m, n.datePin(now, m, request))
 	}
+}
+
+// pinOvertakes reports whether another pin is news since a request, and may have been asked for since.
+func (n *Node) pinOvertakes(m *meeting, request feed.PinFloor) bool {
+	switch {
+	case m.pin.source == request.Source || m.pinHeard <= request.Asked.Add(request.Noise):
+		return false
+	case m.pin == m.ownPin.choice:
+		return m.ownPin.asked >= request.Asked.Add(-request.Noise)
+	}
+	return m.pin.at >= n.Mesh.Version(request.Asked.Add(-widestSkew), 0)
 }
 
 // datePin keeps the date of a late request, so it loses to a later one. It still beats those that were asked for here before it.
 func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice {
 	pin := askedChoice{choice{n.Mesh.Version(now, m.pin.at), request.Source}, cmp.Or(request.Asked, now)}
-	if lateness(now, pin.asked) > 0 {
+	if request.Noise != 0 {
+		pin.at = n.Mesh.Version(pin.asked, m.pin.at)
+	} else if lateness(now, pin.asked) > 0 {
 		if pin.asked < m.ownPin.asked {
 			return choice{min(n.Mesh.Version(pin.asked, 0), m.ownPin.at-1), pin.source}
 		}
@@ -145,7 +167,7 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
 		return
 	}
 	before := m.floorEvent()
-	m.pin, m.lapsed = fresh, false
+	m.pin, m.pinHeard, m.lapsed = fresh, now, false
 	if m.floorEvent() != before {
 		n.tell(m, m.floorEvent())
 	}

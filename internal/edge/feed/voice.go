@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"time"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -24,6 +26,9 @@ type PinFloor struct {
 	Meeting string
 	Source  protocol.SourceID
 	Asked   mono.Time // as in TakeFloor
+	// Noise, unless zero, says that the caller may have given up since Asked, which is only that exact.
+	// The pin then keeps that date, and is not made if another may be later.
+	Noise time.Duration
 	// Done, unless nil, is told within a second whether the pin is safe: another relay has it, or none is to have it.
 	// It runs on the cascade's goroutine, and must not block.
 	Done func(safe bool)

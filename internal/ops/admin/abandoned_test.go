@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -67,20 +68,30 @@ func TestARulingThatIsDelayedInFrontOfAProxyUndoesNoLaterOne(t *testing.T) {
 }
 
 func TestARequestThatArrivesJustBeforeALaterRulingDoesNotUndoIt(t *testing.T) {
-	known.TimedBug(t, "bug-delayed-request-undoes-a-ruling", func(t *testing.T) {
-		w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
-		w.admin = w.adminToken(token.Admin, time.Hour)
-		conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", must(url.Parse(w.HTTP("east-1"))).Host))
-		defer func() { _ = conn.Close() }()
-		time.Sleep(300 * time.Millisecond) // the request is held up, and its caller gives up
-		must(io.WriteString(conn, "POST "+admin.Prefix+meetingPath+"/attendees/bo/readmit HTTP/1.1\r\nHost: relay\r\nAuthorization: Bearer "+w.admin+"\r\n\r\n"))
-		time.Sleep(30 * time.Millisecond)
-		must(w.Relays["east-1"].Moderation().Rule(t.Context(), meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"}))
-		_, _ = io.Copy(io.Discard, conn)
-		if reply := w.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: w.TokenFor(meeting, "bo", token.Audience)}); reply.Reason != protocol.Removed {
-			t.Error("the older request has won")
-		}
-	})
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	w.admin = w.adminToken(token.Admin, time.Hour)
+	conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", must(url.Parse(w.HTTP("east-1"))).Host))
+	defer func() { _ = conn.Close() }()
+	time.Sleep(300 * time.Millisecond) // the request is held up, and its caller gives up
+	must(io.WriteString(conn, "POST "+admin.Prefix+meetingPath+"/attendees/bo/readmit HTTP/1.1\r\nHost: relay\r\nAuthorization: Bearer "+w.admin+"\r\n\r\n"))
+	time.Sleep(30 * time.Millisecond)
+	must(w.Relays["east-1"].Moderation().Rule(t.Context(), meeting, &protocol.Message{Type: protocol.Remove, Participant: "bo"}))
+	_, _ = io.Copy(io.Discard, conn)
+	if reply := w.Dial("east-1").Ask(protocol.Message{Type: protocol.GetICEServers, Token: w.TokenFor(meeting, "bo", token.Audience)}); reply.Reason != protocol.Removed {
+		t.Error("the older request has won")
+	}
+}
+
+func TestADelayedPinWhoseHangUpIsLostUndoesNoLaterChoice(t *testing.T) {
+	w := newWorld(t)
+	conn := must(new(net.Dialer).DialContext(t.Context(), "tcp", must(url.Parse(w.HTTP("east-1"))).Host))
+	defer func() { _ = conn.Close() }()
+	time.Sleep(200 * time.Millisecond) // the request is held up, and its caller gives up
+	w.call("east-1", "DELETE", meetingPath+"/pin", http.StatusNoContent)
+	must(fmt.Fprintf(conn, "PUT %s/pin/%d HTTP/1.1\r\nHost: relay\r\nAuthorization: Bearer %s\r\n\r\n", admin.Prefix+meetingPath, w.speaker.ID, w.admin))
+	if reply := string(must(io.ReadAll(conn))); !strings.Contains(reply, "HTTP/1.1 503") {
+		t.Errorf("the older request gets %q", reply)
+	}
 }
 
 // The relay may not have heard of the later ruling yet, if it was cut off too.

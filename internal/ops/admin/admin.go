@@ -97,6 +97,25 @@ type question struct {
 	Since *uint64 `json:"since,omitempty"`
 	// Pin has the relay pin this source of Meeting, or with zero free the floor. It is answered with Pinned.
 	Pin *protocol.SourceID `json:"pin,omitempty"`
+	// AgeMs is how long ago the pin's caller sent it. ask works it out from sent.
+	AgeMs int64 `json:"age_ms,omitempty"`
+
+	sent mono.Time
+}
+
+func (q question) aged() question {
+	if q.sent != 0 {
+		q.AgeMs = mono.Now().Sub(q.sent).Milliseconds()
+	}
+	return q
+}
+
+func (q question) encode() []byte {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	_ = encoder.Encode(q.aged()) // it is plain data
+	return encoded.Bytes()
 }
 
 type answer struct {
@@ -128,13 +147,9 @@ func (s *Service) ask(ctx context.Context, relay cluster.Relay, q question) (a *
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if relay.Name == s.Name {
-		return s.answer(ctx, relay.ID, q)
+		return s.answer(ctx, relay.ID, q.aged())
 	}
-	var encoded bytes.Buffer
-	encoder := json.NewEncoder(&encoded)
-	encoder.SetEscapeHTML(false)
-	_ = encoder.Encode(q) // it is plain data
-	if text, err := s.exchange.Ask(ctx, relay.ID, encoded.Bytes()); err != nil || json.Unmarshal(text, &a) != nil {
+	if text, err := s.exchange.AskAfresh(ctx, relay.ID, q.encode); err != nil || json.Unmarshal(text, &a) != nil {
 		return nil
 	}
 	return a
@@ -201,9 +216,9 @@ func (s *Service) answer(ctx context.Context, from cluster.RelayID, q question) 
 	if q.About&aboutPeople != 0 {
 		a.People = s.Moderation.Attending(q.Meeting)
 	}
-	if asked := mono.Now(); q.Pin != nil && !s.Signalling.JustWoke() {
+	if asked := mono.Now().Add(-time.Duration(q.AgeMs) * time.Millisecond); q.Pin != nil && !s.Signalling.JustWoke() {
 		safe := make(chan bool, 1)
-		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin, Asked: asked, Done: func(is bool) { safe <- is }})
+		s.tap.Send(feed.PinFloor{Meeting: q.Meeting, Source: *q.Pin, Asked: asked, Noise: ageNoise, Done: func(is bool) { safe <- is }})
 		select {
 		case a.Pinned = <-safe:
 		case <-ctx.Done():

@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/store/moderation"
 	"trunkline/internal/store/moderation/attendance"
+	"trunkline/internal/store/moderation/ledger"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -42,14 +43,15 @@ const (
 )
 
 // fresh refuses a change that may have waited, in a cut or a stop of this relay. Its caller may have reversed it elsewhere since.
+// One that has waited less is dated by when it was sent.
 func fresh(handle func(*Service, *http.Request) any) func(*Service, *http.Request) any {
 	return func(s *Service, r *http.Request) any {
 		age, began := ageOf(r), mono.Now() // reading the body may send a 100 Continue, which would hide the handshake
 		ctx, cancel := context.WithTimeout(r.Context(), answerWithin)
 		defer cancel()
 		_, _ = io.CopyN(io.Discard, r.Body, maxBody) // a failure is a hang-up too
-		age = min(age, 2*maxAge) + mono.Now().Sub(began)
-		if age > maxAge || s.Moderation.RuledWithin(age-ageNoise, r.PathValue("meeting"), r.PathValue("participant")) {
+		sent := ledger.Sent{Earliest: began.Add(-min(age, 2*maxAge)), Latest: mono.Now(), Noise: ageNoise}
+		if sent.Latest.Sub(sent.Earliest) > maxAge {
 			return &Problem{code: http.StatusServiceUnavailable, Message: "the request may have been held up behind a later one, so nothing was done: repeat it"}
 		}
 		select {
@@ -60,7 +62,7 @@ func fresh(handle func(*Service, *http.Request) any) func(*Service, *http.Reques
 		if s.Signalling.JustWoke() {
 			return &Problem{code: http.StatusServiceUnavailable, Message: moderation.ErrStale.Error()}
 		}
-		return handle(s, r.WithContext(ctx))
+		return handle(s, r.WithContext(moderation.WithSent(ctx, sent)))
 	}
 }
 
@@ -125,7 +127,7 @@ func (s *Service) setPin(r *http.Request, source protocol.SourceID) any {
 		return &Problem{fmt.Sprintf("the meeting has no camera or screen with source %d", source), coverage.Unreached, http.StatusNotFound}
 	}
 	through := answers[found].relay
-	done := s.ask(r.Context(), through, question{Meeting: meeting, Pin: &source})
+	done := s.ask(r.Context(), through, question{Meeting: meeting, Pin: &source, sent: moderation.SentOf(r.Context()).Earliest})
 	s.Log.Info("admin request", "to", "set the pin", "meeting", meeting, "source", source, "saved", done != nil && done.Pinned)
 	if done == nil || !done.Pinned {
 		return &Problem{code: http.StatusServiceUnavailable, Message: through.Name + " did not confirm it"}

@@ -90,7 +90,16 @@ func (e *Exchange) Ask(ctx context.Context, to cluster.RelayID, question []byte)
 
 // AskWhileAnswered is Ask that also gives up when no piece has come for patience.
 func (e *Exchange) AskWhileAnswered(ctx context.Context, to cluster.RelayID, question []byte, patience time.Duration) ([]byte, error) {
-	if len(question) > MaxQuestion {
+	return e.ask(ctx, to, func() []byte { return question }, patience)
+}
+
+// AskAfresh is Ask for a question that states an age, and so is written anew for each try.
+func (e *Exchange) AskAfresh(ctx context.Context, to cluster.RelayID, question func() []byte) ([]byte, error) {
+	return e.ask(ctx, to, question, math.MaxInt64)
+}
+
+func (e *Exchange) ask(ctx context.Context, to cluster.RelayID, question func() []byte, patience time.Duration) ([]byte, error) {
+	if len(question()) > MaxQuestion {
 		return nil, fmt.Errorf("a question has at most %d bytes", MaxQuestion)
 	}
 	call, arrivals := key{to, rand.Uint64()}, make(chan piece, 2*window)
@@ -111,7 +120,7 @@ func (e *Exchange) AskWhileAnswered(ctx context.Context, to cluster.RelayID, que
 	defer silence.Stop()
 	for pieces == nil || missing < len(pieces) {
 		if missing >= requested {
-			e.send(to, append(pack.Writer{kindRequest}.Uint(call.id).Uint(uint64(missing)), question...))
+			e.send(to, append(pack.Writer{kindRequest}.Uint(call.id).Uint(uint64(missing)), question()...))
 			requested = missing + window
 			retry.Reset(askAgain)
 		}

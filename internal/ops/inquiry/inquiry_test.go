@@ -88,6 +88,22 @@ func TestSilenceEndsWithTheContext(t *testing.T) {
 	})
 }
 
+func TestAQuestionThatIsRepeatedCanStateItsAge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		asker, began := pair(t, 0, func(question []byte) []byte { return question }), time.Now()
+		send := asker.send
+		asker.send = func(to cluster.RelayID, datagram []byte) {
+			if time.Since(began) > askAgain {
+				send(to, datagram)
+			}
+		}
+		got, err := asker.AskAfresh(t.Context(), 2, func() []byte { return []byte(time.Since(began).String()) })
+		if want := (2 * askAgain).String(); err != nil || string(got) != want {
+			t.Errorf("it states %s, want %s: %v", got, want, err)
+		}
+	})
+}
+
 func FuzzHandle(f *testing.F) {
 	f.Add([]byte{kindRequest, 7, 0, '?'})
 	f.Add([]byte{kindPiece, 7, 0, 1, '!'})

@@ -1,6 +1,7 @@
 package moderation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,8 +20,6 @@ var (
 	ErrInvalid  = errors.New("not a valid ruling")
 	ErrStale    = errors.New("this relay was stopped, so the request may be old, and nothing was done: repeat it")
 )
-
-var errOvertaken = errors.New("the opposite was ruled while this request waited, so nothing was done")
 
 // Their order gives the bits of attendance.Attendee.Muted.
 var muteTopics = []struct {
@@ -47,17 +46,17 @@ func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
 // From the instant by on, it is ErrStale. Unless it returns an error, done is
 // called within 2.5 s, with nil or ErrNoQuorum, and the names of the relays that do not have the ruling yet.
 func (s *Store) Submit(meeting string, request *protocol.Message, readAt, by mono.Time, done func(unreached []string, err error)) error {
-	return s.submit(meeting, request, by, leadAfter(mono.Now().Sub(readAt)), done)
+	return s.submit(meeting, request, ledger.Sent{}, by, leadAfter(mono.Now().Sub(readAt)), done)
 }
 
-// submit dates an ending ahead by lead, and acknowledges it no sooner.
-func (s *Store) submit(meeting string, request *protocol.Message, by mono.Time, lead time.Duration, done func(unreached []string, err error)) error {
+// submit dates an ending ahead by lead, and acknowledges it no sooner. A zero sent is the present.
+func (s *Store) submit(meeting string, request *protocol.Message, sent ledger.Sent, by mono.Time, lead time.Duration, done func(unreached []string, err error)) error {
 	question, yes, err := interpret(meeting, request)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	s.do(func(now mono.Time) {
-		if now >= by { // a later stop does no harm: the ruling is dated now, and the ledger learns nothing until it has it
+		if now >= by { // a later stop does no harm: the ruling is dated no later, and the ledger learns nothing until it has it
 			err = ErrStale
 			return
 		}
@@ -73,7 +72,7 @@ func (s *Store) submit(meeting string, request *protocol.Message, by mono.Time, 
 			return
 		}
 		subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(meeting) })
-		s.ledger.Rule(now, question, yes, request.Name, tell, subs.otherNames(question.Participant)...)
+		err = s.ledger.Rule(now, cmp.Or(sent, ledger.SentAt(now)), question, yes, request.Name, tell, subs.otherNames(question.Participant)...)
 	})
 	return err
 }
@@ -113,24 +112,15 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 	}
 }
 
-func (s *Store) lookup(question ledger.Question) ledger.Ruling {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ledger.Lookup(question)
-}
-
 // Rule is Submit for any meeting, begun by ctx's deadline, and waits for the outcome. An ending takes token.ClockSkew.
+// Any other ruling is dated by SentOf(ctx).
 func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Message) (unreached []string, err error) {
-	question, yes, err := interpret(meeting, request)
-	if err != nil {
+	if _, _, err := interpret(meeting, request); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
-	began, before := ledger.DateOf(time.Now()), s.lookup(question)
+	sent := SentOf(ctx)
 	if err := s.await(ctx, meeting); err != nil {
 		return nil, err
-	}
-	if ruled := s.lookup(question); ruled != before && ruled.Yes != yes && ruled.At >= began {
-		return nil, errOvertaken
 	}
 	type outcome struct {
 		unreached []string
@@ -140,7 +130,7 @@ func (s *Store) Rule(ctx context.Context, meeting string, request *protocol.Mess
 	if deadline, set := ctx.Deadline(); set {
 		by = mono.Of(deadline)
 	}
-	if err := s.submit(meeting, request, by, token.ClockSkew, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
+	if err := s.submit(meeting, request, sent, by, token.ClockSkew, func(unreached []string, err error) { result <- outcome{unreached, err} }); err != nil {
 		return nil, err
 	}
 	select {

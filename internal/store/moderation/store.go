@@ -74,7 +74,6 @@ type Store struct {
 	ledger  *ledger.Node
 	board   *attendance.Board
 	shown   shownTokens
-	news    []news // oldest first
 	watcher Watcher
 	calls   []func() // to make without the lock
 	lastKey uint64
@@ -108,7 +107,6 @@ func Open(config Config) (*Store, error) {
 		Fetched: func() { s.tell(Watcher.Retry) },
 		Changed: func(r ledger.Ruling) {
 			s.board.Touch(r.Meeting)
-			s.noteNews(r.Question)
 			if r.Topic == ledger.Ended {
 				s.completeEnding(r)
 				if config.Ended != nil {

@@ -31,7 +31,8 @@ type lapsed struct {
 type line struct {
 	Ruling
 	position
-	shelf int
+	shelf  int
+	learnt mono.Time
 }
 
 // tally sums up one meeting's lines.
@@ -76,7 +77,7 @@ func (r *Ruling) overAt(last Date) bool {
 
 // add reports whether the ruling is news.
 func (b *book) add(ruling Ruling) bool {
-	fresh, old := &line{ruling, ruling.position(), shelfOf(ruling.Meeting)}, b.byQuestion[ruling.Question]
+	fresh, old := &line{ruling, ruling.position(), shelfOf(ruling.Meeting), b.now}, b.byQuestion[ruling.Question]
 	if b.setAside(ruling) || old != nil && fresh.compare(old.position) <= 0 {
 		return false
 	}

@@ -164,7 +164,9 @@ func removal(who any) Question { return Question{"all-hands", fmt.Sprint(who), R
 func (w *world) rule(r *relay, question Question, yes bool) (outcome error) {
 	w.t.Helper()
 	answered := false
-	r.node.Rule(w.now, question, yes, "", func(_ []string, err error) { answered, outcome = true, err })
+	if err := r.node.Rule(w.now, SentAt(w.now), question, yes, "", func(_ []string, err error) { answered, outcome = true, err }); err != nil {
+		return err
+	}
 	if w.until(quorum.Timeout+2*quickRepeat, func() bool { return answered }) < 0 {
 		w.t.Fatal("a ruling had no answer")
 	}

@@ -41,18 +41,23 @@ type push struct {
 // quorum.Timeout and from Poll. It gets nil when a majority of the meeting's keepers in this region
 // have the ruling on disk, and every other relay has it too or has had reachWait to say so.
 // The Node must know the meeting. With no name, that of the ruling which it replaces is kept.
-// It also overrules the same question about the participant's aliases.
-func (n *Node) Rule(now mono.Time, question Question, yes bool, name string, done func(unreached []string, err error), aliases ...string) {
+// It also overrules the same question about the participant's aliases. It returns nil or ErrOvertaken.
+func (n *Node) Rule(now mono.Time, sent Sent, question Question, yes bool, name string, done func(unreached []string, err error), aliases ...string) error {
 	if question.Topic == Ended {
 		n.End(now, question.Meeting, 0, done)
-		return
+		return nil
 	}
-	replaced := n.Lookup(question)
-	at := max(n.Date(now), replaced.At+1, n.Reopened(question.Meeting)+1)
-	for _, alias := range aliases {
-		at = max(at, n.Lookup(Question{Meeting: question.Meeting, Participant: alias, Topic: question.Topic}).At+1)
+	at := max(n.Date(sent.dated()), n.Reopened(question.Meeting)+1)
+	for _, participant := range append(aliases, question.Participant) {
+		if l := n.book.byQuestion[Question{question.Meeting, participant, question.Topic}]; l != nil {
+			if l.Yes != yes && n.overtakes(l, sent) {
+				return ErrOvertaken
+			}
+			at = max(at, l.At+1)
+		}
 	}
-	n.Issue(now, Ruling{Question: question, Yes: yes, At: at, Name: cmp.Or(name, replaced.Name)}, done)
+	n.Issue(now, Ruling{Question: question, Yes: yes, At: at, Name: cmp.Or(name, n.Lookup(question).Name)}, done)
+	return nil
 }
 
 // Issue is Rule for a ruling that has its date.
@@ -61,7 +66,7 @@ func (n *Node) Issue(now mono.Time, ruling Ruling, done func(unreached []string,
 		ruling: ruling, hash: ruling.position().hash,
 		missing: append(slices.Clone(n.others), n.config.Self), cell: n.keepers[shelfOf(ruling.Meeting)], began: now, done: done,
 	}
-	n.pushes = append(n.pushes, p)
+	n.pushes, n.book.now = append(n.pushes, p), now
 	n.take(now, n.config.Self, ruling)
 }
 
