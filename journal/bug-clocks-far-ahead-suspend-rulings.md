@@ -22,5 +22,7 @@ The log is rewritten once a day. The date is in a field that earlier releases wr
 **Why no full fix is possible.** The relays see the same after a weekend switched off or suspended, when the monotonic clock stops too. Friday's stage must then be over, and a mute of seconds ago must not.
 `TestMutesAreForgottenAfterTheirDay` makes the very same leap, and wants the opposite answer. Waiting would not tell the two apart, since a wrong clock can stay wrong.
 
-**Also open.** After a longer leap, relays that start first with empty disks take the date for true, and the rest then follow them. A tester found that with four of seven, on real processes. `TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks` shows it.
-Left to try: a date from a first start should not outrank a disk's.
+**With most disks empty.** After a longer leap, relays that started first with empty disks took the date for true, and the rest then followed them. A tester found that with four of seven, on real processes.
+A first start's date now gives way for a week to one from before such a leap, also after a restart. `TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks` and `TestARemovalHoldsThroughALeapWhicheverRelaysKeepTheirDisks` show it.
+A first try let a relay that had given way take the leap back from another, since it still compared with its own disk.
+The end of that week is a new record in the log and a new field in messages. Earlier releases skip both. A disk that is over 90 days old, in a cluster under a week old, now keeps its rulings in force for a week.

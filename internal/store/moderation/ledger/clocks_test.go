@@ -79,7 +79,7 @@ func TestARemovalHoldsOnARelayThatStartsWhileMostClocksAreFarAhead(t *testing.T)
 }
 
 func TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks(t *testing.T) {
-	known.Bug(t, "bug-clocks-far-ahead-suspend-rulings", "is not in force", func(t *testing.T) {
+	for _, restart := range []bool{false, true} {
 		w := removeAndLeap(t, 3, 200*oneDay)
 		w.stopAll()
 		for _, r := range w.relays[1:] {
@@ -87,9 +87,37 @@ func TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks(t *testing.
 			w.start(r)
 		}
 		w.wait(20 * time.Second)
-		w.start(w.relays[0])
+		for _, r := range w.relays {
+			if restart || r.node == nil {
+				w.start(r)
+			}
+		}
 		w.wantRemoved()
-	})
+		w.now = w.now.Add(lapsedSpan)
+		if w.wait(5 * time.Second); !w.allSay(removal("ada"), false)() {
+			t.Error("the leap has stood for a week, and is not believed")
+		}
+	}
+}
+
+func TestARemovalHoldsThroughALeapWhicheverRelaysKeepTheirDisks(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newWorld(t, seed, 2, 4)
+		w.wait(5 * time.Second)
+		if err := w.rule(w.relays[0], removal("ada"), true); err != nil {
+			t.Fatal(err)
+		}
+		w.stopAll()
+		for i, place := range w.random.Perm(len(w.relays)) {
+			r := w.relays[place]
+			if r.clockAhead = 200 * oneDay; i < 5+int(seed%3) {
+				r.disk = nil
+			}
+			w.start(r)
+			w.wait(time.Duration(w.random.IntN(2000)) * time.Millisecond)
+		}
+		w.wantRemoved()
+	}
 }
 
 func TestARelayThatWasOffForLongTakesTheDateOfThoseThatRan(t *testing.T) {

@@ -45,15 +45,40 @@ func (n *Node) followDate(now mono.Time) {
 	}
 }
 
-// steadyDate follows a date, but believes a leap that would end every ruling only once it has stood for lapsedSpan.
-// The disk has it to a day, so a start does not hide such a leap.
-func (n *Node) steadyDate(now mono.Time, date Date) Date {
+// hearSteady weighs the date that another relay believes. One that has run for longer knows better than this one's disk.
+// But a first start cannot see a leap, so for a week its date gives way to one from before such a leap.
+func (n *Node) hearSteady(now mono.Time, m *message) {
+	n.recallSteady(now)
+	own := n.believed(now)
+	switch {
+	case m.steady == 0 || leaps(own, m.steady) && m.steady < m.provenAt:
+	case own == 0 || leaps(m.steady, own) && own < n.provenAt:
+		n.steady, n.provenAt = clock{date: m.steady, at: now}, m.provenAt
+	case !n.caughtUp() && m.steady > own:
+		n.steady, n.provenAt = clock{date: m.steady, at: now}, min(n.provenAt, m.provenAt)
+	}
+}
+
+// recallSteady goes on from the disk's date after a start.
+func (n *Node) recallSteady(now mono.Time) {
 	if n.steady.date == 0 {
 		n.steady = clock{date: n.disk.date, at: now}
 	}
+}
+
+// leaps reports whether going from one date to another would end every ruling.
+func leaps(from, to Date) bool { return from != 0 && to > from+Date(Retention/time.Millisecond) }
+
+// steadyDate follows a date, but believes a leap that would end every ruling only once it has stood for lapsedSpan.
+// The disk has it to a day, so a start does not hide such a leap.
+func (n *Node) steadyDate(now mono.Time, date Date) Date {
+	n.recallSteady(now)
 	if n.doubts(now, date) {
 		date = n.believed(now)
 	} else if n.caughtUp() { // so the others have had their say
+		if n.steady.date == 0 {
+			n.provenAt = date + Date(lapsedSpan/time.Millisecond)
+		}
 		n.steady = clock{date: date, at: now}
 	}
 	if n.caughtUp() && max(date, n.disk.date)-min(date, n.disk.date) > day {
@@ -71,7 +96,7 @@ func (n *Node) believed(now mono.Time) Date {
 }
 
 func (n *Node) doubts(now mono.Time, date Date) bool {
-	return n.steady.date != 0 && date > n.believed(now)+Date(Retention/time.Millisecond) && now.Sub(n.steady.at) <= lapsedSpan
+	return leaps(n.believed(now), date) && now.Sub(n.steady.at) <= lapsedSpan
 }
 
 // Recent reports whether a ruling is within its StageSpan. A leap that is in doubt does not count, if it came after the ruling.

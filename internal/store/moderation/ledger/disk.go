@@ -56,16 +56,23 @@ func appendShelves(w pack.Writer, whole shelves, date Date) pack.Writer {
 	return (&Ruling{Question: Question{Participant: strconv.FormatUint(uint64(whole), 16), Topic: Ended}, At: date}).append(w)
 }
 
-func readCommit(data []byte, whole *shelves, date *Date) (rulings []Ruling, err error) {
+// appendProvenAt comes before appendShelves, since earlier releases take it for such a statement, and go by the last.
+func appendProvenAt(w pack.Writer, date Date) pack.Writer {
+	return (&Ruling{Question: Question{Participant: "0", Topic: Ended}, Yes: true, At: date}).append(w)
+}
+
+func (n *Node) readCommit(data []byte) (rulings []Ruling, err error) {
 	r := pack.NewReader(data)
 	for r.More() {
 		ruling, last := readRuling(&r), len(rulings)-1
 		switch {
 		case ruling.Topic != Ended || ruling.Participant == "":
 			rulings = append(rulings, ruling)
+		case ruling.Meeting == "" && ruling.Yes:
+			n.provenAt = ruling.At
 		case ruling.Meeting == "":
 			stated, _ := strconv.ParseUint(ruling.Participant, 16, 64) // or none
-			*whole, *date = shelves(stated), ruling.At
+			n.start.kept, n.disk.date = shelves(stated), ruling.At
 		case last >= 0 && rulings[last].Meeting == ruling.Meeting && rulings[last].At == ruling.At:
 			rulings[last].Name = ruling.Participant
 		}
@@ -94,7 +101,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	d.saving, d.owed, d.unsaved, d.room = d.owed, nil, nil, d.room-len(d.unsaved)
 	if commit.Snapshot {
 		d.date = n.believed(now)
-		commit.Data = appendShelves(nil, n.word().of, d.date)
+		commit.Data = appendShelves(appendProvenAt(nil, n.provenAt), n.word().of, d.date)
 		for _, l := range n.book.lines {
 			if n.held.has(l.shelf) {
 				commit.Data = appendSaved(commit.Data, &l.Ruling)

@@ -29,8 +29,9 @@ type message struct {
 	past                Past
 	rulings             []Ruling
 
-	date   Date // its sender's, by its own clock
-	steady Date // that by which its sender's rulings lapse
+	date     Date // its sender's, by its own clock
+	steady   Date // that by which its sender's rulings lapse
+	provenAt Date // its sender's
 	// asked is its sender's monotonic time, which the answer has as echo.
 	asked, echo mono.Time
 	unsaved     bool
@@ -63,6 +64,7 @@ const (
 	tagSteadyDate
 	tagAsked
 	tagEcho
+	tagProvenAt
 )
 
 const (
@@ -84,6 +86,9 @@ func (m *message) encode() []byte {
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
 	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady)).Uint(tagAsked, uint64(m.asked)).Uint(tagEcho, uint64(m.echo))
+	if m.steady < m.provenAt {
+		w = w.Uint(tagProvenAt, uint64(m.provenAt))
+	}
 	for _, r := range m.rulings {
 		item := tagged.Writer{}.Text(tagMeeting, r.Meeting).Text(tagParticipant, r.Participant).Uint(tagTopic, uint64(r.Topic))
 		w = w.Item(tagRuling, item.Bool(tagYes, r.Yes).Uint(tagDate, uint64(r.At)).Text(tagName, r.Name))
@@ -105,6 +110,7 @@ func decode(packet []byte) (message, error) {
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
 		without: shelves(f.Uint64(tagWithout)), unsure: shelves(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
 		steady: min(Date(f.Uint(tagSteadyDate)), lastDate), asked: mono.Time(f.Uint(tagAsked)), echo: mono.Time(f.Uint(tagEcho)),
+		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

@@ -68,6 +68,8 @@ type Node struct {
 	sequels []func(mono.Time)
 	clocks  clocks
 	steady  clock // the last date that was believed
+	// provenAt is a week after the date that a first start took on trust. Until then an earlier one can replace it.
+	provenAt Date
 
 	gossipAt mono.Time
 }
@@ -83,7 +85,7 @@ func New(config Config, saved [][]byte) (*Node, error) {
 		return nil, errors.New("this relay is not in the cluster")
 	}
 	for _, data := range saved {
-		rulings, err := readCommit(data, &n.start.kept, &n.disk.date)
+		rulings, err := n.readCommit(data)
 		if err != nil {
 			return nil, err
 		}
@@ -187,7 +189,7 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 }
 
 func (n *Node) send(to cluster.RelayID, m message) {
-	m.date, m.steady = n.config.Date(n.book.now), n.believed(n.book.now)
+	m.date, m.steady, m.provenAt = n.config.Date(n.book.now), n.believed(n.book.now), n.provenAt
 	n.config.Send(to, m.encode())
 }
 
@@ -195,9 +197,7 @@ func (n *Node) send(to cluster.RelayID, m message) {
 func (n *Node) Receive(now mono.Time, from cluster.RelayID, packet []byte) error {
 	m, err := decode(packet)
 	n.hearDate(now, from, &m)
-	if !n.caughtUp() && m.steady > max(n.believed(now), n.disk.date) { // a relay that has run for longer knows better than this one's disk
-		n.steady = clock{date: m.steady, at: now}
-	}
+	n.hearSteady(now, &m)
 	n.followDate(now)
 	switch m.kind {
 	case kindPush:
