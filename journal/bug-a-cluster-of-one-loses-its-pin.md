@@ -1,14 +1,17 @@
-# A cluster of one relay loses its pin at a restart
-
-This is open.
+# A cluster of one relay lost its pin at a restart
 
 **Found by.** The author of [the fix for lost pins](bug-pin-lost-with-its-relay.md), by reading.
 
-**How it shows.** A host pins a speaker, and the relay acknowledges it. The relay restarts and the clients resume, but nobody is pinned. The host can pin again.
+**Showed.** A host pinned a speaker, and the relay acknowledged it. The relay restarted and the clients resumed, but nobody was pinned.
 
-**Cause.** A pin is kept only in the memory of relays, and this cluster has no second one.
+**Cause.** A pin was kept only in the memory of relays, and this cluster has no second one.
 
-**Not tried.** A fix would save the pin before it is acknowledged. That needs a new stored record, and a rule for a saved pin whose source or meeting ended while the relay was down.
-Refusing every pin in such a cluster would be worse than the bug.
+**Fix.** Such a relay saves its pins before it acknowledges one, and takes them up at a start as a keeper takes a lodging. A restored pin ends if its source is not back within 20 s of the start.
+A source's id belongs to its session, so a saved pin cannot reach a later meeting of the same name.
 
-**Test.** `TestAPinOutlivesARestartOfAClusterOfOne`, which is marked as expected to fail.
+**Ruled out.** Having clients state the pin when they resume: only a host may pin, and a client may have missed the unpin.
+Saving pins in larger clusters too: a relay that was down would bring back one that had been lifted. So a relay that has gained a fellow drops what it saved.
+
+**Tests.** `TestAPinOutlivesARestartOfAClusterOfOne` and the rest of `pin_disk_test.go` in `internal/backbone/cascade`, and `TestAClusterOfOneFindsItsPinOnItsDisk`.
+
+**Cost.** A new log, `pins/pins.log`, which earlier releases do not read. In a cluster of one a pin waits for two syncs. If the disk is full or takes over 900 ms, the pin holds but the answer is `no_quorum`.

@@ -7,7 +7,7 @@
 | A pin or unpin was acknowledged, and lost if the relay died within 100 ms. | The relay answered before its cascade had the pin, which then waited for a heartbeat on each hop. | A new pin leaves at once. The answer waits until a neighbour's link has confirmed it, and is `no_quorum` after 900 ms. The operators' API waits too. |
 | A sibling, found by reading: a meeting that was all on one relay lost its pin at any crash. | Only relays with clients in the meeting heard of it. | A relay's count goes to its whole region once it has a pin. |
 | A pin that was repeated on the next relay got `bad_request`, for a live camera. | That relay had yet to hear of the source. | A moved client's pin waits for the source, or for its full list. After 2 s it gets `no_quorum`. Later pins wait behind it. |
-| A meeting that was all on the only relay of its region lost its pin with that relay. | The relay had nobody in its region to tell, and confirmed the pin alone. | It lodges the pin with its nearest neighbour, and waits for that link's confirmation. That keeper writes an entry with the pin, which any relay of the meeting finds. Only a cluster of one confirms alone, and [loses it at a restart](bug-a-cluster-of-one-loses-its-pin.md). |
+| A meeting that was all on the only relay of its region lost its pin with that relay. | The relay had nobody in its region to tell, and confirmed the pin alone. | It lodges the pin with its nearest neighbour, and waits for that link's confirmation. That keeper writes an entry with the pin, which any relay of the meeting finds. Only a cluster of one confirms alone, [from its disk](bug-a-cluster-of-one-loses-its-pin.md). |
 | A tester of that fix still lost it where the region lay between two others, in 8 of 8 meetings. | The relay's loss parted its neighbours, and the clients chose the side without the keeper. | Every neighbour is a keeper, and the answer waits for each that is linked. |
 
 **Tests.** `pin_test.go` and `pin_keeper_test.go` in `internal/backbone/cascade`, and `pin_test.go` in `internal/edge`.

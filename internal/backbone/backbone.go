@@ -64,6 +64,8 @@ type Config struct {
 	OnUndeliverable func(to cluster.RelayID)
 	// OnListener is cascade.Node's.
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
+	// SavePins is cascade.Node's. PinsSaved answers it.
+	SavePins func(pins []byte)
 	// OnStranded tells when the relay's clients would be better off elsewhere, again when its Company changes, and when no longer.
 	OnStranded func(bool)
 	Log        *slog.Logger
@@ -127,7 +129,7 @@ func Start(config Config) (*Backbone, error) {
 		WallOffset: time.Duration(time.Now().UnixNano() - int64(now)),
 		Transmit:   b.transmit, Datagram: config.OnDatagram, Undeliverable: config.OnUndeliverable, Queued: schedule.QueuedTime, Log: config.Log,
 	}, b.emit)
-	b.node.OnListener = config.OnListener
+	b.node.OnListener, b.node.SavePins = config.OnListener, config.SavePins
 	b.remove = config.Loop.Add(schedule.Task{Socket: socket, Receive: b.receive, Run: b.run})
 	return b, nil
 }
@@ -164,6 +166,16 @@ func (b *Backbone) SendDatagramOnLoop(to cluster.RelayID, payload []byte) {
 // Listen is cascade.Node's.
 func (b *Backbone) Listen(meeting string, listens bool) {
 	b.call(func(now mono.Time) { b.node.Listen(now, meeting, listens) })
+}
+
+// RestorePins is cascade.Node's.
+func (b *Backbone) RestorePins(saved []byte) {
+	b.call(func(now mono.Time) { b.node.RestorePins(now, saved) })
+}
+
+// PinsSaved is cascade.Node's.
+func (b *Backbone) PinsSaved(err error) {
+	b.call(func(now mono.Time) { b.node.PinsSaved(now, err) })
 }
 
 // Reload takes a changed cluster file. See mesh.Mesh.Reload.

@@ -27,7 +27,9 @@ import (
 	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/signal/signalling"
+	"trunkline/internal/store/keeper"
 	"trunkline/internal/store/moderation"
+	"trunkline/internal/store/quorum"
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/webrtc/rtc"
@@ -48,6 +50,7 @@ type Relay struct {
 	backbone   atomic.Pointer[backbone.Backbone] // the store sends through it, and starts first
 	sessions   *session.Store
 	moderation *moderation.Store
+	pins       *keeper.Writer
 	visits     *visits.Book
 	batcher    *webhook.Batcher // nil unless configured
 	issuers    *issuers.Set
@@ -152,15 +155,19 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 
 	r.startVisits(c)
 	r.peers.addresses = r.peers.of(c)
+	pinLog, pins := openPinLog(self.DataDir, r.log)
+	r.pins = keeper.StartWriter(pinLog, r.log, "pins", func(err error) { r.backbone.Load().PinsSaved(err) })
 	b, err := backbone.Start(backbone.Config{
 		Loop:   r.loop,
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Keys: c.Keys(), Listen: self.Link.Listen.AddrPort, Addresses: r.peers.addresses,
 		OnDatagram: r.receive, OnListener: r.moderation.SetListener, OnUndeliverable: r.sessions.HandleUndeliverable, OnStranded: r.setStranded, Log: r.log,
+		SavePins: func(pins []byte) { r.pins.Save(quorum.Commit{Data: pins, Snapshot: true}) },
 	})
 	if err != nil {
 		return fmt.Errorf("start the backbone: %w", err)
 	}
 	r.backbone.Store(b)
+	b.RestorePins(pins)
 
 	r.shards, err = shard.Start(shard.Config{
 		Loop:   r.loop,
@@ -308,6 +315,9 @@ func (r *Relay) stopParts() (err error) {
 	}
 	if b := r.backbone.Load(); b != nil {
 		b.Close()
+	}
+	if r.pins != nil {
+		err = errors.Join(err, r.pins.Close())
 	}
 	if r.loop != nil {
 		r.loop.Stop()

@@ -284,6 +284,8 @@ func (n *Node) tendEntry(now mono.Time, e *entry) {
 			n.endPin(now, m, e.ID)
 		} else if left {
 			n.lapsePin(now, m, e.ID)
+		} else if e.key.kind == pinEntry {
+			n.endPinIfUnclaimed(now, m, e.pin)
 		}
 	}
 }

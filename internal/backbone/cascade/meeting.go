@@ -159,6 +159,7 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	n.holdPin(now, m)
 	n.tendLapse(now, m)
 	n.lodgePin(now, m)
+	n.filePin(m.name, m.pin) // the cluster may have changed
 	for _, e := range m.entries.All() {
 		if e.Encoder && e.state == live && e.home == n.Mesh.Self() {
 			n.tendEncoder(now, e)
@@ -184,6 +185,7 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 	}
 	if len(m.watches) == 0 && m.entries.Len() == 0 && m.orphaned == 0 && !asked {
 		n.tended.Delete(m.name)
+		n.filePin(m.name, choice{})
 		if len(m.interests) == 0 {
 			n.meetings.Delete(m.name)
 		}

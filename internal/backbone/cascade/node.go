@@ -31,7 +31,9 @@ type Node struct {
 	// OnListener tells when another relay starts or stops to Listen to a meeting that this one serves
 	// or carries. It must not call back.
 	OnListener func(meeting string, relay cluster.RelayID, listens bool)
-	emit       func(Tap, feed.Event)
+	// SavePins starts to replace what the disk has. There is no other call until PinsSaved. As New leaves it, there is no disk.
+	SavePins func(pins []byte)
+	emit     func(Tap, feed.Event)
 
 	neighbours []*neighbour
 	retired    []*neighbour // are told of demand and needs, and of nothing else
@@ -49,6 +51,7 @@ type Node struct {
 	inquiries ordered.Map[*mesh.Relay, *inquiry]
 	started   uint64 // as a version
 	pinnings  []*pinning
+	disk      pinDisk
 
 	// What Advance has to look at.
 	staleMeetings ordered.Map[string, *meeting]
@@ -87,6 +90,7 @@ func (s *peerSet) remove(n *neighbour) { s.Tickets = s.Without(n.Ticket()) }
 // New returns the node of a relay that has just started. emit delivers an event to a tap, and must not call back.
 func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
 	n := &Node{emit: emit, OnListener: func(string, cluster.RelayID, bool) {}}
+	n.SavePins = func([]byte) { n.PinsSaved(now, nil) }
 	n.Mesh = mesh.New(now, config, (*upper)(n))
 	n.started = n.Mesh.Version(now, 0)
 	return n
@@ -136,6 +140,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 	for e := range n.staleEntries.Drain() {
 		n.shareEntry(now, e)
 	}
+	n.savePins(now)
 	n.pinnings = slices.DeleteFunc(n.pinnings, func(p *pinning) bool { return n.settlePinning(now, p) })
 	for _, to := range n.neighbours {
 		if to.OnTrunk() && to.Active() && (to.reallocate || to.Link.BudgetChanged()) {

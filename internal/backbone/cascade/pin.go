@@ -18,17 +18,18 @@ import (
 // The floor still moves only by claims: the pinned source's home makes one, and the others make none.
 
 const (
-	// pinPatience is how long a pin may take to reach another relay.
+	// pinPatience is how long a pin may take to reach another relay, or the disk.
 	pinPatience = 900 * time.Millisecond
 	// widestSkew is how far apart two clocks can be that are each as near the right time as tokens need.
 	widestSkew = 10 * time.Second
 )
 
-// pinning is a pin that has been made here, until another relay has it.
+// pinning is a pin that has been made here, until another relay has it, or the disk.
 type pinning struct {
 	feed.PinFloor
-	until mono.Time
-	sent  map[*neighbour]int64 // how far into its link's messages each has been sent it
+	until  mono.Time
+	sent   map[*neighbour]int64 // how far into its link's messages each has been sent it
+	change int                  // the pinDisk's, that has it
 }
 
 func (m *meeting) floorEvent() feed.FloorChanged {
@@ -48,11 +49,11 @@ func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 		request.Done(false)
 		return
 	}
-	if request.Done != nil {
-		n.pinnings = append(n.pinnings, &pinning{request, now.Add(pinPatience), map[*neighbour]int64{}})
-	}
 	if m != nil {
 		n.makePin(now, m, n.datePin(now, m, request))
+	}
+	if request.Done != nil {
+		n.pinnings = append(n.pinnings, &pinning{request, now.Add(pinPatience), map[*neighbour]int64{}, n.disk.wanted})
 	}
 }
 
@@ -133,7 +134,7 @@ func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
 			holders++
 		}
 	}
-	safe := m != nil && holders >= n.holdersNeeded(m)
+	safe := m != nil && holders >= n.holdersNeeded(m) && (!n.alone() || n.disk.saved >= p.change)
 	if !safe && m != nil && now < p.until {
 		return false
 	}
@@ -144,7 +145,7 @@ func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
 // holdersNeeded is how many neighbours must have a pin before it is confirmed.
 func (n *Node) holdersNeeded(m *meeting) int {
 	switch {
-	case n.Mesh.Sole() && n.Mesh.Listed() == 1<<n.Mesh.Self().Region: // the cluster has no other relay
+	case n.alone():
 		return 0
 	case n.lodges(m):
 		return max(1, len(n.neighbours))
@@ -168,6 +169,7 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
 	}
 	before := m.floorEvent()
 	m.pin, m.pinHeard, m.lapsed = fresh, now, false
+	n.filePin(m.name, fresh)
 	if m.floorEvent() != before {
 		n.tell(m, m.floorEvent())
 	}

@@ -32,12 +32,15 @@ func (n *Node) lodgePin(now mono.Time, m *meeting) {
 	if !news && now.Sub(m.lodged.at) < entryRenewal {
 		return
 	}
-	message := tagged.Writer{kindLodging}.Text(lodgingMeeting, m.name).Uint(lodgingAt, m.pin.at).
-		Uint32(lodgingSource, uint32(m.pin.source)).Bool(lodgingLapsed, m.lapsed)
+	message := appendLodging(tagged.Writer{kindLodging}, m.name, m.pin).Bool(lodgingLapsed, m.lapsed)
 	for _, keeper := range n.neighbours {
 		keeper.Link.SendMessage(message, link.Urgency(news))
 	}
 	m.lodged = lodging{slices.Clone(n.neighbours), m.pin, m.lapsed, now}
+}
+
+func appendLodging(w tagged.Writer, meeting string, pin choice) tagged.Writer {
+	return w.Text(lodgingMeeting, meeting).Uint(lodgingAt, pin.at).Uint32(lodgingSource, uint32(pin.source))
 }
 
 // keepPin writes an entry that is lost from the start, so that only the next lodging renews it.

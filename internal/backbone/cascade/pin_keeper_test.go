@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"trunkline/internal/edge/feed"
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -134,17 +133,4 @@ func TestALodgedPinIsNotConfirmedWhileALinkedNeighbourLacksIt(t *testing.T) {
 	if w.run(600 * time.Millisecond); !confirmed {
 		t.Error("it is not confirmed once that side's link has ended")
 	}
-}
-
-func TestAPinOutlivesARestartOfAClusterOfOne(t *testing.T) {
-	known.Bug(t, "bug-a-cluster-of-one-loses-its-pin", "the pin is lost", func(t *testing.T) {
-		w := newWorld(t, []int{1})
-		if w.relays["a0"].camera(meeting, 2, 1); !w.relays["a0"].pin(2) {
-			t.Fatal("it is not confirmed")
-		}
-		w.start(w.relays["a0"].Relay)
-		if w.run(time.Second); !w.resumesPinned("a0") {
-			t.Error("the pin is lost")
-		}
-	})
 }

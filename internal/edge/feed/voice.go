@@ -29,7 +29,7 @@ type PinFloor struct {
 	// Noise, unless zero, says that the caller may have given up since Asked, which is only that exact.
 	// The pin then keeps that date, and is not made if another may be later.
 	Noise time.Duration
-	// Done, unless nil, is told within a second whether the pin is safe: another relay has it, or none is to have it.
+	// Done, unless nil, is told within a second whether the pin is safe: another relay has it, or in a cluster of one the disk.
 	// It runs on the cascade's goroutine, and must not block.
 	Done func(safe bool)
 }
