@@ -31,7 +31,8 @@ func openPinLog(dir string, logger *slog.Logger) (*pinLog, []byte) {
 
 func (p *pinLog) Save(data []byte, _ bool) (err error) {
 	if p.log == nil {
-		if p.log, _, err = disklog.Open(p.path); err != nil {
+		p.log, _, err = disklog.Open(p.path)
+		if err != nil {
 			return err
 		}
 	}

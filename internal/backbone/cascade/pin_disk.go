@@ -53,7 +53,8 @@ func (n *Node) filePin(meeting string, pin choice) {
 	if n.disk.pins.Get(meeting) == pin {
 		return
 	}
-	if n.disk.wanted++; pin.source == 0 {
+	n.disk.wanted++
+	if pin.source == 0 {
 		n.disk.pins.Delete(meeting)
 	} else {
 		n.disk.pins.Set(meeting, pin)
