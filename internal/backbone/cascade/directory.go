@@ -280,11 +280,12 @@ func (n *Node) tendEntry(now mono.Time, e *entry) {
 		}
 		left := e.source != nil && n.senderHasLeft(e)
 		n.dropEntry(now, e)
-		if e.source != nil && forbidden {
+		switch {
+		case e.source != nil && forbidden:
 			n.endPin(now, m, e.ID)
-		} else if left {
+		case left:
 			n.lapsePin(now, m, e.ID)
-		} else if e.key.kind == pinEntry {
+		case e.key.kind == pinEntry:
 			n.endPinIfUnclaimed(now, m, e.pin)
 		}
 	}

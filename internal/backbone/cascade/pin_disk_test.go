@@ -85,8 +85,11 @@ func TestAPinThatIsOverDoesNotComeBackFromTheDisk(t *testing.T) {
 
 func TestAClusterOfOneConfirmsNoChoiceThatItCannotSave(t *testing.T) {
 	w, l := newPinnedAlone(t)
-	if l.full = true; l.pin(0) || l.pin(0) {
-		t.Error("it is confirmed")
+	l.full = true
+	for try := range 2 {
+		if l.pin(0) {
+			t.Errorf("try %d is confirmed", try)
+		}
 	}
 	l.full = false
 	w.run(time.Second)

@@ -32,7 +32,7 @@ func TestAMuteOutlastsADayOnAConnectionThatStays(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	yesterday.Rule(mono.Now(), ledger.Question{Meeting: relaytest.Meeting, Participant: "studio", Topic: ledger.CameraMuted}, true, "", func([]string, error) {})
+	_ = yesterday.Rule(mono.Now(), ledger.SentAt(mono.Now()), ledger.Question{Meeting: relaytest.Meeting, Participant: "studio", Topic: ledger.CameraMuted}, true, "", func([]string, error) {})
 	yesterday.Poll(mono.Now())
 
 	identity, _ := rtc.NewIdentity()
