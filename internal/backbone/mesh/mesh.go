@@ -187,7 +187,10 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 // Settle ends dead links, and brings gateways and routes up to date.
 func (m *Mesh) Settle(now mono.Time) {
 	if now.Sub(m.lastSettle) > link.Lease {
-		m.awake, m.warm, m.minority = now, false, 0
+		m.awake, m.warm = now, false
+		if m.minority != 0 { // its wait starts again, since no change of routes may follow to have it judged anew
+			m.minority = now
+		}
 	}
 	if now.Sub(m.lastSettle) > link.LeastStop {
 		m.stoppedAt = now

@@ -47,3 +47,17 @@ func TestARelayThatWaitsTooDoesNotTakeSilenceForACut(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatIsCutOffIsStillStrandedAfterAPause(t *testing.T) {
+	for _, cutFor := range []time.Duration{link.Lease + strandedAfter/2, 5 * time.Second} { // before it has said so, and after
+		w := newMachine()
+		w.run(cutFor, w.relays[:1])
+		w.run(time.Second, nil)
+		if w.run(meetCluster+tick, w.relays[:1]); !w.relays[0].Stranded(w.now) {
+			t.Errorf("paused %v into the cut, it is not stranded", cutFor)
+		}
+		if w.run(5*time.Second, w.relays); w.relays[0].Stranded(w.now) {
+			t.Error("it is stranded after the cut")
+		}
+	}
+}
