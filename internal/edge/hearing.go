@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,7 @@ type voice struct {
 	// fadesAt is its strength, as the time at which it would fade to silence.
 	fadesAt, heardAt, peakAt mono.Time
 	wanted                   bool
+	unrated                  bool      // its sender states no level, so its strength is a guess
 	lostAt                   mono.Time // since when it has been unreachable, or zero
 }
 
@@ -133,7 +135,7 @@ func (v *voice) hear(now mono.Time, level media.Level) {
 	if fadesAt.Add(displaceBy) >= v.fadesAt {
 		v.peakAt = now
 	}
-	v.heardAt, v.fadesAt = now, max(v.fadesAt, fadesAt)
+	v.heardAt, v.fadesAt, v.unrated = now, max(v.fadesAt, fadesAt), level == unknownLevel
 }
 
 // masks reports whether nobody could hear a voice beside the loudest.
@@ -141,7 +143,7 @@ func (k *chorus) masks(now mono.Time, src *source) bool {
 	if k.loudest == nil || now.Sub(k.loudest.voice.peakAt) > wordGap || src.voice.fadesAt > k.loudest.voice.fadesAt {
 		k.loudest = src
 	}
-	return src.voice.fadesAt.Add(maskedBy) <= k.loudest.voice.fadesAt
+	return !src.voice.unrated && src.voice.fadesAt.Add(maskedBy) <= k.loudest.voice.fadesAt
 }
 
 func (k *chorus) add(h heard) {
@@ -166,7 +168,7 @@ func (c *Client) gatherSound(now mono.Time, b *batch) {
 		if c.link == nil || c.handover.held || c.shard.givenUp(c.place) || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
 			continue
 		}
-		if e := h.earFor(now, src); e != nil {
+		if e := c.earFor(now, src); e != nil {
 			b.sounds = append(b.sounds, c.numberSound(now, e, next))
 		}
 	}
@@ -185,11 +187,12 @@ func (c *Client) mayHaveHeard(now mono.Time, src *source, packet *media.Packet) 
 }
 
 // earFor returns the slot that a voice has, or else the one that has been idle longest, or else that of a far weaker voice.
-func (h *hearing) earFor(now mono.Time, src *source) *ear {
-	var weakest *ear
+// A voice of unknown level gives way to that of the stage.
+func (c *Client) earFor(now mono.Time, src *source) *ear {
+	var weakest, unrated *ear
 	least := src.voice.fadesAt.Add(-displaceBy)
-	for i := range h.ears {
-		e := &h.ears[i]
+	for i := range c.hearing.ears {
+		e := &c.hearing.ears[i]
 		var strength mono.Time
 		switch {
 		case e.source == src:
@@ -197,14 +200,24 @@ func (h *hearing) earFor(now mono.Time, src *source) *ear {
 		case e.source == nil:
 		case now.Sub(e.source.voice.heardAt) > idleAfter:
 			strength = e.source.voice.heardAt.Add(-displaceBy)
+		case src.voice.unrated && c.hasOnStage(e.source):
+			continue
 		default:
 			strength = e.source.voice.fadesAt
+			if e.source.voice.unrated && c.hasOnStage(src) && !c.hasOnStage(e.source) {
+				unrated = e
+			}
 		}
 		if strength < least {
 			weakest, least = e, strength
 		}
 	}
-	return weakest
+	return cmp.Or(weakest, unrated)
+}
+
+// hasOnStage reports whether the client's stage shows the sender of a voice.
+func (c *Client) hasOnStage(voice *source) bool {
+	return len(c.showing) > 0 && c.showing[0].stage && c.showing[0].source.Participant == voice.Participant
 }
 
 // reserve adds the voices that have been heard lately to what shares the last mile.

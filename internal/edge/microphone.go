@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/base/units"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
@@ -29,10 +30,8 @@ const (
 	hangover = 600 * time.Millisecond
 	// mostLeadIn bounds the packets held: Opus frames can be 2.5 ms long, though nobody's are under 10.
 	mostLeadIn = 6
-	// unknownLevel stands in for a sender that states none. It is sound, and too faint to be speech.
+	// unknownLevel stands in for a sender that states none. It is sound, and too faint to be speech. No stated level is passed on as that.
 	unknownLevel = media.Level(alwaysSound)
-	// dtxBytes is the longest Opus packet that holds no sound (RFC 6716, section 3.2.1).
-	dtxBytes = 2
 	// A microphone may send as often as the shortest Opus frame lasts. More would push other voices out of a meeting's chorus.
 	shortestSound = 2500 * time.Microsecond
 	soundBurst    = time.Second
@@ -88,7 +87,7 @@ func (c *Client) levelOf(packet *rtp.Packet, opus []byte) (level media.Level, st
 	if value := extension(packet, c.sender.formats.AudioLevel); len(value) > 0 {
 		return media.Level(value[0]) & media.Silence, true
 	}
-	if len(opus) <= dtxBytes {
+	if codec.IsSilentOpus(opus) {
 		return media.Silence, false
 	}
 	return unknownLevel, false
@@ -119,6 +118,9 @@ func (c *Client) gateSound(now mono.Time, t *track, packet heldSound) {
 	}
 	if packet.stated {
 		m.speech.hear(now, header.Timestamp, level, threshold)
+		if level == unknownLevel {
+			packet.sound.Level++
+		}
 	}
 	m.held = slices.DeleteFunc(m.held, func(h heldSound) bool { return now.Sub(h.at) > leadIn || h.header.Seq > header.Seq })
 	if !m.open(now) {

@@ -1,0 +1,77 @@
+package edge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"trunkline/protocol"
+)
+
+// hearsAllOf lets a second of talk settle, and wants the last person to hear all of the next from exactly these microphones.
+func (p *party) hearsAllOf(talk func(), microphones ...protocol.SourceID) {
+	p.Helper()
+	listener := p.people[len(p.people)-1]
+	talk()
+	listener.voices()
+	talk()
+	got := listener.voices()
+	for _, id := range microphones {
+		if got[id] != 50 || len(got) != len(microphones) {
+			p.Fatalf("it heard %v, not all of %v", got, microphones)
+		}
+	}
+}
+
+func (who *person) stages(id protocol.SourceID) {
+	who.client.SetView(who.now, protocol.View{Stage: &protocol.Tile{Source: id, Layer: protocol.Low}})
+}
+
+func TestAVoiceOfUnknownLevelIsNotMasked(t *testing.T) {
+	p := newParty(t, 3, 3)
+	p.people[0].unrated = true
+	p.hearsAllOf(func() { p.talk(time.Second, usual, 10) }, 101, 102)
+}
+
+func TestAVoiceThatStatesTheLevelOfAnUnknownOneIsMasked(t *testing.T) {
+	p := newParty(t, 3, 3)
+	p.hearsAllOf(func() { p.talk(time.Second, unknownLevel, 10) }, 102)
+}
+
+func TestAVoiceOfUnknownLevelGivesItsSlotToThatOfTheStage(t *testing.T) {
+	for name, unrated := range map[string]bool{"another of unknown level": true, "a quiet one": false} {
+		t.Run(name, func(t *testing.T) {
+			p := newParty(t, 3, 1)
+			p.people[0].unrated = true
+			p.hearsAllOf(func() { p.talk(time.Second) }, 101)
+			p.people[1].unrated = unrated
+			p.people[2].stages(2)
+			p.hearsAllOf(func() { p.talk(time.Second, usual, 38) }, 102)
+			if !unrated { // through a pause between words
+				p.talk(hangover-packetTime, usual)
+				if got := p.people[2].voices(); got[101] > 0 {
+					t.Errorf("it heard %v", got)
+				}
+			}
+		})
+	}
+}
+
+// These are libopus's packets for digital silence, at a variable and a constant rate.
+func TestAnEncodersSilenceStaysHome(t *testing.T) {
+	for _, silence := range [][]byte{{0xfc, 0xff, 0xfe}, {0xfc, 0xff, 0xfe, 0, 0, 0, 0, 0}} {
+		p := newParty(t, 2, 1)
+		encoder := p.people[0]
+		for range 50 {
+			encoder.seq++
+			header := rtp.Header{Version: 2, PayloadType: opusPayload, SequenceNumber: encoder.seq, SSRC: micSSRC, Timestamp: encoder.soundClock()}
+			encoded, _ := (&rtp.Packet{Header: header, Payload: silence}).Marshal()
+			encoder.client.ReceiveRTP(p.now, encoded)
+			p.run(packetTime)
+		}
+		if len(p.passed) > 0 {
+			t.Errorf("passed %v", p.passed)
+		}
+	}
+}
