@@ -44,6 +44,7 @@ type stream struct {
 	at     mono.Time // when last was handed up; zero before the first packet
 	// The frame of last, so far.
 	begun     uint64 // its place among all streams' frames
+	timestamp uint32
 	key       bool
 	ended     bool
 	decodable bool
@@ -127,10 +128,11 @@ func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
 	}
 	const incarnationShift = 24
 	linked := s.continuedBy(packet) || adjacent && packet.Origin>>incarnationShift == s.last>>incarnationShift
-	// In H.264 a packet in the middle of a frame may look like a start.
-	packet.First = packet.First && (s.ended || !linked)
+	// In H.264 a packet in the middle of a frame may look like a start. A relay may also cut a frame short, and go on with a keyframe.
+	within := !s.ended && (s.continuedBy(packet) || linked && packet.Timestamp == s.timestamp)
+	packet.First = packet.First && !within
 	packet.Key = packet.Key && packet.First
-	packet.Decodable = packet.Key || linked && s.decodable && packet.First == s.ended
+	packet.Decodable = packet.Key || s.decodable && (within || linked && s.ended && packet.First)
 	switch {
 	case packet.Key:
 		s.doubted = 0
@@ -144,7 +146,7 @@ func (p *Playout) play(s *stream, packet *Packet, adjacent bool) bool {
 		p.begun++
 		s.begun = p.begun
 	}
-	s.last, s.at, s.ended, s.decodable = packet.Origin, packet.At, packet.Last, packet.Decodable
+	s.last, s.at, s.timestamp, s.ended, s.decodable = packet.Origin, packet.At, packet.Timestamp, packet.Last, packet.Decodable
 
 	if p.hooks.Packet != nil {
 		p.hooks.Packet(packet)
