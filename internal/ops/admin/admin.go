@@ -140,6 +140,8 @@ type Coverage struct {
 	AnsweredBy string `json:"answered_by"`
 	// Unreached are the relays that it has no path to, or that did not answer in time. What is on them is left out.
 	Unreached []string `json:"unreached"`
+	// Started is when the process of each relay that answered did. Only Meetings sets it.
+	Started map[string]time.Time `json:"-"`
 }
 
 // ask returns nil if no answer came in time.

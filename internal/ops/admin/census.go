@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
@@ -35,6 +36,7 @@ type outline struct {
 	edition  uint64
 	meetings map[string]inspect.Presence
 	stale    bool
+	started  time.Time // its process, or zero if its release does not say
 }
 
 // changes brings an outline up to date. An empty Presence is a meeting that has gone.
@@ -42,6 +44,8 @@ type changes struct {
 	Edition uint64 `json:"edition"`
 	// Partial says that the answer's Presences are only those that have changed.
 	Partial bool `json:"partial,omitempty"`
+	// Uptime is that of the relay's process.
+	Uptime time.Duration `json:"uptime,omitempty"`
 }
 
 // outline leaves out all that changes without an event.
@@ -82,7 +86,7 @@ func (s *Service) tellChanges(to cluster.RelayID, since uint64, a *answer) {
 	c, meetings := &s.census, s.outline()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	a.Changes = &changes{Edition: 1 + rand.Uint64N(1<<52), Partial: since != 0 && since == c.told.edition}
+	a.Changes = &changes{Edition: 1 + rand.Uint64N(1<<52), Partial: since != 0 && since == c.told.edition, Uptime: time.Since(s.started)}
 	for name, p := range meetings {
 		if !a.Changes.Partial || !samePresence(p, c.told.meetings[name]) {
 			a.Presences = append(a.Presences, p)
@@ -104,6 +108,10 @@ func (s *Service) Meetings(ctx context.Context) ([]*Meeting, Coverage) {
 	maps.DeleteFunc(s.census.heard, func(id cluster.RelayID, _ *outline) bool {
 		return !slices.ContainsFunc(answers, func(a *answer) bool { return a.relay.ID == id })
 	})
+	coverage.Started = map[string]time.Time{}
+	for _, a := range answers {
+		coverage.Started[a.relay.Name] = s.census.heard[a.relay.ID].started
+	}
 	s.census.mu.Unlock()
 	return mergeMeetings(answers), coverage
 }
@@ -140,6 +148,9 @@ func (o *outline) take(a *answer) {
 	o.edition = 0
 	if a.Changes != nil {
 		o.edition = a.Changes.Edition
+		if !a.Changes.Partial && a.Changes.Uptime > 0 {
+			o.started = time.Now().Add(-a.Changes.Uptime)
+		}
 	}
 	if a.Changes == nil || !a.Changes.Partial {
 		o.meetings = map[string]inspect.Presence{}

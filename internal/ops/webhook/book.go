@@ -20,6 +20,8 @@ const (
 	goneFor = 2 * time.Second
 	// A relay that does not answer is taken to have what it last had, for unreachedFor.
 	unreachedFor = 30 * time.Second
+	// One that has restarted has forgotten the senders who were away, and they have resumeWithin to come back.
+	resumeWithin = 20 * time.Second
 	// maxQueue bounds the events that wait for a receiver. The oldest go first.
 	maxQueue = 32768
 	// A copy that lacks more than the queue and maxRecent events before it is sent the whole book.
@@ -66,6 +68,8 @@ type book struct {
 
 	recent  []Event // the newest, sent or not
 	sighted bool    // some sightings are set
+	// started is when the relays that answered the latest look did.
+	started map[string]time.Time
 }
 
 type meeting struct {
@@ -90,13 +94,19 @@ type place struct {
 	at    time.Time
 }
 
-// look begins a new look, which keeps only the places that it cannot see.
-func (s *sighting) look(now time.Time, unreached []string) {
+// look begins a new look, which keeps only the places that it cannot see, or that have restarted since.
+func (s *sighting) look(now time.Time, unreached []string, started map[string]time.Time) {
 	if s.at.IsZero() {
 		s.see(now, unreached...)
+		for relay, at := range started {
+			s.places = append(s.places, place{relay, at})
+		}
 	}
 	s.places = slices.DeleteFunc(s.places, func(p place) bool {
-		return now.Sub(p.at) >= unreachedFor || !slices.Contains(unreached, p.relay)
+		if slices.Contains(unreached, p.relay) {
+			return now.Sub(p.at) >= unreachedFor
+		}
+		return p.at.After(started[p.relay]) || now.Sub(p.at) >= resumeWithin
 	})
 }
 
@@ -119,9 +129,9 @@ func (s *sighting) over(now time.Time, grace time.Duration) bool {
 func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []string) (dropped int) {
 	b.sighted = true
 	for _, m := range b.Meetings {
-		m.look(now, unreached)
+		m.look(now, unreached, nil)
 		for _, s := range m.Sources {
-			s.look(now, unreached)
+			s.look(now, unreached, b.started)
 		}
 	}
 	for _, seen := range meetings {

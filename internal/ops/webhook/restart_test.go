@@ -1,0 +1,43 @@
+package webhook
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/ops/inspect"
+)
+
+func TestASenderWhoseRelayRestartsKeepsItsTimeToResume(t *testing.T) {
+	for name, newReporter := range map[string]bool{"one reporter": false, "a new reporter": true} {
+		t.Run(name, func(t *testing.T) {
+			start := time.Unix(1e9, 0)
+			at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
+			b := &book{Meetings: map[string]*meeting{}, started: map[string]time.Time{"a": at(-100)}}
+			b.observe(at(0), onRelay("a", inspect.Source{ID: 7}), nil)
+			b.Queue, b.started["a"] = nil, at(1)
+			if newReporter {
+				b.forgetSightings()
+			}
+			for second := 2; second < 20; second++ {
+				if b.observe(at(second), nil, nil); len(b.Queue) > 0 {
+					t.Fatalf("after %d s: %s", second, b.Queue[0].Type)
+				}
+			}
+			b.observe(at(21), nil, nil)
+			if len(b.Queue) != 2 {
+				t.Errorf("a sender that never came back left %v", b.Queue)
+			}
+		})
+	}
+}
+
+func TestASourceOnARelayThatHasJustStartedEndsInTime(t *testing.T) {
+	start := time.Unix(1e9, 0)
+	b := &book{Meetings: map[string]*meeting{}, started: map[string]time.Time{"a": start.Add(-time.Second)}}
+	b.observe(start, onRelay("a", inspect.Source{ID: 7}), nil)
+	b.observe(start.Add(time.Second), onRelay("a"), nil)
+	b.observe(start.Add(goneFor), onRelay("a"), nil)
+	if last := b.Queue[len(b.Queue)-1]; last.Type != SourceEnded {
+		t.Error("the last event is", last.Type)
+	}
+}
