@@ -23,6 +23,8 @@ type Arrival struct {
 type Diary interface {
 	// Connected says that its media is up.
 	Connected()
+	// TooLate says that it is a resume of a session that had ended. Its media may have come up before that was known.
+	TooLate()
 	// Troubled states all that is wrong with its pictures, when that changes. It does not keep the list.
 	Troubled([]Trouble)
 	// Closed says why it ended, if the relay knows, and whether its session may go on elsewhere.

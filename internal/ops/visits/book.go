@@ -150,7 +150,7 @@ func (b *Book) tend(ctx context.Context, last bool) (due []Record) {
 		case v.asking:
 		case over:
 			b.forget(v)
-			if len(v.Stays) > 0 {
+			if v.hasRecord() {
 				due = append(due, v.finish(b.config.Layout()))
 			}
 		case lacks:

@@ -81,3 +81,18 @@ func TestTheRecordsOfAVisitThroughARestartDoNotOverlap(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
+
+func TestAResumeOfASessionThatHasExpiredLeavesNoSecondRecord(t *testing.T) {
+	records := play(t, func(w *world) {
+		w.stay("a", "").Closed(protocol.TimedOut, true)
+		time.Sleep(10 * time.Minute)
+		b := w.arrive("b", "a")
+		b.Connected()
+		time.Sleep(50 * time.Millisecond)
+		b.TooLate()
+		b.Closed(protocol.Ended, false)
+	})
+	if got, want := story(records), "| 10s, 0 frozen, 0 low: a timed_out"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}

@@ -33,6 +33,7 @@ type visit struct {
 	// refused says that Previous has nothing, and given that the next relay has been sent this part.
 	refused, given bool
 	followed       bool
+	tooLate        bool
 }
 
 // part is a record so far, as one relay hands it to the next.
@@ -78,6 +79,16 @@ func (v *visit) Connected() {
 		v.book.watch(v)
 	}
 }
+
+// TooLate implements inspect.Diary.
+func (v *visit) TooLate() {
+	v.book.mu.Lock()
+	defer v.book.mu.Unlock()
+	v.tooLate = true
+}
+
+// hasRecord is false of a try that came to nothing or came too late, unless it has claimed an earlier stay.
+func (v *visit) hasRecord() bool { return len(v.Stays) > 1 || len(v.Stays) == 1 && !v.tooLate }
 
 // Troubled implements inspect.Diary.
 func (v *visit) Troubled(troubles []inspect.Trouble) {

@@ -13,6 +13,7 @@ import (
 type noDiary struct{}
 
 func (noDiary) Connected()                   {}
+func (noDiary) TooLate()                     {}
 func (noDiary) Troubled([]inspect.Trouble)   {}
 func (noDiary) Closed(protocol.Reason, bool) {}
 
@@ -35,6 +36,9 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, record Session
 
 // closeDiary takes the reason that the client is given, if any.
 func (s *clientSession) closeDiary(why *refusal) {
+	if why != nil && why.reason == protocol.Ended && !s.whole {
+		s.diary.TooLate()
+	}
 	switch {
 	case s.leaving:
 		s.diary.Closed("", false)
