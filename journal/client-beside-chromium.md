@@ -11,7 +11,8 @@ such as padding ahead of a slot's first packet, has to be done by the relay, and
 
 ## How they are compared
 
-`TestTheGoClientRecoversAsChromiumDoes` plays the relay to a real Chromium, with one slot for each kind of loss, and gives the same packets to the Go receiver.
+A test plays the relay to a real Chromium, with one slot for each kind of loss. `TestTheGoClientRecoversAsChromiumDoes` gives the same packets to the Go receiver, and compares it with a recording of that.
+`go test ./internal/e2e/interop -run StillAsks -record` makes the recording anew.
 The scripts never answer a request, so both get exactly the same input. The model came from libwebrtc's `NackRequester`, `VideoReceiveStream2`
 and `PacketBuffer`. Chromium 156, over 4.6 s:
 

@@ -2,17 +2,19 @@ package interop
 
 import (
 	"encoding/binary"
-	"maps"
+	"encoding/json"
+	"flag"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
-	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/clientcore/receive"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/sys/mono"
@@ -21,226 +23,208 @@ import (
 	"trunkline/protocol"
 )
 
+// Chromium's timers are late on a busy machine. So the Go client runs on a simulated clock, against what Chromium did on a quiet one.
+var record = flag.Bool("record", false, "write what Chromium does about losses to testdata; the machine must be quiet")
+
 // originID is free in Chromium's offer, so Chromium ignores that extension.
 const originID = 12
 
-// conduct is what one receiver did about the slots' packets.
-type conduct struct {
-	slots    map[uint32]*slotConduct // by SSRC
-	feedback int                     // transport-wide packets
-	echoes   [][]byte                // of its reference times, yet to be sent
+// play is a script for each slot, and the file that has what Chromium made of them.
+type play struct {
+	file   string
+	losses []loss
+	echoes bool
 }
 
-type slotConduct struct {
-	nacks           map[uint16][]mono.Time
-	plis            []mono.Time
-	reports, frames int
-}
+var (
+	withNoRoundTrip = play{"testdata/chromium-losses.json", losses, false}
+	withARoundTrip  = play{"testdata/chromium-round-trip.json", []loss{{name: "a packet", steps: map[int]step{70: loseFirst}}}, true}
+)
 
-func (c *conduct) slot(ssrc uint32) *slotConduct {
-	if c.slots[ssrc] == nil {
-		c.slots[ssrc] = &slotConduct{nacks: map[uint16][]mono.Time{}}
-	}
-	return c.slots[ssrc]
-}
-
-func (c *conduct) note(t *testing.T, compound []byte, at mono.Time) {
-	packets, err := rtcp.Unmarshal(compound)
-	if err != nil {
+func (p play) recorded(t *testing.T) (s summary) {
+	if err := json.Unmarshal(must(os.ReadFile(p.file)), &s); err != nil {
 		t.Fatal(err)
 	}
-	for _, packet := range packets {
-		switch packet := packet.(type) {
-		case *rtcp.TransportLayerNack:
-			for _, pair := range packet.Nacks {
-				for _, seq := range pair.PacketList() {
-					c.slot(packet.MediaSSRC).nacks[seq] = append(c.slot(packet.MediaSSRC).nacks[seq], at)
-				}
-			}
-		case *rtcp.PictureLossIndication:
-			c.slot(packet.MediaSSRC).plis = append(c.slot(packet.MediaSSRC).plis, at)
-		case *rtcp.ReceiverReport:
-			for _, report := range packet.Reports {
-				c.slot(report.SSRC).reports++
-			}
-		case *rtcp.TransportLayerCC:
-			c.feedback++
-		case *rtcp.ExtendedReport:
-			if reference, ok := packet.Reports[0].(*rtcp.ReceiverReferenceTimeReportBlock); ok {
-				c.echoes = append(c.echoes, echo(packet.SenderSSRC, reference, slices.Min(slices.Collect(maps.Keys(c.slots)))))
-			}
+	return s
+}
+
+// run sends the scripts' packets, and calls wait after each frame.
+func run(scripts []*script, transportSeqID uint8, send func(plain []byte, header int), wait func(frames int)) {
+	var transportSeq uint16
+	for frame := range scriptFrames {
+		var packets []*rtp.Packet
+		for _, s := range scripts {
+			packets = append(packets, s.frame(frame)...)
 		}
+		for _, packet := range packets {
+			transportSeq++
+			_ = packet.SetExtension(transportSeqID, binary.BigEndian.AppendUint16(nil, transportSeq)) // the id is valid
+			send(must(packet.Marshal()), packet.Header.MarshalSize())
+		}
+		wait(frame + 1)
 	}
 }
 
-// echoedRoundTrip is what echoes show, by stating too short a delay.
-const echoedRoundTrip = 40 * time.Millisecond
-
-func echo(to uint32, reference *rtcp.ReceiverReferenceTimeReportBlock, from uint32) []byte {
-	early := uint32(echoedRoundTrip << 16 / time.Second)
-	block := &rtcp.DLRRReportBlock{Reports: []rtcp.DLRRReport{{SSRC: to, LastRR: uint32(reference.NTPTimestamp>>16) - early}}}
-	return must(rtcp.Marshal([]rtcp.Packet{&rtcp.SenderReport{SSRC: from}, &rtcp.ExtendedReport{SenderSSRC: from, Reports: []rtcp.ReportBlock{block}}}))
+func (p play) toGoClient(t *testing.T) summary {
+	const began, transportSeqID = mono.Time(time.Hour), 4
+	formats := []rtc.Format{{Codec: media.VP8, PayloadType: 96, RTX: 97}, {Codec: media.H264, PayloadType: 98, RTX: 99}}
+	seen, now := newConduct(), began
+	config := receive.Config{OriginID: originID, TransportSeqID: transportSeqID, Send: func(compound []byte) { seen.note(t, compound, now) }}
+	var scripts []*script
+	for i, l := range p.losses {
+		section := rtc.Section{Formats: formats, SSRC: uint32(100 + i), RTXSSRC: uint32(200 + i)}
+		scripts = append(scripts, newScript(l, section, protocol.SourceID(i+1)))
+		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC})
+		config.Formats = append(config.Formats, receive.Format(scripts[i].format))
+	}
+	receiver := receive.NewReceiver(config, receive.NewPlayout(receive.Hooks{
+		Frame: func(frame *receive.Frame) { seen.slot(config.Slots[frame.Last.Slot].SSRC).frames++ },
+	}))
+	run(scripts, transportSeqID, func(plain []byte, _ int) { receiver.HandleRTP(plain, false, now, now) }, func(frames int) {
+		until := began.Add(time.Duration(frames) * frameEvery)
+		for receiver.Deadline() <= until {
+			now = max(now, receiver.Deadline())
+			receiver.Advance(now)
+			for ; p.echoes && len(seen.echoes) > 0; seen.echoes = seen.echoes[1:] {
+				receiver.HandleRTCP(seen.echoes[0], now)
+			}
+		}
+		now = until
+	})
+	return seen.summarise(scripts, began)
 }
 
-// pair gives the same packets to Chromium, over a real connection, and to the Go client's receiver.
-type pair struct {
-	t              *testing.T
-	socket         *net.UDPConn
-	conn           *rtc.Conn
-	receiver       *receive.Receiver
-	clock          mono.Time // the receiver's
-	transportSeq   uint16
-	echoes         bool
-	chromium, ours conduct
+// watcher is the relay's end of a connection to Chromium.
+type watcher struct {
+	t      *testing.T
+	socket *net.UDPConn
+	conn   *rtc.Conn
+	echoes bool
+	seen   *conduct
 }
 
 // listen serves the connection until an instant.
-func (p *pair) listen(until mono.Time) {
+func (w *watcher) listen(until mono.Time) {
 	buffer := make([]byte, udp.MaxPacket)
 	for now := mono.Now(); now < until; now = mono.Now() {
-		p.conn.Poll(now)
-		_ = p.socket.SetReadDeadline(time.Now().Add(until.Sub(now)))
-		size, from, err := p.socket.ReadFromUDPAddrPort(buffer)
+		w.conn.Poll(now)
+		_ = w.socket.SetReadDeadline(time.Now().Add(until.Sub(now)))
+		size, from, err := w.socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			continue
 		}
-		if kind, plain := p.conn.Receive(mono.Now(), udp.Path{Remote: from}, buffer[:size]); kind == rtc.RTCP {
-			p.chromium.note(p.t, plain, mono.Now())
+		if kind, plain := w.conn.Receive(mono.Now(), udp.Path{Remote: from}, buffer[:size]); kind == rtc.RTCP {
+			w.seen.note(w.t, plain, mono.Now())
 		}
-		for ; p.echoes && len(p.chromium.echoes) > 0; p.chromium.echoes = p.chromium.echoes[1:] {
-			must(p.socket.WriteToUDPAddrPort(p.conn.ProtectRTCP(nil, p.chromium.echoes[0]), p.conn.Path().Remote))
-		}
-	}
-}
-
-func (p *pair) advance() {
-	now := mono.Now()
-	for p.receiver.Deadline() <= now {
-		p.clock = max(p.clock, p.receiver.Deadline())
-		p.receiver.Advance(p.clock)
-		for ; p.echoes && len(p.ours.echoes) > 0; p.ours.echoes = p.ours.echoes[1:] {
-			p.receiver.HandleRTCP(p.ours.echoes[0], p.clock)
+		for ; w.echoes && len(w.seen.echoes) > 0; w.seen.echoes = w.seen.echoes[1:] {
+			must(w.socket.WriteToUDPAddrPort(w.conn.ProtectRTCP(nil, w.seen.echoes[0]), w.conn.Path().Remote))
 		}
 	}
-	p.clock = now
 }
 
-func (p *pair) send(packet *rtp.Packet, transportSeqID uint8) {
-	p.transportSeq++
-	_ = packet.SetExtension(transportSeqID, binary.BigEndian.AppendUint16(nil, p.transportSeq)) // the id is valid
-	plain := must(packet.Marshal())
-	header := packet.Header.MarshalSize()
-	sealed := p.conn.ProtectRTP(nil, plain[:header], plain[header:])
-	p.advance()
-	must(p.socket.WriteToUDPAddrPort(sealed, p.conn.Path().Remote))
-	p.receiver.HandleRTP(plain, false, p.clock, p.clock)
-}
-
-// playLosses returns the scripts, and what both receivers made of them.
-func playLosses(t *testing.T, losses []loss, echoes bool) (*pair, []*script) {
+// toChromium listens on after the scripts until it has seen enough.
+func (p play) toChromium(t *testing.T, enough func(summary) bool) summary {
 	browser := openChromium(t)
 	offer := call[string](browser, t, `(async () => {
 		window.watcher = new RTCPeerConnection({bundlePolicy: 'max-bundle'});
 		for (let i = 0; i < %d; i++) watcher.addTransceiver('video', {direction: 'recvonly'});
 		await watcher.setLocalDescription();
 		return watcher.localDescription.sdp;
-	})()`, len(losses))
-	p := &pair{t: t, echoes: echoes, socket: must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
-	p.chromium.slots, p.ours.slots = map[uint32]*slotConduct{}, map[uint32]*slotConduct{}
-	defer func() { _ = p.socket.Close() }()
+	})()`, len(p.losses))
+	w := &watcher{t: t, echoes: p.echoes, seen: newConduct(), socket: must(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
+	defer func() { _ = w.socket.Close() }()
 	identity := must(rtc.NewIdentity())
-	session, answer, err := rtc.Answerer{Identity: identity, UDP: []netip.AddrPort{netip.MustParseAddrPort(p.socket.LocalAddr().String())}}.Answer(offer)
+	session, answer, err := rtc.Answerer{Identity: identity, UDP: []netip.AddrPort{netip.MustParseAddrPort(w.socket.LocalAddr().String())}}.Answer(offer)
 	if err != nil {
 		t.Fatal(err)
 	}
-	p.conn = rtc.NewConn(session, rtc.Config{Identity: identity, Wake: func() {}, Send: func(path udp.Path, packet []byte) {
-		must(p.socket.WriteToUDPAddrPort(packet, path.Remote))
+	w.conn = rtc.NewConn(session, rtc.Config{Identity: identity, Wake: func() {}, Send: func(path udp.Path, packet []byte) {
+		must(w.socket.WriteToUDPAddrPort(packet, path.Remote))
 	}})
-	defer p.conn.Close()
+	defer w.conn.Close()
 	call[chromedp.Void](browser, t, "watcher.setRemoteDescription({type: 'answer', sdp: %q})", answer)
 	relaytest.Await(t, "Chromium to connect", func() bool {
-		p.listen(mono.Now().Add(frameEvery))
-		return p.conn.Ready() && call[string](browser, t, "watcher.connectionState") == "connected"
+		w.listen(mono.Now().Add(frameEvery))
+		return w.conn.Ready() && call[string](browser, t, "watcher.connectionState") == "connected"
 	})
 
 	var scripts []*script
-	config := receive.Config{OriginID: originID, TransportSeqID: session.Slots[0].Extensions.TransportCC}
-	config.Send = func(compound []byte) { p.ours.note(t, compound, p.clock) }
 	for i, section := range session.Slots {
-		scripts = append(scripts, newScript(losses[i], section, protocol.SourceID(i+1)))
-		config.Slots = append(config.Slots, receive.Slot{SSRC: section.SSRC, RTXSSRC: section.RTXSSRC})
-		config.Formats = append(config.Formats, receive.Format(scripts[i].format))
+		scripts = append(scripts, newScript(p.losses[i], section, protocol.SourceID(i+1)))
 	}
-	p.receiver = receive.NewReceiver(config, receive.NewPlayout(receive.Hooks{
-		Frame: func(frame *receive.Frame) { p.ours.slot(config.Slots[frame.Last.Slot].SSRC).frames++ },
-	}))
-	for frame := range scriptFrames {
-		next := mono.Now().Add(frameEvery)
-		for _, s := range scripts {
-			for _, packet := range s.frame(frame) {
-				p.send(packet, config.TransportSeqID)
-			}
-		}
-		p.listen(next)
-	}
-	p.advance()
+	began := mono.Now()
+	run(scripts, session.Slots[0].Extensions.TransportCC, func(plain []byte, header int) {
+		must(w.socket.WriteToUDPAddrPort(w.conn.ProtectRTP(nil, plain[:header], plain[header:]), w.conn.Path().Remote))
+	}, func(frames int) {
+		w.listen(max(began.Add(time.Duration(frames)*frameEvery), mono.Now().Add(frameEvery/2)))
+	})
+	relaytest.Await(t, "Chromium's requests", func() bool {
+		w.listen(mono.Now().Add(time.Millisecond))
+		return enough(w.seen.summarise(scripts, began))
+	})
 	for ssrc, frames := range call[map[uint32]int](browser, t, `watcher.getStats().then(stats => Object.fromEntries(
 		[...stats.values()].filter(s => s.type === 'inbound-rtp').map(s => [s.ssrc, s.framesDecoded])))`) {
-		p.chromium.slot(ssrc).frames = frames
+		w.seen.slot(ssrc).frames = frames
 	}
-	return p, scripts
+	return w.seen.summarise(scripts, began)
 }
 
-// retryGap is the median time between two requests for one packet, or zero.
-func (c *slotConduct) retryGap() time.Duration {
-	var gaps []time.Duration
-	for _, times := range c.nacks {
-		for i := 1; i < len(times); i++ {
-			gaps = append(gaps, times[i].Sub(times[i-1]))
-		}
+func TestChromiumStillAsksForWhatItWasRecordedToAskFor(t *testing.T) {
+	for _, p := range []play{withNoRoundTrip, withARoundTrip} {
+		t.Run(p.file, func(t *testing.T) {
+			if *record {
+				text := must(json.MarshalIndent(p.toChromium(t, func(summary) bool { return true }), "", "\t"))
+				if err := os.WriteFile(p.file, append(text, '\n'), 0o600); err != nil {
+					t.Fatal(err)
+				}
+			}
+			recorded := p.recorded(t)
+			p.toChromium(t, func(live summary) bool {
+				for name, then := range recorded.Slots {
+					now := live.Slots[name]
+					if then.PLIs > 0 && now.PLIs == 0 || slices.ContainsFunc(then.Asked, func(seq uint16) bool { return !slices.Contains(now.Asked, seq) }) {
+						return false
+					}
+				}
+				return true
+			})
+		})
 	}
-	if len(gaps) < 4 {
-		return 0
-	}
-	slices.Sort(gaps)
-	return gaps[len(gaps)/2]
 }
 
-// alike leaves room for a busy machine, on which Chromium's timers are late.
 func alike(chromium, ours int) bool { return 2*max(chromium, ours) <= 3*min(chromium, ours)+6 }
 
 func TestTheGoClientRepeatsNACKsNoSoonerThanChromiumOnceItKnowsTheRoundTrip(t *testing.T) {
-	p, scripts := playLosses(t, []loss{{steps: map[int]step{70: loseFirst}}}, true)
-	theirs, ours := p.chromium.slot(scripts[0].section.SSRC).retryGap(), p.ours.slot(scripts[0].section.SSRC).retryGap()
+	theirs, ours := withARoundTrip.recorded(t).Slots["a packet"].RetryGap, withARoundTrip.toGoClient(t).Slots["a packet"].RetryGap
 	if t.Logf("Chromium's NACKs are %v apart, and the Go client's %v", theirs, ours); ours < echoedRoundTrip || (theirs-ours).Abs() > theirs/4 {
 		t.Error("they repeat NACKs at different rates")
 	}
 }
 
 func TestTheGoClientRecoversAsChromiumDoes(t *testing.T) {
-	p, scripts := playLosses(t, losses, false)
-	if !alike(p.chromium.feedback, p.ours.feedback) {
-		t.Errorf("Chromium sent transport-wide feedback %d times, and the Go client %d", p.chromium.feedback, p.ours.feedback)
+	chromium, client := withNoRoundTrip.recorded(t), withNoRoundTrip.toGoClient(t)
+	if !alike(chromium.Feedback, client.Feedback) {
+		t.Errorf("Chromium sent transport-wide feedback %d times, and the Go client %d", chromium.Feedback, client.Feedback)
 	}
-	for _, s := range scripts {
-		t.Run("losing "+s.name, func(t *testing.T) {
-			theirs, ours := p.chromium.slot(s.section.SSRC), p.ours.slot(s.section.SSRC)
-			for who, c := range map[string]*slotConduct{"Chromium": theirs, "the Go client": ours} {
-				t.Logf("%s: %d frames, %d reports, %d keyframe requests, NACKs %v apart", who, c.frames, c.reports, len(c.plis), c.retryGap())
-				if asks, plays, wantsKey := len(c.nacks) > 0, c.frames > scriptFrames/3, len(c.plis) > 0; asks != s.asks || plays != s.plays || wantsKey != s.wantsKey {
+	for _, l := range losses {
+		t.Run("losing "+l.name, func(t *testing.T) {
+			theirs, ours := chromium.Slots[l.name], client.Slots[l.name]
+			for who, c := range map[string]slotSummary{"Chromium": theirs, "the Go client": ours} {
+				t.Logf("%s: %+v", who, c)
+				if asks, plays, wantsKey := len(c.Asked) > 0, c.Frames > scriptFrames/3, c.PLIs > 0; asks != l.asks || plays != l.plays || wantsKey != l.wantsKey {
 					t.Fatalf("%s asks for packets: %t, plays on: %t, asks for a keyframe: %t", who, asks, plays, wantsKey)
 				}
 			}
-			if a, b := slices.Sorted(maps.Keys(theirs.nacks)), slices.Sorted(maps.Keys(ours.nacks)); !slices.Equal(a, b) {
-				t.Errorf("Chromium asked for %v, and the Go client for %v", a, b)
+			if !slices.Equal(theirs.Asked, ours.Asked) {
+				t.Errorf("Chromium asked for %v, and the Go client for %v", theirs.Asked, ours.Asked)
 			}
-			if a, b := theirs.retryGap(), ours.retryGap(); (a - b).Abs() > a/4 {
+			if (theirs.RetryGap - ours.RetryGap).Abs() > theirs.RetryGap/4 {
 				t.Error("they repeat NACKs at different rates")
 			}
-			if s.wantsKey && theirs.plis[0].Sub(ours.plis[0]).Abs() > 3*time.Second/4 {
-				t.Errorf("Chromium asked for a keyframe %v later", theirs.plis[0].Sub(ours.plis[0]))
+			if later := theirs.FirstPLI - ours.FirstPLI; later.Abs() > 3*time.Second/4 {
+				t.Errorf("Chromium asked for a keyframe %v later", later)
 			}
-			if !alike(len(theirs.plis), len(ours.plis)) || !alike(theirs.reports, ours.reports) {
+			if !alike(theirs.PLIs, ours.PLIs) || !alike(theirs.Reports, ours.Reports) {
 				t.Error("they send keyframe requests or reports at different rates")
 			}
 		})
