@@ -55,7 +55,7 @@ func (c *conduct) note(t *testing.T, compound []byte, at mono.Time) {
 		case *rtcp.TransportLayerCC:
 			c.feedback++
 		case *rtcp.ExtendedReport:
-			if reference, ok := packet.Reports[0].(*rtcp.ReceiverReferenceTimeReportBlock); ok {
+			if reference, ok := packet.Reports[0].(*rtcp.ReceiverReferenceTimeReportBlock); ok && len(c.slots) > 0 {
 				c.echoes = append(c.echoes, echo(packet.SenderSSRC, reference, slices.Min(slices.Collect(maps.Keys(c.slots)))))
 			}
 		}
