@@ -25,7 +25,7 @@ const (
 // by itself, so that it also sees those that the last mile drops.
 type layout struct {
 	slots              []uint32 // SSRCs, in order
-	repairs            []uint32
+	repairs, voices    []uint32
 	originID, numberID byte
 }
 
@@ -62,6 +62,9 @@ func readLayout(answer string) layout {
 		}
 		if i := slices.IndexFunc(ssrcs, func(ssrc uint32) bool { return !slices.Contains(l.repairs, ssrc) }); i >= 0 {
 			l.slots = append(l.slots, ssrcs[i])
+			if strings.HasPrefix(section, "audio ") {
+				l.voices = append(l.voices, ssrcs[i])
+			}
 		}
 	}
 	return l
@@ -74,6 +77,7 @@ func (l *layout) describe(offer *witness.Offer, packet []byte) {
 	}
 	offer.RTP, offer.Seq, offer.SSRC = true, binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
 	offer.Repair, offer.Padded = slices.Contains(l.repairs, offer.SSRC), packet[0]&rtpHasPadding != 0
+	offer.Sound = slices.Contains(l.voices, offer.SSRC)
 	start := rtpHeaderSize + 4*int(packet[0]&0xf)
 	if start == rtpHeaderSize || packet[0]&rtpHasExtension == 0 || len(packet) < start+4 ||
 		binary.BigEndian.Uint16(packet[start:]) != oneByteExtension {

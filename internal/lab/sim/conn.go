@@ -22,6 +22,7 @@ type conn struct {
 	signalled *signalling.Conn
 	closed    bool
 	visitedAt mono.Time
+	overflow  overflow
 	held      []*protocol.Message // not yet written
 	writing   bool                // a chore will write them
 	waiting   bool                // it is in the process's list of that name
@@ -129,7 +130,9 @@ func (c *conn) sendDatagram(packet []byte) {
 func (c *conn) deliver(packet []byte) {
 	w := c.process.host.world
 	w.result.trace(uint64(w.now) ^ uint64(len(packet))<<48)
-	c.client.Datagram(w.now, packet)
+	if !c.overflow.drops(w) {
+		c.client.Datagram(w.now, packet)
+	}
 }
 
 func (c *conn) log(way string, m *protocol.Message) {

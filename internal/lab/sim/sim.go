@@ -42,6 +42,8 @@ type Options struct {
 	Log io.Writer
 	// StallEvery, if set, is the mean time between the stalls of each relay. See stall.
 	StallEvery time.Duration
+	// OverflowEvery, if set, is the mean time between the overflows of each client's socket. See overflow.
+	OverflowEvery time.Duration
 	// Packed has every relay save wakes and sends as one with many clients does, however few it has.
 	Packed bool
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"bytes"
-	"math"
 	"time"
 
 	"trunkline/internal/backbone/wire"
@@ -48,7 +47,7 @@ func (p *process) stallsAt(here step) bool {
 	if h.now < s.due || here != s.at || here == beforeSending && h.random.IntN(4) > 0 {
 		return false
 	}
-	length := time.Duration(float64(shortestStall) * math.Pow(float64(longestStall/shortestStall), h.random.Float64()))
+	length := h.anyLength(shortestStall, longestStall)
 	whole := h.random.IntN(2) == 0
 	s.holding, s.backbone = true, !whole
 	h.timeline.Stalls = append(h.timeline.Stalls, audit.Stop{Relay: h.index, Span: audit.Span{From: h.now, To: h.now.Add(length)}})

@@ -83,14 +83,17 @@ func (m *LastMile) mayLack(offer *Offer) bool {
 		return false
 	}
 	order := m.source(offer.Source)
-	return !order.seen[layer] || offer.Origin.After(order.last[layer]) || slices.ContainsFunc(m.gaps, func(g gap) bool {
-		before, after := g.before.name, g.after.name
-		return (name.sameStream(before) || name.sameStream(after)) && name.mayFollow(before) && after.mayFollow(name)
-	})
+	return !order.seen[layer] || offer.Origin.After(order.last[layer]) || m.holes.find(name) >= 0
 }
 
 func (all *gaps) forget(oldest mono.Time) {
 	*all = slices.DeleteFunc(*all, func(g gap) bool { return g.at < oldest })
+}
+
+// leftOut is the transport-wide numbers around a time in which packets stated none.
+type leftOut struct {
+	gap
+	unseen int // how many of their packets did not reach the lab, and have not been reported
 }
 
 // count follows the transport-wide numbers. A relay may leave them out for a time, and count on.
@@ -98,12 +101,17 @@ func (m *LastMile) count(offer *Offer) {
 	switch {
 	case !offer.Numbered:
 		m.counting = false
-	case !m.counting:
-		if int16(offer.Number-m.number) > 0 {
-			m.leftOut = gap{before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At}
+		if !offer.Sound { // which then takes no number
+			m.unnumbered++
 		}
-		m.counting, m.number = true, offer.Number
+	case !m.counting:
+		if skipped := int(int16(offer.Number-m.number)) - 1; skipped >= 0 {
+			m.leftOut = leftOut{gap{before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At}, skipped - m.unnumbered}
+			m.skips += max(0, m.leftOut.unseen)
+		}
+		m.counting, m.number, m.unnumbered = true, offer.Number, 0
 	case int16(offer.Number-m.number) > 0:
+		m.skips += int(offer.Number - m.number - 1)
 		m.gaps.add(gap{ssrc: transportWide, before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At})
 		m.number = offer.Number
 	}

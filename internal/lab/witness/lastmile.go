@@ -38,6 +38,7 @@ type Offer struct {
 
 	RTP    bool
 	Repair bool // on a retransmission SSRC
+	Sound  bool
 	SSRC   uint32
 	Seq    uint16
 	Source protocol.SourceID // zero unless it carries media and states its Origin
@@ -63,9 +64,12 @@ type LastMile struct {
 	overflowAt mono.Time                // the end of the last second in which too many overflowed
 	resends    resends
 	gaps       gaps
-	number     uint16   // the highest transport-wide number
-	counting   bool     // the last packet had one
-	leftOut    gap      // the numbers that the relay last left out
+	skips      int // grows with each gap
+	holes      holes
+	number     uint16 // the highest transport-wide number
+	counting   bool   // the last packet had one
+	unnumbered int    // packets of video since the last that had one
+	leftOut    leftOut
 	strays     []uint32 // SSRCs
 }
 
@@ -86,8 +90,17 @@ type sourceOrder struct {
 	last    [protocol.LayerCount]protocol.Origin
 	began   [protocol.LayerCount]bool // on this connection, with first
 	first   [protocol.LayerCount]protocol.Origin
+	skips   [protocol.LayerCount]int // the connection's, when last came
 	offered mono.Time
 	layer   protocol.Layer // that was offered then
+}
+
+// lastName is zero unless the layer has been seen.
+func (o *sourceOrder) lastName(layer protocol.Layer) packetName {
+	if !o.seen[layer] {
+		return packetName{}
+	}
+	return packetName{source: o.id, origin: o.last[layer]}
 }
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
@@ -161,6 +174,7 @@ func (m *LastMile) Offered(offer *Offer) {
 	case first || offer.Repair && offer.Source == 0 && offer.Padded:
 	case !offer.Repair && m.gaps.fill(offer):
 		book.records.Counts.OvertakenPackets++
+		m.holes.fill(nameOf(offer))
 	default:
 		m.checkResend(offer)
 	}
@@ -182,7 +196,10 @@ func (m *LastMile) Offered(offer *Offer) {
 			m.describe(offer.Source), layer, uint32(offer.Origin), uint32(order.last[layer]))
 		return
 	}
-	order.seen[layer], order.last[layer] = true, offer.Origin
+	if order.skips[layer] != m.skips && !offer.Origin.Follows(order.last[layer]) {
+		m.holes = append(m.holes, hole{order.lastName(layer), nameOf(offer), offer.At})
+	}
+	order.seen[layer], order.last[layer], order.skips[layer] = true, offer.Origin, m.skips
 	if !order.began[layer] {
 		order.began[layer], order.first[layer] = true, offer.Origin
 		m.former.checkSeam(m, offer)
@@ -213,6 +230,7 @@ func (m *LastMile) inSequence(offer *Offer) bool {
 		return false
 	}
 	if offer.Seq != slot.seq+1 {
+		m.skips++
 		m.gaps.add(gap{int64(offer.SSRC), gapEnd{slot.seq, packetName{source: slot.source, origin: slot.origin}}, gapEnd{offer.Seq, nameOf(offer)}, offer.At})
 	}
 	slot.seq, slot.source, slot.origin = offer.Seq, offer.Source, offer.Origin
@@ -250,6 +268,7 @@ func (m *LastMile) endSlice() {
 	}
 	m.resends.forget(m.sliceEnds)
 	m.gaps.forget(m.sliceEnds.Add(-reportMemory))
+	m.holes.forget(m.sliceEnds.Add(-reportMemory))
 	copy(m.slices[:], m.slices[1:])
 	m.slices[slicesPerSecond-1], m.sliceEnds = offered{}, m.sliceEnds.Add(sliceLength)
 }

@@ -135,7 +135,11 @@ func (m *LastMile) NACKed(at mono.Time, ssrc uint32, seq uint16) {
 
 // Missed records that the client's transport-wide feedback named a number as not received.
 func (m *LastMile) Missed(at mono.Time, number uint16) {
-	if m.leftOut.holds(0, number) && at.Sub(m.leftOut.at) < time.Second { // these come by the thousand, and allow nothing
+	if m.leftOut.holds(0, number) && at.Sub(m.leftOut.at) < time.Second { // these come by the thousand
+		if m.leftOut.unseen > 0 {
+			m.leftOut.unseen--
+			m.resends.allow(at, neverSeen)
+		}
 		return
 	}
 	if lost, seen := m.resends.byNumber[number]; seen {

@@ -94,3 +94,49 @@ func TestAReportOfANumberThatNeverReachedTheLabAllowsOneResend(t *testing.T) {
 		})
 	}
 }
+
+func TestAPacketThatTheLabDroppedMayBeResentWhateverCameAroundIt(t *testing.T) {
+	const dropped, padding, sound = 0, 1 << 20, 1 << 21
+	unasked := []string{"without having asked"}
+	for name, test := range map[string]struct {
+		origins []uint32 // of a slot's packets, which have the numbers from 501 on
+		resting int      // so many after the first state no number
+		missed  []uint16
+		resends []uint32
+		words   []string
+	}{
+		"between padding":                    {[]uint32{1, padding, dropped, padding, 3}, 0, []uint16{503}, []uint32{2}, nil},
+		"a later one, past padding":          {[]uint32{1, dropped, padding, 3, 4}, 0, []uint16{502}, []uint32{3}, unasked},
+		"an earlier one, past padding":       {[]uint32{1, 2, padding, dropped, 4}, 0, []uint16{504}, []uint32{1}, unasked},
+		"as the numbers start again":         {[]uint32{1, 2, dropped, 4}, 1, []uint16{502, 503}, []uint32{3}, nil},
+		"twice, as the numbers start again":  {[]uint32{1, 2, dropped, 4}, 1, []uint16{502, 503}, []uint32{3, 3}, unasked},
+		"beside sound that states no number": {[]uint32{1, sound, dropped, 3}, 1, []uint16{502}, []uint32{2}, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			m, seq := NewLastMile(r.watch(stage), west1), uint16(0)
+			for i, origin := range test.origins {
+				if origin == sound {
+					m.Offered(&Offer{At: at(0), RTP: true, SSRC: 99, Sound: true})
+					continue
+				}
+				seq++
+				sent := offer(0, stage, seq, origin)
+				sent.Numbered, sent.Number = i == 0 || i > test.resting, 500+seq
+				if origin == padding {
+					sent.Source, sent.Origin = 0, 0
+				}
+				if origin != dropped {
+					m.Offered(sent)
+				}
+			}
+			for _, number := range test.missed {
+				m.Missed(at(0), number)
+			}
+			for _, origin := range test.resends {
+				m.Offered(repair(origin))
+			}
+			r.expect(audit.OrderedOnce, test.words...)
+		})
+	}
+}
