@@ -59,7 +59,8 @@ type Client struct {
 	pins      []pinRequest
 	omitted   omitted
 	goneIn    map[protocol.SourceID]uint32
-	stood     []stoodPicture // the first that is due comes first
+	unnamed   protocol.SourceID // the last speaker in whose place it was told of nobody
+	stood     []stoodPicture    // the first that is due comes first
 	gone      bool
 	err       error
 }

@@ -29,10 +29,24 @@ func (s *slot) keepsBreaking(now mono.Time) bool {
 	return b.last > b.first && now.Sub(b.first) > stalledAfter && s.sentAt.Sub(b.last) < wholeFor
 }
 
+func (s *slot) playsDue() bool { return s.playing != noLayer && s.playing >= s.due() }
+
+func (s *slot) noteLack(now mono.Time) {
+	if s.told.reason != "" && s.told.reason != protocol.SourceStalled {
+		s.lackAt = 0
+	} else if s.lackAt == 0 {
+		s.lackAt = now
+	}
+}
+
+// lacking is how long the slot has had no frame of the layer that is due, for no reason that it was told.
+// No change of target or incarnation starts that again.
+func (s *slot) lacking(now mono.Time) time.Duration { return now.Sub(cmp.Or(s.lackAt, now)) }
+
 // untoldLacks returns, for each layer asked for, since when a slot has played a lower one with no notice, or zero.
 func (c *Client) untoldLacks() (since [protocol.LayerCount]mono.Time) {
 	for _, s := range c.showing {
-		if s.playing < s.asked && s.lackAt != 0 && s.told.reason == "" {
+		if s.playing < s.due() && s.lackAt != 0 && s.told.reason == "" {
 			since[s.asked] = min(cmp.Or(since[s.asked], mono.Never), s.lackAt)
 		}
 	}

@@ -73,3 +73,16 @@ func TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer(t *te
 	w.run(1200 * ms)
 	v.expect(2, protocol.Low, protocol.SourceStalled)
 }
+
+func TestAStandstillBeforeALowerLayerCountsTowardsItsNotice(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(2 * time.Second)
+	w.stuck = media.AllLayers
+	w.run(1300 * ms)
+	w.stuck = media.Only(protocol.High)
+	w.run(1500 * ms)
+	v.expect(1, protocol.Low, protocol.SourceStalled)
+}

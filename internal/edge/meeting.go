@@ -158,6 +158,7 @@ func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID, pinned bool) 
 		for _, c := range m.clients {
 			if c.mayKnowSpeaker(id) {
 				c.notify(m.floorNotice)
+				c.unnamed = 0
 			}
 		}
 	}

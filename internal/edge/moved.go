@@ -154,6 +154,9 @@ func (c *Client) tellWholeList(now mono.Time) bool {
 		m.floorNotice = newNotice(protocol.Message{Type: protocol.Floor})
 		m.tellAll(m.floorNotice)
 	}
+	if c.follows() && now.Sub(c.arrivedAt) >= stalledAfter { // its stage has left the last speaker that it knows
+		c.tellOfNobody()
+	}
 	gather := max(gatherFor, 2*m.farthest+gatherFor/2) // a round trip for the entries, and one for their homes' word
 	switch {
 	case now.Sub(m.openedAt) < gather:
@@ -165,12 +168,18 @@ func (c *Client) tellWholeList(now mono.Time) bool {
 	default:
 		c.notify(m.listOf(c.mayKnowOf))
 		c.noteOmitted(now)
-		if !c.mayKnowSpeaker(m.floor) {
-			c.notify(newNotice(protocol.Message{Type: protocol.Floor}))
-		}
+		c.tellOfNobody()
 	}
 	c.listOwed = false
 	return true
+}
+
+// tellOfNobody says that nobody has the floor, if the client may not be told who has.
+func (c *Client) tellOfNobody() {
+	if floor := c.meeting.floor; floor != c.unnamed && !c.mayKnowSpeaker(floor) {
+		c.unnamed = floor
+		c.notify(newNotice(protocol.Message{Type: protocol.Floor}))
+	}
 }
 
 func (c *Client) noteOmitted(now mono.Time) {

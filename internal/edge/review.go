@@ -126,17 +126,6 @@ func (c *Client) review(now mono.Time) {
 	c.noteFootprint()
 }
 
-func (s *slot) noteLack(now mono.Time) {
-	if s.playing != noLayer && s.playing >= s.due() || s.told.reason != "" && s.told.reason != protocol.SourceStalled {
-		s.lackAt = 0
-	} else if s.lackAt == 0 {
-		s.lackAt = now
-	}
-}
-
-// lacking is how long the slot has played less than is due, for no reason that it was told. No change of target or incarnation starts that again.
-func (s *slot) lacking(now mono.Time) time.Duration { return now.Sub(cmp.Or(s.lackAt, now)) }
-
 // settled reports whether the slot plays what was asked for, or all that the relay has the CPU for.
 func (s *slot) settled() bool {
 	return s.playing == s.target && (s.told.reason == protocol.Overloaded || s.playing == s.asked && !s.thins)

@@ -208,6 +208,9 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 
 func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
 	s.frame, s.sent, s.last, s.frameAt, s.switched = frame, 0, frame.LastSeq(), now, s.switched || switched
+	if s.playsDue() {
+		s.lackAt = now
+	}
 }
 
 // commit is called as a frame's first packet leaves. Until then the frame can be dropped without a trace.

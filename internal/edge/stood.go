@@ -20,6 +20,9 @@ func (c *Client) takeStood(now mono.Time, stoodMs map[protocol.SourceID]uint32) 
 		c.stood = append(c.stood, stoodPicture{source, now.Add(stalledAfter - time.Duration(ms)*time.Millisecond)})
 	}
 	slices.SortFunc(c.stood, func(a, b stoodPicture) int { return cmp.Or(cmp.Compare(a.due, b.due), cmp.Compare(a.source, b.source)) })
+	if len(c.stood) > 0 { // its view and its handshake may both take long
+		c.reviewSoon(now)
+	}
 }
 
 // tellStood gives the notices that are due, also while the client's view is still being fetched.

@@ -65,3 +65,43 @@ func TestAStandingStageHasItsNoticeThoughTheRelayFollowsAnother(t *testing.T) {
 		t.Errorf("it was told only %+v", v.notices)
 	}
 }
+
+func TestAStandingPictureHasItsNoticeBeforeTheHandshakeEnds(t *testing.T) {
+	w := newWorldOfSilentHomes(t)
+	v, session := &viewer{world: w}, viewerSession(1)
+	session.Resumed, session.StoodMs = true, map[protocol.SourceID]uint32{1: 2500}
+	session.Notify = func(n *Notice) { v.notices = append(v.notices, n.Message) }
+	w.shard.Attach(w.now, session)
+	if w.run(50 * ms); !v.wasToldOfAStall() {
+		t.Errorf("it was told only %+v", v.notices)
+	}
+}
+
+func TestAFollowerDoesNotGoOnBelievingInItsLastRelaysSpeaker(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(2)
+	w.cameras[1].client.TakeFloor(0, 0)
+	w.homesSilent = true
+	w.run(gatherFor)
+	session := viewerSession(1)
+	session.Resumed = true
+	v := w.addViewer(session, netem.Shape{})
+	v.watch(0)
+	floors := func() (all []protocol.SourceID) {
+		for _, m := range v.notices {
+			if m.Type == protocol.Floor {
+				all = append(all, m.Source)
+			}
+		}
+		return all
+	}
+	if w.run(2300 * ms); !slices.Equal(floors(), []protocol.SourceID{0}) {
+		t.Errorf("it was told of the speakers %v", floors())
+	}
+	w.run(time.Second)
+	w.homesSilent = false
+	w.answerQuestions()
+	if w.run(time.Second); !slices.Equal(floors(), []protocol.SourceID{0, 2}) {
+		t.Errorf("in the end it was told of the speakers %v", floors())
+	}
+}

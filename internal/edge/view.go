@@ -170,6 +170,9 @@ func (c *Client) assign(now mono.Time) {
 			s.tellAgain()
 		}
 		fresh := p.slot == nil || p.Layer != s.asked
+		if fresh && s.playsDue() {
+			s.lackAt = 0
+		}
 		s.asked, s.stage = p.Layer, p.stage
 		if fresh {
 			s.inheritLack(lowered[s.asked])
