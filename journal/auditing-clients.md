@@ -58,7 +58,7 @@ reading late changes no measurement. Answering late would, so that is reported u
   Any notice about the speaker during a switch makes it a miss.
 - Resends are judged before the last mile can drop them, by the source and origin in their header.
 - A busy kernel can reorder or drop packets before the lab sees them. A late packet was sent in its turn if it fills a gap, fits between its neighbours, and has an earlier
-  kernel date than the one that passed it. These are counted in `overtaken_packets`. A report of a number that never reached the lab allows one resend of any packet.
+  kernel date than the one that passed it. These are counted in `overtaken_packets`. A report of a number that never reached the lab allows one resend of a packet that it has not seen delivered.
 - A stalled relay can send to a port that has since gone to another attendee. Packets with an SSRC of a connection that has hung up are only counted, in
   `stray_packets`. Any other SSRC that the answer did not name breaks `ordered_once`.
 - On a last mile, seconds slide as on trunks. A base layer is withheld if it has been wanted for 1.5 s, and for that whole second it reached the relay whole or

@@ -24,10 +24,13 @@ Media that was handed over before a stop leaves after it. A listener whose speak
 | A region in which most relays are overloaded hands nobody on | The one relay with room had got a rush from all the others before it met its own quota. Kept, with `TestARegionThatIsShortOfCPUDoesNotRushItsLastRelay`. Such a region's last relay fills only by ordinary balance. |
 | A client pings at most every 2.5 s while ICE checks can serve, and a relay that has given viewers up probes as soon as its stops end | 40 of 255 became 38. Not kept. |
 | A relay that stops pictures hands its trunks to a neighbour that has CPU | It mended none of the 37 that failed among 603 seeds with a quota of 20 to 49%, and 52 broke `one_link`. Not kept. |
+| Telling senders to send only base layers. In the model only, and at its best: a relay that stops pictures read all its senders' packets for free. | 20 of 152 harsh seeds with a quota under 35% became 19. Not built. |
 
 At 45% of its audience, on four cores that the lab shared, `short-of-cpu.yaml` had 96 violations in its one run. Those that the report names came as the quota of 50% began.
 Some relays took 3 to 4 s to find it, and meanwhile took its stops for a stutter. That run had [a rule that slowed the finding](bug-a-full-machine-passes-for-a-quota.md). Without it, the same quota alone broke nothing in three runs at 35%.
 
-Not tried: telling senders to send only base layers, and a notice from a starved home to its microphones' listeners.
+Not built: a notice from a starved home to its microphones' listeners. With sound 30 of those 152 seeds fail, and it could mend one at most, since the others show other breaches too.
+
+All 20 have a quota under 25%. In five that we read, the relay had decided on the notice in time, and had no CPU to send it for seconds.
 
 **Test.** `TestOpenBugs`, with the scenarios that `internal/lab/sim/testdata/open/bug-quota-below-the-fixed-work.txt` names.

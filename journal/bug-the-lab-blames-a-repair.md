@@ -11,11 +11,11 @@ Two faults made that second kind of report fail.
 | Fault | Fix |
 |---|---|
 | It knew the packets that it had missed only by those on either side of a gap. Between two of padding, which a lossy line gets after each base frame, it took them for delivered. Beside one, it took all earlier or later packets for missed. | Each stream keeps the origins that it skipped while the connection had a gap. |
-| Numbers that were dropped while a busy relay left its numbers out, or just before or after, allowed nothing. | It counts the packets that came with no number. Only the rest allow a resend. No seed was traced to this fault. |
+| Numbers that were dropped while a busy relay left its numbers out, or just before or after, allowed nothing. | It counts the packets that came with no number. Only the rest allow a resend. |
 
 The audit is stricter than before about a packet that it saw delivered. It can no longer tell a packet that the lab dropped from one of the same stream that the relay left out at that time. Resending either still takes a report of a number that never reached the lab.
 
-**Result.** OVERFLOWS No client was handed a packet twice or out of order in any of them.
+**Result.** Of 900 new seeds, 5 gave the alarm before, one of them 31 times, and none after. No client was handed a packet twice or out of order in any of them.
 
 **Tests.** `TestAPacketThatTheLabDroppedMayBeResentWhateverCameAroundIt`, `TestTheAuditBlamesNoRelayForARepairOfWhatAFullSocketDropped` and `TestFullSocketsCostTimeButNoRightAnswer`.
 

@@ -43,7 +43,7 @@ One find was left as it is: `systemctl reload` fails, loudly, while a relay's na
 The host's load differs too much within the last three pairs to compare any but the last. There a new speaker shows 23 ms later in the median. Only f5906fe has [the silence before base packets](bug-policer-begins-unseen.md).
 
 The 21,755 were not traced. The clients' sockets dropped 140,598 packets in that run, and the breaches that we read were in the joins.
-**13 were of `ordered_once`**: a packet came late or again, and had not been asked for. The witness has to guess what a client lacked when the lab drops packets, which could explain them. A true extra resend is not ruled out.
+**13 were of `ordered_once`**: a packet came late or again, and had not been asked for. [The lab was later shown to raise that alarm wrongly](bug-the-lab-blames-a-repair.md) when it drops packets.
 
 `global.yaml --audience 0.05` gave no report in 300 s at babbbbc. At 750b867 it ran to its end, and broke at least `resume_3s` 627 times and `base_last` 3 times. That build had a longer lease than the one that was kept.
 

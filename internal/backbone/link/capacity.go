@@ -28,11 +28,11 @@ const (
 	blindSpan  = 1500 * time.Millisecond
 	// spareRoom holds a new speaker's layers.
 	spareRoom = 3 * units.Mbps
-	// A thin trunk is scant with less than scantRoom times its voices and base layers. Voices then go without parity and
-	// repair of their own, which cost half as much again, and a base layer starts as soon as it fits.
-	scantRoom = 1.5
-	// It then stays up to scantKeep times that, since its own first keyframe raises its measured rate.
-	scantKeep = 1.1
+	// A trunk that is thin, or whose voices take over voiceShare, is scant with less than scantRoom times its voices and base layers.
+	// Voices then go without parity and repair of their own, which cost half as much again, and a base layer starts as soon as it fits.
+	scantRoom, voiceShare = 1.5, 0.1
+	// It then stays up to scantKeep times that, or mostOverKeep more, since its own first keyframe raises its measured rate.
+	scantKeep, mostOverKeep = 1.1, 100 * units.Kbps
 	// A report of heavyLosses or more, and a quarter of its packets, may itself be lost to a full queue.
 	// The next reportRepeats say its last repeatedArrivals again.
 	heavyLosses, reportRepeats, repeatedArrivals = 4, 3, 64
@@ -149,9 +149,11 @@ func (l *Link) BudgetChanged() bool { return l.budgetNew }
 func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	l.estimator.Survey()
 	cost, budget := l.overhead(), l.budget()
-	l.guard.scant = l.outbox.thin && budget.Keep < baseRate(wants).Times(scantRoom)
+	bases, voices := baseRates(wants)
+	l.guard.scant = budget.Keep < bases.Times(scantRoom) && (l.outbox.thin || budget.Keep.Times(voiceShare) < voices)
 	if l.guard.scant {
-		budget = congestion.Budget{Raise: budget.Keep, Keep: budget.Keep.Times(scantKeep), Reserve: 1 - (1-budget.Reserve)/scantKeep}
+		over := min(scantKeep, 1+float64(mostOverKeep)/float64(budget.Keep))
+		budget = congestion.Budget{Raise: budget.Keep, Keep: budget.Keep.Times(over), Reserve: 1 - (1-budget.Reserve)/over}
 	}
 	for i := range wants {
 		if wants[i].Audio && l.guard.scant { // a voice's rate has its headers already
@@ -167,7 +169,8 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	}
 	demand := congestion.Allocate(budget, congestion.Trunk, wants)
 	l.estimator.SetDemand(l.sought(demand, away.Times(cost)))
-	l.hush.rate = max(baseRate(wants).Times(hushRoom), leastHushRate)
+	bases, _ = baseRates(wants)
+	l.hush.rate = max(bases.Times(hushRoom), leastHushRate)
 	l.setPace()
 	l.budgetNew = false
 	l.guard.lean = budget.Higher().Keep < demand.Full.Times(1+fullShare)
@@ -175,13 +178,18 @@ func (l *Link) Allocate(wants []congestion.Want, away units.Rate) (roomy bool) {
 	return budget.Higher().Raise > demand.Full.Times(1+fullShare)+spareRoom
 }
 
-func baseRate(wants []congestion.Want) (sum units.Rate) {
+// baseRates sums the wanted base layers, and the voices among them.
+func baseRates(wants []congestion.Want) (all, voices units.Rate) {
 	for _, want := range wants {
-		if want.Wanted != 0 {
-			sum += want.Rates[protocol.Low]
+		if want.Wanted == 0 {
+			continue
+		}
+		all += want.Rates[protocol.Low]
+		if want.Audio {
+			voices += want.Rates[protocol.Low]
 		}
 	}
-	return sum
+	return all, voices
 }
 
 // blind reports whether the peer is heard, but its reports are far behind. A trunk that is flooded both ways

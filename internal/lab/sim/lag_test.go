@@ -9,6 +9,7 @@ import (
 
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/invent"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/sim"
 )
@@ -55,4 +56,14 @@ func TestASpeakerWhomAMovedClientHasNotHeardOfHasANoticeInTime(t *testing.T) {
 	if tally := runSeed(lagging(t, 541)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
 		t.Error(tally.Examples)
 	}
+}
+
+func TestEveryLackHasANoticeThroughSeveralMoves(t *testing.T) {
+	known.Bug(t, "bug-notices-missed-through-several-moves", "no notice", func(t *testing.T) {
+		for _, seed := range []uint64{1000031, 1000106, 1000433, 1000466, 1000618, 1000648} {
+			if tally := runSeed(lagging(t, seed)).Promises[audit.ExplicitRefusal]; tally.Violations > 0 {
+				t.Fatalf("seed %d: %v", seed, tally.Examples)
+			}
+		}
+	})
 }

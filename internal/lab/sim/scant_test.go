@@ -8,12 +8,20 @@ import (
 
 // Without the care for a scant trunk a third of the seeds fail. Those that still do are an open bug.
 func TestAPictureMostlyPlaysBesideAVoiceOn300Kbps(t *testing.T) {
+	mostlyHolds(t, "a-voice-beside-a-picture-on-300-kbps", 50, 10)
+}
+
+// Without it half of them do.
+func TestPicturesMostlyPlayBesideManyVoicesOnAWiderTrunk(t *testing.T) {
+	mostlyHolds(t, "many-voices-on-1500-kbps", 16, 3)
+}
+
+func mostlyHolds(t *testing.T, name string, seeds uint64, most int) {
 	t.Parallel()
-	s, err := scenario.Load("testdata/a-voice-beside-a-picture-on-300-kbps.yaml")
+	s, err := scenario.Load("testdata/" + name + ".yaml")
 	if err != nil {
 		t.Fatal(err)
 	}
-	const seeds, most = 50, 10
 	failed := 0
 	for s.Seed = 1; s.Seed <= seeds; s.Seed++ {
 		if runSeed(s).Failure() != "" {
