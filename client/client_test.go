@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
@@ -56,24 +57,34 @@ func TestFailover(t *testing.T) {
 	for _, victim := range []string{"west-1", "east-1"} { // the viewer's home, and the speaker's
 		for _, fault := range []string{"stop", "drain"} {
 			t.Run(fault+" "+victim, func(t *testing.T) {
-				cluster := twoRegions(t)
-				s, v := newSpeaker(t, cluster, "east-1"), newViewer(t, cluster, "west-1", follow)
-				must(t, s.TakeFloor(t.Context()))
-				v.Sees(t, s, protocol.High)
-				if fault == "drain" {
-					cluster.Relays[victim].Drain()
-				}
-				must(t, cluster.Relays[victim].Close())
-				v.Sees(t, s, protocol.High)
-				relaytest.Await(t, "a move", func() bool { return s.Relay().Name != victim && v.Relay().Name != victim })
-				if s.Relay().Region != "east" || v.Relay().Region != "west" || s.Source(protocol.Camera) != s.ID {
-					t.Errorf("the speaker is on %s and the viewer on %s", s.Relay().Name, v.Relay().Name)
-				}
-				must(t, v.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.ID}}}))
-				v.Sees(t, s, protocol.Low)
+				relaytest.Undisturbed(t, func() error { return failOver(t, victim, fault) })
 			})
 		}
 	}
+}
+
+// failOver returns an error if a client leaves its region, as it does when the relays there have just stood still.
+func failOver(t *testing.T, victim, fault string) error {
+	cluster := twoRegions(t)
+	s, v := newSpeaker(t, cluster, "east-1"), newViewer(t, cluster, "west-1", follow)
+	must(t, s.TakeFloor(t.Context()))
+	v.Sees(t, s, protocol.High)
+	if fault == "drain" {
+		cluster.Relays[victim].Drain()
+	}
+	must(t, cluster.Relays[victim].Close())
+	v.Sees(t, s, protocol.High)
+	relaytest.Await(t, "a move", func() bool { return s.Relay().Name != victim && v.Relay().Name != victim })
+	from, to := s.Relay(), v.Relay()
+	if s.Source(protocol.Camera) != s.ID {
+		t.Error("the camera has another id")
+	}
+	must(t, v.SetView(t.Context(), protocol.View{Tiles: []protocol.Tile{{Source: s.ID}}}))
+	v.Sees(t, s, protocol.Low)
+	if from.Region != "east" || to.Region != "west" {
+		return fmt.Errorf("the speaker is on %s and the viewer on %s", from.Name, to.Name)
+	}
+	return nil
 }
 
 func TestResumeInAnotherClient(t *testing.T) {

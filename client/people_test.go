@@ -10,7 +10,7 @@ import (
 
 func join(t *testing.T, config client.Config) *client.Client {
 	t.Helper()
-	c, err := client.Join(t.Context(), config)
+	c, err := relaytest.Join(t.Context(), config)
 	must(t, err)
 	t.Cleanup(c.Close)
 	return c

@@ -29,7 +29,7 @@ func newTalker(t *testing.T, cluster *relaytest.Cluster, relay, name string, rol
 	const step, speech = 20 * time.Millisecond, 25
 	p := &talker{last: map[protocol.SourceID]uint32{}, heard: map[protocol.SourceID]int{}}
 	var err error
-	p.Client, err = client.Join(t.Context(), client.Config{
+	p.Client, err = relaytest.Join(t.Context(), client.Config{
 		Relays: []string{cluster.URL(relay)}, Token: cluster.Token(name, role), Tracks: []client.Track{{Kind: protocol.Microphone}, {Layers: 1}},
 		OnSound: func(sound client.Sound) {
 			p.mu.Lock()

@@ -41,17 +41,25 @@ func offer(t *testing.T) string {
 	return made.SDP
 }
 
-func descriptors(t *testing.T) int {
+// descriptors leaves out the one that the process keeps for each thread, since Go never gives a thread back.
+func descriptors(t *testing.T) (count int) {
 	t.Helper()
 	entries, err := os.ReadDir("/dev/fd")
 	if err != nil {
 		t.Skip(err)
 	}
-	return len(entries)
+	for _, entry := range entries {
+		if target, _ := os.Readlink("/dev/fd/" + entry.Name()); !strings.HasSuffix(target, "/schedstat") {
+			count++
+		}
+	}
+	return count
 }
 
 func TestEveryEndingReleasesGoroutinesAndDescriptors(t *testing.T) {
+	cores := runtime.GOMAXPROCS(1) // so it has one shard, and starts no other when the machine is slow
 	c := alone(t)
+	runtime.GOMAXPROCS(cores)
 	goroutines, open := runtime.NumGoroutine(), descriptors(t)
 	released := func() bool { return runtime.NumGoroutine() <= goroutines && descriptors(t) <= open }
 	for range 10 {

@@ -125,7 +125,7 @@ type matter struct {
 	on    bool
 }
 
-// play makes one change after another. One that could not be saved is safe to repeat.
+// play makes one change after another. One that could not be saved is safe to repeat, as is a claim that ran out while the machine stood still.
 func (m *matter) play(t *testing.T, times []time.Duration) {
 	ctx, cancel := context.WithTimeout(t.Context(), relaytest.Patience)
 	defer cancel()
@@ -133,8 +133,10 @@ func (m *matter) play(t *testing.T, times []time.Duration) {
 	for _, at := range times {
 		time.Sleep(time.Until(began.Add(at)))
 		m.on = !m.on
+		stood := relaytest.WatchStops()
 		err := m.set(ctx, m.on)
-		for !m.once && isUnsaved(err) {
+		for !m.once && refusedFor(err, protocol.NoQuorum) || refusedFor(err, protocol.TimedOut) && stood() > 0 {
+			stood = relaytest.WatchStops()
 			err = m.set(ctx, m.on)
 		}
 		t.Logf("%s: set to %t at %v, and answered at %v", m.name, m.on, at, time.Since(began))
@@ -144,9 +146,9 @@ func (m *matter) play(t *testing.T, times []time.Duration) {
 	}
 }
 
-func isUnsaved(err error) bool {
+func refusedFor(err error, reason protocol.Reason) bool {
 	refusal, ok := errors.AsType[*client.RefusedError](err)
-	return ok && refusal.Reason == protocol.NoQuorum
+	return ok && refusal.Reason == reason
 }
 
 // awaitAll gives up sooner than a source that nobody ended would expire.

@@ -38,10 +38,13 @@ func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequest(t *testing.T) {
 	wake()
 
 	old.Expect(protocol.Closed)
-	time.Sleep(time.Second) // for a ruling to spread
+	ask := func(name string) protocol.Message {
+		return cluster.Dial(name).Ask(protocol.Message{Type: protocol.GetICEServers, Token: cluster.Token("heckler", token.Audience)})
+	}
+	relaytest.Await(t, "the victim to hear of the removal", func() bool { return ask(victim).Reason == protocol.Removed })
+	time.Sleep(time.Second) // for a ruling of its own to spread
 	for _, name := range []string{victim, "east-3"} {
-		reply := cluster.Dial(name).Ask(protocol.Message{Type: protocol.GetICEServers, Token: cluster.Token("heckler", token.Audience)})
-		if reply.Reason != protocol.Removed {
+		if reply := ask(name); reply.Reason != protocol.Removed {
 			t.Errorf("%s answers the heckler with %s %q", name, reply.Type, reply.Reason)
 		}
 	}
@@ -94,9 +97,8 @@ func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequestToTheAPI(t *testing.T) {
 	pause()
 	time.Sleep(time.Second)
 	must(t, readmit.Write(old))
-	removed, err := http.DefaultClient.Do(request(http.MethodDelete, "east-2", ""))
+	removed, _, err := relaytest.Call(request(http.MethodDelete, "east-2", ""))
 	must(t, err)
-	must(t, removed.Body.Close())
 	wake()
 	late, err := http.ReadResponse(bufio.NewReader(old), readmit)
 	must(t, err)
@@ -104,6 +106,6 @@ func TestAWokenRelayDoesNotUndoARemovalWithAnOldRequestToTheAPI(t *testing.T) {
 
 	reply := cluster.Dial("east-3").Ask(protocol.Message{Type: protocol.GetICEServers, Token: cluster.Token("heckler", token.Audience)})
 	if reply.Reason != protocol.Removed || late.StatusCode != http.StatusServiceUnavailable {
-		t.Errorf("the removal got %s and the older request %s, and the heckler gets %s %q", removed.Status, late.Status, reply.Type, reply.Reason)
+		t.Errorf("the removal got %d and the older request %s, and the heckler gets %s %q", removed, late.Status, reply.Type, reply.Reason)
 	}
 }

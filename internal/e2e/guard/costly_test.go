@@ -3,6 +3,7 @@ package guard
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 	"testing"
 	"time"
@@ -26,9 +27,14 @@ func sceneOfProcesses(t *testing.T) *scene {
 	return sceneOn(t, c)
 }
 
-// playsThrough sends so many times a second for five seconds, and fails if the viewer in the east notices.
-func (s *scene) playsThrough(perSecond float64, send func()) {
-	s.t.Helper()
+// stopsNobodyElse gives an abuse a scene of processes. A stop of the whole machine would freeze its viewers too.
+func stopsNobodyElse(t *testing.T, abuse func(*scene) error) {
+	t.Helper()
+	relaytest.Undisturbed(t, func() error { return abuse(sceneOfProcesses(t)) })
+}
+
+// playsThrough sends so many times a second for five seconds, and returns an error if the viewer in the east notices.
+func (s *scene) playsThrough(perSecond float64, send func()) error {
 	var longest time.Duration
 	viewer, began := s.viewers[0], time.Now()
 	frames, frameAt := viewer.Frames.Load(), began
@@ -42,8 +48,9 @@ func (s *scene) playsThrough(perSecond float64, send func()) {
 		longest = max(longest, time.Since(frameAt))
 	}
 	if longest > time.Second || viewer.Losses.Load() > 0 {
-		s.t.Errorf("another viewer's picture stood for %v, and it lost its relay %d times", longest.Round(time.Millisecond), viewer.Losses.Load())
+		return fmt.Errorf("another viewer's picture stood for %v, and it lost its relay %d times", longest.Round(time.Millisecond), viewer.Losses.Load())
 	}
+	return nil
 }
 
 // costlyPresenters is how many connections each test uses. One about fills a core, and more leave no doubt on a faster one.
@@ -51,62 +58,65 @@ const costlyPresenters = 3
 
 // Each report could have the home sort all that it keeps of the screen, and a datagram holds 50.
 func TestARestingScreensReportsStopNobodyElse(t *testing.T) {
-	s := sceneOfProcesses(t)
-	compounds := map[*peer][]byte{}
-	for range costlyPresenters {
-		a := apply(t, s.Token("presenter", token.Speaker), 1, media.VP8)
-		a.join.Publish[0].Kind = protocol.Screen
-		p := s.connect(east, a)
-		header := rtp.Header{Marker: true}
-		for i := range 5000 { // small frames, of which none is a keyframe
-			header.SequenceNumber++
-			header.Timestamp += 90
-			if p.sendRTP(header, []byte{0x10, 1}); i%4 == 0 {
-				time.Sleep(time.Millisecond)
+	stopsNobodyElse(t, func(s *scene) error {
+		compounds := map[*peer][]byte{}
+		for range costlyPresenters {
+			a := apply(t, s.Token("presenter", token.Speaker), 1, media.VP8)
+			a.join.Publish[0].Kind = protocol.Screen
+			p := s.connect(east, a)
+			header := rtp.Header{Marker: true}
+			for i := range 5000 { // small frames, of which none is a keyframe
+				header.SequenceNumber++
+				header.Timestamp += 90
+				if p.sendRTP(header, []byte{0x10, 1}); i%4 == 0 {
+					time.Sleep(time.Millisecond)
+				}
 			}
+			p.Must(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 1, Stage: &protocol.Tile{Source: p.answer.Publish[0].Source}}})
+			report := append(binary.BigEndian.AppendUint32([]byte{0x80, 200, 0, 6}, p.agreed.Uplinks[0].SSRC), make([]byte, 20)...)
+			compounds[p] = bytes.Repeat(report, 50)
 		}
-		p.Must(protocol.Message{Type: protocol.SetView, View: &protocol.View{Version: 1, Stage: &protocol.Tile{Source: p.answer.Publish[0].Source}}})
-		report := append(binary.BigEndian.AppendUint32([]byte{0x80, 200, 0, 6}, p.agreed.Uplinks[0].SSRC), make([]byte, 20)...)
-		compounds[p] = bytes.Repeat(report, 50)
-	}
-	time.Sleep(time.Second)
-	s.playsThrough(900, func() {
-		for p, compound := range compounds {
-			p.sendRTCP(compound)
-		}
+		time.Sleep(time.Second)
+		return s.playsThrough(900, func() {
+			for p, compound := range compounds {
+				p.sendRTCP(compound)
+			}
+		})
 	})
 }
 
 // A packet of H.264 can hold 278 parameter sets, each of which is compared with all that are kept.
 func TestManySmallParameterSetsStopNobodyElse(t *testing.T) {
-	s := sceneOfProcesses(t)
-	var presenters []*peer
-	for range costlyPresenters {
-		presenters = append(presenters, s.connect(east, apply(t, s.Token("presenter", token.Speaker), 0, media.H264)))
-	}
-	aggregate := []byte{24}
-	for i := range uint16(278) {
-		id := i%255 + 1 // one more than the PPS's, as its Golomb code has it
-		aggregate = binary.BigEndian.AppendUint16(append(aggregate, 0, 3, 0x68), id<<(17-2*bits.Len16(id)))
-	}
-	var header rtp.Header
-	s.playsThrough(1700, func() {
-		header.SequenceNumber++
-		for _, p := range presenters {
-			p.sendRTP(header, aggregate)
+	stopsNobodyElse(t, func(s *scene) error {
+		var presenters []*peer
+		for range costlyPresenters {
+			presenters = append(presenters, s.connect(east, apply(t, s.Token("presenter", token.Speaker), 0, media.H264)))
 		}
+		aggregate := []byte{24}
+		for i := range uint16(278) {
+			id := i%255 + 1 // one more than the PPS's, as its Golomb code has it
+			aggregate = binary.BigEndian.AppendUint16(append(aggregate, 0, 3, 0x68), id<<(17-2*bits.Len16(id)))
+		}
+		var header rtp.Header
+		return s.playsThrough(1700, func() {
+			header.SequenceNumber++
+			for _, p := range presenters {
+				p.sendRTP(header, aggregate)
+			}
+		})
 	})
 }
 
 // A datagram can hold dozens of transport-wide reports of 24 bytes, each of which names 8,191 packets.
 func TestFeedbackWithinTheLimitStopsNobodyElse(t *testing.T) {
-	s := sceneOfProcesses(t)
-	p := s.connect(east, s.attendee())
-	relaytest.Await(t, "media", func() bool { return p.received() > 0 })
-	compound := bytes.Repeat([]byte{
-		0x8f, 205, 0, 5, 0, 0, 0, 1, 0, 0, 0, 2, // transport-wide feedback
-		0, 0, 0x1f, 0xff, 0, 0, 0, 0, // about 8,191 packets from number 0 on
-		0x1f, 0xff, 0, 0, // of which none has arrived
-	}, 80)
-	s.playsThrough(900, func() { p.sendRTCP(compound) })
+	stopsNobodyElse(t, func(s *scene) error {
+		p := s.connect(east, s.attendee())
+		relaytest.Await(t, "media", func() bool { return p.received() > 0 })
+		compound := bytes.Repeat([]byte{
+			0x8f, 205, 0, 5, 0, 0, 0, 1, 0, 0, 0, 2, // transport-wide feedback
+			0, 0, 0x1f, 0xff, 0, 0, 0, 0, // about 8,191 packets from number 0 on
+			0x1f, 0xff, 0, 0, // of which none has arrived
+		}, 80)
+		return s.playsThrough(900, func() { p.sendRTCP(compound) })
+	})
 }

@@ -10,8 +10,6 @@ import (
 
 	"github.com/coder/websocket/wsjson"
 
-	"trunkline/internal/config"
-	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 	"trunkline/protocol"
 )
@@ -31,34 +29,32 @@ func tediousOffer() string {
 // This connection stays within both limits, and its offers inflate to 10 MB a second.
 func TestDeflatedOffersWithinTheLimitsStopNobodyElse(t *testing.T) {
 	const perSecond, lasts = 40, 5 * time.Second
-	c := relaytest.Describe(t, config.Limits{}, regions...)
-	for name, p := range map[string]*relaytest.Process{east: c.Spawn(east), west: c.Spawn(west)} {
-		relaytest.Await(t, name, func() bool { return p.Holdings().Ready })
-	}
-	s := sceneOn(t, c)
 	var deflated bytes.Buffer
 	w, err := flate.NewWriter(&deflated, flate.BestCompression)
 	must(t, err)
 	_, err = w.Write([]byte(tediousOffer()))
 	must(t, err)
 	must(t, w.Close())
-	join, line := protocol.Message{Type: protocol.Join, Token: c.Token("attendee", token.Audience), Deflated: deflated.Bytes()}, c.Dial(east)
+	stopsNobodyElse(t, func(s *scene) error {
+		join, line := protocol.Message{Type: protocol.Join, Token: s.Token("attendee", token.Audience), Deflated: deflated.Bytes()}, s.Dial(east)
 
-	var longest time.Duration
-	viewer, began := s.viewers[0], time.Now()
-	frames, frameAt := viewer.Frames.Load(), began
-	for ; time.Since(began) < lasts; time.Sleep(time.Millisecond) {
-		for join.ID < uint64(1+time.Since(began)/time.Second)*perSecond {
-			join.ID++
-			_ = wsjson.Write(t.Context(), line.Socket, join) // the relay may hang up
+		var longest time.Duration
+		viewer, began := s.viewers[0], time.Now()
+		frames, frameAt := viewer.Frames.Load(), began
+		for ; time.Since(began) < lasts; time.Sleep(time.Millisecond) {
+			for join.ID < uint64(1+time.Since(began)/time.Second)*perSecond {
+				join.ID++
+				_ = wsjson.Write(t.Context(), line.Socket, join) // the relay may hang up
+			}
+			if now := viewer.Frames.Load(); now != frames {
+				frames, frameAt = now, time.Now()
+			}
+			longest = max(longest, time.Since(frameAt))
 		}
-		if now := viewer.Frames.Load(); now != frames {
-			frames, frameAt = now, time.Now()
+		if longest > time.Second || viewer.Losses.Load() > 0 {
+			return fmt.Errorf("with offers of %d bytes, another viewer's picture stood for %v, and it lost its relay %d times",
+				deflated.Len(), longest.Round(time.Millisecond), viewer.Losses.Load())
 		}
-		longest = max(longest, time.Since(frameAt))
-	}
-	if longest > time.Second || viewer.Losses.Load() > 0 {
-		t.Errorf("with offers of %d bytes, another viewer's picture stood for %v, and it lost its relay %d times",
-			deflated.Len(), longest.Round(time.Millisecond), viewer.Losses.Load())
-	}
+		return nil
+	})
 }

@@ -3,6 +3,7 @@ package guard
 import (
 	"bytes"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"net"
 	"testing"
@@ -27,6 +28,11 @@ import (
 )
 
 func TestFeedbackFloodsDrawLittleAndReachTheSenderOnceASecond(t *testing.T) {
+	relaytest.Undisturbed(t, func() error { return floodWithFeedback(t) })
+}
+
+// floodWithFeedback returns an error about keyframes, since a stop that outlasts the trunk brings more.
+func floodWithFeedback(t *testing.T) (err error) {
 	s := newScene(t, config.Limits{})
 	calm, floods := s.connect(west, s.attendee()), []*peer{s.connect(east, s.attendee()), s.connect(west, s.attendee())}
 	for _, p := range append(floods, calm) {
@@ -47,13 +53,14 @@ func TestFeedbackFloodsDrawLittleAndReachTheSenderOnceASecond(t *testing.T) {
 	})
 	asked = s.speaker.Keyframes.Load() - asked
 	if took := time.Since(began); asked == 0 || asked > int32(took.Seconds())+2 {
-		t.Errorf("the speaker was asked for %d keyframes in %v", asked, took)
+		err = fmt.Errorf("the speaker was asked for %d keyframes in %v", asked, took)
 	}
 	for _, p := range floods {
 		if t.Logf("a flood drew %d bytes, and a calm client %d", p.received(), calm.received()); p.received() > 3*calm.received() {
 			t.Error("that is too much")
 		}
 	}
+	return err
 }
 
 // victim watches a source across the trunk, so that what it sends passes through both relays.

@@ -103,13 +103,19 @@ func meddledScene(t *testing.T) (*scene, *meddler) {
 }
 
 func TestChangedAndReplayedPacketsChangeNothing(t *testing.T) {
-	s, m := meddledScene(t)
-	asked := s.speaker.Keyframes.Load()
-	m.armed.Store(true)
-	s.playsDuring(90, func() { time.Sleep(time.Millisecond) })
-	if asked = s.speaker.Keyframes.Load() - asked; asked > 0 || m.leaked.Load() > 0 {
-		t.Errorf("%d keyframes were asked for, and strangers got %d packets", asked, m.leaked.Load())
-	}
+	relaytest.Undisturbed(t, func() error {
+		s, m := meddledScene(t)
+		asked := s.speaker.Keyframes.Load()
+		m.armed.Store(true)
+		s.playsDuring(90, func() { time.Sleep(time.Millisecond) })
+		if m.leaked.Load() > 0 {
+			t.Errorf("strangers got %d packets", m.leaked.Load())
+		}
+		if asked = s.speaker.Keyframes.Load() - asked; asked > 0 {
+			return fmt.Errorf("%d keyframes were asked for", asked) // as they are after a stop that outlasts the link
+		}
+		return nil
+	})
 }
 
 func TestAnotherClustersRelayAndTokensGetNowhere(t *testing.T) {

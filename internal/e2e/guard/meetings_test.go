@@ -163,7 +163,7 @@ func TestManyMeetings(t *testing.T) {
 		if err := remove(t, c.HTTP(relay(i+2))+admin.Prefix+"/meetings/"+m.name+"/attendees/viewer", bearer); err != nil {
 			return err
 		}
-		again, err := client.Join(t.Context(), client.Config{Relays: []string{c.URL(relay(i + size))}, Token: c.TokenFor(m.name, "viewer", token.Host)})
+		again, err := relaytest.Join(t.Context(), client.Config{Relays: []string{c.URL(relay(i + size))}, Token: c.TokenFor(m.name, "viewer", token.Host)})
 		if err == nil {
 			again.Close()
 		}
@@ -196,19 +196,15 @@ func remove(t *testing.T, url, bearer string) error {
 		return err
 	}
 	request.Header.Set("Authorization", "Bearer "+bearer)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
+	code, body, err := relaytest.Call(request)
+	if err == nil && code/100 != 2 {
+		return fmt.Errorf("%s: %d %s", url, code, body)
 	}
-	defer response.Body.Close()
-	if response.StatusCode/100 != 2 {
-		return fmt.Errorf("%s: %s", url, response.Status)
-	}
-	return nil
+	return err
 }
 
 func (m *smallMeeting) open(t *testing.T, c *relaytest.Cluster, senderAt, viewerAt string) (err error) {
-	m.sender, err = client.Join(t.Context(), client.Config{
+	m.sender, err = relaytest.Join(t.Context(), client.Config{
 		Relays: []string{c.URL(senderAt)}, Token: c.TokenFor(m.name, "sender", token.Speaker), Tracks: []client.Track{{Layers: 1}},
 		OnKeyframeRequest: func(protocol.Kind, protocol.Layer) { m.wantKey.Store(true) },
 	})
@@ -225,7 +221,7 @@ func (m *smallMeeting) open(t *testing.T, c *relaytest.Cluster, senderAt, viewer
 			_ = m.sender.WriteFrame(protocol.Camera, protocol.Low, time.Since(began), frame)
 		}
 	}()
-	m.viewer, err = client.Join(t.Context(), client.Config{
+	m.viewer, err = relaytest.Join(t.Context(), client.Config{
 		Relays: []string{c.URL(viewerAt)}, Token: c.TokenFor(m.name, "viewer", token.Audience), Slots: 1,
 		View: &protocol.View{Stage: &protocol.Tile{Source: m.sender.Source(protocol.Camera)}}, OnFrame: func(client.Frame) { m.frames.Add(1) },
 	})

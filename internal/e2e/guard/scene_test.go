@@ -89,7 +89,7 @@ func (s *scene) playsDuring(frames int64, abuse func()) {
 // join enters a meeting with the Go client.
 func (s *scene) join(relay, signed string, config client.Config) (*client.Client, error) {
 	config.Relays, config.Token = []string{s.HTTP(relay)}, signed
-	c, err := client.Join(s.t.Context(), config)
+	c, err := relaytest.Join(s.t.Context(), config)
 	if err == nil {
 		s.t.Cleanup(c.Close)
 	}

@@ -45,7 +45,7 @@ func TestABackupEncoderTakesTheStage(t *testing.T) {
 			}
 			relaytest.Await(t, "a relay to be ready", cluster.Relays["west-1"].Ready)
 			var onStage atomic.Uint32
-			viewer := must(client.Join(t.Context(), client.Config{
+			viewer := must(relaytest.Join(t.Context(), client.Config{
 				Relays: []string{cluster.HTTP("west-1")}, Token: cluster.Token("viewer", token.Audience),
 				View:    &protocol.View{Stage: &protocol.Tile{Layer: protocol.High}},
 				OnFrame: func(frame client.Frame) { onStage.Store(uint32(frame.Source)) },
@@ -71,7 +71,7 @@ func TestABackupEncoderTakesTheStage(t *testing.T) {
 
 func TestAnEndedWHIPSessionTellsItsEncoder(t *testing.T) {
 	cluster := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
-	host := must(client.Join(t.Context(), client.Config{Relays: []string{cluster.HTTP("east-1")}, Token: cluster.Token("host", token.Host)}))
+	host := must(relaytest.Join(t.Context(), client.Config{Relays: []string{cluster.HTTP("east-1")}, Token: cluster.Token("host", token.Host)}))
 	t.Cleanup(host.Close)
 	encoder := newPeer(t, dtls.SRTP_AEAD_AES_128_GCM)
 	track := must(webrtc.NewTrackLocalStaticSample(webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeVP8}, "video", "studio"))

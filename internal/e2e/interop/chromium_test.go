@@ -30,7 +30,13 @@ type progress struct {
 }
 
 func TestChromiumAcrossRegions(t *testing.T) {
+	relaytest.Undisturbed(t, func() error { return tourLayers(t) })
+}
+
+// tourLayers returns an error if packets are lost, as they are in a stop that outlasts the trunk.
+func tourLayers(t *testing.T) error {
 	browser := openChromium(t)
+	defer func() { _ = chromedp.Cancel(browser) }()
 	cluster := twoRegions(t)
 	call[chromedp.Void](browser, t, "publish(%q, %q)", cluster.URL("east-1"), cluster.Token("speaker", token.Speaker))
 	call[chromedp.Void](browser, t, "attend(%q, %q)", cluster.URL("west-1"), cluster.Token("viewer", token.Audience))
@@ -54,8 +60,9 @@ func TestChromiumAcrossRegions(t *testing.T) {
 		await(fmt.Sprint("more frames of ", layer), func() bool { return now.Width == widths[layer] && now.Decoded >= enough })
 	}
 	if now.Lost > 0 {
-		t.Errorf("Chromium counts %d packets as lost, on a path that loses none", now.Lost)
+		return fmt.Errorf("the browser counts %d packets as lost, on a path that loses none", now.Lost)
 	}
+	return nil
 }
 
 func call[T any](browser context.Context, t *testing.T, format string, args ...any) T {

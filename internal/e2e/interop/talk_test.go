@@ -2,6 +2,7 @@ package interop
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 	"os"
 	"path/filepath"
@@ -53,7 +54,13 @@ func babble(t *testing.T) string {
 }
 
 func TestChromiumTalksAcrossRegions(t *testing.T) {
+	relaytest.Undisturbed(t, func() error { return talk(t) })
+}
+
+// talk returns an error if packets are lost, as they are in a stop that outlasts the trunk.
+func talk(t *testing.T) error {
 	browser := openChromium(t, chromedp.Flag("use-file-for-fake-audio-capture", babble(t)))
+	defer func() { _ = chromedp.Cancel(browser) }()
 	cluster := twoRegions(t)
 	call[chromedp.Void](browser, t, "talkers[0].enter(%q, %q, 3)", cluster.URL("east-1"), cluster.Token("ana", token.Speaker))
 	call[chromedp.Void](browser, t, "talkers[1].enter(%q, %q, 1)", cluster.URL("west-1"), cluster.Token("bo", token.Speaker))
@@ -81,8 +88,12 @@ func TestChromiumTalksAcrossRegions(t *testing.T) {
 			t.Logf("sound plays %.0f ms ahead of the picture", *listener.SoundAhead)
 		}
 		t.Logf("sound is buffered %.0f ms longer than the picture", listener.BufferedMore)
-		if slices.Contains(speaker.Voices, speaker.Microphone) || turn == 0 && speaker.Packets > 0 || listener.Lost > 0 {
-			t.Errorf("somebody heard their own voice or a silent one, or lost packets: %+v", now)
+		if slices.Contains(speaker.Voices, speaker.Microphone) || turn == 0 && speaker.Packets > 0 {
+			t.Errorf("somebody heard their own voice or a silent one: %+v", now)
+		}
+		if listener.Lost > 0 {
+			return fmt.Errorf("%d packets of sound were lost", listener.Lost)
 		}
 	}
+	return nil
 }

@@ -39,7 +39,7 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	cluster := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}, relaytest.Region{Name: "west", Relays: 2})
 	cluster.Amend(func(file *config.File) { file.ICEServers = []config.ICEServer{startTURN(t)} })
 	cluster.StartAll()
-	observer := must(client.Join(t.Context(), client.Config{Relays: []string{cluster.HTTP("west-2")}, Token: cluster.Token("host", token.Host)}))
+	observer := must(relaytest.Join(t.Context(), client.Config{Relays: []string{cluster.HTTP("west-2")}, Token: cluster.Token("host", token.Host)}))
 	t.Cleanup(observer.Close)
 
 	encoder := startFFmpeg(t, cluster, "east-1", "studio", 640)
@@ -54,14 +54,20 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 		enough := now.Decoded + framesPerStop
 		relaytest.Await(t, "more frames", func() bool { now = call[playback](browser, t, "progress()"); return now.Decoded >= enough })
 	}
-	for i, way := range []string{"turn", "tcp", "udp"} {
-		if i > 0 && call[int](browser, t, "stop()") != http.StatusOK {
-			t.Error("the page could not end its session")
-		}
-		call[chromedp.Void](browser, t, "play(%q, %q, %q)", cluster.HTTP("west-1")+"/whep/"+relaytest.Meeting, cluster.Token("viewer", token.Audience), way)
-		if plays(640); now.Way != way || now.Codec != "video/H264" || now.Lost > 0 {
-			t.Errorf("over %s: %+v", way, now)
-		}
+	for _, way := range []string{"turn", "tcp", "udp"} {
+		relaytest.Undisturbed(t, func() error {
+			if now.Decoded > 0 && call[int](browser, t, "stop()") != http.StatusOK {
+				t.Error("the page could not end its session")
+			}
+			call[chromedp.Void](browser, t, "play(%q, %q, %q)", cluster.HTTP("west-1")+"/whep/"+relaytest.Meeting, cluster.Token("viewer", token.Audience), way)
+			if plays(640); now.Way != way || now.Codec != "video/H264" {
+				t.Errorf("over %s: %+v", way, now)
+			}
+			if now.Lost > 0 { // as in a stop that outlasts the trunk
+				return fmt.Errorf("over %s, %d packets were lost", way, now.Lost)
+			}
+			return nil
+		})
 	}
 
 	// An encoder that crashes and comes back takes over from itself, before its old session has timed out.

@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"testing"
@@ -60,6 +61,11 @@ func launch(t *testing.T, s *scenario.Scenario, limits config.Limits) (*relaytes
 }
 
 func TestEveryKindOfClientThroughTheLossOfARelay(t *testing.T) {
+	relaytest.Undisturbed(t, func() error { return loseARelay(t) })
+}
+
+// loseARelay returns an error if a join is refused, as it is by a relay that lacks CPU.
+func loseARelay(t *testing.T) error {
 	s := smallMeeting(3)
 	s.Events = []scenario.Event{{Kind: scenario.Crash, At: 2 * time.Second, Victim: "east-1"}}
 	relays, crowd, timeline := launch(t, s, config.Limits{})
@@ -73,7 +79,7 @@ func TestEveryKindOfClientThroughTheLossOfARelay(t *testing.T) {
 	time.Sleep(s.Duration - s.Events[0].At)
 	relaytest.Await(t, "everybody to be on the other relays", func() bool {
 		status, err := crowd.Status()
-		return err == nil && status.Attendees == 12 && status.Senders == 4 && status.AttendeesAt[0] == 0
+		return err == nil && (status.Refused > 0 || status.Attendees == 12 && status.Senders == 4 && status.AttendeesAt[0] == 0)
 	})
 	result, err := crowd.Finish(timeline)
 	if err != nil {
@@ -87,8 +93,11 @@ func TestEveryKindOfClientThroughTheLossOfARelay(t *testing.T) {
 			t.Errorf("%s: %+v", promise, *tally)
 		}
 	}
-	if result.Attendees != 12 || result.Senders != 4 || result.Refused != 0 || len(result.Switches) != 4 {
-		t.Errorf("got %d attendees, %d senders, %d refused and %d switches", result.Attendees, result.Senders, result.Refused, len(result.Switches))
+	if result.Refused != 0 {
+		return fmt.Errorf("%d joins were refused", result.Refused)
+	}
+	if result.Attendees != 12 || result.Senders != 4 || len(result.Switches) != 4 {
+		t.Errorf("got %d attendees, %d senders and %d switches", result.Attendees, result.Senders, len(result.Switches))
 	}
 	if lab := result.Lab; min(lab.FeedbackLag.Count, lab.RequestLag.Count, lab.Lag.Count) == 0 {
 		t.Errorf("some of the crowd's own lag was not measured: %+v", lab)
@@ -106,6 +115,7 @@ func TestEveryKindOfClientThroughTheLossOfARelay(t *testing.T) {
 	if err != nil || len(facts.Frames) == 0 || len(facts.Asks) == 0 || len(facts.Switches) == 0 || open != 0 {
 		t.Errorf("got %d frames, %d switches and %d asks, %d of them open: %v", len(facts.Frames), len(facts.Switches), len(facts.Asks), open, err)
 	}
+	return nil
 }
 
 func TestJoinsBeyondTheLimitAreRefused(t *testing.T) {

@@ -122,9 +122,20 @@ func TestACallerThatPoolsItsConnectionsIsNotTakenForLate(t *testing.T) {
 	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
 	w.admin = w.adminToken(token.Admin, time.Hour)
 	for _, path := range []string{"/readyz", "/", admin.Prefix + "/relays"} {
-		w.request("east-1", "GET", path, w.admin)
-		time.Sleep(1200 * time.Millisecond)
-		w.call("east-1", "DELETE", meetingPath+"/attendees/bo", http.StatusNoContent)
+		relaytest.Undisturbed(t, func() error {
+			w.request("east-1", "GET", path, w.admin)
+			time.Sleep(1200 * time.Millisecond)
+			removal := must(http.NewRequestWithContext(t.Context(), http.MethodDelete, w.HTTP("east-1")+admin.Prefix+meetingPath+"/attendees/bo", nil))
+			removal.Header.Set("Authorization", "Bearer "+w.admin)
+			response, err := http.DefaultClient.Do(removal) // once only
+			if err != nil {
+				t.Fatal(err)
+			}
+			if _ = response.Body.Close(); response.StatusCode != http.StatusNoContent {
+				return fmt.Errorf("after %s, a removal gets %s", path, response.Status)
+			}
+			return nil
+		})
 		w.call("east-1", "POST", meetingPath+"/attendees/bo/readmit", http.StatusNoContent)
 	}
 }

@@ -3,7 +3,6 @@ package admin_test
 import (
 	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
 	"slices"
@@ -74,12 +73,11 @@ func (w *world) request(relay, method, path, bearer string) (code int, body stri
 	if bearer != "" {
 		request.Header.Set("Authorization", "Bearer "+bearer)
 	}
-	response, err := http.DefaultClient.Do(request)
+	code, body, err := relaytest.Call(request)
 	if err != nil {
 		w.t.Fatal(err)
 	}
-	defer response.Body.Close()
-	return response.StatusCode, string(must(io.ReadAll(response.Body)))
+	return code, body
 }
 
 // call also checks the reply against the OpenAPI file.

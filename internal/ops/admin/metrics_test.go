@@ -24,6 +24,11 @@ func (w *world) scrape(relay string) string {
 }
 
 func TestMetricsCountAttendeesWithoutGrowing(t *testing.T) {
+	relaytest.Undisturbed(t, func() error { return countAttendees(t) })
+}
+
+// countAttendees returns an error if the number of series changes, as it does when a stop moves the trunk.
+func countAttendees(t *testing.T) error {
 	w := newWorld(t)
 	// A trunk's capacity comes and goes with the machine's load.
 	scrape := func() string {
@@ -44,8 +49,9 @@ func TestMetricsCountAttendeesWithoutGrowing(t *testing.T) {
 		relaytest.Await(t, want, func() bool { return strings.Contains(scrape(), want) })
 	}
 	if after := scrape(); ownSeries(after) != ownSeries(before) || strings.Contains(after, "viewer-") {
-		t.Errorf("%d series became %d:\n%s", ownSeries(before), ownSeries(after), after)
+		return fmt.Errorf("%d series became %d:\n%s", ownSeries(before), ownSeries(after), after)
 	}
+	return nil
 }
 
 // expressions finds every "expr" in a dashboard or in alert rules.

@@ -2,7 +2,6 @@ package admin_test
 
 import (
 	"encoding/json"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -12,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/ports"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 )
@@ -51,9 +51,9 @@ func startPrometheus(t *testing.T, w *world) (count func(query string) int) {
 			t.Fatal(err)
 		}
 	}
-	free := must(net.Listen("tcp", "127.0.0.1:0"))
-	address := free.Addr().String()
-	_ = free.Close()
+	free := must(ports.Reserve(ports.Loopback))
+	t.Cleanup(func() { _ = free.Release() })
+	address := free.Clients.String()
 	server := program(t, "prometheus", "--config.file=prometheus.yaml", "--storage.tsdb.path=data", "--web.listen-address="+address, "--log.level=warn")
 	server.Dir, server.Stderr = dir, t.Output()
 	if err := server.Start(); err != nil {

@@ -47,7 +47,7 @@ func Speak(ctx context.Context, config client.Config) (s *Speaker, err error) {
 		s.Keyframes.Add(1)
 		s.wantKey[layer].Store(true)
 	}
-	s.Client, err = client.Join(ctx, config)
+	s.Client, err = Join(ctx, config)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +84,7 @@ func Watch(ctx context.Context, config client.Config) (v *Viewer, err error) {
 			v.Losses.Add(1)
 		}
 	}
-	v.Client, err = client.Join(ctx, config)
+	v.Client, err = Join(ctx, config)
 	return v, err
 }
 

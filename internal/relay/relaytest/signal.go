@@ -19,11 +19,12 @@ type Signal struct {
 	Socket *websocket.Conn
 	Hello  protocol.Message
 
-	t       testing.TB
-	url     string
-	join    protocol.Message // the last that was asked, with the latest resume token
-	lastID  uint64
-	skipped []protocol.Message
+	t        testing.TB
+	url      string
+	join     protocol.Message // the last that was asked, with the latest resume token
+	lastID   uint64
+	answered func(sdp string)
+	skipped  []protocol.Message
 }
 
 // Dial connects to a relay and reads its hello.
@@ -52,6 +53,7 @@ func WasStopped(m protocol.Message) bool {
 }
 
 // Ask sends a request, and returns its ack or refusal. If the relay WasStopped, it resumes and repeats it, as clients must.
+// It also repeats a join until the relay has the CPU for it.
 func (s *Signal) Ask(request protocol.Message) protocol.Message {
 	s.t.Helper()
 	if request.Type == protocol.Join {
@@ -66,6 +68,12 @@ func (s *Signal) Ask(request protocol.Message) protocol.Message {
 		reply := s.Next("the reply to "+string(request.Type), func(m protocol.Message) bool {
 			return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused) || WasStopped(m) && time.Now().Before(deadline)
 		})
+		if strings.Contains(reply.Detail, shortOfCPU) && time.Now().Before(deadline) {
+			time.Sleep(retryPause)
+			_ = s.Socket.CloseNow() // it would not be kept open for long
+			s.dial()
+			continue
+		}
 		if reply.Type != protocol.Closed {
 			return reply
 		}
@@ -107,6 +115,9 @@ func (s *Signal) Next(what string, matches func(protocol.Message) bool) protocol
 			s.t.Fatalf("waiting for %s: %v; other messages: %+v", what, err, s.skipped)
 		}
 		s.join.Resume = cmp.Or(m.Resume, s.join.Resume)
+		if m.Type == protocol.Answer && s.answered != nil {
+			s.answered(m.SDP)
+		}
 		if matches(m) {
 			return m
 		}

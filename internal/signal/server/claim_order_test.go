@@ -59,25 +59,31 @@ func claimTwice(t *testing.T, relay string, screen <-chan protocol.SourceID, pon
 func TestTheSecondOfAClientsClaimsGetsTheFloorHoweverSlowItsPong(t *testing.T) {
 	for _, second := range []time.Duration{300 * time.Millisecond, 550 * time.Millisecond} {
 		t.Run(second.String(), func(t *testing.T) {
-			c, screen := start(t, 1, config.Limits{}), make(chan protocol.SourceID, 1)
-			far := as(c, "east-1", "ada", token.Speaker)
-			far.Relays = []string{claimTwice(t, c.URL("east-1"), screen, 300*time.Millisecond, second)}
-			far.Tracks = []client.Track{{Layers: 1}, {Kind: protocol.Screen, Layers: 1}}
-			ada := must(client.Join(t.Context(), far))
-			t.Cleanup(ada.Close)
-			go func() {
-				for at := time.Duration(0); ada.Err() == nil; at += 30 * time.Millisecond {
-					for _, kind := range []protocol.Kind{protocol.Camera, protocol.Screen} {
-						_ = ada.WriteFrame(kind, protocol.Low, at, make([]byte, 100))
+			t.Parallel()
+			relaytest.Undisturbed(t, func() error {
+				c, screen := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}), make(chan protocol.SourceID, 1)
+				far := as(c, "east-1", "ada", token.Speaker)
+				far.Relays = []string{claimTwice(t, c.URL("east-1"), screen, 300*time.Millisecond, second)}
+				far.Tracks = []client.Track{{Layers: 1}, {Kind: protocol.Screen, Layers: 1}}
+				ada := must(relaytest.Join(t.Context(), far))
+				t.Cleanup(ada.Close)
+				go func() {
+					for at := time.Duration(0); ada.Err() == nil; at += 30 * time.Millisecond {
+						for _, kind := range []protocol.Kind{protocol.Camera, protocol.Screen} {
+							_ = ada.WriteFrame(kind, protocol.Low, at, make([]byte, 100))
+						}
+						time.Sleep(30 * time.Millisecond)
 					}
-					time.Sleep(30 * time.Millisecond)
+				}()
+				viewer := watch(t, as(c, "east-1", "cy", token.Audience))
+				relaytest.Await(t, "both sources", func() bool { return len(viewer.Sources()) == 2 })
+				screen <- ada.Source(protocol.Screen)
+				if err := ada.TakeFloor(t.Context()); err != nil {
+					return err // a relay that was stopped hangs up on it
 				}
-			}()
-			viewer := watch(t, as(c, "east-1", "cy", token.Audience))
-			relaytest.Await(t, "both sources", func() bool { return len(viewer.Sources()) == 2 })
-			screen <- ada.Source(protocol.Screen)
-			check(t, ada.TakeFloor(t.Context()))
-			relaytest.Await(t, "the camera to have the floor", func() bool { return viewer.Floor() == ada.Source(protocol.Camera) })
+				relaytest.Await(t, "the camera to have the floor", func() bool { return viewer.Floor() == ada.Source(protocol.Camera) })
+				return nil
+			})
 		})
 	}
 }

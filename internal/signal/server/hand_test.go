@@ -21,8 +21,7 @@ type queue struct {
 
 func newQueue(t *testing.T) *queue {
 	q := &queue{Cluster: start(t, 3, config.Limits{}), t: t}
-	q.host = q.Dial("east-3")
-	q.host.Must(protocol.Message{Type: protocol.Join, Token: q.Token("host", token.Host), Offer: watching})
+	q.host = q.Attend("east-3", protocol.Message{Type: protocol.Join, Token: q.Token("host", token.Host)})
 	q.ada, q.resume = attend(q.Cluster)
 	q.ada.Must(protocol.Message{Type: protocol.SetHand, Raised: true})
 	q.await("ada")
@@ -32,7 +31,7 @@ func newQueue(t *testing.T) *queue {
 }
 
 func (q *queue) raise(subject string) {
-	q.Dial("east-2").Must(protocol.Message{Type: protocol.Join, Token: q.Token(subject, token.Audience), Offer: watching, Raised: true})
+	q.Attend("east-2", protocol.Message{Type: protocol.Join, Token: q.Token(subject, token.Audience), Raised: true})
 }
 
 func (q *queue) await(want ...string) {
@@ -84,10 +83,8 @@ func TestAHandDropsIfItsOwnerCameOnStageDuringAFailover(t *testing.T) {
 
 func TestAHandThatIsAcknowledgedWithNoMajorityKeepsItsPlace(t *testing.T) {
 	c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}, relaytest.Region{Name: "west", Relays: 3})
-	q := &queue{Cluster: c, t: t, host: c.Dial("west-1")}
-	q.host.Must(protocol.Message{Type: protocol.Join, Token: q.Token("host", token.Host), Offer: watching})
-	bo := c.Dial("west-2")
-	bo.Must(protocol.Message{Type: protocol.Join, Token: q.Token("bo", token.Audience), Offer: watching})
+	q := &queue{Cluster: c, t: t, host: c.Attend("west-1", protocol.Message{Type: protocol.Join, Token: c.Token("host", token.Host)})}
+	bo := c.Attend("west-2", protocol.Message{Type: protocol.Join, Token: q.Token("bo", token.Audience)})
 	ada, _ := attend(c)
 	check(t, errors.Join(c.Relays["east-2"].Close(), c.Relays["east-3"].Close()))
 	for _, who := range []*relaytest.Signal{ada, bo} {

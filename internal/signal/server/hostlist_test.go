@@ -15,9 +15,7 @@ func TestHostsAgreeOnAFullStageWhileARelayGoes(t *testing.T) {
 	const each = 40 // more than a datagram holds
 	c := twoRegions(t)
 	join := func(relay, subject string, role token.Role) *relaytest.Signal {
-		s := c.Dial(relay)
-		s.Must(protocol.Message{Type: protocol.Join, Token: c.Token(subject, role), Offer: watching})
-		return s
+		return c.Attend(relay, protocol.Message{Type: protocol.Join, Token: c.Token(subject, role)})
 	}
 	want := map[string]protocol.Person{}
 	for _, relay := range []string{"east-2", "west-2", "west-3"} {

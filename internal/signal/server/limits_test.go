@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
@@ -31,13 +32,21 @@ func TestFullRelayRefusesAttendeesUntilOneGoes(t *testing.T) {
 }
 
 func TestHalfOpenConnectionsAreBounded(t *testing.T) {
-	c := start(t, 1, config.Limits{MaxHandshakes: 2})
-	idle := c.Dial("east-1")
-	joined, _ := attend(c)
-	wantReason(t, c.Dial("east-1").Expect(protocol.Closed), protocol.Overloaded)
-	joined.Must(setView(1))
-	_ = idle.Socket.CloseNow()
-	relaytest.Await(t, "room", func() bool { return c.Dial("east-1").Hello.Reason == "" })
+	t.Parallel()
+	relaytest.Undisturbed(t, func() error {
+		c := relaytest.Start(t, config.Limits{MaxHandshakes: 2}, relaytest.Region{Name: "east", Relays: 1})
+		joined := c.Dial("east-1")
+		joined.Must(attendee(c, ""))
+		idle, third := c.Dial("east-1"), c.Dial("east-1")
+		if third.Hello.Reason == "" {
+			return errors.New("a third connection is let in") // as it is once the idle one is a second old
+		}
+		wantReason(t, third.Expect(protocol.Closed), protocol.Overloaded)
+		joined.Must(setView(1))
+		_ = idle.Socket.CloseNow()
+		relaytest.Await(t, "room", func() bool { return c.Dial("east-1").Hello.Reason == "" })
+		return nil
+	})
 }
 
 func TestBadMessages(t *testing.T) {

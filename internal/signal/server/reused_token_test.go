@@ -17,7 +17,8 @@ func TestASenderThatResumesTwiceWithOneTokenIsSeenInANewIncarnation(t *testing.T
 			c := start(t, 3, config.Limits{})
 			ada := speak(t, as(c, "east-1", "ada", token.Speaker))
 			stale := ada.ResumeToken()
-			for i, relay := range []string{"east-1", next} {
+			last := uint32(1)
+			for _, relay := range []string{"east-1", next} {
 				ada.Close()
 				again := as(c, relay, "ada", token.Speaker)
 				again.Resume = stale
@@ -27,7 +28,8 @@ func TestASenderThatResumesTwiceWithOneTokenIsSeenInANewIncarnation(t *testing.T
 				viewing.View = &protocol.View{Tiles: []protocol.Tile{{Source: ada.ID, Layer: protocol.High}}}
 				viewing.OnPacket = func(p client.Packet) { incarnation.Store(uint32(p.Origin) >> 24 & 0x3f) }
 				watch(t, viewing)
-				relaytest.Await(t, "a higher incarnation to play", func() bool { return incarnation.Load() == uint32(i+2) })
+				relaytest.Await(t, "a higher incarnation to play", func() bool { return incarnation.Load() > last })
+				last = incarnation.Load()                           // a failover raises it too
 				check(t, ada.SetView(t.Context(), protocol.View{})) // which is saved after all before it
 			}
 		})

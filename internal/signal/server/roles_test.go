@@ -106,7 +106,7 @@ func TestAHostIsToldWhereARemovalIsNotInForce(t *testing.T) {
 			}
 		}
 	}
-	host := must(client.Join(t.Context(), settings))
+	host := must(relaytest.Join(t.Context(), settings))
 	defer host.Close()
 	check(t, c.Relays["east-3"].Close())
 	check(t, host.Remove(t.Context(), "ada"))

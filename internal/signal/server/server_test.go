@@ -42,8 +42,7 @@ func attendee(c *relaytest.Cluster, resume string) protocol.Message {
 
 // attend joins at east-1, and returns the connection and its resume token.
 func attend(c *relaytest.Cluster) (*relaytest.Signal, string) {
-	s := c.Dial("east-1")
-	s.Must(attendee(c, ""))
+	s := c.Attend("east-1", attendee(c, ""))
 	return s, s.Expect(protocol.Answer).Resume
 }
 

@@ -2,25 +2,25 @@
 package hoststest
 
 import (
-	"net"
 	"net/netip"
 	"testing"
 
 	"golang.org/x/sync/errgroup"
 
 	"trunkline/internal/lab/hosts"
+	"trunkline/internal/lab/ports"
 )
 
-// Addresses returns some that are free on loopback.
+// Addresses returns some on loopback that stay free for the whole test.
 func Addresses(t *testing.T, count int) (addresses []netip.AddrPort) {
 	t.Helper()
 	for range count {
-		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		pair, err := ports.Reserve(ports.Loopback)
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer func() { _ = listener.Close() }()
-		addresses = append(addresses, netip.MustParseAddrPort(listener.Addr().String()))
+		t.Cleanup(func() { _ = pair.Release() })
+		addresses = append(addresses, pair.Clients)
 	}
 	return addresses
 }

@@ -1,0 +1,101 @@
+package relaytest
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"trunkline/client"
+)
+
+// A busy machine can stop or starve a relay in any test. This file does what a relay then asks of its callers.
+
+const (
+	retryPause = 100 * time.Millisecond
+	// shortOfCPU is in the refusal of a new session.
+	shortOfCPU = "CPU is nearly used up"
+)
+
+// Join is client.Join, but waits for a relay that is short of CPU.
+func Join(ctx context.Context, config client.Config) (*client.Client, error) {
+	for deadline := time.Now().Add(Patience); ; time.Sleep(retryPause) {
+		c, err := client.Join(ctx, config)
+		if err == nil || !strings.Contains(err.Error(), shortOfCPU) || time.Now().After(deadline) {
+			return c, err
+		}
+	}
+}
+
+// Call sends the API a request with no body. It repeats one that the relay did not act on because it might be old.
+func Call(request *http.Request) (code int, body string, err error) {
+	for deadline := time.Now().Add(Patience); ; time.Sleep(retryPause) {
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			return 0, "", err
+		}
+		text, err := io.ReadAll(response.Body)
+		_ = response.Body.Close()
+		undone := response.StatusCode == http.StatusServiceUnavailable && bytes.Contains(text, []byte("nothing was done: repeat it"))
+		if !undone || time.Now().After(deadline) {
+			return response.StatusCode, string(text), err
+		}
+	}
+}
+
+// leastStop is the shortest that changes what a relay does.
+const leastStop = 200 * time.Millisecond
+
+var stops struct {
+	sync.Mutex
+	lookedAt time.Time
+	total    time.Duration
+}
+
+var watchStops = sync.OnceFunc(func() {
+	stops.lookedAt = time.Now()
+	go func() {
+		for range time.Tick(leastStop / 10) {
+			lookForStop()
+		}
+	}()
+})
+
+func lookForStop() time.Duration {
+	stops.Lock()
+	defer stops.Unlock()
+	now := time.Now()
+	if gap := now.Sub(stops.lookedAt); gap >= leastStop {
+		stops.total += gap
+	}
+	stops.lookedAt = now
+	return stops.total
+}
+
+// WatchStops returns a function that tells for how long this process has since stood still. No fault of a relay adds to that.
+func WatchStops() func() time.Duration {
+	watchStops()
+	before := lookForStop()
+	return func() time.Duration { return lookForStop() - before }
+}
+
+// Undisturbed is for a finding that a stop of the machine rightly changes, such as a count of keyframes. An error
+// fails the test, unless this process stood still while measure ran: then it measures anew. What holds through a stop belongs in t.
+func Undisturbed(t testing.TB, measure func() error) {
+	t.Helper()
+	for deadline := time.Now().Add(4 * Patience); !t.Failed(); {
+		stood := WatchStops()
+		switch err := measure(); {
+		case err == nil:
+			return
+		case stood() == 0 || time.Now().After(deadline):
+			t.Fatal(err)
+		default:
+			t.Logf("measuring anew, since the machine stood still for %v: %v", stood().Round(time.Millisecond), err)
+		}
+	}
+}
