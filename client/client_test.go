@@ -57,7 +57,7 @@ func TestFailover(t *testing.T) {
 	for _, victim := range []string{"west-1", "east-1"} { // the viewer's home, and the speaker's
 		for _, fault := range []string{"stop", "drain"} {
 			t.Run(fault+" "+victim, func(t *testing.T) {
-				relaytest.Undisturbed(t, func() error { return failOver(t, victim, fault) })
+				relaytest.Undisturbed(t, func(t *testing.T) error { return failOver(t, victim, fault) })
 			})
 		}
 	}

@@ -1,3 +1,7 @@
+//go:build !race
+
+// These tests time a relay under load, and the race detector makes it many times slower.
+
 package guard
 
 import (
@@ -28,9 +32,9 @@ func sceneOfProcesses(t *testing.T) *scene {
 }
 
 // stopsNobodyElse gives an abuse a scene of processes. A stop of the whole machine would freeze its viewers too.
-func stopsNobodyElse(t *testing.T, abuse func(*scene) error) {
+func stopsNobodyElse(t *testing.T, abuse func(*testing.T, *scene) error) {
 	t.Helper()
-	relaytest.Undisturbed(t, func() error { return abuse(sceneOfProcesses(t)) })
+	relaytest.Undisturbed(t, func(t *testing.T) error { return abuse(t, sceneOfProcesses(t)) })
 }
 
 // playsThrough sends so many times a second for five seconds, and returns an error if the viewer in the east notices.
@@ -58,7 +62,7 @@ const costlyPresenters = 3
 
 // Each report could have the home sort all that it keeps of the screen, and a datagram holds 50.
 func TestARestingScreensReportsStopNobodyElse(t *testing.T) {
-	stopsNobodyElse(t, func(s *scene) error {
+	stopsNobodyElse(t, func(t *testing.T, s *scene) error {
 		compounds := map[*peer][]byte{}
 		for range costlyPresenters {
 			a := apply(t, s.Token("presenter", token.Speaker), 1, media.VP8)
@@ -87,7 +91,7 @@ func TestARestingScreensReportsStopNobodyElse(t *testing.T) {
 
 // A packet of H.264 can hold 278 parameter sets, each of which is compared with all that are kept.
 func TestManySmallParameterSetsStopNobodyElse(t *testing.T) {
-	stopsNobodyElse(t, func(s *scene) error {
+	stopsNobodyElse(t, func(t *testing.T, s *scene) error {
 		var presenters []*peer
 		for range costlyPresenters {
 			presenters = append(presenters, s.connect(east, apply(t, s.Token("presenter", token.Speaker), 0, media.H264)))
@@ -109,7 +113,7 @@ func TestManySmallParameterSetsStopNobodyElse(t *testing.T) {
 
 // A datagram can hold dozens of transport-wide reports of 24 bytes, each of which names 8,191 packets.
 func TestFeedbackWithinTheLimitStopsNobodyElse(t *testing.T) {
-	stopsNobodyElse(t, func(s *scene) error {
+	stopsNobodyElse(t, func(t *testing.T, s *scene) error {
 		p := s.connect(east, s.attendee())
 		relaytest.Await(t, "media", func() bool { return p.received() > 0 })
 		compound := bytes.Repeat([]byte{

@@ -48,7 +48,7 @@ func TestJoinsAreRefusedBeforeTheCPUIsUsedUp(t *testing.T) {
 	config.View = &protocol.View{Stage: &protocol.Tile{Source: s.speaker.ID, Layer: protocol.High}}
 	var viewers []*relaytest.Viewer
 	for {
-		v, err := relaytest.Watch(t.Context(), config)
+		v, err := relaytest.WatchOrBeRefused(t.Context(), config)
 		if refusedFor(err, protocol.Overloaded) {
 			break
 		}

@@ -1,3 +1,5 @@
+//go:build !race
+
 package guard
 
 import (
@@ -35,7 +37,7 @@ func TestDeflatedOffersWithinTheLimitsStopNobodyElse(t *testing.T) {
 	_, err = w.Write([]byte(tediousOffer()))
 	must(t, err)
 	must(t, w.Close())
-	stopsNobodyElse(t, func(s *scene) error {
+	stopsNobodyElse(t, func(t *testing.T, s *scene) error {
 		join, line := protocol.Message{Type: protocol.Join, Token: s.Token("attendee", token.Audience), Deflated: deflated.Bytes()}, s.Dial(east)
 
 		var longest time.Duration

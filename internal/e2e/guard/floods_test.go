@@ -3,6 +3,7 @@ package guard
 import (
 	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -28,7 +29,7 @@ import (
 )
 
 func TestFeedbackFloodsDrawLittleAndReachTheSenderOnceASecond(t *testing.T) {
-	relaytest.Undisturbed(t, func() error { return floodWithFeedback(t) })
+	relaytest.Undisturbed(t, floodWithFeedback)
 }
 
 // floodWithFeedback returns an error about keyframes, since a stop that outlasts the trunk brings more.
@@ -72,6 +73,11 @@ func (s *scene) victim(id protocol.SourceID) *peer {
 }
 
 func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
+	relaytest.Undisturbed(t, sendFarTooMuch)
+}
+
+// sendFarTooMuch returns an error about the trunk's bytes, since much is sent again after a stop that outlasts it.
+func sendFarTooMuch(t *testing.T) error {
 	const size, perMillisecond = 1100, 20 // up to 176 Mbps
 	c, trunk := relaytest.Describe(t, config.Limits{}, regions...), new(meddler)
 	c.Config.Relays[1].Link.Advertise = trunk.before(t, c.Config.Relays[1].Link.Listen)
@@ -92,8 +98,9 @@ func TestASenderFarOverItsRateIsCutDownAndTold(t *testing.T) {
 	// The margin is for its first burst, the speaker, headers and parity.
 	crossed, took := int(trunk.passed.Load()-before), time.Since(began)
 	if t.Logf("it sent %d bytes in %v, and the trunk carried %d", int(seq)*size, took, crossed); edge.MaxSendRate.Time(crossed) > took*3/2+900*time.Millisecond {
-		t.Error("that is too much")
+		return errors.New("that is too much")
 	}
+	return nil
 }
 
 func TestAFloodOverTCPIsReadSlowly(t *testing.T) {

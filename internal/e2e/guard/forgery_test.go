@@ -103,7 +103,7 @@ func meddledScene(t *testing.T) (*scene, *meddler) {
 }
 
 func TestChangedAndReplayedPacketsChangeNothing(t *testing.T) {
-	relaytest.Undisturbed(t, func() error {
+	relaytest.Undisturbed(t, func(t *testing.T) error {
 		s, m := meddledScene(t)
 		asked := s.speaker.Keyframes.Load()
 		m.armed.Store(true)

@@ -20,7 +20,11 @@ import (
 )
 
 func listenUDP() (*net.UDPConn, error) {
-	return net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.MustParseAddrPort("127.0.0.1:0")))
+	if err != nil {
+		return nil, err
+	}
+	return socket, socket.SetReadBuffer(4 << 20) // so that a reader who waits for a core loses nothing
 }
 
 func openUDP(t *testing.T) *net.UDPConn {

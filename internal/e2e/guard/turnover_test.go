@@ -125,7 +125,7 @@ func (o *turnover) depart(ctx context.Context, random *rand.Rand, c *client.Clie
 func (o *turnover) attend(ctx context.Context, random *rand.Rand) error {
 	relay, signed := o.invite(random, token.Audience)
 	config := client.Config{Relays: []string{o.cluster.HTTP(relay)}, Token: signed}
-	v, err := relaytest.Watch(ctx, config)
+	v, err := relaytest.WatchOrBeRefused(ctx, config)
 	if err != nil {
 		return err
 	}

@@ -30,13 +30,12 @@ type progress struct {
 }
 
 func TestChromiumAcrossRegions(t *testing.T) {
-	relaytest.Undisturbed(t, func() error { return tourLayers(t) })
+	relaytest.Undisturbed(t, tourLayers)
 }
 
 // tourLayers returns an error if packets are lost, as they are in a stop that outlasts the trunk.
 func tourLayers(t *testing.T) error {
 	browser := openChromium(t)
-	defer func() { _ = chromedp.Cancel(browser) }()
 	cluster := twoRegions(t)
 	call[chromedp.Void](browser, t, "publish(%q, %q)", cluster.URL("east-1"), cluster.Token("speaker", token.Speaker))
 	call[chromedp.Void](browser, t, "attend(%q, %q)", cluster.URL("west-1"), cluster.Token("viewer", token.Audience))

@@ -54,13 +54,12 @@ func babble(t *testing.T) string {
 }
 
 func TestChromiumTalksAcrossRegions(t *testing.T) {
-	relaytest.Undisturbed(t, func() error { return talk(t) })
+	relaytest.Undisturbed(t, talk)
 }
 
 // talk returns an error if packets are lost, as they are in a stop that outlasts the trunk.
 func talk(t *testing.T) error {
 	browser := openChromium(t, chromedp.Flag("use-file-for-fake-audio-capture", babble(t)))
-	defer func() { _ = chromedp.Cancel(browser) }()
 	cluster := twoRegions(t)
 	call[chromedp.Void](browser, t, "talkers[0].enter(%q, %q, 3)", cluster.URL("east-1"), cluster.Token("ana", token.Speaker))
 	call[chromedp.Void](browser, t, "talkers[1].enter(%q, %q, 1)", cluster.URL("west-1"), cluster.Token("bo", token.Speaker))

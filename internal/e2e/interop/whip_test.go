@@ -46,7 +46,7 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	relaytest.Await(t, "the lone sender to have the floor", func() bool { return observer.Floor() != 0 })
 	var now playback
 	defer func() { t.Logf("at the end: %+v", now) }()
-	plays := func(width int) {
+	plays := func(t *testing.T, width int) {
 		t.Helper()
 		start := time.Now()
 		relaytest.Await(t, "a picture", func() bool { now = call[playback](browser, t, "progress()"); return now.Width == width })
@@ -55,12 +55,12 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 		relaytest.Await(t, "more frames", func() bool { now = call[playback](browser, t, "progress()"); return now.Decoded >= enough })
 	}
 	for _, way := range []string{"turn", "tcp", "udp"} {
-		relaytest.Undisturbed(t, func() error {
+		relaytest.Undisturbed(t, func(t *testing.T) error {
 			if now.Decoded > 0 && call[int](browser, t, "stop()") != http.StatusOK {
 				t.Error("the page could not end its session")
 			}
 			call[chromedp.Void](browser, t, "play(%q, %q, %q)", cluster.HTTP("west-1")+"/whep/"+relaytest.Meeting, cluster.Token("viewer", token.Audience), way)
-			if plays(640); now.Way != way || now.Codec != "video/H264" {
+			if plays(t, 640); now.Way != way || now.Codec != "video/H264" {
 				t.Errorf("over %s: %+v", way, now)
 			}
 			if now.Lost > 0 { // as in a stop that outlasts the trunk
@@ -74,7 +74,7 @@ func TestFFmpegToAWHEPPageInAnotherRegion(t *testing.T) {
 	first := observer.Floor()
 	check(encoder.Process.Kill())
 	encoder = startFFmpeg(t, cluster, "east-1", "studio", 320)
-	plays(320)
+	plays(t, 320)
 	relaytest.Await(t, "the floor to move", func() bool { return observer.Floor() != first })
 	check(encoder.Process.Signal(os.Interrupt))
 	relaytest.Await(t, "the floor to be vacant after ffmpeg's DELETE", func() bool { return observer.Floor() == 0 })

@@ -61,7 +61,7 @@ func launch(t *testing.T, s *scenario.Scenario, limits config.Limits) (*relaytes
 }
 
 func TestEveryKindOfClientThroughTheLossOfARelay(t *testing.T) {
-	relaytest.Undisturbed(t, func() error { return loseARelay(t) })
+	relaytest.Undisturbed(t, loseARelay)
 }
 
 // loseARelay returns an error if a join is refused, as it is by a relay that lacks CPU.

@@ -119,10 +119,10 @@ func TestAChangeThatHasWaitedOnItsConnectionIsRefused(t *testing.T) {
 }
 
 func TestACallerThatPoolsItsConnectionsIsNotTakenForLate(t *testing.T) {
-	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
-	w.admin = w.adminToken(token.Admin, time.Hour)
 	for _, path := range []string{"/readyz", "/", admin.Prefix + "/relays"} {
-		relaytest.Undisturbed(t, func() error {
+		relaytest.Undisturbed(t, func(t *testing.T) error {
+			w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+			w.admin = w.adminToken(token.Admin, time.Hour)
 			w.request("east-1", "GET", path, w.admin)
 			time.Sleep(1200 * time.Millisecond)
 			removal := must(http.NewRequestWithContext(t.Context(), http.MethodDelete, w.HTTP("east-1")+admin.Prefix+meetingPath+"/attendees/bo", nil))
@@ -134,9 +134,9 @@ func TestACallerThatPoolsItsConnectionsIsNotTakenForLate(t *testing.T) {
 			if _ = response.Body.Close(); response.StatusCode != http.StatusNoContent {
 				return fmt.Errorf("after %s, a removal gets %s", path, response.Status)
 			}
+			w.call("east-1", "POST", meetingPath+"/attendees/bo/readmit", http.StatusNoContent)
 			return nil
 		})
-		w.call("east-1", "POST", meetingPath+"/attendees/bo/readmit", http.StatusNoContent)
 	}
 }
 

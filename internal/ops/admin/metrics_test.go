@@ -24,7 +24,7 @@ func (w *world) scrape(relay string) string {
 }
 
 func TestMetricsCountAttendeesWithoutGrowing(t *testing.T) {
-	relaytest.Undisturbed(t, func() error { return countAttendees(t) })
+	relaytest.Undisturbed(t, countAttendees)
 }
 
 // countAttendees returns an error if the number of series changes, as it does when a stop moves the trunk.

@@ -76,7 +76,16 @@ type Viewer struct {
 }
 
 // Watch joins with the config's relays, token and view.
-func Watch(ctx context.Context, config client.Config) (v *Viewer, err error) {
+func Watch(ctx context.Context, config client.Config) (*Viewer, error) {
+	return watch(ctx, config, Join)
+}
+
+// WatchOrBeRefused is Watch, but does not wait for a relay that is short of CPU.
+func WatchOrBeRefused(ctx context.Context, config client.Config) (*Viewer, error) {
+	return watch(ctx, config, client.Join)
+}
+
+func watch(ctx context.Context, config client.Config, join func(context.Context, client.Config) (*client.Client, error)) (v *Viewer, err error) {
 	v = &Viewer{latest: map[protocol.Tile]uint32{}}
 	config.OnFrame = v.onFrame
 	config.OnConnection = func(_ protocol.Relay, lost error) {
@@ -84,7 +93,7 @@ func Watch(ctx context.Context, config client.Config) (v *Viewer, err error) {
 			v.Losses.Add(1)
 		}
 	}
-	v.Client, err = Join(ctx, config)
+	v.Client, err = join(ctx, config)
 	return v, err
 }
 

@@ -60,7 +60,7 @@ func TestTheSecondOfAClientsClaimsGetsTheFloorHoweverSlowItsPong(t *testing.T) {
 	for _, second := range []time.Duration{300 * time.Millisecond, 550 * time.Millisecond} {
 		t.Run(second.String(), func(t *testing.T) {
 			t.Parallel()
-			relaytest.Undisturbed(t, func() error {
+			relaytest.Undisturbed(t, func(t *testing.T) error {
 				c, screen := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1}), make(chan protocol.SourceID, 1)
 				far := as(c, "east-1", "ada", token.Speaker)
 				far.Relays = []string{claimTwice(t, c.URL("east-1"), screen, 300*time.Millisecond, second)}

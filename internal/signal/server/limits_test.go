@@ -33,7 +33,7 @@ func TestFullRelayRefusesAttendeesUntilOneGoes(t *testing.T) {
 
 func TestHalfOpenConnectionsAreBounded(t *testing.T) {
 	t.Parallel()
-	relaytest.Undisturbed(t, func() error {
+	relaytest.Undisturbed(t, func(t *testing.T) error {
 		c := relaytest.Start(t, config.Limits{MaxHandshakes: 2}, relaytest.Region{Name: "east", Relays: 1})
 		joined := c.Dial("east-1")
 		joined.Must(attendee(c, ""))
