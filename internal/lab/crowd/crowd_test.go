@@ -107,6 +107,11 @@ func loseARelay(t *testing.T) error {
 			t.Errorf("%s had %d tile frames and %d switches", view.Name, view.TileDelay.Count, view.SwitchOtherWait.Count)
 		}
 	}
+	wantFacts(t, crowd)
+	return nil
+}
+
+func wantFacts(t *testing.T, crowd *Crowd) {
 	facts, _, err := crowd.Facts()
 	open := 0
 	for _, ask := range facts.Asks {
@@ -115,7 +120,6 @@ func loseARelay(t *testing.T) error {
 	if err != nil || len(facts.Frames) == 0 || len(facts.Asks) == 0 || len(facts.Switches) == 0 || open != 0 {
 		t.Errorf("got %d frames, %d switches and %d asks, %d of them open: %v", len(facts.Frames), len(facts.Switches), len(facts.Asks), open, err)
 	}
-	return nil
 }
 
 func TestJoinsBeyondTheLimitAreRefused(t *testing.T) {

@@ -37,7 +37,7 @@ func (c *Cluster) Dial(name string) *Signal {
 
 func (s *Signal) dial() {
 	s.t.Helper()
-	socket, _, err := websocket.Dial(s.t.Context(), s.url, nil)
+	socket, _, err := websocket.Dial(s.t.Context(), s.url, nil) //nolint:bodyclose // the library closes it
 	if err != nil {
 		s.t.Fatal(err)
 	}
