@@ -24,6 +24,6 @@
 
 **Tests.** `TestACanvasAtRestShowsItsLastSlideAfterItsSenderMoves`, and `web/test/resting.test.js`.
 
-That did not mend [every quick slide](bug-a-quick-slide-is-not-shown.md).
+That did not mend [every quick slide](bug-a-quick-slide-is-not-shown.md), so now every screen that comes to rest is repeated.
 
 **Cost.** A dropped slide comes 1 to 2 s late. A screen that stops moving sends one more frame.

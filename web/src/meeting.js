@@ -67,7 +67,7 @@ export class Meeting extends Emitter {
       tracks: this.#tracks,
       onmessage: (message) => this.#receive(message),
       onframe: (frame) => {
-        this.#stalls.noteFrame(frame.source);
+        if (!frame.late) this.#stalls.noteFrame(frame.source);
         this.#pictures.draw(frame);
         this.emit("frame", frame);
       },

@@ -254,7 +254,7 @@ export class Session {
       watches: this.#owner.watches,
       cameraOf: this.#owner.cameraOf,
       onframe: (frame) => {
-        home.noteFrame();
+        if (!frame.late) home.noteFrame();
         if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);
       },
     });

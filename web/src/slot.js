@@ -1,3 +1,5 @@
+import { SkippedFrames } from "./skipped.js";
+
 /**
  * A decoded picture.
  * @typedef {object} Frame
@@ -5,6 +7,7 @@
  * @property {VideoFrame} picture Valid until the listener returns.
  * @property {HTMLVideoElement} video Plays the slot. It may already hold a later picture, of another source.
  * @property {number} [rtpTimestamp]
+ * @property {boolean} [late] The video skipped it, and no other has come since.
  */
 
 /**
@@ -57,13 +60,14 @@ const firstWait = 2;
 export class VideoSlot {
   /** Its last picture. @type {Frame | undefined} */
   frame;
-  /** When that was drawn. */
+  /** When that was drawn, or zero if it was late. */
   shownAt = 0;
   #video = document.createElement("video");
   #watcher;
   #callback = 0;
   #retry = 0;
   #stamps = new Stamps();
+  #skipped;
 
   /**
    * @param {RTCRtpReceiver} receiver
@@ -75,9 +79,14 @@ export class VideoSlot {
     Object.assign(this.#video, { muted: true, playsInline: true, srcObject: new MediaStream([receiver.track]) });
     this.#video.play().catch(() => {}); // a muted video is refused only by being closed first
     this.#await();
+    if (!SkippedFrames.possible) return;
+    this.#skipped = new SkippedFrames(receiver, () => this.frame?.rtpTimestamp, ({ source, rtpTimestamp }, picture) => {
+      this.#show({ source, picture, video: this.#video, rtpTimestamp, late: true });
+    });
   }
 
   close() {
+    this.#skipped?.close();
     clearTimeout(this.#retry);
     this.#video.cancelVideoFrameCallback(this.#callback);
     this.#video.srcObject = null;
@@ -109,9 +118,14 @@ export class VideoSlot {
     }
     const picture = new VideoFrame(this.#video);
     if (!this.#stamps.agree(picture.timestamp, mediaTime)) return picture.close(); // it has a callback of its own to come
+    this.#show({ source, picture, video: this.#video, rtpTimestamp });
+  }
+
+  /** @param {Frame} frame */
+  #show(frame) {
     this.frame?.picture.close();
-    this.frame = { source, picture, video: this.#video, rtpTimestamp };
-    this.shownAt = performance.now();
-    this.#watcher.onframe(this.frame);
+    this.frame = frame;
+    this.shownAt = frame.late ? 0 : performance.now();
+    this.#watcher.onframe(frame);
   }
 }

@@ -47,7 +47,7 @@ export class Transport {
   #hasServers = false;
   #lips;
   #restingScreen = new RestingScreen();
-  #screenSink = document.createElement("video");
+  #screenSink = Object.assign(document.createElement("video"), { muted: true, autoplay: true });
   #upkeep = setInterval(() => {
     const microphone = this.#uplinks.get("microphone");
     if (microphone) doubleLossySound(microphone.sender).catch(() => {}); // it is tried again
@@ -192,12 +192,10 @@ export class Transport {
   /** A track repeats its last frame for each new sink. */
   async #repeatScreen() {
     const sender = this.#uplinks.get("screen")?.sender;
-    if (!sender?.track) return;
-    const stats = [...(await sender.getStats()).values()];
-    const { track } = sender;
-    if (!track || !this.#restingScreen.wantsRepeat(stats)) return;
-    this.#screenSink.onloadeddata = () => (this.#screenSink.srcObject = null);
-    this.#screenSink.srcObject = new MediaStream([track]);
+    const stats = sender?.track ? [...(await sender.getStats()).values()] : [];
+    const track = sender?.track;
+    const repeats = track && this.#restingScreen.wantsRepeat(stats, this.#screenSink.getVideoPlaybackQuality().totalVideoFrames);
+    if (repeats || this.#screenSink.srcObject) this.#screenSink.srcObject = repeats ? new MediaStream([track]) : null;
   }
 
   async #setPlayout() {

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"trunkline/internal/lab/browser/rig"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/signal/token"
 )
 
@@ -49,11 +48,32 @@ func TestACanvasAtRestShowsItsLastSlideAfterItsSenderMoves(t *testing.T) {
 // An encoder drops a frame that comes right after a large one.
 func TestTheSecondOfTwoQuickSlidesIsShown(t *testing.T) {
 	t.Parallel()
-	known.TimedBug(t, "bug-a-quick-slide-is-not-shown", func(t *testing.T) {
-		red, viewer := watchAfterAMove(t)
-		for _, level := range []int{60, 120, 180, 40, 100, 160} {
-			red.Do("(slide(255), setTimeout(() => slide(%s), 40))", level)
-			viewer.Await(showsSlide, level)
-		}
-	})
+	red, viewer := watchAfterAMove(t)
+	for _, level := range []int{60, 120, 180, 40, 100, 160} {
+		red.Do("(slide(255), setTimeout(() => slide(%s), 40))", level)
+		viewer.Await(showsSlide, level)
+	}
+}
+
+// Chromium drops a frame that exceeds the frame rate before it counts it.
+func TestASlideThatFollowsAtOnceIsShown(t *testing.T) {
+	t.Parallel()
+	red, viewer := watchAfterAMove(t)
+	for _, level := range []int{60, 120, 180} {
+		red.Do("(slide(255), requestAnimationFrame(() => setTimeout(() => slide(%s))))", level)
+		viewer.Await(showsSlide, level)
+	}
+	// The repeats end: a browser asks for a keyframe after 3 s with no frame.
+	const asks = "(await stats('inbound-rtp', 'video'))[0].pliCount"
+	viewer.Await(asks+" > %s", rig.Eval[int](viewer, asks))
+}
+
+func TestALastSlideThatTheVideoSkipsIsShown(t *testing.T) {
+	t.Parallel()
+	red, viewer := watchAfterAMove(t)
+	viewer.Do("void (HTMLVideoElement.prototype.requestVideoFrameCallback = () => 0)") // after the one that is pending
+	for _, level := range []int{60, 120, 180} {
+		red.Do("slide(%s)", level)
+		viewer.Await(showsSlide, level)
+	}
 }
