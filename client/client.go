@@ -93,7 +93,7 @@ func start(config Config) (*Client, error) {
 		Message: c.onMessage, OwnStatus: c.onMessage, Connected: c.onConnected, Disconnected: c.onDisconnected,
 		Reply: c.onReply, Keyframe: c.onKeyframe, Ended: c.onEnded,
 	}
-	c.driver = newDriver(config.HTTPClient, c.assembler.advance)
+	c.driver = newDriver(config.HTTPClient, c.assembler.askForKeyframes)
 	c.core, err = clientcore.New(coreConfig, c.driver)
 	if err != nil {
 		return nil, err

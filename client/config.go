@@ -46,7 +46,7 @@ type Config struct {
 	SendOnly bool
 	// OnFrame gets each frame that can be decoded, at most once and in order for each source and
 	// layer. If it falls more than some seconds behind, streams skip to their next keyframe. A relay's
-	// copies of a resting source's frames are left out, unless they are of a keyframe alone.
+	// copies of a resting source's frames are left out, if it has had those.
 	OnFrame func(Frame)
 	// OnPacket gets each stream's RTP payloads at most once and in order, decodable or not.
 	OnPacket func(Packet)

@@ -2,38 +2,22 @@ package client
 
 import (
 	"hash/maphash"
-	"maps"
 	"slices"
-	"time"
 
-	"trunkline/internal/clientcore/receive"
-	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
 // When anybody waits for a resting source, its relay sends all viewers the last keyframe and the frames since again,
-// dated one tick apart. They leave a decoder where it was, so an application that has had them all is not given them.
-// A sender may repeat its own bytes too, so nothing is left out without those dates.
+// marked as copies. They leave a decoder where it was, so an application that has had just those frames is not given them.
 
-const (
-	// leastRest comes before any copies, and is how long a keyframe waits for the frame that shows it to be one.
-	leastRest = 500 * time.Millisecond
-	// copiesEndAfter is the pause after which copies are taken to have ended short of the application's picture.
-	copiesEndAfter = 2 * time.Second
-	// mostCopied is more frames than a relay keeps.
-	mostCopied = 8192
-)
+// mostCopied is more frames than a relay keeps.
+const mostCopied = 8192
 
 // chain is a keyframe that the application was given, and the frames since.
 type chain struct {
-	layer     protocol.Layer
-	sums      []uint64
-	timestamp uint32 // of the last frame that came
-	heardAt   mono.Time
-	// held are frames that equal the first of those, and wait for the rest.
-	held      []Frame
-	copied    bool // their dates have shown them to be copies
-	releaseAt mono.Time
+	layer protocol.Layer
+	sums  []uint64
+	held  []Frame // copies of the first of those, which wait for the rest
 }
 
 // copies has the chain of each source.
@@ -46,79 +30,69 @@ func newCopies() copies {
 	return copies{seed: maphash.MakeSeed(), chains: map[protocol.SourceID]*chain{}}
 }
 
-// begin takes the first packet of a frame.
-func (c copies) begin(p *receive.Packet) {
-	if had := c.chains[p.Source]; had != nil && len(had.held) > 0 && !p.Key && p.Timestamp == had.timestamp+1 {
-		had.copied, had.releaseAt = true, mono.Never
-	}
-}
-
 // sift takes a whole frame, and returns those that the application must be given now.
-func (c copies) sift(frame Frame, now mono.Time) []Frame {
-	const ticks = 90 * int32(leastRest/time.Millisecond)
+func (c copies) sift(frame Frame, mark protocol.Copy) []Frame {
 	had := c.chains[frame.Source]
 	if had == nil {
 		return []Frame{frame}
 	}
-	if frame.Key && had.copied { // those were cut short, and no frame needs them
+	if frame.Key { // any that are held were cut short, and no frame needs them
 		had.release()
 	}
-	step := int32(frame.Timestamp - had.timestamp)
-	opens := frame.Key && len(had.held) == 0 && len(had.sums) > 1 && (step >= ticks || now.Sub(had.heardAt) >= leastRest)
-	matches := (opens || had.copied && step == 1) && frame.Layer == had.layer && maphash.Bytes(c.seed, frame.Data) == had.sums[len(had.held)]
-	had.held, had.timestamp, had.heardAt = append(had.held, frame), frame.Timestamp, now
+	matches := mark != protocol.NoCopy && (frame.Key || len(had.held) > 0) &&
+		frame.Layer == had.layer && maphash.Bytes(c.seed, frame.Data) == had.sums[len(had.held)]
+	had.held = append(had.held, frame)
 	switch {
-	case !matches:
-		return had.release()
-	case opens:
-		had.releaseAt = now.Add(leastRest)
-	case len(had.held) < len(had.sums):
-		had.releaseAt = now.Add(copiesEndAfter)
-	default:
+	case matches && len(had.held) == len(had.sums):
 		had.release()
+	case !matches || mark == protocol.FinalCopy:
+		return had.release()
 	}
 	return nil
 }
 
 func (c *chain) release() (frames []Frame) {
-	frames, c.held, c.copied = c.held, nil, false
+	frames, c.held = c.held, nil
 	return frames
 }
 
 // note takes a frame that the application is being given.
-func (c copies) note(frame Frame, now mono.Time) {
+func (c copies) note(frame Frame) {
 	if frame.Key {
 		c.chains[frame.Source] = &chain{layer: frame.Layer}
 	}
 	if had := c.chains[frame.Source]; had != nil && len(had.sums) < mostCopied {
-		had.sums, had.timestamp, had.heardAt = append(had.sums, maphash.Bytes(c.seed, frame.Data)), frame.Timestamp, now
+		had.sums = append(had.sums, maphash.Bytes(c.seed, frame.Data))
 	} else {
 		delete(c.chains, frame.Source)
 	}
 }
 
-// overdue returns the held frames that no more have followed.
-func (c copies) overdue(now mono.Time) (frames []Frame) {
-	for _, had := range c.chains {
-		if now >= had.releaseAt {
-			frames = append(frames, had.release()...)
-		}
-	}
-	return frames
-}
-
-// forgetUnwatched drops the chains of sources whose decoders the application may have dropped. c.mu must be held.
+// forgetUnwatched drops the chains of sources that have left the view. c.mu must be held.
 func (c *Client) forgetUnwatched() {
-	maps.DeleteFunc(c.assembler.copies.chains, func(id protocol.SourceID, had *chain) bool {
-		_, listed := c.state.sources[id]
+	c.assembler.forget(func(id protocol.SourceID) bool {
 		stage := c.view.Stage
 		staged := stage != nil && (stage.Source == id || stage.Source == 0 && c.state.floor == id)
-		if listed && (staged || slices.ContainsFunc(c.view.Tiles, func(tile protocol.Tile) bool { return tile.Source == id })) {
-			return false
-		}
-		for _, frame := range had.release() { // later frames may need them
-			c.assembler.push(frame)
-		}
-		return true
+		return !staged && !slices.ContainsFunc(c.view.Tiles, func(tile protocol.Tile) bool { return tile.Source == id })
 	})
+}
+
+// forgetUnlisted drops those that a message has taken off the list. A first frame may come before its source is on it.
+func (c *Client) forgetUnlisted(message *protocol.Message) {
+	c.assembler.forget(func(id protocol.SourceID) bool {
+		_, listed := c.state.sources[id]
+		return !listed && (message.Full || slices.Contains(message.Gone, id))
+	})
+}
+
+// forget drops the chains of sources whose decoders the application may have dropped.
+func (a *assembler) forget(dropped func(protocol.SourceID) bool) {
+	for id, had := range a.copies.chains {
+		if dropped(id) {
+			delete(a.copies.chains, id)
+			for _, frame := range had.release() { // later frames may need them
+				a.push(frame)
+			}
+		}
+	}
 }

@@ -83,7 +83,7 @@ func (c *Client) onMessage(message *protocol.Message) {
 		for _, id := range message.Gone {
 			delete(c.state.sources, id)
 		}
-		c.forgetUnwatched()
+		c.forgetUnlisted(message)
 	case protocol.Floor:
 		c.state.floor = message.Source
 		c.forgetUnwatched()

@@ -82,7 +82,6 @@ func (a *assembler) onPacket(p *receive.Packet) {
 		return
 	}
 	if p.First {
-		a.copies.begin(p)
 		a.partial[p.Source] = &partialFrame{depacketizer: &codecs.VP8Packet{}}
 		if p.Codec == media.H264 {
 			a.partial[p.Source].depacketizer = &codecs.H264Packet{}
@@ -115,12 +114,8 @@ func (a *assembler) onFrame(whole *receive.Frame) {
 		Source: last.Source, Layer: last.Origin.Layer(), Codec: Codec(codec.Name(last.Codec)),
 		Key: whole.Key, Timestamp: last.Timestamp, Data: assembled.data,
 	}
-	a.handUp(a.copies.sift(frame, last.At), last.At)
-}
-
-func (a *assembler) handUp(frames []Frame, now mono.Time) {
-	for _, frame := range frames {
-		a.copies.note(frame, now)
+	for _, frame := range a.copies.sift(frame, last.Copy) {
+		a.copies.note(frame)
 		a.push(frame)
 	}
 }
@@ -137,12 +132,6 @@ func (a *assembler) push(frame Frame) {
 func (a *assembler) skip(source protocol.SourceID) {
 	a.skipping[source] = silentAsks
 	delete(a.copies.chains, source)
-}
-
-// advance does what is due.
-func (a *assembler) advance(now mono.Time) {
-	a.handUp(a.copies.overdue(now), now)
-	a.askForKeyframes(now)
 }
 
 // askForKeyframes asks for those that sources are skipping to, if that is due and the application has caught up.

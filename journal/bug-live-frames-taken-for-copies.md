@@ -12,6 +12,6 @@ Known copies are held for 2 s between frames, and for any time within one. A new
 
 **Wrong guess.** That cameras could be left unhashed. The list of sources does not say which are encoders, and those rest too.
 
-**Cost.** [Some copies are handed up](bug-some-copies-are-handed-up.md), among them a keyframe alone, which had been left out.
+**Cost.** [Some copies were handed up](bug-some-copies-are-handed-up.md), until a mark took the place of these dates and timers.
 
 **Tests.** `TestNoLiveFrameIsTakenForACopy`, `TestARestingSourcesOldFramesAreNotHandedUpAgain`.

@@ -57,6 +57,20 @@ func (l *Layer) UnmarshalText(text []byte) error {
 // in four bytes, big-endian.
 const OriginExtension = "urn:trunkline:origin"
 
+// CopyExtension is the URI of the optional RTP header extension that holds a frame's Copy, in one byte of its last packet.
+// It needs OriginExtension too.
+const CopyExtension = "urn:trunkline:copy"
+
+// Copy marks the frames that a relay sends again for a resting source: its last keyframe, and all since.
+type Copy uint8
+
+// The marks. A frame that is not a copy has none.
+const (
+	NoCopy    Copy = iota
+	EarlyCopy      // more follow
+	FinalCopy      // of the source's present picture
+)
+
 // Origin is a packet's place in its source, the same on every relay: 2 bits of layer, then the low
 // 6 bits of the source's incarnation, then the low 24 bits of its sequence number.
 type Origin uint32

@@ -161,18 +161,97 @@ func TestCopiesOfTheBaseLayerLowerNoViewer(t *testing.T) {
 	}
 }
 
+// toldAfter lets some seconds of reports pass, and returns the last reason that the viewer has been given.
+func (s *slides) toldAfter(seconds int) protocol.Reason {
+	for range seconds {
+		s.report()
+		s.rest(time.Second)
+	}
+	told := s.viewer.statuses(2)
+	return told[len(told)-1].Reason
+}
+
 func TestViewersAreToldOfALostSlideThatItsSenderWillNotRepair(t *testing.T) {
-	known.Bug(t, "bug-a-lost-slide-looks-still", "source_still", func(t *testing.T) {
-		s := newSlides(t, viewerSession(1))
-		s.deaf, s.loss = true, 1
-		drawn := s.draw(protocol.Low, protocol.Medium)
-		for range 15 {
-			s.report()
-			s.rest(time.Second)
+	s := newSlides(t, viewerSession(1))
+	s.deaf, s.loss = true, 1
+	drawn := s.draw(protocol.Low, protocol.Medium)
+	for _, seconds := range []int{3, 12} {
+		if told := s.toldAfter(seconds); s.shows(drawn) != noLayer || told != protocol.SourceStalled {
+			t.Errorf("the old slide stands, with %s", told)
 		}
-		told := s.viewer.statuses(2)
-		if last := told[len(told)-1].Reason; s.shows(drawn) == noLayer && last == protocol.SourceStill {
-			t.Errorf("the old slide stands, with %s", last)
+	}
+	s.deaf, s.loss = false, 0
+	drawn = s.draw(protocol.Low, protocol.Medium)
+	if told := s.toldAfter(12); s.shows(drawn) != protocol.Medium || told != protocol.SourceStill {
+		t.Errorf("the next slide is shown at layer %d, with %s", s.shows(drawn), told)
+	}
+}
+
+func TestAScreenIsStaleOnlyWhenAPictureIsSurelyMissing(t *testing.T) {
+	head := func(s *loneSender) { s.send(2, 6000, false, 0x10, 1) }
+	middle := func(s *loneSender) { s.send(3, 6000, false, 0, 1) }
+	end := func(s *loneSender) { s.send(4, 6000, true, 0, 1) }
+	padding := func(s *loneSender) { s.send(2, 3000, false) }
+	wait := func(s *loneSender) { s.report(4); s.report(4) }
+	for name, c := range map[string]struct {
+		steps []func(*loneSender)
+		count uint32
+		stale bool
+	}{
+		"all has come":                {[]func(*loneSender){head, middle, end}, 4, false},
+		"nothing has":                 {nil, 4, true},
+		"its middle is lost":          {[]func(*loneSender){head, head, end}, 4, true},
+		"its end is lost":             {[]func(*loneSender){head, head, middle}, 4, true},
+		"its middle is repaired late": {[]func(*loneSender){head, end, wait, middle}, 4, false},
+		"all is repaired late":        {[]func(*loneSender){wait, head, middle, end}, 4, false},
+		"it counts its padding":       {[]func(*loneSender){padding}, 9, false},
+		"it counts its resends":       {[]func(*loneSender){head, end, middle}, 5, false},
+	} {
+		s := newLoneSender(t, protocol.Screen, false)
+		s.send(1, 3000, true, 0x10, 0)
+		s.report(1)
+		for _, step := range c.steps {
+			step(s)
+		}
+		for range 2 * unseenTries {
+			s.report(c.count)
+		}
+		if stale := s.client.meeting.listed[0].Stale != 0; stale != c.stale {
+			t.Errorf("%s: stale is %v", name, stale)
+		}
+	}
+}
+
+func TestPacketsFromBeforeAPublicationMakeNoScreenStale(t *testing.T) {
+	for name, before := range map[string]func(*loneSender){
+		"an earlier share": func(s *loneSender) { s.send(1, 3000, true, 0x10, 0); s.client.Publish(nil); s.publish() },
+		"a lost opening":   func(s *loneSender) { s.report(1) },
+	} {
+		s := newLoneSender(t, protocol.Screen, false)
+		before(s)
+		s.send(2, 6000, true, 0x10, 0)
+		for range 2 * unseenTries {
+			if s.report(2); s.client.meeting.listed[0].Stale != 0 {
+				t.Fatalf("%s is taken for a lost slide", name)
+			}
+		}
+		if s.report(3); s.client.meeting.listed[0].Stale == 0 {
+			t.Errorf("after %s, a lost slide does not show", name)
+		}
+	}
+}
+
+func TestAWhollyLostSlideOfASenderThatPadsShows(t *testing.T) {
+	known.Bug(t, "bug-a-lost-slide-looks-still", "taken for a rest", func(t *testing.T) {
+		s := newLoneSender(t, protocol.Screen, false)
+		s.send(1, 3000, true, 0x10, 0)
+		s.send(2, 3000, false)
+		s.report(2)
+		for range 2 * unseenTries {
+			s.report(5)
+		}
+		if s.client.meeting.listed[0].Stale == 0 {
+			t.Error("three lost packets are taken for a rest")
 		}
 	})
 }

@@ -36,6 +36,7 @@ type sender struct {
 	encoder            bool
 	takesMessages      bool // as requests for keyframes
 	lossy              bool // its line has lost a packet
+	sendsExtras        bool // it has sent padding, or a packet again
 	strayed            bool // it has sent a packet that named no track, while one was not published
 	tracks             []*track
 	numberings         map[protocol.SourceID]*numbering
@@ -106,6 +107,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 		return
 	}
 	resent := format.RTX != 0 && packet.PayloadType == format.RTX
+	s.sendsExtras = s.sendsExtras || resent || len(packet.Payload) == 0
 	t, u := s.route(now, packet, format.Codec, resent)
 	if t == nil {
 		s.strayed = s.strayed || !resent && slices.ContainsFunc(s.tracks, func(t *track) bool { return t.source.ID == 0 })
@@ -249,7 +251,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		c.sender.charge(codec.CountUnits(payload)*leastCharge - max(len(payload), leastCharge))
 	}
 	c.renumberIfDue(now, t, u, number, format, payload != nil)
-	if c.err != nil || u.mayBeWithheld(number, resent) {
+	if c.err != nil || u.mayBeWithheld(now, packet, resent) {
 		return
 	}
 	if !t.announced {
@@ -263,10 +265,14 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	}
 	awaited := len(u.losses.missing)
 	seq, fresh := u.losses.arrive(now, number, resent)
+	newest := fresh && seq == u.losses.highest
+	c.sender.noteOrder(t, newest)
 	if !fresh {
 		return
 	}
-	if seq == u.losses.highest && t.mayRest() {
+	if newest && t.mayRest() {
+		c.sender.noteTally(u, info.Key)
+		u.seal.close(now, seq, packet.Timestamp)
 		c.noteNewest(now, u, payload != nil && !packet.Marker)
 	}
 	c.sender.skipped -= max(0, len(u.losses.missing)-awaited)

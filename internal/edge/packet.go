@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
+	"trunkline/protocol"
 )
 
 const (
@@ -14,15 +15,15 @@ const (
 	// maxPadding is the most that fits at the end of a packet. More goes into its header extension.
 	maxPadding = 255
 
-	fixedHeader        = 16 // with one CSRC
-	rtpVersion         = 0x80
-	rtpPadding         = 0x20
-	rtpExtension       = 0x10
-	rtpMarker          = 0x80
-	oneByteExtension   = 0xbede
-	colourElement      = 8 // the colour-space extension, padded to whole words
-	orientationElement = 4
-	codecCount         = int(media.Opus) + 1
+	fixedHeader      = 16 // with one CSRC
+	rtpVersion       = 0x80
+	rtpPadding       = 0x20
+	rtpExtension     = 0x10
+	rtpMarker        = 0x80
+	oneByteExtension = 0xbede
+	colourElement    = 8 // the colour-space extension, padded to whole words
+	byteElement      = 4 // an extension of one byte, likewise
+	codecCount       = int(media.Opus) + 1
 )
 
 var zeros [maxDatagram]byte
@@ -33,8 +34,9 @@ type wireFormat struct {
 	carried             [codecCount]bool
 	transportCC, origin uint8
 	colour, orientation uint8
-	headerLen           int // of a packet of media
-	overhead            int // of SRTP
+	copy                uint8 // only with origin
+	headerLen           int   // of a packet of media
+	overhead            int   // of SRTP
 }
 
 func newWireFormat(down Formats) wireFormat {
@@ -45,7 +47,7 @@ func newWireFormat(down Formats) wireFormat {
 		}
 	}
 	if w.origin != 0 {
-		w.headerLen += 12
+		w.headerLen, w.copy = w.headerLen+12, down.Copy
 	} else if w.transportCC|w.colour|w.orientation != 0 {
 		w.headerLen += 8
 	}
@@ -89,7 +91,10 @@ func (w *wireFormat) size(r *record) int {
 		size += colourElement
 	}
 	if notes.Orientation != 0 && w.orientation != 0 {
-		size += orientationElement
+		size += byteElement
+	}
+	if notes.Copy != protocol.NoCopy && w.copy != 0 {
+		size += byteElement
 	}
 	return size
 }
@@ -155,6 +160,9 @@ func (c *Client) write(s *slot, r *record, number, original uint16) int {
 		}
 		if hasMedia && notes.Orientation != 0 && w.orientation != 0 {
 			packet = append(packet, 0, 0, w.orientation<<4, notes.Orientation)
+		}
+		if hasMedia && notes.Copy != protocol.NoCopy && w.copy != 0 {
+			packet = append(packet, 0, 0, w.copy<<4, byte(notes.Copy))
 		}
 		packet, padding = endExtension(packet, padding)
 	}

@@ -79,7 +79,7 @@ func (t *track) seat() (moved []*uplink) {
 			continue
 		}
 		u.gate.restart()
-		u.layer, u.rebased, u.start = layer, false, 0
+		u.layer, u.rebased, u.start, u.still = layer, false, 0, still{}
 		if layer != noLayer {
 			moved = append(moved, u)
 		}

@@ -33,9 +33,6 @@ type recall struct {
 
 func (c *Client) noteNewest(now mono.Time, u *uplink, midFrame bool) {
 	u.newestAt, u.unfinished = now, midFrame
-	if u.sealed {
-		u.sealed, u.losses.missing = false, nil
-	}
 	c.wakeSender(now.Add(quietAfter))
 }
 
@@ -50,13 +47,13 @@ func (u *uplink) recallCounted(now mono.Time, count uint32) {
 		u.tries = unseenTries
 	}
 	if count != 0 && surplus == 0 && u.unseen == 0 { // all that it sent before this report has come
-		u.sealed = false
+		u.seal.open = false
 	}
 	if !u.quiet(now) {
 		return
 	}
 	u.losses.askAgain(now)
-	if u.tries == 0 && !u.sealed {
+	if u.tries == 0 && !u.seal.open {
 		u.unseen = 0
 	}
 	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)

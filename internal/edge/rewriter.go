@@ -25,7 +25,8 @@ type rewriter struct {
 	timestamp, timestampShift uint32 // of the present frame, and from its source's
 	clockOrigin               uint32
 	pictureID                 uint16
-	tl0, tl0Shift             uint8
+	tl0                       uint8
+	flat                      bool // the present frame is of a source that may rest
 	begun                     bool
 	datedAt                   mono.Time // the present frame
 
@@ -76,12 +77,19 @@ func (r *rewriter) nextFrame(now mono.Time, first *media.Packet, switched bool) 
 	}
 	r.timestamp, r.datedAt, r.begun = timestamp, now, true
 	r.pictureID++
-	if tl0, ok := descriptorOf(first).TL0(first.Payload); ok {
-		if switched {
-			r.tl0Shift = r.tl0 + 1 - tl0
-		}
-		r.tl0 = tl0 + r.tl0Shift
+	if r.describe(first).CountsTL0(first.Payload) {
+		r.tl0++
 	}
+}
+
+// describe returns the descriptor of a packet of the present frame. A browser holds a frame back until each temporal layer
+// up to its own has had one since the keyframe, though an encoder may have dropped those. At rest nothing follows to
+// end that wait. So the frames of a source that may rest are all sent as of the lowest layer, each needing the one before.
+func (r *rewriter) describe(packet *media.Packet) codec.VP8 {
+	if r.flat {
+		return descriptorOf(packet).Flat()
+	}
+	return descriptorOf(packet)
 }
 
 // descriptorOf returns the zero descriptor, which rewrites nothing, for all but VP8.

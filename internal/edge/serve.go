@@ -139,10 +139,11 @@ func (c *Client) gatherFrame(now mono.Time, s *slot, b *batch) bool {
 // gatherPacket adds the next packet of a slot's frame to the batch.
 func (c *Client) gatherPacket(now mono.Time, s *slot, b *batch) {
 	if s.sent == 0 {
+		s.flat = s.source.mayRest()
 		s.commit(now)
 	}
 	packet := s.frame.Packets[s.sent]
-	r := record{packet: packet, descriptor: descriptorOf(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
+	r := record{packet: packet, descriptor: s.describe(packet), timestamp: s.timestamp, pictureID: s.pictureID, tl0: s.tl0}
 	size := c.wire.size(&r)
 	b.add(s, &r, size)
 	c.mile.pacer.Spend(now, size+networkHeaders)

@@ -97,7 +97,7 @@ type Format struct {
 
 // Extensions are the ids of the RTP header extensions, from 1 to 14, or zero where not negotiated.
 type Extensions struct {
-	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin, Colour, Orientation, CaptureTime uint8
+	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin, Copy, Colour, Orientation, CaptureTime uint8
 }
 
 // Link takes a client's packets in the clear, protects them and sends them in order.

@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shedding"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/protocol"
 )
 
@@ -140,7 +141,7 @@ func (src *source) prepareStandIn(now mono.Time) {
 // baseCameSince tells a layer's pause from a still picture, which pauses on every layer. A home may repeat it on the base layer alone.
 func (src *source) baseCameSince(at mono.Time) bool {
 	base := src.streams[protocol.Low].recent
-	return len(base) >= baseFrames && base[len(base)-baseFrames].Ready > at && !holdsCopies(base[max(len(base)-baseFrames-1, 0):])
+	return len(base) >= baseFrames && base[len(base)-baseFrames].Ready > at && !slices.ContainsFunc(base[len(base)-baseFrames:], codec.IsCopy)
 }
 
 // cameLate reports whether holding a frame, which came so long after the last, could turn that gap into a freeze.

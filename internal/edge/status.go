@@ -105,7 +105,7 @@ func (s *slot) playStatus(now mono.Time) status {
 		return status{s.target, protocol.TrunkCongested}
 	case s.target != s.due():
 		return status{s.target, protocol.LayerNotSent}
-	case s.staysLow(now):
+	case s.staysLow(now), still && src.Stale.Has(s.playing):
 		return status{s.playing, protocol.SourceStalled}
 	case s.thinned != "":
 		return status{s.target, s.thinned}

@@ -9,6 +9,8 @@ import (
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
+	"trunkline/protocol"
 )
 
 // A screen or an encoder may rest, and then make no keyframe however it is asked. So its home keeps the last one and all
@@ -19,19 +21,26 @@ const (
 	mostKept = 2 << 20
 	// restsAfter is the silence, on all its layers, after which a track may be resting.
 	restsAfter = time.Second
+	// finalLead sets the last copy apart. Chromium drops a frame that is due within a millisecond of another.
+	finalLead = 5 * leastFrameStep
 )
 
 // still is that part of an uplink.
 type still struct {
 	kept      []media.Packet // empty once they have been too many
 	keptBytes int
+	from      media.Seq // the keyframe
 	repeats   allowance
 }
 
 func (t *track) mayRest() bool { return t.source.Kind == media.Screen || t.source.Encoder }
 
 func (s *still) keep(header media.Header, payload []byte) {
+	if header.Seq < s.from {
+		return
+	}
 	if header.Key {
+		s.from = header.Seq
 		s.kept, s.keptBytes = slices.DeleteFunc(s.kept, func(p media.Packet) bool { return p.Seq < header.Seq }), 0
 		for _, p := range s.kept {
 			s.keptBytes += max(len(p.Payload), leastCharge)
@@ -52,6 +61,9 @@ func (c *Client) noteCount(now mono.Time, t *track, u *uplink, count uint32) {
 	case !t.mayRest() || t.refused:
 	case u.losses.highest != 0:
 		u.recallCounted(now, count)
+		if t.source.Kind == media.Screen && u.layer != noLayer && now.Sub(u.heardAt) >= restsAfter {
+			c.judgeRest(t, u, count)
+		}
 		c.wakeSender(now)
 	case !t.announced && count > 0 && c.hasRoom(t): // its opening was lost, or came when the meeting was full
 		c.askOpening(now, t)
@@ -63,12 +75,16 @@ func (c *Client) noteCount(now mono.Time, t *track, u *uplink, count uint32) {
 }
 
 func (u *uplink) hasKeptAll(t *track) bool {
-	slices.SortFunc(u.kept, func(a, b media.Packet) int { return cmp.Compare(a.Seq, b.Seq) })
+	u.sortKept()
 	if !u.rebased || u.keptWhole() == 0 || u.usedUp(t) {
 		return false
 	}
 	first := &u.kept[0]
 	return first.Key && first.Layer == u.layer && first.Seq+media.Seq(len(u.kept)-1) == t.newest[u.layer]
+}
+
+func (s *still) sortKept() {
+	slices.SortFunc(s.kept, func(a, b media.Packet) int { return cmp.Compare(a.Seq, b.Seq) })
 }
 
 // keptWhole is how many of the kept packets come before the end of the last whole frame.
@@ -80,36 +96,55 @@ func (s *still) keptWhole() int {
 	return count
 }
 
-// holdsCopies reports whether any two of a stream's frames are dated as repeatKept dates them.
-func holdsCopies(frames []*media.Frame) bool {
-	for i := 1; i < len(frames); i++ {
-		if frames[i].Packets[0].Timestamp == frames[i-1].Packets[0].Timestamp+1 {
-			return true
-		}
-	}
-	return false
-}
-
-// repeatKept dates the frames now, so that a viewer shows only the last and shows it at once. They are one tick apart, by which relays and the Go client know them.
+// repeatKept dates the frames now and close together, so that a viewer shows only the last and shows it at once.
 // A frame whose end is missing keeps its date, which that end will have.
 func (c *Client) repeatKept(now mono.Time, t *track, u *uplink) {
-	whole, step := u.keptWhole(), media.Seq(len(u.kept))
+	whole, seq := u.keptWhole(), t.newest[u.layer]
 	if slices.ContainsFunc(u.kept[whole:], func(p media.Packet) bool { return len(p.Payload) > 0 }) {
-		step++ // an unused number keeps relays from taking that frame's head for all of it
+		seq++ // an unused number keeps relays from taking that frame's head for all of it
 	}
-	timestamp := u.startTimestamp + videoTicks(now.Sub(u.startAt))
+	u.kept = append(copiesOf(u.kept[:whole], u.startTimestamp+videoTicks(now.Sub(u.startAt))), u.kept[whole:]...)
 	for i := range u.kept {
+		seq++
 		p := &u.kept[i]
-		if p.First {
-			timestamp++
-		}
-		p.Seq += step
-		if i < whole {
-			p.Timestamp = timestamp
-		}
+		p.Seq = seq
 		c.shard.pass(now, p.Header, p.Payload)
 	}
 	u.losses.forgetBefore(u.lastKey) // their numbers have gone to the copies
-	u.shift, t.newest[u.layer] = u.shift+step, t.newest[u.layer]+step
+	u.shift, t.newest[u.layer] = u.shift+seq-t.newest[u.layer], seq
 	u.gate.keyframe(now, u.kept[0].Seq)
+}
+
+// copiesOf returns whole frames marked as copies, the last of them dated at a timestamp.
+func copiesOf(packets []media.Packet, timestamp uint32) (copies []media.Packet) {
+	left := uint32(0) // frames
+	for _, p := range packets {
+		if p.Last {
+			left++
+		}
+	}
+	for _, p := range packets {
+		p.Timestamp = timestamp
+		if left > 1 {
+			p.Timestamp -= finalLead + left
+		}
+		if !p.Last {
+			copies = append(copies, p)
+			continue
+		}
+		payload, notes := codec.Detach(&p)
+		notes.Copy, left = protocol.EarlyCopy, left-1
+		if left == 0 {
+			notes.Copy = protocol.FinalCopy
+		}
+		p.Last = false
+		for _, piece := range codec.MakeRoom(p.Codec, codec.Notes{}.Attach(p.Codec, payload)) {
+			p.Payload = piece.Payload
+			copies = append(copies, p)
+			p.First, p.Key = false, false
+		}
+		last := &copies[len(copies)-1]
+		last.Last, last.Payload = true, notes.Attach(p.Codec, last.Payload)
+	}
+	return copies
 }

@@ -32,12 +32,11 @@ type uplink struct {
 	still
 	recall
 	lag
+	tally tally
 
 	// shelved is an encoder's uplink as it was when its track was withheld, until it sends more.
 	shelved *uplink
-	// sealed says that it has gone on from that, so what is missing before its next packet may be of the time between,
-	// until a report shows that nothing is.
-	sealed bool
+	seal    seal
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known
@@ -90,8 +89,12 @@ func (p *past) note(number uint16) {
 func (p *past) has(number uint16) bool { return p.any && p.number-number <= 4*maxMissing }
 
 // mayBeWithheld reports whether a packet may be from a time when the uplink was not published.
-func (u *uplink) mayBeWithheld(number uint16, resent bool) bool {
-	return u.losses.highest == 0 && u.past.has(number) || u.sealed && resent
+func (u *uplink) mayBeWithheld(now mono.Time, packet *rtp.Packet, resent bool) bool {
+	if u.losses.highest == 0 {
+		return u.past.has(packet.SequenceNumber)
+	}
+	seq := u.losses.highest + media.Seq(int16(packet.SequenceNumber-uint16(u.losses.highest)))
+	return (seq <= u.seal.upTo || u.seal.open && resent) && u.seal.predates(now, packet.Timestamp)
 }
 
 // awaitBefore is that of losses, unless what came before may be from a time when the uplink was not published.
@@ -158,6 +161,7 @@ func (c *Client) noteMedia(now mono.Time, t *track, u *uplink, header *media.Hea
 		t.frames++
 		u.noteFrame(now, u.clock.videoDate(header.Timestamp))
 	}
+	c.setStale(t, u, false)
 	u.meter.add(now, bytes, u.startKey || header.Timestamp != u.startTimestamp) // a frame whose start is late may be a keyframe
 	if t.source.Rates[u.layer] == 0 {
 		t.source.Rates[u.layer] = usualRates[u.layer]

@@ -78,6 +78,7 @@ const (
 	listingAhead      = listingTurns + 1
 	listingSince      = listingAhead + 1
 	listingClaimAgeMs = listingSince + 1
+	listingStale      = listingClaimAgeMs + 1
 )
 
 const (

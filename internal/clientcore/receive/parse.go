@@ -10,6 +10,7 @@ type rtpView struct {
 	seq, transportSeq             uint16
 	payloadType                   uint8
 	levelID, level                uint8 // of the audio level extension; set the id before parse
+	copyID, copy                  uint8 // likewise
 	marker                        bool
 	hasOrigin, hasTransportSeq    bool
 }
@@ -79,6 +80,8 @@ func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) 
 			v.origin, v.hasOrigin = binary.BigEndian.Uint32(block), true
 		case id == transportSeqID && size == 2:
 			v.transportSeq, v.hasTransportSeq = binary.BigEndian.Uint16(block), true
+		case id == v.copyID:
+			v.copy = block[0]
 		case id == v.levelID:
 			v.level = block[0]
 		}

@@ -77,6 +77,8 @@ type Source struct {
 	Rates [protocol.LayerCount]units.Rate
 	// Absent are the layers that its sender does not have at all, so nobody goes without them.
 	Absent media.LayerSet
+	// Stale are the layers of a resting screen whose last picture has not reached its home.
+	Stale media.LayerSet
 	// Turns is by how many quarters its pictures are to be turned clockwise, for viewers whose packets cannot say so.
 	Turns uint8
 	// Since is when it began to be sent, in Unix milliseconds, and later than any that its home knew of. The cascade sets it, unless a resuming sender has.

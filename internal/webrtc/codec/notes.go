@@ -4,13 +4,15 @@ import (
 	"slices"
 
 	"trunkline/internal/base/media"
+	"trunkline/protocol"
 )
 
-// Notes are what a sender says of a picture in the header extensions of its last packet. Between relays
+// Notes are what a sender or its home says of a picture in the header extensions of its last packet. Between relays
 // they follow that packet's payload, and a bit that the payload's first byte reserves says so.
 type Notes struct {
 	Colour      []byte // ColourSize bytes, or nil
 	Orientation byte   // camera, flip and rotation (3GPP TS 26.114); zero for an upright picture
+	Copy        protocol.Copy
 }
 
 const (
@@ -23,6 +25,8 @@ const (
 	// The last byte of the notes.
 	afterColour     = 0x80
 	orientationMask = 0x0f
+	copyMask        = 0x30
+	copyShift       = 4
 )
 
 func notedBit(format media.Codec) byte {
@@ -35,7 +39,7 @@ func notedBit(format media.Codec) byte {
 // Attach returns a payload of video as relays carry it. It does not change payload.
 func (n Notes) Attach(format media.Codec, payload []byte) []byte {
 	var colour []byte
-	last := n.Orientation & orientationMask
+	last := n.Orientation&orientationMask | byte(n.Copy)<<copyShift
 	if len(n.Colour) >= ColourSize {
 		colour, last = n.Colour[:ColourSize], last|afterColour
 	}
@@ -58,7 +62,7 @@ func Detach(packet *media.Packet) ([]byte, Notes) {
 		return payload, Notes{}
 	}
 	end := len(payload) - 1
-	notes := Notes{Orientation: payload[end] & orientationMask}
+	notes := Notes{Orientation: payload[end] & orientationMask, Copy: protocol.Copy(payload[end] & copyMask >> copyShift)}
 	if payload[end]&afterColour != 0 && end > ColourSize {
 		end -= ColourSize
 		notes.Colour = payload[end:][:ColourSize]
@@ -67,4 +71,10 @@ func Detach(packet *media.Packet) ([]byte, Notes) {
 		return payload, Notes{}
 	}
 	return payload[:end], notes
+}
+
+// IsCopy reports whether a frame is one that a resting source's home has sent again.
+func IsCopy(frame *media.Frame) bool {
+	_, notes := Detach(frame.Packets[len(frame.Packets)-1])
+	return notes.Copy != protocol.NoCopy
 }

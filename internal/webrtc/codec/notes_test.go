@@ -33,7 +33,7 @@ func FuzzNotes(f *testing.F) {
 			if len(payload)+len(want.Colour) >= media.MaxPayload {
 				want = Notes{}
 			}
-			packet.Payload = Notes{colour, orientation}.Attach(format, payload)
+			packet.Payload = Notes{Colour: colour, Orientation: orientation}.Attach(format, payload)
 			bare, got := Detach(&packet)
 			if len(packet.Payload) > media.MaxPayload || !bytes.Equal(got.Colour, want.Colour) || got.Orientation != want.Orientation ||
 				!bytes.Equal(d.Rewrite(nil, bare, 1, 1), d.Rewrite(nil, payload, 1, 1)) {

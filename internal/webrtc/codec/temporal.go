@@ -1,11 +1,15 @@
 package codec
 
-import "trunkline/internal/base/media"
+import (
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
+)
 
 // The byte of a VP8 descriptor that holds the temporal layer (RFC 7741, section 4.2).
 const (
 	vp8LevelShift = 6
 	vp8LayerSync  = 0x20
+	vp8KeyIndex   = 0x1f
 )
 
 // h264Referenced is nal_ref_idc, which is zero in the slices of a picture that no other is predicted from.
@@ -37,11 +41,12 @@ func temporalOfPacket(format media.Codec, payload []byte) Temporal {
 }
 
 // TemporalOf is that of a whole frame. One that brings parameter sets of H.264 is always needed.
+// So is a copy, since no later frame may come in its place.
 func TemporalOf(frame *media.Frame) Temporal {
 	last := frame.Packets[len(frame.Packets)-1]
-	payload, _ := Detach(last)
+	payload, notes := Detach(last)
 	temporal := temporalOfPacket(last.Codec, payload)
-	if frame.Key() || temporal.Level > 0 && last.Codec == media.H264 && hasParameterSets(frame) {
+	if frame.Key() || notes.Copy != protocol.NoCopy || temporal.Level > 0 && last.Codec == media.H264 && hasParameterSets(frame) {
 		return Temporal{}
 	}
 	return temporal

@@ -2,7 +2,11 @@
 // are keyframes, and the VP8 counters that must run on when a slot changes its source.
 package codec
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"trunkline/internal/base/media"
+)
 
 // Bits of the VP8 payload descriptor (RFC 7741, section 4.2).
 const (
@@ -25,6 +29,7 @@ type VP8 struct {
 	pictureAt uint8
 	afterID   uint8 // the offset that follows the picture id
 	tl0At     uint8
+	flat      bool
 }
 
 // ParseVP8 reads the descriptor of a payload, which must also hold at least one byte of its frame.
@@ -58,8 +63,16 @@ func ParseVP8(payload []byte) (d VP8, ok bool) {
 	return d, true
 }
 
-// TL0 returns the payload's TL0PICIDX, if it has one.
-func (d VP8) TL0(payload []byte) (uint8, bool) { return payload[d.tl0At], d.tl0At != 0 }
+// Flat returns a descriptor whose Rewrite puts every frame into the lowest temporal layer.
+func (d VP8) Flat() VP8 {
+	d.flat = true
+	return d
+}
+
+// CountsTL0 reports whether the payload has a TL0PICIDX, and is rewritten as of the lowest temporal layer, which that counts.
+func (d VP8) CountsTL0(payload []byte) bool {
+	return d.tl0At != 0 && (d.flat || temporalOfPacket(media.VP8, payload).Level == 0)
+}
 
 // Growth is how many bytes Rewrite adds: one for a 7-bit picture id, else none.
 func (d VP8) Growth() int {
@@ -84,6 +97,9 @@ func (d VP8) Rewrite(dst, payload []byte, pictureID uint16, tl0 uint8) []byte {
 	}
 	if d.tl0At != 0 {
 		dst[start+int(d.tl0At)+d.Growth()] = tl0
+		if d.flat && payload[1]&vp8HasTID != 0 {
+			dst[start+int(d.Len)-1+d.Growth()] &= vp8KeyIndex
+		}
 	}
 	return dst
 }

@@ -49,6 +49,9 @@ var (
 	offeredExtensions = Extensions{MID: 1, RID: 2, RepairedRID: 3, TransportCC: 4, AudioLevel: 5, Origin: 6}
 )
 
+// copyID is that of an extension which only video slots have.
+const copyID = 7
+
 // NewOffer makes an offer with fresh credentials.
 func NewOffer(identity *Identity, shape Shape) (*Offer, error) {
 	slots := shape.VideoSlots + shape.AudioSlots
@@ -95,6 +98,9 @@ func (d *description) addSection(direction string, formats []Format) *Section {
 		section.name.Media = "audio"
 	} else {
 		section.Extensions.AudioLevel = 0
+	}
+	if direction == recvOnly && !section.Audio {
+		section.Extensions.Copy = copyID
 	}
 	if direction == recvOnly || section.Audio {
 		section.Extensions.RID, section.Extensions.RepairedRID = 0, 0

@@ -80,6 +80,7 @@ func (e *Extensions) byURI() []extensionID {
 		{sdp.TransportCCURI, &e.TransportCC},
 		{sdp.AudioLevelURI, &e.AudioLevel},
 		{protocol.OriginExtension, &e.Origin},
+		{protocol.CopyExtension, &e.Copy},
 		{"http://www.webrtc.org/experiments/rtp-hdrext/color-space", &e.Colour},
 		{"urn:3gpp:video-orientation", &e.Orientation},
 		{"http://www.webrtc.org/experiments/rtp-hdrext/abs-capture-time", &e.CaptureTime},

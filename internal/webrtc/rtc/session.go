@@ -71,7 +71,7 @@ type Format struct {
 
 // Extensions are the ids of RTP header extensions: 1 to 14, or zero when not agreed.
 type Extensions struct {
-	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin, Colour, Orientation, CaptureTime uint8
+	MID, RID, RepairedRID, TransportCC, AudioLevel, Origin, Copy, Colour, Orientation, CaptureTime uint8
 }
 
 // Identity is a DTLS certificate. Any number of connections may share one.

@@ -1,0 +1,59 @@
+package edge
+
+import (
+	"slices"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/edge/feed"
+)
+
+// A resting screen is still only if its last picture has come. A layer that surely lacks it is stale, and its viewers are told so.
+
+// tally compares the counts in an uplink's reports with its numbers.
+type tally struct {
+	offset uint32 // of the count from the highest number, when all has come
+	known  bool
+	short  bool // the last report counted more
+}
+
+// noteOrder takes any packet. One of video that is not the newest may be a resend.
+func (s *sender) noteOrder(t *track, newest bool) {
+	s.sendsExtras = s.sendsExtras || !newest && t.microphone == nil
+}
+
+// noteTally takes the highest packet so far.
+func (s *sender) noteTally(u *uplink, key bool) {
+	if u.losses.highest == u.losses.first && key && u.reported == 0 && !u.past.any && !s.strayed { // its sender's first
+		u.tally = tally{offset: 1 - uint32(u.losses.first), known: true}
+	} else if u.tally.short { // the offset may have been wrong
+		u.tally = tally{}
+	}
+}
+
+// judgeRest takes the count in a report that comes at rest. It proves nothing of a sender that may count padding and resends.
+func (c *Client) judgeRest(t *track, u *uplink, count uint32) {
+	offset := count - uint32(u.losses.highest)
+	if !u.tally.known || int32(offset-u.tally.offset) < 0 {
+		u.tally = tally{offset: offset, known: true}
+	}
+	u.tally.short = offset != u.tally.offset
+	c.setStale(t, u, u.tally.short && !c.sender.sendsExtras || len(u.held) > 0 || u.keptBroken())
+}
+
+// keptBroken reports whether the newest kept media ends no frame, or follows a gap.
+func (s *still) keptBroken() bool {
+	s.sortKept()
+	for i, p := range slices.Backward(s.kept) {
+		if len(p.Payload) > 0 {
+			return !p.Last || p.Seq-s.kept[0].Seq != media.Seq(i)
+		}
+	}
+	return false
+}
+
+func (c *Client) setStale(t *track, u *uplink, stale bool) {
+	if t.source.Stale.Has(u.layer) != stale {
+		t.source.Stale ^= media.Only(u.layer)
+		c.shard.request(feed.Publish{Source: t.source})
+	}
+}
