@@ -144,23 +144,27 @@ func (n *Node) settlePinning(now mono.Time, p *pinning) bool {
 
 // holdersNeeded is how many neighbours must have a pin before it is confirmed.
 func (n *Node) holdersNeeded(m *meeting) int {
-	switch {
+	switch keepers := m.lodged.keepers; {
 	case n.alone():
 		return 0
-	case n.lodges(m):
-		return max(1, len(n.neighbours))
+	case len(keepers) > 0 && keepers[0].OnTrunk():
+		return len(keepers)
 	default:
 		return 1
 	}
 }
 
+// hasSentPin counts only keepers, if there are any.
 func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
+	if len(m.lodged.keepers) > 0 {
+		return slices.Contains(m.lodged.keepers, to) && m.lodged.pin == m.pin
+	}
 	for _, kind := range []entryKind{presenceEntry, tallyEntry} {
 		if e := m.entries.Get(keyOf(kind, n.Mesh.Self())); e != nil && e.pin == m.pin && e.hasPin.has(to) {
 			return true
 		}
 	}
-	return slices.Contains(m.lodged.keepers, to) && m.lodged.pin == m.pin
+	return false
 }
 
 func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
@@ -174,6 +178,7 @@ func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
 		n.tell(m, m.floorEvent())
 	}
 	n.reportPin(now, m)
+	n.updateKeptPin(now, m)
 	n.endPinIfEnded(now, m)
 	n.endPinIfLapsed(now, m)
 	n.holdPin(now, m)

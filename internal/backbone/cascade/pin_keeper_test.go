@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
 )
@@ -132,5 +133,79 @@ func TestALodgedPinIsNotConfirmedWhileALinkedNeighbourLacksIt(t *testing.T) {
 	}
 	if w.run(600 * time.Millisecond); !confirmed {
 		t.Error("it is not confirmed once that side's link has ended")
+	}
+}
+
+func TestAPinOutlivesTheOnlyRelayOfItsMeetingWhereverItsClientsGo(t *testing.T) {
+	for _, size := range []int{2, 3, 5} {
+		for _, home := range []string{"a0", "a1"} {
+			for _, next := range []string{home, "b0", "c1"} {
+				for _, age := range []time.Duration{0, 4 * time.Second, time.Minute} {
+					w := newWorld(t, []int{size, 2, 2}, "ab", "bc")
+					w.relays[home].camera(meeting, 2, 1)
+					w.run(3 * time.Second)
+					if !w.relays[home].pin(2) {
+						t.Fatal("it is not confirmed")
+					}
+					w.run(age)
+					w.relays[home].down = true
+					if w.run(time.Second); next == home {
+						w.start(w.relays[home].Relay)
+						w.run(time.Second)
+					}
+					if !w.resumesPinned(next) {
+						t.Errorf("in a region of %d, a pin on %s that is %v old is lost on %s", size, home, age, next)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestAPinIsConfirmedWhileTheRestOfItsRegionIsDown(t *testing.T) {
+	w := newWorld(t, []int{2, 3}, "ab")
+	host := w.relays["a0"]
+	host.camera(meeting, 2, 1)
+	w.relays["a1"].down = true
+	if w.run(6 * time.Second); !host.pin(0) || !host.pin(2) {
+		t.Fatal("it is not confirmed")
+	}
+	host.down = true
+	if w.run(time.Second); !w.resumesPinned("b1") {
+		t.Error("the pin is lost")
+	}
+}
+
+// A keeper has no clients, and must not take a source that has moved away for one that has expired.
+func TestKeepersLiftNoPinWhoseSourceMovesOn(t *testing.T) {
+	for _, hostStays := range []bool{false, true} {
+		w := newWorld(t, []int{4, 2, 3}, "ab", "bc")
+		if hostStays {
+			w.relays["a3"].send(oneClient)
+		}
+		home := w.relays["a0"]
+		home.send(oneClient, adasCamera(1))
+		w.run(3 * time.Second)
+		home.pin(2)
+		for i, next := range []string{"c2", "b0", "a1", "c0"} {
+			home.send(adaStops(uint32(i+1), false), feed.Watch{Meeting: meeting})
+			home = w.relays[next]
+			home.send(oneClient, adasCamera(uint32(i+2)))
+			if w.run(45 * time.Second); !home.pinned {
+				t.Fatalf("the pin is lost on %s (the host stays: %t)", next, hostStays)
+			}
+		}
+	}
+}
+
+func TestAPinsKeepersInItsRegionForgetItWithItsMeeting(t *testing.T) {
+	w := newPinnedAda(t)
+	w.relays["a0"].send(adaStops(1, true), feed.Watch{Meeting: meeting})
+	w.relays["a1"].send(feed.Unpublish{Meeting: meeting, Source: media.KeyOf(meeting, 3), Incarnation: 1, Ended: true}, feed.Watch{Meeting: meeting})
+	w.run(40 * time.Second)
+	for name, r := range w.relays {
+		if census := r.Census(); census.Meetings+census.Entries > 0 {
+			t.Errorf("%s holds %+v", name, census)
+		}
 	}
 }
