@@ -11,15 +11,18 @@
 | A host muted it while its sender was away. | Each relay that drops it. |
 | It expired. | Each relay that has its sender as absent, reaches every region, and is not apart. |
 | It expired during a cut, after its home had lost its sender or been lost itself. | Its next home, if that hears from a relay that saw it expire. Until then the pin has only lapsed, and it stands if the source turns out to have lived on beyond the cut. |
+| It expired in a region that is out of reach, and its sender returned outside that. | Its next home, to which the sender says how long it was away. |
 
 **What we ruled out.** Lifting at every expiry, or at any end. The first loses a pin whose source is live beyond a cut. The second loses a pin to an older end that comes late.
 Letting every relay judge a returning source by its age loses the pin of a sender who fails over beyond the cut.
 
-**What stays.** A sender who is away for over 20 s while her relay's whole region is out of reach, and returns outside it, is pinned again. `TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach` shows it.
-Relays cannot tell that from a sender who was live there until just now: `TestAPinOutlivesALateMoveFromARegionThatIsCutOff` gives them the same inputs. Her client could say how long it was away, which has not been tried.
+**Why the sender must say.** Relays cannot tell the last case from a sender who was live there until just now: `TestAPinOutlivesALateMoveFromARegionThatIsCutOff` gives them the same inputs.
+The date in a resume token is renewed only every 20 s, which is too coarse. So a join has `away_ms`. It counts only at a relay that does not list the source. A cluster of one ignores it, so that a pin outlives a slow restart.
+`TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach` and `TestAResumeSaysHowLongItsClientWasAway` show it.
+A client that does not send it is pinned again, as before. So is one that does not know, such as a new client that is given the session's token.
 
 **Tests.** `pin_end_test.go` and `pin_lapse_test.go` in `internal/backbone/cascade`.
 
-**Cost.** One flag in a count, which earlier releases ignore. They take the lifted pin from the others.
+**Cost.** One flag in a count, which earlier releases ignore. They take the lifted pin from the others. One optional field in a join, which they ignore too.
 
 **What a tester of this fix found.** An encoder cannot move, so it lost its pin when its relay was cut off for 20 s. Its pin now ends at an expiry only if it is known to be lost (`TestAnEncodersPinOutlivesALongCutOfItsRelay`).

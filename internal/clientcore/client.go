@@ -45,6 +45,7 @@ type Client struct {
 	again        bool // it has given a session up
 	publications []protocol.Publication
 	since        map[protocol.SourceID]uint64 // of its own sources
+	presence     presence
 	keyframes    keyframeRequests
 	wishes       wishes
 	gone         goneList
@@ -124,6 +125,9 @@ func (c *Client) Advance(now mono.Time) {
 		}
 	}
 	if h := c.home; h != nil {
+		if h.connected {
+			c.presence.note(h.link.Heard())
+		}
 		c.advanceHome(h, now)
 	}
 	c.advanceHandover(now)

@@ -48,3 +48,17 @@ test("a resume gives back the date of the client's camera", async ({ mock }) => 
   await world.pass(2000);
   assert.equal(world.requests.findLast(({ type }) => type === "join").publish[0].since, 1000);
 });
+
+test("a resume says how long its client was away", async ({ mock }) => {
+  const world = new World(mock, () => tokenFor(3600, "speaker"));
+  const away = () => world.requests.findLast(({ type }) => type === "join").away_ms;
+  await world.pass(1000);
+  world.goOffline();
+  await world.pass(25_000);
+  world.offline = false;
+  await world.pass(15_000);
+  assert.ok(away() >= 25_000 && away() < 31_000, `${away()}`);
+  world.crash();
+  await world.pass(2000);
+  assert.equal(away(), undefined);
+});

@@ -97,6 +97,8 @@ type entry struct {
 	// backAt is when a source that had gone came back from another home, until that home has vouched for it. The first
 	// home's news of an end can overtake the second's entries, which may have been followed by an end of their own.
 	backAt mono.Time
+	// lapsedUpTo is the date of the latest pin that its sender's absence has ended. See noteReturn.
+	lapsedUpTo uint64
 	// Of a count: when this version's home was first found out of reach, and whether it was at the last look.
 	lostAt     mono.Time
 	outOfReach bool
@@ -147,6 +149,7 @@ func (n *Node) ownEntry(key media.SourceKey) *entry {
 func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	m, key := n.meeting(described.Meeting), entryKey{id: uint32(described.ID)}
 	fresh := listing{Source: described}
+	fresh.AwayMs = 0
 	old := m.entries.Get(key)
 	if old != nil && old.state != ended {
 		fresh.floorAt, fresh.yields, fresh.ahead, fresh.Since = old.floorAt, old.yields, old.ahead, old.Since
@@ -161,8 +164,8 @@ func (n *Node) publish(now mono.Time, tap Tap, described feed.Source) {
 	moved := described.Incarnation > 1 && (old == nil || old.home != n.Mesh.Self() || old.heralded)
 	if e := n.originate(now, m, key, fresh); e != nil {
 		e.tap, e.heralded = tap, moved
-		if old == nil && e.ID == m.pin.source {
-			n.endPinIfLapsed(now, m)
+		if old == nil {
+			n.noteReturn(now, e, described.AwayMs)
 		}
 	}
 }

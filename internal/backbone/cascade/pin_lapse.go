@@ -30,17 +30,28 @@ func (n *Node) lapsePin(now mono.Time, m *meeting, id protocol.SourceID) {
 	}
 }
 
+// noteReturn takes a source that is published here, and was not listed. Only its sender can tell whether it has expired in
+// a region that was out of reach. The pin may be heard of only once that is back.
+func (n *Node) noteReturn(now mono.Time, e *entry, awayMs uint64) {
+	if awayMs >= uint64(entryLife.Milliseconds()) && !n.alone() {
+		e.lapsedUpTo = n.Mesh.Version(now.Add(-widestSkew), 0)
+	}
+	if e.ID == e.meeting.pin.source {
+		n.endPinIfLapsed(now, e.meeting)
+	}
+}
+
 // endPinIfLapsed is called when a pin and its source first meet here. A home that has held the pin knows better than any count.
 func (n *Node) endPinIfLapsed(now mono.Time, m *meeting) {
 	pinned := m.entries.Get(entryKey{id: uint32(m.pin.source)})
-	if pinned == nil || pinned.home != n.Mesh.Self() || now.Sub(pinned.born) >= returnSpan {
+	if pinned == nil || pinned.home != n.Mesh.Self() {
 		return
 	}
 	lapsed := m.lapsed
 	for _, e := range m.entries.All() {
 		lapsed = lapsed || e.lapsed && e.pin == m.pin
 	}
-	if lapsed {
+	if lapsed && now.Sub(pinned.born) < returnSpan || m.pin.at <= pinned.lapsedUpTo {
 		n.endPin(now, m, pinned.ID)
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
-	"trunkline/internal/lab/known"
 )
 
 var oneClient = feed.Watch{Meeting: meeting, Clients: 1}
@@ -79,18 +78,51 @@ func TestALapseEndsNoLaterPin(t *testing.T) {
 	}
 }
 
+// adaReturns after an absence.
+func adaReturns(away time.Duration) feed.Publish {
+	back := adasCamera(2)
+	back.AwayMs = uint64(away.Milliseconds())
+	return back
+}
+
 func TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach(t *testing.T) {
-	known.Bug(t, "bug-pin-outlives-its-source", "she is pinned", func(t *testing.T) {
+	for _, knewPin := range []bool{true, false} {
+		w := newPinnedAda(t)
+		far := w.relays["b0"]
+		if knewPin {
+			far.send(oneClient)
+		}
+		w.run(time.Second)
+		w.shape("ab", 0, 1)
+		w.relays["a0"].send(adaStops(1, false))
+		w.run(30 * time.Second)
+		far.send(oneClient, adaReturns(30*time.Second))
+		if w.run(time.Second); far.pinned {
+			t.Error("she is pinned")
+		}
+		w.run(30 * time.Second)
+		w.shape("ab", 0, 0)
+		if w.run(10 * time.Second); far.pinned || w.relays["a1"].pinned {
+			t.Errorf("she is pinned once the cut has healed (her relay knew of the pin: %t)", knewPin)
+		}
+	}
+}
+
+func TestAnAbsenceEndsNoPinFromAfterItAndNoneIfItIsShort(t *testing.T) {
+	for _, away := range []time.Duration{15 * time.Second, 30 * time.Second} {
 		w := newPinnedAda(t)
 		far := w.relays["b0"]
 		far.send(oneClient)
 		w.run(time.Second)
 		w.shape("ab", 0, 1)
-		w.relays["a0"].send(adaStops(1, false))
 		w.run(30 * time.Second)
-		far.send(adasCamera(2))
-		if w.run(time.Second); far.pinned {
-			t.Error("she is pinned")
+		w.relays["a0"].send(adaStops(1, false))
+		if far.send(adaReturns(away)); away > 20*time.Second {
+			far.pin(2)
 		}
-	})
+		w.shape("ab", 0, 0)
+		if w.run(10 * time.Second); !far.pinned {
+			t.Errorf("after %v the pin is lost", away)
+		}
+	}
 }

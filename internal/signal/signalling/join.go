@@ -37,7 +37,7 @@ func (c *Conn) join(r request) *refusal {
 		return badRequest("%v", err)
 	}
 	s := &clientSession{
-		node: n, conn: c, claims: claims, standing: standing, standby: m.Standby, linger: m.Linger,
+		node: n, conn: c, claims: claims, standing: standing, standby: m.Standby, linger: m.Linger, awayMs: m.AwayMs,
 		uplinks: agreed.Uplinks, state: session.State{Meeting: claims.Meeting},
 	}
 	if why := s.checkJoin(m, agreed); why != nil {

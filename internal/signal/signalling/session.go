@@ -47,6 +47,7 @@ type clientSession struct {
 	viewed, published bool
 	// mayHaveSent says that sources of an earlier connection may still be listed.
 	mayHaveSent bool
+	awayMs      uint64 // as its join said
 	resuming    bool
 	mediaUp     bool
 	leaving     bool
@@ -95,7 +96,11 @@ func (s *clientSession) publish(publications []protocol.Publication) {
 	for _, p := range publications {
 		s.state.Publications = append(s.state.Publications, protocol.Publication{MID: p.MID, Kind: p.Kind})
 	}
-	s.media.Publish(allowed(s.standing, s.identify(publications)))
+	identified := s.identify(publications)
+	for i := range identified {
+		identified[i].AwayMs = s.awayMs
+	}
+	s.media.Publish(allowed(s.standing, identified))
 }
 
 // save sends ack once the present state is on a majority's disks, or else a refusal by due.
