@@ -65,6 +65,8 @@ type book struct {
 	edition
 	Meetings map[string]*meeting `json:"meetings"`
 	Queue    []Event             `json:"queue"`
+	// At is the date of the last event.
+	At time.Time `json:"at,omitzero"`
 
 	recent  []Event // the newest, sent or not
 	sighted bool    // some sightings are set
@@ -198,7 +200,7 @@ func (b *book) apply(event Event) {
 	case SourceEnded:
 		delete(b.Meetings[event.Meeting].Sources, event.Source.ID)
 	}
-	b.Last, b.Queue = event.ID, append(b.Queue, event)
+	b.Last, b.At, b.Queue = event.ID, event.Time, append(b.Queue, event)
 	b.recent = append(b.recent[max(0, len(b.recent)-len(b.Queue)-maxRecent):], event)
 }
 

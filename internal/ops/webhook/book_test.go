@@ -109,7 +109,7 @@ func TestAReporterThatMostRelaysDoNotAnswerReportsNothing(t *testing.T) {
 				return onRelay("a"), admin.Coverage{Unreached: unreached}
 			},
 		}}
-		r.book.Version = 1 // or it would wait for the others' book
+		r.waiting.lastTerm = layout.Relays()[:1] // or it would wait for the others' book
 		if r.report(t.Context(), nil); len(r.book.Queue) != wanted {
 			t.Errorf("without %v it reports %+v", unreached, r.book.Queue)
 		}

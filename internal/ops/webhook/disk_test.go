@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
-	"trunkline/internal/lab/known"
 	"trunkline/internal/store/disklog"
 )
 
@@ -45,7 +44,7 @@ func TestARelayThatRestartsBetweenTwoCutsHandsTheBookOn(t *testing.T) {
 }
 
 func TestARelayThatLosesItsDiskBetweenTwoCutsRepeatsNoEvent(t *testing.T) {
-	known.Bug(t, "bug-long-cut-of-the-books-holders", "the receiver has", func(t *testing.T) { restartBetweenCuts(t, (*world).restart) })
+	restartBetweenCuts(t, (*world).restart)
 }
 
 // restartBetweenCuts restarts the only relay that is in both majorities.

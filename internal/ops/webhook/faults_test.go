@@ -31,9 +31,10 @@ type world struct {
 
 	mu        sync.Mutex
 	reporters map[cluster.RelayID]*Reporter
-	apart     []string          // relays that reach only each other
-	orders    map[string][]int  // the places of the relays in the files that have another order
-	homes     map[string]string // each meeting's one relay
+	apart     []string               // relays that reach only each other
+	unlinked  func(a, b string) bool // or nil; no relay passes anything on between such a pair
+	orders    map[string][]int       // the places of the relays in the files that have another order
+	homes     map[string]string      // each meeting's one relay
 	answerIn  time.Duration
 	unnudged  string // a relay that is told of no change
 	refusing  bool
@@ -76,7 +77,7 @@ func (w *world) restart(self cluster.Relay) {
 func (w *world) start(self cluster.Relay) {
 	var census census
 	r := Start(Config{
-		Target: config.WebhookTarget{URL: "http://app.test/hook"}, Layout: func() *cluster.Layout { return &w.layout }, Self: self.ID,
+		Target: config.WebhookTarget{URL: "http://app.test/hook"}, Layout: w.file, Self: self.ID,
 		Dir:       filepath.Join(w.dir, self.Name),
 		Reachable: func() []cluster.Relay { return w.reachable(self) },
 		Meetings:  func(context.Context) ([]*admin.Meeting, admin.Coverage) { return census.look(w, self) },
@@ -95,6 +96,13 @@ func (w *world) start(self cluster.Relay) {
 	r.posting.Unlock()
 	w.after(0, func() { w.reporters[self.ID] = r })
 }
+
+func (w *world) file() (layout *cluster.Layout) {
+	w.after(0, func() { layout = new(w.layout) })
+	return layout
+}
+
+func (w *world) reload(layout cluster.Layout) { w.after(0, func() { w.layout = layout }) }
 
 // census is what one relay remembers of the meetings.
 type census struct {
@@ -127,13 +135,13 @@ func (w *world) reachable(from cluster.Relay) []cluster.Relay {
 		relays[i] = w.layout.Relays()[place]
 	}
 	return slices.DeleteFunc(relays, func(r cluster.Relay) bool {
-		return slices.Contains(w.apart, r.Name) != slices.Contains(w.apart, from.Name)
+		return slices.Contains(w.apart, r.Name) != slices.Contains(w.apart, from.Name) || w.unlinked != nil && (w.unlinked(r.Name, from.Name) || w.unlinked(from.Name, r.Name))
 	})
 }
 
 func (w *world) look(from cluster.Relay) (meetings []*admin.Meeting, coverage admin.Coverage) {
 	reachable := w.reachable(from)
-	for _, relay := range w.layout.Relays() {
+	for _, relay := range w.file().Relays() {
 		if !slices.Contains(reachable, relay) {
 			coverage.Unreached = append(coverage.Unreached, relay.Name)
 		}

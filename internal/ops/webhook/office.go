@@ -30,10 +30,12 @@ type office struct {
 	turn     int    // counts the idle checks
 }
 
-// votes is what every relay remembers of reporters.
+// votes is what every relay remembers of reporters. It saves them with the book.
 type votes struct {
 	// Promised is the highest ballot that it has seen.
 	Promised uint64 `json:"promised,omitempty"`
+	// Blank says that it has started with no book, and has not been given a reporter's since.
+	Blank bool `json:"blank,omitempty"`
 }
 
 func ballotAbove(seen uint64) uint64 {
@@ -69,7 +71,7 @@ func (r *Reporter) resign() {
 	r.config.ForgetMeetings()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.office, r.missedSince = nil, time.Time{}
+	r.office, r.waiting.since = nil, time.Time{}
 }
 
 // hear takes another relay's votes. The caller holds the lock.
@@ -87,13 +89,14 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 	r.hear(votes{Promised: o.ballot})
 	r.mu.Unlock()
 
-	voters, versions := r.poll(ctx, others, offer{edition: noBookWanted, votes: votes{Promised: o.ballot}})
+	r.save()
+	voters, replies := r.poll(ctx, others, offer{edition: noBookWanted, votes: votes{Promised: o.ballot}})
 	o.silent = len(voters) < len(others)
 	if o.silent && !r.mostWith(voters) {
 		return nil
 	}
 	var newest uint64
-	if len(voters) > 0 {
+	if versions := versionsOf(replies); len(voters) > 0 {
 		newest = slices.Max(versions)
 		if newest > r.edition().Version {
 			r.fetch(ctx, voters[slices.Index(versions, newest)].ID)
@@ -102,26 +105,34 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 	o.deputies = voters
 	r.config.ForgetMeetings() // they may be older than another reporter's book
 
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.votes.Promised > o.ballot || r.book.Version < newest || r.book.Version > o.ballot || r.awaitsBook(len(voters)) {
+	begun, waits := r.begin(o, newest, replies)
+	if waits {
+		r.takeNotes(ctx)
+	}
+	if !begun {
 		return nil
 	}
-	r.book.Version, r.office, r.missedSince = o.ballot, o, time.Time{}
-	r.heard.id, r.heard.first = 0, false
 	return o
 }
 
-// awaitsBook reports whether relays that are out of reach may yet bring a newer book. The caller holds the lock.
-func (r *Reporter) awaitsBook(voters int) bool {
-	// A majority that has lost its disks knows of no book.
-	if r.book.Version > 0 || 1+voters == len(r.config.Layout().Relays()) {
-		return false
+// begin starts a term that has its votes, unless it is outbid or must wait for a newer book.
+func (r *Reporter) begin(o *office, newest uint64, replies []*reply) (begun, waits bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.votes.Promised > o.ballot || r.book.Version < newest || r.book.Version > o.ballot {
+		return false, false
 	}
-	if r.missedSince.IsZero() {
-		r.missedSince = time.Now()
+	if r.awaitsBook(o.deputies, replies) {
+		return false, true
 	}
-	return time.Since(r.missedSince) < unreachedFor
+	noted := r.waiting.noted()
+	for _, theirs := range replies {
+		noted = append(noted, theirs.Noted...)
+	}
+	r.book.Version, r.office, r.votes.Blank, r.waiting = o.ballot, o, false, waiting{lastTerm: append([]cluster.Relay{{ID: r.config.Self}}, o.deputies...)}
+	r.book.enter(noted)
+	r.heard.id, r.heard.first = 0, false
+	return true, false
 }
 
 // mostWith reports whether this relay and others are a majority.
@@ -149,11 +160,11 @@ func (r *Reporter) copyBook(ctx context.Context) {
 	}
 	r.save()
 	asked := o.toAsk(own.Version)
-	answered, versions := r.poll(ctx, asked, offer{edition: own, votes: votes{Promised: o.ballot}, Copy: true})
+	answered, replies := r.poll(ctx, asked, offer{edition: own, votes: votes{Promised: o.ballot}, Copy: true})
 	r.during(o, func() {
 		if len(answered) < len(asked) {
 			r.office = nil
-		} else if oldest := slices.Min(append(versions, own.Version)); oldest >= o.ballot {
+		} else if oldest := slices.Min(append(versionsOf(replies), own.Version)); oldest >= o.ballot {
 			o.copied = max(o.copied, oldest)
 		}
 	})

@@ -29,6 +29,8 @@ type offer struct {
 	Copy bool `json:"copy,omitempty"`
 	// First says that the asker is the first relay in its reach, by its own file.
 	First bool `json:"first,omitempty"`
+	// Reach is how many relays the asker reaches.
+	Reach int `json:"reach,omitempty"`
 }
 
 type receipt struct {
@@ -41,12 +43,16 @@ type reply struct {
 	votes
 	// Declines says that the relay neither reports nor is due to.
 	Declines bool `json:"declines,omitempty"`
+	// Noted, in a vote, is what it saw while it awaited a book.
+	Noted []Event `json:"noted,omitempty"`
+	// Follows is its reporter.
+	Follows rank `json:"follows,omitzero"`
 }
 
-// poll asks relays at once. It returns those that answered, and the version of each.
-func (r *Reporter) poll(ctx context.Context, relays []cluster.Relay, mine offer) (answered []cluster.Relay, versions []uint64) {
+// poll asks relays at once. It returns those that answered, and their replies.
+func (r *Reporter) poll(ctx context.Context, relays []cluster.Relay, mine offer) (answered []cluster.Relay, replies []*reply) {
 	r.mu.Lock()
-	mine.First = r.first
+	mine.First, mine.Reach = r.first, len(r.outlook.reachable)
 	r.mu.Unlock()
 	receipts := make([]*reply, len(relays))
 	var asking sync.WaitGroup
@@ -56,10 +62,17 @@ func (r *Reporter) poll(ctx context.Context, relays []cluster.Relay, mine offer)
 	asking.Wait()
 	for i, theirs := range receipts {
 		if theirs != nil {
-			answered, versions = append(answered, relays[i]), append(versions, theirs.Version)
+			answered, replies = append(answered, relays[i]), append(replies, theirs)
 		}
 	}
-	return answered, versions
+	return answered, replies
+}
+
+func versionsOf(replies []*reply) (versions []uint64) {
+	for _, theirs := range replies {
+		versions = append(versions, theirs.Version)
+	}
+	return versions
 }
 
 // fetch takes a relay's book, if that is newer.
@@ -77,6 +90,7 @@ func (r *Reporter) ask(ctx context.Context, relay cluster.RelayID, mine offer) *
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.hear(theirs.votes)
+	r.noteFollowed(relay, theirs.Follows)
 	if theirs.Update != nil && theirs.Version > r.book.Version {
 		r.office = nil
 		r.book.take(theirs.Version, theirs.Update)
@@ -95,22 +109,36 @@ func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []
 		case <-time.After(fetchWait):
 		}
 	}
-	saved := r.edition().Version
-	if theirs.Copy {
+	saved := r.heed(from, theirs)
+	if theirs.Promised != 0 {
 		r.save()
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.hear(theirs.votes)
-	if theirs.Promised != 0 && theirs.Promised == r.votes.Promised {
-		r.heard = reporterHeard{from, theirs.First, time.Now()}
-	}
 	mine := receipt{r.book.Version, r.book.updateFor(theirs.edition)}
 	if theirs.Copy && mine.Update == nil {
 		mine.Version = saved // a fetch may have ended since
 	}
-	text, _ := json.Marshal(reply{mine, r.votes, r.office == nil && !r.first}) // it is plain data
+	answer := reply{receipt: mine, votes: r.votes, Declines: r.office == nil && !r.first, Follows: r.followed()}
+	if theirs.Promised != 0 && !theirs.Copy {
+		answer.Noted = r.waiting.noted()
+	}
+	text, _ := json.Marshal(answer) // it is plain data
 	return text
+}
+
+// heed takes the ballot in an offer, and returns the book's version.
+func (r *Reporter) heed(from cluster.RelayID, theirs offer) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.hear(theirs.votes)
+	if theirs.Promised != 0 && theirs.Promised == r.votes.Promised {
+		r.heard, r.waiting.lastTerm = reporterHeard{from, theirs.First, theirs.Reach, time.Now()}, nil
+		if theirs.Copy && r.book.Version >= theirs.Version {
+			r.votes.Blank, r.waiting.notes = false, nil
+		}
+	}
+	return r.book.Version
 }
 
 func (r *Reporter) edition() edition {

@@ -58,20 +58,21 @@ type Reporter struct {
 	// Each part of a round runs in one round at a time, so a slow one holds up no other.
 	looking, copying, posting sync.Mutex
 
-	mu     sync.Mutex
-	book   *book
-	votes  votes
-	office *office // nil while another relay may report
-	// missedSince is when this relay first found no book in reach.
-	missedSince time.Time
-	heard       reporterHeard
-	first       bool // this relay is, of those in reach
+	mu      sync.Mutex
+	book    *book
+	votes   votes
+	office  *office // nil while another relay may report
+	waiting waiting
+	outlook outlook
+	heard   reporterHeard
+	first   bool // this relay is, of those in reach
 }
 
 // Start runs a Reporter until Close.
 func Start(config Config) *Reporter {
 	r := &Reporter{config: config, courier: newCourier(config.Target), book: &book{edition: edition{Last: rand.Text()}, Meetings: map[string]*meeting{}}}
 	r.disk.open(config.Dir, r.book, config.Log)
+	r.votes = r.disk.votes
 	r.heard.at, r.first = time.Now(), true // so it declines nothing until it has looked
 	r.exchange = inquiry.New(config.Send, r.answer)
 	ctx, stop := context.WithCancel(context.Background())

@@ -1,0 +1,83 @@
+package webhook
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"trunkline/internal/config/cluster"
+)
+
+// A relay that has lost its disk may have been the only one in reach with the newest book. So its vote does not count
+// until a reporter has refilled it. While too few count, the relay that is due to report only notes what it sees.
+
+// waiting is a relay's part in that.
+type waiting struct {
+	// since is when this relay first found that it could not trust the books in reach.
+	since time.Time
+	// notes has what it has seen meanwhile, for the next reporter.
+	notes *book
+	// lastTerm is this relay and its deputies, unless it has since voted for another.
+	lastTerm []cluster.Relay
+}
+
+// awaitsBook reports whether relays that are out of reach may yet bring a newer book. The caller holds the lock.
+func (r *Reporter) awaitsBook(voters []cluster.Relay, replies []*reply) bool {
+	doubted := func(relay cluster.Relay) bool {
+		if i := placeOf(voters, relay.ID); i >= 0 {
+			return replies[i].Blank
+		}
+		return relay.ID != r.config.Self || r.votes.Blank
+	}
+	w, all := &r.waiting, r.config.Layout().Relays()
+	switch {
+	case 1+len(voters) == len(all), !r.isMajority(slices.DeleteFunc(slices.Clone(all), func(relay cluster.Relay) bool { return !doubted(relay) })):
+		return false
+	case w.lastTerm != nil && !slices.ContainsFunc(w.lastTerm, doubted): // the rest are new to the file
+		return false
+	case w.since.IsZero():
+		w.since = time.Now()
+		r.config.Log.Warn("webhook events wait for relays that may have newer ones: start them, or take them out of the cluster file", "count", len(all)-1-len(voters))
+	}
+	return r.book.Version > 0 || time.Since(w.since) < unreachedFor // with no book at all, this may be the first start
+}
+
+// takeNotes is a look by a relay that awaits the book.
+func (r *Reporter) takeNotes(ctx context.Context) {
+	meetings, coverage := r.config.Meetings(ctx)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.waiting.notes == nil {
+		r.waiting.notes = &book{Meetings: map[string]*meeting{}}
+	}
+	r.waiting.notes.observe(time.Now(), meetings, coverage.Unreached)
+}
+
+func (w *waiting) noted() []Event {
+	if w.notes == nil {
+		return nil
+	}
+	return w.notes.Queue
+}
+
+// enter adds the noted events that are newer than the book, and are news to it.
+func (b *book) enter(noted []Event) {
+	after := b.At
+	slices.SortStableFunc(noted, func(a, b Event) int { return a.Time.Compare(b.Time) })
+	for _, event := range noted {
+		if event.Time.After(after) && b.lacks(event) {
+			b.add(event.Time, event.Type, event.Meeting, event.Source)
+		}
+	}
+}
+
+func (b *book) lacks(event Event) bool {
+	switch m := b.Meetings[event.Meeting]; {
+	case m == nil:
+		return event.Type == MeetingStarted
+	case event.Source == nil:
+		return event.Type == MeetingEnded && len(m.Sources) == 0
+	default:
+		return (m.Sources[event.Source.ID] == nil) == (event.Type == SourceStarted)
+	}
+}

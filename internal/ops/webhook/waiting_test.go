@@ -1,0 +1,110 @@
+package webhook
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/lab/known"
+)
+
+// loseTheOnlyCopyInReach leaves the west with an old book, or none. The newest has two meetings, and events that wait.
+func (w *world) loseTheOnlyCopyInReach(lost int) {
+	w.after(5*time.Second, func() { w.apart = []string{"west-2", "west-3", "west-4"} })
+	w.after(5*time.Second, func() { w.homes["long"], w.homes["ending"] = "west-1", "west-1" })
+	w.after(5*time.Second, func() { w.refusing, w.homes["waiting"] = true, "west-1" })
+	w.after(5*time.Second, func() { delete(w.homes, "waiting") })
+	w.after(10*time.Second, func() { w.apart = []string{"east-1", "east-2", "east-3"} })
+	for _, relay := range w.layout.Regions[1].Relays[:lost] {
+		w.restart(relay)
+	}
+	w.after(0, func() { w.refusing = false })
+}
+
+var beforeTheLoss = []string{"meeting.started ending", "meeting.started long", "meeting.started waiting", "meeting.ended waiting"}
+
+func TestMeetingsThatPassWhileTheBookIsAwaitedAreReportedOnce(t *testing.T) {
+	for lost := 1; lost <= 3; lost++ {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.loseTheOnlyCopyInReach(lost)
+			w.after(time.Minute, func() { w.homes["passing"] = "west-3"; delete(w.homes, "ending") })
+			w.after(10*time.Second, func() { delete(w.homes, "passing") })
+			w.after(time.Minute, func() { w.apart = nil })
+			w.after(time.Minute, func() { w.apart = []string{"east-1", "east-2", "east-3"} })
+			w.expect(t, time.Minute, append(beforeTheLoss, "meeting.started passing", "meeting.ended ending", "meeting.ended passing")...)
+		})
+	}
+}
+
+func TestABlankRelayThatRestartsWithAnOldBookStillDoesNotCount(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.loseTheOnlyCopyInReach(1)
+		time.Sleep(time.Minute)
+		w.powerCut(w.layout.Regions[1].Relays...)
+		w.after(time.Minute, func() { w.apart = nil })
+		w.expect(t, time.Minute, beforeTheLoss...)
+	})
+}
+
+func TestEventsComeOnceTheAwaitedRelaysHaveLeftTheFile(t *testing.T) {
+	inWorldOf(t, 2, 1, func(t *testing.T, w *world) {
+		w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+		w.restart(w.layout.Regions[0].Relays[1])
+		w.powerCut(w.layout.Regions[0].Relays[0])
+		w.after(5*time.Second, func() { w.homes["passing"] = "east-1" })
+		w.after(5*time.Second, func() { delete(w.homes, "passing") })
+		w.expect(t, time.Minute)
+		w.reload(cluster.Layout{Regions: w.layout.Regions[:1]})
+		w.expect(t, 5*time.Second, "meeting.started passing", "meeting.ended passing")
+	})
+}
+
+func TestRelaysThatAreNewToTheFileAreNotAwaited(t *testing.T) {
+	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+		var west cluster.Region
+		for n := range 4 {
+			name := fmt.Sprint("west-", n+1)
+			west.Relays = append(west.Relays, cluster.Relay{ID: cluster.IDOf(name), Name: name, Region: 1})
+		}
+		absent := []string{"west-1", "west-2", "west-3", "west-4"}
+		w.after(5*time.Second, func() { w.unlinked = func(a, b string) bool { return a != b && slices.Contains(absent, a) } })
+		w.reload(cluster.Layout{Regions: []cluster.Region{w.layout.Regions[0], west}})
+		w.restart(west.Relays[0])
+		w.after(5*time.Second, func() { absent, w.homes["next"] = absent[1:], "east-1" })
+		w.expect(t, 5*time.Second, "meeting.started next")
+	})
+}
+
+func TestAMajorityThatLosesEveryDiskInALongCutRepeatsNoEvent(t *testing.T) {
+	known.Bug(t, "bug-long-cut-of-the-books-holders", "the receiver has", func(t *testing.T) {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.loseTheOnlyCopyInReach(4)
+			w.after(time.Minute, func() { w.apart = nil })
+			w.expect(t, time.Minute, beforeTheLoss...)
+		})
+	})
+}
+
+// Otherwise a reporter that has been outbid could have an event confirmed, which the next one's book lacks.
+func TestAVoteOutlivesARestart(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		voter := w.layout.Regions[1].Relays[0]
+		w.after(5*time.Second, func() { w.apart = []string{voter.Name} })
+		promised := func(ballot uint64) uint64 {
+			question, _ := json.Marshal(offer{edition: noBookWanted, votes: votes{Promised: ballot}})
+			var theirs reply
+			if err := json.Unmarshal(w.reporter(voter.ID).answer(t.Context(), 1, question), &theirs); err != nil {
+				t.Fatal(err)
+			}
+			return theirs.Promised
+		}
+		former := promised(0)
+		next := promised(ballotAbove(former))
+		if w.powerCut(voter); promised(former) != next {
+			t.Error("it has forgotten its vote")
+		}
+	})
+}
