@@ -149,12 +149,13 @@ func (n *Node) resolveAll(now mono.Time) {
 	if !n.partial {
 		return
 	}
+	partial := false
 	n.doubts = false
 	for rep := range n.replica.all() {
 		n.resolve(now, rep)
-		n.doubts = n.doubts || rep.doubt != nil
+		partial = partial || rep.doubt != nil
+		n.doubts = n.doubts || rep.doubt != nil && n.canBeVouchedFor(&rep.cell)
 	}
-	partial := n.doubts
 	for i := range n.cells {
 		sure, allMerged := n.vouchers(&n.cells[i])
 		partial = partial || !allMerged && bits.OnesCount8(sure) < n.vouchersNeeded(&n.cells[i])
@@ -162,6 +163,17 @@ func (n *Node) resolveAll(now mono.Time) {
 	if !partial {
 		n.partial, n.disk.compact = false, true
 	}
+}
+
+// canBeVouchedFor is false of a cell that has too few other members left in the file. A doubt there lasts as long as its record.
+func (n *Node) canBeVouchedFor(cell *Cell) bool {
+	gone := 0
+	for _, member := range cell.Members() {
+		if _, stays := n.config.Layout.Find(member); !stays {
+			gone++
+		}
+	}
+	return gone == 0 || int(cell.size)-1-gone >= n.vouchersNeeded(cell)
 }
 
 // Lost reports whether the holder's record can take no more writes. Its latest write is then only in its memory.

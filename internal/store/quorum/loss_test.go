@@ -142,3 +142,27 @@ func TestPacketsOfAnEarlierLifeNeitherRefillACellNorStopIt(t *testing.T) {
 	c.readOn(third).fails(ErrEnded)
 	w.join(home, "after")
 }
+
+func TestARelayWithANewDiskIsReadyThoughItsFormerCellHasLostAMember(t *testing.T) {
+	w := runningWorld(t, 3, 3)
+	c := w.join(w.relays[0], "old")
+	w.isolate(w.relays[0])
+	later, outcome := c.resumeOn(w.relays[1])
+	outcome.gives("old")
+	later.write(1, "new").gives("new")
+	later.detach()
+	w.crash(w.relays[2])
+	w.isolate()
+	w.layout = &cluster.Layout{Epoch: w.layout.Epoch + 1, Regions: slices.Clone(w.layout.Regions), Trunks: w.layout.Trunks}
+	w.layout.Regions[0].Relays = w.layout.Regions[0].Relays[:2]
+	w.crash(w.relays[1])
+	for _, r := range w.relays {
+		w.on(r, r.node, func(now mono.Time) { r.node.Reload(now, w.layout) })
+	}
+	w.restart(w.relays[1], nil)
+	if w.run(3 * time.Second); !w.relays[1].node.Ready() {
+		t.Error("it is not ready")
+	}
+	w.join(w.relays[1], "other").readOn(w.relays[3]).gives("other")
+	later.readOn(w.relays[3]).fails(ErrNoQuorum) // the only copy that is left is old
+}

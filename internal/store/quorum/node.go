@@ -58,7 +58,7 @@ type Node struct {
 	started  mono.Time
 	boot     uint32
 	partial  bool // it started with no log, and may still lack records that it had
-	doubts   bool // about some of those that it has, when it last looked
+	doubts   bool // about records that can yet be vouched for
 	canSave  bool
 	refill   refill
 
