@@ -19,7 +19,17 @@ For the disk, `TestEventsOutliveARestartOfEveryRelay`, `TestARelayThatRestartsBe
 There is a new log, `webhooks/book.log`, with at most about one sync a second.
 A reporter of an earlier release still has two deputies.
 
-**Open.** If each relay in reach that had the newest book has lost its disk, reports go on from an older one, or after 30 s from none. `TestARelayThatLosesItsDiskBetweenTwoCutsRepeatsNoEvent` shows it.
-That majority sees just what it would if the rest had had no newer book, or had never run. Waiting for them would miss every meeting meanwhile.
+**A lost disk between two cuts.** If the one relay that two majorities shared had lost its disk, reports went on from an older book.
+Its vote now counts only once a reporter has refilled it. While the relays that do not count, or are out of reach, could be a majority, nobody reports.
+The relay that is due to report notes what it sees, and gives that to the next reporter with its vote. That one enters what is newer than the book's last event, and is news to it.
+`TestARelayThatLosesItsDiskBetweenTwoCutsRepeatsNoEvent` shows it, and so does `waiting_test.go`.
 
-**Left to try.** The waiting relay could save what it sees, and hand that to whoever brings the book. No event would then come until the rest are back or have left the file.
+A sibling, found by reading: a vote was only in memory, so after a restart a relay could confirm an event for a reporter that had been outbid. It is now saved before it is given (`TestAVoteOutlivesARestart`).
+Refusing reporters that it had not voted for since its start would not do. The one that it had voted for would keep a book with a higher ballot, and without that event.
+
+**Cost of that.** In a cluster of three with one relay down, a second that starts with an empty disk stops all events, until the first is back or has left the file. The notes are lost if their relay restarts meanwhile.
+A relay that is upgraded has no saved book either. An election waits for two syncs. The log's frames and the votes have new fields, which earlier releases ignore.
+
+**Open.** If no relay in reach has any book, reports go on from none after 30 s. `TestAMajorityThatLosesEveryDiskInALongCutRepeatsNoEvent` shows it.
+
+**Why no fix is possible.** Those relays see just what they would at a first start with the rest never started. Waiting there would report nothing, for good.

@@ -8,6 +8,6 @@
 
 **Fix.** Any reporter that has no book, and is given none, waits for the relays that have not voted.
 
-**Test.** `TestAMajorityThatRestartsWaitsForADeputysBook`. `TestAReporterThatMostRelaysDoNotAnswerReportsNothing` now gives its reporter a book, since it would wait for one.
+**Test.** `TestAMajorityThatRestartsWaitsForADeputysBook`. `TestAReporterThatMostRelaysDoNotAnswerReportsNothing` now gives its reporter an earlier term, since it would wait for a book.
 
-**Cost.** After a start with a relay missing, nothing is reported for 30 s, and a meeting that ends in that time is missed.
+**Cost.** After a start with a relay missing, nothing is reported for 30 s.

@@ -50,6 +50,7 @@ func (r *Reporter) takeNotes(ctx context.Context) {
 	if r.waiting.notes == nil {
 		r.waiting.notes = &book{Meetings: map[string]*meeting{}}
 	}
+	r.waiting.notes.started = coverage.Started
 	r.waiting.notes.observe(time.Now(), meetings, coverage.Unreached)
 }
 
