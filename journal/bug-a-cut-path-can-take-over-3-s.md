@@ -9,8 +9,7 @@
 | Media is cut at all relays of a region | 3.3 s for three | Each says a clean `hello`, and was tried in turn. | The second gets fewer rounds, and then another region goes first. |
 | A browser's media is cut just after an ICE check | 3.7 s | A page cannot send checks, and Chromium's are 2.5 s apart. | A `pong` has the relay's counts of packets sent and received, which the library compares with its own. |
 
-Two faults lay near these. A browser whose media stalled gave its connection up and joined the same relay again, [as the Go client once did](bug-stalled-media-is-given-up.md). It now keeps it for 30 more rounds.
-And a host that removed itself took the end of its media for a cut, and lost the reply, [as after an ending](bug-a-parting-passes-for-a-cut.md).
+A host that removed itself took the end of its media for a cut, and lost the reply, [as after an ending](bug-a-parting-passes-for-a-cut.md).
 
 With real relays and Chromium, in one run each and with ICE checks hidden from the library, a viewer played again 2.6 s after a cut, and a sender was seen 2.4 s after a cut of its way up. A first join got past a cut relay in 1.8 s.
 
@@ -23,6 +22,7 @@ With real relays and Chromium, in one run each and with ICE checks hidden from t
 A client whose own ICE takes over 1.5 s everywhere joins up to 3 s later, and maybe in the next region. So may one that meets two cut relays in a region of more.
 
 **What failed.** Reading the counts on the shard would have delayed the pong with it, and made a slow shard pass for a silent relay. They are atomic instead.
+A browser was also made to keep a stalled connection to its only relay, [as the Go client does](bug-stalled-media-is-given-up.md). A tester of this fix blocked its UDP, and it stood for 8 s, since only a new connection falls back to TCP. That was undone, and it stands for 2.3 s.
 
 **Still open.** While a client's line is full or its relay is short of CPU, a cut WebSocket is left after about 7 s. A pong is then often 3 s late with no cut, and a move would add to the strain.
 `TestAViewerOnAFullLineLeavesACutWebSocketInTime` shows it. The time that it asks for is less than the lateness that `TestALatePongIsBorneWhileTheLineOrTheRelayIsStrained` demands be borne.

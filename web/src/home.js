@@ -206,7 +206,6 @@ export class Home {
     const roundTrip = this.connected ? measured : Math.max(measured, joiningRoundTrip);
     const verdict = this.#liveness.check(performance.now(), Math.max(line.heardAt, this.#frameAt, this.#arrivals.heardAt), roundTrip);
     const path = this.connected && !line.parting ? this.#paths.check(performance.now(), this.transport.sending) : "alive";
-    if (path === "media_lost") return this.close(blocked());
     const lost = verdict === "lost" || path === "socket_lost";
     const silent = lost || verdict === "silent" || path !== "alive";
     this.blocked = path === "media_cut";

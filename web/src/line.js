@@ -25,7 +25,7 @@ export class Line {
   packets;
 
   #socket;
-  #timer = setTimeout(() => this.close(new MeetingError("unreachable", "the relay did not say hello")), helloTimeout);
+  #timer;
   #lastId = 0;
   /** Oldest first. @type {Map<number, Deferred<Message> & {type: string, parts: boolean, length: number, sentAt: number}>} */
   #waiting = new Map();
@@ -35,10 +35,14 @@ export class Line {
   /** @type {MeetingError | undefined} */
   #cause;
 
-  /** @param {string} url */
-  constructor(url) {
+  /**
+   * @param {string} url
+   * @param {number} [timeout] For the hello.
+   */
+  constructor(url, timeout = helloTimeout) {
     this.url = url;
     this.#socket = new WebSocket(url);
+    this.#timer = setTimeout(() => this.close(new MeetingError("unreachable", "the relay did not say hello")), timeout);
     this.#socket.onmessage = (event) => this.#receive(JSON.parse(event.data));
     this.#socket.onclose = () => this.close(new MeetingError("unreachable", `no connection to ${new URL(url).host}`));
   }
@@ -58,6 +62,11 @@ export class Line {
       this.#socket.send(text);
     }
     return reply.promise;
+  }
+
+  /** Whether it holds up a dial. A browser opens one WebSocket at a time to each address (RFC 6455, 4.1). @param {string} url */
+  holdsUp(url) {
+    return this.#socket.readyState === 0 && new URL(url).host === new URL(this.url).host;
   }
 
   /** Why the line has ended, if it has. */

@@ -95,7 +95,7 @@ export class Paths {
   /**
    * @param {number} now
    * @param {boolean} sends
-   * @returns {"alive" | "media_cut" | "media_lost" | "socket_cut" | "socket_lost"}
+   * @returns {"alive" | "media_cut" | "socket_cut" | "socket_lost"}
    */
   check(now, sends) {
     const line = this.#line;
@@ -113,7 +113,7 @@ export class Paths {
     const down = videoRounds >= enough || (rounds >= enough && (unanswered >= checks || missed >= lostChecks));
     const upChecks = unreported && !this.#totals?.lossyUplink ? 1 : lostChecks;
     const up = sends && this.#uplink.rounds >= enough && (this.#uplink.unanswered >= upChecks || this.#uplink.missedRounds >= lostChecks);
-    if (down || up) return (down ? rounds : this.#uplink.rounds) >= enough + spareRounds ? "media_lost" : "media_cut";
+    if (down || up) return "media_cut";
     if (!sends && now - line.heardAt < quiet + viewerPatience) return "alive";
     const times = this.strained ? strainedTimes : 1;
     const beyond = this.#socket.rounds - (this.#lenience + times * socketRounds + 2 * Math.min(this.#socket.lossy, mostLossy));

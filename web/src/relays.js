@@ -1,4 +1,5 @@
 import { Deferred, sleep } from "./async.js";
+import { knock } from "./knock.js";
 import { Line } from "./line.js";
 import { MeetingError, reasonOf, refusalOf, signalPath } from "./protocol.js";
 
@@ -23,6 +24,8 @@ const shunFor = 10_000;
 const blockFor = 60_000;
 /** A relay that has been recommended has this long and four round trips to say hello. */
 const preferredPatience = 300;
+/** A search that begins this soon after a round in which no relay answered is for the same outage. */
+const sameOutage = 2000;
 /** The longest round trip that is waited for. */
 const longestRoundTrip = 1000;
 
@@ -54,8 +57,10 @@ export class Relays {
   #lot = 0;
   /** When each URL last failed. @type {Map<string, number>} */
   #failedAt = new Map();
-  /** Those whose media did not get through, by URL. @type {Map<string | undefined, {until: number, held: () => boolean}>} */
+  /** Until when each URL is avoided whose media did not get through. @type {Map<string | undefined, number>} */
   #blocked = new Map();
+  /** When a round ended in which no relay answered. */
+  #unreachedAt = -Infinity;
 
   /**
    * @param {string[]} addresses
@@ -76,12 +81,11 @@ export class Relays {
   /**
    * Keeps the client from a relay whose media does not get through. After a second one the cut may be the whole region's.
    * @param {Door} door
-   * @param {() => boolean} held Whether the client has a connection to it that may yet recover. A new one would take the same path.
    */
-  block(door, held) {
+  block(door) {
     const { url, region } = door.relay;
     if (this.suspects(door)) this.#fallback = this.#known.find((one) => one.region !== region && !this.#blocks(one.url));
-    this.#blocked.set(url, { until: performance.now() + blockFor, held });
+    this.#blocked.set(url, performance.now() + blockFor);
   }
 
   /** Whether another relay of its region is blocked. @param {Door} door */
@@ -96,14 +100,18 @@ export class Relays {
 
   /** @param {string | undefined} url */
   #blocks(url) {
-    return performance.now() < (this.#blocked.get(url)?.until ?? 0);
+    return performance.now() < (this.#blocked.get(url) ?? 0);
   }
 
   /** The URLs to try, best first. */
   order() {
-    const since = performance.now() - shunFor;
-    const penalty = (/** @type {string} */ url) => Math.max(since, this.#failedAt.get(url) ?? since, (this.#blocks(url) && this.#blocked.get(url)?.until) || since);
-    return [...new Set([...[this.#fallback ?? [], this.#known].flat().map((relay) => relay.url), ...this.#seeds])].sort((a, b) => penalty(a) - penalty(b));
+    return [...new Set([...[this.#fallback ?? [], this.#known].flat().map((relay) => relay.url), ...this.#seeds])].sort((a, b) => this.#penalty(a) - this.#penalty(b));
+  }
+
+  /** It is zero unless a relay has failed lately. @param {string} url */
+  #penalty(url) {
+    const failedAt = this.#failedAt.get(url) ?? -Infinity;
+    return (this.#blocks(url) && this.#blocked.get(url)) || (performance.now() - failedAt < shunFor ? failedAt : 0);
   }
 
   /** The URL to try first if a home fails. @param {Door} home */
@@ -153,7 +161,7 @@ export class Relays {
   async find(signal, rescue, displaced = false) {
     const spacing = stagger + 2 * this.#roundTrip;
     if (rescue) return this.#race(this.#neighboursFirst(rescue.region), spacing, (hello) => rescue.admit(hello), signal);
-    if (this.#region) return this.#anyOf(spacing, signal, displaced);
+    if (this.#region) return displaced ? this.#replace(spacing, signal) : this.#anyOf(spacing, signal, false);
     const door = await this.#place(await this.first(signal), signal);
     this.#roundTrip = Math.min(door.line.dialTime / 2, longestRoundTrip);
     if (!door.hello.reason) return door;
@@ -194,6 +202,27 @@ export class Relays {
    */
   spareFor(home, signal) {
     return this.settled(this.after(home), signal, admitSpare);
+  }
+
+  /**
+   * Finds a relay for a client that has lost its own.
+   * @param {number} spacing
+   * @param {AbortSignal} signal
+   */
+  async #replace(spacing, signal) {
+    const knocks = performance.now() - this.#unreachedAt < sameOutage;
+    this.#unreachedAt = -Infinity;
+    if (!knocks) {
+      return this.#anyOf(spacing, signal, true).catch((error) => {
+        if (!signal.aborted && reasonOf(error) === "unreachable") this.#unreachedAt = performance.now();
+        throw error;
+      });
+    }
+    const isBest = (/** @type {Door} */ { relay, hello }) => relay.region === this.#region && hello.reason !== "stranded" && !hasStalled(hello) && !this.#blocks(relay.url);
+    const own = this.#urlsIn(this.#region);
+    const door = await knock(own, this.order().filter((url) => !own.includes(url)), isBest, signal);
+    this.learn(door.hello);
+    return door;
   }
 
   /** @param {string | undefined} region */
@@ -301,10 +330,23 @@ export class Relays {
     /** @type {unknown} */
     let failure = new MeetingError("unreachable");
     let timer = 0;
+    /** Those that had to make way for a dial to the same address. Each has its whole time once the others have failed. @type {string[]} */
+    const putOff = [];
+    const turn = this.#region ? preferredPatience + 4 * this.#roundTrip : longestRoundTrip;
 
     const dialNext = async () => {
       clearTimeout(timer);
-      const url = urls.shift();
+      const [next] = urls;
+      const holder = next && spacing > 0 && [...open].find((line) => line.holdsUp(next));
+      if (holder) {
+        if (this.#penalty(next) > this.#penalty(holder.url)) return; // that one has just failed
+        const left = holder.heardAt + turn - performance.now();
+        if (left > 0) return void (timer = setTimeout(dialNext, left));
+        open.delete(holder);
+        holder.close();
+        putOff.push(holder.url);
+      }
+      const url = urls.shift() ?? (open.size === 0 ? putOff.shift() : undefined);
       if (!url) return open.size === 0 ? outcome.reject(failure) : undefined;
       timer = setTimeout(dialNext, url === first ? lead : spacing);
       /** @type {Line | undefined} */
@@ -315,7 +357,6 @@ export class Relays {
         if (this.#waived.includes(hello.reason ?? "")) delete hello.reason;
         if (admit !== admitSettled && admit !== admitSpare) this.learn(hello); // which would shuffle the order that chose it
         if (!hello.relay) throw refusalOf(hello);
-        if (this.#blocked.get(hello.relay.url)?.held()) throw new MeetingError("unreachable");
         if (this.#blocks(hello.relay.url) && open.size + urls.length > 1) await sleep(farPatience);
         await admit(hello, line.dialTime);
         outcome.resolve({ line, relay: hello.relay, hello });

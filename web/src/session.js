@@ -193,9 +193,8 @@ export class Session {
 
   /** Joins another relay, unless the present one answers again first. @param {boolean} mayRetry This is not the last try. */
   async #move(mayRetry) {
-    const { home } = this;
-    if (home?.healthy) return;
-    if (home?.blocked) this.#relays.block(home.door, () => home.blocked && !home.cause);
+    if (this.home?.healthy) return;
+    if (this.home?.blocked) this.#relays.block(this.home.door);
     const spare = this.#spare.take();
     if (spare && this.home?.cause) return this.#join(spare, mayRetry);
     if (!this.home?.silent) spare?.line.close();
@@ -205,7 +204,9 @@ export class Session {
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
     const displaced = this.established && (!this.home?.serving || Boolean(this.home.moveReason) || this.home.leaving);
     const find = () => this.#relays.find(signal, rescue, displaced).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
-    const door = (await answering(spare)) ?? (await find());
+    const answered = await answering(spare);
+    if (spare && !answered && this.home?.silent) this.#relays.shun(spare);
+    const door = answered ?? (await find());
     if (signal.aborted) door?.line.close();
     else if (door) await this.#join(door, mayRetry);
   }

@@ -156,16 +156,11 @@ test("a region whose media is cut is left after two of its relays", async ({ moc
   assert.deepEqual([world.meeting.state, world.meeting.relay.name, joinsOf(world)], ["connected", "west-1", 3]);
 });
 
-test("stalled media is waited for if no other relay answers", async ({ mock }) => {
+test("with no other relay, a new connection to the same one may find another way", async ({ mock }) => {
   const world = await streaming(mock, "speaker");
   for (const name of ["east-2", "east-3"]) world.crash(name);
   const before = joinsOf(world);
-  for (const [stall, joins] of [[5000, 0], [12_000, 1]]) {
-    world.noUDP = ["east-1"];
-    await world.pass(stall);
-    assert.equal(joinsOf(world) - before, joins);
-    world.noUDP = [];
-    await world.pass(8000);
-    assert.equal(world.meeting.state, "connected");
-  }
+  world.noUDP = ["east-1"];
+  await world.pass(2700);
+  assert.equal(joinsOf(world), before + 1);
 });

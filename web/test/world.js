@@ -36,6 +36,8 @@ export class World {
   refuses = () => undefined;
   /** Gives how much longer the reply to a request takes. */
   delays = () => 0;
+  /** Gives how long the browser holds a new WebSocket back. */
+  holdsBack = () => 0;
   sockets = new Set();
   /** Those that reached a relay. */
   requests = [];
@@ -121,11 +123,34 @@ export class World {
 
 function installBrowser(world) {
   globalThis.WebSocket = class {
+    readyState = 0;
+    #begun = false;
+    #held = true;
     constructor(url) {
       this.relay = world.relays.find((relay) => relay.url === url);
+      this.host = new URL(url).host;
       world.sockets.add(this);
-      if (world.offline || world.down.includes(this.relay.name)) setTimeout(() => this.onclose?.(), 10);
-      else this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay) }, 1.5 * world.roundTrip);
+      const release = () => {
+        this.#held = false;
+        this.#beginNext();
+      };
+      const hold = world.holdsBack();
+      if (hold) setTimeout(release, hold);
+      else release();
+    }
+    /** One at a time connects to a host. */
+    #beginNext() {
+      const connecting = [...world.sockets].filter((other) => other.host === this.host && other.readyState === 0 && !other.#held);
+      if (!connecting.some((other) => other.#begun)) connecting[0]?.#begin();
+    }
+    #begin() {
+      this.#begun = true;
+      if (world.offline || world.down.includes(this.relay.name)) return void setTimeout(() => this.onclose?.(), 10);
+      this.#travel(1.5 * world.roundTrip, () => {
+        this.readyState ||= 1;
+        this.#beginNext();
+      });
+      this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay) }, 1.5 * world.roundTrip);
     }
     #travel(milliseconds, arrive) {
       if (!world.paused.includes(this.relay.name)) setTimeout(arrive, world.roundTrip / 2 + milliseconds);
@@ -138,6 +163,7 @@ function installBrowser(world) {
     }
     close() {
       world.sockets.delete(this);
+      this.#beginNext();
     }
   };
   globalThis.RTCRtpReceiver = globalThis.RTCRtpSender = { getCapabilities: () => null };

@@ -1,0 +1,22 @@
+# A browser held the library's dials back, and pictures came up to 13 s late
+
+**Found by.** A tester of the clients, with Chromium on real relays.
+
+| When | Cause | Fix |
+|---|---|---|
+| Relays behind one proxy address hang | A browser opens one WebSocket at a time to an address (RFC 6455, 4.1). So a rival waited 3 s for the dial that it was to race. | A dial makes way for the next to the same host after 300 ms and four round trips. It has its whole time once the others have failed. A spare that does not answer its ping is tried last. |
+| An outage lasts 20 s or more | After many failures Chromium holds each new WebSocket back by 1 to 5 s. The library gave each up at 3 s, and only then began the next. | After a round in which no relay answered, it dials every 300 ms and leaves each dial 8 s (`knock.js`). One is then always about to begin. A far or stranded relay waits 1.2 s for a better one. |
+
+| With Chromium and real relays | Before | After |
+|---|---|---|
+| The longest gap when two or three relays hang behind nginx | 4.0 to 6.7 s in 7 runs | 1.0 and 1.2 s |
+| The first picture of six browsers, after their only relay was down for 60 s | 1.1 to 13.3 s | 1.0 to 1.2 s |
+
+**Tests.** `dials.test.js`, whose browser has both habits.
+
+**Cost.** While no relay answers, a client dials three to five times a second.
+
+**Not tried.** Asking by `fetch` before each dial would spare the failures, but a page's policy may forbid it, and a proxy answers for a dead relay.
+
+**Limits.** A page cannot tell that two names have one address, so a hung relay still holds up the others there for 3 s.
+And for a few minutes after an outage the browser may still hold back the dials of a failover that has no spare.

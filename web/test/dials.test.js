@@ -1,0 +1,55 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import { relayNamed, tokenFor, World } from "./world.js";
+
+const names = ["east-1", "east-2", "east-3", "west-1", "west-2"];
+
+async function joined(mock, relays) {
+  const world = new World(mock, () => tokenFor(3600), { relays: [relays[0].url] });
+  world.relays = relays;
+  await world.pass(6000);
+  assert.equal(world.meeting.state, "connected");
+  return world;
+}
+
+const behindOneProxy = names.map((name) => ({ ...relayNamed(name), url: `ws://proxy/${name}/v1/signal` }));
+
+test("a dial to a hung relay does not hold up those to others at its address", async ({ mock }) => {
+  const world = await joined(mock, behindOneProxy);
+  world.paused.push("east-1", "east-2", "east-3");
+  await world.pass(2500);
+  assert.deepEqual([world.meeting.state, world.meeting.relay.region], ["connected", "west"]);
+});
+
+test("a slow relay at a shared address is come back to", async ({ mock }) => {
+  const world = await joined(mock, behindOneProxy);
+  world.roundTrip = 500;
+  for (const name of names.filter((one) => one !== "east-2")) world.crash(name);
+  await world.pass(5000);
+  assert.deepEqual([world.meeting.state, world.meeting.relay.name], ["connected", "east-2"]);
+});
+
+for (const relays of [names.slice(0, 1), names]) {
+  test(`a client of ${relays.length} relays is back in its region within 3 s of an outage, while its browser holds dials back`, async ({ mock }) => {
+    const world = await joined(mock, relays.map(relayNamed));
+    let dials = 0;
+    world.holdsBack = () => 1000 + ((1700 * ++dials) % 4000);
+    for (let outage = 20_000; outage < 24_000; outage += 700) {
+      world.goOffline();
+      await world.pass(outage);
+      world.offline = false;
+      await world.pass(2500);
+      assert.deepEqual([world.meeting.state, world.meeting.relay.region], ["connected", "east"]);
+    }
+  });
+}
+
+test("after an outage a far relay will do", async ({ mock }) => {
+  const world = await joined(mock, names.map(relayNamed));
+  for (const name of names) world.crash(name);
+  await world.pass(10_000);
+  world.down = names.slice(0, 4);
+  await world.pass(2600);
+  assert.deepEqual([world.meeting.state, world.meeting.relay.name, world.sockets.size], ["connected", "west-2", 1]);
+});
