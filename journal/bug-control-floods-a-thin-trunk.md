@@ -36,6 +36,27 @@ On any thin trunk, links with no media beat every 100 ms.
 
 **Cost.** On a scant trunk a voice suffers the trunk's own loss. A base layer that only just fits may come and go.
 
+## Many voices on a wider trunk
+
+**Found by.** The simulator's sweep: 6 of the 8 failures in sound seeds 1,000,001 to 1,001,500.
+
+Several meetings shared a trunk of 1.2 to 2 Mbps, and their voices took a third of it or more. That is not thin, so each voice was booked at 72 kbps for its 60, and had its parity on top. Pictures that would have fitted were shed, with a notice, for over 3 s.
+
+**Fix.** A trunk of any capacity can be scant, if its voices take over a tenth of it. A base layer then stays up to 100 kbps over the budget at most.
+
+| Seeds that fail | Before | After |
+|---|---|---|
+| Those 1,500, which guided the fix | 8 | 2 |
+| The 431 with many small meetings among sound seeds 2,000,001 to 2,004,000 | 15 | 3 |
+
+**Test.** `TestPicturesMostlyPlayBesideManyVoicesOnAWiderTrunk`, of whose 16 seeds 8 failed.
+
+**What failed.** On three of those scenarios, 39 of 72 seeds failed before and 7 with the voices' parity dropped. With the parity kept until base layers waited 100 ms, 22 did. Only counting the headers once changed little.
+
+**Cost.** With 20 meetings on 7 to 13 Mbps and 1% loss, 0.5 to 1.0% of the speech was lost, where 0.4 to 0.7% had been. That holds also where some higher layers fit.
+
+## Two voices on 300 kbps
+
 **Still open.** When a second voice speaks, two voices and a picture need 280 kbps besides control. The picture is rightly shed, but returns only a keyframe after each such overlap, and may not play steadily for over 3 s. The viewer has a notice.
 Just after a squeeze, repairs and trains also take the trunk for half a second. `testdata/open/voices-and-pictures-on-300-kbps.yaml` in the simulator shows it, on 23 of 60 seeds.
 

@@ -7,12 +7,14 @@ These are open.
 | How it shows | What is known of the cause | Test in `TestOpenBugs` |
 |---|---|---|
 | The only relay of a transit region stutters, with stops of up to 1.9 s. Tiles stand for up to 3.6 s. | It takes its trunks back at each wake. Its neighbours change between stranded and not, and clients go back and forth. | `a-lone-transit-relay-stutters-1057.yaml` |
-| A gateway stops for 500 ms and loses its trunk. One base layer of its own viewer is then missing for a second beside other sources' higher layers. That is 1 of 1,000 seeds with three such stops each. | The stream goes on from a keyframe, which is asked for only 350 ms after the wake. Where its chain broke was not traced. | None. `stops/144` showed it until the seeds were reshuffled. |
+| A gateway stops for 500 ms and loses its trunk. One base layer of its own viewer is then missing for a second beside other sources' higher layers. That is 1 of 1,000 seeds with three such stops each. | The stream goes on from a keyframe, which is asked for only 350 ms after the wake. Where its chain broke was not traced. | None. `stops/144` showed it until the seeds were reshuffled, and none of seeds 1,000,001 to 1,003,000 does. |
 
 For the first, [three causes are mended](bug-clients-go-back-to-a-stutterer.md), and its file fails on about 3 seeds in 10, from 5. What is left is a stop that is too short to leave for,
 then a long one, and then a move across two trunks. Not hoping for a trunk to a relay that stutters changed nothing.
 
 The usual cause of the second [is mended](bug-a-woken-relay-drops-its-media.md).
+
+One of those 3,000 seeds failed otherwise: 5 of 115 base packets overflowed a trunk of 2 Mbps in the second of a stop. It is not traced.
 
 A third fault, in which a trunk was taken for thin under a quota, no longer shows in `harsh/1880`. [The quota's page](bug-quota-below-the-fixed-work.md) has one like it.
 
