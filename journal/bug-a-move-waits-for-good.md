@@ -21,9 +21,11 @@ But after a rollback it served an older view, which is worse than a refusal, so 
 **Why no full fix is possible.** If the restart follows the removal before the two that stay have merged, they hold just what they would if the last write, or a leave, had been on the removed relay and a disk that was then rolled back.
 Any answer could be an older view, and no wait brings the removed relay back.
 
+A holder could tell the cell its last version when its client goes. That does not help: a later resume may have been saved on those same two relays, and its client may come back with the earlier token.
+
 **Left to try.** For a later restart, the two could merge as soon as the third leaves the file, and each then vouch for the other alone. This was worked through, and not built, since it needs three more rules to be safe:
 
-- A relay with the old file could still count the removed one with either of them. So their answers must disown it.
+- A relay with the old file could still count the removed one with either of them. So their answers must disown it, which earlier releases would not heed. Refusing such a relay instead would give `no_quorum` at every removal.
 - A move relies on a restarted member never counting again. With vouching, a tombstone on one of the two could be rolled back, and the earlier token would give the older view. So a move must wait for both, and stalls while either is down, which it now does not.
 - So does a resume that goes on alone, and leaves no tombstone.
 

@@ -14,5 +14,9 @@ That also keeps their sessions if they return after the two minutes, when they u
 **Open.** A cell of three cannot recover without all its members, so a relay that is moved out of one still waits. `TestARelayThatIsMovedOutOfADeadRegionOfThreeIsReady` shows it.
 So does one of four or five that loses two relays to a move. Not waiting would end that cell's sessions, which is worse. They do end if the cell returns after the wait, and is younger by more than their leases.
 
+**What failed.** A trial had the waiting relay hold sessions as an outsider does: it took its new fellows' answers, kept its own age, and voted on nothing. Joins were then saved, and the seeded tests passed.
+But it was still not ready, and its sessions were refused with one more of a cell of four down. Its age also ran on while it served, by 100 s in 100 s where it had stood still, which uses up the dead region's leases.
+By reading, a vote that it casts before it first hears a fellow has a lease of the old age, and could be forgotten at the leap. That risks a saved session to spare a refusal, so it was dropped.
+
 **Left to try.** The moved relay could keep two ages. This was worked through, and not built. The two that are left now borrow a member, which can be the moved relay, so one packet would carry leases of both ages.
 Taking its records along on the leap would let an old disk revive a session that had left. Dropping them would serve an older view after one rollback. The wait only refuses joins, which other relays take.
