@@ -51,7 +51,8 @@ func TestABlankRelayThatRestartsWithAnOldBookStillDoesNotCount(t *testing.T) {
 
 func TestEventsComeOnceTheAwaitedRelaysHaveLeftTheFile(t *testing.T) {
 	inWorldOf(t, 2, 1, func(t *testing.T, w *world) {
-		w.after(5*time.Second, func() { w.apart = []string{"west-1"} })
+		// It is between two rounds, or an offer that is on its way could refill the lost disk.
+		w.after(5*time.Second+pollEvery/2, func() { w.apart = []string{"west-1"} })
 		w.restart(w.layout.Regions[0].Relays[1])
 		w.powerCut(w.layout.Regions[0].Relays[0])
 		w.after(5*time.Second, func() { w.homes["passing"] = "east-1" })
