@@ -14,19 +14,23 @@ import (
 const wholeFor = 700 * time.Millisecond
 
 // breaks is a run of jumps to a keyframe, over frames that never came or came too late.
-type breaks struct{ first, last mono.Time }
+type breaks struct {
+	since       mono.Time // the last frame before them
+	first, last mono.Time
+}
 
 func (s *slot) noteBreak(now mono.Time) {
 	if s.breaks.last == 0 || s.sentAt.Sub(s.breaks.last) >= wholeFor {
-		s.breaks.first = now
+		s.breaks.since, s.breaks.first = cmp.Or(s.frameAt, now), now
 	}
 	s.breaks.last = now
 }
 
-// keepsBreaking reports whether the slot has gone from break to break for as long as a stall takes to be told.
+// keepsBreaking reports whether the slot has gone from break to break, or stood again after one, for as long as a stall takes to be told.
 func (s *slot) keepsBreaking(now mono.Time) bool {
 	b := s.breaks
-	return b.last > b.first && now.Sub(b.first) > stalledAfter && s.sentAt.Sub(b.last) < wholeFor
+	again := b.last > b.first || now.Sub(s.sentAt) >= wholeFor
+	return b.last != 0 && again && now.Sub(b.since) > stalledAfter && s.sentAt.Sub(b.last) < wholeFor
 }
 
 func (s *slot) playsDue() bool { return s.playing != noLayer && s.playing >= s.due() }

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -40,22 +41,44 @@ func TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer(t *testing.T) {
 	}
 }
 
+func (w *world) breakAndPlay(gap, play time.Duration) {
+	w.stuck = media.AllLayers
+	w.run(gap)
+	w.stuck = 0
+	for id, stream := range w.streams { // what was held back is lost, and the stream goes on from a keyframe
+		stream.recent = nil
+		w.shard.Handle(w.now, feed.KeyframeWanted{Source: media.KeyOf(room, id.source), Incarnation: 1, Layer: id.layer, After: w.newest[id]})
+	}
+	w.run(play)
+}
+
+func TestTheStallBeforeABreakCountsTowardsItsNotice(t *testing.T) {
+	for stuck, reason := range map[media.LayerSet]protocol.Reason{0: "", media.AllLayers: protocol.SourceStalled} {
+		w := newWorld(t)
+		w.addCameras(1)
+		v := w.addViewer(viewerSession(1), netem.Shape{})
+		v.watch(1)
+		w.run(2 * time.Second)
+		w.breakAndPlay(1400*ms, 200*ms)
+		w.stuck = stuck
+		w.run(1200 * ms)
+		var told protocol.Reason
+		for _, notice := range v.statuses(1) {
+			told = cmp.Or(notice.Reason, told)
+		}
+		if told != reason {
+			t.Errorf("it was told %q, not %q", told, reason)
+		}
+	}
+}
+
 func TestAStreamThatKeepsBreakingGetsANotice(t *testing.T) {
 	w := newWorld(t)
 	w.addCameras(1)
 	v := w.addViewer(viewerSession(1), netem.Shape{})
 	v.watch(1)
 	w.run(2 * time.Second)
-	breakAndPlay := func() {
-		w.stuck = media.AllLayers
-		w.run(800 * ms)
-		w.stuck = 0
-		for id, stream := range w.streams { // what was held back is lost, and the stream goes on from a keyframe
-			stream.recent = nil
-			w.shard.Handle(w.now, feed.KeyframeWanted{Source: media.KeyOf(room, id.source), Incarnation: 1, Layer: id.layer, After: w.newest[id]})
-		}
-		w.run(400 * ms)
-	}
+	breakAndPlay := func() { w.breakAndPlay(800*ms, 400*ms) }
 	breakAndPlay()
 	v.expect(1, protocol.High, "")
 	breakAndPlay()

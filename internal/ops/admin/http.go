@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"net/http/pprof"
 	"strconv"
 	"strings"
@@ -71,8 +72,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 			needed = token.Read
 		}
 		mux.Handle(route.method+" "+Prefix+route.path, s.guard(needed, func(w http.ResponseWriter, r *http.Request) {
-			takeNamesFromQuery(r)
-			if problem := checkNames(r); problem != nil {
+			if problem := cmp.Or(takeNamesFromQuery(r), checkNames(r)); problem != nil {
 				reply(w, problem)
 			} else {
 				reply(w, route.handle(s, r))
@@ -140,12 +140,21 @@ func reply(w http.ResponseWriter, body any) {
 }
 
 // takeNamesFromQuery replaces a "-" in the path, for names that no path can hold.
-func takeNamesFromQuery(r *http.Request) {
+func takeNamesFromQuery(r *http.Request) *Problem {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return &Problem{code: http.StatusBadRequest, Message: "percent-encode the query: " + err.Error()}
+	}
 	for _, name := range []string{"meeting", "participant"} {
-		if given := r.URL.Query().Get(name); given != "" && r.PathValue(name) == "-" {
-			r.SetPathValue(name, given)
+		switch {
+		case r.PathValue(name) != "-" || !query.Has(name):
+		case query.Get(name) == "":
+			return &Problem{code: http.StatusBadRequest, Message: "the query's " + name + " is empty"}
+		default:
+			r.SetPathValue(name, query.Get(name))
 		}
 	}
+	return nil
 }
 
 // checkNames refuses what no token could say, which also keeps every question within one datagram.

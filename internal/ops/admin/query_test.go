@@ -1,0 +1,21 @@
+package admin_test
+
+import (
+	"net/http"
+	"testing"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+)
+
+func TestAQueryThatNamesNobodyIsRefused(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	bearer := w.adminToken(token.Admin, relaytest.Patience*10)
+	for _, query := range []string{"participant=", "participant=a;b", "participant=100%"} {
+		if code, body := w.request("east-1", http.MethodDelete, admin.Prefix+"/meetings/m/attendees/-?"+query, bearer); code != http.StatusBadRequest {
+			t.Errorf("%s: %d %s", query, code, body)
+		}
+	}
+}

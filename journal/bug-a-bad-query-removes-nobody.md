@@ -1,0 +1,13 @@
+# A removal with a bad query reported success, and removed nobody
+
+**Found by.** A tester of the operator's tools.
+
+**Seen.** `DELETE …/attendees/-?participant=a;b` was answered as done. It had removed a participant named `-`. So it was with an empty name, or a stray `%`.
+
+**Cause.** Go's `URL.Query` drops what it cannot parse, and the `-` then stood as the name.
+
+**Fix.** A query that cannot be parsed, or that leaves the name for a `-` empty, gets 400.
+
+**Cost.** None.
+
+**Test.** `TestAQueryThatNamesNobodyIsRefused`.
