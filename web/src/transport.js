@@ -134,7 +134,7 @@ export class Transport {
    * @param {Map<Kind, MediaStreamTrack>} tracks
    */
   send(tracks) {
-    return this.#inTurn(() => Promise.all([...this.#uplinks].map(([kind, { sender }]) => sendTrack(sender, kind, tracks.get(kind) ?? null))));
+    return this.#inTurn(() => Promise.all([...this.#uplinks].map(([kind, { sender }]) => this.#sendTrack(sender, kind, tracks.get(kind) ?? null))));
   }
 
   /**
@@ -189,6 +189,23 @@ export class Transport {
     return Promise.race([this.#changes, this.#closed.promise]);
   }
 
+  /**
+   * @param {RTCRtpSender} sender
+   * @param {Kind} kind
+   * @param {MediaStreamTrack | null} track
+   */
+  async #sendTrack(sender, kind, track) {
+    if (sender.track === track) return;
+    if (track && kind !== "microphone") {
+      const parameters = sender.getParameters();
+      const wanted = encodingsFor(kind, track.getSettings());
+      parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index]));
+      await sender.setParameters(parameters);
+    }
+    await sender.replaceTrack(track);
+    if (kind === "screen") this.#restingScreen.noteNewTrack();
+  }
+
   /** A track repeats its last frame for each new sink. */
   async #repeatScreen() {
     const sender = this.#uplinks.get("screen")?.sender;
@@ -209,20 +226,4 @@ function askForCaptureTimes(transceiver) {
   /** @type {{uri: string, direction: string}[] | undefined} */
   const all = transceiver.getHeaderExtensionsToNegotiate?.();
   if (all) transceiver.setHeaderExtensionsToNegotiate(all.map((one) => (one.uri === captureTimeExtension ? { ...one, direction: "sendrecv" } : one)));
-}
-
-/**
- * @param {RTCRtpSender} sender
- * @param {Kind} kind
- * @param {MediaStreamTrack | null} track
- */
-async function sendTrack(sender, kind, track) {
-  if (sender.track === track) return;
-  if (track && kind !== "microphone") {
-    const parameters = sender.getParameters();
-    const wanted = encodingsFor(kind, track.getSettings());
-    parameters.encodings.forEach((encoding, index) => Object.assign(encoding, wanted[index]));
-    await sender.setParameters(parameters);
-  }
-  await sender.replaceTrack(track);
 }
