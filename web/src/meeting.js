@@ -51,6 +51,8 @@ export class Meeting extends Emitter {
   #session;
   /** The sources in the view. @type {(number | undefined)[]} */
   #watched = [];
+  /** The last frame of each source. A slot that it has left keeps an older one. @type {Map<number, Frame>} */
+  #lastFrames = new Map();
   #started = false;
   #ended = false;
   #changing = false;
@@ -68,6 +70,7 @@ export class Meeting extends Emitter {
       onmessage: (message) => this.#receive(message),
       onframe: (frame) => {
         if (!frame.late) this.#stalls.noteFrame(frame.source);
+        this.#lastFrames.set(frame.source, frame);
         this.#pictures.draw(frame);
         this.emit("frame", frame);
       },
@@ -181,7 +184,7 @@ export class Meeting extends Emitter {
    */
   show(canvas, wish = {}) {
     if (!this.#pictures.show(canvas, wish)) return;
-    for (const { frame } of this.#session.home?.transport.slots ?? []) if (frame) this.#pictures.draw(frame);
+    for (const { frame } of this.#session.home?.transport.slots ?? []) if (frame && frame === this.#lastFrames.get(frame.source)) this.#pictures.draw(frame);
   }
 
   /** @param {HTMLCanvasElement} canvas */
@@ -272,7 +275,9 @@ export class Meeting extends Emitter {
   /** @param {Message} message */
   #receive(message) {
     const before = this.role;
+    const listed = [...this.#lastFrames.keys()].filter((id) => this.sources.has(id));
     this.#directory.apply(message);
+    for (const id of listed) if (!this.sources.has(id)) this.#lastFrames.delete(id); // the next share has the same id
     if (message.type !== "standing") return;
     // A relay lowers the hand only if it saw its owner come on stage.
     if (before === "audience" && this.role !== before && this.handRaised) this.raiseHand(false).catch(() => {});
