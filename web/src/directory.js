@@ -86,9 +86,10 @@ export class Directory {
     return this.#still.has(source) || (this.sources.get(source)?.kind === "screen" && Boolean(this.statuses.get(source)?.layer));
   }
 
-  /** A status lapses when its source leaves the view. @param {(source: number) => boolean} watched */
+  /** A status lapses when its source leaves the view. A microphone is heard without being in it. @param {(source: number) => boolean} watched */
   keepStatuses(watched) {
-    for (const told of [this.statuses, this.#still]) for (const source of told.keys()) if (!watched(source)) told.delete(source);
+    const lapses = (/** @type {number} */ source) => !watched(source) && this.sources.get(source)?.kind !== "microphone";
+    for (const told of [this.statuses, this.#still]) for (const source of told.keys()) if (lapses(source)) told.delete(source);
   }
 
   /** A change of relay changes no count, but the new relay's first ones lack those who are still on their way. */
