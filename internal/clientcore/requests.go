@@ -33,10 +33,11 @@ type wishes struct {
 	saved     uint64 // the version that the session is known to hold
 	restateAt mono.Time
 
-	floorSince   mono.Time // zero unless it has the floor, or a claim that no relay has overruled
-	floorFrom    *home     // which gave it
-	floorKnownTo *home     // which has said that this client has it
-	floorAskedAt mono.Time // of a TakeFloor that has no reply
+	floorSince   mono.Time     // zero unless it has the floor, or a claim that no relay has overruled
+	floorHeld    protocol.Kind // the source that this is for
+	floorFrom    *home         // which gave it
+	floorKnownTo *home         // which has said that this client has it
+	floorAskedAt mono.Time     // of a TakeFloor that has no reply
 	recall       bool
 	leaveBy      mono.Time
 
@@ -116,7 +117,7 @@ func (c *Client) TakeFloor(now mono.Time) {
 	}
 }
 
-// floorKind is the source that this client claims the floor for.
+// floorKind is the source that TakeFloor claims the floor for.
 func (c *Client) floorKind() protocol.Kind {
 	if c.Publication(protocol.Camera).Source == 0 {
 		return protocol.Screen
@@ -124,14 +125,15 @@ func (c *Client) floorKind() protocol.Kind {
 	return protocol.Camera
 }
 
-// sendTakeFloor names a source only when there is no camera, which is the relay's default.
+// sendTakeFloor makes the claim that was asked for, or else restates the one that is held. The camera is the relay's default.
 func (c *Client) sendTakeFloor(now mono.Time) {
 	message := &protocol.Message{Type: protocol.TakeFloor}
-	if c.floorKind() == protocol.Screen {
-		message.Source = c.Publication(protocol.Screen).Source
-	}
+	kind := c.floorKind()
 	if w := &c.wishes; w.floorAskedAt == 0 {
-		message.AgoMs = uint32(max(1, now.Sub(w.floorSince).Milliseconds()))
+		kind, message.AgoMs = w.floorHeld, uint32(max(1, now.Sub(w.floorSince).Milliseconds()))
+	}
+	if kind != protocol.Camera {
+		message.Source = c.Publication(kind).Source
 	}
 	c.home.request(message, now)
 }
@@ -203,11 +205,11 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 func (c *Client) noteFloor(h *home, speaker protocol.SourceID, now mono.Time) {
 	w := &c.wishes
 	w.floorKnownTo = nil
-	if speaker != 0 && slices.ContainsFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker }) {
+	if own := slices.IndexFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker }); speaker != 0 && own >= 0 {
 		if w.floorSince == 0 {
 			w.floorSince, w.floorFrom = now, h
 		}
-		w.floorKnownTo = h
+		w.floorKnownTo, w.floorHeld = h, c.publications[own].Kind
 	} else if h.connected || h == w.floorFrom { // until then a claim from before the move is restated, and the relay judges by its age
 		w.floorSince = 0
 	}
@@ -254,7 +256,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	case protocol.TakeFloor:
 		// The relay may only have noted it, until the first picture. A pin overrules it with no notice.
 		if w.floorAskedAt != 0 && reply.Refusal == nil && !h.pinned {
-			w.floorSince, w.floorFrom = now, h
+			w.floorSince, w.floorFrom, w.floorHeld = now, h, c.floorKind()
 		}
 		w.floorAskedAt = 0
 	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks

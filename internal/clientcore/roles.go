@@ -96,7 +96,7 @@ func (w *wishes) hand() bool {
 // It also ends a claim to the floor for a source that may not be sent, since no `floor` need follow.
 func (c *Client) noteStanding(standing *protocol.Message, now mono.Time) {
 	w, role := &c.wishes, standing.Role
-	if !role.MaySend() || slices.Contains(standing.Muted, c.floorKind()) {
+	if !role.MaySend() || slices.Contains(standing.Muted, w.floorHeld) {
 		w.floorSince = 0
 	}
 	if role.MaySend() && w.role == protocol.Audience && w.hand() {

@@ -1,6 +1,7 @@
 package clientcore
 
 import (
+	"slices"
 	"testing"
 
 	"trunkline/protocol"
@@ -30,4 +31,40 @@ func restatesDate(t *testing.T, kind protocol.Kind) {
 			}
 		}
 	})
+}
+
+func TestTheFloorIsRestatedForTheSourceThatHadIt(t *testing.T) {
+	const screen = ownSource + 1
+	mute := func(kind protocol.Kind) func(*world) {
+		return func(w *world) {
+			w.tellHome(protocol.Message{Type: protocol.Standing, Role: protocol.Speaker, Muted: []protocol.Kind{kind}})
+		}
+	}
+	for name, c := range map[string]struct {
+		then func(*world)
+		want []protocol.SourceID // zero is the camera
+	}{
+		"the screen keeps it": {func(*world) {}, []protocol.SourceID{screen}},
+		"the camera is muted": {mute(protocol.Camera), []protocol.SourceID{screen}},
+		"the screen is muted": {mute(protocol.Screen), nil},
+		"the camera takes it": {func(w *world) { w.client.TakeFloor(w.now) }, []protocol.SourceID{0, 0}},
+	} {
+		config := Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 1}, {Kind: protocol.Screen, Layers: 1}}}
+		simulate(t, twoRegions, config, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.tellHome(protocol.Message{Type: protocol.Floor, Source: screen})
+			w.run(soon)
+			c.then(w)
+			w.run(soon)
+			w.crash("east-1")
+			w.run(soon)
+			var claimed []protocol.SourceID
+			for _, claim := range w.take(protocol.TakeFloor) {
+				claimed = append(claimed, claim.Source)
+			}
+			if !slices.Equal(claimed, c.want) {
+				t.Errorf("%s: claimed %v, not %v", name, claimed, c.want)
+			}
+		})
+	}
 }

@@ -264,7 +264,7 @@ func (w *world) answer(id ConnID, conn *fakeConn, join *protocol.Message) {
 	}})
 	published := slices.Clone(join.Publish)
 	for i := range published {
-		published[i].Source = ownSource
+		published[i].Source = ownSource + protocol.SourceID(i)
 	}
 	w.tell(id, protocol.Message{Type: protocol.Answer, SDP: answer, Resume: "of " + conn.relay.Name, Publish: published})
 	if w.staleFloor != 0 {

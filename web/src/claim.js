@@ -31,7 +31,7 @@ export class FloorClaim {
    */
   renew(now, home) {
     if (home && home === this.#pinnedOn) return;
-    this.#held = { from: home, source: undefined, ...this.#held, since: now };
+    this.#held = { from: home, ...this.#held, source: undefined, since: now };
   }
 
   /**

@@ -342,7 +342,7 @@ export class Session {
   /** @param {Message} message */
   #receive(message) {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
-    if (message.type === "answer" && (this.home?.transport.sends || !this.home?.leaving)) this.#orders.turnTo(this.home);
+    if (message.type === "answer" && this.home) this.#beginRequests(this.home);
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);
@@ -353,6 +353,14 @@ export class Session {
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message.pinned);
     if (message.type === "standing") this.#floor.noteStanding(message, this.sourceIds);
     this.#owner.onmessage(message);
+  }
+
+  /** Sends what has waited for a home's answer. A claim to the floor needs the tracks, so they go first. @param {Home} home */
+  #beginRequests(home) {
+    if (home.leaving && !home.transport.sends) return;
+    const publications = home.transport.publications(this.#owner.tracks);
+    if (!this.#leaving) this.#statements.tellPublications(home.door.line, publications).catch(() => {}); // #restate hears of a refusal
+    this.#orders.turnTo(home);
   }
 
   /** @param {Message} message */

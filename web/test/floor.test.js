@@ -62,3 +62,35 @@ test("a resume says how long its client was away", async ({ mock }) => {
   await world.pass(2000);
   assert.equal(away(), undefined);
 });
+
+for (const cause of ["a crash", "a first microphone"]) {
+  for (let after = 0; after <= 400; after += 40) {
+    test(`a camera that is published ${after} ms after ${cause} can take the floor at once`, async ({ mock }) => {
+      const world = new World(mock, () => tokenFor(3600, cause === "a crash" ? "speaker" : "audience"));
+      world.roundTrip = 80;
+      world.refuses = ({ type }) => (type === "take_floor" && !world.held.publish.includes("camera") ? "bad_request" : undefined);
+      await world.pass(1000);
+      world.held.socket.tell({ type: "standing", role: (world.held.role = "speaker") });
+      await world.pass(100);
+      if (cause === "a crash") world.crash();
+      else void world.meeting.publish("microphone", trackOf("audio"));
+      await world.pass(after);
+      const outcome = outcomeOf(world.meeting.publish("camera", trackOf("video")).then(() => world.meeting.takeFloor()));
+      await world.pass(2000);
+      assert.equal(outcome.state, "done");
+    });
+  }
+}
+
+test("a claim for the camera replaces the floor that the screen had", async ({ mock }) => {
+  const world = new World(mock, () => tokenFor(3600, "speaker"));
+  await world.pass(1000);
+  void world.meeting.publish("screen", trackOf("video"));
+  await world.pass(100);
+  world.held.socket.tell({ type: "floor", source: "screen".length });
+  void world.meeting.publish("camera", trackOf("video")).then(() => world.meeting.takeFloor());
+  await world.pass(100);
+  world.crash();
+  await world.pass(2000);
+  assert.deepEqual(claims(world).map(({ source }) => source), [undefined, undefined]);
+});
