@@ -24,8 +24,9 @@ const paddedSpans = `(() => {
 		if (before && now.headers - before.headers > 800 * (now.packets - before.packets)) add("packets", "energy");
 		if (before && now.videoHeaders - before.videoHeaders > 300 * (now.videoPackets - before.videoPackets)) add("frames", "videoPackets", "videoHeaders");
 		// The first sound after a stop has a gap, where the relay has dropped what was too old to play.
-		now.stopped = now.packets === before?.packets;
-		if (!before?.stopped) soundLost += now.lost - (before?.lost ?? 0);
+		now.heardAt = sound.lastPacketReceivedTimestamp;
+		const holdsStop = now.heardAt - before?.heardAt > 300;
+		if (!holdsStop) soundLost += now.lost - (before?.lost ?? 0);
 		window.lost = soundLost + video.packetsLost + video.nackCount;
 		before = now;
 	}, 100);
