@@ -7,8 +7,6 @@ const suspectRounds = 3;
 
 /** Notices a relay that answers pings and none of a new connection's ICE checks. It counts rounds, as Paths does. */
 export class Handshake {
-  cut = false;
-
   #line;
   #stats;
   #left;
@@ -28,6 +26,11 @@ export class Handshake {
     this.#left = (suspect ? suspectRounds : mediaRounds) + extra / leastRound;
   }
 
+  /** A relay stops media as soon as it is asked to end the session, and no other could give its reply. */
+  get cut() {
+    return this.#left <= 0 && !this.#line.parting;
+  }
+
   /** Ends a round, if one is due. @param {number} now */
   async look(now) {
     const { heardAt, roundTrip } = this.#line;
@@ -38,7 +41,7 @@ export class Handshake {
     const pairs = [...(report?.values() ?? [])].filter(({ type }) => type === "candidate-pair");
     const checks = pairs.reduce((sum, { requestsSent = 0 }) => sum + requestsSent, 0);
     if (pairs.some(({ responsesReceived }) => responsesReceived > 0)) this.#left = Infinity;
-    if (checks > this.#checks) this.cut = --this.#left <= 0;
+    if (checks > this.#checks) this.#left--;
     this.#checks = checks;
   }
 }
