@@ -141,8 +141,6 @@ func (m *meeting) ownMatters() []*matter {
 }
 
 func (m *meeting) rulings() []*matter {
-	lobby := m.cluster.Dial("east-3")
-	lobby.Must(protocol.Message{Type: protocol.Reserve, Token: m.cluster.Token("lobby", token.Audience)}) // so that it stays open
 	return []*matter{{
 		name: "a mute",
 		set: func(ctx context.Context, on bool) error {
@@ -165,6 +163,8 @@ func (m *meeting) rulings() []*matter {
 			return pick(on, m.host.Remove, m.host.Readmit)(ctx, "heckler")
 		},
 		wrong: func(on bool) error {
+			lobby := m.cluster.Dial("east-3")
+			defer func() { _ = lobby.Socket.CloseNow() }()
 			reply := lobby.Ask(protocol.Message{Type: protocol.GetICEServers, Token: m.cluster.Token("heckler", token.Audience)})
 			return differs("the lobby's reason", reply.Reason, pick(on, protocol.Removed, ""))
 		},

@@ -23,6 +23,9 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 		"resume_3s/a-part-hopes-for-a-far-side-that-has-given-way":          12,
 		"resume_3s/a-part-wins-by-regions-that-it-cannot-reach":             4,
 	} {
+		if !*wide { // so that the package has room within go test's ten minutes on two cores
+			seeds /= 4
+		}
 		for seed := uint64(1); seed <= seeds; seed++ {
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()

@@ -87,15 +87,17 @@ func WatchStops() func() time.Duration {
 // fails the test, unless this process stood still while measure ran: then it measures anew. What holds through a stop belongs in t.
 func Undisturbed(t *testing.T, measure func(*testing.T) error) {
 	t.Helper()
-	for deadline := time.Now().Add(4 * Patience); !t.Failed(); {
+	for deadline := time.Now().Add(4 * Patience); ; {
 		var err error
 		var stood time.Duration
-		t.Run("measure", func(t *testing.T) { // so that all it has started ends with it
+		held := t.Run("measure", func(t *testing.T) { // so that all it has started ends with it
 			since := WatchStops()
 			err = measure(t)
 			stood = since()
 		})
 		switch {
+		case !held:
+			t.Fatal("the measurement has failed:", err)
 		case err == nil:
 			return
 		case stood == 0 || time.Now().After(deadline):
