@@ -115,7 +115,7 @@ func (src *source) wantVoice() {
 func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	m := src.meeting
 	sound, ok := media.ParseSound(packet.Payload)
-	if !ok || len(m.listeners) == 0 {
+	if !ok || len(m.listeners) == 0 || src.standsBy(now) {
 		return
 	}
 	src.voice.hear(now, sound.Level)

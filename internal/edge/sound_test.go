@@ -56,7 +56,7 @@ func newParty(t *testing.T, people, voices int) *party {
 	return p
 }
 
-func (p *party) add(voices int) *person {
+func (p *party) add(voices int, changes ...func(*Session)) *person {
 	id := protocol.SourceID(len(p.people) + 1)
 	who := &person{camera: p.addCamera(id, 1), level: quietRoom, seq: 65000, began: p.now, reports: map[uint32]*rtcp.SenderReport{}}
 	who.client.Detach(false)
@@ -72,6 +72,9 @@ func (p *party) add(voices int) *person {
 		if n.Type == protocol.Floor && id == 1 {
 			p.floors = append(p.floors, n.Source)
 		}
+	}
+	for _, change := range changes {
+		change(&session)
 	}
 	who.client = p.shard.Attach(p.now, session)
 	who.client.Connect(p.now, &clearLink{rtp: who.sentRTP, rtcp: who.sentRTCP})

@@ -1,0 +1,30 @@
+package edge
+
+import (
+	"slices"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// backupSoundAfter is how long an encoder must have sent no sound before its backup is heard.
+const backupSoundAfter = time.Second
+
+// standsBy reports whether a voice is a backup's, whose programme is being heard from another encoder of the same participant.
+func (src *source) standsBy(now mono.Time) bool {
+	return src.isEncodersVoice() && slices.ContainsFunc(src.meeting.listed, func(other *source) bool {
+		return other.Participant == src.Participant && other.isEncodersVoice() && other.isHeardBefore(src) &&
+			!other.Unreachable && other.voice.heardAt != 0 && now.Sub(other.voice.heardAt) < backupSoundAfter
+	})
+}
+
+func (src *source) isEncodersVoice() bool {
+	camera := src.meeting.sources[src.Voice.Camera]
+	return camera != nil && camera.Encoder
+}
+
+// isHeardBefore puts first the voice that goes with the picture on the stage.
+func (src *source) isHeardBefore(other *source) bool {
+	floor := src.meeting.floor
+	return other.Voice.Camera != floor && (src.Voice.Camera == floor || src.ID < other.ID)
+}

@@ -1,0 +1,50 @@
+package edge
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+// twoAndAListener are two senders that state no level, and somebody with so many audio slots.
+func twoAndAListener(t *testing.T, voices int, encoders bool, participants ...string) *party {
+	p := newParty(t, 0, 0)
+	for _, participant := range participants {
+		p.add(0, func(s *Session) { s.Participant, s.Encoder = participant, encoders }).unrated = true
+	}
+	p.add(voices)
+	p.talk(time.Second)
+	return p
+}
+
+func TestAProgrammeWithABackupIsHeardOnce(t *testing.T) {
+	for _, voices := range []int{1, 3} {
+		t.Run(fmt.Sprint(voices, " slots"), func(t *testing.T) {
+			p := twoAndAListener(t, voices, true, "studio", "studio")
+			first, backup, listener := p.people[0], p.people[1], p.people[2]
+			both := func() { p.talk(time.Second) }
+			p.hearsAllOf(both, 101)
+
+			backup.client.TakeFloor(backup.id, 0)
+			p.hearsAllOf(both, 102)
+
+			listener.client.TakeFloor(listener.id, 0)
+			p.hearsAllOf(both, 101)
+
+			first.client.TakeFloor(first.id, 0)
+			p.hearsAllOf(func() {
+				for range time.Second / packetTime {
+					backup.speak()
+					p.run(packetTime)
+				}
+			}, 102)
+			p.hearsAllOf(both, 101)
+		})
+	}
+}
+
+func TestOnlyAnEncoderOfTheSameParticipantIsABackupToTheEar(t *testing.T) {
+	for _, p := range []*party{twoAndAListener(t, 3, true, "studio", "hall"), twoAndAListener(t, 3, false, "ada", "ada")} {
+		p.hearsAllOf(func() { p.talk(time.Second) }, 101, 102)
+	}
+}

@@ -1,0 +1,17 @@
+# A programme with a backup encoder was heard twice
+
+**Found by.** A tester of the clients, who read the code. Two ffmpegs with different tones then showed it in Chromium.
+
+**Seen.** A listener with more than one audio slot heard both encoders all the time. A WHEP player with one slot could hear the encoder that it did not see.
+
+**Cause.** The floor chose between the pictures, and nothing chose between the voices.
+
+**Fix.** Of one participant's encoders, a listener's relay passes on one voice: that with the floor, or else that with the lowest id. It passes another while the first is out of reach, or has sent no sound for a second.
+
+**Rejected.** Silencing every encoder that is not on the stage. A relay does not decode, so it cannot tell a backup from a second room, whose sound would be lost. The subject says which it is.
+A backup under another subject, or one that sends no picture, is therefore still heard beside the first.
+
+**Tests.** `TestAProgrammeWithABackupIsHeardOnce` and `TestOnlyAnEncoderOfTheSameParticipantIsABackupToTheEar`.
+
+**Cost.** When the encoder that is heard fails, sound stops for up to a second. With its relay killed, one run had 0.2 s in the library and 0.4 s in a WHEP player.
+Two programmes under one subject now need a subject each. A backup that lags by over a second is heard briefly after the first sends digital silence.
