@@ -14,4 +14,4 @@
 
 **Cost.** CI takes some minutes longer.
 
-**Still true.** A relay that is stopped twice within a second or so sends its clients away, and tests that allow no failover then fail. `TestManyMeetings` needs about three free cores under the race detector.
+**Still true.** A relay that is stopped twice within a second or so sends its clients away, and tests that allow no failover then fail. `TestManyMeetings` can be refused for want of CPU under the race detector, with two test processes to a core.
