@@ -146,9 +146,6 @@ func (c *Client) noteStatuses(message *protocol.Message, now mono.Time) {
 
 // stoodMs is for a Join. The next relay would otherwise count each wait from then.
 func (c *Client) stoodMs(now mono.Time) map[protocol.SourceID]uint32 {
-	if !c.established {
-		return nil
-	}
 	c.stalls.follow(c.wishes.view, now)
 	all := map[protocol.SourceID]uint32{}
 	for _, w := range c.stalls.waits[:min(len(c.stalls.waits), c.config.Slots)] {

@@ -83,3 +83,16 @@ func TestAResumeSaysHowLongEachPictureHasStoodWithNoNotice(t *testing.T) {
 		}
 	})
 }
+
+func TestAClientThatHasHadNoMediaYetSaysHowLongItHasWaited(t *testing.T) {
+	simulate(t, twoRegions, Config{Patient: true}, func(w *world) {
+		w.relay("east-1").noUDP = true
+		w.client.SetView(protocol.View{Tiles: []protocol.Tile{{Source: 1}}}, w.now)
+		w.run(time.Second)
+		w.crash("east-1")
+		w.wantHome(soon, "east")
+		if joins := w.take(protocol.Join); len(joins[0].StoodMs) != 0 || joins[1].StoodMs[1] < 900 {
+			t.Errorf("it said %v, and then %v", joins[0].StoodMs, joins[1].StoodMs)
+		}
+	})
+}

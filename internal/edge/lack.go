@@ -47,11 +47,19 @@ func (s *slot) noteLack(now mono.Time) {
 // No change of target or incarnation starts that again.
 func (s *slot) lacking(now mono.Time) time.Duration { return now.Sub(cmp.Or(s.lackAt, now)) }
 
-// untoldLacks returns, for each layer asked for, since when a slot has played a lower one with no notice, or zero.
+// untoldLack is since when the slot has played below the layer that is due with no notice, or zero.
+func (s *slot) untoldLack() mono.Time {
+	if s.playing < s.due() && s.told.reason == "" {
+		return s.lackAt
+	}
+	return 0
+}
+
+// untoldLacks returns the earliest of those for each layer asked for.
 func (c *Client) untoldLacks() (since [protocol.LayerCount]mono.Time) {
 	for _, s := range c.showing {
-		if s.playing < s.due() && s.lackAt != 0 && s.told.reason == "" {
-			since[s.asked] = min(cmp.Or(since[s.asked], mono.Never), s.lackAt)
+		if at := s.untoldLack(); at != 0 {
+			since[s.asked] = min(cmp.Or(since[s.asked], mono.Never), at)
 		}
 	}
 	return since

@@ -109,3 +109,31 @@ func TestAStandstillBeforeALowerLayerCountsTowardsItsNotice(t *testing.T) {
 	w.run(1500 * ms)
 	v.expect(1, protocol.Low, protocol.SourceStalled)
 }
+
+func TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfAStall(t *testing.T) {
+	w, v := followerAwaitingAKeyframe(t)
+	w.run(stalledAfter - 100*ms)
+	v.expect(2, noLayer, "")
+	w.run(600 * ms)
+	v.expect(2, noLayer, protocol.SourceStalled)
+}
+
+func TestAFollowersWaitForTheNewSpeakerDoesNotPutOffANoticeThatIsDue(t *testing.T) {
+	for name, lacking := range map[string]protocol.Layer{"of its last stage": protocol.High, "of that tile": protocol.Medium} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.addCameras(2)
+			w.cameras[0].client.TakeFloor(0, 0)
+			w.stuck = media.Only(lacking)
+			v := w.addViewer(viewerSession(2), netem.Shape{})
+			v.client.SetView(w.now, protocol.View{Stage: &protocol.Tile{Layer: protocol.High}, Tiles: []protocol.Tile{{Source: 2, Layer: protocol.Medium}}})
+			w.run(1500 * ms)
+			w.cameras[1].deaf = true
+			w.cameras[1].client.TakeFloor(0, 0)
+			w.run(50 * ms)
+			w.stuck, w.cameras[1].layers[protocol.Medium].key = media.Only(protocol.High), true
+			w.run(800 * ms)
+			v.expect(2, protocol.Medium, protocol.SourceStalled)
+		})
+	}
+}

@@ -86,7 +86,7 @@ func (s *slot) status(now mono.Time) status {
 // playStatus is that of a source which the client could be sent.
 func (s *slot) playStatus(now mono.Time) status {
 	src, nearest := s.source, s.nearest()
-	silent := s.target != noLayer && s.client.link != nil && now.Sub(max(s.sentAt, s.seatedAt, s.shedAt)) > s.patience()
+	silent := s.target != noLayer && s.client.link != nil && now.Sub(s.silentSince()) > s.patience()
 	still := silent && src.Kind == media.Screen && s.playing != noLayer
 	switch {
 	case nearest == noLayer:
@@ -116,6 +116,14 @@ func (s *slot) playStatus(now mono.Time) status {
 	default:
 		return status{}
 	}
+}
+
+// silentSince leaves out the packets of the slot's last source, which a follower is sent while it waits for the next speaker.
+func (s *slot) silentSince() mono.Time {
+	if s.frameAt == 0 {
+		return max(s.seatedAt, s.shedAt)
+	}
+	return max(s.sentAt, s.seatedAt, s.shedAt)
 }
 
 // staysLow reports whether the slot has played below its target for too long to go untold.

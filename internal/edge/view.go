@@ -70,16 +70,19 @@ func (c *Client) floorChanged(now mono.Time) {
 	c.wake(now)
 }
 
-// checkScout moves a follower's stage once the new speaker can be decoded, if only at the base layer.
+// checkScout moves a follower's stage once the new speaker can be decoded, if only at the base layer, or a notice is due.
 func (c *Client) checkScout(now mono.Time) {
 	scout := &c.scout
+	if tile := c.slotOf(scout.source.key.ID); tile != nil {
+		scout.inheritLack(tile.untoldLack())
+	}
 	since, lackAt, src := scout.seatedAt, scout.lackAt, scout.source
 	if !scout.standIn && now.Sub(since) >= blankFor {
 		scout.standIn = true
 		scout.want(scout.wanted)
 	}
 	if scout.entry(now, scout.target) == nil && (!scout.standIn || scout.entry(now, protocol.Low) == nil) &&
-		now.Sub(since) < scoutFor && src.listed && !src.Unreachable {
+		now.Sub(since) < scoutFor && scout.lacking(now) <= stalledAfter && src.listed && !src.Unreachable {
 		src.askKeyframe(now, scout.target)
 		if scout.standIn {
 			src.askKeyframe(now, protocol.Low)
