@@ -42,6 +42,7 @@ type Want struct {
 	Meeting uint32 // any number that tells meetings apart
 	Rank    int    // within a meeting, lower is served first: the speaker is 0; ties go to what flows, then by place
 	Audio   bool
+	Leaving bool // it is about to go another way, so its base layer yields to all that stay
 	// Rates is each layer's cost on this link, headers and repair included, averaged over a
 	// second or more. Zero means that the source does not send that layer. The lowest with a rate is its base.
 	Rates [protocol.LayerCount]units.Rate
@@ -86,7 +87,7 @@ func Allocate(budget Budget, mode Mode, wants []Want) Demand {
 	for i := range wants {
 		wants[i].Granted = 0
 		if base := wants[i].upTo(mode, protocol.Low); base != 0 {
-			steps = append(steps, step{want: i, layers: base, thinned: wants[i].thins(base)})
+			steps = append(steps, step{want: i, layers: base, thinned: wants[i].thins(base), yields: wants[i].Leaving})
 		}
 	}
 	a.ShedBase, steps = !a.take(steps), steps[:0]
@@ -199,6 +200,7 @@ type step struct {
 	want    int
 	layers  media.LayerSet
 	thinned bool
+	yields  bool
 	turn    int // how many steps its meeting takes before it
 }
 
@@ -217,7 +219,7 @@ func (a *allocation) take(steps []step) bool {
 	}
 	slices.SortStableFunc(steps, func(s, t step) int {
 		x, y := &a.wants[s.want], &a.wants[t.want]
-		return cmp.Or(first(x.Audio, y.Audio), cmp.Compare(s.turn, t.turn), first(x.flows(s), y.flows(t)))
+		return cmp.Or(first(x.Audio, y.Audio), first(t.yields, s.yields), cmp.Compare(s.turn, t.turn), first(x.flows(s), y.flows(t)))
 	})
 	all := true
 	for _, step := range steps {

@@ -30,6 +30,8 @@ func TestAllocate(t *testing.T) {
 	type sets = []media.LayerSet
 	voice := Want{Rank: 9, Audio: true, Rates: [3]units.Rate{40 * units.Kbps}, Wanted: low}
 	twoLayers := Want{Rates: [3]units.Rate{150 * units.Kbps, 500 * units.Kbps}, Wanted: high}
+	leaving := camera(0, 0, high, low|high)
+	leaving.Leaving = true
 	for _, test := range []struct {
 		name        string
 		mode        Mode
@@ -48,6 +50,8 @@ func TestAllocate(t *testing.T) {
 		{"what flows stays", LastMile, 1400, 1600, []Want{camera(0, 0, high, high)}, sets{high}, 0},
 		{"what does not flow waits", LastMile, 1400, 1600, []Want{camera(0, 0, high, medium)}, sets{medium}, 1500},
 		{"meetings share bases", Trunk, 310, 310, []Want{camera(1, 0, low, low), camera(1, 1, low, low), camera(2, 5, low, 0)}, sets{low, 0, low}, 450},
+		{"a base that is leaving yields", Trunk, 160, 160, []Want{leaving, camera(0, 1, low, 0)}, sets{0, low}, 300},
+		{"its higher layers do not", Trunk, 1900, 1900, []Want{leaving, camera(0, 1, high, 0)}, sets{low | high, low}, 2300},
 		{"meetings share higher layers", Trunk, 1900, 1900, []Want{camera(1, 0, high, low|high), camera(2, 0, high, low)}, sets{low | medium, low | medium}, 2300},
 	} {
 		demand := Allocate(Budget{Keep: test.keep * units.Kbps, Raise: test.raise * units.Kbps}, test.mode, test.wants)

@@ -30,10 +30,12 @@ type demand struct {
 	claims mesh.Tickets   // the regions and relays that want them
 	// aside is the source's home, if the demand does not go the way of the directory. Then it names the meeting too.
 	aside cluster.RelayID
+	// leaving says that another parent has been asked. The demand lingers, but will soon bring nothing.
+	leaving bool
 }
 
 func (d demand) plus(other demand) demand {
-	return demand{d.layers | other.layers, d.floor | other.floor, d.claims.Or(other.claims), 0}
+	return demand{layers: d.layers | other.layers, floor: d.floor | other.floor, claims: d.claims.Or(other.claims)}
 }
 
 // named is the layers that somebody watches.
@@ -105,6 +107,7 @@ func (n *Node) receiveDemand(now mono.Time, from *neighbour, f *tagged.Fields) {
 	if wanted != (demand{}) {
 		behind := mesh.Tickets{Regions: mesh.RegionSet(f.Uint(demandRegions)), Relays: f.Uint(demandRelays)}
 		wanted.claims = from.Claims(behind).And(n.Mesh.Issue()).Or(from.Ticket())
+		wanted.leaving = f.Bool(demandLeaving)
 		if f.Has(demandMeeting) {
 			wanted.aside = cluster.RelayID(f.Uint32(demandHome))
 		}
@@ -139,7 +142,7 @@ func (n *Node) reconcile(now mono.Time, s *source) {
 	if s.parent != nil && s.meeting != "" && s.parent.Peer != n.Mesh.NextHop(s.home()) {
 		wanted.aside = s.home().ID
 	}
-	formerly.aside = s.formerAsked.aside
+	formerly.aside, formerly.leaving = s.formerAsked.aside, s.parent != nil && s.former != nil && s.former.OnTrunk()
 	s.ask(s.parent, &s.asked, wanted)
 	s.ask(s.former, &s.formerAsked, formerly)
 	for layer, started := protocol.Low, s.asked.carried(s.hasFloor())&^before; layer < protocol.LayerCount; layer++ {
@@ -162,13 +165,13 @@ func (s *source) ask(to *neighbour, asked *demand, wanted demand) {
 		wanted.claims.Relays = 0
 	}
 	if wanted.layers|wanted.floor == 0 {
-		wanted.aside = 0
+		wanted.aside, wanted.leaving = 0, false
 	}
 	if to == nil || wanted == *asked {
 		return
 	}
 	message := s.message(kindDemand).Uint(demandLayers, uint64(wanted.layers)).Uint(demandFloor, uint64(wanted.floor)).
-		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays)
+		Uint(demandRegions, uint64(wanted.claims.Regions)).Uint(demandRelays, wanted.claims.Relays).Bool(demandLeaving, wanted.leaving)
 	if wanted.aside != 0 {
 		message = message.Uint32(demandHome, uint32(wanted.aside)).Text(demandMeeting, s.meeting)
 	} else if home := s.home(); *asked == (demand{}) && home != nil {

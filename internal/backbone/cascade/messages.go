@@ -96,6 +96,7 @@ const (
 	demandRegions
 	demandRelays
 	demandMeeting // see demand.aside
+	demandLeaving
 )
 
 const withheldLayers = afterKey

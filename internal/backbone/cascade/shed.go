@@ -23,7 +23,7 @@ func (n *Node) allocate(to *neighbour) {
 		}
 		want := congestion.Want{
 			Meeting: uint32(s.key.Meeting), Rank: 1, Audio: s.entry.Kind == media.Microphone, Rates: s.entry.Rates,
-			Wanted: b.carried(s.hasFloor()) &^ (s.withheld | to.unaffordable), Flowing: b.flowing,
+			Wanted: b.carried(s.hasFloor()) &^ (s.withheld | to.unaffordable), Flowing: b.flowing, Leaving: b.leaving,
 		}
 		if s.hasFloor() {
 			want.Rank = 0

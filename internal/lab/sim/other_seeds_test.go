@@ -11,6 +11,7 @@ import (
 // A scenario that passes only on its own seed shows no fix. Each of these failed on some of the seeds that it is run with.
 func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 	for name, seeds := range map[string]uint64{
+		"base_last/sources-that-have-left-hold-a-trunks-room-2002830":       8,
 		"explicit_refusal/join-unanswered-under-a-quota-7102588":            12,
 		"one_link/a-gateway-is-cut-from-its-heir-for-a-moment":              12,
 		"one_link/a-gateway-is-cut-off-for-a-moment":                        12,
