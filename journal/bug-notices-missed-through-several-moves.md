@@ -6,13 +6,19 @@ This is open.
 
 | Seeds | What is known of the cause |
 |---|---|
-| 1000340, 1000466, 1000618 | Two or three relays in a row crash or pause under the client, each before its notice is due or sent. |
-| 1000648 | The client's new session never had media before its relay paused. Such a client does not tell the next relay how long it has waited. |
+| 1000340, 1000466, 1000618, 1200038 | Two or three relays in a row crash or pause under the client, each before its notice is due or sent. When the 3 s end it has no relay, or has had one for a few milliseconds. |
 | 1000031, 1000433 | The client resumes with its token alone, and its new relay goes by an older view while the session's other relays are out of reach. It says nothing of a source that it does not know to be wanted. |
 | 1000106, 1000732 | Frames are left out now and then for 3 s. In the second the client changes relay twice meanwhile, and each relay counts its breaks afresh. The first is not traced. |
 
 Where no media comes at all, the Go client and the browser library give a notice of their own after 2.6 s. The lab's clients do not ask for it.
 
-No fix was tried for these. [Three other causes are mended](bug-three-late-notices.md).
+Seeds 1000031 and 1000106 no longer show it. In 1000433 the last relay's frames of the right layer seem to come too late to play, and the next relay does not know the speaker yet.
+Of lag seeds 1,200,001 to 1,200,600 two are left: 1200038, and 1200116, whose client also has no relay.
+
+**What is mended.** In 1000648 a new session had no media before its relay paused, and did not tell the next how long it had waited. Every join now does (`TestAClientThatHasHadNoMediaYetSaysHowLongItHasWaited`).
+So are [three other causes](bug-three-late-notices.md), and [two that need no move](bug-a-followers-wait-puts-off-its-notice.md).
+
+**What was not tried.** No relay can tell a client that has none. A follower that has moved could be told after 0.5 s that nobody speaks, but that would blank its stage whenever the speaker is moving too.
+To carry a run of breaks through a move needs a new field in the join.
 
 **Test.** `TestEveryLackHasANoticeThroughSeveralMoves`.

@@ -12,11 +12,13 @@
 | `a-pause-beside-a-split-602082` | A transit relay pauses as another region splits. A tile is back after 3.02 s. | 15 |
 
 They come from plain seeds 600001 to 602000, of which 4 failed, and seeds 602001 to 604000 with sound, of which 13 did. Twelve of those 17 look like a thin or squeezed trunk.
-In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. It has no test, and shows on 2 of 30 other seeds.
-In both, the new link was asked for the layer at once, and no keyframe came from the far end of a chain of six regions within that second.
+In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. `a-trunk-returns-far-from-its-senders-602341` shows that with no sound, on 3 of 40 seeds.
+The new link is asked for the layer at once, but the request goes to the far end of a chain of six regions, and the keyframe takes 0.65 s to come. No fix was tried.
 
-Sound seed 1000636 breaks `base_last` on 2 of 30 other seeds, and has no test either. Both ways round a ring bar a source, so it goes back to the shorter one, which sheds it, though the longer was still carrying it.
-The audit blames a trunk of the longer way. Seeds 2002190 and 2002830 look alike.
+Sound seed 1000636, `both-ways-round-a-ring-are-full-1000636`, breaks `base_last` on 3 of 40 other seeds. Both ways round a ring bar a source, so it goes back to the shorter one, which sheds it, though the longer was still carrying it.
+The audit blames a trunk of the longer way. Seed 2002830 looked alike, but had [a cause that is mended](bug-leaving-sources-hold-a-trunks-room.md). That fix does not help 1000636.
+
+In sound seed 2002190 a last mile is offered higher layers and nothing of one source. It is not traced, and its scenario passes on 30 other seeds.
 
 These, from the sweep before, are mended.
 

@@ -60,12 +60,17 @@ var goldenMessages = []struct {
 	{
 		"demand", "", []string{goldenDemand},
 		func(r *relay) any { return r.DemandOf(firstSource) },
-		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0} towards b0",
+		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0 leaving:false} towards b0",
 	},
 	{
 		"demand that takes a detour", "", []string{goldenDemand + "42016d"},
 		func(r *relay) any { return r.DemandOf(firstSource) },
-		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:2368480847} towards b0",
+		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:2368480847 leaving:false} towards b0",
+	},
+	{
+		"demand that is leaving", "", []string{goldenDemand + "4801"},
+		func(r *relay) any { return r.DemandOf(firstSource) },
+		"{layers:2 floor:4 claims:{Regions:2 Relays:6} aside:0 leaving:true} towards b0",
 	},
 	{
 		"withheld layers", "a1", []string{"1308f48e0315010000001804"},
