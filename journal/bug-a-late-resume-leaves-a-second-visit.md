@@ -6,8 +6,11 @@
 
 **Cause.** A resume's media comes up before the store's verdict, so the try counted as a stay. Its last relay had written its part, and that was taken for a crash, which keeps `joined`.
 
-**Fix.** A resume that ends as `ended`, and that no majority had confirmed, writes no record unless it has claimed an earlier stay.
+**Fix.** A resume that is refused as `ended` writes no record, unless it has claimed an earlier stay.
 
-**Cost.** What such a client watched before the verdict is not recorded.
+**What failed.** At first that was any resume which no majority had confirmed. A tester of the fix had viewers watch on in another region until theirs came back with empty disks, and they left no record.
+A client that is served beyond its cell's reach keeps its `joined`, as after any crash, since a relay that does not answer may have had it all along.
 
-**Tests.** `TestAResumeOfASessionThatHasExpiredLeavesNoSecondRecord`, `TestOnlyAResumeThatNoMajorityConfirmedCameTooLate`.
+**Cost.** The moment that such a client watched before the refusal is not recorded.
+
+**Tests.** `TestAResumeOfASessionThatHasExpiredLeavesNoSecondRecord`, `TestOnlyAResumeThatIsRefusedAsEndedCameTooLate`.

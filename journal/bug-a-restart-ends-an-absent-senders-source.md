@@ -8,6 +8,8 @@
 
 **Fix.** A relay's answer has its uptime. A source that was last seen on an earlier process keeps its 20 s. A new reporter, which does not know where sources were, waits until every relay has run for that long.
 
+**What failed.** At first a sighting's date was compared with that start. A tester of the fix restarted relays with no gap, and 18 of 40 still gave false events: the old process's last answer stands until the new one speaks up. A sighting now names its process.
+
 **Cost.** A source that really ends around a restart is reported up to 20 s later. The answer has one more field, which older relays neither send nor read.
 
 **Tests.** `TestASenderWhoseRelayRestartsKeepsItsTimeToResume`, `TestASourceOnARelayThatHasJustStartedEndsInTime`. The tester's drain and crash now give no false event.

@@ -6,6 +6,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"
 )
 
@@ -106,19 +107,13 @@ func (r *Receiver) opens(s *slot, packet *Packet) bool {
 	case packet.Padding:
 		return false
 	case packet.Key:
-		return packet.Codec != media.H264 || !isH264Slice(packet.Payload) // else the gap may hold its parameter sets
+		return packet.Codec != media.H264 || codec.HasSPS(packet.Payload) // else the gap may hold its parameter sets
 	case !s.started:
 		stream := r.playout.streamOf(packet)
 		return stream.continuedBy(packet) || stream.had(packet)
 	}
 	// Only padding is missing. H.264 has no picture numbers, by which a browser could tell.
 	return packet.Codec != media.H264 && s.stream.holds(packet) && s.stream.continuedBy(packet)
-}
-
-// isH264Slice reports whether a payload is an IDR slice, or a fragment (RFC 6184, table 1).
-func isH264Slice(payload []byte) bool {
-	const typeMask, idr, fragment = 0x1f, 5, 28
-	return payload[0]&typeMask == idr || payload[0]&typeMask == fragment
 }
 
 // drain hands up what no longer has to wait.

@@ -22,6 +22,8 @@ const (
 	unreachedFor = 30 * time.Second
 	// One that has restarted has forgotten the senders who were away, and they have resumeWithin to come back.
 	resumeWithin = 20 * time.Second
+	// startNoise is how far apart two answers may put the start of one process.
+	startNoise = time.Second
 	// maxQueue bounds the events that wait for a receiver. The oldest go first.
 	maxQueue = 32768
 	// A copy that lacks more than the queue and maxRecent events before it is sent the whole book.
@@ -92,30 +94,31 @@ type sighting struct {
 }
 
 type place struct {
-	relay string
-	at    time.Time
+	relay   string
+	at      time.Time
+	started time.Time // the relay's process then, or zero for an earlier one than any that is known
 }
 
 // look begins a new look, which keeps only the places that it cannot see, or that have restarted since.
 func (s *sighting) look(now time.Time, unreached []string, started map[string]time.Time) {
 	if s.at.IsZero() {
-		s.see(now, unreached...)
+		s.see(now, nil, unreached...)
 		for relay, at := range started {
-			s.places = append(s.places, place{relay, at})
+			s.places = append(s.places, place{relay: relay, at: at})
 		}
 	}
 	s.places = slices.DeleteFunc(s.places, func(p place) bool {
 		if slices.Contains(unreached, p.relay) {
 			return now.Sub(p.at) >= unreachedFor
 		}
-		return p.at.After(started[p.relay]) || now.Sub(p.at) >= resumeWithin
+		return started[p.relay].Sub(p.started) < startNoise || now.Sub(p.at) >= resumeWithin
 	})
 }
 
-func (s *sighting) see(now time.Time, relays ...string) {
+func (s *sighting) see(now time.Time, started map[string]time.Time, relays ...string) {
 	s.at, s.missed = now, false
 	for _, relay := range relays {
-		s.places = append(s.places, place{relay, now})
+		s.places = append(s.places, place{relay, now, started[relay]})
 	}
 }
 
@@ -141,14 +144,14 @@ func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []str
 			b.add(now, MeetingStarted, seen.Name, nil)
 		}
 		m := b.Meetings[seen.Name]
-		m.see(now, slices.Collect(maps.Keys(seen.Relays))...)
+		m.see(now, nil, slices.Collect(maps.Keys(seen.Relays))...)
 		for _, s := range seen.Sources {
 			if m.Sources[s.ID] == nil && !s.Lost {
 				b.add(now, SourceStarted, seen.Name, &Source{ID: s.ID, Kind: s.Kind, Participant: s.Participant, Name: s.Name})
 			}
 			if kept := m.Sources[s.ID]; kept != nil {
 				kept.places = kept.places[:0] // a source has one home
-				kept.see(now, s.Home)
+				kept.see(now, b.started, s.Home)
 			}
 		}
 	}

@@ -14,7 +14,8 @@ func TestASenderWhoseRelayRestartsKeepsItsTimeToResume(t *testing.T) {
 			at := func(second int) time.Time { return start.Add(time.Duration(second) * time.Second) }
 			b := &book{Meetings: map[string]*meeting{}, started: map[string]time.Time{"a": at(-100)}}
 			b.observe(at(0), onRelay("a", inspect.Source{ID: 7}), nil)
-			b.Queue, b.started["a"] = nil, at(1)
+			b.observe(at(1), onRelay("a", inspect.Source{ID: 7}), nil) // its last answer stands until the new process speaks up
+			b.Queue, b.started["a"] = nil, at(1).Add(-time.Millisecond)
 			if newReporter {
 				b.forgetSightings()
 			}

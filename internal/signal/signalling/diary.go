@@ -36,7 +36,7 @@ func (n *Node) openDiary(claims token.Claims, role protocol.Role, record Session
 
 // closeDiary takes the reason that the client is given, if any.
 func (s *clientSession) closeDiary(why *refusal) {
-	if why != nil && why.reason == protocol.Ended && !s.whole {
+	if why != nil && why.reason == protocol.Ended && s.resuming {
 		s.diary.TooLate()
 	}
 	switch {

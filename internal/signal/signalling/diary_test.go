@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -16,20 +17,17 @@ type lateDiary struct {
 
 func (d *lateDiary) TooLate() { d.tooLate = true }
 
-func TestOnlyAResumeThatNoMajorityConfirmedCameTooLate(t *testing.T) {
-	for _, confirmed := range []bool{false, true} {
+func TestOnlyAResumeThatIsRefusedAsEndedCameTooLate(t *testing.T) {
+	for _, outcome := range []error{nil, session.ErrNoQuorum, session.ErrEnded} {
 		w, store := resumingWorld(t, session.State{Meeting: "m"})
 		diary := new(lateDiary)
 		w.node.config.Visit = func(inspect.Arrival) inspect.Diary { return diary }
 		w.join(w.token("ada"), "stored")
-		if confirmed {
-			store.finish()
-			store.events.Fenced(session.ErrEnded)
-		} else {
-			store.resumed(session.State{}, session.ErrEnded)
-		}
-		if w.run(0); diary.tooLate == confirmed {
-			t.Errorf("confirmed: %t, and too late: %t", confirmed, diary.tooLate)
+		store.resumed(store.saved, outcome)
+		w.run(0)
+		store.events.Fenced(session.ErrEnded)
+		if w.run(0); diary.tooLate != errors.Is(outcome, session.ErrEnded) {
+			t.Errorf("the resume's outcome was %v, and it came too late: %t", outcome, diary.tooLate)
 		}
 	}
 }
