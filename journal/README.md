@@ -149,19 +149,22 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`/readyz` was 200 on a relay that could save no join](bug-ready-but-unable-to-save.md)
 - [`links` wrote names as spreadsheet formulas, beside the secret links](bug-links-writes-formulas.md)
 - [`OnFrame` handed up a resting encoder's old frames again](bug-old-frames-handed-up-again.md)
-- [`OnFrame` is still given some copies of a resting source's frames](bug-some-copies-are-handed-up.md) **Open**
+- [`OnFrame` was still given some copies of a resting source's frames](bug-some-copies-are-handed-up.md)
 - [`publish` failed with "modified RTCP parameters"](bug-publish-fails-during-an-offer.md)
 - [`publish` reported a success that no relay had confirmed](bug-publish-that-no-relay-confirmed.md)
+- [`show` drew an old slide over the present one](bug-show-draws-an-old-slide.md)
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
 - [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
+- [A browser held the library's dials back, and pictures came up to 13 s late](bug-a-browser-holds-dials-back.md)
 - [A browser listed an ended source for 5 s after a move](bug-ended-source-lingers-in-a-browser.md)
+- [A browser that ended the meeting in a failover left before the reply](bug-an-ending-passes-for-a-cut-handshake.md)
 - [A camera that was cancelled went live](bug-cancelled-camera-goes-live.md)
 - [A camera that was published again on another section went black](bug-other-section.md)
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
 - [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md)
-- [A cluster of one relay loses its pin at a restart](bug-a-cluster-of-one-loses-its-pin.md) **Open**
+- [A cluster of one relay lost its pin at a restart](bug-a-cluster-of-one-loses-its-pin.md)
 - [A cluster of two acknowledged a session that was on one disk](bug-a-pair-acknowledges-from-one-disk.md)
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
 - [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md)
@@ -169,6 +172,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
 - [A few random scenarios still break a deadline, for causes that are not traced](bug-seeds-that-are-not-traced.md) **Open**
+- [A follower's stage stayed blank for over 3 s with no notice](bug-a-followers-wait-puts-off-its-notice.md)
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
 - [A Go sender with large keyframes never showed a picture](bug-large-keyframe-never-shows.md)
@@ -177,6 +181,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
+- [A lab that dropped packets blamed relays for their repairs](bug-the-lab-blames-a-repair.md)
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
 - [A lagging trunk misdated endings, though all clocks were right](bug-a-lag-misdates-an-ending.md)
 - [A leave during a relay's pause or crash gave a wrong length, or no record](bug-a-leave-in-a-fault-misdates-its-visit.md)
@@ -194,11 +199,13 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A pair acknowledged a ruling that ended when its issuer's clock was put right](bug-a-pair-confirms-a-ruling-that-is-over.md)
 - [A panic while serving one client ended its relay](bug-panic-ends-all.md)
 - [A picture is amiss for 3 s, in steps that are each too short for a notice](bug-short-lacks-add-up-with-no-notice.md)
-- [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md) **Open**
+- [A picture that stalled and then kept breaking was told of late](bug-a-stall-before-breaks-is-told-late.md)
+- [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md)
 - [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md)
 - [A policed last mile with jitter drops a few base packets beside higher layers](bug-a-jittery-policer-drops-base-packets.md) **Open**
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
+- [A programme with a backup encoder was heard twice](bug-a-backup-encoder-is-heard-too.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
 - [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md) **Open**
 - [A relay sent its clients away while it was regaining the cluster](bug-stranded-while-regaining-regions.md)
@@ -211,6 +218,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A relay that recovered between its hello and the join never said `stay`](bug-missed-stay.md)
 - [A relay that restarted quickly kept its dead sources alive for 20 s](bug-restarted-home-keeps-dead-sources.md)
 - [A relay that stuttered told its clients to move seconds late](bug-a-stutterer-says-move-too-late.md)
+- [A relay that was cut off and then paused no longer sent its clients away](bug-a-pause-makes-a-stranded-relay-forget.md)
 - [A relay that was moved out of a dead region refused joins for two minutes](bug-a-moved-relay-waits-for-a-dead-region.md) **Open**
 - [A relay that woke from a long pause brought back a session that had left](bug-a-woken-member-revives-a-session.md)
 - [A relay that woke from a pause let a removed person back in](bug-woken-relay-undoes-a-ruling.md)
@@ -224,18 +232,22 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A reload that reused a relay's number ended every link](bug-reused-number-ends-links.md)
 - [A reload took a half-written file](bug-reload-takes-a-half-written-file.md)
 - [A removal by a hashed full name left a connection open](bug-a-hashed-name-misses-a-connection.md)
+- [A removal with a bad query reported success, and removed nobody](bug-a-bad-query-removes-nobody.md)
 - [A reporter that was paused in a request overwrote its successor's book](bug-paused-reporter-overwrites-the-book.md)
 - [A reporter that woke from a pause started a meeting that was over](bug-a-woken-reporter-starts-an-ended-meeting.md)
 - [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
+- [A restart of a sender's relay ended its source early](bug-a-restart-ends-an-absent-senders-source.md)
 - [A resting screen's next slide came late, or its last came in halves](bug-still-screen.md)
 - [A resting screen's viewers stayed on the old slide](bug-old-slide-stays.md)
 - [A resting screen's viewers were moved off a layer that had the slide](bug-a-resting-screens-viewers-change-layer.md)
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
 - [A resume brought back a withdrawn camera, or replaced an acknowledged view](bug-resume-undoes-a-saved-change.md)
+- [A resume that came too late left a second record of its visit](bug-a-late-resume-leaves-a-second-visit.md)
 - [A resume that was given up ended the live connection when a reload moved its session](bug-a-given-up-resume-ends-a-move.md)
 - [A resume that was given up ended the live one's camera](bug-given-up-resume-ends-a-live-source.md)
 - [A resume token worked with another subject's entry token](bug-resume-by-another-subject.md)
 - [A resume was refused as `no_quorum` while its whole cell ran](bug-a-slow-resume-is-refused-early.md)
+- [A second share of a resting canvas was never shown](bug-a-second-share-of-a-resting-canvas.md)
 - [A secret that was written as `secret_env`'s value was logged](bug-secret-is-logged-as-a-name.md)
 - [A sender that also watched was unseen for 15 s when only UDP to its relay was cut](bug-only-the-way-up-is-cut.md)
 - [A sender that moved took the floor from the speaker](bug-a-stale-floor-is-claimed.md)
@@ -247,7 +259,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A shared canvas at rest was lost when its sender moved](bug-resting-canvas-after-a-move.md)
 - [A short partition gave a false `meeting.ended`](bug-false-end-of-a-meeting.md)
 - [A short pause of one relay made an ending void the next meeting's tokens](bug-an-ending-kills-the-next-meeting.md)
-- [A slide that its sender will not repair leaves the old one, called still](bug-a-lost-slide-looks-still.md) **Open**
+- [A slide that its sender would not repair left the old one, called still](bug-a-lost-slide-looks-still.md) **Open**
 - [A slot that the answer had accepted got nothing](bug-slot-codecs.md)
 - [A slot's timestamps went back](bug-slot-timestamps.md)
 - [A source of tiny packets starved another tile](bug-costly-source.md)
@@ -274,6 +286,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A wrong clock lost acknowledged rulings](bug-a-wrong-clock-loses-rulings.md)
 - [Above 200 reads of the API a second, sound relays were called unreached](bug-many-reads-pass-for-dead-relays.md)
 - [After a crash in a rewrite, a sound log passed for a copy](bug-a-draft-makes-a-log-pass-for-a-copy.md)
+- [After a crash the Go client claimed the floor for its camera, though its screen had it](bug-floor-restated-for-the-wrong-source.md)
 - [After a crash, a stream that moves onto a full trunk plays only after 3 s](bug-replay-starves-on-a-full-trunk.md)
 - [After a crash, a stream's replay is cut short on its way and does not play](bug-a-replay-on-a-full-trunk-does-not-play.md)
 - [After a long power cut, saved webhook events were given up at the first failure](bug-a-long-outage-drops-saved-events.md)
@@ -283,17 +296,21 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
+- [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
+- [An encoder's sound counted as one level, whatever it was](bug-an-encoders-sound-has-one-level.md)
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
 - [Behind a policer, higher layers went on while base packets were lost](bug-policed-last-mile.md)
 - [Behind a slow webhook receiver, short meetings were never reported](bug-slow-receiver-hides-meetings.md)
+- [Behind trunks that lag by seconds, a client that keeps moving can miss a notice](bug-notices-missed-through-several-moves.md) **Open**
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
+- [CI's own load stopped the relays in its tests](bug-tests-stalled-by-their-neighbours.md)
 - [Clients go back to a relay that stutters, or never get away from it](bug-clients-go-back-to-a-stutterer.md)
 - [Clients leave one of two equal sides, and lose their senders](bug-clients-leave-an-equal-side.md)
 - [Clients stayed with a relay when only its WebSocket or only its media was cut](bug-one-path-is-cut.md)
@@ -306,7 +323,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Endings went wrong when relays' clocks differed](bug-endings-under-skewed-clocks.md) **Open**
 - [Four faults at the start and end of a quota](bug-four-faults-at-the-edges-of-a-quota.md)
 - [Four faults with odd but legal tokens and senders](bug-odd-tokens-and-senders.md)
-- [Getting past a relay with one cut path can take over 3 s](bug-a-cut-path-can-take-over-3-s.md) **Open**
+- [Getting past a relay with one cut path took over 3 s](bug-a-cut-path-can-take-over-3-s.md) **Open**
 - [Go's Join never returned if its relay was stranded meanwhile](bug-join-never-returns.md)
 - [Go's OnFrame stopped for good after a slow callback](bug-frames-stop-after-a-slow-callback.md)
 - [In a key rotation, two relays with their keys in different orders never link](bug-keys-in-another-order.md)
@@ -314,7 +331,6 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
 - [On a busy machine a policer passed for a download, and every picture stood for 10 s](bug-a-policer-passes-for-a-download.md)
-- [On a busy machine, the second of two quick slides is sometimes never shown](bug-a-quick-slide-is-not-shown.md) **Open**
 - [On a thin trunk, control packets and dials crowd the base layers out](bug-control-floods-a-thin-trunk.md) **Open**
 - [On a thin trunk, large keyframes kept a base layer from playing](bug-base-packets-expire-on-a-thin-trunk.md) **Open**
 - [One burst of random loss held a wide trunk to 38 kbps](bug-burst-of-loss-throttles-a-trunk.md)
@@ -332,14 +348,20 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Rulings were not in force while most clocks were far ahead](bug-clocks-far-ahead-suspend-rulings.md) **Open**
 - [Sessions expired at once when a region began to borrow from an older one](bug-a-reload-expires-sessions.md)
 - [Somebody who was removed could keep a spare connection](bug-removed-keeps-a-spare.md)
+- [Sources that had left a full trunk kept its room from those that stayed](bug-leaving-sources-hold-a-trunks-room.md)
 - [Staging the holder of one of the cluster's own tokens staged a provider's user with that `sub`](bug-bare-name-reaches-a-providers-user.md)
+- [Tests raced with their own rigs](bug-tests-raced-with-their-own-rigs.md)
+- [Tests took a busy relay for a broken one](bug-tests-took-a-busy-relay-for-a-broken-one.md)
 - [The all-hands collapsed on a machine that was a little short of CPU](bug-a-crowded-machine-collapses.md)
+- [The browser library dropped a microphone's status](bug-a-microphones-status-is-dropped.md)
 - [The browser library gave up where it could have gone on](bug-browser-gives-up-for-good.md)
 - [The console jumped to another meeting, could not show `..`, and killed twice](bug-console-jumps.md)
 - [The demo served any `Host`](bug-demo-serves-any-host.md)
 - [The first relay of a pair lost webhook events when it restarted in a short cut](bug-pair-forgets-its-webhooks.md)
 - [The Go client gave up a stalled media connection, with no other relay to go to](bug-stalled-media-is-given-up.md)
 - [The Go client handed up a packet out of order](bug-packet-handed-up-twice.md)
+- [The Go client handed up an H.264 keyframe without its parameter sets](bug-a-keyframe-without-its-parameter-sets.md)
+- [The Go client joined a frame that was cut short to the next keyframe](bug-a-cut-frame-is-joined-to-the-next.md)
 - [The Go client kept a status after a move, and forgot unreached relays after a pin](bug-go-client-keeps-stale-notices.md)
 - [The Go client lost H.264's parameter sets](bug-go-client-loses-parameter-sets.md)
 - [The Go client reported packets that it had as missing](bug-old-resends-restart-the-feedback.md)
@@ -354,14 +376,19 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The next meeting of a name listed a camera of the one that was ended](bug-ended-meeting-leaves-a-camera.md)
 - [The page lost what was clicked as its relay died, and could not join without that relay](bug-page-in-a-failover.md)
 - [The page showed a speaker's dead camera for 18 s after she had rejoined](bug-dead-camera-after-a-rejoin.md)
+- [The second of two quick slides was sometimes never shown](bug-a-quick-slide-is-not-shown.md)
 - [The simulator was kinder than the relay](bug-the-simulator-was-kinder.md)
+- [The test of padded packets failed on a busy machine](bug-the-padding-test-missed-a-stop.md)
 - [The webhook's tests now and then crashed the race detector](bug-the-race-detector-crashes-in-a-bubble.md)
+- [Three ways in which a notice came after 3 s](bug-three-late-notices.md)
 - [Too many relays on a core lose their links](bug-too-many-relays-lose-their-links.md) **Open**
 - [Trees stay for 3 to 6 s on a trunk whose delay climbs](bug-trees-stay-on-a-lagging-trunk.md)
 - [Two links share a trunk for a moment](bug-a-replaced-gateway-goes-on-sending.md)
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
 - [Two rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
+- [Two tests measured the machine](bug-two-tests-measured-the-machine.md)
+- [Two webhook reporters outbid each other, and nothing ended](bug-two-webhook-reporters-fight.md)
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
 - [Under a quota, a trunk was taken for half of its capacity](bug-stopped-sender-halves-the-estimate.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)
