@@ -10,16 +10,29 @@ Two faults made that second kind of report fail.
 
 | Fault | Fix |
 |---|---|
-| It knew the packets that it had missed only by those on either side of a gap. Between two of padding, which a lossy line gets after each base frame, it took them for delivered. Beside one, it took all earlier or later packets for missed. | Each stream keeps the origins that it skipped while the connection had a gap. |
+| It knew the packets that it had missed only by those on either side of a gap. Between two of padding, which a lossy line gets after each base frame, it took them for delivered. Beside one, it took all earlier or later packets for missed. | A gap in a slot stands for the origins that were skipped by the stream just before it in that slot, and by the one just after it. Padding is looked past. |
 | Numbers that were dropped while a busy relay left its numbers out, or just before or after, allowed nothing. | It counts the packets that came with no number. Only the rest allow a resend. |
 
-The audit is stricter than before about a packet that it saw delivered. It can no longer tell a packet that the lab dropped from one of the same stream that the relay left out at that time. Resending either still takes a report of a number that never reached the lab.
+**The first fix weakened the audit.** A tester of that fix planted one fault in each of 1,500 random connections, with and without spells of no numbers. A drop in any slot excused the repair of whatever any stream had skipped.
+Now only a gap in the stream's own slot does. These are the faults that were caught while the lab dropped packets. With no drops, each audit caught all.
 
-**Result.** Of 900 new seeds, 5 gave the alarm before, one of them 31 times, and none after. No client was handed a packet twice or out of order in any of them.
+| Sent as a repair | Planted | Before | First fix | Now | Caught before, and not now |
+|---|---|---|---|---|---|
+| A packet that was delivered | 3,000 | 2,807 | 3,000 | 3,000 | 0 |
+| One that the relay had left out | 2,950 | 2,626 | 2,451 | 2,748 | 27 |
+| One from before the stream began | 2,909 | 1,693 | 822 | 2,835 | 11 |
 
-**Tests.** `TestAPacketThatTheLabDroppedMayBeResentWhateverCameAroundIt`, `TestTheAuditBlamesNoRelayForARepairOfWhatAFullSocketDropped` and `TestFullSocketsCostTimeButNoRightAnswer`.
+Each of those 38 has an honest twin. Its slot dropped a packet next to that stream, at a place where the planted origin is in order. Had the dropped packet been that one, the repair would be right, and the audit would have been given the same.
+
+**A wrong guess.** We held the origins to as many as the gap is wide. Seed 254 then blamed an honest relay: a gap of 16 packets spanned 22 origins, since a relay may leave packets out.
+
+**Result.** Of 900 new seeds, 5 gave the alarm before, one of them 31 times, and none after the first fix. No client was handed a packet twice or out of order in any of them. Seeds 1 to 800 give no alarm now.
+
+**Tests.** `TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen`, `TestAPacketThatTheLabDroppedMayBeResentWhateverCameAroundIt`, `TestTheAuditBlamesNoRelayForARepairOfWhatAFullSocketDropped` and `TestFullSocketsCostTimeButNoRightAnswer`.
 
 **What this does not show.** The real run kept no record, so that it had this cause is an inference from the words, the drops and the joins.
 Of [the 78 in an old collapse](bug-foreign-ssrc-alarm.md#the-other-alarms-of-ordered_once), the one example is a layer sent from 47 packets back. No seed gave that, with stalls of up to 40 s beside the drops.
+The audit can still blame an honest repair that no NACK asked for. In the same random connections, which send all reports at the end, it blamed 3 of 1,142 (30 before, none after the first fix).
+With spells of no numbers it blamed 240 of 1,152 (458 before, 236 after the first fix). We did not trace these, and no seed gave one.
 
 **Cost.** None to the product.

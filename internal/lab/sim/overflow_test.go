@@ -51,7 +51,7 @@ func overflowing(t *testing.T, seed uint64) *sim.Result {
 }
 
 func TestTheAuditBlamesNoRelayForARepairOfWhatAFullSocketDropped(t *testing.T) {
-	for _, seed := range []uint64{225, 377} {
+	for _, seed := range []uint64{225, 254, 377} {
 		if wrong := wrongAnswers(overflowing(t, seed), audit.OrderedOnce); wrong != "" {
 			t.Errorf("seed %d: %s", seed, wrong)
 		}

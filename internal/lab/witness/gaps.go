@@ -83,7 +83,7 @@ func (m *LastMile) mayLack(offer *Offer) bool {
 		return false
 	}
 	order := m.source(offer.Source)
-	return !order.seen[layer] || offer.Origin.After(order.last[layer]) || m.holes.find(name) >= 0
+	return !order.seen[layer] || offer.Origin.After(order.last[layer]) || m.inHole(name)
 }
 
 func (all *gaps) forget(oldest mono.Time) {
@@ -107,11 +107,11 @@ func (m *LastMile) count(offer *Offer) {
 	case !m.counting:
 		if skipped := int(int16(offer.Number-m.number)) - 1; skipped >= 0 {
 			m.leftOut = leftOut{gap{before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At}, skipped - m.unnumbered}
-			m.skips += max(0, m.leftOut.unseen)
+			m.unseen += max(0, m.leftOut.unseen)
 		}
 		m.counting, m.number, m.unnumbered = true, offer.Number, 0
 	case int16(offer.Number-m.number) > 0:
-		m.skips += int(offer.Number - m.number - 1)
+		m.unseen += int(offer.Number - m.number - 1)
 		m.gaps.add(gap{ssrc: transportWide, before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At})
 		m.number = offer.Number
 	}

@@ -4,29 +4,105 @@ import (
 	"slices"
 
 	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
 )
 
-// holes are the packets that a connection's streams have skipped while it had a gap. A gap's own ends cannot name
+// farAhead ends a hole until its stream's next packet does.
+const farAhead = 1 << 22
+
+// holes are the packets that may have been in the gaps of a connection's slots. A gap's own ends cannot name
 // them, since those may be padding, or of another stream.
 type holes []hole
 
-// hole is the origins between two packets of one stream. before is zero at the stream's start.
+// hole is the origins between two of one stream. It holds them while its part of a slot has a gap.
 type hole struct {
-	before, after packetName
-	at            mono.Time
+	gap
+	guessed bool // its slot began with padding, so it needs a missing number that no other slot explains
 }
 
-func (all holes) find(name packetName) int {
-	return slices.IndexFunc(all, func(h hole) bool {
-		return name.sameStream(h.after) && name.mayFollow(h.before) && h.after.mayFollow(name)
+// lastMedia is a slot's last packet that had an origin.
+type lastMedia struct {
+	gapEnd
+	next    packetName // of its stream, once that has come
+	skipped bool       // packets of the slot since then did not reach the lab
+	guessed bool       // those would have come before the slot's first packet, which was padding
+}
+
+func (n packetName) moved(by uint32) packetName {
+	n.origin = protocol.NewOrigin(n.origin.Layer(), uint32(n.origin)>>24, uint32(n.origin)+by)
+	return n
+}
+
+func (h *hole) names(name packetName) bool {
+	return name.sameStream(h.after.name) && name.mayFollow(h.before.name) && h.after.name.mayFollow(name)
+}
+
+func (all *holes) add(g gap, guessed bool) {
+	if g.after.name.mayFollow(g.before.name.moved(1)) {
+		*all = append(*all, hole{g, guessed})
+	}
+}
+
+// inHole reports whether a packet may be one that its slot skipped.
+func (m *LastMile) inHole(name packetName) bool {
+	return slices.ContainsFunc(m.holes, func(h hole) bool {
+		return h.names(name) && (!h.guessed || m.unseen > m.placed) &&
+			slices.ContainsFunc(m.gaps, func(g gap) bool { return h.holds(g.ssrc, g.before.number+1) })
 	})
 }
 
+// skip opens a hole after a slot's last media. A gap's width does not bound it, since a relay may leave packets out.
+func (m *LastMile) skip(slot *slotOrder, offer *Offer) {
+	last := &slot.media
+	last.skipped, last.guessed = true, false
+	if last.name.source == 0 {
+		return
+	}
+	end := last.next
+	if end.source == 0 {
+		end = last.name.moved(farAhead)
+	}
+	m.holes.add(gap{int64(slot.ssrc), last.gapEnd, gapEnd{offer.Seq, end}, offer.At}, false)
+}
+
+// resume takes a stream's next packet. It ends the holes after the previous one, which is zero at the stream's
+// start, and opens one before itself if its slot has skipped packets.
+func (m *LastMile) resume(previous packetName, offer *Offer) {
+	slot, here := m.slot(offer.SSRC), gapEnd{offer.Seq, nameOf(offer)}
+	last := slot.media
+	slot.media = lastMedia{gapEnd: here}
+	if last.name == previous && !last.skipped {
+		return
+	}
+	for i := range m.slots {
+		if other := &m.slots[i].media; previous.source != 0 && other.name == previous {
+			other.next = here.name
+		}
+	}
+	for i := range m.holes {
+		if h := &m.holes[i]; h.names(here.name) {
+			h.after.name = here.name
+		}
+	}
+	if !last.skipped {
+		return
+	}
+	m.holes.add(gap{int64(offer.SSRC), gapEnd{last.number, previous}, here, offer.At}, last.guessed)
+}
+
 // fill takes out a packet that was overtaken.
-func (all *holes) fill(name packetName) {
-	if i := all.find(name); i >= 0 {
-		h := (*all)[i]
-		*all = slices.Replace(*all, i, i+1, hole{h.before, name, h.at}, hole{name, h.after, h.at})
+func (all *holes) fill(offer *Offer) {
+	here := gapEnd{offer.Seq, nameOf(offer)}
+	for i, h := range *all {
+		if !h.names(here.name) {
+			continue
+		}
+		start := gapEnd{h.before.number, here.name}
+		(*all)[i].after.name = here.name
+		if h.holds(int64(offer.SSRC), offer.Seq) {
+			(*all)[i].after, start = here, here
+		}
+		all.add(gap{h.ssrc, start, h.after, h.at}, h.guessed)
 	}
 }
 

@@ -64,7 +64,8 @@ type LastMile struct {
 	overflowAt mono.Time                // the end of the last second in which too many overflowed
 	resends    resends
 	gaps       gaps
-	skips      int // grows with each gap
+	unseen     int // how many transport-wide numbers did not reach the lab
+	placed     int // how many packets the slots have skipped since their first
 	holes      holes
 	number     uint16 // the highest transport-wide number
 	counting   bool   // the last packet had one
@@ -82,6 +83,7 @@ type slotOrder struct {
 	// These name that packet.
 	source protocol.SourceID
 	origin protocol.Origin
+	media  lastMedia
 }
 
 type sourceOrder struct {
@@ -90,7 +92,6 @@ type sourceOrder struct {
 	last    [protocol.LayerCount]protocol.Origin
 	began   [protocol.LayerCount]bool // on this connection, with first
 	first   [protocol.LayerCount]protocol.Origin
-	skips   [protocol.LayerCount]int // the connection's, when last came
 	offered mono.Time
 	layer   protocol.Layer // that was offered then
 }
@@ -166,15 +167,15 @@ func (m *LastMile) Offered(offer *Offer) {
 	for offer.At >= m.sliceEnds {
 		m.endSlice()
 	}
-	first := !offer.Repair && m.inSequence(offer)
-	if first || offer.Repair {
+	if slot := m.slot(offer.SSRC); offer.Repair || slot == nil || int16(offer.Seq-slot.seq) > 0 {
 		m.count(offer)
 	}
+	first := !offer.Repair && m.inSequence(offer)
 	switch {
 	case first || offer.Repair && offer.Source == 0 && offer.Padded:
 	case !offer.Repair && m.gaps.fill(offer):
 		book.records.Counts.OvertakenPackets++
-		m.holes.fill(nameOf(offer))
+		m.holes.fill(offer)
 	default:
 		m.checkResend(offer)
 	}
@@ -196,10 +197,8 @@ func (m *LastMile) Offered(offer *Offer) {
 			m.describe(offer.Source), layer, uint32(offer.Origin), uint32(order.last[layer]))
 		return
 	}
-	if order.skips[layer] != m.skips && !offer.Origin.Follows(order.last[layer]) {
-		m.holes = append(m.holes, hole{order.lastName(layer), nameOf(offer), offer.At})
-	}
-	order.seen[layer], order.last[layer], order.skips[layer] = true, offer.Origin, m.skips
+	m.resume(order.lastName(layer), offer)
+	order.seen[layer], order.last[layer] = true, offer.Origin
 	if !order.began[layer] {
 		order.began[layer], order.first[layer] = true, offer.Origin
 		m.former.checkSeam(m, offer)
@@ -222,15 +221,21 @@ func (m *LastMile) checkSeam(next *LastMile, offer *Offer) {
 // inSequence reports whether a packet is a first transmission on its slot.
 func (m *LastMile) inSequence(offer *Offer) bool {
 	slot := m.slot(offer.SSRC)
-	if slot == nil {
+	fresh := slot == nil
+	if fresh {
 		m.slots = append(m.slots, slotOrder{ssrc: offer.SSRC, seq: offer.Seq - mostOvertaken})
 		slot = &m.slots[len(m.slots)-1]
+		// Where a slot's own numbers begin is not known, so only the transport-wide ones show a drop.
+		slot.media = lastMedia{gapEnd: gapEnd{number: slot.seq}, skipped: m.unseen > 0 || !offer.Numbered, guessed: offer.Source == 0}
 	}
 	if int16(offer.Seq-slot.seq) <= 0 {
 		return false
 	}
 	if offer.Seq != slot.seq+1 {
-		m.skips++
+		if !fresh {
+			m.placed += int(offer.Seq - slot.seq - 1)
+			m.skip(slot, offer)
+		}
 		m.gaps.add(gap{int64(offer.SSRC), gapEnd{slot.seq, packetName{source: slot.source, origin: slot.origin}}, gapEnd{offer.Seq, nameOf(offer)}, offer.At})
 	}
 	slot.seq, slot.source, slot.origin = offer.Seq, offer.Source, offer.Origin
