@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"time"
 
 	"trunkline/internal/sys/mono"
@@ -19,6 +20,9 @@ const (
 	stairGap = crowdMemory / 2
 	// A line that has shown a limit may have a shallow queue, which a climb of shallowClimb leaves no room for a keyframe.
 	shallowClimb = 10 * millisecond
+	// Few policers have a bucket of under leastBucket, and jitter seldom makes pairs muchFaster than their line.
+	leastBucket = 16 << 10
+	muchFaster  = 2.5
 )
 
 type crowd struct {
@@ -29,6 +33,7 @@ type crowd struct {
 	stairAt   mono.Time
 
 	climbingUntil, crowdedUntil mono.Time
+	heldAt                      mono.Time // since when the line carries base layers only, or zero
 }
 
 // add takes the least delay of a report, and reports whether it has climbed further.
@@ -87,7 +92,33 @@ func (e *Estimator) Crowded() bool { return e.updated < e.crowd.crowdedUntil }
 
 // keepBases gives a crowded line's base layers their room back. Others take whatever we leave, so our share of it is no capacity.
 func (e *Estimator) keepBases(since int64) {
-	if e.Crowded() && e.demand.ShedBase && e.capacity != 0 && e.spacing.confirmed >= since {
+	share := e.onlyShare()
+	if share {
+		e.yield(e.updated)
+	}
+	if e.Crowded() && e.demand.ShedBase && e.capacity != 0 && (share || e.spacing.confirmed >= since) {
 		e.capacity = max(e.capacity, min(e.spacing.lineRate().Times(apart*apart), 2*e.capacity))
+	}
+}
+
+// onlyShare reports whether base layers are shed for what others leave of a line. Pairs cross much faster than that, so the
+// line is not thin. And it has neither taken a burst nor refuted a crowd, as a policer would.
+func (e *Estimator) onlyShare() bool {
+	return e.demand.ShedBase && e.capacity != 0 && !e.Crowded() && e.refutation.until == 0 && e.mostTaken < leastBucket &&
+		e.spacing.pairs >= 2*fewPairs && e.spacing.lineRate() > e.capacity.Times(muchFaster)
+}
+
+// endHold has a line prove its room after a crowd, or after a probation that has found no limit. Base layers have shown
+// nothing of it, and the signs may have been a policer's under jitter. So it is taken for one that has just carried them.
+func (e *Estimator) endHold(now mono.Time) {
+	c, heldAt := &e.crowd, e.crowd.heldAt
+	if e.Crowded() || now < e.spill.basesUntil {
+		c.heldAt = cmp.Or(heldAt, now)
+		return
+	}
+	c.heldAt = 0
+	if heldAt != 0 && (c.crowdedUntil > heldAt || e.capacity == 0) && e.demand.Used != 0 && !e.refuted() {
+		e.setCapacity(now, min(e.usable(), e.demand.Used.Times(1/(apart*raiseShare))))
+		e.bucket, e.prober = bucket{known: true, depth: e.capacity.Bytes(trainTime), fullAt: now.Add(-crowdMemory)}, prober{dueAt: now}
 	}
 }

@@ -5,7 +5,7 @@
 // Three controllers move it:
 //
 //   - Delay raises a doubt when packets are slow (delay.go), and lowers it when a queue of our own stands (queue.go).
-//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go, spill.go, refute.go).
+//     On a last mile whose queue others fill, it leaves room for base layers only (crowd.go, spill.go, tide.go, refute.go).
 //   - Loss (loss.go) raises a doubt when more is lost than usual.
 //   - Probing sends trains of padding (probe.go, train.go), which settle doubts (search.go) and raise it (raise.go).
 package congestion
@@ -48,6 +48,8 @@ type Estimator struct {
 	capacity units.Rate // zero when unconstrained
 	holds    micros     // the longest wait that the link is known to allow
 	paidAt   mono.Time  // when the trains so far are within their share of the link
+	// mostTaken is the most bytes that have crossed at once.
+	mostTaken int
 	// allowedAt is when they are within a viewer's allowance.
 	allowedAt mono.Time
 
@@ -58,6 +60,7 @@ type Estimator struct {
 	crowd      crowd
 	spill      spill
 	others     others
+	tide       tide
 	refutation refutation
 	loss       loss
 	bursts     bursts
@@ -153,7 +156,9 @@ func (e *Estimator) Update(now mono.Time) bool {
 			e.heedClimb(now)
 		}
 		e.heedSpill(now, report.fastest.delay-e.baseline.delay, report.lost > 0)
+		e.heedTide(now, report)
 		e.refuteCrowd(now, report)
+		e.endHold(now)
 		e.keepBases(report.fastestIndex)
 	}
 	e.heedQueue(now, queued)

@@ -32,6 +32,8 @@ func (e *Estimator) trainGap() time.Duration {
 	switch {
 	case e.delay.outran && !policer && !e.Crowded():
 		return leastProbeGap
+	case e.demand.ShedBase && e.Crowded() && e.spacing.lineRate().Times(apart*apart*apart) > e.capacity: // its pairs will bring base layers back
+		return leastProbeGap
 	case e.demand.ShedBase:
 		gap = e.capacity.Times(probeShare).Time(p.size)
 		if e.demand.Used == 0 || policer { // nothing else shows that a train was lost, or there are few tokens to use up
@@ -88,6 +90,12 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 			t.least = min(t.least, t.proved.Times(1/apart))
 		}
 		e.capacity = max(before, t.least)
+		if t.outcome == overflowed && !e.trunk.surveyed && !e.Crowded() && t.least < before.Times(1/apart) { // one reading may be a tenth too high
+			e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
+		}
+		if pairs := e.spacing.usual.rate(); t.outcome == spread && !e.trunk.surveyed && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart) {
+			e.capacity = min(e.capacity, max(t.least, pairs)) // jitter hides from one train what many pairs show, and a shallow queue forgives nothing
+		}
 		e.learnQueue(now, t)
 	case thinned, starved:
 		b.passed = 0

@@ -52,7 +52,7 @@ func (e *Estimator) heedSpill(now mono.Time, least micros, lostAny bool) {
 			e.yield(now) // it has not become thinner
 		}
 		if e.capacity != 0 || again { // on a line that has shown no limit, a keyframe may only have met it
-			s.basesUntil = now.Add(probation)
+			s.basesUntil = max(s.basesUntil, now.Add(probation))
 		}
 		if since >= spillSpan {
 			s.at = now

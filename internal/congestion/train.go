@@ -44,6 +44,7 @@ func (e *Estimator) readTrain(first, end, last int64) train {
 	h := &e.history
 	head, cut := e.timeArrivals(first, end), h.passage(end-(end-first)/4, end).loss >= nearlyAll
 	t := train{least: head.proved, proved: head.proved, cut: cut, took: head.bytes, span: head.span, last: last}
+	e.mostTaken = max(e.mostTaken, t.took)
 	// Behind a crowd a head waits from its start. A shallow queue cuts it off, but spaces what it takes evenly.
 	if head.stretched || head.steps >= leastSteps && (e.Crowded() || cut && end == last && head.even) {
 		t.takeSpacing(&head)
