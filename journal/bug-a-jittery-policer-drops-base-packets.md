@@ -1,11 +1,27 @@
-# A policed last mile with jitter drops a few base packets beside higher layers
+# A policed last mile with jitter dropped a few base packets beside higher layers
 
 **Found by.** A tester of the fixes for last miles.
 
-**How it shows.** 100 viewers watch a stage and two tiles through 1 Mbps policers with a bucket of 50 kB and 15 ms of jitter. In about half of the runs of 25 s, one or two of them lose 4 to 7 of about 120 base packets in a second, while they are sent a higher layer.
-That breaks `base_last`, long after the join and with no fault. It shows on real processes and in the simulator.
+**How it showed.** 100 viewers watch a stage and two tiles through 1 Mbps policers with a bucket of 50 kB and 15 ms of jitter. In many runs of 25 s, one or two of them lost 4 to 15 of about 120 base packets in a second, while they were sent a higher layer.
+That breaks `base_last`, long after the join and with no fault.
 
-**Likely cause.** While a layer is lowered, the relay probes the line for more. A policer shows its rate only once its bucket is empty, so the probe empties it, and the media right behind it is dropped too.
-In one simulated run, 255 of 391 reports with four or more losses beside higher layers came within 0.2 s of such a probe. The breaches themselves were not traced packet by packet.
+The first guess was that a probe empties the bucket ahead of the media. Logging each report of the lines that failed showed other causes.
 
-**Still open.** No fix has been tried. One would hold media back until the policer has earned its tokens again, which delays every policed line at each probe. `TestOpenBugs` shows it with `open/jittery-policer.yaml`.
+| Cause | Fix |
+|---|---|
+| Jitter passed for a download, or began a probation, while the policer's rate was not yet known or was then forgotten. When that lapsed, the line passed for wide and got all its layers at once. | After a crowd, or a probation that found no limit, a line is taken for a policer that has just carried the base layers. Higher layers return as probes prove the room (`endHold`). |
+| One reading of the rate was a tenth too high, and later ones could only raise it. | A reading that is lower lowers it. One that is a little higher counts half. |
+
+| Simulated runs that break a promise | Before, seeds from 1,100,001 | After, from 1,300,001 |
+|---|---|---|
+| That case | 15 of 60 | 1 of 70 |
+
+The fix for probations came from failures among the second row of seeds, so they are not quite unseen.
+On real processes the outside check's `lines-policer`, seed 3101, broke nothing in one run. An earlier run, on cores that a sweep was using too, broke four promises, `base_last` 26 times. That was not compared with the old code.
+
+**Tests.** `TestALineProvesItsRoomAfterACrowd`, `TestALineProvesItsRoomAfterAProbation`, `TestAnEstimateThatIsALittleHighComesDown` and the regression `a-jittery-policer-is-forgotten`.
+
+**Cost.** Higher layers return three probes later after a download or such a probation.
+
+**Still open.** The rest was not traced. `open/jittery-policer.yaml` shows it with twice the jitter, on 2 of 40 seeds.
+A policer that is [forgotten after a pause](bug-policer-begins-unseen.md) may have had the first cause. 40 simulated runs with pauses showed none, before or after.

@@ -63,5 +63,30 @@ On 150 drawn policed lines the asked-layer share fell from 0.9985 to 0.989. On p
 **What failed.** Any heavy loss as the reason for a probation lowered lines with random loss. A line's rate from 64 pairs lagged behind a squeeze, which then passed for a download and kept its estimate too high.
 Renewing a verdict at each wait for others changed nothing.
 
-**Still open.** `open/download-on-a-jittery-line.yaml` shows it. Where jitter is half as long as the queue, it hides the wait from pairs too.
-Base packets then overflow beside higher layers, or the relay's share is taken for the capacity. On lines of under 4 Mbps that also still happens at about 1 join in 500, which `download-at-a-join.yaml` shows on about 1 seed in 20.
+## Jitter half as long as the queue
+
+**Found by.** The same regression on other seeds.
+
+| Cause | Fix |
+|---|---|
+| Jitter hid each wait, so a probation ended and higher layers began beside the download. | A download drops packets only at the top of its cycle. A probation goes on while reports with losses are later than the others (`tide.go`). |
+| The relay's share passed for a policer of 200 to 500 kbps, and base layers were shed for seconds. | A line is shared if its pairs are much faster than that, and it has never taken a burst as a policer would (`onlyShare`). |
+
+| Runs that break a promise, on seeds from 1,300,001 that did not guide the work | Before | After |
+|---|---|---|
+| `download-on-a-jittery-line` | 71 of 100 | 21 |
+| Its breaches of `base_last`, and of `resume_3s` | 99, 60 | 23, 3 |
+| `download-at-a-join`, before the last change to `endHold`. The difference may be chance. | 10 of 300 | 6 |
+
+On real processes the outside check's `lines-bulk`, seed 3101, broke nothing in one run, also before that change.
+
+**Tests.** `TestAProbationLastsWhileLossesComeWithLateReports` and `TestADownloadUnderJitterShedsNoBaseLayerForLong`.
+
+**Cost.** On lines of 4 to 8 Mbps with 15 to 20 ms of jitter, 1 to 2% of loss and a shallow queue or a policer, the asked-layer share fell from 0.98 to 0.96, and frozen seconds rose from 0.35 to 0.46.
+A jittery policer below the base layers' rate can pass for a share once, which raised its frozen seconds from 38 to 44.
+
+**What failed.** Letting late losses begin a probation or give a verdict halved the breaches again, but held lines with jitter and random loss to base layers for up to three quarters of the time.
+Taking any overflow behind a wait for a share mended only half of the shedding.
+
+**Still open.** `open/download-on-a-jittery-line.yaml` shows it, on about one line in a hundred: no probation begins, or it ends between two of the download's losses.
+With less jitter it happens at about 1 join in 1,000, which `download-at-a-join.yaml` shows on its own seed.

@@ -15,5 +15,12 @@ On 2,400 drawn lines of 0.6 to 3.5 Mbps, 12 slots came late before and none afte
 
 **Cost.** Lines with only a quarter to spare have the asked layer 0.97 of the time, against 0.99. Their estimates and their layers' rates were both too hopeful.
 
-**Still open.** With a 30 ms queue, 8 ms of jitter and sound, a line now and then loses four or five base packets in a second. `open/shallow-queues-on-thin-lines.yaml` shows that on 2 of 30 seeds, of 60 lines each. Another 13,000 such lines showed none. No further fix was tried.
+## An estimate that stayed too high
+
+With a 30 ms queue, 8 ms of jitter and sound, a line still lost four or five base packets in a second now and then. Its first burst had read up to a quarter too high, and under jitter no later probe was sure enough to lower that.
+On a shallow queue each probe now also lowers the estimate to the rate of the line's pairs, if that is near (`TestAnEstimateThatIsALittleHighComesDown`).
+
+`open/shallow-queues-on-thin-lines.yaml`, of 60 lines, failed on 18 of 700 seeds before and on 6 after, and on 2 of 500 others. Its asked-layer share fell from 0.795 to 0.793.
+
+**Still open.** That file shows the rest on its own seed, about 2 s after a join.
 A line whose base layers take over 85% of it can lose a tile for over 3 s, with a notice.

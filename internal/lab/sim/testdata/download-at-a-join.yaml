@@ -1,6 +1,6 @@
 # A download starts as viewers join, on thin lines with shallow queues that they never see empty.
 name: download-at-a-join
-seed: 1
+seed: 1300015
 duration: 8s
 regions: {east: 1}
 meetings:

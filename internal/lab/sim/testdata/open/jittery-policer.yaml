@@ -1,7 +1,7 @@
-# A policer is there from the start, on lines with jitter. Base packets overflow beside higher layers long after the join.
+# A policer is there from the start, on lines with heavy jitter. Now and then base packets overflow beside higher layers.
 name: jittery-policer
-seed: 5
-duration: 25s
+seed: 13
+duration: 10s
 regions: {east: 1}
 meetings:
   - name: main
@@ -11,4 +11,4 @@ meetings:
     audio: {}
     speaker: {every: 2s}
     views:
-      - {share: 100%, mode: explicit, stage: high, tiles: 2, tile_layer: low, access: {capacity: 1Mbps, delay: 20ms, policer: 50kB, jitter: 15ms}}
+      - {share: 100%, mode: explicit, stage: high, tiles: 2, tile_layer: low, access: {capacity: 1Mbps, delay: 20ms, policer: 50kB, jitter: 30ms}}

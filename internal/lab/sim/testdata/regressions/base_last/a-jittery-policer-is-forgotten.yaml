@@ -1,0 +1,14 @@
+# A jittery policer passed for a download, and for a wide line once that verdict had lapsed.
+name: jittery-policer
+seed: 1100009
+duration: 25s
+regions: {east: 1}
+meetings:
+  - name: main
+    attendees: {east: 100}
+    join_over: 2s
+    senders: {east: 7}
+    audio: {}
+    speaker: {every: 2s}
+    views:
+      - {share: 100%, mode: explicit, stage: high, tiles: 2, tile_layer: low, access: {capacity: 1Mbps, delay: 20ms, policer: 50kB, jitter: 15ms}}
