@@ -74,19 +74,20 @@ Renewing a verdict at each wait for others changed nothing.
 
 | Runs that break a promise, on seeds from 1,300,001 that did not guide the work | Before | After |
 |---|---|---|
-| `download-on-a-jittery-line` | 71 of 100 | 21 |
-| Its breaches of `base_last`, and of `resume_3s` | 99, 60 | 23, 3 |
-| `download-at-a-join`, before the last change to `endHold`. The difference may be chance. | 10 of 300 | 6 |
+| `download-on-a-jittery-line` | 71 of 100 | 23 |
+| Its breaches of `base_last`, and of `resume_3s` | 99, 60 | 27, 5 |
+| `download-at-a-join`, before the last changes to both rules. The difference may be chance. | 10 of 300 | 6 |
 
-On real processes the outside check's `lines-bulk`, seed 3101, broke nothing in one run, also before that change.
+On real processes the outside check's `lines-bulk`, seed 3101, broke nothing in one run, also before those changes.
 
 **Tests.** `TestAProbationLastsWhileLossesComeWithLateReports` and `TestADownloadUnderJitterShedsNoBaseLayerForLong`.
 
 **Cost.** On lines of 4 to 8 Mbps with 15 to 20 ms of jitter, 1 to 2% of loss and a shallow queue or a policer, the asked-layer share fell from 0.98 to 0.96, and frozen seconds rose from 0.35 to 0.46.
-A jittery policer below the base layers' rate can pass for a share once, which raised its frozen seconds from 38 to 44.
+In an earlier version, a jittery policer below the base layers' rate passed for a share once, which raised its frozen seconds from 38 to 44. That was not measured again.
 
 **What failed.** Letting late losses begin a probation or give a verdict halved the breaches again, but held lines with jitter and random loss to base layers for up to three quarters of the time.
 Taking any overflow behind a wait for a share mended only half of the shedding.
+Pairs from before a squeeze made a line that had become thin pass for a share, which `TestThinLinkKeepsBaseLayersAndRecovers` caught. On all but a new line only later pairs count now.
 
 **Still open.** `open/download-on-a-jittery-line.yaml` shows it, on about one line in a hundred: no probation begins, or it ends between two of the download's losses.
-With less jitter it happens at about 1 join in 1,000, which `download-at-a-join.yaml` shows on its own seed.
+With less jitter it happens at about 1 join in 1,000, which `open/download-at-a-join.yaml` shows on its own seed.

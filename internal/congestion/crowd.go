@@ -104,8 +104,12 @@ func (e *Estimator) keepBases(since int64) {
 // onlyShare reports whether base layers are shed for what others leave of a line. Pairs cross much faster than that, so the
 // line is not thin. And it has neither taken a burst nor refuted a crowd, as a policer would.
 func (e *Estimator) onlyShare() bool {
+	pairs := e.spacing.fresh // earlier ones may be from before a squeeze
+	if e.updated < e.spill.newUntil {
+		pairs = e.spacing.pairs
+	}
 	return e.demand.ShedBase && e.capacity != 0 && !e.Crowded() && e.refutation.until == 0 && e.mostTaken < leastBucket &&
-		e.spacing.pairs >= 2*fewPairs && e.spacing.lineRate() > e.capacity.Times(muchFaster)
+		e.holds < deepQueue && pairs >= 2*fewPairs && e.spacing.lineRate() > e.capacity.Times(muchFaster)
 }
 
 // endHold has a line prove its room after a crowd, or after a probation that has found no limit. Base layers have shown

@@ -175,7 +175,7 @@ func (e *Estimator) setCapacity(now mono.Time, capacity units.Rate) {
 		e.baseline.renew(now, newest.delay()-e.baseline.delay, sample{newest.delay(), newest.bytes})
 	}
 	e.capacity, e.search.cause, e.search.gap = max(capacity, minCapacity), noDoubt, 0
-	e.bursts.fast = false
+	e.bursts.fast, e.spacing.fresh = false, 0
 	e.loss.restart(&e.history)
 	e.loss.share = e.loss.usual
 	e.delay.restart()

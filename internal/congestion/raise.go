@@ -90,12 +90,7 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 			t.least = min(t.least, t.proved.Times(1/apart))
 		}
 		e.capacity = max(before, t.least)
-		if t.outcome == overflowed && !e.trunk.surveyed && !e.Crowded() && t.least < before.Times(1/apart) { // one reading may be a tenth too high
-			e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
-		}
-		if pairs := e.spacing.usual.rate(); t.outcome == spread && !e.trunk.surveyed && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart) {
-			e.capacity = min(e.capacity, max(t.least, pairs)) // jitter hides from one train what many pairs show, and a shallow queue forgives nothing
-		}
+		e.trim(t, before)
 		e.learnQueue(now, t)
 	case thinned, starved:
 		b.passed = 0
@@ -117,5 +112,16 @@ func (e *Estimator) raise(now mono.Time, t *train) {
 	}
 	if e.capacity > before.Times(1/apart) {
 		p.dueAt = now
+	}
+}
+
+// trim corrects a last mile's estimate that is a little high, which a policer or a shallow queue does not forgive.
+func (e *Estimator) trim(t *train, before units.Rate) {
+	switch pairs := e.spacing.usual.rate(); {
+	case e.trunk.surveyed:
+	case t.outcome == overflowed && !e.Crowded() && t.least < before.Times(1/apart): // one reading may be a tenth too high
+		e.capacity = min((before+e.capacity)/2, max(t.most, minCapacity))
+	case t.outcome == spread && e.holds < deepQueue && e.spacing.pairs >= surePairs && pairs > before.Times(apart*apart):
+		e.capacity = min(e.capacity, max(t.least, pairs)) // jitter hides from one train what many pairs show
 	}
 }

@@ -26,6 +26,7 @@ func (p *pace) rate() units.Rate { return rateOf(int(p.bytes), int64(p.gap)) }
 // spacing follows the pairs.
 type spacing struct {
 	pairs         int32
+	fresh         int32 // of those, since the capacity was last set
 	usual, latest pace
 	widest        micros // by which a gap has lately exceeded the usual one
 	confirmed     int64  // the latest packet of a pair that was not much slower than usual
@@ -38,7 +39,7 @@ func (s *spacing) add(h *history, index int64) {
 		return
 	}
 	gap := min(packet.arrival-before.arrival, longestPacket)
-	s.pairs = min(s.pairs+1, manyPairs)
+	s.pairs, s.fresh = min(s.pairs+1, manyPairs), min(s.fresh+1, manyPairs)
 	s.usual.add(packet.bytes, gap, s.pairs)
 	s.latest.add(packet.bytes, gap, min(s.pairs, fewPairs))
 	own := micros(int64(s.usual.gap) * int64(packet.bytes) / int64(s.usual.bytes))

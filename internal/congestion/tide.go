@@ -43,7 +43,8 @@ func (e *Estimator) heedTide(now mono.Time, r report) {
 			break
 		}
 		lateness := min(max(float64(late-own)/float64(max(t.spread, stair)), leastLate), mostLate)
-		if t.sum = min(max(0, t.sum+lateness-excusedLate), 2*mostLate); t.sum > tideSign {
+		t.sum = min(max(0, t.sum+lateness-excusedLate), 2*mostLate)
+		if t.sum > tideSign {
 			e.spill.basesUntil = now.Add(tideCycle)
 		}
 	}
