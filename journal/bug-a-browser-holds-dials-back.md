@@ -12,11 +12,15 @@
 | The longest gap when two or three relays hang behind nginx | 4.0 to 6.7 s in 7 runs | 1.0 and 1.2 s |
 | The first picture of six browsers, after their only relay was down for 60 s | 1.1 to 13.3 s | 1.0 to 1.2 s |
 
+A tester of this fix found that the two did not meet: after an outage, one dial to a hung relay held up all others at its address for 8 s.
+Relays that share a host are now also asked for `/healthz`. One that is overtaken by a neighbour's answer has its dials closed, and gets none until it answers (`hung.js`).
+With relays hung, the first picture came 0.4 to 2.8 s after the network in 9 runs. Before, 3 of 9 took 5.3 to 8.7 s.
+
 **Tests.** `dials.test.js`, whose browser has both habits.
 
-**Cost.** While no relay answers, a client dials three to five times a second.
+**Cost.** While no relay answers, a client dials three to five times a second, with as many requests for `/healthz` where relays share a host.
 
-**Not tried.** Asking by `fetch` before each dial would spare the failures, but a page's policy may forbid it, and a proxy answers for a dead relay.
+**Not tried.** Waiting for a `fetch` before each dial would spare the failures, but a page's policy may forbid it, and a proxy answers for a dead relay.
 
-**Limits.** A page cannot tell that two names have one address, so a hung relay still holds up the others there for 3 s.
+**Limits.** A page cannot tell that two names have one address, so a hung relay still holds up the others there for 3 s, and for 8 s after an outage. The latter also holds for a page whose policy forbids those requests.
 And for a few minutes after an outage the browser may still hold back the dials of a failover that has no spare.

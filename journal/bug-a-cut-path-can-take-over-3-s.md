@@ -19,6 +19,7 @@ With real relays and Chromium, in one run each and with ICE checks hidden from t
 `TestABrowserPlaysWithin3sOfACutJustAfterAnICECheck` timed a real browser, which a busy machine fails. The time is now checked on a simulated clock.
 
 **Cost.** A viewer that plays pings five times as often, and leaves a relay whose signalling is 2 s late, where it bore 3 s. `pong` has a new field, and a browser on an older relay waits for its ICE checks as before.
+With this and the other fixes since babbbbc, the all-hands' relays use 13.5 cores, not 12.7. The pings' part in that was not measured.
 A client whose own ICE takes over 1.5 s everywhere joins up to 3 s later, and maybe in the next region. So may one that meets two cut relays in a region of more.
 
 **What failed.** Reading the counts on the shard would have delayed the pong with it, and made a slow shard pass for a silent relay. They are atomic instead.

@@ -1,4 +1,5 @@
 import { Deferred } from "./async.js";
+import { Hung } from "./hung.js";
 import { Line } from "./line.js";
 import { refusalOf } from "./protocol.js";
 
@@ -27,16 +28,19 @@ export async function knock(near, far, isBest, signal) {
   /** @type {Set<Line>} */
   const open = new Set();
   let [turn, secondTimer] = [0, 0];
+  const hung = new Hung([...near, ...far], (url) => open.forEach((line) => line.url === url && line.holdsUp(url) && line.close()));
 
   /** @param {string} url */
   const dial = async (url) => {
+    void hung.ask(url);
+    if (hung.has(url)) return;
     const line = new Line(url, knockTimeout);
     open.add(line);
     void line.closed.promise.then(() => open.delete(line));
     const hello = await line.hello.promise;
     if (!hello.relay || !["", "stranded", "overloaded"].includes(hello.reason ?? "")) return outcome.reject(refusalOf(hello));
     const door = { line, relay: hello.relay, hello };
-    if (isBest(door)) outcome.resolve(door);
+    if (isBest(door) || near.every((one) => hung.has(one))) outcome.resolve(door);
     else secondTimer ||= setTimeout(() => outcome.resolve(door), secondPatience);
   };
   const dialNext = () => {

@@ -53,3 +53,19 @@ test("after an outage a far relay will do", async ({ mock }) => {
   await world.pass(2600);
   assert.deepEqual([world.meeting.state, world.meeting.relay.name, world.sockets.size], ["connected", "west-2", 1]);
 });
+
+for (const [hung, region] of [[["east-3"], "east"], [["east-1", "east-2", "east-3"], "west"]]) {
+  test(`after an outage, ${hung} hanging behind a shared address holds up no others`, async ({ mock }) => {
+    const world = await joined(mock, behindOneProxy);
+    let dials = 0;
+    world.holdsBack = () => 1000 + ((1700 * ++dials) % 4000);
+    world.paused = hung;
+    for (let outage = 20_000; outage < 24_000; outage += 400) {
+      world.goOffline();
+      await world.pass(outage);
+      world.offline = false;
+      await world.pass(2700);
+      assert.deepEqual([world.meeting.state, world.meeting.relay.region], ["connected", region]);
+    }
+  });
+}

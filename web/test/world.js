@@ -166,6 +166,12 @@ function installBrowser(world) {
       this.#beginNext();
     }
   };
+  globalThis.fetch = (url, { signal }) =>
+    new Promise((answer, fail) => {
+      signal.addEventListener("abort", fail);
+      if (world.offline) fail(new TypeError("offline"));
+      else if (!world.paused.some((name) => url.includes(name))) setTimeout(() => answer({}), world.roundTrip);
+    });
   globalThis.RTCRtpReceiver = globalThis.RTCRtpSender = { getCapabilities: () => null };
   globalThis.RTCPeerConnection = class {
     localDescription = { sdp: "offer" };
