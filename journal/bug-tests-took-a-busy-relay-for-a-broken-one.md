@@ -5,7 +5,7 @@
 | How it showed | Cause | Now |
 |---|---|---|
 | A join was refused as `overloaded`. | The relay was short of CPU. | `relaytest.Join` and `Signal.Ask` wait for it, after that refusal alone. |
-| The API answered 503. | The relay had stood still, and asks for the request again. | `relaytest.Call` repeats it, after that answer alone. |
+| The API answered 503. | The relay had stood still, and asks for the request again. | `relaytest.Call` repeats it, after that answer alone, and only if its own process has just stood still. |
 | A bare client was closed in the midst of a long test. | It had no media connection, and so 10 s to live. | `Cluster.Attend` keeps one up. |
 | Keyframes, lost packets, a freeze or a client's region were not as they should be. | The stop outlasted the links. | `relaytest.Undisturbed` measures anew, but only if the test's own process stood still for 200 ms. |
 

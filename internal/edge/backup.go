@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -13,9 +14,25 @@ const backupSoundAfter = time.Second
 // standsBy reports whether a voice is a backup's, whose programme is being heard from another encoder of the same participant.
 func (src *source) standsBy(now mono.Time) bool {
 	return src.isEncodersVoice() && slices.ContainsFunc(src.meeting.listed, func(other *source) bool {
-		return other.Participant == src.Participant && other.isEncodersVoice() && other.isHeardBefore(src) &&
-			!other.Unreachable && other.voice.heardAt != 0 && now.Sub(other.voice.heardAt) < backupSoundAfter
+		return other.Participant == src.Participant && other.isEncodersVoice() && !other.Unreachable && other.voice.varies(now) &&
+			(other.isHeardBefore(src) || !src.voice.varies(now))
 	})
+}
+
+// variety tells sound from silence that is not marked as such, for which an encoder repeats one packet.
+type variety struct {
+	opus     []byte // the last packet
+	variedAt mono.Time
+}
+
+func (v *variety) note(now mono.Time, opus []byte) {
+	if !bytes.Equal(opus, v.opus) {
+		v.opus, v.variedAt = opus, now
+	}
+}
+
+func (v *variety) varies(now mono.Time) bool {
+	return v.variedAt != 0 && now.Sub(v.variedAt) < backupSoundAfter
 }
 
 func (src *source) isEncodersVoice() bool {

@@ -48,3 +48,19 @@ func TestOnlyAnEncoderOfTheSameParticipantIsABackupToTheEar(t *testing.T) {
 		p.hearsAllOf(func() { p.talk(time.Second) }, 101, 102)
 	}
 }
+
+func TestABackupIsHeardWhileTheFirstEncoderRepeatsOnePacket(t *testing.T) {
+	for _, voices := range []int{1, 3} {
+		p := twoAndAListener(t, voices, true, "studio", "studio")
+		first, backup := p.people[0], p.people[1]
+		talk := func() {
+			for range time.Second / packetTime {
+				first.sendOpus([]byte{0x7c, 0x07, 0xfd, 0x32, 0xcc}) // how libopus's silence for speech begins
+				backup.speak()
+				p.run(packetTime)
+			}
+		}
+		talk()
+		p.hearsAllOf(talk, 102)
+	}
+}

@@ -44,6 +44,7 @@ type voice struct {
 	wanted                   bool
 	unrated                  bool      // its sender states no level, so its strength is a guess
 	lostAt                   mono.Time // since when it has been unreachable, or zero
+	variety
 }
 
 // heard is a packet of sound that waits for its listeners' visits.
@@ -115,7 +116,11 @@ func (src *source) wantVoice() {
 func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 	m := src.meeting
 	sound, ok := media.ParseSound(packet.Payload)
-	if !ok || len(m.listeners) == 0 || src.standsBy(now) {
+	if !ok || len(m.listeners) == 0 {
+		return
+	}
+	src.voice.note(now, sound.Opus)
+	if src.standsBy(now) {
 		return
 	}
 	src.voice.hear(now, sound.Level)

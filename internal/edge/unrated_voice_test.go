@@ -28,6 +28,14 @@ func (who *person) stages(id protocol.SourceID) {
 	who.client.SetView(who.now, protocol.View{Stage: &protocol.Tile{Source: id, Layer: protocol.Low}})
 }
 
+// sendOpus sends a packet with no level.
+func (who *person) sendOpus(opus []byte) {
+	who.seq++
+	header := rtp.Header{Version: 2, PayloadType: opusPayload, SequenceNumber: who.seq, SSRC: micSSRC, Timestamp: who.soundClock()}
+	encoded, _ := (&rtp.Packet{Header: header, Payload: opus}).Marshal()
+	who.client.ReceiveRTP(who.now, encoded)
+}
+
 func TestAVoiceOfUnknownLevelIsNotMasked(t *testing.T) {
 	p := newParty(t, 3, 3)
 	p.people[0].unrated = true
@@ -62,12 +70,8 @@ func TestAVoiceOfUnknownLevelGivesItsSlotToThatOfTheStage(t *testing.T) {
 func TestAnEncodersSilenceStaysHome(t *testing.T) {
 	for _, silence := range [][]byte{{0xfc, 0xff, 0xfe}, {0xfc, 0xff, 0xfe, 0, 0, 0, 0, 0}} {
 		p := newParty(t, 2, 1)
-		encoder := p.people[0]
 		for range 50 {
-			encoder.seq++
-			header := rtp.Header{Version: 2, PayloadType: opusPayload, SequenceNumber: encoder.seq, SSRC: micSSRC, Timestamp: encoder.soundClock()}
-			encoded, _ := (&rtp.Packet{Header: header, Payload: silence}).Marshal()
-			encoder.client.ReceiveRTP(p.now, encoded)
+			p.people[0].sendOpus(silence)
 			p.run(packetTime)
 		}
 		if len(p.passed) > 0 {

@@ -179,15 +179,20 @@ func TestChromiumStillAsksForWhatItWasRecordedToAskFor(t *testing.T) {
 				}
 			}
 			recorded := p.recorded(t)
-			p.toChromium(t, func(live summary) bool {
+			live := p.toChromium(t, func(live summary) bool {
 				for name, then := range recorded.Slots {
 					now := live.Slots[name]
 					if then.PLIs > 0 && now.PLIs == 0 || slices.ContainsFunc(then.Asked, func(seq uint16) bool { return !slices.Contains(now.Asked, seq) }) {
 						return false
 					}
 				}
-				return true
+				return live.Feedback > 0
 			})
+			for _, l := range p.losses {
+				if live.Slots[l.name].Frames == 0 && recorded.Slots[l.name].Frames > 0 {
+					t.Errorf("losing %s, it decodes nothing", l.name)
+				}
+			}
 		})
 	}
 }

@@ -31,7 +31,7 @@ func Join(ctx context.Context, config client.Config) (*client.Client, error) {
 	}
 }
 
-// Call sends the API a request with no body. It repeats one that the relay did not act on because it might be old.
+// Call sends the API a request with no body. It repeats one that the relay did not act on because it might be old, if the machine has just stood still.
 func Call(request *http.Request) (code int, body string, err error) {
 	for deadline := time.Now().Add(Patience); ; time.Sleep(retryPause) {
 		response, err := http.DefaultClient.Do(request)
@@ -41,7 +41,7 @@ func Call(request *http.Request) (code int, body string, err error) {
 		text, err := io.ReadAll(response.Body)
 		_ = response.Body.Close()
 		undone := response.StatusCode == http.StatusServiceUnavailable && bytes.Contains(text, []byte("nothing was done: repeat it"))
-		if !undone || time.Now().After(deadline) {
+		if !undone || !justStood() || time.Now().After(deadline) {
 			return response.StatusCode, string(text), err
 		}
 	}
@@ -54,6 +54,7 @@ var stops struct {
 	sync.Mutex
 	lookedAt time.Time
 	total    time.Duration
+	endedAt  time.Time // the last
 }
 
 var watchStops = sync.OnceFunc(func() {
@@ -70,7 +71,7 @@ func lookForStop() time.Duration {
 	defer stops.Unlock()
 	now := time.Now()
 	if gap := now.Sub(stops.lookedAt); gap >= leastStop {
-		stops.total += gap
+		stops.total, stops.endedAt = stops.total+gap, now
 	}
 	stops.lookedAt = now
 	return stops.total
@@ -81,6 +82,15 @@ func WatchStops() func() time.Duration {
 	watchStops()
 	before := lookForStop()
 	return func() time.Duration { return lookForStop() - before }
+}
+
+// justStood reports whether this process has stood still so lately that a relay may refuse a request as old. A relay's own word is not enough.
+func justStood() bool {
+	const remembered = 3 * time.Second
+	lookForStop()
+	stops.Lock()
+	defer stops.Unlock()
+	return time.Since(stops.endedAt) < remembered
 }
 
 // Undisturbed is for a finding that a stop of the machine rightly changes, such as a count of keyframes. An error

@@ -45,6 +45,7 @@ func Start(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
 // Describe writes a cluster file, and starts nothing.
 func Describe(t testing.TB, limits config.Limits, regions ...Region) *Cluster {
 	t.Helper()
+	watchStops()
 	dir := t.TempDir()
 	file := config.File{Key: config.NewKey(), Limits: limits}
 	for i, region := range regions {

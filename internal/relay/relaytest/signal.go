@@ -47,12 +47,12 @@ func (s *Signal) dial() {
 	s.Hello = s.Expect(protocol.Hello)
 }
 
-// WasStopped reports whether a relay hangs up because it stood still beside a ruling or a claim. A busy machine can cause that in any test.
-func WasStopped(m protocol.Message) bool {
-	return m.Type == protocol.Closed && m.Reason == protocol.TimedOut && strings.HasPrefix(m.Detail, "this relay was stopped")
+// wasStopped reports whether a relay hangs up because the machine stood still beside a ruling or a claim.
+func wasStopped(m protocol.Message) bool {
+	return m.Type == protocol.Closed && m.Reason == protocol.TimedOut && strings.HasPrefix(m.Detail, "this relay was stopped") && justStood()
 }
 
-// Ask sends a request, and returns its ack or refusal. If the relay WasStopped, it resumes and repeats it, as clients must.
+// Ask sends a request, and returns its ack or refusal. If the relay wasStopped, it resumes and repeats it, as clients must.
 // It also repeats a join until the relay has the CPU for it.
 func (s *Signal) Ask(request protocol.Message) protocol.Message {
 	s.t.Helper()
@@ -66,7 +66,7 @@ func (s *Signal) Ask(request protocol.Message) protocol.Message {
 			s.t.Fatal(err)
 		}
 		reply := s.Next("the reply to "+string(request.Type), func(m protocol.Message) bool {
-			return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused) || WasStopped(m) && time.Now().Before(deadline)
+			return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused) || wasStopped(m) && time.Now().Before(deadline)
 		})
 		if strings.Contains(reply.Detail, shortOfCPU) && time.Now().Before(deadline) {
 			time.Sleep(retryPause)

@@ -2,9 +2,9 @@ package server_test
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"strings"
@@ -30,10 +30,6 @@ type bareLine struct {
 }
 
 func joinBare(t *testing.T, c *relaytest.Cluster) *bareLine {
-	return joinBareTo(t, c, relaytest.Meeting)
-}
-
-func joinBareTo(t *testing.T, c *relaytest.Cluster, meeting string) *bareLine {
 	conn, early, _, err := ws.Dial(t.Context(), c.URL("east-1"))
 	check(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
@@ -43,7 +39,7 @@ func joinBareTo(t *testing.T, c *relaytest.Cluster, meeting string) *bareLine {
 		l.from = early
 	}
 	join := attendee(c, "")
-	join.ID, join.Token = 1, c.TokenFor(meeting, "host", token.Host)
+	join.ID, join.Token = 1, c.Token("host", token.Host)
 	l.send(join)
 	l.outcome(1, nil)
 	return l
@@ -105,40 +101,40 @@ func TestAPongThatTheNetworkDelaysUndoesNoLaterRuling(t *testing.T) {
 const farRoundTrip = 500 * time.Millisecond
 
 // askFromAfar wants the last request acknowledged, and returns how long after the last pong that was.
-func askFromAfar(t *testing.T, c *relaytest.Cluster, requests ...protocol.Message) (took time.Duration) {
-	var reply protocol.Message
-	relaytest.Await(t, "a relay that is not stopped", func() bool {
-		far, ponged := joinBareTo(t, c, rand.Text()), time.Now()
-		for i, request := range requests {
-			request.ID = uint64(2 + i)
-			far.send(request)
-		}
-		reply = far.outcome(uint64(1+len(requests)), func(payload []byte) {
-			time.Sleep(farRoundTrip)
-			_ = wsutil.WriteClientMessage(far.conn, ws.OpPong, payload) // the relay may have hung up
-			ponged = time.Now()
-		})
-		took = time.Since(ponged)
-		return !relaytest.WasStopped(reply)
+func askFromAfar(t *testing.T, requests ...protocol.Message) (time.Duration, error) {
+	far, ponged := joinBare(t, relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})), time.Now()
+	for i, request := range requests {
+		request.ID = uint64(2 + i)
+		far.send(request)
+	}
+	reply := far.outcome(uint64(1+len(requests)), func(payload []byte) {
+		time.Sleep(farRoundTrip)
+		_ = wsutil.WriteClientMessage(far.conn, ws.OpPong, payload) // the relay may have hung up
+		ponged = time.Now()
 	})
 	if reply.Type != protocol.Ack {
-		t.Fatalf("got %s %q: %s", reply.Type, reply.Reason, reply.Detail)
+		return 0, fmt.Errorf("got %s %q: %s", reply.Type, reply.Reason, reply.Detail)
 	}
-	return took
+	return time.Since(ponged), nil
 }
 
 func TestAHostWithALongRoundTripStillRules(t *testing.T) {
-	askFromAfar(t, start(t, 1, config.Limits{}), protocol.Message{Type: protocol.Remove, Participant: "bo"}, protocol.Message{Type: protocol.Readmit, Participant: "bo"})
+	t.Parallel()
+	relaytest.Undisturbed(t, func(t *testing.T) error {
+		_, err := askFromAfar(t, protocol.Message{Type: protocol.Remove, Participant: "bo"}, protocol.Message{Type: protocol.Readmit, Participant: "bo"})
+		return err
+	})
 }
 
-// The relay's wait is a timer. A busy machine can only add to it, so the quickest ending measures it.
 func TestAFarHostsEndingIsAnsweredInTime(t *testing.T) {
-	c := start(t, 1, config.Limits{})
-	relaytest.Await(t, "an ending that is answered within 3 s", func() bool {
+	t.Parallel()
+	relaytest.Undisturbed(t, func(t *testing.T) error {
+		waited, err := askFromAfar(t, protocol.Message{Type: protocol.EndMeeting})
 		// Two pings, and the request with its reply, take three round trips.
-		took := 3*farRoundTrip + askFromAfar(t, c, protocol.Message{Type: protocol.EndMeeting})
-		t.Log("it took", took)
-		return took <= 3*time.Second
+		if took := 3*farRoundTrip + waited; took > 3*time.Second {
+			return fmt.Errorf("it took %v", took)
+		}
+		return err
 	})
 }
 
@@ -186,11 +182,11 @@ func holdPongs(t *testing.T, relay string, wait func()) (url string) {
 
 func TestAClaimThatWaitsForItsPongUndoesNoLaterOne(t *testing.T) {
 	t.Parallel()
-	relaytest.Await(t, "a claim that is made only once", func() bool { return claimSlowly(t) })
+	relaytest.Undisturbed(t, claimSlowly)
 }
 
-// claimSlowly reports false if the slow speaker lost her relay, since she then claims anew, and rightly wins.
-func claimSlowly(t *testing.T) bool {
+// claimSlowly returns an error if the slow speaker lost her relay, since she then claims anew, and rightly wins.
+func claimSlowly(t *testing.T) error {
 	c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})
 	bo, far := speak(t, as(c, "east-1", "bo", token.Speaker)), as(c, "east-1", "ada", token.Speaker)
 	claimed := make(chan error, 1)
@@ -210,10 +206,10 @@ func claimSlowly(t *testing.T) bool {
 	relaytest.Await(t, "both cameras", func() bool { return len(viewer.Sources()) == 2 || asking.Err() != nil })
 	err := ada.TakeFloor(asking)
 	if asking.Err() != nil {
-		return false
+		return errors.New("the slow speaker has lost her relay")
 	}
 	check(t, errors.Join(err, <-claimed))
 	time.Sleep(300 * time.Millisecond)
 	relaytest.Await(t, "bo to keep the floor", func() bool { return viewer.Floor() == bo.ID })
-	return true
+	return nil
 }
