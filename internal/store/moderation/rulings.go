@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -32,10 +33,15 @@ var muteTopics = []struct {
 	{protocol.Screen, media.Screen, ledger.ScreenMuted},
 }
 
-// forbiddenBy lists what a ruling stops its participant from sending.
-func forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
+// forbiddenBy lists what a ruling stops its participant from sending. One that is news here may be set aside, lapsed or overruled.
+// Fetched rulings come newest first, so that is known by then. The caller holds the lock.
+func (s *Store) forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
+	holder := s.subsOf(func() []ledger.Ruling { return nil }).holderOf(r.Participant)
+	holder.Meeting = r.Meeting
+	standing := s.ruledOn(holder)
 	for _, mute := range muteTopics {
-		if r.Yes && (r.Topic == mute.topic || r.Topic == ledger.Removed) || !r.Yes && r.Topic == ledger.OnStage {
+		muted := r.Topic == mute.topic && slices.Contains(standing.Muted, mute.kind)
+		if muted || r.Topic == ledger.Removed && standing.Barred != "" || r.Topic == ledger.OnStage && standing.SentBack {
 			kinds = append(kinds, mute.media)
 		}
 	}

@@ -114,7 +114,7 @@ func Open(config Config) (*Store, error) {
 				}
 			}
 			if r.Participant != "" && config.Forbid != nil {
-				config.Forbid(r.Meeting, r.Participant, forbiddenBy(r))
+				config.Forbid(r.Meeting, r.Participant, s.forbiddenBy(r))
 			}
 			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
 		},
