@@ -117,8 +117,10 @@ type Message struct {
 	// Thinned, in a Status, says that Layer is sent at a lower frame rate.
 	Thinned bool `json:"thinned,omitempty"`
 	// AgoMs, in a TakeFloor after a move, is how long the client has had the floor. A later claim then stands.
-	AgoMs  uint32 `json:"ago_ms,omitempty"`
-	Pinned bool   `json:"pinned,omitempty"`
+	AgoMs uint32 `json:"ago_ms,omitempty"`
+	// AfterMs, beside AgoMs, is how long the client has had this connection's Answer. It tells how long the request may have travelled.
+	AfterMs uint32 `json:"after_ms,omitempty"`
+	Pinned  bool   `json:"pinned,omitempty"`
 
 	Participant string `json:"participant,omitempty"` // the subject of a token
 	Name        string `json:"name,omitempty"`        // in a ruling: how hosts see the participant listed

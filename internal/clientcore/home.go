@@ -36,14 +36,15 @@ type home struct {
 	path      udp.Path
 	liveness
 
-	transport Transport
-	relay     protocol.Relay
-	offer     *rtc.Offer // until the Answer
-	session   *rtc.Session
-	sealed    []byte
-	early     []earlyDatagram
-	connectBy mono.Time
-	pollAt    mono.Time
+	transport  Transport
+	relay      protocol.Relay
+	offer      *rtc.Offer // until the Answer
+	session    *rtc.Session
+	sealed     []byte
+	early      []earlyDatagram
+	answeredAt mono.Time
+	connectBy  mono.Time
+	pollAt     mono.Time
 
 	requests    []request // that have no reply yet
 	lastID      uint64
@@ -154,6 +155,7 @@ func (c *Client) noteDates(sources []protocol.Source) {
 func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.Time) {
 	switch message.Type {
 	case protocol.Answer:
+		h.answeredAt = now
 		c.handleAnswer(h, message, now)
 	case protocol.Ack, protocol.Refused:
 		c.handleReply(h, message, now)

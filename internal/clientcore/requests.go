@@ -130,7 +130,8 @@ func (c *Client) sendTakeFloor(now mono.Time) {
 	message := &protocol.Message{Type: protocol.TakeFloor}
 	kind := c.floorKind()
 	if w := &c.wishes; w.floorAskedAt == 0 {
-		kind, message.AgoMs = w.floorHeld, uint32(max(1, now.Sub(w.floorSince).Milliseconds()))
+		kind, message.AgoMs = w.floorHeld, uint32(now.Sub(w.floorSince).Milliseconds()+1)
+		message.AfterMs = uint32(max(1, now.Sub(c.home.answeredAt).Milliseconds()))
 	}
 	if kind != protocol.Camera {
 		message.Source = c.Publication(kind).Source
@@ -220,8 +221,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	if index < 0 {
 		return
 	}
-	w, order := &c.wishes, h.requests[index].order
-	reply := Reply{Request: h.requests[index].kind, Version: h.requests[index].version, Held: message.View}
+	w, sent := &c.wishes, h.requests[index]
+	reply := Reply{Request: sent.kind, Version: sent.version, Held: message.View}
 	h.requests = slices.Delete(h.requests, index, index+1)
 	var reason protocol.Reason
 	if message.Type == protocol.Refused {
@@ -232,8 +233,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	if reason == "" || reason == protocol.NoQuorum {
 		w.noteTaken(reply.Version)
 	}
-	if order != nil {
-		c.finishOrder(order, message, reply.Refusal)
+	if sent.order != nil {
+		c.finishOrder(sent.order, message, reply.Refusal)
 		return
 	}
 	switch reply.Request {
@@ -255,8 +256,8 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 		}
 	case protocol.TakeFloor:
 		// The relay may only have noted it, until the first picture. A pin overrules it with no notice.
-		if w.floorAskedAt != 0 && reply.Refusal == nil && !h.pinned {
-			w.floorSince, w.floorFrom, w.floorHeld = now, h, c.floorKind()
+		if sent.message.AgoMs == 0 && reply.Refusal == nil && !h.pinned {
+			w.floorSince, w.floorFrom, w.floorHeld = sent.at, h, c.floorKind()
 		}
 		w.floorAskedAt = 0
 	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks

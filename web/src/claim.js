@@ -26,12 +26,12 @@ export class FloorClaim {
 
   /**
    * A home has acknowledged a claim. It may only have noted it, until the first picture. A pin overrules it with no notice.
-   * @param {number} now
+   * @param {number} sentAt When the claim went to that home.
    * @param {Home} [home]
    */
-  renew(now, home) {
+  renew(sentAt, home) {
     if (home && home === this.#pinnedOn) return;
-    this.#held = { from: home, ...this.#held, source: undefined, since: now };
+    this.#held = { from: home, ...this.#held, source: undefined, since: sentAt };
   }
 
   /**
@@ -51,6 +51,6 @@ export class FloorClaim {
    */
   restatement(home, now) {
     if (!this.#held || this.#knownTo === home) return undefined;
-    return { type: "take_floor", source: this.#held.source, ago_ms: Math.max(1, Math.round(now - this.#held.since)) };
+    return { type: "take_floor", source: this.#held.source, ago_ms: Math.max(1, Math.ceil(now - this.#held.since)) };
   }
 }

@@ -4,7 +4,7 @@ import { MeetingError, reasonOf } from "./protocol.js";
 /** @import { Home } from "./home.js" */
 /** @import { Message } from "./protocol.js" */
 /** @typedef {{type: string} & Record<string, unknown>} Request */
-/** @typedef {{request: Request, reply: Deferred<Message>, sentTo?: Home, expired?: boolean}} Order */
+/** @typedef {{request: Request, reply: Deferred<Message>, onsend?: () => void, sentTo?: Home, expired?: boolean}} Order */
 
 /** For each request that undoes another, that other. @type {Record<string, string>} */
 const opposites = { unmute: "mute", readmit: "remove", unpin_floor: "pin_floor" };
@@ -35,11 +35,12 @@ export class Orders {
    * @param {Request} request
    * @param {number} [patience] After so many milliseconds it goes to no further relay. It then fails as `disconnected`
    *   if it was never sent, and else as `unconfirmed`.
+   * @param {() => void} [onsend] Called each time that it goes to a relay.
    */
-  ask(request, patience) {
+  ask(request, patience, onsend) {
     if (this.#cause) return Promise.reject(this.#cause);
     /** @type {Order} */
-    const order = { request, reply: new Deferred() };
+    const order = { request, reply: new Deferred(), onsend };
     this.#waiting.push(order);
     if (this.#home) void this.#send(order, this.#home);
     if (patience === undefined) return order.reply.promise;
@@ -71,6 +72,7 @@ export class Orders {
     const { line } = home.door;
     if (line.cause) return;
     order.sentTo = home;
+    order.onsend?.();
     try {
       const replied = line.request(order.request);
       if (line.bars(order.request)) this.ending = replied.catch(() => {}).then(() => (this.ending = undefined));

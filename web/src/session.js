@@ -70,6 +70,7 @@ export class Session {
   /** From the last draining relay that this client has left. @type {Handover | undefined} */
   #handover;
   #floor = new FloorClaim();
+  #answeredAt = 0;
   #orders = new Orders();
   #statements = new Statements(
     (ack) => this.#noteSourceIds(ack),
@@ -152,8 +153,9 @@ export class Session {
   }
 
   async takeFloor() {
-    await this.#orders.ask({ type: "take_floor" }, floorPatience);
-    this.#floor.renew(performance.now(), this.home);
+    let sentAt = 0;
+    await this.#orders.ask({ type: "take_floor" }, floorPatience, () => (sentAt = performance.now()));
+    this.#floor.renew(sentAt, this.home);
   }
 
   /** The wish stands until a relay replies. @param {boolean} raised */
@@ -291,8 +293,9 @@ export class Session {
     this.joined.resolve();
     this.#owner.onchange();
     this.#restate();
-    const claim = this.#floor.restatement(home, performance.now());
-    if (claim) home.door.line.request(claim).catch(() => {}); // the source may have ended
+    const now = performance.now();
+    const claim = this.#floor.restatement(home, now);
+    if (claim) home.door.line.request({ ...claim, after_ms: Math.max(1, Math.floor(now - this.#answeredAt)) }).catch(() => {}); // the source may have ended
   }
 
   /**
@@ -342,6 +345,7 @@ export class Session {
   /** @param {Message} message */
   #receive(message) {
     if (message.type === "answer" || message.type === "resume_token") this.#resume = message.resume ?? "";
+    if (message.type === "answer") this.#answeredAt = performance.now();
     if (message.type === "answer" && this.home) this.#beginRequests(this.home);
     if (message.type === "sources") this.#gone.note(message, performance.now());
     if (message.type === "relays") this.#relays.learn(message);

@@ -2,7 +2,6 @@ package cascade
 
 import (
 	"cmp"
-	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
@@ -27,31 +26,17 @@ type askedChoice struct {
 	asked mono.Time
 }
 
-// longWait is when a request is late: by then its client may have gone elsewhere, and decided otherwise.
-const longWait = 400 * time.Millisecond
-
-// lateness is how long a request has waited, if that is long.
-func lateness(now, asked mono.Time) time.Duration {
-	if asked == 0 || now.Sub(asked) < longWait {
-		return 0
-	}
-	return now.Sub(asked)
-}
-
-// takeFloor keeps the date of a claim that is late or only restated, so it loses to a later one, known here or not.
+// takeFloor dates a claim when it was first asked for, however briefly it has waited, so it loses to a later one, known here or not.
 // It still beats one that is known to be earlier, whatever the clocks say.
 func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 	e := n.ownEntry(r.Source)
 	if e == nil {
 		return
 	}
-	m, asked, ago := e.meeting, cmp.Or(r.Asked, now), r.Ago+lateness(now, r.Asked)
-	if r.Ago > 0 {
-		ago = r.Ago + now.Sub(asked)
-	}
-	dated, before := now.Add(-ago), m.claim
+	m, asked := e.meeting, cmp.Or(r.Asked, now)
+	dated, before := asked.Add(-r.Ago), m.claim
 	follows := dated > m.claimedBy || r.Ago == 0 && m.claim == m.ownClaim.choice && asked >= m.ownClaim.asked
-	if ago > 0 && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
+	if dated < now && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
 		return
 	}
 	n.claimFloor(now, dated, r.Source)

@@ -85,3 +85,24 @@ func TestALateClaimBeatsOneThatWasKnownBeforeItWhateverItsClock(t *testing.T) {
 	slow.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: asked})
 	w.expectFloor(2, time.Second, "a0", "b0")
 }
+
+// A claim is acknowledged when it is read. After a resume it then waits for its source's first packet.
+func TestAClaimThatWaitedBrieflyUndoesNoLaterOne(t *testing.T) {
+	for _, rivalsHome := range []string{"a0", "a1", "b0"} {
+		for _, wait := range []time.Duration{time.Millisecond, 30 * time.Millisecond, 350 * time.Millisecond} {
+			t.Run(rivalsHome+" "+wait.String(), func(t *testing.T) {
+				w := newWorld(t, []int{2, 1}, "ab")
+				home, other := w.relays["a0"], w.relays[rivalsHome]
+				home.camera(meeting, 3, 1)
+				other.camera(meeting, 2, 1)
+				w.run(time.Second)
+				first := feed.TakeFloor{Source: media.KeyOf(meeting, 3), Asked: w.now}
+				w.run(2 * time.Millisecond)
+				other.send(feed.TakeFloor{Source: media.KeyOf(meeting, 2), Asked: w.now})
+				w.run(wait)
+				home.send(first)
+				w.expectFloor(2, time.Second, "a0", rivalsHome)
+			})
+		}
+	}
+}

@@ -20,6 +20,8 @@ import (
 const (
 	// pinPatience is how long a pin may take to reach another relay, or the disk.
 	pinPatience = 900 * time.Millisecond
+	// longWait is when a request is late: by then its client may have gone elsewhere, and decided otherwise.
+	longWait = 400 * time.Millisecond
 	// widestSkew is how far apart two clocks can be that are each as near the right time as tokens need.
 	widestSkew = 10 * time.Second
 )
@@ -73,7 +75,7 @@ func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice 
 	pin := askedChoice{choice{n.Mesh.Version(now, m.pin.at), request.Source}, cmp.Or(request.Asked, now)}
 	if request.Noise != 0 {
 		pin.at = n.Mesh.Version(pin.asked, m.pin.at)
-	} else if lateness(now, pin.asked) > 0 {
+	} else if now.Sub(pin.asked) >= longWait {
 		if pin.asked < m.ownPin.asked {
 			return choice{min(n.Mesh.Version(pin.asked, 0), m.ownPin.at-1), pin.source}
 		}

@@ -107,7 +107,7 @@ type TakeFloor struct {
 	Source media.SourceKey
 	// Ago, unless zero, says that this only restates a claim of that age, which must not undo a later one.
 	Ago time.Duration
-	// Asked, unless zero, is when the relay read the request. If that is long ago, it must not undo a later one either.
+	// Asked, unless zero, is when the relay read the request. It must not undo one that has been made since.
 	Asked mono.Time
 }
 

@@ -78,6 +78,7 @@ func (c *Conn) join(r request) *refusal {
 		Silent:    later(n, s.confirm),
 		Troubled:  s.diary.Troubled,
 	})
+	s.answeredAt = n.now
 	c.send(inKind(m, &protocol.Message{
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
 		Resume: s.resumeToken(), Publish: s.identify(m.Publish),

@@ -91,9 +91,19 @@ func (s *clientSession) takeFloor(m request) *refusal {
 	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
 		return badRequest("publish a camera, or name a source of this session, to take the floor")
 	}
-	s.media.TakeFloor(m.readAt, m.Source, time.Duration(m.AgoMs)*time.Millisecond)
+	s.media.TakeFloor(m.readAt, m.Source, s.claimAge(m))
 	s.conn.ack(m.ID)
 	return nil
+}
+
+// claimAge is how old a restated claim was when it was read. It has aged on the way, since the earliest that it can have been sent.
+func (s *clientSession) claimAge(m request) time.Duration {
+	age := time.Duration(m.AgoMs) * time.Millisecond
+	if age == 0 || m.AfterMs == 0 {
+		return age
+	}
+	sentAt := s.answeredAt.Add(time.Duration(m.AfterMs) * time.Millisecond)
+	return age + max(0, m.readAt.Sub(sentAt))
 }
 
 // pinFloor takes a host's PinFloor or UnpinFloor.

@@ -48,6 +48,7 @@ type clientSession struct {
 	// mayHaveSent says that sources of an earlier connection may still be listed.
 	mayHaveSent bool
 	awayMs      uint64 // as its join said
+	answeredAt  mono.Time
 	resuming    bool
 	mediaUp     bool
 	leaving     bool

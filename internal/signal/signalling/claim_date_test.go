@@ -1,0 +1,48 @@
+package signalling
+
+import (
+	"testing"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/token"
+	"trunkline/internal/store/session"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
+	"trunkline/protocol"
+)
+
+type datingMedia struct {
+	Media
+	dated *mono.Time
+}
+
+func (m datingMedia) TakeFloor(asked mono.Time, _ protocol.SourceID, ago time.Duration) {
+	*m.dated = asked.Add(-ago)
+}
+
+// The relay reads each request 700 ms after its answer.
+func TestARestatedClaimIsNoYoungerForHavingBeenDelayed(t *testing.T) {
+	offer := must(rtc.NewOffer(identity, rtc.Shape{Uplinks: []rtc.UplinkShape{{Codec: media.VP8, Layers: 1}}}))
+	for name, c := range map[string]struct {
+		agoMs, afterMs uint32
+		want           time.Duration // from the answer
+	}{
+		"it was delayed":            {1000, 100, -900 * time.Millisecond},
+		"the client's clock races":  {1000, 5000, -300 * time.Millisecond},
+		"it does not say when sent": {1000, 0, -300 * time.Millisecond},
+		"it is a new claim":         {0, 100, 700 * time.Millisecond},
+	} {
+		w, _ := resumingWorld(t, session.State{})
+		entry := must(token.Issue(cluster.Key{}, token.Claims{Meeting: "m", Subject: "ada", Role: token.Speaker, Expires: epoch.AddDate(1, 0, 0)}))
+		p := w.joinWith(protocol.Message{Token: entry, Offer: offer.SDP, Publish: []protocol.Publication{{MID: offer.UplinkMIDs[0], Kind: protocol.Camera}}})
+		answered, dated := w.now, mono.Time(0)
+		p.conn.session.media = datingMedia{p.conn.session.media, &dated}
+		w.run(700 * time.Millisecond)
+		p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.TakeFloor, ID: 2, AgoMs: c.agoMs, AfterMs: c.afterMs}})
+		if p.want(2, ""); dated.Sub(answered) != c.want {
+			t.Errorf("%s: it is dated %v from the answer, want %v", name, dated.Sub(answered), c.want)
+		}
+	}
+}
