@@ -28,7 +28,13 @@ A sibling, found by reading: a vote was only in memory, so after a restart a rel
 Refusing reporters that it had not voted for since its start would not do. The one that it had voted for would keep a book with a higher ballot, and without that event.
 
 **Cost of that.** In a cluster of three with one relay down, a second that starts with an empty disk stops all events, until the first is back or has left the file. The notes are lost if their relay restarts meanwhile.
-A relay that is upgraded has no saved book either. An election waits for two syncs. The log's frames and the votes have new fields, which earlier releases ignore.
+An election waits for two syncs. The log's frames and the votes have new fields, which earlier releases ignore.
+
+**A tester of that fix found** that it stopped events during an upgrade, and could lose them. An upgraded relay has no saved book either, and only an offer with a ballot refilled it, which a reporter of cb3363e never makes.
+When that reporter crashed, the rest waited for it, and it ignored their notes when it came back. An offer without a ballot now refills too.
+That was not enough for over three relays, since both earlier releases copy to two deputies, nor for an upgrade with a relay down. So a book says whether a majority of its reporter's voters save it, and nobody waits for a newer book than one that does not.
+`upgrade_test.go` shows both. The cost is two more fields, which earlier releases ignore. Until most relays are upgraded, a book is only as safe as in cb3363e.
+If no relay in reach has a book, the 30 s below still apply, and a reporter of an earlier release that returns within them ignores the notes.
 
 **Open.** If no relay in reach has any book, reports go on from none after 30 s. `TestAMajorityThatLosesEveryDiskInALongCutRepeatsNoEvent` shows it.
 

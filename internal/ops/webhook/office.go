@@ -126,9 +126,14 @@ func (r *Reporter) begin(o *office, newest uint64, replies []*reply) (begun, wai
 		return false, true
 	}
 	noted := r.waiting.noted()
-	for _, theirs := range replies {
+	var savers []cluster.Relay
+	for i, theirs := range replies {
 		noted = append(noted, theirs.Noted...)
+		if theirs.Saves {
+			savers = append(savers, o.deputies[i])
+		}
 	}
+	r.book.Durable = r.mostWith(savers)
 	r.book.Version, r.office, r.votes.Blank, r.waiting = o.ballot, o, false, waiting{lastTerm: append([]cluster.Relay{{ID: r.config.Self}}, o.deputies...)}
 	r.book.enter(noted)
 	r.heard.id, r.heard.first = 0, false

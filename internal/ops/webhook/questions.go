@@ -41,6 +41,8 @@ type receipt struct {
 type reply struct {
 	receipt
 	votes
+	// Saves is false from an earlier release.
+	Saves bool `json:"saves,omitempty"`
 	// Declines says that the relay neither reports nor is due to.
 	Declines bool `json:"declines,omitempty"`
 	// Noted, in a vote, is what it saw while it awaited a book.
@@ -119,7 +121,7 @@ func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []
 	if theirs.Copy && mine.Update == nil {
 		mine.Version = saved // a fetch may have ended since
 	}
-	answer := reply{receipt: mine, votes: r.votes, Declines: r.office == nil && !r.first, Follows: r.followed()}
+	answer := reply{receipt: mine, votes: r.votes, Saves: true, Declines: r.office == nil && !r.first, Follows: r.followed()}
 	if theirs.Promised != 0 && !theirs.Copy {
 		answer.Noted = r.waiting.noted()
 	}
@@ -134,9 +136,10 @@ func (r *Reporter) heed(from cluster.RelayID, theirs offer) uint64 {
 	r.hear(theirs.votes)
 	if theirs.Promised != 0 && theirs.Promised == r.votes.Promised {
 		r.heard, r.waiting.lastTerm = reporterHeard{from, theirs.First, theirs.Reach, time.Now()}, nil
-		if theirs.Copy && r.book.Version >= theirs.Version {
-			r.votes.Blank, r.waiting.notes = false, nil
-		}
+	}
+	outbid := theirs.Promised != 0 && theirs.Promised < r.votes.Promised // the earliest release has no ballots
+	if theirs.Copy && !outbid && r.book.Version >= theirs.Version {
+		r.votes.Blank, r.waiting.notes = false, nil
 	}
 	return r.book.Version
 }

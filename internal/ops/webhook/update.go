@@ -7,6 +7,8 @@ type edition struct {
 	// Version starts at its reporter's ballot, and rises by one with each change.
 	Version uint64 `json:"version"`
 	Last    string `json:"last"`
+	// Durable says that its reporter had a majority of relays that save it. Earlier releases save none.
+	Durable bool `json:"durable,omitempty"`
 }
 
 // update brings an older book up to date: by the events that it lacks, or else whole.
@@ -16,7 +18,8 @@ type update struct {
 	After  string  `json:"after,omitempty"`
 	Events []Event `json:"events,omitempty"`
 	// Waiting is how many of the newest events are still in the queue.
-	Waiting int `json:"waiting,omitempty"`
+	Waiting int  `json:"waiting,omitempty"`
+	Durable bool `json:"durable,omitempty"`
 }
 
 // updateFor returns nil unless this book is the newer.
@@ -27,9 +30,9 @@ func (b *book) updateFor(theirs edition) *update {
 	had := slices.IndexFunc(b.recent, func(e Event) bool { return e.ID == theirs.Last })
 	switch {
 	case theirs.Last == b.Last:
-		return &update{After: b.Last, Waiting: len(b.Queue)}
+		return &update{After: b.Last, Waiting: len(b.Queue), Durable: b.Durable}
 	case had >= 0:
-		return &update{After: theirs.Last, Events: b.recent[had+1:], Waiting: len(b.Queue)}
+		return &update{After: theirs.Last, Events: b.recent[had+1:], Waiting: len(b.Queue), Durable: b.Durable}
 	}
 	return &update{Whole: b}
 }
@@ -46,7 +49,7 @@ func (b *book) take(version uint64, u *update) {
 		for _, event := range u.Events {
 			b.apply(event)
 		}
-		b.Version, b.Queue = version, b.Queue[max(0, len(b.Queue)-u.Waiting):]
+		b.Version, b.Durable, b.Queue = version, u.Durable, b.Queue[max(0, len(b.Queue)-u.Waiting):]
 	}
 }
 

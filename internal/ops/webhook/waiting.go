@@ -35,6 +35,8 @@ func (r *Reporter) awaitsBook(voters []cluster.Relay, replies []*reply) bool {
 		return false
 	case w.lastTerm != nil && !slices.ContainsFunc(w.lastTerm, doubted): // the rest are new to the file
 		return false
+	case r.book.Version > 0 && !r.book.Durable: // an upgrade leaves each relay blank, and no majority has saved a book yet
+		return false
 	case w.since.IsZero():
 		w.since = time.Now()
 		r.config.Log.Warn("webhook events wait for relays that may have newer ones: start them, or take them out of the cluster file", "count", len(all)-1-len(voters))
