@@ -21,6 +21,11 @@ The date in a resume token is renewed only every 20 s, which is too coarse. So a
 `TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach` and `TestAResumeSaysHowLongItsClientWasAway` show it.
 A client that does not send it is pinned again, as before. So is one that does not know, such as a new client that is given the session's token.
 
+**A tester of `away_ms` found** that it could end a live pin. A client counted an absence on until it had heard a home for 5 s. So 18 s offline, 3.5 s back and a crash of her relay added up to over 20 s.
+In both clients an absence now ends as soon as a new home connects. A sibling, found by reading, was the same sum on a home that had kept her. So a silence of under 20 s ends as soon as that is heard.
+The price: a process that wakes within 20 s, reads what has waited and then finds no relay counts from its waking, which errs towards keeping the pin.
+`TestAnAbsenceEndsWhenItsClientIsBack` and "an absence ends when its client is back" in `web/test/floor.test.js` show it.
+
 **Tests.** `pin_end_test.go` and `pin_lapse_test.go` in `internal/backbone/cascade`.
 
 **Cost.** One flag in a count, which earlier releases ignore. They take the lifted pin from the others. One optional field in a join, which they ignore too.

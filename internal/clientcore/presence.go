@@ -6,9 +6,13 @@ import (
 	"trunkline/internal/sys/mono"
 )
 
-// absence is the least silence that a join tells of. It ends once a home has been heard for as long, since a
-// process that wakes first reads what has waited.
-const absence = 5 * time.Second
+const (
+	// absence is the least silence that a join tells of.
+	absence = 5 * time.Second
+	// A silence of sourceLife has ended the client's sources. It lasts until a new home connects, or the old one has been
+	// heard for an absence, since a process that wakes first reads what has waited.
+	sourceLife = 20 * time.Second
+)
 
 // presence is when the client was last in its meeting.
 type presence struct{ at, backAt mono.Time }
@@ -16,7 +20,7 @@ type presence struct{ at, backAt mono.Time }
 // note takes the time at which a connected home was last heard.
 func (p *presence) note(heard mono.Time) {
 	switch {
-	case p.at == 0 || heard.Sub(p.at) < absence || p.backAt != 0 && heard.Sub(p.backAt) >= absence:
+	case p.at == 0 || heard.Sub(p.at) < sourceLife || p.backAt != 0 && heard.Sub(p.backAt) >= absence:
 		p.at, p.backAt = max(p.at, heard), 0
 	case p.backAt == 0:
 		p.backAt = heard

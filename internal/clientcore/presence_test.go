@@ -28,3 +28,29 @@ func TestAResumeSaysHowLongItsClientWasAway(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAbsenceEndsWhenItsClientIsBack(t *testing.T) {
+	for name, test := range map[string]struct {
+		away  time.Duration
+		stays []time.Duration // on each home that crashes
+	}{"on its old home": {14 * time.Second, []time.Duration{3 * time.Second}}, "on a new home": {25 * time.Second, []time.Duration{100 * time.Millisecond, 2 * time.Second}}} {
+		t.Run(name, func(t *testing.T) {
+			simulate(t, "east-1 east-2 west-1", Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 1}}}, func(w *world) {
+				w.wantHome(soon, "east-1")
+				w.run(10 * time.Second)
+				w.asleep = true
+				w.run(test.away)
+				w.asleep = false
+				homes := []string{"east-1", "east-2", "west-1"}
+				for i, stay := range test.stays {
+					w.run(stay)
+					w.crash(homes[i])
+					w.wantHome(soon, homes[i+1])
+				}
+				if joins := w.take(protocol.Join); joins[len(joins)-1].AwayMs != 0 {
+					t.Errorf("the last join says %d ms", joins[len(joins)-1].AwayMs)
+				}
+			})
+		})
+	}
+}

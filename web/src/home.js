@@ -135,6 +135,7 @@ export class Home {
     try {
       const [saved] = await Promise.race([Promise.all([Promise.race([reply, this.#moved.promise]), media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
       this.connected = true;
+      this.#presence.arrive(Date.now());
       return saved;
     } finally {
       clearTimeout(timer);
