@@ -22,6 +22,8 @@ import (
 	"trunkline/internal/config"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/inspect"
+	"trunkline/protocol"
 )
 
 // world runs a Reporter for each of east-1 to east-3 and west-1 to west-4, and their receiver, on virtual time.
@@ -31,10 +33,11 @@ type world struct {
 
 	mu        sync.Mutex
 	reporters map[cluster.RelayID]*Reporter
-	apart     []string               // relays that reach only each other
-	unlinked  func(a, b string) bool // or nil; no relay passes anything on between such a pair
-	orders    map[string][]int       // the places of the relays in the files that have another order
-	homes     map[string]string      // each meeting's one relay
+	apart     []string                     // relays that reach only each other
+	unlinked  func(a, b string) bool       // or nil; no relay passes anything on between such a pair
+	orders    map[string][]int             // the places of the relays in the files that have another order
+	homes     map[string]string            // each meeting's one relay
+	senders   map[string]protocol.SourceID // the one source of a meeting, if it has any
 	answerIn  time.Duration
 	unnudged  string // a relay that is told of no change
 	refusing  bool
@@ -151,6 +154,9 @@ func (w *world) look(from cluster.Relay) (meetings []*admin.Meeting, coverage ad
 	for _, name := range slices.Sorted(maps.Keys(w.homes)) {
 		if !slices.Contains(coverage.Unreached, w.homes[name]) {
 			meetings = append(meetings, &admin.Meeting{Name: name, Relays: map[string]int{w.homes[name]: 1}})
+			if id := w.senders[name]; id != 0 {
+				meetings[len(meetings)-1].Sources = []inspect.Source{{ID: id, Home: w.homes[name]}}
+			}
 		}
 	}
 	return meetings, coverage

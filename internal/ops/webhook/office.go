@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/admin"
 )
 
 const (
@@ -105,7 +106,7 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 	o.deputies = voters
 	r.config.ForgetMeetings() // they may be older than another reporter's book
 
-	begun, waits := r.begin(o, newest, replies)
+	begun, waits := r.begin(o, newest, replies, r.lookForNotes(ctx, replies))
 	if waits {
 		r.takeNotes(ctx)
 	}
@@ -116,7 +117,7 @@ func (r *Reporter) takeOffice(ctx context.Context, others []cluster.Relay) *offi
 }
 
 // begin starts a term that has its votes, unless it is outbid or must wait for a newer book.
-func (r *Reporter) begin(o *office, newest uint64, replies []*reply) (begun, waits bool) {
+func (r *Reporter) begin(o *office, newest uint64, replies []*reply, running []*admin.Meeting) (begun, waits bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.votes.Promised > o.ballot || r.book.Version < newest || r.book.Version > o.ballot {
@@ -125,17 +126,16 @@ func (r *Reporter) begin(o *office, newest uint64, replies []*reply) (begun, wai
 	if r.awaitsBook(o.deputies, replies) {
 		return false, true
 	}
-	noted := r.waiting.noted()
+	noted := r.gathered(replies)
 	var savers []cluster.Relay
 	for i, theirs := range replies {
-		noted = append(noted, theirs.Noted...)
 		if theirs.Saves {
 			savers = append(savers, o.deputies[i])
 		}
 	}
 	r.book.Durable = r.mostWith(savers)
 	r.book.Version, r.office, r.votes.Blank, r.waiting = o.ballot, o, false, waiting{lastTerm: append([]cluster.Relay{{ID: r.config.Self}}, o.deputies...)}
-	r.book.enter(noted)
+	r.book.enter(noted, running)
 	r.heard.id, r.heard.first = 0, false
 	return true, false
 }

@@ -1,7 +1,6 @@
 package webhook
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -42,45 +41,4 @@ func (r *Reporter) awaitsBook(voters []cluster.Relay, replies []*reply) bool {
 		r.config.Log.Warn("webhook events wait for relays that may have newer ones: start them, or take them out of the cluster file", "count", len(all)-1-len(voters))
 	}
 	return r.book.Version > 0 || time.Since(w.since) < unreachedFor // with no book at all, this may be the first start
-}
-
-// takeNotes is a look by a relay that awaits the book.
-func (r *Reporter) takeNotes(ctx context.Context) {
-	meetings, coverage := r.config.Meetings(ctx)
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.waiting.notes == nil {
-		r.waiting.notes = &book{Meetings: map[string]*meeting{}}
-	}
-	r.waiting.notes.started = coverage.Started
-	r.waiting.notes.observe(time.Now(), meetings, coverage.Unreached)
-}
-
-func (w *waiting) noted() []Event {
-	if w.notes == nil {
-		return nil
-	}
-	return w.notes.Queue
-}
-
-// enter adds the noted events that are newer than the book, and are news to it.
-func (b *book) enter(noted []Event) {
-	after := b.At
-	slices.SortStableFunc(noted, func(a, b Event) int { return a.Time.Compare(b.Time) })
-	for _, event := range noted {
-		if event.Time.After(after) && b.lacks(event) {
-			b.add(event.Time, event.Type, event.Meeting, event.Source)
-		}
-	}
-}
-
-func (b *book) lacks(event Event) bool {
-	switch m := b.Meetings[event.Meeting]; {
-	case m == nil:
-		return event.Type == MeetingStarted
-	case event.Source == nil:
-		return event.Type == MeetingEnded && len(m.Sources) == 0
-	default:
-		return (m.Sources[event.Source.ID] == nil) == (event.Type == SourceStarted)
-	}
 }

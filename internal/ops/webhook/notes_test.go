@@ -1,0 +1,45 @@
+package webhook
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"trunkline/protocol"
+)
+
+func TestMeetingsOfOneNameStayApartWhileEventsWait(t *testing.T) {
+	whole := []string{"meeting.started room", "source.started room", "source.ended room", "meeting.ended room"}
+	for name, test := range map[string]struct {
+		apart []string // while the first meeting begins
+		stays bool     // its sender does, beyond the cut
+		want  []string
+	}{
+		"a book in reach has the first": {want: slices.Repeat(whole, 3)},
+		"no book in reach has it":       {apart: []string{"east-3"}, want: slices.Repeat(whole, 3)},
+		"it goes on beyond the cut":     {stays: true, want: slices.Concat(whole[:2], whole[1:3], whole[1:3])},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+				meet := func(home string, id protocol.SourceID) func() {
+					return func() { w.homes["room"], w.senders = home, map[string]protocol.SourceID{"room": id} }
+				}
+				leave := func() { delete(w.homes, "room") }
+				w.after(5*time.Second, func() { w.apart = test.apart })
+				w.after(5*time.Second, meet("east-1", 1))
+				w.after(5*time.Second+pollEvery/2, func() { w.apart = []string{"east-1"}; leave() })
+				w.restart(w.layout.Relays()[1])
+				for id := range protocol.SourceID(2) {
+					w.after(10*time.Second, meet("east-3", 2+id))
+					w.after(4*time.Second, leave)
+				}
+				w.expect(t, 10*time.Second, whole[:2]...)
+				if test.stays {
+					w.after(0, meet("east-1", 1))
+				}
+				w.after(0, func() { w.apart = nil })
+				w.expect(t, time.Minute, test.want...)
+			})
+		})
+	}
+}
