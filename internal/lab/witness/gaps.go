@@ -25,6 +25,7 @@ const transportWide = -1
 type gapEnd struct {
 	number uint16
 	name   packetName
+	sent   moment
 }
 
 func (g *gap) holds(ssrc int64, number uint16) bool {
@@ -43,19 +44,24 @@ func (all *gaps) add(g gap) {
 
 // fill reports whether an older packet was sent in its turn: it has not come before, it belongs between its
 // neighbours, and the kernel had it before the one that passed it.
-func (all *gaps) fill(offer *Offer) bool {
+func (all *gaps) fill(offer *Offer, end gapEnd) bool {
 	i := all.find(int64(offer.SSRC), offer.Seq)
 	if i < 0 {
 		return false
 	}
-	g, end := (*all)[i], gapEnd{offer.Seq, nameOf(offer)}
+	g := (*all)[i]
 	if offer.At >= g.at || !end.name.mayFollow(g.before.name) || !g.after.name.mayFollow(end.name) {
 		return false
 	}
-	*all = slices.Delete(*all, i, i+1)
-	all.add(gap{g.ssrc, g.before, end, offer.At})
-	all.add(gap{g.ssrc, end, g.after, g.at})
+	all.split(i, end)
 	return true
+}
+
+func (all *gaps) split(i int, end gapEnd) {
+	g := (*all)[i]
+	*all = slices.Delete(*all, i, i+1)
+	all.add(gap{g.ssrc, g.before, end, end.sent.at})
+	all.add(gap{g.ssrc, end, g.after, g.at})
 }
 
 func (n packetName) sameStream(other packetName) bool {
@@ -81,6 +87,10 @@ func (m *LastMile) mayLack(offer *Offer) bool {
 		return m.gaps.find(int64(offer.SSRC), offer.Seq) >= 0
 	case offer.Source == 0 || layer >= protocol.LayerCount:
 		return false
+	case slices.ContainsFunc(m.overtaken, func(late gapEnd) bool { return late.name == name }):
+		return false
+	case slices.ContainsFunc(m.overtaken, func(late gapEnd) bool { return !name.mayFollow(late.name) }):
+		return m.inHole(name)
 	}
 	order := m.source(offer.Source)
 	return !order.seen[layer] || offer.Origin.After(order.last[layer]) || m.inHole(name)

@@ -23,9 +23,9 @@ type hole struct {
 // lastMedia is a slot's last packet that had an origin.
 type lastMedia struct {
 	gapEnd
-	next    packetName // of its stream, once that has come
-	skipped bool       // packets of the slot since then did not reach the lab
-	guessed bool       // those would have come before the slot's first packet, which was padding
+	next    gapEnd // of its stream, once that has come
+	skipped bool   // packets of the slot since then did not reach the lab
+	guessed bool   // those would have come before the slot's first packet, which was padding
 }
 
 func (n packetName) moved(by uint32) packetName {
@@ -45,10 +45,28 @@ func (all *holes) add(g gap, guessed bool) {
 
 // inHole reports whether a packet may be one that its slot skipped.
 func (m *LastMile) inHole(name packetName) bool {
+	turn := span{to: never}
+	for _, late := range m.overtaken {
+		switch {
+		case !name.sameStream(late.name):
+		case name.mayFollow(late.name):
+			turn = turn.within(span{late.sent, never})
+		default:
+			turn = turn.within(span{to: late.sent})
+		}
+	}
 	return slices.ContainsFunc(m.holes, func(h hole) bool {
-		return h.names(name) && (!h.guessed || m.unseen > m.placed) &&
-			slices.ContainsFunc(m.gaps, func(g gap) bool { return h.holds(g.ssrc, g.before.number+1) })
+		return h.names(name) && (!h.guessed || m.unseen > m.placed) && slices.ContainsFunc(m.gaps, func(g gap) bool {
+			return h.holds(g.ssrc, g.before.number+1) && m.droppedDuring(g.span(), turn.within(h.span()))
+		})
 	})
+}
+
+// droppedDuring reports whether a slot's gap lost a packet in a stream's turn. The gap shows that by itself only
+// if it lies between two packets, and wholly in the turn.
+func (m *LastMile) droppedDuring(skipped, turn span) bool {
+	both := skipped.within(turn)
+	return both == skipped && skipped.from != (moment{}) || m.drops.during(both)
 }
 
 // skip opens a hole after a slot's last media. A gap's width does not bound it, since a relay may leave packets out.
@@ -59,51 +77,37 @@ func (m *LastMile) skip(slot *slotOrder, offer *Offer) {
 		return
 	}
 	end := last.next
-	if end.source == 0 {
-		end = last.name.moved(farAhead)
+	if end.name.source == 0 {
+		end = gapEnd{name: last.name.moved(farAhead), sent: never}
 	}
-	m.holes.add(gap{int64(slot.ssrc), last.gapEnd, gapEnd{offer.Seq, end}, offer.At}, false)
+	end.number = offer.Seq
+	m.holes.add(gap{int64(slot.ssrc), last.gapEnd, end, offer.At}, false)
 }
 
 // resume takes a stream's next packet. It ends the holes after the previous one, which is zero at the stream's
 // start, and opens one before itself if its slot has skipped packets.
-func (m *LastMile) resume(previous packetName, offer *Offer) {
-	slot, here := m.slot(offer.SSRC), gapEnd{offer.Seq, nameOf(offer)}
+func (m *LastMile) resume(previous gapEnd, offer *Offer) {
+	slot, here := m.slot(offer.SSRC), m.endAt(offer)
 	last := slot.media
 	slot.media = lastMedia{gapEnd: here}
-	if last.name == previous && !last.skipped {
+	if last.name == previous.name && !last.skipped {
 		return
 	}
 	for i := range m.slots {
-		if other := &m.slots[i].media; previous.source != 0 && other.name == previous {
-			other.next = here.name
+		if other := &m.slots[i].media; previous.name.source != 0 && other.name == previous.name {
+			other.next = here
 		}
 	}
 	for i := range m.holes {
 		if h := &m.holes[i]; h.names(here.name) {
-			h.after.name = here.name
+			h.after.name, h.after.sent = here.name, here.sent
 		}
 	}
 	if !last.skipped {
 		return
 	}
-	m.holes.add(gap{int64(offer.SSRC), gapEnd{last.number, previous}, here, offer.At}, last.guessed)
-}
-
-// fill takes out a packet that was overtaken.
-func (all *holes) fill(offer *Offer) {
-	here := gapEnd{offer.Seq, nameOf(offer)}
-	for i, h := range *all {
-		if !h.names(here.name) {
-			continue
-		}
-		start := gapEnd{h.before.number, here.name}
-		(*all)[i].after.name = here.name
-		if h.holds(int64(offer.SSRC), offer.Seq) {
-			(*all)[i].after, start = here, here
-		}
-		all.add(gap{h.ssrc, start, h.after, h.at}, h.guessed)
-	}
+	previous.number = last.number
+	m.holes.add(gap{int64(offer.SSRC), previous, here, offer.At}, last.guessed)
 }
 
 func (all *holes) forget(oldest mono.Time) {

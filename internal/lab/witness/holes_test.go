@@ -4,13 +4,15 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"trunkline/internal/lab/audit"
 	"trunkline/protocol"
 )
 
 // Each word of a script is a packet: its slot, then its source and origin or else "pad". The lab drops one that
-// ends in "?", and the client reports its number. One that ends in "!" is overtaken, and comes last.
+// ends in "?", and the client reports its number. One that ends in "!" is overtaken, and comes last. One that ends in "<" comes
+// just after its slot's next packet.
 func TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen(t *testing.T) {
 	for name, test := range map[string]struct{ script, excused, blamed string }{
 		"left out, while another slot drops":      {"1a1 2b1 2b2? 2b3 1a3", "b2", "a1 a2 b1 b3"},
@@ -27,6 +29,13 @@ func TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen(t *testing.T) {
 		"back on screen at once":                  {"1a1 1b1? 1b2 1a2 1a3", "b1", "a2 a3"},
 		"before a move to another slot":           {"1a1 2b1 1a2? 1b2? 2a3 1pad", "a2", "a1 a3"},
 		"the start, after padding":                {"1pad 1a5? 1a8? 1a9", "a5 a8", "a9"},
+		"delivered, behind its slot's padding":    {"2b1 2b2? 2b3 1a5< 1pad 1a6 1a7? 1a8", "a7 b2", "a5"},
+		"delivered, between drops":                {"1pad 1a4? 1a5< 1a6? 1pad 1a7", "a4 a6", "a5"},
+		"before the start, after an overtaking":   {"2b1 2b2! 2b3 1a9 2b4? 2b5", "b4", "a1 a8"},
+		"a move into a slot with an older gap":    {"2b1 2b2? 2pad 1a1 2a3", "b2", "a2"},
+		"a move out of a slot with a later gap":   {"1a1 2a3 1pad 1b1? 1b2", "b1", "a2"},
+		"delivered late, and its stream's last":   {"1a1 1a2< 1pad 2b1 2b2? 2b3", "b2", "a2"},
+		"left out, before a late last packet":     {"1a1 1a3< 1pad 2b1 2b2? 2b3", "b2", "a2"},
 		// Had the lab dropped a3 and the relay left out a2, the audit would have been given the same.
 		"dropped or left out": {"1a1 1pad 1a2? 1pad 1a4", "a2 a3", "a1 a4"},
 	} {
@@ -59,18 +68,25 @@ func repairAfter(t *testing.T, script, resent string) *rig {
 	m, seqs := NewLastMile(r.watch(stage), west1), map[byte]uint16{}
 	var dropped []uint16
 	var overtaken []*Offer
+	passed := map[byte]*Offer{}
 	for i, word := range strings.Fields(script) {
-		sent := packet(strings.TrimRight(word[1:], "?!"))
+		sent := packet(strings.TrimRight(word[1:], "?!<"))
 		seqs[word[0]]++
+		sent.At = at(time.Duration(i+1) * time.Microsecond)
 		sent.SSRC, sent.Seq, sent.Numbered, sent.Number = uint32(word[0]), seqs[word[0]], true, uint16(i+1)
 		switch word[len(word)-1] {
 		case '?':
 			dropped = append(dropped, sent.Number)
 		case '!':
-			sent.At = at(ms)
 			overtaken = append(overtaken, sent)
+		case '<':
+			passed[word[0]] = sent
 		default:
 			m.Offered(sent)
+			if late := passed[word[0]]; late != nil {
+				m.Offered(late)
+				delete(passed, word[0])
+			}
 		}
 	}
 	for _, late := range overtaken {

@@ -67,9 +67,12 @@ type LastMile struct {
 	unseen     int // how many transport-wide numbers did not reach the lab
 	placed     int // how many packets the slots have skipped since their first
 	holes      holes
-	number     uint16 // the highest transport-wide number
-	counting   bool   // the last packet had one
-	unnumbered int    // packets of video since the last that had one
+	drops      drops
+	overtaken  []gapEnd // packets that came after a later packet of its slot
+	now        moment   // of the packet in hand
+	number     uint16   // the highest transport-wide number
+	counting   bool     // the last packet had one
+	unnumbered int      // packets of video since the last that had one
 	leftOut    leftOut
 	strays     []uint32 // SSRCs
 }
@@ -83,6 +86,7 @@ type slotOrder struct {
 	// These name that packet.
 	source protocol.SourceID
 	origin protocol.Origin
+	sent   moment
 	media  lastMedia
 }
 
@@ -90,18 +94,23 @@ type sourceOrder struct {
 	id      protocol.SourceID
 	seen    [protocol.LayerCount]bool
 	last    [protocol.LayerCount]protocol.Origin
-	began   [protocol.LayerCount]bool // on this connection, with first
+	sent    [protocol.LayerCount]moment // of last, if it came on this connection
+	began   [protocol.LayerCount]bool   // on this connection, with first
 	first   [protocol.LayerCount]protocol.Origin
 	offered mono.Time
 	layer   protocol.Layer // that was offered then
 }
 
-// lastName is zero unless the layer has been seen.
-func (o *sourceOrder) lastName(layer protocol.Layer) packetName {
+// lastEnd is zero unless the layer has been seen.
+func (o *sourceOrder) lastEnd(layer protocol.Layer) gapEnd {
 	if !o.seen[layer] {
-		return packetName{}
+		return gapEnd{}
 	}
-	return packetName{source: o.id, origin: o.last[layer]}
+	return gapEnd{name: packetName{source: o.id, origin: o.last[layer]}, sent: o.sent[layer]}
+}
+
+func (m *LastMile) endAt(offer *Offer) gapEnd {
+	return gapEnd{offer.Seq, nameOf(offer), m.now}
 }
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
@@ -167,15 +176,17 @@ func (m *LastMile) Offered(offer *Offer) {
 	for offer.At >= m.sliceEnds {
 		m.endSlice()
 	}
+	m.now = moment{offer.At, m.now.index + 1}
+	m.drops.see(offer, m.now)
 	if slot := m.slot(offer.SSRC); offer.Repair || slot == nil || int16(offer.Seq-slot.seq) > 0 {
 		m.count(offer)
 	}
 	first := !offer.Repair && m.inSequence(offer)
 	switch {
 	case first || offer.Repair && offer.Source == 0 && offer.Padded:
-	case !offer.Repair && m.gaps.fill(offer):
+	case !offer.Repair && m.gaps.fill(offer, m.endAt(offer)):
 		book.records.Counts.OvertakenPackets++
-		m.holes.fill(offer)
+		m.overtaken = append(m.overtaken, m.endAt(offer))
 	default:
 		m.checkResend(offer)
 	}
@@ -197,8 +208,8 @@ func (m *LastMile) Offered(offer *Offer) {
 			m.describe(offer.Source), layer, uint32(offer.Origin), uint32(order.last[layer]))
 		return
 	}
-	m.resume(order.lastName(layer), offer)
-	order.seen[layer], order.last[layer] = true, offer.Origin
+	m.resume(order.lastEnd(layer), offer)
+	order.seen[layer], order.last[layer], order.sent[layer] = true, offer.Origin, m.now
 	if !order.began[layer] {
 		order.began[layer], order.first[layer] = true, offer.Origin
 		m.former.checkSeam(m, offer)
@@ -236,9 +247,9 @@ func (m *LastMile) inSequence(offer *Offer) bool {
 			m.placed += int(offer.Seq - slot.seq - 1)
 			m.skip(slot, offer)
 		}
-		m.gaps.add(gap{int64(offer.SSRC), gapEnd{slot.seq, packetName{source: slot.source, origin: slot.origin}}, gapEnd{offer.Seq, nameOf(offer)}, offer.At})
+		m.gaps.add(gap{int64(offer.SSRC), gapEnd{slot.seq, packetName{source: slot.source, origin: slot.origin}, slot.sent}, m.endAt(offer), offer.At})
 	}
-	slot.seq, slot.source, slot.origin = offer.Seq, offer.Source, offer.Origin
+	slot.seq, slot.source, slot.origin, slot.sent = offer.Seq, offer.Source, offer.Origin, m.now
 	return true
 }
 
@@ -272,8 +283,11 @@ func (m *LastMile) endSlice() {
 		m.judgeSecond(from)
 	}
 	m.resends.forget(m.sliceEnds)
-	m.gaps.forget(m.sliceEnds.Add(-reportMemory))
-	m.holes.forget(m.sliceEnds.Add(-reportMemory))
+	oldest := m.sliceEnds.Add(-reportMemory)
+	m.gaps.forget(oldest)
+	m.holes.forget(oldest)
+	m.drops.missing.forget(oldest)
+	m.overtaken = slices.DeleteFunc(m.overtaken, func(late gapEnd) bool { return late.sent.at < oldest })
 	copy(m.slices[:], m.slices[1:])
 	m.slices[slicesPerSecond-1], m.sliceEnds = offered{}, m.sliceEnds.Add(sliceLength)
 }
