@@ -17,11 +17,12 @@ The first guess was that a probe empties the bucket ahead of the media. Logging 
 | That case | 15 of 60 | 1 of 70 |
 
 The fix for probations came from failures among the second row of seeds, so they are not quite unseen.
-On real processes the outside check's `lines-policer`, seed 3101, broke nothing in one run. An earlier run, on cores that a sweep was using too, broke four promises, `base_last` 26 times. That was not compared with the old code.
+Real processes do not confirm a gain. On a busy machine the outside check's `lines-policer`, whose lines have no jitter of their own, broke `base_last` 1, 4, 3 and 10 times without this fix, and 5, 10, 6 and 3 times with it (seeds 3102 and 3103, twice each).
+So few runs cannot rule out a small loss. With an earlier version, seed 3101 broke nothing in one run, and four promises in one whose cores a sweep was using too.
 
 **Tests.** `TestALineProvesItsRoomAfterACrowd`, `TestALineProvesItsRoomAfterAProbation`, `TestAnEstimateThatIsALittleHighComesDown` and the regression `a-jittery-policer-is-forgotten`.
 
 **Cost.** Higher layers return three probes later after a download or such a probation.
 
 **Still open.** The rest was not traced. `open/jittery-policer.yaml` shows it with twice the jitter, on 2 of 40 seeds.
-A policer that is [forgotten after a pause](bug-policer-begins-unseen.md) may have had the first cause. 40 simulated runs with pauses showed none, before or after.
+Those real runs also have breaches 10 to 35 s into a connection, with and without the fix, as when a policer is [forgotten after a pause](bug-policer-begins-unseen.md). They were not traced, and 40 simulated runs with pauses showed none.
