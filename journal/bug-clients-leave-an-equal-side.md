@@ -7,7 +7,7 @@ time to dial its own longest trunk. The other relays waited only for as long as 
 
 **Fix.** A relay also waits while another in its reach has chosen a link to a region that it does not reach yet. The limit of 1 s stays.
 
-**Test.** `two-equal-sides` in `TestRegressionsHoldOnOtherSeeds`. It failed on 8 of 40 seeds, and now on none. Of 400 random partitions of a ring of four regions of three, `resume_3s` broke in 4, and now in none. Of 400 more it broke in one, [for a cause that is open](bug-late-after-a-wide-split.md).
+**Test.** `two-equal-sides` in `TestRegressionsHoldOnOtherSeeds`. It failed on 8 of 40 seeds, and now on none. Of 400 random partitions of a ring of four regions of three, `resume_3s` broke in 4, and now in none. Of 400 more it broke in one, [for another cause](bug-stranded-while-it-dials.md).
 
 On real processes the same partition now breaks nothing, in one run. [Another of that run](bug-late-after-a-wide-split.md) had one picture back after 3.05 s.
 

@@ -2,16 +2,13 @@
 
 **Found by.** The simulator's sweep of seeds that had guided no fix. [The figures](../docs/figures.md#random-scenarios) have the counts.
 
-**Open**, and no fix was tried. In each, several relays fail within moments. They failed in the last release too, and `TestOpenBugs` runs them as files.
+**Open.** `TestOpenBugs` runs the files that are named here. In the first, for which no fix was tried, several relays fail within moments. [Three like it are mended](bug-stranded-while-it-dials.md).
 
 | File | What breaks | Of 40 other seeds |
 |---|---|---|
-| `a-region-restarts-602805` | A whole region crashes, and is back after 1.7 s. Its senders have not got onto the only other relay by then, which is far and stranded. They join a relay that is still starting, and a tile is back after up to 3.1 s. | 21 |
-| `a-hub-and-a-refuge-crash-601374` | The hub of three lone relays crashes, and then the one that its clients went to. That one returns with no link, and for its first second takes the clients whom the third relay has refused as stranded. Their senders are on the third, and neither relay is the better to a client. A tile is back after up to 3.8 s. | 23 |
 | `all-crash-and-the-first-back-pauses-602717` | Both relays of a cluster crash, and the first to return is paused. A tile is back after 3.01 s. | 9 |
-| `a-pause-beside-a-split-602082` | A transit relay pauses as another region splits. A tile is back after 3.02 s. | 15 |
 
-They come from plain seeds 600001 to 602000, of which 4 failed, and seeds 602001 to 604000 with sound, of which 13 did. Twelve of those 17 look like a thin or squeezed trunk.
+Those four come from plain seeds 600001 to 602000, of which 4 failed, and seeds 602001 to 604000 with sound, of which 13 did. Twelve of those 17 look like a thin or squeezed trunk.
 In the last, 602341 with sound, a trunk that had just come back was offered higher layers and not one base layer. `a-trunk-returns-far-from-its-senders-602341` shows that with no sound, on 3 of 40 seeds.
 The new link is asked for the layer at once, but the request goes to the far end of a chain of six regions, and the keyframe takes 0.65 s to come. No fix was tried.
 

@@ -35,9 +35,9 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 	if m.outrankedUntil != 0 { // the far side may have spoken of a link that was about to end
 		return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.spurnsNow })
 	}
-	wait := strandedAfter
-	if slices.ContainsFunc(m.trunks, (*trunk).lasts) {
-		for _, t := range m.trunks { // one trunk works, so the others get the time to be taken and advertised
+	wait, works := strandedAfter, slices.ContainsFunc(m.trunks, (*trunk).lasts)
+	for _, t := range m.trunks { // each gets the time to be dialled and, if one works, to be advertised too
+		if wait = max(wait, t.dialTime()); works {
 			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
 		}
 	}

@@ -21,6 +21,8 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 		"resume_3s/a-tree-moves-onto-a-trunk-that-cannot-replay-16595":      14,
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
 		"resume_3s/two-equal-sides":                                         12,
+		"resume_3s/a-hub-and-a-refuge-crash-601374":                         6,
+		"resume_3s/a-region-restarts-602805":                                6,
 		"resume_3s/a-part-hopes-for-a-far-side-that-has-given-way":          12,
 		"resume_3s/a-part-wins-by-regions-that-it-cannot-reach":             4,
 	} {
