@@ -36,9 +36,11 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 		return slices.ContainsFunc(m.trunks, func(t *trunk) bool { return t.spurnsNow })
 	}
 	wait, works := strandedAfter, slices.ContainsFunc(m.trunks, (*trunk).lasts)
-	for _, t := range m.trunks { // each gets the time to be dialled and, if one works, to be advertised too
-		if wait = max(wait, t.dialTime()); works {
+	for _, t := range m.trunks {
+		if works { // the others get the time to be taken and advertised
 			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
+		} else if m.leavingRegions() == 0 { // its own dials may yet be answered
+			wait = max(wait, t.dialTime())
 		}
 	}
 	growing := now.Sub(m.grewAt) < strandedAfter // the regions that it has just regained may be taking trunks of their own
