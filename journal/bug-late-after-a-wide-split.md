@@ -17,6 +17,3 @@ On real processes, a side of four relays in four regions said that it was strand
 [A relay now waits for its own dials](bug-stranded-while-it-dials.md), which does not mend the two files above.
 Letting the 1 s before a relay says that it is stranded run on, while only outdated adverts say that all is well, mended one seed of 14 and no near miss. It was dropped.
 We did not make the first choice wait until each part knows its reach. That takes a dial on every trunk, and would delay each plain split, which is far commoner.
-
-Letting a relay with no working trunk wait for its longest dial before it says that it is stranded mended `an-equal-side-dials-late.yaml`, and three of [the seeds with several faults](bug-seeds-that-are-not-traced.md), on 40 seeds each.
-It told the clients of a relay that really was cut off 0.4 s later, behind a trunk of 120 ms, and needs an exception for a relay that a drain cuts off. The whole suite has not passed with it.

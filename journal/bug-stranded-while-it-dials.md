@@ -11,7 +11,7 @@
 
 **Cause.** A relay with no working trunk said that it was stranded after 250 ms, which is less than a long trunk takes to dial. Only the first case was traced to that; the other three went with its fix.
 
-**Fix.** It waits as long as its longest trunk takes to dial: 250 ms and two round trips, and still 1 s at most.
+**Fix.** It waits as long as its longest trunk takes to dial: 250 ms and two round trips, and still 1 s at most. One that a drain cuts off does not wait for that.
 
 **Tests.** Those four regressions, two of them also in `TestRegressionsHoldOnOtherSeeds`. None of the four shows its breach on seeds 1 to 40 any more.
 
