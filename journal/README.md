@@ -162,6 +162,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A camera that was cancelled went live](bug-cancelled-camera-goes-live.md)
 - [A camera that was published again on another section went black](bug-other-section.md)
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
+- [A claim to the floor beat one that was made after its `ack`](bug-a-waiting-claim-beats-a-later-one.md)
 - [A claim to the floor right after `publish` was refused or lost](bug-floor-right-after-publishing.md)
 - [A client's second claim to the floor lost to its first](bug-second-claim-loses-to-the-first.md)
 - [A cluster of one relay lost its pin at a restart](bug-a-cluster-of-one-loses-its-pin.md)
@@ -172,6 +173,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
 - [A few random scenarios still break a deadline, for causes that are not traced](bug-seeds-that-are-not-traced.md) **Open**
+- [A floor that came by voice or by a pin can be restated as younger than it is](bug-an-unasked-floor-is-restated-too-young.md) **Open**
 - [A follower's stage stayed blank for over 3 s with no notice](bug-a-followers-wait-puts-off-its-notice.md)
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
@@ -202,13 +204,14 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A picture that stalled and then kept breaking was told of late](bug-a-stall-before-breaks-is-told-late.md)
 - [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md)
 - [A pin was lost with the host's relay, or falsely refused by the next](bug-pin-lost-with-its-relay.md)
-- [A policed last mile with jitter drops a few base packets beside higher layers](bug-a-jittery-policer-drops-base-packets.md) **Open**
+- [A policed last mile with jitter dropped a few base packets beside higher layers](bug-a-jittery-policer-drops-base-packets.md) **Open**
 - [A policer that begins with saved tokens costs base packets beside higher layers](bug-policer-begins-unseen.md) **Open**
 - [A policer that had cut a keyframe off went unheeded until the next](bug-policer-found-late.md)
 - [A programme with a backup encoder was heard twice](bug-a-backup-encoder-is-heard-too.md)
 - [A provider's claim `Role` was read as `role`](bug-claim-in-another-case.md)
 - [A quota that is below a relay's fixed work still breaks deadlines](bug-quota-below-the-fixed-work.md) **Open**
 - [A relay sent its clients away while it was regaining the cluster](bug-stranded-while-regaining-regions.md)
+- [A relay sent its clients away while it was still dialling its trunks](bug-stranded-while-it-dials.md)
 - [A relay spins for ever when a stream's numbers reach 2³²−1](bug-last-sequence-number.md)
 - [A relay stayed lowered on a machine that was only just large enough](bug-a-cut-stays-on-a-busy-machine.md)
 - [A relay that a drain will cut off says so late](bug-a-drained-hubs-neighbour-waits.md)
@@ -247,6 +250,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resume that was given up ended the live one's camera](bug-given-up-resume-ends-a-live-source.md)
 - [A resume token worked with another subject's entry token](bug-resume-by-another-subject.md)
 - [A resume was refused as `no_quorum` while its whole cell ran](bug-a-slow-resume-is-refused-early.md)
+- [A ruling that no longer stood could end a pin](bug-an-old-mute-ends-a-pin.md)
 - [A second share of a resting canvas was never shown](bug-a-second-share-of-a-resting-canvas.md)
 - [A secret that was written as `secret_env`'s value was logged](bug-secret-is-logged-as-a-name.md)
 - [A sender that also watched was unseen for 15 s when only UDP to its relay was cut](bug-only-the-way-up-is-cut.md)

@@ -6,8 +6,10 @@
 
 **Cause.** On waking, a relay forgot since when it had been cut off, so that it would have time to find the others. It judges that anew only when routes change. A relay with no links has none to lose in a pause, so nothing changed.
 
-**Fix.** A pause starts the wait again, and keeps the finding.
+**Fix.** A pause keeps the finding. Only a relay that lost the others since it woke gets time to find them.
 
-**Cost.** None.
+**What failed.** At first each pause started that wait again. A tester of the fix stopped a cut-off relay every second, and a browser stayed on it for up to 15 s.
 
-**Test.** `TestARelayThatIsCutOffIsStillStrandedAfterAPause`, on a simulated clock.
+**Cost.** If the cut healed during the pause, the relay is stranded until its links are back.
+
+**Tests.** `TestARelayThatIsCutOffIsStillStrandedAfterAPause` and `TestARelayThatIsCutOffAndPausedAgainAndAgainIsStranded`, on a simulated clock.

@@ -188,9 +188,6 @@ func (m *Mesh) Receive(now, arrived mono.Time, packet []byte) {
 func (m *Mesh) Settle(now mono.Time) {
 	if now.Sub(m.lastSettle) > link.Lease {
 		m.awake, m.warm = now, false
-		if m.minority != 0 { // its wait starts again, since no change of routes may follow to have it judged anew
-			m.minority = now
-		}
 	}
 	if now.Sub(m.lastSettle) > link.LeastStop {
 		m.stoppedAt = now

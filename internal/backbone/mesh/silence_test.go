@@ -61,3 +61,14 @@ func TestARelayThatIsCutOffIsStillStrandedAfterAPause(t *testing.T) {
 		}
 	}
 }
+
+func TestARelayThatIsCutOffAndPausedAgainAndAgainIsStranded(t *testing.T) {
+	w := newMachine()
+	for range 4 {
+		w.run(time.Second, w.relays[:1])
+		w.run(500*time.Millisecond, nil)
+	}
+	if w.run(tick, w.relays[:1]); !w.relays[0].Stranded(w.now) {
+		t.Error("it is not stranded")
+	}
+}

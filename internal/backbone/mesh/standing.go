@@ -26,7 +26,8 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 		return true
 	}
 	waited := now.Sub(m.minority)
-	if m.minority == 0 || waited < strandedAfter || now.Sub(m.awake) < meetCluster {
+	seeking := m.minority >= m.awake && now.Sub(m.awake) < meetCluster // one that was cut off before it stopped has had its time
+	if m.minority == 0 || waited < strandedAfter || seeking {
 		return false
 	}
 	if waited >= strandedBy {
