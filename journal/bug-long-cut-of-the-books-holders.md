@@ -44,3 +44,5 @@ After a wait of under 30 s, that rule holds as at any change of reporter.
 **Open.** If no relay in reach has any book, reports go on from none after 30 s. `TestAMajorityThatLosesEveryDiskInALongCutRepeatsNoEvent` shows it.
 
 **Why no fix is possible.** Those relays see just what they would at a first start with the rest never started. Waiting there would report nothing, for good.
+
+**A second tester found** that only an election looked at that. A reporter that was upgraded first stayed in office, so its book never counted as saved. A deputy's upgrade now ends the term: `TestTheBookBecomesDurableWhenTheReporterWasUpgradedFirst`.

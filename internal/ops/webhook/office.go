@@ -27,8 +27,9 @@ type office struct {
 	silent  bool // some of them did not vote
 	// deputies are all who voted. They make a majority with the reporter, so any later majority has one of their books.
 	deputies []cluster.Relay
-	copied   uint64 // the version that every deputy has
-	turn     int    // counts the idle checks
+	savers   []cluster.Relay // those of them that save the book
+	copied   uint64          // the version that every deputy has
+	turn     int             // counts the idle checks
 }
 
 // votes is what every relay remembers of reporters. It saves them with the book.
@@ -127,17 +128,21 @@ func (r *Reporter) begin(o *office, newest uint64, replies []*reply, running []*
 		return false, true
 	}
 	noted := r.gathered(replies)
-	var savers []cluster.Relay
-	for i, theirs := range replies {
-		if theirs.Saves {
-			savers = append(savers, o.deputies[i])
-		}
-	}
-	r.book.Durable = r.mostWith(savers)
+	o.savers = saversAmong(o.deputies, replies)
+	r.book.Durable = r.mostWith(o.savers)
 	r.book.Version, r.office, r.votes.Blank, r.waiting = o.ballot, o, false, waiting{lastTerm: append([]cluster.Relay{{ID: r.config.Self}}, o.deputies...)}
 	r.book.enter(noted, running)
 	r.heard.id, r.heard.first = 0, false
 	return true, false
+}
+
+func saversAmong(relays []cluster.Relay, replies []*reply) (savers []cluster.Relay) {
+	for i, theirs := range replies {
+		if theirs.Saves {
+			savers = append(savers, relays[i])
+		}
+	}
+	return savers
 }
 
 // mostWith reports whether this relay and others are a majority.
@@ -158,6 +163,7 @@ func (o *office) toAsk(version uint64) (some []cluster.Relay) {
 }
 
 // copyBook has every deputy fetch the book. One that does not answer ends the term, so that the next does without it.
+// So does one that has been upgraded, since the book may now be durable.
 func (r *Reporter) copyBook(ctx context.Context) {
 	o, own := r.inOffice(), r.edition()
 	if o == nil {
@@ -167,7 +173,10 @@ func (r *Reporter) copyBook(ctx context.Context) {
 	asked := o.toAsk(own.Version)
 	answered, replies := r.poll(ctx, asked, offer{edition: own, votes: votes{Promised: o.ballot}, Copy: true})
 	r.during(o, func() {
-		if len(answered) < len(asked) {
+		upgraded := !r.book.Durable && slices.ContainsFunc(saversAmong(answered, replies), func(saver cluster.Relay) bool {
+			return !slices.ContainsFunc(o.savers, func(known cluster.Relay) bool { return known.ID == saver.ID })
+		})
+		if upgraded || len(answered) < len(asked) {
 			r.office = nil
 		} else if oldest := slices.Min(append(versionsOf(replies), own.Version)); oldest >= o.ballot {
 			o.copied = max(o.copied, oldest)

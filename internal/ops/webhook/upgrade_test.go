@@ -77,3 +77,24 @@ func TestAReporterWithoutBallotsRefillsItsDeputies(t *testing.T) {
 		})
 	}
 }
+
+func TestTheBookBecomesDurableWhenTheReporterWasUpgradedFirst(t *testing.T) {
+	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+		relays := w.layout.Relays()
+		for _, relay := range relays {
+			w.runEarlierRelease(relay, 7)
+		}
+		for _, relay := range relays {
+			w.restart(relay)
+			w.after(10*time.Second, func() {})
+		}
+		for _, relay := range relays {
+			r := w.reporter(relay.ID)
+			r.mu.Lock()
+			if !r.book.Durable {
+				t.Error(relay.Name, "still takes it for an upgrade")
+			}
+			r.mu.Unlock()
+		}
+	})
+}
