@@ -115,7 +115,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	if t.source.ID == 0 || t.refused {
 		if !resent {
-			t.noteWithheld(u, packet.SequenceNumber, format.Codec)
+			t.noteWithheld(u, packet.SequenceNumber, packet.Timestamp, format.Codec)
 		}
 		return
 	}
@@ -272,8 +272,8 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	}
 	if newest && t.mayRest() {
 		c.sender.noteTally(u, info.Key)
-		u.seal.close(now, seq, packet.Timestamp)
-		c.noteNewest(now, u, payload != nil && !packet.Marker)
+		u.closeSeal(now, seq, packet.Timestamp, packet.Marker)
+		c.noteNewest(now, u, packet.Timestamp, payload != nil && !packet.Marker)
 	}
 	c.sender.skipped -= max(0, len(u.losses.missing)-awaited)
 	if len(u.losses.missing) > awaited || seq == u.losses.first && u.gate.tries > 0 {

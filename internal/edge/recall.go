@@ -26,13 +26,25 @@ type recall struct {
 	unseen    int       // packets that reports have counted, beyond the highest that has come
 	tries     int       // left for those
 	beyond    int       // how many numbers beyond the highest to ask for now
+	dismissed int       // unseen ones that were asked for in vain, since the highest came
 
-	newestAt   mono.Time // when the highest came
-	unfinished bool      // it does not end a frame, and the rest has not been asked for
+	reportAt    mono.Time
+	reportStamp uint32
+	levelStamp  uint32 // of the last report that counted nothing beyond the highest, if level
+	level       bool
+
+	newestAt    mono.Time // when the highest came
+	unfinished  bool      // it does not end a frame, and the rest has not been asked for
+	midFrame    bool      // it does not end a frame
+	newestStamp uint32
+	leaps       bool // the timestamps of two frames in a row have been a rest apart
+	misdates    bool // a frame has been dated a rest before a report that did not count it, or ahead of the time
 }
 
-func (c *Client) noteNewest(now mono.Time, u *uplink, midFrame bool) {
-	u.newestAt, u.unfinished = now, midFrame
+func (c *Client) noteNewest(now mono.Time, u *uplink, timestamp uint32, midFrame bool) {
+	u.leaps = u.leaps || u.newestAt != 0 && spansRest(u.newestStamp, timestamp)
+	u.misdates = u.misdates || u.level && timestamp != u.newestStamp && spansRest(timestamp, u.levelStamp)
+	u.newestAt, u.newestStamp, u.unfinished, u.midFrame, u.dismissed = now, timestamp, midFrame, midFrame, 0
 	c.wakeSender(now.Add(quietAfter))
 }
 
@@ -47,16 +59,22 @@ func (u *uplink) recallCounted(now mono.Time, count uint32) {
 		u.tries = unseenTries
 	}
 	if count != 0 && surplus == 0 && u.unseen == 0 { // all that it sent before this report has come
-		u.seal.open = false
+		u.seal.open, u.seal.upTo = false, min(u.seal.upTo, u.losses.highest)
+	}
+	if u.unseen == 0 {
+		u.level, u.levelStamp = true, u.reportStamp
 	}
 	if !u.quiet(now) {
 		return
 	}
 	u.losses.askAgain(now)
 	if u.tries == 0 && !u.seal.open {
-		u.unseen = 0
+		u.unseen, u.dismissed = 0, u.dismissed+u.unseen
 	}
 	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)
+	if u.seal.open && u.midFrame {
+		u.beyond = max(u.beyond, 1)
+	}
 }
 
 // recallFrame asks for the end of a frame that has stopped coming, and returns when to look again.

@@ -18,10 +18,10 @@ func TestARestingSenderIsAskedForAKeyframeWhenItMaySendAgain(t *testing.T) {
 		for _, standby := range []bool{false, true} {
 			s := newLoneSender(t, kind, false)
 			if standby {
-				s.client.Publish(nil)
+				s.client.Publish(s.now, nil)
 			}
 			s.send(1, 3000, true, 0x10, 0)
-			s.client.Publish(nil)
+			s.client.Publish(s.now, nil)
 			s.run(5 * time.Second)
 			s.passed = nil
 			s.publish()
@@ -37,7 +37,7 @@ func mutedEncoder(t *testing.T) *loneSender {
 	s.send(1, 3000, true, 0x10, 0)
 	s.send(2, 6000, true, 0x10, 1)
 	s.report(2)
-	s.client.Publish(nil)
+	s.client.Publish(s.now, nil)
 	if s.report(2); s.listed() {
 		t.Fatal("it is listed while it is muted")
 	}

@@ -174,7 +174,7 @@ func (c *Client) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64, timest
 		for _, u := range t.uplinks {
 			if u.SSRC == ssrc {
 				u.reception.SenderReport(ntp, now)
-				u.seal.noteClock(now, timestamp)
+				u.noteReport(now, timestamp)
 				c.noteCount(now, t, u, packets)
 				u.clock = senderClock{ntp, timestamp}
 			}

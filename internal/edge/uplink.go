@@ -94,7 +94,8 @@ func (u *uplink) mayBeWithheld(now mono.Time, packet *rtp.Packet, resent bool) b
 		return u.past.has(packet.SequenceNumber)
 	}
 	seq := u.losses.highest + media.Seq(int16(packet.SequenceNumber-uint16(u.losses.highest)))
-	return (seq <= u.seal.upTo || u.seal.open && resent) && u.seal.predates(now, packet.Timestamp)
+	return (seq <= u.seal.upTo || u.seal.open && resent) && u.mayPredateUnmute(now, packet.Timestamp) &&
+		!u.madeBeforeMute(seq, packet.Timestamp, packet.Marker)
 }
 
 // awaitBefore is that of losses, unless what came before may be from a time when the uplink was not published.
