@@ -34,13 +34,16 @@ The mute's date alone would not do. Timestamps that stand still at rest date a m
 The new tests also showed that the fix above let a muted slide through if timestamps went up in fixed steps of 0.3 s or more, and so dated it after the unmute.
 Now nothing beyond the highest packet is asked for until a report has shown the clock. No date is believed of a sender that has dated a frame 0.3 s before a report that did not count it, or an answer 0.3 s ahead.
 
+A tester of this fix found two more ways. A slide that was repaired late made the unmute's date too early, so the clock is now read from the frame that came soonest.
+And steps of 1 s passed for a running clock, so a date now proves a slide older than the mute only if every frame has kept within 0.3 s of that clock, across a rest.
+
 **Cost.** A slide that was lost whole waits for a sender report, and a lost end for a report or the next slide. A sender whose dates are not believed has no repair between an unmute and a report that shows nothing missing.
 
-**Tests.** `TestASlideThatWasLostJustBeforeAMuteIsShownAfterIt`, `TestASlideThatWasLostBetweenTwoMutesIsShownAfterThem`, `TestPartOfASlideFromBeforeAMuteIsRepairedWhateverItsClock`, `TestRepairingASlideFromBeforeAMuteLetsNoMutedOneThrough`, `TestAMutedSlideThatIsDatedBeforeTheMuteByChanceIsNotForwarded`, `TestADateProvesNothingOfTimestampsThatNeverSpannedARest`.
+**Tests.** `TestASlideThatWasLostJustBeforeAMuteIsShownAfterIt`, `TestASlideThatWasLostBetweenTwoMutesIsShownAfterThem`, `TestPartOfASlideFromBeforeAMuteIsRepairedWhateverItsClock`, `TestRepairingASlideFromBeforeAMuteLetsNoMutedOneThrough`, `TestAMutedSlideThatIsDatedBeforeTheMuteByChanceIsNotForwarded`, `TestALateRepairDoesNotBackdateAnUnmute`, `TestADateProvesNothingOfTimestampsThatNeverSpannedARest`.
 
 ## Nothing proves that a slide, lost whole, came before the mute: open
 
-It is taken for a muted one. That happens when the encoder sends no reports or its dates are not believed, when a report is delayed by 0.3 s or by the time from the slide to the mute,
+It is taken for a muted one. That happens when the encoder sends no reports or its dates are not believed or it has not yet rested between two slides, when a report is delayed by 0.3 s or by the time from the slide to the mute,
 or when the home had asked for the slide in vain at three reports and given it up before the mute.
 
 **Test.** `TestASlideWhoseDateProvesNothingIsShownAfterAMute`, expected to fail.
@@ -48,7 +51,7 @@ or when the home had asked for the slide in vain at three reports and given it u
 ## A muted slide that is lost, and dated after the unmute, is forwarded: open
 
 It takes an encoder whose timestamps run seconds ahead of its own reports, which RFC 3550 forbids. Its answer looks like a slide that was lost after the unmute.
-A sweep of 37 clocks, with steps up to 3 s, forwarded such a slide in 466 of 11,988 cases before the fix above, and in 164 after it. All of those have such reports and steps of 1.8 s or more.
+A sweep of 37 clocks, with steps up to 3 s, forwarded such a slide in 466 of 11,988 cases before the fix above, and in 164 after its first version. All of those have such reports and steps of 1.8 s or more.
 In 55 of them it did not before, mostly since a gap at the mute no longer costs the kept picture.
 Doubting every sender whose frames are ahead of its reports would also end the repairs of those whose reports are late, or repeat their last frame's date.
 

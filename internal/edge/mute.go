@@ -28,6 +28,27 @@ type mute struct {
 	countedAt uint32
 }
 
+// frameClock is a sender's clock by the frame that came soonest after its date.
+type frameClock struct {
+	at          mono.Time // of the last frame
+	timestamp   uint32    // what it read then
+	spannedRest bool      // two frames have come a rest apart
+	uneven      bool      // a frame's date has been a rest off
+}
+
+func (c *frameClock) read(now mono.Time) uint32 { return c.timestamp + videoTicks(now.Sub(c.at)) }
+
+// note takes a new frame. One that was asked for may be late.
+func (c *frameClock) note(now mono.Time, timestamp uint32, askedFor bool) {
+	if c.at != 0 {
+		present := c.read(now)
+		c.uneven = c.uneven || spansRest(present, timestamp) || !askedFor && spansRest(timestamp, present)
+		c.spannedRest = c.spannedRest || !askedFor && now.Sub(c.at) >= restsAfter
+		timestamp = laterStamp(timestamp, present)
+	}
+	c.at, c.timestamp = now, timestamp
+}
+
 func laterStamp(a, b uint32) uint32 { return a + uint32(max(int32(b-a), 0)) }
 
 func (s *seal) lastMute() *mute { return &s.mutes[len(s.mutes)-1] }
@@ -35,7 +56,7 @@ func (s *seal) lastMute() *mute { return &s.mutes[len(s.mutes)-1] }
 // addMute returns the mutes to judge by, with one that begins now.
 func (u *uplink) addMute(now mono.Time) []mute {
 	m := mute{at: now, highest: u.losses.highest, frame: u.newestStamp, midFrame: u.midFrame, after: u.newestStamp}
-	m.until = u.startTimestamp + videoTicks(now.Sub(u.startAt))
+	m.until = u.frameClock.read(now)
 	m.counted, m.countedAt = u.highestAt+media.Seq(u.unseen+u.dismissed), u.newestStamp
 	if u.reportAt != 0 {
 		m.countedAt = u.reportStamp
@@ -82,7 +103,7 @@ func (u *uplink) madeBeforeMute(seq media.Seq, timestamp uint32, marker bool) bo
 		if seq <= m.highest && (seq > m.doubted || !u.misdates && int32(timestamp-m.unmuted) >= 0) {
 			return true
 		}
-		if m.spans(timestamp) && (seq <= m.counted || int32(timestamp-m.countedAt) > 0) && u.keepsTime(m, timestamp) {
+		if m.spans(timestamp) && (seq <= m.counted || int32(timestamp-m.countedAt) > 0) && u.keepsTime(m) {
 			return true
 		}
 	}
@@ -90,8 +111,8 @@ func (u *uplink) madeBeforeMute(seq media.Seq, timestamp uint32, marker bool) bo
 }
 
 // keepsTime reports whether the sender's timestamps have run at rest, and all signs of its clock agree.
-func (u *uplink) keepsTime(m *mute, timestamp uint32) bool {
-	ran := !u.misdates && (u.leaps || spansRest(m.frame, timestamp))
+func (u *uplink) keepsTime(m *mute) bool {
+	ran := !u.misdates && u.frameClock.spannedRest && !u.frameClock.uneven
 	return ran && m.reported && m.outlasted && !spansRest(m.until, m.latest)
 }
 

@@ -318,3 +318,25 @@ func TestAMutedSlideThatIsDatedAfterTheUnmuteIsNotForwarded(t *testing.T) {
 		}
 	})
 }
+
+// Its reports repeat a frame's date, so only its frames show its clock.
+func TestALateRepairDoesNotBackdateAnUnmute(t *testing.T) {
+	e := newSlideEncoder(t, testPayload, slideClock{})
+	e.wait(10 * time.Second)
+	e.draw(0, 1, 2)
+	e.wait(time.Second)
+	report := func() {
+		e.client.ReceiveRTCP(e.now, appendSenderReport(nil, loneSSRC, 1<<62, e.stamps[len(e.stamps)-1], uint32(3*len(e.stamps)), 0))
+		e.wait(100 * ms)
+	}
+	report()
+	e.mute()
+	e.wait(time.Second)
+	e.draw(0, 1, 2)
+	e.wait(200 * ms)
+	e.publish()
+	e.wait(500 * ms)
+	if report(); !e.passedOn(3) || e.passedOn(4) {
+		t.Errorf("the repaired slide was forwarded: %v, and the muted one: %v", e.passedOn(3), e.passedOn(4))
+	}
+}

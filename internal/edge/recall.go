@@ -37,12 +37,14 @@ type recall struct {
 	unfinished  bool      // it does not end a frame, and the rest has not been asked for
 	midFrame    bool      // it does not end a frame
 	newestStamp uint32
-	leaps       bool // the timestamps of two frames in a row have been a rest apart
+	frameClock  frameClock
 	misdates    bool // a frame has been dated a rest before a report that did not count it, or ahead of the time
 }
 
 func (c *Client) noteNewest(now mono.Time, u *uplink, timestamp uint32, midFrame bool) {
-	u.leaps = u.leaps || u.newestAt != 0 && spansRest(u.newestStamp, timestamp)
+	if u.newestAt == 0 || timestamp != u.newestStamp {
+		u.frameClock.note(now, timestamp, u.unseen > 0)
+	}
 	u.misdates = u.misdates || u.level && timestamp != u.newestStamp && spansRest(timestamp, u.levelStamp)
 	u.newestAt, u.newestStamp, u.unfinished, u.midFrame, u.dismissed = now, timestamp, midFrame, midFrame, 0
 	c.wakeSender(now.Add(quietAfter))
