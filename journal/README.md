@@ -139,7 +139,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The fault matrix](fault-matrix.md) | A real run for each kind of fault, and what those found. |
 | [The last seeds](the-last-seeds.md) | The causes of the random scenarios that still failed. |
 | [Pitfalls](pitfalls.md) | What relays commonly get wrong, and the test for each. |
-| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md) and [a seventh](seventh-check.md) | The promises, checked by recorders that share no code with the lab. |
+| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md) and [an eighth](eighth-check.md) | The promises, checked by recorders that share no code with the lab. |
 | [A review of the tests](review-of-tests.md), [of loosened ones](loosened-tests.md) and [of changed ones](changed-tests.md) | Whether changed tests are as strict as before. |
 
 ## Bugs
