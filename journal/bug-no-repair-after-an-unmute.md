@@ -6,6 +6,6 @@
 
 **Cause.** What is missing before the first packet after an unmute may be of the muted time, so it was never asked for, however late that packet came.
 
-**Fix.** That ends at a sender report which counts exactly the packets that have come. A count that shows a loss, or a count of zero, never ends it. [A loss before that report](bug-no-picture-after-a-mute.md) was mended later.
+**Fix.** That ends at a sender report which counts exactly the packets that have come. A count that shows a loss, or a count of zero, never ends it. [A loss before that report](bug-no-picture-after-a-mute.md) is still not repaired.
 
 **Tests.** `TestALossAfterAnUnmuteIsRepaired`, `TestNoNumberOfReportsUnsealsWhatAMutedEncodersLineLost`.

@@ -20,7 +20,7 @@ type slides struct {
 func newSlides(t *testing.T, session Session) *slides {
 	w := newWorld(t)
 	s := &slides{camera: w.addCameraWith(1, 1, []SendLayer{{RID: "0"}, {RID: "1"}}), shed: noLayer}
-	s.client.Publish(w.now, []protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 2, Incarnation: 1}})
+	s.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 2, Incarnation: 1}})
 	for i := range s.layers {
 		s.layers[i].off = true
 	}
@@ -224,7 +224,7 @@ func TestAScreenIsStaleOnlyWhenAPictureIsSurelyMissing(t *testing.T) {
 
 func TestPacketsFromBeforeAPublicationMakeNoScreenStale(t *testing.T) {
 	for name, before := range map[string]func(*loneSender){
-		"an earlier share": func(s *loneSender) { s.send(1, 3000, true, 0x10, 0); s.client.Publish(s.now, nil); s.publish() },
+		"an earlier share": func(s *loneSender) { s.send(1, 3000, true, 0x10, 0); s.client.Publish(nil); s.publish() },
 		"a lost opening":   func(s *loneSender) { s.report(1) },
 	} {
 		s := newLoneSender(t, protocol.Screen, false)

@@ -14,7 +14,7 @@ func TestOnlyMediaShowsThatASenderIsStillHereUnlessItMayRest(t *testing.T) {
 	for kind, rests := range map[protocol.Kind]bool{protocol.Camera: false, protocol.Screen: true} {
 		w := newWorld(t)
 		sender := w.addCamera(1, 1)
-		sender.client.Publish(w.now, []protocol.Publication{{MID: "0", Kind: kind, Source: 2, Incarnation: 1}})
+		sender.client.Publish([]protocol.Publication{{MID: "0", Kind: kind, Source: 2, Incarnation: 1}})
 		w.run(time.Second)
 		heard, pass := false, w.shard.request
 		w.shard.request = func(request feed.Request) {
@@ -35,7 +35,7 @@ func TestOnlyMediaShowsThatASenderIsStillHereUnlessItMayRest(t *testing.T) {
 func TestAKeepaliveVouchesForAScreenBesideASilentMicrophone(t *testing.T) {
 	p := newParty(t, 1, 0)
 	sender := p.people[0].client
-	sender.Publish(p.now, []protocol.Publication{
+	sender.Publish([]protocol.Publication{
 		{MID: "0", Kind: protocol.Screen, Source: 2, Incarnation: 1}, {MID: "1", Kind: protocol.Microphone, Source: 101, Incarnation: 1},
 	})
 	p.talk(time.Second)

@@ -37,7 +37,7 @@ func TestTheIncarnationThatEndedIsListedOnlyOnANewWordOfItsHome(t *testing.T) {
 		w, v := addViewerOfAnEnd(t, 2)
 		w.run(after)
 		w.homesSilent = true
-		w.cameras[0].client.Publish(w.now, []protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 2, Since: 7}})
+		w.cameras[0].client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 2, Since: 7}})
 		if w.run(2 * gatherFor); v.wasToldOfTheCamera() {
 			t.Errorf("after %v it is listed, though its end may be right behind", after)
 		}

@@ -71,7 +71,7 @@ func newLoneSender(t *testing.T, kind protocol.Kind, encoder bool) *loneSender {
 }
 
 func (s *loneSender) publish() {
-	s.client.Publish(s.now, []protocol.Publication{{MID: "0", Kind: s.kind, Source: 1, Incarnation: 1}})
+	s.client.Publish([]protocol.Publication{{MID: "0", Kind: s.kind, Source: 1, Incarnation: 1}})
 }
 
 func (s *loneSender) receive(compound []byte) {

@@ -34,7 +34,7 @@ func TestAnEncoderOutlivesItsNumbers(t *testing.T) {
 		if lost := s.runUpNumbers(func() bool { return false }); lost > 1 || s.client.Err() != nil {
 			t.Fatalf("%s: %d packets were lost, and the connection has the error %v", kind, lost, s.client.Err())
 		}
-		s.client.Publish(s.now, nil) // a host mutes it, and lets it go on
+		s.client.Publish(nil) // a host mutes it, and lets it go on
 		s.publish()
 		s.frames = nil
 		if s.send(uint16(s.passed[0].Seq)+1, 0, true, 0x10, 0, 0); len(s.frames) != 1 || s.frames[0].Packets[0].Incarnation != 2 {

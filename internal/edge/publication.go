@@ -59,7 +59,7 @@ type track struct {
 }
 
 // Publish states all that the client sends, with Source and Incarnation filled in.
-func (c *Client) Publish(now mono.Time, publications []protocol.Publication) {
+func (c *Client) Publish(publications []protocol.Publication) {
 	if c.sender == nil || c.gone {
 		return
 	}
@@ -76,7 +76,6 @@ func (c *Client) Publish(now mono.Time, publications []protocol.Publication) {
 		if p.Source == t.source.ID {
 			p.Since = cmp.Or(p.Since, t.source.Since)
 		}
-		t.shelve(now)
 		c.unpublish(t, p.Source != t.source.ID)
 		if p.Source == 0 {
 			continue
@@ -113,7 +112,7 @@ func (c *Client) unpublish(t *track, ended bool) {
 		delete(c.shard.publishers, key)
 	}
 	for _, u := range t.uplinks {
-		before, shelved := u.past, u.shelved
+		before, shelved := u.past, t.shelve(u)
 		if u.losses.highest != 0 {
 			before = past{true, uint16(u.losses.highest)}
 		}

@@ -136,7 +136,7 @@ func (s *randomSender) publish(allowed bool) {
 			all[0].Layers = uint8(s.w.IntN(6))
 		}
 	}
-	s.client.Publish(s.w.now, all)
+	s.client.Publish(all)
 	s.w.poke(s.shard)
 }
 

@@ -26,27 +26,16 @@ type recall struct {
 	unseen    int       // packets that reports have counted, beyond the highest that has come
 	tries     int       // left for those
 	beyond    int       // how many numbers beyond the highest to ask for now
-	dismissed int       // unseen ones that were asked for in vain, since the highest came
 
-	reportAt    mono.Time
-	reportStamp uint32
-	levelStamp  uint32 // of the last report that counted nothing beyond the highest, if level
-	level       bool
-
-	newestAt    mono.Time // when the highest came
-	unfinished  bool      // it does not end a frame, and the rest has not been asked for
-	midFrame    bool      // it does not end a frame
-	newestStamp uint32
-	frameClock  frameClock
-	misdates    bool // a frame has been dated a rest before a report that did not count it, or ahead of the time
+	newestAt   mono.Time // when the highest came
+	unfinished bool      // it does not end a frame, and the rest has not been asked for
 }
 
-func (c *Client) noteNewest(now mono.Time, u *uplink, timestamp uint32, midFrame bool) {
-	if u.newestAt == 0 || timestamp != u.newestStamp {
-		u.frameClock.note(now, timestamp, u.unseen > 0)
+func (c *Client) noteNewest(now mono.Time, u *uplink, midFrame bool) {
+	u.newestAt, u.unfinished = now, midFrame
+	if u.sealed {
+		u.sealed, u.losses.missing = false, nil
 	}
-	u.misdates = u.misdates || u.level && timestamp != u.newestStamp && spansRest(timestamp, u.levelStamp)
-	u.newestAt, u.newestStamp, u.unfinished, u.midFrame, u.dismissed = now, timestamp, midFrame, midFrame, 0
 	c.wakeSender(now.Add(quietAfter))
 }
 
@@ -61,22 +50,16 @@ func (u *uplink) recallCounted(now mono.Time, count uint32) {
 		u.tries = unseenTries
 	}
 	if count != 0 && surplus == 0 && u.unseen == 0 { // all that it sent before this report has come
-		u.seal.open, u.seal.upTo = false, min(u.seal.upTo, u.losses.highest)
-	}
-	if u.unseen == 0 {
-		u.level, u.levelStamp = true, u.reportStamp
+		u.sealed = false
 	}
 	if !u.quiet(now) {
 		return
 	}
 	u.losses.askAgain(now)
-	if u.tries == 0 && !u.seal.open {
-		u.unseen, u.dismissed = 0, u.dismissed+u.unseen
+	if u.tries == 0 && !u.sealed {
+		u.unseen = 0
 	}
 	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)
-	if u.seal.open && u.midFrame {
-		u.beyond = max(u.beyond, 1)
-	}
 }
 
 // recallFrame asks for the end of a frame that has stopped coming, and returns when to look again.

@@ -3,7 +3,6 @@ package edge
 import (
 	"time"
 
-	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/feedback"
 	"trunkline/protocol"
@@ -96,13 +95,10 @@ func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
 	var space [maxMissing + mostGuessed]uint16
 	due, next := u.losses.due(now, u.awaitsFrom(now, t), space[:0])
 	// What was lost may be the end of a frame, which would show only with the layer's next. A sender ignores numbers that it has not used.
-	if u.seal.open {
-		u.seal.upTo = max(u.seal.upTo, u.losses.highest+media.Seq(u.beyond))
-	} else {
-		u.beyond = max(u.beyond, min(c.sender.skipped, mostGuessed))
-	}
-	for beyond := range u.beyond {
-		due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
+	for beyond := range max(min(c.sender.skipped, mostGuessed), u.beyond) {
+		if !u.sealed {
+			due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
+		}
 	}
 	u.beyond = 0
 	allowed := 0
@@ -174,7 +170,6 @@ func (c *Client) noteSenderReport(now mono.Time, ssrc uint32, ntp uint64, timest
 		for _, u := range t.uplinks {
 			if u.SSRC == ssrc {
 				u.reception.SenderReport(ntp, now)
-				u.noteReport(now, timestamp)
 				c.noteCount(now, t, u, packets)
 				u.clock = senderClock{ntp, timestamp}
 			}

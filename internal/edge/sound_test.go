@@ -88,7 +88,7 @@ func (who *person) publish(microphone bool) {
 	if microphone {
 		all = append(all, protocol.Publication{MID: "1", Kind: protocol.Microphone, Source: 100 + who.id, Incarnation: 1})
 	}
-	who.client.Publish(who.now, all)
+	who.client.Publish(all)
 }
 
 func (who *person) sentRTP(encoded []byte) {

@@ -85,7 +85,7 @@ func TestASendersOwnStatusEnds(t *testing.T) {
 			t.Fatalf("it was told %q, not %q", told(), reason)
 		}
 		if reason == protocol.Full {
-			w.cameras[0].client.Publish(w.now, nil)
+			w.cameras[0].client.Publish(nil)
 		}
 		if w.run(2 * overRateNotice); told() != "" {
 			t.Errorf("%q has not ended", told())

@@ -36,7 +36,9 @@ type uplink struct {
 
 	// shelved is an encoder's uplink as it was when its track was withheld, until it sends more.
 	shelved *uplink
-	seal    seal
+	// sealed says that it has gone on from that, so what is missing before its next packet may be of the time between,
+	// until a report shows that nothing is.
+	sealed bool
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known
@@ -89,13 +91,8 @@ func (p *past) note(number uint16) {
 func (p *past) has(number uint16) bool { return p.any && p.number-number <= 4*maxMissing }
 
 // mayBeWithheld reports whether a packet may be from a time when the uplink was not published.
-func (u *uplink) mayBeWithheld(now mono.Time, packet *rtp.Packet, resent bool) bool {
-	if u.losses.highest == 0 {
-		return u.past.has(packet.SequenceNumber)
-	}
-	seq := u.losses.highest + media.Seq(int16(packet.SequenceNumber-uint16(u.losses.highest)))
-	return (seq <= u.seal.upTo || u.seal.open && resent) && u.mayPredateUnmute(now, packet.Timestamp) &&
-		!u.madeBeforeMute(seq, packet.Timestamp, packet.Marker)
+func (u *uplink) mayBeWithheld(number uint16, resent bool) bool {
+	return u.losses.highest == 0 && u.past.has(number) || u.sealed && resent
 }
 
 // awaitBefore is that of losses, unless what came before may be from a time when the uplink was not published.

@@ -53,7 +53,7 @@ func newEncoderRig(t *testing.T, format media.Codec, layers int, sets string) *e
 			r.keyAsked, r.request = r.keyAsked+1, slices.Clone(packet)
 		}
 	}})
-	r.client.Publish(r.now, []protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1}})
+	r.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1}})
 	return r
 }
 
@@ -343,7 +343,7 @@ func TestAKeyframeWhoseStartIsLateDoesNotInflateTheRate(t *testing.T) {
 func TestTheDirectoryHasASendersRotationAndTheLayersThatItLacks(t *testing.T) {
 	r := newEncoderRig(t, media.VP8, 3, "")
 	state := func(layers uint8) {
-		r.client.Publish(r.now, []protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1, Layers: layers}})
+		r.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: 1, Incarnation: 1, Layers: layers}})
 	}
 	state(2)
 	r.film(50*ms, look{200, 100}, look{400, 300})

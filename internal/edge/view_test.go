@@ -223,7 +223,7 @@ func TestEveryShortfallHasItsReason(t *testing.T) {
 		{silence(0), protocol.High, ""},
 		{silence(media.AllLayers), noLayer, protocol.SourceStalled},
 		{silence(0), protocol.High, ""},
-		{func() { camera.client.Publish(w.now, nil) }, noLayer, protocol.SourceUnknown},
+		{func() { camera.client.Publish(nil) }, noLayer, protocol.SourceUnknown},
 	} {
 		step.do()
 		w.run(2500 * ms)
@@ -289,7 +289,7 @@ func TestCacheOfAStreamThatStopsIsLetGo(t *testing.T) {
 func TestAStillScreenKeepsItsPicture(t *testing.T) {
 	w := newWorld(t)
 	screen := w.addCamera(1, 1)
-	screen.client.Publish(w.now, []protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 1, Incarnation: 2}})
+	screen.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 1, Incarnation: 2}})
 	v := w.addViewer(viewerSession(1), netem.Shape{})
 	v.watch(1)
 	for _, reason := range []protocol.Reason{"", protocol.SourceStill, ""} {

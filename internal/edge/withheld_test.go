@@ -73,7 +73,7 @@ func unmuteAfterAKeyframe(t *testing.T, layer SendLayer) {
 	send([]byte{0x68, 0xce, 0x3c, 0x80}, false)
 	send(append([]byte{0x65, 0x88}, secret...), true)
 	run(time.Minute)
-	c.Publish(now, []protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 1, Incarnation: 1}})
+	c.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Screen, Source: 1, Incarnation: 1}})
 	send(append([]byte{0x41, 0x9a}, "the next slide"...), true)
 	if run(time.Second); leaked {
 		t.Error("a keyframe that was made a minute before the unmute has been forwarded")
@@ -83,7 +83,7 @@ func unmuteAfterAKeyframe(t *testing.T, layer SendLayer) {
 func TestALatePacketOfTheMutedTimeIsNotForwardedAndFetchesNoOther(t *testing.T) {
 	s := newLoneSender(t, protocol.Camera, false)
 	s.send(1, 3000, true, 0x10, 0)
-	s.client.Publish(s.now, nil)
+	s.client.Publish(nil)
 	for seq := range uint16(10) {
 		s.send(2+seq, 6000+3000*uint32(seq), true, 0x10, 0)
 	}

@@ -307,7 +307,7 @@ func (w *world) addCameraWith(id protocol.SourceID, incarnation uint32, layers [
 		Notify: func(n *Notice) { c.notices = append(c.notices, n.Message) },
 	})
 	c.client.Connect(w.now, &clearLink{rtcp: c.receive})
-	c.client.Publish(w.now, []protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: id, Incarnation: incarnation}})
+	c.client.Publish([]protocol.Publication{{MID: "0", Kind: protocol.Camera, Source: id, Incarnation: incarnation}})
 	w.cameras = append(w.cameras, c)
 	return c
 }

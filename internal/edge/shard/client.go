@@ -111,7 +111,7 @@ func (c *Client) TakeOver(marks []protocol.Mark) {
 
 // Publish states all that the client sends, with Source and Incarnation filled in. Do not change it afterwards.
 func (c *Client) Publish(publications []protocol.Publication) {
-	c.loop.post(func(now mono.Time) { c.edge.Publish(now, publications) })
+	c.loop.post(func(mono.Time) { c.edge.Publish(publications) })
 }
 
 // Confirm is edge.Client's.

@@ -76,10 +76,6 @@ type shardClient struct {
 func (c shardClient) SetView(view protocol.View)     { c.Client.SetView(c.process.now(), view) }
 func (c shardClient) TakeOver(marks []protocol.Mark) { c.Client.TakeOver(c.process.now(), marks) }
 
-func (c shardClient) Publish(publications []protocol.Publication) {
-	c.Client.Publish(c.process.now(), publications)
-}
-
 func (c shardClient) KeyframeTaken(mid, rid string) {
 	c.Client.KeyframeTaken(c.process.now(), mid, rid)
 }
