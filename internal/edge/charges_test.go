@@ -74,3 +74,29 @@ func TestAFloodOfSoundDrownsNoOtherVoice(t *testing.T) {
 		t.Errorf("%d of its 100 packets were heard", heard)
 	}
 }
+
+// Each verdict reads all that is kept of the screen, and each new one is a message to every relay.
+func TestAFloodOfReportsAtRestBringsFewVerdicts(t *testing.T) {
+	s := newLoneSender(t, protocol.Screen, false)
+	s.send(1, 3000, true, 0x10, 0)
+	s.report(1)
+	stale := func() bool { return s.client.meeting.listed[0].Stale != 0 }
+	changes := 0
+	for i := range uint32(1000) {
+		s.run(time.Millisecond)
+		was := stale()
+		s.client.ReceiveRTCP(s.now, appendSenderReport(nil, loneSSRC, 1<<62, 6000, 1+i%2, 0))
+		if s.settle(); stale() != was {
+			changes++
+		}
+	}
+	if changes > 10 {
+		t.Errorf("in a second the verdict changed %d times", changes)
+	}
+	if s.report(2); !stale() {
+		t.Error("after the flood a lost slide does not show")
+	}
+	if s.report(1); stale() {
+		t.Error("after the flood a whole slide is stale")
+	}
+}

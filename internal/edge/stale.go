@@ -5,9 +5,13 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
+	"trunkline/internal/sys/mono"
 )
 
 // A resting screen is still only if its last picture has come. A layer that surely lacks it is stale, and its viewers are told so.
+
+// verdictCost limits how often a layer is judged. That reads all that is kept, and a new verdict goes to every relay.
+const verdictCost = restsAfter / 4
 
 // tally compares the counts in an uplink's reports with its numbers.
 type tally struct {
@@ -31,13 +35,15 @@ func (s *sender) noteTally(u *uplink, key bool) {
 }
 
 // judgeRest takes the count in a report that comes at rest. It proves nothing of a sender that may count padding and resends.
-func (c *Client) judgeRest(t *track, u *uplink, count uint32) {
+func (c *Client) judgeRest(now mono.Time, t *track, u *uplink, count uint32) {
 	offset := count - uint32(u.losses.highest)
 	if !u.tally.known || int32(offset-u.tally.offset) < 0 {
 		u.tally = tally{offset: offset, known: true}
 	}
 	u.tally.short = offset != u.tally.offset
-	c.setStale(t, u, u.tally.short && !c.sender.sendsExtras || len(u.held) > 0 || u.keptBroken())
+	if u.verdicts.take(now, verdictCost, restsAfter) {
+		c.setStale(t, u, u.tally.short && !c.sender.sendsExtras || len(u.held) > 0 || u.keptBroken())
+	}
 }
 
 // keptBroken reports whether the newest kept media ends no frame, or follows a gap.

@@ -31,6 +31,7 @@ type still struct {
 	keptBytes int
 	from      media.Seq // the keyframe
 	repeats   allowance
+	verdicts  allowance
 }
 
 func (t *track) mayRest() bool { return t.source.Kind == media.Screen || t.source.Encoder }
@@ -62,7 +63,7 @@ func (c *Client) noteCount(now mono.Time, t *track, u *uplink, count uint32) {
 	case u.losses.highest != 0:
 		u.recallCounted(now, count)
 		if t.source.Kind == media.Screen && u.layer != noLayer && now.Sub(u.heardAt) >= restsAfter {
-			c.judgeRest(t, u, count)
+			c.judgeRest(now, t, u, count)
 		}
 		c.wakeSender(now)
 	case !t.announced && count > 0 && c.hasRoom(t): // its opening was lost, or came when the meeting was full
