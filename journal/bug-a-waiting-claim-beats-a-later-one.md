@@ -13,7 +13,7 @@ The log does not show the dates. It does show that Bo's claim was a new one, sen
 Both clients now count from when they sent the claim. They also give `after_ms`, the time since the new relay's `answer`, from which the relay knows the earliest that the restatement can have been sent.
 
 **What dates cannot tell.** Two relays order claims that they have not heard of from each other by their clocks, to the millisecond.
-A floor that came by voice or by a pin [has no request to count from](bug-an-unasked-floor-is-restated-too-young.md).
+A floor that came by voice or by a pin has no request to count from, so it is [restated by its version](bug-an-unasked-floor-is-restated-too-young.md).
 
 **Tests.** `TestAClaimThatWaitedBrieflyUndoesNoLaterOne`, `TestARestatedClaimCountsFromItsRequestHoweverLateTheAck`, `TestARestatedClaimIsNoYoungerForHavingBeenDelayed` and `web/test/claim-date.test.js`.
 

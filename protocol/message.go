@@ -120,7 +120,9 @@ type Message struct {
 	AgoMs uint32 `json:"ago_ms,omitempty"`
 	// AfterMs, beside AgoMs, is how long the client has had this connection's Answer. It tells how long the request may have travelled.
 	AfterMs uint32 `json:"after_ms,omitempty"`
-	Pinned  bool   `json:"pinned,omitempty"`
+	// Claim, in a Floor, is the version of the speaker's claim. One who did not ask for the floor gives it back beside AgoMs.
+	Claim  uint64 `json:"claim,omitempty"`
+	Pinned bool   `json:"pinned,omitempty"`
 
 	Participant string `json:"participant,omitempty"` // the subject of a token
 	Name        string `json:"name,omitempty"`        // in a ruling: how hosts see the participant listed

@@ -4,23 +4,37 @@ import (
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
 
 func TestARestatedClaimCountsFromItsRequestHoweverLateTheAck(t *testing.T) {
-	restateAfterDelay(t, func(w *world) { w.client.TakeFloor(w.now) })
+	restated, early := restateAfterDelay(t, func(w *world) { w.client.TakeFloor(w.now) })
+	if early < 0 || early > oneWay || restated.Claim != 0 {
+		t.Errorf("the restatement is dated %v before the claim, with version %d", early, restated.Claim)
+	}
 }
 
 func TestARestatedFloorThatCameUnaskedIsNoYoungerForALateNotice(t *testing.T) {
-	known.Bug(t, "bug-an-unasked-floor-is-restated-too-young", "the restatement is dated", func(t *testing.T) {
-		restateAfterDelay(t, func(w *world) { w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource}) })
+	restated, _ := restateAfterDelay(t, func(w *world) { w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource, Claim: 1234}) })
+	if restated.Claim != 1234 {
+		t.Errorf("the restatement has version %d", restated.Claim)
+	}
+}
+
+func TestAClaimThatIsAskedForReplacesTheVersionOfAnEarlierOne(t *testing.T) {
+	restated, _ := restateAfterDelay(t, func(w *world) {
+		w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource, Claim: 1234})
+		w.client.TakeFloor(w.now)
 	})
+	if restated.Claim != 0 {
+		t.Errorf("the restatement has version %d", restated.Claim)
+	}
 }
 
 // restateAfterDelay has a client hear late that it has got the floor, and then lose its relay.
-func restateAfterDelay(t *testing.T, get func(*world)) {
+// early is by how long the restatement is dated before the claim.
+func restateAfterDelay(t *testing.T, get func(*world)) (last protocol.Message, early time.Duration) {
 	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 		w.wantHome(soon, "east-1")
 		w.queue = 100 * time.Millisecond
@@ -44,10 +58,8 @@ func restateAfterDelay(t *testing.T, get func(*world)) {
 		if len(sent) == 0 || sent[len(sent)-1].AfterMs == 0 {
 			t.Fatalf("sent %+v", sent)
 		}
-		last := sent[len(sent)-1]
-		dated := answered.Add(time.Duration(int64(last.AfterMs)-int64(last.AgoMs)) * time.Millisecond)
-		if early := asked.Sub(dated); early < 0 || early > oneWay {
-			t.Errorf("the restatement is dated %v before the claim", early)
-		}
+		last = *sent[len(sent)-1]
+		early = asked.Sub(answered.Add(time.Duration(int64(last.AfterMs)-int64(last.AgoMs)) * time.Millisecond))
 	})
+	return last, early
 }

@@ -165,7 +165,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 		return
 	case protocol.Floor:
 		h.pinned = message.Pinned
-		c.noteFloor(h, message.Source, now)
+		c.noteFloor(h, message, now)
 		return
 	case protocol.Status:
 		h.overloaded = message.Reason == protocol.Overloaded && message.Layer == nil || h.overloaded && message.Reason != ""

@@ -35,6 +35,7 @@ type wishes struct {
 
 	floorSince   mono.Time     // zero unless it has the floor, or a claim that no relay has overruled
 	floorHeld    protocol.Kind // the source that this is for
+	floorClaim   uint64        // its version, if it came unasked
 	floorFrom    *home         // which gave it
 	floorKnownTo *home         // which has said that this client has it
 	floorAskedAt mono.Time     // of a TakeFloor that has no reply
@@ -131,7 +132,7 @@ func (c *Client) sendTakeFloor(now mono.Time) {
 	kind := c.floorKind()
 	if w := &c.wishes; w.floorAskedAt == 0 {
 		kind, message.AgoMs = w.floorHeld, uint32(now.Sub(w.floorSince).Milliseconds()+1)
-		message.AfterMs = uint32(max(1, now.Sub(c.home.answeredAt).Milliseconds()))
+		message.AfterMs, message.Claim = uint32(max(1, now.Sub(c.home.answeredAt).Milliseconds())), w.floorClaim
 	}
 	if kind != protocol.Camera {
 		message.Source = c.Publication(kind).Source
@@ -203,10 +204,13 @@ func (c *Client) restateFloor(h *home, now mono.Time) {
 	}
 }
 
-func (c *Client) noteFloor(h *home, speaker protocol.SourceID, now mono.Time) {
-	w := &c.wishes
+func (c *Client) noteFloor(h *home, floor *protocol.Message, now mono.Time) {
+	w, speaker := &c.wishes, floor.Source
 	w.floorKnownTo = nil
 	if own := slices.IndexFunc(c.publications, func(p protocol.Publication) bool { return p.Source == speaker }); speaker != 0 && own >= 0 {
+		if w.floorSince == 0 || w.floorClaim != 0 {
+			w.floorClaim = floor.Claim
+		}
 		if w.floorSince == 0 {
 			w.floorSince, w.floorFrom = now, h
 		}
@@ -257,7 +261,7 @@ func (c *Client) handleReply(h *home, message *protocol.Message, now mono.Time) 
 	case protocol.TakeFloor:
 		// The relay may only have noted it, until the first picture. A pin overrules it with no notice.
 		if sent.message.AgoMs == 0 && reply.Refusal == nil && !h.pinned {
-			w.floorSince, w.floorFrom, w.floorHeld = sent.at, h, c.floorKind()
+			w.floorSince, w.floorFrom, w.floorHeld, w.floorClaim = sent.at, h, c.floorKind(), 0
 		}
 		w.floorAskedAt = 0
 	case protocol.TakeOver: // a refusal changes nothing: the relay starts without marks

@@ -3,6 +3,7 @@ package edge
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"trunkline/internal/edge/feed"
 	"trunkline/protocol"
@@ -22,7 +23,7 @@ func claimsAfter(t *testing.T, ids ...protocol.SourceID) []feed.TakeFloor {
 	}
 	asked := w.now
 	for _, id := range ids {
-		camera.client.TakeFloorAsOf(asked, id, 0)
+		camera.client.TakeFloorAsOf(asked, id, 0, 0)
 	}
 	w.run(100 * ms)
 	if slices.ContainsFunc(claims, func(claim feed.TakeFloor) bool { return claim.Asked != asked }) {
@@ -40,5 +41,15 @@ func TestAClaimThatWaitsForItsFirstPacketKeepsItsDate(t *testing.T) {
 func TestAClaimThatWaitsForItsFirstPacketGivesWayToItsClientsNext(t *testing.T) {
 	if claims := claimsAfter(t, 1, 2); len(claims) != 0 {
 		t.Errorf("got %+v", claims)
+	}
+}
+
+func TestAClaimsVersionReachesTheCascadeAndItsSpeaker(t *testing.T) {
+	w := newWorld(t)
+	camera := w.addCamera(1, 1)
+	camera.client.TakeFloorAsOf(w.now, 1, time.Second, 1234)
+	w.run(100 * ms)
+	if !slices.ContainsFunc(camera.notices, func(m protocol.Message) bool { return m.Type == protocol.Floor && m.Claim == 1234 }) {
+		t.Errorf("it was told %+v", camera.notices)
 	}
 }

@@ -152,9 +152,10 @@ func (m *meeting) tellAll(notice *Notice) {
 	}
 }
 
-func (m *meeting) changeFloor(now mono.Time, id protocol.SourceID, pinned bool) {
+func (m *meeting) changeFloor(now mono.Time, e feed.FloorChanged) {
+	id, pinned := e.Source, e.Pinned
 	if id != m.floor || pinned != m.pinned {
-		m.floorNotice, m.pinned = newNotice(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned}), pinned
+		m.floorNotice, m.pinned = newNotice(protocol.Message{Type: protocol.Floor, Source: id, Pinned: pinned, Claim: e.Claim}), pinned
 		for _, c := range m.clients {
 			if c.mayKnowSpeaker(id) {
 				c.notify(m.floorNotice)

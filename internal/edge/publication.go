@@ -131,15 +131,15 @@ func (c *Client) refuse(t *track, why string) {
 }
 
 // TakeFloor gives the floor to one of the client's sources; zero means its camera. ago is feed.TakeFloor's.
-func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) { c.TakeFloorAsOf(0, id, ago) }
+func (c *Client) TakeFloor(id protocol.SourceID, ago time.Duration) { c.TakeFloorAsOf(0, id, ago, 0) }
 
-// TakeFloorAsOf is TakeFloor for a request that may have waited since it was asked.
-func (c *Client) TakeFloorAsOf(asked mono.Time, id protocol.SourceID, ago time.Duration) {
+// TakeFloorAsOf is TakeFloor for a request that may have waited since it was asked. version is feed.TakeFloor's Claim.
+func (c *Client) TakeFloorAsOf(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64) {
 	if c.sender == nil {
 		return
 	}
 	for _, t := range c.sender.tracks {
-		claim := feed.TakeFloor{Source: t.key, Ago: ago, Asked: asked}
+		claim := feed.TakeFloor{Source: t.key, Ago: ago, Claim: version, Asked: asked}
 		switch {
 		case t.source.ID == 0 || t.source.ID != id && (id != 0 || t.source.Kind != media.Camera):
 			if asked != 0 {

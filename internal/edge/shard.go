@@ -149,7 +149,7 @@ func (s *Shard) Handle(now mono.Time, event feed.Event) {
 		}
 	case feed.FloorChanged:
 		if m := s.meetings[e.Meeting]; m != nil {
-			m.changeFloor(now, e.Source, e.Pinned)
+			m.changeFloor(now, e)
 		}
 	case feed.SourceChanged:
 		if m := s.meetings[e.Meeting]; m != nil {

@@ -166,7 +166,7 @@ func (w *world) handle(request feed.Request) {
 		w.pins = append(w.pins, r.Source)
 		r.Done(true)
 	case feed.TakeFloor:
-		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: r.Source.ID})
+		w.shard.Handle(w.now, feed.FloorChanged{Meeting: room, Source: r.Source.ID, Claim: r.Claim})
 	case *media.Packet:
 		w.newest[streamID{r.Source.ID, r.Layer}] = r.Seq
 		if w.lagging {

@@ -2,7 +2,10 @@
 
 /** This client's hold on the floor, which it restates after a move. It is given the time. */
 export class FloorClaim {
-  /** @type {{source: number | undefined, since: number, from: Home | undefined} | undefined} */
+  /**
+   * It has a version if it came unasked, since the notice that it counts from may have been late.
+   * @type {{source: number | undefined, since: number, from: Home | undefined, version?: number} | undefined}
+   */
   #held;
   /** The home that names this client as the speaker. @type {Home | undefined} */
   #knownTo;
@@ -15,12 +18,13 @@ export class FloorClaim {
    * @param {Home | undefined} home
    * @param {number | undefined} ownSource The speaker, if it is a source of this client.
    * @param {number} now
-   * @param {boolean} [pinned]
+   * @param {{pinned?: boolean, claim?: number}} [notice]
    */
-  note(home, ownSource, now, pinned) {
+  note(home, ownSource, now, { pinned, claim } = {}) {
     this.#pinnedOn = pinned ? home : undefined;
     this.#knownTo = ownSource ? home : undefined;
-    if (ownSource) this.#held = { since: now, from: home, ...this.#held, source: ownSource };
+    const version = !this.#held || this.#held.version ? claim : undefined;
+    if (ownSource) this.#held = { since: now, from: home, ...this.#held, source: ownSource, version };
     else if (home?.connected || home === this.#held?.from) this.#held = undefined;
   }
 
@@ -31,7 +35,7 @@ export class FloorClaim {
    */
   renew(sentAt, home) {
     if (home && home === this.#pinnedOn) return;
-    this.#held = { from: home, ...this.#held, source: undefined, since: sentAt };
+    this.#held = { from: home, ...this.#held, source: undefined, since: sentAt, version: undefined };
   }
 
   /**
@@ -51,6 +55,7 @@ export class FloorClaim {
    */
   restatement(home, now) {
     if (!this.#held || this.#knownTo === home) return undefined;
-    return { type: "take_floor", source: this.#held.source, ago_ms: Math.max(1, Math.ceil(now - this.#held.since)) };
+    const { source, since, version } = this.#held;
+    return { type: "take_floor", source, ago_ms: Math.max(1, Math.ceil(now - since)), ...(version ? { claim: version } : {}) };
   }
 }

@@ -77,6 +77,7 @@
  * @property {Layer} [layer]
  * @property {number} [count]
  * @property {boolean} [pinned]
+ * @property {number} [claim]
  * @property {{sent: number, received: number}} [packets]
  * @property {string} [participant]
  * @property {Role} [role]

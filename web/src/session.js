@@ -354,7 +354,7 @@ export class Session {
     if (message.type === "prefer") void this.#tryPreferred(message.prefer);
     this.#noteSourceIds(message);
     for (const { id, kind, since } of message.sources ?? []) if (id === this.sourceIds.get(kind) && this.#owner.tracks.has(kind)) this.#since.set(kind, since);
-    if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message.pinned);
+    if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message);
     if (message.type === "standing") this.#floor.noteStanding(message, this.sourceIds);
     this.#owner.onmessage(message);
   }

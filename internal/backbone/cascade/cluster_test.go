@@ -71,6 +71,7 @@ type relay struct {
 	behind       time.Duration // how long media is said to have lain unread
 	sources      map[protocol.SourceID]feed.SourceChanged
 	floor        protocol.SourceID
+	claim        uint64
 	pinned       bool
 	sound        []*media.Frame
 	recent       []*media.Frame // in the last Frames
@@ -248,7 +249,7 @@ func (r *relay) hear(_ cascade.Tap, event feed.Event) {
 	case feed.SourceGone:
 		delete(r.sources, e.ID)
 	case feed.FloorChanged:
-		r.floor, r.pinned = e.Source, e.Pinned
+		r.floor, r.pinned, r.claim = e.Source, e.Pinned, e.Claim
 	case feed.CountChanged:
 		r.count = e.Count
 	case feed.Farthest:

@@ -39,21 +39,41 @@ func (n *Node) takeFloor(now mono.Time, r feed.TakeFloor) {
 	if dated < now && !follows && m.floor != 0 && m.floor != e.ID && m.claim.at >= n.Mesh.Version(dated, 0) {
 		return
 	}
+	if r.Claim != 0 {
+		n.restateClaim(now, dated, e, r.Claim)
+		return
+	}
 	n.claimFloor(now, dated, r.Source)
 	if r.Ago == 0 && m.claim != before {
 		m.ownClaim = askedChoice{m.claim, asked}
 	}
 }
 
+// restateClaim gives a claim the version that it had, since its client may have heard of it late and so think it younger.
+// That is the client's word, so it gets no more than a fast clock could have given it.
+func (n *Node) restateClaim(now, dated mono.Time, e *entry, version uint64) {
+	m := e.meeting
+	version = min(version, max(n.claimVersion(m, dated), n.Mesh.Version(dated.Add(widestSkew), 0)))
+	if m.claim.source == e.ID {
+		version = max(version, m.claim.at)
+	}
+	if !m.claim.after(choice{version, e.ID}) && n.writeClaim(now, e, version) {
+		m.claimedBy = min(m.claimedBy, dated)
+	}
+}
+
 // claimFloor makes a claim that beats all that are known here, and any other from before dated.
 func (n *Node) claimFloor(now, dated mono.Time, key media.SourceKey) {
-	if e := n.ownEntry(key); e != nil && e.state == live && !n.pinnedAgainst(e) {
-		claim := e.listing
-		claim.floorAt = n.claimVersion(e.meeting, dated)
-		if n.originate(now, e.meeting, e.key, claim) != nil {
-			e.meeting.claimedBy = dated
-		}
+	if e := n.ownEntry(key); e != nil && n.writeClaim(now, e, n.claimVersion(e.meeting, dated)) {
+		e.meeting.claimedBy = dated
 	}
+}
+
+// writeClaim reports whether the source may claim the floor.
+func (n *Node) writeClaim(now mono.Time, e *entry, version uint64) bool {
+	claim := e.listing
+	claim.floorAt = version
+	return e.state == live && !n.pinnedAgainst(e) && n.originate(now, e.meeting, e.key, claim) != nil
 }
 
 // judgeFloor takes a source's changed entry into account.

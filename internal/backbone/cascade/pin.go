@@ -35,7 +35,10 @@ type pinning struct {
 }
 
 func (m *meeting) floorEvent() feed.FloorChanged {
-	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor != 0 && m.floor == m.pin.source}
+	if m.floor == 0 {
+		return feed.FloorChanged{Meeting: m.name}
+	}
+	return feed.FloorChanged{Meeting: m.name, Source: m.floor, Pinned: m.floor == m.pin.source, Claim: m.claim.at}
 }
 
 // pinnedAgainst reports whether another source, which is live and in reach, has been pinned.

@@ -107,6 +107,8 @@ type TakeFloor struct {
 	Source media.SourceKey
 	// Ago, unless zero, says that this only restates a claim of that age, which must not undo a later one.
 	Ago time.Duration
+	// Claim, unless zero, is the version of the claim that it restates, from a FloorChanged.
+	Claim uint64
 	// Asked, unless zero, is when the relay read the request. It must not undo one that has been made since.
 	Asked mono.Time
 }
@@ -135,6 +137,7 @@ type FloorChanged struct {
 	Meeting string
 	Source  protocol.SourceID
 	Pinned  bool
+	Claim   uint64 // the version of Source's claim
 }
 
 // CountChanged tells how many clients a meeting has on all relays, at most every second or two.

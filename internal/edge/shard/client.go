@@ -118,8 +118,8 @@ func (c *Client) Publish(publications []protocol.Publication) {
 func (c *Client) Confirm(at mono.Time) { c.loop.post(func(mono.Time) { c.edge.Confirm(at) }) }
 
 // TakeFloor is edge.Client's TakeFloorAsOf.
-func (c *Client) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration) {
-	c.loop.post(func(mono.Time) { c.edge.TakeFloorAsOf(asked, id, ago) })
+func (c *Client) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64) {
+	c.loop.post(func(mono.Time) { c.edge.TakeFloorAsOf(asked, id, ago, version) })
 }
 
 // KeyframeTaken says that the client has got a protocol.Keyframe.

@@ -168,7 +168,7 @@ func TestCallsAfterTheEndAreHarmless(t *testing.T) {
 	gone.Detach(true)
 	gone.SetView(protocol.View{Stage: &protocol.Tile{}})
 	gone.Publish(nil)
-	gone.TakeFloor(0, 0, 0)
+	gone.TakeFloor(0, 0, 0, 0)
 	if !f.watch(f.attach()) {
 		t.Error("the next client got no picture")
 	}

@@ -85,8 +85,8 @@ func (c shardClient) Packets() protocol.Packets { return protocol.Packets{} }
 
 func (c shardClient) HandOver(done func([]protocol.Mark)) { done(c.Client.HandOver(c.process.now())) }
 
-func (c shardClient) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration) {
-	c.TakeFloorAsOf(asked, id, ago)
+func (c shardClient) TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64) {
+	c.TakeFloorAsOf(asked, id, ago, version)
 }
 
 func (c shardClient) PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome)) {

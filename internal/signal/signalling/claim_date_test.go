@@ -15,11 +15,12 @@ import (
 
 type datingMedia struct {
 	Media
-	dated *mono.Time
+	dated   *mono.Time
+	version *uint64
 }
 
-func (m datingMedia) TakeFloor(asked mono.Time, _ protocol.SourceID, ago time.Duration) {
-	*m.dated = asked.Add(-ago)
+func (m datingMedia) TakeFloor(asked mono.Time, _ protocol.SourceID, ago time.Duration, version uint64) {
+	*m.dated, *m.version = asked.Add(-ago), version
 }
 
 // The relay reads each request 700 ms after its answer.
@@ -37,12 +38,15 @@ func TestARestatedClaimIsNoYoungerForHavingBeenDelayed(t *testing.T) {
 		w, _ := resumingWorld(t, session.State{})
 		entry := must(token.Issue(cluster.Key{}, token.Claims{Meeting: "m", Subject: "ada", Role: token.Speaker, Expires: epoch.AddDate(1, 0, 0)}))
 		p := w.joinWith(protocol.Message{Token: entry, Offer: offer.SDP, Publish: []protocol.Publication{{MID: offer.UplinkMIDs[0], Kind: protocol.Camera}}})
-		answered, dated := w.now, mono.Time(0)
-		p.conn.session.media = datingMedia{p.conn.session.media, &dated}
+		answered, dated, version := w.now, mono.Time(0), uint64(0)
+		p.conn.session.media = datingMedia{p.conn.session.media, &dated, &version}
 		w.run(700 * time.Millisecond)
-		p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.TakeFloor, ID: 2, AgoMs: c.agoMs, AfterMs: c.afterMs}})
+		p.conn.Receive(w.now, Input{Message: &protocol.Message{Type: protocol.TakeFloor, ID: 2, AgoMs: c.agoMs, AfterMs: c.afterMs, Claim: 1234}})
 		if p.want(2, ""); dated.Sub(answered) != c.want {
 			t.Errorf("%s: it is dated %v from the answer, want %v", name, dated.Sub(answered), c.want)
+		}
+		if version != 1234 {
+			t.Errorf("%s: it has version %d", name, version)
 		}
 	}
 }

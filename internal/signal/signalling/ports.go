@@ -104,7 +104,7 @@ type Shards interface {
 type Media interface {
 	SetView(protocol.View)
 	Publish([]protocol.Publication)
-	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration)
+	TakeFloor(asked mono.Time, id protocol.SourceID, ago time.Duration, version uint64)
 	KeyframeTaken(mid, rid string)
 	PinFloor(asked mono.Time, id protocol.SourceID, done func(edge.PinOutcome))
 	HandOver(done func([]protocol.Mark))

@@ -91,7 +91,7 @@ func (s *clientSession) takeFloor(m request) *refusal {
 	if !slices.ContainsFunc(s.identify(s.state.Publications), wanted) {
 		return badRequest("publish a camera, or name a source of this session, to take the floor")
 	}
-	s.media.TakeFloor(m.readAt, m.Source, s.claimAge(m))
+	s.media.TakeFloor(m.readAt, m.Source, s.claimAge(m), m.Claim)
 	s.conn.ack(m.ID)
 	return nil
 }
