@@ -1,6 +1,6 @@
 # An encoder that makes no keyframe can have no picture after an unmute
 
-Open.
+Open, but for a slide that is partly lost just before the mute.
 
 **Found by.** The fix for [a resting source after an unmute](bug-resting-source-after-an-unmute.md), and two testers of it and of the attempts below.
 
@@ -10,7 +10,7 @@ Open.
 |---|---|
 | It drew while it was muted. | `TestAnEncoderThatDrewWhileMutedHasAPictureAfterTheUnmute` |
 | Its line loses a packet that it sent between the mute and its first sender report after the unmute. | `TestALossBeforeTheFirstReportAfterAnUnmuteIsRepaired` |
-| Its line loses a packet just before the mute. | `TestASlideThatWasLostJustBeforeAMuteIsAskedForAndShown` |
+| Its line loses a whole slide just before the mute. | `TestASlideThatWasWhollyLostJustBeforeAMuteIsShownAfterIt` |
 
 **Cause.** Its next frames need the ones before. What it drew while muted must reach nobody, and a relay that does not decode cannot make a picture without it. So the first case has no fix at the relay.
 In the others, the home cannot tell a packet of the muted time from another by its number, so it asks for none.
@@ -23,4 +23,28 @@ In the others, the home cannot tell a packet of the muted time from another by i
 Both were mended by more rules about the sender's clock. A sweep of 37 clocks still let a muted slide through in 164 of 11,988 cases, all with timestamps that ran ahead of their own reports.
 A muted picture that is shown is worse than one that stands with a notice, so the whole attempt was undone.
 
-**Left to try.** Repairing only what numbers prove to be older than the mute: the gaps below the highest packet then, and the rest of that frame. That would mend the third case, unless a whole slide is lost.
+Numbers do no better there. A slide that is wholly lost before the mute leaves the same gap as one that is lost in it, and a report's count may include padding.
+A slide whose end comes after the unmute may have been drawn before it.
+
+## A slide that was partly lost just before the mute: mended
+
+**Cause.** A gap at the mute cost the kept picture, and no repair was taken after the unmute. So did a mute that fell between two packets of a slide, with no loss at all.
+
+**Fix.** The home asks again for what numbers prove to be older than the mute (`internal/edge/seal.go`): the gaps below the highest packet then, and the rest of that frame.
+It asks for that rest one packet at a time, and stops at the marker. A timestamp can only refuse an answer.
+
+**Tests.** `TestASlideThatWasLostJustBeforeAMuteIsAskedForAndShown` and `TestASlideThatWasPartlyLostJustBeforeAMuteIsShownAfterIt` fail without it.
+`TestNoMutedSlideIsForwardedWhateverIsLost` and `TestAMutedPacketDoesNotPassForTheOneThatIsAskedFor` guard it.
+The tester's 900 random meetings on real relays, which had shown the leaks above, showed none.
+
+**Cost.** A frame's lost end takes a round trip for each packet. After such a repair no report is trusted to show that nothing was sent in the mute, so the second case above lasts until the next slide.
+
+## A muted slide could hide from the count: mended
+
+**Found by.** Reading, for the fix above.
+
+**Cause.** After an unmute, a report that counts no more packets than have come lets repairs begin again. A slide that had been given up, and came after all just before the mute, made up for a muted one of as many packets. That one was then fetched and shown.
+
+**Fix.** The count that would show an empty mute is worked out at the mute. There is none if packets were ever given up, and any have come since the last report.
+
+**Test.** `TestASlideThatCameAfterItWasGivenUpHidesNoMutedOneFromTheCount`.

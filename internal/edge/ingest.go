@@ -115,7 +115,7 @@ func (c *Client) ReceiveRTP(now mono.Time, plain []byte) {
 	}
 	if t.source.ID == 0 || t.refused {
 		if !resent {
-			t.noteWithheld(u, packet.SequenceNumber, format.Codec)
+			t.noteWithheld(u, packet, format.Codec)
 		}
 		return
 	}
@@ -251,7 +251,7 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 		c.sender.charge(codec.CountUnits(payload)*leastCharge - max(len(payload), leastCharge))
 	}
 	c.renumberIfDue(now, t, u, number, format, payload != nil)
-	if c.err != nil || u.mayBeWithheld(number, resent) {
+	if c.err != nil || u.mayBeWithheld(packet, resent) {
 		return
 	}
 	if !t.announced {
@@ -272,7 +272,10 @@ func (c *Client) ingest(now mono.Time, t *track, u *uplink, packet *rtp.Packet, 
 	}
 	if newest && t.mayRest() {
 		c.sender.noteTally(u, info.Key)
-		c.noteNewest(now, u, payload != nil && !packet.Marker)
+		c.noteNewest(now, u, packet, payload != nil)
+	}
+	if u.passSeal(now, seq, packet.Marker) {
+		c.wakeSender(now)
 	}
 	c.sender.skipped -= max(0, len(u.losses.missing)-awaited)
 	if len(u.losses.missing) > awaited || seq == u.losses.first && u.gate.tries > 0 {

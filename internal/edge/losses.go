@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -81,8 +82,14 @@ func (l *losses) awaitBefore(now mono.Time, seq media.Seq) bool {
 		return false
 	}
 	l.lowest--
-	l.missing = slices.Insert(l.missing, 0, missing{seq: l.lowest, since: now, askAt: now})
+	l.await(now, l.lowest)
 	return true
+}
+
+// await adds a number below the highest to the missing.
+func (l *losses) await(now mono.Time, seq media.Seq) {
+	i, _ := slices.BinarySearchFunc(l.missing, seq, func(m missing, seq media.Seq) int { return cmp.Compare(m.seq, seq) })
+	l.missing = slices.Insert(l.missing, i, missing{seq: seq, since: now, askAt: now})
 }
 
 func (l *losses) awaitsBefore(seq media.Seq) bool {

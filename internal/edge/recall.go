@@ -3,6 +3,8 @@ package edge
 import (
 	"time"
 
+	"github.com/pion/rtp"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 )
@@ -25,39 +27,48 @@ type recall struct {
 	highestAt media.Seq // losses.highest at that report
 	unseen    int       // packets that reports have counted, beyond the highest that has come
 	tries     int       // left for those
+	dismissed bool      // some have been given up, so counts and numbers may be out of step
 	beyond    int       // how many numbers beyond the highest to ask for now
 
 	newestAt   mono.Time // when the highest came
-	unfinished bool      // it does not end a frame, and the rest has not been asked for
+	midFrame   bool      // it has media, and no marker
+	unfinished bool      // the rest of that frame has not been asked for
+	timestamp  uint32    // of the newest media
+	marks      bool      // its sender ends frames with a marker
 }
 
-func (c *Client) noteNewest(now mono.Time, u *uplink, midFrame bool) {
-	u.newestAt, u.unfinished = now, midFrame
-	if u.sealed {
-		u.sealed, u.losses.missing = false, nil
+func (c *Client) noteNewest(now mono.Time, u *uplink, packet *rtp.Packet, hasMedia bool) {
+	u.newestAt, u.midFrame, u.marks = now, hasMedia && !packet.Marker, u.marks || packet.Marker
+	u.unfinished = u.midFrame
+	if hasMedia {
+		u.timestamp = packet.Timestamp
 	}
 	c.wakeSender(now.Add(quietAfter))
 }
 
 func (r *recall) quiet(now mono.Time) bool { return now.Sub(r.newestAt) >= quietAfter }
 
+func (u *uplink) cameSinceReport() int {
+	return int(u.losses.highest - max(u.highestAt, u.losses.first-1))
+}
+
 // recallCounted takes the count in a sender report, which also shows that the line is up.
 func (u *uplink) recallCounted(now mono.Time, count uint32) {
-	came := int(u.losses.highest - max(u.highestAt, u.losses.first-1))
+	came := u.cameSinceReport()
 	surplus := int(int32(count-u.reported)) - came
 	u.unseen, u.highestAt = min(max(u.unseen+surplus, 0), 8*maxMissing), u.losses.highest
 	if surplus > 0 || came > 0 {
 		u.tries = unseenTries
 	}
-	if count != 0 && surplus == 0 && u.unseen == 0 { // all that it sent before this report has come
-		u.sealed = false
+	if count != 0 && count == u.seal.count {
+		u.seal.holds = false
 	}
 	if !u.quiet(now) {
 		return
 	}
 	u.losses.askAgain(now)
-	if u.tries == 0 && !u.sealed {
-		u.unseen = 0
+	if u.tries == 0 && !u.seal.holds && u.unseen > 0 {
+		u.unseen, u.dismissed = 0, true
 	}
 	u.beyond, u.tries = min(u.unseen, maxMissing), max(u.tries-1, 0)
 }

@@ -1,6 +1,8 @@
 package edge
 
 import (
+	"github.com/pion/rtp"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -15,20 +17,24 @@ func (t *track) shelve(u *uplink) *uplink {
 	if !t.source.Encoder || !t.announced {
 		return u.shelved
 	}
-	if u.layer == noLayer || !u.hasKeptAll(t) {
+	if u.layer == noLayer {
 		return nil
 	}
 	old := *u
 	old.shelved, old.framesThen = nil, 0
+	old.sealOff()
+	if !old.hasKeptAll(t) && (len(old.kept) == 0 || !old.awaitsRepair()) {
+		return nil
+	}
 	return &old
 }
 
 // noteWithheld takes a packet that came while its track was not published.
-func (t *track) noteWithheld(u *uplink, number uint16, format media.Codec) {
-	if !u.past.has(number) {
+func (t *track) noteWithheld(u *uplink, packet *rtp.Packet, format media.Codec) {
+	if u.shelved != nil && !u.past.has(packet.SequenceNumber) && !u.shelved.seal.cutsFrame(packet.Timestamp) {
 		u.shelved = nil
 	}
-	u.past.note(number)
+	u.past.note(packet.SequenceNumber)
 	t.lastCodec, t.hasSent = format, true
 }
 
@@ -40,7 +46,7 @@ func (c *Client) bringBack(now mono.Time, t *track) {
 	for _, u := range t.layers {
 		if old := u.shelved; old != nil && old.SSRC == u.SSRC && old.kept[0].Source == t.key && old.kept[0].Incarnation == t.source.Incarnation {
 			old.SendLayer, old.gate, old.firs, old.past = u.SendLayer, u.gate, u.firs, u.past
-			old.losses.missing, old.sealed = nil, true
+			old.awaitAnew(now)
 			*u = *old
 		}
 		u.shelved = nil

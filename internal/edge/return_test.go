@@ -138,18 +138,16 @@ func TestAnEncoderThatDrewWhileMutedHasAPictureAfterTheUnmute(t *testing.T) {
 }
 
 func TestASlideThatWasLostJustBeforeAMuteIsAskedForAndShown(t *testing.T) {
-	known.Bug(t, "bug-no-picture-after-a-mute", "is not the last", func(t *testing.T) {
-		s := newLoneSender(t, protocol.Camera, true)
-		s.send(1, 3000, true, 0x10, 0)
-		s.report(1)
-		s.send(3, 96000, true, 0, 1) // its head is lost
-		s.client.Publish(nil)
-		s.report(3)
-		if s.unmuteAndWatch(3); slices.Contains(s.nacked, 2) {
-			s.send(2, 96000, false, 0x10, 1)
-		}
-		if s.unmuteAndWatch(3); len(s.frames) == 0 || len(s.frames[len(s.frames)-1].Packets) != 2 {
-			t.Errorf("the slide is not the last of %d frames", len(s.frames))
-		}
-	})
+	s := newLoneSender(t, protocol.Camera, true)
+	s.send(1, 3000, true, 0x10, 0)
+	s.report(1)
+	s.send(3, 96000, true, 0, 1) // its head is lost
+	s.client.Publish(nil)
+	s.report(3)
+	if s.unmuteAndWatch(3); slices.Contains(s.nacked, 2) {
+		s.send(2, 96000, false, 0x10, 1)
+	}
+	if s.unmuteAndWatch(3); len(s.frames) == 0 || len(s.frames[len(s.frames)-1].Packets) != 2 {
+		t.Errorf("the slide is not the last of %d frames", len(s.frames))
+	}
 }

@@ -96,7 +96,7 @@ func (c *Client) requestRepairs(now mono.Time, t *track, u *uplink) mono.Time {
 	due, next := u.losses.due(now, u.awaitsFrom(now, t), space[:0])
 	// What was lost may be the end of a frame, which would show only with the layer's next. A sender ignores numbers that it has not used.
 	for beyond := range max(min(c.sender.skipped, mostGuessed), u.beyond) {
-		if !u.sealed {
+		if !u.seal.holds || u.seal.midFrame && beyond == 0 {
 			due = append(due, uint16(u.losses.highest)+uint16(beyond)+1)
 		}
 	}

@@ -36,9 +36,7 @@ type uplink struct {
 
 	// shelved is an encoder's uplink as it was when its track was withheld, until it sends more.
 	shelved *uplink
-	// sealed says that it has gone on from that, so what is missing before its next packet may be of the time between,
-	// until a report shows that nothing is.
-	sealed bool
+	seal    seal
 
 	// What it is ranked by.
 	area int // of its pictures; zero while that is not known
@@ -89,11 +87,6 @@ func (p *past) note(number uint16) {
 
 // has is false of a number so far back that the sender must have jumped.
 func (p *past) has(number uint16) bool { return p.any && p.number-number <= 4*maxMissing }
-
-// mayBeWithheld reports whether a packet may be from a time when the uplink was not published.
-func (u *uplink) mayBeWithheld(number uint16, resent bool) bool {
-	return u.losses.highest == 0 && u.past.has(number) || u.sealed && resent
-}
 
 // awaitBefore is that of losses, unless what came before may be from a time when the uplink was not published.
 func (s *sender) awaitBefore(now mono.Time, u *uplink, seq media.Seq) bool {
