@@ -9,7 +9,8 @@
 **Fix.** Of one participant's encoders, a listener's relay passes on one voice: that with the floor, or else that with the lowest id. It passes another while the first is out of reach, or has sent no sound for a second.
 
 **What failed.** A tester of the fix gave the first encoder a dead input, and Opus with FEC, longer frames or settings for speech. That silence is not marked, so nobody heard the backup.
-It is one packet over and over, and an encoder that sends such now gives way to one that does not. `TestABackupIsHeardWhileTheFirstEncoderRepeatsOnePacket` shows it.
+It is one packet over and over, so an encoder that sent such gave way to one that did not.
+A second tester broke that with DTX, and with a lower complexity, at which libopus repeats up to 18 packets. A packet now counts as sound only if it is none of the last 32 new ones. `TestABackupIsHeardWhileTheFirstEncoderRepeatsItself` shows all three.
 
 **Rejected.** Silencing every encoder that is not on the stage. A relay does not decode, so it cannot tell a backup from a second room, whose sound would be lost. The subject says which it is.
 A backup under another subject, or one that sends no picture, is therefore still heard beside the first.

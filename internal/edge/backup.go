@@ -1,7 +1,7 @@
 package edge
 
 import (
-	"bytes"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -19,15 +19,16 @@ func (src *source) standsBy(now mono.Time) bool {
 	})
 }
 
-// variety tells sound from silence that is not marked as such, for which an encoder repeats one packet.
+// variety tells sound from silence that is not marked as such, for which an encoder repeats a few packets.
 type variety struct {
-	opus     []byte // the last packet
+	sums     [32]uint32 // of the last that were new; libopus has cycles of up to 18
+	next     int
 	variedAt mono.Time
 }
 
 func (v *variety) note(now mono.Time, opus []byte) {
-	if !bytes.Equal(opus, v.opus) {
-		v.opus, v.variedAt = opus, now
+	if sum := crc32.ChecksumIEEE(opus); !slices.Contains(v.sums[:], sum) {
+		v.sums[v.next], v.next, v.variedAt = sum, (v.next+1)%len(v.sums), now
 	}
 }
 

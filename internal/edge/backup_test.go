@@ -49,18 +49,32 @@ func TestOnlyAnEncoderOfTheSameParticipantIsABackupToTheEar(t *testing.T) {
 	}
 }
 
-func TestABackupIsHeardWhileTheFirstEncoderRepeatsOnePacket(t *testing.T) {
-	for _, voices := range []int{1, 3} {
-		p := twoAndAListener(t, voices, true, "studio", "studio")
-		first, backup := p.people[0], p.people[1]
-		talk := func() {
-			for range time.Second / packetTime {
-				first.sendOpus([]byte{0x7c, 0x07, 0xfd, 0x32, 0xcc}) // how libopus's silence for speech begins
-				backup.speak()
-				p.run(packetTime)
+func TestABackupIsHeardWhileTheFirstEncoderRepeatsItself(t *testing.T) {
+	silence := func(variant int) []byte { return []byte{0x7c, 0x07, 0xfd, 0x32, byte(variant)} } // how libopus's silence for speech begins
+	for name, packet := range map[string]func(i int) []byte{
+		"one packet": func(int) []byte { return silence(0) },
+		"a cycle":    func(i int) []byte { return silence(i % 18) },
+		"DTX": func(i int) []byte {
+			if i%20 == 0 {
+				return silence(0)
 			}
+			return []byte{0x7c}
+		},
+	} {
+		for _, voices := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, ", ", voices, " slots"), func(t *testing.T) {
+				p := twoAndAListener(t, voices, true, "studio", "studio")
+				first, backup := p.people[0], p.people[1]
+				talk := func() {
+					for i := range int(time.Second / packetTime) {
+						first.sendOpus(packet(i))
+						backup.speak()
+						p.run(packetTime)
+					}
+				}
+				talk()
+				p.hearsAllOf(talk, 102)
+			})
 		}
-		talk()
-		p.hearsAllOf(talk, 102)
 	}
 }

@@ -53,14 +53,23 @@ type heard struct {
 	packet *media.Packet
 	sound  media.Sound
 	at     mono.Time
+	masker *source // if set, only its own participant is to get the packet
+}
+
+func (h *heard) isFor(participant string) bool {
+	return participant != h.source.Participant && (h.masker == nil || participant == h.masker.Participant)
 }
 
 // chorus is a meeting's latest sounds.
 type chorus struct {
-	ring    []heard
-	count   uint64 // that there have ever been
-	loudest *source
+	ring  []heard
+	count uint64 // that there have ever been
+	// Nobody is sent their own voice, so to the loudest's participant the loudest is the runner-up.
+	loudest, runnerUp leader
 }
+
+// leader is the strongest of some voices.
+type leader struct{ *source }
 
 // listen gives a client its audio slots, if it has offered any.
 func (c *Client) listen(session *Session) {
@@ -124,14 +133,21 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 		return
 	}
 	src.voice.hear(now, sound.Level)
-	if m.chorus.masks(now, src) {
+	masker, audible := m.chorus.mask(now, src)
+	if !audible {
 		return
 	}
-	m.chorus.add(heard{src, packet, sound, now})
+	h, wanted := heard{src, packet, sound, now, masker}, false
 	for _, place := range m.listeners {
-		if !m.shard.givenUp(place) {
+		if masker != nil && !h.isFor(m.shard.clients[place].hearing.participant) {
+			continue
+		}
+		if wanted = true; !m.shard.givenUp(place) {
 			m.shard.visitWithin(now, place, m.shard.cadence.sound)
 		}
+	}
+	if wanted {
+		m.chorus.add(h)
 	}
 }
 
@@ -143,12 +159,25 @@ func (v *voice) hear(now mono.Time, level media.Level) {
 	v.heardAt, v.fadesAt, v.unrated = now, max(v.fadesAt, fadesAt), level == unknownLevel
 }
 
-// masks reports whether nobody could hear a voice beside the loudest.
-func (k *chorus) masks(now mono.Time, src *source) bool {
-	if k.loudest == nil || now.Sub(k.loudest.voice.peakAt) > wordGap || src.voice.fadesAt > k.loudest.voice.fadesAt {
-		k.loudest = src
+// mask returns the voice that masks another, or nil, and whether anybody could still hear that other.
+func (k *chorus) mask(now mono.Time, src *source) (masker *source, audible bool) {
+	masked := k.loudest.masks(now, src)
+	if k.runnerUp.source != nil && k.runnerUp.Participant == k.loudest.Participant {
+		k.runnerUp = leader{}
 	}
-	return !src.voice.unrated && src.voice.fadesAt.Add(maskedBy) <= k.loudest.voice.fadesAt
+	audible = src.Participant != k.loudest.Participant && !k.runnerUp.masks(now, src)
+	if !masked {
+		return nil, true
+	}
+	return k.loudest.source, audible
+}
+
+// masks takes a voice into account, and reports whether it could not be heard beside the leader.
+func (l *leader) masks(now mono.Time, src *source) bool {
+	if l.source == nil || now.Sub(l.voice.peakAt) > wordGap || src.voice.fadesAt > l.voice.fadesAt {
+		l.source = src
+	}
+	return !src.voice.unrated && src.voice.fadesAt.Add(maskedBy) <= l.voice.fadesAt
 }
 
 func (k *chorus) add(h heard) {
@@ -170,7 +199,7 @@ func (c *Client) gatherSound(now mono.Time, b *batch) {
 	for h.next = max(h.next, k.count-min(k.count, soundsKept)); h.next < k.count; h.next++ {
 		next := &k.ring[h.next%soundsKept]
 		src := next.source
-		if c.link == nil || c.handover.held || c.shard.givenUp(c.place) || now.Sub(next.at) > soundLife || h.participant == src.Participant || c.mayHaveHeard(now, src, next.packet) {
+		if c.link == nil || c.handover.held || c.shard.givenUp(c.place) || now.Sub(next.at) > soundLife || !next.isFor(h.participant) || c.mayHaveHeard(now, src, next.packet) {
 			continue
 		}
 		if e := c.earFor(now, src); e != nil {

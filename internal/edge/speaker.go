@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/base/media"
@@ -22,6 +23,10 @@ const (
 
 	// newsTime lets two who begin together learn of each other, across most trunks, before either claims the floor.
 	newsTime = 120 * time.Millisecond
+	// A rival who began sooner may have claimed it before the news came. That claim is awaited for a round trip and
+	// a packet, but for no longer than lets a speaker have the floor in half a second.
+	usualPacket    = 20 * time.Millisecond
+	longestRivalry = 240 * time.Millisecond
 	// The floor stays for floorHold at least. While its holder speaks, it goes only to somebody who
 	// has been talkOverBy louder for talkOverFor.
 	floorHold   = 1500 * time.Millisecond
@@ -79,20 +84,13 @@ func (c *Client) claimFloor(now mono.Time, t *track) {
 	if holder != nil && !holder.listed {
 		holder = nil
 	}
-	if own.Loudness == 0 || own.Camera == 0 || m.pinned || holder != nil && holder.Participant == c.sender.participant {
+	if own.Loudness == 0 || own.Camera == 0 || c.sender.encoder || m.pinned || holder != nil && c.speaksFor(holder) {
 		s.louderSince = 0
 		return
 	}
-	var holders uint8
-	for _, other := range m.listed {
-		theirs := other.Voice.Loudness
-		switch {
-		case theirs == 0 || other.Unreachable || other.key == t.key:
-		case holder != nil && other.Participant == holder.Participant:
-			holders = max(holders, theirs)
-		case other.Voice.Camera != 0 && (theirs > own.Loudness || theirs == own.Loudness && other.ID > t.source.ID):
-			return // it is their turn
-		}
+	holders, rivals, louder := m.otherVoices(t, holder)
+	if louder {
+		return // it is their turn
 	}
 	if own.Loudness < holders+talkOverBy {
 		s.louderSince = 0
@@ -102,12 +100,40 @@ func (c *Client) claimFloor(now mono.Time, t *track) {
 		s.louderSince = now
 	}
 	held := holder != nil && now.Sub(m.floorSince) < floorHold
-	needed := talkOverFor
-	if holders == 0 {
-		needed = newsTime
+	needed := newsTime
+	if holders != 0 {
+		needed = talkOverFor
+	} else if rivals {
+		needed = min(max(newsTime, m.farthest+usualPacket), longestRivalry)
 	}
 	if !held && now.Sub(s.claimedAt) >= floorHold && now.Sub(s.louderSince) >= needed {
 		s.claimedAt = now
 		c.TakeFloor(own.Camera, 0)
 	}
+}
+
+// otherVoices returns how loudly the floor's holder speaks, whether anybody else who could claim it does, and whether one of those comes before a microphone.
+func (m *meeting) otherVoices(t *track, holder *source) (holders uint8, rivals, louder bool) {
+	own := t.source.Voice.Loudness
+	for _, other := range m.listed {
+		theirs := other.Voice.Loudness
+		switch {
+		case theirs == 0 || other.Unreachable || other.key == t.key:
+		case holder != nil && other.Participant == holder.Participant:
+			holders = max(holders, theirs)
+		case other.Voice.Camera != 0 && !other.isEncodersVoice():
+			rivals, louder = true, louder || theirs > own || theirs == own && other.ID > t.source.ID
+		}
+	}
+	return holders, rivals, louder
+}
+
+// speaksFor reports whether a picture goes with the client's voice: it is of the same connection, or else
+// of the same participant, in reach, and with no microphone of its own.
+func (c *Client) speaksFor(picture *source) bool {
+	if slices.ContainsFunc(c.sender.tracks, func(t *track) bool { return t.source.ID == picture.ID }) {
+		return true
+	}
+	return picture.Participant == c.sender.participant && !picture.Unreachable &&
+		!slices.ContainsFunc(c.meeting.listed, func(voice *source) bool { return voice.Voice.Camera == picture.ID })
 }
