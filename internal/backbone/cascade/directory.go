@@ -19,6 +19,9 @@ const (
 	entryRenewal = 6 * time.Second
 )
 
+// ResumeWithin is how long a source outlives its sender's connection.
+const ResumeWithin = entryLife
+
 type entryKind uint8
 
 const (

@@ -125,7 +125,11 @@ func (m *Mesh) ownStatus() status {
 			if peer.carrying && peer.OnTrunk() {
 				peer.legacy = peer.Link.Limit(peer.legacy)
 			}
-			own.crossings = append(own.crossings, crossing{peer.Relay, theirs.part, theirs.reach, theirs.unlinked, theirs.yields, theirs.draining, peer.mine.offer, theirs.offer, theirs.others, theirs.spurns, peer.joins, peer.Link.Wide() && !peer.legacy.Open, peer.mine.retired, peer.legacy})
+			own.crossings = append(own.crossings, crossing{
+				far: peer.Relay, farPart: theirs.part, farReach: theirs.reach, farUnlinked: theirs.unlinked, farYields: theirs.yields, farDraining: theirs.draining,
+				offered: peer.mine.offer, accepted: theirs.offer, others: theirs.others, spurned: theirs.spurns, joins: peer.joins,
+				wide: peer.Link.Wide() && !peer.legacy.Open, retired: peer.mine.retired, legacy: peer.legacy,
+			})
 		} else if peer.carrying {
 			own.hears |= peer.only()
 		}

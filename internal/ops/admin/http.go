@@ -72,7 +72,7 @@ func (s *Service) Register(mux *http.ServeMux) {
 			needed = token.Read
 		}
 		mux.Handle(route.method+" "+Prefix+route.path, s.guard(needed, func(w http.ResponseWriter, r *http.Request) {
-			if problem := cmp.Or(takeNamesFromQuery(r), checkNames(r)); problem != nil {
+			if problem := takeNames(r); problem != nil {
 				reply(w, problem)
 			} else {
 				reply(w, route.handle(s, r))
@@ -139,8 +139,8 @@ func reply(w http.ResponseWriter, body any) {
 	_ = json.NewEncoder(w).Encode(body) // fails only when the reader has gone
 }
 
-// takeNamesFromQuery replaces a "-" in the path, for names that no path can hold.
-func takeNamesFromQuery(r *http.Request) *Problem {
+// takeNames replaces a "-" in the path from the query, for names that no path can hold. It then checks all names.
+func takeNames(r *http.Request) *Problem {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: "percent-encode the query: " + err.Error()}
@@ -154,12 +154,11 @@ func takeNamesFromQuery(r *http.Request) *Problem {
 			r.SetPathValue(name, query.Get(name))
 		}
 	}
-	return nil
+	return checkNames(r, query)
 }
 
 // checkNames refuses what no token could say, which also keeps every question within one datagram.
-func checkNames(r *http.Request) *Problem {
-	query := r.URL.Query()
+func checkNames(r *http.Request, query url.Values) *Problem {
 	for _, name := range []string{"meeting", "participant", "prefix", "after"} {
 		if err := token.CheckText(name, cmp.Or(r.PathValue(name), query.Get(name))); err != nil {
 			return &Problem{code: http.StatusBadRequest, Message: err.Error()}

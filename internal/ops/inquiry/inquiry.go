@@ -99,9 +99,6 @@ func (e *Exchange) AskAfresh(ctx context.Context, to cluster.RelayID, question f
 }
 
 func (e *Exchange) ask(ctx context.Context, to cluster.RelayID, question func() []byte, patience time.Duration) ([]byte, error) {
-	if len(question()) > MaxQuestion {
-		return nil, fmt.Errorf("a question has at most %d bytes", MaxQuestion)
-	}
 	call, arrivals := key{to, rand.Uint64()}, make(chan piece, 2*window)
 	e.mu.Lock()
 	e.asking[call] = arrivals
@@ -120,7 +117,11 @@ func (e *Exchange) ask(ctx context.Context, to cluster.RelayID, question func() 
 	defer silence.Stop()
 	for pieces == nil || missing < len(pieces) {
 		if missing >= requested {
-			e.send(to, append(pack.Writer{kindRequest}.Uint(call.id).Uint(uint64(missing)), question()...))
+			text := question()
+			if len(text) > MaxQuestion {
+				return nil, fmt.Errorf("a question has at most %d bytes", MaxQuestion)
+			}
+			e.send(to, append(pack.Writer{kindRequest}.Uint(call.id).Uint(uint64(missing)), text...))
 			requested = missing + window
 			retry.Reset(askAgain)
 		}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/visits"
 	"trunkline/protocol"
@@ -20,8 +21,6 @@ const (
 	goneFor = 2 * time.Second
 	// A relay that does not answer is taken to have what it last had, for unreachedFor.
 	unreachedFor = 30 * time.Second
-	// One that has restarted has forgotten the senders who were away, and they have resumeWithin to come back.
-	resumeWithin = 20 * time.Second
 	// startNoise is how far apart two answers may put the start of one process.
 	startNoise = time.Second
 	// maxQueue bounds the events that wait for a receiver. The oldest go first.
@@ -72,8 +71,6 @@ type book struct {
 
 	recent  []Event // the newest, sent or not
 	sighted bool    // some sightings are set
-	// started is when the relays that answered the latest look did.
-	started map[string]time.Time
 }
 
 type meeting struct {
@@ -111,7 +108,8 @@ func (s *sighting) look(now time.Time, unreached []string, started map[string]ti
 		if slices.Contains(unreached, p.relay) {
 			return now.Sub(p.at) >= unreachedFor
 		}
-		return started[p.relay].Sub(p.started) < startNoise || now.Sub(p.at) >= resumeWithin
+		// A relay that has restarted has forgotten the senders who were away, and they may yet come back.
+		return started[p.relay].Sub(p.started) < startNoise || now.Sub(p.at) >= cascade.ResumeWithin
 	})
 }
 
@@ -131,12 +129,12 @@ func (s *sighting) over(now time.Time, grace time.Duration) bool {
 }
 
 // observe queues an event for each change, and returns how many older ones had to make room.
-func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []string) (dropped int) {
+func (b *book) observe(now time.Time, meetings []*admin.Meeting, coverage admin.Coverage) (dropped int) {
 	b.sighted = true
 	for _, m := range b.Meetings {
-		m.look(now, unreached, nil)
+		m.look(now, coverage.Unreached, nil)
 		for _, s := range m.Sources {
-			s.look(now, unreached, b.started)
+			s.look(now, coverage.Unreached, coverage.Started)
 		}
 	}
 	for _, seen := range meetings {
@@ -151,7 +149,7 @@ func (b *book) observe(now time.Time, meetings []*admin.Meeting, unreached []str
 			}
 			if kept := m.Sources[s.ID]; kept != nil {
 				kept.places = kept.places[:0] // a source has one home
-				kept.see(now, b.started, s.Home)
+				kept.see(now, coverage.Started, s.Home)
 			}
 		}
 	}

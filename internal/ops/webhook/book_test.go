@@ -44,7 +44,7 @@ func TestEventsFollowWhatIsSeen(t *testing.T) {
 		{50, nil, nil, "[]"},
 		{51, nil, nil, "[meeting.ended]"},
 	} {
-		b.observe(start.Add(time.Duration(step.second)*time.Second), step.meetings, step.unreached)
+		b.observe(start.Add(time.Duration(step.second)*time.Second), step.meetings, admin.Coverage{Unreached: step.unreached})
 		var types []string
 		for _, event := range b.Queue {
 			if slices.Contains(ids, event.ID) {
@@ -61,13 +61,13 @@ func TestEventsFollowWhatIsSeen(t *testing.T) {
 func TestTwoReportersWithOneBookAgreeOnIDs(t *testing.T) {
 	now := time.Unix(1e9, 0)
 	first, second := &book{edition: edition{Last: "seed"}, Meetings: map[string]*meeting{}}, new(book)
-	first.observe(now, onRelay("a"), nil)
+	first.observe(now, onRelay("a"), admin.Coverage{})
 	text, _ := json.Marshal(first)
 	if err := json.Unmarshal(text, second); err != nil {
 		t.Fatal(err)
 	}
-	first.observe(now.Add(time.Second), onRelay("a", inspect.Source{ID: 7}), nil)
-	second.observe(now.Add(4*time.Second), onRelay("b", inspect.Source{ID: 7}), nil)
+	first.observe(now.Add(time.Second), onRelay("a", inspect.Source{ID: 7}), admin.Coverage{})
+	second.observe(now.Add(4*time.Second), onRelay("b", inspect.Source{ID: 7}), admin.Coverage{})
 	if len(second.Queue) != 2 || first.Queue[1].ID != second.Queue[1].ID {
 		t.Errorf("one has %+v, and the other %+v", first.Queue, second.Queue)
 	}
@@ -75,7 +75,7 @@ func TestTwoReportersWithOneBookAgreeOnIDs(t *testing.T) {
 
 func TestTheQueueIsBounded(t *testing.T) {
 	b := &book{Meetings: map[string]*meeting{}, Queue: make([]Event, maxQueue)}
-	if dropped := b.observe(time.Now(), onRelay("a"), nil); dropped != 1 || len(b.Queue) != maxQueue || b.Queue[maxQueue-1].Type != MeetingStarted {
+	if dropped := b.observe(time.Now(), onRelay("a"), admin.Coverage{}); dropped != 1 || len(b.Queue) != maxQueue || b.Queue[maxQueue-1].Type != MeetingStarted {
 		t.Errorf("dropped %d, and kept %d", dropped, len(b.Queue))
 	}
 }
@@ -91,10 +91,10 @@ func TestSignature(t *testing.T) {
 // One relay answered before the sender came, and the other, which was slow, after it had left.
 func TestASourceThatMovesWhileRelaysAreAskedDoesNotEnd(t *testing.T) {
 	b, now := newBook("a"), time.Unix(1e9, 0)
-	b.observe(now, onRelay("a", inspect.Source{ID: 7}), nil)
+	b.observe(now, onRelay("a", inspect.Source{ID: 7}), admin.Coverage{})
 	b.Queue = nil
-	b.observe(now.Add(2500*time.Millisecond), onRelay("a"), nil)
-	if b.observe(now.Add(3*time.Second), onRelay("b", inspect.Source{ID: 7}), nil); len(b.Queue) > 0 {
+	b.observe(now.Add(2500*time.Millisecond), onRelay("a"), admin.Coverage{})
+	if b.observe(now.Add(3*time.Second), onRelay("b", inspect.Source{ID: 7}), admin.Coverage{}); len(b.Queue) > 0 {
 		t.Errorf("it reports %+v", b.Queue)
 	}
 }

@@ -205,7 +205,7 @@ func TestAMeetingDoesNotEndWhileARelayWithItsClientsIsBrieflyCutOff(t *testing.T
 		if len(clients) > 0 {
 			seen = append(seen, &admin.Meeting{Name: "m", Relays: clients})
 		}
-		b.observe(start.Add(time.Duration(second)*time.Second), seen, unreached)
+		b.observe(start.Add(time.Duration(second)*time.Second), seen, admin.Coverage{Unreached: unreached})
 	}
 	for _, event := range b.Queue[1:] {
 		t.Errorf("%s at %v", event.Type, event.Time.Sub(start))

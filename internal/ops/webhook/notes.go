@@ -22,8 +22,7 @@ func (r *Reporter) takeNotes(ctx context.Context) {
 		r.waiting.notes = &book{Meetings: map[string]*meeting{}}
 		r.waiting.notes.add(time.Now(), firstLook, "", nil)
 	}
-	r.waiting.notes.started = coverage.Started
-	r.waiting.notes.observe(time.Now(), meetings, coverage.Unreached)
+	r.waiting.notes.observe(time.Now(), meetings, coverage)
 }
 
 func (w *waiting) noted() []Event {

@@ -46,7 +46,7 @@ func busyBooks(t testing.TB) (step func() (sent int)) {
 		now = now.Add(time.Second)
 		meetings[0].Sources[0].ID += 1 << 16
 		reporter.Queue = nil
-		reporter.observe(now, meetings, nil)
+		reporter.observe(now, meetings, admin.Coverage{})
 		return reporter.copyTo(t, deputy)
 	}
 	step()
@@ -73,7 +73,7 @@ func TestAnUpdateGivesWhatTheWholeBookWould(t *testing.T) {
 			reporter = books[random.IntN(len(books))]
 			reporter.Version = ballot
 		}
-		reporter.observe(now, all[random.IntN(100):][:random.IntN(100)], nil)
+		reporter.observe(now, all[random.IntN(100):][:random.IntN(100)], admin.Coverage{})
 		if delivered := random.IntN(len(reporter.Queue) + 1); delivered > 0 {
 			reporter.sent(delivered)
 		}
@@ -95,13 +95,13 @@ func said(b *book) string {
 
 func TestAFormerReporterTimesAnAbsenceAfresh(t *testing.T) {
 	now, first, second := time.Unix(1e9, 0), newBook("a"), newBook("b")
-	first.observe(now, onRelay("a"), nil)
+	first.observe(now, onRelay("a"), admin.Coverage{})
 	first.copyTo(t, second)
-	first.observe(now, onRelay("a", inspect.Source{ID: 7}), nil)
+	first.observe(now, onRelay("a", inspect.Source{ID: 7}), admin.Coverage{})
 	first.copyTo(t, second)
-	second.observe(now.Add(time.Minute), onRelay("a", inspect.Source{ID: 7}, inspect.Source{ID: 8}), nil)
+	second.observe(now.Add(time.Minute), onRelay("a", inspect.Source{ID: 7}, inspect.Source{ID: 8}), admin.Coverage{})
 	second.copyTo(t, first)
-	if first.observe(now.Add(time.Minute+time.Second), nil, nil); len(first.Meetings["m"].Sources) != 2 {
+	if first.observe(now.Add(time.Minute+time.Second), nil, admin.Coverage{}); len(first.Meetings["m"].Sources) != 2 {
 		t.Error("a source that was seen a second ago has ended")
 	}
 }

@@ -155,8 +155,7 @@ func (r *Reporter) look(ctx context.Context, others []cluster.Relay) {
 		return
 	}
 	r.during(o, func() {
-		r.book.started = coverage.Started
-		if dropped := r.book.observe(time.Now(), meetings, coverage.Unreached); dropped > 0 {
+		if dropped := r.book.observe(time.Now(), meetings, coverage); dropped > 0 {
 			r.config.Log.Error("webhook events dropped, since too many wait", "count", dropped)
 		}
 	})
