@@ -1,8 +1,8 @@
 import { signalPath } from "./protocol.js";
 
 /** A request is given up after this many milliseconds, since a browser has few connections to each host. */
-const askTimeout = 2000;
-/** A relay that was asked this much earlier should have answered first. */
+const askTimeout = 3000;
+/** A relay should have answered first if it was asked earlier by this much, and twice what its last answer took. */
 const lead = 200;
 
 /**
@@ -14,6 +14,8 @@ export class Hung {
   #onhung;
   /** When each was asked that has yet to answer. @type {Map<string, number>} */
   #askedAt = new Map();
+  /** How long each took, if it answered when last asked. @type {Map<string, number>} */
+  #took = new Map();
   /** @type {Set<string>} */
   #hung = new Set();
 
@@ -31,10 +33,14 @@ export class Hung {
     return this.#hung.has(url);
   }
 
-  /** Asks a relay, if it shares its address. @param {string} url */
+  /**
+   * Asks a relay, if it shares its address. A proxy answers at once for a dead one, and so overtakes one that is only far.
+   * @param {string} url
+   * @returns {Promise<boolean>} Whether it has answered after it was taken for hung.
+   */
   async ask(url) {
     const neighbours = this.#urls.filter((other) => other !== url && new URL(other).host === new URL(url).host);
-    if (neighbours.length === 0 || this.#askedAt.has(url)) return;
+    if (neighbours.length === 0 || this.#askedAt.has(url)) return false;
     const [askedAt, timeout] = [performance.now(), new AbortController()];
     const timer = setTimeout(() => timeout.abort(), askTimeout);
     this.#askedAt.set(url, askedAt);
@@ -42,12 +48,14 @@ export class Hung {
     const answered = await fetch(health, { mode: "no-cors", cache: "no-store", signal: timeout.signal }).catch(() => undefined);
     clearTimeout(timer);
     this.#askedAt.delete(url);
-    if (!timeout.signal.aborted) this.#hung.delete(url);
-    if (!answered) return;
+    this.#took.set(url, answered ? performance.now() - askedAt : 0);
+    const wasHung = !timeout.signal.aborted && this.#hung.delete(url);
+    if (!answered) return false;
     for (const other of neighbours) {
-      if ((this.#askedAt.get(other) ?? Infinity) + lead > askedAt) continue;
+      if ((this.#askedAt.get(other) ?? Infinity) + lead + 2 * (this.#took.get(other) ?? 0) > askedAt) continue;
       this.#hung.add(other);
       this.#onhung(other);
     }
+    return wasHung;
   }
 }

@@ -27,12 +27,12 @@ export async function knock(near, far, isBest, signal) {
   const outcome = new Deferred();
   /** @type {Set<Line>} */
   const open = new Set();
-  let [turn, secondTimer] = [0, 0];
+  let [turn, secondTimer, over] = [0, 0, false];
   const hung = new Hung([...near, ...far], (url) => open.forEach((line) => line.url === url && line.holdsUp(url) && line.close()));
 
   /** @param {string} url */
   const dial = async (url) => {
-    void hung.ask(url);
+    hung.ask(url).then((back) => (back && !over ? dial(url) : undefined)).catch(() => {}); // others follow
     if (hung.has(url)) return;
     const line = new Line(url, knockTimeout);
     open.add(line);
@@ -58,6 +58,7 @@ export async function knock(near, far, isBest, signal) {
     open.delete(door.line);
     return door;
   } finally {
+    over = true;
     signal.removeEventListener("abort", abort);
     clearInterval(timer);
     clearTimeout(secondTimer);

@@ -69,3 +69,20 @@ for (const [hung, region] of [[["east-3"], "east"], [["east-1", "east-2", "east-
     }
   });
 }
+
+for (const further of [350, 700, 1500, 2500]) {
+  for (const hung of [[], ["west-1"]]) {
+    test(`after an outage, a relay that is ${further} ms behind the proxy is not taken for hung, beside ${hung.length} that are`, async ({ mock }) => {
+      const world = await joined(mock, behindOneProxy);
+      for (const name of names) world.crash(name);
+      await world.pass(5000);
+      world.further = () => further;
+      world.paused = hung;
+      world.down = names.slice(0, 3);
+      await world.pass(2600 + 2 * further);
+      assert.deepEqual([world.meeting.state, world.meeting.relay.region], ["connected", "west"]);
+      await world.pass(further);
+      assert.equal([...world.sockets].filter((socket) => socket.relay === world.held.socket.relay).length, 1);
+    });
+  }
+}

@@ -38,6 +38,12 @@ export class World {
   delays = () => 0;
   /** Gives how long the browser holds a new WebSocket back. */
   holdsBack = () => 0;
+  /** Gives how much longer a dial or a request takes to be answered by a relay that is up. */
+  further = () => 0;
+  /** Gives the address of a host. */
+  resolves = (host) => host;
+  /** Whether the page's policy allows requests to the relays. */
+  mayFetch = true;
   sockets = new Set();
   /** Those that reached a relay. */
   requests = [];
@@ -128,7 +134,7 @@ function installBrowser(world) {
     #held = true;
     constructor(url) {
       this.relay = world.relays.find((relay) => relay.url === url);
-      this.host = new URL(url).host;
+      this.address = world.resolves(new URL(url).host);
       world.sockets.add(this);
       const release = () => {
         this.#held = false;
@@ -138,19 +144,20 @@ function installBrowser(world) {
       if (hold) setTimeout(release, hold);
       else release();
     }
-    /** One at a time connects to a host. */
+    /** One at a time connects to an address. */
     #beginNext() {
-      const connecting = [...world.sockets].filter((other) => other.host === this.host && other.readyState === 0 && !other.#held);
+      const connecting = [...world.sockets].filter((other) => other.address === this.address && other.readyState === 0 && !other.#held);
       if (!connecting.some((other) => other.#begun)) connecting[0]?.#begin();
     }
     #begin() {
       this.#begun = true;
       if (world.offline || world.down.includes(this.relay.name)) return void setTimeout(() => this.onclose?.(), 10);
-      this.#travel(1.5 * world.roundTrip, () => {
+      const opening = 1.5 * world.roundTrip + world.further(this.relay);
+      this.#travel(opening, () => {
         this.readyState ||= 1;
         this.#beginNext();
       });
-      this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay) }, 1.5 * world.roundTrip);
+      this.tell({ type: "hello", reason: world.greeting, relay: this.relay, relays: world.relays.filter((relay) => relay !== this.relay) }, opening);
     }
     #travel(milliseconds, arrive) {
       if (!world.paused.includes(this.relay.name)) setTimeout(arrive, world.roundTrip / 2 + milliseconds);
@@ -168,9 +175,11 @@ function installBrowser(world) {
   };
   globalThis.fetch = (url, { signal }) =>
     new Promise((answer, fail) => {
+      const relay = world.relays.find(({ name }) => url.includes(name));
       signal.addEventListener("abort", fail);
-      if (world.offline) fail(new TypeError("offline"));
-      else if (!world.paused.some((name) => url.includes(name))) setTimeout(() => answer({}), world.roundTrip);
+      if (world.offline || !world.mayFetch) fail(new TypeError("failed to fetch"));
+      else if (world.down.includes(relay.name)) setTimeout(() => answer({}), world.roundTrip); // from its proxy
+      else if (!world.paused.includes(relay.name)) setTimeout(() => answer({}), world.roundTrip + world.further(relay));
     });
   globalThis.RTCRtpReceiver = globalThis.RTCRtpSender = { getCapabilities: () => null };
   globalThis.RTCPeerConnection = class {
