@@ -22,5 +22,10 @@ With relays hung, the first picture came 0.4 to 2.8 s after the network in 9 run
 
 **Not tried.** Waiting for a `fetch` before each dial would spare the failures, but a page's policy may forbid it, and a proxy answers for a dead relay.
 
-**Limits.** A page cannot tell that two names have one address, so a hung relay still holds up the others there for 3 s, and for 8 s after an outage. The latter also holds for a page whose policy forbids those requests.
-And for a few minutes after an outage the browser may still hold back the dials of a failover that has no spare.
+**Open.** `TestDialsThatABrowserHoldsUpDelayNoFailover` is expected to fail. It runs the three cases of `web/test/open/dials.js`, and each passes without its one condition.
+
+| When | Why it stays |
+|---|---|
+| Two names have one address. A hung relay holds up the others there for 3 s, and for 8 s after an outage. | A page cannot learn an address. Taking all hosts for one would close dials to relays that are only slow, [as has happened](bug-far-relays-are-taken-for-hung.md). Not tried. |
+| A page's policy forbids the requests for `/healthz`. The same 8 s. | A WebSocket does not say whether it is held back or its relay hangs. |
+| A failover has no spare, within a few minutes of an outage. | The browser holds each dial back by 1 to 5 s, and a page cannot undo that. |
