@@ -41,10 +41,20 @@ None of the 327 remains, and 9,056 are caught only now. As many fresh seeds show
 
 **Tests.** `TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen`, `TestAPacketThatTheLabDroppedMayBeResentWhateverCameAroundIt`, `TestTheAuditBlamesNoRelayForARepairOfWhatAFullSocketDropped` and `TestFullSocketsCostTimeButNoRightAnswer`.
 
+The first two were run against the audit as it was before each fix. The first fails before all three, and the second before the first.
+
 **What this does not show.** The real run kept no record, so that it had this cause is an inference from the words, the drops and the joins.
 Of [the 78 in an old collapse](bug-foreign-ssrc-alarm.md#the-other-alarms-of-ordered_once), the one example is a layer sent from 47 packets back. No seed gave that, with stalls of up to 40 s beside the drops.
-The audit can still blame an honest repair that no NACK asked for. In the same random connections, which send all reports at the end, it blamed 3 of 1,142 (30 before, none after the first fix).
-With spells of no numbers it blamed 240 of 1,152 (458 before, 236 after the first fix). We did not trace these, and no seed gave one.
+
+**Open.** The audit can still blame an honest repair that no NACK asked for. In the same random connections, which send all reports at the end, it blamed 3 of 1,142 (30 before, none after the first fix).
+With spells of no numbers it blamed 240 of 1,152 (458 before, 236 after the first fix). No seed gave one.
 With overtaking and moves it blames 320 of 10,569 (880 before, 222 after the second fix), and 78 of those passed before. Where missing numbers cannot place a drop, the audit blames.
+
+A search of short scripts found two causes. `TestTheRepairOfWhatTheLabDroppedIsNeverBlamed` has both, and is expected to fail. We have not shown that they explain every case above.
+
+| Cause | Why it stays |
+|---|---|
+| The audit remembers only the last spell of no numbers. A drop beside one that is reported after the next allows nothing. | Remembering more would excuse more, and no seed needs it. |
+| The dropped packets were all that their stream sent in that slot. | The audit is given the same as when another stream was dropped there, and the relay repairs a packet that it had left out. |
 
 **Cost.** None to the product.

@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
 // Each word of a script is a packet: its slot, then its source and origin or else "pad". The lab drops one that
 // ends in "?", and the client reports its number. One that ends in "!" is overtaken, and comes last. One that ends in "<" comes
-// just after its slot's next packet.
+// just after its slot's next packet. One that begins with "~" leaves its number out, and the client reports that too.
 func TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen(t *testing.T) {
 	for name, test := range map[string]struct{ script, excused, blamed string }{
 		"left out, while another slot drops":      {"1a1 2b1 2b2? 2b3 1a3", "b2", "a1 a2 b1 b3"},
@@ -50,6 +51,19 @@ func TestADropExcusesOnlyTheRepairOfAPacketThatItMayHaveBeen(t *testing.T) {
 	}
 }
 
+func TestTheRepairOfWhatTheLabDroppedIsNeverBlamed(t *testing.T) {
+	for name, script := range map[string]string{
+		"reported after a second spell of no numbers": "1a1 2b1 1a2? ~2b2 2b3 ~1a3 1a4 2b4",
+		"all that its stream sent in that slot":       "1a1 2b1 2a2? 2b2 1a3 2b3",
+	} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "bug-the-lab-blames-a-repair", "without having asked", func(t *testing.T) {
+				repairAfter(t, script, "a2").expect(audit.OrderedOnce)
+			})
+		})
+	}
+}
+
 func repairAfter(t *testing.T, script, resent string) *rig {
 	t.Helper()
 	packet := func(word string) *Offer {
@@ -66,17 +80,20 @@ func repairAfter(t *testing.T, script, resent string) *rig {
 	}
 	r := newRig(t, nil)
 	m, seqs := NewLastMile(r.watch(stage), west1), map[byte]uint16{}
-	var dropped []uint16
+	var missed []uint16
 	var overtaken []*Offer
 	passed := map[byte]*Offer{}
 	for i, word := range strings.Fields(script) {
+		word, unnumbered := strings.CutPrefix(word, "~")
 		sent := packet(strings.TrimRight(word[1:], "?!<"))
 		seqs[word[0]]++
 		sent.At = at(time.Duration(i+1) * time.Microsecond)
-		sent.SSRC, sent.Seq, sent.Numbered, sent.Number = uint32(word[0]), seqs[word[0]], true, uint16(i+1)
+		sent.SSRC, sent.Seq, sent.Numbered, sent.Number = uint32(word[0]), seqs[word[0]], !unnumbered, uint16(i+1)
+		if unnumbered || strings.HasSuffix(word, "?") {
+			missed = append(missed, sent.Number)
+		}
 		switch word[len(word)-1] {
 		case '?':
-			dropped = append(dropped, sent.Number)
 		case '!':
 			overtaken = append(overtaken, sent)
 		case '<':
@@ -92,7 +109,7 @@ func repairAfter(t *testing.T, script, resent string) *rig {
 	for _, late := range overtaken {
 		m.Offered(late)
 	}
-	for _, number := range dropped {
+	for _, number := range missed {
 		m.Missed(at(2*ms), number)
 	}
 	again := packet(resent)
