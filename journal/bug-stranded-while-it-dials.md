@@ -17,4 +17,7 @@
 
 **What failed.** Waiting also for the trunk's advert mended the same four, but made `no-copy-of-a-session-is-in-reach-18743` 70 ms late.
 
-**Cost.** The clients of a relay that really is cut off are told later, by two round trips of its longest trunk. With 120 ms each way, `move` came 1.3 s after the cut, where it had come after 0.9 s.
+**What it broke.** A tester of this fix cut off a lone relay that was 140 ms from the rest. Its browsers were back after 3.1 to 3.4 s, where the last release took 2.6 to 3.0.
+So a relay that is alone does not wait for a trunk of over 100 ms. `a-far-lone-relay-is-cut-off` in `TestRegressions` shows it.
+
+**Cost.** The clients of a relay that really is cut off are told later, by two round trips of its longest trunk. With 120 ms each way, before that exception, `move` came 1.3 s after the cut, where it had come after 0.9 s.

@@ -15,6 +15,8 @@ const (
 	strandedAfter = 250 * time.Millisecond
 	// strandedBy is how long it may put that off while trunks are changing hands.
 	strandedBy = time.Second
+	// farTrunk is a delay across which a lone relay's clients need all of their time to get to another.
+	farTrunk = 100 * time.Millisecond
 	// meetCluster is how long a relay that has started or woken gets to find the others.
 	meetCluster = 1200 * time.Millisecond
 )
@@ -40,7 +42,7 @@ func (m *Mesh) Stranded(now mono.Time) bool {
 	for _, t := range m.trunks {
 		if works { // the others get the time to be taken and advertised
 			wait = max(wait, t.dialTime()+t.cost.delay+pathDelay)
-		} else if m.leavingRegions() == 0 { // its own dials may yet be answered
+		} else if m.leavingRegions() == 0 && (t.cost.delay <= farTrunk || m.company.Relays > 1) { // its own dials may yet be answered
 			wait = max(wait, t.dialTime())
 		}
 	}
