@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/coder/websocket/wsjson"
+
 	"trunkline/internal/config"
 	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
@@ -13,16 +15,36 @@ import (
 
 // docs/changes.md: a draining relay "exits within 4 s".
 func TestADrainEndsInTimeThoughAClientIsFrozen(t *testing.T) {
+	drainsInTime(t, func(*relaytest.Signal) {})
+}
+
+// An ending takes 2 s to be acknowledged.
+func TestADrainEndsInTimeThoughAHostEndsTheMeetingLateInIt(t *testing.T) {
+	drainsInTime(t, func(host *relaytest.Signal) {
+		if err := wsjson.Write(t.Context(), host.Socket, protocol.Message{Type: protocol.EndMeeting, ID: 100}); err != nil {
+			t.Fatal(err)
+		}
+		go func() { // a reader answers the relay's ping
+			for err := error(nil); err == nil; {
+				_, _, err = host.Socket.Read(t.Context())
+			}
+		}()
+		time.Sleep(100 * time.Millisecond)
+	})
+}
+
+func drainsInTime(t *testing.T, last func(*relaytest.Signal)) {
 	var took time.Duration
 	for range 3 { // a busy machine can only add to it
-		if took = drainFrozenClient(t); took <= 4*time.Second {
+		if took = drainFrozenClient(t, last); took <= 4*time.Second {
 			return
 		}
 	}
 	t.Errorf("it took %v", took)
 }
 
-func drainFrozenClient(t *testing.T) time.Duration {
+// drainFrozenClient calls last when the relay has given up waiting for the client.
+func drainFrozenClient(t *testing.T, last func(*relaytest.Signal)) time.Duration {
 	c := relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3})
 	identity, err := rtc.NewIdentity()
 	if err != nil {
@@ -32,10 +54,12 @@ func drainFrozenClient(t *testing.T) time.Duration {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.Dial("east-1").Must(protocol.Message{Type: protocol.Join, Token: c.Token("ada", token.Audience), Offer: offered.SDP})
+	host := c.Dial("east-1")
+	host.Must(protocol.Message{Type: protocol.Join, Token: c.Token("ada", token.Host), Offer: offered.SDP})
 
 	began := time.Now()
 	c.Relays["east-1"].Drain()
+	last(host)
 	if err := c.Relays["east-1"].Close(); err != nil {
 		t.Fatal(err)
 	}

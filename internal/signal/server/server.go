@@ -125,11 +125,23 @@ func (s *Server) SetStranded(stranded bool) {
 func (s *Server) Reload() { s.call(func(mono.Time) { s.node.Reload() }) }
 
 // Drain refuses joins from now on and asks every client to move. It returns when they have gone or ctx ends.
+// A Close that follows waits for the replies to rulings only until just after ctx's deadline.
 func (s *Server) Drain(ctx context.Context) {
+	if deadline, ok := ctx.Deadline(); ok {
+		time.AfterFunc(time.Until(deadline)+2*lastGrace, func() { s.post(s.dropIfClosing) })
+	}
 	s.call(func(mono.Time) { s.node.Drain() })
 	select {
 	case <-s.drained:
 	case <-ctx.Done():
+	}
+}
+
+func (s *Server) dropIfClosing(mono.Time) {
+	for _, k := range s.sockets {
+		if s.closing {
+			k.drop()
+		}
 	}
 }
 
