@@ -17,6 +17,8 @@ type Arrival struct {
 	// Began is when the session did, and Previous is the relay that last answered its client, or zero.
 	Began    time.Time
 	Previous cluster.RelayID
+	// Rebegin, unless nil, has later arrivals state another Began, since the visit up to then is in a log. It must not block.
+	Rebegin func(time.Time)
 }
 
 // Diary takes what happens to one connection. Any goroutine may call it, and it does not block.

@@ -60,13 +60,14 @@ type Book struct {
 	mu        sync.Mutex
 	bySession map[[16]byte][]*visit
 	watched   map[*visit]struct{} // those that are closed, or lack an earlier part
-	written   written             // by the process before this one
+	written   written             // by the processes before this one
+	startedAt time.Time
 }
 
 // Start runs a Book until Close.
 func Start(config Config) *Book {
 	b := &Book{config: config, wall: time.Now, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
-	b.written = b.takeWritten()
+	b.written, b.startedAt = b.takeWritten(), time.Now()
 	b.exchange = inquiry.New(config.Send, b.answer)
 	ctx, stop := context.WithCancel(context.Background())
 	b.stop = stop
@@ -151,7 +152,7 @@ func (b *Book) tend(ctx context.Context, last bool) (due []Record) {
 		case over:
 			b.forget(v)
 			if v.hasRecord() {
-				due = append(due, v.finish(b.config.Layout()))
+				due = append(due, v.finish())
 			}
 		case lacks:
 			v.asking, claims[v.Previous] = true, append(claims[v.Previous], v)

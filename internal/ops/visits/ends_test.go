@@ -57,18 +57,11 @@ func TestAStayEndsWhenItsClientWasLastHeard(t *testing.T) {
 func TestTheRecordsOfAVisitThroughARestartDoNotOverlap(t *testing.T) {
 	dir := t.TempDir()
 	records := play(t, func(w *world) {
-		id := cluster.IDOf("a")
-		restart := func() {
-			config := w.books[id].config
-			w.books[id].Close()
-			config.Dir = dir
-			w.books[id] = Start(config)
-		}
-		restart()
+		w.restartA(dir)
 		previous := ""
 		for range 2 {
 			w.stay("a", previous).Closed(protocol.Draining, true)
-			restart()
+			w.restartA(dir)
 			time.Sleep(2*time.Second - parting)
 			previous = "a"
 		}
@@ -93,6 +86,51 @@ func TestAResumeOfASessionThatHasExpiredLeavesNoSecondRecord(t *testing.T) {
 		b.Closed(protocol.Ended, false)
 	})
 	if got, want := story(records), "| 10s, 0 frozen, 0 low: a timed_out"; got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestARestartBeforeAClientIsBackRepeatsNoPartOfItsVisit(t *testing.T) {
+	dir := t.TempDir()
+	records := play(t, func(w *world) {
+		w.restartA(dir)
+		w.stay("a", "").Closed(protocol.Draining, true)
+		w.restartA(dir)
+		w.restartA(dir)
+		time.Sleep(2*time.Second - parting)
+		w.stay("a", "a").Closed("", false)
+	})
+	const want = "| 10s, 0 frozen, 0 low: a draining| 12s, 2 frozen, 0 low: a left, freeze reconnecting 0s-2s"
+	if got := story(records); got != want {
+		t.Errorf("got  %s\nwant %s", got, want)
+	}
+}
+
+func TestARelayThatIsTakenOutOfTheFileKeepsItsNameInARecord(t *testing.T) {
+	records := play(t, func(w *world) {
+		diary := w.stay("b", "a")
+		w.layout.Store(&cluster.Layout{})
+		diary.Closed("", false)
+	})
+	if got := records[0].Stays[0]; got.Relay != "a" || got.End != unreported {
+		t.Errorf("the first stay is %+v", got)
+	}
+}
+
+func TestACrashAfterARestartRepeatsNoPartOfAVisit(t *testing.T) {
+	dir := t.TempDir()
+	records := play(t, func(w *world) {
+		w.restartA(dir)
+		w.stay("a", "").Closed(protocol.Draining, true)
+		w.restartA(dir)
+		crashed := w.stay("b", "a").(*visit)
+		crashed.book.mu.Lock()
+		crashed.book.forget(crashed)
+		crashed.book.mu.Unlock()
+		w.stay("c", "b").Closed("", false)
+	})
+	const want = "| 10s, 0 frozen, 0 low: a draining| 20.5s, 0 frozen, 0 low: b unreported c left"
+	if got := story(records); got != want {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }

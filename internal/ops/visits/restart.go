@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -15,13 +16,19 @@ type written map[string]time.Time
 
 func (b *Book) writtenPath() string { return filepath.Join(b.config.Dir, "visits-written.json") }
 
+// saveWritten keeps the unclaimed ends of earlier processes too, unless their clients have had the time to resume and to claim them.
 func (b *Book) saveWritten(records []Record) {
-	if b.config.Dir == "" || len(records) == 0 {
-		return
-	}
 	ends := written{}
+	b.mu.Lock()
+	if time.Since(b.startedAt) < 2*b.config.ResumeSpan {
+		maps.Copy(ends, b.written)
+	}
+	b.mu.Unlock()
 	for _, record := range records {
 		ends[record.ID] = record.Left
+	}
+	if b.config.Dir == "" || len(ends) == 0 {
+		return
 	}
 	text, _ := json.Marshal(ends) // it is plain data
 	b.warnOfOverlap(os.WriteFile(b.writtenPath(), text, 0o600))

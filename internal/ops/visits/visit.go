@@ -17,6 +17,8 @@ type visit struct {
 	session     [16]byte
 	incarnation uint32
 	part
+	previousName string // looked up at once, since the relay may be taken out of the file
+	rebegin      func(time.Time)
 
 	stay        Stay
 	openedAt    time.Time // only its monotonic reading counts
@@ -62,12 +64,18 @@ func (v *visit) dateOf(at time.Time) time.Time {
 func (v *visit) now() time.Time { return v.dateOf(time.Now()) }
 
 func newVisit(b *Book, a inspect.Arrival) *visit {
-	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: b.now()}, openedAt: time.Now()}
+	v := &visit{book: b, session: a.Session, incarnation: a.Incarnation, stay: Stay{Relay: b.config.Name, From: b.now()}, openedAt: time.Now(), rebegin: a.Rebegin}
 	v.part = part{Record: Record{
 		ID: fmt.Sprintf("%x", a.Session), Meeting: a.Meeting, Participant: a.Participant, Name: a.Name, Role: a.Role,
 		Joined: a.Began.UTC().Truncate(time.Millisecond), Spells: []Spell{},
-	}, Previous: a.Previous}
+	}}
+	v.setPrevious(a.Previous)
 	return v
+}
+
+func (v *visit) setPrevious(id cluster.RelayID) {
+	relay, _ := v.book.config.Layout().Find(id)
+	v.Previous, v.previousName = id, relay.Name
 }
 
 // Connected implements inspect.Diary. Only now is it sure that the client has not given this connection up.
@@ -191,7 +199,8 @@ func (v *visit) idle() bool { return v.connectedAt.IsZero() && v.incarnation > 1
 
 // follow takes in the part before, and counts any time between the two as a freeze. The giver's clock is ahead by skew.
 func (v *visit) follow(earlier *part, skew time.Duration) {
-	v.Previous, v.asked = earlier.Previous, false
+	v.setPrevious(earlier.Previous)
+	v.asked = false
 	if len(earlier.Stays) == 0 && !earlier.Written {
 		return
 	}
@@ -203,6 +212,9 @@ func (v *visit) follow(earlier *part, skew time.Duration) {
 	}
 	if earlier.Written {
 		v.Written, v.Joined = true, earlier.Joined
+		if v.rebegin != nil {
+			v.rebegin(v.Joined)
+		}
 	}
 	if gap := v.connectedAt.Sub(earlier.Left); gap > 0 && !v.followed {
 		v.Frozen = round(v.Frozen + gap.Seconds())
@@ -225,10 +237,9 @@ func (v *visit) give() part {
 }
 
 // finish returns the record, with a stay for the relay whose part has not come.
-func (v *visit) finish(layout *cluster.Layout) Record {
+func (v *visit) finish() Record {
 	if v.Previous != 0 {
-		relay, _ := layout.Find(v.Previous)
-		v.prepend(&Record{Joined: v.Joined, Stays: []Stay{{Relay: relay.Name, To: v.Stays[0].From, End: unreported}}})
+		v.prepend(&Record{Joined: v.Joined, Stays: []Stay{{Relay: v.previousName, To: v.Stays[0].From, End: unreported}}})
 	}
 	v.Seconds = v.Left.Sub(v.Joined).Seconds()
 	return v.Record

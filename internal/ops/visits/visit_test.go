@@ -20,22 +20,24 @@ import (
 // world is the books of relays a, b and c on virtual time, and one session.
 type world struct {
 	books       map[cluster.RelayID]*Book
+	layout      atomic.Pointer[cluster.Layout]
 	cut         atomic.Uint32
-	began       time.Time
 	incarnation uint32
 
 	mu      sync.Mutex
+	began   time.Time // as the resume token says
 	records []Record
 }
 
 func play(t *testing.T, script func(*world)) (records []Record) {
 	synctest.Test(t, func(*testing.T) {
 		w, layout := &world{books: map[cluster.RelayID]*Book{}, began: time.Now()}, &cluster.Layout{Regions: make([]cluster.Region, 1)}
+		w.layout.Store(layout)
 		for _, name := range []string{"a", "b", "c"} {
 			id := cluster.IDOf(name)
 			layout.Regions[0].Relays = append(layout.Regions[0].Relays, cluster.Relay{ID: id, Name: name})
 			w.books[id] = Start(Config{
-				Name: name, Layout: func() *cluster.Layout { return layout }, ResumeSpan: 2 * time.Minute, Log: slog.New(slog.DiscardHandler),
+				Name: name, Layout: w.layout.Load, ResumeSpan: 2 * time.Minute, Log: slog.New(slog.DiscardHandler),
 				Send: func(to cluster.RelayID, payload []byte) {
 					if cut := cluster.RelayID(w.cut.Load()); cut != to && cut != id {
 						go w.books[to].HandleDatagram(id, payload)
@@ -62,11 +64,25 @@ func play(t *testing.T, script func(*world)) (records []Record) {
 
 func (w *world) arrive(relay, previous string) inspect.Diary {
 	w.incarnation++
-	arrival := inspect.Arrival{Incarnation: w.incarnation, Began: w.began}
+	w.mu.Lock()
+	arrival := inspect.Arrival{Incarnation: w.incarnation, Began: w.began, Rebegin: func(at time.Time) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.began = at
+	}}
+	w.mu.Unlock()
 	if previous != "" {
 		arrival.Previous = cluster.IDOf(previous)
 	}
 	return w.books[cluster.IDOf(relay)].Begin(arrival)
+}
+
+func (w *world) restartA(dir string) {
+	id := cluster.IDOf("a")
+	config := w.books[id].config
+	w.books[id].Close()
+	config.Dir = dir
+	w.books[id] = Start(config)
 }
 
 // stay connects, and lets ten seconds pass.

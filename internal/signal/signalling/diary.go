@@ -2,6 +2,7 @@ package signalling
 
 import (
 	"encoding/binary"
+	"time"
 
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
@@ -18,20 +19,28 @@ func (noDiary) Troubled([]inspect.Trouble)   {}
 func (noDiary) Closed(protocol.Reason, bool) {}
 
 // openDiary begins a connection's part of its visit's record. A guest has no session.
-func (n *Node) openDiary(claims token.Claims, role protocol.Role, record Session) inspect.Diary {
+func (n *Node) openDiary(claims token.Claims, role protocol.Role, s *clientSession) inspect.Diary {
 	if n.config.Visit == nil {
 		return noDiary{}
 	}
 	arrival := inspect.Arrival{Attendee: inspect.Attendee{Participant: claims.Subject, Name: claims.Name, Role: role}, Meeting: claims.Meeting}
-	if record == nil {
+	if s == nil {
 		arrival.Began, arrival.Incarnation = n.date(), 1
 		binary.BigEndian.PutUint64(arrival.Session[:], n.config.Random.Uint64())
 		binary.BigEndian.PutUint64(arrival.Session[8:], n.config.Random.Uint64())
 	} else {
-		arrival.Session, arrival.Incarnation = record.ID(), record.Incarnation()
-		arrival.Previous, arrival.Began = record.Arrive(cluster.IDOf(n.config.Name), n.date())
+		arrival.Session, arrival.Incarnation = s.record.ID(), s.record.Incarnation()
+		arrival.Previous, arrival.Began = s.record.Arrive(cluster.IDOf(n.config.Name), n.date())
+		arrival.Rebegin = later(n, s.rebegin)
 	}
 	return n.config.Visit(arrival)
+}
+
+// rebegin gives the client a token with the date, so that no crash loses it.
+func (s *clientSession) rebegin(date time.Time) {
+	s.record.Rebegin(date)
+	s.restateAt = s.node.now
+	s.node.sweepBy(s.restateAt)
 }
 
 // closeDiary takes the reason that the client is given, if any.

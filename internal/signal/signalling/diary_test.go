@@ -8,6 +8,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/ops/inspect"
 	"trunkline/internal/store/session"
+	"trunkline/protocol"
 )
 
 type lateDiary struct {
@@ -34,4 +35,22 @@ func TestOnlyAResumeThatIsRefusedAsEndedCameTooLate(t *testing.T) {
 
 func (*resumingStore) Arrive(_ cluster.RelayID, at time.Time) (cluster.RelayID, time.Time) {
 	return 0, at
+}
+
+func (s *resumingStore) Rebegin(at time.Time) { s.began = at }
+
+func TestAClientSoonHoldsTheDateAtWhichItsRecordGoesOn(t *testing.T) {
+	w, store := resumingWorld(t, session.State{Meeting: "m"})
+	var arrival inspect.Arrival
+	w.node.config.Visit = func(a inspect.Arrival) inspect.Diary {
+		arrival = a
+		return noDiary{}
+	}
+	p := w.join(w.token("ada"), "stored")
+	arrival.Rebegin(epoch)
+	store.finish()
+	w.run(sweepInterval)
+	if last := p.got[len(p.got)-1]; !store.began.Equal(epoch) || last.Type != protocol.ResumeToken {
+		t.Errorf("the session began at %v, and the client last got %+v", store.began, last)
+	}
 }

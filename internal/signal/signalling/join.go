@@ -62,7 +62,7 @@ func (c *Conn) join(r request) *refusal {
 		c.close(why)
 		return nil
 	}
-	c.session, s.diary = s, n.openDiary(claims, standing.Role, s.record)
+	c.session, s.diary = s, n.openDiary(claims, standing.Role, s)
 	s.setEntitled(shown.entitled)
 	s.beginHand(m.Raised)
 

@@ -3,6 +3,7 @@ package signalling
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
@@ -17,6 +18,7 @@ import (
 type resumingStore struct {
 	record
 	saved   session.State
+	began   time.Time
 	events  session.Events
 	resumed func(session.State, error)
 }

@@ -144,6 +144,13 @@ func (s *Session) Arrive(relay cluster.RelayID, date time.Time) (previous cluste
 	return previous, time.UnixMilli(int64(c.began))
 }
 
+// Rebegin has the session's tokens state another date than that of the first Arrive.
+func (s *Session) Rebegin(date time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claims.began = uint64(date.UnixMilli())
+}
+
 // Carry has the session's tokens state a hand, which so keeps its place where it cannot be saved. It returns the one that they stated before.
 func (s *Session) Carry(hand Hand) (previous Hand) {
 	s.mu.Lock()

@@ -1,0 +1,15 @@
+# Two restarts counted part of a visit twice
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** A visit of 29 s had records of 52 s in all. A relay had written its first part as it stopped. Then it restarted again before the client was back, or the client's next relay crashed.
+
+**Cause.** Only the memory of one process knew where the written part ended. Without that, the last record began at the date in the resume token.
+
+**Fix.** A relay that stops within four minutes of its start saves the ends that nobody has claimed. A relay that learns of a written part gives the client a token with that part's end as its date.
+
+**What is left.** A crash before the client has that token, a round trip or so after its resume, still repeats the part. Both records have one `id`.
+
+**Cost.** One more `resume_token` for each client that returns after a restart.
+
+**Tests.** `TestARestartBeforeAClientIsBackRepeatsNoPartOfItsVisit`, `TestACrashAfterARestartRepeatsNoPartOfAVisit` and `TestAClientSoonHoldsTheDateAtWhichItsRecordGoesOn`.
