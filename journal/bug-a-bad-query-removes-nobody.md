@@ -8,6 +8,8 @@
 
 **Fix.** A query that cannot be parsed, or that leaves the name for a `-` empty, gets 400.
 
+A second tester found the same with a mistaken key, such as `?subject=bob`, and with a repeated one. Those get 400 too.
+
 **Cost.** None.
 
 **Test.** `TestAQueryThatNamesNobodyIsRefused`.

@@ -37,7 +37,7 @@ func (r *Relay) newServer() *http.Server {
 	r.admin.Load().Register(mux)
 	console.Register(mux, false)
 	return &http.Server{
-		Handler:           closing(mux),
+		Handler:           closing(admin.RefuseUnclean(mux)),
 		ConnContext:       admin.NoteConn,
 		ReadHeaderTimeout: httpTimeout,
 		ReadTimeout:       httpTimeout,

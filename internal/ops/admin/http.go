@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/url"
+	"path"
 	"strconv"
 	"strings"
 	"time"
@@ -92,6 +93,17 @@ func (s *Service) Register(mux *http.ServeMux) {
 	}
 }
 
+// RefuseUnclean goes in front of a ServeMux, which would redirect a path with a dot or an empty name to another request.
+func RefuseUnclean(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if given := r.URL.EscapedPath(); strings.HasPrefix(given, Prefix+"/") && path.Clean(given) != strings.TrimSuffix(given, "/") {
+			reply(w, &Problem{code: http.StatusBadRequest, Message: "the path has an empty name, . or ..: put - there, and the name in the query"})
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
 // guard takes the token from a header alone. No browser adds that by itself, and no log has it.
 func (s *Service) guard(needed token.Scope, next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
@@ -145,14 +157,21 @@ func takeNames(r *http.Request) *Problem {
 	if err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: "percent-encode the query: " + err.Error()}
 	}
+	unnamed := ""
 	for _, name := range []string{"meeting", "participant"} {
 		switch {
-		case r.PathValue(name) != "-" || !query.Has(name):
-		case query.Get(name) == "":
-			return &Problem{code: http.StatusBadRequest, Message: "the query's " + name + " is empty"}
+		case r.PathValue(name) != "-":
+		case !query.Has(name):
+			unnamed = name
+		case query.Get(name) == "" || len(query[name]) > 1:
+			return &Problem{code: http.StatusBadRequest, Message: "the query's " + name + " is empty or repeated"}
 		default:
 			r.SetPathValue(name, query.Get(name))
+			query.Del(name)
 		}
+	}
+	if unnamed != "" && len(query) > 0 && r.Method != http.MethodGet { // a mistaken key must not leave "-" as the name
+		return &Problem{code: http.StatusBadRequest, Message: "the path has a -, and the query has no " + unnamed}
 	}
 	return checkNames(r, query)
 }

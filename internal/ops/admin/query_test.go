@@ -13,9 +13,20 @@ import (
 func TestAQueryThatNamesNobodyIsRefused(t *testing.T) {
 	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
 	bearer := w.adminToken(token.Admin, relaytest.Patience*10)
-	for _, query := range []string{"participant=", "participant=a;b", "participant=100%"} {
+	for _, query := range []string{"participant=", "participant=a;b", "participant=100%", "subject=bob", "participant=a&participant=b"} {
 		if code, body := w.request("east-1", http.MethodDelete, admin.Prefix+"/meetings/m/attendees/-?"+query, bearer); code != http.StatusBadRequest {
 			t.Errorf("%s: %d %s", query, code, body)
+		}
+	}
+}
+
+// A redirect to the cleaned path would be to another request: each of these would end a meeting.
+func TestAPathWithADotOrAnEmptyNameIsRefused(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	bearer := w.adminToken(token.Admin, relaytest.Patience*10)
+	for _, path := range []string{"/meetings/m/attendees/..", "/meetings//pin", "/meetings/./pin"} {
+		if code, body := w.request("east-1", http.MethodDelete, admin.Prefix+path, bearer); code != http.StatusBadRequest {
+			t.Errorf("%s: %d %s", path, code, body)
 		}
 	}
 }

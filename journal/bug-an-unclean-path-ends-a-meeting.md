@@ -1,0 +1,13 @@
+# A path with a dot or an empty name ended a meeting
+
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** `DELETE /meetings/k/attendees/..` was redirected to `/meetings/k`, and a caller that followed that ended the meeting. `DELETE /meetings//pin`, from an empty variable, ended one called `pin`.
+
+**Cause.** Go's `ServeMux` redirects to the cleaned path, and keeps the method.
+
+**Fix.** Such a path gets 400 in the API. A client that cleans the path before it sends it cannot be helped.
+
+**Cost.** None.
+
+**Test.** `TestAPathWithADotOrAnEmptyNameIsRefused`.
