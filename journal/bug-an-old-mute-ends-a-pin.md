@@ -9,8 +9,14 @@ A forbidden source whose sender is between relays is dropped, and a pin on it en
 
 **Fix.** A ruling forbids only what its participant's standing forbids. Rulings are fetched newest first, so whatever overrules one is known by then.
 
-**Limits.** The store has no token to go by. So it still counts a place in the audience against somebody who has since come back as a host, and does not match a hashed name with its `sub`.
+**The first fix was not whole.** The store has no token to go by, and a second reading found three rulings that still counted:
 
-**Tests.** `TestAFetchedRulingForbidsOnlyIfItStands`.
+| Ruling | Fix |
+|---|---|
+| A place in the audience, for somebody who is a host or has come back as one | A source's entry says whether its sender is a host. |
+| One on a hashed full name, overruled under its `sub` | The hash is matched with the meeting's rulings. That takes a pass over them, so it is done only for a source that is listed. |
+| One on a `sub`, overruled under its full name | It must stand whichever issuer the token is from. |
 
-**Cost.** A few lookups for each ruling.
+**Tests.** `TestAFetchedRulingForbidsOnlyIfItStands`, `TestAPlaceInTheAudienceEndsNoPinOnAHostWhoIsBetweenRelays` and `TestASourceIsListedAsAHostsWhileItsSenderIsOne`.
+
+**Cost.** A few lookups for each ruling on a sender. One flag in an entry, which a relay of an earlier release neither writes nor passes on, so behind one a host counts as a speaker.

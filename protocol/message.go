@@ -198,6 +198,8 @@ type Publication struct {
 	Since uint64 `json:"since,omitempty"`
 	// AwayMs is the Join's. The relay fills it in for its own use.
 	AwayMs uint64 `json:"-"`
+	// Host says that its sender is one. The relay fills that in too.
+	Host bool `json:"-"`
 }
 
 // Source describes something that can be watched or heard.

@@ -12,8 +12,8 @@ func (b *Backbone) EndEarlier(meeting string, id protocol.SourceID, incarnation 
 }
 
 // Forbid is cascade.Node's.
-func (b *Backbone) Forbid(meeting, participant string, kinds []media.Kind) {
-	b.call(func(now mono.Time) { b.node.Forbid(now, meeting, participant, kinds) })
+func (b *Backbone) Forbid(meeting, participant string, stops func(kind media.Kind, host bool) bool) {
+	b.call(func(now mono.Time) { b.node.Forbid(now, meeting, participant, stops) })
 }
 
 // ForbidAll is cascade.Node's.

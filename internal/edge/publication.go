@@ -71,6 +71,7 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		}
 		if p.Source == t.source.ID && p.Incarnation == t.source.Incarnation {
 			t.stated = cmp.Or(p.Layers, t.stated) // the next measure tells of it
+			c.noteHost(t, p.Host)
 			continue
 		}
 		if p.Source == t.source.ID {
@@ -84,12 +85,20 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
-			Since: p.Since, AwayMs: p.AwayMs,
+			Since: p.Since, AwayMs: p.AwayMs, Host: p.Host,
 		}
 		t.returning = t.hasSent && p.Kind != protocol.Microphone
 		if t.returning {
 			c.wakeSender(0)
 		}
+	}
+}
+
+// noteHost follows a renewed token's role.
+func (c *Client) noteHost(t *track, host bool) {
+	changed := t.source.Host != host
+	if t.source.Host = host; changed && t.announced {
+		c.shard.request(feed.Publish{Source: t.source})
 	}
 }
 

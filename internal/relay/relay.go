@@ -138,9 +138,9 @@ func (r *Relay) assemble(c *config.Cluster, self config.Relay) error {
 			}
 			return names
 		},
-		Forbid: func(meeting, participant string, kinds []media.Kind) {
+		Forbid: func(meeting, participant string, stops func(media.Kind, bool) bool) {
 			if b := r.backbone.Load(); b != nil {
-				b.Forbid(meeting, participant, kinds)
+				b.Forbid(meeting, participant, stops)
 			}
 		},
 		Ended: func(meeting string, unixMs uint64) {

@@ -1,8 +1,6 @@
 package cascade
 
 import (
-	"slices"
-
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -35,10 +33,10 @@ func (n *Node) EndEarlier(now mono.Time, meeting string, id protocol.SourceID, i
 	n.endPin(now, m, id)
 }
 
-// Forbid has a participant's sources of these kinds expire as soon as their sender is absent. Every relay does that
+// Forbid has those of a participant's sources that a ruling stops expire as soon as their sender is absent. Every relay does that
 // for itself, so a home that is alive still has the last word: its next version of the entry stands.
-// It writes one at once for the other kinds, since it may have missed a ruling that this one lifts.
-func (n *Node) Forbid(now mono.Time, meeting, participant string, kinds []media.Kind) {
+// It writes one at once for the others, since it may have missed a ruling that this one lifts.
+func (n *Node) Forbid(now mono.Time, meeting, participant string, stops func(kind media.Kind, host bool) bool) {
 	m := n.meetings.Get(meeting)
 	if m == nil {
 		return
@@ -46,7 +44,7 @@ func (n *Node) Forbid(now mono.Time, meeting, participant string, kinds []media.
 	for _, e := range m.entries.All() {
 		switch {
 		case e.source == nil || e.state == ended || e.Participant != participant:
-		case slices.Contains(kinds, e.Kind):
+		case stops(e.Kind, e.Host):
 			e.forbidden = e.edition()
 			n.tendEntry(now, e)
 		case e.home == n.Mesh.Self() && e.state == live:

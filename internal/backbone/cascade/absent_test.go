@@ -8,6 +8,8 @@ import (
 	"trunkline/internal/edge/feed"
 )
 
+func stopsCamera(kind media.Kind, _ bool) bool { return kind == media.Camera }
+
 // Two resumes with one token share an incarnation. The client gave up the one without its camera.
 func TestAResumeThatWasGivenUpEndsNoSourceOfTheLiveOne(t *testing.T) {
 	w := newWorld(t, []int{1, 2}, "ab")
@@ -36,7 +38,7 @@ func TestASenderWhoWasMutedAndUnmutedInACutIsBackWhenItHeals(t *testing.T) {
 	w.run(200 * time.Millisecond)
 	w.cut = map[[2]string]bool{{"a0", "b0"}: true, {"b0", "a0"}: true}
 	w.run(600 * time.Millisecond)
-	viewer.Forbid(w.now, meeting, "ada", []media.Kind{media.Camera})
+	viewer.Forbid(w.now, meeting, "ada", stopsCamera)
 	viewer.advance()
 	w.run(200 * time.Millisecond)
 	if len(viewer.sources) != 0 {
@@ -44,7 +46,7 @@ func TestASenderWhoWasMutedAndUnmutedInACutIsBackWhenItHeals(t *testing.T) {
 	}
 	w.cut = nil
 	w.run(time.Second)
-	home.Forbid(w.now, meeting, "ada", nil) // the unmute
+	home.Forbid(w.now, meeting, "ada", func(media.Kind, bool) bool { return false }) // the unmute
 	home.advance()
 	w.run(time.Second)
 	if len(viewer.sources) != 1 {
@@ -66,6 +68,24 @@ func TestAnEndingEndsTheAbsentSourcesOfItsMeetingAndNoneOfTheNext(t *testing.T) 
 		w.run(time.Second)
 		if _, listed := far.sources[2]; listed != (earlier > 0) || far.pinned != listed {
 			t.Errorf("after an ending of %v ago, listed is %t and pinned %t", earlier, listed, far.pinned)
+		}
+	}
+}
+
+func TestAPlaceInTheAudienceEndsNoPinOnAHostWhoIsBetweenRelays(t *testing.T) {
+	for _, host := range []bool{true, false} {
+		w, camera := newPinnedAda(t), adasCamera(1)
+		camera.Host = host
+		w.relays["a0"].send(camera)
+		w.run(time.Second)
+		w.relays["a0"].down = true
+		next := w.relays["a1"]
+		next.Forbid(w.now, meeting, "ada", func(_ media.Kind, host bool) bool { return !host })
+		w.run(2 * time.Second)
+		camera.Incarnation++
+		next.send(camera)
+		if w.run(time.Second); next.pinned != host {
+			t.Errorf("she is a host: %t, and pinned: %t", host, next.pinned)
 		}
 	}
 }

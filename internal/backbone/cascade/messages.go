@@ -79,6 +79,7 @@ const (
 	listingSince      = listingAhead + 1
 	listingClaimAgeMs = listingSince + 1
 	listingStale      = listingClaimAgeMs + 1
+	listingHost       = listingStale + 1
 )
 
 const (

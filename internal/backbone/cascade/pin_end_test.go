@@ -43,7 +43,7 @@ func TestAPinEndsWithItsSourceHoweverThatEnds(t *testing.T) {
 			home.send(adaStops(1, false))
 			w.run(time.Second)
 			for _, member := range w.layout.Relays() {
-				w.relays[member.Name].Forbid(w.now, meeting, "ada", []media.Kind{media.Camera})
+				w.relays[member.Name].Forbid(w.now, meeting, "ada", stopsCamera)
 			}
 		},
 		"expired": func(w *world, home, _ *relay) {

@@ -51,14 +51,20 @@ func TestAPinHasNotLapsedOnceItsSourceIsFoundBeyondTheCut(t *testing.T) {
 	}
 }
 
-func TestAPinOutlivesALateMoveFromARegionThatIsCutOff(t *testing.T) {
-	w := newPinnedAda(t)
-	far := w.relays["b0"]
+// adaLeavesALongCut has her lose her relay 30 s into a cut. The relay beyond it knows of her pin.
+func adaLeavesALongCut(t *testing.T) (w *world, far *relay) {
+	w = newPinnedAda(t)
+	far = w.relays["b0"]
 	far.send(oneClient)
 	w.run(time.Second)
 	w.shape("ab", 0, 1)
 	w.run(30 * time.Second)
 	w.relays["a0"].send(adaStops(1, false))
+	return w, far
+}
+
+func TestAPinOutlivesALateMoveFromARegionThatIsCutOff(t *testing.T) {
+	w, far := adaLeavesALongCut(t)
 	far.send(adasCamera(2))
 	if w.run(time.Second); !far.pinned {
 		t.Error("the pin is lost")
@@ -110,13 +116,7 @@ func TestAPinEndsWithASourceThatExpiresWithItsRegionOutOfReach(t *testing.T) {
 
 func TestAnAbsenceEndsNoPinFromAfterItAndNoneIfItIsShort(t *testing.T) {
 	for _, away := range []time.Duration{15 * time.Second, 30 * time.Second} {
-		w := newPinnedAda(t)
-		far := w.relays["b0"]
-		far.send(oneClient)
-		w.run(time.Second)
-		w.shape("ab", 0, 1)
-		w.run(30 * time.Second)
-		w.relays["a0"].send(adaStops(1, false))
+		w, far := adaLeavesALongCut(t)
 		if far.send(adaReturns(away)); away > 20*time.Second {
 			far.pin(2)
 		}

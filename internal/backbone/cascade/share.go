@@ -125,7 +125,8 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
-		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale))
+		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale)).
+		Bool(listingHost, e.Host)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -141,7 +142,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (clai
 		Participant: f.Text(listingParticipant), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
 	}
 	e.Encoder, e.yields, e.ahead = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead)
-	e.Turns, e.Since = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince)
+	e.Turns, e.Since, e.Host = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost)
 	e.Absent, e.Stale = readLayers(&f, listingAbsent)&^media.Only(protocol.Low), readLayers(&f, listingStale)
 	e.floorAt, e.born = f.Uint(listingFloorAt), now.Add(-time.Duration(uint16(f.Uint(listingAgeMs)))*time.Millisecond)
 	for layer := range e.Rates {

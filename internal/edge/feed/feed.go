@@ -71,6 +71,8 @@ type Source struct {
 	Codec       media.Codec
 	Participant string
 	Name        string
+	// Host is set if its sender is one, and so cannot be sent to the audience.
+	Host bool
 	// Encoder is set for a camera whose sender cannot ask for the floor. Its home gives it the floor when that is free.
 	Encoder bool
 	// Rates is each layer's mean payload rate, or zero for a layer that is not live.

@@ -36,11 +36,15 @@ func (n *Node) standingOf(claims token.Claims) (moderation.Standing, *refusal) {
 	return standing, barred(standing)
 }
 
-// allowed leaves out the publications that a standing withholds.
+// allowed leaves out the publications that a standing withholds, and marks a host's.
 func allowed(standing moderation.Standing, publications []protocol.Publication) []protocol.Publication {
-	return slices.DeleteFunc(slices.Clone(publications), func(p protocol.Publication) bool {
+	left := slices.DeleteFunc(slices.Clone(publications), func(p protocol.Publication) bool {
 		return !standing.Role.MaySend() || slices.Contains(standing.Muted, p.Kind)
 	})
+	for i := range left {
+		left[i].Host = standing.Role == protocol.Host
+	}
+	return left
 }
 
 // Ruled says that a participant's standing may have changed, or everybody's if participant is empty.

@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"bytes"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -9,6 +10,7 @@ import (
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
+	"trunkline/internal/signal/token"
 	"trunkline/internal/store/moderation/ledger"
 	"trunkline/protocol"
 )
@@ -18,18 +20,28 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 	mute := protocol.Message{Type: protocol.Mute, Participant: ada.Subject, Kind: protocol.Camera}
 	remove, end := protocol.Message{Type: protocol.Remove, Participant: ada.Subject}, protocol.Message{Type: protocol.EndMeeting}
 	sendBack := protocol.Message{Type: protocol.SetRole, Participant: ada.Subject, Role: protocol.Audience}
+	longSub := strings.Repeat("4", 120)
+	removeHash := protocol.Message{Type: protocol.Remove, Participant: token.FullName(ada.Issuer, longSub)}
+	removeSub := protocol.Message{Type: protocol.Remove, Participant: ada.Sub}
 	for name, c := range map[string]struct {
 		requests []protocol.Message
 		lapsed   bool
+		host     bool
 		forbids  bool
 	}{
-		"a mute":                       {requests: []protocol.Message{mute}, forbids: true},
-		"a removal":                    {requests: []protocol.Message{remove}, forbids: true},
-		"a place in the audience":      {requests: []protocol.Message{sendBack}, forbids: true},
-		"a mute in the next meeting":   {requests: []protocol.Message{end, mute}, forbids: true},
-		"rulings of an ended meeting":  {requests: []protocol.Message{mute, remove, sendBack, end}},
-		"a mute that has lapsed":       {requests: []protocol.Message{mute}, lapsed: true},
-		"readmitted by her other name": {requests: []protocol.Message{remove, {Type: protocol.Readmit, Participant: ada.Sub}}},
+		"a mute":                         {requests: []protocol.Message{mute}, forbids: true},
+		"a removal":                      {requests: []protocol.Message{remove}, forbids: true},
+		"a place in the audience":        {requests: []protocol.Message{sendBack}, forbids: true},
+		"a mute in the next meeting":     {requests: []protocol.Message{end, mute}, forbids: true},
+		"rulings of an ended meeting":    {requests: []protocol.Message{mute, remove, sendBack, end}},
+		"a mute that has lapsed":         {requests: []protocol.Message{mute}, lapsed: true},
+		"readmitted by her other name":   {requests: []protocol.Message{remove, {Type: protocol.Readmit, Participant: ada.Sub}}},
+		"a host's place in the audience": {requests: []protocol.Message{sendBack}, host: true},
+		"a host's mute":                  {requests: []protocol.Message{mute}, host: true, forbids: true},
+		"a removal by a hashed name":     {requests: []protocol.Message{removeHash}, forbids: true},
+		"readmitted by a hash's sub":     {requests: []protocol.Message{removeHash, {Type: protocol.Readmit, Participant: longSub}}},
+		"a removal by her sub":           {requests: []protocol.Message{removeSub}, forbids: true},
+		"readmitted by her full name":    {requests: []protocol.Message{removeSub, {Type: protocol.Readmit, Participant: ada.Subject}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -45,7 +57,9 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 								go other.HandleRulings(self, bytes.Clone(payload))
 							}
 						},
-						Forbid: func(_, _ string, kinds []media.Kind) { forbade.CompareAndSwap(false, len(kinds) > 0) },
+						Forbid: func(_, _ string, stops func(media.Kind, bool) bool) {
+							go func() { forbade.CompareAndSwap(false, stops(media.Camera, c.host)) }()
+						},
 					})
 					if err != nil {
 						t.Fatal(err)
@@ -63,6 +77,7 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 					}
 				}
 				_ = second.Close()
+				synctest.Wait()
 				if c.lapsed {
 					_ = first.Close()
 					time.Sleep(ledger.StageSpan + time.Minute)

@@ -45,6 +45,17 @@ func (s *subs) holderOf(name string) (claims token.Claims) {
 	return claims
 }
 
+// holdersOf is holderOf for each issuer that the name leaves open.
+func (s *subs) holdersOf(name string) (holders []token.Claims) {
+	if holder := s.holderOf(name); holder.Issuer != "" {
+		return []token.Claims{holder}
+	}
+	for _, issuer := range s.issuers {
+		holders = append(holders, token.Claims{Subject: name, Issuer: issuer, Sub: name})
+	}
+	return holders
+}
+
 func (s *subs) hashedNames() map[string]token.Claims {
 	if s.hashed != nil {
 		return s.hashed

@@ -33,19 +33,31 @@ var muteTopics = []struct {
 	{protocol.Screen, media.Screen, ledger.ScreenMuted},
 }
 
-// forbiddenBy lists what a ruling stops its participant from sending. One that is news here may be set aside, lapsed or overruled.
-// Fetched rulings come newest first, so that is known by then. The caller holds the lock.
-func (s *Store) forbiddenBy(r ledger.Ruling) (kinds []media.Kind) {
-	holder := s.subsOf(func() []ledger.Ruling { return nil }).holderOf(r.Participant)
-	holder.Meeting = r.Meeting
-	standing := s.ruledOn(holder)
-	for _, mute := range muteTopics {
-		muted := r.Topic == mute.topic && slices.Contains(standing.Muted, mute.kind)
-		if muted || r.Topic == ledger.Removed && standing.Barred != "" || r.Topic == ledger.OnStage && standing.SentBack {
-			kinds = append(kinds, mute.media)
+// stops reports whether a ruling stops a source of its participant, whoever has issued their token.
+// One that is news here may be set aside, lapsed or overruled. Fetched rulings come newest first, so that is known by then.
+func (s *Store) stops(r ledger.Ruling, kind media.Kind, host bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(r.Meeting) })
+	for _, holder := range subs.holdersOf(r.Participant) {
+		if holder.Meeting = r.Meeting; host {
+			holder.Role = protocol.Host
+		}
+		if !s.ruledOn(holder).stops(r.Topic, kind) {
+			return false
 		}
 	}
-	return kinds
+	return true
+}
+
+// stops reports whether the ruling that stands on a topic stops a kind of source.
+func (s Standing) stops(topic ledger.Topic, kind media.Kind) bool {
+	for _, mute := range muteTopics {
+		if mute.topic == topic {
+			return mute.media == kind && slices.Contains(s.Muted, mute.kind)
+		}
+	}
+	return topic == ledger.Removed && s.Barred != "" || topic == ledger.OnStage && s.SentBack
 }
 
 // Submit starts a host's request, on the caller's authority, in a meeting that the store Knows.

@@ -43,8 +43,9 @@ type Config struct {
 	SendRulings, SendAttendance func(to cluster.RelayID, payload []byte)
 	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
 	Listen func(meeting string, listens bool)
-	// Forbid, if set, is told of each ruling on a participant, and which kinds of source it stops, if any. It must not block.
-	Forbid func(meeting, participant string, kinds []media.Kind)
+	// Forbid, if set, is told of each ruling on a participant, and must not block.
+	// stops says whether that stops one of their sources. It calls the store, so call it only afterwards.
+	Forbid func(meeting, participant string, stops func(kind media.Kind, host bool) bool)
 	// Ended, if set, is told of each ending of a meeting, and its date. It must not block.
 	Ended func(meeting string, unixMs uint64)
 	// Issuers, if set, lists the identity providers, whose users have two names.
@@ -114,7 +115,7 @@ func Open(config Config) (*Store, error) {
 				}
 			}
 			if r.Participant != "" && config.Forbid != nil {
-				config.Forbid(r.Meeting, r.Participant, s.forbiddenBy(r))
+				config.Forbid(r.Meeting, r.Participant, func(kind media.Kind, host bool) bool { return s.stops(r, kind, host) })
 			}
 			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
 		},
