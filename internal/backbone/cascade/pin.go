@@ -73,19 +73,19 @@ func (n *Node) pinOvertakes(m *meeting, request feed.PinFloor) bool {
 	return m.pin.at >= n.Mesh.Version(request.Asked.Add(-widestSkew), 0)
 }
 
-// datePin keeps the date of a late request, so it loses to a later one. It still beats those that were asked for here before it.
+// datePin keeps the date of a request, so it loses to a later one that is not known here. It beats the pin that is,
+// unless it is late and that is news since. Then it beats only those that were asked for here before it.
+// A request with Noise has passed pinOvertakes instead.
 func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice {
-	pin := askedChoice{choice{n.Mesh.Version(now, m.pin.at), request.Source}, cmp.Or(request.Asked, now)}
-	if request.Noise != 0 {
-		pin.at = n.Mesh.Version(pin.asked, m.pin.at)
-	} else if now.Sub(pin.asked) >= longWait {
-		if pin.asked < m.ownPin.asked {
-			return choice{min(n.Mesh.Version(pin.asked, 0), m.ownPin.at-1), pin.source}
+	asked, beaten := cmp.Or(request.Asked, now), m.pin.at
+	if request.Noise == 0 && now.Sub(asked) >= longWait && m.pinHeard > asked {
+		if asked < m.ownPin.asked {
+			return choice{min(n.Mesh.Version(asked, 0), m.ownPin.at-1), request.Source}
 		}
-		pin.at = n.Mesh.Version(pin.asked, m.ownPin.at)
+		beaten = m.ownPin.at
 	}
-	m.ownPin = pin
-	return pin.choice
+	m.ownPin = askedChoice{choice{n.Mesh.Version(asked, beaten), request.Source}, asked}
+	return m.ownPin.choice
 }
 
 // endPin lifts the pin of a source that has ended. That is dated just after the pin, so it loses to any later one, known here or not.

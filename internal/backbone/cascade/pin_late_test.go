@@ -71,3 +71,14 @@ func TestACallersPinBeatsAnOlderOneThatIsMadeWhileItWaits(t *testing.T) {
 		t.Errorf("the floor is with %d, confirmed %t", far.floor, *safe)
 	}
 }
+
+// A host's pin waits like this for its source, after a move.
+func TestAHostsLatePinBeatsOneThatWasKnownBeforeItWhateverItsClock(t *testing.T) {
+	w, near, far := newTwoCameras(t, 4*time.Second)
+	far.pin(3)
+	w.expectFloor(3, time.Second, "a0", "b0")
+	asked := w.now
+	w.run(time.Second)
+	near.send(feed.PinFloor{Meeting: meeting, Source: 2, Asked: asked})
+	w.expectFloor(2, time.Second, "a0", "b0")
+}
