@@ -44,8 +44,22 @@ A pin counts from when its connection was opened. If that was early, it loses to
 The relay gets it on a new connection, the same byte for byte as one that was just made.
 With no proxy, a ruling can still win if its caller gave up within 0.3 s, it is held up for 0.7 to 1 s, and its relay has not heard of the later one. That looks just like an early connection.
 
-**Left to try** behind a proxy. Only a round trip to the caller can tell, which in HTTP is a 307 to a dated URL. But `curl -f` without `-L` takes that for success, so existing scripts would silently remove nobody, which is worse.
-It could be offered to callers that ask for it. On macOS the age of a plain connection counts only from its first byte.
+On macOS the age of a plain connection counts only from its first byte.
+
+**Why no fix is safe behind a proxy.** The old request and a new one differ only in whether their caller is still there, so the relay must reach the caller before it rules. HTTP has two ways: a redirect, and an interim reply, which a closed socket answers with a reset.
+We tried each on a mock relay, directly, behind nginx 1.22 and behind Go's reverse proxy. The callers were `curl -f`, Python's `urllib`, the `fetch` of Node 20, and a socket that was closed with no FIN.
+
+| The relay first sends | Stops the closed caller's request | Callers that it breaks |
+|---|---|---|
+| Nothing, as now | No | None |
+| 307, to a dated URL | Yes | `curl -f` exits with 0, and nobody is removed. `urllib` fails. |
+| 100 Continue | Not behind nginx | `fetch` fails, and behind nginx the ruling is made all the same. |
+| 102 or 103 | Not behind nginx | `urllib` fails, likewise. |
+
+Each breaks callers that follow the manual, on every request. Without reaching the caller, the relay could only refuse every reversal of a ruling once. That breaks them too, and a held-up repeat would still pass.
+A redirect or a date that callers ask for would be a new feature, and would leave today's callers as they are.
+
+**Nor with no proxy.** Only a refusal is right both for a request that was held up for 0.7 to 1 s and for one on an early connection. That would shut out every caller whose TLS handshake takes so long, and the manual allows a second.
 
 **Rejected.** Sparing a `take_floor` whose client's media still arrives. A client that changes relay may keep its old media connection for a while, so that does not show that the request is still wanted.
 
