@@ -1,11 +1,14 @@
 package edge
 
 import (
+	"encoding/hex"
 	"testing"
 	"time"
 
 	"github.com/pion/rtp"
 
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -78,4 +81,37 @@ func TestAnEncodersSilenceStaysHome(t *testing.T) {
 			t.Errorf("passed %v", p.passed)
 		}
 	}
+}
+
+// These are libopus's packets for noise. Repeated, they decode to -11 and -62 dB.
+const (
+	loudNoise  = "b832d3943a67cb246e913e51686352a33363ef8585fa8f0947c9bb8d72c8"
+	faintNoise = "b85aa96d1d98dc30744960336e328ae262ee13f245fa8f0947c9bb8cda83"
+)
+
+// talkOverASpotlight has a person talk at -25 dB, while a pinned sender repeats a packet with no level. The listener has one slot.
+func talkOverASpotlight(t *testing.T, packet string, want protocol.SourceID) {
+	opus, err := hex.DecodeString(packet)
+	if err != nil {
+		t.Fatal(err)
+	}
+	p := newParty(t, 3, 1)
+	p.shard.Handle(p.now, feed.FloorChanged{Meeting: room, Source: 1, Pinned: true})
+	p.people[2].stages(1)
+	p.people[1].level = 25
+	p.hearsAllOf(func() {
+		for range time.Second / packetTime {
+			p.people[0].sendOpus(opus)
+			p.people[1].speak()
+			p.run(packetTime)
+		}
+	}, want)
+}
+
+func TestASpotlitEncoderKeepsALoneSlotFromAQuieterPerson(t *testing.T) {
+	known.Bug(t, "bug-a-spotlit-encoder-loses-a-lone-slot", "not all of [101]", func(t *testing.T) { talkOverASpotlight(t, loudNoise, 101) })
+}
+
+func TestASpotlitEncodersHissKeepsNoSlotFromAPerson(t *testing.T) {
+	talkOverASpotlight(t, faintNoise, 102)
 }
