@@ -97,7 +97,8 @@ func (c *Client) Publish(publications []protocol.Publication) {
 // noteHost follows a renewed token's role.
 func (c *Client) noteHost(t *track, host bool) {
 	changed := t.source.Host != host
-	if t.source.Host = host; changed && t.announced {
+	t.source.Host = host
+	if changed && t.announced {
 		c.shard.request(feed.Publish{Source: t.source})
 	}
 }

@@ -40,7 +40,8 @@ func (s *Store) stops(r ledger.Ruling, kind media.Kind, host bool) bool {
 	defer s.mu.Unlock()
 	subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(r.Meeting) })
 	for _, holder := range subs.holdersOf(r.Participant) {
-		if holder.Meeting = r.Meeting; host {
+		holder.Meeting = r.Meeting
+		if host {
 			holder.Role = protocol.Host
 		}
 		if !s.ruledOn(holder).stops(r.Topic, kind) {
