@@ -10,6 +10,9 @@ A slot is told `source_stalled` after 1.8 s. Three things started that wait agai
 | 512182 | A follower waited up to 1.5 s for the new speaker, and only then began to count. | That time counts. |
 | 500477 | A trunk failed once a second. The tile played for under half a second between jumps to a keyframe. | Such breaks add up until the stream has played for 700 ms. |
 
-**Tests.** `TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer`, `TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer` and `TestAStreamThatKeepsBreakingGetsANotice`.
+The independent check later found a fourth, and a tester repeated it. A trunk let only the keyframes of the high layer through, with the base standing in between. Each began the wait again, so 12 s passed with no notice.
+The layer that is due now ends a wait only once it has played for those 700 ms.
 
-**Cost.** 16 bytes a slot, and a few more notices.
+**Tests.** `TestMomentsOfTheHighLayerDoNotPutOffTheNoticeOfALowerOne`, `TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer`, `TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer` and `TestAStreamThatKeepsBreakingGetsANotice`.
+
+**Cost.** 24 bytes a slot, and a few more notices.

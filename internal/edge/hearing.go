@@ -142,7 +142,8 @@ func (src *source) takeSound(now mono.Time, packet *media.Packet) {
 		if masker != nil && !h.isFor(m.shard.clients[place].hearing.participant) {
 			continue
 		}
-		if wanted = true; !m.shard.givenUp(place) {
+		wanted = true
+		if !m.shard.givenUp(place) {
 			m.shard.visitWithin(now, place, m.shard.cadence.sound)
 		}
 	}

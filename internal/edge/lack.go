@@ -43,7 +43,7 @@ func (s *slot) noteLack(now mono.Time) {
 	}
 }
 
-// lacking is how long the slot has had no frame of the layer that is due, for no reason that it was told.
+// lacking is how long the slot has had no whole run of the layer that is due, for no reason that it was told.
 // No change of target or incarnation starts that again.
 func (s *slot) lacking(now mono.Time) time.Duration { return now.Sub(cmp.Or(s.lackAt, now)) }
 

@@ -2,6 +2,7 @@ package edge
 
 import (
 	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -135,5 +136,25 @@ func TestAFollowersWaitForTheNewSpeakerDoesNotPutOffANoticeThatIsDue(t *testing.
 			w.run(800 * ms)
 			v.expect(2, protocol.Medium, protocol.SourceStalled)
 		})
+	}
+}
+
+func TestMomentsOfTheHighLayerDoNotPutOffTheNoticeOfALowerOne(t *testing.T) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.stuck = media.Only(protocol.High)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	for range 2 {
+		w.run(1400 * ms)
+		w.stuck, w.streams[streamID{1, protocol.High}].recent, w.cameras[0].layers[protocol.High].key = 0, nil, true
+		w.run(100 * ms)
+		if playing := v.client.slots[0].playing; playing != protocol.High {
+			t.Fatalf("layer %d plays", playing)
+		}
+		w.stuck = media.Only(protocol.High)
+	}
+	if !slices.ContainsFunc(v.statuses(1), func(m protocol.Message) bool { return m.Reason == protocol.SourceStalled }) {
+		t.Errorf("it was told %+v", v.statuses(1))
 	}
 }

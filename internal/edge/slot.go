@@ -45,6 +45,7 @@ type slot struct {
 	changedAt   mono.Time       // when its source or target last changed
 	shedAt      mono.Time       // when it last had no target
 	lackAt      mono.Time       // see lacking
+	runFrom     mono.Time       // since when it has played one layer with no break
 	breaks      breaks
 	told        status
 	toldThinned bool
@@ -208,7 +209,10 @@ func (s *slot) start(now mono.Time, layer protocol.Layer) bool {
 
 func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
 	s.frame, s.sent, s.last, s.frameAt, s.switched = frame, 0, frame.LastSeq(), now, s.switched || switched
-	if s.playsDue() {
+	if switched {
+		s.runFrom = now
+	}
+	if s.playsDue() && now.Sub(s.runFrom) >= wholeFor {
 		s.lackAt = now
 	}
 }
