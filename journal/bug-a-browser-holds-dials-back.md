@@ -16,6 +16,9 @@ A tester of this fix found that the two did not meet: after an outage, one dial 
 Relays that share a host are now also asked for `/healthz`. One that is overtaken by a neighbour's answer has its dials closed, and gets none until it answers (`hung.js`).
 With relays hung, the first picture came 0.4 to 2.8 s after the network in 9 runs. Before, 3 of 9 took 5.3 to 8.7 s.
 
+A third tester found that with ten relays at one address the picture came up to 27 s after the network. While a silent relay was not yet given up, plain rounds failed enough dials to be held back, and one round then took half a minute.
+Any round in which nobody answers now starts the steady dials.
+
 **Tests.** `dials.test.js`, whose browser has both habits.
 
 **Cost.** While no relay answers, a client dials three to five times a second, with as many requests for `/healthz` where relays share a host.

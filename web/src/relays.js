@@ -156,12 +156,13 @@ export class Relays {
    * @param {AbortSignal} signal
    * @param {Rescue} [rescue]
    * @param {boolean} [displaced] The client has lost its relay or is told to move, so an overloaded one takes it.
+   * @param {boolean} [established] It has a session, so it waits out an outage.
    * @returns {Promise<Door>}
    */
-  async find(signal, rescue, displaced = false) {
+  async find(signal, rescue, displaced = false, established = displaced) {
     const spacing = stagger + 2 * this.#roundTrip;
     if (rescue) return this.#race(this.#neighboursFirst(rescue.region), spacing, (hello) => rescue.admit(hello), signal);
-    if (this.#region) return displaced ? this.#replace(spacing, signal) : this.#anyOf(spacing, signal, false);
+    if (this.#region) return established ? this.#replace(spacing, signal, displaced) : this.#anyOf(spacing, signal, false);
     const door = await this.#place(await this.first(signal), signal);
     this.#roundTrip = Math.min(door.line.dialTime / 2, longestRoundTrip);
     if (!door.hello.reason) return door;
@@ -205,15 +206,16 @@ export class Relays {
   }
 
   /**
-   * Finds a relay for a client that has lost its own.
+   * Finds a relay for a client that has lost its own, or does not hear from it.
    * @param {number} spacing
    * @param {AbortSignal} signal
+   * @param {boolean} displaced
    */
-  async #replace(spacing, signal) {
+  async #replace(spacing, signal, displaced) {
     const knocks = performance.now() - this.#unreachedAt < sameOutage;
     this.#unreachedAt = -Infinity;
     if (!knocks) {
-      return this.#anyOf(spacing, signal, true).catch((error) => {
+      return this.#anyOf(spacing, signal, displaced).catch((error) => {
         if (!signal.aborted && reasonOf(error) === "unreachable") this.#unreachedAt = performance.now();
         throw error;
       });

@@ -205,7 +205,7 @@ export class Session {
     const { signal } = (this.#search = new AbortController());
     const rescue = this.home?.stranded ? new Rescue(this.home) : undefined;
     const displaced = this.established && (!this.home?.serving || Boolean(this.home.moveReason) || this.home.leaving);
-    const find = () => this.#relays.find(signal, rescue, displaced).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
+    const find = () => this.#relays.find(signal, rescue, displaced, this.established).catch((error) => (signal.aborted ? undefined : Promise.reject(error)));
     const answered = await answering(spare);
     if (spare && !answered && this.home?.silent) this.#relays.shun(spare);
     const door = answered ?? (await find());

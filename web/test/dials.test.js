@@ -86,3 +86,21 @@ for (const further of [350, 700, 1500, 2500]) {
     });
   }
 }
+
+// Chromium holds dials back once many have failed, which with ten relays is before a silent home is given up.
+test("a client of ten relays at one address is back within 3 s of its own network", async ({ mock }) => {
+  const ten = Array.from({ length: 10 }, (_, i) => `${i < 7 ? "east" : "west"}-${i + 1}`);
+  const world = await joined(mock, ten.map((name) => ({ ...relayNamed(name), url: `ws://proxy/${name}/v1/signal` })));
+  for (let outage = 3000; outage < 20_000; outage += 1500) {
+    let dials = 0;
+    world.holdsBack = () => (++dials < 20 ? 0 : 1000 + ((1700 * dials) % 4000));
+    [world.offline, world.paused] = [true, ten];
+    await world.pass(outage);
+    world.cut((socket) => socket.readyState === 1);
+    [world.offline, world.paused] = [false, []];
+    await world.pass(2700);
+    assert.equal(world.meeting.state, "connected", `after ${outage} ms`);
+    world.holdsBack = () => 0;
+    await world.pass(60_000);
+  }
+});
