@@ -12,6 +12,8 @@
 It is one packet over and over, so an encoder that sent such gave way to one that did not.
 A second tester broke that with DTX, and with a lower complexity, at which libopus repeats up to 18 packets. A packet now counts as sound only if it is none of the last 32 new ones. `TestABackupIsHeardWhileTheFirstEncoderRepeatsItself` shows all three.
 
+That tester also muted the programme's camera, and heard both: an encoder's voice was known by its listed camera. Its entry now says so itself, in a field that earlier releases skip. `TestAProgrammeIsHeardOnceWhileItsCameraIsMuted` shows it.
+
 **Rejected.** Silencing every encoder that is not on the stage. A relay does not decode, so it cannot tell a backup from a second room, whose sound would be lost. The subject says which it is.
 A backup under another subject, or one that sends no picture, is therefore still heard beside the first.
 

@@ -13,8 +13,8 @@ const backupSoundAfter = time.Second
 
 // standsBy reports whether a voice is a backup's, whose programme is being heard from another encoder of the same participant.
 func (src *source) standsBy(now mono.Time) bool {
-	return src.isEncodersVoice() && slices.ContainsFunc(src.meeting.listed, func(other *source) bool {
-		return other.Participant == src.Participant && other.isEncodersVoice() && !other.Unreachable && other.voice.varies(now) &&
+	return src.Voice.Programme && slices.ContainsFunc(src.meeting.listed, func(other *source) bool {
+		return other.Participant == src.Participant && other.Voice.Programme && !other.Unreachable && other.voice.varies(now) &&
 			(other.isHeardBefore(src) || !src.voice.varies(now))
 	})
 }
@@ -36,13 +36,9 @@ func (v *variety) varies(now mono.Time) bool {
 	return v.variedAt != 0 && now.Sub(v.variedAt) < backupSoundAfter
 }
 
-func (src *source) isEncodersVoice() bool {
-	camera := src.meeting.sources[src.Voice.Camera]
-	return camera != nil && camera.Encoder
-}
-
 // isHeardBefore puts first the voice that goes with the picture on the stage.
 func (src *source) isHeardBefore(other *source) bool {
 	floor := src.meeting.floor
-	return other.Voice.Camera != floor && (src.Voice.Camera == floor || src.ID < other.ID)
+	onStage := func(voice *source) bool { return floor != 0 && voice.Voice.Camera == floor }
+	return !onStage(other) && (onStage(src) || src.ID < other.ID)
 }

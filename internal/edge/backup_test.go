@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"trunkline/protocol"
 )
 
 // twoAndAListener are two senders that state no level, and somebody with so many audio slots.
@@ -77,4 +79,12 @@ func TestABackupIsHeardWhileTheFirstEncoderRepeatsItself(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAProgrammeIsHeardOnceWhileItsCameraIsMuted(t *testing.T) {
+	p := twoAndAListener(t, 3, true, "studio", "studio")
+	for _, encoder := range p.people[:2] {
+		encoder.client.Publish([]protocol.Publication{{MID: "1", Kind: protocol.Microphone, Source: 100 + encoder.id, Incarnation: 1}})
+	}
+	p.hearsAllOf(func() { p.talk(time.Second) }, 101)
 }

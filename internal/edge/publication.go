@@ -197,6 +197,7 @@ func (c *Client) announce(now mono.Time, t *track, format media.Codec) {
 	}
 	if t.source.Kind == media.Microphone {
 		t.microphone, t.source.Rates = new(microphone), [protocol.LayerCount]units.Rate{restingRate}
+		t.source.Voice.Programme = c.sender.encoder && len(c.sender.tracks) > 1
 	}
 	// Not before: a join that its client has given up can have the same incarnation.
 	c.shard.publishers[incarnationKey{t.key, t.source.Incarnation}] = c

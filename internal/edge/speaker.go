@@ -121,7 +121,7 @@ func (m *meeting) otherVoices(t *track, holder *source) (holders uint8, rivals, 
 		case theirs == 0 || other.Unreachable || other.key == t.key:
 		case holder != nil && other.Participant == holder.Participant:
 			holders = max(holders, theirs)
-		case other.Voice.Camera != 0 && !other.isEncodersVoice():
+		case other.Voice.Camera != 0 && !other.Voice.Programme:
 			rivals, louder = true, louder || theirs > own || theirs == own && other.ID > t.source.ID
 		}
 	}

@@ -88,6 +88,7 @@ const (
 	voiceTimed
 	voiceTimestamp
 	voiceCameraTimestamp // one tag for each layer
+	voiceProgramme       = voiceCameraTimestamp + tagged.Tag(protocol.LayerCount)
 )
 
 const (

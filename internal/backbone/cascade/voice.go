@@ -48,14 +48,14 @@ func writeVoice(voice *feed.Voice) []byte {
 	for layer, timestamp := range voice.CameraTimestamps {
 		w = w.Uint32(voiceCameraTimestamp+tagged.Tag(layer), timestamp)
 	}
-	return w
+	return w.Bool(voiceProgramme, voice.Programme)
 }
 
 func readVoice(message []byte) feed.Voice {
 	f, _ := tagged.Parse(message)
 	voice := feed.Voice{
 		Loudness: uint8(f.Uint(voiceLoudness)), Camera: protocol.SourceID(f.Uint32(voiceCamera)),
-		Timed: readLayers(&f, voiceTimed), Timestamp: f.Uint32(voiceTimestamp),
+		Timed: readLayers(&f, voiceTimed), Timestamp: f.Uint32(voiceTimestamp), Programme: f.Bool(voiceProgramme),
 	}
 	for layer := range voice.CameraTimestamps {
 		voice.CameraTimestamps[layer] = f.Uint32(voiceCameraTimestamp + tagged.Tag(layer))

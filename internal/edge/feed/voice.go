@@ -14,6 +14,8 @@ type Voice struct {
 	Loudness uint8
 	// Camera is the one that shares its connection, or zero.
 	Camera protocol.SourceID
+	// Programme says that it is of an encoder that has a picture too, even one that is withheld.
+	Programme bool
 	// Timestamp and CameraTimestamps are one instant of capture, on the RTP clocks of the microphone
 	// and of those layers of the camera that are Timed.
 	Timestamp        uint32
