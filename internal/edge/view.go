@@ -37,13 +37,27 @@ func (c *Client) SetView(now mono.Time, view protocol.View) {
 	if !c.follows() {
 		c.scout.vacate()
 	}
-	c.assign(now)
+	if c.dropsNewSpeaker() {
+		c.endScout(now)
+	} else {
+		c.assign(now)
+	}
 	if view.Stage != nil {
 		c.shard.visitFirst(now, c.place)
 	}
 }
 
 func (c *Client) follows() bool { return c.view.Stage != nil && c.view.Stage.Source == 0 }
+
+// dropsNewSpeaker reports whether the view has no place for a tile that plays the speaker for whom the stage waits.
+func (c *Client) dropsNewSpeaker() bool {
+	src := c.scout.source
+	if src == nil {
+		return false
+	}
+	tile := c.slotOf(src.key.ID)
+	return tile != nil && tile.playing != noLayer && !slices.ContainsFunc(c.view.Tiles, func(t protocol.Tile) bool { return t.Source == src.key.ID })
+}
 
 func (c *Client) floorChanged(now mono.Time) {
 	m := c.meeting
@@ -76,7 +90,7 @@ func (c *Client) checkScout(now mono.Time) {
 	if tile := c.slotOf(scout.source.key.ID); tile != nil {
 		scout.inheritLack(tile.untoldLack())
 	}
-	since, lackAt, src := scout.seatedAt, scout.lackAt, scout.source
+	since, src := scout.seatedAt, scout.source
 	if !scout.standIn && now.Sub(since) >= blankFor {
 		scout.standIn = true
 		scout.want(scout.wanted)
@@ -89,6 +103,11 @@ func (c *Client) checkScout(now mono.Time) {
 		}
 		return
 	}
+	c.endScout(now)
+}
+
+func (c *Client) endScout(now mono.Time) {
+	since, lackAt := c.scout.seatedAt, c.scout.lackAt
 	c.follow(now)
 	if stage := c.slotOf(c.followed); stage != nil {
 		stage.seatedAt = min(stage.seatedAt, since) // it has done its waiting

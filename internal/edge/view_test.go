@@ -318,3 +318,30 @@ func TestBaseLayerStandsInForOneThatDoesNotStart(t *testing.T) {
 	w.run(1500 * ms)
 	v.expect(1, protocol.High, "")
 }
+
+// A page may take the new speaker out of its tiles as soon as it hears of the floor.
+func TestAFollowerThatDropsTheNewSpeakersTileGoesOnSeeingThem(t *testing.T) {
+	for _, after := range []time.Duration{ms, 64 * ms, 300 * ms} {
+		for _, tiles := range [][]protocol.SourceID{nil, {1}} {
+			w := newWorld(t)
+			w.addCameras(2)
+			w.cameras[0].client.TakeFloor(0, 0)
+			v := w.addViewer(viewerSession(2), netem.Shape{})
+			v.watch(0, 2)
+			w.run(3 * time.Second)
+			start := w.now
+			w.cameras[1].deaf = true
+			w.cameras[1].client.TakeFloor(0, 0)
+			w.run(after)
+			v.watch(0, tiles...)
+			w.run(1200 * ms)
+			if gap := v.longestGap(2, start); gap > freeze {
+				t.Errorf("with tiles %v after %v, the new speaker was unseen for %v", tiles, after, gap)
+				continue
+			}
+			w.cameras[1].layers[protocol.High].key = true
+			w.run(200 * ms)
+			v.expect(2, protocol.High, "")
+		}
+	}
+}
