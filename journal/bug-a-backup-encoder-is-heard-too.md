@@ -17,6 +17,9 @@ That tester also muted the programme's camera, and heard both: an encoder's voic
 **Rejected.** Silencing every encoder that is not on the stage. A relay does not decode, so it cannot tell a backup from a second room, whose sound would be lost. The subject says which it is.
 A backup under another subject, or one that sends no picture, is therefore still heard beside the first.
 
+**Why that is not an open bug.** Two subjects are two participants, and each listener is promised the loudest voices but its own. No promise or released manual said that a backup is silent: they give it the stage, which it takes under any subject.
+Two encoders of different subjects send just what two rooms would, so silencing one would lose a room's sound. The manual and the upgrade steps say which subject to use, and the second test below holds both to be heard.
+
 **Tests.** `TestAProgrammeWithABackupIsHeardOnce` and `TestOnlyAnEncoderOfTheSameParticipantIsABackupToTheEar`.
 
 **Cost.** When the encoder that is heard fails, sound stops for up to a second. With its relay killed, one run had 0.2 s in the library and 0.4 s in a WHEP player.

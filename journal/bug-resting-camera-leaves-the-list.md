@@ -24,4 +24,4 @@
 
 **Tests.** `ended_test.go` in `internal/edge`, and `TestAJoinSaysInWhichIncarnationASourceEnded` on real relays.
 
-**Cost.** One optional field in `sources` and in a join. A client of your own has to give it back.
+**Cost.** One optional field in `sources` and in a join. A client of your own has to give it back, or [is only partly covered](bug-an-end-with-no-incarnation.md).

@@ -108,7 +108,7 @@ type Message struct {
 
 	Sources []Source   `json:"sources,omitempty"`
 	Gone    []SourceID `json:"gone,omitempty"`
-	// GoneIn has the last incarnation of those of Gone that had more than one. A Join gives it back, so that no earlier one is listed.
+	// GoneIn has the last incarnation of each of Gone. A Join gives it back, so that no earlier one is listed.
 	GoneIn map[SourceID]uint32 `json:"gone_in,omitempty"`
 	Full   bool                `json:"full,omitempty"`
 	Source SourceID            `json:"source,omitempty"`

@@ -59,6 +59,7 @@ type Client struct {
 	pins      []pinRequest
 	omitted   omitted
 	goneIn    map[protocol.SourceID]uint32
+	bareEnds  bareEnds
 	unnamed   protocol.SourceID // the last speaker in whose place it was told of nobody
 	stood     []stoodPicture    // the first that is due comes first
 	gone      bool
@@ -72,6 +73,7 @@ func (s *Shard) Attach(now mono.Time, session Session) *Client {
 		wire: newWireFormat(session.Down), progress: map[protocol.SourceID]*progress{},
 		slots: make([]slot, min(len(session.Slots), MaxSlots)),
 	}
+	c.bareEnds.sources = slices.DeleteFunc(slices.Clone(session.Gone), func(id protocol.SourceID) bool { return session.GoneIn[id] != 0 })
 	c.troubles.tell = session.Troubled
 	c.mile.budget = congestion.Unconstrained
 	for i := range c.slots {

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/lab/known"
 	"trunkline/internal/lab/netem"
 	"trunkline/protocol"
 )
@@ -47,4 +49,53 @@ func TestTheIncarnationThatEndedIsListedOnlyOnANewWordOfItsHome(t *testing.T) {
 			t.Errorf("after %v it is not listed, though it is back", after)
 		}
 	}
+}
+
+// moveBesideASilentCamera has a viewer say that the camera has ended, and lets its home vouch for it throughout a time.
+func moveBesideASilentCamera(t *testing.T, goneIn map[protocol.SourceID]uint32, farthest, span time.Duration) (*world, *viewer) {
+	w := newWorldOfSilentHomes(t)
+	for i := range w.cameras[0].layers {
+		w.cameras[0].layers[i].off = true
+	}
+	session := viewerSession(1)
+	session.Gone, session.GoneIn = []protocol.SourceID{1}, goneIn
+	v := w.addViewer(session, netem.Shape{})
+	w.shard.Handle(w.now, feed.Farthest{Meeting: room, RoundTrip: farthest})
+	for range span / (100 * ms) {
+		w.answerQuestions()
+		w.run(100 * ms)
+	}
+	return w, v
+}
+
+func TestAnEndWithNoIncarnationWaitsForItsNewsToCrossALaggingTrunk(t *testing.T) {
+	const lag = 2 * time.Second
+	w, v := moveBesideASilentCamera(t, nil, 2*lag, lag)
+	w.cameras[0].client.Detach(true)
+	if w.run(10 * time.Second); v.wasToldOfTheCamera() {
+		t.Error("the ended source was listed again")
+	}
+	if _, v := moveBesideASilentCamera(t, nil, 2*lag, 2*lag+200*ms); !v.wasToldOfTheCamera() {
+		t.Error("a source that is back is not listed, though no news of its end has come")
+	}
+	if _, v := moveBesideASilentCamera(t, map[protocol.SourceID]uint32{1: 1}, 2*lag, 200*ms); !v.wasToldOfTheCamera() {
+		t.Error("a client that names the incarnation waits too")
+	}
+}
+
+func TestAnEndInTheFirstIncarnationNamesIt(t *testing.T) {
+	w, v := addViewerOfAnEnd(t, 1)
+	w.shard.Handle(w.now, feed.SourceGone{Meeting: room, ID: 1, Incarnation: 1})
+	if end := v.notices[len(v.notices)-1]; end.GoneIn[1] != 1 {
+		t.Errorf("it was told %+v", end)
+	}
+}
+
+// The camera's sender resumed and left beyond a cut, so its region is not in reach, and no news comes.
+func TestAnEndWithNoIncarnationHoldsAcrossACut(t *testing.T) {
+	known.Bug(t, "bug-an-end-with-no-incarnation", "listed again", func(t *testing.T) {
+		if _, v := moveBesideASilentCamera(t, nil, 100*ms, 5*time.Second); v.wasToldOfTheCamera() {
+			t.Error("the ended source was listed again")
+		}
+	})
 }

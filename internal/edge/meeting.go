@@ -244,7 +244,7 @@ func (m *meeting) removeSource(now mono.Time, event feed.SourceGone) {
 	m.listed = slices.DeleteFunc(m.listed, func(other *source) bool { return other == src })
 	delete(m.shard.sources, src.key)
 	message := protocol.Message{Type: protocol.Sources, Gone: []protocol.SourceID{event.ID}}
-	if event.Incarnation > 1 {
+	if event.Incarnation > 0 {
 		message.GoneIn = map[protocol.SourceID]uint32{event.ID: event.Incarnation}
 	}
 	m.tellAll(newNotice(message))

@@ -1,6 +1,7 @@
 package edge
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,6 +48,13 @@ type omitted struct {
 	at      mono.Time
 }
 
+// bareEnds is the sources that a client has seen end in an incarnation that it does not name. The one that is listed here
+// may be earlier, with a home that has yet to hear of the end. So its word counts only once that news could have come.
+type bareEnds struct {
+	sources []protocol.SourceID
+	newsBy  mono.Time // set at the first word, by when the meeting knows how far news has to come
+}
+
 // word is what a source's home has said, and has been asked.
 type word struct {
 	liveAfter mono.Time // in any incarnation, since it was listed
@@ -77,6 +85,7 @@ func (src *source) takeVouched(now mono.Time, event feed.Vouched) {
 	src.word.liveAfter = max(before, event.Asked)
 	var listing *Notice
 	for _, c := range m.clients {
+		c.awaitNewsOfEnd(src)
 		if c.doubtsUntil(src) <= before || !c.mayKnowOf(src) {
 			continue
 		}
@@ -101,15 +110,31 @@ func (src *source) takeVouched(now mono.Time, event feed.Vouched) {
 	}
 }
 
-// doubtsUntil is the last time at which the client may have heard that a source has ended.
+// awaitNewsOfEnd asks a source's home again, if its word has come too soon for one of bareEnds.
+func (c *Client) awaitNewsOfEnd(src *source) {
+	ends := &c.bareEnds
+	if src.word.liveAfter < c.arrivedAt || !slices.Contains(ends.sources, src.key.ID) {
+		return
+	}
+	ends.newsBy = cmp.Or(ends.newsBy, c.arrivedAt.Add(c.meeting.farthest))
+	if src.word.liveAfter < ends.newsBy {
+		c.shard.request(feed.AskHome{Source: src.key, Since: src.word.liveAfter + 1})
+	}
+}
+
+// doubtsUntil is the last time at which the client may have heard that a source has ended, and its home not.
 func (c *Client) doubtsUntil(src *source) mono.Time {
 	if src.Incarnation < c.goneIn[src.key.ID] {
 		return mono.Never // this one is over, though its home may not know
 	}
+	until := c.arrivedAt
 	if c.omitted.sources[src.key.ID] {
-		return c.omitted.at
+		until = c.omitted.at
 	}
-	return c.arrivedAt
+	if slices.Contains(c.bareEnds.sources, src.key.ID) {
+		return max(until, c.bareEnds.newsBy)
+	}
+	return until
 }
 
 // doubtAnew has a source vouched for again if it has reached the incarnation in which a client saw it end. The word so far was of an earlier one.
