@@ -11,6 +11,7 @@
 **What failed.** A tester of the fix gave the first encoder a dead input, and Opus with FEC, longer frames or settings for speech. That silence is not marked, so nobody heard the backup.
 It is one packet over and over, so an encoder that sent such gave way to one that did not.
 A second tester broke that with DTX, and with a lower complexity, at which libopus repeats up to 18 packets. A packet now counts as sound only if it is none of the last 32 new ones. `TestABackupIsHeardWhileTheFirstEncoderRepeatsItself` shows all three.
+A third tester found that a steady test tone is such a cycle too. So an encoder whose packets cycle gives way to one whose packets are new, but not to one that repeats a single packet. `TestATestToneOnTheBackupIsHeardBesideADeadInput` shows it.
 
 That tester also muted the programme's camera, and heard both: an encoder's voice was known by its listed camera. Its entry now says so itself, in a field that earlier releases skip. `TestAProgrammeIsHeardOnceWhileItsCameraIsMuted` shows it.
 

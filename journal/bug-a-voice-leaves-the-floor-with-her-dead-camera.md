@@ -8,6 +8,8 @@
 
 **Fix.** It holds back only for a source of its own connection, or for one of its subject that is in reach and has no microphone of its own. Two devices that hear one voice compete as two people do, so the floor stays.
 
-**Cost.** If she talks while a screen on her other device is out of reach, her camera takes the floor from it.
+**What failed.** At first any moment out of reach ended that. A tester of the fix crashed the relay of her laptop's screen while she talked on her phone, and the slides lost the floor for good. Her picture now has the 3 s of a failover.
 
-**Test.** `TestAVoiceTakesTheFloorFromItsOwnSubject`.
+**Cost.** If her program dies while her screen has the floor, her new camera gets it only after those 3 s.
+
+**Tests.** `TestAVoiceTakesTheFloorFromItsOwnSubject` and `TestAVoiceWaitsOutTheFailoverOfItsOwnPicture`. In the first, the device that dies has a microphone now; the second has the case without.

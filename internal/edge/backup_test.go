@@ -88,3 +88,21 @@ func TestAProgrammeIsHeardOnceWhileItsCameraIsMuted(t *testing.T) {
 	}
 	p.hearsAllOf(func() { p.talk(time.Second) }, 101)
 }
+
+// libopus makes a short cycle of a steady tone too.
+func TestATestToneOnTheBackupIsHeardBesideADeadInput(t *testing.T) {
+	p := twoAndAListener(t, 1, true, "studio", "studio")
+	talk := func() {
+		for i := range int(time.Second / packetTime) {
+			if i%20 == 0 {
+				p.people[0].sendOpus([]byte{0x7c, 0x07, 0xfd})
+			} else {
+				p.people[0].sendOpus([]byte{0x7c})
+			}
+			p.people[1].sendOpus([]byte{0x7c, 0x55, byte(i % 5)})
+			p.run(packetTime)
+		}
+	}
+	talk()
+	p.hearsAllOf(talk, 102)
+}

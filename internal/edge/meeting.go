@@ -206,6 +206,9 @@ func (m *meeting) changeSource(now mono.Time, event feed.SourceChanged) {
 	src := m.source(event.ID)
 	before, wasListed := src.SourceChanged, src.listed
 	src.SourceChanged, src.listed = event, true
+	if !before.Unreachable {
+		src.reachedAt = now
+	}
 	if !wasListed {
 		m.listed = append(m.listed, src)
 		m.shard.sources[src.key] = src

@@ -41,7 +41,7 @@ func TestAVoiceTakesTheFloorFromItsOwnSubject(t *testing.T) {
 		floors []protocol.SourceID
 	}{
 		"a device that is silent":     {[]func(*party){silent}, quietRoom, []protocol.SourceID{2}},
-		"a device that has died":      {[]func(*party){noMicrophone, gone}, quietRoom, []protocol.SourceID{2}},
+		"a device that has died":      {[]func(*party){gone}, quietRoom, []protocol.SourceID{2}},
 		"a device that hears her too": {[]func(*party){silent}, usual + 3, nil},
 		"a camera that has no voice":  {[]func(*party){noMicrophone}, quietRoom, nil},
 	} {
@@ -109,5 +109,23 @@ func TestAnEncoderThatStatesLevelsLeavesPeopleTheFloor(t *testing.T) {
 	p.talk(3*time.Second, quietRoom, quietRoom, loud)
 	if p.talk(500*ms, quietRoom, usual, loud); !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
 		t.Errorf("the floor went to %v", p.floors)
+	}
+}
+
+func TestAVoiceWaitsOutTheFailoverOfItsOwnPicture(t *testing.T) {
+	p := newParty(t, 0, 0)
+	for range 2 {
+		p.add(0, func(s *Session) { s.Participant = "ada" })
+	}
+	p.people[0].publish(false)
+	p.talk(time.Second)
+	p.people[0].client.TakeFloor(1, 0)
+	p.talk(2*time.Second, quietRoom, usual)
+	p.change(1, func(e *feed.SourceChanged) { e.Unreachable = true })
+	if p.talk(2900*ms, quietRoom, usual); !slices.Equal(p.floors, []protocol.SourceID{1}) {
+		t.Errorf("during a failover the floor went to %v", p.floors)
+	}
+	if p.talk(600*ms, quietRoom, usual); !slices.Equal(p.floors, []protocol.SourceID{1, 2}) {
+		t.Errorf("with the picture lost, the floor went to %v", p.floors)
 	}
 }

@@ -24,8 +24,9 @@ const longestGap = 185 * time.Millisecond
 type source struct {
 	streams [protocol.LayerCount]stream
 	feed.SourceChanged
-	listed bool // false while the directory does not have it
-	word   word
+	listed    bool // false while the directory does not have it
+	word      word
+	reachedAt mono.Time // of one that is Unreachable, when it last was not
 
 	meeting *meeting
 	key     media.SourceKey

@@ -32,6 +32,8 @@ const (
 	floorHold   = 1500 * time.Millisecond
 	talkOverBy  = 6
 	talkOverFor = time.Second
+	// failoverTime is how long a sender may take to resume elsewhere.
+	failoverTime = 3 * time.Second
 )
 
 // speech tells a person who speaks from a cough or a door.
@@ -84,7 +86,7 @@ func (c *Client) claimFloor(now mono.Time, t *track) {
 	if holder != nil && !holder.listed {
 		holder = nil
 	}
-	if own.Loudness == 0 || own.Camera == 0 || c.sender.encoder || m.pinned || holder != nil && c.speaksFor(holder) {
+	if own.Loudness == 0 || own.Camera == 0 || c.sender.encoder || m.pinned || holder != nil && c.speaksFor(now, holder) {
 		s.louderSince = 0
 		return
 	}
@@ -129,11 +131,11 @@ func (m *meeting) otherVoices(t *track, holder *source) (holders uint8, rivals, 
 }
 
 // speaksFor reports whether a picture goes with the client's voice: it is of the same connection, or else
-// of the same participant, in reach, and with no microphone of its own.
-func (c *Client) speaksFor(picture *source) bool {
+// of the same participant, in reach or failing over, and with no microphone of its own.
+func (c *Client) speaksFor(now mono.Time, picture *source) bool {
 	if slices.ContainsFunc(c.sender.tracks, func(t *track) bool { return t.source.ID == picture.ID }) {
 		return true
 	}
-	return picture.Participant == c.sender.participant && !picture.Unreachable &&
+	return picture.Participant == c.sender.participant && (!picture.Unreachable || now.Sub(picture.reachedAt) < failoverTime) &&
 		!slices.ContainsFunc(c.meeting.listed, func(voice *source) bool { return voice.Voice.Camera == picture.ID })
 }
