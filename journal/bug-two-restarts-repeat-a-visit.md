@@ -6,10 +6,12 @@
 
 **Cause.** Only the memory of one process knew where the written part ended. Without that, the last record began at the date in the resume token.
 
-**Fix.** A relay that stops within four minutes of its start saves the ends that nobody has claimed. A relay that learns of a written part gives the client a token with that part's end as its date.
+**Fix.** An end stays on disk until it is claimed, or for four minutes after a start. A relay that learns of a written part gives the client a token with that part's end as its date.
+
+**What failed.** At first the unclaimed ends were only saved again at a stop. A tester of the fix crashed the relay before its client was back.
 
 **What is left.** A crash before the client has that token, a round trip or so after its resume, still repeats the part. Both records have one `id`.
 
 **Cost.** One more `resume_token` for each client that returns after a restart.
 
-**Tests.** `TestARestartBeforeAClientIsBackRepeatsNoPartOfItsVisit`, `TestACrashAfterARestartRepeatsNoPartOfAVisit` and `TestAClientSoonHoldsTheDateAtWhichItsRecordGoesOn`.
+**Tests.** `TestARestartBeforeAClientIsBackRepeatsNoPartOfItsVisit`, `TestWrittenPartsAreOnDiskUntilTheyAreClaimed`, `TestACrashAfterARestartRepeatsNoPartOfAVisit` and `TestAClientSoonHoldsTheDateAtWhichItsRecordGoesOn`.

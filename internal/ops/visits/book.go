@@ -61,13 +61,15 @@ type Book struct {
 	bySession map[[16]byte][]*visit
 	watched   map[*visit]struct{} // those that are closed, or lack an earlier part
 	written   written             // by the processes before this one
+	saved     int                 // how many of those the file has
 	startedAt time.Time
 }
 
 // Start runs a Book until Close.
 func Start(config Config) *Book {
 	b := &Book{config: config, wall: time.Now, wake: make(chan struct{}, 1), bySession: map[[16]byte][]*visit{}, watched: map[*visit]struct{}{}}
-	b.written, b.startedAt = b.takeWritten(), time.Now()
+	b.written, b.startedAt = b.readWritten(), time.Now()
+	b.saved = len(b.written)
 	b.exchange = inquiry.New(config.Send, b.answer)
 	ctx, stop := context.WithCancel(context.Background())
 	b.stop = stop
@@ -81,6 +83,7 @@ func Start(config Config) *Book {
 			case <-time.After(calmTick):
 			}
 			b.tend(ctx, false)
+			b.saveWritten(nil)
 		}
 	})
 	return b

@@ -134,3 +134,27 @@ func TestACrashAfterARestartRepeatsNoPartOfAVisit(t *testing.T) {
 		t.Errorf("got  %s\nwant %s", got, want)
 	}
 }
+
+// A crash leaves the data directory as it is at that moment.
+func TestWrittenPartsAreOnDiskUntilTheyAreClaimed(t *testing.T) {
+	dir := t.TempDir()
+	play(t, func(w *world) {
+		onDisk := func() int { return len(w.books[cluster.IDOf("a")].readWritten()) }
+		w.restartA(dir)
+		for _, claimed := range []bool{true, false} {
+			w.stay("a", "").Closed(protocol.Draining, true)
+			w.restartA(dir)
+			if time.Sleep(10 * time.Second); onDisk() != 1 {
+				t.Error("a crash before the client is back would repeat its part")
+			}
+			if claimed {
+				w.stay("b", "a").Closed("", false)
+			} else {
+				time.Sleep(5 * time.Minute)
+			}
+			if onDisk() != 0 {
+				t.Errorf("claimed %t: the end is still on disk", claimed)
+			}
+		}
+	})
+}

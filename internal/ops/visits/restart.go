@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"errors"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,35 +15,41 @@ type written map[string]time.Time
 
 func (b *Book) writtenPath() string { return filepath.Join(b.config.Dir, "visits-written.json") }
 
-// saveWritten keeps the unclaimed ends of earlier processes too, unless their clients have had the time to resume and to claim them.
+// saveWritten brings the file up to date, with the records of a stop if there are any. An end stays
+// until it is claimed, or its client has had the time to resume and to claim it.
 func (b *Book) saveWritten(records []Record) {
-	ends := written{}
 	b.mu.Lock()
-	if time.Since(b.startedAt) < 2*b.config.ResumeSpan {
-		maps.Copy(ends, b.written)
+	if time.Since(b.startedAt) >= 2*b.config.ResumeSpan {
+		clear(b.written)
 	}
-	b.mu.Unlock()
 	for _, record := range records {
-		ends[record.ID] = record.Left
+		b.written[record.ID] = record.Left
 	}
-	if b.config.Dir == "" || len(ends) == 0 {
-		return
+	var text []byte
+	if len(records) > 0 || len(b.written) != b.saved {
+		text, _ = json.Marshal(b.written) // it is plain data
 	}
-	text, _ := json.Marshal(ends) // it is plain data
-	b.warnOfOverlap(os.WriteFile(b.writtenPath(), text, 0o600))
+	b.saved = len(b.written)
+	b.mu.Unlock()
+	if b.config.Dir != "" && text != nil {
+		b.warnOfOverlap(os.WriteFile(b.writtenPath(), text, 0o600))
+	}
 }
 
-// takeWritten removes the file, which says nothing of what this process will have written when it ends.
-func (b *Book) takeWritten() (ends written) {
+func (b *Book) readWritten() written {
+	ends := written{}
 	if b.config.Dir == "" {
-		return nil
+		return ends
 	}
 	text, err := os.ReadFile(b.writtenPath())
 	if err == nil {
-		err = errors.Join(json.Unmarshal(text, &ends), os.Remove(b.writtenPath()))
+		err = json.Unmarshal(text, &ends)
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
 		b.warnOfOverlap(err)
+	}
+	if ends == nil { // the file said null
+		return written{}
 	}
 	return ends
 }
