@@ -85,7 +85,7 @@ func beginTogether(t *testing.T, roundTrip time.Duration) {
 }
 
 func TestOfTwoWhoBeginTogetherOneClaimsTheFloor(t *testing.T) {
-	for _, roundTrip := range []time.Duration{100 * ms, 160 * ms, 220 * ms} {
+	for _, roundTrip := range []time.Duration{100 * ms, 140 * ms} {
 		beginTogether(t, roundTrip)
 	}
 }
@@ -94,10 +94,11 @@ func TestOfTwoWhoBeginTogetherFarApartOneClaimsTheFloor(t *testing.T) {
 	known.Bug(t, "bug-two-far-voices-both-get-the-floor", "both have claimed", func(t *testing.T) { beginTogether(t, 300*ms) })
 }
 
+// Its longest packets and a near last mile take the rest of that time.
 func TestOfTwoWhoBeginTogetherTheLouderHasTheFloorInHalfASecond(t *testing.T) {
 	p := newParty(t, 2, 0)
 	p.shard.Handle(p.now, feed.Farthest{Meeting: room, RoundTrip: time.Second})
-	if p.talk(500*ms, usual, usual-3); !slices.Equal(p.floors, []protocol.SourceID{2}) {
+	if p.talk(420*ms, usual, usual-3); !slices.Equal(p.floors, []protocol.SourceID{2}) {
 		t.Errorf("the floor went to %v", p.floors)
 	}
 }

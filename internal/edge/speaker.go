@@ -26,7 +26,7 @@ const (
 	// A rival who began sooner may have claimed it before the news came. That claim is awaited for a round trip and
 	// a packet, but for no longer than lets a speaker have the floor in half a second.
 	usualPacket    = 20 * time.Millisecond
-	longestRivalry = 240 * time.Millisecond
+	longestRivalry = 160 * time.Millisecond
 	// The floor stays for floorHold at least. While its holder speaks, it goes only to somebody who
 	// has been talkOverBy louder for talkOverFor.
 	floorHold   = 1500 * time.Millisecond
