@@ -12,21 +12,29 @@
 
 **Cost.** Such a member says so in its answers to writes too.
 
-**Open.** A session that is away meanwhile, or resumes during the restart, gets `no_quorum` until its client has restated both its view and its publications. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
-Its last write may have been on the removed relay and the restarted one alone, and that one's disk may have been rolled back. So no copy is known to be the newest.
+## Sessions that were away
 
-**What failed.** Letting the restarted relay count once it had merged with all that stay in the file. That mended every session in the outside check.
-But after a rollback it served an older view, which is worse than a refusal, so it was undone. `TestARemovalAndARollbackServeNoOlderView` guards against that.
+**Showed.** A session that was away meanwhile, or resumed during the restart, got `no_quorum` until its client had restated both its view and its publications.
 
-**Why no full fix is possible.** If the restart follows the removal before the two that stay have merged, they hold just what they would if the last write, or a leave, had been on the removed relay and a disk that was then rolled back.
-Any answer could be an older view, and no wait brings the removed relay back.
+**Cause.** Its last write may have been on the removed relay and the restarted one alone, and that one's disk may have been rolled back. So no copy was known to be the newest.
 
-A holder could tell the cell its last version when its client goes. That does not help: a later resume may have been saved on those same two relays, and its client may come back with the earlier token.
+**Fix.** When the third leaves the file, each of the other two pledges its records to its partner. It sends them over, and from then on gives an answer that counts only once the partner has that too.
+So the partner's copy makes it whole after a restart, with any disk. The rule is the members' alone, so it holds for a relay with the old file that still counts the removed one.
 
-**Left to try.** For a later restart, the two could merge as soon as the third leaves the file, and each then vouch for the other alone. This was worked through, and not built, since it needs three more rules to be safe:
+- A pledge is made only to a partner that has just said that it takes them. So a relay that is down, or of an earlier release, silences nobody.
+- A member that may yet be made whole does not say that it is unsure, which a move would rely on.
+- Nothing is restored of a record that a holder of an earlier release has asked for. That holder may have left no tombstone.
 
-- A relay with the old file could still count the removed one with either of them. So their answers must disown it, which earlier releases would not heed. Refusing such a relay instead would give `no_quorum` at every removal.
-- A move relies on a restarted member never counting again. With vouching, a tombstone on one of the two could be rolled back, and the earlier token would give the older view. So a move must wait for both, and stalls while either is down, which it now does not.
-- So does a resume that goes on alone, and leaves no tombstone.
+**What failed.** Letting the restarted relay count once it had merged with all that stay in the file. After a rollback it served an older view, so it was undone. `TestARemovalAndARollbackServeNoOlderView` guards against that.
+The first form of pledges showed the way to a copy before the partner had it. A resume followed it, and a rollback then brought the former record back. The seeded test found that, and [older faults](bug-a-session-that-goes-on-alone-forks.md).
 
-It would trade one refusal for another, and a mistake in it gives a wrong answer.
+**Tests.** `TestASessionThatIsAwayResumesAfterARemovalAndLaterRestarts`, `quorum/pledge_test.go`, and the seeded `TestSessionsThroughARemovalAmongRestartsAndRollbacks`.
+
+**Cost.** Two new kinds of message and two fields, which earlier releases skip. A change in such a cell takes one more round trip, until the session has moved.
+If one of the two dies between the pledge and the move, which is about a second, its sessions get `no_quorum` until it is back or out of the file. They used to move.
+So do sessions that are held outside the cell, while one of the two is down and the other has restarted.
+
+**Open.** The refusals remain if the restart comes before the exchange, which takes a few round trips from the reload, or if both relays restart together. `TestASessionThatIsAwayThroughARemovalAndARestartResumes` shows it.
+
+**Why no full fix is possible.** The two then hold just what they would if the last write, or a leave, had been on the removed relay and a disk that was then rolled back.
+Any answer could be an older view, and no wait brings the removed relay back. Pledges that were saved on disk could mend the restart of both. That was not built.

@@ -13,6 +13,7 @@ This is open.
 Where no media comes at all, the Go client and the browser library give a notice of their own after 2.6 s. The lab's clients do not ask for it.
 
 Seeds 1000031 and 1000106 no longer show it. In 1000433 the last relay's frames of the right layer seem to come too late to play, and the next relay does not know the speaker yet.
+A change to resume tokens has since reshuffled the seeds. Of those named here, 1000340, 1200038 and 1200116 still show it.
 Of lag seeds 1,200,001 to 1,200,600 two are left: 1200038, and 1200116, whose client also has no relay.
 
 **What is mended.** In 1000648 a new session had no media before its relay paused, and did not tell the next how long it had waited. Every join now does (`TestAClientThatHasHadNoMediaYetSaysHowLongItHasWaited`).

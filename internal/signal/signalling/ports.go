@@ -85,6 +85,7 @@ type Session interface {
 	Incarnation() uint32
 	Arrive(cluster.RelayID, time.Time) (previous cluster.RelayID, began time.Time)
 	Rebegin(time.Time)
+	Alive(time.Time)
 	Carry(session.Hand) (previous session.Hand)
 	Write(state session.State, done func(error))
 	Recall(done func(session.State, error))

@@ -183,6 +183,9 @@ func (s *clientSession) resumed(held session.State, err error) {
 	}
 	defer s.saveSending()
 	s.resuming = false
+	if errors.Is(err, session.ErrNoQuorum) {
+		s.restateAt = s.node.now // its client may move again sooner than the next is due
+	}
 	s.node.sweepBy(s.restateAt)
 	waiting := slices.Clone(s.waiting)
 	settle := func(err error) {

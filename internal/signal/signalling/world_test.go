@@ -36,9 +36,10 @@ func must[T any](value T, err error) T {
 
 // world is one Node on virtual time. It is also the Node's stores and shards, as far as the tests use them.
 type world struct {
-	attachment shard.Attachment // the last
-	confirmed  []mono.Time
-	carried    session.Hand // by every token
+	attachment       shard.Attachment // the last
+	confirmed        []mono.Time
+	carried          session.Hand // by every token
+	alive, resumedAt time.Time    // as the store was last told
 
 	Rulings
 	unfetched bool
@@ -123,7 +124,8 @@ func (idleMedia) Detach(bool)                    {}
 
 func (w *world) Create(string, session.Events) Session { return record{world: w} }
 
-func (w *world) Resume(_, _ string, _ session.Events, done func(session.State, error)) (Session, error) {
+func (w *world) Resume(_, _ string, events session.Events, done func(session.State, error)) (Session, error) {
+	w.resumedAt = events.Date
 	if !w.silent {
 		defer done(session.State{}, w.outcome)
 	}
@@ -140,6 +142,8 @@ func (record) Token() string       { return "stored" }
 func (record) Incarnation() uint32 { return 1 }
 func (record) Detach()             {}
 func (record) Hasten()             {}
+
+func (r record) Alive(date time.Time) { r.world.alive = date }
 
 func (r record) Carry(hand session.Hand) (previous session.Hand) {
 	previous, r.world.carried = r.world.carried, hand

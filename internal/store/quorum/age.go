@@ -46,15 +46,15 @@ func (n *Node) keepAging(now mono.Time) {
 	n.ageStops = now.Add(reachSpan)
 }
 
-// upToDate reports whether a cell cannot have run without this relay's knowing.
-func (n *Node) upToDate(now mono.Time, cell *Cell) bool {
-	heard := 0
+// upToDate reports whether a record's cell cannot have run without this relay's knowing.
+func (n *Node) upToDate(now mono.Time, rep *replica) bool {
+	heard, cell := 0, &rep.cell
 	for _, member := range cell.Members() {
 		if member == n.config.Self || n.peerByID[member].heardAt >= n.wentOn.Add(-reachSpan) {
 			heard++
 		}
 	}
-	return now <= n.inTouchUntil && heard >= cell.majority() && n.recovered(cell)
+	return now <= n.inTouchUntil && heard >= cell.majority() && (n.recovered(cell) || rep.pledge != nil)
 }
 
 // mustWait reports whether a fellow member cannot be listened to yet. It would have this relay leap, and only the cells
@@ -117,10 +117,13 @@ func (n *Node) skip(now mono.Time, span age) {
 	n.skipped += span
 	left := map[Cell]bool{}
 	for rep := range n.replica.all() {
+		if rep.pledge != nil {
+			rep.pledge.held = nil // like those below
+		}
 		if !n.recovered(&rep.cell) {
 			left[rep.cell] = true
 		}
-		if !n.upToDate(now, &rep.cell) {
+		if !n.upToDate(now, rep) {
 			continue
 		}
 		rep.keep = min(rep.keep+span, maxAge)

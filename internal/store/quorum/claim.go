@@ -58,8 +58,10 @@ type claim struct {
 	age       age            // the highest among those who answered
 	heard     uint8          // a bit for each member that has told what it holds
 	unsure    uint8          // and for each whose word did not count yet, when it last did
+	able      uint8          // and for each whose word then counted, or was about to
 	promises  [MaxCell]entry // what each member held, by its latest answer that counted
 	ages      [MaxCell]age   // and its age then
+	postponed bool           // see mayYetOutlive
 	offered   entry
 }
 
@@ -100,7 +102,7 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 	switch {
 	case c.best.void():
 		gone = ErrLost
-	case h.led():
+	case h.led(now):
 		n.follow(now, h)
 		return
 	case c.held != (epoch{}) && c.best.epoch.displaces(c.held):
@@ -110,8 +112,8 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		n.standBackFor(now, c, c.best.epoch) // a merge has carried this bid to a member that had promised the rival
 		return
 	}
-	if h.forwarding && c.mayMissAnEnd(now) {
-		h.entry.value = Value{}
+	if h.entry.forwards() && c.mayMissAnEnd(now) {
+		h.entry.value.Data = slices.Concat(guard, h.entry.value.Data)
 	}
 	h.offer()
 	live := c.best.liveAt(c.age)
@@ -119,31 +121,10 @@ func (n *Node) adopt(now mono.Time, h *Holder) {
 		n.goOnAlone(now, h)
 		return
 	}
-	n.endClaim(now, h, live, gone)
-}
-
-// goOnAlone ends a claim whose record is of no more use, and has the holder's value copied.
-func (n *Node) goOnAlone(now mono.Time, h *Holder) {
-	h.mayHaveEnded = !h.established || h.claim.mayMissAnEnd(now)
-	n.endClaim(now, h, true, nil)
-	h.lose()
-}
-
-// outlives reports whether a holder goes on though its record has run out, or is void. Its client has stayed, and only the
-// cell was away. The record itself is not revived, since a tombstone of it may have been forgotten.
-func (h *Holder) outlives(now mono.Time) bool {
-	c, had := h.claim, h.established || h.born != 0
-	switch {
-	case !h.inUse || h.entry.ended || c.best.ended && !c.best.void():
-		return false
-	case c.best.void():
-		return had
+	c.postponed = !live && h.mayYetOutlive(now)
+	if !c.postponed {
+		n.endClaim(now, h, live, gone)
 	}
-	waited := now.Sub(c.confirmed) // since the resume, or since an earlier claim of it was answered
-	if !had && c.best.version == 0 {
-		return h.wrote && waited >= Retention-Lease // until then, a record that was live when the claim began is still kept
-	}
-	return had || waited >= Timeout
 }
 
 // endClaim makes the holder's value, and the outcomes of its operations, agree with what its claim has found.

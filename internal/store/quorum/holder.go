@@ -59,6 +59,7 @@ type Holder struct {
 	round      round
 	operations []operation
 	confirmed  mono.Time // a majority still accepted the epoch after this
+	renewed    mono.Time // see Unconfirmed
 	saved      Value     // the last one acknowledged, or found by a claim
 
 	// In a move, these link the two holders until the former record is out of the way. See Forward.
@@ -68,10 +69,11 @@ type Holder struct {
 	endedAt           ticket // requests from then on carry the tombstone
 
 	mayHaveEnded bool // it is lost, and may have missed a tombstone
+	abandoned    bool // it is lost, but its cell may yet answer a resume
 	wrote        bool // entry has a value of its own, not one that it found
 
-	seated, active, established, inUse, hasty, lost, detached, leaving, forwarding bool
-	closed                                                                         error
+	seated, active, established, inUse, stayed, hasty, lost, detached, leaving, forwarding bool
+	closed                                                                                 error
 }
 
 type verb uint8
@@ -128,7 +130,7 @@ func (n *Node) seatClaim(now mono.Time, h *Holder) {
 }
 
 func newHolder(now mono.Time, key Key, cell Cell, e epoch, events Events) *Holder {
-	return &Holder{key: key, cell: cell, events: events, entry: entry{epoch: e}, confirmed: now}
+	return &Holder{key: key, cell: cell, events: events, entry: entry{epoch: e}, confirmed: now, renewed: now}
 }
 
 // seat makes h this relay's one holder of its key, or closes it. Only a seated holder talks to its cell.

@@ -169,7 +169,7 @@ func (n *Node) resolveAll(now mono.Time) {
 func (n *Node) canBeVouchedFor(cell *Cell) bool {
 	gone := 0
 	for _, member := range cell.Members() {
-		if _, stays := n.config.Layout.Find(member); !stays {
+		if !n.stays(member) {
 			gone++
 		}
 	}

@@ -22,6 +22,12 @@ type replica struct {
 	// whole says that the key is younger than this process, which therefore has forgotten nothing
 	// of it. So a cell that cannot finish recovering still takes new records.
 	whole bool
+
+	pledge    *pledge         // this member's, if it has made one
+	pledgedBy cluster.RelayID // the partner that has made one to it
+	// unheeded says that a holder of an earlier release has asked. It may have moved the record with no tombstone,
+	// relying on a restarted member never to count again.
+	unheeded bool
 }
 
 // onRequest serves a prepare or an accept.
@@ -38,7 +44,7 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 		n.resolve(now, rep) // first, since a record that this voids must not take the write
 	}
 	if rep != nil && (asked.compare(rep.promised) < 0 || m.kind == kindPrepare && asked.yieldsTo(rep.promised)) {
-		n.refuse(p, rep)
+		n.refuse(now, p, rep)
 		return
 	}
 	if m.kind == kindAccept {
@@ -53,30 +59,36 @@ func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
 	}
 	m.entry.expires = min(m.entry.expires, clock+ageOf(Lease))
 	rep = n.storeIn(now, rep, &record{key: m.key, cell: m.cell, promised: asked, keep: clock + ageOf(Retention), entry: m.entry})
-	rep.home = p.id
+	rep.home, rep.unheeded = p.id, rep.unheeded || !m.able
 	n.noteShared(rep, p, &m.entry)
 	rep.whole = rep.whole || m.fresh && h.yourBoot == n.boot
 	n.resolve(now, rep)
+	n.answer(now, p, m, rep, repeat)
+}
 
-	counts := rep.doubt == nil && (rep.whole || n.recovered(&rep.cell))
-	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket, unsure: !counts}
+// answer replies to a request that has been taken.
+func (n *Node) answer(now mono.Time, p *peer, m *message, rep *replica, repeat bool) {
+	counts := n.counts(rep)
+	able := counts || n.mayBeRestored(rep)
+	answer := message{kind: kindAccepted, key: m.key, ticket: m.ticket, unsure: !able}
 	if m.kind == kindPrepare {
-		answer.kind, answer.entry = kindPromised, rep.entry
+		answer.kind, answer.entry, answer.able = kindPromised, rep.entry, able
 	}
-	if !counts || repeat && m.kind == kindPrepare && !n.disk.clean() {
+	early := !counts || repeat && m.kind == kindPrepare && (!n.disk.clean() || rep.pledge != nil)
+	if early && !n.mayLoseTheWay(rep) {
 		p.outbox.add(&answer) // what we hold is of use at once, even if our word is not
 	}
 	answer.counts = counts
 	if counts {
-		n.disk.whenSaved(p, &answer)
+		n.vouch(now, rep, p, &answer)
 	}
 }
 
 // refuse tells of the epoch that was promised instead, and then of its tombstone, if it has left one.
-func (n *Node) refuse(p *peer, rep *replica) {
+func (n *Node) refuse(now mono.Time, p *peer, rep *replica) {
 	p.outbox.add(&message{kind: kindRefused, key: rep.key, promised: rep.promised})
 	if e := &rep.entry; e.ended && !e.forwards() && e.epoch == rep.promised && rep.doubt == nil {
-		n.disk.whenSaved(p, &message{kind: kindRefused, key: rep.key, promised: rep.promised, last: true})
+		n.vouch(now, rep, p, &message{kind: kindRefused, key: rep.key, promised: rep.promised, last: true})
 	}
 }
 

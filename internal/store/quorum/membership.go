@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -23,6 +24,12 @@ func (n *Node) Reload(now mono.Time, layout *cluster.Layout) {
 			n.join(now, &cell)
 		}
 	}
+	n.reviewPledges(now)
+}
+
+func (n *Node) stays(relay cluster.RelayID) bool {
+	_, found := n.config.Layout.Find(relay)
+	return found
 }
 
 // changeCell waits for relays that are in the file but not started yet, unless the present cell has lost one.
@@ -37,10 +44,7 @@ func (n *Node) changeCell() {
 }
 
 func (n *Node) depleted(cell *Cell) bool {
-	return slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool {
-		_, stays := n.config.Layout.Find(member)
-		return !stays
-	})
+	return slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool { return !n.stays(member) })
 }
 
 // Outgrown reports whether the records of a cell would be safer in this relay's: the cell has
@@ -51,13 +55,18 @@ func (n *Node) Outgrown(cell Cell) bool {
 
 // exposed reports whether a resume could take the holder's record without meeting its tombstone.
 func (n *Node) exposed(h *Holder) bool {
-	others := 0
+	having, lacking := 0, 0
 	for i, member := range h.cell.Members() {
-		if _, stays := n.config.Layout.Find(member); stays && member != n.config.Self && h.harmless&(1<<i) == 0 {
-			others++
+		switch {
+		case !n.stays(member):
+		case h.harmless&(1<<i) != 0:
+			having++
+		case member != n.config.Self || h.cell.size >= minCell: // this relay could crash, and recover without it
+			lacking++
 		}
 	}
-	return !h.lost && others >= h.cell.majority()
+	onlyCopy := h.cell.size > minCell && having == 1 && lacking >= h.cell.mergeSources() // which a rollback could undo
+	return (!h.lost || h.abandoned) && (lacking >= h.cell.majority() || onlyCopy)
 }
 
 // Settled returns the holder's latest write and its version, if the record is live and its value is known.
@@ -71,33 +80,39 @@ func (n *Node) abandon(now mono.Time, h *Holder) {
 	if c == nil || !h.inUse || !h.wrote && !h.established || h.entry.ended || c.rival != (epoch{}) || !n.depleted(&h.cell) {
 		return
 	}
-	staying, silent := 0, false
+	staying, able, silent := 0, 0, false
 	for i, member := range h.cell.Members() {
-		if _, stays := n.config.Layout.Find(member); stays {
+		if n.stays(member) {
 			staying++
+			if c.able&(1<<i) != 0 && !n.peerByID[member].failing {
+				able++
+			}
 			silent = silent || c.heard&(1<<i) == 0 && h.round.rivals&(1<<i) == 0
 		}
 	}
 	switch waited := now.Sub(c.began) >= Timeout; {
-	case staying >= h.cell.majority() && (silent || !waited), silent && !waited:
-	case h.led():
+	case able >= h.cell.majority(), staying >= h.cell.majority() && (silent || !waited), silent && !waited:
+	case h.led(now):
 	case c.best.ended && !c.best.void():
 		n.close(h, ErrEnded)
 	default:
+		seenLive := staying >= h.cell.majority() && c.best.liveAt(c.age) // by one of every majority
 		n.goOnAlone(now, h)
+		h.mayHaveEnded = h.mayHaveEnded && !seenLive
 	}
 }
 
-// Forward ends a record whose latest write its successor has saved. A resume that comes to it is led to the copy, unless
-// that might undo an end. While a resume could still miss that, the successor saves nothing more. Then moved is called.
+// Forward ends a record whose latest write its successor has saved. A resume that comes to it is led to the copy: see
+// guard. While a resume could still miss that, the successor saves nothing more. Then moved is called.
 func (n *Node) Forward(now mono.Time, h, successor *Holder, moved func(), done Done) {
 	h.forwarding, successor.inUse = true, successor.inUse || h.inUse
 	h.successor, h.moved, successor.former = successor, moved, h
 	n.handOverIfSafe(h)
 	var way Value
-	if !h.mayHaveEnded {
-		way.Data = successor.cell.Append(pack.Writer{}.Fixed(successor.key[:]))
+	if h.mayHaveEnded {
+		way.Data = slices.Clone(guard)
 	}
+	way.Data = successor.cell.Append(pack.Writer(way.Data).Fixed(successor.key[:]))
 	h.endedAt = n.newTicket(now)
 	n.endWith(now, h, way, done)
 }
@@ -141,16 +156,23 @@ func (n *Node) release(h *Holder, why error) {
 // awaited reports whether a successor needs the holder's tombstone.
 func (h *Holder) awaited() bool { return h.successor != nil && h.successor.closed == nil }
 
-func (e *entry) forwards() bool { return e.ended && len(e.value.Data) > 0 }
+// guard comes before the way to a copy that might undo an end. Only a resume whose client has stayed through the cut
+// may take that way. Earlier releases read it as a key and an empty cell, and so as an end.
+var guard = make([]byte, len(Key{})+2)
+
+func (e *entry) hasWay() bool { return e.ended && len(e.value.Data) > 0 }
+
+func (e *entry) forwards() bool { return e.hasWay() && !bytes.HasPrefix(e.value.Data, guard) }
 
 // led reports whether a resume has come upon the way to a copy of its record.
-func (h *Holder) led() bool {
-	return h.claim.held == (epoch{}) && h.claim.best.forwards() && !h.forwarding
+func (h *Holder) led(now mono.Time) bool {
+	c := h.claim
+	return c.held == (epoch{}) && (c.best.forwards() || c.best.hasWay() && h.wasCutOff(now)) && !h.forwarding
 }
 
 // follow has a resume claim the copy that its record was handed over to.
 func (n *Node) follow(now mono.Time, h *Holder) {
-	r := pack.NewReader(h.claim.best.value.Data)
+	r := pack.NewReader(bytes.TrimPrefix(h.claim.best.value.Data, guard))
 	key, cell := readKey(&r), ReadCell(&r)
 	if !r.OK() {
 		n.close(h, ErrEnded)

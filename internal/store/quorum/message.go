@@ -29,7 +29,9 @@ const (
 	kindAsk                      // key, ticket, cell: are you sure of this record?
 	kindPing                     // ticket: show which process runs
 	kindPong                     // ticket
-	lastKind     = kindPong
+	kindPledge                   // a whole record, ticket: I vouch only for what you have of this; with no cell, do you take pledges?
+	kindPledged                  // key, ticket, entry with no value: I have it
+	lastKind     = kindPledged
 )
 
 // message is the union of all kinds. A parsed one points into its packet.
@@ -45,6 +47,8 @@ type message struct {
 	fresh    bool   // the key is younger than the receiver's process
 	claimed  bool   // the end of the sender's claim is, and the sender is no member
 	unsure   bool   // the sender may have forgotten some of the record
+	pledged  bool   // the receiver of the page has pledged this record
+	able     bool   // in a request, the holder allows for pledges; in a promise, the sender's word counts or may yet
 	last     bool
 	copies   []message
 }
@@ -78,6 +82,8 @@ const (
 	tagLast
 	tagCopy
 	tagClaimed
+	tagPledged
+	tagAble
 )
 
 func (m *message) append(w tagged.Writer) tagged.Writer {
@@ -93,6 +99,7 @@ func (m *message) append(w tagged.Writer) tagged.Writer {
 	w = w.Uint(tagExpires, uint64(e.expires)).Uint(tagRank, e.value.Rank).Bytes(tagData, e.value.Data)
 	w = w.Bool(tagCounts, m.counts).Bool(tagFresh, m.fresh).Bool(tagEnded, e.ended)
 	w = w.Uint(tagKeep, uint64(m.keep)).Bool(tagUnsure, m.unsure).Bool(tagLast, m.last).Bool(tagClaimed, m.claimed)
+	w = w.Bool(tagPledged, m.pledged).Bool(tagAble, m.able)
 	for i := range m.copies {
 		w = w.Item(tagCopy, m.copies[i].append(nil))
 	}
@@ -126,7 +133,7 @@ func (m *message) read(data []byte) error {
 		return errMalformed
 	}
 	m.counts, m.fresh, m.unsure, m.last = f.Bool(tagCounts), f.Bool(tagFresh), f.Bool(tagUnsure), f.Bool(tagLast)
-	m.claimed = f.Bool(tagClaimed)
+	m.claimed, m.pledged, m.able = f.Bool(tagClaimed), f.Bool(tagPledged), f.Bool(tagAble)
 	if m.kind == kindPage {
 		return m.readCopies(&f)
 	}

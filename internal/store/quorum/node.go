@@ -7,7 +7,7 @@
 // member (member.go).
 //
 // Disks are not trusted to be current, so a member counts only once it has merged from others
-// (recovery.go). If too many are lost, their records can only end (loss.go).
+// (recovery.go), or from the last other one in the file (pledge.go). If too many are lost, their records can only end (loss.go).
 // Records whose holder stops renewing them expire, and are then forgotten.
 package quorum
 
@@ -82,7 +82,7 @@ type Node struct {
 	left    left
 	disk    disk
 
-	lastDrive, nextDrive, nextSweep, doubtsAt, pingAt mono.Time
+	lastDrive, nextDrive, nextSweep, doubtsAt, pledgesAt, pingAt mono.Time
 
 	// Tests break the protocol through these, to show that their checks notice.
 	votesNeeded    func(*Cell) int
@@ -199,6 +199,10 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 			n.onAsk(now, p, &m)
 		case kindCopy:
 			n.onCopy(now, p, &m)
+		case kindPledge:
+			n.onPledge(now, p, h, &m)
+		case kindPledged:
+			n.onPledged(now, p, h, &m)
 		case kindVoid:
 			if holder := n.holders.get(m.key); holder != nil {
 				holder.noteVoid()
@@ -224,7 +228,7 @@ func (n *Node) Poll(now mono.Time) mono.Time {
 	}
 	if now >= n.nextDrive {
 		n.lastDrive, n.nextDrive = now, mono.Never
-		n.driveBy(min(n.driveHolders(now), n.driveMerges(now), n.driveDoubts(now)))
+		n.driveBy(min(n.driveHolders(now), n.driveMerges(now), n.driveDoubts(now), n.drivePledges(now)))
 	}
 	n.flush(now)
 	return min(n.commit(now), n.nextDrive, n.nextSweep, pingAt)

@@ -45,12 +45,13 @@ type peer struct {
 	// answeredAt is when the latest request that it has answered was sent. The answer may have waited out a pause.
 	answeredAt mono.Time
 
-	rtt, rttSpread time.Duration
-	unanswered     mono.Time // the first request since it was last heard
-	cutOffAt       mono.Time // when no path last led to it, or zero if it has been heard since
-	slowUntil      mono.Time // see spared
-	refill         mono.Time
-	allowance      int
+	rtt, rttSpread    time.Duration
+	unanswered        mono.Time // the first request since it was last heard
+	cutOffAt          mono.Time // when no path last led to it, or zero if it has been heard since
+	takesPledgesUntil mono.Time // it has shown that it does, and is taken to until then
+	slowUntil         mono.Time // see spared
+	refill            mono.Time
+	allowance         int
 
 	outbox    outbox
 	held      [2]outbox // answers that wait for a commit, by whether its number is even or odd

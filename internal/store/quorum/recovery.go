@@ -116,6 +116,7 @@ func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
 		// has lost a write that it was counted for, so holders must ask it again: see onAnswer.
 		p.pulledBy, p.pulledAt, n.disturbed = h.boot, n.newTicket(now), now
 		p.running = 0
+		n.reviewPledges(now)
 		p.outbox.add(&message{kind: kindPing, ticket: p.pulledAt})
 	}
 	page := message{kind: kindPage, key: m.key, ticket: m.ticket, last: true}
@@ -128,6 +129,7 @@ func (n *Node) onPull(now mono.Time, p *peer, h *header, m *message) {
 			continue
 		}
 		copied := copyOf(rep)
+		copied.pledged = rep.pledgedBy == p.id && !rep.unheeded
 		encoded = copied.append(encoded)
 		if len(encoded)+4*len(page.copies) > pageRoom && len(page.copies) > 0 {
 			page.key, page.last = rep.key, false
@@ -149,7 +151,9 @@ func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
 		}
 		p.measure(now.Sub(n.timeOf(m.ticket)))
 		for j := range m.copies {
-			n.takeCopy(now, p, &m.copies[j])
+			if rep := n.takeCopy(now, p, &m.copies[j]); rep != nil && m.copies[j].pledged {
+				rep.restore(p)
+			}
 		}
 		p.merge.partial, p.merge.begun = p.merge.partial || h.partial, true
 		if m.last {
@@ -160,6 +164,7 @@ func (n *Node) onPage(now mono.Time, p *peer, h *header, m *message) {
 		}
 		if len(p.merge.lanes) == 0 {
 			n.resolveAll(now)
+			n.reviewPledges(now)
 		}
 		p.merge.commit = n.disk.covering()
 		return

@@ -79,6 +79,9 @@ func (n *Node) driveHolders(now mono.Time) mono.Time {
 func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 	n.handOverIfSafe(h)
 	n.contest(now, h)
+	if h.claim != nil && h.claim.postponed && h.round.reached(n.votesNeeded(&h.cell)) != 0 {
+		n.adopt(now, h)
+	}
 	n.abandon(now, h)
 	next := min(n.reclaim(now, h), n.answerAlone(now, h), now.Add(maxTimeout))
 	for len(h.operations) > 0 {
@@ -100,7 +103,7 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 			return min(next, guess)
 		}
 		h.offer()
-		if h.led() { // the former cell may have no majority any more
+		if h.led(now) { // the former cell may have no majority any more
 			n.follow(now, h)
 		}
 	}
@@ -149,7 +152,7 @@ func (n *Node) request(now mono.Time, h *Holder) mono.Time {
 		}
 		if vote.retry.ready(now, p) {
 			vote.sent = n.newTicket(now)
-			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, promised: h.entry.epoch}
+			m := message{kind: kindPrepare, key: h.key, ticket: vote.sent, cell: h.cell, promised: h.entry.epoch, able: true}
 			if h.claim == nil {
 				m.kind, m.promised, m.entry, m.fresh = kindAccept, epoch{}, h.entry, p.bootSeen != 0 && p.bootSeen < h.born
 				m.claimed = !h.cell.has(n.config.Self) && p.bootSeen < h.round.began
@@ -192,7 +195,10 @@ func (n *Node) onAnswer(now mono.Time, p *peer, from *header, m *message) {
 		h.round.strangers |= 1 << member
 	}
 	if c := h.claim; c != nil {
-		c.heard, c.unsure = c.heard|1<<member, c.unsure&^(1<<member)
+		c.heard, c.unsure, c.able = c.heard|1<<member, c.unsure&^(1<<member), c.able&^(1<<member)
+		if m.counts || m.able {
+			c.able |= 1 << member
+		}
 		if m.unsure {
 			c.unsure |= 1 << member
 		}
@@ -229,6 +235,9 @@ func (n *Node) confirm(now mono.Time, h *Holder, reached ticket) {
 	if h.claim != nil {
 		n.adopt(now, h)
 		return
+	}
+	if !h.entry.ended {
+		h.renewed = h.confirmed
 	}
 	for len(h.operations) > 0 && h.operations[0].since <= reached {
 		n.noteSaved(h, h.operations[0].value)

@@ -138,7 +138,7 @@ func (s *simulation) detach(h *hold) {
 
 func (s *simulation) use(se *session, h *hold, verb verb) {
 	s.on(h.relay, h.node, func(now mono.Time) {
-		if h.holder.closed != nil {
+		if h.holder.closed != nil || s.removal && h.holder.Lost() { // which would go on in a copy
 			return
 		}
 		switch c, done := s.begin(se, h, verb); verb {
@@ -245,11 +245,14 @@ func simulateStorm(t testing.TB, seed uint64, kind storm) (*simulation, error) {
 	if s.disasters {
 		s.after(s.upTo(10*time.Second), s.disaster)
 	}
+	if s.removal {
+		s.scheduleRemoval()
+	}
 	s.run(stormLength)
 
 	s.storming, s.cut, s.loss, s.stragglers = false, nil, 0, 0
 	s.run(10 * time.Second)
-	err := s.resumeAll(func(c *call) bool { return c.acknowledged() || errors.Is(c.err, ErrEnded) })
+	err := s.resumeAll(func(c *call) bool { return c.acknowledged() || errors.Is(c.err, ErrEnded) || s.removal && c.done != 0 })
 	for _, se := range s.sessions {
 		if se.cell.size == 2 {
 			err = errors.Join(err, checkPairs(se.calls, survives))
@@ -257,7 +260,7 @@ func simulateStorm(t testing.TB, seed uint64, kind storm) (*simulation, error) {
 			err = errors.Join(err, checkLinearizable(se.calls), checkPairs(se.calls, fenced))
 		}
 	}
-	if err = errors.Join(err, s.late); err != nil {
+	if err = errors.Join(err, s.late); err != nil || s.removal {
 		return s, err
 	}
 	return s, s.aftermath()

@@ -1,6 +1,7 @@
 package quorum
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -36,6 +37,7 @@ type relay struct {
 	node        *Node // nil while down
 	disk        [][]byte
 	unsynced    *Commit
+	file        *cluster.Layout // if it is not the world's
 	diskDelay   time.Duration
 	diskFull    bool
 	pausedUntil time.Duration
@@ -126,7 +128,7 @@ func (w *world) on(r *relay, node *Node, step func(now mono.Time)) {
 func (w *world) start(r *relay) {
 	r.clockZero, r.pausedUntil, r.pollAt = mono.Time(time.Hour+w.upTo(1000*time.Hour)), 0, 0
 	node, err := New(r.clockZero.Add(w.now), Config{
-		Layout: w.layout, Self: r.ID, Random: w.random,
+		Layout: cmp.Or(r.file, w.layout), Self: r.ID, Random: w.random,
 		Send: func(to cluster.RelayID, packet []byte) { w.send(r, to, slices.Clone(packet)) },
 		Save: func(commit Commit) { w.save(r, commit) },
 	}, r.disk)
@@ -189,7 +191,7 @@ func (w *world) send(from *relay, id cluster.RelayID, packet []byte) {
 	}
 	to := w.relays[slices.IndexFunc(w.relays, func(r *relay) bool { return r.ID == id })]
 	for more := true; more; more = w.chance(w.duplication) {
-		if w.chance(w.loss) || w.cut != nil && w.cut(from, to) {
+		if w.chance(w.loss) || w.cut != nil && w.cut(from, to) || !from.lists(to) || !to.lists(from) {
 			continue
 		}
 		delay := w.delay + w.upTo(w.jitter)
@@ -207,6 +209,15 @@ func (w *world) send(from *relay, id cluster.RelayID, packet []byte) {
 			})
 		})
 	}
+}
+
+// lists reports whether a relay's file lets it link with another.
+func (r *relay) lists(other *relay) bool {
+	if r.file == nil {
+		return true
+	}
+	_, found := r.file.Find(other.ID)
+	return found
 }
 
 // isolate cuts these relays off from the others, and heals any earlier cut.

@@ -26,6 +26,7 @@ func (s *Store) review(now mono.Time) {
 	outgrown := map[quorum.Cell]bool{}
 	var due []*Session
 	for session := range s.held {
+		session.unconfirmed.Store(int64(session.holder.Unconfirmed()))
 		cell := session.claims.cell
 		if _, judged := outgrown[cell]; !judged {
 			outgrown[cell] = s.node.Outgrown(cell)

@@ -11,6 +11,7 @@ import (
 	"cmp"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/config/cluster"
@@ -53,6 +54,8 @@ func Reason(err error) protocol.Reason {
 type Events struct {
 	// Holder has their names. The session's tokens then serve only somebody who has the first.
 	Holder []string
+	// Date is that of a resume. See Alive.
+	Date time.Time
 	// Found gives a resumed session's newest reachable state, so that media need not wait for the
 	// acknowledgement. It comes before a resume succeeds, may come again with a newer state, and may
 	// come after ErrNoQuorum.
@@ -89,6 +92,8 @@ type Session struct {
 
 	mu     sync.Mutex // guards what changes in claims; only the store's goroutine changes the record and cell
 	claims claims
+	// unconfirmed is the holder's Unconfirmed, as of the last review.
+	unconfirmed atomic.Int64
 
 	// These belong to the store's goroutine.
 	holder    *quorum.Holder
@@ -99,6 +104,7 @@ type Session struct {
 func (s *Store) Create(meeting string, events Events) *Session {
 	session := &Session{store: s, events: events, claims: claims{counter: 1, cell: *s.cell.Load(), meeting: meeting}}
 	session.claims.handTo(events.Holder)
+	session.unconfirmed.Store(int64(s.driver.Now()))
 	session.claims.id = s.newKey()
 	session.claims.record = session.claims.id
 	first := (&State{Meeting: meeting}).Value()
@@ -118,8 +124,17 @@ func (s *Store) Resume(token, meeting string, events Events, done func(State, er
 	}
 	c.counter++
 	session := &Session{store: s, events: events, claims: c}
+	away, unconfirmed := events.Date.Sub(time.UnixMilli(int64(c.alive))), time.Duration(0)
+	stayed := c.alive != 0 && away.Abs() <= quorum.Lease
+	if stayed {
+		unconfirmed = max(away, 0) + time.Duration(c.unconfirmed)*time.Millisecond
+	}
+	session.unconfirmed.Store(int64(s.driver.Now().Add(-unconfirmed)))
 	s.do(func(now mono.Time) {
 		session.holder = s.node.Resume(now, c.record, c.cell, c.counter, session.quorumEvents(), withState(done))
+		if stayed {
+			session.holder.Stayed(unconfirmed)
+		}
 		s.held[session] = struct{}{}
 	})
 	return session, nil
@@ -149,6 +164,15 @@ func (s *Session) Rebegin(date time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.claims.began = uint64(date.UnixMilli())
+}
+
+// Alive has the session's tokens state that its client is connected at this date. For a Lease from then they resume
+// it though its record has run out, as it does while its relay is cut off from its cell.
+func (s *Session) Alive(date time.Time) {
+	unconfirmed := s.store.driver.Now().Sub(mono.Time(s.unconfirmed.Load()))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.claims.alive, s.claims.unconfirmed = uint64(date.UnixMilli()), uint64(unconfirmed.Milliseconds())
 }
 
 // Carry has the session's tokens state a hand, which so keeps its place where it cannot be saved. It returns the one that they stated before.

@@ -21,7 +21,7 @@ const (
 
 // claims is what a resume token says. The token is, in unpadded base64url:
 //
-//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand]]]] | tag
+//	version:8 | id | counter | cell | meeting | [record | [relay | began | [holder | [hand | [alive | unconfirmed]]]]] | tag
 type claims struct {
 	id      ID
 	record  quorum.Key // where it is saved: its id, until it moves to another cell
@@ -34,6 +34,9 @@ type claims struct {
 	// holder is a hash of whose session it is, or zero if the token does not say.
 	holder holderHash
 	hand   Hand // see Carry
+	// alive is when the client was last known to be connected, and unconfirmed for how long its cell had then not
+	// confirmed it, both in milliseconds. See Alive.
+	alive, unconfirmed uint64
 }
 
 type holderHash [8]byte
@@ -72,7 +75,7 @@ func mac(key, data []byte) []byte {
 
 func (keys tokenKeys) sign(c *claims) string {
 	body := c.cell.Append(pack.Writer{tokenVersion}.Fixed(c.id[:]).Uint(uint64(c.counter))).Text(c.meeting)
-	held := c.holder != holderHash{} || c.hand != Hand{}
+	held := c.holder != holderHash{} || c.hand != Hand{} || c.alive != 0
 	if c.record != c.id || c.relay != 0 || held {
 		body = body.Fixed(c.record[:])
 	}
@@ -82,8 +85,11 @@ func (keys tokenKeys) sign(c *claims) string {
 	if held {
 		body = body.Fixed(c.holder[:])
 	}
-	if c.hand != (Hand{}) {
+	if c.hand != (Hand{}) || c.alive != 0 {
 		body = c.hand.appendTo(body)
+	}
+	if c.alive != 0 {
+		body = body.Uint(c.alive).Uint(c.unconfirmed)
 	}
 	return base64.RawURLEncoding.EncodeToString(body.Fixed(mac(keys[0], body)[:tokenTagSize]))
 }
@@ -118,6 +124,9 @@ func (keys tokenKeys) verify(token string) (claims, error) {
 		c.holder = holderHash(r.Fixed(len(c.holder)))
 	}
 	c.hand = readHand(&r)
+	if r.More() {
+		c.alive, c.unconfirmed = r.Uint(), r.Uint()
+	}
 	if !r.OK() {
 		return claims{}, ErrBadToken
 	}

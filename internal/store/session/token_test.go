@@ -78,3 +78,13 @@ func TestAHandIsReadFromATokenAndFromASavedStateOfAnyRelease(t *testing.T) {
 		t.Errorf("a state from before hands were counted gives %+v, %v", got.Hand, err)
 	}
 }
+
+func TestATokenSaysWhenItsClientWasAlive(t *testing.T) {
+	keys, c := deriveTokenKeys([]cluster.Key{{1}}), someClaims(t)
+	c.alive, c.unconfirmed = 1e12, 130000
+	for _, c.hand = range []Hand{{}, {At: 5, Changes: 1}} {
+		if got, err := keys.verify(keys.sign(&c)); err != nil || got != c {
+			t.Errorf("%+v comes back as %+v, %v", c, got, err)
+		}
+	}
+}

@@ -19,6 +19,9 @@ type virtualRig struct {
 	layout *cluster.Layout
 	relays []*virtualRelay
 	random *rand.ChaCha8
+	// carry and sync run the delivery of a datagram and the end of a commit: at once, unless a test replaces them.
+	carry func(from, to *virtualRelay, deliver func())
+	sync  func(write func())
 }
 
 type virtualRelay struct {
@@ -35,6 +38,7 @@ type virtualRelay struct {
 // newVirtual lays out a chain of regions of these sizes, whose relays are all down.
 func newVirtual(t *testing.T, sizes ...int) *virtualRig {
 	r := &virtualRig{t: t, now: mono.Time(time.Hour), random: rand.NewChaCha8([32]byte{1}), layout: &cluster.Layout{}}
+	r.carry, r.sync = func(_, _ *virtualRelay, deliver func()) { deliver() }, func(write func()) { write() }
 	for region, size := range sizes {
 		for range size {
 			r.relays = append(r.relays, &virtualRelay{Relay: cluster.Relay{ID: cluster.RelayID(len(r.relays) + 1), Region: region}})
@@ -85,16 +89,25 @@ func (r *virtualRig) remove(relays ...*virtualRelay) {
 func (r *virtualRig) start(relays ...*virtualRelay) {
 	for _, relay := range relays {
 		send := func(id cluster.RelayID, payload []byte) {
-			if to := r.relays[id-1]; to.store != nil && to.cut == relay.cut && !to.paused {
-				to.store.HandleDatagram(relay.ID, payload)
-			}
+			to, payload := r.relays[id-1], slices.Clone(payload)
+			r.carry(relay, to, func() {
+				if to.store != nil && to.cut == relay.cut && !to.paused {
+					to.store.HandleDatagram(relay.ID, payload)
+				}
+			})
 		}
 		save := func(commit quorum.Commit) {
-			if commit.Snapshot {
-				relay.disk = nil
-			}
-			relay.disk = append(relay.disk, slices.Clone(commit.Data))
-			relay.store.Saved(nil)
+			saver := relay.store
+			r.sync(func() {
+				if relay.store != saver {
+					return
+				}
+				if commit.Snapshot {
+					relay.disk = nil
+				}
+				relay.disk = append(slices.Clip(relay.disk), slices.Clone(commit.Data))
+				saver.Saved(nil)
+			})
 		}
 		var err error
 		relay.store, err = New(Config{Layout: r.layout, Self: relay.ID, Keys: []cluster.Key{{1}}, Send: send}, Driver{

@@ -1,0 +1,92 @@
+package quorum
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// dropFromFile gives one relay a file that lacks another.
+func (w *world) dropFromFile(r, gone *relay) {
+	file := *w.layout
+	file.Epoch, file.Regions = file.Epoch+1, slices.Clone(file.Regions)
+	region := &file.Regions[gone.Region]
+	region.Relays = slices.DeleteFunc(slices.Clone(region.Relays), func(relay cluster.Relay) bool { return relay.ID == gone.ID })
+	r.file = &file
+	w.on(r, r.node, func(now mono.Time) { r.node.Reload(now, &file) })
+}
+
+// scheduleRemoval leaves some relays with the old file to the end. Nobody moves a record here, so a cell may be left with no majority.
+func (s *simulation) scheduleRemoval() {
+	if len(s.relays) < minCell {
+		return // what is left would have nobody to repair a rollback
+	}
+	gone, at := s.anyRelay(), 2*time.Second+s.upTo(10*time.Second)
+	for _, r := range s.relays {
+		if r != gone {
+			s.after(at+s.upTo([]time.Duration{0, time.Second, stormLength}[s.random.IntN(3)]), func() { s.dropFromFile(r, gone) })
+		}
+	}
+}
+
+func TestSimulationOfRemovals(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		if _, err := simulateStorm(t, seed, storm{removal: true, givenUp: seed%2 == 0, disasters: seed%5 == 0}); err != nil {
+			t.Errorf("-seed %d -seeds 1: %v", seed, err)
+		}
+	}
+}
+
+// pledged has a session whose cell is the first three relays, the third of which the first two have dropped.
+func pledged(t *testing.T) (*world, *client) {
+	w := runningWorld(t, 3, 3)
+	c := w.join(w.relays[0], "old")
+	w.dropFromFile(w.relays[0], w.relays[2])
+	w.dropFromFile(w.relays[1], w.relays[2])
+	w.run(time.Second)
+	return w, c
+}
+
+// The removed relay still runs, and a holder with the old file counts it.
+func TestAWriteWithARemovedRelaySurvivesARollback(t *testing.T) {
+	w, first := pledged(t)
+	c, resume := first.resumeOn(w.relays[3])
+	resume.gives("old")
+	snapshot := w.relays[0].disk
+	w.cut = func(from, to *relay) bool { return from == w.relays[3] && to == w.relays[1] }
+	c.write(1, "new").gives("new")
+	c.detach()
+	w.run(time.Second)
+	w.crash(w.relays[2])
+	w.restart(w.relays[0], snapshot)
+	c.readOn(w.relays[4]).gives("new")
+}
+
+func TestAPledgedMemberVouchesForNothingThatItsPartnerLacks(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w, first := pledged(t)
+		c, resume := first.resumeOn(w.relays[3])
+		resume.gives("old")
+		if restarts {
+			w.restart(w.relays[0], w.relays[0].disk)
+			w.run(time.Second)
+		}
+		w.isolate(w.relays[1])
+		c.write(1, "new").fails(ErrNoQuorum)
+	}
+}
+
+func TestAResumeFindsThePledgedCopyWhileThePartnerIsDown(t *testing.T) {
+	w, first := pledged(t)
+	w.crash(w.relays[1])
+	w.crash(w.relays[2])
+	c, resume := first.resumeOn(w.relays[3])
+	if resume.fails(ErrNoQuorum); strings.Join(c.found, " ") != "old" {
+		t.Errorf("it found %q", c.found)
+	}
+}
