@@ -34,12 +34,12 @@ An election waits for two syncs. The log's frames and the votes have new fields,
 When that reporter crashed, the rest waited for it, and it ignored their notes when it came back. An offer without a ballot now refills too.
 That was not enough for over three relays, since both earlier releases copy to two deputies, nor for an upgrade with a relay down. So a book says whether a majority of its reporter's voters save it, and nobody waits for a newer book than one that does not.
 `upgrade_test.go` shows both. The cost is two more fields, which earlier releases ignore. Until most relays are upgraded, a book is only as safe as in cb3363e.
-If no relay in reach has a book, the 30 s below still apply, and a reporter of an earlier release that returns within them ignores the notes.
+If no relay in reach has a book, the 30 s below still apply. A reporter of an earlier release that returned within them [ignored the notes](bug-an-earlier-reporter-ignores-the-notes.md).
 
 **That tester also found** that meetings of one name merged while events waited. Notes begin empty, so they lack the end of what had gone before their first look, and the book took each later meeting of that name for the same.
 Notes now open with the date of that look. Where they name a meeting, the next reporter ends at that date what they never saw of it, unless that is running now (`TestMeetingsOfOneNameStayApartWhileEventsWait`). That costs one more look in such an election.
 Starting the notes from the newest book in reach would not do: it may lack the meeting too, and a source that comes with a book is kept for 30 s while a relay is out of reach.
-After a wait of under 30 s, that rule holds as at any change of reporter.
+After a wait of under 30 s, that rule holds [as at any change of reporter](bug-a-new-reporter-merges-meetings.md).
 
 **Open.** If no relay in reach has any book, reports go on from none after 30 s. `TestAMajorityThatLosesEveryDiskInALongCutRepeatsNoEvent` shows it.
 

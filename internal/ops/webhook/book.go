@@ -180,13 +180,14 @@ func (b *book) ends(now time.Time) (ends []Event) {
 }
 
 func (b *book) add(now time.Time, kind, meeting string, about *Source) {
-	var source protocol.SourceID
-	if about != nil {
-		source = about.ID
-	}
-	id := fmt.Sprintf("evt_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", b.Last, kind, source, meeting)))
 	b.Version++
-	b.apply(Event{ID: id, Type: kind, Time: now.UTC().Truncate(time.Millisecond), Meeting: meeting, Source: about, version: b.Version})
+	event := Event{Type: kind, Time: now.UTC().Truncate(time.Millisecond), Meeting: meeting, Source: about, version: b.Version}
+	event.ID = event.idAfter(b.Last)
+	b.apply(event)
+}
+
+func (e Event) idAfter(last string) string {
+	return fmt.Sprintf("evt_%.16x", sha256.Sum256(fmt.Appendf(nil, "%s %s %d %s", last, e.Type, e.subject().source, e.Meeting)))
 }
 
 // apply takes the event that follows Last. Nothing else changes what the book says of meetings.

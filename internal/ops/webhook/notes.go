@@ -35,7 +35,7 @@ func (w *waiting) noted() []Event {
 // lookForNotes is a look by a relay that has notes to enter.
 func (r *Reporter) lookForNotes(ctx context.Context, replies []*reply) (meetings []*admin.Meeting) {
 	r.mu.Lock()
-	due := len(r.gathered(replies)) > 0
+	due := len(r.gathered(replies))+len(r.asides(replies)) > 0
 	r.mu.Unlock()
 	if due {
 		meetings, _ = r.config.Meetings(ctx)

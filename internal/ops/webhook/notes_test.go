@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -42,4 +43,36 @@ func TestMeetingsOfOneNameStayApartWhileEventsWait(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Their relay is in reach throughout, so no rule for one that is not applies.
+func TestMeetingsOfOneNameStayApartAtAChangeOfReporter(t *testing.T) {
+	for name, waits := range map[string]bool{"at once": false, "after a short wait": true} {
+		t.Run(name, func(t *testing.T) {
+			known.Bug(t, "bug-a-new-reporter-merges-meetings", "the receiver has", func(t *testing.T) {
+				inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+					w.after(5*time.Second, func() { w.homes["room"], w.senders = "east-3", map[string]protocol.SourceID{"room": 1} })
+					w.after(5*time.Second+pollEvery/2, func() { w.apart = []string{"east-1"}; clear(w.homes) })
+					if waits {
+						w.restart(w.layout.Relays()[1])
+					}
+					w.after(15*time.Second, func() { w.homes["room"], w.senders["room"] = "east-3", 2 })
+					w.after(4*time.Second, func() { w.apart = nil })
+					w.after(10*time.Second, func() { clear(w.homes) })
+					w.expect(t, time.Minute, slices.Repeat([]string{"meeting.started room", "source.started room", "source.ended room", "meeting.ended room"}, 2)...)
+				})
+			})
+		})
+	}
+}
+
+// So a new reporter cannot end it by where the last one saw it.
+func TestASenderThatMovesWhileNobodyReportsMakesNoEvent(t *testing.T) {
+	inWorldOf(t, 5, 0, func(t *testing.T, w *world) {
+		w.after(5*time.Second, func() { w.homes["room"], w.senders = "east-3", map[string]protocol.SourceID{"room": 1} })
+		w.after(5*time.Second, func() { w.unlinked, w.homes["room"] = func(a, b string) bool { return a != b }, "east-1" })
+		w.after(5*time.Second, func() { w.unlinked, w.apart = nil, []string{"east-1"} })
+		w.after(8*time.Second, func() { w.apart = nil })
+		w.expect(t, time.Minute, "meeting.started room", "source.started room")
+	})
 }

@@ -71,6 +71,10 @@ func (r *Reporter) during(o *office, work func()) {
 
 func (r *Reporter) resign() {
 	r.config.ForgetMeetings()
+	r.stepDown()
+}
+
+func (r *Reporter) stepDown() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.office, r.waiting.since = nil, time.Time{}
@@ -127,10 +131,11 @@ func (r *Reporter) begin(o *office, newest uint64, replies []*reply, running []*
 	if r.awaitsBook(o.deputies, replies) {
 		return false, true
 	}
-	noted := r.gathered(replies)
+	noted, asides, unused := r.gathered(replies), r.asides(replies), r.book.Version == 0
 	o.savers = saversAmong(o.deputies, replies)
 	r.book.Durable = r.mostWith(o.savers)
 	r.book.Version, r.office, r.votes.Blank, r.waiting = o.ballot, o, false, waiting{lastTerm: append([]cluster.Relay{{ID: r.config.Self}}, o.deputies...)}
+	r.enterAsides(asides, running, unused)
 	r.book.enter(noted, running)
 	r.heard.id, r.heard.first = 0, false
 	return true, false

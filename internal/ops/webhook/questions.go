@@ -47,6 +47,8 @@ type reply struct {
 	Declines bool `json:"declines,omitempty"`
 	// Noted, in a vote, is what it saw while it awaited a book.
 	Noted []Event `json:"noted,omitempty"`
+	// Aside, in a vote, is what it saw while it reached no majority.
+	Aside *aside `json:"aside,omitempty"`
 	// Follows is its reporter.
 	Follows rank `json:"follows,omitzero"`
 }
@@ -118,12 +120,15 @@ func (r *Reporter) answer(ctx context.Context, from cluster.RelayID, question []
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	mine := receipt{r.book.Version, r.book.updateFor(theirs.edition)}
+	if mine.Update != nil && mine.Update.Whole != nil {
+		mine.Update.Sent = r.book.recentlySent()
+	}
 	if theirs.Copy && mine.Update == nil {
 		mine.Version = saved // a fetch may have ended since
 	}
 	answer := reply{receipt: mine, votes: r.votes, Saves: true, Declines: r.office == nil && !r.first, Follows: r.followed()}
 	if theirs.Promised != 0 && !theirs.Copy {
-		answer.Noted = r.waiting.noted()
+		answer.Noted, answer.Aside = r.waiting.noted(), r.waiting.aside
 	}
 	text, _ := json.Marshal(answer) // it is plain data
 	return text
@@ -139,7 +144,12 @@ func (r *Reporter) heed(from cluster.RelayID, theirs offer) uint64 {
 	}
 	outbid := theirs.Promised != 0 && theirs.Promised < r.votes.Promised // the earliest release has no ballots
 	if theirs.Copy && !outbid && r.book.Version >= theirs.Version {
-		r.votes.Blank, r.waiting.notes = false, nil
+		r.votes.Blank = false
+		if theirs.Reach > 0 { // an earlier release enters neither
+			r.waiting.notes, r.waiting.aside = nil, nil
+		} else if !r.waiting.fresh() {
+			r.waiting.notes = nil
+		}
 	}
 	return r.book.Version
 }

@@ -66,7 +66,7 @@ func (r *Reporter) stands(ctx context.Context, reachable []cluster.Relay) bool {
 	place, quietSpan := placeOf(reachable, r.config.Self), r.quietSpan()
 	r.mu.Lock()
 	r.first, r.outlook.reachable = place == 0, reachable
-	heard, inOffice, followed := r.heard, r.office != nil, r.followed()
+	heard, inOffice, followed, noting := r.heard, r.office != nil, r.followed(), r.waiting.fresh()
 	if followed.Reach == 0 || followed.Reach >= len(reachable) {
 		r.outlook.widerAt = time.Now()
 	}
@@ -79,7 +79,7 @@ func (r *Reporter) stands(ctx context.Context, reachable []cluster.Relay) bool {
 		return true
 	case followed.Reach > len(reachable) || r.hasRival(ctx):
 		return false
-	case wider:
+	case wider, noting && followed.Reach == 0: // an earlier release takes a newer book, but no notes
 		return true
 	case place == 0:
 		return !heard.first || heard.id > r.config.Self || quiet > quietSpan || placeOf(reachable, heard.id) < 0

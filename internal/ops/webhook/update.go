@@ -14,6 +14,8 @@ type edition struct {
 // update brings an older book up to date: by the events that it lacks, or else whole.
 type update struct {
 	Whole *book `json:"whole,omitempty"`
+	// Sent is the events just before the whole book's queue. No disk has them.
+	Sent []Event `json:"sent,omitempty"`
 
 	After  string  `json:"after,omitempty"`
 	Events []Event `json:"events,omitempty"`
@@ -27,15 +29,22 @@ func (b *book) updateFor(theirs edition) *update {
 	if b.Version <= theirs.Version {
 		return nil
 	}
-	had := slices.IndexFunc(b.recent, func(e Event) bool { return e.ID == theirs.Last })
-	switch {
-	case theirs.Last == b.Last:
-		return &update{After: b.Last, Waiting: len(b.Queue), Durable: b.Durable}
-	case had >= 0:
-		return &update{After: theirs.Last, Events: b.recent[had+1:], Waiting: len(b.Queue), Durable: b.Durable}
+	if events, remembered := b.since(theirs.Last); remembered {
+		return &update{After: theirs.Last, Events: events, Waiting: len(b.Queue), Durable: b.Durable}
 	}
 	return &update{Whole: b}
 }
+
+// since returns the events after one, if the book remembers them all.
+func (b *book) since(last string) (events []Event, remembered bool) {
+	if last == b.Last {
+		return nil, true
+	}
+	had := slices.IndexFunc(b.recent, func(e Event) bool { return e.ID == last })
+	return b.recent[had+1:], had >= 0 || len(b.recent) > 0 && b.recent[0].ID == b.recent[0].idAfter(last)
+}
+
+func (b *book) recentlySent() []Event { return b.recent[:max(0, len(b.recent)-len(b.Queue))] }
 
 // take ignores an update that is not newer, or that was made for what the book said before.
 func (b *book) take(version uint64, u *update) {
@@ -43,7 +52,7 @@ func (b *book) take(version uint64, u *update) {
 	case u == nil || version <= b.Version:
 	case u.Whole != nil:
 		*b = *u.Whole
-		b.recent = slices.Clone(b.Queue)
+		b.recent = slices.Concat(u.Sent, b.Queue)
 	case u.After == b.Last:
 		b.forgetSightings()
 		for _, event := range u.Events {

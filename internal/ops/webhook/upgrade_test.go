@@ -98,3 +98,41 @@ func TestTheBookBecomesDurableWhenTheReporterWasUpgradedFirst(t *testing.T) {
 		}
 	})
 }
+
+// The upgraded relays have no book, and the reporter that returns asks for no notes.
+func TestAMeetingThatPassesWhileAnEarlierReleasesBookIsAwaitedIsReported(t *testing.T) {
+	for _, copiesAtOnce := range []bool{false, true} {
+		inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+			first := w.layout.Relays()[0]
+			w.runEarlierRelease(first, 7)
+			w.after(0, func() { w.apart = []string{first.Name} })
+			w.after(5*time.Second, func() { w.homes["passing"] = "east-3" })
+			w.after(4*time.Second, func() { delete(w.homes, "passing") })
+			w.expect(t, 10*time.Second+pollEvery/4)
+			if w.after(0, func() { w.apart = nil }); copiesAtOnce {
+				w.copyEarlierBook(t, 7, first)
+			}
+			w.expect(t, 10*time.Second, "meeting.started passing", "meeting.ended passing")
+		})
+	}
+}
+
+// Both stand once a second, so one can outbid the other in every round.
+func TestNotesAreEnteredThoughAnEarlierReleaseStandsAtTheSameInstant(t *testing.T) {
+	inWorldOf(t, 3, 0, func(t *testing.T, w *world) {
+		first, noter := w.layout.Relays()[0], w.reporter(cluster.IDOf("east-2"))
+		w.runEarlierRelease(first, 7)
+		w.after(0, func() { w.apart = []string{first.Name} })
+		w.after(5*time.Second, func() { w.homes["passing"] = "east-3" })
+		w.after(4*time.Second, func() { delete(w.homes, "passing") })
+		w.after(10*time.Second+pollEvery/50, func() { w.apart = nil })
+		for range 4 {
+			noter.mu.Lock()
+			ballot := ballotAbove(noter.votes.Promised)
+			noter.mu.Unlock()
+			noter.heed(first.ID, offer{edition: noBookWanted, votes: votes{Promised: ballot}})
+			time.Sleep(pollEvery)
+		}
+		w.expect(t, 0, "meeting.started passing", "meeting.ended passing")
+	})
+}

@@ -16,8 +16,20 @@ type waiting struct {
 	since time.Time
 	// notes has what it has seen meanwhile, for the next reporter.
 	notes *book
+	// aside has what it has seen while it reached no majority.
+	aside *aside
 	// lastTerm is this relay and its deputies, unless it has since voted for another.
 	lastTerm []cluster.Relay
+}
+
+// fresh reports whether there are notes of a wait that began lately, and has not been given up.
+func (w *waiting) fresh() bool { return w.notes != nil && time.Since(w.since) < unreachedFor }
+
+// notesPassedOver reports whether an earlier release has stood since a time, while this relay has notes to enter.
+func (r *Reporter) notesPassedOver(since time.Time) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.waiting.fresh() && r.heard.reach == 0 && r.heard.at.After(since)
 }
 
 // awaitsBook reports whether relays that are out of reach may yet bring a newer book. The caller holds the lock.

@@ -105,6 +105,8 @@ func (r *Reporter) run(ctx context.Context) {
 		if reachable := r.config.Reachable(); r.stands(ctx, reachable) {
 			others := slices.DeleteFunc(slices.Clone(reachable), func(relay cluster.Relay) bool { return relay.ID == r.config.Self })
 			r.running.Go(func() { r.report(ctx, others) })
+		} else if r.leadsMinority(reachable) {
+			r.running.Go(func() { alone(&r.looking, func() { r.lookAside(ctx) }) })
 		} else {
 			alone(&r.looking, r.resign)
 		}
@@ -143,7 +145,11 @@ func alone(busy *sync.Mutex, work func()) {
 func (r *Reporter) look(ctx context.Context, others []cluster.Relay) {
 	o := r.inOffice()
 	if o == nil || o.outdated(others) {
+		began := time.Now()
 		o = r.takeOffice(ctx, others)
+		if o == nil && r.notesPassedOver(began) {
+			o = r.takeOffice(ctx, others) // the next round would meet that relay's again
+		}
 	}
 	if o == nil {
 		return
