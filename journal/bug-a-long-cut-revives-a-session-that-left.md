@@ -17,5 +17,7 @@
 Closing every such session would end those of all who fled a region that was cut off for long, which was the worse bug.
 No wait helps either: after the cut, neither kind of session has left a trace.
 
+[A token's date](bug-a-move-after-a-long-cut-ends-a-session.md) does not tell them apart. A client may leave and resume within seconds, and an old token is rightly good after the whole cluster has been down.
+
 **What failed.** Saving the keys in the log's snapshots, as tombstones that are past keeping. It would mend only the restart, and the log would never empty again.
 The store's seeded fault test demands that, since a session is promised to be forgotten after 6 minutes, so it was undone.

@@ -18,5 +18,8 @@ So does one of four or five that loses two relays to a move. Not waiting would e
 But it was still not ready, and its sessions were refused with one more of a cell of four down. Its age also ran on while it served, by 100 s in 100 s where it had stood still, which uses up the dead region's leases.
 By reading, a vote that it casts before it first hears a fellow has a lease of the old age, and could be forgotten at the leap. That risks a saved session to spare a refusal, so it was dropped.
 
+Two more trials had it leap at once, and both made it ready. In the first the other two ignored its age, as in a larger cell. They could then not recover, and refused their sessions.
+In the second it took its records along, and they listened. Their sessions then ended, and one that had left came back from its disk. `TestAMovedRelayBringsBackNothingThatEndedWhileItWasDown` guards against that.
+
 **Left to try.** The moved relay could keep two ages. This was worked through, and not built. The two that are left now borrow a member, which can be the moved relay, so one packet would carry leases of both ages.
 Taking its records along on the leap would let an old disk revive a session that had left. Dropping them would serve an older view after one rollback. The wait only refuses joins, which other relays take.

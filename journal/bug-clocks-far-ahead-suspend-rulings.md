@@ -22,6 +22,9 @@ The log is rewritten once a day. The date is in a field that earlier releases wr
 **Why no full fix is possible.** The relays see the same after a weekend switched off or suspended, when the monotonic clock stops too. Friday's stage must then be over, and a mute of seconds ago must not.
 `TestMutesAreForgottenAfterTheirDay` makes the very same leap, and wants the opposite answer. Waiting would not tell the two apart, since a wrong clock can stay wrong.
 
+**Left to try.** That argument does not cover relays that run through the leap on a system with a clock that counts suspension, such as Linux's `CLOCK_BOOTTIME`. They could doubt a leap that it does not show.
+A paused virtual machine may show no more there, and would then keep Friday's stage for up to two days. This was not built.
+
 **With most disks empty.** After a longer leap, relays that started first with empty disks took the date for true, and the rest then followed them. A tester found that with four of seven, on real processes.
 A first start's date now gives way for a week to one from before such a leap, also after a restart. `TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks` and `TestARemovalHoldsThroughALeapWhicheverRelaysKeepTheirDisks` show it.
 A first try let a relay that had given way take the leap back from another, since it still compared with its own disk.

@@ -22,3 +22,6 @@ There is a new kind of message and a new topic. Earlier releases ignore the firs
 
 **Open, during an upgrade.** While most relays run the last release, a guest of a relay whose clock is 4 s ahead still outlasts a host's ending, as among those relays alone. They answer no question about the date,
 so the fast relay cannot tell its own error from [a lag](bug-a-lag-misdates-an-ending.md). A tester of that fix found this. `TestAnEndingVoidsATokenThatAFastRelayWasShownAmongRelaysOfTheLastRelease` shows it.
+
+**Left to try.** Those relays do date the page that answers a pull, which bounds their clocks as an answer would. This was read through, and not built.
+Only the next such page would show that a clock has been set back, and some relays are seldom pulled from, so their votes could stay wrong. The test's stand-ins would also have to answer pulls.

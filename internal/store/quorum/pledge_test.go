@@ -90,3 +90,20 @@ func TestAResumeFindsThePledgedCopyWhileThePartnerIsDown(t *testing.T) {
 		t.Errorf("it found %q", c.found)
 	}
 }
+
+// A rollback would bring the former record back, beside the copy.
+func TestAResumeIsNotLedByATombstoneThatThePartnerLacks(t *testing.T) {
+	w, first := pledged(t)
+	c, resume := first.resumeOn(w.relays[3])
+	resume.gives("old")
+	successor := w.join(w.relays[3], "old")
+	w.crash(w.relays[2])
+	w.isolate(w.relays[1])
+	c.begin(func(n *Node, now mono.Time, done Done) { n.Forward(now, c.holder, successor.holder, func() {}, done) })
+	w.run(time.Second)
+	next, resume := c.resumeOn(w.relays[4])
+	next.holder.events.Followed = func(Key, Cell) {}
+	resume.fails(ErrNoQuorum)
+	w.isolate()
+	next.recall().gives("old")
+}
