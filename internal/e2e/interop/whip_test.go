@@ -108,6 +108,17 @@ func openPage(t *testing.T, name string) context.Context {
 	return browser
 }
 
+// roomySockets hold a relay's bursts, which the TURN server reads slowly under the race detector.
+type roomySockets struct{ turn.RelayAddressGenerator }
+
+func (r roomySockets) AllocatePacketConn(wanted turn.AllocateListenerConfig) (net.PacketConn, net.Addr, error) {
+	socket, address, err := r.RelayAddressGenerator.AllocatePacketConn(wanted)
+	if err != nil {
+		return nil, nil, err
+	}
+	return socket, address, socket.(*net.UDPConn).SetReadBuffer(4 << 20)
+}
+
 // startTURN runs a TURN server on loopback that takes only credentials made from its secret.
 func startTURN(t *testing.T) config.ICEServer {
 	const secret, variable = "known to the relays and to TURN", "TRUNKLINE_TEST_TURN_SECRET"
@@ -117,7 +128,7 @@ func startTURN(t *testing.T) config.ICEServer {
 		Realm: "test", AuthHandler: turn.LongTermTURNRESTAuthHandler(secret, nil),
 		PacketConnConfigs: []turn.PacketConnConfig{{
 			PacketConn:            socket,
-			RelayAddressGenerator: &turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"},
+			RelayAddressGenerator: roomySockets{&turn.RelayAddressGeneratorStatic{RelayAddress: net.IPv4(127, 0, 0, 1), Address: "127.0.0.1"}},
 		}},
 	}))
 	t.Cleanup(func() { _ = server.Close() })
