@@ -1,6 +1,8 @@
 package pagetest
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"testing"
@@ -9,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 )
 
@@ -21,7 +24,10 @@ func (open opener) prepared(url, script string) *tab {
 	return p
 }
 
-func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
+func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) { relaytest.Undisturbed(t, takeTurns) }
+
+// takeTurns returns an error if lips and sound are apart, as they are while a browser plays what a stop has held up.
+func takeTurns(t *testing.T) (apart error) {
 	const mostApart, picturesPerTurn = 80, 50
 	const span = 9 // pictures, judged by their middle one, so that a busy machine may draw a few late
 	open, c := startChromium(t), startCluster(t)
@@ -48,9 +54,10 @@ func TestLipsMatchTheSoundAcrossSwitches(t *testing.T) {
 		t.Logf("%s: the sound is late by %v ms", name, late)
 		for first := range len(late) - span + 1 {
 			if middle := slices.Sorted(slices.Values(late[first : first+span]))[span/2]; max(middle, -middle) > mostApart {
-				t.Errorf("%s: from picture %d on, that is over %d ms apart", name, first, mostApart)
+				apart = errors.Join(apart, fmt.Errorf("%s: from picture %d on, that is over %d ms apart", name, first, mostApart))
 				break
 			}
 		}
 	}
+	return apart
 }

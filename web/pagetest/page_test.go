@@ -2,6 +2,7 @@ package pagetest
 
 import (
 	"bufio"
+	"fmt"
 	"os/exec"
 	"regexp"
 	"syscall"
@@ -11,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 )
 
@@ -34,16 +36,18 @@ func (open opener) page(url string) *tab {
 	return p
 }
 
+// press clicks in the turn that finds the button ready, since the page may change between two scripts.
 func (p *tab) press(name string) {
 	p.T.Helper()
-	p.Await("ready(%s)", name)
-	p.Do("ready(%s).click()", name)
+	p.Await("ready(%[1]s) && (ready(%[1]s).click(), true)", name)
 }
 
+// enter joins. It does what the page says if a relay is short of CPU, and after that refusal alone.
 func (p *tab) enter() *tab {
 	p.T.Helper()
+	const refusal = "await " + pageMeeting + ".join().catch(String)"
 	p.press("Join")
-	p.Await("button('Leave the meeting')")
+	p.Await(inside+" || says('servers are busy') && ("+refusal+")?.includes(%s) && ready('Join')?.click()", relaytest.ShortOfCPU)
 	return p
 }
 
@@ -202,17 +206,22 @@ func (p *tab) findRelaysNear() *tab {
 	return p
 }
 
-func TestTwoTabsMeetInTheDemo(t *testing.T) {
+func TestTwoTabsMeetInTheDemo(t *testing.T) { relaytest.Undisturbed(t, meetInTheDemo) }
+
+// meetInTheDemo returns an error if a tab has left the region that it was given, as it does when the relays there have just stood still.
+func meetInTheDemo(t *testing.T) error {
 	open := startBrowser(t)
 	link := startDemo(t)
 	first, second := open.page(link).findRelaysNear().enter(), open.page(link).findRelaysNear().enter()
 	const region = "(await import('./page/main.js')).meeting.relay.region"
-	if here, there := rig.Eval[string](first.Tab, region), rig.Eval[string](second.Tab, region); here == there {
-		t.Errorf("both tabs are in %s", here)
-	}
+	here, there := rig.Eval[string](first.Tab, region), rig.Eval[string](second.Tab, region)
 	first.stageMoves("Guest 2")
 	second.stageMoves("Guest 1")
 	first.Screenshot("demo")
+	if here == there {
+		return fmt.Errorf("both tabs are in %s", here)
+	}
+	return nil
 }
 
 func TestTheCrowdFitsAPhone(t *testing.T) {

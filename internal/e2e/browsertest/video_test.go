@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"trunkline/internal/lab/browser/rig"
+	"trunkline/internal/relay/relaytest"
 	"trunkline/internal/signal/token"
 )
 
@@ -86,7 +88,10 @@ func TestAHiddenTabSendsButDoesNotWatch(t *testing.T) {
 // cover opens another tab in front of this one.
 func cover(p *rig.Tab) { p.Do("void window.open('about:blank', '_blank', 'noopener')") }
 
-func TestAStillScreenIsNotAStalledOne(t *testing.T) {
+func TestAStillScreenIsNotAStalledOne(t *testing.T) { relaytest.Undisturbed(t, watchAStillScreen) }
+
+// watchAStillScreen returns an error if the viewer gets a notice, as it does from relays that have stood still.
+func watchAStillScreen(t *testing.T) error {
 	const frameEvery = 5 * time.Second
 	w := rig.NewWorld(t, rig.StartBrowser(t))
 	red, early := w.Speaker("red", "east-1"), w.Join("early", token.Audience, "east-2")
@@ -100,11 +105,15 @@ func TestAStillScreenIsNotAStalledOne(t *testing.T) {
 	late.Await("plays('red', 'white', 1280, 1)")
 	time.Sleep(frameEvery)
 	early.Await("plays('red', 'white', 1280, 3)")
-	early.Expect(nil, "window.told")
+	told := rig.Eval[any](early, "window.told")
 	early.Expect([]string{"low", "medium"}, "sourceOf('red', 'screen').layers")
 
 	red.Do("meeting.publish('screen', null)")
 	late.Await("!sourceOf('red', 'screen') && sourceOf('red', 'camera')")
+	if told != nil {
+		return fmt.Errorf("the viewer was told %v", told)
+	}
+	return nil
 }
 
 // A canvas makes a frame only when it is drawn on, and each new connection needs one.

@@ -17,15 +17,15 @@ import (
 
 const (
 	retryPause = 100 * time.Millisecond
-	// shortOfCPU is in the refusal of a new session.
-	shortOfCPU = "CPU is nearly used up"
+	// ShortOfCPU is in the refusal of a new session.
+	ShortOfCPU = "CPU is nearly used up"
 )
 
 // Join is client.Join, but waits for a relay that is short of CPU.
 func Join(ctx context.Context, config client.Config) (*client.Client, error) {
 	for deadline := time.Now().Add(Patience); ; time.Sleep(retryPause) {
 		c, err := client.Join(ctx, config)
-		if err == nil || !strings.Contains(err.Error(), shortOfCPU) || time.Now().After(deadline) {
+		if err == nil || !strings.Contains(err.Error(), ShortOfCPU) || time.Now().After(deadline) {
 			return c, err
 		}
 	}

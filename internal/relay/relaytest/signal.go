@@ -68,7 +68,7 @@ func (s *Signal) Ask(request protocol.Message) protocol.Message {
 		reply := s.Next("the reply to "+string(request.Type), func(m protocol.Message) bool {
 			return m.ID == request.ID && (m.Type == protocol.Ack || m.Type == protocol.Refused) || wasStopped(m) && time.Now().Before(deadline)
 		})
-		if strings.Contains(reply.Detail, shortOfCPU) && time.Now().Before(deadline) {
+		if strings.Contains(reply.Detail, ShortOfCPU) && time.Now().Before(deadline) {
 			time.Sleep(retryPause)
 			_ = s.Socket.CloseNow() // it would not be kept open for long
 			s.dial()
