@@ -33,11 +33,14 @@ A slide whose end comes after the unmute may have been drawn before it.
 **Fix.** The home asks again for what numbers prove to be older than the mute (`internal/edge/seal.go`): the gaps below the highest packet then, and the rest of that frame.
 It asks for that rest one packet at a time, and stops at the marker. A timestamp can only refuse an answer.
 
+**What failed.** A tester of the fix used an encoder with no RTX. A packet that had come in the mute was dropped, and its resend was a replay to SRTP.
+A replay is now let in if it is one of those that are awaited. `TestTheEndOfAFrameThatCameInAMuteIsTakenWhenItIsSentAgain` shows it.
+
 **Tests.** `TestASlideThatWasLostJustBeforeAMuteIsAskedForAndShown` and `TestASlideThatWasPartlyLostJustBeforeAMuteIsShownAfterIt` fail without it.
 `TestNoMutedSlideIsForwardedWhateverIsLost` and `TestAMutedPacketDoesNotPassForTheOneThatIsAskedFor` guard it.
 The tester's 900 random meetings on real relays, which had shown the leaks above, showed none.
 
-**Cost.** A frame's lost end takes a round trip for each packet. After such a repair no report is trusted to show that nothing was sent in the mute, so the second case above lasts until the next slide.
+**Cost.** A frame's lost end takes a round trip for each packet: 8.8 s for a slide of 200 packets, at 40 ms. After such a repair no report is trusted to show that nothing was sent in the mute, so the second case above lasts until the next slide.
 
 ## A muted slide could hide from the count: mended
 

@@ -92,6 +92,15 @@ func (l *losses) await(now mono.Time, seq media.Seq) {
 	l.missing = slices.Insert(l.missing, i, missing{seq: seq, since: now, askAt: now})
 }
 
+// extend returns the number nearest to the highest that has these low bits.
+func (l *losses) extend(number uint16) media.Seq {
+	return l.highest + media.Seq(int16(number-uint16(l.highest)))
+}
+
+func (l *losses) awaits(seq media.Seq) bool {
+	return slices.ContainsFunc(l.missing, func(m missing) bool { return m.seq == seq })
+}
+
 func (l *losses) awaitsBefore(seq media.Seq) bool {
 	return len(l.missing) > 0 && l.missing[0].seq < seq
 }

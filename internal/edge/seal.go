@@ -60,13 +60,31 @@ func (u *uplink) mayBeWithheld(packet *rtp.Packet, resent bool) bool {
 	if u.losses.highest == 0 {
 		return u.past.has(number)
 	}
-	switch seq := u.losses.highest + media.Seq(int16(number-uint16(u.losses.highest))); {
+	switch seq := u.losses.extend(number); {
 	case seq <= s.last: // unless its numbers have come round again
-		return int32(packet.Timestamp-s.timestamp) > 0 && slices.ContainsFunc(u.losses.missing, func(m missing) bool { return m.seq == seq })
+		return int32(packet.Timestamp-s.timestamp) > 0 && u.losses.awaits(seq)
 	case s.midFrame && seq == s.last+1:
 		return packet.Timestamp != s.timestamp
 	default:
 		return s.holds && (resent || u.past.has(number) || s.cutsFrame(packet.Timestamp))
+	}
+}
+
+// ReceiveRepeat takes an authentic packet that SRTP has had before. One that came while its track was withheld was dropped,
+// and a sender with no RTX can only send the same again. So it is let in if the seal awaits it.
+func (c *Client) ReceiveRepeat(now mono.Time, plain []byte) {
+	packet := &c.shard.inbound
+	if c.sender == nil || packet.Unmarshal(plain) != nil {
+		return
+	}
+	for _, t := range c.sender.tracks {
+		for _, u := range t.uplinks {
+			s, seq := &u.seal, u.losses.extend(packet.SequenceNumber)
+			if u.SSRC == packet.SSRC && (seq <= s.last && u.losses.awaits(seq) || s.midFrame && seq == s.last+1) {
+				c.ReceiveRTP(now, plain)
+				return
+			}
+		}
 	}
 }
 

@@ -238,7 +238,9 @@ func (c *Client) receive(packet udp.Packet) {
 		} else {
 			c.loop.pool.first.bind(c, packet.Path)
 		}
-	case rtc.Ignored, rtc.Control, rtc.Replayed:
+	case rtc.Replayed:
+		c.edge.ReceiveRepeat(packet.At, plain)
+	case rtc.Ignored, rtc.Control:
 	}
 }
 

@@ -25,12 +25,14 @@ const (
 
 // camera is a cascade with one source, which answers each request for a keyframe with one.
 type camera struct {
-	deliver func([]feed.Event)
-	seq     media.Seq
+	deliver  func([]feed.Event)
+	seq      media.Seq
+	overhear func(feed.Request)
 }
 
 func (c *camera) Send(requests ...feed.Request) {
 	for _, request := range requests {
+		c.overhear(request)
 		switch r := request.(type) {
 		case feed.Watch:
 			source := feed.Source{Meeting: room, ID: 1, Incarnation: 1}
@@ -52,7 +54,9 @@ type fixture struct {
 	taps     int
 }
 
-func start(t *testing.T) *fixture {
+func start(t *testing.T) *fixture { return startOverhearing(t, func(feed.Request) {}) }
+
+func startOverhearing(t *testing.T, overhear func(feed.Request)) *fixture {
 	f := &fixture{T: t}
 	var err error
 	if f.identity, err = rtc.NewIdentity(); err != nil {
@@ -68,7 +72,7 @@ func start(t *testing.T) *fixture {
 		Listen: netip.MustParseAddrPort("127.0.0.1:0"), Identity: f.identity, Shards: 2,
 		Tap: func(deliver func([]feed.Event)) shard.Tap {
 			f.taps++
-			return &camera{deliver: func(events []feed.Event) {
+			return &camera{overhear: overhear, deliver: func(events []feed.Event) {
 				deliver(events)
 				loop.Wake()
 			}}
@@ -83,7 +87,12 @@ func start(t *testing.T) *fixture {
 
 // attach returns the relay's and the client's ends of a new session.
 func (f *fixture) attach() (*shard.Client, *rtc.Session) {
-	offer, err := rtc.NewOffer(f.identity, rtc.Shape{VideoSlots: 1})
+	peer, session := f.negotiate(rtc.Shape{VideoSlots: 1})
+	return f.pool.Attach(shard.Attachment{Meeting: room, Peer: peer, Notify: func(*edge.Notice) {}}), session
+}
+
+func (f *fixture) negotiate(shape rtc.Shape) (relay, client *rtc.Session) {
+	offer, err := rtc.NewOffer(f.identity, shape)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -95,7 +104,7 @@ func (f *fixture) attach() (*shard.Client, *rtc.Session) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	return f.pool.Attach(shard.Attachment{Meeting: room, Peer: peer, Notify: func(*edge.Notice) {}}), session
+	return peer, session
 }
 
 // watch connects, and reports whether the picture came.
