@@ -156,9 +156,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [`status` was content while a relay still trusted a retired key or issuer](bug-status-misses-retired-keys.md)
 - [A backup that was copied over the old files was trusted](bug-a-backup-copied-in-place-is-trusted.md) **Open**
 - [A blocked log stopped the whole relay](bug-blocked-log-stops-the-relay.md)
-- [A browser held the library's dials back, and pictures came up to 13 s late](bug-a-browser-holds-dials-back.md)
+- [A browser held the library's dials back, and pictures came up to 13 s late](bug-a-browser-holds-dials-back.md) **Open**
 - [A browser listed an ended source for 5 s after a move](bug-ended-source-lingers-in-a-browser.md)
 - [A browser that ended the meeting in a failover left before the reply](bug-an-ending-passes-for-a-cut-handshake.md)
+- [A browser took far relays for hung, and never got back in](bug-far-relays-are-taken-for-hung.md)
 - [A camera that was cancelled went live](bug-cancelled-camera-goes-live.md)
 - [A camera that was published again on another section went black](bug-other-section.md)
 - [A claim that a pin had overruled took the floor at a later failover](bug-overruled-claim-restated.md)
@@ -173,7 +174,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
 - [A few random scenarios still break a deadline, for causes that are not traced](bug-seeds-that-are-not-traced.md) **Open**
-- [A floor that came by voice or by a pin can be restated as younger than it is](bug-an-unasked-floor-is-restated-too-young.md) **Open**
+- [A floor that came by voice or by a pin was restated as younger than it was](bug-an-unasked-floor-is-restated-too-young.md)
+- [A follower that dropped the new speaker's tile lost that speaker](bug-a-dropped-tile-hides-the-new-speaker.md)
 - [A follower's stage stayed blank for over 3 s with no notice](bug-a-followers-wait-puts-off-its-notice.md)
 - [A fuzz target fails now and then, and saves no input](bug-fuzzing-fails-with-no-input.md)
 - [A gateway with no CPU cut two sound regions off from each other](bug-a-starved-gateway-keeps-its-trees.md)
@@ -181,9 +183,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A host that ended its meeting was refused, and a slow leave began a failover](bug-a-parting-passes-for-a-cut.md)
 - [A host who ended the meeting as a drain began got `meeting_ended`, and no acknowledgement](bug-a-drain-loses-the-reply-to-an-ending.md)
 - [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
+- [A host's pin that had waited lost to an earlier one from a fast clock](bug-a-late-pin-loses-to-a-fast-clock.md)
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
-- [A lab that dropped packets blamed relays for their repairs](bug-the-lab-blames-a-repair.md)
+- [A lab that dropped packets blamed relays for their repairs](bug-the-lab-blames-a-repair.md) **Open**
 - [A lab with far too many relays did not end](bug-a-starved-lab-does-not-end.md)
 - [A lagging trunk misdated endings, though all clocks were right](bug-a-lag-misdates-an-ending.md)
 - [A leave during a relay's pause or crash gave a wrong length, or no record](bug-a-leave-in-a-fault-misdates-its-visit.md)
@@ -192,14 +195,17 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A listener that had moved got sound twice](bug-sound-twice.md)
 - [A long cut of the webhook reporter and both its deputies repeated events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
 - [A machine that filled at once passed for a quota](bug-a-full-machine-passes-for-a-quota.md)
+- [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)
 - [A new trunk lost base packets beside higher layers](bug-higher-layers-beside-the-survey.md)
+- [A new webhook reporter can take two meetings of one name for one](bug-a-new-reporter-merges-meetings.md) **Open**
 - [A newcomer on a thin line got its stage only after 3 to 4 s](bug-late-stage-on-a-thin-line.md) **Open**
 - [A newcomer saw the older of two screens, and a spotlight was announced behind a screen](bug-older-screen-on-stage.md)
 - [A packet enters a region twice after its gateway has died](bug-refill-enters-twice.md)
 - [A pair acknowledged a ruling that ended when its issuer's clock was put right](bug-a-pair-confirms-a-ruling-that-is-over.md)
 - [A panic while serving one client ended its relay](bug-panic-ends-all.md)
+- [A path with a dot or an empty name ended a meeting](bug-an-unclean-path-ends-a-meeting.md)
 - [A picture is amiss for 3 s, in steps that are each too short for a notice](bug-short-lacks-add-up-with-no-notice.md)
 - [A picture that stalled and then kept breaking was told of late](bug-a-stall-before-breaks-is-told-late.md)
 - [A pin outlived its source, and took the floor when the camera came back](bug-pin-outlives-its-source.md)
@@ -241,6 +247,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
 - [A restart of a sender's relay ended its source early](bug-a-restart-ends-an-absent-senders-source.md)
 - [A resting screen's next slide came late, or its last came in halves](bug-still-screen.md)
+- [A resting screen's reports stopped its relay again](bug-reports-at-rest-stop-a-relay.md)
 - [A resting screen's viewers stayed on the old slide](bug-old-slide-stays.md)
 - [A resting screen's viewers were moved off a layer that had the slide](bug-a-resting-screens-viewers-change-layer.md)
 - [A resting source did not come back after an unmute](bug-resting-source-after-an-unmute.md)
@@ -269,7 +276,9 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A source of tiny packets starved another tile](bug-costly-source.md)
 - [A source that ended on a paused relay lifted a later pin](bug-late-end-lifts-a-later-pin.md)
 - [A source whose join was never saved is announced as ended, and comes back](bug-unsaved-source-ends-and-returns.md)
+- [A speaker who joined again left the floor with her dead camera](bug-a-voice-leaves-the-floor-with-her-dead-camera.md)
 - [A speaker who was muted as she moved took the floor at a later move](bug-a-muted-claim-comes-back.md)
+- [A speaker's own voice masked the others for her](bug-her-own-voice-masks-the-others.md)
 - [A speaking tile never changed its layer](bug-speaking-tile.md)
 - [A stale keeper that restarted refilled an empty disk alone](bug-a-restarted-keeper-vouches-alone.md)
 - [A stand-in ignored requests for keyframes, and ended without one](bug-stand-in.md)
@@ -285,6 +294,8 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A viewer that had moved lost a resting camera, and was told that nobody has the floor](bug-resting-camera-leaves-the-list.md)
 - [A viewer that moved behind a lagging trunk lost its list, and was told late](bug-moved-behind-a-lagging-trunk.md)
 - [A viewer's false reports drew many times its view](bug-false-feedback.md)
+- [A visit named its crashed relay as ""](bug-a-visit-names-no-relay.md)
+- [A WHEP player loses a spotlit encoder's sound to a quieter person](bug-a-spotlit-encoder-loses-a-lone-slot.md) **Open**
 - [A wide line with jitter and random loss passed for a download](bug-jitter-and-loss-pass-for-a-download.md)
 - [A woken relay still acted on some old requests](bug-woken-relay-acts-on-other-old-requests.md)
 - [A wrong clock lost acknowledged rulings](bug-a-wrong-clock-loses-rulings.md)
@@ -301,12 +312,15 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
 - [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
+- [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
 - [After most of a cell's disks were full for over 4 minutes, a failover ended its sessions](bug-full-disks-end-sessions.md)
 - [After one wait for a core, a relay that was cut off kept its clients too long](bug-a-long-lease-keeps-clients-in-a-cut.md)
 - [After two views of over 256 KiB, the Go client reconnected for ever](bug-two-long-views-loop.md)
 - [An encoder that makes no keyframe can have no picture after an unmute](bug-no-picture-after-a-mute.md) **Open**
 - [An encoder's sound counted as one level, whatever it was](bug-an-encoders-sound-has-one-level.md)
+- [An encoder's voice took the floor from a person](bug-an-encoders-voice-takes-the-floor.md)
+- [An ended source is listed again to a client that sends no `gone_in`](bug-an-end-with-no-incarnation.md) **Open**
 - [An ended source is listed again, after its sender moved and left](bug-ended-source-listed-again.md)
 - [An unmute fetched a picture that was made while muted](bug-muted-picture-fetched.md)
 - [Behind a policer, higher layers went on while base packets were lost](bug-policed-last-mile.md)
@@ -314,10 +328,12 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Behind trunks that lag by seconds, a client that keeps moving can miss a notice](bug-notices-missed-through-several-moves.md) **Open**
 - [Beside a download, higher layers went on while base packets overflowed](bug-higher-layers-beside-a-download.md) **Open**
 - [Bringing one provider's user on stage brought another's too](bug-two-providers-share-subjects.md)
+- [Browser tests failed on a slow machine](bug-browser-tests-failed-on-a-slow-machine.md)
 - [CI's own load stopped the relays in its tests](bug-tests-stalled-by-their-neighbours.md)
 - [Clients go back to a relay that stutters, or never get away from it](bug-clients-go-back-to-a-stutterer.md)
 - [Clients leave one of two equal sides, and lose their senders](bug-clients-leave-an-equal-side.md)
 - [Clients stayed with a relay when only its WebSocket or only its media was cut](bug-one-path-is-cut.md)
+- [Clients that moved as a long cut healed were told `ended`](bug-a-move-after-a-long-cut-ends-a-session.md)
 - [Clocks that were 4 s apart put claims, hands and visits out of order](bug-order-by-a-wrong-clock.md)
 - [Cluster files that listed the relays in different orders stopped all webhooks](bug-files-in-another-order-stop-webhooks.md)
 - [Connected sessions ended when their cell came back](bug-sessions-end-after-a-long-outage.md)
@@ -332,6 +348,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Go's OnFrame stopped for good after a slow callback](bug-frames-stop-after-a-slow-callback.md)
 - [In a key rotation, two relays with their keys in different orders never link](bug-keys-in-another-order.md)
 - [In a region of two, the relay that stuttered took the trunks back](bug-stutterer-outranks-its-neighbour.md)
+- [In an upgrade, meetings that passed while the book was awaited were never reported](bug-an-earlier-reporter-ignores-the-notes.md)
 - [Lost links lose more links](bug-lost-links-lose-more.md)
 - [Media on a link that has just closed is dropped](bug-media-on-a-closed-link.md)
 - [On a busy machine a policer passed for a download, and every picture stood for 10 s](bug-a-policer-passes-for-a-download.md)
@@ -391,8 +408,10 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Two links share a trunk in a partition](bug-two-links-after-a-partition.md)
 - [Two pins that had waited took effect in the wrong order](bug-late-pins-out-of-order.md)
 - [Two rare faults of a relay that is stopped now and then](bug-stops-cost-a-link-its-media.md) **Open**
+- [Two restarts counted part of a visit twice](bug-two-restarts-repeat-a-visit.md)
 - [Two tests measured the machine](bug-two-tests-measured-the-machine.md)
 - [Two webhook reporters outbid each other, and nothing ended](bug-two-webhook-reporters-fight.md)
+- [Two who begin to speak together, far apart, both get the floor](bug-two-far-voices-both-get-the-floor.md) **Open**
 - [Under a deep quota pictures stopped with no notice, and saved sessions were refused](bug-no-notice-under-a-deep-quota.md)
 - [Under a quota, a trunk was taken for half of its capacity](bug-stopped-sender-halves-the-estimate.md)
 - [Viewers with no header extension got damaged video](bug-plain-viewer-damage.md)

@@ -9,7 +9,8 @@
 **Fix.** A query that cannot be parsed, or that leaves the name for a `-` empty, gets 400.
 
 A second tester found the same with a mistaken key, such as `?subject=bob`, and with a repeated one. Those get 400 too.
+A third left out one of two names, and sent `DELETE /meetings/k?participant=bob`, which ended the meeting. So the query of a change must fill each `-`, and hold nothing else.
 
-**Cost.** None.
+**Cost.** A caller that adds keys of its own to a change is refused.
 
-**Test.** `TestAQueryThatNamesNobodyIsRefused`.
+**Tests.** `TestAQueryThatNamesNobodyIsRefused` and `TestAChangeWithANameTooManyOrTooFewIsRefused`.

@@ -10,6 +10,6 @@
 
 **What failed.** At first any moment out of reach ended that. A tester of the fix crashed the relay of her laptop's screen while she talked on her phone, and the slides lost the floor for good. Her picture now has the 3 s of a failover.
 
-**Cost.** If her program dies while her screen has the floor, her new camera gets it only after those 3 s.
+**Cost.** If her program dies while her screen has the floor, her new camera gets it only after those 3 s. A longer cut between her two devices moves the floor to the one that she talks on.
 
 **Tests.** `TestAVoiceTakesTheFloorFromItsOwnSubject` and `TestAVoiceWaitsOutTheFailoverOfItsOwnPicture`. In the first, the device that dies has a microphone now; the second has the case without.

@@ -6,7 +6,7 @@
 
 **Cause.** Go's `ServeMux` redirects to the cleaned path, and keeps the method.
 
-**Fix.** Such a path gets 400 in the API. A client that cleans the path before it sends it cannot be helped.
+**Fix.** Such a path gets 400 if it leads into the API. A tester of the fix found that one which began with `//` had still passed. A client that cleans the path before it sends it cannot be helped.
 
 **Cost.** None.
 

@@ -91,7 +91,11 @@ func TestOfTwoWhoBeginTogetherOneClaimsTheFloor(t *testing.T) {
 }
 
 func TestOfTwoWhoBeginTogetherFarApartOneClaimsTheFloor(t *testing.T) {
-	known.Bug(t, "bug-two-far-voices-both-get-the-floor", "both have claimed", func(t *testing.T) { beginTogether(t, 300*ms) })
+	for _, roundTrip := range []time.Duration{180 * ms, 220 * ms, 300 * ms} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			known.Bug(t, "bug-two-far-voices-both-get-the-floor", "both have claimed", func(t *testing.T) { beginTogether(t, roundTrip) })
+		})
+	}
 }
 
 // Its longest packets and a near last mile take the rest of that time.

@@ -96,7 +96,8 @@ func (s *Service) Register(mux *http.ServeMux) {
 // RefuseUnclean goes in front of a ServeMux, which would redirect a path with a dot or an empty name to another request.
 func RefuseUnclean(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if given := r.URL.EscapedPath(); strings.HasPrefix(given, Prefix+"/") && path.Clean(given) != strings.TrimSuffix(given, "/") {
+		given := r.URL.EscapedPath()
+		if clean := path.Clean(given); strings.HasPrefix(clean, Prefix+"/") && clean != strings.TrimSuffix(given, "/") {
 			reply(w, &Problem{code: http.StatusBadRequest, Message: "the path has an empty name, . or ..: put - there, and the name in the query"})
 			return
 		}
@@ -157,12 +158,12 @@ func takeNames(r *http.Request) *Problem {
 	if err != nil {
 		return &Problem{code: http.StatusBadRequest, Message: "percent-encode the query: " + err.Error()}
 	}
-	unnamed := ""
+	unnamed := false
 	for _, name := range []string{"meeting", "participant"} {
 		switch {
 		case r.PathValue(name) != "-":
 		case !query.Has(name):
-			unnamed = name
+			unnamed = true
 		case query.Get(name) == "" || len(query[name]) > 1:
 			return &Problem{code: http.StatusBadRequest, Message: "the query's " + name + " is empty or repeated"}
 		default:
@@ -170,8 +171,8 @@ func takeNames(r *http.Request) *Problem {
 			query.Del(name)
 		}
 	}
-	if unnamed != "" && len(query) > 0 && r.Method != http.MethodGet { // a mistaken key must not leave "-" as the name
-		return &Problem{code: http.StatusBadRequest, Message: "the path has a -, and the query has no " + unnamed}
+	if r.Method != http.MethodGet && r.URL.RawQuery != "" && (unnamed || len(query) > 0) { // it would change the wrong thing
+		return &Problem{code: http.StatusBadRequest, Message: "the query must have a name for each - in the path, and nothing else"}
 	}
 	return checkNames(r, query)
 }

@@ -30,3 +30,20 @@ func TestAPathWithADotOrAnEmptyNameIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAChangeWithANameTooManyOrTooFewIsRefused(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	bearer := w.adminToken(token.Admin, relaytest.Patience*10)
+	for _, path := range []string{
+		admin.Prefix + "/meetings/-/attendees/-?meeting=k",
+		admin.Prefix + "/meetings/-/attendees/-?participant=bob",
+		admin.Prefix + "/meetings/-/attendees/-?meeting=R&D&participant=fay",
+		admin.Prefix + "/meetings/k/attendees/-?meeting=j&participant=erin",
+		admin.Prefix + "/meetings/k?participant=bob",
+		"/" + admin.Prefix + "/meetings/k/attendees/..",
+	} {
+		if code, body := w.request("east-1", http.MethodDelete, path, bearer); code != http.StatusBadRequest {
+			t.Errorf("%s: %d %s", path, code, body)
+		}
+	}
+}
