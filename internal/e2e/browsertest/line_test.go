@@ -52,7 +52,7 @@ func playThinned(t *testing.T, codec string) {
 	const (
 		status    = "meeting.status(sourceOf('red').id)"
 		video     = "(await stats('inbound-rtp', 'video')).find((s) => s.framesDecoded)"
-		undecoded = video + ".framesReceived - " + video + ".framesDecoded"
+		undecoded = "((s) => s.framesReceived - s.framesDecoded)(" + video + ")"
 	)
 	w := rig.NewWorldOn(t, rig.StartChromium(t), rig.StartRelays(t, "regions: {east: 1}"))
 	red := w.Person()
@@ -67,11 +67,12 @@ func playThinned(t *testing.T, codec string) {
 	viewer.Await(video + "?.framesDecoded > 120")
 	viewer.Expect("video/"+codec, video+".codec")
 	keyframes := rig.Eval[int](viewer, video+".keyFramesDecoded")
+	skipped := rig.Eval[int](viewer, undecoded) // by a busy browser as it caught up, before anything was thinned
 	playsOn := func() {
 		t.Helper()
 		viewer.Await(video+".framesDecoded > %s", rig.Eval[int](viewer, video+".framesDecoded")+30)
 		viewer.Expect(keyframes, video+".keyFramesDecoded")
-		viewer.Await(undecoded + " < 8")
+		viewer.Await(undecoded+" < %s", skipped+8)
 	}
 	thin := roomy
 	thin.Capacity = 380 * units.Kbps
