@@ -22,8 +22,20 @@ The log is rewritten once a day. The date is in a field that earlier releases wr
 **Why no full fix is possible.** The relays see the same after a weekend switched off or suspended, when the monotonic clock stops too. Friday's stage must then be over, and a mute of seconds ago must not.
 `TestMutesAreForgottenAfterTheirDay` makes the very same leap, and wants the opposite answer. Waiting would not tell the two apart, since a wrong clock can stay wrong.
 
-**Left to try.** That argument does not cover relays that run through the leap on a system with a clock that counts suspension, such as Linux's `CLOCK_BOOTTIME`. They could doubt a leap that it does not show.
-A paused virtual machine may show no more there, and would then keep Friday's stage for up to two days. This was not built.
+**Tried, and not kept: a clock that counts suspension.** Linux's `CLOCK_BOOTTIME` does. In the trial, a running relay doubted any leap that was over an hour more than such a clock showed.
+It ran in the ledger's simulated world, with that clock as one more input. Three relays acknowledged a place on stage, and then all their clocks went three days ahead.
+
+| Why they leapt | The place should be | Without the trial | With it |
+|---|---|---|---|
+| The clocks went wrong | Kept | **Over** | Kept |
+| The same, and the relay then restarted | Kept | **Over** | **Over** |
+| The machines were suspended | Over | Over | Over |
+| Virtual machines were paused, and no clock of theirs counted that | Over | Over | **Kept for 24 h** |
+| The relays started three days later with clocks that had stood still, which were then put right | Over | Over | **Kept for 24 h** |
+
+The last two rows defeated it: Friday's speaker may send on Monday. The paused machines read the same on all three clocks as those of the first row, so no threshold tells them apart.
+Waiting for a minority that did not leap fails likewise, since it may be a paused machine whose clock is not yet put right. That variant was not built.
+Only a source of time that the relays could trust over their own clocks would decide, and they have none. Nothing is left to try.
 
 **With most disks empty.** After a longer leap, relays that started first with empty disks took the date for true, and the rest then followed them. A tester found that with four of seven, on real processes.
 A first start's date now gives way for a week to one from before such a leap, also after a restart. `TestARemovalHoldsThroughALeapThoughMostStartFirstWithEmptyDisks` and `TestARemovalHoldsThroughALeapWhicheverRelaysKeepTheirDisks` show it.

@@ -23,5 +23,22 @@ There is a new kind of message and a new topic. Earlier releases ignore the firs
 **Open, during an upgrade.** While most relays run the last release, a guest of a relay whose clock is 4 s ahead still outlasts a host's ending, as among those relays alone. They answer no question about the date,
 so the fast relay cannot tell its own error from [a lag](bug-a-lag-misdates-an-ending.md). A tester of that fix found this. `TestAnEndingVoidsATokenThatAFastRelayWasShownAmongRelaysOfTheLastRelease` shows it.
 
-**Left to try.** Those relays do date the page that answers a pull, which bounds their clocks as an answer would. This was read through, and not built.
-Only the next such page would show that a clock has been set back, and some relays are seldom pulled from, so their votes could stay wrong. The test's stand-ins would also have to answer pulls.
+**Tried, and not kept: pages as answers.** Those relays do date the page that answers a pull. So each question about the date also went as an empty pull, with the asker's time as its nonce.
+That bounded their clocks as an answer would. Three uses of the bounds were built:
+
+1. They count as any answer does.
+2. They only correct the date at which a token was shown.
+3. As 2, but only for an ending that comes in a push, and to no earlier than its sender's clock.
+
+Each ran three times, with the same results, in one process: one store among ten ledgers of the last release (babbbbc). The store, four of the ten and the tokens' issuer were 4 s ahead.
+
+| Case | Without them | 1 | 2 | 3 |
+|---|---|---|---|---|
+| The bug: an old, right relay ends the meeting, and the guest is on the new one. | **Guest stays** | Right | Right | Right |
+| The new relay ends it, and was not shown the guest's token. | Right | **Token stays good** | Right | Right |
+| An old, fast relay ends it. The new one is cut off for 2 s, and is shown a token of the next meeting. | Right | **Next meeting closed** | **Next meeting closed** | Right |
+| The same through an old, right relay that heard the five fast ones last. | Right | **Next meeting closed** | **Next meeting closed** | **Next meeting closed** |
+
+Each mends the bug and breaks a case that works. The last release dates an ending by its own clock or by the last eight that it heard, and does not say which.
+So an ending that is dated 4 s ahead and heard 4 s late looks like one that is dated right and heard at once. A token shown 2 s before it was heard must stay good in the first case, and be void in the second.
+No bound on clocks tells those apart, so nothing is left to try. The bug ends once most relays are upgraded, or the clock is put right.
