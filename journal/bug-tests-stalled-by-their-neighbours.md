@@ -10,7 +10,7 @@
 
 - The simulated packages run first, and the others after them, with eight cores to a package.
 - Four tests time a relay beside a costly client. The race detector makes the relay many times slower, and two of them failed with two test processes to a core. They now run without it, in a step of their own. All four still fail that way at cb3363e.
-- One stop of 450 ms voids the smoke scenario, which failed CI. A run that is void because the lab lagged is now made anew, at most twice. Anything else fails at once. At first that was any exit code of 2, which an independent reader showed to include a panic.
+- One stop of 450 ms voids the smoke scenario, which failed CI. A run that is void because the lab lagged is now made anew, for up to 15 minutes. Three tries were too few: with 15% of each core taken away, 14 of 14 runs were void, and none broke a promise. The first valid run decides. Anything else fails at once. At first that was any exit code of 2, which an independent reader showed to include a panic.
 
 **Cost.** CI takes some minutes longer.
 
