@@ -51,6 +51,9 @@ func (r *Reporter) lookAside(ctx context.Context) {
 	after := r.book.settled()
 	r.mu.Unlock()
 	meetings, coverage := r.config.Meetings(ctx)
+	if r.isMost(r.config.Reachable()) { // the cut has healed meanwhile, and a sender who had moved would seem to begin anew
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.waiting.aside == nil {

@@ -84,6 +84,23 @@ func TestASenderThatLeavesAMinorityMakesNoEvent(t *testing.T) {
 	}
 }
 
+func TestACutThatHealsDuringALookMakesNoEvent(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(10*time.Second, func() { w.unlinked = func(a, b string) bool { return a != b } })
+		w.after(10*time.Second, w.meet("room", "east-1", 1))
+		w.after(10*time.Second, w.meet("room", "west-4", 1))
+		w.after(10*time.Second, func() {
+			w.looks = func(relay string) {
+				if relay == "east-1" {
+					w.unlinked = nil
+				}
+			}
+		})
+		w.after(10*time.Second, w.leave("room"))
+		w.expect(t, time.Minute, wholeMeeting("room")...)
+	})
+}
+
 // passOnBothSides has a meeting pass beyond a cut, and then one among the rest.
 func (w *world) passOnBothSides() {
 	w.after(5*time.Second, func() { w.apart = []string{"west-1"} })

@@ -38,6 +38,7 @@ type world struct {
 	orders    map[string][]int             // the places of the relays in the files that have another order
 	homes     map[string]string            // each meeting's one relay
 	senders   map[string]protocol.SourceID // the one source of a meeting, if it has any
+	looks     func(relay string)           // or nil; it is called as a look begins
 	answerIn  time.Duration
 	unnudged  string // a relay that is told of no change
 	refusing  bool
@@ -143,6 +144,11 @@ func (w *world) reachable(from cluster.Relay) []cluster.Relay {
 }
 
 func (w *world) look(from cluster.Relay) (meetings []*admin.Meeting, coverage admin.Coverage) {
+	w.after(0, func() {
+		if w.looks != nil {
+			w.looks(from.Name)
+		}
+	})
 	reachable := w.reachable(from)
 	for _, relay := range w.file().Relays() {
 		if !slices.Contains(reachable, relay) {
