@@ -47,6 +47,12 @@ func (s *slot) noteLack(now mono.Time) {
 // No change of target or incarnation starts that again.
 func (s *slot) lacking(now mono.Time) time.Duration { return now.Sub(cmp.Or(s.lackAt, now)) }
 
+// triesAgain reports whether the notice of a lower layer stands, since the layer that is due has started before and has not lasted.
+// A pause of wholeFor with no fall to the base layer is that of a source at rest.
+func (s *slot) triesAgain(now mono.Time) bool {
+	return s.tries > 1 && s.playsDue() && s.told.reason == protocol.SourceStalled && s.told.layer < s.playing && now.Sub(s.frameAt) < wholeFor
+}
+
 // untoldLack is since when the slot has played below the layer that is due with no notice, or zero.
 func (s *slot) untoldLack() mono.Time {
 	if s.playing < s.due() && s.told.reason == "" {

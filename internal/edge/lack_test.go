@@ -158,3 +158,54 @@ func TestMomentsOfTheHighLayerDoNotPutOffTheNoticeOfALowerOne(t *testing.T) {
 		t.Errorf("it was told %+v", v.statuses(1))
 	}
 }
+
+// momentOfHigh lets the high layer through from a keyframe, for so long.
+func (w *world) momentOfHigh(span time.Duration) {
+	w.stuck, w.streams[streamID{1, protocol.High}].recent, w.cameras[0].layers[protocol.High].key = 0, nil, true
+	w.run(span)
+	w.stuck = media.Only(protocol.High)
+}
+
+// toldOfABriefHighLayer returns a viewer whose high layer has played for one moment, and who has a notice of the low one.
+func toldOfABriefHighLayer(t *testing.T) (*world, *viewer) {
+	w := newWorld(t)
+	w.addCameras(1)
+	w.stuck = media.Only(protocol.High)
+	v := w.addViewer(viewerSession(1), netem.Shape{})
+	v.watch(1)
+	w.run(time.Second)
+	w.momentOfHigh(100 * ms)
+	w.run(2 * time.Second)
+	v.expect(1, protocol.Low, protocol.SourceStalled)
+	v.notices = nil
+	return w, v
+}
+
+func TestTheNoticeOfALowerLayerStandsUntilTheHighOneIsWhole(t *testing.T) {
+	for _, moment := range []time.Duration{100 * ms, 500 * ms} {
+		w, v := toldOfABriefHighLayer(t)
+		for range 4 {
+			start := w.now
+			w.momentOfHigh(moment)
+			w.run(1200 * ms)
+			if !slices.ContainsFunc(v.frames(1, start), func(p played) bool { return p.layer == protocol.High }) {
+				t.Fatal("the high layer has not played")
+			}
+		}
+		if slices.ContainsFunc(v.statuses(1), func(m protocol.Message) bool { return m.Reason == "" }) {
+			t.Errorf("moments of %v ended the notice: %+v", moment, v.statuses(1))
+		}
+		w.momentOfHigh(1400 * ms)
+		v.expect(1, protocol.High, "")
+	}
+}
+
+func TestTheNoticeOfALowerLayerEndsWhenTheSourceRestsOnTheHighOne(t *testing.T) {
+	w, v := toldOfABriefHighLayer(t)
+	w.momentOfHigh(100 * ms)
+	w.stuck = media.AllLayers
+	w.run(1400 * ms)
+	if told := v.statuses(1); len(told) != 1 || told[0].Reason != "" {
+		t.Errorf("it was told %+v", told)
+	}
+}

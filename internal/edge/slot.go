@@ -49,6 +49,7 @@ type slot struct {
 	breaks      breaks
 	told        status
 	toldThinned bool
+	tries       uint8 // how often the layer that is due has started since its last whole run, up to 2
 
 	slow slowKey
 
@@ -80,7 +81,7 @@ func (s *slot) take(now mono.Time, src *source) {
 	src.seats = append(src.seats, seat{slot: s, place: s.client.place})
 	s.progress = s.client.progressOf(src.key.ID)
 	s.seatedAt, s.changedAt, s.frameAt, s.lackAt, s.told, s.toldThinned = now, now, 0, 0, status{}, false
-	s.breaks = breaks{}
+	s.breaks, s.tries = breaks{}, 0
 }
 
 func (s *slot) vacate() {
@@ -213,7 +214,9 @@ func (s *slot) begin(now mono.Time, frame *media.Frame, switched bool) {
 		s.runFrom = now
 	}
 	if s.playsDue() && now.Sub(s.runFrom) >= wholeFor {
-		s.lackAt = now
+		s.lackAt, s.tries = now, 0
+	} else if s.playsDue() && switched {
+		s.tries = min(s.tries+1, 2)
 	}
 }
 

@@ -111,6 +111,8 @@ func (s *slot) playStatus(now mono.Time) status {
 		return status{s.target, s.thinned}
 	case still:
 		return status{s.playing, protocol.SourceStill}
+	case s.triesAgain(now):
+		return s.told
 	case s.keepsBreaking(now):
 		return status{s.playing, protocol.SourceStalled}
 	default:
