@@ -91,10 +91,8 @@ func (s *slot) playStatus(now mono.Time) status {
 	switch {
 	case nearest == noLayer:
 		return status{noLayer, protocol.SourceStalled}
-	case silent && !still && s.client.shard.shed > shedding.Nothing && src.streams[s.target].live(now):
-		return status{noLayer, protocol.Overloaded}
 	case silent && !still:
-		return status{noLayer, protocol.SourceStalled}
+		return status{noLayer, s.causeOfSilence(now)}
 	case s.client.link == nil && now.Sub(s.seatedAt) > stalledAfter:
 		return status{noLayer, s.client.shard.causeOfSlowHandshake()}
 	case s.target != highest(s.offered()) && s.target == highest(s.served()):
@@ -141,6 +139,14 @@ func (s *slot) patience() time.Duration {
 		return movedStalledAfter
 	}
 	return stalledAfter
+}
+
+// causeOfSilence blames the source unless a relay that sheds has its target to send.
+func (s *slot) causeOfSilence(now mono.Time) protocol.Reason {
+	if s.client.shard.shed > shedding.Nothing && s.source.streams[s.target].live(now) {
+		return protocol.Overloaded
+	}
+	return protocol.SourceStalled
 }
 
 // causeOfSlowHandshake blames the client's line only on a relay that keeps up.
