@@ -91,3 +91,17 @@ Pairs from before a squeeze made a line that had become thin pass for a share, w
 
 **Still open.** `open/download-on-a-jittery-line.yaml` shows it, on about one line in a hundred: no probation begins, or it ends between two of the download's losses.
 With less jitter it happens at about 1 join in 1,000, which `open/download-at-a-join.yaml` shows on its own seed.
+
+## After a change of relay
+
+**Found by.** The independent check's `lines-bulk`, on lines with no jitter. Each case was seen once there, and both are **still open**.
+
+| Line | What happened | Test, expected to fail |
+|---|---|---|
+| 5 Mbps, a queue of 300 ms | After a crash, the dial and the handshake took 1.6 s in the full queue. Most of the new relay's first packets then overflowed, and each repair waited in that queue. Pictures stood for 3.3 to 3.7 s. | `TestPicturesResumeAfterAFailoverBehindADownloadsDeepQueue` |
+| 20 Mbps, a queue of 30 ms | A viewer moved by itself, and the high layer's first burst overflowed. The new relay then sent only about 30 packets a second, as if that were the line's capacity. Two tiles stood for 6 s, until the next move. | `open/failover-beside-a-download.yaml`, on its own seed. It was 1 run in 180 of that scenario and two like it. |
+
+**What failed.** A client that has moved skips a newcomer's opening with base layers, so we gave it one.
+In the edge's rig, over 60 phases of the download on the first line, the longest standstill after the handshake averaged 1.59 s with and without it. On the second line it averaged 0.88 s both ways.
+In the simulator, with a queue of 300 ms, 30 seeds had as many breaches with it as without. An opening only after a slow handshake changed nothing either.
+We did not find which of the estimator's rules holds the second line down, and tried no change to them.

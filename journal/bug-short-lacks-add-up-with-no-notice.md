@@ -12,7 +12,9 @@ A slot is told `source_stalled` after 1.8 s. Three things started that wait agai
 
 The independent check later found a fourth, and a tester repeated it. A trunk let only the keyframes of the high layer through, with the base standing in between. Each began the wait again, so 12 s passed with no notice.
 The layer that is due now ends a wait only once it has played for those 700 ms.
+A tester of that fix saw each keyframe end the notice for 0.6 s. So once the layer has started and not lasted, the notice stands until it has played, or rested, for 700 ms.
+Holding the notice at a first start too put off the end of every ordinary one, which `TestBaseLayerStandsInForOneThatDoesNotStart` caught.
 
-**Tests.** `TestMomentsOfTheHighLayerDoNotPutOffTheNoticeOfALowerOne`, `TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer`, `TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer` and `TestAStreamThatKeepsBreakingGetsANotice`.
+**Tests.** `TestTheNoticeOfALowerLayerStandsUntilTheHighOneIsWhole`, `TestTheNoticeOfALowerLayerEndsWhenTheSourceRestsOnTheHighOne`, `TestMomentsOfTheHighLayerDoNotPutOffTheNoticeOfALowerOne`, `TestQuickChangesOfStageDoNotPutOffTheNoticeOfALowerLayer`, `TestAFollowersWaitForTheNewSpeakerCountsTowardsTheNoticeOfALowerLayer` and `TestAStreamThatKeepsBreakingGetsANotice`.
 
-**Cost.** 24 bytes a slot, and a few more notices.
+**Cost.** 24 bytes a slot, and a few more notices. After a start that did not last, a notice ends about a second later.
