@@ -13,7 +13,7 @@
 
 **Fix.** It waits as long as its longest trunk takes to dial: 250 ms and two round trips, and still 1 s at most. One that a drain cuts off does not wait for that.
 
-**Tests.** Those four regressions, two of them also in `TestRegressionsHoldOnOtherSeeds`. None of the four shows its breach on seeds 1 to 40 any more.
+**Tests.** Those four regressions, three of them also in `TestRegressionsHoldOnOtherSeeds`. None of the four shows its breach on seeds 1 to 40 any more.
 
 **What failed.** Waiting also for the trunk's advert mended the same four, but made `no-copy-of-a-session-is-in-reach-18743` 70 ms late.
 

@@ -8,6 +8,8 @@ import (
 	"trunkline/protocol"
 )
 
+const noticeDelay = 100 * time.Millisecond
+
 func TestARestatedClaimCountsFromItsRequestHoweverLateTheAck(t *testing.T) {
 	restated, early := restateAfterDelay(t, func(w *world) { w.client.TakeFloor(w.now) })
 	if early < 0 || early > oneWay || restated.Claim != 0 {
@@ -16,8 +18,22 @@ func TestARestatedClaimCountsFromItsRequestHoweverLateTheAck(t *testing.T) {
 }
 
 func TestARestatedFloorThatCameUnaskedIsNoYoungerForALateNotice(t *testing.T) {
-	restated, _ := restateAfterDelay(t, func(w *world) { w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource, Claim: 1234}) })
+	restated, early := restateAfterDelay(t, func(w *world) { w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource, Claim: 1234}) })
 	if restated.Claim != 1234 {
+		t.Errorf("the restatement has version %d", restated.Claim)
+	}
+	// A relay that ignores the version goes by the age, which counts from when the notice came.
+	if sinceNotice := early + oneWay + noticeDelay; sinceNotice < 0 || sinceNotice > oneWay {
+		t.Errorf("the restatement is dated %v before the notice came", sinceNotice)
+	}
+}
+
+func TestARestatedFloorHasTheVersionOfItsLastNotice(t *testing.T) {
+	restated, _ := restateAfterDelay(t, func(w *world) {
+		w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource, Claim: 1234})
+		w.tellHome(protocol.Message{Type: protocol.Floor, Source: ownSource, Claim: 5678})
+	})
+	if restated.Claim != 5678 {
 		t.Errorf("the restatement has version %d", restated.Claim)
 	}
 }
@@ -37,7 +53,7 @@ func TestAClaimThatIsAskedForReplacesTheVersionOfAnEarlierOne(t *testing.T) {
 func restateAfterDelay(t *testing.T, get func(*world)) (last protocol.Message, early time.Duration) {
 	simulate(t, twoRegions, Config{Tracks: []Track{{Kind: protocol.Camera, Layers: 3}}}, func(w *world) {
 		w.wantHome(soon, "east-1")
-		w.queue = 100 * time.Millisecond
+		w.queue = noticeDelay
 		asked := w.now
 		get(w)
 		w.run(2 * oneWay)

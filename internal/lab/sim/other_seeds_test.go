@@ -22,6 +22,7 @@ func TestRegressionsHoldOnOtherSeeds(t *testing.T) {
 		"resume_3s/trees-stay-on-a-lagging-trunk":                           6,
 		"resume_3s/two-equal-sides":                                         12,
 		"resume_3s/a-hub-and-a-refuge-crash-601374":                         6,
+		"resume_3s/a-pause-beside-a-split-602082":                           12,
 		"resume_3s/a-region-restarts-602805":                                6,
 		"resume_3s/a-part-hopes-for-a-far-side-that-has-given-way":          12,
 		"resume_3s/a-part-wins-by-regions-that-it-cannot-reach":             4,

@@ -2,7 +2,9 @@ package moderation
 
 import (
 	"bytes"
+	"maps"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -23,30 +25,38 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 	longSub := strings.Repeat("4", 120)
 	removeHash := protocol.Message{Type: protocol.Remove, Participant: token.FullName(ada.Issuer, longSub)}
 	removeSub := protocol.Message{Type: protocol.Remove, Participant: ada.Sub}
+	muteOf := func(kind protocol.Kind) []protocol.Message {
+		return []protocol.Message{{Type: protocol.Mute, Participant: ada.Subject, Kind: kind}}
+	}
+	type kinds map[media.Kind]bool
+	camera, all := kinds{media.Camera: true}, kinds{media.Microphone: true, media.Camera: true, media.Screen: true}
 	for name, c := range map[string]struct {
 		requests []protocol.Message
 		lapsed   bool
 		host     bool
-		forbids  bool
+		forbids  kinds
 	}{
-		"a mute":                         {requests: []protocol.Message{mute}, forbids: true},
-		"a removal":                      {requests: []protocol.Message{remove}, forbids: true},
-		"a place in the audience":        {requests: []protocol.Message{sendBack}, forbids: true},
-		"a mute in the next meeting":     {requests: []protocol.Message{end, mute}, forbids: true},
+		"a mute":                         {requests: []protocol.Message{mute}, forbids: camera},
+		"a mute of her microphone":       {requests: muteOf(protocol.Microphone), forbids: kinds{media.Microphone: true}},
+		"a mute of her screen":           {requests: muteOf(protocol.Screen), forbids: kinds{media.Screen: true}},
+		"a removal":                      {requests: []protocol.Message{remove}, forbids: all},
+		"a place in the audience":        {requests: []protocol.Message{sendBack}, forbids: all},
+		"a mute in the next meeting":     {requests: []protocol.Message{end, mute}, forbids: camera},
 		"rulings of an ended meeting":    {requests: []protocol.Message{mute, remove, sendBack, end}},
 		"a mute that has lapsed":         {requests: []protocol.Message{mute}, lapsed: true},
 		"readmitted by her other name":   {requests: []protocol.Message{remove, {Type: protocol.Readmit, Participant: ada.Sub}}},
 		"a host's place in the audience": {requests: []protocol.Message{sendBack}, host: true},
-		"a host's mute":                  {requests: []protocol.Message{mute}, host: true, forbids: true},
-		"a removal by a hashed name":     {requests: []protocol.Message{removeHash}, forbids: true},
+		"a host's mute":                  {requests: []protocol.Message{mute}, host: true, forbids: camera},
+		"a removal by a hashed name":     {requests: []protocol.Message{removeHash}, forbids: all},
 		"readmitted by a hash's sub":     {requests: []protocol.Message{removeHash, {Type: protocol.Readmit, Participant: longSub}}},
-		"a removal by her sub":           {requests: []protocol.Message{removeSub}, forbids: true},
+		"a removal by her sub":           {requests: []protocol.Message{removeSub}, forbids: all},
 		"readmitted by her full name":    {requests: []protocol.Message{removeSub, {Type: protocol.Readmit, Participant: ada.Subject}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				var stores [3]atomic.Pointer[Store]
-				var forbade atomic.Bool
+				var mu sync.Mutex
+				forbade := kinds{}
 				dirs := []string{1: t.TempDir(), 2: t.TempDir()}
 				layout := &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}, {ID: 2}}}}}
 				start := func(self cluster.RelayID) *Store {
@@ -58,7 +68,15 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 							}
 						},
 						Forbid: func(_, _ string, stops func(media.Kind, bool) bool) {
-							go func() { forbade.CompareAndSwap(false, stops(media.Camera, c.host)) }()
+							go func() {
+								mu.Lock()
+								defer mu.Unlock()
+								for kind := range all {
+									if stops(kind, c.host) {
+										forbade[kind] = true
+									}
+								}
+							}()
 						},
 					})
 					if err != nil {
@@ -83,11 +101,16 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 					time.Sleep(ledger.StageSpan + time.Minute)
 					start(1)
 				}
-				forbade.Store(false)
+				mu.Lock()
+				clear(forbade)
+				mu.Unlock()
 				dirs[2] = t.TempDir()
 				<-start(2).Current()
-				if time.Sleep(time.Second); forbade.Load() != c.forbids {
-					t.Errorf("a source was forbidden: %t", forbade.Load())
+				time.Sleep(time.Second)
+				mu.Lock()
+				defer mu.Unlock()
+				if !maps.Equal(forbade, c.forbids) {
+					t.Errorf("it forbade %v, not %v", forbade, c.forbids)
 				}
 			})
 		})
