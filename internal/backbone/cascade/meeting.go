@@ -37,7 +37,7 @@ type meeting struct {
 	countAt mono.Time // of this relay's last report
 
 	claimedBy mono.Time // when claim had been made, at the latest
-	pinHeard  mono.Time // when pin came here
+	pinnedBy  mono.Time // the latest that pin can have been made
 
 	lapsed bool // the pinned source has expired here; see lapsePin
 	lodged lodging

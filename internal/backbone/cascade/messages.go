@@ -51,6 +51,7 @@ const (
 	entryVacatedAt
 	entryVacatedSource
 	entryLapsed
+	entryPinAgeMs
 )
 
 const (
@@ -58,6 +59,7 @@ const (
 	lodgingAt
 	lodgingSource
 	lodgingLapsed
+	lodgingAgeMs
 )
 
 const (

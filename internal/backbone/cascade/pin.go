@@ -55,17 +55,17 @@ func (n *Node) pinFloor(now mono.Time, request feed.PinFloor) {
 		return
 	}
 	if m != nil {
-		n.makePin(now, m, n.datePin(now, m, request))
+		n.makePin(now, m, n.datePin(now, m, request), now)
 	}
 	if request.Done != nil {
 		n.pinnings = append(n.pinnings, &pinning{request, now.Add(pinPatience), map[*neighbour]int64{}, n.disk.wanted})
 	}
 }
 
-// pinOvertakes reports whether another pin is news since a request, and may have been asked for since.
+// pinOvertakes reports whether another pin may have been made, and asked for, since a request.
 func (n *Node) pinOvertakes(m *meeting, request feed.PinFloor) bool {
 	switch {
-	case m.pin.source == request.Source || m.pinHeard <= request.Asked.Add(request.Noise):
+	case m.pin.source == request.Source || m.pinnedBy <= request.Asked.Add(request.Noise):
 		return false
 	case m.pin == m.ownPin.choice:
 		return m.ownPin.asked >= request.Asked.Add(-request.Noise)
@@ -74,11 +74,11 @@ func (n *Node) pinOvertakes(m *meeting, request feed.PinFloor) bool {
 }
 
 // datePin keeps the date of a request, so it loses to a later one that is not known here. It beats the pin that is,
-// unless it is late and that is news since. Then it beats only those that were asked for here before it.
+// unless it is late and that may have been made since. Then it beats only those that were asked for here before it.
 // A request with Noise has passed pinOvertakes instead.
 func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice {
 	asked, beaten := cmp.Or(request.Asked, now), m.pin.at
-	if request.Noise == 0 && now.Sub(asked) >= longWait && m.pinHeard > asked {
+	if request.Noise == 0 && now.Sub(asked) >= longWait && m.pinnedBy > asked {
 		if asked < m.ownPin.asked {
 			return choice{min(n.Mesh.Version(asked, 0), m.ownPin.at-1), request.Source}
 		}
@@ -91,7 +91,7 @@ func (n *Node) datePin(now mono.Time, m *meeting, request feed.PinFloor) choice 
 // endPin lifts the pin of a source that has ended. That is dated just after the pin, so it loses to any later one, known here or not.
 func (n *Node) endPin(now mono.Time, m *meeting, id protocol.SourceID) {
 	if m.pin.source == id {
-		n.makePin(now, m, choice{at: m.pin.at + 1})
+		n.makePin(now, m, choice{at: m.pin.at + 1}, m.pinnedBy)
 	}
 }
 
@@ -120,8 +120,8 @@ func (n *Node) regionsOutOfReach() mesh.RegionSet {
 	return regions
 }
 
-func (n *Node) makePin(now mono.Time, m *meeting, pin choice) {
-	n.adoptPin(now, m, pin)
+func (n *Node) makePin(now mono.Time, m *meeting, pin choice, madeBy mono.Time) {
+	n.adoptPin(now, m, pin, madeBy)
 	if m.clients() > 0 {
 		n.writeTally(now, m)
 	}
@@ -172,12 +172,36 @@ func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
 	return false
 }
 
-func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice) {
+// pinAgeMs is how long ago a pin was made, at least. It is zero for any but the one that stands.
+func (m *meeting) pinAgeMs(now mono.Time, pin choice) uint64 {
+	if pin.at == 0 || pin != m.pin {
+		return 0
+	}
+	return uint64(max(0, now.Sub(m.pinnedBy).Milliseconds()))
+}
+
+// hearPin takes another relay's pin. One that is ahead of this relay's own only by a fast clock has that dated again, after it.
+func (n *Node) hearPin(now mono.Time, m *meeting, fresh choice, ageMs uint32) {
+	madeBy, own := now.Add(-time.Duration(ageMs)*time.Millisecond), &m.ownPin
+	stands := own.at != 0 && m.pin == own.choice && !m.lapsed && m.clients() > 0
+	// No skew explains a wider gap. This machine may have slept, which makes its own pin seem young.
+	ahead := fresh.after(own.choice) && fresh.at-own.at <= uint64(widestSkew.Milliseconds())
+	// The end of this relay's pin has that pin's age, by a clock that may have run faster since.
+	endsOwn := fresh == choice{at: own.at + 1}
+	if stands && ahead && !endsOwn && madeBy < own.asked {
+		own.at = fresh.at + 1
+		n.makePin(now, m, own.choice, max(m.pinnedBy, own.asked))
+		return
+	}
+	n.adoptPin(now, m, fresh, madeBy)
+}
+
+func (n *Node) adoptPin(now mono.Time, m *meeting, fresh choice, madeBy mono.Time) {
 	if !fresh.after(m.pin) {
 		return
 	}
 	before := m.floorEvent()
-	m.pin, m.pinHeard, m.lapsed = fresh, now, false
+	m.pin, m.pinnedBy, m.lapsed = fresh, madeBy, false
 	n.filePin(m.name, fresh)
 	if m.floorEvent() != before {
 		n.tell(m, m.floorEvent())

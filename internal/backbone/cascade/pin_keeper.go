@@ -52,7 +52,8 @@ func (n *Node) lodgePin(now mono.Time, m *meeting) {
 	}
 	m.lodged = lodging{keepers, m.pin, m.lapsed, now}
 	for _, keeper := range keepers {
-		keeper.Link.SendMessage(appendLodging(tagged.Writer{kindLodging}, m.name, m.pin).Bool(lodgingLapsed, m.lapsed), link.Urgency(news))
+		message := appendLodging(tagged.Writer{kindLodging}, m.name, m.pin).Bool(lodgingLapsed, m.lapsed)
+		keeper.Link.SendMessage(message.Uint(lodgingAgeMs, m.pinAgeMs(now, m.pin)), link.Urgency(news))
 	}
 }
 
@@ -63,7 +64,7 @@ func appendLodging(w tagged.Writer, meeting string, pin choice) tagged.Writer {
 // keepPin writes an entry that is lost from the start, so that only the next lodging renews it.
 func (n *Node) keepPin(now mono.Time, f *tagged.Fields) {
 	m, pin := n.meeting(f.Text(lodgingMeeting)), choice{f.Uint(lodgingAt), protocol.SourceID(f.Uint32(lodgingSource))}
-	n.adoptPin(now, m, pin)
+	n.hearPin(now, m, pin, uint32(f.Uint(lodgingAgeMs)))
 	n.originate(now, m, keyOf(pinEntry, n.Mesh.Self()), listing{state: lost, pin: m.pin, lapsed: pin == m.pin && f.Bool(lodgingLapsed)})
 }
 

@@ -119,7 +119,8 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Bool(entryFlooded, e.flooded).Bool(entryHeralded, e.heralded)
 	if e.key.kind != sourceEntry {
 		return w.Uint(entryClients, uint64(e.clients)).Uint(entryPinAt, e.pin.at).Uint32(entryPinSource, uint32(e.pin.source)).
-			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).Bool(entryLapsed, e.lapsed)
+			Uint(entryVacatedAt, e.vacated.at).Uint32(entryVacatedSource, uint32(e.vacated.source)).Bool(entryLapsed, e.lapsed).
+			Uint(entryPinAgeMs, e.meeting.pinAgeMs(now, e.pin))
 	}
 	listing := tagged.Writer(nil).Uint32(listingID, uint32(e.ID)).Uint(listingIncarnation, uint64(e.Incarnation)).
 		Uint(listingKind, uint64(e.Kind)).Uint(listingCodec, uint64(e.Codec)).Text(listingParticipant, e.Participant).Text(listingName, e.Name).
@@ -187,5 +188,5 @@ func (n *Node) receiveEntry(now mono.Time, f *tagged.Fields) {
 	n.update(now, &fresh)
 	n.noteClaimAge(now, &fresh, claimAgeMs, claim)
 	n.adoptVacated(now, fresh.meeting, fresh.vacated)
-	n.adoptPin(now, fresh.meeting, fresh.pin)
+	n.hearPin(now, fresh.meeting, fresh.pin, uint32(f.Uint(entryPinAgeMs)))
 }
