@@ -33,6 +33,7 @@ const (
 // sender is the part of a client that sends media.
 type sender struct {
 	participant, name  string
+	fullName           string
 	encoder            bool
 	takesMessages      bool // as requests for keyframes
 	lossy              bool // its line has lost a packet
@@ -63,7 +64,8 @@ type sender struct {
 // newSender shuts its gates, since a sender whose session was lost may just have been asked by another relay.
 func newSender(now mono.Time, session *Session) *sender {
 	s := &sender{
-		participant: session.Participant, name: session.Name, encoder: session.Encoder, takesMessages: session.KeyframeMessages,
+		participant: session.Participant, fullName: session.FullName, name: session.Name,
+		encoder: session.Encoder, takesMessages: session.KeyframeMessages,
 		silent: session.Silent, formats: session.Up, numberings: map[protocol.SourceID]*numbering{}, wakeAt: mono.Never, feedbackAt: mono.Never,
 	}
 	for _, section := range session.Tracks {

@@ -85,7 +85,7 @@ func (c *Client) Publish(publications []protocol.Publication) {
 		t.source = feed.Source{
 			Meeting: c.meeting.name, ID: p.Source, Incarnation: p.Incarnation, Kind: kindsByName[p.Kind],
 			Participant: c.sender.participant, Name: c.sender.name, Encoder: c.sender.encoder && p.Kind == protocol.Camera,
-			Since: p.Since, AwayMs: p.AwayMs, Host: p.Host,
+			Since: p.Since, AwayMs: p.AwayMs, Host: p.Host, FullName: c.sender.fullName,
 		}
 		t.returning = t.hasSent && p.Kind != protocol.Microphone
 		if t.returning {

@@ -15,6 +15,7 @@ import (
 type Session struct {
 	Meeting     string
 	Participant string
+	FullName    string // as in feed.Source
 	Name        string
 	// Resumed says that the client may have had media from another relay. Unless Marks are complete,
 	// each stream without one then starts at a keyframe from after the move.

@@ -1,6 +1,8 @@
 package cascade
 
 import (
+	"cmp"
+
 	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
@@ -43,7 +45,7 @@ func (n *Node) Forbid(now mono.Time, meeting, participant string, stops func(kin
 	}
 	for _, e := range m.entries.All() {
 		switch {
-		case e.source == nil || e.state == ended || e.Participant != participant:
+		case e.source == nil || e.state == ended || cmp.Or(e.FullName, e.Participant) != participant:
 		case stops(e.Kind, e.Host):
 			e.forbidden = e.edition()
 			n.tendEntry(now, e)

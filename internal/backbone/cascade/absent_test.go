@@ -89,3 +89,21 @@ func TestAPlaceInTheAudienceEndsNoPinOnAHostWhoIsBetweenRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAbsentSourceThatHasAFullNameIsForbiddenByThat(t *testing.T) {
+	for name, listed := range map[string]int{"https://one.test#ada": 0, "trunkline#ada": 1} {
+		w := newWorld(t, []int{1, 1}, "ab")
+		home, viewer, camera := w.relays["a0"], w.relays["b0"], adasCamera(1)
+		camera.FullName = "https://one.test#ada"
+		home.send(oneClient, camera)
+		viewer.send(oneClient)
+		w.run(3 * time.Second)
+		home.send(adaStops(1, false))
+		w.run(time.Second)
+		viewer.Forbid(w.now, meeting, name, stopsCamera)
+		viewer.advance()
+		if w.run(time.Second); len(viewer.sources) != listed {
+			t.Errorf("after a ruling on %s, %d sources are listed", name, len(viewer.sources))
+		}
+	}
+}

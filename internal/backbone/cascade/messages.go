@@ -82,6 +82,7 @@ const (
 	listingClaimAgeMs = listingSince + 1
 	listingStale      = listingClaimAgeMs + 1
 	listingHost       = listingStale + 1
+	listingFullName   = listingHost + 1
 )
 
 const (

@@ -127,7 +127,7 @@ func (e *entry) marshal(now mono.Time) tagged.Writer {
 		Uint(listingFloorAt, e.floorAt).Uint(listingAgeMs, uint64(min(now.Sub(e.born), entryLife)/time.Millisecond)).
 		Bool(listingEncoder, e.Encoder).Bool(listingYields, e.yields).Uint(listingAbsent, uint64(e.Absent)).Uint(listingTurns, uint64(e.Turns)).
 		Bool(listingAhead, e.ahead).Uint(listingSince, e.Since).Uint(listingClaimAgeMs, e.claimAgeMs(now)).Uint(listingStale, uint64(e.Stale)).
-		Bool(listingHost, e.Host)
+		Bool(listingHost, e.Host).Text(listingFullName, e.FullName)
 	for layer, rate := range e.Rates {
 		listing = listing.Uint(listingRate+tagged.Tag(layer), uint64(rate))
 	}
@@ -140,7 +140,7 @@ func (e *entry) readListing(now mono.Time, meeting string, listing []byte) (clai
 	e.Source = feed.Source{
 		Meeting: meeting, ID: protocol.SourceID(f.Uint32(listingID)), Incarnation: uint32(f.Uint(listingIncarnation)),
 		Kind: media.Kind(f.Uint(listingKind)), Codec: media.Codec(f.Uint(listingCodec)),
-		Participant: f.Text(listingParticipant), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
+		Participant: f.Text(listingParticipant), FullName: f.Text(listingFullName), Name: f.Text(listingName), Voice: readVoice(f.Bytes(listingVoice)),
 	}
 	e.Encoder, e.yields, e.ahead = f.Bool(listingEncoder), f.Bool(listingYields), f.Bool(listingAhead)
 	e.Turns, e.Since, e.Host = uint8(f.Uint(listingTurns)%4), f.Uint(listingSince), f.Bool(listingHost)

@@ -71,6 +71,8 @@ type Source struct {
 	Codec       media.Codec
 	Participant string
 	Name        string
+	// FullName is set if rulings on its sender cannot be told by Participant alone.
+	FullName string
 	// Host is set if its sender is one, and so cannot be sent to the audience.
 	Host bool
 	// Encoder is set for a camera whose sender cannot ask for the floor. Its home gives it the floor when that is free.

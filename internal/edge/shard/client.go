@@ -21,6 +21,7 @@ const silentFor = 15 * time.Second
 type Attachment struct {
 	Meeting     string
 	Participant string
+	FullName    string // as in feed.Source
 	Name        string
 	// Resumed says that the client may have had media from another relay, up to its Marks if it has any.
 	Resumed bool

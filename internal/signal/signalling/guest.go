@@ -64,7 +64,7 @@ func (n *Node) Admit(now mono.Time, request GuestRequest) (*Guest, error) {
 	}
 	g.diary = n.openDiary(g.claims, n.config.Rulings.Standing(g.claims).Role, nil)
 	g.media = n.config.Shards.Attach(shard.Attachment{
-		Meeting: g.claims.Meeting, Participant: g.claims.Subject, Name: g.claims.Name, Peer: agreed,
+		Meeting: g.claims.Meeting, Participant: g.claims.Subject, FullName: n.fullNameToList(g.claims), Name: g.claims.Name, Peer: agreed,
 		Guest:     true,
 		Notify:    g.notice,
 		Connected: func() { n.post(func() { n.endHandshake(g) }) },

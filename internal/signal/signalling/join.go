@@ -68,7 +68,7 @@ func (c *Conn) join(r request) *refusal {
 
 	// The shard must know the session before the client's first check arrives.
 	s.media = n.config.Shards.Attach(shard.Attachment{
-		Meeting: claims.Meeting, Participant: claims.Subject, Name: claims.Name,
+		Meeting: claims.Meeting, Participant: claims.Subject, FullName: n.fullNameToList(claims), Name: claims.Name,
 		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
 		GoneIn: m.GoneIn, StoodMs: m.StoodMs,
 		Notify:    later(n, func(notice *edge.Notice) { c.socket.Send(&notice.Message, notice.JSON) }),

@@ -47,6 +47,16 @@ func allowed(standing moderation.Standing, publications []protocol.Publication) 
 	return left
 }
 
+// fullNameToList is empty unless a relay with no token could not match it with the holder's name. Beside a provider a bare sub
+// does not say who has issued it, and a hash does not give its sub.
+func (n *Node) fullNameToList(claims token.Claims) string {
+	full := claims.WithFullName().Subject
+	if full != claims.Subject && (len(n.config.Cluster().Issuers) > 0 || len(full) == token.HashLength) {
+		return full
+	}
+	return ""
+}
+
 // Ruled says that a participant's standing may have changed, or everybody's if participant is empty.
 func (n *Node) Ruled(meeting, participant string) {
 	n.reviewAll(meeting, participant)

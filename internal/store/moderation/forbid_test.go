@@ -2,6 +2,7 @@ package moderation
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"strings"
 	"sync"
@@ -25,16 +26,19 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 	longSub := strings.Repeat("4", 120)
 	removeHash := protocol.Message{Type: protocol.Remove, Participant: token.FullName(ada.Issuer, longSub)}
 	removeSub := protocol.Message{Type: protocol.Remove, Participant: ada.Sub}
+	readmitLong, ownName := protocol.Message{Type: protocol.Readmit, Participant: longSub}, token.FullName(token.OwnIssuer, ada.Sub)
 	muteOf := func(kind protocol.Kind) []protocol.Message {
 		return []protocol.Message{{Type: protocol.Mute, Participant: ada.Subject, Kind: kind}}
 	}
 	type kinds map[media.Kind]bool
 	camera, all := kinds{media.Camera: true}, kinds{media.Microphone: true, media.Camera: true, media.Screen: true}
 	for name, c := range map[string]struct {
-		requests []protocol.Message
-		lapsed   bool
-		host     bool
-		forbids  kinds
+		requests   []protocol.Message
+		lapsed     bool
+		noProvider bool
+		host       bool
+		listed     string // her source's name, unless that is her full one
+		forbids    kinds
 	}{
 		"a mute":                         {requests: []protocol.Message{mute}, forbids: camera},
 		"a mute of her microphone":       {requests: muteOf(protocol.Microphone), forbids: kinds{media.Microphone: true}},
@@ -47,8 +51,14 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 		"readmitted by her other name":   {requests: []protocol.Message{remove, {Type: protocol.Readmit, Participant: ada.Sub}}},
 		"a host's place in the audience": {requests: []protocol.Message{sendBack}, host: true},
 		"a host's mute":                  {requests: []protocol.Message{mute}, host: true, forbids: camera},
-		"a removal by a hashed name":     {requests: []protocol.Message{removeHash}, forbids: all},
-		"readmitted by a hash's sub":     {requests: []protocol.Message{removeHash, {Type: protocol.Readmit, Participant: longSub}}},
+		"a removal by a hashed name":     {requests: []protocol.Message{removeHash}, listed: removeHash.Participant, forbids: all},
+		"readmitted by a hash's sub":     {requests: []protocol.Message{removeHash, readmitLong}, listed: removeHash.Participant},
+		"a removal by a hash's sub":      {requests: []protocol.Message{{Type: protocol.Remove, Participant: longSub}}, listed: removeHash.Participant, forbids: all},
+		"her namesake's source":          {requests: []protocol.Message{remove}, listed: ownName},
+		"her namesake is readmitted":     {requests: []protocol.Message{removeSub, {Type: protocol.Readmit, Participant: ownName}}, forbids: all},
+		"a sub that may be another's":    {requests: []protocol.Message{remove}, listed: ada.Sub},
+		"a bare sub that is removed":     {requests: []protocol.Message{removeSub}, listed: ada.Sub, forbids: all},
+		"a full name, with no provider":  {requests: []protocol.Message{{Type: protocol.Remove, Participant: ownName}}, listed: ada.Sub, noProvider: true, forbids: all},
 		"a removal by her sub":           {requests: []protocol.Message{removeSub}, forbids: all},
 		"readmitted by her full name":    {requests: []protocol.Message{removeSub, {Type: protocol.Readmit, Participant: ada.Subject}}},
 	} {
@@ -59,20 +69,24 @@ func TestAFetchedRulingForbidsOnlyIfItStands(t *testing.T) {
 				forbade := kinds{}
 				dirs := []string{1: t.TempDir(), 2: t.TempDir()}
 				layout := &cluster.Layout{Regions: []cluster.Region{{Relays: []cluster.Relay{{ID: 1}, {ID: 2}}}}}
+				issuers := []string{ada.Issuer}
+				if c.noProvider {
+					issuers = nil
+				}
 				start := func(self cluster.RelayID) *Store {
 					s, err := Open(Config{
-						Layout: layout, Self: self, Dir: dirs[self], Issuers: func() []string { return []string{ada.Issuer} },
+						Layout: layout, Self: self, Dir: dirs[self], Issuers: func() []string { return issuers },
 						SendRulings: func(to cluster.RelayID, payload []byte) {
 							if other := stores[to].Load(); other != nil {
 								go other.HandleRulings(self, bytes.Clone(payload))
 							}
 						},
-						Forbid: func(_, _ string, stops func(media.Kind, bool) bool) {
+						Forbid: func(_, name string, stops func(media.Kind, bool) bool) {
 							go func() {
 								mu.Lock()
 								defer mu.Unlock()
 								for kind := range all {
-									if stops(kind, c.host) {
+									if name == cmp.Or(c.listed, ada.Subject) && stops(kind, c.host) {
 										forbade[kind] = true
 									}
 								}

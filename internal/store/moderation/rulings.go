@@ -33,13 +33,13 @@ var muteTopics = []struct {
 	{protocol.Screen, media.Screen, ledger.ScreenMuted},
 }
 
-// stops reports whether a ruling stops a source of its participant, whoever has issued their token.
+// stops reports whether a ruling stops a source that is listed under a name, whoever has issued its sender's token.
 // One that is news here may be set aside, lapsed or overruled. Fetched rulings come newest first, so that is known by then.
-func (s *Store) stops(r ledger.Ruling, kind media.Kind, host bool) bool {
+func (s *Store) stops(r ledger.Ruling, name string, kind media.Kind, host bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	subs := s.subsOf(func() []ledger.Ruling { return s.ledger.Rulings(r.Meeting) })
-	for _, holder := range subs.holdersOf(r.Participant) {
+	for _, holder := range subs.holdersOf(name) {
 		holder.Meeting = r.Meeting
 		if host {
 			holder.Role = protocol.Host

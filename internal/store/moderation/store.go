@@ -43,7 +43,7 @@ type Config struct {
 	SendRulings, SendAttendance func(to cluster.RelayID, payload []byte)
 	// Listen leads to SetListener on the relays that serve a meeting. It must not block.
 	Listen func(meeting string, listens bool)
-	// Forbid, if set, is told of each ruling on a participant, and must not block.
+	// Forbid, if set, is told of each ruling on a participant, under each name that they may go by, and must not block.
 	// stops says whether that stops one of their sources. It calls the store, so call it only afterwards.
 	Forbid func(meeting, participant string, stops func(kind media.Kind, host bool) bool)
 	// Ended, if set, is told of each ending of a meeting, and its date. It must not block.
@@ -115,7 +115,10 @@ func Open(config Config) (*Store, error) {
 				}
 			}
 			if r.Participant != "" && config.Forbid != nil {
-				config.Forbid(r.Meeting, r.Participant, func(kind media.Kind, host bool) bool { return s.stops(r, kind, host) })
+				others := s.subsOf(func() []ledger.Ruling { return nil }).otherNames(r.Participant)
+				for _, name := range append(others, r.Participant) {
+					config.Forbid(r.Meeting, name, func(kind media.Kind, host bool) bool { return s.stops(r, name, kind, host) })
+				}
 			}
 			s.tell(func(w Watcher) { w.Ruled(r.Meeting, r.Participant) })
 		},
