@@ -25,10 +25,12 @@ A test showed that loss. A book that is sent whole now also brings the events th
 
 **Cost.** Such events come behind later ones of other meetings, with their own timestamps. Such an election takes one more look, and a whole book comes with up to 1,024 more events. Votes and updates each have one more field, which earlier releases ignore.
 
-**Open.** `TestAMeetingBeyondACutIsReportedThoughARelayRestarts` is expected to fail. It has the first two of these.
+**Open.** `TestAMeetingBeyondACutIsReportedThoughARelayRestarts` is expected to fail. It has the first two of these. `TestASenderBeyondALongCutIsReportedThoughTheRestHaveEndedItsMeeting` is too, and has the fourth. No fix for that one has been tried.
 
 | The meeting is still lost if | Why |
 |---|---|
 | The relay with the notes restarts. | They are only in memory. Saving them is left to try. |
 | The rest have made events, and the next reporter cannot list them. It has restarted, there were over 1,024, or its book came whole from an earlier release. | It cannot tell what was reported, and a repeat under a new id cannot be taken back. It logs that it drops the notes. |
 | The book has or had a meeting of that name meanwhile. | The two count as one. Its sources are entered while the book has that meeting. |
+| The rest have ended a meeting of that name meanwhile, as they do 30 s into a cut. An end that they noted while they awaited the book counts too. | The book no longer has that meeting, so its sources are refused, and so is a later meeting of that name. No log says so. A tester of this fix found it. |
+| The reporter, or the minority's first relay, runs an earlier release. | That release neither makes nor takes such notes. The same tester lost 13 of 121 and 20 of 125 meetings in two random runs. |

@@ -135,8 +135,8 @@ func (r *Reporter) begin(o *office, newest uint64, replies []*reply, running []*
 	o.savers = saversAmong(o.deputies, replies)
 	r.book.Durable = r.mostWith(o.savers)
 	r.book.Version, r.office, r.votes.Blank, r.waiting = o.ballot, o, false, waiting{lastTerm: append([]cluster.Relay{{ID: r.config.Self}}, o.deputies...)}
+	r.book.enter(noted, running) // first, since it skips what is older than the book's last event
 	r.enterAsides(asides, running, unused)
-	r.book.enter(noted, running)
 	r.heard.id, r.heard.first = 0, false
 	return true, false
 }

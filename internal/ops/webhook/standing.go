@@ -86,11 +86,15 @@ func (r *Reporter) stands(ctx context.Context, reachable []cluster.Relay) bool {
 	case quiet < quietSpan+time.Duration(place)*pollEvery:
 		return false
 	}
-	if first := r.ask(ctx, reachable[0].ID, offer{edition: noBookWanted}); first != nil && first.Declines {
+	first := r.ask(ctx, reachable[0].ID, offer{edition: noBookWanted})
+	if first != nil && first.Declines {
 		return !r.hasRival(ctx)
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if first != nil && !first.Saves && first.Version > r.book.Version {
+		r.dropAside()
+	}
 	r.heard.at = time.Now() // it is asked again after another such span
 	return false
 }

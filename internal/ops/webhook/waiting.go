@@ -54,3 +54,12 @@ func (r *Reporter) awaitsBook(voters []cluster.Relay, replies []*reply) bool {
 	}
 	return r.book.Version > 0 || time.Since(w.since) < unreachedFor // with no book at all, this may be the first start
 }
+
+// dropAside is for a relay whose reporter is an earlier release, and gives it no book. If that book were lost,
+// nobody could tell what in the aside had been reported. The caller holds the lock.
+func (r *Reporter) dropAside() {
+	if a := r.waiting.aside; a != nil && len(a.Events) > 0 {
+		r.config.Log.Warn("webhook events from beyond a cut are dropped, since the reporter runs an earlier release", "count", len(a.Events))
+	}
+	r.waiting.aside = nil
+}
