@@ -139,7 +139,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [The fault matrix](fault-matrix.md) | A real run for each kind of fault, and what those found. |
 | [The last seeds](the-last-seeds.md) | The causes of the random scenarios that still failed. |
 | [Pitfalls](pitfalls.md) | What relays commonly get wrong, and the test for each. |
-| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md) and [an eighth](eighth-check.md) | The promises, checked by recorders that share no code with the lab. |
+| [Two independent checks](independent-check.md), [a third](third-check.md), [a fourth](fourth-check.md), [a fifth](fifth-check.md), [a sixth](sixth-check.md), [a seventh](seventh-check.md), [an eighth](eighth-check.md) and [a ninth](ninth-check.md) | The promises, checked by recorders that share no code with the lab. |
 | [A review of the tests](review-of-tests.md), [of loosened ones](loosened-tests.md) and [of changed ones](changed-tests.md) | Whether changed tests are as strict as before. |
 
 ## Bugs
@@ -171,6 +171,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A connected session was ended when a long cut healed](bug-a-resume-that-claims-again-is-ended.md)
 - [A crash just after the ack cost a hand its place](bug-hand-loses-its-place-with-no-majority.md)
 - [A cut during a move left the earlier token good](bug-a-cut-during-a-move-leaves-a-token-good.md)
+- [A cut that healed during a look reported one meeting as two](bug-a-heal-during-a-look-repeats-a-meeting.md)
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
 - [A few random scenarios still break a deadline, for causes that are not traced](bug-seeds-that-are-not-traced.md) **Open**
@@ -183,7 +184,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A host that ended its meeting was refused, and a slow leave began a failover](bug-a-parting-passes-for-a-cut.md)
 - [A host who ended the meeting as a drain began got `meeting_ended`, and no acknowledgement](bug-a-drain-loses-the-reply-to-an-ending.md)
 - [A host who ended the meeting in a failover was told that it had failed](bug-ending-in-a-failover-is-refused.md)
-- [A host's pin that had waited lost to an earlier one from a fast clock](bug-a-late-pin-loses-to-a-fast-clock.md)
+- [A host's pin or unpin lost to an earlier pin from a fast clock](bug-a-late-pin-loses-to-a-fast-clock.md) **Open**
 - [A host's second mute was dropped, and a second host's mute lifted the first](bug-host-clicks-go-astray.md)
 - [A keeper whose disk was rolled back admitted somebody whose removal it had confirmed](bug-a-rolled-back-keeper-counts-itself.md)
 - [A lab that dropped packets blamed relays for their repairs](bug-the-lab-blames-a-repair.md) **Open**
@@ -258,6 +259,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A resume token worked with another subject's entry token](bug-resume-by-another-subject.md)
 - [A resume was refused as `no_quorum` while its whole cell ran](bug-a-slow-resume-is-refused-early.md)
 - [A ruling that no longer stood could end a pin](bug-an-old-mute-ends-a-pin.md)
+- [A ruling under a sender's other name left her absent source listed](bug-a-ruling-under-the-other-name-leaves-a-source-listed.md)
 - [A second share of a resting canvas was never shown](bug-a-second-share-of-a-resting-canvas.md)
 - [A secret that was written as `secret_env`'s value was logged](bug-secret-is-logged-as-a-name.md)
 - [A sender that also watched was unseen for 15 s when only UDP to its relay was cut](bug-only-the-way-up-is-cut.md)
