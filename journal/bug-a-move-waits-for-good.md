@@ -27,6 +27,7 @@ So the partner's copy makes it whole after a restart, with any disk. The rule is
 
 **What failed.** Letting the restarted relay count once it had merged with all that stay in the file. After a rollback it served an older view, so it was undone. `TestARemovalAndARollbackServeNoOlderView` guards against that.
 The first form of pledges showed the way to a copy before the partner had it. A resume followed it, and a rollback then brought the former record back. The seeded test found that, and [older faults](bug-a-session-that-goes-on-alone-forks.md).
+Pledges were at first [never withdrawn](bug-a-pledge-outlives-the-removal.md).
 
 **Tests.** `TestASessionThatIsAwayResumesAfterARemovalAndLaterRestarts`, `quorum/pledge_test.go`, and the seeded `TestSessionsThroughARemovalAmongRestartsAndRollbacks`.
 

@@ -31,7 +31,8 @@ const (
 	kindPong                     // ticket
 	kindPledge                   // a whole record, ticket: I vouch only for what you have of this; with no cell, do you take pledges?
 	kindPledged                  // key, ticket, entry with no value: I have it
-	lastKind     = kindPledged
+	kindWithdraw                 // key, ticket: restore this no more; the answer is kindPledged
+	lastKind     = kindWithdraw
 )
 
 // message is the union of all kinds. A parsed one points into its packet.

@@ -199,7 +199,7 @@ func (n *Node) deliver(now mono.Time, p *peer, h *header, body []byte) error {
 			n.onAsk(now, p, &m)
 		case kindCopy:
 			n.onCopy(now, p, &m)
-		case kindPledge:
+		case kindPledge, kindWithdraw:
 			n.onPledge(now, p, h, &m)
 		case kindPledged:
 			n.onPledged(now, p, h, &m)

@@ -53,6 +53,8 @@ type peer struct {
 	refill            mono.Time
 	allowance         int
 
+	withdrawals map[uint32]ticket // the latest from each boot; a pledge that was sent before it is void
+
 	outbox    outbox
 	held      [2]outbox // answers that wait for a commit, by whether its number is even or odd
 	assembler assembler

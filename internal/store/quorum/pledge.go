@@ -12,14 +12,16 @@ import (
 // takes a merge with both. So each pledges its records to its partner: from then on its word on one counts only once the
 // partner has all that it says. The partner's copy then makes it whole after a restart, whatever its disk has lost.
 // Pledges are in memory alone, so they serve while one of the two keeps running.
+// When the third is back, the pledge is withdrawn. It binds until the partner has answered, which could else restore an older copy.
 
 // pledge is a member's undertaking about one record.
 type pledge struct {
-	to      cluster.RelayID
-	takenBy uint32 // the partner's boot that is known to have the record
-	taken   entry  // the epoch and version of the newest write that it has had
-	retry   retry
-	held    []heldAnswer // oldest first
+	to        cluster.RelayID
+	takenBy   uint32 // the partner's boot that is known to have the record
+	taken     entry  // the epoch and version of the newest write that it has had
+	withdrawn ticket // if it is set, requests from then on withdraw the pledge
+	retry     retry
+	held      []heldAnswer // oldest first
 }
 
 // heldAnswer waits until the partner has taken the copy with this ticket, or a later one.
@@ -82,6 +84,9 @@ func (n *Node) vouch(now mono.Time, rep *replica, to *peer, answer *message) {
 func (n *Node) sendPledge(now mono.Time, rep *replica) ticket {
 	m := copyOf(rep)
 	m.kind, m.ticket = kindPledge, n.newTicket(now)
+	if rep.pledge.withdrawn != 0 {
+		m = message{kind: kindWithdraw, key: rep.key, ticket: m.ticket}
+	}
 	n.peerByID[rep.pledge.to].outbox.add(&m)
 	return m.ticket
 }
@@ -92,8 +97,8 @@ func (n *Node) reviewPledges(now mono.Time) {
 	n.driveBy(now)
 }
 
-// drivePledges pledges the records that have a partner, and returns when it must next be called. It first asks whether
-// that partner takes pledges: one to a relay that is down, or of an earlier release, would only silence this member.
+// drivePledges pledges the records that have a partner, withdraws the pledges of those that have none, and returns when it must next be called.
+// It first asks whether a partner takes pledges: one to a relay that is down, or of an earlier release, would only silence this member.
 func (n *Node) drivePledges(now mono.Time) mono.Time {
 	if now < n.pledgesAt {
 		return n.pledgesAt
@@ -107,6 +112,11 @@ func (n *Node) drivePledges(now mono.Time) mono.Time {
 			partners[rep.cell] = p
 		}
 		switch pl := rep.pledge; {
+		case pl != nil && n.stays(pl.to) && (p == nil || pl.withdrawn != 0):
+			if pl.withdrawn == 0 {
+				pl.withdrawn, pl.retry = n.newTicket(now), retry{}
+			}
+			n.repeatPledge(now, rep)
 		case p == nil || pl == nil && rep.unheeded || pl != nil && (pl.to != p.id || pl.takenBy == p.boot) || !n.counts(rep):
 		case now >= p.takesPledgesUntil:
 			if !asked[p] {
@@ -117,13 +127,18 @@ func (n *Node) drivePledges(now mono.Time) mono.Time {
 			if pl == nil {
 				rep.pledge = &pledge{to: p.id}
 			}
-			if rep.pledge.retry.ready(now, p) {
-				n.sendPledge(now, rep)
-			}
-			n.pledgesAt = min(n.pledgesAt, rep.pledge.retry.next(p))
+			n.repeatPledge(now, rep)
 		}
 	}
 	return n.pledgesAt
+}
+
+func (n *Node) repeatPledge(now mono.Time, rep *replica) {
+	p := n.peerByID[rep.pledge.to]
+	if rep.pledge.retry.ready(now, p) {
+		n.sendPledge(now, rep)
+	}
+	n.pledgesAt = min(n.pledgesAt, rep.pledge.retry.next(p))
 }
 
 // onPledge takes a pledge only from a process that still runs, and so is bound by it, and only one that was sent to this process.
@@ -132,7 +147,18 @@ func (n *Node) onPledge(now mono.Time, p *peer, h *header, m *message) {
 		p.outbox.add(&message{kind: kindPing, ticket: n.newTicket(now)})
 		return
 	}
-	if m.cell.size > 0 {
+	switch {
+	case m.kind == kindWithdraw:
+		if p.withdrawals == nil {
+			p.withdrawals = map[uint32]ticket{}
+		}
+		p.withdrawals[h.boot] = max(p.withdrawals[h.boot], m.ticket)
+		if rep := n.replica.get(m.key); rep != nil && rep.pledgedBy == p.id {
+			rep.pledgedBy = 0
+		}
+	case m.ticket < p.withdrawals[h.boot]:
+		return
+	case m.cell.size > 0:
 		rep := n.takeCopy(now, p, m)
 		if rep == nil {
 			return
@@ -160,7 +186,11 @@ func (n *Node) onPledged(now mono.Time, p *peer, h *header, m *message) {
 	pl := rep.pledge
 	pl.takenBy = h.boot
 	pl.taken.absorb(&m.entry)
-	for len(pl.held) > 0 && pl.held[0].ticket <= m.ticket {
+	if pl.withdrawn != 0 && m.ticket >= pl.withdrawn {
+		rep.pledge = nil
+		n.reviewPledges(now) // the third may have left again
+	}
+	for len(pl.held) > 0 && (pl.held[0].ticket <= m.ticket || rep.pledge == nil) {
 		n.disk.whenSaved(pl.held[0].to, &pl.held[0].answer)
 		pl.held = pl.held[1:]
 	}

@@ -15,6 +15,7 @@ type storm struct {
 	disasters bool // any number of disks are emptied, at any time
 	givenUp   bool // clients keep to the protocol, but relays read the resumes that they gave up at any time
 	removal   bool // a relay leaves the others' files, one by one, and runs on
+	returns   bool // and comes back into them, time and again
 	sabotage  func(*Node)
 }
 

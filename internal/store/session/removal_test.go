@@ -143,6 +143,22 @@ func (s *shakeUp) harm() {
 }
 
 func TestSessionsThroughARemovalAmongRestartsAndRollbacks(t *testing.T) {
+	runShakeUps(t, func(s *shakeUp) { s.remove(s.relays[s.dice.IntN(3)]) })
+}
+
+func TestSessionsThroughARemovalThatIsTakenBack(t *testing.T) {
+	runShakeUps(t, func(s *shakeUp) {
+		r := s.relays[s.dice.IntN(3)]
+		s.remove(r)
+		s.after(s.upTo([]time.Duration{100 * time.Millisecond, time.Second, 10 * time.Second}[s.dice.IntN(3)]), func() {
+			r.removed = false
+			s.reload()
+			s.start(r)
+		})
+	})
+}
+
+func runShakeUps(t *testing.T, changeFile func(*shakeUp)) {
 	shapes := [][]int{{3, 3}, {3, 1}, {1, 2, 3}, {3, 3}, {4, 3}, {5, 3}, {1, 1, 1, 1}}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -164,7 +180,7 @@ func TestSessionsThroughARemovalAmongRestartsAndRollbacks(t *testing.T) {
 				s.arrive()
 			}
 			s.pass(2 * time.Second)
-			s.after(s.upTo(6*time.Second), func() { s.remove(s.relays[s.dice.IntN(3)]) })
+			s.after(s.upTo(6*time.Second), func() { changeFile(s) })
 			for range 6 + s.dice.IntN(30) {
 				s.after(s.upTo(20*time.Second), s.harm)
 			}
