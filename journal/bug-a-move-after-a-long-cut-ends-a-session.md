@@ -24,4 +24,4 @@ A resume inherits both figures, so a client can change relay all through the cut
 **Tests.** `session/stayed_test.go`, and `TestTheStoreDatesATokenOnlyForASessionThatMayBeAlive`. On real relays, no client of nine ended after cuts of 130 s and 400 s, or after a crash at 130 s and 270 s.
 
 **Cost.** A resume token is about 15 characters longer, and one more is sent after a refused resume. Earlier releases skip the new fields, and read the new tombstone as an end. So the fix needs both of the client's relays upgraded.
-After a cut of over four minutes the join gets `no_quorum` before it is saved, and a client that restates nothing within 4.6 s is still told `ended`.
+After a cut of over four minutes the join gets `no_quorum` before it is saved, and a client that restates nothing within 4.6 s is [still told `ended`](bug-a-token-alone-ends-after-a-long-cut.md).

@@ -133,11 +133,19 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	w := &c.wishes
 	h.viewAtJoin = w.version()
 	if !w.inherited && !w.viewApart && (!c.config.TokenAlone || !c.established) {
-		join.View = w.view
+		join.View = c.viewForJoin()
 	} else if !w.inherited {
 		h.viewAtJoin = w.saved
 	}
 	h.request(join, now)
+}
+
+// viewForJoin is empty in the resume of a session that is known to have no view. It can be saved anew only if its client says so.
+func (c *Client) viewForJoin() *protocol.View {
+	if w := &c.wishes; w.view == nil && w.above == 0 && c.resume != "" && c.config.Resume == "" {
+		return &protocol.View{}
+	}
+	return c.wishes.view
 }
 
 // noteDates keeps the dates of the client's own sources, which its next relay may not have heard of.

@@ -184,3 +184,21 @@ func TestLeaveSurvivesACrash(t *testing.T) {
 		}
 	})
 }
+
+// A client that began with another's token cannot know that the session has no view.
+func TestAResumeRestatesThatItsOwnSessionHasNoView(t *testing.T) {
+	for _, earlier := range []string{"", "earlier"} {
+		simulate(t, twoRegions, Config{Resume: earlier}, func(w *world) {
+			w.wantHome(soon, "east-1")
+			w.client.wishes.view = nil // as if no relay had told it
+			w.crash("east-1")
+			w.wantHome(soon, "east")
+			if view := w.take(protocol.Join)[1].View; (view != nil) != (earlier == "") || view != nil && view.Version != 0 {
+				t.Errorf("a client that began with token %q restates %+v", earlier, view)
+			}
+			w.show(1)
+			w.run(soon)
+			w.wantHeld(1, 1)
+		})
+	}
+}
