@@ -154,7 +154,7 @@ func TestSharesLevelTheNeighboursAsFarAsTheyHaveRoom(t *testing.T) {
 		want             protocol.Shares
 	}{
 		{[3]int{200, 200, 200}, [3]int{plenty, plenty, away}, protocol.Shares{"1": 50, "2": 50}},
-		{[3]int{20, 120, 400}, [3]int{plenty, plenty, plenty}, protocol.Shares{"1": 75, "2": 25, "3": 0}},
+		{[3]int{20, 120, 400}, [3]int{plenty, plenty, plenty}, protocol.Shares{"1": 51, "2": 49, "3": 0}}, // the rush is bounded
 		{[3]int{200, 200, 200}, [3]int{20, plenty, plenty}, protocol.Shares{"1": 10, "2": 45, "3": 45}},
 		{[3]int{200, 200, 200}, [3]int{60, -30, away}, protocol.Shares{"1": 30, "2": 0}},
 		{[3]int{200, 200, 200}, [3]int{away, away, away}, nil},

@@ -14,6 +14,9 @@ const (
 	restateEvery = 2 * time.Second
 )
 
+// mostRush is how many clients a busy relay can take in at once, well before the last gives it up for silent.
+const mostRush = 100
+
 // Shares is where the relay's clients should go if it fails. Nobody may change it.
 func (b *Board) Shares() protocol.Shares { return b.shares }
 
@@ -32,21 +35,23 @@ func (b *Board) ReviseShares(now mono.Time, attendees int) bool {
 }
 
 // deal gives each share of the attendees in turn to the emptiest neighbour that has room for it.
+// They all come at once, so beyond mostRush a neighbour gets no more than the others with room, however empty it is.
 // A relay that is short of CPU itself disregards room: the cause is then likely shared, and a far relay only slower to reach.
 func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 	shares, each := protocol.Shares{}, float64(max(attendees, fewClients))/protocol.AllShares
 	dealt := make([]int, len(b.neighbours))
 	for range protocol.AllShares {
-		emptiest, least := -1, 0.0
+		best, leastOver, leastLevel := -1, 0.0, 0.0
 		for i, n := range b.neighbours {
 			given := each * float64(dealt[i])
 			hasRoom := given < float64(n.spare) || b.overloadedSince != 0 || b.crowded
-			if level := float64(n.attendees) + given; n.takes(now) && hasRoom && (emptiest < 0 || level < least) {
-				emptiest, least = i, level
+			over, level := max(given-mostRush, 0), float64(n.attendees)+given
+			if n.takes(now) && hasRoom && (best < 0 || over < leastOver || over == leastOver && level < leastLevel) {
+				best, leastOver, leastLevel = i, over, level
 			}
 		}
-		if emptiest >= 0 {
-			dealt[emptiest]++
+		if best >= 0 {
+			dealt[best]++
 		}
 	}
 	for i, n := range b.neighbours {
