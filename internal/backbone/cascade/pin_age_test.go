@@ -54,9 +54,9 @@ func TestAChoiceOnARelayThatIsNewToItsMeetingBeatsAnEarlierPinFromAFastClock(t *
 
 func TestTheLastOfThreeChoicesInACutStandsWhateverTheClocks(t *testing.T) {
 	orders := [][3]string{{"a1", "b1", "c1"}, {"a1", "c1", "b1"}, {"c1", "a1", "b1"}}
-	for _, ahead := range []time.Duration{-4 * time.Second, 4 * time.Second} {
+	for _, ahead := range []time.Duration{-4 * time.Second, 0, 4 * time.Second} {
 		for _, order := range orders {
-			for _, sources := range [][3]protocol.SourceID{{3, 2, 0}, {3, 0, 2}} {
+			for _, sources := range [][3]protocol.SourceID{{3, 2, 0}, {3, 0, 2}, {0, 2, 3}, {2, 3, 2}} {
 				t.Run(fmt.Sprint(ahead, order, sources), func(t *testing.T) {
 					w, _ := newSkewed(t, ahead)
 					w.relays["a1"].send(oneClient)
