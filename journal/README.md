@@ -175,6 +175,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A drain took up to 5.6 s](bug-drain-takes-over-four-seconds.md)
 - [A failover put a hand last, or left it up on somebody who was on stage](bug-hand-in-a-failover.md)
 - [A few random scenarios still break a deadline, for causes that are not traced](bug-seeds-that-are-not-traced.md) **Open**
+- [A finished meeting started again in an upgrade](bug-a-finished-meeting-starts-again-in-an-upgrade.md)
 - [A floor that came by voice or by a pin was restated as younger than it was](bug-an-unasked-floor-is-restated-too-young.md)
 - [A follower that dropped the new speaker's tile lost that speaker](bug-a-dropped-tile-hides-the-new-speaker.md)
 - [A follower's stage stayed blank for over 3 s with no notice](bug-a-followers-wait-puts-off-its-notice.md)
@@ -243,6 +244,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A reload took a half-written file](bug-reload-takes-a-half-written-file.md)
 - [A removal by a hashed full name left a connection open](bug-a-hashed-name-misses-a-connection.md)
 - [A removal with a bad query reported success, and removed nobody](bug-a-bad-query-removes-nobody.md)
+- [A removed relay that comes back to emptied disks brings an older view](bug-a-removed-relay-brings-back-an-older-view.md) **Open**
 - [A reporter that was paused in a request overwrote its successor's book](bug-paused-reporter-overwrites-the-book.md)
 - [A reporter that woke from a pause started a meeting that was over](bug-a-woken-reporter-starts-an-ended-meeting.md)
 - [A request that the network delays undid a later ruling](bug-delayed-request-undoes-a-ruling.md) **Open**
@@ -313,6 +315,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [After a quick key rotation, a crash ended clients that had renewed](bug-resume-token-of-a-retired-key.md)
 - [After a refused resume, a change undid an acknowledged `publish`, or was never saved](bug-a-refused-resume-saves-an-old-copy.md)
 - [After a removal and a restart, sessions got `no_quorum` for good](bug-a-move-waits-for-good.md) **Open**
+- [After a removal was taken back, one crash gave `no_quorum`](bug-a-pledge-outlives-the-removal.md)
 - [After a removal, a relay with a new disk was not ready for up to 6 minutes](bug-a-new-disk-waits-for-a-removed-relay.md)
 - [After a removal, an earlier token could find an older view](bug-a-session-that-goes-on-alone-forks.md) **Open**
 - [After an unmute, one lost packet ended a resting encoder's picture](bug-no-repair-after-an-unmute.md)
@@ -336,6 +339,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [Clients leave one of two equal sides, and lose their senders](bug-clients-leave-an-equal-side.md)
 - [Clients stayed with a relay when only its WebSocket or only its media was cut](bug-one-path-is-cut.md)
 - [Clients that moved as a long cut healed were told `ended`](bug-a-move-after-a-long-cut-ends-a-session.md)
+- [Clients with no view ended after a cut of over four minutes](bug-a-token-alone-ends-after-a-long-cut.md) **Open**
 - [Clocks that were 4 s apart put claims, hands and visits out of order](bug-order-by-a-wrong-clock.md)
 - [Cluster files that listed the relays in different orders stopped all webhooks](bug-files-in-another-order-stop-webhooks.md)
 - [Connected sessions ended when their cell came back](bug-sessions-end-after-a-long-outage.md)
@@ -360,6 +364,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [One client froze a relay from within its limits](bug-costly-client.md)
 - [One client kept 200 ICE-TCP connections](bug-tcp-limit.md)
 - [One long Opus packet ended every relay that had a listener](bug-long-sound-crash.md)
+- [One meeting beyond a cut erased what the majority had noted while it awaited the book](bug-a-meeting-beyond-a-cut-erases-notes.md)
 - [One refused view ended a client at its next failover](bug-refused-request-ends-a-client.md)
 - [Planted bugs passed the lab's checks](bug-the-judge-excused-too-much.md)
 - [Records of visits had wrong times](bug-wrong-times-in-visits.md)

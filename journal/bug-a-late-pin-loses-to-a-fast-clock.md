@@ -14,6 +14,7 @@ A pin now travels with its age, as a claim does. The age leaves out time on the 
 The end of a pinned source has that pin's age, so it lifts no later pin either.
 
 **What failed.** The first fix mended only the first row, and called the second an exception. After a region's loss it is the usual case.
+The second sent a beaten pin with no age. A tester of it paused a relay whose count held one, which then passed for new. It now has the age of the pin that beat it.
 
 **Ruled out.**
 
@@ -24,6 +25,7 @@ The end of a pinned source has that pin's age, so it lifts no later pin either.
 If it has failed or emptied by then, the clocks decide. Its keepers cannot stand in: an age says how late a pin can have been made, and not how early.
 The clocks also decide if the two were closer together than the first one's time on the wire.
 
-**Tests.** `TestAHostsLatePinBeatsOneThatWasKnownBeforeItWhateverItsClock` and `pin_age_test.go` in the cascade. There `TestAnUnpinOutlivesARelayThatHadYetToHearOfAnEarlierPinFromAFastClock` is expected to fail.
+**Tests.** `TestABeatenPinIsAsOldAsTheOneThatBeatIt`, which checks only the age: the simulated cluster did not show that order of messages.
+`TestAHostsLatePinBeatsOneThatWasKnownBeforeItWhateverItsClock` and `pin_age_test.go` in the cascade. There `TestAnUnpinOutlivesARelayThatHadYetToHearOfAnEarlierPinFromAFastClock` is expected to fail.
 
 **Cost.** One optional field in a count and in a lodging, once a meeting has had a pin. A relay of an earlier release neither writes it nor passes it on, so behind one the clocks decide, as before.

@@ -172,9 +172,9 @@ func (n *Node) hasSentPin(m *meeting, to *neighbour) bool {
 	return false
 }
 
-// pinAgeMs is how long ago a pin was made, at least. It is zero for any but the one that stands.
+// pinAgeMs is how long ago a pin was made, at least. One that is beaten has the age of the one that stands.
 func (m *meeting) pinAgeMs(now mono.Time, pin choice) uint64 {
-	if pin.at == 0 || pin != m.pin {
+	if pin.at == 0 {
 		return 0
 	}
 	return uint64(max(0, now.Sub(m.pinnedBy).Milliseconds()))
