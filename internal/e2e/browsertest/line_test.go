@@ -67,7 +67,15 @@ func playThinned(t *testing.T, codec string) {
 	viewer.Await(video + "?.framesDecoded > 120")
 	viewer.Expect("video/"+codec, video+".codec")
 	keyframes := rig.Eval[int](viewer, video+".keyFramesDecoded")
-	skipped := rig.Eval[int](viewer, undecoded) // by a busy browser as it caught up, before anything was thinned
+	// A busy browser skips frames as it catches up. The least of several samples leaves out those that only wait.
+	skipped := rig.Eval[int](viewer, undecoded)
+	for range 4 {
+		time.Sleep(50 * time.Millisecond)
+		skipped = min(skipped, rig.Eval[int](viewer, undecoded))
+	}
+	if skipped >= 30 {
+		t.Errorf("%d frames were not decoded before anything was thinned", skipped)
+	}
 	playsOn := func() {
 		t.Helper()
 		viewer.Await(video+".framesDecoded > %s", rig.Eval[int](viewer, video+".framesDecoded")+30)
