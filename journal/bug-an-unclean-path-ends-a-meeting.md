@@ -6,8 +6,9 @@
 
 **Cause.** Go's `ServeMux` redirects to the cleaned path, and keeps the method.
 
-**Fix.** Such a path gets 400 if it leads into the API. A tester of the fix found that one which began with `//` had still passed. A client that cleans the path before it sends it cannot be helped.
+**Fix.** Such a path gets 400 if it leads into the API. A tester of the fix found that one which began with `//` had still passed.
+Another found that a name with `%2F` beside a character that is not encoded was split there. That gets 400 too. A client that cleans the path before it sends it cannot be helped.
 
 **Cost.** None.
 
-**Test.** `TestAPathWithADotOrAnEmptyNameIsRefused`.
+**Tests.** `TestAPathWithADotOrAnEmptyNameIsRefused` and `TestAPartlyEncodedNameIsNotSplitAtItsSlashes`.

@@ -97,8 +97,9 @@ func (s *Service) Register(mux *http.ServeMux) {
 func RefuseUnclean(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		given := r.URL.EscapedPath()
-		if clean := path.Clean(given); strings.HasPrefix(clean, Prefix+"/") && clean != strings.TrimSuffix(given, "/") {
-			reply(w, &Problem{code: http.StatusBadRequest, Message: "the path has an empty name, . or ..: put - there, and the name in the query"})
+		split := strings.Count(given, "/") != strings.Count(cmp.Or(r.URL.RawPath, given), "/") // at a %2F beside a character that is not encoded
+		if clean := path.Clean(given); strings.HasPrefix(clean, Prefix+"/") && (split || clean != strings.TrimSuffix(given, "/")) {
+			reply(w, &Problem{code: http.StatusBadRequest, Message: "a name in the path is empty, . or .., or has a /: put - there, and the name in the query"})
 			return
 		}
 		next.ServeHTTP(w, r)

@@ -47,3 +47,14 @@ func TestAChangeWithANameTooManyOrTooFewIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// Go gives up the escapes of a path that is only partly encoded, so this would be an unmute of "é".
+func TestAPartlyEncodedNameIsNotSplitAtItsSlashes(t *testing.T) {
+	w := &world{t: t, Cluster: relaytest.Start(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+	request := must(http.NewRequestWithContext(t.Context(), http.MethodDelete, w.HTTP("east-1"), nil))
+	request.URL.Opaque = admin.Prefix + "/meetings/m/attendees/é%2Fmuted%2Fcamera"
+	request.Header.Set("Authorization", "Bearer "+w.adminToken(token.Admin, relaytest.Patience*10))
+	if code, body, err := relaytest.Call(request); code != http.StatusBadRequest {
+		t.Errorf("%d %s %v", code, body, err)
+	}
+}
