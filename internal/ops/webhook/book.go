@@ -130,6 +130,11 @@ func (s *sighting) over(now time.Time, grace time.Duration) bool {
 
 // observe queues an event for each change, and returns how many older ones had to make room.
 func (b *book) observe(now time.Time, meetings []*admin.Meeting, coverage admin.Coverage) (dropped int) {
+	return b.observeSince(now, now, meetings, coverage)
+}
+
+// observeSince dates its events by when the relays were asked. One that was cut off during the look has taken notes since then.
+func (b *book) observeSince(asked, now time.Time, meetings []*admin.Meeting, coverage admin.Coverage) (dropped int) {
 	b.sighted = true
 	for _, m := range b.Meetings {
 		m.look(now, coverage.Unreached, nil)
@@ -139,13 +144,13 @@ func (b *book) observe(now time.Time, meetings []*admin.Meeting, coverage admin.
 	}
 	for _, seen := range meetings {
 		if b.Meetings[seen.Name] == nil {
-			b.add(now, MeetingStarted, seen.Name, nil)
+			b.add(asked, MeetingStarted, seen.Name, nil)
 		}
 		m := b.Meetings[seen.Name]
 		m.see(now, nil, slices.Collect(maps.Keys(seen.Relays))...)
 		for _, s := range seen.Sources {
 			if m.Sources[s.ID] == nil && !s.Lost {
-				b.add(now, SourceStarted, seen.Name, &Source{ID: s.ID, Kind: s.Kind, Participant: s.Participant, Name: s.Name})
+				b.add(asked, SourceStarted, seen.Name, &Source{ID: s.ID, Kind: s.Kind, Participant: s.Participant, Name: s.Name})
 			}
 			if kept := m.Sources[s.ID]; kept != nil {
 				kept.places = kept.places[:0] // a source has one home
@@ -154,7 +159,7 @@ func (b *book) observe(now time.Time, meetings []*admin.Meeting, coverage admin.
 		}
 	}
 	for _, end := range b.ends(now) {
-		b.add(now, end.Type, end.Meeting, end.Source)
+		b.add(asked, end.Type, end.Meeting, end.Source)
 	}
 	dropped = max(0, len(b.Queue)-maxQueue)
 	b.Queue = b.Queue[dropped:]

@@ -39,6 +39,7 @@ type world struct {
 	homes     map[string]string            // each meeting's one relay
 	senders   map[string]protocol.SourceID // the one source of a meeting, if it has any
 	looks     func(relay string)           // or nil; it is called as a look begins
+	lookTakes map[string]time.Duration     // by relay
 	answerIn  time.Duration
 	unnudged  string // a relay that is told of no change
 	refusing  bool
@@ -117,12 +118,15 @@ func (c *census) forget() { c.heard.Store(nil) }
 
 func (c *census) look(w *world, self cluster.Relay) ([]*admin.Meeting, admin.Coverage) {
 	meetings, coverage := w.look(self)
+	var takes time.Duration
 	w.after(0, func() {
+		takes = w.lookTakes[self.Name]
 		if heard := c.heard.Load(); heard != nil && w.unnudged == self.Name {
 			meetings = *heard
 		}
 	})
 	c.heard.Store(&meetings)
+	time.Sleep(takes)
 	return meetings, coverage
 }
 

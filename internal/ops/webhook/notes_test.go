@@ -76,3 +76,19 @@ func TestASenderThatMovesWhileNobodyReportsMakesNoEvent(t *testing.T) {
 		w.expect(t, time.Minute, "meeting.started room", "source.started room")
 	})
 }
+
+// The reporter's last look waits for relays that have just been cut off, and those begin their notes meanwhile.
+func TestAMeetingThatBeginsDuringTheReportersLastLookIsReported(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.after(10*time.Second+pollEvery/2, func() {
+			w.lookTakes = map[string]time.Duration{"east-1": 3 * pollEvery / 2}
+			w.meet("near", "east-2", 1)()
+		})
+		w.after(pollEvery/2+50*time.Millisecond, func() { w.apart = []string{"east-1", "east-2", "east-3"} })
+		w.restart(w.layout.Relays()[6])
+		w.after(0, w.meet("beyond", "west-1", 2))
+		w.after(5*time.Second, w.leave("beyond"))
+		w.after(12*time.Second, func() { w.apart, w.lookTakes = nil, nil })
+		w.expect(t, time.Minute, slices.Concat(wholeMeeting("near")[:2], wholeMeeting("beyond"))...)
+	})
+}

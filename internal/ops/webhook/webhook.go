@@ -154,6 +154,7 @@ func (r *Reporter) look(ctx context.Context, others []cluster.Relay) {
 	if o == nil {
 		return
 	}
+	asked := time.Now()
 	meetings, coverage := r.config.Meetings(ctx)
 	// It may have been cut off while it waited, and its senders have then moved out of its sight.
 	unreached := func(relay cluster.Relay) bool { return slices.Contains(coverage.Unreached, relay.Name) }
@@ -161,7 +162,7 @@ func (r *Reporter) look(ctx context.Context, others []cluster.Relay) {
 		return
 	}
 	r.during(o, func() {
-		if dropped := r.book.observe(time.Now(), meetings, coverage); dropped > 0 {
+		if dropped := r.book.observeSince(asked, time.Now(), meetings, coverage); dropped > 0 {
 			r.config.Log.Error("webhook events dropped, since too many wait", "count", dropped)
 		}
 	})
