@@ -197,6 +197,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [A listener that had moved got sound twice](bug-sound-twice.md)
 - [A long cut of the webhook reporter and both its deputies repeated events under new ids](bug-long-cut-of-the-books-holders.md) **Open**
 - [A machine that filled at once passed for a quota](bug-a-full-machine-passes-for-a-quota.md)
+- [A meeting that began during the reporter's last look got no event](bug-a-slow-look-hides-the-first-notes.md)
 - [A meeting that passed on relays with no majority in reach never reached the webhook](bug-meetings-beyond-a-cut-go-unreported.md) **Open**
 - [A misspelt region in a staff list silently got the first relay](bug-unknown-region-in-a-staff-list.md)
 - [A mute lapsed after 24 hours on a connection that stayed](bug-mute-lapses-on-a-connection.md)

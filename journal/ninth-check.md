@@ -37,3 +37,47 @@ The failures were not traced.
 | 2 | 002abe56 | 2 | 0 | 0.835 | 1.90 s | 13.7 |
 | 3 | babbbbc | 1 | 0 | 0.912 | 1.71 s | 13.0 |
 | 3 | 002abe56 | 1 | 0 | 0.829 | 1.75 s | 13.7 |
+
+Seed 1's late pictures were then [traced and mended](bug-an-empty-relay-gets-the-whole-rush.md).
+
+## The all-hands
+
+`harborline.yaml` in the same way, on a busier host. Every run was void. These are all the runs of a2293bbd.
+
+| Seed | Build | Withheld, core-seconds | Violations | Refused | Asked-layer share | Worst resume | Relays' cores | Largest relay, MB |
+|---|---|---|---|---|---|---|---|---|
+| 1 | cb3363e | 136 | 1,032,069 | 1 | 0.183 | Never | 17.5 | 128 |
+| 1 | a2293bbd | 9 | 0 | 0 | 0.838 | 1.96 s | 13.7 | 211 |
+| 2 | cb3363e | 140 | 604,485 | 0 | 0.419 | Never | 16.6 | 123 |
+| 2 | a2293bbd | 419 | 0 | 0 | 0.615 | 1.95 s | 12.6 | 151 |
+| 3 | cb3363e | 479 | 947,534 | 2 | 0.141 | Never | 16.5 | 135 |
+| 3 | a2293bbd | 403 | 0 | 16 | 0.585 | 1.75 s | 12.6 | 150 |
+
+cb3363e collapsed each time, so these runs say nothing of what the fixes cost where it holds. [The eighth check](eighth-check.md#the-all-hands) does.
+
+## Testers
+
+Ten testers tried the system and that day's fixes, and all but the last found something. Nine finds were faults that a fix of that day had brought in. Each has its page.
+These were seen once or only read, and have no test:
+
+- A resting screen's viewer got one keyframe twice, after it had fallen to the low layer in between.
+- One short meeting just after a three-way heal got no webhook event, on overloaded cores. Once a `source.started` was dated before its `meeting.started`.
+- A second mute during the repair of a cut slide leaves the picture standing, with a notice: 6 of 59 meetings.
+- A packet that was sent during a mute, and first arrives after the unmute, is shown. A relay cannot tell it from a new one.
+- A flickering layer's notice is still sometimes withdrawn for under 0.2 s.
+- An ending at the API that is under way as a drain finishes gets no status.
+- A page whose script is blocked for over 20 s states a false `away_ms`.
+- After one slow pong, a Go sender took 8.8 s to leave a WebSocket that was cut one way.
+
+## Tests that were changed
+
+Each was read by a tester who had not written it, unless it says otherwise.
+
+| Change | Verdict |
+|---|---|
+| Two tests of rulings and of the restated floor | They had lost checks, which are back. Planted faults are caught. That last form had no second reader. |
+| A regression that passed without its fix | It now runs on 12 seeds. |
+| Frames that Chromium skips at the start | They no longer count against the limit for thinned video, and have one of their own. |
+| Three page tests measure one finding again after a stop of the machine, and a page joins again after a refusal for CPU | They miss a fault that needs such a stop, or a wrong refusal that passes. |
+| The smoke run is made anew for up to 15 minutes while it is void | The first valid run decides. A fault that makes the lab lag gets more tries. |
+| An open bug's test of missed notices | It gained three seeds, since its old ones stopped showing the bug. One of its causes now has no seed. |
