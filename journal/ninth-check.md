@@ -9,6 +9,10 @@ It is [the seventh check's](seventh-check.md#the-recorder), unchanged. Other wor
 | 08a2737f, 5101 | 64 | 214. 148 `no_quorum` after [a removal and a restart](bug-a-move-waits-for-good.md), and 16 under a quota of a quarter. 44 pictures late after wide splits and chained faults, by up to 1.5 s. Six were new: [an ended session](bug-a-move-after-a-long-cut-ends-a-session.md), [a long drain](bug-drain-takes-over-four-seconds.md), [a missing notice](bug-short-lacks-add-up-with-no-notice.md) and three pictures [beside a download](bug-higher-layers-beside-a-download.md). |
 | e073e0bc, 5102, with `gone_in` | 33 | 8. Six pictures late after two overlapping splits, and one `base_last` behind a policer. Two requests for a keyframe were 981 ms apart while the recorder stalled, which is not settled. |
 | 832a5d2f, in an early form, 5101 | 16 | 7. Five pictures late after chained faults, and two beside a download. The removals and the long cut were clean. |
+| a2293bbd, 5103 | 64 | 167, in eight scenarios. 96 under a quota of a quarter, with pictures and sound standing for up to 10.8 s, and once media that was 2.9 s old. 23 pictures late after wide splits and chained faults. 36 back after up to 3.7 s when all twelve relays restarted, while the recorder stalled; three repeats were clean. 12 of `base_last` beside a download, for viewers who had not moved; four repeats had 0, 0, 1 and 0, and babbbbc had 9. |
+
+Only [a webhook's dates](bug-a-slow-look-hides-the-first-notes.md) and [one refusal of the API](bug-an-unclean-path-ends-a-meeting.md) changed after a2293bbd.
+At a2293bbd, stored data and tokens of 1f9a429, cb3363e and babbbbc opened whole, and a cluster was upgraded from the last two one relay at a time.
 
 No run had a duplicate, a loop, a reordering, an older view or a wrong ruling. The late pictures were matched to known bugs by their faults, and not traced.
 
@@ -24,6 +28,15 @@ The failures were not traced.
 | `policers.yaml`, on two cores | 25d41e87 | 1 to 5 | 0, 0, 6, 20 and 0 of `base_last`. Those that were read came as [a bucket first ran out](bug-policer-begins-unseen.md). |
 | The same, on three | 74edad76 | 1 to 10 | One of `base_last` in each of seeds 7 and 10 |
 | `worse-lines.yaml` | 25d41e87; 74edad76 | 1 to 5; 1 to 10 | None |
+
+## Relays that are short of CPU
+
+`short-of-cpu.yaml` ran two seeds at a time, each on 9 cores, with the builds in turn. The host withheld 40 to 70 core-seconds in the first three pairs.
+
+| Seed | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Violations at babbbbc | 2 | 129, void | 75 | 2 | 0 | 3 |
+| At daf534bd | 749, void | 738, void | 0 | 0 | 0 | 130 |
 
 ## The all-hands with sound
 
@@ -57,7 +70,7 @@ cb3363e collapsed each time, so these runs say nothing of what the fixes cost wh
 
 ## Testers
 
-Ten testers tried the system and that day's fixes, and all but the last found something. Nine finds were faults that a fix of that day had brought in. Each has its page.
+Nine testers tried the system and that day's fixes, and each found something. Seven finds were faults that a fix of that day had brought in.
 These were seen once or only read, and have no test:
 
 - A resting screen's viewer got one keyframe twice, after it had fallen to the low layer in between.
@@ -67,6 +80,7 @@ These were seen once or only read, and have no test:
 - A flickering layer's notice is still sometimes withdrawn for under 0.2 s.
 - An ending at the API that is under way as a drain finishes gets no status.
 - A page whose script is blocked for over 20 s states a false `away_ms`.
+- With two of a region's four relays drained, newcomers took 9.5 s or more to join another region.
 - After one slow pong, a Go sender took 8.8 s to leave a WebSocket that was cut one way.
 
 ## Tests that were changed
@@ -80,4 +94,5 @@ Each was read by a tester who had not written it, unless it says otherwise.
 | Frames that Chromium skips at the start | They no longer count against the limit for thinned video, and have one of their own. |
 | Three page tests measure one finding again after a stop of the machine, and a page joins again after a refusal for CPU | They miss a fault that needs such a stop, or a wrong refusal that passes. |
 | The smoke run is made anew for up to 15 minutes while it is void | The first valid run decides. A fault that makes the lab lag gets more tries. |
+| A row of the test of shares | It had demanded the rush that was the bug. The old case is kept at half its size, and every planted fault that was caught still is. |
 | An open bug's test of missed notices | It gained three seeds, since its old ones stopped showing the bug. One of its causes now has no seed. |
