@@ -16,6 +16,10 @@ At a2293bbd, stored data and tokens of 1f9a429, cb3363e and babbbbc opened whole
 
 No run had a duplicate, a loop, a reordering, an older view or a wrong ruling. The late pictures were matched to known bugs by their faults, and not traced.
 
+## The fault matrix
+
+With the last fix in, on 8 cores, all 47 scenarios were valid and none broke a promise.
+
 ## The simulator
 
 [The figures](../docs/figures.md#random-scenarios) are of 05f8ec1f. The ranges begin at 1400001 for plain seeds, 1402001 harsh, 1403001 with sound, 1404001 thin, 1405001 thin and harsh, 1406001 splits, 1407001 lag and 1408001 stalls.
