@@ -60,6 +60,7 @@ func (m *meeting) hold(now mono.Time) {
 		m.shard.Handle(now, feed.FloorChanged{Meeting: dir.Name})
 		for _, entry := range slices.Clone(dir.Listed) {
 			m.curtain.sources.Set(entry.ID, entry.SourceChanged)
+			entry.Omit(now)
 			m.removeSource(now, feed.SourceGone{ID: entry.ID, Incarnation: entry.Incarnation})
 		}
 	}
@@ -136,7 +137,7 @@ func (c *Client) SetPhase(now mono.Time, phase media.Phase, publications []proto
 func (c *Client) enter(now mono.Time, room *meeting, publications []protocol.Publication) {
 	left, member := c.meeting, c.member
 	c.outbox.Send(notice.New(protocol.Message{Type: protocol.Floor}))
-	c.meeting, c.member = room, room.directory.Admit(now, c.asMember(), nil)
+	c.meeting, c.member = room, room.directory.AdmitFrom(now, member)
 	if c.publisher != nil {
 		c.publisher.Move(now, room.directory, publications)
 	}

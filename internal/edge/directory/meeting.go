@@ -1,7 +1,7 @@
 // Package directory is a shard's copy of its meetings' sources, floors and head counts. It tells each client of them,
 // and tells the cascade the union of what the clients want.
 //
-// A client that comes from another relay may know more than this one: it may have heard of the end of a source
+// A client that comes from another relay or room may know more than this one: it may have heard of the end of a source
 // that is still listed here. So it is told only of what a source's home has vouched for since it came.
 package directory
 

@@ -24,7 +24,7 @@ type Client struct {
 	Outbox *notice.Outbox
 	View   View
 	Sender bool
-	// ArrivedAt is when it came from another relay, or zero.
+	// ArrivedAt is when it came from another relay or room, or zero.
 	ArrivedAt mono.Time
 	// GoneIn has the incarnations in which it has seen sources end.
 	GoneIn map[protocol.SourceID]uint32
@@ -44,31 +44,45 @@ type Member struct {
 // Admit tells a client of the meeting. One that resumes keeps its old list until this shard's can
 // be whole: an empty one would make it drop its view.
 func (m *Meeting) Admit(now mono.Time, client Client, gone []protocol.SourceID) *Member {
-	if len(m.members) == 0 {
-		m.openedAt = now
-	}
-	mb := &Member{Client: client, meeting: m, bareEnds: bareEnds{}}
+	mb := &Member{Client: client, listOwed: client.ArrivedAt != 0, bareEnds: bareEnds{}}
 	for _, id := range gone {
 		if mb.GoneIn[id] == 0 {
 			mb.bareEnds[id] = 0
 		}
 	}
-	m.members = append(m.members, mb)
-	if mb.ArrivedAt != 0 {
+	if mb.listOwed {
 		m.resumed++
-	}
-	m.tellWatch() // at once, since a Publish must follow its Watch
-	mb.listOwed = mb.ArrivedAt != 0
-	if !mb.listOwed {
+	} else {
 		mb.Outbox.Send(m.list())
 	}
+	m.add(now, mb)
+	return mb
+}
+
+// AdmitFrom admits the member of another room, which has yet to leave that. It may have seen any source go,
+// so its list is emptied, and is filled as homes vouch for their sources.
+func (m *Meeting) AdmitFrom(now mono.Time, other *Member) *Member {
+	mb := &Member{Client: other.Client, bareEnds: other.bareEnds}
+	mb.ArrivedAt = now
+	mb.Outbox.Send(m.listOf(mb.mayKnowOf))
+	m.add(now, mb)
+	m.NoteMove(now)
+	return mb
+}
+
+func (m *Meeting) add(now mono.Time, mb *Member) {
+	if len(m.members) == 0 {
+		m.openedAt = now
+	}
+	mb.meeting, mb.omitted = m, omitted{}
+	m.members = append(m.members, mb)
+	m.tellWatch() // at once, since a Publish must follow its Watch
 	if m.floorNotice != nil && mb.MayKnowSpeaker(m.Floor) {
 		mb.Outbox.Send(m.floorNotice)
 	}
 	if m.countNotice != nil {
 		mb.Outbox.Send(m.countNotice)
 	}
-	return mb
 }
 
 // Leave ends the membership, for good or so that it may resume. The last to leave ends the meeting's watch.
@@ -133,12 +147,10 @@ func (mb *Member) tellOfNobody() {
 }
 
 func (mb *Member) noteOmitted(now mono.Time) {
-	left := omitted{map[protocol.SourceID]bool{}, now}
 	for _, e := range mb.meeting.Listed {
 		if !mb.mayKnowOf(e) {
-			left.sources[e.Key.ID] = true
+			mb.omitted[e.Key.ID] = now
 		}
 	}
-	mb.omitted = left
 	mb.meeting.NoteMove(now)
 }

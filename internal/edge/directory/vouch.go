@@ -14,12 +14,9 @@ import (
 // maxDatings is how many are kept for a stream. Without an older one, a client waits for a later keyframe.
 const maxDatings = 8
 
-// omitted is the listed sources that a client's full list left out for want of their homes' word. It took them
+// omitted is when each of some listed sources was dropped from a client's list. It took them
 // to have ended then, as they may have, so a word from before that cannot list them again.
-type omitted struct {
-	sources map[protocol.SourceID]bool
-	at      mono.Time
-}
+type omitted map[protocol.SourceID]mono.Time
 
 // bareEnds is the sources that a client has seen end in an incarnation that it does not name. The one that is listed here
 // may be earlier, with a home that has yet to hear of the end. So its word counts only once that news could have come,
@@ -39,6 +36,14 @@ func (m *Meeting) NoteMove(now mono.Time) {
 	for _, e := range m.Listed {
 		e.markChanged()
 	}
+}
+
+// Omit precedes the removal of a source that is not known to have ended. The present members are told of it again only on a new word of its home.
+func (e *Entry) Omit(now mono.Time) {
+	for _, mb := range e.meeting.members {
+		mb.omitted[e.Key.ID] = now
+	}
+	e.meeting.movedAt = now
 }
 
 func (e *Entry) askHome() {
@@ -105,21 +110,14 @@ func (mb *Member) doubtsUntil(e *Entry) mono.Time {
 	if e.Incarnation < mb.GoneIn[e.Key.ID] {
 		return mono.Never // this one is over, though its home may not know
 	}
-	until := mb.ArrivedAt
-	if mb.omitted.sources[e.Key.ID] {
-		until = mb.omitted.at
-	}
-	return max(until, mb.bareEnds[e.Key.ID])
+	return max(mb.ArrivedAt, mb.omitted[e.Key.ID], mb.bareEnds[e.Key.ID])
 }
 
 // doubtAnew has a source vouched for again if it has reached the incarnation in which a client saw it end. The word so far was of an earlier one.
 func (e *Entry) doubtAnew(now mono.Time, earlier uint32) {
 	for _, mb := range e.meeting.members {
 		if goneIn := mb.GoneIn[e.Key.ID]; earlier < goneIn && goneIn <= e.Incarnation {
-			if mb.omitted.sources == nil {
-				mb.omitted.sources = map[protocol.SourceID]bool{}
-			}
-			mb.omitted.sources[e.Key.ID], mb.omitted.at = true, now
+			mb.omitted[e.Key.ID] = now
 			e.meeting.NoteMove(now)
 		}
 	}
