@@ -25,6 +25,7 @@ type commands struct {
 	Links   linksCommand   `cmd:"" help:"Print a staff list again, with a link to one meeting for each person."`
 	Event   eventCommand   `cmd:"" help:"Set a meeting up, with a backstage and one link for all, or go live."`
 	Caption captionCommand `cmd:"" help:"Feed a meeting's sound to a speech recogniser, and post its lines as captions."`
+	Ingest  ingestCommand  `cmd:"" help:"Send a studio's feed into a meeting, from RTMP, SRT or a file. Needs ffmpeg."`
 	Status  statusCommand  `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
 	Key     keyCommand     `cmd:"" help:"Print a new random cluster key."`
 	Check   checkCommand   `cmd:"" help:"Check a cluster file."`

@@ -18,11 +18,11 @@ var drivers = strings.Fields(`
 	backbone
 	config config/certs config/strictyaml
 	edge/shard
-	ops/admin ops/captioning ops/inquiry ops/logs ops/visits ops/webhook
+	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visits ops/webhook
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session
-	sys/hugepages sys/memnet sys/mono sys/polledws sys/schedule sys/threads sys/udp
+	sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/polledws sys/schedule sys/threads sys/udp
 	webrtc/icetcp`)
 
 // labLogic is the part of the lab that is held to the same rule.

@@ -1,0 +1,71 @@
+// Package ffmpeg runs that program, which does all of Trunkline's video encoding.
+package ffmpeg
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os/exec"
+)
+
+// ErrMissing says how to get it.
+var ErrMissing = errors.New("this needs ffmpeg 5.1 or later, and there is none on the PATH: install it, as with apt install ffmpeg or brew install ffmpeg")
+
+// Program is the path of an ffmpeg.
+type Program string
+
+// Find looks on the PATH.
+func Find() (Program, error) {
+	path, err := exec.LookPath("ffmpeg")
+	if err != nil {
+		return "", ErrMissing
+	}
+	return Program(path), nil
+}
+
+// Run feeds ffmpeg the input, which may be nil, and has read take its output. It closes the input.
+// If ffmpeg fails, the error has its last words.
+func (p Program) Run(ctx context.Context, options []string, input io.ReadCloser, read func(io.Reader) error) error {
+	running, kill := context.WithCancel(ctx)
+	defer kill()
+	command := exec.CommandContext(running, string(p), append([]string{"-hide_banner", "-nostdin", "-loglevel", "error"}, options...)...)
+	var complaints tail
+	command.Stderr = &complaints
+	stdin, inErr := command.StdinPipe()
+	stdout, outErr := command.StdoutPipe()
+	if input != nil {
+		defer func() { _ = input.Close() }()
+	}
+	if err := errors.Join(inErr, outErr, command.Start()); err != nil {
+		return fmt.Errorf("start ffmpeg: %w", err)
+	}
+	if input != nil {
+		go func() {
+			_, _ = io.Copy(stdin, input) // whoever failed says so
+			_ = stdin.Close()
+		}()
+	}
+	readErr := read(stdout)
+	if readErr != nil {
+		kill()
+	}
+	switch err := command.Wait(); {
+	case ctx.Err() != nil:
+		return ctx.Err()
+	case err != nil && (readErr == nil || command.ProcessState.Exited()):
+		return fmt.Errorf("ffmpeg: %w: %s", err, bytes.TrimSpace(complaints))
+	}
+	return readErr
+}
+
+// tail keeps the end of what is written to it.
+type tail []byte
+
+func (t *tail) Write(data []byte) (int, error) {
+	const kept = 2000
+	*t = append(*t, data...)
+	*t = (*t)[max(0, len(*t)-kept):]
+	return len(data), nil
+}
