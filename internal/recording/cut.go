@@ -1,0 +1,119 @@
+package recording
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/media"
+)
+
+const (
+	// unnoticed is a gap between pictures that is not yet a freeze.
+	unnoticed = 150 * time.Millisecond
+	// changeSpread is how far apart two recorders can see one change of the stage.
+	changeSpread = 500 * time.Millisecond
+	forever      = time.Duration(math.MaxInt64)
+)
+
+// gop is a keyframe and the pictures that follow from it.
+type gop struct {
+	Stream
+	from, to time.Duration
+	last     media.Seq
+	parts    []gopPart
+	// until is when another stream takes the stage.
+	until time.Duration
+}
+
+// gopPart is a run, by its place in a manifest.
+type gopPart struct {
+	piece, run int
+	from       time.Duration
+	vantage    Vantage
+}
+
+func (g *gop) vantageAt(at time.Duration) Vantage {
+	i := slices.IndexFunc(g.parts, func(p gopPart) bool { return p.from > at })
+	if i < 0 {
+		i = len(g.parts)
+	}
+	return g.parts[max(i-1, 0)].vantage
+}
+
+// gops lists what can be decoded, in order of time.
+func (m Manifest) gops() (gops []*gop) {
+	open := map[Stream]*gop{}
+	for i, piece := range m {
+		start := StartOf(piece.Window)
+		for j, r := range piece.Runs {
+			g := open[r.Stream]
+			if r.Key && r.Track.OnStage() {
+				g = &gop{Stream: r.Stream, from: start + r.From, until: forever}
+				open[r.Stream], gops = g, append(gops, g)
+			} else if g == nil || g.last != r.Previous {
+				continue
+			}
+			g.to, g.last, g.parts = start+r.To, r.Last, append(g.parts, gopPart{i, j, start + r.From, r.Vantage})
+		}
+	}
+	slices.SortStableFunc(gops, func(a, b *gop) int { return cmp.Compare(a.from, b.from) })
+	return gops
+}
+
+// cut chooses the stage: the gops that are shown, each from its start until the next.
+func (m Manifest) cut() (shown []*gop) {
+	gops := m.gops()
+	for i, g := range gops {
+		if len(shown) == 0 || g.replaces(shown[len(shown)-1], gops[i+1:]) {
+			shown = append(shown, g)
+		}
+	}
+	for i := len(shown) - 2; i >= 0; i-- {
+		shown[i].until = shown[i+1].from
+		if shown[i].Stream == shown[i+1].Stream {
+			shown[i].until = shown[i+1].until
+		}
+	}
+	return shown
+}
+
+// replaces reports whether the stage changes to g. There is no way back to the rest of the current one.
+func (g *gop) replaces(current *gop, later []*gop) bool {
+	hidden := current.to - g.from
+	if hidden < 0 || g.Stream == current.Stream {
+		return true
+	}
+	if g.Source == current.Source && g.Incarnation == current.Incarnation {
+		asGood := func(other *gop) bool { return other.Source != g.Source || other.Layer >= max(g.Layer, current.Layer) }
+		if g.Layer > current.Layer {
+			return reach(g.to, current.to, later, asGood) >= current.to-unnoticed
+		}
+		return reach(current.to, g.to, later, asGood) < g.to-unnoticed
+	}
+	switch own, theirs := g.parts[0].vantage, current.vantageAt(g.from+changeSpread); {
+	case own < theirs:
+		return true
+	case g.Track == Screen && current.Track != Screen && hidden <= changeSpread: // it may rest on its first picture
+		return true
+	case own == theirs:
+		return reach(g.to, current.to+1, later, func(other *gop) bool { return other.Source == g.Source }) > current.to
+	default:
+		filled := g.to - reach(current.to, g.to, later, func(other *gop) bool { return other.parts[0].vantage <= theirs })
+		return hidden <= changeSpread && filled > hidden
+	}
+}
+
+// reach is how far some of the later gops carry the stage on with no freeze. It looks no further than a limit.
+func reach(from, limit time.Duration, later []*gop, counts func(*gop) bool) time.Duration {
+	for _, g := range later {
+		if from >= limit || g.from > from+unnoticed {
+			break
+		}
+		if counts(g) {
+			from = max(from, g.to)
+		}
+	}
+	return from
+}

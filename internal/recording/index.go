@@ -1,0 +1,168 @@
+package recording
+
+import (
+	"encoding/base64"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"trunkline/internal/base/pack"
+)
+
+// State is how far a recording has got.
+type State string
+
+// The states.
+const (
+	Live      State = "live"
+	Finishing State = "finishing" // it has stopped, and its copies are being made into one
+	Ready     State = "ready"
+)
+
+// Info describes a recording.
+type Info struct {
+	ID, Meeting string
+	// Region is the one whose audience's stage is kept, where regions saw different ones.
+	Region  string
+	Started time.Time
+	State   State
+	// Duration is how long it plays.
+	Duration time.Duration
+	Bytes    int64
+	// Holders names the relays in reach that have a copy.
+	Holders  []string
+	InBucket bool
+}
+
+// Index is what a player needs to play and seek. Its times count from zero, and leave out the windows that have no piece.
+type Index struct {
+	Info
+	Pieces   []Piece
+	Captions []Note
+	Chapters []Note
+}
+
+// Piece is an entry of an Index.
+type Piece struct {
+	// Name never means other bytes. It has only letters, digits, '-', '_' and '.'.
+	Name            string
+	Start, Duration time.Duration
+	// Bytes is its size at most.
+	Bytes int
+	// KeyPiece is the place in Pieces of the last keyframe before Start, or its own place if there is none.
+	KeyPiece int
+}
+
+// Note is a caption, or the name of whoever takes the floor.
+type Note struct {
+	At             time.Duration
+	Text, Language string
+}
+
+// Index leaves out what lies after end, on the recording's clock. Of the Info it sets Duration and Bytes.
+func (m Manifest) Index(end time.Duration) *Index {
+	index, edits, keyed := new(Index), make([]Edit, len(m)), make([]bool, len(m))
+	for _, g := range m.cut() {
+		keyed[g.parts[0].piece] = keyed[g.parts[0].piece] || g.from < g.until
+		for _, p := range g.parts {
+			if p.from < g.until {
+				edits[p.piece].shown = append(edits[p.piece].shown, shownRun{p.run, min(g.until-StartOf(m[p.piece].Window), PieceSpan)})
+			}
+		}
+	}
+	lastKey := -1
+	for i, s := range m {
+		edit := &edits[i]
+		edit.Window, edit.Hash, edit.end = s.Window, s.Hash, min(end-StartOf(s.Window), PieceSpan)
+		if edit.end <= 0 {
+			break
+		}
+		piece := Piece{edit.name(), index.Duration, edit.end, s.Bytes, lastKey}
+		if lastKey < 0 {
+			piece.KeyPiece = i
+		}
+		if keyed[i] {
+			lastKey = i
+		}
+		index.addNotes(piece, s.Runs)
+		index.Pieces, index.Duration, index.Bytes = append(index.Pieces, piece), index.Duration+edit.end, index.Bytes+int64(s.Bytes)
+	}
+	return index
+}
+
+func (x *Index) addNotes(piece Piece, runs []Run) {
+	for _, r := range runs {
+		note := Note{piece.Start + r.From, r.Text, r.Language}
+		switch {
+		case r.From >= piece.Duration:
+		case r.Track == Caption:
+			x.Captions = append(x.Captions, note)
+		case r.Track == Chapter && (len(x.Chapters) == 0 || x.Chapters[len(x.Chapters)-1].Text != r.Text):
+			x.Chapters = append(x.Chapters, note)
+		}
+	}
+}
+
+// Edit is what the Name of a Piece says: which stored piece it is made from, and how much of that is played.
+type Edit struct {
+	Window int
+	Hash   uint64
+	end    time.Duration
+	shown  []shownRun
+}
+
+type shownRun struct {
+	run   int
+	until time.Duration
+}
+
+func (e *Edit) name() string {
+	w := pack.Writer{}.Uint64(e.Hash).Uint(uint64(e.end.Microseconds()))
+	for _, s := range e.shown {
+		w = w.Uint(uint64(s.run)).Uint(uint64(s.until.Microseconds()))
+	}
+	return strconv.Itoa(e.Window) + "." + base64.RawURLEncoding.EncodeToString(w)
+}
+
+// ParseName fails with ErrNotFound.
+func ParseName(name string) (Edit, error) {
+	number, rest, _ := strings.Cut(name, ".")
+	window, badNumber := strconv.ParseUint(number, 10, 31)
+	fields, badFields := base64.RawURLEncoding.DecodeString(rest)
+	r := pack.NewReader(fields)
+	e := Edit{Window: int(window), Hash: r.Uint64(), end: readTime(&r)}
+	for r.OK() && r.More() {
+		e.shown = append(e.shown, shownRun{int(r.UintUpTo(math.MaxInt32)), readTime(&r)})
+	}
+	if badNumber != nil || badFields != nil || !r.OK() {
+		return Edit{}, ErrNotFound
+	}
+	return e, nil
+}
+
+// Apply makes the piece that is played from the stored one.
+func (e *Edit) Apply(stored []byte) ([]byte, error) {
+	samples, err := Parse(stored)
+	if err != nil {
+		return nil, err
+	}
+	summary, _ := Summarize(e.Window, stored) // it has been parsed
+	if summary.Hash != e.Hash {
+		return nil, ErrChanged
+	}
+	if slices.ContainsFunc(e.shown, func(s shownRun) bool { return s.run >= len(summary.Runs) }) {
+		return nil, ErrNotFound
+	}
+	played := slices.DeleteFunc(samples, func(s Sample) bool {
+		return s.At >= e.end || s.Track.OnStage() && !slices.ContainsFunc(e.shown, func(shown shownRun) bool {
+			r := &summary.Runs[shown.run]
+			return r.Stream == s.Stream && r.First <= s.Seq && s.Seq <= r.Last && s.At < shown.until
+		})
+	})
+	if len(played) == len(samples) {
+		return stored, nil
+	}
+	return Encode(played), nil
+}

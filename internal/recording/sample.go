@@ -1,0 +1,87 @@
+// Package recording is a recording's stored format, and the rules by which its copies are made into one.
+//
+// A recording has one clock, which starts at zero. It is cut into windows of PieceSpan, and a piece holds the samples of one
+// window as their senders made them. A window in which no source was live has no piece, and is left out of what is played.
+//
+// A sample is known by its Stream and Seq, whichever relay took it down. So:
+//   - a copy only grows, by its own recorder's samples and by those that it lacks of another copy's (merge.go);
+//   - a copy has no sample twice, and a stream's samples are in the order of their Seq;
+//   - copies that have taken from each other hold the same samples. Their times differ by the delay between their relays.
+//
+// Copies can disagree on the stage, at a change of speaker or beyond a cut. Both pictures are kept, and the Index
+// chooses one for each instant, which can always be decoded (cut.go).
+package recording
+
+import (
+	"cmp"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/protocol"
+)
+
+// PieceSpan is the length of a window.
+const PieceSpan = 2 * time.Second
+
+// Track says what a stream is. Its numbers are on disk.
+type Track uint8
+
+// The tracks.
+const (
+	Camera Track = iota
+	Screen
+	Voice
+	Caption
+	Chapter // somebody has taken the floor
+)
+
+// OnStage reports whether its samples are pictures.
+func (t Track) OnStage() bool { return t <= Screen }
+
+// Vantage says how near a sample's recorder was to the audience whose stage is kept. Its numbers are on disk.
+type Vantage uint8
+
+// The vantages, best first.
+const (
+	AtHome Vantage = iota // in the recording's region
+	Abroad
+	CutOff // from its neighbours
+)
+
+// Stream is one layer of one incarnation of a source. A caption or a chapter is a stream of one sample, with no Data.
+type Stream struct {
+	Track       Track
+	Codec       media.Codec
+	Layer       protocol.Layer
+	Source      protocol.SourceID
+	Incarnation uint32
+	// Text is a caption, or the name of a chapter's speaker.
+	Text     string
+	Language string
+}
+
+// Sample is a picture, a packet of sound, a caption or the start of a chapter.
+type Sample struct {
+	Stream
+	// At counts from the start of its piece.
+	At time.Duration
+	// Seq is that of its last RTP packet. Previous is the Seq of the sample that it follows, or zero.
+	Seq, Previous media.Seq
+	Key           bool
+	Vantage       Vantage
+	// Turns is by how many quarters a picture is to be turned clockwise.
+	Turns uint8
+	Level media.Level // of sound
+	// Data is a VP8 frame, an Opus packet, or an H.264 access unit in Annex B, with its SPS and PPS if it is a Key.
+	Data []byte
+}
+
+// WindowOf is the window that holds a time on the recording's clock.
+func WindowOf(at time.Duration) int { return int(at / PieceSpan) }
+
+// StartOf is when a window begins on the recording's clock.
+func StartOf(window int) time.Duration { return time.Duration(window) * PieceSpan }
+
+func inOrder(a, b Sample) int {
+	return cmp.Or(cmp.Compare(a.At.Microseconds(), b.At.Microseconds()), cmp.Compare(a.Source, b.Source), cmp.Compare(a.Seq, b.Seq))
+}
