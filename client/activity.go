@@ -24,6 +24,13 @@ func (c *Client) Post(ctx context.Context, item protocol.Item) (protocol.ItemID,
 	return ack.Item.ID, nil
 }
 
+// LastPost is the client's last named post, or zero. Give it to the next client's Config, and nobody is shown that one's posts before it.
+func (c *Client) LastPost() protocol.Place {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.board.lastPost
+}
+
 // Vote chooses a poll's option, counted from 1, or with 1 upvotes a question. It replaces the participant's last choice, and 0 takes that back.
 func (c *Client) Vote(ctx context.Context, item protocol.ItemID, choice int) error {
 	_, err := c.takePart(ctx, protocol.Vote, protocol.Interaction{Target: item, Choice: choice})
@@ -92,14 +99,10 @@ func (c *Client) takePart(ctx context.Context, kind protocol.Type, fields protoc
 	var withdraw func()
 	c.driver.post(func(now mono.Time) {
 		withdraw = c.core.TakePart(protocol.Message{Type: kind, Interaction: fields}, now, func(reply *protocol.Message, refusal *clientcore.Refusal) {
+			c.noteReply(fields.Before, reply)
 			if refusal != nil {
 				result <- publicError(refusal)
 				return
-			}
-			if reply.Activity != nil {
-				c.mu.Lock()
-				c.board.takePage(fields.Before, reply.Activity)
-				c.mu.Unlock()
 			}
 			acks <- reply
 			result <- nil
@@ -110,6 +113,17 @@ func (c *Client) takePart(ctx context.Context, kind protocol.Type, fields protoc
 		return nil, err
 	}
 	return <-acks, nil
+}
+
+func (c *Client) noteReply(before *protocol.Place, reply *protocol.Message) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := c.core.LastPost(); last != nil {
+		c.board.lastPost = *last
+	}
+	if reply.Activity != nil {
+		c.board.takePage(before, reply.Activity)
+	}
 }
 
 // onActivity runs on the driver's goroutine, with the lock.

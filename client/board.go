@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"maps"
 
 	"trunkline/protocol"
@@ -9,6 +10,7 @@ import (
 // News says that a meeting's Items, Rules or choices may have changed.
 type News struct {
 	// Fresh are the items that the client has not had before, on any relay. One author's new ones come in their order.
+	// So a line from before the join is only added to Items, if its author's next has come.
 	Fresh []protocol.Item
 	// Reactions counts those since the last News.
 	Reactions map[protocol.Reaction]int
@@ -23,22 +25,33 @@ type board struct {
 	mine    map[protocol.ItemID]int
 	rules   protocol.Rules
 	earlier *protocol.Place
+
+	joinedAt uint64            // the date of the first page
+	read     map[string]uint64 // the date of each author's latest item
+	lastPost protocol.Place
+}
+
+// isHistory reports whether an item is from before the join, and before one of its author's that has come. A relay that lags sends it as news.
+func (b *board) isHistory(item *protocol.Item) bool {
+	return item.Participant != "" && item.At <= b.joinedAt && item.At < b.read[item.Participant]
 }
 
 // take applies a notice, and returns the items that are new.
 func (b *board) take(a *protocol.Activity) (fresh []protocol.Item) {
 	if b.items == nil {
 		b.items, b.deleted, b.mine = map[protocol.ItemID]protocol.Item{}, map[protocol.ItemID]bool{}, map[protocol.ItemID]int{}
+		b.read = map[string]uint64{}
 	}
 	if a.Begins {
-		b.doubted, b.earlier = maps.Clone(b.items), a.Earlier
+		b.doubted, b.earlier, b.joinedAt = maps.Clone(b.items), a.Earlier, cmp.Or(b.joinedAt, a.Version)
 		clear(b.mine)
 	}
 	for _, item := range a.Items {
 		deleted, known := b.deleted[item.ID]
-		if !known {
-			b.deleted[item.ID], fresh = false, append(fresh, item)
+		if !known && (a.Older || !b.isHistory(&item)) {
+			fresh = append(fresh, item)
 		}
+		b.deleted[item.ID], b.read[item.Participant] = deleted, max(b.read[item.Participant], item.At)
 		if !deleted {
 			b.items[item.ID] = item
 		}

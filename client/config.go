@@ -62,6 +62,8 @@ type Config struct {
 	// OnActivity tells of the meeting's questions, polls, chat, captions and reactions.
 	// Without it the client is sent none of those, and cannot take part.
 	OnActivity func(News)
+	// LastPost is that of an earlier client of this participant's: see Client.LastPost.
+	LastPost protocol.Place
 	// OnConnection tells that media is up on a relay or, with an error, that the relay was lost and
 	// the client is looking for another.
 	OnConnection func(relay protocol.Relay, lost error)

@@ -91,7 +91,7 @@ func (r *room) tellSoon() {
 func (r *room) tell() mono.Time {
 	b, now := &r.broadcast, r.node.now
 	if b.due && now >= b.toldAt.Add(tellEvery) {
-		held, before := r.board.Show(r.node.overdue(), mostNews), len(r.node.outbox)
+		held, before := r.board.Show(r.node.overdue, mostNews), len(r.node.outbox)
 		r.regroup()
 		r.tellNews(now >= b.countedAt.Add(countEvery))
 		r.tellNewcomers()

@@ -26,9 +26,10 @@ const (
 	// lookEvery is how often a relay sees who is in reach. Once nothing has happened for quietAfter, it goes by quietLook.
 	lookEvery             = 250 * time.Millisecond
 	quietAfter, quietLook = 10 * time.Second, time.Second
-	// An item waits for its author's last one for holdInCut. Once all relays are in reach, that has holdOverTrunks to come,
-	// or in a cluster of one region holdOnLAN. Every disk that had it is lost otherwise.
-	holdInCut, holdOverTrunks, holdOnLAN = 5 * time.Minute, time.Minute, 5 * time.Second
+	// An item waits for its author's last one as long as two relays are out of reach, since those may have acknowledged it.
+	// After that it has holdOverTrunks to come, or in a cluster of one region holdOnLAN, and is otherwise lost.
+	// One relay alone can hide only a post that was never acknowledged, which is given holdForOne.
+	holdForOne, holdOverTrunks, holdOnLAN = 5 * time.Minute, time.Minute, 5 * time.Second
 	// maxBytes bounds the records of all meetings on one relay.
 	maxBytes = 256 << 20
 	// saveEvery is for the copies that no acknowledgement depends on.
@@ -73,8 +74,8 @@ type Node struct {
 	now, lookedAt, stirredAt mono.Time
 	dateThen                 uint64
 	reachable                []cluster.Relay
-	hold                     time.Duration
-	apartAt                  mono.Time // when some relay was last out of reach
+	apartAt, splitAt         mono.Time // when one relay was last out of reach, and when two were
+	overdue                  uint64    // items up to this date wait no longer for their authors' last
 	terminal                 bool
 
 	errands   ordered.Map[errand, stream.Cursor]
@@ -85,7 +86,7 @@ type Node struct {
 
 // New returns a node that holds the saved frames.
 func New(config Config, saved [][]byte) *Node {
-	n := &Node{config: config, hold: holdInCut}
+	n := &Node{config: config}
 	n.streams = stream.New(stream.Config{
 		Self: config.Self, Boot: config.Random.Uint64() >> 15, Save: config.Save,
 		MaxBytes: maxBytes, Push: true, SaveEvery: saveEvery, Scrub: true,
@@ -161,8 +162,8 @@ func (n *Node) lookAt() mono.Time {
 }
 
 func (n *Node) look() {
-	if n.now.Sub(n.lookedAt) > 2*quietLook { // it has been stopped
-		n.apartAt = n.now
+	if n.reachable == nil || n.now.Sub(n.lookedAt) > 2*quietLook { // it is starting, or has been stopped
+		n.apartAt, n.splitAt = n.now, n.now
 	}
 	n.lookedAt, n.dateThen = n.now, uint64(n.config.Date(n.now).UnixMilli())
 	layout, reachable, neighbours := n.config.Reach()
@@ -170,16 +171,7 @@ func (n *Node) look() {
 		return
 	}
 	n.streams.SetNeighbours(n.now, layout, neighbours)
-	if n.reachable == nil || len(reachable) < len(layout.Relays()) {
-		n.apartAt = n.now
-	}
-	n.hold = holdOverTrunks
-	if len(layout.Regions) == 1 {
-		n.hold = holdOnLAN
-	}
-	if n.now.Sub(n.apartAt) < n.hold {
-		n.hold = holdInCut
-	}
+	n.advanceOverdue(len(layout.Regions), len(layout.Relays())-len(reachable))
 	self, _ := layout.Find(n.config.Self)
 	n.reachable, n.terminal = reachable, layout.Regions[self.Region].Terminal
 	if n.now >= n.expireAt {
@@ -191,4 +183,22 @@ func (n *Node) look() {
 // date is in Unix milliseconds.
 func (n *Node) date() uint64 { return n.dateThen + uint64(n.now.Sub(n.lookedAt).Milliseconds()) }
 
-func (n *Node) overdue() uint64 { return n.date() - uint64(n.hold.Milliseconds()) }
+func (n *Node) advanceOverdue(regions, outOfReach int) {
+	if outOfReach > 0 {
+		n.apartAt = n.now
+	}
+	if outOfReach > 1 {
+		n.splitAt = n.now
+	}
+	hold := holdOverTrunks
+	if regions == 1 {
+		hold = holdOnLAN
+	}
+	if n.now.Sub(n.splitAt) < hold {
+		return
+	}
+	if n.now.Sub(n.apartAt) < hold {
+		hold = holdForOne
+	}
+	n.overdue = n.date() - uint64(hold.Milliseconds())
+}

@@ -1,12 +1,10 @@
 package activity
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"trunkline/internal/lab/known"
 	"trunkline/protocol"
 )
 
@@ -21,52 +19,69 @@ func TestARefusalNamesThePostThatAnotherRelayHasTaken(t *testing.T) {
 	}
 }
 
-// postAcrossACut has an author write a line on each side of a cut. The second names the first if the author remembers it.
-func postAcrossACut(t *testing.T, lasts time.Duration, remembers bool) {
-	w := newWorld(t, 1, 2, 2)
-	reader, second := w.hosts[1].open("cy", protocol.Audience), chat("second")
-	w.run(settle)
-	w.apart = betweenRegions
-	if first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first")); remembers {
-		second.After = &first
-	}
-	w.hosts[0].open("bo", protocol.Audience).expect("", second)
-	w.run(lasts)
-	w.apart = never
-	if w.run(settle); !slices.Equal(reader.order, []string{"first", "second"}) {
-		t.Errorf("the lines came as %q", reader.order)
+func chatAfter(text string, after protocol.Place) protocol.Message {
+	m := chat(text)
+	m.After = &after
+	return m
+}
+
+func (t *tab) expectOrder(texts ...string) {
+	t.host.w.Helper()
+	if t.host.w.run(settle); !slices.Equal(t.order, texts) {
+		t.host.w.Errorf("the lines came as %q, not %q", t.order, texts)
 	}
 }
 
 func TestAnAuthorsLinesKeepTheirOrderThroughALongCut(t *testing.T) {
-	known.Bug(t, "bug-an-authors-lines-out-of-order", `["second" "first"]`, func(t *testing.T) { postAcrossACut(t, holdInCut+time.Minute, true) })
-}
-
-func TestAnAuthorsLinesKeepTheirOrderThroughAReloadInACut(t *testing.T) {
-	known.Bug(t, "bug-an-authors-lines-out-of-order", `["second" "first"]`, func(t *testing.T) { postAcrossACut(t, settle, false) })
-}
-
-func TestAnAuthorsLinesKeepTheirOrderForAReaderWhoMovesToARelayThatLags(t *testing.T) {
-	known.Bug(t, "bug-an-authors-lines-out-of-order", `["second" "first"]`, func(t *testing.T) {
+	for _, lasts := range []time.Duration{6 * time.Minute, time.Hour} {
 		w := newWorld(t, 1, 2, 2)
-		bo, ada, second := w.hosts[0].open("bo", protocol.Audience), w.hosts[0].open("ada", protocol.Host), chat("second")
-		second.After = new(bo.expect("", chat("first")))
-		w.hosts[3].open("di", protocol.Audience)
+		reader := w.hosts[1].open("cy", protocol.Audience)
 		w.run(settle)
 		w.apart = betweenRegions
-		for i := range 100 {
-			ada.expect("", chat(fmt.Sprint(i)))
-			w.run(time.Second)
+		first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
+		w.hosts[0].open("bo", protocol.Audience).expect("", chatAfter("second", first))
+		w.run(lasts)
+		w.apart = never
+		reader.expectOrder("first", "second")
+	}
+}
+
+// The author's page is reloaded, and knows of no post, or not of the last.
+func TestARelayNamesTheLastPostForAnAuthorWhoDoesNot(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	bo := w.hosts[0].open("bo", protocol.Audience)
+	first := w.hosts[3].open("bo", protocol.Audience).expect("", chat("first"))
+	last := first
+	for _, m := range []protocol.Message{chat("second"), chatAfter("third", first)} {
+		w.run(settle)
+		p, _, _ := bo.host.node.rooms.Get(allHands.topic()).board.Find(bo.expect("", m).ID)
+		if p.After != last {
+			t.Errorf("the %s follows %v, not %v", p.Text, p.After, last)
 		}
-		bo.expect("", second)
-		var order []string
-		for _, h := range []*host{w.hosts[0], w.hosts[3]} {
-			reader := h.open("cy", protocol.Audience)
-			w.run(settle)
-			order = append(order, slices.DeleteFunc(reader.order, func(text string) bool { return text != "first" && text != "second" })...)
-		}
-		if !slices.IsSorted(order) {
-			t.Errorf("the lines came as %q", order)
-		}
-	})
+		last = p.Place
+	}
+}
+
+func TestOneDeadRelaySilencesNoAuthorForGood(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	w.hosts[3].node = nil
+	bo := w.hosts[0].open("bo", protocol.Audience)
+	w.run(settle)
+	bo.expect("", chatAfter("second", protocol.Place{ID: 1, At: bo.version}))
+	w.run(5 * time.Minute)
+	bo.expectOrder("second")
+}
+
+func TestALineDoesNotWaitForOneThatABrowserKeptFromAnotherMeeting(t *testing.T) {
+	w := newWorld(t, 1, 2, 2)
+	bo := w.hosts[0].open("bo", protocol.Audience)
+	w.run(2 * time.Minute)
+	old := bo.expect("", chatAfter("on a new cluster", protocol.Place{ID: 1, At: bo.version - uint64(time.Hour.Milliseconds())}))
+	bo.expectOrder("on a new cluster")
+
+	again := &tab{Who: bo.Who, host: bo.host}
+	again.Meeting.Generation = old.At + 1000
+	bo.host.after(0, func() { bo.host.node.Enter(w.now, &Member{Who: again.Who, Send: again.take}) })
+	again.expect("", chatAfter("after an ending", old))
+	again.expectOrder("after an ending")
 }

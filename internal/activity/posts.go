@@ -146,11 +146,24 @@ func (r *room) dated(q *request, item protocol.Item) board.Post {
 		p.At = max(r.node.date()/1000*1000, r.board.Erased()+1)
 		return p
 	}
-	if q.After != nil && q.After.At+uint64(Retention.Milliseconds()) > r.node.date() {
-		p.After = *q.After
-	}
-	p.At = r.dateAbove(p.After.At) + 1
+	p.After = r.predecessor(q)
+	p.At = r.dateAbove(max(p.After.At, q.who.Meeting.began())) + 1
 	return p
+}
+
+// predecessor is the post that a new one must follow. A client may have kept its After for days, or have missed a reply.
+func (r *room) predecessor(q *request) (after protocol.Place) {
+	if q.After != nil {
+		_, _, found := r.board.Find(q.After.ID)
+		at, n := q.After.At, r.node
+		if found || at > q.who.Meeting.began() && at+uint64(Retention.Milliseconds()) > n.date() && at+uint64(holdForOne.Milliseconds()) > n.overdue {
+			after = *q.After
+		}
+	}
+	if last := r.board.LastShown(q.who.Participant); last != nil && (after.ID == 0 || after.ID == last.After.ID) {
+		return last.Place
+	}
+	return after
 }
 
 // target finds the item that a request is about, with its state. What its asker may not see is unknown.

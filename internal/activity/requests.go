@@ -203,7 +203,7 @@ func (r *room) history(q *request) *refusal {
 }
 
 func (r *room) export(q *request) *refusal {
-	r.board.Show(r.node.overdue(), math.MaxInt)
+	r.board.Show(r.node.overdue, math.MaxInt)
 	q.ack.Activity = new(r.board.All())
 	q.ack.Activity.Version = r.dateAbove(0)
 	return nil

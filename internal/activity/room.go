@@ -30,6 +30,9 @@ func (m Meeting) topic() string {
 	return m.Name + generationSeparator + strconv.FormatUint(m.Generation, 36)
 }
 
+// began is the date of the ending before it, in Unix milliseconds.
+func (m Meeting) began() uint64 { return m.Generation }
+
 // Generations lists those of a meeting that have records, oldest first. It is complete once any board has caught up.
 func (n *Node) Generations(meeting string) (generations []uint64) {
 	for _, topic := range n.streams.Topics() {
@@ -130,7 +133,7 @@ func (r *room) rebuild(first *board.Record) {
 		r.fold(head.ID)
 	}
 	r.board.Apply(&r.batch)
-	r.board.Show(r.node.overdue(), math.MaxInt)
+	r.board.Show(r.node.overdue, math.MaxInt)
 	r.board.TakeNews(true)
 	r.board.Posted = r.charge
 	r.restartMembers()

@@ -1,6 +1,8 @@
 package clientcore
 
 import (
+	"cmp"
+
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -11,6 +13,9 @@ import (
 func (d *deed) isNamedPost() bool {
 	return d.message.Type == protocol.Post && d.message.Item != nil && !d.message.Item.Anonymous
 }
+
+// LastPost is the last named post that some relay has, or may have. It is nil if there is none.
+func (c *Client) LastPost() *protocol.Place { return cmp.Or(c.deeds.lastPost, c.config.LastPost) }
 
 // sendNextPost sends the oldest named post that the home has not applied, unless that awaits its reply.
 func (c *Client) sendNextPost(now mono.Time) {
@@ -24,7 +29,7 @@ func (c *Client) sendNextPost(now mono.Time) {
 		if d.sentTo != c.home {
 			d.sentTo, d.applied, d.repeated = c.home, false, d.message.ID != 0
 			if !d.repeated {
-				d.message.After = c.deeds.lastPost
+				d.message.After = c.LastPost()
 			}
 			c.sendDeed(c.home, d, now)
 		}

@@ -1,6 +1,7 @@
 import { Emitter } from "./async.js";
 import { Posts } from "./posts.js";
 
+/** @import { Cursor } from "./posts.js" */
 /** @import { Message } from "./protocol.js" */
 
 /** @typedef {"chat" | "question" | "poll" | "caption"} ItemKind */
@@ -47,7 +48,7 @@ import { Posts } from "./posts.js";
 /**
  * @typedef {object} Events
  * @property {void} change The items, rules or choices may have changed.
- * @property {Item} item One has been posted since the first join. Each comes once, whatever relays fail.
+ * @property {Item} item One has been posted since the first join. Each comes once, in its author's order, whatever relays fail.
  * @property {Partial<Record<Reaction, number>>} reactions Those since the last.
  */
 
@@ -74,7 +75,10 @@ export class Activity extends Emitter {
   #version = 0;
   /** The last version that a relay has told, less the page's clock then. It runs on, so as to beat what another tab has done beyond a cut. */
   #epoch = 0;
-  #begun = false;
+  /** The date of the first page. @type {number | undefined} */
+  #joinedAt;
+  /** The date of each author's latest item. @type {Map<string | undefined, number>} */
+  #read = new Map();
   #request;
   #posts;
   #rehearses;
@@ -82,11 +86,12 @@ export class Activity extends Emitter {
   /**
    * @param {(request: Request, onsend?: () => void, patience?: number) => Promise<Message>} request
    * @param {() => boolean} rehearses
+   * @param {Cursor} [cursor]
    */
-  constructor(request, rehearses) {
+  constructor(request, rehearses, cursor) {
     super();
     this.#request = request;
-    this.#posts = new Posts(request);
+    this.#posts = new Posts(request, cursor);
     this.#rehearses = rehearses;
   }
 
@@ -151,9 +156,9 @@ export class Activity extends Emitter {
 
   /** The meeting calls this. @param {Notice} notice */
   apply({ begins, older, complete, earlier, items = [], gone = [], totals = {}, mine, reactions, rules, version = 0 }) {
-    const fresh = this.#begun && !older ? items.filter(({ id }) => !this.#deleted.has(id)) : [];
+    const fresh = older ? [] : items.filter((item) => this.#isNews(item));
     if (begins) {
-      this.#begun = true;
+      this.#joinedAt ??= version;
       this.#doubted = new Set(this.#items.keys());
       this.#earlier = earlier;
       this.#mine = {};
@@ -162,6 +167,7 @@ export class Activity extends Emitter {
       this.#items.set(item.id, item);
       this.#deleted.set(item.id, false);
       this.#doubted.delete(item.id);
+      if (item.participant) this.#read.set(item.participant, Math.max(item.at, this.#read.get(item.participant) ?? 0));
     }
     for (const [id, votes] of Object.entries(totals)) {
       const item = this.#items.get(id);
@@ -176,6 +182,12 @@ export class Activity extends Emitter {
     for (const item of fresh) this.emit("item", item);
     if (reactions) this.emit("reactions", reactions);
     this.emit("change", undefined);
+  }
+
+  /** A relay that lags sends as news what the first page left out as history. @param {Item} item */
+  #isNews({ id, at, participant }) {
+    if (this.#joinedAt === undefined || this.#deleted.has(id)) return false;
+    return at > this.#joinedAt || at >= (this.#read.get(participant) ?? 0);
   }
 
   /** Its version goes above all that this client has seen and done, whichever relay gets it and whenever. @param {Request} request */

@@ -4,6 +4,7 @@ import { playHeld } from "./autoplay.js";
 import { Directory } from "./directory.js";
 import { HostControls } from "./host.js";
 import { Pictures } from "./pictures.js";
+import { storedCursor } from "./posts.js";
 import { MeetingError, reasonOf } from "./protocol.js";
 import { Relays } from "./relays.js";
 import { Session } from "./session.js";
@@ -63,7 +64,11 @@ export class Meeting extends Emitter {
   #ended = false;
   #changing = false;
   /** Questions, polls, chat, captions and reactions. @type {Activity} */
-  activity = new Activity((request, onsend, patience) => this.#session.request(request, onsend, patience), () => this.backstage && !this.held);
+  activity = new Activity(
+    (request, onsend, patience) => this.#session.request(request, onsend, patience),
+    () => this.backstage && !this.held,
+    storedCursor(() => this.me),
+  );
   /** What only a host may do. */
   host = new HostControls((request) => this.#session.request(request), this.#directory);
 

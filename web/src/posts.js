@@ -4,6 +4,8 @@ import { MeetingError } from "./protocol.js";
 /** @import { Place, Request } from "./activity.js" */
 /** @import { Message } from "./protocol.js" */
 
+/** @typedef {{read: () => Place | undefined, write: (place: Place) => void}} Cursor Where an author's pages share their last post. */
+
 /** Bounds the posts that are repeated after their refusal. */
 const maxUnsaved = 16;
 /** The wait, in milliseconds, before a post whose fate is unknown is sent again. */
@@ -21,17 +23,27 @@ export class Posts {
   /** @type {Promise<unknown>} */
   #queue = Promise.resolve();
   #request;
+  #cursor;
 
-  /** @param {(request: Request, onsend?: () => void) => Promise<Message>} request */
-  constructor(request) {
+  /**
+   * @param {(request: Request, onsend?: () => void) => Promise<Message>} request
+   * @param {Cursor} [cursor]
+   */
+  constructor(request, cursor) {
+    this.#cursor = cursor;
     this.#request = request;
   }
 
   /** Resolves with the acknowledgement. @param {Request} post */
   send(post) {
-    const reply = this.#queue.then(() => this.#settle({ ...post, after: this.#last }));
+    const reply = this.#queue.then(() => this.#settle({ ...post, after: this.#latest() }));
     this.#queue = reply.catch(() => {});
     return reply;
+  }
+
+  #latest() {
+    const shared = this.#cursor?.read();
+    return shared && shared.at > (this.#last?.at ?? 0) ? shared : this.#last;
   }
 
   /** @param {Request} post */
@@ -68,8 +80,36 @@ export class Posts {
 
   /** @param {Place} [item] */
   #follow(item) {
-    if (item) this.#last = { id: item.id, at: item.at };
+    if (!item) return;
+    this.#last = { id: item.id, at: item.at };
+    this.#cursor?.write(this.#last);
   }
+}
+
+/**
+ * A cursor in the browser's storage, which outlasts a reload and is shared by tabs. Where that is blocked, each page keeps its own order.
+ * @param {() => {meeting: string, participant: string} | undefined} author
+ * @returns {Cursor}
+ */
+export function storedCursor(author) {
+  const key = () => `trunkline:last-post:${JSON.stringify([author()?.meeting, author()?.participant])}`;
+  return {
+    read() {
+      try {
+        const [, id, at] = /^([0-9a-f]{16}) (\d{1,15})$/.exec(localStorage.getItem(key()) ?? "") ?? [];
+        return id ? { id, at: Number(at) } : undefined;
+      } catch {
+        return undefined;
+      }
+    },
+    write({ id, at }) {
+      try {
+        localStorage.setItem(key(), `${id} ${at}`);
+      } catch {
+        // Storage is blocked or full.
+      }
+    },
+  };
 }
 
 /** @param {MeetingError} error */

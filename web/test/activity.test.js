@@ -4,6 +4,7 @@ import { setImmediate as settle } from "node:timers/promises";
 
 import { Activity } from "../src/activity.js";
 import { Orders } from "../src/orders.js";
+import { storedCursor } from "../src/posts.js";
 import { refusalOf } from "../src/protocol.js";
 
 const line = (id, at) => ({ id, at, kind: "chat", text: id });
@@ -100,3 +101,29 @@ for (const reason of ["no_quorum", "rate_limited", "forbidden"]) {
     assert.deepEqual(posts(second), reason === "forbidden" ? ["a", "b after a"] : ["a", "a", "b after a"]);
   });
 }
+
+test("a reloaded page and another tab name the author's last post", async (t) => {
+  const kept = new Map();
+  Object.defineProperty(globalThis, "localStorage", { configurable: true, value: { getItem: (key) => kept.get(key), setItem: (key, text) => kept.set(key, text) } });
+  t.after(() => delete globalThis.localStorage);
+  const named = [];
+  const relay = async ({ after }) => ({ item: { at: named.push(after?.at), id: "0123456789abcdef" } });
+  const page = (participant) => new Activity(relay, () => false, storedCursor(() => ({ meeting: "m", participant })));
+  const [first, second] = [page("bo"), page("bo")];
+  for (const author of [first, second, first, page("cy")]) await author.post({ kind: "chat", text: "hello" });
+  delete globalThis.localStorage;
+  await first.post({ kind: "chat", text: "with no storage" });
+  assert.deepEqual(named, [undefined, 1, 2, undefined, 3]);
+});
+
+test("a relay that lags announces no line from before the join after its author's next", () => {
+  const activity = new Activity();
+  const fresh = [];
+  const by = (participant, id, at) => ({ ...line(id, at), participant });
+  activity.on("item", ({ id }) => fresh.push(id));
+  activity.apply({ begins: true, complete: true, version: 100 });
+  activity.apply({ items: [by("bo", "second", 101)] });
+  activity.apply({ begins: true, complete: true, version: 102, items: [by("bo", "first", 1), by("cy", "beyond the cut", 2)] });
+  activity.apply({ items: [by("bo", "second", 101)] });
+  assert.deepEqual([fresh, texts(activity)], [["second", "beyond the cut"], ["first", "beyond the cut", "second"]]);
+});

@@ -33,6 +33,7 @@ type Board struct {
 	held     []*entry // posted, and not yet shown
 	lists    map[protocol.ItemKind]*list
 	spoke    map[string]uint64 // the date of each participant's last chat line
+	last     map[string]*entry // each participant's latest that is shown
 
 	changed, recounted ordered.Map[*entry, struct{}]
 	voted              []Vote
@@ -56,7 +57,7 @@ type list struct {
 // New returns an empty board.
 func New() *Board {
 	return &Board{
-		entries: map[protocol.ItemID]*entry{}, ballots: map[Voter][]Vote{}, spoke: map[string]uint64{},
+		entries: map[protocol.ItemID]*entry{}, ballots: map[Voter][]Vote{}, spoke: map[string]uint64{}, last: map[string]*entry{},
 		lists: map[protocol.ItemKind]*list{protocol.Chat: {}, protocol.Question: {}, protocol.Poll: {}, protocol.Caption: {}},
 	}
 }
@@ -176,6 +177,9 @@ func (b *Board) Show(overdue uint64, most int) bool {
 		l := b.lists[e.Kind]
 		l.unsorted = l.unsorted || len(l.entries) > 0 && byPlace(e, l.entries[len(l.entries)-1]) < 0
 		e.shown, l.entries = true, append(l.entries, e)
+		if last := b.last[e.Participant]; e.Participant != "" && (last == nil || last.At < e.At) {
+			b.last[e.Participant] = e
+		}
 		if !e.deleted() {
 			b.touch(e)
 		}
@@ -203,6 +207,14 @@ func (b *Board) Count(kind protocol.ItemKind) int { return b.lists[kind].standin
 
 // Spoke is the date of a participant's last chat line.
 func (b *Board) Spoke(participant string) uint64 { return b.spoke[participant] }
+
+// LastShown is a participant's latest named post that is shown, or nil.
+func (b *Board) LastShown(participant string) *Post {
+	if e := b.last[participant]; e != nil {
+		return &e.Post
+	}
+	return nil
+}
 
 // Find gives an item as it was posted, and what stands on it.
 func (b *Board) Find(id protocol.ItemID) (p Post, m Mark, found bool) {

@@ -1,0 +1,28 @@
+package client
+
+import (
+	"slices"
+	"testing"
+
+	"trunkline/protocol"
+)
+
+func TestAnAuthorsLinesKeepTheirOrderForAReaderWhoMovesToARelayThatLags(t *testing.T) {
+	line := func(author, text string, at uint64) protocol.Item {
+		return protocol.Item{Place: protocol.Place{ID: protocol.ItemID(at), At: at}, Participant: author, Text: text}
+	}
+	var b board
+	var fresh []string
+	for _, notice := range []protocol.Activity{
+		{Begins: true, Complete: true, Version: 100, Items: []protocol.Item{line("bo", "second", 99)}},
+		{Begins: true, Complete: true, Version: 105, Items: []protocol.Item{line("bo", "first", 1), line("cy", "beyond the cut", 2)}},
+		{Items: []protocol.Item{line("bo", "second", 99), line("bo", "third", 106)}},
+	} {
+		for _, item := range b.take(&notice) {
+			fresh = append(fresh, item.Text)
+		}
+	}
+	if !slices.Equal(fresh, []string{"second", "beyond the cut", "third"}) || len(b.items) != 4 {
+		t.Errorf("the lines came as %q, and %d are listed", fresh, len(b.items))
+	}
+}
