@@ -1,7 +1,5 @@
 # An author's lines were shown out of order
 
-Mended for an author who moves. [Three kinds are open](#still-open).
-
 **Found by.** `harborline-show.yaml` with `--audience 0.01 --seed 61`, whose 48 relays had 3 cores. `messages_survive` broke 603 times, and the report's examples were of this kind.
 
 **Cause.** A post named its author's last *acknowledged* one, so posts that were in flight together had no order among themselves. One relay dated them in turn, which hid that.
@@ -23,12 +21,26 @@ A post that a lost relay may have is repeated until another relay takes it, or r
 The same run then broke the promise 264 times. In 251, an item or a vote had not come in 5 s. In 13, an item came after its author's later one.
 Those look like the third kind below, but were not traced. No list was in the wrong order, and nothing came twice.
 
-## Still open
+## Three more kinds
 
-The earlier line comes late, and slots into the list by its date.
+In each, somebody forgot how far an author had got: a relay after 5 minutes, a page at a reload, and a reader at a move. Now each keeps its cursor.
 
-| When | Cause | A fix would need | Test |
-|---|---|---|---|
-| A cut hides an author's line for over 5 minutes | The next waits no longer, since every disk that had the first may be lost. | To silence that author until the cut heals. | `TestAnAuthorsLinesKeepTheirOrderThroughALongCut` |
-| An author reloads the page or opens another tab, on a relay that lacks their last line | Only the client remembers its last post. | The last post in the browser's storage. | `TestAnAuthorsLinesKeepTheirOrderThroughAReloadInACut` |
-| A reader's first page leaves out an old item, and the reader then moves to a relay that is far behind | For that relay the item is recent, so it comes in the first page or the news. | A join that says how far its client has read. | `TestAnAuthorsLinesKeepTheirOrderForAReaderWhoMovesToARelayThatLags` |
+| When | Fix | Test |
+|---|---|---|
+| A cut hides a line for over 5 minutes | The next waits as long as two relays are out of reach, since an acknowledged line is on two. The wait runs out only once they are back. | `TestAnAuthorsLinesKeepTheirOrderThroughALongCut` |
+| An author reloads or opens another tab, on a relay that lacks their last line | The browser's storage has the last post, and a Go client has `LastPost`. A relay names it for a client that names none, or that missed the last reply. | `web/test/activity.test.js`, `TestANewClientsPostWaitsForTheLastOfItsFormer`, `TestARelayNamesTheLastPostForAnAuthorWhoDoesNot` |
+| A reader's first page leaves out an old line, and a relay that lags then sends it as news | The client lists it as history, unannounced, if it is from before the join and its author's next has come. | `TestAnAuthorsLinesKeepTheirOrderForAReaderWhoMovesToARelayThatLags`, and the same in `web/test` |
+
+A stored cursor outlives its meeting. So a relay ignores one that it does not have, if that is dated before the last ending or is long overdue.
+
+| Not chosen | Why |
+|---|---|
+| Wait while any relay is out of reach | One dead relay is ordinary. A post that went with it, unacknowledged, would silence its author until the relay was removed. |
+| Refuse a post whose predecessor is missing | The author would have to send it again, and it could be shown no sooner. |
+| The author brings the hidden lines to the new relay | The browser would have to store every text and key, and rules and limits could refuse the copies. |
+| A join that says how far its client has read | A relay that lags cannot tell which of its items the first page left out, and older relays would ignore the field. |
+
+**Cost.** An author whose last line is beyond a cut is acknowledged, and not shown or exported on this side until the cut heals or its relays are removed.
+
+**What has no order.** Two devices of one person, on the two sides of a cut, share nothing. To the second one's relay that looks like a first post, and only holding everybody's first post would order it.
+A post that was never acknowledged, and that its client no longer repeats, is waited for 5 minutes while one relay is out of reach.

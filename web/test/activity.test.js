@@ -110,7 +110,7 @@ test("a reloaded page and another tab name the author's last post", async (t) =>
   const relay = async ({ after }) => ({ item: { at: named.push(after?.at), id: "0123456789abcdef" } });
   const page = (participant) => new Activity(relay, () => false, storedCursor(() => ({ meeting: "m", participant })));
   const [first, second] = [page("bo"), page("bo")];
-  for (const author of [first, second, first, page("cy")]) await author.post({ kind: "chat", text: "hello" });
+  for (const tab of [first, second, first, page("cy")]) await tab.post({ kind: "chat", text: "hello" });
   delete globalThis.localStorage;
   await first.post({ kind: "chat", text: "with no storage" });
   assert.deepEqual(named, [undefined, 1, 2, undefined, 3]);

@@ -176,3 +176,22 @@ func TestTheAPIPostsExportsAndErases(t *testing.T) {
 		}
 	})
 }
+
+func TestANewClientsPostWaitsForTheLastOfItsFormer(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := newTalkingWorld(t)
+		former := w.talk("east-1", "bo", token.Audience)
+		first := must(former.Post(t.Context(), protocol.Item{Kind: protocol.Chat, Text: "first"}))
+		config := w.client("west-1", "bo", token.Audience)
+		if config.LastPost, config.OnActivity = former.LastPost(), func(client.News) {}; config.LastPost.ID != first {
+			t.Fatalf("the last post is %v, not %v", config.LastPost.ID, first)
+		}
+		config.LastPost.ID++ // as if a cut hid it
+		next := must(relaytest.Join(t.Context(), config))
+		t.Cleanup(next.Close)
+		must(next.Post(t.Context(), protocol.Item{Kind: protocol.Chat, Text: "second"}))
+		if time.Sleep(5 * time.Second); !slices.Equal(former.handed(), []string{"first"}) {
+			t.Errorf("the lines came as %q", former.handed())
+		}
+	})
+}
