@@ -93,7 +93,8 @@ func start(host schedule.Host, config Config) (*Client, error) {
 	c.state.own, c.state.sources = map[protocol.Kind]protocol.SourceID{}, map[protocol.SourceID]protocol.Source{}
 	c.assembler = newAssembler(&c.config, c.callbacks, func() { c.core.RequestKeyframes(mono.Now()) })
 	coreConfig.Media, coreConfig.Follows = c.assembler.hooks(), config.OnActivity != nil
-	if c.board.lastPost = config.LastPost; config.LastPost.ID != 0 {
+	c.board.lastPost = config.LastPost
+	if config.LastPost.ID != 0 {
 		coreConfig.LastPost = &config.LastPost
 	}
 	coreConfig.Hooks = clientcore.Hooks{
