@@ -178,6 +178,9 @@ type Message struct {
 	// HasICEServers, in a Hello, says that GetICEServers would return some.
 	HasICEServers bool        `json:"has_ice_servers,omitempty"`
 	ICEServers    []ICEServer `json:"ice_servers,omitempty"`
+	// HasTURN, in a Hello, says that GetICEServers would return TURN: the relay's own server, for a client with no other way.
+	HasTURN bool       `json:"has_turn,omitempty"`
+	TURN    *ICEServer `json:"turn,omitempty"`
 
 	// Packets, in a Pong, lets a client that cannot send ICE checks notice that its media is cut.
 	Packets Packets `json:"packets,omitzero"`

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"net"
 	"net/netip"
 	"net/url"
 	"slices"
@@ -114,4 +115,13 @@ func (r *Relay) publicAddresses(listen Address) (public []Address) {
 		}
 	}
 	return public
+}
+
+// TURN is the URL of the relay's own TURN server, or empty. It shares the HTTPS port.
+func (r *Relay) TURN() string {
+	if !r.HTTP.TLS.On() || r.Media.TCP.Off {
+		return ""
+	}
+	parsed, _ := url.Parse(r.HTTP.URL)
+	return "turns:" + net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "443")) + "?transport=tcp"
 }

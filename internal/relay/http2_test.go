@@ -15,7 +15,7 @@ func TestThePageComesOverOneConnectionAndAWebSocketHasItsOwn(t *testing.T) {
 	c, dir := lone(t), t.TempDir()
 	files := config.TLS{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
 	c.Amend(func(file *config.File) { file.Regions[0].Relays[0].HTTP.TLS = files })
-	trusting := writeCertificate(t, files).Transport.(*http.Transport).TLSClientConfig
+	trusting := c.WriteCertificate(files).Transport.(*http.Transport).TLSClientConfig
 	c.StartAll()
 	for _, version := range []int{1, 2} {
 		asker, dials := &http.Client{Transport: &http.Transport{TLSClientConfig: trusting.Clone(), ForceAttemptHTTP2: version == 2}}, 0

@@ -9,9 +9,10 @@ import (
 	"trunkline/internal/config/certs"
 	"trunkline/internal/sys/polledws"
 	"trunkline/internal/webrtc/icetcp"
+	"trunkline/internal/webrtc/turnserver"
 )
 
-// openDoors puts ICE-TCP and TLS, as far as they are wanted, in front of the HTTP server's listener.
+// openDoors puts ICE-TCP, TLS and TURN, as far as they are wanted, in front of the HTTP server's listener.
 func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listener, error) {
 	listener = r.signalling.InTurn(listener)
 	maxSilent := r.cluster.Load().Limits.MaxHandshakes
@@ -28,16 +29,19 @@ func (r *Relay) openDoors(self config.Relay, listener net.Listener) (net.Listene
 		go turnAway(r.mediaTCP)
 	}
 	listener = polledws.Listen(listener)
-	if self.HTTP.TLS.On() {
-		return certs.Listen(listener, self, r.log)
+	if !self.HTTP.TLS.On() {
+		return listener, nil
 	}
-	return listener, nil
+	secure, err := certs.Listen(listener, self, r.log)
+	r.secure = secure
+	if err != nil || self.TURN() == "" {
+		return secure, err
+	}
+	addresses := func() []netip.AddrPort { return r.whereabouts.Load().answerer.UDP }
+	return r.turn.Share(secure, max(maxSilent, leastLobby), turnserver.Media{Addresses: addresses, Serve: r.shards.ServeStream}), nil
 }
 
-func (r *Relay) lacksCertificate() bool {
-	secure, ok := r.doors.(*certs.Listener)
-	return ok && !secure.Certified()
-}
+func (r *Relay) lacksCertificate() bool { return r.secure != nil && !r.secure.Certified() }
 
 func turnAway(listener net.Listener) {
 	for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {

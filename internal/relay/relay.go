@@ -18,6 +18,7 @@ import (
 	"trunkline/internal/backbone/cascade"
 	"trunkline/internal/base/media"
 	"trunkline/internal/config"
+	"trunkline/internal/config/certs"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
@@ -32,6 +33,7 @@ import (
 	"trunkline/internal/store/session"
 	"trunkline/internal/sys/schedule"
 	"trunkline/internal/webrtc/rtc"
+	"trunkline/internal/webrtc/turnserver"
 	"trunkline/protocol"
 )
 
@@ -63,7 +65,9 @@ type Relay struct {
 	shards      *shard.Pool
 	lines       *lines
 	server      *http.Server
-	doors       net.Listener // the server's
+	doors       net.Listener    // the server's
+	secure      *certs.Listener // nil without TLS
+	turn        *turnserver.Server
 	mediaTCP    net.Listener // nil unless ICE-TCP has a port of its own
 	quotas      chan float64
 	surveyor    *surveyor
@@ -101,7 +105,7 @@ func StartOn(host schedule.Host, c *config.Cluster, name string, log *slog.Logge
 	}
 	r := &Relay{name: name, log: log.With("relay", name), served: make(chan error, 1), drained: make(chan struct{}, 1), quotas: make(chan float64, 1)}
 	r.cluster.Store(c)
-	r.lines = r.newLines()
+	r.lines, r.turn = r.newLines(), turnserver.New()
 	running, stop := context.WithCancel(context.Background())
 	r.stopChores = stop
 	r.close, r.release = sync.OnceValue(r.stop), sync.OnceValue(r.stopParts)
@@ -207,8 +211,9 @@ func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Rela
 	started, err := server.Start(signalling.Config{
 		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier, Sit: b.Sit, Find: r.find,
 		Cluster: r.cluster.Load, Name: self.Name, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
-		Activity: signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation},
-		Answerer: func() rtc.Answerer { return r.whereabouts.Load().answerer },
+		Activity:  signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation},
+		GrantTURN: r.turn.Grant,
+		Answerer:  func() rtc.Answerer { return r.whereabouts.Load().answerer },
 	}, r.loop, r.sessions, r.shards, r.moderation)
 	if err != nil {
 		return fmt.Errorf("start signalling: %w", err)

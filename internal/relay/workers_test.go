@@ -58,7 +58,7 @@ func talkOnALargeRelay(t *testing.T) (loops int, losses int) {
 	c, dir := relaytest.Describe(t, config.Limits{MaxHandshakes: 2000, MaxJoinsPerSecond: 1000}, relaytest.Region{Name: "east", Relays: 1}), t.TempDir()
 	files := config.TLS{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
 	c.Amend(func(file *config.File) { file.Regions[0].Relays[0].HTTP.TLS = files })
-	https := writeCertificate(t, files)
+	https := c.WriteCertificate(files)
 	transport := https.Transport.(*http.Transport)
 	transport.DialContext, transport.TLSClientConfig.ServerName = relaytest.Dial, "127.0.0.1"
 	transport.TLSClientConfig.CurvePreferences = []tls.CurveID{tls.CurveP256} // the default is slow under the race detector

@@ -181,8 +181,9 @@ export class Home {
    */
   async #ask(credentials, wishes) {
     const { line, hello } = this.door;
-    const servers = hello.has_ice_servers ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
-    const offer = await this.transport.offer(servers?.ice_servers);
+    const ownTURN = hello.has_turn && this.transport.passage.wantsTURN;
+    const granted = hello.has_ice_servers || ownTURN ? await line.request({ type: "ice_servers", ...credentials }) : undefined;
+    const offer = await this.transport.offer(ownTURN && granted?.turn ? [...(granted.ice_servers ?? []), granted.turn] : granted?.ice_servers);
     const described = hello.deflates && offer && canDeflate() ? { deflated: await deflate(offer) } : { offer };
     const lastResort = hello.reason === "stranded" || hello.reason === "overloaded";
     return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, heartbeats: true, ...wishes() });

@@ -114,6 +114,8 @@
  * @property {boolean} [has_screen_sound]
  * @property {boolean} [has_ice_servers]
  * @property {RTCIceServer[]} [ice_servers]
+ * @property {boolean} [has_turn]
+ * @property {RTCIceServer} [turn]
  */
 
 /** Where a relay serves the WebSocket. */

@@ -10,15 +10,19 @@ const fewPackets = 3;
 /**
  * A browser keeps to the first path that answers an ICE check, even if a firewall then drops DTLS or RTP.
  * After such a failure the next connection may use only TCP, and then only TURN over TCP or TLS.
+ * A relay's own TURN server costs each join a TLS connection, so it is added only once media has been blocked.
  */
 export class Routes {
   /** @type {Route} */
   #route = "any";
   #chosenAt = 0;
+  #blockedAt = -Infinity;
 
-  /** @returns {Route} */
-  get next() {
-    return performance.now() - this.#chosenAt < avoidFor ? this.#route : "any";
+  /** @param {Passage} [former] */
+  next(former) {
+    const now = performance.now();
+    if (former?.relayed) this.#blockedAt = now;
+    return new Passage(now - this.#chosenAt < avoidFor ? this.#route : "any", now - this.#blockedAt < avoidFor);
   }
 
   /**
@@ -26,7 +30,8 @@ export class Routes {
    * @param {Passage} passage
    */
   passOver({ route, offered, failedLate }) {
-    if (route === "any" && !failedLate) return false; // the browser has tried every route
+    this.#blockedAt = performance.now();
+    if (route === "any" && !failedLate) return false; // no narrower route can do better
     this.#route = offered[offered.indexOf(route) + 1] ?? "any";
     this.#chosenAt = performance.now();
     return this.#route !== "any";
@@ -41,13 +46,19 @@ export class Passage {
   failedLate = false;
   /** The same, of a connection that is up, and beyond doubt. */
   starved = false;
+  /** Only a TURN server has passed its checks. */
+  relayed = false;
 
   /** @type {{responses: number, came: number, went: number, sent: number, received: number} | undefined} */
   #last;
   #lack = { looks: 0, responses: 0 };
 
-  /** @param {Route} route */
-  constructor(route) {
+  /**
+   * @param {Route} route
+   * @param {boolean} wantsTURN The relay's own.
+   */
+  constructor(route, wantsTURN = false) {
+    this.wantsTURN = wantsTURN;
     this.route = route;
   }
 
@@ -84,6 +95,9 @@ export class Passage {
     const up = now.went - last.went > 2 * fewPackets && now.received - last.received <= fewPackets && now.received + now.sent > last.received + last.sent;
     this.#lack = down || up ? { ...this.#lack, looks: this.#lack.looks + 1 } : { looks: 0, responses: now.responses };
     this.starved ||= this.#lack.looks >= starvedLooks && now.responses > this.#lack.responses + 1;
+
+    const kinds = all.filter(({ responsesReceived }) => responsesReceived > 0).map((pair) => all.find(({ id }) => id === pair.localCandidateId));
+    this.relayed = kinds.length > 0 && kinds.every((local) => local?.relayProtocol);
 
     const passed = now.responses > 0 || all.some(({ type, state }) => type === "candidate-pair" && state === "succeeded");
     const secured = all.some(({ dtlsState }) => dtlsState === "connected") || now.sent + now.went > 0;

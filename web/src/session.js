@@ -301,10 +301,11 @@ export class Session {
         if (!frame.late) home.noteFrame();
         if (this.#handover?.admits(home, frame.source) ?? true) this.#owner.onframe(frame);
       },
-    }, this.#routes.next);
+    }, this.#routes.next(this.home?.transport.passage));
     /** @type {Home} */
     const home = (this.home = new Home(door, transport, this.home, (message) => this.#receive(message), () => this.#noteChange()));
-    if (mayRetry && this.#relays.hasRival(door)) home.watchHandshake(this.#relays.suspects(door));
+    const untried = door.hello.has_turn && !transport.passage.wantsTURN;
+    if (mayRetry && (untried || this.#relays.hasRival(door))) home.watchHandshake(this.#relays.suspects(door));
     if (!handover) this.#owner.onhome(home);
     void transport.connected.promise.then(async () => {
       if (!handover || home.cause) return;

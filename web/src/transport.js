@@ -8,7 +8,6 @@ import { Passage } from "./routes.js";
 import { VideoSlot } from "./slot.js";
 
 /** @import { SentKind, Publication } from "./protocol.js" */
-/** @import { Route } from "./routes.js" */
 /** @import { Watcher } from "./slot.js" */
 
 /**
@@ -67,10 +66,10 @@ export class Transport {
   /**
    * @param {Shape} shape
    * @param {Watcher} watcher
-   * @param {Route} [route]
+   * @param {Passage} [passage]
    */
-  constructor({ slots, voices, sends, codec, screenSound }, watcher, route = "any") {
-    this.passage = new Passage(route);
+  constructor({ slots, voices, sends, codec, screenSound }, watcher, passage = new Passage("any")) {
+    this.passage = passage;
     const connection = this.#connection;
     const decodable = videoFormats(RTCRtpReceiver.getCapabilities("video"), "VP8");
     for (let i = 0; i < slots; i++) {

@@ -10,7 +10,7 @@ const pair = (responsesReceived, bytesReceived = 0) => ({ type: "candidate-pair"
 test("after each late failure the next route is narrower, and after the last all are tried again", () => {
   const routes = new Routes();
   const attempt = (responses) => {
-    const passage = new Passage(routes.next);
+    const passage = routes.next();
     const { iceServers, iceTransportPolicy = "all" } = passage.configure(servers);
     const transports = passage.restrict(answer).match(/ (udp|tcp) /g).join("").trim();
     passage.look([pair(responses)], undefined);
@@ -20,7 +20,7 @@ test("after each late failure the next route is narrower, and after the last all
   assert.deepEqual(attempt(1), ["udp  tcp", "all", 4, true]);
   assert.deepEqual(attempt(0), ["tcp", "all", 4, true]);
   assert.deepEqual(attempt(1), ["udp  tcp", "relay", 2, false]);
-  assert.equal(routes.next, "any");
+  assert.equal(routes.next().route, "any");
 });
 
 test("a connection is starved only if media is sent, none comes, and checks are answered", () => {
@@ -36,4 +36,19 @@ test("a connection is starved only if media is sent, none comes, and checks are 
   assert.equal(starved((s) => [[pair(1)], { sent: 50 * s, received: 0 }]), false, "cut altogether");
   assert.equal(starved((s) => [[pair(s, s), sending(s)], { sent: 0, received: 0 }]), false, "no pong has come");
   assert.equal(starved((s) => [[pair(s, s), sending(s)], { sent: 50 * s, received: 25 * s }]), false, "lossy");
+});
+
+test("a relay's own TURN server is wanted after a block, and for as long as only TURN passes", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const routes = new Routes();
+  const first = routes.next();
+  routes.passOver(first);
+  const second = routes.next(first);
+  assert.deepEqual([first.wantsTURN, second.wantsTURN], [false, true]);
+  for (const relayProtocol of ["tls", undefined]) {
+    now += 3_600_000;
+    second.look([{ ...pair(1), localCandidateId: "a" }, { id: "a", relayProtocol }], undefined);
+    assert.equal(routes.next(second).wantsTURN, Boolean(relayProtocol));
+  }
 });

@@ -22,8 +22,8 @@ var drivers = strings.Fields(`
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session
-	sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/polledws sys/schedule sys/threads sys/udp
-	webrtc/icetcp`)
+	sys/ffmpeg sys/hugepages sys/memnet sys/mono sys/polledws sys/portshare sys/schedule sys/threads sys/udp
+	webrtc/icetcp webrtc/turnserver`)
 
 // labLogic is the part of the lab that is held to the same rule.
 var labLogic = strings.Fields("lab/agenda lab/netem")

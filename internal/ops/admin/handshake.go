@@ -40,13 +40,12 @@ func heldSince(r *http.Request, arrived mono.Time) mono.Time {
 	if conn.requests.Load() > 1 {
 		return 0
 	}
-	age := arrived.Sub(conn.at)
+	age, under := arrived.Sub(conn.at), conn.Conn.(interface{ NetConn() net.Conn }).NetConn()
+	if shared, ok := under.(interface{ Accepted() time.Time }); ok { // beside ICE-TCP or TURN it came here only with its first bytes
+		age = time.Since(shared.Accepted())
+	}
 	if r.TLS == nil { // TLS begins after the accept, but TCP's last step may be held up with the request
-		tcp := conn.Conn.(interface{ NetConn() net.Conn }).NetConn()
-		if shared, ok := tcp.(interface{ Accepted() time.Time }); ok { // with ICE-TCP, so it came here with its first byte
-			age = time.Since(shared.Accepted())
-		}
-		age = max(age, sinceHandshake(tcp))
+		age = max(age, sinceHandshake(under))
 	}
 	if age < hangUpWait {
 		return 0

@@ -62,6 +62,8 @@ func greeting(c *config.Cluster, name string) protocol.Message {
 	}
 	self, place := find(c.Layout, name)
 	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), Deflates: true, HasScreenSound: true, HasBackstage: true, HasICEServers: len(c.ICEServers) > 0}
+	own, _ := c.Relay(name)
+	hello.HasTURN = own.TURN() != ""
 	var unlisted [][]cluster.Relay
 	for rank, region := range c.Layout.Nearest(self.Region) {
 		members, count := ring(c.Layout.Regions[region], place*relaysPerFarRegion), relaysPerFarRegion

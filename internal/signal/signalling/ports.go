@@ -30,7 +30,9 @@ type Config struct {
 	Name    string // of this relay
 	// Answerer has the shards' certificate, and the addresses at which clients reach them now.
 	Answerer func() rtc.Answerer
-	Reach    func() Reach
+	// GrantTURN gives credentials for the relay's own TURN server, at that URL.
+	GrantTURN func(url string) *protocol.ICEServer
+	Reach     func() Reach
 
 	Sessions Sessions
 	Shards   Shards

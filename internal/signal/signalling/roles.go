@@ -238,6 +238,9 @@ func (c *Conn) tellICEServers(m *protocol.Message) *refusal {
 	if why == nil {
 		ack := describeStanding(protocol.Ack, standing)
 		ack.ID, ack.ICEServers = m.ID, c.node.config.Cluster().ICEServers.For(claims.Subject, c.node.date())
+		if self, _ := c.node.config.Cluster().Relay(c.node.config.Name); self.TURN() != "" {
+			ack.TURN = c.node.config.GrantTURN(self.TURN())
+		}
 		c.send(ack)
 	}
 	return why

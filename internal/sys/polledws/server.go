@@ -2,11 +2,11 @@ package polledws
 
 import (
 	"bytes"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
@@ -25,16 +25,20 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &serverStream{stream: stream{Conn: conn}}, nil
+	return &serverStream{stream: stream{Conn: conn}, accepted: time.Now()}, nil
 }
 
 // serverStream never waits once it is detached, and makes no system call that it is not asked for.
 type serverStream struct {
 	stream
-	mayRead bool
-	taken   int    // by the last system call
-	unsent  []byte // what the kernel had no room for
+	accepted time.Time
+	mayRead  bool
+	taken    int    // by the last system call
+	unsent   []byte // what the kernel had no room for
 }
+
+// Accepted is when the listener gave the connection out.
+func (s *serverStream) Accepted() time.Time { return s.accepted }
 
 // NetConn is for questions about the connection underneath, before it is detached.
 func (s *serverStream) NetConn() net.Conn { return s.Conn }
@@ -95,8 +99,8 @@ func Accept(w http.ResponseWriter, r *http.Request, limit int) (*ServerConn, err
 		return nil, fmt.Errorf("accept a WebSocket: %w", err)
 	}
 	under := wire
-	if secure, ok := wire.(*tls.Conn); ok {
-		under = secure.NetConn()
+	if r.TLS != nil {
+		under = wire.(interface{ NetConn() net.Conn }).NetConn()
 	}
 	c := &ServerConn{stream: under.(*serverStream), wire: wire, frames: frames{side: ws.StateServerSide, limit: limit}}
 	if early, _ := buffered.Peek(buffered.Reader.Buffered()); len(early) > 0 {

@@ -1,104 +1,35 @@
 package icetcp
 
 import (
-	"container/list"
-	"errors"
 	"net"
-	"sync"
 	"syscall"
 	"time"
 
+	"trunkline/internal/sys/portshare"
 	"trunkline/internal/sys/udp"
 )
 
-const (
-	// FirstTimeout is how long a connection has to say what it is, and a stream to pass an ICE check.
-	FirstTimeout = 10 * time.Second
-	// acceptPause is the wait after a failed accept, such as for want of file descriptors.
-	acceptPause = 50 * time.Millisecond
-)
+// FirstTimeout is how long a stream has to pass an ICE check.
+const FirstTimeout = portshare.Timeout
 
-// Share takes the ICE-TCP connections out of a listener, and calls serve for each on a goroutine of
-// its own. The returned listener has all others, and closes the first. Of more than maxSilent
-// connections that have not said what they are, the oldest is closed.
+// Share takes the ICE-TCP connections out of a listener, and calls serve for each. The rest is as in portshare.Split.
 //
 // The first byte tells: of a packet's length it is below 9, of TLS it is 22, and of HTTP a letter.
 func Share(listener net.Listener, maxSilent int, serve func(*Stream)) net.Listener {
-	s := &shared{Listener: listener, serve: serve, others: make(chan net.Conn), done: make(chan struct{}), maxSilent: maxSilent}
-	go s.accept()
-	return s
-}
-
-type shared struct {
-	net.Listener
-	serve  func(*Stream)
-	others chan net.Conn
-	done   chan struct{} // closed when the listener is
-
-	mu        sync.Mutex
-	silent    list.List // of net.Conn, oldest first
-	maxSilent int
-}
-
-func (s *shared) accept() {
-	for {
-		conn, err := s.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			break
-		} else if err != nil {
-			time.Sleep(acceptPause)
-			continue
+	return portshare.Split(listener, maxSilent, func(conn net.Conn) (net.Conn, func()) {
+		first, accepted := make([]byte, 1), time.Now()
+		if _, err := conn.Read(first); err != nil {
+			return nil, nil
 		}
-		s.mu.Lock()
-		if s.silent.Len() >= s.maxSilent {
-			_ = s.silent.Remove(s.silent.Front()).(net.Conn).Close()
+		if first[0] > udp.MaxPacket>>8 {
+			return &replaying{conn, first, accepted}, nil
 		}
-		place := s.silent.PushBack(conn)
-		s.mu.Unlock()
-		go s.sort(conn, place)
-	}
-	close(s.done)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for place := s.silent.Front(); place != nil; place = place.Next() {
-		_ = place.Value.(net.Conn).Close()
-	}
-}
-
-func (s *shared) sort(conn net.Conn, place *list.Element) {
-	first, accepted := make([]byte, 1), time.Now()
-	_ = conn.SetReadDeadline(accepted.Add(FirstTimeout))
-	_, err := conn.Read(first)
-	var stream *Stream
-	if err == nil && first[0] <= udp.MaxPacket>>8 {
-		stream = NewStream(conn, first)
-		err = stream.skipToSTUN()
-	}
-	s.mu.Lock()
-	s.silent.Remove(place)
-	s.mu.Unlock()
-	switch {
-	case err != nil:
-		_ = conn.Close()
-	case stream != nil:
-		s.serve(stream)
-	default:
-		_ = conn.SetReadDeadline(time.Time{})
-		select {
-		case s.others <- &replaying{conn, first, accepted}:
-		case <-s.done:
-			_ = conn.Close()
+		stream := NewStream(conn, first)
+		if stream.skipToSTUN() != nil {
+			return nil, nil
 		}
-	}
-}
-
-func (s *shared) Accept() (net.Conn, error) {
-	select {
-	case conn := <-s.others:
-		return conn, nil
-	case <-s.done:
-		return nil, net.ErrClosed
-	}
+		return nil, func() { serve(stream) }
+	})
 }
 
 // replaying is a connection whose first bytes have been read, and are read again.

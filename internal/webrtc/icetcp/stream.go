@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/pion/stun/v4"
@@ -25,8 +26,8 @@ const (
 	unsentBytes = 32 << 10
 	// maxBytes is far more than the frames that can have been begun before a stream clogged.
 	maxBytes = 4 << 20
-	// writeTimeout ends a stream whose peer takes nothing.
-	writeTimeout = 15 * time.Second
+	// WriteTimeout ends a stream whose peer takes nothing.
+	WriteTimeout = 15 * time.Second
 )
 
 // Stream is one TCP connection. One goroutine reads it, and any may send.
@@ -43,15 +44,22 @@ type Stream struct {
 
 // NewStream takes over a connection, of which read has been read already.
 func NewStream(conn net.Conn, read []byte) *Stream {
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		if raw, err := tcp.SyscallConn(); err == nil {
-			// Without this the kernel would take seconds of video for a slow viewer. It still works, later.
+	limitUnsent(conn)
+	return &Stream{conn: conn, reader: bufio.NewReaderSize(&replaying{Conn: conn, read: read}, 2*udp.MaxPacket), wake: make(chan struct{}, 1)}
+}
+
+// limitUnsent keeps the kernel from taking seconds of video for a slow viewer. If that fails the stream still works, later.
+func limitUnsent(conn net.Conn) {
+	switch c := conn.(type) {
+	case interface{ NetConn() net.Conn }:
+		limitUnsent(c.NetConn())
+	case syscall.Conn:
+		if raw, err := c.SyscallConn(); err == nil {
 			_ = raw.Control(func(fd uintptr) {
 				_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 			})
 		}
 	}
-	return &Stream{conn: conn, reader: bufio.NewReaderSize(&replaying{Conn: conn, read: read}, 2*udp.MaxPacket), wake: make(chan struct{}, 1)}
 }
 
 // Path tells this stream from all others, and from any datagram: none arrives at the unspecified address.
@@ -77,6 +85,9 @@ func (s *Stream) Read() ([]byte, error) {
 	}
 	return packet, err
 }
+
+// HasMore reports whether some of the next packet has come already.
+func (s *Stream) HasMore() bool { return s.reader.Buffered() > 0 }
 
 // skipToSTUN ignores what comes before the first check, as the UDP port does. A client that has
 // connected again may have media queued ahead of it.
@@ -148,7 +159,7 @@ func (s *Stream) Write(cleared func()) {
 		batch, s.queue = s.queue, batch[:0]
 		s.writing = len(batch)
 		s.mu.Unlock()
-		_ = s.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		_ = s.conn.SetWriteDeadline(time.Now().Add(WriteTimeout))
 		if _, err := s.conn.Write(batch); err != nil {
 			s.Close()
 		}

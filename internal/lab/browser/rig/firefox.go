@@ -109,7 +109,7 @@ func StartFirefox(t *testing.T, turnedOn ...string) Opener {
 	}
 	socket.SetReadLimit(-1)
 	driver := &bidi{socket: socket}
-	Must(driver.call(t.Context(), "session.new", fields{"capabilities": fields{}}))(t)
+	Must(driver.call(t.Context(), "session.new", fields{"capabilities": fields{"alwaysMatch": fields{"acceptInsecureCerts": true}}}))(t)
 	return func(url string) *Tab {
 		window := Must(driver.call(t.Context(), "browsingContext.create", fields{"type": "window"}))(t).Context
 		Must(driver.call(t.Context(), "browsingContext.navigate", fields{"context": window, "url": url, "wait": "complete"}))(t)
