@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"net"
 	"path/filepath"
 	"testing"
@@ -15,7 +16,7 @@ import (
 )
 
 // onlyTLS starts relays with HTTPS, whose advertised media ports take everything and answer nothing.
-func onlyTLS(t *testing.T) *relaytest.Cluster {
+func onlyTLS(t *testing.T, host string) *relaytest.Cluster {
 	c, dir := relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 3}), t.TempDir()
 	files := config.TLS{CertFile: filepath.Join(dir, "cert.pem"), KeyFile: filepath.Join(dir, "key.pem")}
 	c.WriteCertificate(files)
@@ -25,6 +26,7 @@ func onlyTLS(t *testing.T) *relaytest.Cluster {
 			t.Cleanup(func() { _, _ = udp.Close(), tcp.Close() })
 			relay := &file.Regions[0].Relays[i]
 			relay.HTTP.TLS = files
+			relay.HTTP.URL = fmt.Sprint("https://", host, ":", relay.HTTP.Listen.Port())
 			relay.Media.Advertise = []config.Address{{AddrPort: udp.LocalAddr().(*net.UDPAddr).AddrPort()}}
 			relay.Media.TCP.Advertise = []config.Address{{AddrPort: tcp.Addr().(*net.TCPAddr).AddrPort()}}
 		}
@@ -39,7 +41,8 @@ func TestAMeetingWorksWhereOnlyTLSPasses(t *testing.T) {
 		"Firefox":  func(t *testing.T) rig.Opener { return rig.StartFirefox(t) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			open, relays := start(t), onlyTLS(t)
+			hosts := map[string]string{"Chromium": "127.0.0.1", "Firefox": "localhost"} // Firefox needs a name for TURN over TLS
+			open, relays := start(t), onlyTLS(t, hosts[name])
 			w := rig.NewWorldOn(t, open, &rig.Cluster{Cluster: relays.Config, T: t})
 			w.Speaker("red", "east-1")
 			viewer, began := w.Person(), time.Now()

@@ -2,20 +2,32 @@ package admin_test
 
 import (
 	"bufio"
+	"crypto/tls"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"path/filepath"
 	"testing"
 	"time"
 
+	"trunkline/internal/config"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
 )
 
 // connect opens a connection now, and returns a function that makes a request on it.
 func (w *world) connect(relay string) func(request string, want int) {
-	conn := must(relaytest.Dial(w.t.Context(), "tcp", must(url.Parse(w.HTTP(relay))).Host))
+	return w.requestOn(w.dialTCP(relay))
+}
+
+func (w *world) dialTCP(relay string) net.Conn {
+	return must(relaytest.Dial(w.t.Context(), "tcp", must(url.Parse(w.HTTP(relay))).Host))
+}
+
+func (w *world) requestOn(conn net.Conn) func(request string, want int) {
 	w.t.Cleanup(func() { _ = conn.Close() })
 	replies := bufio.NewReader(conn)
 	return func(request string, want int) {
@@ -79,5 +91,23 @@ func TestACallerThatOpensItsConnectionsEarlyCanRule(t *testing.T) {
 		third("GET /healthz", http.StatusOK)
 		third(removeBo, http.StatusNoContent)
 		first(readmitBo, http.StatusNoContent)
+	})
+}
+
+// The HTTP server gets a connection that names no protocol only with its first byte, since it may be for TURN.
+func TestARequestThatIsHeldUpAfterATLSHandshakeUndoesNoLaterOne(t *testing.T) {
+	relaytest.Virtual(t, func(t *testing.T) {
+		w := &world{t: t, Cluster: relaytest.Describe(t, config.Limits{}, relaytest.Region{Name: "east", Relays: 1})}
+		files := config.TLS{CertFile: filepath.Join(t.TempDir(), "cert.pem"), KeyFile: filepath.Join(t.TempDir(), "key.pem")}
+		trusting := w.WriteCertificate(files).Transport.(*http.Transport).TLSClientConfig
+		trusting.ServerName = "127.0.0.1"
+		w.Amend(func(file *config.File) { file.Regions[0].Relays[0].HTTP.TLS = files })
+		w.StartAll()
+		w.admin = w.adminToken(token.Admin, time.Hour)
+		held := tls.Client(w.dialTCP("east-1"), trusting)
+		must(held, held.Handshake())
+		time.Sleep(time.Second)
+		w.requestOn(tls.Client(w.dialTCP("east-1"), trusting))(removeBo, http.StatusNoContent)
+		w.requestOn(held)(readmitBo, http.StatusServiceUnavailable)
 	})
 }
