@@ -9,23 +9,29 @@ The protocol asks for the latest token, and both of our clients also state `save
 
 Likewise, a client that leaves on one side can restate its session on the other, and has acknowledgements until the cut heals. `TestASessionThatLeftIsNotSavedAgainBeyondACut` shows that.
 
-## Why it is a choice
+## Why no relay can know
 
-Two things are promised. With one region dead, the other saves its clients' changes again. With the other region dead, a cell that is whole gives a token its last view.
+Three things are promised.
 
-1. In the first run, region B dies. A client of region A's cell is away for 10 s, and resumes in A with its token.
-2. In the second, B is only cut off. The client spends those 10 s on B, which must acknowledge its change, since to B the cut looks like A's death. Then it resumes in A with the same token.
+- **Saving.** When any one region goes silent, the largest too, its clients' changes are saved again within 10 s, and no session ends.
+- **Resuming.** A token alone finds its last view while its cell is whole. lab.md excuses a refusal only for "the sessions that the outage touched".
+- **Order.** The protocol has always asked for the latest token, and a new token comes before the `ack` that depends on it. A client that has left does not resume.
 
-A gets the same messages at the same instants in both. The first run needs the view that A has, and the second a refusal. Only the client knows which run it is in.
+**The earlier token.** In one run, region B dies. A client of region A's cell is away for 10 s, and resumes in A with its token. *Resuming* demands the view that A has.
+In another, B is only cut off. The client spends those 10 s on B, to which the cut looks like A's death, so *saving* demands an `ack`. Then it resumes in A with the same token.
+A gets the same messages at the same instants in both. The second needs a refusal, and only there has the client broken *order*.
 
-To let only a majority of the cluster save again, and have the minority refuse, would keep the second run right. But then the loss of the largest region, or of one of two, would stop all saving and all resumes.
+**The leave.** In one run, A dies, and its client resumes on B. *Saving* demands an `ack`. In another, A is cut off, the client leaves there, and then resumes on B.
+B sees the same in both. A could refuse the leave, but to A the cut looks like B's death, in which its own sessions must go on working.
 
-## Refusing instead
+So a relay can be right for a client that breaks *order* only by refusing one that keeps it.
 
-| Refuse | Cost |
+## What was weighed
+
+| Design | Cost |
 |---|---|
-| To save a session again while its cell is out of reach, as before | After a region's death, its sessions save nothing until the file is edited. Only this also keeps a leave final. |
-| A resume with no `saved`, whose session has had no connection for 5 s, while two relays of one region have been absent that long and are not known to be dead | While any region is silent, such a client anywhere gets `no_quorum`, and must restate its view. |
-
-The second is not built. Members hear from an idle holder only every 20 s, so after its crash they cannot tell when its client was last connected.
-Holders would have to report each lost connection, or every resume with a token alone would be refused in an outage.
+| Never save again while the cell is out of reach, as a210a47d did | After a region's death its sessions save nothing. Only this keeps a leave final. |
+| Let only a majority of the cluster save again, and have the minority refuse | The loss of the largest region, or of one of two, stops all saving and all resumes. |
+| Refuse a resume with no `saved` while two relays have been absent for 5 s | While any region is silent, every such client anywhere is refused, though its cell is whole. An open connection proves nothing, since a client may hold two. |
+| Let tokens run out after a few seconds of an outage, and have the far side wait that long | The first run's client is still refused. It also orders by clocks, and needs a new token for each client every few seconds. |
+| Save again only for clients that state `saved` | Every client written to the first protocol goes unsaved in an outage, to protect those that break it. |
