@@ -64,7 +64,7 @@ One page for each design decision: the problem, what was tried, and what failed.
 | [Sound](sound.md) | Relays ask for all microphones beforehand, and silence is held at the sender's. **Overturned in part:** sound now shares video's sends. |
 | [A backup encoder](backup-encoder.md) | A second WHIP encoder stands in for the first, since WHIP cannot move one. |
 | [TCP and plain clients](tcp-and-plain-clients.md) | A slow TCP viewer skips whole frames. Encoders are asked for a keyframe every second. |
-- [TURN over TLS on the HTTPS port](built-in-turn.md)
+| [TURN over TLS on the HTTPS port](built-in-turn.md) | An allocation is a pipe to the media port. Browsers add it after a block. |
 
 ## Sessions and signalling
 
