@@ -18,17 +18,21 @@ type census struct {
 	clients int
 	unsure  int // of those, how many another relay's report may have too
 	away    int // how many more have gone without leaving, and may be in no report
+	told    int // in a tally: the whole meeting's count, as its writer tells it
 }
 
 func (c *census) add(other census) {
-	*c = census{c.clients + other.clients, c.unsure + other.unsure, min(c.away+other.away, anyNumber)}
+	c.clients, c.unsure, c.away = c.clients+other.clients, c.unsure+other.unsure, min(c.away+other.away, anyNumber)
 }
 
 // nearest is the number closest to a count that the census allows.
 func (c census) nearest(count int) int { return min(max(count, c.clients-c.unsure), c.clients+c.away) }
 
-// beginsMove reports whether the first clients have arrived since a report. That is told at once, so that others wait for the rest.
-func (c census) beginsMove(reported census) bool { return c.unsure > 0 && reported.unsure == 0 }
+// isUrgent reports whether others must not wait for the next round: the first clients have arrived since a report, so the
+// rest may follow, or the wait for a lost relay's clients is over.
+func (c census) isUrgent(reported census) bool {
+	return c.unsure > 0 && reported.unsure == 0 || c.away < anyNumber && reported.away == anyNumber
+}
 
 // moves are a relay's own moving clients.
 type moves struct {

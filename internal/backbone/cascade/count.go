@@ -1,26 +1,37 @@
 package cascade
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/media"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/sys/mono"
 )
 
-// Heads are counted in two steps. Each relay reports its clients to its region, and one of them
-// reports their sum to the other regions. So a relay hears from its own region's relays and from one
-// of each other region, however large the meeting is.
+// Heads are counted in rounds, which all relays begin together by their clocks. Each relay reports its clients to its region,
+// then one of them reports their sum to the other regions, and then all add up. So a relay hears from its own region's relays
+// and from one of each other region, however large the meeting is, and a round's sum is a snapshot of one instant.
 //
-// Reports are of different ages, so somebody who moves may be in two of them, or in none. Each report therefore states
-// its moving clients, which makes their sum a range. The count that is told changes only when it falls outside that range.
+// Somebody who moves at that instant may be in two reports, or in none. So may anybody who moves, between snapshots or while
+// clocks differ. Each report therefore states its moving clients, which makes the sum a range. The count that is told changes
+// only when it falls outside that range, or all recent snapshots are on one side of it.
 
 const (
-	// countEvery limits how often a relay reports, and how often the total changes.
+	// countEvery is the length of a round, and limits how often the total changes.
 	countEvery = 2 * time.Second
 	lookEvery  = link.Lease + 2*tick
 	// firstResume is how long the first of a lost relay's clients gets to resume and be reported.
 	firstResume = 5 * time.Second
+)
+
+// The steps of a round, by how far into it they fall.
+const (
+	reportStep   = 0
+	tallyStep    = countEvery / 4
+	snapshotStep = countEvery - 2*tick
 )
 
 // headCount is a relay's part in counting one meeting.
@@ -28,42 +39,88 @@ type headCount struct {
 	total     int       // as told
 	since     mono.Time // its first client came
 	lossAt    mono.Time // of the last report, or of one that it never had
+	tendedAt  mono.Time
 	lookedAt  mono.Time
-	talliedAt mono.Time
 	toldAt    mono.Time
+	region int // its clients at the start of this round
+	snapshots []int // oldest first
 }
+
+// keptSnapshots reach further back than any one move is felt.
+const keptSnapshots = movingRounds + 2
+
+// tendCount is called at each tick.
+func (n *Node) tendCount(now mono.Time, m *meeting) {
+	h := &m.heads
+	m.tendMoves(now, n.Mesh.Apart())
+	if now.Sub(h.since) < tick { // by then the region has said what it has
+		return
+	}
+	reached := n.stepsSince(now, h.tendedAt, m.name)
+	h.tendedAt = now
+	if own := m.census(now); reached(reportStep) || own.isUrgent(n.reported(m, presenceEntry).census) {
+		n.report(now, m, presenceEntry, own)
+	}
+	if !reached(tallyStep) && !reached(snapshotStep) && now.Sub(h.lookedAt) < lookEvery {
+		return
+	}
+	h.lookedAt = now
+	region, all := n.sumCounts(now, m, n.reported(m, presenceEntry).census)
+	if (reached(tallyStep) || m.clients() == 0 || region.isUrgent(n.reported(m, tallyEntry).census)) && n.reportsRegion(m) {
+		n.writeTally(now, m, region)
+	}
+	if reached(tallyStep) {
+		h.region = region.clients
+	}
+	if reached(snapshotStep) {
+		h.snapshots = append(h.snapshots[max(0, len(h.snapshots)+1-keptSnapshots):], all.clients-region.clients+h.region)
+	}
+	_, all = n.sumCounts(now, m, m.census(now))
+	if total := h.estimate(now, all); total != h.total && now.Sub(h.toldAt) >= countEvery {
+		h.total, h.toldAt = total, now
+		n.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
+	}
+}
+
+// stepsSince tells which steps of a meeting's rounds have come since a time. Meetings take turns, so that reports come in no burst.
+func (n *Node) stepsSince(now, since mono.Time, meeting string) func(step time.Duration) bool {
+	clock := n.Mesh.Version(now, 0) + uint64(media.KeyOf(meeting, 0).Meeting)
+	into := time.Duration(clock%uint64(countEvery.Milliseconds())) * time.Millisecond
+	passed := time.Duration(n.Mesh.Version(now, 0)-n.Mesh.Version(since, 0)) * time.Millisecond
+	return func(step time.Duration) bool { return since == 0 || (into+countEvery-step)%countEvery < passed }
+}
+
+// estimate is the count to tell. A relay that is new to the meeting goes on from what others tell.
+func (h *headCount) estimate(now mono.Time, all census) int {
+	if h.isNew(now) {
+		return all.nearest(cmp.Or(all.told, all.clients))
+	}
+	total := h.total
+	if len(h.snapshots) == keptSnapshots {
+		total = max(total, min(all.clients, slices.Min(h.snapshots)))
+		if all.away < anyNumber {
+			total = min(total, max(all.clients, slices.Max(h.snapshots)))
+		}
+	}
+	return all.nearest(total)
+}
+
+func (h *headCount) isNew(now mono.Time) bool { return now.Sub(h.since) < movingSpan }
 
 // awaits reports whether those of a lost report may be on their way: it is just lost, or others are still arriving.
 func (h *headCount) awaits(now mono.Time, all census) bool {
 	return h.lossAt != 0 && now.Sub(h.lossAt) < firstResume || all.unsure > 0 && now.Sub(max(h.lossAt, h.since)) < ResumeWithin
 }
 
-// lookAtCounts takes in the other relays' reports, and passes on what has changed.
-func (n *Node) lookAtCounts(now mono.Time, m *meeting) {
-	h := &m.heads
-	h.lookedAt = now
-	region, all := n.sumCounts(now, m)
-	if n.reportsRegion(m) && (now.Sub(h.talliedAt) >= countEvery || region.beginsMove(n.reported(m, tallyEntry).census)) {
-		n.writeTally(now, m, region)
-	}
-	total := all.nearest(h.total)
-	if now.Sub(h.since) < movingSpan { // it has no earlier count to go by
-		total = all.clients
-	}
-	if total != h.total && now.Sub(h.toldAt) >= countEvery {
-		h.total, h.toldAt = total, now
-		n.tell(m, feed.CountChanged{Meeting: m.name, Count: total})
-	}
-}
-
 // sumCounts adds up the reports of this region, and then those of all.
-func (n *Node) sumCounts(now mono.Time, m *meeting) (region, all census) {
+func (n *Node) sumCounts(now mono.Time, m *meeting, own census) (region, all census) {
 	self := n.Mesh.Self()
-	region = m.census(now)
+	region = own
 	for key, e := range m.entries.All() {
 		if e.census == (census{}) || e.home == self {
 			continue
 		}
+		all.told = max(all.told, e.census.told)
 		switch n.noteReachOfCount(now, e); {
 		case e.lostAt != 0:
 		case key.kind == presenceEntry:
@@ -111,10 +168,10 @@ func (n *Node) reportsRegion(m *meeting) bool {
 func (n *Node) writeTally(now mono.Time, m *meeting, region census) {
 	if m.clients() == 0 {
 		region = census{away: min(region.clients+region.away, anyNumber)}
+	} else if !m.heads.isNew(now) {
+		region.told = m.heads.total
 	}
-	if n.report(now, m, tallyEntry, region) {
-		m.heads.talliedAt = now
-	}
+	n.report(now, m, tallyEntry, region)
 }
 
 // reported is what the directory has of a kind from this relay.

@@ -189,7 +189,7 @@ func (n *Node) originate(now mono.Time, m *meeting, key entryKey, says listing) 
 		n.staleMeetings.Set(m.name, m)
 	}
 	return n.update(now, &entry{
-		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: n.Mesh.Version(now, last),
+		key: key, meeting: m, listing: says, home: n.Mesh.Self(), version: max(n.started, n.Mesh.Version(now, last)),
 		expires: now.Add(entryLife), born: now, flooded: n.flooding,
 	})
 }

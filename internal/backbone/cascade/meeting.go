@@ -35,7 +35,7 @@ type meeting struct {
 	claim   choice // the newest; a source that had the floor before never gets it back unasked
 	heads   headCount
 	moves   moves
-	countAt mono.Time // of this relay's last report
+	sweptAt mono.Time // its entries were last renewed or expired
 
 	claimedBy   mono.Time   // when claim had been made, at the latest
 	switchedAt  mono.Time   // when the floor last moved
@@ -103,8 +103,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	case request.Clients > 0:
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
-			m.countAt = now.Add(tick - countEvery) // by then the region has said what it has
-			m.heads = headCount{since: now, lossAt: n.Mesh.LastLoss(), lookedAt: now.Add(tick - lookEvery), talliedAt: now}
+			m.heads = headCount{since: now, lossAt: n.Mesh.LastLoss()}
 		}
 		n.greet(now, tap, m)
 		m.watches = append(m.watches, watch{tap, request})
@@ -172,16 +171,12 @@ func (n *Node) tendMeeting(now mono.Time, m *meeting) {
 		}
 	}
 	asked := n.tendSearch(now, m)
-	m.tendMoves(now, n.Mesh.Apart())
-	if own := m.census(now); now.Sub(m.countAt) >= countEvery || own.beginsMove(n.reported(m, presenceEntry).census) {
-		m.countAt = now
-		n.report(now, m, presenceEntry, own)
+	n.tendCount(now, m)
+	if now.Sub(m.sweptAt) >= countEvery {
+		m.sweptAt = now
 		for _, e := range m.entries.All() {
 			n.tendEntry(now, e)
 		}
-	}
-	if now.Sub(m.heads.lookedAt) >= lookEvery {
-		n.lookAtCounts(now, m)
 	}
 	if m.orphaned != 0 && now >= m.orphanedUntil {
 		m.orphaned = 0

@@ -55,6 +55,7 @@ const (
 	entryPinInLedger
 	entryUnsure
 	entryAway
+	entryTold
 )
 
 const (

@@ -101,7 +101,7 @@ func New(now mono.Time, config mesh.Config, emit func(Tap, feed.Event)) *Node {
 	n := &Node{emit: emit, OnListener: func(string, cluster.RelayID, bool) {}, OnChange: func(inspect.Change) {}, onSeat: func(string, protocol.Seat, bool) {}}
 	n.pins, n.OnOldPin = map[string]pin{}, func(string, uint64, protocol.SourceID) {}
 	n.Mesh = mesh.New(now, config, (*upper)(n))
-	n.started = n.Mesh.Version(now, 0)
+	n.started = n.Mesh.Version(now, 0) + 1 // the last process may have written in this millisecond
 	return n
 }
 

@@ -24,7 +24,7 @@ func (n *Node) reportPin(now mono.Time, m *meeting) {
 	if m.clients() > 0 {
 		n.report(now, m, presenceEntry, m.census(now))
 		if n.reportsRegion(m) {
-			region, _ := n.sumCounts(now, m)
+			region, _ := n.sumCounts(now, m, m.census(now))
 			n.writeTally(now, m, region)
 		}
 	}
