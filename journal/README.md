@@ -443,7 +443,7 @@ How each showed, who found it, its cause, its fix and its test. Those marked **O
 - [The Go client reported packets that it had as missing](bug-old-resends-restart-the-feedback.md)
 - [The Go client took live frames for copies](bug-live-frames-taken-for-copies.md)
 - [The head count was too low for 3 s after a crash](bug-head-count-dips.md)
-- [A wrong head count stays while a few clients keep moving](bug-a-wrong-head-count-stays.md) **Open**
+- [A wrong head count stayed while a few clients kept moving](bug-a-wrong-head-count-stays.md)
 - [Going live or backstage listed a source whose sender had left](bug-going-live-lists-a-source-that-left.md)
 - [The head count as a range](head-count-as-a-range.md)
 - [The head count was wrong for 20 s after a quick restart](bug-count-after-a-quick-restart.md)

@@ -1,5 +1,7 @@
 # The head count as a range
 
+**Partly overturned.** Steady moves never let the range close. [Snapshots now correct the count](bug-a-wrong-head-count-stays.md), and a relay that is new to a meeting goes on from the others' count.
+
 **The problem.** A relay that woke from a stop made the count wrong for 2 to 3 s, as 40 or 16 of about 28. It also dipped when clients took over 2 s to resume.
 [Three timing rules](bug-head-count-dips.md) each guessed from a relay's loss that people were moving.
 
