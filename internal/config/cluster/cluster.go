@@ -27,7 +27,8 @@ type Relay struct {
 	Name   string
 	Region int // index in Layout.Regions
 	// Zone names the relays of its region that may fail together. It is empty if the file names none.
-	Zone string
+	Zone  string
+	Stage Stage
 }
 
 // Region is a set of relays that reach each other cheaply.
@@ -58,6 +59,10 @@ type Layout struct {
 	Epoch   uint32
 	Regions []Region
 	Trunks  []Trunk
+	// Roster rises whenever a relay joins or leaves by itself. It is zero while the layout is the file's.
+	Roster uint64
+	// Departed has the relays that have lately handed their sessions on, each with the boot that did.
+	Departed map[RelayID]uint32
 }
 
 // Relays returns every relay, region by region.
