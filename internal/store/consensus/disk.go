@@ -32,7 +32,8 @@ func (n *Node) load(frame []byte) error {
 		return fmt.Errorf("it is of format %d, and this release reads %d", frame[0], format)
 	}
 	r := pack.NewReader(frame[1:])
-	if n.log = readReplica(&r); !r.OK() {
+	n.log = readReplica(&r)
+	if !r.OK() {
 		return errMalformed
 	}
 	return nil

@@ -122,7 +122,8 @@ func TestHistoriesAreLinearizableThroughRandomFaults(t *testing.T) {
 				}
 				commits += len(w.history)
 			}
-			if t.Log(commits, "commits"); commits < 50*int(*seeds) {
+			t.Log(commits, "commits")
+			if commits < 50*int(*seeds) {
 				t.Error("the faults leave too few commits to judge")
 			}
 		})
@@ -136,7 +137,8 @@ func TestTheChecksNoticeVotersThatDoNotRecover(t *testing.T) {
 			failed++
 		}
 	}
-	if t.Log(failed, "runs fail"); failed == 0 {
+	t.Log(failed, "runs fail")
+	if failed == 0 {
 		t.Error("no run fails")
 	}
 }

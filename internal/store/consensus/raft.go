@@ -87,7 +87,8 @@ func (n *Node) restartRaft(now mono.Time) {
 	}
 	led, due := n.raft.BasicStatus().RaftState != raft.StateFollower, n.timers.campaignAt
 	n.startRaft(now)
-	if n.timers.campaignAt = due; led {
+	n.timers.campaignAt = due
+	if led {
 		n.timers.campaignAt = now
 	}
 }
@@ -236,7 +237,8 @@ func (n *Node) commit(now mono.Time, applied Snapshot) {
 	}
 	alone := min(len(n.log.snapshot.Voters), len(s.Voters)) == 1
 	n.log.install(s)
-	if n.disk.dirty = true; alone {
+	n.disk.dirty = true
+	if alone {
 		n.whenSaved(now, publish)
 	} else {
 		publish(now)
