@@ -26,7 +26,8 @@ type ingestCommand struct {
 	Key    string   `env:"TRUNKLINE_STREAM_KEY" help:"The stream key that an encoder must give. Without one, a random key is printed."`
 	File   string   `type:"existingfile" help:"Play this file instead, and exit at its end."`
 	Loop   bool     `help:"Play the file again and again."`
-	Height int      `default:"1080" help:"The most lines of the highest layer (default ${default})."`
+	Codec  string   `default:"h264" enum:"h264,vp8" help:"h264, or vp8 for browsers that lack it. That takes three times the CPU."`
+	Height int      `help:"The most lines of the highest layer (default 1080, or 720 with vp8)."`
 	Kbps   int      `default:"2500" help:"The bitrate of the highest layer (default ${default})."`
 	FPS    int      `name:"fps" default:"30" help:"The most frames a second (default ${default})."`
 }
@@ -42,7 +43,7 @@ func (c *ingestCommand) Validate() error {
 		return errors.New("--loop needs --file")
 	case c.Key != "" && !streamKey.MatchString(c.Key):
 		return errors.New("--key takes 10 to 79 letters, digits, dots, dashes or underscores")
-	case c.Height < 480 || c.Height > 2160:
+	case c.Height != 0 && c.Height < 480 || c.Height > 2160:
 		return errors.New("--height takes 480 to 2160")
 	case c.Kbps < 800 || c.Kbps > 12000:
 		return errors.New("--kbps takes 800 to 12000")
@@ -57,8 +58,12 @@ func (c *ingestCommand) Run(ctx context.Context, out io.Writer) error {
 	if err != nil {
 		return exitError{exitBadInput, err}
 	}
+	top := ingest.Quality{Height: cmp.Or(c.Height, 1080), Kbps: c.Kbps, FPS: c.FPS, Codec: client.H264}
+	if c.Codec == "vp8" {
+		top.Height, top.Codec = cmp.Or(c.Height, 720), client.VP8 // which one core can keep up with
+	}
 	publisher := &ingest.Publisher{
-		FFmpeg: program, Top: ingest.Quality{Height: c.Height, Kbps: c.Kbps, FPS: c.FPS}, Log: slog.Default(),
+		FFmpeg: program, Top: top, Log: slog.Default(),
 		Join: func(ctx context.Context, config client.Config) (*client.Client, error) {
 			config.Relays, config.Token = c.URL, c.Token
 			return client.Join(ctx, config)

@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -28,6 +30,8 @@ type Gate struct {
 	key   string
 	log   *slog.Logger
 	feeds chan Feed
+	// refusals keeps an encoder that calls again at once from filling the log.
+	refusals rate.Sometimes
 
 	mu    sync.Mutex
 	onAir *encoder
@@ -40,11 +44,14 @@ type encoder struct {
 	hangUp context.CancelFunc
 	// silentSince is zero during a write, which waits for ffmpeg and not for the encoder. The gate's lock guards it.
 	silentSince time.Time
+	// Writes have waited for so long since some time.
+	waited      time.Duration
+	waitedSince time.Time
 }
 
 // NewGate returns a gate with no listeners.
 func NewGate(key string, log *slog.Logger) *Gate {
-	return &Gate{key: key, log: log, feeds: make(chan Feed)}
+	return &Gate{key: key, log: log, feeds: make(chan Feed), refusals: rate.Sometimes{Interval: time.Second}}
 }
 
 func (g *Gate) opens(key string) bool {
@@ -66,7 +73,7 @@ func (g *Gate) admit(ctx context.Context, from net.Addr, hasKey bool) (context.C
 		old.hangUp()
 	}
 	if err != nil {
-		g.log.Warn("refused an encoder", "from", from, "error", err)
+		g.refusals.Do(func() { g.log.Warn("refused an encoder", "from", from, "error", err) })
 		return nil, nil, err
 	}
 	g.log.Info("on air", "from", from)
@@ -100,9 +107,17 @@ func (e *encoder) leave() {
 }
 
 func (e *encoder) Write(data []byte) (int, error) {
+	began := time.Now()
 	e.setSilentSince(time.Time{})
 	n, err := e.pipe.Write(data)
 	e.setSilentSince(time.Now())
+	e.waited += time.Since(began)
+	if span := time.Since(e.waitedSince); span > idleTimeout {
+		if e.waited > span-span/10 {
+			e.gate.log.Warn("ffmpeg cannot keep up, so the feed falls behind: give it more cores, or lower --height or --fps")
+		}
+		e.waited, e.waitedSince = 0, time.Now()
+	}
 	return n, err
 }
 

@@ -1,5 +1,5 @@
 // Package ingest sends a studio's feed into a meeting. It takes RTMP, SRT or a file, has ffmpeg encode three layers of
-// VP8 with Opus, and publishes those as an ordinary client.
+// H.264 or VP8 with Opus, and publishes those as an ordinary client.
 //
 // Each feed has its own ffmpeg and its own session, so an encoder may come back with other settings. One feed is on air
 // at a time. A second encoder is refused, unless the first has gone silent.
@@ -59,7 +59,7 @@ type Publisher struct {
 func (p *Publisher) join(ctx context.Context) (*client.Client, error) {
 	return p.Join(ctx, client.Config{
 		SendOnly: true,
-		Tracks:   []client.Track{{Kind: protocol.Camera, Codec: client.VP8, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
+		Tracks:   []client.Track{{Kind: protocol.Camera, Codec: p.Top.Codec, Layers: protocol.LayerCount}, {Kind: protocol.Microphone}},
 		OnConnection: func(relay protocol.Relay, lost error) {
 			if lost != nil {
 				p.Log.Warn("lost the relay, and looking for another", "relay", relay.Name, "error", lost)

@@ -32,7 +32,7 @@ const (
 	likeOBS = "-re -f lavfi -i testsrc2=320x180:r=30 -f lavfi -i sine=r=44100 -c:v libx264 -preset veryfast -bf 2 -g 60 -c:a aac "
 )
 
-var usual = Quality{Height: 1080, Kbps: 2500, FPS: 30}
+var usual = Quality{Height: 1080, Kbps: 2500, FPS: 30, Codec: client.H264}
 
 func findFFmpeg(t *testing.T) ffmpeg.Program {
 	t.Helper()
@@ -60,7 +60,7 @@ func run(ctx context.Context, program ffmpeg.Program, options string, to io.Writ
 func TestOddFeedsBecomeThreeLayers(t *testing.T) {
 	program := findFFmpeg(t)
 	for name, c := range map[string]struct{ source, want string }{
-		"720p60 in 5.1":      {"testsrc=1280x720:r=60 -f lavfi -i sine -ac 6", "[320x180 640x360 1280x720] [60 60 60] [2 2 2] true"},
+		"540p60 in 5.1":      {"testsrc=960x540:r=60 -f lavfi -i sine -ac 6", "[320x180 640x360 960x540] [60 60 60] [2 2 2] true"},
 		"50 a second":        {"testsrc=160x90:r=50", "[160x90 160x90 160x90] [50 50 50] [2 2 2] false"},
 		"odd and upright":    {"testsrc=405x721:r=24000/1001", "[100x178 202x360 404x720] [48 48 48] [2 2 2] false"},
 		"wide interlaced SD": {"testsrc=720x576:r=25 -vf setsar=64/45,setfield=tff", "[320x180 640x360 1024x576] [50 50 50] [2 2 2] false"},
@@ -70,7 +70,7 @@ func TestOddFeedsBecomeThreeLayers(t *testing.T) {
 			file := filepath.Join(t.TempDir(), "feed.mkv")
 			must(t, run(t.Context(), program, "-f lavfi -i "+c.source+" -t 2 -c:v libx264 -preset ultrafast -c:a flac "+file, io.Discard))
 			packets := make(chan packet, queueLength)
-			err := encode(t.Context(), program, Feed{options: []string{"-i", file}}, usual, packets)
+			err := encode(t.Context(), program, Feed{options: []string{"-i", file}}, Quality{Height: 1080, Kbps: 2500, FPS: 30, Codec: client.VP8}, packets)
 			close(packets)
 			var sizes [3]string
 			var counts, keyframes [4]int

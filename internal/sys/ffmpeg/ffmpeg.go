@@ -8,21 +8,28 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"syscall"
 )
 
 // ErrMissing says how to get it.
 var ErrMissing = errors.New("this needs ffmpeg 5.1 or later, and there is none on the PATH: install it, as with apt install ffmpeg or brew install ffmpeg")
 
-// Program is the path of an ffmpeg.
-type Program string
+// Program is an installed ffmpeg.
+type Program struct {
+	path   string
+	gentle bool
+}
+
+// Gently has it run at the lowest priority, so that it holds up no relay.
+func (p Program) Gently() Program { return Program{p.path, true} }
 
 // Find looks on the PATH.
 func Find() (Program, error) {
 	path, err := exec.LookPath("ffmpeg")
 	if err != nil {
-		return "", ErrMissing
+		return Program{}, ErrMissing
 	}
-	return Program(path), nil
+	return Program{path: path}, nil
 }
 
 // Run feeds ffmpeg the input, which may be nil, and has read take its output. It closes the input.
@@ -30,7 +37,7 @@ func Find() (Program, error) {
 func (p Program) Run(ctx context.Context, options []string, input io.ReadCloser, read func(io.Reader) error) error {
 	running, kill := context.WithCancel(ctx)
 	defer kill()
-	command := exec.CommandContext(running, string(p), append([]string{"-hide_banner", "-nostdin", "-loglevel", "error"}, options...)...)
+	command := exec.CommandContext(running, p.path, append([]string{"-hide_banner", "-nostdin", "-loglevel", "error"}, options...)...)
 	var complaints tail
 	command.Stderr = &complaints
 	stdin, inErr := command.StdinPipe()
@@ -40,6 +47,10 @@ func (p Program) Run(ctx context.Context, options []string, input io.ReadCloser,
 	}
 	if err := errors.Join(inErr, outErr, command.Start()); err != nil {
 		return fmt.Errorf("start ffmpeg: %w", err)
+	}
+	if p.gentle {
+		const nicest = 19
+		_ = syscall.Setpriority(syscall.PRIO_PROCESS, command.Process.Pid, nicest) // fails if it has ended
 	}
 	if input != nil {
 		go func() {

@@ -1,0 +1,37 @@
+# A studio's feed
+
+**The problem.** An encoder sends one layer. At 1080p and 6 Mbps by WHIP, a viewer on a 4 Mbps line saw 2 frames a second, and one on 1 Mbps had only sound. Most encoders speak RTMP or SRT, with AAC and B-frames, and no browser takes those.
+
+**The choice.** A separate command ends RTMP and SRT in Go, pipes the container to ffmpeg, and publishes the result with the Go client. Relays do not change, and encoding never competes with them for CPU.
+
+## Who listens
+
+ffmpeg can listen by itself. But it cannot refuse a second caller with a reason, or replace a dead one, and conda-forge's build has no SRT. So gortmplib and gosrt listen.
+RTMP messages become FLV tags unchanged, so ffmpeg alone decides which codecs work.
+
+## One pipe back
+
+ffmpeg writes all four tracks into one Matroska stream, in order of time. The client dates sound and pictures by when they are written, so one pacer keeps them together. With a pipe for each track, the picture would lag by the encoder's delay.
+
+## The codec
+
+The first version made VP8, since every browser plays it and WebM holds it. That was a wrong guess about its cost: a 1080p feed played at 5.6 frames a second on three cores.
+These are cores for 1080p at 30 frames a second and 2.5 Mbps, with ffmpeg 9.0.2 on an EPYC, from 3 s of `testsrc2`. Each includes 0.3 for decoding.
+
+| Encoder | Cores |
+|---|---|
+| libvpx, `-cpu-used -12`, one thread | 2.4 |
+| The same with four threads, on three busy cores | 12.7, since they spin |
+| libvpx, `-cpu-used -16 -static-thresh 100` | 1.5 |
+| libx264 `veryfast` | 0.9 |
+| libx264 `superfast` | 0.7 |
+
+So H.264 is the default. VP8 is an option, on one thread for each layer, which limits it to 720p.
+
+## Keyframes
+
+A running ffmpeg takes no request for a keyframe. Restarting it for one would put a gap in everybody's picture. So it makes one every second, which is as often as a relay may ask anyway, and a relay's cache reaches back about that far.
+
+## What is left
+
+An ffmpeg that is short of CPU falls behind, and the command only says so. Dropping frames by the wall clock in a filter was considered. It cannot tell a backlog from an encoder that has paused its timestamps, and would then drop for good.
