@@ -2,8 +2,6 @@
 // are keyframes, and the VP8 counters that must run on when a slot changes its source.
 package codec
 
-import "encoding/binary"
-
 // Bits of the VP8 payload descriptor (RFC 7741, section 4.2).
 const (
 	vp8Extended  = 0x80
@@ -110,13 +108,9 @@ func inspectVP8(payload []byte) (Info, bool) {
 	return Info{MayStart: first, Key: first && payload[d.Len]&vp8Interframe == 0}, true
 }
 
-// VP8Area returns the pixels of the picture whose keyframe a payload opens, or zero if it does not say (RFC 6386, section 9.1).
+// VP8Area returns the pixels of the picture whose keyframe a payload opens, or zero if it does not say.
 func VP8Area(payload []byte) int {
-	const startCode, sideMask = "\x9d\x01\x2a", 0x3fff
 	d, _ := ParseVP8(payload)
-	frame := payload[d.Len:]
-	if len(frame) < 10 || string(frame[3:6]) != startCode {
-		return 0
-	}
-	return int(binary.LittleEndian.Uint16(frame[6:])&sideMask) * int(binary.LittleEndian.Uint16(frame[8:])&sideMask)
+	width, height := vp8Size(payload[d.Len:])
+	return width * height
 }
