@@ -27,7 +27,15 @@ So few runs cannot rule out a small loss. With an earlier version, seed 3101 bro
 **Still open.** The rest was not traced. `open/jittery-policer.yaml` shows it with twice the jitter, on 2 of 40 seeds.
 Those real runs also have breaches 10 to 35 s into a connection, with and without the fix, as when a policer is [forgotten after a pause](bug-policer-begins-unseen.md). They were not traced, and 40 simulated runs with pauses showed none.
 
-## It may have grown
+## It has not grown
 
-The recorder's `lines-policer`, seed 7107, with 40 viewers, broke `base_last` 0 times at a210a47d and once at 333592bf, in one run each of about 1,600 checks.
-With shared lines, the new padding and paired stage frames, three runs had 8, 3 and 5. That is not traced. All its viewers have one address, and a pair of frames is a larger burst, so either could be the cause.
+The recorder's `lines-policer` once broke `base_last` 0 times at a210a47d, and later 8, 3 and 5 times with shared lines and paired stage frames. We suspected those two, and were wrong: the count follows the host's load.
+The builds of each real row ran at the same time on the same five cores.
+
+| Breaches of `base_last` | a210a47d | d72f4f24 |
+|---|---|---|
+| Simulated: the recorder's three policers and faults, 30 seeds, with and without `-packed` | 0 | 0 |
+| The recorder with 40 viewers and three regions, seeds 7107 to 7109 | 1, 0, 0 | 2, 0, 0 |
+| All 40 policed, and four runs at once, so that the recorder stalled about 20 times | 26, 23 | 27, 19 |
+
+In the last row, each build had a line that lost up to half its base packets for 4 to 8 s. That is not traced. A guess: a stall spoils a train, and each false alarm doubles the loss that is excused.

@@ -33,4 +33,7 @@ Not built: a notice from a starved home to its microphones' listeners. With soun
 
 All 20 have a quota under 25%. In five that we read, the relay had decided on the notice in time, and had no CPU to send it for seconds.
 
+**A cheaper relay seemed to fail more,** since the lab's quota is a share of what a relay has used. So both builds were given a210a47d's quotas, in `short-of-cpu.yaml` cut to its first region's attendees, the 50% quota and the crash.
+In turn, a210a47d had 380 (void), 530 and 274 violations, and d72f4f24 had 3, 223 and 0. Under the 50% quota their stages played for 0.81 to 0.94 and 0.94 to 0.98 of the time.
+
 **Test.** `TestOpenBugs`, with the scenarios that `internal/lab/sim/testdata/open/bug-quota-below-the-fixed-work.txt` names.
