@@ -24,7 +24,10 @@ The range still lets joins and leaves show at once, and holds the count through 
 
 A tally also carries the count that its writer tells. A relay that is new to the meeting begins from that.
 
-**Cost.** While others keep moving, a change that is smaller than the range shows after about 12 s. Those who never resume from a lost relay are counted for up to 20 s, as before.
+**Cost.** While others keep moving, a change that is smaller than the range shows after about 12 s.
+
+**A wrong guess.** At first no snapshot could lower the count while a lost relay's clients were awaited. That wait goes on for 20 s while anybody resumes, so with a fault every few seconds it never ended, and the recorder's seed 2 told 47 of 45 throughout.
+The count now waits only while the snapshots rise.
 
 **What else it found.** Writing on a fixed beat made two tests crash a relay in the very millisecond of its last tally. The next process then started at the same version, so that tally passed for its own, and expired 20 s later with no successor.
 A process now starts one version later.

@@ -98,7 +98,7 @@ func (h *headCount) estimate(now mono.Time, all census) int {
 	total := h.total
 	if len(h.snapshots) == keptSnapshots {
 		total = max(total, min(all.clients, slices.Min(h.snapshots)))
-		if all.away < anyNumber {
+		if rising := all.clients > h.snapshots[0]; all.away < anyNumber || !rising { // or a lost relay's clients are still coming
 			total = min(total, max(all.clients, slices.Max(h.snapshots)))
 		}
 	}

@@ -66,3 +66,22 @@ func TestARestartedRelayTellsTheHeadCountThatOthersDo(t *testing.T) {
 		})
 	}
 }
+
+func TestTheHeadCountFallsThoughRelaysKeepFailingAndClientsKeepMoving(t *testing.T) {
+	inEveryPhase(t, "", func(c *crowd) {
+		relays := []string{"a0", "a1", "b0", "b1"}
+		for round := range 4 {
+			c.crashFor("a2", 0)
+			delete(c.watches, "a2")
+			c.run(time.Second)
+			c.resume("a2", 10)
+			if round == 0 {
+				c.change("b1", feed.Watch{Clients: -2})
+			}
+			c.shuffle(12*time.Second, c.run, relays...)
+			if count := c.relays["b0"].count; round > 0 && count != 48 {
+				c.t.Fatalf("b0 counts %d of 48 in round %d", count, round)
+			}
+		}
+	})
+}
