@@ -9,14 +9,12 @@ import (
 )
 
 // Every message has its sender's date, so that a wrong clock is outvoted. Each relay of the cluster has one vote,
-// however seldom it is heard. So each also compares clocks with all the others in turn.
+// however seldom it is heard. So each also compares clocks with all the others in turn (sweep.go).
 //
 // A message may have been delayed, so it shows only the least that its sender's clock can be. The answer to a question
 // also shows the most. Between the two, the sender is taken to agree with this relay, so no delay sets right clocks apart.
 
 const (
-	// quickTurns is how many relays it asks each second after its start or a step of its clock, until it has asked all.
-	quickTurns = 128
 	// leastStep is more than a clock is slewed in a second.
 	leastStep offset = 1000
 	// rounding is what whole milliseconds can take off a bound.
@@ -43,8 +41,6 @@ type bounds struct {
 type clocks struct {
 	of            map[cluster.RelayID]bounds
 	leasts, mosts []offset // sorted
-	own           offset   // when it last asked
-	turn          int      // how many it has asked since that stepped
 }
 
 func withOffset(sorted []offset, o offset) []offset {
@@ -103,6 +99,9 @@ func (n *Node) hearDate(now mono.Time, from cluster.RelayID, m *message) {
 	if n.clocks.hear(now, offsetOf(n.config.Date(now), now), from, m) {
 		reply.asked = now
 	}
+	if m.asked != 0 && m.echo == 0 {
+		n.sweep.askers++
+	}
 	if reply.echo != 0 || reply.asked != 0 {
 		n.send(from, reply)
 	}
@@ -121,24 +120,4 @@ func (n *Node) Medians(now mono.Time) (low, high Date) {
 		return own.dateAt(now)
 	}
 	return nth(len(c.of) / 2), nth((len(c.of) + 1) / 2)
-}
-
-// compareClocks is called once a second.
-func (n *Node) compareClocks(now mono.Time) {
-	c, own := &n.clocks, offsetOf(n.config.Date(now), now)
-	if max(own-c.own, c.own-own) > leastStep {
-		c.turn = 0
-	}
-	c.own = own
-	if !n.caughtUp() || len(n.others) == 0 {
-		return
-	}
-	count := min(quickTurns, len(n.others)-c.turn)
-	if count <= 0 && n.config.Random.IntN(len(n.near)+1) < farGossips { // so that a larger region loads its trunks no more
-		count = 1
-	}
-	for range count {
-		n.send(n.others[c.turn%len(n.others)], message{kind: kindDate, asked: now})
-		c.turn++
-	}
 }

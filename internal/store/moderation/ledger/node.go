@@ -47,7 +47,8 @@ type Node struct {
 	disk   disk
 	others []cluster.RelayID // the nearest first
 	near   []cluster.RelayID // the others of this region
-	behind int               // how many of those have a lower id
+	sweep  sweep
+	behind int // how many of those have a lower id
 
 	keepers  [shelfCount]quorum.Cell // this region's
 	assigned map[cluster.RelayID]shelves
@@ -124,6 +125,7 @@ func (n *Node) Reload(layout *cluster.Layout) {
 			n.clocks.forget(relay)
 		}
 	}
+	n.planSweep()
 	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
 	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
 	n.hear(self.ID, n.word())
