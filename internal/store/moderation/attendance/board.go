@@ -1,8 +1,8 @@
 // Package attendance tells hosts who is on stage and whose hand is raised, on whichever relay. It is a state machine.
 //
 // A relay with a host says so in the meeting's directory, and each other relay states its own people to it
-// whole. A statement names only the first few hands. So a show of hands by a whole audience costs no more
-// than a few hands on each relay, and a relay hears nothing of the meetings that it does not serve.
+// whole. A statement names only the first few hands (cutoff.go). So a show of hands by a whole audience costs no more
+// than a hand or two on each relay, and a relay hears nothing of the meetings that it does not serve.
 package attendance
 
 import (
@@ -81,6 +81,7 @@ type report struct {
 	statement
 	binder  binder
 	expires mono.Time
+	cutoff  uint64 // the last that it was given, or zero
 }
 
 type meeting struct {
@@ -88,9 +89,8 @@ type meeting struct {
 	stated    statement
 	stale     bool // own has changed since it was stated
 	hosts     int
-	listeners ordered.Map[cluster.RelayID, struct{}]
+	listeners ordered.Map[cluster.RelayID, *listener]
 	reports   ordered.Map[cluster.RelayID, *report]
-	sends     int // of stated, still to make
 	tell      bool
 }
 
@@ -145,9 +145,11 @@ func (b *Board) SetListener(name string, relay cluster.RelayID, listens bool) {
 		m.listeners.Delete(relay)
 		return
 	}
-	m.listeners.Set(relay, struct{}{})
+	l := cmp.Or(m.listeners.Get(relay), new(listener))
+	m.listeners.Set(relay, l)
 	if len(m.stated.entries) > 0 {
-		b.send(relay, m.stated.pages(name))
+		l.sends = max(l.sends, 1)
+		b.stateTo(b.tickAt, name, m, relay, false)
 	}
 }
 
@@ -165,6 +167,12 @@ func (b *Board) Receive(now mono.Time, from cluster.RelayID, packet []byte) erro
 	}
 	m := b.meetings.Get(p.meeting)
 	if m == nil {
+		return nil
+	}
+	if p.cutoff != 0 {
+		if l := m.listeners.Get(from); l != nil {
+			l.cutoff, l.until = p.cutoff, now.Add(lease)
+		}
 		return nil
 	}
 	r := cmp.Or(m.reports.Get(from), &report{expires: now.Add(lease)})
@@ -197,13 +205,10 @@ func (b *Board) Poll(now mono.Time) mono.Time {
 
 func (b *Board) tend(now mono.Time, name string, m *meeting, restate bool) {
 	if m.stale {
-		m.stated, m.sends, m.tell = state(m.own, max(m.stated.version+1, b.config.Date(now))), repeats, true
+		m.stated, m.tell = state(m.own, max(m.stated.version+1, b.config.Date(now))), true
 	}
-	if m.listeners.Len() > 0 && (m.sends > 0 || restate && len(m.own) > 0) {
-		pages := m.stated.pages(name)
-		for relay := range m.listeners.All() {
-			b.send(relay, pages)
-		}
+	for relay := range m.listeners.All() {
+		b.stateTo(now, name, m, relay, restate)
 	}
 	for relay, r := range m.reports.All() {
 		if now >= r.expires {
@@ -211,12 +216,42 @@ func (b *Board) tend(now mono.Time, name string, m *meeting, restate bool) {
 			m.tell = m.tell || len(r.entries) > 0
 		}
 	}
+	if (m.tell || restate) && m.hosts > 0 {
+		b.giveCutoff(name, m, restate)
+	}
 	if m.tell && m.hosts > 0 {
 		b.config.Changed(name, m.roll())
 	}
-	m.sends, m.tell, m.stale = max(0, m.sends-1), false, false
+	m.tell, m.stale = false, false
 	if m.hosts+len(m.own)+m.listeners.Len() == 0 {
 		b.meetings.Delete(name)
+	}
+}
+
+// stateTo sends a listener what is news to it. With a cutoff, a change of the count alone is none.
+func (b *Board) stateTo(now mono.Time, name string, m *meeting, relay cluster.RelayID, restate bool) {
+	l := m.listeners.Get(relay)
+	stated := m.stated.upTo(l.cutoffAt(now))
+	if !slices.Equal(stated.entries, l.named) || m.stale && l.cutoffAt(now) == noCutoff {
+		m.stated.version++
+		stated.version, l.named, l.sends = m.stated.version, stated.entries, repeats
+	}
+	if l.sends > 0 || restate && len(m.own) > 0 {
+		b.send(relay, stated.pages(name))
+	}
+	l.sends = max(0, l.sends-1)
+}
+
+// giveCutoff renews each relay's, and gives it at once to one that has none or may now lack a wanted hand.
+func (b *Board) giveCutoff(name string, m *meeting, restate bool) {
+	cutoff := m.cutoff()
+	for relay, r := range m.reports.All() {
+		had := cmp.Or(r.cutoff, noCutoff)
+		lacks := cutoff > had && !slices.ContainsFunc(r.entries, func(e entry) bool { return e.isBeyond(cutoff) })
+		if lacks && r.hands > countRaised(r.entries) || cutoff != noCutoff && had == noCutoff || restate && min(cutoff, had) != noCutoff {
+			r.cutoff = cutoff
+			b.config.Send(relay, cutoffPacket(name, cutoff))
+		}
 	}
 }
 
@@ -279,6 +314,8 @@ func (m *meeting) roll() Roll {
 	for _, r := range m.reports.All() {
 		others, roll.HandCount = append(others, r.entries...), roll.HandCount+r.hands
 	}
+	cutoff := m.cutoff()
+	others = slices.DeleteFunc(others, func(e entry) bool { return e.isBeyond(cutoff) })
 	for _, e := range onceEach(slices.Concat(m.stated.entries, others)) {
 		if len(roll.Present) < MaxPresent {
 			roll.Present = append(roll.Present, e.Attendee)

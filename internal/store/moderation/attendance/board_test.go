@@ -14,7 +14,7 @@ import (
 	"trunkline/protocol"
 )
 
-// world is three relays, of which the first has a host.
+// world is some relays, of which the first has a host.
 type world struct {
 	boards          []*Board
 	now             mono.Time
@@ -22,13 +22,15 @@ type world struct {
 	bytes           int
 	listed          []protocol.Hand
 	count           int
-	present         [3][]Attendee
+	present         [][]Attendee
 	sent, loseEvery int
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{now: 1}
-	for id := range cluster.RelayID(3) {
+func newWorld(t *testing.T) *world { return newWorldOf(t, 3) }
+
+func newWorldOf(t testing.TB, relays int) *world {
+	w := &world{now: 1, present: make([][]Attendee, relays)}
+	for id := range cluster.RelayID(relays) {
 		w.boards = append(w.boards, New(Config{
 			Date:    func(now mono.Time) uint64 { return uint64(time.Duration(now).Milliseconds()) },
 			Changed: func(_ string, roll Roll) { w.listed, w.count, w.present[id] = roll.Hands, roll.HandCount, roll.Present },

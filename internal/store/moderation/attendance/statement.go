@@ -17,6 +17,7 @@ const (
 	tagPage
 	tagPages
 	tagEntry
+	tagCutoff // in place of all but tagMeeting
 )
 
 const (
@@ -73,10 +74,14 @@ type page struct {
 	statement
 	meeting      string
 	index, count int
+	cutoff       uint64 // if it is one, and no page
 }
 
 func parsePage(packet []byte) (*page, error) {
 	f, ok := tagged.Parse(packet)
+	if ok && f.Has(tagCutoff) {
+		return &page{meeting: f.Text(tagMeeting), cutoff: max(1, f.Uint(tagCutoff))}, nil
+	}
 	if !ok || f.Uint(tagPages) > mostPages || f.Uint(tagPage) >= f.Uint(tagPages) || f.Uint(tagHands) > mostHands {
 		return nil, errMalformed
 	}
