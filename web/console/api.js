@@ -31,6 +31,11 @@ export class Unauthorized extends Error {}
 export const keepToken = (token) => sessionStorage.setItem(tokenKey, token);
 export const hasToken = () => Boolean(sessionStorage.getItem(tokenKey));
 
+/** Each request goes on to every relay. So a large cluster is asked less often, and its tabs share the replies. */
+const relaysPerSecond = 100;
+let maxAge = 0;
+export const refreshSeconds = () => Math.max(1, maxAge);
+
 /**
  * @template T
  * @param {string} path
@@ -38,7 +43,7 @@ export const hasToken = () => Boolean(sessionStorage.getItem(tokenKey));
  */
 async function get(path) {
   const response = await fetch(`../api/v1/${path}`, {
-    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(tokenKey) ?? "")}` },
+    headers: { Authorization: `Bearer ${encodeURIComponent(sessionStorage.getItem(tokenKey) ?? "")}`, "Cache-Control": `max-age=${maxAge}` },
     signal: AbortSignal.timeout(patienceMs),
   });
   if (response.status === 401) throw new Unauthorized((await response.json()).error);
@@ -51,7 +56,11 @@ async function get(path) {
 const query = (values) => new URLSearchParams(values).toString();
 
 /** @type {() => Promise<Status | undefined>} */
-export const getStatus = () => get("status");
+export async function getStatus() {
+  const status = /** @type {Status | undefined} */ (await get("status"));
+  maxAge = Math.floor((status?.relays.length ?? 0) / relaysPerSecond);
+  return status;
+}
 
 /** @type {(meeting: string) => Promise<Meeting | undefined>} */
 export const getMeeting = (meeting) => get(`meetings/-?${query({ meeting })}`);

@@ -1,7 +1,7 @@
-// Asks the API once a second while the tab is visible, and draws what it says.
+// Asks the API every second or few while the tab is visible, and draws what it says.
 
 /** @import { Connection, Meeting, Status } from "./api.js" */
-import { findAttendees, getMeeting, getParticipant, getStatus, hasToken, keepToken, Unauthorized } from "./api.js";
+import { findAttendees, getMeeting, getParticipant, getStatus, hasToken, keepToken, refreshSeconds, Unauthorized } from "./api.js";
 import { drawCluster, showVerdict } from "./cluster.js";
 import { drawDemo, startDemo } from "./demo.js";
 import { byId, field, show, showOptions } from "./dom.js";
@@ -9,7 +9,6 @@ import { count, sourceName } from "./format.js";
 import { drawMap } from "./map.js";
 import { drawAttendee, drawAttendees, drawSources } from "./meeting.js";
 
-const refreshMs = 1000;
 const typingMs = 150;
 const attendeesListed = 6;
 
@@ -89,7 +88,7 @@ function refresh(afterMs = 0) {
       byId("cluster").classList.add("stale");
       showVerdict(demo ? "Waiting for the demo's relays" : "This relay does not answer. Any other has the same console.", "bad");
     }
-    if (current()) refresh(refreshMs);
+    if (current()) refresh(1000 * refreshSeconds());
   }, afterMs);
 }
 

@@ -1,6 +1,6 @@
 // Package admin is what an operator sees of a cluster: the HTTP API, the metrics and the profiles.
 // The relay that is asked puts one question to every other, and merges their answers. Nothing is
-// kept between requests. docs/api.md describes the API.
+// kept between requests, unless they allow it. docs/api.md describes the API.
 package admin
 
 import (
@@ -54,6 +54,7 @@ type Service struct {
 	Config
 	exchange *inquiry.Exchange
 	started  time.Time
+	recent   recentReplies
 }
 
 // New returns a Service. It runs only while it is asked something.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"trunkline/internal/backbone/wire"
@@ -51,15 +52,16 @@ func (s *Service) status(ctx context.Context, about topics) *Status {
 	answers, coverage := s.askAll(ctx, question{About: about})
 	status := &Status{Coverage: coverage, Trunks: []Trunk{}, Meetings: []Summary{}}
 	file := s.Cluster()
-	layout := file.Layout
+	layout, otherVersions := file.Layout, map[string]int{}
+	for _, a := range answers {
+		maps.Copy(otherVersions, a.OtherVersions)
+	}
 	for i, member := range layout.Relays() {
 		relay := Relay{Name: member.Name, Region: layout.Regions[member.Region].Name, URL: file.Relays[i].HTTP.URL}
 		if found := slices.IndexFunc(answers, func(a *answer) bool { return a.relay.ID == member.ID }); found >= 0 {
 			relay.Health, relay.LinkVersion = answers[found].Health, wire.Version
 		}
-		for _, a := range answers {
-			relay.LinkVersion = cmp.Or(relay.LinkVersion, a.OtherVersions[member.Name])
-		}
+		relay.LinkVersion = cmp.Or(relay.LinkVersion, otherVersions[member.Name])
 		status.Relays = append(status.Relays, relay)
 	}
 	for _, stated := range layout.Trunks {

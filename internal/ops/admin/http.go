@@ -52,14 +52,14 @@ type route struct {
 }
 
 var routes = []route{
-	{"GET", "/status", func(s *Service, r *http.Request) any { return s.status(r.Context(), aboutHealth|aboutMeetings) }},
+	{"GET", "/status", shared(func(s *Service, r *http.Request) any { return s.status(r.Context(), aboutHealth|aboutMeetings) })},
 	{"GET", "/relays", (*Service).getRelays},
 	{"POST", "/relays/{relay}/drain", (*Service).drain},
 	{"GET", "/trunks", (*Service).getTrunks},
 	{"GET", "/lines", (*Service).getLines},
 	{"GET", "/meetings", (*Service).getMeetings},
-	{"GET", "/meetings/{meeting}", (*Service).getMeeting},
-	{"GET", "/meetings/{meeting}/attendees", (*Service).getAttendees},
+	{"GET", "/meetings/{meeting}", shared((*Service).getMeeting)},
+	{"GET", "/meetings/{meeting}/attendees", shared((*Service).getAttendees)},
 	{"GET", "/meetings/{meeting}/attendees/{participant}", (*Service).getParticipant},
 	{"GET", "/meetings/{meeting}/people", (*Service).getPeople},
 	{"GET", "/meetings/{meeting}/generation", (*Service).getGeneration},

@@ -35,14 +35,6 @@ type Trees struct {
 	Hops []inspect.Hop `json:"hops"`
 }
 
-// Page is some of a meeting's connections, by participant.
-type Page struct {
-	Coverage
-	Attendees []inspect.Attendee `json:"attendees"`
-	// Next is what to give as "after" for the next page, if there is one.
-	Next string `json:"next,omitempty"`
-}
-
 // Connection is one of a participant's, with what it is sent.
 type Connection struct {
 	inspect.Attendee
@@ -92,26 +84,6 @@ func (s *Service) trees(ctx context.Context, meeting string) *Trees {
 		trees.Hops = append(trees.Hops, a.Hops...)
 	}
 	return trees
-}
-
-// attendees returns the connections of up to limit participants, so that no page splits one.
-func (s *Service) attendees(ctx context.Context, meeting, prefix, after string, limit int) *Page {
-	answers, coverage := s.askAll(ctx, question{About: aboutAttendees, Meeting: meeting, Participant: prefix, After: after, Limit: limit + 1})
-	all := []inspect.Attendee{}
-	for _, a := range answers {
-		all = append(all, a.Attendees...)
-	}
-	slices.SortStableFunc(all, func(a, b inspect.Attendee) int { return cmp.Compare(a.Participant, b.Participant) })
-	for i := 1; i < len(all); i++ {
-		if all[i].Participant == all[i-1].Participant {
-			continue
-		}
-		limit--
-		if limit == 0 {
-			return &Page{coverage, all[:i], all[i-1].Participant}
-		}
-	}
-	return &Page{Coverage: coverage, Attendees: all}
 }
 
 func (s *Service) participant(ctx context.Context, meeting, participant string) *Participant {
