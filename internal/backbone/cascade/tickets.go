@@ -76,6 +76,17 @@ func (s *source) reaches(c *cached, b *branch) bool {
 	return c.sent.has(b.peer) || c.tickets.Has(s.due(b))
 }
 
+func (u *upper) Withdrawn(tickets mesh.Tickets) {
+	for _, s := range u.sources.All() {
+		for layer := range s.streams {
+			cache := &s.streams[layer].cache
+			for seq := cache.First(); seq < cache.End(); seq++ {
+				cache.At(seq).tickets = cache.At(seq).tickets.Without(tickets)
+			}
+		}
+	}
+}
+
 func (u *upper) Returned(header *wire.MediaHeader, tickets mesh.Tickets) {
 	s := u.sources.Get(header.Source)
 	if s == nil || (s.incarnation^header.Incarnation)&wire.IncarnationMask != 0 {

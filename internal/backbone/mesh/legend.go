@@ -12,7 +12,7 @@ import (
 )
 
 // legend says what a relay's numbers for regions and places stand for. Each end of a link sends its
-// own first, and again when it has given more. A number keeps its meaning while the link lives, and a ticket
+// own first, and again when it has given more. A number changes its meaning only as in places.go, and a ticket
 // whose number has yet to be explained is dropped. So no ticket is ever taken for another's.
 type legend struct {
 	epoch, digest uint32
@@ -60,6 +60,9 @@ func (m *Mesh) sendLegend(peer *Peer) {
 	var ids pack.Writer
 	if peer.trunk == nil {
 		for _, id := range m.roster.placeOwners[m.self.Region] {
+			if id == resting {
+				id = 0
+			}
 			ids = ids.Uint32(uint32(id))
 		}
 	}

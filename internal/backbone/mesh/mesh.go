@@ -60,6 +60,8 @@ type Upper interface {
 	PeerDown(now mono.Time, peer *Peer)
 	// Returned gives back tickets that left with a packet, which nobody has had.
 	Returned(header *wire.MediaHeader, tickets Tickets)
+	// Withdrawn says that tickets with these numbers may no longer be spent.
+	Withdrawn(tickets Tickets)
 	// PeerReloaded says that either end has a new cluster file: Peer.Regions may have new answers,
 	// and the peer may have ignored what named relays that it did not know.
 	PeerReloaded(peer *Peer)
@@ -98,6 +100,7 @@ type Mesh struct {
 
 	detector     detector
 	shuttingDown bool
+	reclaiming   reclaiming
 
 	awake      mono.Time // since when this relay has been running without a pause
 	warm       bool
@@ -211,6 +214,7 @@ func (m *Mesh) Settle(now mono.Time) {
 		m.forgetEnded(now)
 		m.dial(now)
 		m.compareFiles(now)
+		m.reclaimPlaces(now)
 	}
 	rerouted := false
 	for round := 0; m.changed && round < mostRounds; round++ {

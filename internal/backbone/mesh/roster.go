@@ -68,7 +68,7 @@ func (s RegionSet) each(yield func(int) bool) {
 	}
 }
 
-// roster numbers regions and places. A number that names a ticket stays with its owner even if that has left the
+// roster numbers regions and places. A number that names a ticket stays with its owner for a while after that has left the
 // file, since the ticket may still be under way. So two relays may number differently: see legend.
 type roster struct {
 	regionOwners []string                           // by number
@@ -94,12 +94,11 @@ func (r *roster) checkRoom(layout *cluster.Layout, own int) error {
 			}
 		}
 	}
-	const tooMany = "with this file the relay would have known more than %d %s since it started: restart it instead"
 	switch {
 	case len(regions) > wire.MaxRegions:
-		return fmt.Errorf(tooMany, wire.MaxRegions, "regions")
+		return fmt.Errorf("with this file the relay would have known more than %d regions since it started: restart it instead", wire.MaxRegions)
 	case len(relays) > wire.MaxRelaysPerRegion:
-		return fmt.Errorf(tooMany, wire.MaxRelaysPerRegion, "relays of its region")
+		return fmt.Errorf("with those that have just left, its region would have more than %d relays: try again in %v", wire.MaxRelaysPerRegion, 3*restFor)
 	}
 	return nil
 }
@@ -125,7 +124,7 @@ func (r *roster) load(layout *cluster.Layout) (added []*Relay) {
 				relay = &Relay{Relay: cluster.Relay{ID: stated.ID, Name: stated.Name, Region: number}}
 				added = append(added, relay)
 			}
-			relay.Zone = stated.Zone
+			relay.Zone, relay.Stage = stated.Zone, stated.Stage
 			r.regions[number], r.byID[relay.ID] = append(r.regions[number], relay), relay
 		}
 		slices.SortFunc(r.regions[number], func(a, b *Relay) int { return strings.Compare(a.Name, b.Name) })

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"trunkline/internal/backbone/wire"
+	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
 )
@@ -152,8 +153,8 @@ func (m *Mesh) countSides() (s sides) {
 		for _, relay := range m.roster.regions[number] {
 			reachable := m.Reachable(relay)
 			relay.awaited = relay.awaited && !reachable
-			if relay.awaited {
-				continue // it may not have been started yet
+			if relay.awaited || relay.Stage != cluster.Active && !reachable {
+				continue // it may not have been started yet, or has had leave to stop
 			}
 			if !reachable && dead.has(relay) {
 				s.someDead = true

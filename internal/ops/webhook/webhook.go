@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"trunkline/internal/config"
@@ -71,6 +72,8 @@ type Reporter struct {
 	stop     context.CancelFunc
 	requests sync.WaitGroup
 	flushed  chan struct{} // set by a turn once Close has begun
+
+	handedOver atomic.Bool
 
 	mu    sync.Mutex
 	inbox []func(now mono.Time)

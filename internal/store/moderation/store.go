@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"trunkline/internal/base/media"
 	"trunkline/internal/config/cluster"
@@ -28,6 +29,8 @@ var errUnfetched = errors.New("no relay that keeps this meeting's rulings is in 
 
 // Config is what a Store needs.
 type Config struct {
+	// Joined says that the cluster ran before this relay was a member, so an empty disk shows no first start.
+	Joined bool
 	Layout *cluster.Layout
 	Self   cluster.RelayID
 	Dir    string // this relay's data directory
@@ -72,6 +75,8 @@ type Watcher interface {
 
 // Store is one relay's part.
 type Store struct {
+	handedOver atomic.Bool
+
 	config   Config
 	driver   Driver
 	keeper   *keeper.Keeper // nil unless it was opened
@@ -109,7 +114,7 @@ func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err er
 	})
 	s.ledger, err = ledger.New(ledger.Config{
 		Layout: config.Layout, Self: config.Self, Random: driver.Random, Date: driver.Date, Send: config.SendRulings, Save: driver.Save,
-		Past: pastOf(saved), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed,
+		Past: pastOf(saved, config.Joined), Fetched: func() { s.tell(Watcher.Retry) }, Changed: s.changed,
 	}, saved.Frames)
 	return s, err
 }
@@ -144,9 +149,9 @@ func (s *Store) changed(r ledger.Ruling) {
 	})
 }
 
-func pastOf(log disklog.Contents) ledger.Past {
+func pastOf(log disklog.Contents, joined bool) ledger.Past {
 	switch {
-	case log.Corrupt || log.Copied:
+	case log.Corrupt || log.Copied || joined && len(log.Frames) == 0:
 		return ledger.Lost
 	case len(log.Frames) == 0:
 		return ledger.Blank

@@ -23,7 +23,7 @@ type Cell struct {
 	members    [MaxCell]cluster.RelayID
 }
 
-// CellOf returns the cell for records that home creates: home and others of its region, spread over
+// CellOf returns the cell for records that home creates: home and active relays of its region, spread over
 // its zones, filled up to three from the nearest regions. It is empty if home is not in the layout.
 func CellOf(layout *cluster.Layout, home cluster.RelayID) Cell {
 	cell := Cell{Membership: layout.Epoch}
@@ -33,10 +33,10 @@ func CellOf(layout *cluster.Layout, home cluster.RelayID) Cell {
 	if own < 0 {
 		return cell
 	}
-	cell.fill(cluster.Spread(layout.Regions[own].Relays, home), MaxCell)
+	cell.fill(cluster.Spread(cluster.ActiveOf(layout.Regions[own].Relays, home), home), MaxCell)
 	if cell.size < minCell {
 		for _, region := range layout.Nearest(own)[1:] {
-			cell.fill(cluster.Spread(layout.Regions[region].Relays, home), minCell)
+			cell.fill(cluster.Spread(cluster.ActiveOf(layout.Regions[region].Relays), home), minCell)
 		}
 	}
 	return cell

@@ -70,6 +70,7 @@ type claim struct {
 	ages      [MaxCell]age   // and its age then
 	postponed bool           // it waits for its client: see judge
 	offered   entry
+	inherited inheritance
 }
 
 // value copies the best value, which a better one would overwrite.

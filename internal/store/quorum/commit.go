@@ -37,7 +37,8 @@ type Commit struct {
 // disk tracks what is saved. Commits are numbered from 1.
 type disk struct {
 	dirty                []*replica
-	blocks               []*block    // likewise
+	blocks               []*block // likewise
+	lastCopies           []copyOwner
 	data                 pack.Writer // of the last commit but a snapshot, for its room
 	started, saved       uint64
 	saving, failed       bool
@@ -57,7 +58,7 @@ func (d *disk) mark(rep *replica) {
 
 // covering returns the commit after which all that is now in memory is on disk.
 func (d *disk) covering() uint64 {
-	if len(d.dirty)+len(d.blocks) > 0 || !d.appendable {
+	if len(d.dirty)+len(d.blocks)+len(d.lastCopies) > 0 || !d.appendable {
 		return d.started + 1
 	}
 	return d.started
@@ -124,7 +125,7 @@ func (n *Node) commit(now mono.Time) mono.Time {
 	d.started++
 	clear(d.dirty)
 	d.dirty, d.saving, d.appendable, d.compact, d.tick = d.dirty[:0], true, true, false, false
-	d.blocks, d.startedAt, d.notBefore = nil, now, now.Add(commitInterval)
+	d.blocks, d.lastCopies, d.startedAt, d.notBefore = nil, nil, now, now.Add(commitInterval)
 	n.config.Save(commit)
 	return mono.Never
 }

@@ -26,7 +26,8 @@ func horizonOf(h *header, m *message) age { return max(h.age, m.lag) - m.lag }
 // forget drops the records that are past keeping, and tidies the disk.
 func (n *Node) forget(now mono.Time) {
 	var gone []Key
-	clock, size, overdue := n.age(now), 0, false
+	clock := n.age(now)
+	size, overdue := n.forgetLastCopies(clock)
 	if dormancy := ageOf(maxDormancy); n.keepsDormant(now) {
 		n.horizon = max(n.horizon, max(clock, dormancy)-dormancy)
 	} else {

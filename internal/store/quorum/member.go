@@ -33,7 +33,7 @@ type replica struct {
 
 // onRequest serves a prepare or an accept.
 func (n *Node) onRequest(now mono.Time, p *peer, h *header, m *message) {
-	if !m.cell.has(n.config.Self) {
+	if !m.cell.has(n.config.Self) || !n.answers() {
 		return
 	}
 	clock, asked := n.age(now), m.promised

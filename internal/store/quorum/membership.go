@@ -43,8 +43,12 @@ func (n *Node) changeCell() {
 	}
 }
 
+// depleted reports whether a member has left, or another than this relay is leaving.
 func (n *Node) depleted(cell *Cell) bool {
-	return slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool { return !n.stays(member) })
+	return slices.ContainsFunc(cell.Members(), func(member cluster.RelayID) bool {
+		relay, stays := n.config.Layout.Find(member)
+		return !stays || relay.Stage == cluster.Leaving && member != n.config.Self
+	})
 }
 
 // ShouldMove returns a test of whether a holder's record should now be copied to this relay's Cell.

@@ -35,7 +35,11 @@ const (
 	kindWithdraw                  // key, ticket: restore this no more; the answer is kindPledged
 	kindBits                      // ticket, copies: save these blocks
 	kindBitsSaved                 // ticket, digest
-	lastKind      = kindBitsSaved
+	kindHandOff                   // ticket, a whole record, and as sources and digest the member that held it and its boot: save this
+	kindHandedOff                 // ticket
+	kindSeek                      // key, ticket, cell: which last copies of this do you have?
+	kindLastCopy                  // like kindHandOff: one of them
+	lastKind      = kindLastCopy
 )
 
 // message is the union of all kinds. A parsed one points into its packet.
@@ -149,7 +153,7 @@ func (m *message) read(data []byte) error {
 	m.claimed, m.pledged, m.able = f.Bool(tagClaimed), f.Bool(tagPledged), f.Bool(tagAble)
 	m.digest = f.Uint(tagDigest)
 	copy(m.name[:], f.Bytes(tagName))
-	if m.kind == kindPage || m.kind == kindBits {
+	if m.kind == kindPage || m.kind >= kindBits {
 		m.sources = slices.Collect(readIDs(f.Bytes(tagSources)))
 		return m.readCopies(&f)
 	}

@@ -10,7 +10,7 @@
 // (recovery.go), or from the last other one in the file (pledge.go). If too many are lost, their records can only end (loss.go).
 // Records whose holder stops renewing them expire, and are then forgotten (forget.go). An end is not (ended.go).
 // So a holder whose client has stayed is stopped only by an end or a later holder (verdict.go),
-// and goes on in another cell if its own is out of reach (outage.go).
+// and goes on in another cell if its own is out of reach (outage.go). Members that leave hand their last copies off (handoff.go).
 package quorum
 
 import (
@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/ordered"
 	"trunkline/internal/base/tagged"
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/sys/mono"
@@ -100,6 +101,9 @@ type Node struct {
 	endedGrew bool    // since heedNewBits
 	listeners []*peer // see gossip.go
 	draining  bool
+
+	handOff    *handOff // nil unless it is leaving
+	lastCopies ordered.Map[copyOwner, *lastCopy]
 
 	lastDrive, nextDrive, nextSweep, doubtsAt, pledgesAt, pingAt mono.Time
 
@@ -253,6 +257,7 @@ func (n *Node) handle(now mono.Time, p *peer, h *header, m *message) {
 	case kindBitsSaved:
 		n.onBitsSaved(now, p, m)
 	default:
+		n.handleHandOff(now, p, h, m)
 	}
 }
 

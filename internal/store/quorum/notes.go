@@ -12,10 +12,12 @@ import (
 // What a member saves beside its records, it saves as notes. A note is a record with a value and no version, and its
 // rank says what it is. It is past keeping from the start, so a release that does not know it drops it.
 const (
-	noteEnded    = iota + 1 // a block
-	noteHorizon             // in a commit without one, the horizon is the commit's age
-	noteSources             // relay ids; see sources.go
-	noteUnmerged            // likewise
+	noteEnded     = iota + 1 // a block
+	noteHorizon              // in a commit without one, the horizon is the commit's age
+	noteSources              // relay ids; see sources.go
+	noteUnmerged             // likewise
+	noteLastCopy             // see handoff.go; its cell's Membership is the member that held it
+	noteLastValue            // likewise
 )
 
 // noteKey is the key of the notes that need none.
@@ -44,6 +46,7 @@ func (n *Node) notes(now mono.Time, snapshot bool) (notes []record) {
 	for b := range blocks {
 		notes = append(notes, b.note(n.noteCell()))
 	}
+	notes = append(notes, n.lastCopyNotes(snapshot)...)
 	if !snapshot {
 		return notes
 	}
@@ -73,6 +76,8 @@ func (n *Node) loadNote(note *record, horizon age) (age, error) {
 		for id := range readIDs(r.Rest()) {
 			n.unmerged[id] = true
 		}
+	case noteLastCopy, noteLastValue:
+		n.loadLastCopy(note, &r)
 	}
 	return horizon, r.Err()
 }

@@ -51,7 +51,7 @@ func (n *Node) chooseStandIn(now mono.Time) {
 	layout := n.config.Layout
 	self, _ := layout.Find(n.config.Self)
 	for _, region := range layout.Nearest(self.Region) {
-		present := cluster.Spread(n.presentIn(layout.Regions[region]), self.ID)
+		present := cluster.Spread(cluster.ActiveOf(n.presentIn(layout.Regions[region])), self.ID)
 		if len(present) == 0 {
 			continue
 		}

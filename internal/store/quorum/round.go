@@ -82,8 +82,9 @@ func (n *Node) expire(now mono.Time, h *Holder) mono.Time {
 	if h.claim != nil && h.claim.postponed && h.round.reached(n.votesNeeded(&h.cell)) != 0 {
 		n.adopt(now, h)
 	}
+	seekAt := n.inherit(now, h)
 	n.abandon(now, h)
-	next := min(n.reclaim(now, h), n.settleOverdue(now, h), now.Add(maxTimeout))
+	next := min(seekAt, n.reclaim(now, h), n.settleOverdue(now, h), now.Add(maxTimeout))
 	// After a whole lease with no majority, the record may have ended and been forgotten. Writing
 	// would revive it, so the holder reads first.
 	lapsed := now.Sub(h.confirmed) > Lease || h.heir != nil && h.heir.closed != nil

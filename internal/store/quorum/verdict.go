@@ -96,7 +96,11 @@ func (n *Node) goOnAlone(now mono.Time, h *Holder, mayHaveEnded bool) {
 	if !c.best.ended && c.best.value.Rank > value.Rank {
 		value = c.value()
 	}
-	h.abandoned = !c.best.void()
+	n.goOnFrom(now, h, value, mayHaveEnded)
+}
+
+func (n *Node) goOnFrom(now mono.Time, h *Holder, value Value, mayHaveEnded bool) {
+	h.abandoned = !h.claim.best.void()
 	n.endClaim(now, h, value, nil)
 	h.lose(mayHaveEnded)
 }

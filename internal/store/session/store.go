@@ -44,13 +44,14 @@ type Driver struct {
 
 // Store is one relay's share of the cluster's sessions.
 type Store struct {
-	keys    atomic.Pointer[tokenKeys]
-	cell    atomic.Pointer[quorum.Cell] // for new sessions
-	close   func() error                // set by Open
-	driver  Driver
-	ready   chan struct{}
-	drained chan struct{}
-	canSave atomic.Bool
+	keys      atomic.Pointer[tokenKeys]
+	cell      atomic.Pointer[quorum.Cell] // for new sessions
+	close     func() error                // set by Open
+	driver    Driver
+	ready     chan struct{}
+	drained   chan struct{}
+	canSave   atomic.Bool
+	handedOff atomic.Uint32
 
 	// These belong to the protocol's goroutine.
 	node               *quorum.Node

@@ -24,12 +24,14 @@ const (
 
 // The first byte of a datagram. An unknown kind is ignored.
 const (
-	kindPoll    = iota // the boot and version that the sender last heard of
-	kindHeads          // the sender's boot, the versions from and to, two flags, and then for each stream its id, first, end and last bytes
-	kindRequest        // an id, and then for each span its stream's id, its start and its length
-	kindReply          // that id, and then for each span its stream's first cursor and the bytes, or none
-	kindCommit         // from a writer: a stream's id, first, end and last bytes
-	kindSynced         // to a writer: a stream's id, and how far it is on disk
+	kindPoll      = iota // the boot and version that the sender last heard of
+	kindHeads            // the sender's boot, the versions from and to, two flags, and then for each stream its id, first, end and last bytes
+	kindRequest          // an id, and then for each span its stream's id, its start and its length
+	kindReply            // that id, and then for each span its stream's first cursor and the bytes, or none
+	kindCommit           // from a writer: a stream's id, first, end and last bytes
+	kindSynced           // to a writer: a stream's id, and how far it is on disk
+	kindAskSynced        // from a relay that is leaving: for each stream its id and end
+	kindAreSynced        // to it: for each its id, and how far it is on disk
 )
 
 type subscriber struct {
@@ -57,6 +59,10 @@ func (n *Node) Receive(now mono.Time, from cluster.RelayID, datagram []byte) {
 		n.receiveCommit(from, &r)
 	case kind == kindSynced:
 		n.receiveSynced(from, &r)
+	case kind == kindAskSynced:
+		n.receiveAskSynced(from, &r)
+	case kind == kindAreSynced:
+		n.receiveAreSynced(from, &r)
 	case kind == kindHeads && p != nil:
 		n.receiveHeads(now, p, &r)
 	case kind == kindReply && p != nil:

@@ -5,7 +5,7 @@
 //
 //   - A replica is the writer's bytes between two cursors. Both only rise.
 //   - Only Trim drops a record, and it spreads to every replica. A node that is full refuses instead.
-//   - Three relays in reach of each region, in different zones, are its keepers, and hold every stream. Others hold what they write or follow.
+//   - Three active relays in reach of each region, in different zones, are its keepers, and hold every stream. Others hold what they write or follow.
 //   - A node asks for each byte once, from one peer. Only a region's first keeper has peers in other regions,
 //     so a byte enters a region once. With Config.Push it crosses each trunk at most once each way instead.
 //   - A record is Committed when two keepers have synced it, so it survives any one crash, with any disk.
@@ -106,6 +106,7 @@ type Node struct {
 	tendAt      mono.Time
 	disk        disk
 	commits     ordered.Map[ID, *commit] // its own streams whose end is not Committed yet
+	handOver    *handOver                // nil unless it is leaving
 	// informed says that it has learned which streams there are, since its start, and whole that it has fetched them too.
 	informed, whole bool
 }

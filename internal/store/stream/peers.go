@@ -58,12 +58,13 @@ func (n *Node) SetNeighbours(now mono.Time, layout *cluster.Layout, neighbours [
 	}
 	regions := make([][]cluster.RelayID, len(members))
 	for region, relays := range members {
-		for _, relay := range cluster.Spread(relays, 0) { // files may differ in their order
+		others := slices.DeleteFunc(slices.Clone(relays), func(relay cluster.Relay) bool { return relay.Stage == cluster.Active })
+		for _, relay := range slices.Concat(cluster.Spread(cluster.ActiveOf(relays), 0), cluster.Spread(others, 0)) { // files may differ in their order
 			regions[region] = append(regions[region], relay.ID)
 		}
 	}
 	n.place.layout, n.place.region, n.place.regions = layout, self.Region, regions
-	n.place.quorum = min(keepers/2+1, max(len(layout.Regions), len(layout.Regions[0].Relays)))
+	n.place.quorum = min(keepers/2+1, len(cluster.ActiveOf(layout.Relays(), self.ID)))
 	n.choosePeers(now)
 }
 

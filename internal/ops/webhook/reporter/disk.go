@@ -26,6 +26,7 @@ type disk struct {
 	votes votes
 	room  int // bytes that may be appended; with none, the next frame replaces all
 	busy  bool
+	saved uint64 // the version in the last write that has ended
 	// asked counts the calls of save. The write that is under way covers those up to writing, and the disk those up to done.
 	asked, writing, done uint64
 }
@@ -77,7 +78,7 @@ func (n *Node) write() {
 // BookSaved gives the outcome of Config.SaveBook.
 func (n *Node) BookSaved(err error) {
 	d := &n.disk
-	d.busy, d.done = false, d.writing
+	d.busy, d.done, d.saved = false, d.writing, d.has.Version
 	if err != nil {
 		d.has, d.votes, d.room = edition{}, votes{}, 0
 	}

@@ -123,7 +123,7 @@ func (n *Node) awaitsBook(e *election, voters []cluster.Relay) bool {
 	}
 	// If all of its last term are sound, the rest are new to the file.
 	last := n.tenure.lastTerm
-	return len(voters) < len(n.relays) && n.isMajority(n.those(doubted)) &&
+	return len(voters) < len(n.relays) && majorityOf(n.those(doubted), n.relays) &&
 		(last == nil || slices.ContainsFunc(last, func(relay cluster.Relay) bool { return doubted(relay.ID) }))
 }
 

@@ -76,6 +76,7 @@ type Node struct {
 	courier  Courier
 	posting  *facts.Event // nil unless a request is under way
 	warned   map[string]bool
+	handOver *handOver // nil unless it is leaving
 }
 
 // wait is work that is put off until something is so, or until a time.
@@ -160,7 +161,7 @@ func (n *Node) Advance(now mono.Time) mono.Time {
 
 func (n *Node) tick(now mono.Time) {
 	layout, reachable, neighbours := n.config.Reach()
-	n.relays, n.reachable = layout.Relays(), reachable
+	n.relays, n.reachable = counted(layout.Relays()), counted(reachable)
 	n.Streams.SetNeighbours(now, layout, neighbours)
 	n.noteRecorded(n.recorder.Flush(n.wall(now)))
 	n.noteReach(now)

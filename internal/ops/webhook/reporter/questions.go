@@ -46,6 +46,8 @@ type reply struct {
 	votes
 	// Saves is always set. A relay that polls looks for it.
 	Saves bool `json:"saves,omitempty"`
+	// Saved is the version on its disk, or in its memory if that has failed.
+	Saved uint64 `json:"saved,omitempty"`
 	// Voted says that it has voted for the offer's ballot since it started.
 	Voted bool `json:"voted,omitempty"`
 	// Declines says that the relay neither reports nor is due to.
@@ -141,7 +143,7 @@ func (n *Node) heed(now mono.Time, from cluster.RelayID, theirs offer) {
 func (n *Node) reply(now mono.Time, call rpc.Call, theirs offer, saved uint64) {
 	mine := reply{
 		receipt: receipt{n.book.Version, n.book.updateFor(theirs.edition)}, votes: n.votes, Saves: true, Voted: n.votedFor == theirs.Promised,
-		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now),
+		Follows: n.followed(now), Defers: n.poller() != 0, Claim: n.claim(now), Saved: n.disk.saved,
 	}
 	mine.Declines = n.office == nil && (!n.outlook.first || mine.Defers)
 	if theirs.Copy && mine.Update == nil {

@@ -59,12 +59,7 @@ func placeOf(relays []cluster.Relay, id cluster.RelayID) int {
 
 // isMost reports whether some relays, this one among them, are a majority.
 func (n *Node) isMost(relays []cluster.Relay) bool {
-	return placeOf(relays, n.config.Self) >= 0 && n.isMajority(relays)
-}
-
-// isMajority has the first in the file break a tie.
-func (n *Node) isMajority(relays []cluster.Relay) bool {
-	return 2*len(relays) > len(n.relays) || 2*len(relays) == len(n.relays) && placeOf(relays, n.relays[0].ID) >= 0
+	return placeOf(relays, n.config.Self) >= 0 && majorityOf(relays, n.relays) && majorityOf(cluster.ActiveOf(relays), cluster.ActiveOf(n.relays))
 }
 
 // those are the relays of the file that pass a test.

@@ -42,6 +42,7 @@ type message struct {
 	offer bool
 	// topics is the last that its sender acts on, or zero from a release before Backstage.
 	topics Topic
+	roster uint64 // of the layout of a pull's sender
 }
 
 // The tags of a message, and then of a ruling.
@@ -68,6 +69,7 @@ const (
 	tagEcho
 	tagProvenAt
 	tagTopics
+	tagRoster
 )
 
 const (
@@ -90,7 +92,7 @@ func (m *message) encode() []byte {
 	}
 	w = w.Bool(tagUnsaved, m.unsaved).Text(tagOfMeeting, m.meeting).Uint64(tagWithout, uint64(m.without)).Bool(tagOffer, m.offer)
 	w = w.Uint(tagSenderDate, uint64(m.date)).Uint(tagSteadyDate, uint64(m.steady)).Uint(tagAsked, uint64(m.asked)).Uint(tagEcho, uint64(m.echo))
-	w = w.Uint(tagTopics, uint64(m.topics))
+	w = w.Uint(tagTopics, uint64(m.topics)).Uint(tagRoster, m.roster)
 	if m.steady < m.provenAt {
 		w = w.Uint(tagProvenAt, uint64(m.provenAt))
 	}
@@ -118,7 +120,7 @@ func decode(packet []byte) (message, error) {
 		unsaved: f.Bool(tagUnsaved), meeting: f.Text(tagOfMeeting), offer: f.Bool(tagOffer),
 		without: shelves(f.Uint64(tagWithout)), unsure: shelves(f.Uint64(tagUnsure)), date: min(Date(f.Uint(tagSenderDate)), lastDate),
 		steady: min(Date(f.Uint(tagSteadyDate)), lastDate), asked: mono.Time(f.Uint(tagAsked)), echo: mono.Time(f.Uint(tagEcho)),
-		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate), topics: Topic(f.Uint(tagTopics)),
+		provenAt: min(Date(f.Uint(tagProvenAt)), lastDate), topics: Topic(f.Uint(tagTopics)), roster: f.Uint(tagRoster),
 	}
 	for item := range f.Messages(tagRuling) {
 		r := Ruling{

@@ -42,8 +42,8 @@ func (n *Node) gossip(now mono.Time) {
 	if len(n.near) >= farGossips && n.config.Random.IntN(len(n.near)+1) >= farGossips {
 		far = nil
 	}
-	if n.current != n.held {
-		return // it is asking around
+	if n.current != n.held || n.held == 0 {
+		return // it is asking around, or has handed all over
 	}
 	shelf := slices.Collect(n.held.all())[n.config.Random.IntN(bits.OnesCount64(uint64(n.held)))]
 	for _, among := range [...][]cluster.RelayID{n.near, far} {
@@ -87,7 +87,7 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 		if now >= p.sendAt {
 			n.send(p.from, message{
 				kind: kindPull, nonce: p.nonce, before: p.before, digest: n.book.digestOf(p.scope, n.book.search(p.before)),
-				meeting: p.meeting, without: ^p.shelves, offer: p.offer,
+				meeting: p.meeting, without: ^p.shelves, offer: p.offer, roster: n.config.Layout.Roster,
 			})
 			p.sendAt = now.Add(pullRetry)
 			if p.before == pastTheEnd && n.current != n.held {
@@ -100,6 +100,9 @@ func (n *Node) drivePulls(now mono.Time) mono.Time {
 }
 
 func (n *Node) onPull(now mono.Time, from cluster.RelayID, m *message) {
+	if m.meeting == "" && m.roster < n.config.Layout.Roster {
+		return // it would take itself for current without the keepers that it has not heard of
+	}
 	part, says := scope{m.meeting, ^m.without & n.held}, n.word()
 	page := message{kind: kindPage, nonce: m.nonce, past: says.past, unsure: ^says.of, without: ^n.held}
 	left := n.book.search(m.before)

@@ -36,13 +36,21 @@ func (s shelves) all() iter.Seq[int] {
 	}
 }
 
-// assign finds every shelf's keepers.
+// assign finds every shelf's keepers. A region whose relays are all leaving has those of the nearest.
 func (n *Node) assign(layout *cluster.Layout, ownRegion int) {
+	for _, region := range slices.Backward(layout.Nearest(ownRegion)) {
+		if len(cluster.ActiveOf(layout.Regions[region].Relays)) > 0 {
+			ownRegion = region
+		}
+	}
 	n.assigned, n.regionOf = map[cluster.RelayID]shelves{}, map[cluster.RelayID]int{}
 	for i, region := range layout.Regions {
-		ring := slices.SortedFunc(slices.Values(region.Relays), func(a, b cluster.Relay) int { return cmp.Compare(a.ID, b.ID) })
-		for _, relay := range ring {
+		ring := slices.SortedFunc(slices.Values(cluster.ActiveOf(region.Relays)), func(a, b cluster.Relay) int { return cmp.Compare(a.ID, b.ID) })
+		for _, relay := range region.Relays {
 			n.regionOf[relay.ID] = i
+		}
+		if len(ring) == 0 {
+			continue
 		}
 		for shelf := range shelfCount {
 			cell := quorum.CellOf(layout, ring[shelf*len(ring)/shelfCount].ID)

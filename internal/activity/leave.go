@@ -1,0 +1,6 @@
+package activity
+
+import "trunkline/internal/sys/mono"
+
+// HandedOver is stream.Node's.
+func (n *Node) HandedOver(now mono.Time) bool { return n.streams.HandedOver(now) }

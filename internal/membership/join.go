@@ -1,0 +1,121 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// ErrUnfounded says that this relay knows of no log.
+var ErrUnfounded = errors.New("the cluster takes new members only once all its first relays have run together, on a release that can")
+
+// Founded reports whether this relay knows of a log.
+func (n *Node) Founded() bool { return n.log.Snapshot().Generation != 0 }
+
+// Admitted reports whether the others take links from this relay, at its present address.
+func (n *Node) Admitted() bool {
+	self := n.config.Self
+	m, found := n.Roster().Find(self.Name)
+	return self.Listed || found && m.Stage < cluster.Left && m.samePlace(self)
+}
+
+// Sponsor asks the leader to admit a relay that has shown the cluster key. Call it until the Snapshot has that relay.
+// founded says whether the applicant knows of a log.
+func (n *Node) Sponsor(now mono.Time, applicant Member, founded bool) error {
+	applicant = Member{Name: applicant.Name, Region: applicant.Region, Zone: applicant.Zone, Link: applicant.Link, URL: applicant.URL, Stage: cluster.Joining}
+	n.Roster()
+	if err := n.refusal(applicant); err != nil {
+		return err
+	}
+	if !n.Founded() {
+		delete(n.applicants, applicant.Name)
+		if !founded && slices.Contains(n.config.Founders, applicant.Name) {
+			n.applicants[applicant.Name] = applicant
+		}
+		return ErrUnfounded
+	}
+	n.request(now, request{Member: applicant})
+	return nil
+}
+
+// FoundWithFounders founds the log, if this relay is the first founder by name and all the others have applied to it.
+// Call it after no address of the cluster has led to a member.
+func (n *Node) FoundWithFounders(now mono.Time) {
+	founders, self := n.config.Founders, n.config.Self
+	if n.Founded() || len(founders) == 0 || slices.Min(founders) != self.Name || len(n.config.File().Relays()) > 0 {
+		return
+	}
+	n.applicants[self.Name] = self
+	first := &Roster{Index: FoundersNumber}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(founders))) {
+		m, applied := n.applicants[name]
+		if !applied {
+			return
+		}
+		m.Number, m.Stage = FoundersNumber, cluster.Active
+		first.Members = append(first.Members, m)
+	}
+	layout, _ := first.Over(n.config.File(), self)
+	n.found(now, layout.Relays(), first)
+}
+
+// FoundersNumber is the Number of the members with which a cluster began.
+const FoundersNumber = 1
+
+// foundsFromFile reports whether a log is wanted, and this relay has the file's lowest id.
+func (n *Node) foundsFromFile() bool {
+	return !n.Founded() && n.config.Self.Listed && !slices.ContainsFunc(n.config.File().Relays(), func(relay cluster.Relay) bool { return relay.ID < n.id })
+}
+
+func (n *Node) foundIfFirst(now mono.Time) {
+	if !n.foundsFromFile() {
+		return
+	}
+	relays := n.config.File().Relays()
+	if !slices.ContainsFunc(relays, func(relay cluster.Relay) bool { return relay.ID != n.id && !n.log.Agrees(relay.ID) }) {
+		n.found(now, relays, new(Roster))
+	}
+}
+
+func (n *Node) found(now mono.Time, relays []cluster.Relay, first *Roster) {
+	n.log.Found(now, chooseVoters(relays, func(cluster.Relay) int { return 0 }), encode(first))
+	n.config.Log.Info("founded the log of members", "generation", n.log.Snapshot().Generation)
+}
+
+// Recover is the operator's word that the relays out of reach are gone for good. It founds the log anew among
+// the rest, and returns the names of those that it has taken out. One that does come back joins again.
+func (n *Node) Recover(now mono.Time) (removed []string, err error) {
+	n.look(now)
+	if n.departure != nil || n.reachable == nil {
+		return nil, fmt.Errorf("%s is starting or stopping: ask another relay", n.config.Self.Name)
+	}
+	index, state := n.log.Snapshot().Index+1, encode(n.Roster())
+	var running []cluster.Relay
+	for _, relay := range n.layout.Relays() {
+		switch m := n.memberFor(relay); {
+		case relay.Stage == cluster.Left:
+		case n.reaches(relay.ID):
+			running = append(running, relay)
+		default:
+			m.Stage, removed = cluster.Left, append(removed, m.Name)
+			state = apply(state, index, encode(command{m, !m.Listed}))
+		}
+	}
+	n.found(now, running, parseRoster(state))
+	n.config.Log.Warn("an operator has taken out the relays that are out of reach", "relays", strings.Join(removed, ","))
+	return removed, nil
+}
+
+// memberFor also describes one of the file's relays that the roster does not mention.
+func (n *Node) memberFor(relay cluster.Relay) Member {
+	m, found := n.roster.Find(relay.Name)
+	if !found {
+		m = Member{Name: relay.Name, Region: n.layout.Regions[relay.Region].Name}
+	}
+	_, m.Listed = n.config.File().Find(relay.ID)
+	return m
+}

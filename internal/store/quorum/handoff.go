@@ -1,0 +1,302 @@
+package quorum
+
+import (
+	"maps"
+	"math/bits"
+	"slices"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+)
+
+// Holders move their records off a member that is leaving. A record with no holder cannot move, and its token names
+// only the old cell. So the member stops answering for good, and hands its last copies off to relays that stay.
+//
+// A resume that cannot get a majority asks every relay for those. Together with the promises of the members that
+// stay, they include one of every majority, and the cell can take no later write. The holder goes on alone from the newest.
+// A copy counts only while the layout says that the process which made it was its relay's last.
+
+const (
+	// moveSpan is how long holders get to move, before the member stops answering.
+	moveSpan = 2 * time.Second
+	// handOffWindow is how many copies are under way to an heir at a time.
+	handOffWindow = 128
+	// handOffCopies outlast one crash.
+	handOffCopies = 2
+)
+
+// handOff is the progress of a member that leaves.
+type handOff struct {
+	stopsAt mono.Time
+	stopped bool
+	copies  []message
+	heirs   map[cluster.RelayID]*heir
+}
+
+type heir struct {
+	sent    int            // how many of the copies
+	unsaved map[ticket]int // which of those it has yet to confirm
+	due     mono.Time
+}
+
+// lastCopy is what a member that has left held of a record. Its ages are those of the relay that has it.
+type lastCopy struct {
+	record
+	boot uint32
+}
+
+type copyOwner struct {
+	key    Key
+	member cluster.RelayID
+}
+
+// inheritance is what a claim has found of such copies.
+type inheritance struct {
+	members uint8 // a bit for each
+	askAt   mono.Time
+}
+
+func (c *lastCopy) message(kind kind, member cluster.RelayID) message {
+	m := copyOf(&replica{record: c.record})
+	m.kind, m.sources, m.digest = kind, []cluster.RelayID{member}, uint64(c.boot)
+	return m
+}
+
+// HandOff has a relay that is leaving hand its records off. It returns the relay's boot once others have saved them, or else zero.
+func (n *Node) HandOff(now mono.Time) uint32 {
+	if n.handOff == nil {
+		n.handOff = &handOff{stopsAt: now.Add(moveSpan), heirs: map[cluster.RelayID]*heir{}}
+	}
+	h := n.handOff
+	if !h.stopped && now < h.stopsAt && n.storesLive(now) {
+		return 0
+	}
+	if !h.stopped {
+		h.stopped, h.copies = true, n.lastWords()
+	}
+	heirs, done := n.heirs(), 0
+	for _, id := range heirs {
+		if n.sendLastWords(now, id) {
+			done++
+		}
+	}
+	if done == 0 || done < min(handOffCopies, len(heirs)) || !n.Drained() {
+		return 0
+	}
+	return n.boot
+}
+
+func (n *Node) answers() bool { return n.handOff == nil || !n.handOff.stopped }
+
+func (n *Node) storesLive(now mono.Time) bool {
+	for rep := range n.replica.all() {
+		if rep.entry.liveAt(n.age(now)) {
+			return true
+		}
+	}
+	return false
+}
+
+// lastWords has this member's copies, and those that it has had from others.
+func (n *Node) lastWords() (copies []message) {
+	for rep := range n.replica.all() {
+		if n.counts(rep) {
+			last := lastCopy{record{rep.key, rep.cell, rep.promised, rep.keep, entry{}}, n.boot}
+			last.entry.absorb(&rep.entry)
+			copies = append(copies, last.message(kindHandOff, n.config.Self))
+		}
+	}
+	for owner, last := range n.lastCopies.All() {
+		copies = append(copies, last.message(kindHandOff, owner.member))
+	}
+	return copies
+}
+
+// heirs are the nearest active relays in reach, in as many zones as can be.
+func (n *Node) heirs() (heirs []cluster.RelayID) {
+	layout := n.config.Layout
+	self, _ := layout.Find(n.config.Self)
+	for _, region := range layout.Nearest(self.Region) {
+		for _, relay := range cluster.Spread(cluster.ActiveOf(n.presentIn(layout.Regions[region])), self.ID) {
+			if len(heirs) < minCell && relay.ID != self.ID {
+				heirs = append(heirs, relay.ID)
+			}
+		}
+	}
+	return heirs
+}
+
+// sendLastWords reports whether an heir has saved them all.
+func (n *Node) sendLastWords(now mono.Time, to cluster.RelayID) bool {
+	copies, h := n.handOff.copies, n.handOff.heirs[to]
+	if h == nil {
+		h = &heir{unsaved: map[ticket]int{}}
+		n.handOff.heirs[to] = h
+	}
+	if len(h.unsaved) == 0 {
+		h.due = now
+		for ; h.sent < len(copies) && len(h.unsaved) < handOffWindow; h.sent++ {
+			h.unsaved[n.newTicket(now)] = h.sent
+		}
+	}
+	if now >= h.due {
+		h.due = now.Add(pingInterval)
+		for _, t := range slices.Sorted(maps.Keys(h.unsaved)) {
+			m := copies[h.unsaved[t]]
+			m.ticket = t
+			n.peer(now, to).outbox.add(&m)
+		}
+	}
+	return len(h.unsaved) == 0
+}
+
+func (n *Node) handleHandOff(now mono.Time, p *peer, h *header, m *message) {
+	switch m.kind {
+	case kindHandOff:
+		n.onHandOff(now, p, h, m)
+	case kindHandedOff:
+		if n.handOff != nil && n.handOff.heirs[p.id] != nil {
+			delete(n.handOff.heirs[p.id].unsaved, m.ticket)
+			n.sendLastWords(now, p.id)
+		}
+	case kindSeek:
+		for _, member := range m.cell.Members() {
+			if last := n.lastCopies.Get(copyOwner{m.key, member}); last != nil && n.config.Layout.Departed[member] == last.boot {
+				answer := last.message(kindLastCopy, member)
+				answer.ticket = m.ticket
+				p.outbox.add(&answer)
+			}
+		}
+	case kindLastCopy:
+		n.onLastCopy(now, h, m)
+	default:
+	}
+}
+
+// rebase gives an age of another relay's count by one's own.
+func rebase(theirs age, from *header, own age) age { return max(own+theirs, from.age) - from.age }
+
+// onHandOff takes nothing once this relay has said its own last words.
+func (n *Node) onHandOff(now mono.Time, p *peer, h *header, m *message) {
+	if len(m.sources) != 1 || m.cell.size == 0 || !n.answers() {
+		return
+	}
+	last := &lastCopy{record{m.key, m.cell, m.promised, rebase(m.keep, h, n.age(now)), entry{}}, uint32(m.digest)}
+	m.entry.expires = rebase(m.entry.expires, h, n.age(now))
+	last.entry.absorb(&m.entry)
+	owner := copyOwner{m.key, m.sources[0]}
+	n.lastCopies.Set(owner, last)
+	n.disk.lastCopies = append(n.disk.lastCopies, owner)
+	n.disk.whenSaved(p, &message{kind: kindHandedOff, ticket: m.ticket})
+}
+
+func (n *Node) onLastCopy(now mono.Time, from *header, m *message) {
+	h := n.holders.get(m.key)
+	if h == nil || h.claim == nil || len(m.sources) != 1 || !n.issued(m.ticket, h.round.began) {
+		return
+	}
+	c, member := h.claim, slices.Index(h.cell.Members(), m.sources[0])
+	switch {
+	case member < 0 || n.config.Layout.Departed[m.sources[0]] != uint32(m.digest):
+	case m.promised.counter > h.entry.epoch.counter:
+		n.close(h, ErrSuperseded)
+	default:
+		m.entry.expires = rebase(m.entry.expires, from, c.age)
+		c.inherited.members |= 1 << member
+		c.best.absorb(&m.entry)
+		n.driveBy(now)
+	}
+}
+
+// inherit ends a resume's claim that the members who have left would have had to answer. It returns when it must next be called.
+func (n *Node) inherit(now mono.Time, h *Holder) mono.Time {
+	c, layout := h.claim, n.config.Layout
+	departed := func(member cluster.RelayID) bool { return layout.Departed[member] != 0 }
+	if c == nil || c.held != (epoch{}) || h.closed != nil || !h.seated || h.cell.count(departed) == 0 {
+		return mono.Never
+	}
+	if guess := c.began.Add(guessAfter); now < guess && h.cell.count(n.stays) >= h.cell.majority() {
+		return guess
+	}
+	if n.mayInherit(h) {
+		if c.best.final() {
+			n.setBit(h.name)
+			n.close(h, ErrEnded)
+			return mono.Never
+		}
+		if h.inUse && !h.entry.ended && c.best.liveAt(c.age) && c.best.value.Rank >= h.floor {
+			n.setBit(retiredKey(h.key))
+			n.goOnFrom(now, h, c.value(), false)
+			return mono.Never
+		}
+	}
+	if now >= c.inherited.askAt {
+		c.inherited.askAt = now.Add(max(guessAfter, now.Sub(c.began)/2))
+		for _, relay := range layout.Relays() {
+			n.peer(now, relay.ID).outbox.add(&message{kind: kindSeek, key: h.key, cell: h.cell, ticket: n.newTicket(now)})
+		}
+	}
+	return c.inherited.askAt
+}
+
+// mayInherit wants most relays in reach, since the layout may otherwise be old.
+func (n *Node) mayInherit(h *Holder) bool {
+	c, witnesses := h.claim, h.claim.inherited.members
+	for i, member := range h.cell.Members() {
+		if n.stays(member) && n.present(member) && c.heard&(1<<i) == 0 {
+			return false
+		}
+		if answered := h.round.votes[i].answered; answered != 0 && answered >= h.round.floor {
+			witnesses |= 1 << i
+		}
+	}
+	return bits.OnesCount8(witnesses) >= h.cell.majority() && c.rival == (epoch{}) && !n.retired(h) && 2*len(n.absent) < len(n.config.Layout.Relays())
+}
+
+// lastCopyNotes has two for each: one with all but the value, and then one with that, unless it is empty.
+func (n *Node) lastCopyNotes(snapshot bool) (notes []record) {
+	owners := n.disk.lastCopies
+	if snapshot {
+		owners = nil
+		for owner := range n.lastCopies.All() {
+			owners = append(owners, owner)
+		}
+	}
+	for _, owner := range owners {
+		last := n.lastCopies.Get(owner)
+		if last == nil {
+			continue
+		}
+		bare, cell := last.record, n.noteCell()
+		bare.entry.value.Data, cell.Membership = nil, uint32(owner.member)
+		notes = append(notes, newNote(noteLastCopy, owner.key, cell, bare.append(pack.Writer{}.Uint32(last.boot))))
+		if value := last.entry.value.Data; len(value) > 0 {
+			notes = append(notes, newNote(noteLastValue, owner.key, cell, value))
+		}
+	}
+	return notes
+}
+
+func (n *Node) loadLastCopy(note *record, r *pack.Reader) {
+	owner := copyOwner{note.key, cluster.RelayID(note.cell.Membership)}
+	if note.entry.value.Rank == noteLastCopy {
+		n.lastCopies.Set(owner, &lastCopy{boot: r.Uint32(), record: readRecord(r)})
+	} else if last := n.lastCopies.Get(owner); last != nil {
+		last.entry.value.Data = slices.Clone(r.Rest())
+	}
+}
+
+// forgetLastCopies returns the size of those that it keeps, and whether it has dropped any.
+func (n *Node) forgetLastCopies(clock age) (size int, dropped bool) {
+	for owner, last := range n.lastCopies.All() {
+		if last.keep < clock {
+			n.lastCopies.Delete(owner)
+			dropped = true
+		} else {
+			size += 2 * last.size()
+		}
+	}
+	return size, dropped
+}
