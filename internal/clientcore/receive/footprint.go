@@ -7,6 +7,7 @@ func (r *Receiver) Footprint(l *prefetch.List) {
 	prefetch.Add(l, r)
 	prefetch.AddSlice(l, r.config.Slots)
 	prefetch.AddSlice(l, r.config.Formats)
+	prefetch.AddSlice(l, r.ssrcs.Keys())
 	prefetch.Add(l, &r.playout.hooks)
 	prefetch.AddClosure(l, r.playout.hooks.Packet)
 	prefetch.AddClosure(l, r.playout.hooks.Arrival)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"trunkline/internal/base/media"
+	"trunkline/internal/base/places"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
 	"trunkline/internal/webrtc/feedback"
@@ -41,6 +42,7 @@ type Receiver struct {
 	playout *Playout
 	packet  Packet // the one that has just arrived; it is here so that hooks do not make it escape
 	slots   []slot
+	ssrcs   places.Index // each slot's own, and then that of its repairs
 	retired bool
 
 	arrivals    feedback.Arrivals
@@ -61,6 +63,8 @@ func NewReceiver(config Config, playout *Playout) *Receiver {
 	}
 	for i := range r.slots {
 		r.slots[i].index, r.slots[i].ssrc = i, config.Slots[i].SSRC
+		r.ssrcs.Add(config.Slots[i].SSRC)
+		r.ssrcs.Add(config.Slots[i].RTXSSRC)
 	}
 	r.arrivals.Missed = func(number uint16) {
 		if hook := playout.hooks.Missed; hook != nil {
@@ -139,12 +143,8 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 }
 
 func (r *Receiver) slotOf(ssrc uint32) (index int, repair bool) {
-	for i, slot := range r.config.Slots {
-		if ssrc == slot.SSRC || ssrc == slot.RTXSSRC {
-			return i, ssrc != slot.SSRC
-		}
-	}
-	return -1, false
+	place := r.ssrcs.Find(ssrc)
+	return place >> 1, place&1 != 0
 }
 
 // describe fills in what packet carries, and reports false if that is no media.

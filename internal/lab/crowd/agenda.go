@@ -47,13 +47,13 @@ func (a *agenda) soonestChild(place int) int {
 	if first >= len(a.heap) {
 		return 0
 	}
-	soonest := first
-	for child := first + 1; child < min(first+fanOut, len(a.heap)); child++ {
-		if a.heap[child].due < a.heap[soonest].due {
-			soonest = child
-		}
+	// An instant and its place make one number, so that no branch depends on them.
+	const latest = mono.Never / fanOut
+	soonest := mono.Never
+	for i, child := range a.heap[first:min(first+fanOut, len(a.heap))] {
+		soonest = min(soonest, min(child.due, latest)*fanOut+mono.Time(i))
 	}
-	return soonest
+	return first + int(soonest&(fanOut-1))
 }
 
 // first is the soonest instant.

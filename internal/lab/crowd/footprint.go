@@ -6,7 +6,7 @@ const (
 	// surveyEvery is after how many plays a member's footprint is listed again. It moves with its view.
 	surveyEvery = 8
 	// usualRuns is room for the footprint of a stage and eight tiles.
-	usualRuns = 64
+	usualRuns = 80
 )
 
 // footprint is the memory that playing a member uses.
@@ -36,8 +36,7 @@ func (m *member) survey() {
 	m.role.addFootprint(l)
 	prefetch.Add(l, c)
 	prefetch.Add(l, c.socket)
-	prefetch.AddSlice(l, c.layout.slots)
-	prefetch.AddSlice(l, c.layout.repairs)
+	prefetch.AddSlice(l, c.layout.ssrcs.Keys())
 	m.down.addFootprint(l)
 	m.up.addFootprint(l)
 	m.client.Footprint(l)

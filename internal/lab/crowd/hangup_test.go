@@ -12,7 +12,7 @@ import (
 func TestAConnectionMadeWhileLeavingIsRecordedWhenItHangsUp(t *testing.T) {
 	l := NewVirtual(Config{Scenario: smallMeeting(1), URLs: []string{"ws://relay"}}, nil).loop
 	m := l.members[len(l.members)-1]
-	m.phase, m.clock, m.calls = leaving, 5, []*call{{id: 1, layout: layout{slots: []uint32{7}}}}
+	m.phase, m.clock, m.calls = leaving, 5, []*call{{id: 1, layout: readLayout("\nm=video 9\na=ssrc:7 cname:c\n")}}
 	m.joining(1, protocol.Relay{URL: l.URLs[0]})
 	transport{m}.Hangup(1, nil)
 	hangups := l.book.Close().Hangups

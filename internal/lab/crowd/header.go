@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"trunkline/internal/base/places"
 	"trunkline/internal/lab/witness"
 	"trunkline/protocol"
 )
@@ -25,20 +26,15 @@ const (
 // layout is what an answer says about the packets that will follow it. The lab reads their headers
 // by itself, so that it also sees those that the last mile drops.
 type layout struct {
-	slots              []uint32 // SSRCs, in order
-	repairs, voices    []uint32
+	slots              []uint32     // SSRCs, in order
+	ssrcs              places.Index // of the pictures, then of the voices, and then of the repairs
+	pictures           int
 	originID, numberID byte
-}
-
-func (l *layout) ssrcs() []uint32 { return slices.Concat(l.slots, l.repairs) }
-
-// has reports whether an SSRC is the connection's.
-func (l *layout) has(ssrc uint32) bool {
-	return slices.Contains(l.slots, ssrc) || slices.Contains(l.repairs, ssrc)
 }
 
 func readLayout(answer string) layout {
 	var l layout
+	var pictures, voices, repairs []uint32
 	number := func(text string) uint32 {
 		value, _ := strconv.ParseUint(text, 10, 32) // the client refuses a malformed answer
 		return uint32(value)
@@ -51,7 +47,7 @@ func readLayout(answer string) layout {
 			case name == "a=ssrc" && len(fields) > 0:
 				ssrcs = append(ssrcs, number(fields[0]))
 			case name == "a=ssrc-group" && len(fields) == 3 && fields[0] == "FID":
-				l.repairs = append(l.repairs, number(fields[2]))
+				repairs = append(repairs, number(fields[2]))
 			case name == "a=extmap" && len(fields) > 1:
 				id, _, _ := strings.Cut(fields[0], "/")
 				if fields[1] == protocol.OriginExtension {
@@ -61,24 +57,36 @@ func readLayout(answer string) layout {
 				}
 			}
 		}
-		if i := slices.IndexFunc(ssrcs, func(ssrc uint32) bool { return !slices.Contains(l.repairs, ssrc) }); i >= 0 {
+		if i := slices.IndexFunc(ssrcs, func(ssrc uint32) bool { return !slices.Contains(repairs, ssrc) }); i >= 0 {
 			l.slots = append(l.slots, ssrcs[i])
 			if strings.HasPrefix(section, "audio ") {
-				l.voices = append(l.voices, ssrcs[i])
+				voices = append(voices, ssrcs[i])
+			} else {
+				pictures = append(pictures, ssrcs[i])
 			}
 		}
+	}
+	l.pictures = len(pictures)
+	for _, ssrc := range slices.Concat(pictures, voices, repairs) {
+		l.ssrcs.Add(ssrc)
 	}
 	return l
 }
 
-// describe fills in what a datagram's header says, if it is RTP.
-func (l *layout) describe(offer *witness.Offer, packet []byte) {
+// describe fills in what a datagram's header says, if it is RTP. It reports false if the SSRC is not the connection's.
+func (l *layout) describe(offer *witness.Offer, packet []byte) bool {
 	if len(packet) < rtpHeaderSize || packet[0]&0xc0 != rtpVersion2 || packet[1] >= firstRTCPType && packet[1] <= lastRTCPType {
-		return
+		return true
 	}
 	offer.RTP, offer.Seq, offer.SSRC = true, binary.BigEndian.Uint16(packet[2:]), binary.BigEndian.Uint32(packet[8:])
-	offer.Repair, offer.Padded = slices.Contains(l.repairs, offer.SSRC), packet[0]&rtpHasPadding != 0
-	offer.Sound = slices.Contains(l.voices, offer.SSRC)
+	place := l.ssrcs.Find(offer.SSRC)
+	offer.Repair, offer.Padded = place >= len(l.slots), packet[0]&rtpHasPadding != 0
+	offer.Sound = place >= l.pictures && !offer.Repair
+	l.readExtensions(offer, packet)
+	return place >= 0
+}
+
+func (l *layout) readExtensions(offer *witness.Offer, packet []byte) {
 	start := rtpHeaderSize + 4*int(packet[0]&0xf)
 	if start == rtpHeaderSize || packet[0]&rtpHasExtension == 0 || len(packet) < start+4 ||
 		binary.BigEndian.Uint16(packet[start:]) != oneByteExtension {

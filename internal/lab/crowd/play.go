@@ -107,10 +107,7 @@ func (m *member) offerAfter(fate netem.Fate, c *call, at mono.Time, packet []byt
 	passable := m.down.shape.Reorder > 0 || m.office != nil && m.office.shape(at).Reorder > 0
 	offer := witness.Offer{At: at, Bytes: len(packet), Passable: passable, Early: !c.connected, OnLine: fate.Outcome != netem.Delivered}
 	watched := c.witness != nil && !c.hungUp
-	if watched {
-		c.layout.describe(&offer, packet)
-	}
-	if offer.RTP && !c.layout.has(offer.SSRC) { // not of this connection, so it has no place on this last mile
+	if watched && !c.layout.describe(&offer, packet) { // not of this connection, so it has no place on this last mile
 		c.witness.Stray(at, offer.SSRC)
 		return
 	}

@@ -150,7 +150,7 @@ func (t transport) Hangup(id clientcore.ConnID, why error) {
 	}
 	t.session.Hangup(t.clock, &c.Call)
 	if !t.sends {
-		t.loop.book.HungUp(t.clock, c.layout.ssrcs())
+		t.loop.book.HungUp(t.clock, c.layout.ssrcs.Keys())
 	}
 	t.up.put(parcel{at: t.up.signal(t.clock, c.detour, &c.lastUp), kind: closing, call: c})
 }

@@ -1,7 +1,6 @@
 package witness
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -17,9 +16,7 @@ type moment struct {
 
 var never = moment{at: math.MaxInt64}
 
-func (a moment) compare(b moment) int {
-	return cmp.Or(cmp.Compare(a.at, b.at), cmp.Compare(a.index, b.index))
-}
+func (a moment) after(b moment) bool { return a.at > b.at || a.at == b.at && a.index > b.index }
 
 // span is the time between two packets.
 type span struct{ from, to moment }
@@ -27,16 +24,16 @@ type span struct{ from, to moment }
 func (g *gap) span() span { return span{g.before.sent, g.after.sent} }
 
 func (s span) within(other span) span {
-	if other.from.compare(s.from) > 0 {
+	if other.from.after(s.from) {
 		s.from = other.from
 	}
-	if other.to.compare(s.to) < 0 {
+	if s.to.after(other.to) {
 		s.to = other.to
 	}
 	return s
 }
 
-func (s span) empty() bool { return s.from.compare(s.to) >= 0 }
+func (s span) empty() bool { return !s.to.after(s.from) }
 
 // drops says when the packets that never reached the lab were sent, where transport-wide numbers show it.
 type drops struct {
@@ -46,22 +43,23 @@ type drops struct {
 }
 
 func (d *drops) see(offer *Offer, now moment) {
-	here := gapEnd{number: offer.Number, sent: now}
 	switch {
 	case !offer.Numbered && offer.Sound:
 	case !offer.Numbered:
-		if now.compare(d.unnumbered) > 0 {
+		if now.after(d.unnumbered) {
 			d.unnumbered = now
 		}
-		d.missing = slices.DeleteFunc(d.missing, func(g gap) bool { return g.before.sent.at < now.at && now.at < g.at })
-	case int16(here.number-d.highest.number) > 0:
-		if d.unnumbered.compare(d.highest.sent) <= 0 {
-			d.missing.add(gap{transportWide, d.highest, here, now.at})
+		if len(d.missing) > 0 {
+			d.missing = slices.DeleteFunc(d.missing, func(g gap) bool { return g.before.sent.at < now.at && now.at < g.at })
 		}
-		d.highest = here
+	case int16(offer.Number-d.highest.number) > 0:
+		if offer.Number != d.highest.number+1 && !d.unnumbered.after(d.highest.sent) {
+			d.missing.add(gap{transportWide, d.highest, gapEnd{number: offer.Number, sent: now}, now.at})
+		}
+		d.highest.number, d.highest.sent = offer.Number, now
 	default:
-		if i := d.missing.find(transportWide, here.number); i >= 0 {
-			d.missing.split(i, here)
+		if i := d.missing.find(transportWide, offer.Number); i >= 0 {
+			d.missing.split(i, gapEnd{number: offer.Number, sent: now})
 		}
 	}
 }

@@ -16,7 +16,12 @@ func (v *Viewer) Footprint(l *prefetch.List) {
 func (m *LastMile) Footprint(l *prefetch.List) {
 	prefetch.Add(l, m)
 	prefetch.AddSlice(l, m.slots)
-	prefetch.AddSlice(l, m.sources)
+	prefetch.AddSlice(l, m.ssrcs.Keys())
+	for i := range m.slots {
+		if place := int(m.slots[i].place); place < len(m.sources) {
+			prefetch.Add(l, &m.sources[place])
+		}
+	}
 }
 
 // Footprint adds the memory that Hear uses now.

@@ -121,6 +121,8 @@ func (m *LastMile) count(offer *Offer) {
 			m.unseen += max(0, m.leftOut.unseen)
 		}
 		m.counting, m.number, m.unnumbered = true, offer.Number, 0
+	case offer.Number == m.number+1:
+		m.number++
 	case int16(offer.Number-m.number) > 0:
 		m.unseen += int(offer.Number - m.number - 1)
 		m.gaps.add(gap{ssrc: transportWide, before: gapEnd{number: m.number}, after: gapEnd{number: offer.Number}, at: offer.At})

@@ -86,8 +86,8 @@ func (m *LastMile) skip(slot *slotOrder, offer *Offer) {
 
 // resume takes a stream's next packet. It ends the holes after the previous one, which is zero at the stream's
 // start, and opens one before itself if its slot has skipped packets.
-func (m *LastMile) resume(order *sourceOrder, offer *Offer) {
-	slot, layer := m.slot(offer.SSRC), offer.Origin.Layer()
+func (m *LastMile) resume(slot *slotOrder, order *sourceOrder, offer *Offer) {
+	layer := offer.Origin.Layer()
 	if media := &slot.media; order.seen[layer] && media.name.source == order.id && media.name.origin == order.last[layer] && !media.skipped {
 		// As nearly always. Copying whole structs here would stall.
 		media.number, media.name.origin, media.sent, media.next, media.guessed = offer.Seq, offer.Origin, m.now, gapEnd{}, false

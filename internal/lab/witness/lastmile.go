@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"trunkline/internal/base/places"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
@@ -58,8 +59,11 @@ type LastMile struct {
 
 	viewer  *Viewer
 	relay   int
+	abroad  bool // the relay is of another region
 	slots   []slotOrder
+	ssrcs   places.Index // of the slots
 	sources []sourceOrder
+	ids     places.Index // of the sources
 	// While a draining relay plays on, these link its connection and the next.
 	former, next *LastMile
 
@@ -109,8 +113,9 @@ func (o *offered) crowdedOut() bool {
 }
 
 type slotOrder struct {
-	ssrc uint32
-	seq  uint16 // the highest so far
+	ssrc  uint32
+	seq   uint16 // the highest so far
+	place uint16 // of its last source, among the sources
 	// These name that packet.
 	source protocol.SourceID
 	origin protocol.Origin
@@ -143,7 +148,7 @@ func (m *LastMile) endAt(offer *Offer) gapEnd {
 
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
 func NewLastMile(viewer *Viewer, relay int) *LastMile {
-	m := &LastMile{viewer: viewer, relay: relay}
+	m := &LastMile{viewer: viewer, relay: relay, abroad: viewer.book.cast.Relays[relay].Region != viewer.attendee.Region}
 	m.inherit()
 	return m
 }
@@ -201,16 +206,23 @@ func (m *LastMile) Offered(offer *Offer) {
 		return
 	}
 	m.Connected(offer.At)
-	m.countAbroad(offer)
+	if m.abroad {
+		m.countAbroad(offer)
+	}
 	for offer.At >= m.sliceEnds {
 		m.endSlice()
 	}
 	m.now = moment{offer.At, m.now.index + 1}
 	m.drops.see(offer, m.now)
-	if slot := m.slot(offer.SSRC); offer.Repair || slot == nil || int16(offer.Seq-slot.seq) > 0 {
+	slot := m.slot(offer.SSRC)
+	fresh := slot == nil
+	if offer.Repair || fresh || int16(offer.Seq-slot.seq) > 0 {
 		m.count(offer)
 	}
-	first := !offer.Repair && m.inSequence(offer)
+	if fresh && !offer.Repair {
+		slot = m.openSlot(offer)
+	}
+	first := !offer.Repair && m.inSequence(slot, fresh, offer)
 	switch {
 	case first || offer.Repair && offer.Source == 0 && offer.Padded:
 	case !offer.Repair && m.gaps.fill(offer, m.endAt(offer)):
@@ -225,7 +237,7 @@ func (m *LastMile) Offered(offer *Offer) {
 	if offer.Source == 0 {
 		return
 	}
-	order, layer := m.source(offer.Source), offer.Origin.Layer()
+	order, layer := m.sourceIn(slot, offer.Source), offer.Origin.Layer()
 	order.offered, order.layer = offer.At, layer
 	m.tally(layer, offer)
 	if !first || layer >= protocol.LayerCount {
@@ -237,13 +249,15 @@ func (m *LastMile) Offered(offer *Offer) {
 			m.describe(offer.Source), layer, uint32(offer.Origin), uint32(order.last[layer]))
 		return
 	}
-	m.resume(order, offer)
+	m.resume(slot, order, offer)
 	order.seen[layer], order.last[layer], order.sent[layer] = true, offer.Origin, m.now
 	if !order.began[layer] {
 		order.began[layer], order.first[layer] = true, offer.Origin
 		m.former.checkSeam(m, offer)
 	}
-	m.checkSeam(m.next, offer)
+	if m.next != nil {
+		m.checkSeam(m.next, offer)
+	}
 }
 
 // checkSeam wants a stream to end on this connection before it begins on the next. Either may be nil.
@@ -258,16 +272,16 @@ func (m *LastMile) checkSeam(next *LastMile, offer *Offer) {
 	}
 }
 
+func (m *LastMile) openSlot(offer *Offer) *slotOrder {
+	seq := offer.Seq - mostOvertaken
+	// Where a slot's own numbers begin is not known, so only the transport-wide ones show a drop.
+	media := lastMedia{gapEnd: gapEnd{number: seq}, skipped: m.unseen > 0 || !offer.Numbered, guessed: offer.Source == 0}
+	m.slots = append(m.slots, slotOrder{ssrc: offer.SSRC, seq: seq, media: media})
+	return &m.slots[m.ssrcs.Add(offer.SSRC)]
+}
+
 // inSequence reports whether a packet is a first transmission on its slot.
-func (m *LastMile) inSequence(offer *Offer) bool {
-	slot := m.slot(offer.SSRC)
-	fresh := slot == nil
-	if fresh {
-		m.slots = append(m.slots, slotOrder{ssrc: offer.SSRC, seq: offer.Seq - mostOvertaken})
-		slot = &m.slots[len(m.slots)-1]
-		// Where a slot's own numbers begin is not known, so only the transport-wide ones show a drop.
-		slot.media = lastMedia{gapEnd: gapEnd{number: slot.seq}, skipped: m.unseen > 0 || !offer.Numbered, guessed: offer.Source == 0}
-	}
+func (m *LastMile) inSequence(slot *slotOrder, fresh bool, offer *Offer) bool {
 	if int16(offer.Seq-slot.seq) <= 0 {
 		return false
 	}
@@ -348,27 +362,36 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 }
 
 func (m *LastMile) slot(ssrc uint32) *slotOrder {
-	for i := range m.slots {
-		if m.slots[i].ssrc == ssrc {
-			return &m.slots[i]
-		}
+	if place := m.ssrcs.Find(ssrc); place >= 0 {
+		return &m.slots[place]
 	}
 	return nil
 }
 
+// sourceIn is source for one that a slot has most likely shown last. The slot may be nil.
+func (m *LastMile) sourceIn(slot *slotOrder, id protocol.SourceID) *sourceOrder {
+	if slot == nil {
+		return m.source(id)
+	}
+	place := int(slot.place)
+	if place >= len(m.sources) || m.sources[place].id != id {
+		place = m.placeOf(id)
+		slot.place = uint16(place)
+	}
+	return &m.sources[place]
+}
+
 func (m *LastMile) source(id protocol.SourceID) *sourceOrder {
-	for i := range m.sources {
-		if m.sources[i].id == id {
-			// What is playing drifts ahead of what has stopped, so the search stays short.
-			if i > 0 && m.sources[i].offered.Sub(m.sources[i-1].offered) > freeze {
-				m.sources[i-1], m.sources[i] = m.sources[i], m.sources[i-1]
-				i--
-			}
-			return &m.sources[i]
-		}
+	place := m.placeOf(id)
+	return &m.sources[place]
+}
+
+func (m *LastMile) placeOf(id protocol.SourceID) int {
+	if place := m.ids.Find(uint32(id)); place >= 0 {
+		return place
 	}
 	m.sources = append(m.sources, sourceOrder{id: id})
-	return &m.sources[len(m.sources)-1]
+	return m.ids.Add(uint32(id))
 }
 
 func (m *LastMile) describe(id protocol.SourceID) string {

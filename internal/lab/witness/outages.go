@@ -87,12 +87,11 @@ func (r *OutageRecords) figures(attendees int64) OutageFigures {
 	return f
 }
 
-// countAbroad counts media that a relay sent to the attendee, if that is of another region.
+// countAbroad counts media that a relay sent to an attendee of another region.
 func (m *LastMile) countAbroad(offer *Offer) {
 	b := m.viewer.book
-	if from, to := b.cast.Relays[m.relay].Region, m.viewer.attendee.Region; from != to {
-		b.records.Outage.Abroad[from*len(b.cast.Scenario.Regions)+to].add(int(offer.At.Sub(b.timeline.Launch)/time.Second), int64(offer.Bytes))
-	}
+	from, to := b.cast.Relays[m.relay].Region, m.viewer.attendee.Region
+	b.records.Outage.Abroad[from*len(b.cast.Scenario.Regions)+to].add(int(offer.At.Sub(b.timeline.Launch)/time.Second), int64(offer.Bytes))
 }
 
 // countStay notes where an attendee is when the run ends.

@@ -10,6 +10,7 @@ import (
 
 // switchWatch takes one attendee's sample of each switch.
 type switchWatch struct {
+	until     mono.Time // when the next one comes; zero while it is not known
 	next      int       // index of the switch to come
 	at        mono.Time // of the present one; zero before the first
 	speaker   int
@@ -52,10 +53,19 @@ func (r *run) wait(from, end mono.Time) time.Duration {
 
 // advance moves on to the last switch up to now.
 func (w *switchWatch) advance(v *Viewer, now mono.Time) {
+	if now >= w.until {
+		w.moveOn(v, now)
+	}
+}
+
+func (w *switchWatch) moveOn(v *Viewer, now mono.Time) {
 	for w.next < len(v.meeting.Switches) {
 		coming := v.meeting.Switches[w.next]
 		at := v.book.instant(coming.At)
 		if at > now {
+			if at != mono.Never {
+				w.until = at
+			}
 			return
 		}
 		w.finish(v, at, true)

@@ -98,13 +98,17 @@ func (c *Conn) ProtectRTCP(dst, packet []byte) []byte { return c.srtp.ProtectRTC
 // Receive takes a packet, sorted by its first bytes as in RFC 7983. For RTP, RTCP and Replayed it
 // decrypts in place and returns the plain packet.
 func (c *Conn) Receive(now mono.Time, path udp.Path, packet []byte) (Kind, []byte) {
-	switch {
+	switch moved := path != c.path; {
 	case len(packet) < 2 || c.err != nil:
 	case packet[0] < 4:
 		return c.receiveSTUN(now, path, packet), nil
-	case path != c.path && !c.knows(path):
+	case moved && !c.knows(path):
 	case packet[0]>>6 == 2:
-		return c.receiveMedia(now, path, packet)
+		kind, plain := c.receiveMedia(now, packet)
+		if moved && (kind == RTP || kind == RTCP) && !c.session.Controlling {
+			c.path = path
+		}
+		return kind, plain
 	case c.alerts != nil && protocol.ContentType(packet[0]) == protocol.ContentTypeAlert:
 		c.alerts.deliver(packet)
 		return Control, nil
@@ -127,7 +131,7 @@ func IsRTCP(packet []byte) bool {
 	return len(packet) > 1 && packet[0]>>6 == 2 && packet[1] >= 192 && packet[1] < 224
 }
 
-func (c *Conn) receiveMedia(now mono.Time, path udp.Path, packet []byte) (Kind, []byte) {
+func (c *Conn) receiveMedia(now mono.Time, packet []byte) (Kind, []byte) {
 	if c.srtp == nil {
 		c.collectHandshake()
 		if c.srtp == nil {
@@ -149,9 +153,6 @@ func (c *Conn) receiveMedia(now mono.Time, path udp.Path, packet []byte) (Kind, 
 		return Ignored, nil
 	}
 	c.heard = now
-	if !c.session.Controlling {
-		c.path = path
-	}
 	c.dropHandshake() // the peer has its keys, so it needs no flight again
 	return kind, packet
 }

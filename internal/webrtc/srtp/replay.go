@@ -1,5 +1,7 @@
 package srtp
 
+import "trunkline/internal/base/places"
+
 const (
 	windowWords = 16
 	// windowSize covers several seconds of a camera's top layer, so that a late repair gets in.
@@ -22,15 +24,13 @@ type window struct {
 
 // windows keeps its SSRCs apart from their windows, so that a search reads one cache line.
 type windows struct {
-	ssrcs   []uint32
+	ssrcs   places.Index
 	windows []window
 }
 
 func (ws *windows) find(ssrc uint32) *window {
-	for i, known := range ws.ssrcs {
-		if known == ssrc {
-			return &ws.windows[i]
-		}
+	if place := ws.ssrcs.Find(ssrc); place >= 0 {
+		return &ws.windows[place]
 	}
 	return nil
 }
@@ -38,10 +38,11 @@ func (ws *windows) find(ssrc uint32) *window {
 // admit records an authentic packet. w is what find returned for its SSRC.
 func (ws *windows) admit(w *window, ssrc uint32, index uint64) error {
 	if w == nil {
-		if len(ws.ssrcs) == maxStreams {
+		if len(ws.windows) == maxStreams {
 			return ErrInvalid
 		}
-		ws.ssrcs, ws.windows = append(ws.ssrcs, ssrc), append(ws.windows, window{highest: index})
+		ws.ssrcs.Add(ssrc)
+		ws.windows = append(ws.windows, window{highest: index})
 		w = &ws.windows[len(ws.windows)-1]
 	}
 	if index > w.highest {
