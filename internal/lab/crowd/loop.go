@@ -45,7 +45,8 @@ type loop struct {
 	writer      *udp.Writer
 	waiter      *udp.Waiter
 	switchboard switchboard
-	spare       [][]byte // buffers for datagrams on a last mile
+	offer       witness.Offer // the datagram in hand
+	spare       [][]byte      // buffers for datagrams on a last mile
 
 	strain  Strain
 	lags    audit.Batch // for strain

@@ -5,6 +5,7 @@ import (
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/lab/witness"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/udp"
 	"trunkline/protocol"
 )
 
@@ -72,10 +73,11 @@ func (m *member) play(now mono.Time) {
 			now = now.Add(m.down.shape.Delay)
 		}
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
-			for _, packet := range m.loop.reader.Read(c.socket) {
-				if !m.loop.foreign(c, packet.Remote) {
+			runs := m.loop.reader.ReadRuns(c.socket)
+			for i := range runs {
+				if !m.loop.foreign(c, runs[i].Remote) {
 					m.heard = m.swept
-					m.offer(c, audit.FromMono(packet.At), packet.Data, now)
+					m.offerRun(c, &runs[i], now)
 				}
 			}
 		}
@@ -93,6 +95,37 @@ func (m *member) play(now mono.Time) {
 	m.survey()
 }
 
+// offerRun offers datagrams that the relay sent at one instant. On a plain line, the first brings the member's clock there for all.
+func (m *member) offerRun(c *call, run *udp.Run, now mono.Time) {
+	at := audit.FromMono(run.At)
+	together := m.down.plain && c.connected && at.Add(c.detour) <= now
+	m.offer(c, at, run.Next(), now)
+	for len(run.Data) > 0 {
+		packet := run.Next()
+		if !together || c.witness == nil || c.hungUp {
+			m.offer(c, at, packet, now)
+			continue
+		}
+		if offer := m.describe(c, at, packet); offer != nil {
+			c.witness.Offered(offer)
+			m.client.HandleDatagram(c.id, packet, m.clock, m.clock)
+		}
+	}
+}
+
+// describe returns what the witness is to know of a datagram, if that is delivered at once. It is valid until the next call.
+// It is nil for a packet of another connection, which has no place on this last mile.
+func (m *member) describe(c *call, at mono.Time, packet []byte) *witness.Offer {
+	offer := &m.loop.offer
+	*offer = witness.Offer{} // a literal with fields would be built aside and copied, which stalls
+	offer.At, offer.Bytes, offer.Outcome = at, len(packet), netem.Delivered
+	if !c.layout.describe(offer, packet) {
+		c.witness.Stray(at, offer.SSRC)
+		return nil
+	}
+	return offer
+}
+
 // offer puts a datagram from the relay on the last mile.
 func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
 	fate := netem.Fate{At: at}
@@ -105,18 +138,20 @@ func (m *member) offer(c *call, at mono.Time, packet []byte, now mono.Time) {
 // offerAfter is offer for a datagram whose fate on the shared line, if there is one, is known.
 func (m *member) offerAfter(fate netem.Fate, c *call, at mono.Time, packet []byte, now mono.Time) {
 	passable := m.down.shape.Reorder > 0 || m.office != nil && m.office.shape(at).Reorder > 0
-	offer := witness.Offer{At: at, Bytes: len(packet), Passable: passable, Early: !c.connected, OnLine: fate.Outcome != netem.Delivered}
-	watched := c.witness != nil && !c.hungUp
-	if watched && !c.layout.describe(&offer, packet) { // not of this connection, so it has no place on this last mile
-		c.witness.Stray(at, offer.SSRC)
-		return
+	var offer *witness.Offer
+	if c.witness != nil && !c.hungUp {
+		offer = m.describe(c, at, packet)
+		if offer == nil {
+			return
+		}
 	}
-	if !offer.OnLine {
-		fate = then(fate, m.down.send(fate.At, packet))
+	onLine := fate.Outcome != netem.Delivered
+	if !onLine {
+		fate = then(fate, m.down.sendOwn(fate.At, packet))
 	}
-	offer.Outcome = fate.Outcome
-	if watched {
-		c.witness.Offered(&offer)
+	if offer != nil {
+		offer.Outcome, offer.OnLine, offer.Passable, offer.Early = fate.Outcome, onLine, passable, !c.connected
+		c.witness.Offered(offer)
 	}
 	if fate.Outcome != netem.Delivered || fate.Queued > longQueue {
 		m.alertUntil = at.Add(alertFor)

@@ -16,7 +16,6 @@ func (v *Viewer) Footprint(l *prefetch.List) {
 func (m *LastMile) Footprint(l *prefetch.List) {
 	prefetch.Add(l, m)
 	prefetch.AddSlice(l, m.slots)
-	prefetch.AddSlice(l, m.ssrcs.Keys())
 	for i := range m.slots {
 		if place := int(m.slots[i].place); place < len(m.sources) {
 			prefetch.Add(l, &m.sources[place])

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"trunkline/internal/base/places"
 	"trunkline/internal/lab/audit"
 	"trunkline/internal/lab/netem"
 	"trunkline/internal/sys/mono"
@@ -61,9 +60,9 @@ type LastMile struct {
 	relay   int
 	abroad  bool // the relay is of another region
 	slots   []slotOrder
-	ssrcs   places.Index // of the slots
+	hints   [32]uint8 // by an SSRC's low bits, the place of the last such slot
 	sources []sourceOrder
-	ids     places.Index // of the sources
+	ids     []protocol.SourceID // of the sources, apart so that a search reads little
 	// While a draining relay plays on, these link its connection and the next.
 	former, next *LastMile
 
@@ -277,7 +276,7 @@ func (m *LastMile) openSlot(offer *Offer) *slotOrder {
 	// Where a slot's own numbers begin is not known, so only the transport-wide ones show a drop.
 	media := lastMedia{gapEnd: gapEnd{number: seq}, skipped: m.unseen > 0 || !offer.Numbered, guessed: offer.Source == 0}
 	m.slots = append(m.slots, slotOrder{ssrc: offer.SSRC, seq: seq, media: media})
-	return &m.slots[m.ssrcs.Add(offer.SSRC)]
+	return &m.slots[len(m.slots)-1]
 }
 
 // inSequence reports whether a packet is a first transmission on its slot.
@@ -362,8 +361,15 @@ func (m *LastMile) judgeSecond(from mono.Time) {
 }
 
 func (m *LastMile) slot(ssrc uint32) *slotOrder {
-	if place := m.ssrcs.Find(ssrc); place >= 0 {
-		return &m.slots[place]
+	hint := &m.hints[ssrc%uint32(len(m.hints))]
+	if int(*hint) < len(m.slots) && m.slots[*hint].ssrc == ssrc {
+		return &m.slots[*hint]
+	}
+	for i := range m.slots {
+		if m.slots[i].ssrc == ssrc {
+			*hint = uint8(i)
+			return &m.slots[i]
+		}
 	}
 	return nil
 }
@@ -387,11 +393,11 @@ func (m *LastMile) source(id protocol.SourceID) *sourceOrder {
 }
 
 func (m *LastMile) placeOf(id protocol.SourceID) int {
-	if place := m.ids.Find(uint32(id)); place >= 0 {
+	if place := slices.Index(m.ids, id); place >= 0 {
 		return place
 	}
-	m.sources = append(m.sources, sourceOrder{id: id})
-	return m.ids.Add(uint32(id))
+	m.sources, m.ids = append(m.sources, sourceOrder{id: id}), append(m.ids, id)
+	return len(m.ids) - 1
 }
 
 func (m *LastMile) describe(id protocol.SourceID) string {

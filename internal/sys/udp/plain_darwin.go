@@ -83,6 +83,9 @@ func (r *Reader) Read(s *Socket) []Packet {
 	return r.packets
 }
 
+// ReadRuns is Read, with each packet as a run.
+func (r *Reader) ReadRuns(s *Socket) []Run { return appendSingly(nil, r.Read(s)) }
+
 // More reports whether the last Read filled its batch, so that the socket may hold more.
 func (r *Reader) More() bool { return r.more }
 

@@ -23,6 +23,7 @@ type Reader struct {
 	envelopes []envelope
 	buffer    []byte
 	packets   []Packet
+	runs      []Run
 	filled    int
 }
 
@@ -59,6 +60,20 @@ func (r *Reader) Read(s *Socket) []Packet {
 		r.filled = len(r.packets)
 		return r.packets
 	}
+	for _, run := range r.ReadRuns(s) {
+		for len(run.Data) > 0 {
+			r.packets = append(r.packets, Packet{run.Path, run.Next(), run.At})
+		}
+	}
+	return r.packets
+}
+
+// ReadRuns is Read for a caller that can do some of its work once for each run.
+func (r *Reader) ReadRuns(s *Socket) []Run {
+	r.runs, r.filled = r.runs[:0], 0
+	if s.port != nil {
+		return appendSingly(r.runs, r.Read(s))
+	}
 	n, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
 		uintptr(unsafe.Pointer(&r.headers[0])), uintptr(len(r.headers)), unix.MSG_DONTWAIT, 0, 0)
 	if errno != 0 {
@@ -72,20 +87,18 @@ func (r *Reader) Read(s *Socket) []Packet {
 		data := r.buffer[i*runStride:][:header.length]
 		info := parseControl(e.control[:header.Controllen])
 		header.reset()
-		packet := Packet{Path: Path{Remote: e.peer(), Local: info.local}, At: now}
+		packet := Packet{Path: Path{Remote: e.peer(), Local: info.local}, Data: data, At: now}
 		if info.unixNanos != 0 {
 			packet.At -= mono.Time(max(0, wall.UnixNano()-info.unixNanos))
 		}
 		if info.segment == 0 {
 			info.segment = len(data)
 		}
-		for len(data) > 0 && info.segment <= MaxPacket {
-			size := min(info.segment, len(data))
-			packet.Data, data = data[:size:size], data[size:]
-			r.packets = append(r.packets, packet)
+		if len(data) > 0 && info.segment <= MaxPacket {
+			r.runs = append(r.runs, Run{packet, info.segment})
 		}
 	}
-	return r.packets
+	return r.runs
 }
 
 // More reports whether the last Read filled its batch, so that the socket may hold more.

@@ -43,6 +43,26 @@ type Packet struct {
 	At mono.Time
 }
 
+// Run is datagrams that came together. All but the last are Segment bytes long.
+type Run struct {
+	Packet
+	Segment int
+}
+
+// Next takes the first datagram off a run that has some Data left.
+func (r *Run) Next() (datagram []byte) {
+	size := min(r.Segment, len(r.Data))
+	datagram, r.Data = r.Data[:size:size], r.Data[size:]
+	return datagram
+}
+
+func appendSingly(runs []Run, packets []Packet) []Run {
+	for _, packet := range packets {
+		runs = append(runs, Run{packet, len(packet.Data)})
+	}
+	return runs
+}
+
 // Options configure a Socket. The zero value is a good default.
 type Options struct {
 	// GRO lets the kernel deliver runs of packets at once. Readers still return them one by one.
