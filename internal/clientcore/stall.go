@@ -77,7 +77,7 @@ func (s *stalls) find(id protocol.SourceID) int {
 
 // follow makes the waits those of a view, which may be nil.
 func (s *stalls) follow(view *protocol.View, now mono.Time) {
-	var waits []wait
+	waits := make([]wait, 0, len(s.waits)+1)
 	add := func(tile protocol.Tile) {
 		w := wait{since: now}
 		if i := s.find(tile.Source); i >= 0 {

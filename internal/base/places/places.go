@@ -2,16 +2,15 @@
 // a branch at each change of stream, and a map takes more cache lines.
 package places
 
-import (
-	"math"
-	"slices"
-)
+import "slices"
+
+const hintCount = 32
 
 // Index numbers keys in the order in which they are added. The zero value is empty.
 type Index struct {
 	keys []uint32
-	// hints has, by a key's low bits, the place of the last such key that was found.
-	hints [32]uint8
+	// hints has, by a key's low bits, the last such key that was found. Those bits then hold its place, counted from 1.
+	hints [hintCount]uint32
 }
 
 // Add gives a key the next place, and returns that. A key that is added again keeps its first.
@@ -22,13 +21,13 @@ func (x *Index) Add(key uint32) int {
 
 // Find returns a key's place, or -1.
 func (x *Index) Find(key uint32) int {
-	hint := &x.hints[key%uint32(len(x.hints))]
-	if place := int(*hint); place < len(x.keys) && x.keys[place] == key {
-		return place
+	hint, high := &x.hints[key%hintCount], key&^(hintCount-1)
+	if place := (*hint ^ high) - 1; place < hintCount-1 {
+		return int(place)
 	}
 	place := slices.Index(x.keys, key)
-	if uint(place) <= math.MaxUint8 {
-		*hint = uint8(place)
+	if uint(place) < hintCount-1 {
+		*hint = high | uint32(place+1)
 	}
 	return place
 }

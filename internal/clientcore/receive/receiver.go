@@ -51,18 +51,25 @@ type Receiver struct {
 	newsAt      mono.Time // when it next expects to have something to report
 	roundTrip   roundTrip
 
-	rtcp []byte
 	seqs []uint16
+	// room holds the slices of a usual connection, since each further page of memory costs a walk of the page tables.
+	room struct {
+		formats [4]Format
+		rtcp    [192]byte
+		slots   [12]slot
+	}
 }
 
 // NewReceiver returns a Receiver that hands up through playout.
 func NewReceiver(config Config, playout *Playout) *Receiver {
 	r := &Receiver{
-		config: config, playout: playout, slots: make([]slot, len(config.Slots)),
+		config: config, playout: playout,
 		feedbackDue: mono.Never, recoveryDue: mono.Never,
 	}
+	r.slots = append(r.room.slots[:0], make([]slot, len(config.Slots))...)
+	r.config.Formats = append(r.room.formats[:0], config.Formats...)
 	for i := range r.slots {
-		r.slots[i].index, r.slots[i].ssrc = i, config.Slots[i].SSRC
+		r.slots[i].index, r.slots[i].ssrc, r.slots[i].audio = i, config.Slots[i].SSRC, config.Slots[i].Audio
 		r.ssrcs.Add(config.Slots[i].SSRC)
 		r.ssrcs.Add(config.Slots[i].RTXSSRC)
 	}
@@ -119,7 +126,7 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 	s, packet := &r.slots[index], &r.packet
 	*packet = Packet{} // a literal with these fields would be built aside and copied, which stalls
 	packet.At, packet.Slot, packet.Seq, packet.Repair = arrived, s.index, view.seq, repair
-	if r.config.Slots[index].Audio {
+	if s.audio {
 		if !replayed {
 			r.hear(s, packet, &view)
 		}

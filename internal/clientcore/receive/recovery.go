@@ -137,6 +137,6 @@ func (r *Receiver) askForPackets(s *slot, now mono.Time, due func(*missingPacket
 				hook(s.index, seq)
 			}
 		}
-		r.send(feedback.AppendNACK(r.appendReport(r.rtcp[:0], s, now), r.config.SSRC, s.ssrc, seqs))
+		r.config.Send(feedback.AppendNACK(r.appendReport(r.room.rtcp[:0], s, now), r.config.SSRC, s.ssrc, seqs))
 	}
 }

@@ -20,14 +20,9 @@ const (
 	mostReportBytes = 256
 )
 
-func (r *Receiver) send(rtcp []byte) {
-	r.rtcp = rtcp
-	r.config.Send(rtcp)
-}
-
 // sendFeedback sends transport-wide feedback, behind the slots' reports that are due.
 func (r *Receiver) sendFeedback(now mono.Time) {
-	compound, active := r.rtcp[:0], r.arrivals.Pending()
+	compound, active := r.room.rtcp[:0], r.arrivals.Pending()
 	r.newsAt = mono.Never
 	if active {
 		r.newsAt = now
@@ -46,8 +41,8 @@ func (r *Receiver) sendFeedback(now mono.Time) {
 		}
 	}
 	compound = r.roundTrip.appendReference(compound, r.config.SSRC, now)
-	for ; len(compound) > 0 || r.arrivals.Pending() && len(r.slots) > 0; compound = r.rtcp[:0] {
-		r.send(r.arrivals.Append(compound, r.config.SSRC, r.config.Slots[0].SSRC))
+	for ; len(compound) > 0 || r.arrivals.Pending() && len(r.slots) > 0; compound = r.room.rtcp[:0] {
+		r.config.Send(r.arrivals.Append(compound, r.config.SSRC, r.slots[0].ssrc))
 	}
 	// Counting from the deadline keeps the rate when the driver is a little late.
 	r.feedbackDue = max(r.feedbackDue.Add(feedbackInterval), now.Add(feedbackInterval/2))
@@ -74,14 +69,14 @@ func (r *Receiver) appendReport(compound []byte, s *slot, now mono.Time) []byte 
 // RequestKeyframes asks for a keyframe in every slot that has played.
 func (r *Receiver) RequestKeyframes(now mono.Time) {
 	for i := range r.slots {
-		if r.slots[i].stream != nil && !r.config.Slots[i].Audio {
+		if r.slots[i].stream != nil && !r.slots[i].audio {
 			r.sendPLI(&r.slots[i], now)
 		}
 	}
 }
 
 func (r *Receiver) sendPLI(s *slot, now mono.Time) {
-	r.send(feedback.AppendPLI(r.appendReport(r.rtcp[:0], s, now), r.config.SSRC, s.ssrc))
+	r.config.Send(feedback.AppendPLI(r.appendReport(r.room.rtcp[:0], s, now), r.config.SSRC, s.ssrc))
 }
 
 // HandleRTCP takes a decrypted compound packet, for its sender reports and echoes.

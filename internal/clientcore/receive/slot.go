@@ -26,6 +26,7 @@ type slot struct {
 	// adjacent says that nothing has been given up since the last packet of stream.
 	adjacent bool
 	padded   bool // the last packet in order was padding
+	audio    bool
 	ssrc     uint32
 	index    int           // as hooks see it
 	stream   *stream       // of the last packet that was handed up

@@ -24,8 +24,13 @@ func (b *Batch) AddDuration(into *Distribution, value time.Duration) {
 
 // Flush counts all that is held.
 func (b *Batch) Flush() {
-	for _, sample := range b.samples[:b.held] {
-		sample.into.AddDuration(sample.value)
+	var millis [len(b.samples)]float64
+	for i, sample := range b.samples[:b.held] {
+		millis[i] = Millis(sample.value)
+		sample.into.prefetch(millis[i])
+	}
+	for i, sample := range b.samples[:b.held] {
+		sample.into.Add(millis[i])
 	}
 	b.held = 0
 }

@@ -3,6 +3,8 @@ package audit
 import (
 	"math"
 	"time"
+
+	"trunkline/internal/sys/prefetch"
 )
 
 // A bucket is the exponent and the top 8 mantissa bits of a float64, so it is under 0.4% wide.
@@ -39,7 +41,15 @@ func (d *Distribution) AddN(value float64, n int64) {
 		return
 	}
 	d.Max = max(d.Max, value)
-	*d.bucket(int(math.Float64bits(value) >> bucketShift)) += n
+	*d.bucket(bucketOf(value)) += n
+}
+
+func bucketOf(value float64) int { return int(math.Float64bits(value) >> bucketShift) }
+
+func (d *Distribution) prefetch(value float64) {
+	if i := bucketOf(value) - d.First; uint(i) < uint(len(d.Buckets)) {
+		prefetch.Now(&d.Buckets[i])
+	}
 }
 
 // Miss records a sample that ranks above every value.

@@ -6,7 +6,7 @@ const (
 	// surveyEvery is after how many plays a member's footprint is listed again. It moves with its view.
 	surveyEvery = 8
 	// usualRuns is room for the footprint of a stage and eight tiles.
-	usualRuns = 80
+	usualRuns = 64
 )
 
 // footprint is the memory that playing a member uses.
@@ -29,14 +29,13 @@ func (m *member) warm() {
 func (m *member) survey() {
 	c, l := m.home, &m.footprint.list
 	m.footprint.plays++
-	if m.footprint.plays%surveyEvery != 0 || c == nil || c.socket == nil || m.phase != present {
+	if m.footprint.plays%surveyEvery != 0 || c == nil || c.socket == nil || m.phase != present || m.sends {
 		return
 	}
 	*l = m.footprint.room[:0]
 	m.role.addFootprint(l)
 	prefetch.Add(l, c)
 	prefetch.Add(l, c.socket)
-	prefetch.AddSlice(l, c.layout.ssrcs.Keys())
 	m.down.addFootprint(l)
 	m.up.addFootprint(l)
 	m.client.Footprint(l)

@@ -83,6 +83,7 @@ type LastMile struct {
 	unnumbered int      // packets of video since the last that had one
 	leftOut    leftOut
 	strays     []uint32 // SSRCs
+	room       [usualSlots]slotOrder
 }
 
 // offered counts packets.
@@ -148,6 +149,7 @@ func (m *LastMile) endAt(offer *Offer) gapEnd {
 // NewLastMile starts on a connection as its join is sent. Nothing handed up by then may come again.
 func NewLastMile(viewer *Viewer, relay int) *LastMile {
 	m := &LastMile{viewer: viewer, relay: relay, abroad: viewer.book.cast.Relays[relay].Region != viewer.attendee.Region}
+	m.slots = m.room[:0]
 	m.inherit()
 	return m
 }

@@ -20,6 +20,9 @@ const unaskedGrace = deadline
 // sourcesTogether are made at once, so that an attendee's lie on few pages of memory.
 const sourcesTogether = 32
 
+// usualSlots are kept within their checker, for the same reason.
+const usualSlots = 12
+
 // Want is what one slot of an attendee shows.
 type Want struct {
 	Sender int // cast.Nobody for an empty slot
@@ -54,7 +57,8 @@ type Viewer struct {
 	switches           switchWatch
 	arrived            mono.Time // its first connection attempt
 	stagePlayed        mono.Time
-	squeezed           mono.Time // when capacity came back, until it has recovered
+	squeezed           mono.Time                               // when capacity came back, until it has recovered
+	room               [usualSlots + 2*sourcesTogether]*source // for watched and sources
 }
 
 // source is what an attendee has had of one sender.
@@ -101,11 +105,13 @@ func (c *chain) follow(tag *synth.Tag) {
 // NewViewer starts on an attendee whose first connection attempt is at an instant.
 func NewViewer(book *Book, attendee *cast.Attendee, at mono.Time) *Viewer {
 	meeting := &book.cast.Meetings[attendee.Meeting]
-	return &Viewer{
+	v := &Viewer{
 		book: book, attendee: attendee, meeting: meeting, group: &book.records.Groups[attendee.Group],
-		relay: Nowhere, lastRelay: Nowhere, sources: make([]*source, meeting.SenderCount), knocked: at, follows: attendee.View.Follow,
+		relay: Nowhere, lastRelay: Nowhere, knocked: at, follows: attendee.View.Follow,
 		arrived: at, stagePlayed: at.Add(settleIn), switches: switchWatch{speaker: meeting.Opening, previous: cast.Nobody},
 	}
+	v.watched, v.sources = v.room[:0:usualSlots], append(v.room[usualSlots:usualSlots], make([]*source, meeting.SenderCount)...)
+	return v
 }
 
 // Admitted says that the first join was answered, on a connection with this least round trip.

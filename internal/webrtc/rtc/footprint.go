@@ -5,7 +5,6 @@ import "trunkline/internal/sys/prefetch"
 // ReceivingFootprint adds the memory that a client uses to receive media and send feedback.
 func (c *Conn) ReceivingFootprint(l *prefetch.List) {
 	prefetch.Add(l, c)
-	prefetch.Add(l, &c.session.Controlling)
 	if c.srtp != nil {
 		c.srtp.ReceivingFootprint(l)
 	}
@@ -21,6 +20,5 @@ func (c *Conn) SendingFootprint(l *prefetch.List) {
 // FeedbackFootprint adds the memory that a relay uses to read feedback. The Conn must be Ready.
 func (c *Conn) FeedbackFootprint(l *prefetch.List) {
 	prefetch.Add(l, c)
-	prefetch.Add(l, &c.session.Controlling)
 	c.srtp.FeedbackFootprint(l)
 }

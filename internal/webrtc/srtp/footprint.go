@@ -5,7 +5,6 @@ import "trunkline/internal/sys/prefetch"
 // ReceivingFootprint adds the memory that UnprotectRTP and ProtectRTCP use.
 func (c *Context) ReceivingFootprint(l *prefetch.List) {
 	prefetch.Add(l, c)
-	prefetch.AddSlice(l, c.received.ssrcs.Keys())
 	prefetch.AddOpaque(l, c.rtpIn.gcm)
 	prefetch.AddSlice(l, c.received.windows)
 	prefetch.AddOpaque(l, c.rtcpOut.gcm)
@@ -22,7 +21,6 @@ func (c *Context) SendingFootprint(l *prefetch.List) {
 // FeedbackFootprint adds the memory that UnprotectRTCP uses.
 func (c *Context) FeedbackFootprint(l *prefetch.List) {
 	prefetch.Add(l, c)
-	prefetch.AddSlice(l, c.receivedRTCP.ssrcs.Keys())
 	prefetch.AddOpaque(l, c.rtcpIn.gcm)
 	prefetch.AddSlice(l, c.receivedRTCP.windows)
 }
