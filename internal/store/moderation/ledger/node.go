@@ -125,7 +125,9 @@ func (n *Node) Reload(layout *cluster.Layout) {
 			n.clocks.forget(relay)
 		}
 	}
-	n.planSweep()
+	if n.sweep.began {
+		n.planSweep()
+	}
 	n.pulls, n.taken = nil, map[cluster.RelayID]shelves{}
 	n.start.heard, n.start.likely, n.start.vouched = map[cluster.RelayID]word{}, 0, 0
 	n.hear(self.ID, n.word())

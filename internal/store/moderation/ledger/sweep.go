@@ -48,6 +48,9 @@ func (n *Node) compareClocks(now mono.Time) {
 	if !s.began {
 		n.planSweep()
 		s.began, sweepers, due = true, region, n.near
+		if len(s.far) <= sweepPace { // a small cluster is done at once
+			sweepers = 1
+		}
 	}
 	// A whole region's clocks may be wrong, so it hurries until it has enough votes to outvote them.
 	count := max(sweepPace/sweepers, min(region/2, 2*region-len(n.clocks.of)))
