@@ -27,10 +27,14 @@ type hostFlags struct {
 	Hosts  []string `and:"hosts" placeholder:"HOST[:PORT]" help:"Share the run among these machines. Each runs the same command with its own --index."`
 	Index  *int     `and:"hosts" placeholder:"N" help:"This machine's place in --hosts, from 0."`
 	Record string   `and:"hosts" placeholder:"FILE" help:"Where to write what this machine saw, for lab merge."`
+
+	Outside map[string]netip.AddrPort `mapsep:"," placeholder:"RELAY=IP:PORT" help:"Relays that you run and crash yourself, on other machines. Needs --hosts and --keep."`
 }
 
 func (f *hostFlags) check(files reportFlags) error {
 	switch {
+	case f.Index == nil && len(f.Outside) > 0:
+		return errors.New("--outside needs --hosts")
 	case f.Index == nil:
 		return nil
 	case *f.Index < 0 || *f.Index >= len(f.Hosts):
@@ -79,6 +83,7 @@ func resolveHost(ctx context.Context, host string) (netip.AddrPort, error) {
 // runShare exits 0 if this host played its part to the end. Only the merge tells how the run went.
 func (f *hostFlags) runShare(ctx context.Context, s *scenario.Scenario, options runner.Options, stdout io.Writer) (err error) {
 	var record *runner.Record
+	options.Fleet.Outside = f.Outside
 	options.Hosts, err = f.members(ctx)
 	if err == nil {
 		record, err = runner.Observe(ctx, s, showProgress(s, options))

@@ -53,6 +53,8 @@ type Stage struct {
 	Shape func(*shaper.Conditions)
 	// SetClosed tells the network that a relay's process is gone, or is about to start.
 	SetClosed func(relay int, closed bool) error
+	// HeardAt is when a relay last sent a packet. Only those that are outside need it.
+	HeardAt func(relay int) mono.Time
 	// Announce tells of each start and end, in order, just before it takes effect on this host.
 	Announce func(event audit.Event, at mono.Time, what string)
 	// Unplanned brings further events, each to start at once. It may be nil.
@@ -104,6 +106,9 @@ func Run(ctx context.Context, stage Stage, launch mono.Time, awaitStart func() m
 }
 
 func (d *director) play(ctx context.Context, f *Fault, start mono.Time) error {
+	if d.hitsOutside(f) {
+		return d.follow(ctx, f)
+	}
 	if f.Disk == scenario.OldDisk && f.Lasts > 0 {
 		if !sleepUntil(ctx, start.Add(f.Due/2)) {
 			return nil
@@ -144,7 +149,7 @@ func (d *director) actor(f *Fault) int {
 	return d.Placement.Of(f.Relay)
 }
 
-// mark sets the instant at which a fault starts or ends. Its actor sets it and acts at once, and the
+// mark sets the instant at which a fault starts or ends, unless that has been seen. Its actor sets it and acts at once, and the
 // other hosts follow when they hear of it.
 func (d *director) mark(ctx context.Context, f *Fault, instant *mono.Time, act func() error) error {
 	topic := fmt.Sprintf("start of events[%d]", f.Record.Index)
@@ -162,7 +167,7 @@ func (d *director) mark(ctx context.Context, f *Fault, instant *mono.Time, act f
 		}
 		return nil
 	}
-	d.apply(f, instant, 0)
+	d.apply(f, instant, *instant)
 	var telling errgroup.Group
 	telling.Go(func() error {
 		_, err := hosts.Share(ctx, d.Hosts, topic, *instant)

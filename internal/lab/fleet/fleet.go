@@ -46,6 +46,8 @@ type Options struct {
 
 	Placement hosts.Placement
 	Address   netip.Addr // at which clients reach this host's relays; the default is loopback
+	// Outside has the link addresses of the relays that the operator runs, by name. Their clients use the next port.
+	Outside map[string]netip.AddrPort
 }
 
 // Roster is what the hosts of a run must agree on before their relays start.
@@ -116,7 +118,10 @@ func (f *Fleet) prepare() (err error) {
 	for index, named := range relays {
 		relay := &Relay{Name: named.Name, fleet: f}
 		f.Relays = append(f.Relays, relay)
-		if f.options.Placement.Here(index) {
+		if link, outside := f.options.Outside[named.Name]; outside {
+			relay.outside = link
+			f.Roster.Clients[index] = netip.AddrPortFrom(link.Addr(), link.Port()+1)
+		} else if f.options.Placement.Here(index) {
 			relay.ports, err = ports.Reserve(cmp.Or(f.options.Address, ports.Loopback))
 			if err != nil {
 				return err
@@ -146,6 +151,8 @@ func (f *Fleet) LinkAddresses() []netip.AddrPort {
 	for i, relay := range f.Relays {
 		if relay.ports != nil {
 			addresses[i] = relay.ports.Link
+		} else if f.options.Placement.Here(i) {
+			addresses[i] = relay.outside
 		}
 	}
 	return addresses
@@ -178,7 +185,7 @@ func (f *Fleet) Start(ctx context.Context, advertised func(relay int) netip.Addr
 	ctx, cancel := context.WithTimeoutCause(ctx, readyTimeout, fmt.Errorf("waited %v", readyTimeout))
 	defer cancel()
 	for i, relay := range f.Relays {
-		for relay.ports != nil && !ready(ctx, cluster.Relays[i].HTTP.URL) {
+		for f.options.Placement.Here(i) && !ready(ctx, cluster.Relays[i].HTTP.URL) {
 			if failures := f.Failures(); len(failures) > 0 {
 				return nil, errors.New(failures[0])
 			}

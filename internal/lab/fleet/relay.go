@@ -3,6 +3,7 @@ package fleet
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -30,9 +31,10 @@ const (
 // Relay is one relay over all of its lives. Its methods may be called from any goroutine, and
 // those that signal it do nothing while it is down.
 type Relay struct {
-	Name  string
-	fleet *Fleet
-	ports *ports.Pair // nil for another host's
+	Name    string
+	fleet   *Fleet
+	ports   *ports.Pair    // nil for another host's
+	outside netip.AddrPort // see Options.Outside
 
 	mutex    sync.Mutex
 	life     *life // nil while it is down
@@ -59,6 +61,9 @@ type life struct {
 func (r *Relay) dataDir() string { return filepath.Join(r.fleet.dir, "data", r.Name) }
 
 func (r *Relay) logPath() string { return filepath.Join(r.fleet.dir, r.Name+".log") }
+
+// Outside reports whether the operator runs it. It is then always Down here.
+func (r *Relay) Outside() bool { return r.outside.IsValid() }
 
 // Start starts a process, unless there is one.
 func (r *Relay) Start() error {

@@ -9,8 +9,8 @@ import (
 	"trunkline/internal/lab/scenario"
 )
 
-// relayWeight is what an idle relay costs its host, in attendees.
-const relayWeight = 15
+// What an idle relay and a sender cost their host, in attendees.
+const relayWeight, senderWeight = 15, 4
 
 // Placement says which host runs each relay, and with it the clients that first knock there. The
 // zero value has one host.
@@ -75,6 +75,11 @@ func Place(s *scenario.Scenario, self, count int) (Placement, error) {
 	loads := attendeesByRegion(s)
 	for region := range loads {
 		loads[region] += relayWeight * s.Regions[region].Relays
+	}
+	for _, meeting := range s.Meetings {
+		for region, senders := range meeting.Senders {
+			loads[region] += senderWeight * senders
+		}
 	}
 	if count <= len(s.Regions) {
 		return Placement{self, packRegions(s, loads, count)}, nil

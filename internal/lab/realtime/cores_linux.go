@@ -1,10 +1,7 @@
 package realtime
 
 import (
-	"fmt"
-	"os"
 	"runtime"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -33,22 +30,4 @@ func corePins() (pins []func()) {
 		})
 	}
 	return pins
-}
-
-// coreTicks adds up how long those cores have worked, and how long they have waited for their host.
-func coreTicks() (busy, stolen int64) {
-	text, err := os.ReadFile("/proc/stat")
-	if err != nil {
-		panic(err)
-	}
-	allowed := ownCores()
-	for line := range strings.Lines(string(text)) {
-		var core int
-		var user, nice, system, idle, disk, irq, softIRQ, steal int64
-		_, err := fmt.Sscanf(line, "cpu%d %d %d %d %d %d %d %d %d", &core, &user, &nice, &system, &idle, &disk, &irq, &softIRQ, &steal)
-		if err == nil && !strings.HasPrefix(line, "cpu ") && allowed.IsSet(core) {
-			busy, stolen = busy+user+nice+system+irq+softIRQ, stolen+steal
-		}
-	}
-	return busy, stolen
 }

@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"trunkline/internal/lab/coreticks"
 )
 
 // probeVariable makes a test binary the probe.
@@ -77,7 +79,7 @@ func startProbe(t *testing.T) *probe {
 	p.in, p.out = in, bufio.NewReader(out)
 	_, err = p.out.ReadString('\n')
 	must(t, err)
-	p.busy, p.stolen = coreTicks()
+	p.busy, p.stolen = coreticks.Read()
 	return p
 }
 
@@ -86,7 +88,7 @@ func (p *probe) finish(t *testing.T) (r reading) {
 	must(t, p.in.Close())
 	_, err := fmt.Fscan(p.out, &r.stood)
 	must(t, err)
-	busy, stolen := coreTicks()
+	busy, stolen := coreticks.Read()
 	r.stolen = float64(stolen-p.stolen) / float64(max(1, busy-p.busy+stolen-p.stolen))
 	return r
 }

@@ -75,6 +75,8 @@ type Relay struct {
 	Attendees int64   `json:"attendees"`
 	CPUCores  float64 `json:"cpu_cores"`
 	RSSMBMax  float64 `json:"rss_mb_max"`
+	// Warnings are its first since the first join.
+	Warnings []Warning `json:"warnings,omitempty"`
 }
 
 // Host is one machine's part in a run.
@@ -89,6 +91,7 @@ type Host struct {
 	ShaperLag     audit.Summary `json:"shaper_lag_ms"`
 	ShaperWorstAt string        `json:"shaper_worst_at,omitempty"` // when its worst lag ended
 	Crowd         crowd.Health  `json:"crowd"`
+	Withheld      Withheld      `json:"withheld"`
 }
 
 // Void marks the run as one that cannot be trusted. An empty reason changes nothing.

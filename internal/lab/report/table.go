@@ -177,6 +177,7 @@ func (r *Report) writeFigures(t table) {
 		busiest := slices.MaxFunc(r.Hosts, func(a, b Host) int { return cmp.Compare(a.load(), b.load()) })
 		t.line("Hosts\t%d, with clocks within %.2f ms; the busiest, %s, used %.0f%% of its cores", len(r.Hosts), r.ClockError, busiest.Name, 100*busiest.load())
 	}
+	t.explain(r)
 }
 
 func (h Host) load() float64 { return (h.RelayCPUCores + h.LabCPUCores) / float64(h.Cores) }

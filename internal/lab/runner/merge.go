@@ -94,6 +94,7 @@ func addHost(result *report.Report, record *Record) {
 	host := report.Host{
 		Name: record.Hosts.Name(record.Hosts.Self), Cores: record.Cores, Relays: len(record.Relays), Attendees: record.Clients.Records.Counts.Attendees,
 		LabCPUCores: record.LabCPUCores, ClockError: record.ClockError, ShaperLag: record.Shaper.Lag.Summary(), Crowd: record.Clients.Strain.Health(),
+		Withheld: record.Withheld,
 	}
 	if record.Shaper.WorstAt != 0 {
 		host.ShaperWorstAt = record.Timeline.Stamp(record.Shaper.WorstAt)

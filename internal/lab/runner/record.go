@@ -41,6 +41,7 @@ type Record struct {
 	LabCPUCores, ShaperCPUCores float64
 	Relays                      []report.Relay // its own; their attendees are in AttendeesAt
 	AttendeesAt                 []int64        // its own, by relay
+	Withheld                    report.Withheld
 	Shaper                      *shaper.Health
 	Clients                     *crowd.Outcome
 
@@ -67,6 +68,7 @@ func (r *run) record(ctx context.Context, first, last *sample, health *shaper.He
 		}
 	}
 	record.Relays, _ = r.describeRelays(first, last, crowd.Status{})
+	r.explain(record)
 	record.Links, err = r.links.finish(last.at)
 	if err != nil {
 		return nil, err

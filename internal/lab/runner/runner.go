@@ -80,6 +80,7 @@ type run struct {
 	events   []report.Event
 	samples  []*sample   // the last few
 	loads    []trunkLoad // one for each sample
+	withheld withheld
 }
 
 // Run runs a scenario on one host. An error means that it could not begin, or that no report could be
@@ -101,10 +102,13 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), leastThreads))
 	r := &run{Options: options, scenario: s}
 	r.placement, err = hosts.Place(s, r.Hosts.Self, r.Hosts.Count())
+	if err == nil {
+		err = errors.Join(r.placement.Check(s), faults.CheckOutside(s, r.Fleet.Outside))
+	}
 	if err != nil {
 		return nil, err
 	}
-	plan, err := json.Marshal([]any{s, version.String()})
+	plan, err := json.Marshal([]any{s, r.Fleet.Outside, version.String()})
 	if err != nil {
 		return nil, err
 	}
@@ -241,7 +245,7 @@ var errOver = errors.New("the run is over")
 func (r *run) play(ctx context.Context, stop context.CancelCauseFunc) *sample {
 	stage := faults.Stage{
 		Scenario: r.scenario, Hosts: r.group, Placement: r.placement,
-		Rank: r.rank, Shape: r.shaper.Set, SetClosed: r.shaper.SetClosed, Announce: r.announce, Unplanned: r.Unplanned,
+		Rank: r.rank, Shape: r.shaper.Set, SetClosed: r.shaper.SetClosed, HeardAt: r.shaper.HeardAt, Announce: r.announce, Unplanned: r.Unplanned,
 	}
 	for _, relay := range r.fleet.Relays {
 		stage.Relays = append(stage.Relays, relay)

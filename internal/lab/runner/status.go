@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/coreticks"
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/fleet"
 	"trunkline/internal/lab/linkaudit"
@@ -62,6 +63,7 @@ type sample struct {
 	relays           []fleet.Usage
 	trunkBytes       []int64
 	ownCPU, crowdCPU time.Duration
+	stolen           time.Duration
 	crowd            crowd.Status // only in those that takeSample makes
 }
 
@@ -71,7 +73,8 @@ func (s *sample) cores(earlier *sample, cpu time.Duration) float64 {
 }
 
 func (r *run) measure() *sample {
-	s := &sample{at: audit.Now(), ownCPU: cpuOf(os.Getpid())}
+	_, stolen := coreticks.Read()
+	s := &sample{at: audit.Now(), ownCPU: cpuOf(os.Getpid()), stolen: time.Duration(stolen) * coreticks.Tick}
 	for i, relay := range r.fleet.Relays {
 		s.relays, s.trunkBytes = append(s.relays, relay.Usage()), append(s.trunkBytes, r.shaper.TrunkBytes(i))
 	}
@@ -98,6 +101,9 @@ func (r *run) takeSample() error {
 	now := r.measure()
 	now.crowd = status
 	r.mutex.Lock()
+	if len(r.samples) > 0 {
+		r.withheld.add(r.samples[len(r.samples)-1], now)
+	}
 	r.samples = append(r.samples[max(0, len(r.samples)+1-recentSamples):], now)
 	r.loads = append(r.loads, r.links.load())
 	earlier, timeline, events := r.samples[0], r.timeline, slices.Clone(r.events)

@@ -107,6 +107,7 @@ func (l *loop) readRelays(to int) {
 		l.sendDue(l.readAt)
 		for i := range packets {
 			if from, known := l.shaper.byAddress[packets[i].Remote]; known {
+				l.shaper.heardAt[from].Store(int64(l.readAt))
 				l.enter(parcel{at: audit.FromMono(packets[i].At), from: uint16(from), to: uint16(to), packet: packets[i].Data})
 			}
 		}

@@ -45,6 +45,7 @@ type Shaper struct {
 	earsMutex     sync.Mutex
 	conditions    atomic.Pointer[Conditions]
 	trunkBytes    []atomic.Int64 // by relay
+	heardAt       []atomic.Int64 // the same
 	onlyRegion    int            // of this host, in a scenario with more; else -1
 	loops         []*loop
 	forgivenDrops atomic.Uint64 // those before Reset
@@ -86,14 +87,19 @@ func NormalConditions(s *scenario.Scenario) *Conditions {
 	return conditions
 }
 
-// Start opens an advertised address on loopback for each relay, given the address it listens on.
+// Start opens an advertised address for each relay, given the address it listens on. They are on loopback if all of those are.
 func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, group *hosts.Group, placement hosts.Placement) (*Shaper, error) {
 	shaper := &Shaper{
 		scenario: s, relays: s.Relays(), listen: listen, placement: placement,
 		byAddress: map[netip.AddrPort]int{}, trunkBytes: make([]atomic.Int64, len(listen)), ears: make([]atomic.Pointer[[]ear], len(listen)),
 	}
+	shaper.heardAt = make([]atomic.Int64, len(listen))
 	shaper.Set(NormalConditions(s))
-	err := shaper.open()
+	address := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	if slices.ContainsFunc(listen, func(a netip.AddrPort) bool { return a.IsValid() && !a.Addr().IsLoopback() }) {
+		address = group.Address()
+	}
+	err := shaper.open(address)
 	if err == nil {
 		err = shaper.connect(ctx, group)
 	}
@@ -113,7 +119,7 @@ func Start(ctx context.Context, s *scenario.Scenario, listen []netip.AddrPort, g
 
 // open gives all of a region's sockets to one loop, which so owns every queue into that region. A host's
 // only region has no such queue here, since a trunk is kept on its near side, and gets all the loops.
-func (s *Shaper) open() error {
+func (s *Shaper) open(address netip.Addr) error {
 	var regions []int
 	for index, relay := range s.relays {
 		if s.placement.Here(index) && !slices.Contains(regions, relay.Region) {
@@ -136,7 +142,7 @@ func (s *Shaper) open() error {
 		s.loops = append(s.loops, loop)
 	}
 	for index := range s.relays {
-		socket, err := udp.Listen(netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), 0), udp.Options{GRO: true, Timestamps: true})
+		socket, err := udp.Listen(netip.AddrPortFrom(address, 0), udp.Options{GRO: true, Timestamps: true})
 		if err != nil {
 			return err
 		}
@@ -163,6 +169,9 @@ func (s *Shaper) Advertised(relay int) netip.AddrPort { return s.sockets[relay].
 
 // Set applies to the packets that enter from now on.
 func (s *Shaper) Set(conditions *Conditions) { s.conditions.Store(conditions) }
+
+// HeardAt is when one of this host's relays last sent a packet.
+func (s *Shaper) HeardAt(relay int) mono.Time { return mono.Time(s.heardAt[relay].Load()) }
 
 // TrunkBytes is how much a relay has sent into, and been sent through, the trunks that this host keeps.
 func (s *Shaper) TrunkBytes(relay int) int64 { return s.trunkBytes[relay].Load() }
