@@ -90,6 +90,9 @@ type Message struct {
 	Linger bool `json:"linger,omitempty"`
 	// Overlap says that the client's last relay still serves it, so media is to wait for a TakeOver.
 	Overlap bool `json:"overlap,omitempty"`
+	// Office, in a Join, lets media come from a relay inside the client's office. If that answers no ICE check, the client joins
+	// again without. In an Answer it says that the candidates are such a relay's. In a Prefer it asks for a move even on a thin line.
+	Office bool `json:"office,omitempty"`
 	// Heartbeats, in a Join, asks for each Heartbeat. In an Answer it says that they will come.
 	Heartbeats bool `json:"heartbeats,omitempty"`
 	// KeyframeMessages says that the client makes a keyframe when it gets a Keyframe.

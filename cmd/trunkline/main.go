@@ -20,6 +20,7 @@ import (
 type commands struct {
 	Init    initCommand    `cmd:"" help:"Write a commented cluster file and a new key."`
 	Relay   relayCommand   `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
+	Office  officeCommand  `cmd:"" help:"Run a relay inside an office, so that each stream crosses its line once."`
 	Drain   drainCommand   `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
 	Token   tokenCommand   `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
 	Links   linksCommand   `cmd:"" help:"Print a staff list again, with a link to one meeting for each person."`

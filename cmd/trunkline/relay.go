@@ -25,8 +25,12 @@ const relayHugeBytes = 96 << 20
 const relayGCPercent = 50
 
 type relayCommand struct {
-	Config    string     `required:"" placeholder:"FILE" help:"The cluster file."`
-	Name      string     `required:"" help:"Which of the file's relays this is."`
+	Config string `required:"" placeholder:"FILE" help:"The cluster file."`
+	Name   string `required:"" help:"Which of the file's relays this is."`
+	logFlags
+}
+
+type logFlags struct {
 	LogLevel  slog.Level `default:"info" help:"One of debug, info, warn, error."`
 	LogFormat string     `default:"text" enum:"text,json" help:"One of ${enum}."`
 }
@@ -69,7 +73,7 @@ func (c *relayCommand) Run(ctx context.Context) (err error) {
 	return running.Run(ctx)
 }
 
-func (c *relayCommand) format(out io.Writer) slog.Handler {
+func (c *logFlags) format(out io.Writer) slog.Handler {
 	options := &slog.HandlerOptions{Level: c.LogLevel}
 	if c.LogFormat == "json" {
 		return slog.NewJSONHandler(out, options)

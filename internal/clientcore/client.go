@@ -27,19 +27,20 @@ type Client struct {
 	playout *receive.Playout
 	sender  *send.Sender
 
-	former    *former // nil but while it leaves a draining relay
-	config    Config
-	transport Transport
-	random    *rand.Rand
-	identity  *rtc.Identity
-	relays    relayList
-	search    search
-	spare     spare
-	homing    homing
-	backoff   backoff
-	lastConn  ConnID
-	roundTrip time.Duration    // to the present or last home
-	routes    map[string]route // by URL, of the relays to which one has failed
+	former      *former // nil but while it leaves a draining relay
+	config      Config
+	transport   Transport
+	random      *rand.Rand
+	identity    *rtc.Identity
+	relays      relayList
+	search      search
+	spare       spare
+	homing      homing
+	backoff     backoff
+	lastConn    ConnID
+	roundTrip   time.Duration    // to the present or last home
+	directUntil mono.Time        // it tries no office relay before then
+	routes      map[string]route // by URL, of the relays to which one has failed
 
 	resume       string
 	again        bool // it has given a session up

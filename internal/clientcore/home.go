@@ -42,6 +42,7 @@ type home struct {
 	relay      protocol.Relay
 	route      route
 	starved    bool
+	office     bool       // its media comes from an office relay
 	offer      *rtc.Offer // until the Answer
 	session    *rtc.Session
 	sealed     []byte
@@ -73,7 +74,7 @@ func (h *home) answered() bool { return h != nil && h.link != nil }
 
 func (h *home) deadline() mono.Time {
 	if !h.connected {
-		return min(h.liveness.deadline(), h.replyBy(), h.connectBy, h.pollAt)
+		return min(h.liveness.deadline(), h.replyBy(), h.connectBy, h.pollAt, h.officeBy())
 	}
 	return min(h.liveness.deadline(), h.replyBy(), h.reviewAt)
 }
@@ -131,6 +132,7 @@ func (c *Client) join(conn ConnID, relay protocol.Relay, hello *protocol.Message
 	}
 	join.Backstage = c.wishes.backstage
 	join.Follows = c.config.Follows
+	join.Office = now >= c.directUntil
 	c.gone.state(join, now)
 	for i, track := range c.config.Tracks {
 		since := c.since[c.Publication(track.Kind).Source]
@@ -213,7 +215,7 @@ func (c *Client) handleHomeMessage(h *home, message *protocol.Message, now mono.
 	case protocol.Keyframe, protocol.Sequence:
 		c.answerForSender(h, message, now)
 	case protocol.Prefer:
-		c.tryPreferred(h, message.Prefer, now)
+		c.tryPreferred(h, message, now)
 	case protocol.Standing:
 		h.participant = message.Participant
 		c.noteStanding(message, now)
@@ -354,6 +356,8 @@ func (c *Client) advanceHome(h *home, now mono.Time) {
 		return
 	}
 	switch {
+	case now >= h.officeBy(), h.office && !h.connected && now >= h.connectBy:
+		c.leaveOffice(h, now)
 	case !h.connected && now >= h.connectBy && h.answered():
 		c.passOverRoute(h, now)
 		c.loseHome(rtc.ErrTimeout, now)

@@ -86,7 +86,7 @@ func (c *Client) handleAnswer(h *home, answer *protocol.Message, now mono.Time) 
 		c.loseHome(err, now)
 		return
 	}
-	h.offer, h.session = nil, session
+	h.offer, h.session, h.office = nil, session, answer.Office
 	c.openRoute(h, session, now)
 	h.link = c.config.newLink(session, rtc.Config{
 		Identity: c.identity,

@@ -84,8 +84,8 @@ func (p *placing) outdoes(rival attempt, hello *protocol.Message, now mono.Time)
 }
 
 // tryPreferred dials the one relay that the home has named. A client on a thin line stays, since it could not move without a gap.
-func (c *Client) tryPreferred(h *home, name string, now mono.Time) {
-	if relay, known := c.relays.preferred(name, &h.relay); known && !h.thin {
+func (c *Client) tryPreferred(h *home, advice *protocol.Message, now mono.Time) {
+	if relay, known := c.relays.preferred(advice.Prefer, &h.relay); known && (!h.thin || advice.Office) {
 		c.tryMove(h, relay, now)
 	}
 }

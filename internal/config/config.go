@@ -29,6 +29,7 @@ type File struct {
 	Defaults Settings `yaml:"defaults,omitempty"`
 	Regions  []Region `yaml:"regions,required"`
 	Trunks   []Trunk  `yaml:"trunks,omitempty"`
+	Offices  []Office `yaml:"offices,omitempty"`
 
 	ICEServers []ICEServer `yaml:"ice_servers,omitempty"`
 	Issuers    []Issuer    `yaml:"token_issuers,omitempty"`
@@ -128,6 +129,8 @@ type Cluster struct {
 	Layout *cluster.Layout
 	Limits Limits  // of every relay that has none of its own; see For
 	Relays []Relay // in the order of Layout.Relays
+
+	Offices []cluster.Office
 
 	ICEServers ICEServers
 	Issuers    []Issuer

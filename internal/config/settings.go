@@ -19,6 +19,9 @@ func (c *Cluster) SettingsDigest() string {
 	if s := c.SignIn; s != nil {
 		lines = append(lines, fmt.Sprintf("sign-in %q %q %q %q %q %q", s.Issuer, s.ClientID, s.Secret, s.Scopes, s.GroupsClaim, s.IDClaim))
 	}
+	for _, office := range c.Offices {
+		lines = append(lines, fmt.Sprintf("office %v", office))
+	}
 	for _, origin := range c.FrameAncestors {
 		lines = append(lines, "framed by "+origin)
 	}

@@ -30,6 +30,7 @@ func (r *Relay) newServer() *http.Server {
 		SignsIn:        func() bool { return r.cluster.Load().SignIn != nil },
 	}.Register(mux)
 	r.registerSignIn(mux)
+	r.offices.Register(mux)
 	mux.Handle("GET "+protocol.Path, r.signalling)
 	mux.HandleFunc("POST /v1/standing", r.signalling.ServeStanding)
 	whip.Register(mux, r.signalling, r.cluster.Load().Limits.MaxMessageBytes)

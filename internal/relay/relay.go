@@ -22,6 +22,7 @@ import (
 	"trunkline/internal/config/cluster"
 	"trunkline/internal/edge/feed"
 	"trunkline/internal/edge/shard"
+	"trunkline/internal/office/driver"
 	"trunkline/internal/ops/admin"
 	"trunkline/internal/ops/logs"
 	"trunkline/internal/ops/visits"
@@ -64,6 +65,7 @@ type Relay struct {
 	loop        *schedule.Loop                   // of the session store, the backbone and the first shard
 	shards      *shard.Pool
 	lines       *lines
+	offices     *driver.Hub
 	server      *http.Server
 	doors       net.Listener    // the server's
 	secure      *certs.Listener // nil without TLS
@@ -208,16 +210,18 @@ func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Rela
 		return err
 	}
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
+	r.offices = driver.NewHub(driver.HubConfig{Cluster: r.cluster.Load, Loop: r.loop, Backbone: b, Shards: r.shards, Log: r.log})
 	started, err := server.Start(signalling.Config{
 		VerifyForeign: r.issuers.Verify, Visit: r.visits.Begin, LogFull: func() bool { return logs.Full(r.log) }, EndEarlier: b.EndEarlier, Sit: b.Sit, Find: r.find,
 		Cluster: r.cluster.Load, Name: self.Name, Reach: r.reach, SendPlacement: r.sender(placementChannel), Log: r.log,
-		Activity:  signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation},
+		Activity: signalling.Activity{Do: talk.Do, Generation: r.moderation.Generation}, Offices: r.offices.Logic,
 		GrantTURN: r.turn.Grant,
 		Answerer:  func() rtc.Answerer { return r.whereabouts.Load().answerer },
 	}, r.loop, r.sessions, r.shards, r.moderation)
 	if err != nil {
 		return fmt.Errorf("start signalling: %w", err)
 	}
+	r.offices.Start()
 	b.WatchSeats(started.SetSeat)
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -342,6 +346,7 @@ func (r *Relay) stopParts() (err error) {
 	if r.signalling != nil {
 		r.issuers.Close()
 		err = r.signalling.Close()
+		r.offices.Close()
 	}
 	if talk := r.activity.Load(); talk != nil {
 		err = errors.Join(err, talk.Close())

@@ -1,4 +1,4 @@
-import { Deferred } from "./async.js";
+import { Deferred, sleep } from "./async.js";
 import { canDeflate, deflate, inflate } from "./deflate.js";
 import { Handshake } from "./handshake.js";
 import { Arrivals, checkEvery, Liveness } from "./liveness.js";
@@ -14,6 +14,8 @@ import { kinds } from "./transport.js";
 const connectTimeout = 6000;
 /** A relay that is busy with handshakes answers slowly, so until media is up its round trip counts as at least this. */
 const joiningRoundTrip = 400;
+/** An office's relay is on the local network, so it has only this long to answer an ICE check. */
+const officePatience = 1200;
 const shortStay = 30_000;
 
 /** The one relay that a client has joined, or is joining. */
@@ -39,6 +41,10 @@ export class Home {
   connected = false;
   /** Once it has answered the join, it takes requests. */
   answered = false;
+  /** Its media comes from a relay inside the client's office. */
+  office = false;
+  /** That relay could not be reached. */
+  officeFailed = false;
 
   #onchange;
   #liveness;
@@ -97,6 +103,7 @@ export class Home {
       if (message.type === "status") this.#noteStatus(message);
       if (message.type === "answer") {
         this.answered = true;
+        this.office = Boolean(message.office);
         this.#answer.resolve(message);
       }
       onmessage(message);
@@ -133,8 +140,8 @@ export class Home {
       () => true,
       (error) => (reasonOf(error) === "no_quorum" && this.answered ? false : Promise.reject(error)),
     );
-    const media = this.#answer.promise.then(async ({ sdp, deflated }) => this.transport.accept(deflated ? await inflate(deflated) : sdp)).then(() => this.transport.connected.promise);
-    const timer = setTimeout(() => this.close(this.answered ? blocked() : new MeetingError("timed_out", "the join was not answered")), connectTimeout);
+    const media = this.#answer.promise.then(async ({ sdp, deflated }) => this.transport.accept(deflated ? await inflate(deflated) : sdp)).then(() => this.#connect());
+    const timer = setTimeout(() => (this.office ? this.#leaveOffice() : this.close(this.answered ? blocked() : new MeetingError("timed_out", "the join was not answered"))), connectTimeout);
     try {
       const [saved] = await Promise.race([Promise.all([Promise.race([reply, this.#moved.promise]), media]), line.closed.promise.then((cause) => Promise.reject(cause))]);
       this.connected = true;
@@ -189,6 +196,17 @@ export class Home {
     return line.request({ type: "join", ...credentials, ...described, last_resort: lastResort, keyframe_messages: this.transport.makesKeyframes, resumes_at_unmute: true, heartbeats: true, ...wishes() });
   }
 
+  /** Waits for media, once the browser has the answer. */
+  #connect() {
+    if (this.office) void sleep(officePatience).then(() => this.transport.reached || this.#leaveOffice());
+    return this.transport.connected.promise;
+  }
+
+  #leaveOffice() {
+    this.officeFailed = !this.cause;
+    this.close(new MeetingError("unreachable", "the office's relay cannot be reached from here"));
+  }
+
   /** @param {Message} message A hello, a move or a stay. */
   #noteStanding({ type, reason, company }) {
     this.moveReason = type === "stay" ? "" : (reason ?? (type === "move" ? "move" : ""));
@@ -218,7 +236,7 @@ export class Home {
   #check() {
     const { line } = this.door;
     if (this.connected && this.transport.broken) return this.close(blocked());
-    if (!this.connected && this.answered && !this.transport.gathering) void this.#handshake?.look(performance.now());
+    if (!this.connected && this.answered && !this.office && !this.transport.gathering) void this.#handshake?.look(performance.now());
     if (!this.connected && this.#handshake?.cut) {
       this.silent = true;
       return this.close(blocked());

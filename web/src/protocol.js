@@ -73,6 +73,7 @@
  * @property {boolean} [apart]
  * @property {boolean} [shut]
  * @property {string} [prefer]
+ * @property {boolean} [office]
  * @property {boolean} [thinned]
  * @property {string} [mid]
  * @property {string} [rid]

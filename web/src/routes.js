@@ -17,6 +17,16 @@ export class Routes {
   #route = "any";
   #chosenAt = 0;
   #blockedAt = -Infinity;
+  #officeFailedAt = -Infinity;
+
+  /** Whether to try a relay inside the office. One who is on its guest network, or on a VPN, may have no way there. */
+  get office() {
+    return performance.now() - this.#officeFailedAt >= avoidFor;
+  }
+
+  passOverOffice() {
+    this.#officeFailedAt = performance.now();
+  }
 
   /** @param {Passage} [former] */
   next(former) {

@@ -239,9 +239,9 @@ export class Session {
     if (this.home?.healthy && this.home.connected && !this.#cause) void this.#spare.keep(this.home.door);
   }
 
-  /** Moves as the home advises. A client on a thin line stays, since it could not move without a gap. @param {string | undefined} name */
-  #tryPreferred(name) {
-    return this.#tryMove((home) => !home.thin, ({ relay }, signal) => this.#relays.preferred(name, relay, signal));
+  /** Moves as the home advises. A client on a thin line stays, since it could not move without a gap. @param {Message} advice */
+  #tryPreferred({ prefer, office }) {
+    return this.#tryMove((home) => !home.thin || Boolean(office), ({ relay }, signal) => this.#relays.preferred(prefer, relay, signal));
   }
 
   /** A sender stays abroad, since its move is a gap for everybody. */
@@ -318,7 +318,7 @@ export class Session {
       stated = this.#statements.forJoin(transport.publications(this.#owner.tracks), Boolean(this.#resume) && transport.sends);
       const gone = this.#gone.forJoin(performance.now());
       const publish = stated.publish?.map((sent) => ({ ...sent, since: this.#since.get(sent.kind) }));
-      return { ...stated, publish, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.backstage(), raised: this.raised, ...gone, again: this.#again, linger: true, overlap: Boolean(handover) };
+      return { ...stated, publish, standby: true, seated: true, follows: this.#owner.follows, backstage: this.#owner.backstage(), raised: this.raised, ...gone, again: this.#again, linger: true, office: this.#routes.office, overlap: Boolean(handover) };
     };
     try {
       if (!this.#leaving) await transport.send(this.#owner.tracks);
@@ -327,7 +327,8 @@ export class Session {
     } catch (error) {
       const cause = home.cause ?? error;
       home.close();
-      this.#relays.shun(door);
+      if (home.officeFailed) this.#routes.passOverOffice();
+      else this.#relays.shun(door);
       throw cause;
     }
     this.established = true;
@@ -394,7 +395,7 @@ export class Session {
     if (message.type === "relays") this.#relays.learn(message);
     if (message.type === "fallback" && this.home) this.#relays.drawFallback(message, this.home.door.relay);
     if (message.type === "fallback" || message.type === "relays") this.#keepSpare();
-    if (message.type === "prefer") void this.#tryPreferred(message.prefer);
+    if (message.type === "prefer") void this.#tryPreferred(message);
     this.#noteSourceIds(message);
     for (const { id, kind, since } of message.sources ?? []) if (id === this.sourceIds.get(kind) && this.#owner.tracks.has(kind)) this.#since.set(kind, since);
     if (message.type === "floor") this.#floor.note(this.home, [...this.sourceIds.values()].find((id) => id === message.source), performance.now(), message);

@@ -108,6 +108,11 @@ export class Transport {
     return this.passage.starved || ["disconnected", "failed"].includes(this.#connection.connectionState);
   }
 
+  /** Whether an ICE check has been answered. */
+  get reached() {
+    return ["connected", "completed"].includes(this.#connection.iceConnectionState);
+  }
+
   /** Whether a TURN server may yet give another way to the relay. */
   get gathering() {
     return this.#hasServers && this.#connection.iceGatheringState !== "complete";

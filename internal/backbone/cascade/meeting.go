@@ -90,7 +90,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	m.tendMoves(now, n.Mesh.Apart())
 	m.moves.note(last, request)
 	switch {
-	case request.Clients <= 0 && i >= 0:
+	case !request.Open() && i >= 0:
 		m.watches = slices.Delete(m.watches, i, i+1)
 		n.staleMeetings.Set(m.name, m)
 		for _, s := range n.sources.All() {
@@ -100,7 +100,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 		}
 	case i >= 0:
 		m.watches[i].Watch = request
-	case request.Clients > 0:
+	case request.Open():
 		if len(m.watches) == 0 {
 			n.dropDoubtful(now, m)
 			m.heads = headCount{since: now, lossAt: n.Mesh.LastLoss()}
@@ -112,7 +112,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	if has := len(m.watches) > 0; has != had {
 		n.OnChange(inspect.Change{Meeting: m.name, Here: has})
 	}
-	if request.Clients > 0 {
+	if request.Open() {
 		n.emit(tap, feed.Farthest{Meeting: m.name, RoundTrip: n.Mesh.Farthest()})
 	}
 	if m.floorLayers() != before {

@@ -18,6 +18,7 @@ var drivers = strings.Fields(`
 	backbone
 	config config/certs config/strictyaml
 	edge/shard
+	office/driver
 	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visits ops/webhook
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip

@@ -35,8 +35,10 @@ type Event any
 // floor and count as far as they are known; changes follow.
 type Watch struct {
 	Meeting string
-	// Clients is how many the shard has in the meeting. Zero ends the watch and all its Wants.
+	// Clients is how many the shard has in the meeting.
 	Clients int
+	// Relayed says that it watches for clients that are counted elsewhere.
+	Relayed bool
 	// Resumed and Dropped count those that have come from another connection, and that have gone without leaving, since the watch began.
 	Resumed, Dropped int
 	// Silent is how many of the Clients have sent nothing of late.
@@ -45,6 +47,9 @@ type Watch struct {
 	// with no further request.
 	FloorLayers media.LayerSet
 }
+
+// Open is false of the Watch that ends a watch, and all its Wants.
+func (w Watch) Open() bool { return w.Clients > 0 || w.Relayed }
 
 // Want states all the layers that a shard wants of a source in a watched meeting. The source need
 // not be known yet. The base layer comes with any other, and lingers briefly after the last.

@@ -25,6 +25,7 @@ type port struct {
 	mu      sync.Mutex
 	byUfrag map[string]*Client
 	byPath  map[udp.Path]*Client
+	stray   func(udp.Packet) // see OnStray
 	// unproven are the latest checks. A handshake may follow its check before the client's shard has
 	// verified that and bound the path. The connection itself ignores a path that has not passed.
 	unproven [schedule.Batch]claim
@@ -99,6 +100,8 @@ func (p *port) dispatch(packets []udp.Packet) {
 	for _, packet := range packets {
 		if c := p.clientOf(packet); c != nil {
 			p.found = append(p.found, addressed{c, packet})
+		} else if p.stray != nil {
+			p.stray(packet)
 		}
 	}
 	p.mu.Unlock()

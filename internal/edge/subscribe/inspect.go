@@ -48,6 +48,7 @@ func (s *Scheduler) Tally(now mono.Time, tally *inspect.Tally) {
 		if sub == nil {
 			continue
 		}
+		tally.Rate += int64(sub.mile.estimator.SendRate(now))
 		frozen := func(s *slot) bool { frozen, _ := s.state(now); return frozen }
 		if sub.conn.Link != nil && sub.handover == (handover{}) && slices.ContainsFunc(sub.showing, frozen) {
 			tally.Frozen++

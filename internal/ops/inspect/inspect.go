@@ -187,6 +187,7 @@ type Slot struct {
 
 // Tally counts a relay's slots.
 type Tally struct {
+	Rate     int64 // in bits per second, to all viewers
 	Playing  PerLayer
 	Degraded map[protocol.Reason]int
 	Lines    Lines

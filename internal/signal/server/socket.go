@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -51,9 +52,10 @@ type socket struct {
 	worker *worker // nil once it has gone
 	// bytes slows a client that sends too many. That bounds the work which no count of messages
 	// sees: parsing huge ones, and frames that never end a message.
-	bytes *rate.Limiter
-	media *shard.Client  // nil until a join is answered
-	early []*edge.Notice // from before that
+	bytes  *rate.Limiter
+	joined bool
+	early  []*edge.Notice // from before that
+	media  *shard.Client  // nil unless a shard of this relay serves it
 
 	longest int // the longest message in the backlog: a large meeting's directory alone is none
 	// These say that it is in its worker's queue of that name.
@@ -75,18 +77,20 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	perSecond := rate.Limit(limits.MaxMessagesPerSecond) * bytesPerMessage
 	k := &socket{server: s, wire: wire, worker: s.first, bytes: rate.NewLimiter(perSecond, 2*limits.MaxMessageBytes+polledws.ReadSize)}
-	if !s.offer(func(now mono.Time) { s.open(now, k) }) {
+	address := ClientAddress(r)
+	if !s.offer(func(now mono.Time) { s.open(now, k, address) }) {
 		_ = wire.Close()
 	}
 }
 
-func (s *Server) open(now mono.Time, k *socket) {
+func (s *Server) open(now mono.Time, k *socket, address netip.Addr) {
 	if s.closing {
 		_ = k.wire.Close()
 		return
 	}
 	s.sockets[k] = struct{}{}
 	k.conn = s.node.Open(now, k)
+	k.conn.SetAddress(address)
 	s.first.serve(k, now, (*socket).watch)
 }
 
@@ -114,7 +118,7 @@ func (k *socket) SendControl(now mono.Time, op ws.OpCode, payload []byte) {
 func (k *socket) Notify(notice *edge.Notice) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	if k.media == nil {
+	if !k.joined {
 		k.early = append(k.early, notice)
 	} else {
 		k.queue(ws.OpText, notice.JSON, signalling.Urgent(&notice.Message))
@@ -124,7 +128,8 @@ func (k *socket) Notify(notice *edge.Notice) {
 func (k *socket) Joined(media signalling.Media, heartbeats bool) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.media = media.(*shard.Client)
+	k.joined = true
+	k.media, _ = media.(*shard.Client)
 	for _, notice := range k.early {
 		k.queue(ws.OpText, notice.JSON, true)
 	}
@@ -167,7 +172,7 @@ func (k *socket) Gone() bool {
 // move gives the socket to the loop that runs its client's shard. Only the first loop may call it.
 func (k *socket) move() {
 	k.moving = false
-	if k.worker == nil {
+	if k.worker == nil || k.media == nil {
 		return
 	}
 	to, err := k.server.workerOn(k.media.Loop())

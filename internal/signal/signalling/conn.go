@@ -3,6 +3,7 @@ package signalling
 import (
 	"cmp"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -34,6 +35,10 @@ type Conn struct {
 
 	departing bool      // it has been told of a relay with more room
 	askedAt   mono.Time // when, if that was after its join
+
+	address     netip.Addr
+	triesOffice bool   // its media may come from an office relay
+	office      Office // and does from this one, unless it is nil
 
 	reservedBy *token.Claims // nil unless it is held in reserve
 

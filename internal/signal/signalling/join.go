@@ -31,7 +31,7 @@ func (c *Conn) join(r request) *refusal {
 	if why != nil {
 		return why
 	}
-	agreed, answer, err := n.answerer().Answer(offer)
+	agreed, answer, err := c.answer(m, standing.Restating(m.Backstage), offer)
 	if err != nil {
 		return badRequest("%v", err)
 	}
@@ -67,7 +67,7 @@ func (c *Conn) join(r request) *refusal {
 	s.beginHand(m.Raised)
 
 	// The shard must know the session before the client's first check arrives.
-	s.media = n.config.Shards.Attach(shard.Attachment{
+	s.media = c.attach(shard.Attachment{
 		Meeting: claims.Meeting, Participant: claims.Subject, FullName: n.fullNameToList(claims), Name: claims.Name, Phase: s.standing.Phase(),
 		Resumed: m.Resume != "" || m.Again, Marks: m.Marks, Gone: m.Gone, Overlap: m.Overlap, UnaskedMs: m.UnaskedMs, KeyframeMessages: m.KeyframeMessages,
 		SequenceMessages: m.SequenceMessages,
@@ -82,7 +82,7 @@ func (c *Conn) join(r request) *refusal {
 	s.answeredAt = n.now
 	c.send(inKind(m, &protocol.Message{
 		Type: protocol.Answer, ID: m.ID, SDP: answer, Incarnation: s.record.Incarnation(),
-		Resume: s.resumeToken(), Publish: s.identify(m.Publish), Heartbeats: m.Heartbeats,
+		Resume: s.resumeToken(), Publish: s.identify(m.Publish), Heartbeats: m.Heartbeats, Office: c.office != nil,
 	}))
 	c.correctGreeting()
 	s.list()

@@ -52,6 +52,8 @@ type Node struct {
 	reservations      map[holder]int
 
 	evacuation evacuation
+	steeredAt  mono.Time
+	halting    bool // it was short of CPU then
 
 	rulingsCurrent, stranded, draining, closed bool
 }
@@ -90,7 +92,9 @@ func New(config Config) *Node {
 }
 
 // Deadline is when to call Poll.
-func (n *Node) Deadline() mono.Time { return min(n.nextSweep, n.board.Deadline(), n.evacuation.endsAt) }
+func (n *Node) Deadline() mono.Time {
+	return min(n.nextSweep, n.board.Deadline(), n.evacuation.endsAt, n.steerDeadline())
+}
 
 // Poll does what is due.
 func (n *Node) Poll(now mono.Time) {
@@ -101,6 +105,7 @@ func (n *Node) Poll(now mono.Time) {
 	if now >= n.board.Deadline() {
 		n.spread()
 	}
+	n.steer()
 	if now < n.nextSweep {
 		return
 	}

@@ -38,6 +38,7 @@ type Config struct {
 	Shards   Shards
 	Rulings  Rulings
 	Activity Activity // unless it is zero
+	Offices  Offices  // unless it is nil
 
 	// VerifyForeign judges the tokens that no cluster key has signed, if the cluster file names issuers. Call Retry when it has fetched keys.
 	VerifyForeign func(signed string, now time.Time) (token.Claims, error)

@@ -98,7 +98,7 @@ func (n *Node) spread() {
 // movable reports whether the client can move with no gap, and with nobody else noticing.
 func (c *Conn) movable() bool {
 	s := c.session
-	return s != nil && s.linger && c.count == &c.node.watchers && !c.halfOpen && !s.leaving && !s.superseded &&
+	return s != nil && s.linger && c.office == nil && c.count == &c.node.watchers && !c.halfOpen && !s.leaving && !s.superseded &&
 		len(s.uplinks) == 0 && s.listing.leave == nil && c.node.now.Sub(max(c.opened, c.askedAt)) >= stayFor
 }
 

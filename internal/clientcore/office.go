@@ -1,0 +1,29 @@
+package clientcore
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+// officePatience is how long an office's relay, which is on the local network, has to answer an ICE check.
+const officePatience = time.Second
+
+var errNoOffice = errors.New("the office's relay cannot be reached from here")
+
+// officeBy is when a home's office relay is given up.
+func (h *home) officeBy() mono.Time {
+	if !h.office || h.connected || h.link.Heard() != 0 {
+		return mono.Never
+	}
+	return h.answeredAt.Add(officePatience)
+}
+
+// leaveOffice joins again, for media from the relay itself. That has done nothing wrong, so it counts as untried.
+func (c *Client) leaveOffice(h *home, now mono.Time) {
+	c.directUntil = now.Add(avoidFor)
+	c.search.tried = slices.DeleteFunc(c.search.tried, func(url string) bool { return url == h.relay.URL })
+	c.loseHome(errNoOffice, now)
+}

@@ -1,0 +1,179 @@
+package office
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+
+	"trunkline/internal/backbone/link"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/congestion/line"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/signal/signalling"
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// mostBoxes is how many of one office a relay keeps links with.
+	mostBoxes = 32
+	// A box takes no new viewer beyond mostLoad.
+	mostLoad = 0.95
+)
+
+// HubConfig connects a Hub to its relay. Nothing in it but Await may block, or call the Hub.
+type HubConfig struct {
+	// Random must be unpredictable, except in a simulation.
+	Random *rand.ChaCha8
+	// Feed and Count are two taps on the cascade. Their events go to HandleFeed and HandleCount.
+	Feed, Count func(feed.Request)
+	// Await runs start on the Hub's goroutine, and waits for its answer.
+	Await func(ctx context.Context, start func(done func(inspect.Reception))) (inspect.Reception, error)
+	Log   *slog.Logger
+}
+
+// Hub is a relay's end of its links with boxes. It shares signalling's goroutine. Call Advance after any input to either.
+type Hub struct {
+	port
+	config    HubConfig
+	keys      []cluster.Key
+	sites     ordered.Map[cluster.RelayID, *site]
+	fanout    *fanout
+	audiences ordered.Map[string, *audience]
+	fit       bool
+	halting   bool
+	nextTick  mono.Time
+}
+
+// site is one office.
+type site struct {
+	cluster.Office
+	keys  []cluster.Key
+	boxes []*remote
+	// admitted counts this relay's viewers there.
+	admitted ordered.Map[grant, int]
+}
+
+// NewHub returns one that knows no office.
+func NewHub(config HubConfig) *Hub {
+	return &Hub{port: port{random: config.Random}, config: config, fanout: newFanout(config.Feed)}
+}
+
+// Reload takes the cluster's keys and offices. It ends the links of a credential that is no longer listed.
+func (h *Hub) Reload(now mono.Time, keys []cluster.Key, offices []cluster.Office) {
+	old := h.sites
+	h.keys, h.sites = keys, ordered.Map[cluster.RelayID, *site]{}
+	for _, office := range offices {
+		id := cluster.IDOf(office.Name)
+		s := old.Get(id)
+		if s == nil || s.Digest != office.Digest {
+			s = new(site)
+		}
+		s.Office, s.keys = office, linkKeys(keys, office)
+		h.sites.Set(id, s)
+	}
+	for id, s := range old.All() {
+		for _, box := range s.boxes {
+			box.link.SetKeys(s.keys)
+			box.send(message{Refresh: true})
+			if h.sites.Get(id) != s {
+				box.link.Close(now)
+			}
+		}
+	}
+}
+
+// SetStanding says whether the relay would make a good parent, and whether it is short of CPU.
+func (h *Hub) SetStanding(fit, halting bool) {
+	changed := fit != h.fit
+	h.fit, h.halting = fit, halting
+	if changed {
+		for _, s := range h.sites.All() {
+			h.tellStanding(s)
+		}
+	}
+}
+
+func (h *Hub) tellStanding(s *site) {
+	for _, to := range s.boxes {
+		told := &standing{Fit: h.fit}
+		for _, box := range s.boxes {
+			if box.id != to.id && box.report != nil {
+				told.Siblings = append(told.Siblings, sibling{uint32(box.id), box.report.Media})
+			}
+		}
+		to.send(message{Standing: told})
+	}
+}
+
+// Receive takes a packet that may be from a box, and may change it.
+func (h *Hub) Receive(now, arrived mono.Time, route Route, packet []byte) {
+	if !h.deliver(now, arrived, route, packet) {
+		return
+	}
+	s := h.sites.Get(link.ClaimedReceiver(packet))
+	if s == nil || len(s.boxes) >= mostBoxes {
+		return
+	}
+	hello, err := link.ParseHello(packet, s.keys)
+	if err != nil {
+		return
+	}
+	if accepted := h.accept(now, hello, route, true); accepted != nil {
+		for _, earlier := range s.boxes {
+			if earlier.id == hello.From {
+				earlier.link.Close(now)
+			}
+		}
+		box := &remote{hub: h, site: s, id: hello.From}
+		box.feeder = feeder{peer: accepted, fanout: h.fanout, access: box.warden.access}
+		accepted.party, s.boxes = box, append(s.boxes, box)
+		h.tellStanding(s)
+	}
+}
+
+// HandleFeed takes an event of the tap of that name.
+func (h *Hub) HandleFeed(now mono.Time, event feed.Event) { h.fanout.handle(now, event) }
+
+// Linked implements signalling.Offices.
+func (h *Hub) Linked() bool { return h.peers.Len() > 0 }
+
+// Near implements signalling.Offices. Of an office's boxes it picks the one with the fewest of this relay's viewers.
+func (h *Hub) Near(client netip.Addr) signalling.Office {
+	var best *remote
+	client = client.Unmap()
+	key := line.KeyOf(client)
+	for _, s := range h.sites.All() {
+		listed := slices.ContainsFunc(s.Networks, func(network netip.Prefix) bool { return network.Contains(client) })
+		for _, box := range s.boxes {
+			if (listed || key.Contains(box.route.Remote())) && box.takesViewers() && (best == nil || box.viewers.Len() < best.viewers.Len()) {
+				best = box
+			}
+		}
+	}
+	if best == nil {
+		return nil
+	}
+	return best
+}
+
+// Advance acts on the inputs so far and on the time. It returns when it must next be called.
+func (h *Hub) Advance(now mono.Time) mono.Time {
+	h.bury(now)
+	if h.peers.Len() == 0 {
+		return mono.Never
+	}
+	if now >= h.nextTick {
+		h.nextTick = (now + 1).Ceil(tick)
+		h.fanout.expire(now)
+		for _, s := range h.sites.All() {
+			for _, box := range s.boxes {
+				box.tend(now)
+			}
+		}
+	}
+	return min(h.advance(now), h.nextTick)
+}

@@ -1,0 +1,112 @@
+package office
+
+import (
+	"slices"
+
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/sys/mono"
+	"trunkline/internal/webrtc/rtc"
+)
+
+// mostCandidates is how many addresses a box may have viewers try.
+const mostCandidates = 8
+
+// remote is a box, as a relay knows it. It implements signalling.Office.
+type remote struct {
+	feeder
+	hub    *Hub
+	site   *site
+	id     cluster.RelayID
+	report *Report // nil until its first
+	gone   bool
+
+	fed    bool // this relay is its parent
+	warden warden
+	nonce  []byte // its parent's
+
+	viewers    ordered.Map[uint32, *viewer]
+	lastViewer uint32
+}
+
+func (r *remote) takesViewers() bool {
+	return r.report != nil && len(r.report.Media) > 0 && !r.Leaving() && r.report.Load <= mostLoad
+}
+
+func (r *remote) Leaving() bool { return r.gone || r.report.Draining }
+
+func (r *remote) Answerer() rtc.Answerer {
+	return rtc.Answerer{Identity: rtc.RemoteIdentity(r.report.Fingerprint), UDP: r.report.Media}
+}
+
+func (r *remote) receive(now mono.Time, m *message) {
+	switch {
+	case m.Report != nil:
+		r.takeReport(m.Report)
+	case m.Show != nil:
+		r.nonce = m.Show
+		for g := range r.site.admitted.All() {
+			r.sendPass(g)
+		}
+	case m.Pass != nil:
+		r.warden.admit(m.Pass, r.hub.keys, r.site.Office)
+		if meeting := r.meetings.Get(m.Pass.Meeting); meeting != nil {
+			r.review(now, meeting)
+		}
+	case m.Notice != nil:
+		r.notify(m.Notice, m.Viewers)
+	case m.Viewer != 0:
+		if v := r.viewers.Get(m.Viewer); v != nil {
+			v.receive(m)
+		}
+	case m.Feed != nil && *m.Feed:
+		r.fed, r.warden.drawnAt = true, 0
+		r.send(message{Nonce: r.warden.draw(now, r.port)})
+	default:
+		r.fed = r.fed && m.Feed == nil
+		r.feeder.receive(now, m)
+	}
+}
+
+func (r *remote) takeReport(fresh *Report) {
+	before := r.report
+	r.report, fresh.Media = fresh, fresh.Media[:min(len(fresh.Media), mostCandidates)]
+	if before == nil {
+		r.hub.config.Log.Info("an office relay has connected", "office", r.site.Name, "host", fresh.Host, "address", r.route.Remote())
+	}
+	if before == nil || !slices.Equal(before.Media, fresh.Media) {
+		r.hub.tellStanding(r.site)
+	}
+}
+
+func (r *remote) sendPass(g grant) {
+	if len(r.nonce) > 0 {
+		p := &pass{Meeting: g.meeting, Access: g.access, Nonce: r.nonce}
+		p.MAC = p.mac(r.hub.keys[0], r.site.Office)
+		r.send(message{Pass: p})
+	}
+}
+
+// tend gives a link that nobody depends on the long lease, and so the slow heartbeat.
+func (r *remote) tend(now mono.Time) {
+	r.link.SetHalting(now, r.hub.halting || r.route.Stream() || r.viewers.Len()+r.meetings.Len() == 0)
+	r.feeder.tend(now)
+	if !r.fed {
+		return
+	}
+	if nonce := r.warden.draw(now, r.port); nonce != nil {
+		r.send(message{Nonce: nonce, lazy: true})
+	}
+}
+
+func (r *remote) end(now mono.Time) {
+	r.feeder.end(now)
+	r.gone, r.site.boxes = true, slices.DeleteFunc(r.site.boxes, func(other *remote) bool { return other == r })
+	if r.report != nil {
+		r.hub.config.Log.Info("an office relay is lost", "office", r.site.Name, "host", r.report.Host, "viewers", r.viewers.Len())
+	}
+	for _, v := range r.viewers.All() {
+		v.lose("the office's relay is out of reach: resume")
+	}
+	r.hub.tellStanding(r.site)
+}

@@ -1,0 +1,221 @@
+package office
+
+import (
+	"context"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/edge"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/notice"
+	"trunkline/internal/edge/shard"
+	"trunkline/internal/ops/inspect"
+	"trunkline/internal/signal/signalling"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+// viewer is a client of this relay whose media is on a box. It implements signalling.Media.
+type viewer struct {
+	shard.Attachment
+	box      *remote
+	id       uint32
+	detached bool
+
+	listed bool              // it has had a full list of sources
+	floor  feed.FloorChanged // as it was last told
+	ahead  bool              // of its box
+
+	handOvers   []func([]protocol.Mark)
+	inspections []func(inspect.Reception)
+}
+
+// audience is this relay's viewers of one meeting, in all offices. They are counted here, and not by a box's word.
+type audience struct {
+	watch   feed.Watch
+	viewers ordered.Map[*viewer, struct{}]
+}
+
+func (r *remote) Attach(a shard.Attachment) signalling.Media {
+	r.lastViewer++
+	v, h := &viewer{Attachment: a, box: r, id: r.lastViewer}, r.hub
+	r.viewers.Set(v.id, v)
+	v.admit(+1)
+	a.Name, a.FullName = "", "" // only a sender's are needed
+	a.Notify, a.Troubled, a.Silent, a.Connected, a.Lost = nil, nil, nil, nil, nil
+	v.send(message{Attach: &a})
+
+	all := h.audiences.Get(a.Meeting)
+	if all == nil {
+		all = &audience{watch: feed.Watch{Meeting: a.Meeting}}
+		h.audiences.Set(a.Meeting, all)
+	}
+	all.viewers.Set(v, struct{}{})
+	all.watch.Clients++
+	if a.Resumed {
+		all.watch.Resumed++
+	}
+	h.config.Count(all.watch)
+	return v
+}
+
+func (v *viewer) Detach(ended bool) {
+	if v.detached {
+		return
+	}
+	v.send(message{Detach: true})
+	v.admit(-1)
+	v.detached = true
+	v.box.viewers.Delete(v.id)
+
+	h := v.box.hub
+	all := h.audiences.Get(v.Meeting)
+	all.viewers.Delete(v)
+	all.watch.Clients--
+	if !ended {
+		all.watch.Dropped++
+	}
+	h.config.Count(all.watch)
+	if all.watch.Clients == 0 {
+		h.audiences.Delete(v.Meeting)
+	}
+}
+
+// admit counts the viewer towards its office's passes, or no longer.
+func (v *viewer) admit(change int) {
+	s, g := v.box.site, grant{v.Meeting, countOnly}
+	if v.Phase == media.Live {
+		g.access = fullAccess
+	}
+	before := s.admitted.Get(g)
+	s.admitted.Set(g, before+change)
+	if before+change == 0 {
+		s.admitted.Delete(g)
+	}
+	for _, box := range s.boxes {
+		if before == 0 {
+			box.sendPass(g)
+		}
+	}
+}
+
+func (v *viewer) send(m message) {
+	m.Viewer = v.id
+	if !v.detached {
+		v.box.send(m)
+	}
+}
+
+func (v *viewer) lose(detail string) {
+	if lost := v.Lost; lost != nil {
+		v.Lost = nil
+		lost(protocol.TimedOut, detail)
+	}
+}
+
+func (v *viewer) receive(m *message) {
+	switch {
+	case m.Connected && v.Connected != nil:
+		v.Connected()
+		v.Connected = nil
+	case m.Lost != "":
+		v.lose(m.Lost)
+	case m.Troubles != nil && v.Troubled != nil:
+		v.Troubled(*m.Troubles)
+	case m.Marks != nil && len(v.handOvers) > 0:
+		v.handOvers[0](*m.Marks)
+		v.handOvers = v.handOvers[1:]
+	case m.Reception != nil && len(v.inspections) > 0:
+		v.inspections[0](*m.Reception)
+		v.inspections = v.inspections[1:]
+	}
+}
+
+// notify passes a box's notice on, with only the fields that a shard sets.
+func (r *remote) notify(m *protocol.Message, viewers []uint32) {
+	if m.Type != protocol.Sources && m.Type != protocol.Floor && m.Type != protocol.Count && m.Type != protocol.Status {
+		return
+	}
+	n := notice.New(protocol.Message{
+		Type: m.Type, Sources: m.Sources, Gone: m.Gone, GoneIn: m.GoneIn, Full: m.Full, Source: m.Source,
+		Pinned: m.Pinned, Claim: m.Claim, Count: m.Count, Layer: m.Layer, Thinned: m.Thinned, Reason: m.Reason,
+	})
+	for _, id := range viewers {
+		if v := r.viewers.Get(id); v != nil {
+			v.notify(n)
+		}
+	}
+}
+
+// HandleCount takes an event of the tap of that name. Viewers hear of a new speaker from here, two crossings of the line before their box could tell them.
+func (h *Hub) HandleCount(event feed.Event) {
+	floor, ok := event.(feed.FloorChanged)
+	if !ok || floor.Source == 0 || h.audiences.Get(floor.Meeting) == nil {
+		return
+	}
+	n := notice.New(protocol.Message{Type: protocol.Floor, Source: floor.Source, Pinned: floor.Pinned, Claim: floor.Claim})
+	for v := range h.audiences.Get(floor.Meeting).viewers.All() {
+		if v.listed && v.Phase == media.Live && v.floor.Claim != 0 && floor.Claim > v.floor.Claim && floor.Source != v.floor.Source {
+			v.notify(n)
+			v.ahead = true
+		}
+	}
+}
+
+// notify leaves out the floors that the box tells of while it catches up with this relay's word.
+func (v *viewer) notify(n *edge.Notice) {
+	v.listed = v.listed || n.Full
+	if n.Type == protocol.Floor {
+		told := feed.FloorChanged{Source: n.Source, Pinned: n.Pinned, Claim: n.Claim}
+		v.ahead = v.ahead && n.Source != 0 && n.Claim < v.floor.Claim
+		if v.ahead || told == v.floor && n.Source != 0 {
+			return
+		}
+		v.floor = told
+	}
+	v.Notify(n)
+}
+
+func (v *viewer) SetView(view protocol.View) { v.send(message{View: &view}) }
+
+func (v *viewer) TakeOver(marks []protocol.Mark) { v.send(message{TakeOver: &marks}) }
+
+func (v *viewer) HandOver(done func([]protocol.Mark)) {
+	v.handOvers = append(v.handOvers, done)
+	v.send(message{HandOver: true})
+}
+
+func (v *viewer) SetPhase(phase media.Phase, _ []protocol.Publication) {
+	if phase == media.Rehearsing {
+		v.lose("the backstage is not sent to an office's relay: resume")
+	} else if !v.detached {
+		v.admit(-1)
+		v.Phase = phase
+		v.admit(+1)
+		v.send(message{Phase: &phase})
+	}
+}
+
+// FindPin is for one who has become a host. A box has no say in a ruling.
+func (v *viewer) FindPin(mono.Time, protocol.SourceID, func(edge.PinOutcome)) {
+	v.lose("a host is not served by an office's relay: resume, and repeat the request")
+}
+
+func (v *viewer) Inspect(ctx context.Context) (inspect.Reception, error) {
+	return v.box.hub.config.Await(ctx, func(done func(inspect.Reception)) {
+		v.inspections = append(v.inspections, done)
+		v.send(message{Inspect: true})
+	})
+}
+
+// The rest matter only to one who sends.
+
+func (v *viewer) Barrier(done func())                                           { done() }
+func (v *viewer) Packets() protocol.Packets                                     { return protocol.Packets{} }
+func (v *viewer) Publish([]protocol.Publication)                                {}
+func (v *viewer) ExpectFloor(protocol.SourceID)                                 {}
+func (v *viewer) TakeFloor(mono.Time, protocol.SourceID, time.Duration, uint64) {}
+func (v *viewer) KeyframeTaken(_, _ string)                                     {}
+func (v *viewer) NextSequence(string, map[string]uint16)                        {}
+func (v *viewer) Confirm(mono.Time)                                             {}
