@@ -66,7 +66,7 @@ func (v *rtpView) parse(data []byte, originID, transportSeqID uint8) bool {
 func (v *rtpView) parseExtensions(block []byte, originID, transportSeqID uint8) {
 	const filler, stop = 0, 15
 	for len(block) > 0 {
-		if block[0] == filler && bytes.Count(block, []byte{filler}) == len(block) { // a relay may pad with hundreds
+		if block[0] == filler && len(block) > 3 && bytes.Count(block, []byte{filler}) == len(block) { // a relay may pad with hundreds
 			return
 		}
 		id, size := block[0]>>4, int(block[0]&0x0f)+1

@@ -143,7 +143,11 @@ func (r *Receiver) HandleRTP(data []byte, replayed bool, arrived, now mono.Time)
 	if hook := r.playout.hooks.Arrival; hook != nil {
 		hook(packet)
 	}
-	if !probe && (!replayed || int(packet.Seq-s.next) < len(s.window)) {
+	if packet.Seq == s.next && packet.Seq == s.newest+1 && s.started && s.seen && len(s.window) == 0 && !repair && !packet.Padding && !replayed { // as nearly always
+		r.noteMedia(s, packet)
+		s.newest, s.next = s.next, s.next+1
+		r.handUp(s, packet)
+	} else if !probe && (!replayed || int(packet.Seq-s.next) < len(s.window)) {
 		r.noteArrival(s, packet, now)
 		r.accept(s, packet, now)
 	}

@@ -12,16 +12,22 @@ const (
 // footprint is the memory that playing a member uses.
 type footprint struct {
 	list  prefetch.List
+	media int // where the part begins that only media needs
 	plays uint
 	room  [usualRuns]uint64 // for the list, so that it can be asked for without being read
 }
 
-// warm asks for the memory that a play uses, all of which is cold. It comes while the socket is read.
+// warm asks for the memory that any play uses, all of which is cold.
 func (m *member) warm() {
-	m.footprint.list.Fetch()
+	m.footprint.list[:m.footprint.media].Fetch()
 	prefetch.Now(m.loop.footprints[m.loop.routine.nextBut(m.number)])
-	for _, p := range m.down.parcels[m.down.first:] {
-		prefetch.Slice(p.data)
+}
+
+// warmMedia asks for the rest.
+func (m *member) warmMedia() {
+	m.footprint.list[m.footprint.media:].Fetch()
+	for i := m.down.first; i < len(m.down.parcels); i++ {
+		prefetch.Slice(m.down.parcels[i].data)
 	}
 }
 
@@ -32,14 +38,14 @@ func (m *member) survey() {
 	if m.footprint.plays%surveyEvery != 0 || c == nil || c.socket == nil || m.phase != present || m.sends {
 		return
 	}
-	*l = m.footprint.room[:0]
-	m.role.addFootprint(l)
+	*l, m.footprint.media = m.footprint.room[:0], 0
 	prefetch.Add(l, c)
 	prefetch.Add(l, c.socket)
 	m.down.addFootprint(l)
 	m.up.addFootprint(l)
 	m.client.Footprint(l)
 	m.session.Footprint(l)
+	m.role.addFootprint(l)
 }
 
 func (l *lane) addFootprint(list *prefetch.List) {
@@ -52,6 +58,8 @@ func (l *lane) addFootprint(list *prefetch.List) {
 
 func (a *attendee) addFootprint(l *prefetch.List) {
 	prefetch.Add(l, a)
+	prefetch.Add(l, a.viewer)
+	a.footprint.media = len(*l)
 	a.viewer.Footprint(l)
 	a.ears.Footprint(l)
 	if a.home.witness != nil {

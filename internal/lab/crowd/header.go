@@ -96,7 +96,7 @@ func (l *layout) readExtensions(offer *witness.Offer, packet []byte) {
 	for at := start + 4; at < end; {
 		id, size := packet[at]>>4, int(packet[at]&0xf)+1
 		switch {
-		case id == 0 && bytes.Count(packet[at:end], []byte{0}) == end-at: // a relay may pad with hundreds
+		case id == 0 && (end-at < 4 || bytes.Count(packet[at:end], []byte{0}) == end-at): // nothing more fits, or it is all padding
 			return
 		case id == 0:
 			size = 0

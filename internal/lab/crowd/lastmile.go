@@ -139,11 +139,10 @@ func (l *lane) put(p parcel) {
 	if l.first > len(l.parcels)/2 {
 		l.parcels, l.first = slices.Delete(l.parcels, 0, l.first), 0
 	}
-	place := len(l.parcels)
-	for place > l.first && l.parcels[place-1].at > p.at {
-		place--
+	l.parcels = append(l.parcels, p)
+	for i := len(l.parcels) - 1; i > l.first && l.parcels[i-1].at > p.at; i-- {
+		l.parcels[i], l.parcels[i-1] = l.parcels[i-1], p
 	}
-	l.parcels = slices.Insert(l.parcels, place, p)
 }
 
 // next is when the first parcel arrives.

@@ -63,6 +63,10 @@ func (m *member) answer(now mono.Time) {
 func (m *member) play(now mono.Time) {
 	m.warm()
 	m.swept = now
+	warm := m.office != nil || m.down.next() != mono.Never
+	if warm {
+		m.warmMedia()
+	}
 	if m.office != nil {
 		m.readOffice(now)
 	} else if m.former != nil {
@@ -74,6 +78,10 @@ func (m *member) play(now mono.Time) {
 		}
 		for more := true; more && !c.hungUp; more = m.loop.reader.More() {
 			runs := m.loop.reader.ReadRuns(c.socket)
+			if len(runs) > 0 && !warm {
+				warm = true
+				m.warmMedia()
+			}
 			for i := range runs {
 				if !m.loop.foreign(c, runs[i].Remote) {
 					m.heard = m.swept

@@ -2,11 +2,8 @@ package witness
 
 import "trunkline/internal/sys/prefetch"
 
-// Footprint adds the memory that HandUp and Tick use now.
+// Footprint adds the memory, outside v itself, that HandUp uses now.
 func (v *Viewer) Footprint(l *prefetch.List) {
-	prefetch.Add(l, v)
-	prefetch.AddSlice(l, v.sources)
-	prefetch.AddSlice(l, v.watched)
 	for _, s := range v.watched {
 		prefetch.Add(l, s)
 	}
@@ -15,7 +12,9 @@ func (v *Viewer) Footprint(l *prefetch.List) {
 // Footprint adds the memory that Offered uses now.
 func (m *LastMile) Footprint(l *prefetch.List) {
 	prefetch.Add(l, m)
-	prefetch.AddSlice(l, m.slots)
+	if len(m.slots) > usualSlots {
+		prefetch.AddSlice(l, m.slots)
+	}
 	for i := range m.slots {
 		if place := int(m.slots[i].place); place < len(m.sources) {
 			prefetch.Add(l, &m.sources[place])

@@ -276,6 +276,14 @@ func (v *Viewer) checkExplained(s *source, now mono.Time) {
 	v.violate(audit.ExplicitRefusal, now, what, v.book.describe(s.sender), s.layer, s.lastLayer)
 }
 
+// wellUntil is an instant up to which checkExplained has nothing to do, whatever packets come. Only Want can bring it nearer.
+func (s *subscription) wellUntil() mono.Time {
+	if s.unexplained || s.lastPacket.Sub(s.skipped) < steadyPlay {
+		return 0
+	}
+	return min(s.lastPacket, s.asAsked).Add(deadline)
+}
+
 // awaitRecovery starts the squeeze recovery, if the event held down a trunk's capacity and the
 // attendee is behind it: it lacks a layer that it has asked for long enough, or been told about.
 func (v *Viewer) awaitRecovery(event audit.Event) {

@@ -48,6 +48,7 @@ type Viewer struct {
 	slots     []slot    // as wants
 	vacant    []vacancy // likewise
 	full      bool      // see Shown.Full
+	wellUntil mono.Time // none of the watched can need a notice up to then
 	tag       synth.Tag
 
 	knocked, admitted mono.Time // zero once the join is measured
@@ -193,6 +194,7 @@ func (v *Viewer) Want(at mono.Time, wants []Want) {
 		s.awaited = true // it may be new to a slot
 	}
 	v.passOnLowered()
+	v.wellUntil = 0
 	v.reviseSlots(at)
 }
 
@@ -323,8 +325,12 @@ func (v *Viewer) count(s *source, at mono.Time, bytes int) {
 // Tick says that everything up to an instant has been observed.
 func (v *Viewer) Tick(now mono.Time) {
 	v.switches.advance(v, now)
-	for _, s := range v.watched {
-		v.checkExplained(s, now)
+	if now > v.wellUntil {
+		v.wellUntil = mono.Never
+		for _, s := range v.watched {
+			v.checkExplained(s, now)
+			v.wellUntil = min(v.wellUntil, s.wellUntil())
+		}
 	}
 	v.checkJoined(now)
 	v.checkRecovered(now)
