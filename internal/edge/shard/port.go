@@ -18,9 +18,10 @@ type port struct {
 	stop func(last func())
 
 	// The first loop's goroutine owns these.
-	loop   *loop       // its shard
-	found  []addressed // the present batch
-	handed []*loop     // those with packets from the present batch
+	loop   *loop        // its shard
+	found  []addressed  // the present batch
+	strays []udp.Packet // the rest of it
+	handed []*loop      // those with packets from the present batch
 
 	mu      sync.Mutex
 	byUfrag map[string]*Client
@@ -101,10 +102,15 @@ func (p *port) dispatch(packets []udp.Packet) {
 		if c := p.clientOf(packet); c != nil {
 			p.found = append(p.found, addressed{c, packet})
 		} else if p.stray != nil {
-			p.stray(packet)
+			p.strays = append(p.strays, packet)
 		}
 	}
+	stray := p.stray
 	p.mu.Unlock()
+	for _, packet := range p.strays {
+		stray(packet)
+	}
+	p.strays = p.strays[:0]
 	own := p.found[:0]
 	for _, packet := range p.found {
 		l := packet.client.loop
