@@ -57,6 +57,30 @@ With room for only 1.7 pictures each, the last speaker slows the keyframes more 
 
 Four addresses of ten viewers on one line keep 96.5 to 100% of their sound. Their stage share is 0.8 to 0.98 behind a queue and 0.6 to 0.9 behind a policer, since the first seconds deal the line out unevenly.
 
+## A line that widens
+
+When a line came back from a squeeze, the rate took 10 to 20 s to follow. That made about 430 of the 480 violations in `offices.yaml` with no relays.
+Faster growth overflows a steady line, and a probe costs the sound of a whole office. But two packets that leave together arrive as far apart as the line takes over the second, and an office has 20 to 600 such pairs a second.
+
+| Tried | What happened |
+|---|---|
+| The mean gap for 1,000 bytes, in blocks of 64 pairs | It missed half of the changes. Feedback counts in 250 µs, which small packets magnify, and each missed block was absorbed into the old mean. |
+| To follow a narrowing too | A false alarm cut a line of 60 Mbps to 34, probably since other relays' packets get between a pair. Losses show a narrowing soon enough. |
+| A least-squares fit, and a sample that grows while it disagrees | It found every change within a second, but often from a sample with some of each width, and stopped halfway. |
+| **To start afresh at a change, and follow the new fit's lower bound until the next cut** | Chosen. |
+
+These are violations of `resume_3s` after 10 s at about six tenths of the line, on three seeds that guided no change.
+
+| Viewers, Mbps, queue | Before | After |
+|---|---|---|
+| 40, 24, 50 ms | 293, 302, 303 | 0, 3, 0 |
+| 40, 24, 300 ms | 306, 297, 302 | 0, 2, 1 |
+| 100, 60, 50 ms | 794, 745, 757 | 0, 0, 1 |
+| 12, 10, 50 ms | 96, 96, 96 | 0, 0, 14 |
+
+Nothing changes with 4 ms of jitter or behind a policer, and beside a download the count stays though the rate rises.
+One further input, with 36 viewers and a queue of 100 ms, still had 229. Its rate was back in 0.5 s, but its payload stayed under the 80% of the line that excuses a stopped tile. The test has that input, and checks the rate.
+
 ## One state in the estimator
 
 A crowd, a probation and a refutation each had a timer, and could undo each other. They and the shared line are now one state, which changes only in `state.go`.

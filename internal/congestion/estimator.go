@@ -120,6 +120,9 @@ func (e *Estimator) Arrived(seq uint16, at time.Duration) {
 	e.history.arrive(index, microsOf(at))
 	if packet.fate == arrived && follows && index > e.history.oldest {
 		e.spacing.add(&e.history, index)
+		if before := e.history.at(index - 1); e.Shared() && paired(before, packet) {
+			e.sharing.tick.pairs.Note(int(packet.bytes), (packet.arrival - before.arrival).duration())
+		}
 	}
 	if packet.fate == arrived && e.updated != 0 && (!e.bursts.fast || e.capacity != 0) {
 		e.timePacket(packet, follows)

@@ -39,6 +39,7 @@ type tickCounts struct {
 	sent, delivered int // bytes
 	arrived, lost   int
 	wait            micros // the least
+	pairs           line.Pairs
 }
 
 // Share has the last mile paced with its neighbours, or with nil alone again. Either way it forgets its estimate.
@@ -123,6 +124,7 @@ func (e *Estimator) Measure(now mono.Time, span time.Duration, u *line.Usage) {
 		signs := e.signs()
 		signs.Spaced, signs.SpacedLost = e.history.spaced(e.sharing.from, units.RateOf(t.delivered, span))
 		u.Signs.Add(signs)
+		u.Pairs.Add(t.pairs)
 		if e.state != shared {
 			u.Strained++
 		}

@@ -70,6 +70,7 @@ type controller struct {
 	uneasyAt              mono.Time
 	queue                 time.Duration
 	queueAt               mono.Time
+	width                 width
 }
 
 // step takes the usage of all viewers.
@@ -91,6 +92,7 @@ func (c *controller) step(now mono.Time, u *Usage) {
 		c.judge(now, u.Viewers)
 	}
 	if c.state.Rationed() {
+		c.widen(now, u.Pairs)
 		c.allocate(now, &c.decision, u)
 	}
 }
@@ -174,7 +176,7 @@ func (c *controller) drains(now mono.Time, wait time.Duration) bool {
 }
 
 func (c *controller) cut(now mono.Time, rate units.Rate, wait time.Duration) {
-	c.cuts++
+	c.cuts, c.width.share = c.cuts+1, 0
 	c.rate = max(rate, leastViewers*usualOverhead)
 	c.knee = c.rate.Times(1 / cutShare)
 	c.pace = c.rate.Times(1 - min(wait.Seconds()/drainSpan.Seconds(), mostDrain))

@@ -71,6 +71,7 @@ type Usage struct {
 	Viewers, Strained int
 	// PairTime is the sum of the times that the strained viewers' lines take over PairBytes, as far as pairs of packets show.
 	PairTime        time.Duration
+	Pairs           Pairs // while it is rationed
 	Demand          Ladder
 	Sent, Delivered units.Rate
 	// Cuts is the Grant's. The Signs are only of packets that were sent under it.
@@ -114,6 +115,7 @@ func (u *Usage) add(other *Usage) {
 	u.Viewers, u.Strained = u.Viewers+other.Viewers, u.Strained+other.Strained
 	u.Sent, u.Delivered = u.Sent+other.Sent, u.Delivered+other.Delivered
 	u.PairTime += other.PairTime
+	u.Pairs.Add(other.Pairs)
 	for rung, rate := range other.Demand {
 		u.Demand[rung] += rate
 	}

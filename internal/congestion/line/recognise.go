@@ -26,7 +26,7 @@ func (c *controller) watch(now mono.Time, u *Usage) {
 	}
 	if c.state == Open && c.seemsShared(now, u) {
 		c.state, c.testEnds, c.before = Testing, now.Add(testSpan), c.spaced
-		c.capacity, c.allocator = max(c.delivered, u.Delivered), allocator{}
+		c.capacity, c.allocator, c.width = max(c.delivered, u.Delivered), allocator{}, width{}
 		c.follow(u)
 		c.cut(now, c.capacity.Times(testShare), drainSpan/8)
 		c.level, c.overhead, c.calm = Rungs, usualOverhead, false

@@ -41,6 +41,7 @@ const (
 	tagPairTime
 	tagKnee
 	tagBefore
+	tagPairs
 )
 
 const (
@@ -54,10 +55,11 @@ func encode(u *Usage, d *decision) []byte {
 	for _, rate := range u.Demand {
 		demand = demand.Uint(uint64(rate))
 	}
+	pairs := pack.Writer(nil).Uint(u.Pairs.Count).Uint(u.Pairs.SizeSquares).Uint(u.Pairs.Products).Uint(u.Pairs.GapSquares)
 	key, _ := u.Key.MarshalBinary() // it never fails
 	return tagged.Writer(nil).Item(tagLine, tagged.Writer(nil).
 		Bytes(tagKey, key).Uint(tagViewers, uint64(u.Viewers)).Uint(tagStrained, uint64(u.Strained)).Bytes(tagDemand, demand).
-		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).
+		Uint(tagSent, uint64(u.Sent)).Uint(tagDelivered, uint64(u.Delivered)).Uint(tagUnderCuts, u.Cuts).Bytes(tagPairs, pairs).
 		Uint(tagHeard, uint64(u.Signs.Heard)).Uint(tagLossy, uint64(u.Signs.Lossy)).Uint(tagQueued, uint64(u.Signs.Queued)).
 		Uint(tagWait, uint64(u.Signs.Wait.Microseconds())).Uint(tagLoss, uint64(u.Signs.Loss*million)).
 		Uint(tagSpaced, uint64(u.Signs.Spaced)).Uint(tagSpacedLost, uint64(u.Signs.SpacedLost)).Uint(tagPairTime, uint64(u.PairTime.Microseconds())).
@@ -85,6 +87,8 @@ func parse(payload []byte) iter.Seq2[Usage, decision] {
 			for rung := range u.Demand {
 				u.Demand[rung] = units.Rate(demand.Uint())
 			}
+			pairs := pack.NewReader(f.Bytes(tagPairs))
+			u.Pairs = Pairs{pairs.Uint(), pairs.Uint(), pairs.Uint(), pairs.Uint()}
 			d := decision{
 				version: f.Uint(tagVersion), cuts: f.Uint(tagCuts), state: State(f.Uint(tagState)), level: float64(count(tagLevel)) / million,
 				rate: rate(tagRate), capacity: rate(tagCapacity), before: float64(count(tagBefore)) / million, knee: rate(tagKnee), pace: rate(tagPace),

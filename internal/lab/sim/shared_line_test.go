@@ -67,3 +67,14 @@ func TestSeparateBadLinesAtOneAddressAreNotRationed(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOfficesLineIsUsedAgainAsSoonAsItWidens(t *testing.T) {
+	t.Parallel()
+	result := runLines(t, `offices: [{name: branch, region: east, line: {capacity: 24Mbps, delay: 10ms, queue: 100ms}}]
+meetings: [{name: m, attendees: {branch: 36}, senders: {east: 9}, join_over: 8s, audio: {}, speaker: {every: 4s}}]
+events: [{at: 0s, line: branch, set: {capacity: 14Mbps}, for: 9s}]`)
+	const meanMbps = (14*9 + 24*6) / 15
+	if carried := result.Clients.Offices[0].CarriedMbps; carried < 0.85*meanMbps {
+		t.Errorf("the line carried %.1f of %d Mbps", carried, meanMbps)
+	}
+}

@@ -1,0 +1,84 @@
+package line
+
+import (
+	"math"
+	"time"
+
+	"trunkline/internal/base/units"
+	"trunkline/internal/sys/mono"
+)
+
+// Two packets that leave together arrive as far apart as the line takes over the second, however little else it carries.
+// So pairs show that a line has widened, with no probe. They show nothing of a policer, and jitter hides them.
+
+const (
+	// A sample has leastPairs, so that its mean is near to normal.
+	leastPairs = 16
+	// Two samples differ when they are sureErrors standard errors apart.
+	sureErrors = 5
+)
+
+// Pairs has the sums for a least-squares fit of gaps, in microseconds, to the sizes of the packets after them.
+type Pairs struct{ Count, SizeSquares, Products, GapSquares uint64 }
+
+// Note adds a pair.
+func (p *Pairs) Note(bytes int, gap time.Duration) {
+	size, micros := uint64(bytes), uint64(max(0, gap.Microseconds()))
+	p.Add(Pairs{1, size * size, size * micros, micros * micros})
+}
+
+// Add adds other pairs.
+func (p *Pairs) Add(other Pairs) {
+	*p = Pairs{p.Count + other.Count, p.SizeSquares + other.SizeSquares, p.Products + other.Products, p.GapSquares + other.GapSquares}
+}
+
+// byteTime is the microseconds that the line takes over a byte.
+func (p *Pairs) byteTime() float64 { return float64(max(1, p.Products)) / float64(max(1, p.SizeSquares)) }
+
+// variance is that of one gap around the fit.
+func (p *Pairs) variance() float64 {
+	return max(0, float64(p.GapSquares)-p.byteTime()*float64(p.Products)) / float64(max(1, p.Count))
+}
+
+// width is what pairs have shown of a line.
+type width struct {
+	steady Pairs   // since it last changed
+	sample Pairs   // since they last agreed with those
+	share  float64 // of the former width that the viewers had; zero once the rate has been cut again
+}
+
+// follow returns the former byteTime of a line that has widened, or else zero.
+func (w *width) follow(pairs Pairs) float64 {
+	w.sample.Add(pairs)
+	before, after := w.steady.byteTime(), w.sample.byteTime()
+	weight := 1/float64(w.steady.SizeSquares) + 1/float64(w.sample.SizeSquares)
+	switch {
+	case w.sample.Count < leastPairs:
+	case w.steady.Count < w.sample.Count, min(before, after) > max(before, after)*testShare*testShare:
+		w.steady.Add(w.sample)
+		w.sample = Pairs{}
+	case math.Abs(before-after) > sureErrors*math.Sqrt(max(w.steady.variance(), w.sample.variance())*weight):
+		*w = width{} // the sample may have some of each
+		if after < before {
+			return before
+		}
+	}
+	return 0
+}
+
+// widen gives the viewers the same share of a line's new width as they had of the old, if that was their limit.
+// It goes by the least width that the pairs so far allow.
+func (c *controller) widen(now mono.Time, pairs Pairs) {
+	w := &c.width
+	if share := w.follow(pairs) * float64(c.capacity.Bytes(time.Second)) / million; share > 0.5 {
+		w.share = min(share, 1)
+	}
+	if w.share == 0 || w.steady.Count == 0 {
+		return
+	}
+	slowest := w.steady.byteTime() + math.Sqrt(w.steady.variance()/float64(w.steady.SizeSquares))
+	if capacity := units.RateOf(int(w.share*million/slowest), time.Second); capacity > c.capacity {
+		c.capacity, c.knee, c.rate = capacity, capacity.Times(1/cutShare), max(c.rate, capacity)
+		c.pace, c.movedAt = c.rate, now.Add(-raiseGap)
+	}
+}
