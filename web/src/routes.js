@@ -106,10 +106,9 @@ export class Passage {
     this.#lack = down || up ? { ...this.#lack, looks: this.#lack.looks + 1 } : { looks: 0, responses: now.responses };
     this.starved ||= this.#lack.looks >= starvedLooks && now.responses > this.#lack.responses + 1;
 
-    const kinds = all.filter(({ responsesReceived }) => responsesReceived > 0).map((pair) => all.find(({ id }) => id === pair.localCandidateId));
-    this.relayed = kinds.length > 0 && kinds.every((local) => local?.relayProtocol);
-
-    const passed = now.responses > 0 || all.some(({ type, state }) => type === "candidate-pair" && state === "succeeded");
+    const good = all.filter(({ type, state, responsesReceived }) => type === "candidate-pair" && (responsesReceived > 0 || state === "succeeded"));
+    const passed = good.length > 0;
+    this.relayed = passed && good.every((pair) => all.find(({ id }) => id === pair.localCandidateId)?.relayProtocol);
     const secured = all.some(({ dtlsState }) => dtlsState === "connected") || now.sent + now.went > 0;
     const carried = sum("inbound-rtp", "packetsReceived") > 0 || all.some(({ type }) => type === "remote-inbound-rtp");
     this.failedLate = this.starved || (passed && !carried && (!secured || now.sent + now.went > fewPackets));
