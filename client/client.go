@@ -52,6 +52,7 @@ type state struct {
 	unreached []string
 	backstage bool
 	event     *protocol.Event
+	recording protocol.Recording
 }
 
 // waiter is a call that waits for the reply to its request.

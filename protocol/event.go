@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/url"
 	"strings"
@@ -33,6 +34,8 @@ type Event struct {
 	Slide string `json:"slide,omitempty"`
 	// Open has the meeting begin live. Otherwise it begins backstage, each time that it is held.
 	Open bool `json:"open,omitempty"`
+	// Record starts a recording whenever a host goes live.
+	Record bool `json:"record,omitempty"`
 }
 
 // The longest texts of an Event, in characters.
@@ -44,6 +47,9 @@ const (
 
 // Check says what is wrong with an event, if anything.
 func (e *Event) Check() error {
+	if e.Open && e.Record {
+		return errors.New("an event that begins live cannot be recorded on going live: have it begin backstage, or start its recording yourself")
+	}
 	return cmp.Or(checkLine("title", e.Title, maxTitle), checkLine("message", strings.ReplaceAll(e.Message, "\n", " "), maxMessage),
 		checkPicture("logo", e.Logo), checkPicture("slide", e.Slide))
 }

@@ -158,7 +158,8 @@ type Message struct {
 	People  []Person `json:"people,omitempty"`
 
 	// Backstage, in a Standing, is not zero while the meeting is. A host or speaker gives the last one back in each Join.
-	Backstage uint64 `json:"backstage,omitempty"`
+	Backstage uint64    `json:"backstage,omitempty"`
+	Recording Recording `json:"recording,omitzero"`
 	// HasBackstage, in a Hello, says that the relay heeds that. A client that is backstage joins no other.
 	HasBackstage bool   `json:"has_backstage,omitempty"`
 	Event        *Event `json:"event,omitempty"`

@@ -1,4 +1,4 @@
-# The all-hands with an audience that takes part.
+# The all-hands with an audience that takes part, and a recording.
 name: harborline-show
 seed: 1
 duration: 120s
@@ -53,6 +53,7 @@ meetings:
     speaker: {every: 2s, skew: 1.0}
     audio: {murmur: 5%}
     activity: {questions: 2, upvotes: 200, chat: 10, reactions: 1000, captions: 2}
+    record: true
     views:
       # office
       - {share: 65%, mode: explicit, stage: high, tiles: 8, tile_layer: low, tile_skew: 1.0}
@@ -79,6 +80,6 @@ events:
   - {at: 10s, hands: 50%, over: 5s}
   - {at: 25s, poll: 80%, over: 10s}
   - {at: 30s, within: 2s, crash: busiest-transit, restart_after: 10s}
-  - {at: 50s, within: 2s, crash: busiest, restart_after: 10s, disk: empty}
+  - {at: 50s, within: 2s, crash: recorder, restart_after: 10s, disk: empty}
   - {at: 70s, partition: [[sa-east], [us-east, us-west]], for: 10s}
   - {at: 95s, within: 2s, crash: speaker-home, restart_after: 10s, disk: empty}

@@ -50,6 +50,7 @@ type setEventCommand struct {
 	Logo       *string  `placeholder:"URL" help:"A picture."`
 	Slide      *string  `placeholder:"URL" help:"A picture for those who wait, in place of the title and the message."`
 	Open       *bool    `negatable:"" help:"Begin live, and not backstage."`
+	Record     *bool    `negatable:"" help:"Start a recording whenever a host goes live."`
 	Hosts      []string `placeholder:"RULE" help:"Who may sign in as a host: ada@example.com, *@example.com, group:NAME, id:ID or *."`
 	Speakers   []string `placeholder:"RULE" help:"Who may sign in as a speaker."`
 	Captioners []string `placeholder:"RULE" help:"Who may sign in to type captions."`
@@ -108,7 +109,7 @@ func (c *setEventCommand) change(event *protocol.Event, list *access.List) (err 
 			*field = append(*field, strings.TrimSpace(rule))
 		}
 	}
-	event.Open = *cmp.Or(c.Open, &event.Open)
+	event.Open, event.Record = *cmp.Or(c.Open, &event.Open), *cmp.Or(c.Record, &event.Record)
 	if c.Starts != nil {
 		event.Starts, err = parseStart(*c.Starts)
 	}
@@ -124,15 +125,23 @@ func parseStart(text string) (time.Time, error) {
 	return time.Time{}, fmt.Errorf("--starts takes a time such as '2027-02-01 16:00', not %q", text)
 }
 
-// run makes some requests, and prints the set-up as it is then.
-func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(*meetingAPI)) error {
+func (f *meetingFlags) connect() (*meetingAPI, *config.Cluster, error) {
 	cluster, err := config.Load(f.Config)
 	err = cmp.Or(err, token.CheckText("meeting", f.Meeting))
 	if err != nil {
-		return exitError{exitBadInput, err}
+		return nil, nil, exitError{exitBadInput, err}
 	}
 	api := &meetingAPI{urls: cluster.URLs(), meeting: f.Meeting, caller: rand.Text()}
 	api.bearer, api.err = token.IssueAdmin(cluster.Key, token.Admin, time.Now().Add(time.Hour))
+	return api, cluster, nil
+}
+
+// run makes some requests, and prints the set-up as it is then.
+func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(*meetingAPI)) error {
+	api, cluster, err := f.connect()
+	if err != nil {
+		return err
+	}
 	requests(api)
 	var (
 		event protocol.Event
@@ -151,6 +160,9 @@ func (f *meetingFlags) run(ctx context.Context, stdout io.Writer, requests func(
 	}
 	if phase.Backstage {
 		now = "backstage"
+	}
+	if event.Record {
+		now += "; going live starts a recording"
 	}
 	if !event.Starts.IsZero() {
 		starts = event.Starts.Format("Monday 2 January 2006, 15:04 -07:00")

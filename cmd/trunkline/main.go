@@ -18,21 +18,22 @@ import (
 // commands lists the subcommands. Each has its own file and a Run method, which may take the
 // context that SIGINT and SIGTERM cancel, and the io.Writer for its results.
 type commands struct {
-	Init    initCommand    `cmd:"" help:"Write a commented cluster file and a new key."`
-	Relay   relayCommand   `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
-	Office  officeCommand  `cmd:"" help:"Run a relay inside an office, so that each stream crosses its line once."`
-	Drain   drainCommand   `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
-	Token   tokenCommand   `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
-	Links   linksCommand   `cmd:"" help:"Print a staff list again, with a link to one meeting for each person."`
-	Event   eventCommand   `cmd:"" help:"Set a meeting up, with a backstage and one link for all, or go live."`
-	Caption captionCommand `cmd:"" help:"Feed a meeting's sound to a speech recogniser, and post its lines as captions."`
-	Ingest  ingestCommand  `cmd:"" help:"Send a studio's feed into a meeting, from RTMP, SRT or a file. Needs ffmpeg."`
-	Status  statusCommand  `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
-	Key     keyCommand     `cmd:"" help:"Print a new random cluster key."`
-	Check   checkCommand   `cmd:"" help:"Check a cluster file."`
-	Load    loadCommand    `cmd:"" help:"Aim a synthetic crowd at a running cluster of yours, and audit what it sees. Exits as lab run does."`
-	Lab     labCommand     `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
-	Demo    demoCommand    `cmd:"" help:"Run a small cluster and crowd on this machine, with a meeting to join and the console."`
+	Init      initCommand      `cmd:"" help:"Write a commented cluster file and a new key."`
+	Relay     relayCommand     `cmd:"" help:"Run one relay of a cluster. SIGHUP reloads its cluster file, and SIGTERM drains it."`
+	Office    officeCommand    `cmd:"" help:"Run a relay inside an office, so that each stream crosses its line once."`
+	Drain     drainCommand     `cmd:"" help:"Have a running relay hand over its clients and trunks, and exit."`
+	Token     tokenCommand     `cmd:"" help:"Print a token that lets one person into one meeting, or an admin token."`
+	Links     linksCommand     `cmd:"" help:"Print a staff list again, with a link to one meeting for each person."`
+	Event     eventCommand     `cmd:"" help:"Set a meeting up, with a backstage and one link for all, or go live."`
+	Recording recordingCommand `cmd:"" help:"Start or stop a meeting's recording, or list or delete its recordings."`
+	Caption   captionCommand   `cmd:"" help:"Feed a meeting's sound to a speech recogniser, and post its lines as captions."`
+	Ingest    ingestCommand    `cmd:"" help:"Send a studio's feed into a meeting, from RTMP, SRT or a file. Needs ffmpeg."`
+	Status    statusCommand    `cmd:"" help:"Show a running cluster's relays, trunks and meetings. Exits 1 if any is in trouble."`
+	Key       keyCommand       `cmd:"" help:"Print a new random cluster key."`
+	Check     checkCommand     `cmd:"" help:"Check a cluster file."`
+	Load      loadCommand      `cmd:"" help:"Aim a synthetic crowd at a running cluster of yours, and audit what it sees. Exits as lab run does."`
+	Lab       labCommand       `cmd:"" help:"Run a cluster under load and faults, and audit it from outside."`
+	Demo      demoCommand      `cmd:"" help:"Run a small cluster and crowd on this machine, with a meeting to join and the console."`
 
 	Version    versionCommand    `cmd:"" help:"Print the version."`
 	Completion completionCommand `cmd:"" help:"Print a script that completes commands in a shell."`

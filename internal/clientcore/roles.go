@@ -16,7 +16,10 @@ type order struct {
 }
 
 // opposites has, for each request that undoes another, that other.
-var opposites = map[protocol.Type]protocol.Type{protocol.Unmute: protocol.Mute, protocol.Readmit: protocol.Remove, protocol.UnpinFloor: protocol.PinFloor, protocol.GoLive: protocol.GoBackstage}
+var opposites = map[protocol.Type]protocol.Type{
+	protocol.Unmute: protocol.Mute, protocol.Readmit: protocol.Remove, protocol.UnpinFloor: protocol.PinFloor,
+	protocol.GoLive: protocol.GoBackstage, protocol.StopRecording: protocol.StartRecording,
+}
 
 // replaces reports whether two orders decide the same thing.
 func (o *order) replaces(other *order) bool {

@@ -63,7 +63,7 @@ func (f *File) check(root strictyaml.Place, dir string) (*Cluster, error) {
 			return nil, err
 		}
 	}
-	if err := cmp.Or(c.setWebhook(root.At("webhook"), f.Webhook), c.setSignIn(root, f), c.setOffices(root.At("offices"), f.Offices)); err != nil {
+	if err := cmp.Or(c.setWebhook(root.At("webhook"), f.Webhook), c.setSignIn(root, f), c.setRecordings(root.At("recordings"), f.Recordings), c.setOffices(root.At("offices"), f.Offices)); err != nil {
 		return nil, err
 	}
 	keys, err := f.readKeys(root, dir)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/goccy/go-yaml"
 
@@ -35,6 +36,7 @@ type File struct {
 	Issuers    []Issuer    `yaml:"token_issuers,omitempty"`
 	Webhook    *Webhook    `yaml:"webhook,omitempty"`
 	SignIn     *SignIn     `yaml:"sign_in,omitempty"`
+	Recordings Recordings  `yaml:"recordings,omitempty"`
 	// FrameAncestors are the origins whose pages may frame the meeting page.
 	FrameAncestors []string `yaml:"frame_ancestors,omitempty,flow"`
 }
@@ -138,6 +140,9 @@ type Cluster struct {
 
 	SignIn         *SignIn // the same
 	FrameAncestors []string
+
+	KeepRecordings time.Duration // zero is for good
+	Bucket         *BucketTarget // nil unless the file names one
 
 	unjoined error
 }

@@ -14,7 +14,8 @@ const (
 	unnoticed = 150 * time.Millisecond
 	// changeSpread is how far apart two recorders can see one change of the stage.
 	changeSpread = 500 * time.Millisecond
-	forever      = time.Duration(math.MaxInt64)
+	// Forever is later than any end.
+	Forever = time.Duration(math.MaxInt64)
 )
 
 // gop is a keyframe and the pictures that follow from it.
@@ -50,7 +51,7 @@ func (m Manifest) gops() (gops []*gop) {
 		for j, r := range piece.Runs {
 			g := open[r.Stream]
 			if r.Key && r.Track.OnStage() {
-				g = &gop{Stream: r.Stream, from: start + r.From, until: forever}
+				g = &gop{Stream: r.Stream, from: start + r.From, until: Forever}
 				open[r.Stream], gops = g, append(gops, g)
 			} else if g == nil || g.last != r.Previous {
 				continue

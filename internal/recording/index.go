@@ -23,17 +23,18 @@ const (
 
 // Info describes a recording.
 type Info struct {
-	ID, Meeting string
+	ID      string `json:"id"`
+	Meeting string `json:"meeting"`
 	// Region is the one whose audience's stage is kept, where regions saw different ones.
-	Region  string
-	Started time.Time
-	State   State
+	Region  string    `json:"region"`
+	Started time.Time `json:"started"`
+	State   State     `json:"state"`
 	// Duration is how long it plays.
-	Duration time.Duration
-	Bytes    int64
-	// Holders names the relays in reach that have a copy.
-	Holders  []string
-	InBucket bool
+	Duration time.Duration `json:"duration_ns"`
+	Bytes    int64         `json:"bytes"`
+	// Holders names the relays in reach that have a copy, the best first.
+	Holders  []string `json:"-"`
+	InBucket bool     `json:"-"`
 }
 
 // Index is what a player needs to play and seek. Its times count from zero, and leave out the windows that have no piece.

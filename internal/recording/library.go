@@ -3,6 +3,7 @@ package recording
 import (
 	"context"
 	"errors"
+	"time"
 )
 
 // Why a Library gives nothing. Any other error may pass if the call is repeated.
@@ -22,4 +23,21 @@ type Library interface {
 	// Piece gives bytes for Parse. They have one picture at a time, whose stream changes only at a keyframe, and every voice.
 	// Each picture can be decoded from the piece's KeyPiece on.
 	Piece(ctx context.Context, meeting, id, name string) ([]byte, error)
+}
+
+// Listing is an Info as the API and the webhook give it.
+type Listing struct {
+	ID       string    `json:"id"`
+	State    State     `json:"state"`
+	Started  time.Time `json:"started"`
+	Seconds  float64   `json:"duration_s"`
+	Bytes    int64     `json:"bytes"`
+	Region   string    `json:"region"`
+	Holders  []string  `json:"holders,omitempty"`
+	InBucket bool      `json:"in_bucket"`
+}
+
+// Listing puts the Info in those terms.
+func (i *Info) Listing() Listing {
+	return Listing{i.ID, i.State, i.Started, i.Duration.Round(time.Millisecond).Seconds(), i.Bytes, i.Region, i.Holders, i.InBucket}
 }

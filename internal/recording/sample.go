@@ -83,5 +83,6 @@ func WindowOf(at time.Duration) int { return int(at / PieceSpan) }
 func StartOf(window int) time.Duration { return time.Duration(window) * PieceSpan }
 
 func inOrder(a, b Sample) int {
-	return cmp.Or(cmp.Compare(a.At.Microseconds(), b.At.Microseconds()), cmp.Compare(a.Source, b.Source), cmp.Compare(a.Seq, b.Seq))
+	return cmp.Or(cmp.Compare(a.At.Microseconds(), b.At.Microseconds()), cmp.Compare(a.Source, b.Source),
+		cmp.Compare(a.Incarnation, b.Incarnation), cmp.Compare(a.Seq, b.Seq))
 }

@@ -79,6 +79,17 @@ func (m *Manifest) Remove(window int) {
 	}
 }
 
+// Totals gives a digest of all pieces, and the Duration and Bytes of Index(end).
+func (m Manifest) Totals(end time.Duration) (digest uint64, duration time.Duration, bytes int64) {
+	for _, s := range m {
+		digest += s.Hash * uint64(2*s.Window+1)
+		if left := end - StartOf(s.Window); left > 0 {
+			duration, bytes = duration+min(left, PieceSpan), bytes+int64(s.Bytes)
+		}
+	}
+	return digest, duration, bytes
+}
+
 // Append writes what ReadManifest reads.
 func (m Manifest) Append(w pack.Writer) pack.Writer {
 	w = w.Uint(uint64(len(m)))

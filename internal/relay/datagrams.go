@@ -18,6 +18,11 @@ const (
 	lineChannel
 )
 
+const (
+	recordingChannel channel = 20 + iota
+	pieceChannel
+)
+
 // sender returns a function that offers a datagram to a channel of another relay. It does not block.
 func (r *Relay) sender(on channel) func(to cluster.RelayID, payload []byte) {
 	return func(to cluster.RelayID, payload []byte) {
@@ -71,6 +76,8 @@ func (r *Relay) receive(from cluster.RelayID, datagram []byte) {
 		if service := r.activity.Load(); service != nil {
 			service.HandleDatagram(from, payload)
 		}
+	case recordingChannel, pieceChannel:
+		r.receiveRecording(channel(datagram[0]), from, payload)
 	case adminChannel:
 		if service := r.admin.Load(); service != nil {
 			service.HandleDatagram(from, payload)

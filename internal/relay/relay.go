@@ -27,6 +27,7 @@ import (
 	"trunkline/internal/ops/logs"
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook"
+	recordings "trunkline/internal/recording/service"
 	"trunkline/internal/signal/issuers"
 	"trunkline/internal/signal/server"
 	"trunkline/internal/signal/signalling"
@@ -57,6 +58,7 @@ type Relay struct {
 	sessions    *session.Store
 	moderation  *moderation.Store
 	activity    atomic.Pointer[service.Service]
+	recordings  atomic.Pointer[recordings.Service]
 	visits      *visits.Book
 	batcher     *webhook.Batcher // nil unless configured
 	issuers     *issuers.Set
@@ -151,8 +153,8 @@ func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Rela
 	r.moderation, err = moderation.Open(moderation.Config{
 		Layout: c.Layout, Self: cluster.IDOf(self.Name), Dir: self.DataDir, Log: r.log,
 		SendRulings: r.sender(rulingChannel), SendAttendance: r.sender(attendanceChannel),
-		Listen: func(meeting string, listens bool) { r.backbone.Load().Listen(meeting, listens) },                        // no host comes before the backbone
-		Pinned: func(meeting string, version uint64, pin media.Pin) { r.backbone.Load().SetPins(meeting, version, pin) }, // nor any client
+		Listen: r.hosted, Recorded: r.recorded, Region: regionOf(c, self.Name),
+		Pinned: func(meeting string, version uint64, pin media.Pin) { r.backbone.Load().SetPins(meeting, version, pin) }, // no client comes before the backbone
 		Issuers: func() (names []string) {
 			for _, issuer := range r.cluster.Load().Issuers {
 				names = append(names, issuer.Issuer)
@@ -207,6 +209,9 @@ func (r *Relay) assemble(host schedule.Host, c *config.Cluster, self config.Rela
 
 	talk, err := r.openActivity(self)
 	if err != nil {
+		return err
+	}
+	if err := r.startRecordings(c, self); err != nil {
 		return err
 	}
 	r.issuers = issuers.New(issuers.Config{Dir: self.DataDir, Log: r.log, Fetched: func() { r.signalling.Retry() }}) // it has none until signalling runs
@@ -342,6 +347,9 @@ func (r *Relay) stopParts() (err error) {
 	if r.server != nil {
 		_ = r.doors.Close() // the server may have begun to, so the port is free only once that has returned
 		r.serving.Wait()
+	}
+	if recorder := r.recordings.Load(); recorder != nil {
+		recorder.Close()
 	}
 	if r.signalling != nil {
 		r.issuers.Close()

@@ -67,6 +67,9 @@ func keepFixed(old, fresh *config.Cluster, name string) (c *config.Cluster, defe
 	if !reflect.DeepEqual(c.Webhook, old.Webhook) {
 		deferred = append(deferred, "webhook")
 	}
+	if !reflect.DeepEqual(c.Bucket, old.Bucket) {
+		deferred, c.Bucket = append(deferred, "recordings.s3"), old.Bucket
+	}
 	*own, c.Limits, c.Webhook = self, old.Limits, old.Webhook
 	return c, deferred
 }

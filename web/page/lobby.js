@@ -113,6 +113,7 @@ export class Lobby {
     if ("error" in outcome && bars(outcome.error)) return this.#bar(outcome.error);
     if ("relays" in outcome) learnRelays(outcome.relays);
     if ("event" in outcome) this.#bill(outcome.event);
+    byId("lobby-recorded").hidden = !("recording" in outcome && outcome.recording);
     // A relay that cannot tell leaves it to the join, which tries others too.
     const { role, muted } = "error" in outcome ? { role: claims.role, muted: /** @type {Kind[]} */ ([]) } : outcome;
     const sends = role !== "audience";

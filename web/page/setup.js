@@ -41,12 +41,13 @@ export class Setup {
     for (const name of texts) fill(name, { value: event[name] ?? "" });
     if (document.activeElement !== field("starts")) fill("starts", { value: event.starts ? localText(new Date(event.starts)) : "" }); // half a date is no input yet
     fill("backstage", { checked: !event.open });
+    fill("record", { checked: Boolean(event.record) });
   }
 
   async #save() {
     const { host, backstage, event: before = { open: true } } = this.#meeting;
     const { value } = field("starts");
-    const event = { ...Object.fromEntries(texts.map((name) => [name, field(name).value.trim()])), starts: value ? new Date(value).toISOString() : undefined, open: !field("backstage").checked };
+    const event = { ...Object.fromEntries(texts.map((name) => [name, field(name).value.trim()])), starts: value ? new Date(value).toISOString() : undefined, open: !field("backstage").checked, record: field("record").checked };
     if (event.open !== Boolean(before.open)) await (backstage ? host.goBackstage() : host.goLive()); // so that it is only the next meeting that begins otherwise
     await host.setEvent(event);
     this.#edited.clear();

@@ -3,6 +3,7 @@
 import { drawHoldingSlide, showPicture } from "./billing.js";
 import { confirmThen, rest } from "./clicks.js";
 import { byId, dress, setText } from "./dom.js";
+import { Recording } from "./recording.js";
 import { Setup } from "./setup.js";
 import { failureWords } from "./words.js";
 
@@ -24,6 +25,7 @@ export class Show {
   #meeting;
   #room;
   #setup;
+  #recording;
   /** As last drawn. @type {boolean | undefined} */
   #backstage;
   #wasLive = false;
@@ -38,6 +40,7 @@ export class Show {
     this.#meeting = meeting;
     this.#room = room;
     this.#setup = new Setup(meeting);
+    this.#recording = new Recording(meeting, (words) => room.tell(words), (action, otherwise) => this.#attempt(action, otherwise));
     const timer = setInterval(() => this.#drawSlide(), tickEvery);
     signal.addEventListener("abort", () => clearInterval(timer));
     byId("go-live").onclick = () => this.#attempt(meeting.host.goLive(), "still backstage");
@@ -71,6 +74,7 @@ export class Show {
     dress(byId("preview-audience"), "eye", this.previews ? "Return to your own view" : "See what the audience sees", this.previews ? "on" : "");
     this.#drawSlide();
     this.#setup.draw();
+    this.#recording.draw();
     if (backstage === this.#backstage) return;
     if (this.#backstage !== undefined) rest(byId("go-live"), noticeSpan);
     if (this.#wasBackstage) this.#room.announce(held ? "The meeting is not live. It will start here by itself." : backstage ? "You are backstage." : "The meeting is live.");

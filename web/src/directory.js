@@ -1,4 +1,4 @@
-/** @import { EventDetails, Hand, Kind, Message, Person, Role, Seat, Source, Status } from "./protocol.js" */
+/** @import { EventDetails, Hand, Kind, Message, Person, Recording, Role, Seat, Source, Status } from "./protocol.js" */
 
 /** A new relay has counted those who came with this client within so many milliseconds. */
 const countTime = 5000;
@@ -20,7 +20,7 @@ export class Directory {
   /** The highest version of a ruling or a pin that a host has been told of. */
   version = 0;
   count = 0;
-  /** This client's own. @type {{role?: Role, muted: Kind[], backstage?: number, event?: EventDetails}} */
+  /** This client's own. @type {{role?: Role, muted: Kind[], backstage?: number, event?: EventDetails, recording?: Recording}} */
   standing = { muted: [] };
   /** @type {{listed: Hand[], count: number}} */
   hands = { listed: [], count: 0 };
@@ -64,7 +64,7 @@ export class Directory {
         this.floorPinned = message.pinned ?? false;
         break;
       case "standing":
-        this.standing = { role: message.role, muted: message.muted ?? [], backstage: message.backstage, event: message.event };
+        this.standing = { role: message.role, muted: message.muted ?? [], backstage: message.backstage, event: message.event, recording: message.recording };
         if (message.role === "host") break; // whose new relay replaces both lists
         this.hands = { listed: [], count: 0 };
         this.people = { listed: [], full: false };

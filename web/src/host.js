@@ -77,6 +77,15 @@ export class HostControls {
     return this.#rule(undefined, { type: "go_live" });
   }
 
+  /** Records the meeting, unless that is being done, and tells everybody. */
+  startRecording() {
+    return this.#rule(undefined, { type: "start_recording" });
+  }
+
+  stopRecording() {
+    return this.#rule(undefined, { type: "stop_recording" });
+  }
+
   /** Replaces the title and the like, or with null deletes them. @param {EventDetails | null} event */
   setEvent(event) {
     return this.#rule(undefined, { type: "set_event", event });

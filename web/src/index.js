@@ -12,6 +12,7 @@ export { readToken } from "./tokens.js";
 /** @typedef {import("./meeting.js").State} State */
 /** @typedef {import("./pictures.js").Wish} Wish */
 /** @typedef {import("./protocol.js").EventDetails} EventDetails */
+/** @typedef {import("./protocol.js").Recording} Recording */
 /** @typedef {import("./protocol.js").Hand} Hand */
 /** @typedef {import("./protocol.js").Kind} Kind */
 /** @typedef {import("./protocol.js").Layer} Layer */

@@ -127,6 +127,11 @@ export class Meeting extends Emitter {
     return this.role !== "audience" && !this.#directory.standing.muted.some((one) => one === kind || (kind === "screen_sound" && one !== "camera"));
   }
 
+  /** Set while the meeting is being recorded. Show that to your user. */
+  get recording() {
+    return this.#directory.standing.recording;
+  }
+
   /** Whether the meeting is backstage, so that hosts and speakers see and hear only each other. */
   get backstage() {
     return Boolean(this.#directory.standing.backstage);

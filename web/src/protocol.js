@@ -21,6 +21,13 @@
  * @property {string} [logo] A picture's URL.
  * @property {string} [slide] Another, for while the audience waits.
  * @property {boolean} [open] The meeting begins live, and not backstage.
+ * @property {boolean} [record] Going live starts a recording.
+ */
+
+/**
+ * @typedef {object} Recording
+ * @property {string} id
+ * @property {number} [copies] For a host, on how many disks it is being written: 0, 1, or 2 for two or more.
  */
 
 /**
@@ -106,6 +113,7 @@
  * @property {Kind[]} [muted]
  * @property {number} [backstage]
  * @property {boolean} [has_backstage]
+ * @property {Recording} [recording]
  * @property {EventDetails} [event]
  * @property {Seat[]} [seats]
  * @property {number[]} [vacated]

@@ -73,6 +73,11 @@ func (m *meeting) clients() (clients int) {
 	return clients
 }
 
+// attended reports whether anybody but a recorder watches.
+func (m *meeting) attended() bool {
+	return slices.ContainsFunc(m.watches, func(w watch) bool { return !w.Records })
+}
+
 func (n *Node) tell(m *meeting, event feed.Event) {
 	for _, w := range m.watches {
 		n.emit(w.tap, event)
@@ -81,7 +86,7 @@ func (n *Node) tell(m *meeting, event feed.Event) {
 
 func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 	m := n.meeting(request.Meeting)
-	before, had := m.floorLayers(), len(m.watches) > 0
+	before, had := m.floorLayers(), m.attended()
 	i := slices.IndexFunc(m.watches, func(w watch) bool { return w.tap == tap })
 	var last feed.Watch
 	if i >= 0 {
@@ -109,7 +114,7 @@ func (n *Node) watch(now mono.Time, tap Tap, request feed.Watch) {
 		m.watches = append(m.watches, watch{tap, request})
 		n.staleMeetings.Set(m.name, m)
 	}
-	if has := len(m.watches) > 0; has != had {
+	if has := m.attended(); has != had {
 		n.OnChange(inspect.Change{Meeting: m.name, Here: has})
 	}
 	if request.Open() {

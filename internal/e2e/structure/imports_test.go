@@ -20,6 +20,7 @@ var drivers = strings.Fields(`
 	edge/shard
 	office/driver
 	ops/admin ops/captioning ops/ingest ops/inquiry ops/logs ops/visits ops/webhook
+	recording/bucket recording/replica recording/service recording/transfer
 	relay relay/relaytest
 	signal/issuers signal/server signal/signin signal/token signal/whip
 	store/disklog store/keeper store/moderation store/session

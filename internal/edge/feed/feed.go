@@ -39,6 +39,8 @@ type Watch struct {
 	Clients int
 	// Relayed says that it watches for clients that are counted elsewhere.
 	Relayed bool
+	// Records keeps the watch with no Clients, for a recorder, which is not counted.
+	Records bool
 	// Resumed and Dropped count those that have come from another connection, and that have gone without leaving, since the watch began.
 	Resumed, Dropped int
 	// Silent is how many of the Clients have sent nothing of late.
@@ -49,7 +51,7 @@ type Watch struct {
 }
 
 // Open is false of the Watch that ends a watch, and all its Wants.
-func (w Watch) Open() bool { return w.Clients > 0 || w.Relayed }
+func (w Watch) Open() bool { return w.Clients > 0 || w.Relayed || w.Records }
 
 // Want states all the layers that a shard wants of a source in a watched meeting. The source need
 // not be known yet. The base layer comes with any other, and lingers briefly after the last.

@@ -13,11 +13,12 @@ const (
 	BaseLast        = "base_last"
 	ExplicitRefusal = "explicit_refusal"
 	MessagesSurvive = "messages_survive"
+	RecordingWhole  = "recording_whole"
 	KeepsRunning    = "keeps_running" // no relay ends unasked
 )
 
 // PromiseNames lists the promises in the order that a report prints them.
-var PromiseNames = []string{OneCopy, NoLoops, OrderedOnce, AcksSurvive, Resume3s, KeyframeRate, BaseLast, ExplicitRefusal, MessagesSurvive, KeepsRunning}
+var PromiseNames = []string{OneCopy, NoLoops, OrderedOnce, AcksSurvive, Resume3s, KeyframeRate, BaseLast, ExplicitRefusal, MessagesSurvive, RecordingWhole, KeepsRunning}
 
 // MaxExamples is how many violations of one promise are described.
 const MaxExamples = 20

@@ -39,6 +39,7 @@ type Relay interface {
 	CopyDisk(label string) error
 	RestoreDisk(label string) error
 	EmptyDisk() error
+	FillDisk() (free func(), err error)
 }
 
 // Stage is what events act on.
@@ -190,6 +191,9 @@ func (d *director) hit(ctx context.Context, f *Fault) (undo func() error) {
 		return func() error { return errors.Join(err, d.restart(f.Relay)) }
 	case scenario.Pause:
 		resume = d.Relays[f.Relay].Pause()
+	case scenario.Fill:
+		free, err := d.Relays[f.Relay].FillDisk()
+		return func() error { free(); return err }
 	case scenario.Stutter:
 		resume = inBackground(ctx, func(ctx context.Context) { stutter(ctx, f, d.Relays[f.Relay]) })
 	case scenario.Throttle:

@@ -169,3 +169,5 @@ func TestOverlappingTrunkEventsEndApart(t *testing.T) {
 		t.Errorf("ended with %+v", last)
 	}
 }
+
+func (*fakeRelay) FillDisk() (func(), error) { return func() {}, nil }

@@ -10,6 +10,7 @@ import (
 	"trunkline/internal/lab/browser"
 	"trunkline/internal/lab/crowd"
 	"trunkline/internal/lab/linkaudit"
+	"trunkline/internal/lab/witness"
 )
 
 // The figures of both halves of the audit, named so that a Report can embed them.
@@ -50,6 +51,8 @@ type Report struct {
 	ClientsOnly bool `json:"clients_only,omitempty"`
 
 	Browsers *browser.Figures `json:"browsers,omitempty"`
+	// Recording is nil unless a meeting was recorded.
+	Recording *witness.RecordingFigures `json:"recording,omitempty"`
 
 	Clients
 	Links

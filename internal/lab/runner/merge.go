@@ -13,6 +13,7 @@ import (
 	"trunkline/internal/lab/hosts"
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/shaper"
+	"trunkline/internal/lab/witness"
 )
 
 // maxClockError is what the shaper may be late by, since each blurs the same delays.
@@ -30,17 +31,20 @@ func Merge(records []*Record) (*report.Report, error) {
 		Promises: audit.NewPromises(), Timeline: first.Events, Links: *first.Links, TrunkLoad: first.TrunkLoad, Browsers: first.Browsers,
 	}
 	var outcomes []*crowd.Outcome
+	var seen []*witness.Records
 	var health shaper.Health
 	timeline := first.Timeline
 	for _, record := range records {
 		timeline.Stops = append(timeline.Stops, record.Stops...)
 		addFailures(result.Promises, len(record.Relays), record.Failures)
-		outcomes = append(outcomes, record.Clients)
+		outcomes, seen = append(outcomes, record.Clients), append(seen, record.Clients.Records)
 		health.Merge(record.Shaper)
 		addHost(result, record)
 	}
 	addRelays(result, records)
-	result.Clients = *crowd.Judge(cast.New(first.Scenario), timeline, outcomes...)
+	people := cast.New(first.Scenario)
+	result.Recording = witness.JudgeTapes(people, timeline, first.Tapes, result.Promises[audit.RecordingWhole], seen...)
+	result.Clients = *crowd.Judge(people, timeline, outcomes...)
 	result.Promises.Merge(first.LinkPromises)
 	result.Promises.Merge(result.Clients.Promises)
 	result.ShaperLag, result.NoTrunkPackets = health.Lag.Summary(), health.NoTrunk

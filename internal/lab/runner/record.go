@@ -19,6 +19,7 @@ import (
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
+	"trunkline/internal/lab/witness"
 )
 
 // recordFormat rises when a record's meaning changes.
@@ -50,13 +51,14 @@ type Record struct {
 	LinkPromises audit.Promises
 	TrunkLoad    []report.Load
 	Browsers     *browser.Figures
+	Tapes        []*witness.Tape
 }
 
 // record gathers what this host saw between two samples.
 func (r *run) record(ctx context.Context, first, last *sample, health *shaper.Health, clients *crowd.Outcome, void string) (_ *Record, err error) {
 	record := &Record{
 		Format: recordFormat, Scenario: r.scenario, Hosts: r.Hosts, Timeline: r.currentTimeline(), Events: r.events,
-		Seconds: secondsBetween(first.at, last.at), Void: void, Clients: clients,
+		Seconds: secondsBetween(first.at, last.at), Void: void, Clients: clients, Tapes: r.tapes,
 		Cores: runtime.NumCPU(), ClockError: audit.Millis(r.group.ClockError()), AttendeesAt: r.latestCrowd().AttendeesAt, Shaper: health,
 		ShaperCPUCores: last.cores(first, last.ownCPU-first.ownCPU),
 		LabCPUCores:    last.cores(first, last.ownCPU+last.crowdCPU-first.ownCPU-first.crowdCPU),

@@ -25,6 +25,8 @@ import (
 	"trunkline/internal/lab/report"
 	"trunkline/internal/lab/scenario"
 	"trunkline/internal/lab/shaper"
+	"trunkline/internal/lab/taping"
+	"trunkline/internal/lab/witness"
 	"trunkline/internal/ops/version"
 	"trunkline/internal/sys/mono"
 	"trunkline/protocol"
@@ -74,6 +76,8 @@ type run struct {
 	crowd     *crowd.Crowd
 	browsers  *browser.Party // nil without any
 	links     *linkWatch
+	operator  *taping.Operator
+	tapes     []*witness.Tape
 
 	mutex    sync.Mutex // guards what follows
 	timeline audit.Timeline
@@ -145,6 +149,7 @@ func Observe(ctx context.Context, s *scenario.Scenario, options Options) (_ *Rec
 		}
 		defer r.browsers.Close()
 	}
+	r.startTaping(ctx, cluster)
 	if r.OnReady != nil {
 		r.OnReady(cluster)
 	}
@@ -212,8 +217,12 @@ func (r *run) observe(outer context.Context) (*Record, error) {
 	r.changeTimeline(func(timeline *audit.Timeline) { timeline.Launch = launch })
 
 	ctx, stop := context.WithCancelCause(outer)
-	context.AfterFunc(ctx, func() { time.AfterFunc(stopPatience, r.fleet.Freeze) })
 	var watchers sync.WaitGroup
+	watchers.Go(func() {
+		<-ctx.Done()
+		r.tapes = r.operator.Finish(outer)
+		time.AfterFunc(stopPatience, r.fleet.Freeze)
+	})
 	watchers.Go(func() { stop(every(ctx, auditEvery, r.links.catchUp)) })
 	watchers.Go(func() { stop(every(ctx, statusEvery, r.takeSample)) })
 	first := r.play(ctx, stop)
@@ -335,6 +344,9 @@ func (r *run) announce(happened audit.Event, at mono.Time, what string) {
 
 // rank says what the links and the clients have lately seen of each relay.
 func (r *run) rank(victim string) []int64 {
+	if victim == scenario.Recorder {
+		return r.operator.Rank(context.Background())
+	}
 	if victim != scenario.BusiestTransit {
 		status, _ := r.crowd.Status() // a worker that has failed ends the run at the next sample
 		return status.Rank(victim)

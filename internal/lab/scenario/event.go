@@ -20,6 +20,7 @@ var eventOptions = []struct {
 	{Drain, []string{"restart_after", "disk"}},
 	{Pause, []string{"for"}},
 	{Isolate, []string{"for"}},
+	{Fill, []string{"for"}},
 	{Partition, []string{"for", "one_way"}},
 	{SetTrunk, []string{"for", "set"}},
 	{Throttle, []string{"for", "to"}},
@@ -50,6 +51,7 @@ type eventKeys struct {
 	Drain        string              `yaml:"drain"`
 	Pause        string              `yaml:"pause"`
 	Isolate      string              `yaml:"isolate"`
+	Fill         string              `yaml:"fill"`
 	Throttle     string              `yaml:"throttle"`
 	Stutter      string              `yaml:"stutter"`
 	Grey         string              `yaml:"grey"`
@@ -126,7 +128,7 @@ func (b *builder) addEvent(at strictyaml.Place, keys *eventKeys) {
 		event.Victim = b.victim(own, keys.Stutter)
 		event.Stop, event.Run = b.stutterTime(at.At("stop"), keys.Stop), b.stutterTime(at.At("run"), keys.Run)
 	default:
-		b.addForEach(own, keys.Crash+keys.Drain+keys.Pause+keys.Isolate, event) // only one is there
+		b.addForEach(own, keys.Crash+keys.Drain+keys.Pause+keys.Isolate+keys.Fill, event) // only one is there
 		return
 	}
 	b.Events = append(b.Events, event)
@@ -166,7 +168,7 @@ func (b *builder) eventKind(at strictyaml.Place) EventKind {
 			kind, allowed = option.kind, option.keys
 		}
 	}
-	b.require(kind != "", at, "an event needs one of crash, drain, pause, isolate, partition, trunk, throttle, stutter, grey, line, hands, poll or add")
+	b.require(kind != "", at, "an event needs one of crash, drain, pause, isolate, fill, partition, trunk, throttle, stutter, grey, line, hands, poll or add")
 	for _, option := range eventOptions {
 		for _, key := range option.keys {
 			b.require(!at.At(key).Present() || slices.Contains(allowed, key), at.At(key),

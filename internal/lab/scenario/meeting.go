@@ -99,7 +99,7 @@ func (b *builder) addMeeting(at strictyaml.Place, keys *meetingKeys) {
 	}
 	meeting.Attendees, meeting.InOffices = b.attendees(at.At("attendees"), keys.Attendees)
 	meeting.Activity = b.activity(at.At("activity"), keys.Activity)
-	b.checkRecord(at.At("record"), keys.Record)
+	meeting.Record = keys.Record
 	b.require(slices.Max(b.Audience(&meeting))+slices.Max(meeting.Senders) > 0, at, "the meeting has neither attendees nor senders")
 	if !b.require(keys.Copies >= 1 && keys.Copies <= maxCopies, at.At("copies"), "must be from 1 to %d", maxCopies) {
 		return
@@ -195,3 +195,6 @@ func (b *builder) view(at strictyaml.Place, keys viewKeys) View {
 	b.require(keys.Tiles >= 0, at.At("tiles"), "must not be negative")
 	return view
 }
+
+// RecordedIn is the region in which the lab starts a meeting's recording: the one with most attendees.
+func (m *Meeting) RecordedIn() int { return slices.Index(m.Attendees, slices.Max(m.Attendees)) }

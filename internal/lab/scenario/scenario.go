@@ -69,6 +69,7 @@ type Meeting struct {
 	Views            []View // their shares add up to 1
 	SenderAccess     netem.Shape
 	Activity         Activity
+	Record           bool
 }
 
 // Media describes what each sender sends.
@@ -119,6 +120,7 @@ const (
 	Stutter   EventKind = "stutter"
 	Grey      EventKind = "grey"
 	SetLine   EventKind = "line"
+	Fill      EventKind = "fill"
 	Hands     EventKind = "hands"
 	Add       EventKind = "add"
 	Poll      EventKind = "poll"
@@ -138,6 +140,7 @@ const (
 	BusiestTransit = "busiest-transit"
 	SpeakerHome    = "speaker-home"
 	LastAck        = "last-ack"
+	Recorder       = "recorder"
 )
 
 // Disk says what a relay finds in its data directory when it restarts.

@@ -7,18 +7,8 @@ import (
 
 // The keys in this file need features that relays lack. They are checked, and a scenario that has one is not run.
 
-// recorder is the victim that records a meeting.
-const recorder = "recorder"
-
 func (b *builder) lacks(at strictyaml.Place, what string) {
 	b.Unbuilt = append(b.Unbuilt, at.Errorf("%s", what).Error())
-}
-
-func (b *builder) checkRecord(at strictyaml.Place, record bool) {
-	if record {
-		b.unbuiltRelays[recorder] = true
-		b.lacks(at, "there is no recorder yet")
-	}
 }
 
 // checkAdd numbers new relays on from a region's last, so that later events can name them.

@@ -13,11 +13,14 @@ const everyRelay = "all"
 var resolvedVictims = []string{Random, Busiest, BusiestTransit, SpeakerHome, LastAck}
 
 func (b *builder) isVictim(name string) bool {
+	if name == Recorder {
+		return slices.ContainsFunc(b.Meetings, func(m Meeting) bool { return m.Record })
+	}
 	return slices.Contains(resolvedVictims, name) || b.unbuiltRelays[name] || slices.ContainsFunc(b.Relays(), func(r Relay) bool { return r.Name == name })
 }
 
 func (b *builder) victim(at strictyaml.Place, name string) string {
-	b.require(name != recorder || b.isVictim(name), at, "there is no recorder: no meeting has record: true")
+	b.require(name != Recorder || b.isVictim(name), at, "there is no recorder: no meeting has record: true")
 	b.require(b.isVictim(name), at, "there is no relay %q: name one, like %s, or use %s",
 		name, relayName(b.Regions[0].Name, 1), strings.Join(resolvedVictims, ", "))
 	return name

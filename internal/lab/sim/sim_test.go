@@ -121,7 +121,7 @@ func sweepWithTotals(t *testing.T, name string) {
 		tally := all.promises[promise]
 		t.Logf("%-16s checked %11d times, broken in %d seeds", promise, tally.Checked, tally.Violations)
 		ofAnotherMode := promise == sim.Reported || promise == sim.RulingsHold || promise == audit.MessagesSurvive // whose tests demand the same
-		if tally.Checked == 0 && *seeds == "" && name == "plain" && promise != sim.KeepsRunning && !ofAnotherMode {
+		if tally.Checked == 0 && *seeds == "" && name == "plain" && promise != sim.KeepsRunning && promise != audit.RecordingWhole && !ofAnotherMode {
 			t.Errorf("no seed exercised %s", promise)
 		}
 	}

@@ -85,9 +85,10 @@ func (r *Records) event(index int) *Exposure {
 func (v *Viewer) hasStage() bool { return !v.attendee.View.Gallery && v.meeting.Seats > 0 }
 
 // playStage is told of each frame that plays.
-func (v *Viewer) playStage(sender int, at mono.Time) {
+func (v *Viewer) playStage(sender int, at, captured mono.Time) {
 	w := &v.switches
 	if sender == w.speaker || sender == w.previous && at.Sub(w.at) < stageGrace || v.meeting.Seats == 1 {
+		v.taped.play(sender, captured)
 		v.endStageGap(at)
 	}
 }
@@ -100,6 +101,7 @@ func (v *Viewer) endStageGap(at mono.Time) {
 }
 
 func (v *Viewer) closeStage(at mono.Time) {
+	v.book.played(v.attendee).stay(v.admitted, at)
 	v.endStageGap(at)
 	if v.hasStage() {
 		v.expose(Exposure{Stage: 1}, v.arrived.Add(settleIn), at)

@@ -27,6 +27,7 @@ type Listener struct {
 	voices   []heardVoice // those heard last come first
 	first    mono.Time    // when it first had media
 	speech   slot
+	taped    playhead
 	full     bool                    // see Shown.Full
 	cameras  map[int]protocol.Reason // the notices that stand for them, by sender
 }
@@ -46,7 +47,7 @@ func NewListener(book *Book, attendee *cast.Attendee) *Listener {
 	if book.cast.Meetings[attendee.Meeting].Audio.Voices == 0 {
 		return nil
 	}
-	return &Listener{book: book, attendee: attendee, relay: Nowhere, cameras: map[int]protocol.Reason{}}
+	return &Listener{book: book, attendee: attendee, relay: Nowhere, taped: book.played(attendee).speech(), cameras: map[int]protocol.Reason{}}
 }
 
 // voice is valid until the next call.
@@ -211,6 +212,7 @@ func (l *Listener) hearSpeech(at mono.Time, sound synth.Sound, v *heardVoice) {
 	if l.first == 0 || excess >= audit.PlayAge {
 		return
 	}
+	l.taped.play(sound.Sender, sound.Captured)
 	l.recordStandstill(l.speech.play(at, sound.Captured, l.recordProbe))
 	first, last := l.ticks()
 	if tick := b.tickOf(sound.Captured); first <= tick && tick <= last {

@@ -24,6 +24,7 @@ type Records struct {
 	Sound    SoundRecords
 	Outage   OutageRecords
 	Messages MessageRecords
+	Played   map[int]*Played    // by recorded meeting
 	Offices  []OfficeRecords    // as in Cast.Offices
 	Hands    audit.Distribution // the wait for each one's acknowledgement
 
@@ -246,6 +247,7 @@ func (r *Records) Merge(other *Records) {
 	r.Sound.merge(&other.Sound)
 	r.Outage.merge(&other.Outage)
 	r.Messages.merge(&other.Messages)
+	r.mergePlayed(other)
 	r.Hands.Merge(&other.Hands)
 	for i := range other.Offices {
 		r.Offices[i].merge(&other.Offices[i])

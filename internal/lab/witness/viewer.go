@@ -58,6 +58,7 @@ type Viewer struct {
 	switches           switchWatch
 	arrived            mono.Time // its first connection attempt
 	stagePlayed        mono.Time
+	taped              playhead
 	squeezed           mono.Time                               // when capacity came back, until it has recovered
 	room               [usualSlots + 2*sourcesTogether]*source // for watched and sources
 }
@@ -109,6 +110,7 @@ func NewViewer(book *Book, attendee *cast.Attendee, at mono.Time) *Viewer {
 	v := &Viewer{
 		book: book, attendee: attendee, meeting: meeting, group: &book.records.Groups[attendee.Group],
 		relay: Nowhere, lastRelay: Nowhere, knocked: at, follows: attendee.View.Follow,
+		taped:   book.played(attendee).stage(),
 		arrived: at, stagePlayed: at.Add(settleIn), switches: switchWatch{speaker: meeting.Opening, previous: cast.Nobody},
 	}
 	v.watched, v.sources = v.room[:0:usualSlots], append(v.room[usualSlots:usualSlots], make([]*source, meeting.SenderCount)...)
@@ -301,7 +303,7 @@ func (v *Viewer) HandUp(at mono.Time, id protocol.SourceID, origin protocol.Orig
 	v.switches.packet(v, at, tag)
 	if c.intact && tag.Last() && at.Sub(tag.Captured)-s.floor < audit.PlayAge {
 		v.switches.frame(v, at, tag)
-		v.playStage(s.sender, at)
+		v.playStage(s.sender, at, tag.Captured)
 		if s.watching {
 			v.playSlots(s, at, tag.Captured)
 			v.play(s, at, tag)

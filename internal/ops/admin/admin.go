@@ -40,6 +40,7 @@ type Config struct {
 	Signalling *server.Server
 	Moderation *moderation.Store
 	Activity   *service.Service
+	Recordings Archive
 	// Unready says why the relay is not ready, or is empty.
 	Unready func() string
 	// Drain returns when the relay has drained, and has it exit.

@@ -222,7 +222,8 @@ func TestNothingIsOpenWithoutTheRightToken(t *testing.T) {
 		}
 		requests := []string{"GET /metrics", "GET /debug/pprof/", "GET /debug/pprof/heap", "GET " + admin.Prefix + "/openapi.yaml"}
 		for _, operation := range admin.Operations() {
-			filled := strings.NewReplacer(" ", " "+admin.Prefix, "{meeting}", url.PathEscape(meeting), "{participant}", "bob", "{role}", "speaker", "{kind}", "camera", "{source}", "1")
+			filled := strings.NewReplacer(" ", " "+admin.Prefix, "{meeting}", url.PathEscape(meeting), "{participant}", "bob", "{role}", "speaker", "{kind}", "camera", "{source}", "1",
+				"{recording}", "20270201-160000-1a2b3c4d", "{piece}", "0")
 			requests = append(requests, filled.Replace(operation))
 		}
 		for _, request := range requests {
@@ -235,6 +236,8 @@ func TestNothingIsOpenWithoutTheRightToken(t *testing.T) {
 			want := http.StatusOK
 			if method != http.MethodGet || strings.HasPrefix(path, "/debug") {
 				want = http.StatusForbidden
+			} else if strings.Contains(path, "/recordings/") {
+				want = http.StatusNotFound
 			}
 			if code, _ := w.request("hub-1", method, path, readOnly); code != want {
 				t.Errorf("%s with a read-only token: %d", request, code)

@@ -84,6 +84,13 @@ var routes = []route{
 	{"GET", "/meetings/{meeting}/access", accessDocument.get},
 	{"PUT", "/meetings/{meeting}/access", accessDocument.put},
 	{"DELETE", "/meetings/{meeting}/access", ruling("delete the access list", accessDocument.kind)},
+	{"GET", "/meetings/{meeting}/recording", (*Service).getRecorded},
+	{"PUT", "/meetings/{meeting}/recording", ruling("start recording", protocol.StartRecording)},
+	{"DELETE", "/meetings/{meeting}/recording", ruling("stop recording", protocol.StopRecording)},
+	{"GET", "/meetings/{meeting}/recordings", (*Service).getRecordings},
+	{"GET", "/meetings/{meeting}/recordings/{recording}", (*Service).getContents},
+	{"GET", "/meetings/{meeting}/recordings/{recording}/pieces/{piece}", (*Service).getPiece},
+	{"DELETE", "/meetings/{meeting}/recordings/{recording}", fresh((*Service).deleteRecording)},
 	{"GET", "/meetings/{meeting}/activity", (*Service).getActivity},
 	{"GET", "/meetings/{meeting}/activity.csv", (*Service).getActivityCSV},
 	{"POST", "/meetings/{meeting}/activity", (*Service).postActivity},
@@ -169,6 +176,11 @@ func reply(w http.ResponseWriter, body any) {
 	}
 	if body == nil {
 		w.WriteHeader(http.StatusNoContent)
+		return
+	}
+	if data, is := body.(octets); is {
+		w.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = w.Write(data) // fails only when the reader has gone
 		return
 	}
 	if sheet, is := body.(spreadsheet); is {

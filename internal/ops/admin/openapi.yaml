@@ -240,6 +240,65 @@ paths:
       responses:
         "200": {description: The rows, content: {text/csv: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recording:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: getRecorded
+      summary: Whether the meeting is being recorded
+      responses:
+        "200":
+          description: As the relay that is asked knows it
+          headers: {ETag: {$ref: "#/components/headers/ETag"}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recorded"}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: startRecording
+      summary: Record the meeting, unless that is being done, and tell everybody
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: stopRecording
+      summary: Stop recording, and keep what has been recorded
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings:
+    parameters: [{$ref: "#/components/parameters/meeting"}]
+    get:
+      operationId: listRecordings
+      summary: The meeting's recordings, oldest first
+      responses:
+        "200": {description: Those in reach, content: {application/json: {schema: {$ref: "#/components/schemas/Recordings"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings/{recording}:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}]
+    get:
+      operationId: getRecording
+      summary: A recording's pieces, captions and chapters
+      responses:
+        "200": {description: It grows while the recording is live, content: {application/json: {schema: {$ref: "#/components/schemas/Contents"}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteRecording
+      summary: Delete a recording for good, and stop it if it is live
+      parameters: [{$ref: "#/components/parameters/ifMatch"}, {$ref: "#/components/parameters/sequence"}]
+      responses:
+        "204": {$ref: "#/components/responses/InForce"}
+        "202": {$ref: "#/components/responses/Spreading"}
+        default: {$ref: "#/components/responses/Problem"}
+  /meetings/{meeting}/recordings/{recording}/pieces/{piece}:
+    parameters: [{$ref: "#/components/parameters/meeting"}, {$ref: "#/components/parameters/recording"}, {name: piece, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getPiece
+      summary: Two seconds of a recording. After 409, get the recording's pieces again
+      responses:
+        "200": {description: In the stored format, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /meetings/{meeting}/backstage:
     parameters: [{$ref: "#/components/parameters/meeting"}]
     get:
@@ -348,6 +407,7 @@ components:
     participant: {name: participant, in: path, required: true, description: A token's subject, schema: {type: string, maxLength: 128}}
     generation: {name: generation, in: query, description: By default the last that has activity, schema: {type: integer, format: int64}}
     ifMatch: {name: If-Match, in: header, description: The ETag that the caller last saw of what it changes, schema: {type: string}}
+    recording: {name: recording, in: path, required: true, schema: {type: string}}
     sequence:
       name: Trunkline-Sequence
       in: header
@@ -410,6 +470,40 @@ components:
         logo: {type: string, maxLength: 1000, description: A picture's URL}
         slide: {type: string, maxLength: 1000, description: The URL of a picture that is shown while the audience waits}
         open: {type: boolean, description: The meeting begins live. Otherwise it begins backstage}
+        record: {type: boolean, description: Going live starts a recording}
+    Recorded: {type: object, required: [recording], properties: {recording: {type: boolean}, id: {type: string}}}
+    Recordings:
+      type: object
+      required: [recordings]
+      properties:
+        recordings: {type: array, items: {$ref: "#/components/schemas/Contents"}}
+        unreached: {type: array, items: {type: string}, description: Relays that may have others}
+    Contents:
+      type: object
+      description: A list of recordings leaves out their pieces, captions and chapters
+      required: [id, state, started, duration_s, bytes, region, in_bucket]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [live, finishing, ready]}
+        started: {type: string, format: date-time}
+        duration_s: {type: number}
+        bytes: {type: integer}
+        region: {type: string, description: Where it was started}
+        holders: {type: array, items: {type: string}, description: The relays in reach that have a copy}
+        in_bucket: {type: boolean}
+        pieces:
+          type: array
+          items:
+            type: object
+            required: [name, start_s, duration_s, key_piece]
+            properties:
+              name: {type: string}
+              start_s: {type: number}
+              duration_s: {type: number}
+              key_piece: {type: integer, description: The place in this list from which to decode it}
+        captions: {type: array, items: {$ref: "#/components/schemas/Note"}}
+        chapters: {type: array, items: {$ref: "#/components/schemas/Note"}}
+    Note: {type: object, required: [at_s, text], properties: {at_s: {type: number}, text: {type: string}, language: {type: string}}}
     Access:
       type: object
       description: "A rule is ada@example.com, *@example.com, group:NAME, id:ID or *. The highest role that matches counts."

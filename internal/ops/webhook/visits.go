@@ -92,7 +92,7 @@ func (b *Batcher) fill() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if count := min(len(b.waiting), batchSize); len(b.batch.Visits) == 0 && count > 0 {
-		b.batch = Event{facts.Event{ID: "evt_" + rand.Text(), Type: VisitsEnded, Time: time.Now().UTC().Truncate(time.Millisecond)}, b.waiting[:count]}
+		b.batch = Event{Event: facts.Event{ID: "evt_" + rand.Text(), Type: VisitsEnded, Time: time.Now().UTC().Truncate(time.Millisecond)}, Visits: b.waiting[:count]}
 		b.waiting = b.waiting[count:]
 	}
 	return len(b.batch.Visits) > 0

@@ -18,6 +18,7 @@ import (
 	"trunkline/internal/ops/visits"
 	"trunkline/internal/ops/webhook/facts"
 	"trunkline/internal/ops/webhook/reporter"
+	"trunkline/internal/recording"
 	"trunkline/internal/store/disklog"
 	"trunkline/internal/store/keeper"
 	"trunkline/internal/store/quorum"
@@ -45,7 +46,8 @@ const (
 // Event is the body of one request.
 type Event struct {
 	facts.Event
-	Visits []visits.Record `json:"visits,omitempty"`
+	Visits    []visits.Record    `json:"visits,omitempty"`
+	Recording *recording.Listing `json:"recording,omitempty"`
 }
 
 // Config describes a Reporter.

@@ -45,11 +45,11 @@ func (s *clientSession) tellOffAir() {
 
 // describeStanding is all that a client is told of a standing.
 func describeStanding(kind protocol.Type, standing moderation.Standing) *protocol.Message {
-	return &protocol.Message{Type: kind, Role: standing.Role, Muted: standing.Muted, Backstage: standing.Backstage, Event: standing.Event}
+	return &protocol.Message{Type: kind, Role: standing.Role, Muted: standing.Muted, Backstage: standing.Backstage, Event: standing.Event, Recording: standing.Recording}
 }
 
 func toldAlike(a, b moderation.Standing) bool {
-	return a.Role == b.Role && slices.Equal(a.Muted, b.Muted) && a.Backstage == b.Backstage && a.Event == b.Event
+	return a.Role == b.Role && slices.Equal(a.Muted, b.Muted) && a.Backstage == b.Backstage && a.Event == b.Event && a.Recording == b.Recording
 }
 
 // find looks for people on every relay, for a host.

@@ -112,6 +112,8 @@ func (s *Store) begin(now mono.Time, r Request, w ledger.Write, lead time.Durati
 		return fmt.Errorf("%w: this meeting has %d rulings, which is the limit", ErrInvalid, ledger.MaxPerMeeting)
 	case w.Topic == ledger.Ended:
 		return s.end(now, r, w, lead, done)
+	case r.Type == protocol.StartRecording:
+		return s.startRecording(now, w, done)
 	}
 	if err := s.checkEnforced(w); err != nil {
 		return err
@@ -124,7 +126,11 @@ func (s *Store) begin(now mono.Time, r Request, w ledger.Write, lead time.Durati
 	}
 	w.Aliases = s.aliases(w.Question)
 	var version ledger.Date
+	records := s.recordsOnGoingLive(now, w)
 	version, err = s.ledger.Write(now, w, func(unreached []string, err error) { s.answer(done, Outcome{uint64(version), unreached, err}) })
+	if err == nil && records {
+		s.recordEvent(now, w.Meeting)
+	}
 	return err
 }
 
@@ -181,6 +187,10 @@ func interpret(meeting string, request *protocol.Message) (q ledger.Question, ye
 		return pinOf(meeting), request.Type == protocol.PinFloor, nil
 	case protocol.GoBackstage, protocol.GoLive:
 		return ledger.Question{Meeting: meeting, Topic: ledger.Backstage}, request.Type == protocol.GoBackstage, nil
+	case protocol.StartRecording, protocol.StopRecording:
+		return ledger.Question{Meeting: meeting, Topic: ledger.Recording}, request.Type == protocol.StartRecording, nil
+	case DeleteRecording:
+		return deletionOf(meeting, request.Participant), true, nil
 	case protocol.SetEvent, SetAccess:
 		return ledger.Question{Meeting: meeting, Topic: documentTopics[request.Type]}, request.Event != nil && !request.Event.Open, nil
 	default:

@@ -21,6 +21,7 @@ type Standing struct {
 	// LoweredUpTo is the HandDate up to which a host has lowered the holder's hand.
 	LoweredUpTo uint64
 	Event       *protocol.Event // shared
+	Recording   protocol.Recording
 	staging
 }
 
@@ -31,6 +32,7 @@ func (s *Store) Standing(claims token.Claims) Standing {
 	defer s.mu.Unlock()
 	standing := s.ruledOn(claims)
 	standing.staging, standing.Event = s.stagingOf(s.driver.Now(), claims.Meeting), s.eventOf(claims.Meeting)
+	standing.Recording = s.toldRecording(claims.Meeting, claims.Role)
 	for _, whose := range [...]string{"", claims.Subject} {
 		standing.LoweredUpTo = max(standing.LoweredUpTo, uint64(s.ledger.Lookup(ledger.Question{Meeting: claims.Meeting, Participant: whose, Topic: ledger.HandLowered}).At))
 	}

@@ -45,6 +45,11 @@ type Config struct {
 	Ended func(meeting string, unixMs uint64)
 	// Pinned, if set, is told of the pin of each meeting that has a client here, and gets version zero when there is none. It must not block.
 	Pinned func(meeting string, version uint64, pin media.Pin)
+	// Recorded, if set, is told when a meeting's recording may have begun, ended or been deleted, and of a recorded meeting's first
+	// client here. It must not block. Unless rolling is nil, it has that called soon, when the recorders run.
+	Recorded func(meeting string, rolling func())
+	// Region is this relay's, and so that of the recordings which it starts.
+	Region string
 	// Issuers, if set, lists the identity providers, whose users have two names.
 	Issuers func() []string
 	Log     *slog.Logger
@@ -92,6 +97,7 @@ type Store struct {
 	waits   []wait
 	lastKey uint64
 	events  map[string]*protocol.Event // by their registers' values
+	copies  map[string]*int            // by recording
 }
 
 // wait is a task that is due at an instant, or sooner once the store knows a meeting.
@@ -104,7 +110,7 @@ type wait struct {
 // New starts a store from what is on its disk. Config.Dir is not used.
 func New(config Config, driver Driver, saved disklog.Contents) (s *Store, err error) {
 	config.Log = cmp.Or(config.Log, slog.Default())
-	s = &Store{config: config, driver: driver, current: make(chan struct{}), shown: shownTokens{newest: map[string][]shownToken{}}}
+	s = &Store{config: config, driver: driver, current: make(chan struct{}), copies: map[string]*int{}, shown: shownTokens{newest: map[string][]shownToken{}}}
 	s.announce = sync.OnceFunc(func() { close(s.current) })
 	s.board = attendance.New(attendance.Config{
 		Listen: config.Listen, Send: config.SendAttendance, Date: func(now mono.Time) uint64 { return uint64(driver.Date(now)) },
@@ -124,6 +130,10 @@ func (s *Store) changed(r ledger.Ruling) {
 	if r.Topic == ledger.Part {
 		s.partChanged(r)
 		return
+	}
+	if r.Topic == ledger.Recording || r.Topic == ledger.RecordingDeleted || r.Topic == ledger.Ended {
+		r.Participant = "" // it concerns everybody
+		s.tellRecorders(r.Meeting)
 	}
 	s.board.Touch(r.Meeting)
 	if r.Participant == "" && s.ledger.Users(r.Meeting) > 0 {
@@ -196,6 +206,9 @@ func (s *Store) Use(meeting string, change int) {
 	s.ledger.Use(now, meeting, change)
 	if (before == 0 || before+change == 0) && s.ledger.Version(meeting) != 0 {
 		s.tellPin(now, meeting)
+	}
+	if before == 0 && s.recordingOf(now, meeting).ID != "" {
+		s.tellRecorders(meeting)
 	}
 }
 

@@ -25,9 +25,9 @@ var (
 	ErrPartsMissing = errors.New("this relay does not have all of that yet: ask again")
 )
 
-// lasting says that a ruling is a document's, or has some of one.
+// lasting says that a ruling is a document's, has some of one, or deletes a recording.
 func (r *Ruling) lasting() bool {
-	return r.Topic == Event || r.Topic == Access || r.Topic == Part && r.Value != ""
+	return r.Topic == Event || r.Topic == Access || r.Topic == RecordingDeleted || r.Topic == Part && r.Value != ""
 }
 
 // partsOf takes a document's value: a name, a space and a count. A control character keeps each key from being a participant's.

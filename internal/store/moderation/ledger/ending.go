@@ -40,7 +40,7 @@ func (n *Node) End(began mono.Time, w Write, seen Date, ahead time.Duration, don
 	}
 	newest, over := max(n.credible(began, seen), n.Reopened(meeting)), max(last.At, n.credible(began, w.Seen))
 	for _, ruling := range n.Rulings(meeting) {
-		if ruling.Participant != "" || ruling.Topic == Pinned || ruling.Topic == Backstage {
+		if ruling.Participant != "" || ruling.Topic == Pinned || ruling.Topic == Backstage || ruling.Topic == Recording {
 			newest = max(newest, ruling.At)
 		}
 	}

@@ -209,7 +209,7 @@ func (n *Node) confirm(r receipt, unsaved bool) {
 
 func (n *Node) send(to cluster.RelayID, m message) {
 	m.date, m.steady, m.provenAt = n.config.Date(n.book.now), n.believed(n.book.now), n.provenAt
-	m.topics = Part
+	m.topics = RecordingDeleted
 	n.config.Send(to, m.encode())
 }
 

@@ -34,12 +34,14 @@ const (
 	Event       // of the whole meeting: a document. Yes says that the meeting begins backstage
 	Access      // of the whole meeting: a document
 	Part        // of a document
+	Recording   // of the whole meeting: its value names the one that is live
+	RecordingDeleted
 )
 
 // brief says that a ruling lapses after StageSpan, and not after Retention.
 func (r *Ruling) brief() bool {
 	t := r.Topic
-	return t >= OnStage && t <= ScreenMuted || t == Pinned || t == Occupied || t == HandLowered || t == Backstage && !r.Yes
+	return t >= OnStage && t <= ScreenMuted || t == Pinned || t == Occupied || t == HandLowered || t == Recording || t == Backstage && !r.Yes
 }
 
 const (

@@ -1,0 +1,171 @@
+package event
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"trunkline/client"
+	"trunkline/internal/config"
+	"trunkline/internal/ops/admin"
+	"trunkline/internal/ops/webhook"
+	"trunkline/internal/recording"
+	"trunkline/internal/relay/relaytest"
+	"trunkline/internal/signal/token"
+	"trunkline/protocol"
+)
+
+// taping is a recorded meeting. Its host, its speaker and a witness are in the east.
+type taping struct {
+	*world
+	host, ada *person
+	id        string
+
+	mu     sync.Mutex
+	counts bool // between the start and the stop
+	played [recording.Voice + 1][]uint32
+	ready  []webhook.Event
+}
+
+// mostUnheard is under 200 ms of sound. No relay caches that, so a speaker who moves can reach the witness a packet before the recorders.
+const mostUnheard = 4
+
+func numberOf(data []byte) uint32 { return binary.BigEndian.Uint32(data[40:]) }
+
+func inTaping(t *testing.T, test func(*testing.T, *taping)) {
+	t.Parallel()
+	relaytest.Virtual(t, func(t *testing.T) { test(t, tape(t, config.Recordings{})) })
+}
+
+func tape(t *testing.T, kept config.Recordings) *taping {
+	w, secret := &taping{world: describe(t)}, filepath.Join(t.TempDir(), "secret")
+	w.ok(os.WriteFile(secret, []byte(strings.Repeat("A", 32)), 0o600))
+	hook := relaytest.Serve(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var event webhook.Event
+		if body, _ := io.ReadAll(r.Body); json.Unmarshal(body, &event) == nil && event.Type == webhook.RecordingReady {
+			w.locked(func() { w.ready = append(w.ready, event) })
+		}
+	}))
+	w.Amend(func(f *config.File) { f.Webhook, f.Recordings = &config.Webhook{URL: hook, SecretFile: secret}, kept })
+	w.StartAll()
+	w.host, w.ada = w.join("east-1", "hana", token.Host), w.join("east-2", "ada", token.Speaker)
+	note := func(track recording.Track, data []byte) {
+		w.locked(func() {
+			if w.counts {
+				w.played[track] = append(w.played[track], numberOf(data))
+			}
+		})
+	}
+	t.Cleanup(must(relaytest.Join(relaytest.Context(t), client.Config{
+		Relays: []string{w.URL("east-3")}, Token: w.Token("witness", token.Audience), View: &protocol.View{Stage: &protocol.Tile{}},
+		OnFrame: func(f client.Frame) { note(recording.Camera, f.Data) }, OnSound: func(s client.Sound) { note(recording.Voice, s.Data) },
+	})).Close)
+	return w
+}
+
+func (w *taping) locked(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+}
+
+func (w *taping) start() {
+	w.plays(w.host)
+	w.ok(w.host.StartRecording(w.t.Context()))
+	w.locked(func() { w.counts = true })
+	w.told(2)
+}
+
+// told waits until the host has been told of so many copies.
+func (w *taping) told(copies int) {
+	w.t.Helper()
+	relaytest.Await(w.t, fmt.Sprint("the host to hear of ", copies, " copies"), func() bool {
+		told, _ := w.host.Recording()
+		w.id = told.ID
+		return told.Copies != nil && *told.Copies == copies
+	})
+}
+
+// stop returns how long the webhook took to say that it is ready.
+func (w *taping) stop() time.Duration {
+	w.t.Helper()
+	w.locked(func() { w.counts = false })
+	pressed := time.Now()
+	w.ok(w.host.StopRecording(w.t.Context()))
+	relaytest.Await(w.t, "the webhook", func() (has bool) {
+		w.locked(func() { has = len(w.ready) > 0 && w.ready[len(w.ready)-1].Recording.ID == w.id })
+		return has
+	})
+	return time.Since(pressed)
+}
+
+func (w *taping) contents(relay string) (contents admin.Contents) {
+	w.t.Helper()
+	w.ok(json.Unmarshal([]byte(w.api(relay, "GET /recordings/"+w.id, "", http.StatusOK)), &contents))
+	return contents
+}
+
+func (w *taping) folder(relay string) string {
+	return filepath.Join(must(w.Config.Relay(relay)).DataDir, "recordings", w.id)
+}
+
+// onDisk names the relays that have any of the recording.
+func (w *taping) onDisk() (relays []string) {
+	for _, relay := range w.Config.Relays {
+		if _, err := os.Stat(w.folder(relay.Name)); err == nil {
+			relays = append(relays, relay.Name)
+		}
+	}
+	return relays
+}
+
+// fill has every write of a piece fail on a relay.
+func (w *taping) fill(relay string) {
+	for window := range 60 {
+		w.ok(os.MkdirAll(filepath.Join(w.folder(relay), fmt.Sprintf("%06d.piece.new", window), "in the way"), 0o700))
+	}
+}
+
+// whole reads the recording through a relay. It must have all that the witness played, once, in order and at its time.
+func (w *taping) whole(relay string) (samples []recording.Sample) {
+	w.t.Helper()
+	library := w.Relays[relay].Recordings()
+	for _, piece := range must(library.Index(w.t.Context(), relaytest.Meeting, w.id)).Pieces {
+		for _, s := range must(recording.Parse(must(library.Piece(w.t.Context(), relaytest.Meeting, w.id, piece.Name)))) {
+			s.At += piece.Start
+			samples = append(samples, s)
+		}
+	}
+	for _, track := range []recording.Track{recording.Camera, recording.Voice} {
+		var numbers []uint32
+		var last recording.Sample
+		for _, s := range samples {
+			if s.Track != track {
+				continue
+			}
+			if s.Data[1] != 0 {
+				w.t.Fatalf("at %v it has a sample that was made backstage", s.At)
+			}
+			if last.Data != nil {
+				if step := time.Duration(int32(numberOf(s.Data)-numberOf(last.Data))) * 40 * time.Millisecond; step <= 0 || s.At-last.At > step+200*time.Millisecond {
+					w.t.Fatalf("sample %d is %+v, and then %d is %+v", numberOf(last.Data), last, numberOf(s.Data), s)
+				}
+			}
+			numbers, last = append(numbers, numberOf(s.Data)), s
+		}
+		lacks := slices.DeleteFunc(slices.Clone(w.played[track]), func(n uint32) bool { return slices.Contains(numbers, n) })
+		if track == recording.Camera && len(lacks) > 0 || len(lacks) > mostUnheard || len(w.played[track]) < 25 {
+			w.t.Fatalf("of %d samples that were played, track %d lacks %v", len(w.played[track]), track, lacks)
+		}
+	}
+	return samples
+}

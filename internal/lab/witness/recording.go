@@ -1,0 +1,299 @@
+package witness
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"trunkline/internal/lab/audit"
+	"trunkline/internal/lab/cast"
+	"trunkline/internal/lab/synth"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// What was played is counted by the tapeTick in which it was captured. A camera has a frame in each.
+	tapeTick = 40 * time.Millisecond
+	// mostLacking is what recording_whole forbids.
+	mostLacking = 200 * time.Millisecond
+)
+
+// Tape is a finished recording, as it was read.
+type Tape struct {
+	Meeting int
+	// Start is when the start was acknowledged, and Stop when the stop was sent.
+	Start, Stop, Ready mono.Time
+	// Failure says why it could not be made or read.
+	Failure  string
+	Pictures []Taped[synth.Tag]
+	Sounds   []Taped[synth.Sound]
+}
+
+// Taped is a sample at its time in a recording.
+type Taped[T any] struct {
+	At     time.Duration
+	Sample T
+}
+
+// Played is what the wired attendees in a recorded meeting's region played, by tick.
+type Played struct {
+	Stage, Speech map[int]*Playing
+	// Stays has the first and last tick of each attendee with a stage.
+	Stays [][2]int
+}
+
+// Playing is how many attendees played something of a tick, and whose it was.
+type Playing struct {
+	Attendees int
+	Senders   []int
+}
+
+// RecordingFigures describe the worst of a run's recordings.
+type RecordingFigures struct {
+	// Ready counts from the stop, and Lacking is the longest lack of what was played. Both are in milliseconds.
+	Ready   float64 `json:"ready_ms"`
+	Lacking float64 `json:"lacking_ms_max"`
+	// Skew is how far each picture is from its speaker's sound.
+	Skew audit.Summary `json:"skew_ms"`
+}
+
+func tapeTickOf(at mono.Time) int { return int(at / mono.Time(tapeTick)) }
+
+// played is nil unless the attendee counts for its meeting's recording. A wired one has no loss or jitter, and no limit.
+func (b *Book) played(attendee *cast.Attendee) *Played {
+	meeting := &b.cast.Meetings[attendee.Meeting]
+	if !meeting.Record || attendee.Region != meeting.RecordedIn() || attendee.Office != nil || attendee.View.Gallery {
+		return nil
+	}
+	if access := &attendee.View.Access; access.Capacity != 0 || access.Loss != 0 || access.Jitter != 0 {
+		return nil
+	}
+	return b.records.played(attendee.Meeting)
+}
+
+func (r *Records) played(meeting int) *Played {
+	if r.Played == nil {
+		r.Played = map[int]*Played{}
+	}
+	if r.Played[meeting] == nil {
+		r.Played[meeting] = &Played{Stage: map[int]*Playing{}, Speech: map[int]*Playing{}}
+	}
+	return r.Played[meeting]
+}
+
+// playhead counts what one attendee plays, once for each tick. The zero value counts nothing.
+type playhead struct {
+	ticks map[int]*Playing
+	last  int
+}
+
+func (p *Played) stage() (head playhead) {
+	if p != nil {
+		head.ticks = p.Stage
+	}
+	return head
+}
+
+func (p *Played) speech() (head playhead) {
+	if p != nil {
+		head.ticks = p.Speech
+	}
+	return head
+}
+
+func (p *Played) stay(from, to mono.Time) {
+	if p != nil && from != 0 {
+		p.Stays = append(p.Stays, [2]int{tapeTickOf(from), tapeTickOf(to)})
+	}
+}
+
+func (h *playhead) play(sender int, captured mono.Time) {
+	if h.ticks == nil {
+		return
+	}
+	tick := tapeTickOf(captured)
+	playing := playingAt(h.ticks, tick, sender)
+	if tick > h.last {
+		h.last = tick
+		playing.Attendees++
+	}
+}
+
+func playingAt(ticks map[int]*Playing, tick int, senders ...int) *Playing {
+	if ticks[tick] == nil {
+		ticks[tick] = new(Playing)
+	}
+	playing := ticks[tick]
+	for _, sender := range senders {
+		if !slices.Contains(playing.Senders, sender) {
+			playing.Senders = append(playing.Senders, sender)
+		}
+	}
+	return playing
+}
+
+func (r *Records) mergePlayed(other *Records) {
+	for meeting, theirs := range other.Played {
+		own := r.played(meeting)
+		own.Stays = append(own.Stays, theirs.Stays...)
+		for _, pair := range [][2]map[int]*Playing{{own.Stage, theirs.Stage}, {own.Speech, theirs.Speech}} {
+			for tick, playing := range pair[1] {
+				playingAt(pair[0], tick, playing.Senders...).Attendees += playing.Attendees
+			}
+		}
+	}
+}
+
+// tapeJudge decides recording_whole for one tape.
+type tapeJudge struct {
+	*Tape
+	*Played
+	tally    *audit.Tally
+	name     string
+	timeline audit.Timeline
+	lacking  time.Duration
+}
+
+// JudgeTapes decides recording_whole, by the records of each host's clients.
+func JudgeTapes(c *cast.Cast, timeline audit.Timeline, tapes []*Tape, tally *audit.Tally, hosts ...*Records) *RecordingFigures {
+	if len(tapes) == 0 {
+		return nil
+	}
+	var all Records
+	for _, records := range hosts {
+		all.mergePlayed(records)
+	}
+	var figures RecordingFigures
+	var skew audit.Distribution
+	for _, tape := range tapes {
+		j := tapeJudge{Tape: tape, Played: all.played(tape.Meeting), tally: tally, name: c.Meetings[tape.Meeting].Name, timeline: timeline}
+		if tape.Failure != "" {
+			tally.Checked++
+			tally.Violate("the recording of %s: %s", j.name, tape.Failure)
+			continue
+		}
+		j.checkWhole("the stage", j.Stage, j.checkPictures(), stageGrace)
+		j.checkWhole("speech", j.Speech, j.checkSounds(), 0)
+		tape.measureSkew(&skew)
+		figures.Ready, figures.Lacking = max(figures.Ready, audit.Millis(tape.Ready.Sub(tape.Stop))), max(figures.Lacking, audit.Millis(j.lacking))
+	}
+	figures.Skew = skew.Summary()
+	return &figures
+}
+
+func (j *tapeJudge) violate(at mono.Time, format string, args ...any) {
+	j.tally.Violate("%s: the recording of %s "+format, append([]any{j.timeline.Stamp(at), j.name}, args...)...)
+}
+
+// checkPictures gives the senders of the decodable ones, by tick.
+func (j *tapeJudge) checkPictures() map[int]*Playing {
+	type stream struct {
+		sender int
+		layer  protocol.Layer
+	}
+	has, frames := map[int]*Playing{}, map[stream]uint32{}
+	var playing stream
+	var decodable uint8 // as in a chain
+	for _, picture := range j.Pictures {
+		tag, own := picture.Sample, stream{picture.Sample.Sender, picture.Sample.Layer}
+		j.tally.Checked++
+		if last, had := frames[own]; had && tag.Frame <= last {
+			j.violate(tag.Captured, "has frame %d of sender %d's %s layer after frame %d", tag.Frame, tag.Sender, tag.Layer, frames[own])
+			continue
+		}
+		if own != playing { // one decoder plays them all
+			decodable = 0
+		}
+		decodable <<= tag.Frame - frames[own]
+		playing, frames[own] = own, tag.Frame
+		if decodable>>1&tag.Needs == tag.Needs {
+			decodable |= 1
+			playingAt(has, tapeTickOf(tag.Captured), tag.Sender)
+		}
+	}
+	return has
+}
+
+func (j *tapeJudge) checkSounds() map[int]*Playing {
+	has, last := map[int]*Playing{}, map[int]uint32{}
+	for _, taped := range j.Sounds {
+		sound := taped.Sample
+		j.tally.Checked++
+		if sound.Seq <= last[sound.Sender] {
+			j.violate(sound.Captured, "has packet %d of sender %d's voice after packet %d", sound.Seq, sound.Sender, last[sound.Sender])
+		}
+		last[sound.Sender] = sound.Seq
+		playingAt(has, tapeTickOf(sound.Captured), sound.Sender)
+	}
+	return has
+}
+
+// checkWhole looks for what most attendees played, and the recording lacks. It may have a sender whom they played within a grace.
+// A lack lasts from its first tick to its last, less any freeze of their own.
+func (j *tapeJudge) checkWhole(what string, played, has map[int]*Playing, grace time.Duration) {
+	var lack time.Duration
+	var since, last int
+	end := func() {
+		j.lacking = max(j.lacking, lack)
+		if lack >= mostLacking {
+			j.violate(mono.Time(since)*mono.Time(tapeTick), "lacks %v of %s, which most wired attendees played", lack, what)
+		}
+		lack = 0
+	}
+	ticks := slices.AppendSeq(slices.Collect(maps.Keys(played)), maps.Keys(has))
+	slices.Sort(ticks)
+	for _, tick := range slices.Compact(ticks) {
+		due := tick > tapeTickOf(j.Start) && tick < tapeTickOf(j.Stop) && j.mostPlayed(played[tick], tick)
+		if due {
+			j.tally.Checked++
+		}
+		switch step := time.Duration(tick-last) * tapeTick; {
+		case matches(has[tick], played, tick-int(grace/tapeTick), tick):
+			end()
+		case !due:
+		case lack == 0:
+			lack, since, last = tapeTick, tick, tick
+		case step <= freeze:
+			lack, last = lack+step, tick
+		default:
+			lack, last = lack+tapeTick, tick
+		}
+	}
+	end()
+}
+
+func (p *Played) mostPlayed(playing *Playing, tick int) bool {
+	present := 0
+	for _, stay := range p.Stays {
+		if stay[0] <= tick && tick <= stay[1] {
+			present++
+		}
+	}
+	return playing != nil && 2*playing.Attendees > present
+}
+
+func matches(has *Playing, played map[int]*Playing, first, last int) bool {
+	for tick := first; has != nil && tick <= last; tick++ {
+		if p := played[tick]; p != nil && slices.ContainsFunc(has.Senders, func(sender int) bool { return slices.Contains(p.Senders, sender) }) {
+			return true
+		}
+	}
+	return false
+}
+
+// measureSkew compares each picture's delay with that of the sound of its sender that plays beside it.
+func (t *Tape) measureSkew(skew *audit.Distribution) {
+	sounds, last := t.Sounds, map[int]Taped[synth.Sound]{}
+	for i, picture := range t.Pictures {
+		if i+1 < len(t.Pictures) && t.Pictures[i+1].At-picture.At <= 2*time.Millisecond { // it only leads up to another
+			continue
+		}
+		for ; len(sounds) > 0 && sounds[0].At <= picture.At; sounds = sounds[1:] {
+			last[sounds[0].Sample.Sender] = sounds[0]
+		}
+		if sound, heard := last[picture.Sample.Sender]; heard && picture.At-sound.At <= synth.SoundInterval {
+			skew.AddDuration((picture.At - sound.At - picture.Sample.Captured.Sub(sound.Sample.Captured)).Abs())
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/store/moderation"
+	"trunkline/protocol"
+)
+
+// Archive is the cluster's recordings.
+type Archive interface {
+	recording.Library
+	// Purge removes a deleted recording from the bucket.
+	Purge(ctx context.Context, meeting, id string) error
+}
+
+// Recorded says whether a meeting is being recorded.
+type Recorded struct {
+	Recording bool   `json:"recording"`
+	ID        string `json:"id,omitempty"`
+}
+
+// Recordings lists a meeting's, oldest first.
+type Recordings struct {
+	Recordings []recording.Listing `json:"recordings"`
+	// Unreached are relays that may have others.
+	Unreached []string `json:"unreached,omitempty"`
+}
+
+// Contents is a recording's index. Times are in seconds.
+type Contents struct {
+	recording.Listing
+	Pieces   []Piece `json:"pieces"`
+	Captions []Note  `json:"captions"`
+	Chapters []Note  `json:"chapters"`
+}
+
+// Piece is a recording.Piece.
+type Piece struct {
+	Name     string  `json:"name"`
+	Start    float64 `json:"start_s"`
+	Duration float64 `json:"duration_s"`
+	KeyPiece int     `json:"key_piece"`
+}
+
+// Note is a recording.Note.
+type Note struct {
+	At       float64 `json:"at_s"`
+	Text     string  `json:"text"`
+	Language string  `json:"language,omitempty"`
+}
+
+// octets is a reply that is not JSON.
+type octets []byte
+
+func problemOf(err error) *Problem {
+	code := http.StatusServiceUnavailable
+	if errors.Is(err, recording.ErrNotFound) {
+		code = http.StatusNotFound
+	} else if errors.Is(err, recording.ErrChanged) {
+		code = http.StatusConflict
+	}
+	return &Problem{code: code, Message: err.Error()}
+}
+
+func (s *Service) getRecorded(r *http.Request) any {
+	if err := s.Moderation.Await(r.Context(), r.PathValue("meeting")); err != nil {
+		return problemOf(err)
+	}
+	ruled := s.Moderation.Recording(r.PathValue("meeting"))
+	return versioned{ruled.Version, &Recorded{ruled.ID != "", ruled.ID}}
+}
+
+func (s *Service) getRecordings(r *http.Request) any {
+	infos, err := s.Recordings.List(r.Context(), r.PathValue("meeting"))
+	if err != nil {
+		return problemOf(err)
+	}
+	list := &Recordings{Recordings: []recording.Listing{}}
+	for _, info := range infos {
+		list.Recordings = append(list.Recordings, info.Listing())
+	}
+	reachable := s.Backbone.Reachable()
+	for _, relay := range s.Cluster().Layout.Relays() {
+		if !slices.ContainsFunc(reachable, func(other cluster.Relay) bool { return other.ID == relay.ID }) {
+			list.Unreached = append(list.Unreached, relay.Name)
+		}
+	}
+	return list
+}
+
+func (s *Service) getContents(r *http.Request) any {
+	index, err := s.Recordings.Index(r.Context(), r.PathValue("meeting"), r.PathValue("recording"))
+	if err != nil {
+		return problemOf(err)
+	}
+	contents := &Contents{index.Listing(), []Piece{}, notesOf(index.Captions), notesOf(index.Chapters)}
+	for _, p := range index.Pieces {
+		contents.Pieces = append(contents.Pieces, Piece{p.Name, p.Start.Seconds(), p.Duration.Seconds(), p.KeyPiece})
+	}
+	return contents
+}
+
+func notesOf(notes []recording.Note) []Note {
+	told := []Note{}
+	for _, note := range notes {
+		told = append(told, Note{note.At.Seconds(), note.Text, note.Language})
+	}
+	return told
+}
+
+func (s *Service) getPiece(r *http.Request) any {
+	piece, err := s.Recordings.Piece(r.Context(), r.PathValue("meeting"), r.PathValue("recording"), r.PathValue("piece"))
+	if err != nil {
+		return problemOf(err)
+	}
+	return octets(piece)
+}
+
+// deleteRecording does not look for the recording, whose copies may all be out of reach.
+func (s *Service) deleteRecording(r *http.Request, change moderation.Request) any {
+	id := r.PathValue("recording")
+	if _, valid := recording.ParseID(id); !valid {
+		return problemOf(recording.ErrNotFound)
+	}
+	change.Message = &protocol.Message{Type: moderation.DeleteRecording, Participant: id}
+	reply, applied := s.rule("delete a recording", change)
+	if !applied {
+		return reply
+	}
+	if err := s.Recordings.Purge(r.Context(), change.Meeting, id); err != nil {
+		return &Problem{code: http.StatusServiceUnavailable, Applied: true, Message: "it is deleted, but is still in the bucket, which is tried again each hour: " + err.Error()}
+	}
+	return reply
+}

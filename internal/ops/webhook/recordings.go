@@ -1,0 +1,47 @@
+package webhook
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/ops/webhook/facts"
+	"trunkline/internal/ops/webhook/reporter"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+)
+
+// RecordingReady is the type of an Event that has a Recording.
+const RecordingReady = "recording.ready"
+
+// Announcer tells the receiver of recordings that are ready. Their holders remember which it has taken.
+type Announcer struct {
+	client  client
+	mu      sync.Mutex
+	courier reporter.Courier
+}
+
+// NewAnnouncer starts nothing.
+func NewAnnouncer(target config.WebhookTarget, log *slog.Logger) *Announcer {
+	return &Announcer{client: newClient(target), courier: reporter.Courier{Log: log}}
+}
+
+// Announce makes one try, if one is due. It reports whether the event needs no other.
+func (a *Announcer) Announce(ctx context.Context, info recording.Info) bool {
+	if !a.mu.TryLock() {
+		return false
+	}
+	defer a.mu.Unlock()
+	if !a.courier.Due(mono.Now()) {
+		return false
+	}
+	defer a.client.CloseIdleConnections()
+	event := Event{
+		Event:     facts.Event{ID: "evt_" + info.ID, Type: RecordingReady, Time: info.Started.Add(info.Duration).Truncate(time.Millisecond), Meeting: info.Meeting},
+		Recording: new(info.Listing()),
+	}
+	outcome := a.client.post(ctx, event)
+	return (outcome.Err == nil || ctx.Err() == nil) && a.courier.Settle(mono.Now(), event.Event, time.Since(event.Time), outcome)
+}

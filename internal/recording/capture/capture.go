@@ -1,0 +1,186 @@
+// Package capture takes a meeting down as its audience gets it: the stage, every voice, and who has the floor.
+// It is a state machine on a tap of the cascade. The backstage is another meeting there, and a muted source sends nothing,
+// so it gets neither.
+package capture
+
+import (
+	"cmp"
+	"time"
+
+	"trunkline/internal/base/media"
+	"trunkline/internal/base/ordered"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/edge/rewrite"
+	"trunkline/internal/recording"
+	"trunkline/internal/sys/mono"
+	"trunkline/protocol"
+)
+
+const (
+	// Tick is how often Advance must be called.
+	Tick = 100 * time.Millisecond
+	// After a gap of stall between two calls, what arrives in as long again may be old.
+	stall = 500 * time.Millisecond
+	// findWithin is how long the cascade takes to list a meeting's sources.
+	findWithin = 700 * time.Millisecond
+)
+
+// Capture is one relay's recorder of one meeting.
+type Capture struct {
+	meeting string
+	request func(...feed.Request)
+	emit    func(at mono.Time, sample recording.Sample)
+
+	sources ordered.Map[protocol.SourceID, *source]
+	floor   feed.FloorChanged
+	chapter protocol.SourceID
+	clients int
+	stage   stage
+
+	began, calledAt, stalledUntil mono.Time
+}
+
+type source struct {
+	feed.SourceChanged
+	layers  [protocol.LayerCount]stream
+	heardAt mono.Time
+}
+
+type stream struct {
+	clock  clock
+	recent []*media.Frame
+	last   media.Seq // that has been emitted
+	lastAt mono.Time
+}
+
+// date keeps the stream in order when its clock steps back.
+func (st *stream) date(at mono.Time) mono.Time {
+	st.lastAt = max(st.lastAt, at)
+	return st.lastAt
+}
+
+// New starts to watch a meeting. emit owns its sample, whose At is not set. A stream's dates never fall.
+func New(now mono.Time, meeting string, request func(...feed.Request), emit func(mono.Time, recording.Sample)) *Capture {
+	request(feed.Watch{Meeting: meeting, Records: true, FloorLayers: media.Only(protocol.High)})
+	return &Capture{meeting: meeting, request: request, emit: emit, began: now, calledAt: now}
+}
+
+// Close ends the watch.
+func (c *Capture) Close() { c.request(feed.Watch{Meeting: c.meeting}) }
+
+// OnAir reports whether any source is live.
+func (c *Capture) OnAir() bool { return c.sources.Len() > 0 }
+
+// Attended reports whether anybody is in the meeting.
+func (c *Capture) Attended() bool { return c.OnAir() || c.clients > 0 }
+
+// Rolling reports whether it has had a picture, or there is none to wait for.
+func (c *Capture) Rolling() bool {
+	return c.stage.lastAt != 0 || c.stage.target == nil && c.calledAt.Sub(c.began) >= findWithin
+}
+
+// Advance takes the tap's events since the last call. It skips those of other meetings.
+func (c *Capture) Advance(now mono.Time, events []feed.Event) {
+	if now.Sub(c.calledAt) > stall {
+		c.stalledUntil = now.Add(stall)
+	}
+	c.calledAt = now
+	for _, event := range events {
+		c.handle(now, event)
+	}
+	c.direct(now)
+}
+
+func (c *Capture) handle(now mono.Time, event feed.Event) {
+	switch e := event.(type) {
+	case *feed.Frames:
+		src := c.sources.Get(e.Source.ID)
+		switch {
+		case src == nil || src.Incarnation != e.Incarnation || e.Source != media.KeyOf(c.meeting, src.ID):
+		case src.Kind == media.Microphone:
+			c.hear(now, src, e.Recent[0])
+		default:
+			src.layers[e.Layer].recent = e.Recent
+			if src == c.stage.source && e.Layer == c.stage.layer {
+				c.show(now)
+			}
+		}
+	case feed.SourceChanged:
+		if e.Meeting == c.meeting {
+			c.list(e)
+		}
+	case feed.SourceGone:
+		if src := c.sources.Get(e.ID); src != nil && e.Meeting == c.meeting {
+			c.sources.Delete(e.ID)
+			c.request(feed.Want{Meeting: c.meeting, Source: e.ID})
+		}
+	case feed.FloorChanged:
+		if e.Meeting == c.meeting {
+			c.floor = e
+		}
+	case feed.CountChanged:
+		if e.Meeting == c.meeting {
+			c.clients = e.Count
+		}
+	}
+}
+
+func (c *Capture) list(e feed.SourceChanged) {
+	old, src := c.sources.Get(e.ID), &source{SourceChanged: e}
+	if old != nil && old.Incarnation == e.Incarnation {
+		old.SourceChanged = e
+		return
+	} else if old != nil {
+		src.layers[protocol.Low].lastAt = old.layers[protocol.Low].lastAt
+	}
+	for i := range src.layers {
+		src.layers[i].clock.rate = rewrite.VideoClockRate
+	}
+	c.sources.Set(e.ID, src)
+	if e.Kind == media.Microphone {
+		src.layers[protocol.Low].clock.rate = rewrite.AudioClockRate
+		c.request(feed.Want{Meeting: c.meeting, Source: e.ID, Layers: media.Only(protocol.Low)})
+	}
+}
+
+func (c *Capture) hear(now mono.Time, src *source, frame *media.Frame) {
+	packet, st := frame.Packets[0], &src.layers[protocol.Low]
+	sound, ok := media.ParseSound(packet.Payload)
+	if !ok || packet.Seq <= st.last {
+		return
+	}
+	if sound.Level != media.Silence {
+		src.heardAt = now
+	}
+	at := st.date(st.clock.follow(packet.Timestamp, frame.Ready, sound.Opens, now < c.stalledUntil))
+	st.last = packet.Seq
+	if !c.standsBy(now, src) {
+		c.emit(at, recording.Sample{
+			Stream: recording.Stream{Track: recording.Voice, Codec: media.Opus, Source: src.ID, Incarnation: src.Incarnation},
+			Seq:    packet.Seq, Previous: packet.Seq - 1, Level: sound.Level, Data: append([]byte(nil), sound.Opus...),
+		})
+	}
+}
+
+// standsBy reports whether a voice is a backup encoder's, whose programme is being heard from another.
+func (c *Capture) standsBy(now mono.Time, src *source) bool {
+	if !src.Voice.Programme || c.floor.Source != 0 && src.Voice.Camera == c.floor.Source {
+		return false
+	}
+	for _, other := range c.sources.All() {
+		first := other.ID < src.ID || c.floor.Source != 0 && other.Voice.Camera == c.floor.Source
+		if first && other.Voice.Programme && other.Participant == src.Participant && other.heardAt != 0 && now.Sub(other.heardAt) < time.Second {
+			return true
+		}
+	}
+	return false
+}
+
+// markChapter starts one if the floor has gone to another source.
+func (c *Capture) markChapter(now mono.Time) {
+	if src := c.sources.Get(c.floor.Source); src != nil && src.ID != c.chapter {
+		c.chapter = src.ID
+		stream := recording.Stream{Track: recording.Chapter, Source: src.ID, Incarnation: uint32(c.floor.Claim), Text: cmp.Or(src.Name, src.Participant)}
+		c.emit(now, recording.Sample{Stream: stream, Seq: 1})
+	}
+}

@@ -1,0 +1,62 @@
+package capture
+
+import (
+	"time"
+
+	"trunkline/internal/sys/mono"
+)
+
+const (
+	// A clock is compared with its stream's least delay in each reviewEvery.
+	reviewEvery = 5 * time.Second
+	// mostError is how far a clock may be off before it takes a smallStep in the middle of a sound.
+	mostError = 200 * time.Millisecond
+	smallStep = 20 * time.Millisecond
+	// No relay passes on media as old as mostDelay, so the sender's timestamps have leapt.
+	mostDelay = 4 * time.Second
+)
+
+// clock dates a stream's samples by their RTP timestamps, near the times at which the quickest of them arrive.
+// It moves only in steps, since players count the samples of sound and do not follow their dates.
+type clock struct {
+	rate      int64
+	timestamp uint32
+	at        mono.Time // of that timestamp; zero before the first
+	// least is the least lateness since reviewedAt, and drift that of the span before.
+	least, drift time.Duration
+	reviewedAt   mono.Time
+	// Just after setAt it follows any sample that is quicker than the first.
+	setAt mono.Time
+}
+
+func (c *clock) dateOf(timestamp uint32) mono.Time {
+	return c.at.Add(time.Duration(int64(int32(timestamp-c.timestamp)) * int64(time.Second) / c.rate))
+}
+
+func (c *clock) set(timestamp uint32, at mono.Time) {
+	*c = clock{rate: c.rate, timestamp: timestamp, at: at, reviewedAt: at, setAt: at}
+}
+
+// follow dates the next sample. mayStep says that a small step would not be noticed, and stalled that this relay may have held the sample up.
+func (c *clock) follow(timestamp uint32, arrived mono.Time, mayStep, stalled bool) mono.Time {
+	at := c.dateOf(timestamp)
+	late := arrived.Sub(at)
+	if c.at == 0 || late < -2*mostError || late < 0 && arrived.Sub(c.setAt) < mostError || late > mostDelay && !stalled {
+		c.set(timestamp, arrived)
+		return arrived
+	}
+	var step time.Duration
+	c.least = min(c.least, late)
+	if arrived.Sub(c.reviewedAt) >= reviewEvery && !stalled {
+		c.drift, c.least, c.reviewedAt = c.least, late, arrived
+		if c.drift.Abs() > mostError {
+			step = min(max(c.drift, -smallStep), smallStep)
+		}
+	}
+	if mayStep {
+		step = c.drift
+	}
+	at, c.least, c.drift = at.Add(step), c.least-step, c.drift-step
+	c.timestamp, c.at = timestamp, at
+	return at
+}

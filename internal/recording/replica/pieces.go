@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"trunkline/internal/recording"
+)
+
+const pieceSuffix = ".piece"
+
+// Cursor is how far a reader has followed a copy's changes.
+type Cursor struct {
+	Epoch uint64 `json:"epoch"`
+	Count uint64 `json:"count"`
+}
+
+// Changes is what a copy has gained since a Cursor.
+type Changes struct {
+	// Cursor has another Epoch than the one that was given if Pieces is the whole manifest.
+	Cursor Cursor
+	Digest uint64
+	Pieces recording.Manifest
+}
+
+func (r *Replica) pathOf(window int) string {
+	return filepath.Join(r.dir, fmt.Sprintf("%06d%s", window, pieceSuffix))
+}
+
+// change runs a change of the manifest. The caller holds writing.
+func (r *Replica) change(apply func()) {
+	r.Update(func(m *Meta) {
+		apply()
+		m.Digest, m.Duration, m.Bytes = r.manifest.Totals(m.End.Time())
+	})
+}
+
+// lose makes the copy, and its readers, compare everything anew. The caller holds both locks.
+func (r *Replica) lose() {
+	r.epoch, r.changed = rand.Uint64()|1, nil
+	for holder := range r.meta.Taken {
+		r.meta.SetTaken(holder, 0)
+	}
+}
+
+// load reads the head of each piece, unless the manifest is in memory. The caller holds writing.
+func (r *Replica) load() error {
+	if r.epoch != 0 {
+		return nil
+	}
+	entries, err := os.ReadDir(r.dir)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var manifest recording.Manifest
+	for _, entry := range entries {
+		window, err := strconv.Atoi(strings.TrimSuffix(entry.Name(), pieceSuffix))
+		if err != nil {
+			continue
+		}
+		if summary, err := summarize(r.pathOf(window), window); err == nil { // or it is fetched again
+			manifest.Put(summary)
+		}
+	}
+	r.change(func() {
+		r.manifest, r.epoch = manifest, rand.Uint64()|1
+		if digest, _, _ := manifest.Totals(0); digest != r.meta.Digest {
+			r.lose()
+		}
+	})
+	return nil
+}
+
+func summarize(path string, window int) (recording.Summary, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return recording.Summary{}, err
+	}
+	defer file.Close()
+	header, _ := io.ReadAll(io.LimitReader(file, int64(recording.HeaderSize))) // what is cut short fails its check
+	size, _ := recording.HeadSize(header)
+	head, _ := io.ReadAll(io.NewSectionReader(file, 0, int64(size)))
+	summary, err := recording.Summarize(window, head)
+	if end, _ := file.Seek(0, io.SeekEnd); end != int64(summary.Bytes) {
+		err = cmp.Or(err, recording.ErrDamaged)
+	}
+	return summary, err
+}
+
+// Unload frees the memory of a copy that is not in use.
+func (r *Replica) Unload() {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	r.Update(func(*Meta) { r.manifest, r.epoch, r.changed = nil, 0, nil })
+}
+
+// read looks at the manifest. It waits for no write, unless that must be loaded.
+func (r *Replica) read(look func()) error {
+	loaded := false
+	try := func(*Meta) {
+		loaded = r.epoch != 0
+		if loaded {
+			look()
+		}
+	}
+	r.Update(try)
+	if loaded {
+		return nil
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	err := r.load()
+	r.Update(try)
+	return err
+}
+
+// Changes takes the zero Cursor for the whole manifest.
+func (r *Replica) Changes(since Cursor) (c Changes, err error) {
+	err = r.read(func() {
+		c = Changes{Cursor: Cursor{r.epoch, uint64(len(r.changed))}, Digest: r.meta.Digest}
+		if since.Epoch != r.epoch {
+			c.Pieces = slices.Clone(r.manifest)
+			return
+		}
+		for _, window := range r.changed[min(since.Count, c.Cursor.Count):] {
+			summary, _ := r.manifest.Find(window)
+			c.Pieces.Put(summary)
+		}
+	})
+	return c, err
+}
+
+// Lacks is recording.Manifest's.
+func (r *Replica) Lacks(theirs recording.Summary) (spans []recording.Span, lacks bool, err error) {
+	err = r.read(func() { spans, lacks = r.manifest.Lacks(theirs) })
+	return spans, lacks, err
+}
+
+// Add is recording.Manifest.Merge. What it adds is synced when it returns.
+func (r *Replica) Add(window int, samples []recording.Sample) error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err := cmp.Or(r.save(), r.load()); err != nil {
+		return err
+	}
+	return r.manifest.Merge(window, samples, r.readOrSetAside, func(s recording.Summary, piece []byte) error {
+		err := r.disk.write(r.pathOf(s.Window), piece)
+		if err == nil {
+			r.change(func() {
+				r.manifest.Put(s)
+				r.changed = append(r.changed, s.Window)
+			})
+		}
+		return err
+	})
+}
+
+// Piece reads a window's piece as it is now, and checks it.
+func (r *Replica) Piece(window int) ([]byte, error) {
+	if piece, err := r.readPiece(window); err == nil {
+		return piece, nil
+	}
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	if err := r.load(); err != nil {
+		return nil, err
+	}
+	if summary, found := r.manifest.Find(window); found {
+		return r.readOrSetAside(summary)
+	}
+	return nil, recording.ErrChanged
+}
+
+func (r *Replica) readPiece(window int) ([]byte, error) {
+	piece, unread := os.ReadFile(r.pathOf(window))
+	_, err := recording.Parse(piece)
+	return piece, cmp.Or(unread, err)
+}
+
+// readOrSetAside takes a damaged piece out of the manifest, so that it is fetched again. The caller holds writing.
+func (r *Replica) readOrSetAside(s recording.Summary) ([]byte, error) {
+	piece, err := r.readPiece(s.Window)
+	if errors.Is(err, recording.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+		_ = os.Rename(r.pathOf(s.Window), r.pathOf(s.Window)+".damaged") // or it is found again
+		r.change(func() {
+			r.manifest.Remove(s.Window)
+			r.lose()
+		})
+		return nil, recording.ErrChanged
+	}
+	return piece, err
+}

@@ -1,0 +1,165 @@
+// Package replica keeps one relay's copies of recordings on its disk. Each is a folder with a recording.json and a file for
+// each piece. Files are synced and then renamed into place, so a crash leaves only whole ones.
+package replica
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"path/filepath"
+	"reflect"
+	"sync"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+)
+
+const (
+	metaFile   = "recording.json"
+	metaFormat = 1
+)
+
+// Meta is a copy's recording.json, and what it tells the other holders. Its slices and maps are replaced, and never changed.
+type Meta struct {
+	Format int `json:"format"`
+	recording.Info
+	// Since is when this copy was begun, in Unix milliseconds.
+	Since int64 `json:"since"`
+	End   End   `json:"end,omitzero"`
+	// Digest is of its pieces. Taken has, for each other holder, the last digest of which this copy has everything, or zero.
+	Digest uint64                     `json:"digest,omitempty"`
+	Taken  map[cluster.RelayID]uint64 `json:"taken,omitempty"`
+	// FromStart says that it goes back to the start of the recording.
+	FromStart bool `json:"from_start,omitempty"`
+	// Announced says that the webhook has been told that it is ready.
+	Announced bool `json:"announced,omitempty"`
+}
+
+// End is when a recorder heard of the stop.
+type End struct {
+	// At is on the recording's clock.
+	At time.Duration `json:"at_ns"`
+	// Of is the version of the last start that it had heard of.
+	Of uint64 `json:"of"`
+}
+
+// Or is the one that counts: the earliest after the latest start.
+func (e End) Or(other End) End {
+	if other.Of > e.Of || other.Of == e.Of && other.At < e.At {
+		return other
+	}
+	return e
+}
+
+// Time is At, or recording.Forever for the zero End.
+func (e End) Time() time.Duration { return cmp.Or(e.At, recording.Forever) }
+
+// Replica is one copy. Any goroutine may call its methods. Meta and Update never wait for the disk.
+type Replica struct {
+	disk *Disk
+	dir  string
+
+	writing sync.Mutex // held first. The manifest changes only under both locks.
+	saved   Meta
+	removed bool
+
+	mu       sync.Mutex
+	meta     Meta
+	manifest recording.Manifest
+	epoch    uint64 // zero while the manifest is not in memory
+	changed  []int  // windows, since the epoch began
+}
+
+// Create begins a copy. It is on disk after the first Save or Add.
+func (d *Disk) Create(meta Meta) *Replica {
+	meta.Format = metaFormat
+	return &Replica{disk: d, dir: filepath.Join(d.root, meta.ID), meta: meta}
+}
+
+func (d *Disk) open(id string) (*Replica, error) {
+	r := &Replica{disk: d, dir: filepath.Join(d.root, id)}
+	text, err := os.ReadFile(filepath.Join(r.dir, metaFile))
+	if err := cmp.Or(err, json.Unmarshal(text, &r.meta)); err != nil {
+		return nil, err
+	}
+	if r.meta.Format != metaFormat || r.meta.ID != id {
+		return nil, fmt.Errorf("it has format %d and the id %q", r.meta.Format, r.meta.ID)
+	}
+	r.saved = r.meta
+	return r, nil
+}
+
+// Meta may be ahead of the disk, but tells of no piece that is not synced.
+func (r *Replica) Meta() Meta {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.meta
+}
+
+// Update changes the Meta in memory.
+func (r *Replica) Update(change func(*Meta)) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	change(&r.meta)
+}
+
+// SetTaken changes one entry of Taken.
+func (m *Meta) SetTaken(holder cluster.RelayID, digest uint64) {
+	taken := map[cluster.RelayID]uint64{}
+	maps.Copy(taken, m.Taken)
+	taken[holder], m.Taken = digest, taken
+}
+
+// Save writes the Meta if it has changed. Its totals are left to lag while the recording is live.
+func (r *Replica) Save() error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	return r.save()
+}
+
+func (r *Replica) save() error {
+	if r.removed {
+		return recording.ErrNotFound
+	}
+	if meta := r.Meta(); meta.End != r.saved.End || meta.State != recording.Ready {
+		if err := r.load(); err != nil {
+			return err
+		}
+		r.change(func() {})
+	}
+	meta, saved := r.Meta(), r.saved
+	if meta.State == recording.Live && len(meta.Taken) == len(saved.Taken) {
+		saved.Digest, saved.Duration, saved.Bytes, saved.Taken = meta.Digest, meta.Duration, meta.Bytes, meta.Taken
+	}
+	if reflect.DeepEqual(meta, saved) {
+		return nil
+	}
+	text, _ := json.MarshalIndent(meta, "", "  ") // of plain data
+	err := r.disk.write(filepath.Join(r.dir, metaFile), text)
+	if err == nil {
+		r.saved = meta
+	}
+	return err
+}
+
+// Remove deletes the copy for good. Its recording.json goes last, so that a crash leaves no piece that nobody knows of.
+func (r *Replica) Remove() error {
+	r.writing.Lock()
+	defer r.writing.Unlock()
+	r.removed = true
+	entries, _ := os.ReadDir(r.dir) // RemoveAll fails too
+	var err error
+	for _, entry := range entries {
+		if entry.Name() != metaFile {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(r.dir, entry.Name())))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(r.dir)
+}

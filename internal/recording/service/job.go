@@ -1,0 +1,281 @@
+package service
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/replica"
+)
+
+const (
+	// A job looks at its holders briskly while something is changing, steadily while the recording is live or on the move, and else rarely.
+	briskly  = 200 * time.Millisecond
+	steadily = time.Second
+	rarely   = 30 * time.Second
+	// startWithin is how long a start's acknowledgement waits for its recorders.
+	startWithin = 1800 * time.Millisecond
+	// overlap is how long a recorder runs beside its successor.
+	overlap = 3 * time.Second
+	// lingerFor is how long a job with no copy lasts after it was last invited.
+	lingerFor = 10 * time.Second
+)
+
+// job is a relay's part in one recording. Its turns never wait for a disk or the network.
+type job struct {
+	*Service
+	info  recording.Info
+	woken chan struct{}
+	held  atomic.Pointer[replica.Replica] // or nil
+	live  atomic.Bool
+
+	mu        sync.Mutex // taken before the Service's
+	peers     map[cluster.RelayID]*peer
+	chosen    []cluster.Relay
+	version   uint64 // of the last start
+	begunAt   time.Time
+	invitedAt time.Time
+	changedAt time.Time // when the State last did
+	waiters   []func()
+	recorder  *recorder // the last one, or nil
+	chores    chores
+	// droppingAt is since when it has not vouched for its copy. dropped is what it had.
+	droppingAt, droppedAt time.Time
+	dropped               replica.Meta
+}
+
+// jobFor finds or starts a job.
+func (s *Service) jobFor(info recording.Info, held *replica.Replica) *job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if j := s.jobs[info.ID]; j != nil {
+		return j
+	}
+	info = recording.Info{ID: info.ID, Meeting: info.Meeting, Region: info.Region, Started: info.Started}
+	j := &job{Service: s, info: info, woken: make(chan struct{}, 1), peers: map[cluster.RelayID]*peer{}, changedAt: time.Now()}
+	if held != nil {
+		j.held.Store(held)
+		j.recallPeers(held.Meta())
+	}
+	if s.stopping.Err() == nil {
+		s.jobs[info.ID] = j
+		s.running.Go(j.run)
+		wake(s.woken)
+	}
+	return j
+}
+
+func (j *job) run() {
+	ctx, cancel := context.WithCancel(j.stopping)
+	defer cancel()
+	for {
+		j.mu.Lock()
+		pace := j.turn(ctx, j.reach.Load())
+		j.mu.Unlock()
+		if pace == 0 {
+			j.Service.mu.Lock()
+			delete(j.jobs, j.info.ID)
+			j.Service.mu.Unlock()
+			return
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-j.woken:
+		case <-time.After(pace):
+		}
+	}
+}
+
+// turn returns when the next is due, or zero if the job is over.
+func (j *job) turn(ctx context.Context, reach *reach) time.Duration {
+	defer j.tellHosts(reach)
+	if !j.concerned(reach) {
+		j.live.Store(j.Moderation.Recording(j.info.Meeting).ID == j.info.ID)
+		if time.Since(j.changedAt) > lingerFor && (!j.live.Load() || !j.Moderation.Serves(j.info.Meeting)) {
+			return 0
+		}
+		return steadily
+	}
+	if !j.Moderation.Knows(j.info.Meeting) { // it carries on as it was
+		return briskly
+	}
+	ruled := j.Moderation.Recording(j.info.Meeting)
+	j.live.Store(ruled.ID == j.info.ID)
+	if j.live.Load() {
+		j.version = ruled.Version
+	}
+	if j.gone(reach, j.info) {
+		j.stopRecorder()
+		j.drop(ctx, true)
+		return steadily
+	}
+	j.chosen = recording.Choose(reach.layout, j.described(), j.candidates(reach))
+	j.takeUp(ctx, reach)
+	j.steer(reach)
+	j.followState()
+	pace := j.pace()
+	j.poll(ctx, reach, pace)
+	j.retire(ctx, reach)
+	j.startChores(ctx, reach)
+	return pace
+}
+
+// concerned reports whether this relay has a copy, or a reason to see that others have.
+func (j *job) concerned(reach *reach) bool {
+	j.Service.mu.Lock()
+	defer j.Service.mu.Unlock()
+	return j.held.Load() != nil || time.Since(j.invitedAt) < lingerFor || j.live.Load() && (j.hosted[j.info.Meeting] || reach.sends[j.info.Meeting])
+}
+
+// gone reports whether a recording has been deleted, or has had its time. A relay that is cut off does not go by its own date.
+func (s *Service) gone(reach *reach, info recording.Info) bool {
+	keep := s.Keep()
+	return s.Moderation.Deleted(info.Meeting, info.ID) || keep > 0 && reach.most() && s.Moderation.EarlierDate().Sub(info.Started) > keep &&
+		s.Moderation.Recording(info.Meeting).ID != info.ID
+}
+
+func (j *job) described() recording.Info {
+	info := j.info
+	if j.live.Load() {
+		info.State = recording.Live
+	}
+	return info
+}
+
+func (j *job) rank(id cluster.RelayID) int {
+	return slices.IndexFunc(j.chosen, func(r cluster.Relay) bool { return r.ID == id })
+}
+
+func (j *job) begins() bool { return time.Since(j.begunAt) < startWithin }
+
+func (j *job) pace() time.Duration {
+	own := j.status()
+	switch {
+	case j.begins() || own.Meta.State != recording.Live && time.Since(j.changedAt) < lingerFor:
+		return briskly
+	case j.live.Load() || own.Meta.State != recording.Ready || !own.Meta.Announced || j.Bucket != nil || !j.settled(own):
+		return steadily
+	}
+	return rarely
+}
+
+// takeUp begins a copy and a recorder, if this relay has been chosen. A new holder first hears from those that it might displace.
+func (j *job) takeUp(ctx context.Context, reach *reach) {
+	if j.rank(j.Self) < 0 {
+		return
+	}
+	if j.held.Load() == nil && !j.chores.busy && (j.begins() || j.heardAll(reach)) &&
+		(j.live.Load() || len(j.holders(reach)) > 0 && time.Since(j.droppedAt) > lingerFor) {
+		j.held.Store(j.disk.Create(replica.Meta{Info: j.described(), Since: j.Moderation.Date().UnixMilli(), FromStart: j.begins()}))
+		j.chores = chores{}
+	}
+	if held := j.held.Load(); held != nil && j.live.Load() && !j.recorder.runs() {
+		j.startRecorder(ctx, held)
+	}
+}
+
+// followState ends the recorder at a stop, and takes from the other holders what they know of the end.
+func (j *job) followState() {
+	held, live := j.held.Load(), j.live.Load()
+	if held == nil {
+		return
+	}
+	var end replica.End
+	if !live && j.recorder.runs() {
+		end = replica.End{At: j.recorder.clock() + lateness, Of: j.version} // another copy may date the same sample later
+		j.stopRecorder()
+	}
+	held.Update(func(m *replica.Meta) {
+		before := m.State
+		m.End = m.End.Or(end)
+		for _, p := range j.peers {
+			m.End, m.Announced = m.End.Or(p.Meta.End), m.Announced || p.Meta.Announced
+		}
+		switch {
+		case live:
+			m.State, m.End, m.Announced = recording.Live, replica.End{}, false
+		case m.State != recording.Ready && (j.recorder.saved() || !j.disk.Fit()):
+			m.State = recording.Finishing
+		}
+		if m.State != before || end.At != 0 {
+			j.changedAt = time.Now()
+		}
+	})
+}
+
+// await has some functions called once the recorders are rolling, or have had the time to.
+func (j *job) await(waiters []func()) {
+	if len(waiters) == 0 {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.waiters, j.invitedAt, j.begunAt = append(j.waiters, waiters...), time.Now(), time.Now()
+	wake(j.woken)
+}
+
+// tellHosts gives the ledger's store the number of copies that are being written.
+func (j *job) tellHosts(reach *reach) {
+	copies, rolling := 0, len(j.chosen) > 0
+	for _, relay := range reach.relays {
+		s := j.statusOf(relay.ID)
+		if s.Saves {
+			copies++
+		}
+		rolling = rolling && (s.Rolling || j.rank(relay.ID) < 0)
+	}
+	starting := j.live.Load() && j.begins() && !rolling
+	switch {
+	case !j.live.Load() || !j.concerned(reach):
+		j.Moderation.SetCopies(j.info.Meeting, j.info.ID, -1)
+	case copies >= 2 || !starting && len(j.chosen) > 0 && (j.heardAll(reach) || time.Since(j.changedAt) > lingerFor && len(j.holders(reach)) > 0):
+		j.Moderation.SetCopies(j.info.Meeting, j.info.ID, min(copies, 2))
+	}
+	if !starting {
+		for _, waiter := range j.waiters {
+			waiter()
+		}
+		j.waiters = nil
+	}
+}
+
+func (j *job) status() status {
+	s := status{Unfit: j.unfit(), Dropping: !j.droppingAt.IsZero()}
+	held := j.held.Load()
+	if held == nil {
+		s.Meta.Announced = j.dropped.Announced
+		return s
+	}
+	s.Meta = held.Meta()
+	s.Behind = !s.Meta.FromStart || j.chores.behind()
+	if r := j.recorder; r.runs() {
+		s.Running, s.Clock, s.Saves, s.Rolling = time.Since(r.began)+1, r.clock(), j.disk.Fit(), r.rolling.Load()
+	}
+	return s
+}
+
+func (j *job) asked(from cluster.RelayID, q question) status {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if q.Invites && (j.held.Load() == nil || j.rank(j.Self) < 0) {
+		wake(j.woken)
+	}
+	if q.Invites {
+		j.invitedAt = time.Now()
+	}
+	if q.Begins && j.begunAt.IsZero() {
+		j.begunAt = time.Now()
+	}
+	if q.Holds && from != j.Self {
+		if p := j.peer(from); !p.holds() || time.Since(p.askedAt) > 2*steadily { // it may have news
+			p.suspected = true
+			wake(j.woken)
+		}
+	}
+	return j.status()
+}

@@ -1,0 +1,155 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/replica"
+)
+
+// patience is how long a relay gets to answer. It allows a few tries across the world.
+const patience = 1500 * time.Millisecond
+
+var errNoCopy = errors.New("that relay no longer has this recording")
+
+// question asks after one recording, or with no ID after all of a meeting. It is JSON, so that releases may differ in fields.
+type question struct {
+	recording.Info
+	// Invites says that the asker has chosen this relay, and Holds that the asker has a copy.
+	Invites bool `json:"invites,omitempty"`
+	Holds   bool `json:"holds,omitempty"`
+	// Begins says that the asker has only just started the recording.
+	Begins bool `json:"begins,omitempty"`
+}
+
+// status is a relay's part in one recording. Its Meta is zero unless it holds a copy.
+type status struct {
+	Meta  replica.Meta `json:"meta,omitzero"`
+	Unfit bool         `json:"unfit,omitempty"`
+	// Running is for how long it has been recording, and Clock the recording's time.
+	Running time.Duration `json:"running,omitempty"`
+	Clock   time.Duration `json:"clock,omitempty"`
+	// Saves says that it records, on a disk that works. Rolling is capture.Capture's.
+	Saves   bool `json:"saves,omitempty"`
+	Rolling bool `json:"rolling,omitempty"`
+	// Behind says that it may lack much of what the others have.
+	Behind bool `json:"behind,omitempty"`
+	// Dropping says that nobody may rely on its copy.
+	Dropping bool `json:"dropping,omitempty"`
+}
+
+func (s *status) holds() bool { return s.Meta.Since != 0 }
+
+// request asks for a piece, or else for a copy's changes.
+type request struct {
+	ID     string `json:"id"`
+	Window *int   `json:"window,omitempty"`
+	// Spans, if there are any, are all that is wanted of the piece.
+	Spans []recording.Span `json:"spans,omitempty"`
+	Since replica.Cursor   `json:"since,omitzero"`
+}
+
+// mostSpans fit a question.
+const mostSpans = 10
+
+func excerptOf(id string, window int, spans []recording.Span) request {
+	if len(spans) > mostSpans {
+		spans = nil
+	}
+	return request{ID: id, Window: &window, Spans: spans}
+}
+
+// ask gives at least one status.
+func (s *Service) ask(ctx context.Context, to cluster.RelayID, q question) (statuses []status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	text, _ := json.Marshal(q) // of plain data
+	if to == s.Self {
+		text = s.answer(ctx, to, text)
+	} else {
+		text, err = s.inquiry.Ask(ctx, to, text)
+	}
+	err = cmp.Or(err, json.Unmarshal(text, &statuses))
+	return append(statuses, status{}), err
+}
+
+func (s *Service) answer(_ context.Context, from cluster.RelayID, text []byte) []byte {
+	var q question
+	_ = json.Unmarshal(text, &q) // what is malformed matches nothing
+	if _, valid := recording.ParseID(q.ID); valid && q.Invites {
+		s.jobFor(q.Info, nil)
+	}
+	var statuses []status
+	for _, j := range s.allJobs() {
+		if j.info.Meeting == q.Meeting && (q.ID == "" || q.ID == j.info.ID) {
+			statuses = append(statuses, j.asked(from, q))
+		}
+	}
+	text, _ = json.Marshal(append(statuses, status{Unfit: s.unfit()})) // of plain data
+	return text
+}
+
+func (s *Service) unfit() bool { return s.leaving.Load() || !s.disk.Fit() || s.Stranded() }
+
+func (s *Service) fetch(ctx context.Context, from cluster.RelayID, r request) ([]byte, error) {
+	text, _ := json.Marshal(r) // of plain data
+	if from == s.Self {
+		return s.serve(ctx, from, text)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for sleep(ctx, patience) {
+			if _, err := s.ask(ctx, from, question{}); err != nil { // a piece may wait long behind media, but not for a relay that has gone
+				return
+			}
+		}
+	}()
+	return s.transfer.Get(ctx, from, text)
+}
+
+// sleep reports false if ctx has ended.
+func sleep(ctx context.Context, span time.Duration) bool {
+	select {
+	case <-ctx.Done():
+	case <-time.After(span):
+	}
+	return ctx.Err() == nil
+}
+
+func (s *Service) fetchChanges(ctx context.Context, from cluster.RelayID, id string, since replica.Cursor) (replica.Changes, error) {
+	data, err := s.fetch(ctx, from, request{ID: id, Since: since})
+	r := pack.NewReader(data)
+	changes := replica.Changes{Cursor: replica.Cursor{Epoch: r.Uint64(), Count: r.Uint()}, Digest: r.Uint64(), Pieces: recording.ReadManifest(&r)}
+	return changes, cmp.Or(err, r.Err())
+}
+
+func (s *Service) serve(_ context.Context, _ cluster.RelayID, text []byte) ([]byte, error) {
+	var r request
+	_ = json.Unmarshal(text, &r) // what is malformed matches nothing
+	var held *replica.Replica
+	s.mu.Lock()
+	if j := s.jobs[r.ID]; j != nil {
+		held = j.held.Load()
+	}
+	s.mu.Unlock()
+	if held == nil {
+		return nil, errNoCopy
+	}
+	if r.Window != nil {
+		piece, err := held.Piece(*r.Window)
+		if err == nil && r.Spans != nil {
+			piece = recording.Excerpt(piece, r.Spans)
+		}
+		return piece, err
+	}
+	c, err := held.Changes(r.Since)
+	return c.Pieces.Append(pack.Writer{}.Uint64(c.Cursor.Epoch).Uint(c.Cursor.Count).Uint64(c.Digest)), err
+}

@@ -1,0 +1,164 @@
+package service
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/replica"
+)
+
+// absence is how long a holder of a finished recording may be away before its copy is made again. It covers a restart.
+const absence = time.Minute
+
+// peer is what a job knows of another relay.
+type peer struct {
+	status
+	// askedAt is when the question was sent that status answers, and answeredAt when that came.
+	askedAt, answeredAt time.Time
+	triedAt             time.Time
+	missedAt            time.Time // since when it has been silent or out of reach, or zero
+	asking, silent      bool
+	suspected           bool // of having a copy that status does not show
+}
+
+func (j *job) peer(id cluster.RelayID) *peer {
+	if j.peers[id] == nil {
+		j.peers[id] = new(peer)
+	}
+	return j.peers[id]
+}
+
+// recallPeers takes the holders that a copy on disk knew of to be there still.
+func (j *job) recallPeers(meta replica.Meta) {
+	for id := range meta.Taken {
+		j.peer(id).Meta.Since = meta.Since
+	}
+}
+
+// statusOf is zero for a relay that has not answered.
+func (j *job) statusOf(id cluster.RelayID) status {
+	if id == j.Self {
+		return j.status()
+	}
+	if p := j.peers[id]; p != nil && p.missedAt.IsZero() {
+		return p.status
+	}
+	return status{}
+}
+
+func (j *job) candidates(reach *reach) (candidates []recording.Candidate) {
+	own := j.status()
+	for _, relay := range reach.layout.Relays() {
+		p := j.peers[relay.ID]
+		switch {
+		case relay.ID == j.Self:
+			p = &peer{status: own}
+		case p == nil && !reach.has(relay.ID):
+			continue
+		case p == nil:
+			p = new(peer)
+		case !reach.has(relay.ID) && p.missedAt.IsZero():
+			p.missedAt = time.Now()
+		}
+		expected := p.holds() && !p.Unfit && !j.live.Load() && time.Since(p.missedAt) < absence
+		if p.missedAt.IsZero() || expected {
+			candidates = append(candidates, recording.Candidate{Relay: relay, Since: p.Meta.Since, Unfit: p.Unfit || relay.Stage != cluster.Active})
+		}
+	}
+	return candidates
+}
+
+// holders lists the other relays that answer and have a copy.
+func (j *job) holders(reach *reach) (holders []cluster.Relay) {
+	for _, relay := range reach.relays {
+		if p := j.peers[relay.ID]; p != nil && p.holds() && p.missedAt.IsZero() && !p.answeredAt.IsZero() {
+			holders = append(holders, relay)
+		}
+	}
+	return holders
+}
+
+// heardAll reports whether each relay that is chosen, or may have a copy, has answered or has had the time to.
+func (j *job) heardAll(reach *reach) bool {
+	return !slices.ContainsFunc(reach.relays, func(relay cluster.Relay) bool {
+		p := j.peers[relay.ID]
+		if p == nil {
+			return relay.ID != j.Self && j.rank(relay.ID) >= 0
+		}
+		return !p.silent && (p.answeredAt.IsZero() || p.suspected && !p.holds())
+	})
+}
+
+// settled reports whether the chosen relays, and no others, have copies that are alike.
+func (j *job) settled(own status) bool {
+	for id, p := range j.peers {
+		if chosen := j.rank(id) >= 0; (chosen || p.missedAt.IsZero()) && (chosen != p.holds() || chosen && !(p.has(j.Self, own) && own.has(id, p.status))) {
+			return false
+		}
+	}
+	return j.rank(j.Self) >= 0
+}
+
+// has reports whether a relay vouches for all of another's copy.
+func (s *status) has(id cluster.RelayID, other status) bool {
+	return s.holds() && !s.Dropping && s.Meta.Taken[id] == other.Meta.Digest
+}
+
+// poll asks the chosen relays, the holders, and those that a relay which knew of no holder would choose. So all holders meet.
+func (j *job) poll(ctx context.Context, reach *reach, pace time.Duration) {
+	var strangers []recording.Candidate
+	for _, relay := range cluster.ActiveOf(reach.relays) {
+		strangers = append(strangers, recording.Candidate{Relay: relay})
+	}
+	natural := recording.Choose(reach.layout, j.described(), strangers)
+	for _, relay := range reach.relays {
+		chosen, p := j.rank(relay.ID) >= 0, j.peers[relay.ID]
+		matters := chosen || slices.Contains(natural, relay) || p != nil && (p.holds() || p.suspected || p.Unfit || !p.missedAt.IsZero())
+		if relay.ID == j.Self || !matters {
+			continue
+		}
+		p = j.peer(relay.ID)
+		if since := time.Since(p.triedAt); p.asking || since < pace*3/4 && (since < briskly || !p.suspected && p.missedAt.IsZero()) {
+			continue
+		}
+		p.asking, p.triedAt = true, time.Now()
+		q := question{Info: j.info, Invites: chosen && (j.begins() || j.heardAll(reach)), Holds: j.held.Load() != nil, Begins: len(j.waiters) > 0}
+		j.running.Go(func() { j.hear(ctx, relay.ID, p, q) })
+	}
+}
+
+func (j *job) hear(ctx context.Context, id cluster.RelayID, p *peer, q question) {
+	statuses, err := j.ask(ctx, id, q)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	defer wake(j.woken)
+	p.asking, p.silent = false, err != nil
+	if p.silent {
+		if p.missedAt.IsZero() {
+			p.missedAt = time.Now()
+		}
+		return
+	}
+	before := p.Meta.Taken
+	p.status, p.askedAt, p.answeredAt, p.missedAt, p.suspected = statuses[0], p.triedAt, time.Now(), time.Time{}, false
+	for other := range p.Meta.Taken {
+		if _, old := before[other]; !old && other != j.Self && !j.peer(other).holds() {
+			j.peers[other].suspected = true
+		}
+	}
+	if held := j.held.Load(); held != nil {
+		held.Update(func(m *replica.Meta) {
+			switch _, listed := m.Taken[id]; {
+			case p.holds() && !listed:
+				m.SetTaken(id, 0)
+			case !p.holds() && listed:
+				m.Taken = maps.Clone(m.Taken)
+				delete(m.Taken, id)
+			}
+		})
+	}
+}

@@ -1,0 +1,242 @@
+// Package service is one relay's part in making, keeping and reading recordings.
+//
+// The ledger says which recording of a meeting is live, and which are deleted. Nothing else is agreed on. Each relay that has a
+// host, a sender or a copy asks the holders how they are, works out by recording.Choose who should hold the recording, and
+// invites those. Each of them does the same, and records if it chooses itself. Relays that disagree only make more copies.
+//
+//   - A chosen holder takes what it lacks from every other. That fills a gap, and makes a lost copy again.
+//   - A recorder that is not chosen stops only when the chosen ones have been running for a while.
+//   - A copy is dropped only if the bucket has all of it, or if two others say that they have, when they are asked after this
+//     one has stopped vouching for them. So no two rest on each other.
+//   - Nothing is listed or read until the relay has the meeting's rulings, so an old disk brings no deleted recording back.
+//   - The cascade's goroutine only appends to a queue. Neither it nor the election waits for a disk.
+package service
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"trunkline/internal/activity"
+	"trunkline/internal/backbone"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/edge/feed"
+	"trunkline/internal/ops/inquiry"
+	"trunkline/internal/recording"
+	"trunkline/internal/recording/bucket"
+	"trunkline/internal/recording/replica"
+	"trunkline/internal/recording/transfer"
+	"trunkline/internal/store/moderation"
+	"trunkline/internal/sys/mono"
+)
+
+// Config names the parts of a running relay.
+type Config struct {
+	Self       cluster.RelayID
+	Dir        string // this relay's data directory
+	Backbone   *backbone.Backbone
+	Moderation *moderation.Store
+	Activity   func(task func(mono.Time, *activity.Node))
+	// Keep is how long a recording is kept after its start, or zero for good.
+	Keep   func() time.Duration
+	Bucket *bucket.Bucket // or nil
+	// Announce, unless nil, tells the webhook that a recording is ready. It reports false if it is to be called again.
+	Announce func(context.Context, recording.Info) bool
+	Stranded func() bool
+	// Send and SendBulk offer datagrams to HandleDatagram and HandleBulk on another relay. They must not block.
+	Send, SendBulk func(to cluster.RelayID, payload []byte)
+	Log            *slog.Logger
+}
+
+// Service is a recording.Library. Any goroutine may call its methods.
+type Service struct {
+	Config
+	disk     *replica.Disk
+	inquiry  *inquiry.Exchange
+	transfer *transfer.Exchange
+	tap      *backbone.Tap
+	leaving  atomic.Bool
+	reach    atomic.Pointer[reach]
+	woken    chan struct{}
+	stopping context.Context //nolint:containedctx // jobs begin at any time
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	mu        sync.Mutex
+	jobs      map[string]*job // by id
+	recorders map[string]*recorder
+	news      map[string][]func() // meetings whose rulings have changed, and who waits for their recorders
+	hosted    map[string]bool
+	views     map[[2]string]*view
+}
+
+// reach is the cluster as this relay last saw it.
+type reach struct {
+	layout *cluster.Layout
+	relays []cluster.Relay
+	sends  map[string]bool // the meetings that have a source here
+}
+
+func (r *reach) has(id cluster.RelayID) bool {
+	return slices.ContainsFunc(r.relays, func(relay cluster.Relay) bool { return relay.ID == id })
+}
+
+// most reports whether at least half of the cluster is in reach.
+func (r *reach) most() bool { return 2*len(r.relays) >= len(r.layout.Relays()) }
+
+// Start takes up the copies on the relay's disk.
+func Start(config Config) *Service {
+	s := &Service{
+		Config: config, disk: replica.NewDisk(config.Dir), woken: make(chan struct{}, 1), jobs: map[string]*job{},
+		recorders: map[string]*recorder{}, news: map[string][]func(){}, hosted: map[string]bool{}, views: map[[2]string]*view{},
+	}
+	s.stopping, s.stop = context.WithCancel(context.Background())
+	s.inquiry, s.transfer = inquiry.New(config.Send, s.answer), transfer.New(config.SendBulk, s.serve)
+	s.tap = config.Backbone.Tap(s.deliver)
+	s.look()
+	replicas, err := s.disk.Replicas()
+	if err != nil {
+		s.Log.Error("some recordings on this disk cannot be opened", "error", err)
+	}
+	for _, held := range replicas {
+		s.jobFor(held.Meta().Info, held)
+	}
+	s.running.Go(s.run)
+	s.running.Go(func() { s.tidy(replicas) })
+	return s
+}
+
+// Close saves what the recorders have, and stops.
+func (s *Service) Close() {
+	s.mu.Lock()
+	s.stop()
+	s.mu.Unlock()
+	s.running.Wait()
+	if s.Bucket != nil {
+		s.Bucket.Close()
+	}
+}
+
+// HandleDatagram takes what another relay gave to Send.
+func (s *Service) HandleDatagram(from cluster.RelayID, payload []byte) {
+	s.inquiry.Handle(from, payload)
+}
+
+// HandleBulk takes what another relay gave to SendBulk.
+func (s *Service) HandleBulk(from cluster.RelayID, payload []byte) { s.transfer.Handle(from, payload) }
+
+// Ruled is moderation.Config.Recorded.
+func (s *Service) Ruled(meeting string, rolling func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.news[meeting] = slices.Clip(s.news[meeting])
+	if rolling != nil {
+		s.news[meeting] = append(s.news[meeting], rolling)
+	}
+	wake(s.woken)
+}
+
+// SetHosted says whether a meeting has a host here, who is to be told of its copies. It does not block.
+func (s *Service) SetHosted(meeting string, hosted bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.hosted[meeting] = true
+	if !hosted {
+		delete(s.hosted, meeting)
+	}
+}
+
+// HandOn has other relays take this one's copies, and reports whether they have. Call it until then.
+func (s *Service) HandOn() bool {
+	began := !s.leaving.Swap(true)
+	done := true
+	for _, j := range s.allJobs() {
+		if began {
+			wake(j.woken)
+		}
+		done = done && j.handedOn()
+	}
+	return done
+}
+
+func wake(woken chan struct{}) {
+	select {
+	case woken <- struct{}{}:
+	default:
+	}
+}
+
+// deliver runs on the backbone's goroutine.
+func (s *Service) deliver(events []feed.Event) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.recorders {
+		r.events = append(r.events, events...)
+	}
+}
+
+func (s *Service) allJobs() []*job {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Values(s.jobs))
+}
+
+// run passes news of the ledger and the cluster on to the jobs.
+func (s *Service) run() {
+	for {
+		s.mu.Lock()
+		news := s.news
+		s.news = map[string][]func(){}
+		s.mu.Unlock()
+		changed := s.look()
+		for meeting, waiters := range news {
+			s.begin(meeting, waiters)
+		}
+		var next <-chan time.Time
+		for _, j := range s.allJobs() {
+			if _, ruled := news[j.info.Meeting]; ruled || changed {
+				wake(j.woken)
+			}
+			if next == nil {
+				next = time.After(briskly)
+			}
+		}
+		select {
+		case <-s.stopping.Done():
+			return
+		case <-s.woken:
+		case <-next:
+		}
+	}
+}
+
+// begin starts the job of a meeting's live recording, if it has one.
+func (s *Service) begin(meeting string, waiters []func()) {
+	if ruled := s.Moderation.Recording(meeting); ruled.ID != "" {
+		s.jobFor(ruled.Info, nil).await(waiters)
+		return
+	}
+	for _, rolling := range waiters {
+		rolling()
+	}
+}
+
+// look brings reach up to date, and reports whether its relays have changed.
+func (s *Service) look() bool {
+	fresh := &reach{sends: map[string]bool{}}
+	fresh.layout, fresh.relays, _ = s.Backbone.InReach()
+	if fresh.layout == nil { // the backbone has closed
+		return false
+	}
+	if slices.ContainsFunc(s.allJobs(), func(j *job) bool { return j.live.Load() }) {
+		for _, presence := range s.Backbone.Presences() {
+			fresh.sends[presence.Meeting] = len(presence.Sources) > 0
+		}
+	}
+	old := s.reach.Swap(fresh)
+	return old == nil || !slices.Equal(old.relays, fresh.relays)
+}

@@ -1,0 +1,149 @@
+// Package transfer fetches large answers, such as a recording's pieces, from other relays over the backbone's bulk datagrams.
+//
+// The asker pulls in rounds, and names the chunks that it lacks. A round grows while its chunks come promptly, and shrinks when
+// they wait or are lost, as they do behind live media. Questions must be safe to answer twice.
+package transfer
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"trunkline/internal/base/pack"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/recording"
+)
+
+const (
+	// MaxQuestion leaves room for a round's numbers in a datagram of 1,200 bytes.
+	MaxQuestion = 768
+	chunkBytes  = 1152
+	maxChunks   = 1 << 16
+	maxRound    = 128
+	// An answer is kept for keepFor after it was last asked for. New questions wait while maxKept are.
+	keepFor = 3 * time.Second
+	maxKept = 128
+)
+
+// The first byte of a datagram. The call's id follows it.
+const (
+	kindPull  = iota // the question, the chunks wanted
+	kindChunk        // the answer's checksum, how many chunks it has, this one's number and bytes
+	kindDone
+)
+
+// passed are the errors that keep their identity. An answer's last byte is a place in it, or is beyond it after an error's text.
+var passed = []error{nil, recording.ErrNotFound, recording.ErrChanged}
+
+// Serve answers a question, on a goroutine of its own. Its context ends when the asker gives up. Its answer is not changed.
+type Serve func(ctx context.Context, from cluster.RelayID, question []byte) ([]byte, error)
+
+// Exchange asks and answers for one relay. Any goroutine may call its methods.
+type Exchange struct {
+	send  func(to cluster.RelayID, datagram []byte)
+	serve Serve
+
+	mu      sync.Mutex
+	answers map[call]*answer
+	fetches map[call]*fetch
+	rounds  map[cluster.RelayID]int // the size that each path last bore
+}
+
+type call struct {
+	peer cluster.RelayID
+	id   uint64
+}
+
+type answer struct {
+	bytes  []byte // nil while it is being made
+	sum    uint32
+	wanted []int
+	expiry *time.Timer
+	cancel context.CancelFunc
+}
+
+// New returns an Exchange. send must neither block, call back nor keep the datagram.
+func New(send func(to cluster.RelayID, datagram []byte), serve Serve) *Exchange {
+	return &Exchange{send: send, serve: serve, answers: map[call]*answer{}, fetches: map[call]*fetch{}, rounds: map[cluster.RelayID]int{}}
+}
+
+// Handle takes a datagram from another relay. It neither blocks nor keeps the datagram.
+func (e *Exchange) Handle(from cluster.RelayID, datagram []byte) {
+	r := pack.NewReader(datagram)
+	kind, c := r.Byte(), call{from, r.Uint64()}
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	switch f := e.fetches[c]; {
+	case !r.OK():
+	case kind == kindPull:
+		e.pulled(c, &r)
+	case kind == kindDone:
+		e.forget(c)
+	case kind == kindChunk && f != nil:
+		f.receive(&r)
+	}
+}
+
+func (e *Exchange) pulled(c call, r *pack.Reader) {
+	question, wanted := slices.Clone(r.Bytes()), make([]int, r.UintUpTo(maxRound))
+	for i := range wanted {
+		wanted[i] = int(r.UintUpTo(maxChunks))
+	}
+	a := e.answers[c]
+	if !r.OK() || a == nil && len(e.answers) >= maxKept {
+		return
+	}
+	if a == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		a = &answer{cancel: cancel, expiry: time.AfterFunc(keepFor, func() {
+			e.mu.Lock()
+			defer e.mu.Unlock()
+			e.forget(c)
+		})}
+		e.answers[c] = a
+		go e.respond(ctx, c, a, question)
+	}
+	a.wanted = wanted
+	a.expiry.Reset(keepFor)
+	e.sendWanted(c, a)
+}
+
+func (e *Exchange) respond(ctx context.Context, c call, a *answer, question []byte) {
+	bytes, err := e.serve(ctx, c.peer, question)
+	if len(bytes) >= maxChunks*chunkBytes {
+		err = errors.New("the answer is too large to send")
+	}
+	code := slices.IndexFunc(passed, func(known error) bool { return errors.Is(err, known) })
+	if code < 0 {
+		bytes, code = []byte(err.Error()), len(passed)
+	}
+	bytes = append(slices.Clip(bytes), byte(code))
+	sum := crc32.ChecksumIEEE(bytes)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if ctx.Err() == nil {
+		a.bytes, a.sum = bytes, sum
+		e.sendWanted(c, a)
+	}
+}
+
+func (e *Exchange) sendWanted(c call, a *answer) {
+	count := (len(a.bytes) + chunkBytes - 1) / chunkBytes
+	header := make(pack.Writer, 0, 1200).Byte(kindChunk).Uint64(c.id).Uint32(a.sum).Uint(uint64(count))
+	for _, i := range a.wanted {
+		if i < count {
+			e.send(c.peer, header.Uint(uint64(i)).Fixed(a.bytes[i*chunkBytes:min(len(a.bytes), (i+1)*chunkBytes)]))
+		}
+	}
+}
+
+func (e *Exchange) forget(c call) {
+	if a := e.answers[c]; a != nil {
+		a.cancel()
+		a.expiry.Stop()
+		delete(e.answers, c)
+	}
+}

@@ -1,0 +1,68 @@
+package relay
+
+import (
+	"fmt"
+	"time"
+
+	"trunkline/internal/config"
+	"trunkline/internal/config/cluster"
+	"trunkline/internal/ops/webhook"
+	"trunkline/internal/recording/bucket"
+	recordings "trunkline/internal/recording/service"
+)
+
+// startRecordings needs the backbone and the activity. No client has come yet.
+func (r *Relay) startRecordings(c *config.Cluster, self config.Relay) (err error) {
+	described := recordings.Config{
+		Self: cluster.IDOf(self.Name), Dir: self.DataDir, Backbone: r.backbone.Load(), Moderation: r.moderation, Activity: r.activity.Load().Do,
+		Keep: func() time.Duration { return r.cluster.Load().KeepRecordings },
+		Send: r.sender(recordingChannel), SendBulk: r.bulkSender(pieceChannel), Log: r.log,
+		Stranded: func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return r.stranded
+		},
+	}
+	if c.Bucket != nil {
+		described.Bucket, err = bucket.New(*c.Bucket)
+		if err != nil {
+			return fmt.Errorf("the bucket for recordings: %w", err)
+		}
+	}
+	if c.Webhook != nil {
+		described.Announce = webhook.NewAnnouncer(*c.Webhook, r.log).Announce
+	}
+	r.recordings.Store(recordings.Start(described))
+	return nil
+}
+
+// recorded is moderation.Config.Recorded. Until the service has started, nobody here can wait for it.
+func (r *Relay) recorded(meeting string, rolling func()) {
+	if service := r.recordings.Load(); service != nil {
+		service.Ruled(meeting, rolling)
+	}
+}
+
+// hosted is moderation.Config.Listen. No host comes before these parts.
+func (r *Relay) hosted(meeting string, has bool) {
+	r.backbone.Load().Listen(meeting, has)
+	r.recordings.Load().SetHosted(meeting, has)
+}
+
+// Recordings reads the whole cluster's.
+func (r *Relay) Recordings() *recordings.Service { return r.recordings.Load() }
+
+func regionOf(c *config.Cluster, name string) string {
+	self, _ := c.Layout.Find(cluster.IDOf(name))
+	return c.Layout.Regions[self.Region].Name
+}
+
+func (r *Relay) receiveRecording(on channel, from cluster.RelayID, payload []byte) {
+	switch service := r.recordings.Load(); {
+	case service == nil:
+	case on == pieceChannel:
+		service.HandleBulk(from, payload)
+	default:
+		service.HandleDatagram(from, payload)
+	}
+}
