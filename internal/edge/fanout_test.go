@@ -28,12 +28,12 @@ func (l *countingLink) SendRTCP([]byte)          {}
 func (l *countingLink) Footprint(*prefetch.List) {}
 func (l *countingLink) Overhead() int            { return tagLen }
 
-func (l *countingLink) SendRTP(packet []byte, _ int) {
+func (l *countingLink) SendRTP(header, payload []byte) {
 	l.arrivals.Record(uint16(l.packets), *l.at)
 	l.packets++
-	if len(packet) > l.segment || *l.at != l.runAt {
-		l.sends, l.segment, l.runAt = l.sends+1, len(packet), *l.at
-	} else if len(packet) < l.segment {
+	if size := len(header) + len(payload); size > l.segment || *l.at != l.runAt {
+		l.sends, l.segment, l.runAt = l.sends+1, size, *l.at
+	} else if size < l.segment {
 		l.segment = 0
 	}
 }

@@ -252,11 +252,11 @@ type clearLink struct {
 	rtp, rtcp func([]byte)
 }
 
-func (l *clearLink) Buffer() []byte               { return l.buffer[:0] }
-func (l *clearLink) SendRTP(packet []byte, _ int) { l.rtp(packet) }
-func (l *clearLink) SendRTCP(packet []byte)       { l.rtcp(packet) }
-func (l *clearLink) Footprint(*prefetch.List)     {}
-func (l *clearLink) Overhead() int                { return tagLen }
+func (l *clearLink) Buffer() []byte                 { return l.buffer[:0] }
+func (l *clearLink) SendRTP(header, payload []byte) { l.rtp(append(header, payload...)) }
+func (l *clearLink) SendRTCP(packet []byte)         { l.rtcp(packet) }
+func (l *clearLink) Footprint(*prefetch.List)       {}
+func (l *clearLink) Overhead() int                  { return tagLen }
 
 // camera is a sender of three VP8 layers, whose counters all start just before their wraps.
 type camera struct {

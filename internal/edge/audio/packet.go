@@ -52,9 +52,9 @@ func (l *Listener) number(now mono.Time, s *slot, next *queued, overhead int, re
 }
 
 // Write builds a packet in an empty buffer, with a transport-wide number if it is numbered.
-func (l *Listener) Write(now mono.Time, buffer []byte, q *Packet, padding int, number uint16, numbered bool) (packet []byte, headerLen int) {
+func (l *Listener) Write(now mono.Time, buffer []byte, q *Packet, padding int, number uint16, numbered bool) (header, payload []byte) {
 	from, sound := q.packet, q.sound
-	packet = buffer[:transport.FixedHeader]
+	packet := buffer[:transport.FixedHeader]
 	packet[0], packet[1] = transport.RTPVersion|transport.ExtensionBit|1, q.format.PayloadType
 	if q.opens {
 		packet[1] |= transport.MarkerBit
@@ -79,13 +79,13 @@ func (l *Listener) Write(now mono.Time, buffer []byte, q *Packet, padding int, n
 	if id := l.Formats.Origin; id != 0 {
 		packet = binary.BigEndian.AppendUint32(append(packet, id<<4|3), uint32(cursor.OriginOf(from)))
 	}
-	packet, rest := transport.EndExtension(append(packet, transport.Zeros[:l.headerLen()-len(packet)]...), padding)
-	headerLen = len(packet)
+	header, rest := transport.EndExtension(append(packet, transport.Zeros[:l.headerLen()-len(packet)]...), len(sound.Opus), padding)
+	payload = header[len(header):]
 	if q.earlier.Payload == nil {
-		packet = append(packet, sound.Opus...)
+		payload = append(payload, sound.Opus...)
 	} else {
-		packet[1] = q.format.RED
-		packet = codec.AppendRED(packet, q.format.PayloadType, q.earlier, sound.Opus)
+		header[1] = q.format.RED
+		payload = codec.AppendRED(payload, q.format.PayloadType, q.earlier, sound.Opus)
 	}
-	return transport.AppendPadding(packet, rest), headerLen
+	return header, transport.AppendPadding(header, payload, rest)
 }

@@ -194,6 +194,7 @@ func (c *Client) poll(now mono.Time) {
 		return
 	}
 	c.conn.Poll(now)
+	c.link.tellSent()
 	switch {
 	case errors.Is(c.conn.Err(), rtc.ErrClosedByPeer):
 		c.lose(protocol.Ended, c.conn.Err().Error())
@@ -284,7 +285,10 @@ type link struct {
 	conn   *rtc.Conn
 	writer *udp.Writer
 	socket *udp.Socket
+	run    udp.RunID // of its last packet
+	// sent lags by the untold packets, since an atomic addition waits for all that sealing has stored.
 	sent   *atomic.Uint32
+	untold uint32
 
 	overTCP bool
 	stream  *stream // nil if that has closed
@@ -292,12 +296,21 @@ type link struct {
 }
 
 func (k *link) send(packet []byte) {
-	k.sent.Add(1)
+	k.untold++
+	if !k.overTCP && k.writer.Extend(k.run, len(packet)) {
+		return
+	}
+	k.tellSent()
 	if !k.overTCP {
-		k.writer.Send(k.socket, k.conn.Path(), packet)
+		k.run = k.writer.Send(k.socket, k.conn.Path(), packet)
 	} else if k.stream != nil && k.stream.Send(packet) {
 		k.edge.Clog()
 	}
+}
+
+func (k *link) tellSent() {
+	k.sent.Add(k.untold)
+	k.untold = 0
 }
 
 func (k *link) Buffer() []byte { return k.writer.Buffer() }
@@ -306,13 +319,14 @@ func (k *link) Overhead() int { return k.conn.Overhead() }
 
 func (k *link) Footprint(list *prefetch.List) {
 	prefetch.Add(list, k)
+	prefetch.Add(list, k.sent)
 	k.conn.SendingFootprint(list)
 }
 
-func (k *link) SendRTP(packet []byte, headerLen int) {
-	k.send(k.conn.ProtectRTP(packet[:0], packet[:headerLen], packet[headerLen:]))
+func (k *link) SendRTP(header, payload []byte) {
+	k.send(k.conn.ProtectRTP(k.Buffer(), header, payload))
 }
 
 func (k *link) SendRTCP(packet []byte) {
-	k.send(k.conn.ProtectRTCP(packet[:0], packet))
+	k.send(k.conn.ProtectRTCP(k.Buffer(), packet))
 }

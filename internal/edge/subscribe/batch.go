@@ -6,6 +6,7 @@ import (
 	"trunkline/internal/edge/audio"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
+	"trunkline/internal/sys/prefetch"
 )
 
 // batch is the packets of one visit to one client. It orders and pads them into runs of one size,
@@ -19,7 +20,8 @@ type batch struct {
 
 type queued struct {
 	record
-	size int
+	parcel *parcel // nil unless its frame is shared
+	size   int
 	// least is the smallest run that can take it before those after it in its lane, or zero if it waits for the next plan.
 	least int
 }
@@ -54,6 +56,9 @@ func (b *batch) send(now mono.Time, d *downlink) {
 		planned := b.plan(worth, sounds)
 		for i, run := range planned {
 			left -= run.packets
+			if run.least < run.size && d.cadence.pressed && !d.mile.limited {
+				run.size += (d.wire.overhead - run.size) & 3 // so that padding can go into headers by whole words
+			}
 			closed := len(sounds) > 0 && sounds[0].Size <= run.size
 			b.sendRun(now, d, run, closed || i+1 < len(planned) && planned[i+1].packets == 1)
 			switch {
@@ -110,7 +115,14 @@ func (b *batch) sendRun(now mono.Time, d *downlink, run run, followed bool) {
 				next.padding = uint16(transport.AllowedPadding(next.size, run.size-next.size, d.wire.extends()))
 			}
 			d.padCredit += next.size/paddingShare - int(next.padding)
-			d.send(now, l.slot, &next.record, 0)
+			if l.start+1 < len(b.packets) && b.packets[l.start+1].parcel != nil {
+				prefetch.Slice(b.packets[l.start+1].parcel.payload)
+			}
+			if next.parcel != nil {
+				d.sendParcel(now, l.slot, &next.record, next.parcel, 0)
+			} else {
+				d.send(now, l.slot, &next.record, 0)
+			}
 		}
 	}
 }

@@ -32,8 +32,12 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 	if !s.source.streams[layer].Live(now) {
 		return nil
 	}
-	hasHad, backlog := had.Known(now), 0
-	for i := len(recent) - 1; i >= 0; i-- {
+	hasHad, i, backlog := had.Known(now), len(recent)-1, 0
+	goesOn := hasHad && s.mayGoOn(layer)
+	if !goesOn {
+		i, backlog = s.source.streams[layer].lastKey()
+	}
+	for ; i >= 0; i-- {
 		frame := recent[i]
 		first, age := frame.Packets[0], now.Sub(frame.Ready)
 		switch {
@@ -50,7 +54,7 @@ func (s *slot) entry(now mono.Time, layer protocol.Layer) *media.Frame {
 				return nil
 			}
 			return frame
-		case hasHad && s.mayGoOn(layer) && (had.FullRate || s.source.streams[layer].Flat()) &&
+		case goesOn && (had.FullRate || s.source.streams[layer].Flat()) &&
 			protocol.NewOrigin(layer, first.Incarnation, uint32(frame.Previous)) == had.Origin:
 			return frame
 		}

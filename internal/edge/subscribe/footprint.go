@@ -30,11 +30,10 @@ func (sub *Subscriber) noteFootprint() {
 	}
 	for _, s := range sub.showing {
 		prefetch.Add(list, s)
-		prefetch.Add(list, &s.source.Entry)
-		prefetch.Add(list, &s.source.SourceChanged)
 		if s.target != media.NoLayer {
 			prefetch.Add(list, &s.cursor[s.target])
-			prefetch.Add(list, &s.source.streams[s.target])
+			prefetch.Add(list, &s.source.streams[s.target].shared)
+			prefetch.Add(list, &s.source.streams[s.target].Newest)
 		}
 	}
 }
@@ -50,37 +49,15 @@ func (s *Scheduler) fetchAhead(places []int32) {
 }
 
 // fetchFrames starts to load the newest frames of each slot, and the records that their packets will take.
-// Found one by one, each frame would be six waits for memory in a row.
 func (sub *Subscriber) fetchFrames() {
 	for _, s := range sub.showing {
 		if s.Playing != media.NoLayer && s.stream().Newest > s.Last {
-			f := &s.source.streams[s.Playing].footprint
-			prefetch.List(f.runs[:f.count]).Fetch()
+			frames := &s.source.streams[s.Playing].shared
+			prefetch.Slice(frames[len(frames)-1].parcels)
 		}
 	}
 	sub.history.fetchNext()
 	if !sub.mile.resting {
 		sub.mile.estimator.Prefetch(usualVisit)
 	}
-}
-
-// frameFootprint is the memory of a stream's newest frame, as far as a tile's usually goes.
-type frameFootprint struct {
-	runs  [3 + 2*tilePackets]uint64
-	count int
-}
-
-const tilePackets = 2
-
-func (f *frameFootprint) note(recent []*media.Frame) {
-	list, frame := prefetch.List(f.runs[:0]), recent[len(recent)-1]
-	packets := frame.Packets[:min(len(frame.Packets), tilePackets)]
-	prefetch.Add(&list, &recent[len(recent)-1])
-	prefetch.Add(&list, frame)
-	prefetch.AddSlice(&list, packets)
-	for _, packet := range packets {
-		prefetch.Add(&list, packet)
-		prefetch.AddSlice(&list, packet.Payload)
-	}
-	f.count = len(list)
 }

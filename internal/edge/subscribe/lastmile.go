@@ -129,6 +129,13 @@ func (m *lastMile) clear(now mono.Time) bool {
 	return m.pacer.Ready(now.Add(m.burst)) && !m.awaitsProof(now)
 }
 
+// clearFor reports whether it would still be after so many bytes.
+func (m *lastMile) clearFor(now mono.Time, bytes int) bool {
+	after := m.pacer
+	after.Spend(now, bytes)
+	return after.Ready(now.Add(m.burst)) && !m.awaitsProof(now)
+}
+
 // nextClear is when to go on after clear has said no.
 func (m *lastMile) nextClear(now mono.Time) mono.Time {
 	return max(m.pacer.Next().Add(-m.burst), now.Add(paceStep))

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"trunkline/internal/base/media"
-	"trunkline/internal/edge/cursor"
 	"trunkline/internal/edge/transport"
 	"trunkline/internal/sys/mono"
 	"trunkline/internal/webrtc/codec"
@@ -16,6 +15,7 @@ const (
 	usualHeader   = transport.FixedHeader + 12 // with a transport-wide number and an origin
 	colourElement = 8                          // the colour-space extension, padded to whole words
 	byteElement   = 4                          // an extension of one byte, likewise
+	mostHeaders   = 96                         // more than all of a packet's, with SRTP's and the network's
 	codecCount    = int(media.Opus) + 1
 )
 
@@ -87,6 +87,11 @@ func (w *wireFormat) size(r *record) int {
 
 // send numbers a new packet, remembers it and sends it. original is the number that a resend repeats.
 func (d *downlink) send(now mono.Time, s *slot, r *record, original uint16) int {
+	return d.sendParcel(now, s, r, new(parcelOf(r.packet)), original)
+}
+
+// sendParcel is send for a packet that has been read already.
+func (d *downlink) sendParcel(now mono.Time, s *slot, r *record, from *parcel, original uint16) int {
 	r.at, r.slot = now, s.number
 	if r.flags&onRTX != 0 {
 		r.seq = s.rtxSeq
@@ -102,7 +107,7 @@ func (d *downlink) send(now mono.Time, s *slot, r *record, original uint16) int 
 	}
 	number := d.history.add(r)
 	d.rested.note(number, d.mile.resting)
-	bytes := d.write(s, r, number, original)
+	bytes := d.write(s, r, from, number, original)
 	d.mile.rehearsal.owed -= bytes
 	if d.wire.transportCC != 0 && !d.mile.resting {
 		d.mile.estimator.Sent(now, number, bytes)
@@ -111,25 +116,29 @@ func (d *downlink) send(now mono.Time, s *slot, r *record, original uint16) int 
 }
 
 // write builds a record's packet, hands it to the link, and returns its size on the network.
-func (d *downlink) write(s *slot, r *record, number, original uint16) int {
-	w, format, from := &d.wire, s.format(r.packet.Codec), r.packet
-	hasMedia, payload, padding := r.flags&empty == 0, from.Payload, int(r.padding)
+func (d *downlink) write(s *slot, r *record, from *parcel, number, original uint16) int {
+	w, format := &d.wire, s.format(from.codec)
+	hasMedia, payload, size, padding := r.flags&empty == 0, from.payload, len(from.payload), int(r.padding)
+	if hasMedia && from.payload == nil {
+		payload, _ = codec.Detach(r.packet)
+		size = len(payload) + r.descriptor.Growth()
+	}
 	packet := d.conn.Link.Buffer()[:usualHeader]
 	second, ssrc := format.PayloadType, s.SSRC
 	if r.flags&onRTX != 0 {
 		second, ssrc = format.RTX, s.RTX
 	}
-	if hasMedia && from.Last {
+	if hasMedia && from.last {
 		second |= transport.MarkerBit
 	}
 	binary.BigEndian.PutUint64(packet, (transport.RTPVersion|1)<<56|uint64(second)<<48|uint64(r.seq)<<32|uint64(r.timestamp))
-	binary.BigEndian.PutUint64(packet[8:], uint64(ssrc)<<32|uint64(from.Source.ID))
+	binary.BigEndian.PutUint64(packet[8:], uint64(ssrc)<<32|uint64(from.source))
 
 	if withOrigin := hasMedia && w.origin != 0; withOrigin || w.transportCC|w.colour|w.orientation != 0 {
 		packet[0] |= transport.ExtensionBit
 		elements, length := uint64(0), usualHeader-4
 		if withOrigin {
-			elements, length = uint64(w.origin<<4|3)<<56|uint64(cursor.OriginOf(from))<<24, usualHeader
+			elements, length = uint64(w.origin<<4|3)<<56|uint64(from.origin)<<24, usualHeader
 		}
 		if w.transportCC != 0 && r.flags&unnumbered == 0 {
 			elements = uint64(w.transportCC<<4|1)<<56 | uint64(number)<<40 | elements>>24
@@ -137,30 +146,32 @@ func (d *downlink) write(s *slot, r *record, number, original uint16) int {
 		binary.BigEndian.PutUint16(packet[transport.FixedHeader:], transport.OneByteExtension)
 		binary.BigEndian.PutUint64(packet[transport.FixedHeader+4:], elements)
 		packet = packet[:length]
-		if hasMedia && codec.IsNoted(from) {
-			packet, payload = w.appendNotes(packet, from)
+		if hasMedia && from.noted {
+			packet = w.appendNotes(packet, r.packet)
 		}
-		packet, padding = transport.EndExtension(packet, padding)
+		packet, padding = transport.EndExtension(packet, size, padding)
 	} else {
 		packet = packet[:transport.FixedHeader]
-		payload, _ = codec.Detach(from)
 	}
-	headerLen := len(packet)
 
-	if hasMedia {
-		if r.flags&onRTX != 0 {
-			packet = binary.BigEndian.AppendUint16(packet, original)
-		}
-		packet = r.descriptor.Rewrite(packet, payload, r.pictureID, r.tl0)
+	switch own := packet[len(packet):]; {
+	case from.payload != nil:
+		r.descriptor.SetCounters(payload, r.pictureID, r.tl0)
+	case !hasMedia:
+		payload = own
+	case r.flags&onRTX != 0:
+		payload = r.descriptor.Rewrite(binary.BigEndian.AppendUint16(own, original), payload, r.pictureID, r.tl0)
+	default:
+		payload = r.descriptor.Rewrite(own, payload, r.pictureID, r.tl0)
 	}
-	packet = transport.AppendPadding(packet, padding)
-	d.conn.Link.SendRTP(packet, headerLen)
-	return len(packet) + w.overhead + transport.NetworkHeaders
+	payload = transport.AppendPadding(packet, payload, padding)
+	d.conn.Link.SendRTP(packet, payload)
+	return len(packet) + len(payload) + w.overhead + transport.NetworkHeaders
 }
 
-// appendNotes appends the header extensions for a packet's notes, and returns its payload without them too.
-func (w *wireFormat) appendNotes(header []byte, from *media.Packet) (extended, payload []byte) {
-	payload, notes := codec.Detach(from)
+// appendNotes appends the header extensions for a packet's notes.
+func (w *wireFormat) appendNotes(header []byte, from *media.Packet) []byte {
+	_, notes := codec.Detach(from)
 	if notes.Colour != nil && w.colour != 0 {
 		header = append(append(header, 0, 0, 0, w.colour<<4|(codec.ColourSize-1)), notes.Colour...)
 	}
@@ -170,5 +181,5 @@ func (w *wireFormat) appendNotes(header []byte, from *media.Packet) (extended, p
 	if notes.Copy != protocol.NoCopy && w.copy != 0 {
 		header = append(header, 0, 0, w.copy<<4, byte(notes.Copy))
 	}
-	return header, payload
+	return header
 }

@@ -138,7 +138,7 @@ func (d *downlink) resendRecord(now mono.Time, s *slot, r *record, number uint16
 		bytes = d.send(now, s, &again, r.seq)
 	} else {
 		r.flags |= repeated
-		bytes = d.write(s, r, number, 0)
+		bytes = d.write(s, r, new(parcelOf(r.packet)), number, 0)
 	}
 	d.mile.pacer.Spend(now, bytes)
 }

@@ -104,6 +104,7 @@ func (sub *Subscriber) sendFrames(now mono.Time, slots []*slot) (cutShort bool) 
 		return sub.takeTurns(now, slots, protocol.High, b)
 	}
 	for _, s := range slots {
+		sub.gatherShared(now, s, b)
 		for sub.hasFrame(now, s) {
 			if sub.gatherFrame(now, s, b) {
 				return true
@@ -153,18 +154,28 @@ func (sub *Subscriber) gatherPacket(now mono.Time, s *slot, b *batch) {
 	}
 	packet := s.Frame.Packets[s.Sent]
 	q := b.add(s)
-	q.packet, q.descriptor, q.timestamp, q.pictureID, q.tl0 = packet, s.Describe(packet), s.Timestamp, s.PictureID, s.TL0
-	size := sub.wire.size(&q.record)
-	q.size = size
-	sub.mile.pacer.Spend(now, size+transport.NetworkHeaders)
-	s.tail, s.sentAt, sub.mile.trial.left = packet, now, sub.mile.trial.left-size
+	q.packet, q.descriptor = packet, s.Describe(packet)
+	q.size = sub.wire.size(&q.record)
+	sub.noteGathered(now, s, q)
 	s.Sent++
 	if s.Sent == len(s.Frame.Packets) {
-		s.octets += uint32(s.Frame.Bytes)
-		s.Frame, s.finishedAt, s.sentHigher = nil, now, packet.Layer != protocol.Low
-		if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
-			sub.scheduler.higherAt = now
-		}
+		s.finish(now, s.Frame.Bytes, packet.Layer)
+	}
+}
+
+// noteGathered gives a packet that has joined the batch its frame's counters, and counts it as sent.
+func (d *downlink) noteGathered(now mono.Time, s *slot, q *queued) {
+	q.timestamp, q.pictureID, q.tl0 = s.Timestamp, s.PictureID, s.TL0
+	d.mile.pacer.Spend(now, q.size+transport.NetworkHeaders)
+	s.tail, s.sentAt, d.mile.trial.left = q.packet, now, d.mile.trial.left-q.size
+}
+
+// finish follows the last packet of a frame.
+func (s *slot) finish(now mono.Time, octets int, layer protocol.Layer) {
+	s.octets += uint32(octets)
+	s.Frame, s.finishedAt, s.sentHigher = nil, now, layer != protocol.Low
+	if s.sentHigher && s.source.Rates[protocol.Low] > 0 {
+		s.sub.scheduler.higherAt = now
 	}
 }
 

@@ -33,11 +33,11 @@ const (
 // link keeps the last packet of RTP. Tests that need senders and a last mile are in package edge.
 type link struct{ last []byte }
 
-func (l *link) Buffer() []byte               { return make([]byte, 0, 2048) }
-func (l *link) SendRTP(packet []byte, _ int) { l.last = packet }
-func (l *link) SendRTCP([]byte)              {}
-func (l *link) Overhead() int                { return tagLen }
-func (l *link) Footprint(*prefetch.List)     {}
+func (l *link) Buffer() []byte                 { return make([]byte, 0, 2048) }
+func (l *link) SendRTP(header, payload []byte) { l.last = slices.Concat(header, payload) }
+func (l *link) SendRTCP([]byte)                {}
+func (l *link) Overhead() int                  { return tagLen }
+func (l *link) Footprint(*prefetch.List)       {}
 
 // newSubscriber has two slots, which show sources 1 and 2.
 func newSubscriber(extensions transport.Extensions) (*Subscriber, *link) {
@@ -144,7 +144,7 @@ func TestAColourSpaceIsWrittenForTheViewersThatAskForIt(t *testing.T) {
 		for _, extensions := range []transport.Extensions{{}, {TransportCC: 4}, {Colour: 9}, {TransportCC: 4, Colour: 9}, {TransportCC: 4, Origin: 5, Colour: 14}} {
 			sub, l := newSubscriber(extensions)
 			r := record{packet: carried, descriptor: rewrite.DescriptorOf(carried), pictureID: 0x102}
-			sub.write(&sub.slots[0], &r, 1, 0)
+			sub.write(&sub.slots[0], &r, new(parcelOf(carried)), 1, 0)
 
 			var want []byte
 			if extensions.Colour != 0 {

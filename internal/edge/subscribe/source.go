@@ -63,10 +63,28 @@ type Source struct {
 
 // stream is the relay's cache of one layer.
 type stream struct {
+	shared sharedFrames
 	switching.Stream
-	askedAt   mono.Time // for a keyframe that has not come
-	called    uint32    // the timestamp of the last frame that called for a visit
-	footprint frameFootprint
+	askedAt  mono.Time // for a keyframe that has not come
+	called   uint32    // the timestamp of the last frame that called for a visit
+	sinceKey sinceKey
+}
+
+// sinceKey is what follows a stream's last keyframe, up to a newest frame. Every viewer that waits for a keyframe asks for it.
+type sinceKey struct {
+	newest        media.Seq
+	frames, bytes int
+}
+
+// lastKey returns the place in Recent of the last keyframe, which is negative for none, and the bytes after it. Recent must not be empty.
+func (st *stream) lastKey() (place, backlog int) {
+	k, last := &st.sinceKey, len(st.Recent)-1
+	if newest := st.Recent[last].LastSeq(); k.newest != newest {
+		for *k = (sinceKey{newest: newest}); k.frames <= last && !st.Recent[last-k.frames].Key(); k.frames++ {
+			k.bytes += st.Recent[last-k.frames].Bytes
+		}
+	}
+	return last - k.frames, k.bytes
 }
 
 // subscription is all that a frame needs to know of a slot in order to wake its client.
@@ -90,7 +108,6 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	if st.Update(event.Recent) {
 		spare = layer
 	}
-	st.footprint.note(event.Recent)
 	if st.Measured() && src.Kind == media.Camera {
 		src.meeting.thinnings[event.Layer] = st.Thinning
 	}
@@ -102,7 +119,9 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 	if scheduler.shed != shedding.Nothing {
 		tileDue = mono.Never
 	}
+	viewers := 0
 	for _, subscription := range src.subscriptions {
+		viewers += int(subscription.held >> event.Layer & 1)
 		switch place := subscription.place; {
 		case subscription.thinned&spare != 0 && (!calls || subscription.atOnce&layer == 0 || !scheduler.cadence.pressed):
 		case subscription.atOnce&layer != 0 && frame.Key():
@@ -114,6 +133,9 @@ func (src *Source) TakeFrames(now mono.Time, event *feed.Frames) {
 		case subscription.held&layer != 0:
 			scheduler.visitBy(now, place, tileDue)
 		}
+	}
+	if viewers > 1 {
+		src.share(st, frame)
 	}
 }
 
@@ -216,7 +238,7 @@ func (src *Source) DropStale(now mono.Time) {
 		st := &src.streams[layer]
 		behind := func(s subscription) bool { return s.slot.Playing == layer && s.slot.Frame != nil }
 		if len(st.Recent) > 0 && now.Sub(st.Recent[len(st.Recent)-1].Ready) > feed.CacheSpan && !slices.ContainsFunc(src.subscriptions, behind) {
-			st.Recent = nil
+			st.Recent, st.shared = nil, sharedFrames{}
 		}
 	}
 }

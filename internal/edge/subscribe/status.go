@@ -26,7 +26,9 @@ func (s *slot) due() protocol.Layer {
 	return min(s.asked, media.Highest(media.AllLayers&^s.source.Absent))
 }
 
-func (s *slot) playsDue() bool { return s.Playing != media.NoLayer && s.Playing >= s.due() }
+func (s *slot) playsDue() bool {
+	return s.Playing != media.NoLayer && (s.Playing >= s.asked || s.Playing >= s.due())
+}
 
 // report tells the client if its subscription is not as asked, or is so again.
 func (s *slot) report(now mono.Time) {

@@ -54,6 +54,13 @@ func (r *Reader) Next(st *Stream) (frame *media.Frame) {
 	return st.after(r.Last)
 }
 
+// Steady reports whether the reader is between two frames of a chain, and would send the next as it is. It may then be moved on by setting Last.
+func (r *Reader) Steady() bool {
+	return r.Frame == nil && r.Playing != media.NoLayer && !r.Switched && r.takesAll() && len(r.following) == 0 && !r.overtaken
+}
+
+func (r *Reader) takesAll() bool { return !r.Thins && r.lacks == 0 && r.Last >= r.rejoinAt }
+
 // MidFrame reports whether a part of a frame has been sent.
 func (r *Reader) MidFrame() bool { return r.Frame != nil && r.Sent > 0 }
 
@@ -85,7 +92,7 @@ func (r *Reader) Overtake(st *Stream) *media.Frame {
 
 // LeavesOut reports whether the frame that has been begun is not to be sent: it is spare, a replay can do without it, or it needs one that was left out.
 func (r *Reader) LeavesOut(st *Stream) bool {
-	if !r.Thins && r.lacks == 0 && r.Last >= r.rejoinAt {
+	if r.takesAll() {
 		return false
 	}
 	frame, stream := codec.TemporalOf(r.Frame), &st.temporal

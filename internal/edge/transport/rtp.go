@@ -51,21 +51,30 @@ func AllowedPadding(size, wanted int, extended bool) int {
 	return wanted
 }
 
-// EndExtension sets the length of the header extension that a packet ends with. It first fills that with
-// the padding that will not fit at the packet's end (RFC 8285, section 4.1), and returns the rest.
-func EndExtension(packet []byte, padding int) ([]byte, int) {
-	if padding > MaxPadding {
-		packet, padding = append(packet, Zeros[:padding-padding%4]...), padding%4
+// Go's AES-GCM seals so many bytes at once, and takes as long for a quarter of that in a remainder.
+const sealStride = 128
+
+// EndExtension sets the length of the extension that a header ends with. It first fills that with most of the padding
+// (RFC 8285, section 4.1), since a header is not encrypted. It returns the rest, which makes a payload of a size cheaper to seal if it can.
+func EndExtension(header []byte, payloadSize, padding int) ([]byte, int) {
+	rest := padding & 3
+	if fill := -payloadSize & (sealStride - 1); payloadSize == 0 && padding <= MaxPadding {
+		rest = padding
+	} else if fill <= padding && fill&3 == rest {
+		rest = fill
 	}
-	binary.BigEndian.PutUint16(packet[FixedHeader+2:], uint16((len(packet)-FixedHeader)/4-1))
-	return packet, padding
+	if padding > rest {
+		header = append(header, Zeros[:padding-rest]...)
+	}
+	binary.BigEndian.PutUint16(header[FixedHeader+2:], uint16((len(header)-FixedHeader)/4-1))
+	return header, rest
 }
 
-// AppendPadding ends an RTP packet with up to MaxPadding bytes.
-func AppendPadding(packet []byte, padding int) []byte {
+// AppendPadding ends a payload with up to MaxPadding bytes, and says so in its header.
+func AppendPadding(header, payload []byte, padding int) []byte {
 	if padding == 0 {
-		return packet
+		return payload
 	}
-	packet[0] |= paddingBit
-	return append(append(packet, Zeros[:padding-1]...), byte(padding))
+	header[0] |= paddingBit
+	return append(append(payload, Zeros[:padding-1]...), byte(padding))
 }

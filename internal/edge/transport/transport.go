@@ -33,8 +33,9 @@ type Extensions struct {
 type Link interface {
 	// Buffer returns an empty slice in which to build the next packet.
 	Buffer() []byte
-	// SendRTP is given an SSRC and sequence number again only with the very same bytes.
-	SendRTP(packet []byte, headerLen int)
+	// SendRTP takes a header that was built in Buffer. The payload follows it there, or lies elsewhere and must stay as it is.
+	// It is given an SSRC and sequence number again only with the very same bytes.
+	SendRTP(header, payload []byte)
 	SendRTCP(packet []byte)
 	// Overhead is how many bytes protection adds to an RTP packet.
 	Overhead() int

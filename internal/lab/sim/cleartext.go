@@ -87,8 +87,8 @@ type downlink struct {
 	buffer [udp.MaxPacket]byte
 }
 
-func (d *downlink) Buffer() []byte               { return d.buffer[:0] }
-func (d *downlink) Footprint(*prefetch.List)     {}
-func (d *downlink) Overhead() int                { return 0 }
-func (d *downlink) SendRTP(packet []byte, _ int) { d.conn.sendDatagram(packet) }
-func (d *downlink) SendRTCP(packet []byte)       { d.conn.sendDatagram(packet) }
+func (d *downlink) Buffer() []byte                 { return d.buffer[:0] }
+func (d *downlink) Footprint(*prefetch.List)       {}
+func (d *downlink) Overhead() int                  { return 0 }
+func (d *downlink) SendRTP(header, payload []byte) { d.conn.sendDatagram(append(header, payload...)) }
+func (d *downlink) SendRTCP(packet []byte)         { d.conn.sendDatagram(packet) }

@@ -90,8 +90,8 @@ var mutants = []struct {
 	}},
 	{"packets leave in the order of their numbers", "rejoin", audit.OrderedOnce, []edit{
 		{"edge/subscribe/subscriber.go", "type downlink struct {", "type downlink struct { held []byte; heldHeader int"},
-		{"edge/subscribe/packet.go", "d.conn.Link.SendRTP(packet, headerLen)", `if number%500 == 499 && d.held == nil { d.held, d.heldHeader = append(d.held, packet...), headerLen; return 0 }
-			d.conn.Link.SendRTP(packet, headerLen); if d.held != nil { d.conn.Link.SendRTP(append(d.conn.Link.Buffer(), d.held...), d.heldHeader); d.held = nil }`},
+		{"edge/subscribe/packet.go", "d.conn.Link.SendRTP(packet, payload)", `if number%500 == 499 && d.held == nil { d.held, d.heldHeader = slices.Concat(packet, payload), len(packet); return 0 }
+			d.conn.Link.SendRTP(packet, payload); if d.held != nil { d.conn.Link.SendRTP(append(d.conn.Link.Buffer(), d.held[:d.heldHeader]...), d.held[d.heldHeader:]); d.held = nil }`},
 	}},
 	{"a resend needs a report of loss", "rejoin", audit.OrderedOnce, []edit{
 		{"edge/subscribe/arrivals.go", "r := sub.history.get(number)", "r := sub.history.get(number); if r != nil && r.flags == 0 && number%500 == 499 { sub.resend(now, &sub.slots[r.slot], r.seq) }"},

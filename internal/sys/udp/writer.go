@@ -16,6 +16,7 @@ type run struct {
 	path       Path
 	start, end int
 	segment    int
+	room       int // for more bytes
 }
 
 // Writer queues packets and sends them in order. Consecutive packets on one path that have the
@@ -26,6 +27,7 @@ type Writer struct {
 	buffer []byte
 	used   int
 	runs   []run
+	last   RunID // of all that there have been
 	sender sender
 }
 
@@ -38,15 +40,30 @@ func NewWriter() *Writer {
 // passed to the next Send is not copied.
 func (w *Writer) Buffer() []byte { return w.buffer[w.used : w.used : w.used+MaxPacket] }
 
-// Send queues a copy of packet. It flushes when the queue is full, or holds another socket's packets.
-func (w *Writer) Send(s *Socket, path Path, packet []byte) {
+// RunID names one of a Writer's runs. Zero is none.
+type RunID uint64
+
+// Extend is a cheaper Send, for a packet of a size that was built in Buffer and has the socket and path of a run.
+// It reports false, and does nothing, unless that run can take it.
+func (w *Writer) Extend(run RunID, size int) bool {
+	last := len(w.runs) - 1
+	if run != w.last || last < 0 || !w.runs[last].takes(size) || !w.socket.offload || w.used+size+MaxPacket > len(w.buffer) {
+		return false
+	}
+	w.runs[last].add(size)
+	w.used += size
+	return true
+}
+
+// Send queues a copy of packet, and returns its run. It flushes when the queue is full, or holds another socket's packets.
+func (w *Writer) Send(s *Socket, path Path, packet []byte) RunID {
 	size := len(packet)
 	if size == 0 || size > MaxPacket || !s.reaches(path.Remote) {
 		s.unsent.Add(1)
-		return
+		return 0
 	}
 	last := len(w.runs) - 1
-	joins := s == w.socket && last >= 0 && w.runs[last].takes(path, size) && s.offload
+	joins := s == w.socket && last >= 0 && w.runs[last].takes(size) && w.runs[last].path == path && s.offload
 	if s != w.socket || !joins && w.used >= hotBytes {
 		w.Flush()
 		w.socket = s
@@ -55,14 +72,16 @@ func (w *Writer) Send(s *Socket, path Path, packet []byte) {
 		copy(w.buffer[w.used:], packet)
 	}
 	if joins {
-		w.runs[last].end += size
+		w.runs[last].add(size)
 	} else {
-		w.runs = append(w.runs, run{path: path, start: w.used, end: w.used + size, segment: size})
+		w.runs = append(w.runs, run{path: path, start: w.used, end: w.used + size, segment: size, room: min(maxSegments*size, maxRunBytes) - size})
+		w.last++
 	}
 	w.used += size
 	if len(w.runs) == writerRuns || w.used+MaxPacket > len(w.buffer) {
 		w.Flush()
 	}
+	return w.last
 }
 
 // Flush sends all that is queued. What the kernel refuses is counted in the socket's Unsent.
@@ -79,8 +98,11 @@ func (w *Writer) Flush() {
 	w.runs, w.used = w.runs[:0], 0
 }
 
-func (r *run) takes(path Path, size int) bool {
-	length := r.end - r.start
-	return size <= r.segment && r.path == path && length%r.segment == 0 &&
-		length < maxSegments*r.segment && length+size <= maxRunBytes
+func (r *run) takes(size int) bool { return size <= min(r.segment, r.room) }
+
+func (r *run) add(size int) {
+	r.end, r.room = r.end+size, r.room-size
+	if size < r.segment {
+		r.room = 0
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Profile is a DTLS-SRTP protection profile, by its registered number.
@@ -53,6 +54,7 @@ type Context struct {
 	rtcpIndex      uint32 // one count for all SSRCs
 	nonce          [12]byte
 	sent           []sentStream
+	lastSent       int // in sent
 	rtpOut, rtpIn  transform
 	received       windows
 	rtcpOut        transform
@@ -102,7 +104,11 @@ func (c *Context) ProtectRTP(dst, header, payload []byte) []byte {
 	ssrc := binary.BigEndian.Uint32(header[8:])
 	index := c.sentIndex(ssrc, binary.BigEndian.Uint16(header[2:]))
 	start := len(dst)
-	dst = append(dst, header...)
+	if cap(dst) > start && &dst[:start+1][start] == &header[0] {
+		dst = dst[:start+len(header)]
+	} else {
+		dst = append(dst, header...)
+	}
 	t := &c.rtpOut
 	if t.gcm != nil {
 		return t.gcm.Seal(dst, t.gcmNonce(&c.nonce, ssrc, index), payload, dst[start:])
@@ -113,15 +119,16 @@ func (c *Context) ProtectRTP(dst, header, payload []byte) []byte {
 }
 
 func (c *Context) sentIndex(ssrc uint32, seq uint16) uint64 {
-	for i := range c.sent {
-		if stream := &c.sent[i]; stream.ssrc == ssrc {
-			index := extend(stream.highest, seq)
-			stream.highest = max(stream.highest, index)
-			return index
+	if len(c.sent) == 0 || c.sent[c.lastSent].ssrc != ssrc {
+		c.lastSent = slices.IndexFunc(c.sent, func(s sentStream) bool { return s.ssrc == ssrc })
+		if c.lastSent < 0 {
+			c.lastSent, c.sent = len(c.sent), append(c.sent, sentStream{ssrc: ssrc, highest: uint64(seq)})
 		}
 	}
-	c.sent = append(c.sent, sentStream{ssrc: ssrc, highest: uint64(seq)})
-	return uint64(seq)
+	stream := &c.sent[c.lastSent]
+	index := extend(stream.highest, seq)
+	stream.highest = max(stream.highest, index)
+	return index
 }
 
 // UnprotectRTP decrypts in place and returns the RTP packet, whose header is known to fit in it.
