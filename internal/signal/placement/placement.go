@@ -5,6 +5,9 @@
 // The figures are always a little old. So a relay counts whom it has sent since a neighbour's last report,
 // and draws the neighbour by lot, in step with what each lacks. A wrong figure costs only a move.
 //
+// Reports go to the few relays whose hellos list their sender. A relay that is sending newcomers on asks the whole region
+// for them, so that one link fills it evenly, however large it is.
+//
 // From the same reports a relay works out where its clients should go if it fails, and tells them beforehand.
 package placement
 
@@ -44,6 +47,7 @@ const (
 	reportAttendees tagged.Tag = iota + 1
 	reportRoom
 	reportSpare // one more than State.Spare, and left out by a relay that is absent
+	reportAsks  // for the receiver's reports
 )
 
 // absent is the spare room of a relay that is starting, draining or cut off.
@@ -77,17 +81,20 @@ type report struct {
 type neighbour struct {
 	cluster.Relay
 	report
-	spare int
-	until mono.Time
+	spare     int
+	until     mono.Time
+	asksUntil mono.Time
 }
 
 // Board is one relay's view of its neighbours.
 type Board struct {
-	config     Config
-	neighbours []neighbour
-	listeners  []cluster.Relay
+	config    Config
+	region    []neighbour
+	listed    int
+	asksUntil mono.Time
 
 	told                      report
+	toldSpare                 int
 	polledAt, refreshAt       mono.Time
 	roomFrom, overloadedSince mono.Time
 	crowded                   bool
@@ -97,30 +104,42 @@ type Board struct {
 }
 
 // New returns a Board with no neighbours.
-func New(config Config) *Board { return &Board{config: config} }
+func New(config Config) *Board { return &Board{config: config, toldSpare: absent} }
 
-// SetNeighbours names the relays that this one may send clients to, and those that may send it theirs.
-func (b *Board) SetNeighbours(targets, listeners []cluster.Relay) {
-	b.neighbours, b.listeners = nil, listeners
-	for _, relay := range targets {
-		b.neighbours = append(b.neighbours, neighbour{Relay: relay})
+// SetNeighbours names the region's other relays. This one's hello lists the first few, and as many of the last list this one.
+func (b *Board) SetNeighbours(others []cluster.Relay, listed int) {
+	b.region, b.listed = nil, min(listed, len(others))
+	for _, relay := range others {
+		b.region = append(b.region, neighbour{Relay: relay})
 	}
 }
+
+// neighbours are the relays that every client knows of.
+func (b *Board) neighbours() []neighbour { return b.region[:b.listed] }
 
 // Receive takes a neighbour's report. One that cannot be read says that it has no room.
 func (b *Board) Receive(now mono.Time, from cluster.RelayID, payload []byte) {
 	const mostAttendees = 1 << 24
 	f, _ := tagged.Parse(payload)
-	if i := slices.IndexFunc(b.neighbours, func(n neighbour) bool { return n.ID == from }); i >= 0 {
-		b.neighbours[i].report = report{int(min(f.Uint(reportAttendees), mostAttendees)), f.Bool(reportRoom)}
-		b.neighbours[i].spare = int(min(f.Uint(reportSpare), mostAttendees)) + absent
-		b.neighbours[i].until = now.Add(lifetime)
+	i := slices.IndexFunc(b.region, func(n neighbour) bool { return n.ID == from })
+	if i < 0 {
+		return
+	}
+	n := &b.region[i]
+	n.report = report{int(min(f.Uint(reportAttendees), mostAttendees)), f.Bool(reportRoom)}
+	n.spare, n.until = int(min(f.Uint(reportSpare), mostAttendees))+absent, now.Add(lifetime)
+	if f.Bool(reportAsks) {
+		begins := now >= n.asksUntil
+		n.asksUntil = n.until
+		if begins {
+			b.tell(now, from)
+		}
 	}
 }
 
 // Deadline is when to call Poll.
 func (b *Board) Deadline() mono.Time {
-	if len(b.neighbours) == 0 {
+	if len(b.region) == 0 {
 		return mono.Never
 	}
 	return b.polledAt.Add(Interval)
@@ -141,9 +160,8 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 		if self.Serving {
 			spare = max(self.Spare, 0)
 		}
-		for _, relay := range b.listeners {
-			b.config.Send(relay.ID, tagged.Writer{}.Uint(reportAttendees, uint64(latest.attendees)).Bool(reportRoom, latest.room).Uint(reportSpare, uint64(spare-absent)))
-		}
+		b.toldSpare = spare
+		b.tellAll(now)
 	}
 	switch short := b.shortOfCPU(now); {
 	case short && b.crowded: // a move costs CPU, and on one machine frees none
@@ -153,14 +171,27 @@ func (b *Board) Poll(now mono.Time, self State) (moves int) {
 	case b.crowded:
 		return 0
 	}
-	return min(int(math.Ceil(moveShare*b.excess(now, self.Attendees))), mostMoves)
+	return min(int(math.Ceil(moveShare*excess(now, b.neighbours(), self.Attendees))), mostMoves)
+}
+
+func (b *Board) tellAll(now mono.Time) {
+	for i, n := range b.region {
+		if i >= len(b.region)-b.listed || now < max(n.asksUntil, b.asksUntil) {
+			b.tell(now, n.ID)
+		}
+	}
+}
+
+func (b *Board) tell(now mono.Time, to cluster.RelayID) {
+	b.config.Send(to, tagged.Writer{}.Uint(reportAttendees, uint64(b.told.attendees)).Bool(reportRoom, b.told.room).
+		Uint(reportSpare, uint64(b.toldSpare-absent)).Bool(reportAsks, now < b.asksUntil))
 }
 
 // shortOfCPU reports whether the relay should hand attendees to any neighbour with room. Where most have none, the
 // shortage is the region's: the few would get a rush from all the rest, sooner than they can find their own limit.
 func (b *Board) shortOfCPU(now mono.Time) bool {
 	lead := 0
-	for _, n := range b.neighbours {
+	for _, n := range b.neighbours() {
 		switch {
 		case now >= n.until || n.spare == absent:
 		case n.room:
@@ -173,9 +204,9 @@ func (b *Board) shortOfCPU(now mono.Time) bool {
 }
 
 // mean is that of this relay and the neighbours that have room.
-func (b *Board) mean(now mono.Time, attendees int) float64 {
+func mean(now mono.Time, neighbours []neighbour, attendees int) float64 {
 	relays := 1
-	for _, n := range b.neighbours {
+	for _, n := range neighbours {
 		if n.room && now < n.until {
 			attendees, relays = attendees+n.attendees, relays+1
 		}
@@ -183,24 +214,39 @@ func (b *Board) mean(now mono.Time, attendees int) float64 {
 	return float64(attendees) / float64(relays)
 }
 
-func (b *Board) excess(now mono.Time, attendees int) float64 {
-	return max(0, float64(attendees)-max(fewClients, math.Ceil(b.mean(now, attendees)*(1+slackShare))+slack))
+func excess(now mono.Time, neighbours []neighbour, attendees int) float64 {
+	return max(0, float64(attendees)-max(fewClients, math.Ceil(mean(now, neighbours, attendees)*(1+slackShare))+slack))
 }
 
 // Place names the relay that one of this relay's attendees had better be on, and counts it there. It is empty for this relay.
-func (b *Board) Place(now mono.Time, self State) string {
-	level := b.mean(now, self.Attendees)
+func (b *Board) Place(now mono.Time, self State) string { return b.draw(now, self, b.neighbours()) }
+
+// PlaceNewcomer is Place for a client that is yet to be greeted, and so can be told of any relay of the region.
+func (b *Board) PlaceNewcomer(now mono.Time, self State) string {
+	name := b.draw(now, self, b.region)
+	if name != "" && b.listed < len(b.region) {
+		begins := now >= b.asksUntil
+		b.asksUntil = now.Add(lifetime)
+		if begins {
+			b.tellAll(now)
+		}
+	}
+	return name
+}
+
+func (b *Board) draw(now mono.Time, self State, neighbours []neighbour) string {
+	level := mean(now, neighbours, self.Attendees)
 	if !self.Fit || b.shortOfCPU(now) { // any neighbour with room will do
-		for _, n := range b.neighbours {
+		for _, n := range neighbours {
 			level = max(level, float64(n.attendees+1))
 		}
-	} else if b.excess(now, self.Attendees) == 0 {
+	} else if excess(now, neighbours, self.Attendees) == 0 {
 		return ""
 	}
 	var drawn *neighbour
 	var total float64
-	for i := range b.neighbours {
-		n := &b.neighbours[i]
+	for i := range neighbours {
+		n := &neighbours[i]
 		if lacks := level - float64(n.attendees); n.room && now < n.until && lacks > 0 {
 			total += lacks
 			if b.config.Random.Float64()*total < lacks {

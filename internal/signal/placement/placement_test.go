@@ -33,7 +33,7 @@ func newRegion(attendees ...int) *region {
 			r.boards[to].Receive(r.now, cluster.RelayID(i), payload)
 		}})
 		others := slices.Delete(slices.Clone(relays), i, i+1)
-		b.SetNeighbours(others, others)
+		b.SetNeighbours(others, len(others))
 		r.boards, r.states = append(r.boards, b), append(r.states, State{Attendees: count, Fit: true, Serving: true, Spare: 5000})
 	}
 	return r

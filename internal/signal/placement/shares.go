@@ -39,10 +39,10 @@ func (b *Board) ReviseShares(now mono.Time, attendees int) bool {
 // A relay that is short of CPU itself disregards room: the cause is then likely shared, and a far relay only slower to reach.
 func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 	shares, each := protocol.Shares{}, float64(max(attendees, fewClients))/protocol.AllShares
-	dealt := make([]int, len(b.neighbours))
+	dealt := make([]int, len(b.neighbours()))
 	for range protocol.AllShares {
 		best, leastOver, leastLevel := -1, 0.0, 0.0
-		for i, n := range b.neighbours {
+		for i, n := range b.neighbours() {
 			given := each * float64(dealt[i])
 			hasRoom := given < float64(n.spare) || b.overloadedSince != 0 || b.crowded
 			over, level := max(given-mostRush, 0), float64(n.attendees)+given
@@ -54,7 +54,7 @@ func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 			dealt[best]++
 		}
 	}
-	for i, n := range b.neighbours {
+	for i, n := range b.neighbours() {
 		if n.takes(now) {
 			shares[n.Name] = dealt[i]
 		}
@@ -64,7 +64,7 @@ func (b *Board) deal(now mono.Time, attendees int) protocol.Shares {
 
 // Full reports whether no neighbour is known to have room for even one more attendee.
 func (b *Board) Full(now mono.Time) bool {
-	return !slices.ContainsFunc(b.neighbours, func(n neighbour) bool { return n.takes(now) && n.spare > 0 })
+	return !slices.ContainsFunc(b.neighbours(), func(n neighbour) bool { return n.takes(now) && n.spare > 0 })
 }
 
 // takes reports whether nothing but room decides how many clients a neighbour can take.

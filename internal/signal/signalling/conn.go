@@ -98,7 +98,7 @@ func (n *Node) Open(now mono.Time, socket Socket) *Conn {
 		hello.Shut = warning == refusedOverloaded && n.board.Full(now)
 	}
 	if turnedAway == nil {
-		hello.Prefer, hello.Shares = n.place(c), n.board.Shares()
+		n.placeNewcomer(c, &hello)
 	}
 	c.greetedStranded = warning == refusedStranded
 	c.send(&hello)

@@ -52,13 +52,16 @@ func find(layout *cluster.Layout, name string) (cluster.Relay, int) {
 	return self, slices.IndexFunc(ring(layout.Regions[self.Region], 0), named)
 }
 
+func socketURL(httpURL string) string {
+	return "ws" + strings.TrimPrefix(httpURL, "http") + protocol.Path
+}
+
 // greeting is a relay's hello. Each relay starts its picks at its own place in its region, so that
 // the clients of a failed region spread over all of the next.
 func greeting(c *config.Cluster, name string) protocol.Message {
 	describe := func(member cluster.Relay) protocol.Relay {
 		relay, _ := c.Relay(member.Name)
-		url := "ws" + strings.TrimPrefix(relay.HTTP.URL, "http") + protocol.Path
-		return protocol.Relay{Name: member.Name, Region: c.Layout.Regions[member.Region].Name, URL: url}
+		return protocol.Relay{Name: member.Name, Region: c.Layout.Regions[member.Region].Name, URL: socketURL(relay.HTTP.URL)}
 	}
 	self, place := find(c.Layout, name)
 	hello := protocol.Message{Type: protocol.Hello, Relay: new(describe(self)), Deflates: true, HasScreenSound: true, HasBackstage: true, HasICEServers: len(c.ICEServers) > 0}

@@ -1,6 +1,7 @@
 package signalling
 
 import (
+	"slices"
 	"time"
 
 	"trunkline/internal/config/cluster"
@@ -28,13 +29,11 @@ func (n *Node) ReceivePlacement(now mono.Time, from cluster.RelayID, payload []b
 	n.board.Receive(now, from, payload)
 }
 
-// loadNeighbours gives the board the relays that this one's hello lists from its own region, and those that list it.
+// loadNeighbours gives the board the rest of the region, beginning with those that the hello lists.
 func (n *Node) loadNeighbours() {
 	layout := n.config.Cluster().Layout
 	self, place := find(layout, n.config.Name)
-	others := ring(layout.Regions[self.Region], place)[1:]
-	count := min(len(others), nearRelays)
-	n.board.SetNeighbours(others[:count], others[len(others)-count:])
+	n.board.SetNeighbours(ring(layout.Regions[self.Region], place)[1:], nearRelays)
 }
 
 func (n *Node) placementState() placement.State {
@@ -55,6 +54,18 @@ func (n *Node) place(c *Conn) string {
 		c.setDeparting(true)
 	}
 	return name
+}
+
+// placeNewcomer fills in a hello's advice. It lists the preferred relay too, since a client goes only to one that it knows.
+func (n *Node) placeNewcomer(c *Conn, hello *protocol.Message) {
+	hello.Prefer, hello.Shares = n.board.PlaceNewcomer(n.now, n.placementState()), n.board.Shares()
+	c.setDeparting(hello.Prefer != "")
+	if hello.Prefer == "" || slices.ContainsFunc(hello.Relays, func(relay protocol.Relay) bool { return relay.Name == hello.Prefer }) {
+		return
+	}
+	if preferred, err := n.config.Cluster().Relay(hello.Prefer); err == nil {
+		hello.Relays = slices.Concat([]protocol.Relay{{Name: hello.Prefer, Region: hello.Relay.Region, URL: socketURL(preferred.HTTP.URL)}}, hello.Relays)
+	}
 }
 
 func (c *Conn) setDeparting(departing bool) {
