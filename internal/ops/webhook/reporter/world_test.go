@@ -34,6 +34,9 @@ type world struct {
 	random *rand.Rand
 	hosts  map[cluster.RelayID]*host
 
+	whole []cluster.Relay // if set, what every relay reaches
+	sent  int             // bytes, but for those of the streams
+
 	apart    []string               // relays that reach only each other
 	unlinked func(a, b string) bool // or nil; no relay passes anything on between such a pair
 	orders   map[string][]int       // the places of the relays in the files that have another order
@@ -81,24 +84,31 @@ func inWorldOf(t *testing.T, east, west int, play func(*testing.T, *world)) {
 	t.Helper()
 	count, _ := seeds.LoadOrStore(t, new(uint64))
 	*count.(*uint64)++
-	w := &world{
-		now: mono.Time(time.Hour), random: rand.New(rand.NewPCG(*count.(*uint64), 0)), hosts: map[cluster.RelayID]*host{}, delay: 40 * time.Millisecond,
-		homes: map[string]string{}, senders: map[string]protocol.SourceID{}, seated: map[string]seat{},
-	}
-	for i, name := range []string{"east", "west"} {
-		w.layout.Regions = append(w.layout.Regions, cluster.Region{Name: name})
-		for n := range []int{east, west}[i] {
-			relay := fmt.Sprint(name, "-", n+1)
-			w.layout.Regions[i].Relays = append(w.layout.Regions[i].Relays, cluster.Relay{ID: cluster.IDOf(relay), Name: relay, Region: i})
-		}
-	}
-	for _, relay := range w.layout.Relays() {
-		w.restart(relay)
-	}
+	w := newWorld(*count.(*uint64), cluster.Layout{Regions: []cluster.Region{regionOf("east", 0, east), regionOf("west", 1, west)}})
 	play(t, w)
 	for _, breach := range w.receiver.Breaches {
 		t.Error(breach)
 	}
+}
+
+func regionOf(name string, index, size int) cluster.Region {
+	region := cluster.Region{Name: name}
+	for n := range size {
+		relay := fmt.Sprint(name, "-", n+1)
+		region.Relays = append(region.Relays, cluster.Relay{ID: cluster.IDOf(relay), Name: relay, Region: index})
+	}
+	return region
+}
+
+func newWorld(seed uint64, layout cluster.Layout) *world {
+	w := &world{
+		layout: layout, now: mono.Time(time.Hour), random: rand.New(rand.NewPCG(seed, 0)), hosts: map[cluster.RelayID]*host{}, delay: 40 * time.Millisecond,
+		homes: map[string]string{}, senders: map[string]protocol.SourceID{}, seated: map[string]seat{},
+	}
+	for _, relay := range w.layout.Relays() {
+		w.restart(relay)
+	}
+	return w
 }
 
 func (w *world) host(name string) *host { return w.hosts[cluster.IDOf(name)] }
@@ -195,6 +205,9 @@ func (h *host) sender(streams bool) func(cluster.RelayID, []byte) {
 	return func(id cluster.RelayID, datagram []byte) {
 		w, to := h.w, h.w.hosts[id]
 		datagram = bytes.Clone(datagram)
+		if !streams {
+			w.sent += len(datagram)
+		}
 		w.agenda.Add(w.now.Add(w.delay), func() {
 			switch {
 			case to == nil || to.deaf || streams && (h.streamsCut || to.streamsCut) || !w.linked(h.Name, to.Name):
@@ -214,6 +227,9 @@ func (w *world) linked(a, b string) bool {
 }
 
 func (w *world) reachable(from cluster.Relay) []cluster.Relay {
+	if w.whole != nil {
+		return w.whole
+	}
 	relays := w.layout.Relays()
 	for i, place := range w.orders[from.Name] {
 		relays[i] = w.layout.Relays()[place]
