@@ -9,9 +9,6 @@ import (
 // idleChecks is how many deputies are asked at a tick for no other reason. One may have restarted.
 const idleChecks = 4
 
-// deputiesPerTick bounds the reporter's traffic. In a larger cluster, events take longer instead.
-const deputiesPerTick = 64
-
 const fullWarning = "no more webhook events are made until the receiver takes some"
 
 // office is one relay's term as the reporter. Only the relay in office changes the book, and all others in reach are its deputies.
@@ -26,7 +23,6 @@ type office struct {
 	confirmed bool
 	sendable  int
 	turn      int        // counts the idle checks
-	next      int        // the place at which the next tick begins
 	awaits    facts.Date // see facts.Result
 }
 
@@ -47,20 +43,13 @@ func (n *Node) report(now mono.Time) {
 	if version := n.book.Version; o.copies[n.config.Self] < version {
 		n.save(now, func(mono.Time) { o.noteCopy(n.config.Self, version) })
 	}
-	news, asked := n.hasNews(), 0
-	for range n.reachable {
-		if asked == deputiesPerTick {
-			break
-		}
-		place := o.next % len(n.reachable)
-		relay := n.reachable[place]
-		o.next = (place + 1) % len(n.reachable)
+	news := n.hasNews()
+	for place, relay := range n.reachable {
 		p := n.peer(now, relay.ID)
 		idleTurn := (place+len(n.reachable)-o.turn%len(n.reachable))%len(n.reachable) < idleChecks
 		due := o.copies[relay.ID] < n.book.Version || p.wantsClaim(now, news || clock.date(p.known.askedAt) < o.awaits)
 		if relay.ID != n.config.Self && p.calls == 0 && (due || idleTurn) {
 			n.copyTo(now, o, relay.ID, n.hasGap(relay.ID, p))
-			asked++
 		}
 	}
 	o.turn += idleChecks

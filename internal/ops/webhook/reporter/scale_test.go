@@ -33,13 +33,6 @@ func trickle(t testing.TB, regions, size int) (mbps float64, took time.Duration)
 	return mbps, took
 }
 
-func TestTheReporterSendsNoMoreInALargerCluster(t *testing.T) {
-	small, _ := trickle(t, 2, deputiesPerTick/2)
-	if large, _ := trickle(t, 5, deputiesPerTick/2); large > 1.3*small {
-		t.Errorf("%.1f Mbps, and %.1f in the larger", small, large)
-	}
-}
-
 func BenchmarkEventsOf1000Relays(b *testing.B) {
 	for b.Loop() {
 		mbps, took := trickle(b, 24, 42)
